@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/time.h"
+
+namespace tenure {
+
+enum class LogLevel { kDebug, kInfo, kWarning, kError };
+
+// Time, randomness and logging, as the daemon or the simulator provides them.
+class Env {
+ public:
+  virtual ~Env() = default;
+
+  virtual Time now() = 0;
+  virtual uint64_t random() = 0;
+
+  // Asks for one call of Scheduler::run, at `when` or later, and never from inside this call.
+  // It replaces the previous request.
+  virtual void wake_at(Time when) = 0;
+
+  virtual bool logs(LogLevel level) const = 0;
+  virtual void log(LogLevel level, std::string_view message) = 0;
+
+  // Notes that a rare branch ran, so that tests can show that they reach it.
+  virtual void reached(std::string_view /*branch*/) {}
+};
+
+}  // namespace tenure

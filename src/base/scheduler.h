@@ -1,0 +1,128 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <coroutine>
+#include <functional>
+#include <list>
+#include <map>
+#include <vector>
+
+#include "base/env.h"
+#include "base/task.h"
+#include "base/time.h"
+
+namespace tenure {
+
+class Scheduler;
+class Signal;
+
+// Suspends a coroutine until a deadline or a signal, whichever is first.
+class [[nodiscard]] Wait {
+ public:
+  Wait(Scheduler& scheduler, Signal* signal, Time deadline)
+      : scheduler_(scheduler), signal_(signal), deadline_(deadline) {}
+  Wait(const Wait&) = delete;
+  ~Wait() { unlink(); }
+
+  bool await_ready() const noexcept { return false; }
+  void await_suspend(std::coroutine_handle<> coroutine);
+  void await_resume() const noexcept {}
+
+ private:
+  friend class Scheduler;
+  friend class Signal;
+  using Queue = std::multimap<Time, Wait*>;
+
+  void unlink();
+
+  Scheduler& scheduler_;
+  Signal* signal_;
+  Time deadline_;
+  std::coroutine_handle<> coroutine_;
+  std::optional<Queue::iterator> queued_;
+  std::optional<std::list<Wait*>::iterator> listening_;
+};
+
+// Resumes coroutines one at a time, in an order that depends only on the Env's answers.
+// It must outlive them.
+class Scheduler {
+ public:
+  explicit Scheduler(Env& env) : env_(env) {}
+
+  // Resumes all that is due. Call it when Env::wake_at asks.
+  void run();
+
+  Time now() { return env_.now(); }
+  uint64_t random() { return env_.random(); }
+  Duration random_up_to(Duration most) {
+    return Duration(random() % (static_cast<uint64_t>(most.count()) + 1));
+  }
+  void reached(std::string_view branch) { env_.reached(branch); }
+
+  Wait sleep_until(Time deadline) { return {*this, nullptr, deadline}; }
+  Wait sleep(Duration duration) { return sleep_until(now() + duration); }
+  // Lets the coroutines that are already due go first.
+  Wait yield() { return sleep_until(kLongAgo); }
+
+  template <typename... Args>
+  void log(LogLevel level, fmt::format_string<Args...> format, Args&&... args) {
+    if (env_.logs(level)) env_.log(level, fmt::format(format, std::forward<Args>(args)...));
+  }
+
+ private:
+  friend class Wait;
+  friend class Signal;
+
+  void enqueue(Wait& wait, Time when);
+  void request_wake(Time when);
+
+  Env& env_;
+  Wait::Queue queue_;
+  Time wake_ = kNever;
+  bool running_ = false;
+};
+
+// A condition variable for coroutines. Waiters must check their condition again.
+class Signal {
+ public:
+  explicit Signal(Scheduler& scheduler) : scheduler_(scheduler) {}
+  Signal(const Signal&) = delete;
+  ~Signal();
+
+  Wait wait(Time deadline = kNever) { return {scheduler_, this, deadline}; }
+
+  // Returns whether `condition` came true before the deadline.
+  template <typename Condition>
+  Task<bool> until(Condition condition, Time deadline = kNever) {
+    while (!condition()) {
+      if (scheduler_.now() >= deadline) co_return false;
+      co_await wait(deadline);
+    }
+    co_return true;
+  }
+
+  // Waiters resume later, from Scheduler::run, so it is safe to call anywhere.
+  void notify();
+
+ private:
+  friend class Wait;
+
+  Scheduler& scheduler_;
+  std::list<Wait*> waiters_;
+};
+
+// Owns background tasks, and cancels them when destroyed. Declare it after all that they use.
+class Tasks {
+ public:
+  // Runs `task` to its first suspension.
+  void spawn(Task<> task);
+  // Not to be called from one of the tasks.
+  void cancel() { tasks_.clear(); }
+
+ private:
+  std::list<Task<>> tasks_;
+  size_t sweep_at_ = 8;
+};
+
+}  // namespace tenure

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <chrono>
+
+namespace tenure {
+
+using namespace std::chrono_literals;
+
+using Duration = std::chrono::microseconds;
+
+// One host's monotonic clock. Its readings mean nothing on another host.
+struct HostClock {};
+using Time = std::chrono::time_point<HostClock, Duration>;
+
+inline constexpr Time kNever = Time::max();
+inline constexpr Time kLongAgo = Time::min();
+
+constexpr double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+constexpr Duration from_seconds(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+
+}  // namespace tenure

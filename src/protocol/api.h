@@ -1,0 +1,95 @@
+#pragma once
+
+// What callers ask of a Node, and what they get back.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "protocol/timers.h"
+#include "protocol/types.h"
+
+namespace tenure {
+
+struct AcquireRequest {
+  std::string lease;
+  // How long to keep trying, the join included. Zero makes one attempt.
+  Duration wait{};
+  // The disks that the holder writes to. A takeover returns only once they have drained the old
+  // holder's writes. Empty for an election; unset means every disk.
+  std::optional<DiskSet> image_disks;
+};
+
+struct Holder {
+  HostId id = 0;
+  Epoch epoch = 0;
+  std::string host_name;
+  Generation generation = 0;
+};
+
+struct AcquireResult {
+  enum class Outcome {
+    kGranted,
+    kBusy,         // Held, and the request did not wait.
+    kTimeout,      // Still held when the wait ended.
+    kUnavailable,  // Too few disks, a disk that has not drained, or this host has no ID.
+    kRefused,      // A bad name or disk number, or a limit.
+  };
+
+  Outcome outcome = Outcome::kUnavailable;
+  Generation generation = 0;
+  std::optional<Holder> holder;
+  std::string reason;  // A sentence for the user, unless granted.
+};
+
+// What is known of a holder's image writes when its lease is released.
+enum class ImageWrites {
+  kEnded,    // All acknowledged.
+  kAborted,  // The holder is gone, so its image disks must drain first.
+};
+
+struct DiskStatus {
+  enum class State {
+    kOk,
+    kUnreachable,  // No connection, or no answers.
+    kUnverified,   // Newly connected, and not yet compared with the others.
+    kStale,        // It lost writes, and is catching up.
+    kEmpty,        // Not formatted: it needs `tenure disk repair`.
+    kForeign,      // Another cluster's disk, or one of ours in the wrong place.
+  };
+
+  std::string address;
+  State state = State::kUnreachable;
+  std::string detail;
+};
+
+struct HostStatus {
+  enum class State {
+    kLive,  // Not known to be dead: its leases stand.
+    kLeft,
+    kDead,
+  };
+
+  HostId id = 0;
+  Epoch epoch = 0;
+  std::string name;
+  State state = State::kLive;
+};
+
+struct LeaseStatus {
+  std::string lease;
+  std::optional<Holder> holder;  // Unset if free.
+};
+
+struct ClusterStatus {
+  std::optional<HostId> own_id;  // Unset until joined.
+  std::optional<Timers> timers;  // Unset until a majority of disks has answered once.
+  HostId host_ids = 0;
+  std::vector<DiskStatus> disks;
+  std::vector<HostStatus> hosts;
+  std::vector<LeaseStatus> leases;
+  std::string problem;  // Why hosts and leases could not be read, if so.
+};
+
+}  // namespace tenure

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace tenure {
+
+using SectorNo = uint64_t;
+inline constexpr size_t kSectorBytes = 512;
+
+// Whole sectors. Shared, because a request may outlive whoever made it.
+using Buffer = std::shared_ptr<const std::vector<uint8_t>>;
+
+// One array, as the protocol sees it. It has no timeouts and never resends a request.
+//
+// Requests may be served in any order, and only single sectors are atomic. A callback runs at most
+// once, and never from inside a call to this interface. It does not run if the answer is lost,
+// until abort().
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // Requests made while connection() is 0 fail. An answer always comes from the connection that
+  // was current when the request was made.
+  virtual void read(SectorNo first, uint32_t count, std::function<void(Result<Buffer>)> done) = 0;
+  // Success means durable. After a failure the write may still land.
+  virtual void write(SectorNo first, Buffer data, std::function<void(Result<>)> done) = 0;
+
+  // Lets go of every request in flight: each fails once this host can no longer send any of it.
+  // This is no reconnection: connection() stays, and new requests wait until they can be sent.
+  virtual void abort() = 0;
+
+  // 0 while there is no connection; the disk reconnects by itself. A new number means that the
+  // connection broke, so the disk may have lost writes, or be another disk.
+  virtual uint64_t connection() const = 0;
+  // Sets the one listener for changes of connection().
+  virtual void on_connection_change(std::function<void()> listener) = 0;
+
+  // Valid while connected.
+  virtual SectorNo size() const = 0;
+  // For messages: the address, and why there is no connection.
+  virtual std::string address() const = 0;
+  virtual std::string connection_error() const = 0;
+};
+
+}  // namespace tenure

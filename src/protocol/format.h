@@ -1,0 +1,29 @@
+#pragma once
+
+#include <vector>
+
+#include "base/result.h"
+#include "base/scheduler.h"
+#include "protocol/disk.h"
+#include "protocol/timers.h"
+#include "protocol/types.h"
+
+namespace tenure {
+
+struct FormatOptions {
+  Timers timers;
+  HostId hosts = 0;     // The most that run at once. Spare IDs are added.
+  uint32_t leases = 0;  // The most names that the cluster will ever use.
+};
+
+// How many host IDs a cluster of `hosts` gets. They run from 1.
+HostId host_ids_for(HostId hosts);
+
+// How large each disk must be.
+SectorNo sectors_needed(const FormatOptions& options);
+
+// Makes a new cluster on 1, 3 or 5 blank disks. Unless all of them answer, are blank, are large
+// enough and are distinct, it fails and leaves them as they were.
+Task<Result<>> format_disks(Scheduler& scheduler, std::vector<Disk*> disks, FormatOptions options);
+
+}  // namespace tenure

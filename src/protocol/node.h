@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/scheduler.h"
+#include "protocol/api.h"
+#include "protocol/disk.h"
+#include "protocol/watchdog.h"
+
+namespace tenure {
+
+struct NodeConfig {
+  std::string host_name;
+  std::optional<HostId> host_id;  // Unset: any free ID.
+};
+
+struct NodeEvents {
+  std::function<void(HostId)> joined = [](HostId) {};
+  // Renewals failed until the local expiry. Stop every holder: the watchdog will reset the host.
+  std::function<void()> expired = [] {};
+  // The node cannot join, and will not try again: the disks or the watchdog are set up wrongly.
+  std::function<void(const std::string& reason)> failed = [](const std::string&) {};
+};
+
+// One host's part in the protocol. It starts to join when constructed.
+//
+// Callbacks and events run from Scheduler::run, and may call the node, but not destroy it.
+// Destroy it before its scheduler, disks and watchdog, and run none of their callbacks afterwards.
+class Node {
+ public:
+  using RequestId = uint64_t;
+
+  // `disks` are in the order given at format time.
+  Node(Scheduler& scheduler, const std::vector<Disk*>& disks, Watchdog& watchdog, NodeConfig config,
+       NodeEvents events);
+  ~Node();
+
+  // Requests made in one turn of the event loop share their disk I/O. A lease that another request
+  // on this host holds is busy too.
+  RequestId acquire(AcquireRequest request, std::function<void(AcquireResult)> done);
+  // Its callback will not run, and the lease will not be left held. No effect once it has run.
+  void cancel(RequestId request);
+
+  // `done` runs once other hosts can take the lease. That may be never, if the disks stay away.
+  Result<> release(const std::string& lease, ImageWrites writes, std::function<void()> done);
+
+  // Whether this host has an ID that has not expired, by the clock as it reads now.
+  bool live() const;
+
+  // Gives up the host ID and disarms the watchdog. Refused while leases are held, or after expiry.
+  // Waiting requests end as unavailable.
+  Result<> leave(std::function<void()> done);
+
+  // Reports on the named leases, or on all that can be listed if there are none.
+  void status(std::vector<std::string> leases, std::function<void(ClusterStatus)> done);
+
+  // Adopts an empty disk in the place of a lost one.
+  void repair_disk(size_t disk, std::function<void(Result<>)> done);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/result.h"
+#include "base/time.h"
+
+namespace tenure {
+
+// A drain check: probes for kDrain, with at most kDrainGap from answer to answer.
+inline constexpr Duration kDrain = 2s;
+inline constexpr Duration kDrainGap = 500ms;
+
+// Chosen once, at format time. `expiry` and `fence` count from when the last renewal that a
+// majority acknowledged was first sent.
+struct Timers {
+  Duration renew;
+  Duration expiry;  // Holders are stopped.
+  Duration fence;   // The host has been reset.
+  std::chrono::seconds watchdog_most;
+  std::chrono::seconds watchdog_least;
+
+  // "default", "fast" or "patient".
+  static Result<Timers> profile(std::string_view name);
+  // Derives the rest as the profiles do.
+  static Result<Timers> custom(Duration renew, Duration fence);
+
+  Result<> check() const;
+
+  // How long an observer waits to be sure that `fence` has passed on another host. Clocks may
+  // differ by 0.1%, and this allows 0.25%.
+  Duration fence_with_drift() const { return fence + fence / 400; }
+
+  bool operator==(const Timers&) const = default;
+};
+
+}  // namespace tenure

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <bitset>
+#include <cstdint>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace tenure {
+
+using HostId = uint32_t;      // From 1.
+using Epoch = uint32_t;       // Counts the claims of one host ID, from 1.
+using Generation = uint64_t;  // Rises with each grant of a lease, and may skip.
+
+inline constexpr size_t kMaxDisks = 5;
+inline constexpr HostId kMaxHostIds = 4000;
+inline constexpr size_t kMaxLeaseNameBytes = 255;
+inline constexpr size_t kMaxHostNameBytes = 64;
+inline constexpr size_t kMaxLeasesPerHost = 4096;
+
+// Disks by their place in the list given at format time, from 0.
+using DiskSet = std::bitset<kMaxDisks>;
+
+// Names are UTF-8 with no NUL, and not empty.
+Result<> check_lease_name(std::string_view name);
+Result<> check_host_name(std::string_view name);
+
+}  // namespace tenure

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <functional>
+
+#include "base/result.h"
+#include "base/time.h"
+#include "protocol/timers.h"
+
+namespace tenure {
+
+// The promise to reset this host by a deadline, whatever becomes of the caller.
+// A callback never runs from inside a call to this interface.
+class Watchdog {
+ public:
+  virtual ~Watchdog() = default;
+
+  // Starts an incarnation. Success means that the host will be reset by `deadline`.
+  // It fails while an earlier incarnation is still armed.
+  virtual void arm(Time deadline, const Timers& timers, std::function<void(Result<>)> done) = 0;
+
+  // Moves the deadline later. If this comes too late, the host is reset all the same.
+  virtual void extend(Time deadline) = 0;
+
+  // Ends the incarnation. The caller has no holders and no writes in flight.
+  virtual void disarm(std::function<void()> done) = 0;
+};
+
+}  // namespace tenure

@@ -1,0 +1,12 @@
+import os
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).resolve().parent.parent
+
+
+@pytest.fixture(scope="session")
+def bin_dir():
+    """The folder of the programs under test."""
+    return Path(os.environ.get("TENURE_BUILD", ROOT / "build")) / "bin"
