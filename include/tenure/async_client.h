@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "tenure/types.h"
+
+namespace tenure {
+
+// $TENURE_SOCKET, or /run/tenure/tenured.sock.
+std::string default_socket_path();
+
+// A connection to this host's daemon, for programs with an event loop. It has no threads and
+// never blocks: call dispatch() whenever fd() is readable. Use it from one thread at a time.
+//
+// A lease is held until release(), or until this process and all that it starts after connecting
+// have exited. Destroying the client cancels its open requests and releases nothing.
+//
+// A call that returns an error never runs its callback. Callbacks run only from dispatch(). They
+// may make new calls, but must not call dispatch() or destroy the client.
+class AsyncClient {
+ public:
+  using RequestId = uint64_t;
+  using OnResults = std::function<void(std::span<LeaseResult>)>;
+  using OnDone = std::function<void(Expected<>)>;
+  using OnStatus = std::function<void(Expected<Status>)>;
+
+  static Expected<AsyncClient> connect(const std::string& socket_path = default_socket_path());
+  AsyncClient(AsyncClient&&) noexcept;
+  AsyncClient& operator=(AsyncClient&&) noexcept;
+  ~AsyncClient();
+
+  // Poll it for reading only. The client owns it.
+  int fd() const;
+  // Sends and receives all that it can, and runs the callbacks that are due. An error is final:
+  // every open request has been failed with it.
+  Expected<> dispatch();
+
+  // Asks for 1 to 4,096 leases, each on its own merits, and keeps trying for `wait`.
+  // `on_results` runs as leases are decided, until each has had exactly one result.
+  Expected<RequestId> acquire(std::vector<LeaseRequest> leases, std::chrono::microseconds wait,
+                              OnResults on_results);
+  // Undecided leases end as kCancelled. A grant that is already on its way still arrives.
+  void cancel(RequestId request);
+
+  // Refused as a whole unless this client holds every lease. `done` runs once other hosts can take
+  // them, which waits for the disks.
+  Expected<> release(std::vector<std::string> leases, Writes writes, OnDone done);
+
+  // Reports on the named leases, or on all that can be listed if there are none.
+  Expected<> status(std::vector<std::string> leases, OnStatus done);
+
+  // These two are for root and the daemon's own user.
+  // Gives up the host ID and stops the daemon. Refused while the host holds leases.
+  Expected<> leave(OnDone done);
+  // Adopts an empty disk in the place of a lost one.
+  Expected<> repair_disk(uint32_t disk, OnDone done);
+
+ private:
+  class Impl;
+  explicit AsyncClient(std::unique_ptr<Impl> impl);
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,96 @@
+#pragma once
+
+// The values that libtenure takes and returns.
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <tl/expected.hpp>
+#include <vector>
+
+namespace tenure {
+
+// The numbers are stable.
+enum class ErrorCode : uint8_t {
+  kBusy = 1,          // The lease is held, and the call did not wait.
+  kTimeout = 2,       // The wait ended first.
+  kUnavailable = 3,   // Too few disks, a disk that has not drained, or this host has no ID.
+  kRefused = 4,       // A bad argument, a limit, or not the caller's to do. Nothing changed.
+  kCancelled = 5,     // The caller withdrew the request.
+  kDisconnected = 6,  // The daemon cannot be reached. This is never a release.
+};
+
+struct LeaseHolder {
+  std::string host_name;
+  uint32_t host_id = 0;
+  uint32_t epoch = 0;  // Counts the claims of that host ID.
+  uint64_t generation = 0;
+};
+
+struct Error {
+  ErrorCode code = ErrorCode::kRefused;
+  std::string message;
+  std::optional<LeaseHolder> holder;
+};
+
+template <typename T = void>
+using Expected = tl::expected<T, Error>;
+
+struct LeaseRequest {
+  std::string name;  // UTF-8, 1 to 255 bytes, with no NUL.
+  // The disks that the holder writes to, numbered from 0 in format order. A takeover waits until
+  // they have drained the old holder's writes. Empty for an election; unset means every disk.
+  std::optional<std::vector<uint32_t>> image_disks;
+};
+
+struct LeaseResult {
+  uint32_t index = 0;  // The lease's place in the call.
+  std::string name;
+  Expected<uint64_t> generation;
+};
+
+// What a holder knows of its writes when it releases.
+enum class Writes : uint8_t {
+  kEnded = 0,    // Every one was acknowledged.
+  kAborted = 1,  // Some may still land, so the image's disks drain before the next grant.
+};
+
+inline constexpr std::chrono::microseconds kNoWait{0};
+inline constexpr std::chrono::microseconds kWaitForever = std::chrono::hours(24 * 365 * 100);
+
+// The cluster, as one host sees it.
+struct Status {
+  struct Disk {
+    std::string address;
+    std::string state;  // ok, unreachable, unverified, stale, empty or foreign
+    std::string detail;
+  };
+  struct Host {
+    uint32_t id = 0;
+    uint32_t epoch = 0;
+    std::string name;
+    std::string state;  // live, left or dead
+  };
+  struct Lease {
+    std::string name;
+    std::optional<LeaseHolder> holder;  // Unset if free.
+  };
+  struct Timing {
+    double renew_s = 0;
+    double expiry_s = 0;
+    double fence_s = 0;
+  };
+
+  std::string host_name;
+  std::string state;                // joining, joined, leaving or expired
+  std::optional<uint32_t> host_id;  // Unset until joined.
+  uint32_t host_ids = 0;            // How many the cluster has.
+  std::optional<Timing> timers;     // Unset until the disks have answered.
+  std::vector<Disk> disks;
+  std::vector<Host> hosts;
+  std::vector<Lease> leases;
+  std::string problem;  // Why hosts and leases could not be read, if so.
+};
+
+}  // namespace tenure
