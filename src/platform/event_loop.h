@@ -1,0 +1,53 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <string>
+
+#include "base/env.h"
+#include "base/scheduler.h"
+#include "base/task.h"
+#include "platform/alarm.h"
+#include "platform/clock.h"
+#include "platform/log.h"
+
+namespace tenure {
+
+// The real Env: one thread's Asio loop, with its Scheduler. Declare it before all that uses it.
+class EventLoop final : public Env {
+ public:
+  // Logs go to stderr under the name `program`.
+  explicit EventLoop(const std::string& program, LogLevel least = LogLevel::kInfo);
+
+  asio::io_context& io() { return io_; }
+  Scheduler& scheduler() { return scheduler_; }
+
+  // Runs until stop(), even with nothing to do.
+  void run();
+  void stop() { io_.stop(); }
+
+  // Runs the loop until `task` ends, and returns its result.
+  template <typename T>
+  T complete(Task<T> task) {
+    task.start();
+    run_until([&] { return task.done(); });
+    return task.await_resume();
+  }
+
+  // Checks `condition` after each handler. stop() does not end it.
+  void run_until(const std::function<bool()>& condition);
+
+  Time now() override { return host_now(); }
+  uint64_t random() override;
+  void wake_at(Time when) override { alarm_.set(when); }
+  bool logs(LogLevel level) const override { return level >= least_; }
+  void log(LogLevel level, std::string_view message) override;
+
+ private:
+  Log log_;
+  LogLevel least_;
+  Scheduler scheduler_{*this};  // Outlives io_, whose unrun handlers may own coroutines.
+  asio::io_context io_{1};
+  Alarm alarm_{io_, [this] { scheduler_.run(); }};
+};
+
+}  // namespace tenure

@@ -1,0 +1,51 @@
+#include "platform/log.h"
+
+#include <spdlog/async.h>
+#include <spdlog/sinks/stdout_sinks.h>
+
+#include <array>
+#include <csignal>
+
+namespace tenure {
+namespace {
+
+constexpr size_t kMostQueued = 512;
+constexpr std::array kLevels{spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
+                             spdlog::level::err};
+
+// Keeps signals for the main thread, and survives the SIGPIPE of a log reader that has gone.
+void block_signals() {
+  sigset_t all;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, nullptr);
+}
+
+// Names in a message must not forge a line or drive a terminal.
+std::string escape_controls(std::string_view message) {
+  std::string line;
+  for (const unsigned char c : message) {
+    if (c < ' ' || c == 0x7f) {
+      line += fmt::format("\\x{:02x}", c);
+    } else {
+      line += static_cast<char>(c);
+    }
+  }
+  return line;
+}
+
+}  // namespace
+
+Log::Log(const std::string& program)
+    : writer_(std::make_shared<spdlog::details::thread_pool>(kMostQueued, 1, block_signals)),
+      logger_(std::make_shared<spdlog::async_logger>(
+          program, std::make_shared<spdlog::sinks::stderr_sink_st>(), writer_,
+          spdlog::async_overflow_policy::overrun_oldest)) {
+  logger_->set_level(spdlog::level::debug);
+  logger_->set_pattern("%Y-%m-%d %H:%M:%S.%e %n %l: %v");
+}
+
+void Log::write(LogLevel level, std::string_view message) {
+  logger_->log(kLevels.at(static_cast<size_t>(level)), "{}", escape_controls(message));
+}
+
+}  // namespace tenure

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+#include "platform/event_loop.h"
+#include "protocol/disk.h"
+
+namespace tenure {
+
+// `address` is nbd://HOST[:PORT][/EXPORT] or nbd+unix:///[EXPORT]?socket=PATH.
+//
+// It fails only on a malformed address or an unknown host name, which it resolves once, here. The
+// disk connects in the background. Destroying it drops its callbacks unrun.
+Result<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& address);
+
+}  // namespace tenure

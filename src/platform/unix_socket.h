@@ -1,0 +1,23 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <asio/io_context.hpp>
+#include <asio/local/stream_protocol.hpp>
+#include <string>
+
+#include "base/result.h"
+
+namespace tenure {
+
+using UnixSocket = asio::local::stream_protocol::socket;
+using UnixAcceptor = asio::local::stream_protocol::acceptor;
+
+// Listens at `path`, with the permissions `mode`. It replaces a socket that a dead process left,
+// and fails if the path is in use or is any other kind of file.
+Result<UnixAcceptor> listen_unix(asio::io_context& io, const std::string& path, mode_t mode = 0600);
+
+// Never waits: it fails if the listener's backlog is full. The socket is in blocking mode.
+Result<UnixSocket> connect_unix(asio::io_context& io, const std::string& path);
+
+}  // namespace tenure

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "platform/event_loop.h"
+#include "platform/lifetime.h"
+#include "protocol/watchdog.h"
+#include "watchdog/line_socket.h"
+
+namespace tenure {
+
+// The daemon's connection to tenure-watchdog. Destroying it does not disarm.
+//
+// If the connection is lost while armed, that is logged, the host will be reset, and disarm()
+// never ends. If it is lost while unarmed, arm() connects again.
+class FeederClient final : public Watchdog {
+ public:
+  // Fails if no feeder listens at `path`.
+  static Result<std::unique_ptr<FeederClient>> connect(EventLoop& loop, const std::string& path);
+
+  void arm(Time deadline, const Timers& timers, std::function<void(Result<>)> done) override;
+  void extend(Time deadline) override;
+  void disarm(std::function<void()> done) override;
+
+ private:
+  using Answered = std::function<void(Result<>)>;
+
+  FeederClient(EventLoop& loop, std::string path) : loop_(loop), path_(std::move(path)) {}
+
+  Result<> reconnect();
+  void ask(const std::string& request, Answered answered);
+  void on_answer(std::string_view line);
+  void on_lost();
+
+  EventLoop& loop_;
+  std::string path_;
+  std::unique_ptr<LineSocket> socket_;
+  std::deque<Answered> asked_;
+  bool armed_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace tenure
