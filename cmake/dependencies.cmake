@@ -15,3 +15,6 @@ pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 add_library(asio INTERFACE)
 target_compile_definitions(asio INTERFACE ASIO_NO_DEPRECATED)
 target_link_libraries(asio INTERFACE Threads::Threads)
+
+add_library(msgpack INTERFACE)
+target_compile_definitions(msgpack INTERFACE MSGPACK_NO_BOOST)

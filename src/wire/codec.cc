@@ -1,0 +1,152 @@
+#include "wire/codec.h"
+
+#include <endian.h>
+
+#include <cstring>
+#include <msgpack.hpp>
+#include <tuple>
+
+namespace tenure::wire {
+namespace {
+
+template <typename T, typename... Types>
+concept OneOf = (std::same_as<std::remove_const_t<T>, Types> || ...);
+
+// The order of each type's fields on the wire.
+auto fields(OneOf<LeaseRequest> auto& v) { return std::tie(v.name, v.image_disks); }
+auto fields(OneOf<LeaseHolder> auto& v) {
+  return std::tie(v.host_name, v.host_id, v.epoch, v.generation);
+}
+auto fields(OneOf<Error> auto& v) { return std::tie(v.code, v.message, v.holder); }
+auto fields(OneOf<Status::Disk> auto& v) { return std::tie(v.address, v.state, v.detail); }
+auto fields(OneOf<Status::Host> auto& v) { return std::tie(v.id, v.epoch, v.name, v.state); }
+auto fields(OneOf<Status::Lease> auto& v) { return std::tie(v.name, v.holder); }
+auto fields(OneOf<Status::Timing> auto& v) { return std::tie(v.renew_s, v.expiry_s, v.fence_s); }
+auto fields(OneOf<Status> auto& v) {
+  return std::tie(v.host_name, v.state, v.host_id, v.host_ids, v.timers, v.disks, v.hosts, v.leases,
+                  v.problem);
+}
+auto fields(OneOf<Hello> auto& v) { return std::tie(v.version); }
+auto fields(OneOf<Acquire> auto& v) { return std::tie(v.id, v.leases, v.wait_us); }
+auto fields(OneOf<Cancel, Confirm, Leave> auto& v) { return std::tie(v.id); }
+auto fields(OneOf<Release> auto& v) { return std::tie(v.id, v.leases, v.writes_ended); }
+auto fields(OneOf<AskStatus> auto& v) { return std::tie(v.id, v.leases); }
+auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk); }
+auto fields(OneOf<Decision> auto& v) { return std::tie(v.index, v.generation, v.error); }
+auto fields(OneOf<Decisions> auto& v) { return std::tie(v.id, v.valid_us, v.decisions); }
+auto fields(OneOf<Confirmed> auto& v) { return std::tie(v.id, v.valid_us); }
+auto fields(OneOf<Done> auto& v) { return std::tie(v.id, v.error); }
+auto fields(OneOf<StatusReply> auto& v) { return std::tie(v.id, v.status); }
+auto fields(OneOf<Goodbye> auto& v) { return std::tie(v.reason); }
+
+template <typename T>
+concept Record = requires(T& value) { fields(value); };
+
+}  // namespace
+}  // namespace tenure::wire
+
+MSGPACK_ADD_ENUM(tenure::ErrorCode);
+
+template <tenure::wire::Record T>
+struct msgpack::adaptor::pack<T> {
+  template <typename Stream>
+  packer<Stream>& operator()(packer<Stream>& out, const T& value) const {
+    return out.pack(tenure::wire::fields(value));
+  }
+};
+
+template <tenure::wire::Record T>
+struct msgpack::adaptor::convert<T> {
+  const msgpack::object& operator()(const msgpack::object& in, T& value) const {
+    auto fields = tenure::wire::fields(value);
+    if (in.type != type::ARRAY || in.via.array.size < std::tuple_size_v<decltype(fields)>) {
+      throw type_error();
+    }
+    in.convert(fields);
+    return in;
+  }
+};
+
+namespace tenure::wire {
+namespace {
+
+constexpr size_t kLengthBytes = sizeof(uint32_t);
+constexpr size_t kMaxDepth = 8;
+
+struct Appender {
+  void write(const char* bytes, size_t size) { out.append(bytes, size); }
+  std::string& out;
+};
+
+template <typename Message>
+void append_frame(const Message& message, std::string& out) {
+  const size_t start = out.size();
+  out.append(kLengthBytes, '\0');
+  out.push_back(static_cast<char>(message.index()));
+  Appender appender{out};
+  std::visit([&](const auto& body) { msgpack::pack(appender, body); }, message);
+  const uint32_t length = htole32(out.size() - start - kLengthBytes);
+  std::memcpy(&out[start], &length, kLengthBytes);
+}
+
+template <typename Message, size_t Type = 0>
+Result<Message> convert(size_t type, const msgpack::object& body) {
+  if constexpr (Type == std::variant_size_v<Message>) {
+    return failure("a message has the unknown type {}", type);
+  } else {
+    if (type != Type) return convert<Message, Type + 1>(type, body);
+    Message message;
+    body.convert(message.template emplace<Type>());
+    return message;
+  }
+}
+
+template <typename Message>
+Result<Message> parse(std::string_view frame) try {
+  // Room for a list is allocated as soon as its length is read.
+  const size_t longest_list = std::same_as<Message, Request> ? kMaxLeasesPerCall : frame.size();
+  const msgpack::unpack_limit limit(longest_list, 0, frame.size(), 0, 0, kMaxDepth);
+  const auto point_into_frame = [](msgpack::type::object_type, size_t, void*) { return true; };
+  size_t end = 1;
+  const auto body =
+      msgpack::unpack(frame.data(), frame.size(), end, point_into_frame, nullptr, limit);
+  if (end != frame.size()) return failure("a message is followed by stray bytes");
+  return convert<Message>(static_cast<uint8_t>(frame[0]), body.get());
+} catch (const msgpack::unpack_error& error) {
+  return failure("a message is malformed: {}", error.what());
+} catch (const msgpack::type_error&) {
+  return failure("a message has a missing or mistyped field");
+}
+
+}  // namespace
+
+void encode(const Request& request, std::string& out) { append_frame(request, out); }
+void encode(const Reply& reply, std::string& out) { append_frame(reply, out); }
+
+template <typename Message>
+Result<std::optional<Message>> Decoder<Message>::next() {
+  constexpr size_t kMost = std::same_as<Message, Request> ? kMaxRequestBytes : kMaxReplyBytes;
+  const std::string_view rest = std::string_view(buffer_).substr(used_);
+  if (rest.size() >= kLengthBytes) {
+    uint32_t length = 0;
+    std::memcpy(&length, rest.data(), kLengthBytes);
+    length = le32toh(length);
+    if (length < 2 || length > kMost) {
+      return failure("a message claims {} bytes, and the range is 2 to {}", length, kMost);
+    }
+    if (rest.size() >= kLengthBytes + length) {
+      used_ += kLengthBytes + length;
+      return parse<Message>(rest.substr(kLengthBytes, length));
+    }
+  }
+  if (used_ > 0) {
+    std::string(rest).swap(buffer_);  // An idle connection keeps no memory.
+    used_ = 0;
+  }
+  return std::nullopt;
+}
+
+template class Decoder<Request>;
+template class Decoder<Reply>;
+
+}  // namespace tenure::wire

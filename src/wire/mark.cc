@@ -1,0 +1,78 @@
+#include "wire/mark.h"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cmath>
+#include <cstring>
+#include <fstream>
+#include <mutex>
+#include <random>
+#include <sstream>
+
+namespace tenure::wire {
+namespace {
+
+// Far from any limit that a person would set.
+constexpr Mark kAllMarks{uint64_t{1} << 32, uint64_t{1} << 62};
+
+std::optional<Mark> as_mark(uint64_t soft, uint64_t hard) {
+  const Mark mark{soft, hard};
+  return kAllMarks.contains(mark) ? std::optional(mark) : std::nullopt;
+}
+
+// Deep nesting makes ranges collide, which only holds a lease for longer.
+Mark pick_inside(const Mark& outer) {
+  const auto width = static_cast<uint64_t>(std::sqrt(outer.high - outer.low));
+  std::random_device random;
+  const uint64_t low = std::uniform_int_distribution(outer.low, outer.high - width)(random);
+  return {low, low + width};
+}
+
+// Slower than prlimit, but open to every user.
+Result<std::optional<Mark>> read_mark_from_proc(pid_t pid) {
+  constexpr std::string_view kLabel = "Max file locks";
+  std::ifstream limits(fmt::format("/proc/{}/limits", pid));
+  if (!limits && errno != ENOENT && errno != ESRCH) {
+    return failure("cannot read /proc/{}/limits: {}", pid, std::strerror(errno));
+  }
+  for (std::string line; std::getline(limits, line);) {
+    Mark mark;
+    if (line.starts_with(kLabel) &&
+        std::istringstream(line.substr(kLabel.size())) >> mark.low >> mark.high) {
+      return as_mark(mark.low, mark.high);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<> mark_this_process() {
+  static std::mutex mutex;
+  static pid_t marked = 0;
+  const std::lock_guard lock(mutex);
+  if (marked == getpid()) return {};
+
+  return read_mark(getpid()).and_then([](std::optional<Mark> inherited) -> Result<> {
+    const Mark mark = pick_inside(inherited.value_or(kAllMarks));
+    const rlimit limit{mark.low, mark.high};
+    if (setrlimit(RLIMIT_LOCKS, &limit) != 0) {
+      return failure("cannot set RLIMIT_LOCKS, which must start as unlimited (ulimit -x): {}",
+                     std::strerror(errno));
+    }
+    marked = getpid();
+    return {};
+  });
+}
+
+Result<std::optional<Mark>> read_mark(pid_t pid) {
+  rlimit limit{};
+  if (prlimit(pid, RLIMIT_LOCKS, nullptr, &limit) == 0) {
+    return as_mark(limit.rlim_cur, limit.rlim_max);
+  }
+  return read_mark_from_proc(pid);
+}
+
+}  // namespace tenure::wire

@@ -1,0 +1,33 @@
+#pragma once
+
+// How the daemon knows a holder's descendants, even those that close every descriptor, clear their
+// environment and call setsid.
+//
+// Linux keeps RLIMIT_LOCKS across fork and exec, and does not enforce it. A client sets its soft
+// and hard limits to a random range, which only a privileged process can leave. A descendant that
+// is itself a client picks a range inside that one, and so belongs to both trees.
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+
+#include "base/result.h"
+
+namespace tenure::wire {
+
+struct Mark {
+  uint64_t low = 0;
+  uint64_t high = 0;
+
+  bool contains(const Mark& other) const { return low <= other.low && other.high <= high; }
+  bool operator==(const Mark&) const = default;
+};
+
+// Gives this process a mark of its own. Later calls change nothing.
+Result<> mark_this_process();
+
+// Unset if the process has no mark, or does not exist.
+Result<std::optional<Mark>> read_mark(pid_t pid);
+
+}  // namespace tenure::wire

@@ -1,0 +1,90 @@
+#pragma once
+
+// What clients and the daemon say to each other. A client starts with Hello, and gives each later
+// request an ID that it is not already using. Replies carry that ID, and come in any order.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "tenure/types.h"
+
+namespace tenure::wire {
+
+// Fields may be added at the end of a message without changing this.
+inline constexpr uint32_t kVersion = 1;
+
+inline constexpr size_t kMaxLeasesPerCall = 4096;
+inline constexpr size_t kMaxRequestBytes = 2 << 20;
+inline constexpr size_t kMaxReplyBytes = 256 << 20;
+
+using Id = uint64_t;
+
+struct Hello {
+  uint32_t version = 0;
+};
+struct Acquire {
+  Id id = 0;
+  std::vector<LeaseRequest> leases;
+  uint64_t wait_us = 0;
+};
+struct Cancel {
+  Id id = 0;  // Of an Acquire.
+};
+// Asks whether the grants sent so far still stand.
+struct Confirm {
+  Id id = 0;
+};
+struct Release {
+  Id id = 0;
+  std::vector<std::string> leases;
+  bool writes_ended = false;
+};
+struct AskStatus {
+  Id id = 0;
+  std::vector<std::string> leases;
+};
+struct Leave {
+  Id id = 0;
+};
+struct RepairDisk {
+  Id id = 0;
+  uint32_t disk = 0;
+};
+
+struct Decision {
+  uint32_t index = 0;
+  uint64_t generation = 0;  // A grant, if above 0 and there is no error.
+  std::optional<Error> error;
+};
+struct Decisions {
+  Id id = 0;
+  uint64_t valid_us = 0;  // The time left until the host's expiry.
+  std::vector<Decision> decisions;
+};
+struct Confirmed {
+  Id id = 0;
+  uint64_t valid_us = 0;  // 0 once the host has expired.
+};
+// Ends a Release, Leave or RepairDisk, or refuses any request as a whole.
+struct Done {
+  Id id = 0;
+  std::optional<Error> error;
+};
+struct StatusReply {
+  Id id = 0;
+  Status status;
+};
+// The daemon serves this connection no more. Its leases stay held.
+struct Goodbye {
+  std::string reason;
+};
+
+// A message's place in its list is its type on the wire, so add only at the end.
+using Request =
+    std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk>;
+using Reply = std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply>;
+
+}  // namespace tenure::wire
