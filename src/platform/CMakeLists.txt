@@ -1,2 +1,4 @@
-add_library(platform STATIC alarm.cc event_loop.cc log.cc unix_socket.cc)
-target_link_libraries(platform PUBLIC base asio PRIVATE spdlog::spdlog)
+add_library(platform STATIC
+  alarm.cc buffer_pool.cc event_loop.cc log.cc nbd_address.cc nbd_disk.cc nbd_link.cc open_disk.cc
+  unix_socket.cc)
+target_link_libraries(platform PUBLIC base asio PRIVATE PkgConfig::nbd spdlog::spdlog)

@@ -1,3 +1,13 @@
 # The feeding rule and the device model, with no clock or socket.
 add_library(feeder STATIC device_model.cc feeder.cc)
 target_link_libraries(feeder PUBLIC base)
+
+add_library(watchdog STATIC
+  feeder_client.cc feeder_server.cc line_socket.cc linux_device.cc listener.cc messages.cc
+  stand_in_device.cc stand_in_server.cc state_file.cc)
+target_link_libraries(watchdog PUBLIC feeder platform)
+
+add_executable(tenure-watchdog main.cc)
+target_link_libraries(tenure-watchdog PRIVATE watchdog CLI11::CLI11)
+# One runs on every host, and has no use for libnbd.
+target_link_options(tenure-watchdog PRIVATE -Wl,--as-needed)

@@ -127,9 +127,8 @@ void Feeder::check(Time now) {
 }
 
 void Feeder::feed() {
-  const Result<Seconds> timeout = chosen_ == timeout_
-                                      ? device_.ping().map([&] { return timeout_; })
-                                      : device_.set_timeout(requests_.at(chosen_));
+  const Result<Seconds> timeout = chosen_ == timeout_ ? device_.ping().map([&] { return timeout_; })
+                                                      : device_.set_timeout(requests_.at(chosen_));
   if (!timeout && !promised_) return give_up(timeout.error());
   trouble_ = timeout ? "" : timeout.error();
   // A failed call may or may not have taken effect.

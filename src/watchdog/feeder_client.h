@@ -32,6 +32,7 @@ class FeederClient final : public Watchdog {
 
   Result<> reconnect();
   void ask(const std::string& request, Answered answered);
+  void fail_later(Answered answered);
   void on_answer(std::string_view line);
   void on_lost();
 

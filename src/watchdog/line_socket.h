@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <string>
 #include <string_view>
@@ -22,11 +23,14 @@ class LineSocket {
 
  private:
   void read();
+  // Returns false if a handler destroyed this.
+  bool deliver_lines();
 
   UnixSocket socket_;
   std::function<void(std::string_view)> on_line_;
   std::function<void()> on_end_;
-  std::shared_ptr<std::string> input_ = std::make_shared<std::string>();
+  std::array<char, kMostBytes> chunk_{};
+  std::string input_;
   Lifetime lifetime_;
 };
 

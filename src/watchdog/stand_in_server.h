@@ -9,6 +9,7 @@
 #include "watchdog/device_model.h"
 #include "watchdog/line_socket.h"
 #include "watchdog/listener.h"
+#include "watchdog/messages.h"
 
 namespace tenure {
 
@@ -35,15 +36,16 @@ class StandInServer {
                 const Options& options, std::function<void()> reset);
 
   void on_open(UnixSocket socket);
-  void on_request(std::string_view line);
+  std::string serve(const Command& command);
   void on_close();
-  Result<> publish();
+  void publish();
 
   std::string path_;
   double clock_rate_;
   Time start_;
   DeviceModel model_;
-  std::optional<bool> published_;
+  std::function<void()> reset_;
+  bool published_running_ = false;
   std::unique_ptr<LineSocket> opener_;
   Listener listener_;
   Alarm alarm_;

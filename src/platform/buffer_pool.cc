@@ -1,0 +1,42 @@
+#include "platform/buffer_pool.h"
+
+#include <malloc.h>
+
+#include <algorithm>
+
+#include "platform/clock.h"
+
+namespace tenure {
+namespace {
+
+constexpr size_t kLeastPooledBytes = 32 << 10;
+constexpr size_t kMostPoolBytes = 6 << 20;
+constexpr Duration kKeep = 1s;
+
+}  // namespace
+
+BufferPool::Bytes BufferPool::take(size_t size) {
+  if (size < kLeastPooledBytes) return std::make_shared<std::vector<uint8_t>>(size);
+  idle_.set(host_now() + kKeep);
+  const auto spare = std::ranges::find_if(buffers_, [&](const Bytes& buffer) {
+    return buffer.use_count() == 1 && buffer->capacity() >= size && buffer->capacity() <= 2 * size;
+  });
+  if (spare != buffers_.end()) {
+    buffers_.splice(buffers_.end(), buffers_, spare);
+    (*spare)->resize(size);
+    return *spare;
+  }
+  Bytes buffer = buffers_.emplace_back(std::make_shared<std::vector<uint8_t>>(size));
+  for (bytes_ += buffer->capacity(); bytes_ > kMostPoolBytes; buffers_.pop_front()) {
+    bytes_ -= buffers_.front()->capacity();
+  }
+  return buffer;
+}
+
+void BufferPool::empty() {
+  buffers_.clear();
+  bytes_ = 0;
+  malloc_trim(0);  // glibc would keep them.
+}
+
+}  // namespace tenure
