@@ -1,5 +1,7 @@
 #include "tenure/async_client.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstdlib>
 #include <ctime>
@@ -37,6 +39,12 @@ bool is_grant(const wire::Decision& decision) { return !decision.error; }
 
 class AsyncClient::Impl {
  public:
+  ~Impl() {
+    // A forked child's copy must not speak for its parent.
+    if (acquires_.empty() || getpid() != opened_by_) return;
+    send(wire::Abandon{{held_.begin(), held_.end()}});
+  }
+
   Result<> open(const std::string& path) {
     return wire::mark_this_process().and_then([&] { return channel_.open(path); }).and_then([&] {
       return channel_.send(wire::Hello{wire::kVersion});
@@ -213,6 +221,7 @@ class AsyncClient::Impl {
     while (!statuses_.empty()) fail_request(statuses_.begin()->first, error);
   }
 
+  pid_t opened_by_ = getpid();
   Channel channel_;
   std::optional<Error> broken_;
   wire::Id last_id_ = 0;

@@ -32,6 +32,7 @@ auto fields(OneOf<Cancel, Confirm, Leave> auto& v) { return std::tie(v.id); }
 auto fields(OneOf<Release> auto& v) { return std::tie(v.id, v.leases, v.writes_ended); }
 auto fields(OneOf<AskStatus> auto& v) { return std::tie(v.id, v.leases); }
 auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk); }
+auto fields(OneOf<Abandon> auto& v) { return std::tie(v.kept); }
 auto fields(OneOf<Decision> auto& v) { return std::tie(v.index, v.generation, v.error); }
 auto fields(OneOf<Decisions> auto& v) { return std::tie(v.id, v.valid_us, v.decisions); }
 auto fields(OneOf<Confirmed> auto& v) { return std::tie(v.id, v.valid_us); }

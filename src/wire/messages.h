@@ -54,6 +54,11 @@ struct RepairDisk {
   uint32_t disk = 0;
 };
 
+// The client is closing, and will never see the grants that are on their way.
+struct Abandon {
+  std::vector<std::string> kept;  // The leases that it does know of.
+};
+
 struct Decision {
   uint32_t index = 0;
   uint64_t generation = 0;  // A grant, if above 0 and there is no error.
@@ -84,7 +89,7 @@ struct Goodbye {
 
 // A message's place in its list is its type on the wire, so add only at the end.
 using Request =
-    std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk>;
+    std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk, Abandon>;
 using Reply = std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply>;
 
 }  // namespace tenure::wire

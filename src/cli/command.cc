@@ -1,0 +1,78 @@
+#include "cli/command.h"
+
+#include <CLI/CLI.hpp>
+#include <charconv>
+#include <cstdio>
+
+#include "base/printable.h"
+#include "base/time.h"
+#include "protocol/types.h"
+
+namespace tenure::cli {
+
+void with_daemon(CLI::App& command, Invocation& invocation, std::function<int(Client&)> action) {
+  const auto path = std::make_shared<std::string>(default_socket_path());
+  command.add_option("--socket", *path, "The daemon's socket")->capture_default_str();
+  command.callback([&invocation, path, action = std::move(action)] {
+    Expected<Client> client = Client::connect(*path);
+    invocation.exit_code = client ? action(*client) : report(client.error());
+  });
+}
+
+void refuse_dashes(const Invocation& invocation) {
+  if (!invocation.after_dashes.empty()) throw CLI::ExtrasError(invocation.after_dashes);
+}
+
+void allow_lease_names(CLI::App& command) {
+  command.allow_extras();
+  command.add_option("--lease", "A name that looks like an option, as in --lease=-a. Repeatable")
+      ->type_name("NAME")
+      ->take_all();
+}
+
+std::vector<std::string> lease_names(const CLI::App& command, std::vector<std::string> more) {
+  std::vector<std::string> names = command.remaining();
+  for (const std::string& name : names) {
+    if (name.starts_with('-')) throw CLI::ValidationError("unknown option " + name);
+  }
+  const auto& flagged = command.get_option("--lease")->results();
+  names.insert(names.end(), flagged.begin(), flagged.end());
+  names.insert(names.end(), more.begin(), more.end());
+  for (const std::string& name : names) {
+    const Result<> checked = check_lease_name(name);
+    if (!checked) throw CLI::ValidationError(checked.error());
+  }
+  return names;
+}
+
+std::chrono::microseconds parse_seconds(const std::string& option, const std::string& text) {
+  double seconds = 0;
+  const char* const end = text.data() + text.size();
+  const auto [last, error] = std::from_chars(text.data(), end, seconds);
+  if (error != std::errc() || last != end || !(seconds >= 0)) {
+    throw CLI::ValidationError(fmt::format("{} takes seconds, not \"{}\"", option, text));
+  }
+  return from_seconds(std::min(seconds, to_seconds(kWaitForever)));
+}
+
+void say(std::string_view message) {
+  std::fputs(fmt::format("tenure: {}\n", printable(message)).c_str(), stderr);
+}
+
+int report(const Error& error) {
+  say(error.message);
+  switch (error.code) {
+    case ErrorCode::kBusy:
+    case ErrorCode::kTimeout:
+      return kBusy;
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kDisconnected:
+      return kUnavailable;
+    case ErrorCode::kRefused:
+      return kRefused;
+    default:
+      return kFailed;
+  }
+}
+
+}  // namespace tenure::cli

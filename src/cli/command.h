@@ -1,0 +1,53 @@
+#pragma once
+
+// What the subcommands share.
+
+#include <CLI/App.hpp>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "tenure/client.h"
+
+namespace tenure::cli {
+
+enum ExitCode {
+  kOk = 0,
+  kFailed = 1,
+  kRefused = 2,
+  kUnavailable = 69,
+  kBusy = 75,
+  kCannotExecute = 126,
+  kNotFound = 127,
+};
+
+struct Invocation {
+  std::vector<std::string> after_dashes;  // The words after the first "--".
+  int exit_code = kOk;
+};
+
+// Each adds subcommands, whose callbacks set the exit code.
+void add_format(CLI::App& app, Invocation& invocation);
+void add_run_and_elect(CLI::App& app, Invocation& invocation);
+void add_status(CLI::App& app, Invocation& invocation);
+void add_disk_and_leave(CLI::App& app, Invocation& invocation);
+
+// Adds --socket, and makes the subcommand run `action` on a connection to it.
+void with_daemon(CLI::App& command, Invocation& invocation, std::function<int(Client&)> action);
+// For a subcommand that takes nothing after "--".
+void refuse_dashes(const Invocation& invocation);
+
+// Lets `command` take lease names. CLI11's own lists would split a name such as "[a,b]".
+void allow_lease_names(CLI::App& command);
+// These throw CLI11's errors for a bad name or number.
+std::vector<std::string> lease_names(const CLI::App& command, std::vector<std::string> more = {});
+std::chrono::microseconds parse_seconds(const std::string& option, const std::string& text);
+
+// Writes a line to stderr.
+void say(std::string_view message);
+// Says what is wrong, and returns its exit code.
+int report(const Error& error);
+
+}  // namespace tenure::cli

@@ -1,0 +1,84 @@
+#include "protocol/format.h"
+
+#include <CLI/CLI.hpp>
+
+#include "cli/command.h"
+#include "daemon/disk_list.h"
+
+namespace tenure::cli {
+namespace {
+
+struct Arguments {
+  std::vector<std::string> disks;
+  HostId hosts = 100;
+  uint32_t leases = 10000;
+  std::string profile = "default";
+  std::optional<std::string> renew;
+  std::optional<std::string> fence;
+  bool size_only = false;
+};
+
+Result<Timers> chosen_timers(const Arguments& arguments) {
+  if (!arguments.renew) return Timers::profile(arguments.profile);
+  return Timers::custom(parse_seconds("--renew", *arguments.renew),
+                        parse_seconds("--fence", *arguments.fence));
+}
+
+int format(const Arguments& arguments) {
+  const Result<Timers> timers = chosen_timers(arguments);
+  if (!timers) return report({ErrorCode::kRefused, timers.error()});
+  const FormatOptions options{*timers, arguments.hosts, arguments.leases};
+  if (arguments.size_only) {
+    fmt::print("{}\n", sectors_needed(options) * kSectorBytes);
+    return kOk;
+  }
+
+  EventLoop loop("tenure", LogLevel::kWarning);
+  const Result<DiskList> disks = DiskList::open(loop, arguments.disks);
+  if (!disks) return report({ErrorCode::kRefused, disks.error()});
+  const Result<> done = loop.complete(format_disks(loop.scheduler(), disks->pointers(), options));
+  if (!done) {
+    say(done.error());
+    return kFailed;
+  }
+  fmt::print("Formatted for {} hosts and {} leases: renewals every {} s, fence time {} s.\n",
+             options.hosts, options.leases, to_seconds(timers->renew), to_seconds(timers->fence));
+  return kOk;
+}
+
+HostId most_hosts() {
+  HostId hosts = kMaxHostIds;
+  while (host_ids_for(hosts) > kMaxHostIds) --hosts;
+  return hosts;
+}
+
+}  // namespace
+
+void add_format(CLI::App& app, Invocation& invocation) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *app.add_subcommand("format", "Make a new cluster on blank disks");
+  command.add_option("disk", arguments->disks, "1, 3 or 5 NBD URIs. Their order numbers them");
+  command.add_option("--hosts", arguments->hosts, "The most hosts that run at once")
+      ->check(CLI::Range(HostId{1}, most_hosts()))
+      ->capture_default_str();
+  command.add_option("--leases", arguments->leases, "The most lease names that will ever be used")
+      ->check(CLI::Range(1, 100'000'000))
+      ->capture_default_str();
+  auto* profile = command.add_option("--timers", arguments->profile, "default, fast or patient");
+  auto* renew = command.add_option("--renew", arguments->renew, "Seconds between renewals");
+  auto* fence = command.add_option("--fence", arguments->fence,
+                                   "Seconds from a host's last renewal to its reset");
+  renew->needs(fence)->excludes(profile);
+  fence->needs(renew);
+  command.add_flag("--size", arguments->size_only, "Only print the bytes that each disk needs");
+  command.footer(
+      "Examples:\n"
+      "  tenure format --size --hosts 800 --leases 60000\n"
+      "  tenure format nbd://array-a nbd://array-b nbd://array-c --hosts 800 --leases 60000");
+  command.callback([&invocation, arguments] {
+    refuse_dashes(invocation);
+    invocation.exit_code = format(*arguments);
+  });
+}
+
+}  // namespace tenure::cli

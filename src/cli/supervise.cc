@@ -1,0 +1,90 @@
+#include "cli/supervise.h"
+
+#include <spawn.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "cli/command.h"
+
+namespace tenure::cli {
+namespace {
+
+// Returns 0 or an errno.
+int spawn(std::vector<std::string>& command, const sigset_t& mask, pid_t& child) {
+  std::vector<char*> argv;
+  argv.reserve(command.size() + 1);
+  for (std::string& word : command) argv.push_back(word.data());
+  argv.push_back(nullptr);
+
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setsigmask(&attributes, &mask);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
+  const int error = posix_spawnp(&child, argv[0], nullptr, &attributes, argv.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  return error;
+}
+
+// Collects the processes that have ended, and returns whether any is left.
+bool reap(std::optional<pid_t>& command, Ending& ending) {
+  for (;;) {
+    int status = 0;
+    const pid_t ended = waitpid(-1, &status, WNOHANG | __WALL);
+    if (ended <= 0) return ended == 0;
+    // Only a process that succeeded is taken to have waited for its writes.
+    if (status != 0) ending.writes = Writes::kAborted;
+    if (ended != command) continue;
+    ending.exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
+    command.reset();
+  }
+}
+
+// The terminal sends these to the whole process group, so the command has them already.
+bool from_keyboard(const siginfo_t& signal, pid_t command) {
+  return signal.si_code == SI_KERNEL && (signal.si_signo == SIGINT || signal.si_signo == SIGQUIT) &&
+         getpgid(command) == getpgrp();
+}
+
+}  // namespace
+
+Ending supervise(std::vector<std::string> command) {
+  // Orphans become our children, wherever they go.
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+  std::signal(SIGCHLD, SIG_DFL);
+  sigset_t awaited;
+  sigset_t before;
+  sigemptyset(&awaited);
+  for (const int signal : {SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM}) {
+    sigaddset(&awaited, signal);
+  }
+  sigprocmask(SIG_BLOCK, &awaited, &before);
+
+  std::optional<pid_t> child = 0;
+  if (const int error = spawn(command, before, *child); error != 0) {
+    say(fmt::format("cannot run {}: {}", command[0], std::strerror(error)));
+    return {error == ENOENT ? kNotFound : kCannotExecute};
+  }
+  std::signal(SIGPIPE, SIG_IGN);
+
+  Ending ending;
+  bool told = false;
+  while (reap(child, ending)) {
+    if (!child && !std::exchange(told, true)) {
+      say("the command has ended; waiting for the processes that it left running");
+    }
+    siginfo_t signal{};
+    if (sigwaitinfo(&awaited, &signal) < 0 || signal.si_signo == SIGCHLD) continue;
+    if (!child) {
+      ending.left_running = true;
+      break;
+    }
+    if (!from_keyboard(signal, *child)) kill(*child, signal.si_signo);
+  }
+  return ending;
+}
+
+}  // namespace tenure::cli

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "daemon/turns.h"
+#include "platform/lifetime.h"
+#include "platform/unix_socket.h"
+#include "wire/codec.h"
+
+namespace tenure {
+
+// The daemon's end of a client's socket. Its handlers must not destroy it.
+class Connection {
+ public:
+  // A client that leaves more than this unread is dismissed.
+  static constexpr size_t kMaxUnreadBytes = 8 << 20;
+
+  struct Handlers {
+    std::function<void(wire::Request&)> request;
+    // No more requests will come. `fault` is empty if the client simply closed.
+    std::function<void(const std::string& fault)> ended;
+    // After `ended`: no process has the other end of the socket any more.
+    std::function<void()> hung_up;
+  };
+
+  Connection(UnixSocket socket, Turns& turns, Handlers handlers);
+
+  // Never runs a handler.
+  void send(const wire::Reply& reply);
+  // Says goodbye, and ignores the client from now on. The socket stays open, so that it still
+  // shows when the client has hung up.
+  void dismiss(const std::string& why);
+
+ private:
+  void step();
+  void read();
+  void write();
+  void end(const std::string& fault);
+  void await_hang_up();
+
+  UnixSocket socket_;
+  Turns& turns_;
+  Handlers handlers_;
+  wire::Decoder<wire::Request> input_;
+  std::string output_;
+  size_t sent_ = 0;
+  bool ended_ = false;
+  bool dismissed_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace tenure

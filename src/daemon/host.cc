@@ -1,0 +1,76 @@
+#include "daemon/host.h"
+
+#include "daemon/translate.h"
+
+namespace tenure {
+
+Host::Host(EventLoop& loop, const std::vector<Disk*>& disks, Watchdog& watchdog, NodeConfig config,
+           const EventFile& events, Handlers handlers)
+    : loop_(loop),
+      events_(events),
+      handlers_(std::move(handlers)),
+      name_(config.host_name),
+      node_(loop.scheduler(), disks, watchdog, std::move(config), node_events()) {}
+
+NodeEvents Host::node_events() {
+  const auto expire = [this] {
+    expired_ = true;
+    handlers_.expired();
+    events_.write("expired");
+  };
+  return {.joined = [this](HostId id) { events_.write("joined", id); },
+          .expired = expire,
+          .failed = [this](const std::string& why) { handlers_.ended(failure("{}", why)); }};
+}
+
+Duration Host::time_left() {
+  if (!node_.live()) return {};
+  return std::max(node_.expiry() - loop_.now(), Duration());
+}
+
+Result<> Host::leave(std::function<void()> done) {
+  if (leaving_) return failure("this host is already leaving");
+  const Result<> started = node_.leave([this, done = std::move(done)] {
+    events_.write("left");
+    done();
+    handlers_.ended({});
+  });
+  leaving_ = started.has_value();
+  return started;
+}
+
+Result<> Host::open_report() {
+  if (open_reports_ == kMaxOpenReports) {
+    return failure("{} status and repair requests are open, which is the limit", kMaxOpenReports);
+  }
+  ++open_reports_;
+  return {};
+}
+
+Result<> Host::status(std::vector<std::string> leases, std::function<void(Status)> done) {
+  for (const std::string& lease : leases) {
+    if (Result<> checked = check_lease_name(lease); !checked) return checked;
+  }
+  return open_report().map([&] {
+    node_.status(std::move(leases), [this, done = std::move(done)](ClusterStatus cluster) {
+      --open_reports_;
+      Status status = to_client(std::move(cluster));
+      status.host_name = name_;
+      status.state = status.host_id ? "joined" : "joining";
+      if (leaving_) status.state = "leaving";
+      if (expired_) status.state = "expired";
+      done(std::move(status));
+    });
+  });
+}
+
+Result<> Host::repair_disk(size_t disk, std::function<void(Result<>)> done) {
+  return open_report().map([&] {
+    node_.repair_disk(disk, [this, done = std::move(done)](Result<> repaired) {
+      --open_reports_;
+      done(std::move(repaired));
+    });
+  });
+}
+
+}  // namespace tenure

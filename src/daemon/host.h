@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "daemon/event_file.h"
+#include "platform/event_loop.h"
+#include "protocol/node.h"
+#include "tenure/types.h"
+
+namespace tenure {
+
+// This host's life in the cluster, from joining to leaving or expiry.
+class Host {
+ public:
+  struct Handlers {
+    std::function<void()> expired;
+    // The host has left, or cannot join. Nothing is held.
+    std::function<void(Result<>)> ended;
+  };
+
+  // Each one reads the disks, which renewals need too.
+  static constexpr size_t kMaxOpenReports = 64;
+
+  Host(EventLoop& loop, const std::vector<Disk*>& disks, Watchdog& watchdog, NodeConfig config,
+       const EventFile& events, Handlers handlers);
+
+  Node& node() { return node_; }
+  bool expired() const { return expired_; }
+  // How long a grant is sure to stand, from now. Zero without a live ID.
+  Duration time_left();
+
+  Result<> leave(std::function<void()> done);
+  Result<> status(std::vector<std::string> leases, std::function<void(Status)> done);
+  Result<> repair_disk(size_t disk, std::function<void(Result<>)> done);
+
+ private:
+  NodeEvents node_events();
+  Result<> open_report();
+
+  EventLoop& loop_;
+  const EventFile& events_;
+  Handlers handlers_;
+  std::string name_;
+  bool expired_ = false;
+  bool leaving_ = false;
+  size_t open_reports_ = 0;
+  Node node_;
+};
+
+}  // namespace tenure

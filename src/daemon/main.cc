@@ -1,0 +1,144 @@
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <CLI/CLI.hpp>
+#include <asio/ip/host_name.hpp>
+#include <asio/signal_set.hpp>
+#include <csignal>
+#include <cstring>
+
+#include "daemon/disk_list.h"
+#include "daemon/server.h"
+#include "tenure/async_client.h"
+#include "watchdog/feeder_client.h"
+
+namespace tenure {
+namespace {
+
+struct Options {
+  std::vector<std::string> disks;
+  std::string socket = default_socket_path();
+  std::string watchdog = "/run/tenure/watchdog.sock";
+  NodeConfig node{.host_name = asio::ip::host_name()};
+  std::string log_level = "info";
+  std::string events;
+};
+
+std::map<std::string, LogLevel> log_levels() {
+  return {{"debug", LogLevel::kDebug},
+          {"info", LogLevel::kInfo},
+          {"warning", LogLevel::kWarning},
+          {"error", LogLevel::kError}};
+}
+
+void describe(CLI::App& app, Options& options) {
+  app.set_version_flag("--version", TENURE_VERSION);
+  app.add_option("disk", options.disks, "NBD URIs, in the order given to tenure format")
+      ->required();
+  app.add_option("--socket", options.socket, "Where clients connect")->capture_default_str();
+  app.add_option("--watchdog", options.watchdog, "The socket of tenure-watchdog")
+      ->capture_default_str();
+  app.add_option("--name", options.node.host_name, "The name that other hosts see")
+      ->capture_default_str();
+  app.add_option("--host-id", options.node.host_id, "The host ID to claim (default: any free one)")
+      ->check(CLI::Range(HostId{1}, kMaxHostIds));
+  app.add_option("--log-level", options.log_level, "The least that is logged to stderr")
+      ->check(CLI::IsMember(log_levels()))
+      ->capture_default_str();
+  app.add_option("--events", options.events, "Append listening, joined, expired and left as JSON");
+  app.footer(
+      "Example:\n"
+      "  tenured nbd://array-a nbd://array-b nbd://array-c\n\n"
+      "SIGTERM leaves the cluster, unless leases are held.\n"
+      "Exit status: 0 after leaving, 1 if it cannot start or join, 2 for bad options.");
+}
+
+// The lock lasts until the process ends. Unlinking its file would let two daemons each lock one.
+Result<> lock_socket(const std::string& socket) {
+  const std::string path = socket + ".lock";
+  const int file = open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+  if (file >= 0 && flock(file, LOCK_EX | LOCK_NB) == 0) return {};
+  if (errno == EWOULDBLOCK) return failure("another tenured already serves {}", socket);
+  return failure("cannot lock {}: {}", path, std::strerror(errno));
+}
+
+class Daemon {
+ public:
+  Daemon(EventLoop& loop, const DiskList& disks, Watchdog& watchdog, const NodeConfig& config,
+         const EventFile& events, UnixAcceptor acceptor)
+      : loop_(loop),
+        host_(loop, disks.pointers(), watchdog, config, events,
+              {.expired = [this] { server_.stop_holders(); },
+               .ended = [this](Result<> outcome) { end(std::move(outcome)); }}),
+        server_(loop, host_, std::move(acceptor)) {
+    await_signal();
+    events.write("listening");
+  }
+
+  Result<> run() {
+    loop_.run();
+    return outcome_;
+  }
+
+ private:
+  void await_signal() {
+    signals_.async_wait([this](const asio::error_code& error, int) {
+      if (error) return;
+      if (const Result<> leaving = host_.leave([] {}); !leaving) {
+        loop_.scheduler().log(LogLevel::kWarning, "refusing to stop: {}", leaving.error());
+      }
+      await_signal();
+    });
+  }
+
+  void end(Result<> outcome) {
+    server_.dismiss_all(outcome ? "this host has left the cluster" : outcome.error());
+    outcome_ = std::move(outcome);
+    loop_.stop();
+  }
+
+  EventLoop& loop_;
+  Host host_;
+  Server server_;
+  asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT};
+  Result<> outcome_;
+};
+
+Result<> serve(EventLoop& loop, const Options& options) {
+  if (Result<> named = check_host_name(options.node.host_name); !named) return named;
+  const auto disks = DiskList::open(loop, options.disks);
+  if (!disks) return failure("{}", disks.error());
+  const auto watchdog = FeederClient::connect(loop, options.watchdog);
+  if (!watchdog) return failure("refusing to run without a watchdog: {}", watchdog.error());
+  if (Result<> locked = lock_socket(options.socket); !locked) return locked;
+  EventFile events;
+  if (!options.events.empty()) {
+    if (Result<> opened = events.open(options.events); !opened) return opened;
+  }
+  auto acceptor = listen_unix(loop.io(), options.socket, 0660);
+  if (!acceptor) return failure("{}", acceptor.error());
+  return Daemon(loop, *disks, **watchdog, options.node, events, std::move(*acceptor)).run();
+}
+
+}  // namespace
+}  // namespace tenure
+
+int main(int argc, char** argv) {
+  using namespace tenure;
+  Options options;
+  CLI::App app("Holds this host's ID and leases, and serves its clients.", "tenured");
+  describe(app, options);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+  // Dying of either would reset the host.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGHUP, SIG_IGN);
+
+  EventLoop loop("tenured", log_levels().at(options.log_level));
+  const Result<> served = serve(loop, options);
+  if (!served) loop.log(LogLevel::kError, served.error());
+  return served ? 0 : 1;
+}

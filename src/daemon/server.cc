@@ -1,0 +1,58 @@
+#include "daemon/server.h"
+
+#include <sys/resource.h>
+#include <sys/socket.h>
+
+namespace tenure {
+namespace {
+
+// Clients must never take the descriptors that reconnecting to a disk needs.
+size_t make_room_for_sessions() {
+  constexpr size_t kMostSessions = 2 * kMaxLeasesPerHost;
+  constexpr size_t kOwnDescriptors = 64;
+  constexpr size_t kDescriptorsPerSession = 3;  // Its socket, its process and one survivor.
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+  const size_t spare = std::max<size_t>(files.rlim_max, kOwnDescriptors) - kOwnDescriptors;
+  return std::min(spare / kDescriptorsPerSession, kMostSessions);
+}
+
+void turn_away(UnixSocket& socket, const std::string& why) {
+  std::string goodbye;
+  wire::encode(wire::Goodbye{why}, goodbye);
+  send(socket.native_handle(), goodbye.data(), goodbye.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+}  // namespace
+
+Server::Server(EventLoop& loop, Host& host, UnixAcceptor acceptor)
+    : loop_(loop),
+      host_(host),
+      max_sessions_(make_room_for_sessions()),
+      listener_(loop.io(), std::move(acceptor), [this](UnixSocket socket) {
+        if (const Result<> admitted = admit(socket); !admitted) turn_away(socket, admitted.error());
+      }) {}
+
+Result<> Server::admit(UnixSocket& socket) {
+  if (sessions_.size() >= max_sessions_) {
+    return failure("{} clients are connected, which is the limit", max_sessions_);
+  }
+  auto peer = Peer::of_socket(loop_, census_, socket.native_handle());
+  if (!peer) return failure("{}", peer.error());
+  const uint64_t key = ++last_session_;
+  const auto finished = [this, key] { turns_.add([this, key] { sessions_.erase(key); }); };
+  sessions_.try_emplace(key, loop_, host_, turns_, std::move(socket), std::move(*peer), finished);
+  return {};
+}
+
+void Server::stop_holders() {
+  for (auto& [key, session] : sessions_) session.stop_holder();
+}
+
+void Server::dismiss_all(const std::string& why) {
+  for (auto& [key, session] : sessions_) session.dismiss(why);
+}
+
+}  // namespace tenure

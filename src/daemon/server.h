@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "daemon/census.h"
+#include "daemon/host.h"
+#include "daemon/session.h"
+#include "daemon/turns.h"
+#include "watchdog/listener.h"
+
+namespace tenure {
+
+// Accepts clients, and keeps a session for each.
+class Server {
+ public:
+  Server(EventLoop& loop, Host& host, UnixAcceptor acceptor);
+
+  void stop_holders();
+  void dismiss_all(const std::string& why);
+
+ private:
+  Result<> admit(UnixSocket& socket);
+
+  EventLoop& loop_;
+  Host& host_;
+  size_t max_sessions_;
+  Turns turns_{loop_.io()};
+  Census census_{loop_, turns_};
+  uint64_t last_session_ = 0;
+  std::map<uint64_t, Session> sessions_;
+  Listener listener_;
+};
+
+}  // namespace tenure

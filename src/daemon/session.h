@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <unordered_set>
+#include <vector>
+
+#include "daemon/connection.h"
+#include "daemon/host.h"
+#include "daemon/peer.h"
+
+namespace tenure {
+
+// One client's requests and leases. It outlives the client's use of the socket for as long as any
+// of the client's processes could write.
+class Session {
+ public:
+  static constexpr size_t kMaxOpenLeases = 16384;
+
+  // `finished` runs when nothing is held and no request can come. It must not destroy the session.
+  Session(EventLoop& loop, Host& host, Turns& turns, UnixSocket socket, std::unique_ptr<Peer> peer,
+          std::function<void()> finished);
+
+  // The host has expired.
+  void stop_holder();
+  void dismiss(const std::string& why);
+
+ private:
+  struct OpenAcquire {
+    std::map<uint32_t, Node::RequestId> undecided;  // By place in the call.
+    std::vector<wire::Decision> unsent;
+  };
+
+  void on_request(wire::Request& request);
+  void on_ended(const std::string& fault);
+  void on_holder_gone();
+
+  void handle(wire::Hello& hello);
+  void handle(wire::Acquire& request);
+  void handle(wire::Cancel& request);
+  void handle(wire::Confirm& request);
+  void handle(wire::Release& request);
+  void handle(wire::AskStatus& request);
+  void handle(wire::Leave& request);
+  void handle(wire::RepairDisk& request);
+  void handle(wire::Abandon& request);
+
+  void on_decided(wire::Id id, uint32_t index, const std::string& lease, AcquireResult result);
+  void end_undecided(wire::Id id, const Error& error);
+  void end_all_undecided(const Error& error);
+  void queue(wire::Id id, wire::Decision decision);
+  void send_decisions(wire::Id id);
+  void release_unasked(const std::string& lease, ImageWrites writes);
+  void refuse_if_failed(wire::Id id, const Result<>& result);
+  Result<> check_privileged() const;
+
+  EventLoop& loop_;
+  Host& host_;
+  Turns& turns_;
+  std::unique_ptr<Peer> peer_;
+  std::function<void()> finished_;
+  bool greeted_ = false;
+  std::map<wire::Id, OpenAcquire> acquires_;
+  size_t open_leases_ = 0;
+  std::unordered_set<std::string> held_;
+  Connection connection_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tenure

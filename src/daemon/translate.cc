@@ -1,0 +1,88 @@
+#include "daemon/translate.h"
+
+namespace tenure {
+namespace {
+
+std::optional<LeaseHolder> to_client(std::optional<Holder> holder) {
+  if (!holder) return std::nullopt;
+  return LeaseHolder{std::move(holder->host_name), holder->id, holder->epoch, holder->generation};
+}
+
+ErrorCode code_of(AcquireResult::Outcome outcome) {
+  switch (outcome) {
+    case AcquireResult::Outcome::kBusy:
+      return ErrorCode::kBusy;
+    case AcquireResult::Outcome::kTimeout:
+      return ErrorCode::kTimeout;
+    case AcquireResult::Outcome::kRefused:
+      return ErrorCode::kRefused;
+    default:
+      return ErrorCode::kUnavailable;
+  }
+}
+
+const char* name_of(DiskStatus::State state) {
+  switch (state) {
+    case DiskStatus::State::kOk:
+      return "ok";
+    case DiskStatus::State::kUnreachable:
+      return "unreachable";
+    case DiskStatus::State::kUnverified:
+      return "unverified";
+    case DiskStatus::State::kStale:
+      return "stale";
+    case DiskStatus::State::kEmpty:
+      return "empty";
+    case DiskStatus::State::kForeign:
+      return "foreign";
+  }
+}
+
+const char* name_of(HostStatus::State state) {
+  switch (state) {
+    case HostStatus::State::kLive:
+      return "live";
+    case HostStatus::State::kLeft:
+      return "left";
+    case HostStatus::State::kDead:
+      return "dead";
+  }
+}
+
+}  // namespace
+
+Result<AcquireRequest> to_protocol(const LeaseRequest& lease, Duration wait) {
+  AcquireRequest request{.lease = lease.name, .wait = wait};
+  if (!lease.image_disks) return request;
+  request.image_disks.emplace();
+  for (const uint32_t disk : *lease.image_disks) {
+    if (disk >= kMaxDisks) return failure("there is no disk {}", disk);
+    request.image_disks->set(disk);
+  }
+  return request;
+}
+
+Error to_error(AcquireResult result) {
+  return {code_of(result.outcome), std::move(result.reason), to_client(std::move(result.holder))};
+}
+
+Status to_client(ClusterStatus cluster) {
+  Status status{.host_id = cluster.own_id, .host_ids = cluster.host_ids};
+  if (const auto& timers = cluster.timers) {
+    status.timers = {to_seconds(timers->renew), to_seconds(timers->expiry),
+                     to_seconds(timers->fence)};
+  }
+  for (DiskStatus& disk : cluster.disks) {
+    status.disks.push_back({std::move(disk.address), name_of(disk.state), std::move(disk.detail)});
+  }
+  for (HostStatus& host : cluster.hosts) {
+    status.hosts.push_back({host.id, host.epoch, std::move(host.name), name_of(host.state)});
+  }
+  for (LeaseStatus& lease : cluster.leases) {
+    status.leases.push_back({std::move(lease.lease), to_client(std::move(lease.holder))});
+  }
+  status.problem = std::move(cluster.problem);
+  return status;
+}
+
+}  // namespace tenure

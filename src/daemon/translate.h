@@ -1,0 +1,19 @@
+#pragma once
+
+// Between the protocol's values and the client library's.
+
+#include "base/result.h"
+#include "protocol/api.h"
+#include "tenure/types.h"
+
+namespace tenure {
+
+Result<AcquireRequest> to_protocol(const LeaseRequest& lease, Duration wait);
+
+// For any outcome but a grant.
+Error to_error(AcquireResult result);
+
+// Leaves the host's own name and state empty.
+Status to_client(ClusterStatus cluster);
+
+}  // namespace tenure
