@@ -86,7 +86,7 @@ class Scheduler {
 // A condition variable for coroutines. Waiters must check their condition again.
 class Signal {
  public:
-  explicit Signal(Scheduler& scheduler) : scheduler_(scheduler) {}
+  Signal(Scheduler& scheduler) : scheduler_(scheduler) {}
   Signal(const Signal&) = delete;
   ~Signal();
 
@@ -111,6 +111,41 @@ class Signal {
   Scheduler& scheduler_;
   std::list<Wait*> waiters_;
 };
+
+// Carries a callback's result to a coroutine. Share it, as the coroutine may be cancelled first.
+template <typename T>
+class Answer {
+ public:
+  Answer(Scheduler& scheduler) : arrived_(scheduler) {}
+
+  void set(T value) {
+    value_.emplace(std::move(value));
+    arrived_.notify();
+  }
+
+  Task<T> get() {
+    if (!value_) co_await arrived_.wait();
+    co_return std::move(*value_);
+  }
+
+ private:
+  std::optional<T> value_;
+  Signal arrived_;
+};
+
+// Runs `task`, and cancels it if it has not ended by the deadline.
+template <typename T>
+Task<std::optional<T>> with_deadline(Scheduler& scheduler, Time deadline, Task<T> task) {
+  std::optional<T> result;
+  Signal ended(scheduler);
+  Task<> runner = [](Task<T> task, std::optional<T>& result, Signal& ended) -> Task<> {
+    result.emplace(co_await task);
+    ended.notify();
+  }(std::move(task), result, ended);
+  runner.start();
+  if (!result) co_await ended.wait(deadline);
+  co_return std::move(result);
+}
 
 // Owns background tasks, and cancels them when destroyed. Declare it after all that they use.
 class Tasks {

@@ -51,6 +51,8 @@ class Node {
 
   // Whether this host has an ID that has not expired, by the clock as it reads now.
   bool live() const;
+  // The local expiry as it stands, or kLongAgo if the host is not live.
+  Time expiry() const;
 
   // Gives up the host ID and disarms the watchdog. Refused while leases are held, or after expiry.
   // Waiting requests end as unavailable.

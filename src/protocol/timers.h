@@ -11,6 +11,10 @@ namespace tenure {
 inline constexpr Duration kDrain = 2s;
 inline constexpr Duration kDrainGap = 500ms;
 
+// What to add to a wait so that it is long enough by every clock. Clocks may differ by 0.1%, and
+// this allows 0.25%.
+constexpr Duration drift_allowance(Duration wait) { return wait / 400; }
+
 // Chosen once, at format time. `expiry` and `fence` count from when the last renewal that a
 // majority acknowledged was first sent.
 struct Timers {
@@ -27,9 +31,8 @@ struct Timers {
 
   Result<> check() const;
 
-  // How long an observer waits to be sure that `fence` has passed on another host. Clocks may
-  // differ by 0.1%, and this allows 0.25%.
-  Duration fence_with_drift() const { return fence + fence / 400; }
+  // How long an observer waits to be sure that `fence` has passed on another host.
+  Duration fence_with_drift() const { return fence + drift_allowance(fence); }
 
   bool operator==(const Timers&) const = default;
 };

@@ -13,6 +13,7 @@ using Epoch = uint32_t;       // Counts the claims of one host ID, from 1.
 using Generation = uint64_t;  // Rises with each grant of a lease, and may skip.
 
 inline constexpr size_t kMaxDisks = 5;
+inline constexpr HostId kMaxHosts = 3000;
 inline constexpr HostId kMaxHostIds = 4000;
 inline constexpr size_t kMaxLeaseNameBytes = 255;
 inline constexpr size_t kMaxHostNameBytes = 64;

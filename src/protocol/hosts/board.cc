@@ -1,0 +1,85 @@
+#include "protocol/hosts/board.h"
+
+namespace tenure {
+
+Board::Board(Disks& disks)
+    : disks_(disks),
+      pages_(page_of(disks.layout().host_ids) + 1),
+      retired_at_(pages_.size() * Layout::kNoticesPerPage + 1, kLongAgo) {
+  for (size_t place = 0; place < disks.size(); ++place) tasks_.spawn(write_due(place));
+}
+
+bool Board::learn(HostId id, const Notice& notice) {
+  Notice& known = pages_[page_of(id)].notices[(id - 1) % Layout::kNoticesPerPage];
+  const Notice before = known;
+  known.merge(notice);
+  if (known.retired > before.retired) retired_at_[id] = disks_.scheduler().now();
+  return known != before;
+}
+
+bool Board::absorb(const Reading& reading) {
+  bool news = false;
+  for (size_t index = 0; index < pages_.size(); ++index) {
+    if (reading.range().contains(disks_.layout().board().first + index)) {
+      news |= absorb_page(reading, index);
+    }
+  }
+  return news;
+}
+
+bool Board::absorb_page(const Reading& reading, size_t index) {
+  const SectorNo sector = disks_.layout().board().first + index;
+  Page& page = pages_[index];
+  std::array<std::optional<NoticePage>, kMaxDisks> copies;
+  bool news = false;
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    if (!reading.intact(sector)[place]) continue;
+    const NoticePage& copy = copies[place].emplace(decode_notices(reading.copy(place, sector)));
+    if (copy == page.notices) continue;
+    for (size_t i = 0; i < copy.size(); ++i) news |= learn(index * copy.size() + i + 1, copy[i]);
+  }
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    if (reading.answered()[place]) page.lacking[place] = copies[place] != page.notices;
+  }
+  return news;
+}
+
+void Board::post(HostId id, const Notice& notice) {
+  learn(id, notice);
+  pages_[page_of(id)].due = due_ = disks_.all();
+  posted_.notify();
+}
+
+void Board::mend() {
+  for (Page& page : pages_) {
+    page.due |= page.lacking;
+    due_ |= page.lacking;
+  }
+  if (due_.any()) posted_.notify();
+}
+
+std::vector<Extent> Board::take_due(size_t place) {
+  std::vector<Extent> extents;
+  for (size_t index = 0; index < pages_.size(); ++index) {
+    Page& page = pages_[index];
+    if (!page.due[place]) continue;
+    page.due[place] = page.lacking[place] = false;
+    ExtentBuilder out(disks_.cluster().id, disks_.layout().board().first + index);
+    encode_notices(page.notices, out);
+    extents.push_back(out.finish());
+  }
+  due_[place] = false;
+  return extents;
+}
+
+// A write that fails is not retried: the next look at the page shows whether it is still needed.
+Task<> Board::write_due(size_t place) {
+  Link& link = disks_[place];
+  for (;;) {
+    co_await posted_.until([&] { return due_[place]; });
+    co_await disks_.changed().until([&] { return link.writable(); });
+    co_await link.write(take_due(place));
+  }
+}
+
+}  // namespace tenure

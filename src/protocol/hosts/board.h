@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/layout/notices.h"
+#include "protocol/storage/disks.h"
+#include "protocol/storage/reading.h"
+
+namespace tenure {
+
+// The verdicts that hosts share, so that few need to watch a death for themselves.
+// Any one disk's copy is believed, and copies are merged, so no majority is needed.
+class Board {
+ public:
+  explicit Board(Disks& disks);
+
+  const Notice& operator[](HostId id) const {
+    return pages_[page_of(id)].notices[(id - 1) % Layout::kNoticesPerPage];
+  }
+  // When this host learned that the ID's retired epoch had ended.
+  Time retired_at(HostId id) const { return retired_at_[id]; }
+
+  // Adds to what this host knows. Returns whether any of it was news.
+  bool learn(HostId id, const Notice& notice);
+  bool absorb(const Reading& reading);
+
+  // Learns it, and tells the disks.
+  void post(HostId id, const Notice& notice);
+  // Rewrites the pages that were last seen to lack something known here.
+  void mend();
+
+ private:
+  struct Page {
+    NoticePage notices;
+    DiskSet lacking;
+    DiskSet due;
+  };
+
+  static size_t page_of(HostId id) { return (id - 1) / Layout::kNoticesPerPage; }
+  bool absorb_page(const Reading& reading, size_t index);
+  std::vector<Extent> take_due(size_t place);
+  Task<> write_due(size_t place);
+
+  Disks& disks_;
+  std::vector<Page> pages_;
+  std::vector<Time> retired_at_;
+  DiskSet due_;
+  Signal posted_{disks_.scheduler()};
+  Tasks tasks_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,98 @@
+#include "protocol/hosts/claim.h"
+
+namespace tenure {
+namespace {
+
+// Lamport's splitter, run on each disk. Of those who find the door open, only the last to have
+// written its nonce can read it back, and whoever writes a nonce after that finds the door closed.
+class Claim {
+ public:
+  Claim(Disks& disks, Roster& roster, HostId id, Epoch epoch)
+      : disks_(disks),
+        roster_(roster),
+        scheduler_(disks.scheduler()),
+        id_(id),
+        from_(roster.newest_epoch(id) < epoch ? From::kMajority : From::kAll),
+        door_{epoch, 0},
+        nonce_{epoch, scheduler_.random()} {}
+
+  Task<bool> run(Time deadline) {
+    const Time began = scheduler_.now();
+    tasks_.spawn(contend());
+    co_await progress_.until([this] { return won() || !disks_.is_majority(~lost_ & disks_.all()); },
+                             deadline);
+    // A door that is closed on every disk stays closed when one disk is lost.
+    const Time now = scheduler_.now();
+    co_await progress_.until([this] { return (won_ | lost_) == disks_.all(); },
+                             std::min(deadline, now + (now - began) + 10ms));
+    co_return won();
+  }
+
+ private:
+  bool won() const { return disks_.is_majority(won_); }
+
+  Task<> contend() {
+    const SectorNo door = disks_.layout().door(id_);
+    const Reading reading = co_await roster_.read({door}, from_);
+    const DiskSet open = disks_.where([&](size_t d) {
+      return reading.intact(door)[d] && stamp_of(reading.copy(d, door)).epoch < door_.epoch;
+    });
+    // Having seen it open while armed, we are reset within a fence time of its closing.
+    if (!disks_.is_majority(open) || roster_.record(id_).stamp.epoch >= door_.epoch) {
+      scheduler_.reached("claim: the door was closed");
+      lost_ = disks_.all();
+      progress_.notify();
+      co_return;
+    }
+    for (size_t place = 0; place < disks_.size(); ++place) tasks_.spawn(contend_on(place));
+  }
+
+  Task<> contend_on(size_t place) {
+    const bool won = roster_.drained(id_)[place] && co_await split(disks_[place]);
+    (won ? won_ : lost_).set(place);
+    progress_.notify();
+  }
+
+  Task<bool> split(Link& link) {
+    const SectorNo nonce = disks_.layout().nonce(id_);
+    const SectorNo door = disks_.layout().door(id_);
+    const uint64_t session = link.session();
+    if (!co_await write(link, nonce, nonce_)) co_return false;
+    const std::optional<Stamp> found = co_await read(link, door);
+    if (!found || found->epoch >= door_.epoch) co_return false;
+    if (!co_await write(link, door, door_)) co_return false;
+    co_return co_await read(link, nonce) == nonce_&& link.session() == session;
+  }
+
+  Task<bool> write(Link& link, SectorNo sector, Stamp stamp) {
+    return link.write({ExtentBuilder(disks_.cluster().id, sector).begin_sector(stamp).finish()});
+  }
+
+  Task<std::optional<Stamp>> read(Link& link, SectorNo sector) {
+    const Buffer data = co_await link.read({sector});
+    if (!data || !is_intact(sector_at(*data, 0), disks_.cluster().id, sector))
+      co_return std::nullopt;
+    co_return stamp_of(sector_at(*data, 0));
+  }
+
+  Disks& disks_;
+  Roster& roster_;
+  Scheduler& scheduler_;
+  const HostId id_;
+  const From from_;  // All, if a failed claim has closed the door on some disk.
+  const Stamp door_;
+  const Stamp nonce_;
+  DiskSet won_;
+  DiskSet lost_;
+  Signal progress_{scheduler_};
+  Tasks tasks_;
+};
+
+}  // namespace
+
+Task<bool> claim(Disks& disks, Roster& roster, HostId id, Epoch epoch, Time deadline) {
+  Claim claim(disks, roster, id, epoch);
+  co_return co_await claim.run(deadline);
+}
+
+}  // namespace tenure

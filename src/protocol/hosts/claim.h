@@ -1,0 +1,13 @@
+#pragma once
+
+#include "protocol/hosts/roster.h"
+
+namespace tenure {
+
+// Tries for `epoch` of a host ID, whose previous epoch is retired. At most one claimant ever wins.
+//
+// The watchdog must be armed from before the call until this host has joined, or has let go of its
+// writes: that bounds how late a claimant's write can land.
+Task<bool> claim(Disks& disks, Roster& roster, HostId id, Epoch epoch, Time deadline);
+
+}  // namespace tenure

@@ -1,0 +1,137 @@
+#include "protocol/hosts/joiner.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "protocol/hosts/claim.h"
+
+namespace tenure {
+namespace {
+
+constexpr Duration kBoardPoll = 250ms;
+// Hosts that boot together, or wait for the same verdicts, start their claims this far apart.
+constexpr Duration kSpreadPerId = 250us;
+
+}  // namespace
+
+Joiner::Joiner(Disks& disks, Roster& roster, Watchdog& watchdog, std::string host_name,
+               std::optional<HostId> wanted_id)
+    : disks_(disks),
+      roster_(roster),
+      watchdog_(watchdog),
+      scheduler_(disks.scheduler()),
+      host_name_(std::move(host_name)),
+      wanted_id_(wanted_id),
+      candidates_(wanted_id ? 1 : roster.size()) {
+  std::iota(candidates_.begin(), candidates_.end(), wanted_id.value_or(1));
+}
+
+Task<Result<std::unique_ptr<Membership>>> Joiner::join() {
+  if (wanted_id_ && (*wanted_id_ < 1 || *wanted_id_ > roster_.size())) {
+    co_return failure("there is no host ID {}: this cluster's run from 1 to {}", *wanted_id_,
+                      roster_.size());
+  }
+  co_await survey();
+  for (int losses = 0;; ++losses) {
+    co_await wait_for_an_id();
+    const Duration spread = kSpreadPerId * roster_.size() + 10ms * std::min(losses, 50);
+    co_await scheduler_.sleep(scheduler_.random_up_to(spread));
+    const std::optional<HostId> id = pick();
+    if (!id) continue;
+    auto joined = co_await try_for(*id);
+    if (!joined || *joined) co_return joined;
+    scheduler_.reached("join: lost a claim");
+    const Layout& layout = disks_.layout();
+    co_await roster_.read({layout.door(*id)}, From::kMajority);
+  }
+}
+
+bool Joiner::claimable(HostId id, bool half_closed) const {
+  const bool open =
+      half_closed ? !roster_.newest_is_closed(id) : roster_.retired(id, roster_.newest_epoch(id));
+  return open && disks_.is_majority(roster_.drained(id) & disks_.usable());
+}
+
+// A door that is closed on only a minority may be a rival's claim under way, so it comes last.
+std::optional<HostId> Joiner::pick() const {
+  for (const bool half_closed : {false, true}) {
+    std::vector<HostId> ids;
+    std::ranges::copy_if(candidates_, std::back_inserter(ids),
+                         [&](HostId id) { return claimable(id, half_closed); });
+    if (!ids.empty()) return ids[scheduler_.random() % ids.size()];
+  }
+  return std::nullopt;
+}
+
+Task<> Joiner::survey() {
+  surveyed_ = scheduler_.now();
+  roster_.judge(co_await roster_.read(disks_.layout().survey(), From::kMajority));
+}
+
+Task<> Joiner::wait_for_an_id() {
+  while (!pick()) {
+    // After a power loss nobody else is watching, so a joiner gives verdicts of its own.
+    Time next_survey = surveyed_ + disks_.timers().renew;
+    for (const HostId id : candidates_) {
+      if (roster_.verdict_due(id) > surveyed_)
+        next_survey = std::min(next_survey, roster_.verdict_due(id));
+      if (roster_.retired(id, roster_.newest_epoch(id))) roster_.drain_for(id, disks_.all());
+    }
+    const Time wake = std::min(next_survey, scheduler_.now() + kBoardPoll);
+    if (co_await roster_.changed().until([this] { return pick().has_value(); }, wake)) break;
+    if (wake == next_survey) {
+      co_await survey();
+    } else {
+      co_await roster_.read(disks_.layout().board(), From::kOne);
+    }
+  }
+}
+
+Task<Result<std::unique_ptr<Membership>>> Joiner::try_for(HostId id) {
+  const Timers& timers = disks_.timers();
+  const Epoch epoch = roster_.board()[id].retired + 1;
+  const Time start = scheduler_.now();
+  arming_ = std::make_shared<Answer<Result<>>>(scheduler_);
+  watchdog_.arm(start + timers.fence, timers,
+                [answer = arming_](Result<> r) { answer->set(std::move(r)); });
+  const Result<> armed = co_await arming_->get();
+  arming_.reset();
+  if (!armed) co_return failure("the watchdog cannot be armed: {}", armed.error());
+  armed_ = true;
+
+  // Giving up early leaves time to disarm, so a host that never joined is not reset.
+  const Time give_up = start + timers.expiry / 2;
+  if (co_await claim(disks_, roster_, id, epoch, give_up)) {
+    auto member =
+        std::make_unique<Membership>(disks_, roster_, watchdog_, id, epoch, host_name_, start);
+    if (co_await member->establish(give_up)) {
+      armed_ = false;
+      co_return member;
+    }
+    scheduler_.reached("join: won, but the record came too late");
+  }
+  co_await stand_down();
+  co_return nullptr;
+}
+
+Task<> Joiner::stand_down() {
+  if (arming_) armed_ = (co_await arming_->get()).has_value();
+  arming_.reset();
+  if (armed_) co_await disarm(disks_, watchdog_);
+  armed_ = false;
+}
+
+std::string Joiner::obstacle() const {
+  if (surveyed_ == kLongAgo || pick()) return "it is still joining";
+  if (wanted_id_) return fmt::format("host ID {} is in use, or was until lately", *wanted_id_);
+  return fmt::format("all {} host IDs are in use, or were until lately", roster_.size());
+}
+
+Task<> disarm(Disks& disks, Watchdog& watchdog) {
+  co_await disks.let_go_of_writes();
+  const auto answer = std::make_shared<Answer<bool>>(disks.scheduler());
+  watchdog.disarm([answer] { answer->set(true); });
+  co_await answer->get();
+}
+
+}  // namespace tenure

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "protocol/hosts/membership.h"
+
+namespace tenure {
+
+// Finds a host ID that can be claimed, and claims it. It waits unarmed while there is none.
+class Joiner {
+ public:
+  Joiner(Disks& disks, Roster& roster, Watchdog& watchdog, std::string host_name,
+         std::optional<HostId> wanted_id);
+
+  // Fails only if the watchdog cannot be armed or the wanted ID does not exist.
+  Task<Result<std::unique_ptr<Membership>>> join();
+  // Ends an attempt whose join() was cancelled.
+  Task<> stand_down();
+
+  // Why the host has not joined yet.
+  std::string obstacle() const;
+
+ private:
+  bool claimable(HostId id, bool half_closed) const;
+  std::optional<HostId> pick() const;
+  Task<> survey();
+  Task<> wait_for_an_id();
+  Task<Result<std::unique_ptr<Membership>>> try_for(HostId id);
+
+  Disks& disks_;
+  Roster& roster_;
+  Watchdog& watchdog_;
+  Scheduler& scheduler_;
+  const std::string host_name_;
+  const std::optional<HostId> wanted_id_;
+  std::vector<HostId> candidates_;
+  Time surveyed_ = kLongAgo;
+  std::shared_ptr<Answer<Result<>>> arming_;
+  bool armed_ = false;
+};
+
+// Lets go of every write, and only then disarms.
+Task<> disarm(Disks& disks, Watchdog& watchdog);
+
+}  // namespace tenure

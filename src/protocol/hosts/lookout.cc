@@ -1,0 +1,102 @@
+#include "protocol/hosts/lookout.h"
+
+#include <algorithm>
+
+namespace tenure {
+namespace {
+
+constexpr Duration kShortestPeriod = 250ms;
+// Doors show only claims that failed, which are in no hurry.
+constexpr uint64_t kSurveyOneIn = 32;
+
+}  // namespace
+
+Lookout::Lookout(Disks& disks, Roster& roster, HostId own_id)
+    : disks_(disks), roster_(roster), scheduler_(disks.scheduler()), own_id_(own_id) {
+  tasks_.spawn(run());
+}
+
+Lookout::Duty Lookout::duty() const {
+  const Duration fence = disks_.timers().fence_with_drift();
+  const int64_t samples = kSamplesPerSecond * fence / 1s;
+  int64_t hosts = 0;
+  int64_t rank = 0;
+  for (HostId id = 1; id <= roster_.size(); ++id) {
+    if (!roster_.in_use(id) || roster_.record(id).left) continue;
+    ++hosts;
+    rank += id < own_id_ ? 1 : 0;
+  }
+  // A power of two changes seldom as hosts come and go, and keeps the old samples in step.
+  const auto each = static_cast<uint64_t>((samples - 1) / std::max<int64_t>(hosts, 1) + 1);
+  const uint64_t per_fence =
+      std::bit_floor(std::min<uint64_t>(each * 3 / 2, fence / kShortestPeriod));
+  return {fence / static_cast<int64_t>(per_fence), rank < samples};
+}
+
+Task<> Lookout::run() {
+  Time next = scheduler_.now() + scheduler_.random_up_to(duty().period);
+  for (;;) {
+    co_await scheduler_.sleep_until(next);
+    const Time sampled = scheduler_.now();
+    // A host that is off duty still looks now and then, in case those on duty have died.
+    if (duty().on || scheduler_.random() % kSurveyOneIn == 0) co_await sample();
+    const Duration period = duty().period;
+    next += period * ((scheduler_.now() - next) / period + 1);
+    co_await judge_due_before(next, sampled);
+  }
+}
+
+Task<> Lookout::sample() {
+  if (scheduler_.random() % kSurveyOneIn == 0) {
+    roster_.judge(co_await roster_.read(disks_.layout().survey(), From::kMajority));
+  } else {
+    co_await roster_.read(disks_.layout().table(), From::kOne);
+  }
+  roster_.board().mend();
+  adopt_stalled_drains();
+}
+
+// Follows up the IDs that this sample found unchanged.
+Task<> Lookout::judge_due_before(Time limit, Time sampled) {
+  const Time now = scheduler_.now();
+  std::vector<HostId> suspects;
+  for (HostId id = 1; id <= roster_.size(); ++id) {
+    // A verdict due much later is another host's, which will have looked more recently by then.
+    if (roster_.silent_since(id) >= sampled || id == own_id_) continue;
+    if (roster_.verdict_due(id) < std::min(limit, now + 2s)) suspects.push_back(id);
+  }
+  std::ranges::sort(suspects, {}, [this](HostId id) { return roster_.verdict_due(id); });
+  Time judged = kLongAgo;
+  for (const HostId id : suspects) {
+    const Time due = roster_.verdict_due(id);
+    if (due <= judged || due >= limit) continue;
+    co_await scheduler_.sleep_until(due);
+    judged = scheduler_.now();
+    co_await judge_due(disks_, roster_, suspects);
+  }
+}
+
+// Whoever gives a verdict also drains for it, but may die or be cut off before it is done.
+void Lookout::adopt_stalled_drains() {
+  const Time long_enough = scheduler_.now() - kDrain - 1s;
+  for (HostId id = 1; id <= roster_.size(); ++id) {
+    if (roster_.board().retired_at(id) < long_enough) roster_.drain_for(id, disks_.all());
+  }
+}
+
+Task<> judge_due(Disks& disks, Roster& roster, const std::vector<HostId>& ids) {
+  const Time now = disks.scheduler().now();
+  HostId first = kMaxHostIds;
+  HostId last = 0;
+  for (const HostId id : ids) {
+    if (roster.verdict_due(id) > now) continue;
+    first = std::min(first, id);
+    last = std::max(last, id);
+  }
+  if (last == 0) co_return;
+  const Range records =
+      Range::between(disks.layout().record(first), disks.layout().record(last) + 1);
+  roster.judge(co_await roster.read(records, From::kMajority));
+}
+
+}  // namespace tenure

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+
+#include "protocol/hosts/roster.h"
+#include "protocol/storage/mirror.h"
+#include "protocol/watchdog.h"
+
+namespace tenure {
+
+// One epoch of one host ID, from a won claim to its end: the record, its renewals, and the expiry.
+class Membership {
+ public:
+  // `armed` is when the watchdog was armed for the claim. It is the date of renewal 0.
+  Membership(Disks& disks, Roster& roster, Watchdog& watchdog, HostId id, Epoch epoch,
+             std::string host_name, Time armed);
+
+  HostId id() const { return id_; }
+  Epoch epoch() const { return record_.stamp.epoch; }
+  Time expiry() const { return date_ + disks_.timers().expiry; }
+  bool live() const { return scheduler_.now() < expiry(); }
+  Holder as_holder(Generation generation) const {
+    return {id_, epoch(), record_.host_name, generation};
+  }
+  // Whether this epoch may write its sectors on that disk.
+  bool may_write(size_t place) const;
+
+  // Returns whether the record reached a majority in time.
+  Task<bool> establish(Time deadline);
+  // Returns at the expiry.
+  Task<> keep_renewing();
+  // Rewrites the record, which tells those who wait for this host to look again.
+  void announce() { mirror_.touch(); }
+  // Says that this host has left, if the disks allow it soon, and then writes no more.
+  Task<> sign_off();
+
+ private:
+  std::vector<Extent> compose(Mirror::Version version);
+
+  Disks& disks_;
+  Roster& roster_;
+  Watchdog& watchdog_;
+  Scheduler& scheduler_;
+  const HostId id_;
+  Record record_;
+  Time date_;  // When the last renewal that a majority acknowledged was first sent.
+  bool signed_off_ = false;
+  Mirror mirror_;
+};
+
+}  // namespace tenure

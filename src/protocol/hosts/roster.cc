@@ -1,0 +1,149 @@
+#include "protocol/hosts/roster.h"
+
+#include <algorithm>
+
+namespace tenure {
+namespace {
+
+// Calls `visit` for each host ID whose sector, in the region that starts at `first`, was read.
+template <typename Visit>
+void for_each_id(const Reading& reading, SectorNo first, HostId ids, Visit visit) {
+  const SectorNo end = std::min(reading.range().end(), first + ids);
+  for (SectorNo sector = std::max(reading.range().first, first); sector < end; ++sector) {
+    visit(static_cast<HostId>(sector - first + 1));
+  }
+}
+
+}  // namespace
+
+Roster::Roster(Disks& disks)
+    : disks_(disks), scheduler_(disks.scheduler()), board_(disks), entries_(size() + 1) {
+  tasks_.spawn(post_drains());
+}
+
+Task<Reading> Roster::read(Range range, From from) {
+  Reading reading = co_await tenure::read(disks_, range, from);
+  const Layout& layout = disks_.layout();
+  const Time now = scheduler_.now();
+  bool news = board_.absorb(reading);
+  for_each_id(reading, layout.record(1), size(),
+              [&](HostId id) { news |= absorb_record(reading, id, now); });
+  for_each_id(reading, layout.door(1), size(), [&](HostId id) { absorb_door(reading, id, now); });
+  if (news) changed_.notify();
+  co_return reading;
+}
+
+bool Roster::absorb_record(const Reading& reading, HostId id, Time now) {
+  Entry& entry = entries_[id];
+  const auto sector = reading.newest(disks_.layout().record(id));
+  if (!sector || stamp_of(*sector) <= entry.record.stamp) return false;
+  Record record = decode_record(*sector);
+  const Epoch epoch = record.stamp.epoch;
+  const bool renewed = epoch != entry.record.stamp.epoch || record.renewal != entry.record.renewal;
+  if (renewed && epoch >= entry.watched) {
+    entry.watched = epoch;
+    entry.since = now;
+  }
+  entry.record = std::move(record);
+  note_epoch(id, epoch);
+  return true;
+}
+
+// A claim that left no record is timed from when its door was seen closed on a majority: whoever
+// still tries for that epoch started before then.
+void Roster::absorb_door(const Reading& reading, HostId id, Time now) {
+  Entry& entry = entries_[id];
+  const SectorNo sector = disks_.layout().door(id);
+  const auto door = [&](size_t d) {
+    return reading.intact(sector)[d] ? stamp_of(reading.copy(d, sector)).epoch : 0;
+  };
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    entry.door = std::max(entry.door, door(place));
+  }
+  note_epoch(id, entry.door);
+  const DiskSet closed = disks_.where([&](size_t d) { return door(d) == entry.door; });
+  if (entry.door > entry.watched && disks_.is_majority(closed)) {
+    entry.watched = entry.door;
+    entry.since = now;
+  }
+}
+
+// An epoch is claimed only once the one before it is retired.
+void Roster::note_epoch(HostId id, Epoch epoch) {
+  if (epoch > 1) board_.learn(id, {.retired = epoch - 1});
+}
+
+Epoch Roster::newest_epoch(HostId id) const {
+  return std::max({entries_[id].door, record(id).stamp.epoch, board_[id].retired});
+}
+
+Time Roster::silent_since(HostId id) const {
+  return retired(id, entries_[id].watched) ? kNever : entries_[id].since;
+}
+
+Time Roster::verdict_due(HostId id) const {
+  const Time since = silent_since(id);
+  return since == kNever ? kNever : since + disks_.timers().fence_with_drift();
+}
+
+void Roster::judge(const Reading& reading) {
+  for_each_id(reading, disks_.layout().record(1), size(), [&](HostId id) {
+    // Silence counts only if a majority shows it, in a read that started after the deadline.
+    if (reading.started() < verdict_due(id)) return;
+    if (!reading.proves(disks_.layout().record(id))) return;
+    const Epoch epoch = entries_[id].watched;
+    scheduler_.reached(epoch == record(id).stamp.epoch ? "roster: retired a silent host"
+                                                       : "roster: retired a claim with no record");
+    scheduler_.log(LogLevel::kInfo, "host ID {}, epoch {}, was silent for the fence time", id,
+                   epoch);
+    board_.post(id, {.retired = epoch});
+    drain_for(id, disks_.all());
+    changed_.notify();
+  });
+}
+
+DiskSet Roster::drained(HostId id) const {
+  return board_[id].drained | disks_.drained_since(board_.retired_at(id));
+}
+
+void Roster::drain_for(HostId id, DiskSet wanted) {
+  const DiskSet undrained = wanted & disks_.all() & ~board_[id].drained;
+  if (undrained.none() || board_[id].retired == 0) return;
+  disks_.drain_since(board_.retired_at(id), undrained);
+  draining_[id] |= undrained;
+  drain_started_.notify();
+}
+
+bool Roster::post_finished_drains() {
+  for (auto& [id, disks] : draining_) {
+    // The ID may have been retired again since the check began.
+    disks_.drain_since(board_.retired_at(id), disks);
+    if ((disks & drained(id)).none()) continue;
+    if (drained(id) != board_[id].drained) board_.post(id, {board_[id].retired, drained(id)});
+    disks &= ~drained(id);
+    changed_.notify();
+  }
+  std::erase_if(draining_, [](const auto& entry) { return entry.second.none(); });
+  return draining_.empty();
+}
+
+Task<> Roster::post_drains() {
+  for (;;) {
+    co_await drain_started_.until([this] { return !draining_.empty(); });
+    co_await disks_.changed().until([this] { return post_finished_drains(); });
+  }
+}
+
+std::vector<HostStatus> Roster::hosts() const {
+  using State = HostStatus::State;
+  std::vector<HostStatus> hosts;
+  for (HostId id = 1; id <= size(); ++id) {
+    const Record& host = record(id);
+    if (host.stamp.epoch == 0) continue;
+    const State state = host.left ? State::kLeft : in_use(id) ? State::kLive : State::kDead;
+    hosts.push_back({id, host.stamp.epoch, host.host_name, state});
+  }
+  return hosts;
+}
+
+}  // namespace tenure

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/api.h"
+#include "protocol/hosts/board.h"
+#include "protocol/layout/record.h"
+#include "protocol/storage/quorum_read.h"
+
+namespace tenure {
+
+// All that this host has seen of each host ID, and the verdicts that follow from it.
+class Roster {
+ public:
+  explicit Roster(Disks& disks);
+
+  // Reads doors, board pages or records, and keeps what it sees.
+  Task<Reading> read(Range range, From from);
+
+  HostId size() const { return disks_.layout().host_ids; }
+  const Record& record(HostId id) const { return entries_[id].record; }
+  // The highest epoch that anybody is known to have tried to claim.
+  Epoch newest_epoch(HostId id) const;
+  // Whether a majority has shown the door of that epoch closed, or its holder has written.
+  bool newest_is_closed(HostId id) const { return entries_[id].watched == newest_epoch(id); }
+  bool retired(HostId id, Epoch epoch) const { return epoch <= board_[id].retired; }
+  bool in_use(HostId id) const { return !retired(id, record(id).stamp.epoch); }
+
+  // When this host first saw the ID's newest renewal or claim. kNever if nobody has the ID.
+  Time silent_since(HostId id) const;
+  // From then on, a read that proves the ID still silent retires it.
+  Time verdict_due(HostId id) const;
+  // Retires the IDs whose silence the reading proves, posts the verdicts, and drains for them.
+  void judge(const Reading& reading);
+
+  // The disks on which no write of the ID's retired epochs can land any more.
+  DiskSet drained(HostId id) const;
+  // Starts this host's own drain checks on those of `wanted` that have not, and posts the results.
+  void drain_for(HostId id, DiskSet wanted);
+
+  Board& board() { return board_; }
+  const Board& board() const { return board_; }
+  // Notified on each new record, verdict or drain check.
+  Signal& changed() { return changed_; }
+
+  std::vector<HostStatus> hosts() const;
+
+ private:
+  struct Entry {
+    Record record;
+    Epoch door = 0;
+    Epoch watched = 0;  // The epoch that `since` is about.
+    Time since = kNever;
+  };
+
+  bool absorb_record(const Reading& reading, HostId id, Time now);
+  void absorb_door(const Reading& reading, HostId id, Time now);
+  void note_epoch(HostId id, Epoch epoch);
+  bool post_finished_drains();
+  Task<> post_drains();
+
+  Disks& disks_;
+  Scheduler& scheduler_;
+  Board board_;
+  std::vector<Entry> entries_;
+  std::map<HostId, DiskSet> draining_;
+  Signal changed_{scheduler_};
+  Signal drain_started_{scheduler_};
+  Tasks tasks_;
+};
+
+}  // namespace tenure

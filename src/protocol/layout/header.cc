@@ -1,0 +1,71 @@
+#include "protocol/layout/header.h"
+
+namespace tenure {
+namespace {
+
+constexpr std::string_view kMagic = "tenure";
+constexpr uint32_t kFormatVersion = 0;
+// The header names the cluster, so its own checksum cannot depend on it.
+constexpr ClusterId kAnyCluster = 0;
+
+bool is_sound(const Label& label) {
+  const Cluster& cluster = label.cluster;
+  return cluster.disks % 2 == 1 && cluster.disks <= kMaxDisks && label.place < cluster.disks &&
+         cluster.timers.check() && cluster.layout.host_ids >= 1 &&
+         cluster.layout.host_ids <= kMaxHostIds && cluster.layout.areas >= 1;
+}
+
+Label decode_header(SectorView sector, SectorNo address) {
+  FieldReader fields(sector);
+  if (!is_intact(sector, kAnyCluster, address) || fields.get_text() != kMagic) {
+    return {Label::Kind::kOtherData};
+  }
+  if (fields.get<uint32_t>() != kFormatVersion) return {Label::Kind::kOtherVersion};
+  Label label{Label::Kind::kTenure};
+  Cluster& cluster = label.cluster;
+  cluster.id = fields.get<ClusterId>();
+  cluster.disks = fields.get<uint8_t>();
+  label.place = fields.get<uint8_t>();
+  cluster.timers.renew = Duration(fields.get<uint32_t>());
+  cluster.timers.expiry = Duration(fields.get<uint32_t>());
+  cluster.timers.fence = Duration(fields.get<uint32_t>());
+  cluster.timers.watchdog_most = std::chrono::seconds(fields.get<uint16_t>());
+  cluster.timers.watchdog_least = std::chrono::seconds(fields.get<uint16_t>());
+  cluster.layout.host_ids = fields.get<HostId>();
+  cluster.layout.areas = fields.get<uint32_t>();
+  return is_sound(label) ? label : Label{Label::Kind::kOtherData};
+}
+
+}  // namespace
+
+Extent encode_headers(const Cluster& cluster, size_t place) {
+  ExtentBuilder out(kAnyCluster, Layout::kHeaders.first);
+  for (uint32_t copy = 0; copy < Layout::kHeaders.count; ++copy) {
+    out.begin_sector().put_text(kMagic).put(kFormatVersion);
+    out.put(cluster.id).put(cluster.disks).put<uint8_t>(place);
+    out.put<uint32_t>(cluster.timers.renew.count());
+    out.put<uint32_t>(cluster.timers.expiry.count());
+    out.put<uint32_t>(cluster.timers.fence.count());
+    out.put<uint16_t>(cluster.timers.watchdog_most.count());
+    out.put<uint16_t>(cluster.timers.watchdog_least.count());
+    out.put(cluster.layout.host_ids).put(cluster.layout.areas);
+  }
+  return out.finish();
+}
+
+Label decode_headers(const std::vector<uint8_t>& sectors) {
+  if (is_blank(sectors)) return {Label::Kind::kBlank};
+  const Label first = decode_header(sector_at(sectors, 0), 0);
+  return first.kind != Label::Kind::kOtherData ? first : decode_header(sector_at(sectors, 1), 1);
+}
+
+// Every kind of sector here starts life with all its fields zero.
+Extent encode_fresh_hosts(const Cluster& cluster) {
+  ExtentBuilder out(cluster.id, Layout::kHeaders.end());
+  for (SectorNo i = Layout::kHeaders.end(); i < cluster.layout.table().end(); ++i) {
+    out.begin_sector();
+  }
+  return out.finish();
+}
+
+}  // namespace tenure

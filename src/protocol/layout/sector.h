@@ -1,0 +1,98 @@
+#pragma once
+
+// The frame that every sector shares: a checksum, a stamp, and then little-endian fields.
+
+#include <compare>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/disk.h"
+#include "protocol/types.h"
+
+namespace tenure {
+
+using ClusterId = uint64_t;
+using SectorView = std::span<const uint8_t, kSectorBytes>;
+
+// Orders the copies of a sector that only the holder of one host ID writes.
+struct Stamp {
+  Epoch epoch = 0;
+  uint64_t version = 0;
+
+  auto operator<=>(const Stamp&) const = default;
+};
+
+inline constexpr size_t kFrameBytes = 8 + 4 + 8;
+inline constexpr size_t kPayloadBytes = kSectorBytes - kFrameBytes;
+
+// The checksum covers the cluster and the address too, so a misplaced sector is never believed.
+bool is_intact(SectorView sector, ClusterId cluster, SectorNo address);
+bool is_blank(std::span<const uint8_t> bytes);
+Stamp stamp_of(SectorView sector);
+
+inline SectorView sector_at(const std::vector<uint8_t>& bytes, size_t index) {
+  return SectorView(bytes.data() + index * kSectorBytes, kSectorBytes);
+}
+
+// Sectors that are written with one request.
+struct Extent {
+  SectorNo first = 0;
+  Buffer data;
+};
+
+// Builds consecutive sectors. The caller keeps each within kPayloadBytes.
+class ExtentBuilder {
+ public:
+  ExtentBuilder(ClusterId cluster, SectorNo first) : cluster_(cluster), first_(first) {}
+
+  ExtentBuilder& begin_sector(Stamp stamp = {});
+
+  template <typename T>
+  ExtentBuilder& put(T value) {
+    for (size_t i = 0; i < sizeof(T); ++i) {
+      bytes_[cursor_++] = static_cast<uint8_t>(static_cast<uint64_t>(value) >> (8 * i));
+    }
+    return *this;
+  }
+  ExtentBuilder& put_disks(DiskSet disks) { return put<uint8_t>(disks.to_ulong()); }
+  ExtentBuilder& put_bytes(std::span<const uint8_t> bytes);
+  // A length byte, then the text.
+  ExtentBuilder& put_text(std::string_view text);
+
+  Extent finish();
+
+ private:
+  ClusterId cluster_;
+  SectorNo first_;
+  std::vector<uint8_t> bytes_;
+  size_t cursor_ = 0;
+};
+
+// Reads a sector's fields in order. Past the end it gives zeros, and ok() turns false.
+class FieldReader {
+ public:
+  explicit FieldReader(SectorView sector, size_t offset = kFrameBytes)
+      : rest_(sector.subspan(offset)) {}
+
+  template <typename T>
+  T get() {
+    uint64_t value = 0;
+    const std::span<const uint8_t> bytes = get_bytes(sizeof(T));
+    for (size_t i = 0; i < bytes.size(); ++i) value |= uint64_t{bytes[i]} << (8 * i);
+    return static_cast<T>(value);
+  }
+  DiskSet get_disks() { return {get<uint8_t>()}; }
+  std::span<const uint8_t> get_bytes(size_t count);
+  std::string_view get_text();
+
+  bool ok() const { return ok_; }
+
+ private:
+  std::span<const uint8_t> rest_;
+  bool ok_ = true;
+};
+
+}  // namespace tenure

@@ -1,0 +1,197 @@
+#include "protocol/leases/leases.h"
+
+#include "protocol/leases/refusal.h"
+
+namespace tenure {
+namespace {
+
+using Kind = Ballots::Outcome::Kind;
+
+constexpr size_t kMostNamesInPlay = 4 * kMaxLeasesPerHost;
+constexpr Duration kLongestWait = std::chrono::years(10);
+// Ballots that only collide show no holder, so even a request that does not wait tries this long.
+constexpr Duration kPatienceWithRivals = 10s;
+constexpr Duration kCheckObstaclesEvery = 250ms;
+
+}  // namespace
+
+Leases::Leases(Disks& disks, Obstacle obstacle)
+    : disks_(disks), scheduler_(disks.scheduler()), obstacle_(std::move(obstacle)) {}
+
+void Leases::open(Ballots& ballots, const Membership& member) {
+  ballots_ = &ballots;
+  member_ = &member;
+  for (auto& [name, lease] : leases_) lease.changed.notify();
+}
+
+void Leases::shut(std::string reason) {
+  shut_ = std::move(reason);
+  for (auto& [id, request] : requests_) request.changed.notify();
+}
+
+Leases::RequestId Leases::acquire(AcquireRequest request, std::function<void(AcquireResult)> done) {
+  const RequestId id = ++requests_made_;
+  const Result<> admitted = admit(request);
+  const Time deadline = scheduler_.now() + std::clamp<Duration>(request.wait, 0s, kLongestWait);
+  if (admitted) {
+    const auto [lease, is_new] = leases_.try_emplace(request.lease, scheduler_);
+    lease->second.queue.push_back(id);
+    if (is_new) tasks_.spawn(serve(request.lease));
+  }
+  requests_.try_emplace(id, std::move(request), deadline, std::move(done), scheduler_);
+  tasks_.spawn(attend(id, admitted));
+  return id;
+}
+
+Result<> Leases::admit(const AcquireRequest& request) const {
+  if (auto named = check_lease_name(request.lease); !named) return named;
+  if (request.image_disks && (*request.image_disks & ~disks_.all()).any()) {
+    return failure("no such image disk: this cluster's run from 0 to {}", disks_.size() - 1);
+  }
+  if (leases_.size() >= kMostNamesInPlay && !leases_.contains(request.lease)) {
+    return failure("this host already holds or waits for {} leases", kMostNamesInPlay);
+  }
+  return {};
+}
+
+void Leases::cancel(RequestId id) {
+  if (requests_.contains(id)) withdraw(id);
+}
+
+// Ends the request, unless a grant or a cancellation does so first.
+Task<> Leases::attend(RequestId id, Result<> admitted) {
+  co_await scheduler_.yield();
+  while (requests_.contains(id)) {
+    Request& request = requests_.at(id);
+    const auto result = admitted ? reason_to_give_up(request) : refused(admitted.error());
+    if (result) co_return withdraw(id)(*result);
+    const Time now = scheduler_.now();
+    co_await request.changed.wait(now < request.deadline ? request.deadline
+                                                         : now + kCheckObstaclesEvery);
+  }
+}
+
+// Past its deadline, a request still waits for one attempt to end, as long as the disks answer.
+std::optional<AcquireResult> Leases::reason_to_give_up(const Request& request) const {
+  if (shut_) return unavailable(*shut_);
+  const Time now = scheduler_.now();
+  if (now < request.deadline) return std::nullopt;
+  if (auto obstacle = obstacle_()) return unavailable(std::move(*obstacle));
+  const Lease& lease = leases_.at(request.asked.lease);
+  if (!lease.refusal) return std::nullopt;
+  const bool waited = request.asked.wait > 0s;
+  const bool settled = lease.refusal->kind == Kind::kContended
+                           ? now > request.deadline - request.asked.wait + kPatienceWithRivals
+                           : lease.refusal_stands || waited;
+  if (!settled) return std::nullopt;
+  return explain(*lease.refusal, request.asked);
+}
+
+std::function<void(AcquireResult)> Leases::withdraw(RequestId id) {
+  const auto node = requests_.extract(id);
+  Request& request = node.mapped();
+  request.changed.notify();
+  if (const auto lease = leases_.find(request.asked.lease); lease != leases_.end()) {
+    lease->second.queue.remove(id);
+    lease->second.changed.notify();
+  }
+  return std::move(request.done);
+}
+
+Result<> Leases::release(const std::string& name, ImageWrites writes, std::function<void()> done) {
+  const auto found = leases_.find(name);
+  if (found == leases_.end() || !found->second.held || found->second.release) {
+    return failure("this host does not hold that lease");
+  }
+  Lease& lease = found->second;
+  lease.release = writes;
+  lease.released = std::move(done);
+  lease.refusal.reset();
+  if (writes == ImageWrites::kEnded) lease.held.reset();
+  lease.changed.notify();
+  return {};
+}
+
+std::vector<LeaseStatus> Leases::held() const {
+  std::vector<LeaseStatus> held;
+  for (const auto& [name, lease] : leases_) {
+    if (lease.held) held.push_back({name, member_->as_holder(*lease.held)});
+  }
+  return held;
+}
+
+Task<bool> Leases::await_idle(Time deadline) {
+  return idle_.until([this] { return leases_.empty(); }, deadline);
+}
+
+// Lives for as long as anybody here wants or holds the lease.
+Task<> Leases::serve(std::string name) {
+  Lease& lease = leases_.at(name);
+  co_await scheduler_.yield();
+  co_await lease.changed.until([&] { return ballots_ != nullptr || lease.queue.empty(); });
+  while (!lease.queue.empty()) {
+    const RequestId id = lease.queue.front();
+    const auto still_wanted = [&] { return requests_.contains(id); };
+    const DiskSet image_disks = requests_.at(id).asked.image_disks.value_or(disks_.all());
+    std::optional<Outcome> end;
+    Tasks contender;
+    if (!shut_) contender.spawn(contend(name, lease, image_disks, end));
+    co_await lease.changed.until([&] { return end || !still_wanted(); });
+    contender.cancel();
+    lease.refusal_stands = false;
+    if (still_wanted() && end->kind == Kind::kFull) {
+      withdraw(id)(explain(*end, {name}));
+    } else if (still_wanted() && (shut_ || !member_->live())) {
+      withdraw(id)(unavailable(shut_.value_or("this host's ID has expired")));
+    } else if (still_wanted()) {
+      co_await hold(lease, id, end->generation, image_disks);
+    }
+    co_await ballots_->close(name);
+    if (std::exchange(lease.release, std::nullopt)) std::exchange(lease.released, nullptr)();
+  }
+  leases_.erase(name);
+  if (leases_.empty()) idle_.notify();
+}
+
+Task<> Leases::contend(const std::string& name, Lease& lease, DiskSet image_disks,
+                       std::optional<Outcome>& end) {
+  for (;;) {
+    const Outcome outcome = co_await ballots_->attempt(name, image_disks);
+    if (outcome.kind == Kind::kWon || outcome.kind == Kind::kFull) {
+      end = outcome;
+      co_return lease.changed.notify();
+    }
+    refuse(lease, outcome);
+    co_await ballots_->back_off(name, outcome);
+    lease.refusal_stands = false;
+  }
+}
+
+Task<> Leases::hold(Lease& lease, RequestId winner, Generation generation, DiskSet image_disks) {
+  const Holder self = member_->as_holder(generation);
+  lease.held = generation;
+  refuse(lease, {Kind::kHeld, 0, self});
+  withdraw(winner)({AcquireResult::Outcome::kGranted, generation});
+  co_await lease.changed.until([&] { return lease.release.has_value(); });
+  if (lease.release == ImageWrites::kAborted) {
+    scheduler_.reached("leases: drained for a holder that died");
+    const Time gone = scheduler_.now();
+    refuse(lease, {Kind::kUndrained, 0, self, disks_.drain_since(gone, image_disks)});
+    co_await disks_.changed().until(
+        [&] { return (image_disks & ~disks_.drained_since(gone)).none(); });
+  }
+  lease.held.reset();
+  lease.refusal.reset();
+}
+
+void Leases::refuse(Lease& lease, const Outcome& refusal) {
+  lease.refusal = refusal;
+  lease.refusal_stands = true;
+  const Time now = scheduler_.now();
+  for (const RequestId id : lease.queue) {
+    Request& request = requests_.at(id);
+    if (now >= request.deadline) request.changed.notify();
+  }
+}
+
+}  // namespace tenure

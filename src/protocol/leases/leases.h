@@ -1,0 +1,82 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <string>
+
+#include "protocol/leases/ballots.h"
+
+namespace tenure {
+
+// This host's requests for leases: their order, their deadlines, and what it holds.
+// For each lease, one request at a time runs ballots, and the others queue behind it.
+class Leases {
+ public:
+  using RequestId = uint64_t;
+  // Says why this host cannot take leases now, or nothing if it can.
+  using Obstacle = std::function<std::optional<std::string>()>;
+
+  Leases(Disks& disks, Obstacle obstacle);
+
+  // Requests wait until this is called.
+  void open(Ballots& ballots, const Membership& member);
+  // Ends every request as unavailable, now and from now on.
+  void shut(std::string reason);
+
+  RequestId acquire(AcquireRequest request, std::function<void(AcquireResult)> done);
+  void cancel(RequestId id);
+  Result<> release(const std::string& name, ImageWrites writes, std::function<void()> done);
+
+  // Those whose holders may still write.
+  std::vector<LeaseStatus> held() const;
+  // Returns whether every release and cancellation reached the disks in time.
+  Task<bool> await_idle(Time deadline);
+
+ private:
+  using Outcome = Ballots::Outcome;
+
+  struct Request {
+    AcquireRequest asked;
+    Time deadline;
+    std::function<void(AcquireResult)> done;
+    Signal changed;
+  };
+
+  struct Lease {
+    Lease(Scheduler& scheduler) : changed(scheduler) {}
+
+    std::list<RequestId> queue;
+    std::optional<Outcome> refusal;  // What last stood in the way.
+    bool refusal_stands = false;
+    std::optional<Generation> held;
+    std::optional<ImageWrites> release;
+    std::function<void()> released;
+    Signal changed;
+  };
+
+  Result<> admit(const AcquireRequest& request) const;
+  Task<> attend(RequestId id, Result<> admitted);
+  std::optional<AcquireResult> reason_to_give_up(const Request& request) const;
+  std::function<void(AcquireResult)> withdraw(RequestId id);
+
+  Task<> serve(std::string name);
+  Task<> contend(const std::string& name, Lease& lease, DiskSet image_disks,
+                 std::optional<Outcome>& end);
+  Task<> hold(Lease& lease, RequestId winner, Generation generation, DiskSet image_disks);
+  void refuse(Lease& lease, const Outcome& refusal);
+
+  Disks& disks_;
+  Scheduler& scheduler_;
+  Obstacle obstacle_;
+  Ballots* ballots_ = nullptr;
+  const Membership* member_ = nullptr;
+  std::optional<std::string> shut_;
+  RequestId requests_made_ = 0;
+  Signal idle_{scheduler_};
+  std::map<std::string, Lease> leases_;
+  std::map<RequestId, Request> requests_;
+  Tasks tasks_;
+};
+
+}  // namespace tenure

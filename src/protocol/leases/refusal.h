@@ -1,0 +1,16 @@
+#pragma once
+
+// Puts into words why an acquire failed.
+
+#include <string>
+
+#include "protocol/api.h"
+#include "protocol/leases/ballots.h"
+
+namespace tenure {
+
+AcquireResult refused(std::string reason);
+AcquireResult unavailable(std::string reason);
+AcquireResult explain(const Ballots::Outcome& refusal, const AcquireRequest& request);
+
+}  // namespace tenure

@@ -1,0 +1,196 @@
+#include "protocol/node.h"
+
+#include "protocol/hosts/joiner.h"
+#include "protocol/hosts/lookout.h"
+#include "protocol/leases/leases.h"
+
+namespace tenure {
+namespace {
+
+constexpr Duration kLeavePatience = 2s;
+constexpr Duration kStatusPatience = 3s;
+
+}  // namespace
+
+// Builds the parts as the host gets far enough to need them, and ends them in the reverse order.
+class Node::Impl {
+ public:
+  Impl(Scheduler& scheduler, const std::vector<Disk*>& disks, Watchdog& watchdog, NodeConfig config,
+       NodeEvents events)
+      : scheduler_(scheduler),
+        watchdog_(watchdog),
+        config_(std::move(config)),
+        events_(std::move(events)),
+        disks_(scheduler, disks) {
+    life_.spawn(live_out());
+  }
+
+  Leases& leases() { return leases_; }
+  Time expiry() const {
+    return member_ && !ended_ && member_->live() ? member_->expiry() : kLongAgo;
+  }
+
+  Result<> leave(std::function<void()> done) {
+    if (leaving_) return failure("this host is already leaving");
+    if (member_ && !member_->live())
+      return failure("this host's ID has expired, so it will be reset");
+    if (const size_t held = leases_.held().size(); held > 0) {
+      return failure("this host still holds {} lease{}", held, held == 1 ? "" : "s");
+    }
+    leaving_ = true;
+    end("this host is leaving");
+    errands_.spawn(depart(std::move(done)));
+    return {};
+  }
+
+  void status(std::vector<std::string> leases, std::function<void(ClusterStatus)> done) {
+    errands_.spawn(report(std::move(leases), std::move(done)));
+  }
+
+  void repair_disk(size_t /*disk*/, std::function<void(Result<>)> done) {
+    errands_.spawn([](Scheduler& scheduler, std::function<void(Result<>)> done) -> Task<> {
+      co_await scheduler.yield();
+      done(failure("this version cannot repair disks"));
+    }(scheduler_, std::move(done)));
+  }
+
+ private:
+  Task<> live_out() {
+    co_await scheduler_.yield();
+    if (const Result<> joined = co_await join(); !joined) {
+      end(joined.error());
+      co_return events_.failed(joined.error());
+    }
+    scheduler_.log(LogLevel::kInfo, "joined as host ID {}, epoch {}", member_->id(),
+                   member_->epoch());
+    lookout_.emplace(disks_, *roster_, member_->id());
+    vigil_.emplace(disks_, *roster_);
+    ballots_ = make_ballots(disks_, *roster_, *vigil_, *member_);
+    leases_.open(*ballots_, *member_);
+    events_.joined(member_->id());
+
+    co_await member_->keep_renewing();
+    const std::string why = disks_.trouble().value_or("this host was too slow to renew it");
+    scheduler_.log(LogLevel::kError, "the host ID has expired, so the host will be reset: {}", why);
+    end("this host's ID has expired, so it will be reset");
+    lookout_.reset();
+    events_.expired();
+  }
+
+  Task<Result<>> join() {
+    if (auto named = check_host_name(config_.host_name); !named) co_return named;
+    if (disks_.size() % 2 == 0 || disks_.size() > kMaxDisks)
+      co_return failure("list 1, 3 or 5 disks");
+    if (auto identified = co_await disks_.identify(); !identified) co_return identified;
+    roster_.emplace(disks_);
+    joiner_.emplace(disks_, *roster_, watchdog_, config_.host_name, config_.host_id);
+    auto member = co_await joiner_->join();
+    if (!member) co_return tl::make_unexpected(member.error());
+    member_ = std::move(*member);
+    co_return {};
+  }
+
+  void end(std::string reason) {
+    ended_ = true;
+    leases_.shut(std::move(reason));
+  }
+
+  Task<> depart(std::function<void()> done) {
+    co_await scheduler_.yield();
+    life_.cancel();
+    lookout_.reset();
+    if (member_) {
+      co_await leases_.await_idle(scheduler_.now() + kLeavePatience);
+      co_await member_->sign_off();
+      co_await disarm(disks_, watchdog_);
+    } else if (joiner_) {
+      co_await joiner_->stand_down();
+    }
+    done();
+  }
+
+  std::optional<std::string> obstacle() const {
+    if (auto trouble = disks_.trouble()) return trouble;
+    if (member_) return std::nullopt;
+    return "this host has no ID: " + (joiner_ ? joiner_->obstacle() : "it is still joining");
+  }
+
+  Task<> report(std::vector<std::string> leases, std::function<void(ClusterStatus)> done) {
+    co_await scheduler_.yield();
+    ClusterStatus status;
+    const Time deadline = scheduler_.now() + kStatusPatience;
+    if (!roster_ || !co_await with_deadline(scheduler_, deadline, read_status(leases, status))) {
+      status.problem = disks_.trouble().value_or("the disks did not answer in time");
+    }
+    if (expiry() != kLongAgo) status.own_id = member_->id();
+    if (disks_.identified()) status.timers = disks_.timers();
+    status.host_ids = disks_.layout().host_ids;
+    for (size_t place = 0; place < disks_.size(); ++place)
+      status.disks.push_back(disks_.status(place));
+    done(std::move(status));
+  }
+
+  Task<bool> read_status(const std::vector<std::string>& leases, ClusterStatus& status) {
+    co_await roster_->read(disks_.layout().table(), From::kMajority);
+    status.hosts = roster_->hosts();
+    if (!ballots_) {
+      if (!leases.empty()) status.problem = "this host has not joined";
+      co_return true;
+    }
+    if (leases.empty()) status.leases = leases_.held();
+    for (const std::string& lease : leases)
+      status.leases.push_back(co_await ballots_->look_up(lease));
+    co_return true;
+  }
+
+  Scheduler& scheduler_;
+  Watchdog& watchdog_;
+  const NodeConfig config_;
+  const NodeEvents events_;
+  bool ended_ = false;
+  bool leaving_ = false;
+
+  Disks disks_;
+  std::optional<Roster> roster_;
+  std::optional<Joiner> joiner_;
+  std::unique_ptr<Membership> member_;
+  std::optional<Lookout> lookout_;
+  std::optional<Vigil> vigil_;
+  std::unique_ptr<Ballots> ballots_;
+  Leases leases_{disks_, [this] { return obstacle(); }};
+  Tasks life_;
+  Tasks errands_;
+};
+
+Node::Node(Scheduler& scheduler, const std::vector<Disk*>& disks, Watchdog& watchdog,
+           NodeConfig config, NodeEvents events)
+    : impl_(std::make_unique<Impl>(scheduler, disks, watchdog, std::move(config),
+                                   std::move(events))) {}
+
+Node::~Node() = default;
+
+Node::RequestId Node::acquire(AcquireRequest request, std::function<void(AcquireResult)> done) {
+  return impl_->leases().acquire(std::move(request), std::move(done));
+}
+
+void Node::cancel(RequestId request) { impl_->leases().cancel(request); }
+
+Result<> Node::release(const std::string& lease, ImageWrites writes, std::function<void()> done) {
+  return impl_->leases().release(lease, writes, std::move(done));
+}
+
+bool Node::live() const { return expiry() != kLongAgo; }
+
+Time Node::expiry() const { return impl_->expiry(); }
+
+Result<> Node::leave(std::function<void()> done) { return impl_->leave(std::move(done)); }
+
+void Node::status(std::vector<std::string> leases, std::function<void(ClusterStatus)> done) {
+  impl_->status(std::move(leases), std::move(done));
+}
+
+void Node::repair_disk(size_t disk, std::function<void(Result<>)> done) {
+  impl_->repair_disk(disk, std::move(done));
+}
+
+}  // namespace tenure

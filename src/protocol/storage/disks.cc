@@ -1,0 +1,134 @@
+#include "protocol/storage/disks.h"
+
+namespace tenure {
+namespace {
+
+// How long a start waits for the last disk's label, so that a wrong list is refused outright.
+constexpr Duration kLabelPatience = 1s;
+
+}  // namespace
+
+Disks::Disks(Scheduler& scheduler, const std::vector<Disk*>& disks) : scheduler_(scheduler) {
+  for (Disk* disk : disks) links_.emplace_back(scheduler, *disk, links_.size(), changed_);
+}
+
+Task<Result<>> Disks::identify() {
+  const auto read = [this] {
+    return where([this](size_t d) { return links_[d].label().kind != Label::Kind::kUnread; });
+  };
+  for (;;) {
+    co_await changed_.until([&] { return is_majority(read()); });
+    co_await changed_.until([&] { return read() == all(); }, scheduler_.now() + kLabelPatience);
+    if (auto checked = check_labels(); !checked) co_return checked;
+    if (const auto cluster = majority_cluster()) {
+      cluster_ = *cluster;
+      for (Link& link : links_) link.expect(cluster_);
+      co_return {};
+    }
+  }
+}
+
+std::optional<Cluster> Disks::majority_cluster() const {
+  for (const Link& link : links_) {
+    const DiskSet agreeing = where([&](size_t d) {
+      const Label& label = links_[d].label();
+      return label.kind == Label::Kind::kTenure && label.cluster == link.label().cluster;
+    });
+    if (is_majority(agreeing)) return link.label().cluster;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> Disks::misfit(size_t place, const Cluster& cluster) const {
+  const Label& label = links_[place].label();
+  switch (label.kind) {
+    case Label::Kind::kUnread:
+      return std::nullopt;
+    case Label::Kind::kBlank:
+      return "is not formatted";
+    case Label::Kind::kOtherData:
+      return "is not a Tenure disk: it holds other data";
+    case Label::Kind::kOtherVersion:
+      return "has a disk format that this version of Tenure does not know";
+    case Label::Kind::kTenure:
+      break;
+  }
+  if (label.cluster != cluster) return "belongs to another cluster";
+  if (cluster.disks != size()) {
+    return fmt::format("belongs to a cluster of {} disks, but {} are listed", cluster.disks,
+                       size());
+  }
+  if (label.place != place) {
+    const Label& other = links_[label.place].label();
+    if (other == label) return fmt::format("is disk {} listed twice", label.place);
+    return fmt::format("was formatted as disk {}: list each disk once, in that order", label.place);
+  }
+  if (links_[place].disk().size() < cluster.layout.sectors()) return "is smaller than its format";
+  return std::nullopt;
+}
+
+// A minority of blank disks is no mistake: they may be waiting for a repair.
+Result<> Disks::check_labels() const {
+  const DiskSet blank =
+      where([this](size_t d) { return links_[d].label().kind == Label::Kind::kBlank; });
+  std::optional<Cluster> cluster = majority_cluster();
+  for (size_t place = 0; place < size(); ++place) {
+    const Link& link = links_[place];
+    if (blank[place] && !is_majority(blank)) continue;
+    if (!cluster && link.label().kind == Label::Kind::kTenure) cluster = link.label().cluster;
+    if (const auto why = misfit(place, cluster.value_or(Cluster{}))) {
+      return failure("disk {} ({}) {}", place, link.disk().address(), *why);
+    }
+  }
+  return {};
+}
+
+DiskSet Disks::usable() const {
+  return where([this](size_t d) { return links_[d].session() != 0; });
+}
+
+DiskSet Disks::drain_since(Time time, DiskSet wanted) {
+  const DiskSet undrained = wanted & all() & ~drained_since(time);
+  for (size_t place = 0; place < size(); ++place) {
+    if (undrained[place]) links_[place].drain_since(time);
+  }
+  return undrained;
+}
+
+DiskSet Disks::drained_since(Time time) const {
+  return where([&](size_t d) { return links_[d].drained_since(time); });
+}
+
+Task<> Disks::let_go_of_writes() {
+  for (Link& link : links_) co_await link.let_go_of_writes();
+}
+
+DiskStatus Disks::status(size_t place) const {
+  using State = DiskStatus::State;
+  const Link& link = links_[place];
+  const std::string address = link.disk().address();
+  if (auto trouble = link.trouble()) return {address, State::kUnreachable, *trouble};
+  if (link.label().kind == Label::Kind::kBlank) return {address, State::kEmpty, "not formatted"};
+  if (link.session() != 0) return {address, State::kOk, ""};
+  if (const auto why = identified() ? misfit(place, cluster_) : std::nullopt) {
+    return {address, State::kForeign, "it " + *why};
+  }
+  return {address, State::kUnverified, "newly connected"};
+}
+
+std::optional<std::string> Disks::trouble() const {
+  std::string faults;
+  size_t working = 0;
+  for (size_t place = 0; place < size(); ++place) {
+    const DiskStatus disk = status(place);
+    if (disk.state == DiskStatus::State::kOk) {
+      ++working;
+    } else {
+      faults += fmt::format("; disk {} ({}): {}", place, disk.address, disk.detail);
+    }
+  }
+  if (working >= majority()) return std::nullopt;
+  return fmt::format("no majority of disks: {} of {} can be used{}", working, size(), faults);
+}
+
+}  // namespace tenure

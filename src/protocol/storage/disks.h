@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "protocol/api.h"
+#include "protocol/storage/link.h"
+
+namespace tenure {
+
+// The cluster's disks, as one host sees them.
+class Disks {
+ public:
+  Disks(Scheduler& scheduler, const std::vector<Disk*>& disks);
+
+  // Learns the cluster from a majority of labels. It fails if the disks are listed wrongly.
+  Task<Result<>> identify();
+  bool identified() const { return cluster_.disks != 0; }
+  const Cluster& cluster() const { return cluster_; }
+  const Layout& layout() const { return cluster_.layout; }
+  const Timers& timers() const { return cluster_.timers; }
+
+  size_t size() const { return links_.size(); }
+  size_t majority() const { return size() / 2 + 1; }
+  Link& operator[](size_t place) { return links_[place]; }
+  const Link& operator[](size_t place) const { return links_[place]; }
+
+  template <typename Test>
+  DiskSet where(Test test) const {
+    DiskSet set;
+    for (size_t place = 0; place < size(); ++place) set[place] = test(place);
+    return set;
+  }
+  DiskSet all() const { return (1U << size()) - 1; }
+  DiskSet usable() const;
+  bool is_majority(DiskSet set) const { return set.count() >= majority(); }
+
+  // Starts drain checks on those of `wanted` that have not drained since `time`, and returns them.
+  DiskSet drain_since(Time time, DiskSet wanted);
+  DiskSet drained_since(Time time) const;
+  Task<> let_go_of_writes();
+
+  DiskStatus status(size_t place) const;
+  // Why a majority cannot be used now, or nothing if it can.
+  std::optional<std::string> trouble() const;
+
+  Scheduler& scheduler() const { return scheduler_; }
+  Signal& changed() { return changed_; }
+
+ private:
+  std::optional<Cluster> majority_cluster() const;
+  std::optional<std::string> misfit(size_t place, const Cluster& cluster) const;
+  Result<> check_labels() const;
+
+  Scheduler& scheduler_;
+  Signal changed_{scheduler_};
+  std::deque<Link> links_;
+  Cluster cluster_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,257 @@
+#include "protocol/storage/link.h"
+
+#include <algorithm>
+
+namespace tenure {
+namespace {
+
+// A read this large waits for the others, so that no host floods a slow disk.
+constexpr uint32_t kLargeRead = 128;
+constexpr size_t kMostLargeReads = 2;
+
+// A request is overdue after kPatience, and more if it is large. Being overdue only starts probes.
+constexpr Duration kPatience = 500ms;
+constexpr Duration kPatiencePerSector = 4ms;
+// A disk that answers probes for this long, but not an overdue request, has lost it.
+constexpr Duration kProofOfLoss = 800ms;
+// Bounds what piles up on a disk that never answers. Longer than any stall that can be ridden out.
+constexpr Duration kLeastGiveUp = 30s;
+constexpr Duration kSilenceIsTrouble = 3s;
+
+constexpr Duration kProbeEvery = 200ms;
+constexpr Duration kProbeSlowDiskEvery = 100ms;
+constexpr Duration kProbeSilentDiskEvery = 1s;
+
+}  // namespace
+
+Link::Link(Scheduler& scheduler, Disk& disk, size_t place, Signal& changed)
+    : scheduler_(scheduler), disk_(disk), place_(place), changed_(changed) {
+  disk_.on_connection_change([this] { on_connection_change(); });
+  tasks_.spawn(supervise());
+}
+
+Link::~Link() {
+  disk_.on_connection_change([] {});
+}
+
+void Link::expect(const Cluster& cluster) {
+  cluster_ = cluster;
+  update_session();
+}
+
+void Link::read(Range range, std::function<void(Buffer)> done) {
+  const uint64_t number = begin_request(range.count, false);
+  disk_.read(range.first, range.count,
+             [this, number, session = session_, done = std::move(done)](Result<Buffer> data) {
+               end_request(number, data ? nullptr : &data.error());
+               done(data && session == session_ ? std::move(*data) : nullptr);
+             });
+}
+
+Task<Buffer> Link::read(Range range) {
+  const auto answer = std::make_shared<Answer<Buffer>>(scheduler_);
+  read(range, [answer](Buffer data) { answer->set(std::move(data)); });
+  co_return co_await answer->get();
+}
+
+bool Link::has_room_for(Range range) const {
+  return range.count < kLargeRead || large_reads_ < kMostLargeReads;
+}
+
+Task<bool> Link::write(std::vector<Extent> extents) {
+  if (!writable()) co_return false;
+  struct Tally {
+    Answer<bool> answer;
+    size_t pending;
+    bool ok = true;
+  };
+  const auto tally = std::make_shared<Tally>(scheduler_, extents.size());
+  const uint64_t session = session_;
+  for (const Extent& extent : extents) {
+    send_write(extent, [tally](bool ok) {
+      tally->ok &= ok;
+      if (--tally->pending == 0) tally->answer.set(tally->ok);
+    });
+  }
+  co_return co_await tally->answer.get() && session == session_;
+}
+
+void Link::send_write(const Extent& extent, std::function<void(bool)> done) {
+  const uint64_t number = begin_request(extent.data->size() / kSectorBytes, true);
+  disk_.write(extent.first, extent.data, [this, number, done = std::move(done)](Result<> result) {
+    end_request(number, result ? nullptr : &result.error());
+    if (!result) {
+      // An error reply does not end a write: only an abort and then a drain check do.
+      if (number > doomed_up_to_) abort();
+      write_failed_ = scheduler_.now();
+      drain_since(write_failed_);
+      scheduler_.reached("link: a write failed");
+    }
+    done(result.has_value());
+  });
+}
+
+bool Link::has_no_stray_writes() const {
+  const bool aborting = !in_flight_.empty() && in_flight_.begin()->first <= doomed_up_to_;
+  return !aborting && drained_since(write_failed_);
+}
+
+Task<> Link::let_go_of_writes() {
+  // Healthy writes end by themselves, which spares the next writer a drain check.
+  const Time patience = scheduler_.now() + kPatience;
+  while (writes_ > 0 && scheduler_.now() < patience) co_await scheduler_.sleep(delay() + 1ms);
+  if (writes_ > 0) abort();
+  co_await changed_.until([this] { return writes_ == 0; });
+}
+
+void Link::drain_since(Time time) {
+  if (time <= drain_wanted_) return;
+  drain_wanted_ = time;
+  activity_.notify();
+}
+
+Duration Link::delay() const {
+  for (const auto& [number, request] : in_flight_) {
+    if (request.sectors < kLargeRead) return std::max(latency_, scheduler_.now() - request.sent);
+  }
+  return latency_;
+}
+
+std::optional<std::string> Link::trouble() const {
+  if (disk_.connection() == 0) return "not connected: " + disk_.connection_error();
+  if (!last_error_.empty()) return last_error_;
+  if (in_flight_.empty()) return std::nullopt;
+  const Duration silence =
+      scheduler_.now() - std::max(last_answer_, in_flight_.begin()->second.sent);
+  if (silence < kSilenceIsTrouble) return std::nullopt;
+  return fmt::format("no answer for {:.0f} s", to_seconds(silence));
+}
+
+uint64_t Link::begin_request(uint32_t sectors, bool write) {
+  const Time now = scheduler_.now();
+  const Request request{now, now + kPatience + sectors * kPatiencePerSector, sectors, write};
+  in_flight_.emplace_hint(in_flight_.end(), ++requests_, request);
+  writes_ += write ? 1 : 0;
+  large_reads_ += !write && sectors >= kLargeRead ? 1 : 0;
+  if (request.overdue < supervisor_wakes_) activity_.notify();
+  return requests_;
+}
+
+Link::Request Link::end_request(uint64_t number, const std::string* error) {
+  const Request request = in_flight_.extract(number).mapped();
+  const bool large_read = !request.write && request.sectors >= kLargeRead;
+  writes_ -= request.write ? 1 : 0;
+  large_reads_ -= large_read ? 1 : 0;
+  if (large_read || error != nullptr || !last_error_.empty() || number <= doomed_up_to_) {
+    changed_.notify();
+  }
+  if (error != nullptr) {
+    last_error_ = *error;
+    activity_.notify();
+    return request;
+  }
+  last_error_.clear();
+  last_answer_ = scheduler_.now();
+  if (request.sectors < kLargeRead) {
+    // A stall must not be held against the disk for long after it ends.
+    const Duration took = last_answer_ - request.sent;
+    latency_ = std::min((latency_ + took) / 2, 4 * took);
+  }
+  return request;
+}
+
+void Link::on_connection_change() {
+  drain_.failed();
+  probe_sent_ = probe_answered_ = kLongAgo;
+  set_label({});
+  activity_.notify();
+  changed_.notify();
+}
+
+void Link::set_label(const Label& label) {
+  if (label == label_) return;
+  label_ = label;
+  update_session();
+}
+
+void Link::update_session() {
+  const bool ours = label_.kind == Label::Kind::kTenure && label_.cluster == cluster_ &&
+                    label_.place == place_ && disk_.size() >= cluster_->layout.sectors();
+  session_ = ours ? ++sessions_ : 0;
+  session_began_ = ours ? scheduler_.now() : kNever;
+  changed_.notify();
+}
+
+Task<> Link::supervise() {
+  for (;;) {
+    const Time now = scheduler_.now();
+    const Time overdue = first_overdue();
+    const Duration give_up = std::max(kLeastGiveUp, cluster_ ? cluster_->timers.fence : 0s);
+    if (overdue != kNever &&
+        (drain_.steady_since(overdue, kProofOfLoss) || now > overdue + give_up)) {
+      scheduler_.reached("link: gave up on a request");
+      abort();
+    }
+    if (next_probe() <= now) probe();
+    supervisor_wakes_ = std::min(next_probe(), overdue > now ? overdue : kNever);
+    co_await activity_.wait(supervisor_wakes_);
+  }
+}
+
+Time Link::first_overdue() const {
+  Time first = kNever;
+  for (auto it = in_flight_.upper_bound(doomed_up_to_); it != in_flight_.end(); ++it) {
+    if (it->second.sent > first) break;
+    first = std::min(first, it->second.overdue);
+  }
+  return first;
+}
+
+// Probes read the label, so they serve to identify the disk as well.
+Time Link::next_probe() const {
+  if (disk_.connection() == 0) return kNever;
+  const Time now = scheduler_.now();
+  const bool draining = !drained_since(drain_wanted_);
+  const bool urgent = draining || label_.kind == Label::Kind::kUnread || !last_error_.empty() ||
+                      first_overdue() <= now;
+  if (!urgent) return session_ == 0 ? probe_sent_ + kProbeSilentDiskEvery : kNever;
+  if (probe_sent_ == kLongAgo) return now;
+  const Duration delay = this->delay();
+  if (probe_answered_ < probe_sent_ && probe_answered_ + kDrainGap < now && delay > kDrainGap) {
+    return probe_sent_ + kProbeSilentDiskEvery;
+  }
+  const Time regular = probe_sent_ + (latency_ > 100ms ? kProbeSlowDiskEvery : kProbeEvery);
+  if (!draining) return regular;
+  // Hitting both ends of the check exactly takes up to two probe intervals off every failover.
+  const Time exact =
+      probe_sent_ < drain_wanted_ ? drain_wanted_ : drain_.completes_at(drain_wanted_);
+  return exact > probe_sent_ ? std::min(regular, exact) : regular;
+}
+
+void Link::probe() {
+  const uint64_t number = begin_request(Layout::kHeaders.count, false);
+  probe_sent_ = in_flight_.at(number).sent;
+  disk_.read(Layout::kHeaders.first, Layout::kHeaders.count,
+             [this, number, connection = disk_.connection()](Result<Buffer> data) {
+               const Time sent = end_request(number, data ? nullptr : &data.error()).sent;
+               if (connection != disk_.connection()) return;
+               if (sent >= probe_answered_) {
+                 probe_answered_ = sent;
+                 if (data) set_label(decode_headers(**data));
+               }
+               if (data && session_ != 0) {
+                 drain_.answered(sent, scheduler_.now());
+               } else {
+                 drain_.failed();
+               }
+               activity_.notify();
+               changed_.notify();
+             });
+}
+
+void Link::abort() {
+  doomed_up_to_ = requests_;
+  disk_.abort();
+}
+
+}  // namespace tenure

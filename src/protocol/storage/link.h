@@ -1,0 +1,106 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "base/scheduler.h"
+#include "protocol/disk.h"
+#include "protocol/layout/header.h"
+#include "protocol/storage/drain_check.h"
+
+namespace tenure {
+
+// This host's use of one disk. It checks the disk's label on every connection, gives up on requests
+// whose answers are lost, runs drain checks, and allows no write while a failed one may still land.
+class Link {
+ public:
+  // `changed` is notified whenever the answer to a const method may have changed.
+  Link(Scheduler& scheduler, Disk& disk, size_t place, Signal& changed);
+  ~Link();
+
+  // From now on the disk is used only while it is this cluster's disk for this place.
+  void expect(const Cluster& cluster);
+  const Label& label() const { return label_; }
+  const Disk& disk() const { return disk_; }
+
+  // 0 while the disk is not usable. It changes whenever the disk may have lost writes.
+  uint64_t session() const { return session_; }
+  Time session_began() const { return session_began_; }
+
+  // A null buffer means that the read failed, or that the session ended first.
+  void read(Range range, std::function<void(Buffer)> done);
+  Task<Buffer> read(Range range);
+  // Whether a read of this size would be polite now.
+  bool has_room_for(Range range) const;
+
+  bool writable() const { return session_ != 0 && has_no_stray_writes(); }
+  // Fails, and sends nothing, unless writable. A write is never resent.
+  Task<bool> write(std::vector<Extent> extents);
+  // Returns once this host can send nothing more of any write made so far.
+  Task<> let_go_of_writes();
+
+  // Probes the disk until it has drained since `time`.
+  void drain_since(Time time);
+  bool drained_since(Time time) const { return drain_.drained_since(time); }
+
+  // How long a small request may be expected to take.
+  Duration delay() const;
+  // Why the disk is not answering, or nothing if it is.
+  std::optional<std::string> trouble() const;
+
+ private:
+  struct Request {
+    Time sent;
+    Time overdue;
+    uint32_t sectors;
+    bool write;
+  };
+
+  uint64_t begin_request(uint32_t sectors, bool write);
+  Request end_request(uint64_t number, const std::string* error);
+  void send_write(const Extent& extent, std::function<void(bool)> done);
+  bool has_no_stray_writes() const;
+
+  void on_connection_change();
+  void set_label(const Label& label);
+  void update_session();
+
+  Task<> supervise();
+  Time first_overdue() const;
+  Time next_probe() const;
+  void probe();
+  void abort();
+
+  Scheduler& scheduler_;
+  Disk& disk_;
+  const size_t place_;
+  Signal& changed_;
+  Signal activity_{scheduler_};
+
+  std::optional<Cluster> cluster_;
+  Label label_;
+  uint64_t session_ = 0;
+  uint64_t sessions_ = 0;
+  Time session_began_ = kNever;
+
+  std::map<uint64_t, Request> in_flight_;
+  uint64_t requests_ = 0;
+  size_t large_reads_ = 0;
+  size_t writes_ = 0;
+  Duration latency_{};
+  Time last_answer_ = kLongAgo;
+  std::string last_error_;
+
+  DrainCheck drain_;
+  Time drain_wanted_ = kLongAgo;
+  Time write_failed_ = kLongAgo;
+  uint64_t doomed_up_to_ = 0;  // Requests up to this number were in flight at an abort.
+  Time probe_sent_ = kLongAgo;
+  Time probe_answered_ = kLongAgo;  // When the newest answered probe was sent.
+  Time supervisor_wakes_ = kNever;
+
+  Tasks tasks_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,149 @@
+#include "protocol/storage/quorum_read.h"
+
+#include <algorithm>
+
+namespace tenure {
+namespace {
+
+constexpr Duration kRetryAfter = 200ms;
+constexpr Duration kHedgeBlindAfter = 250ms;
+constexpr Duration kLeastHedge = 2ms;
+constexpr Duration kWaitForTheRest = 1s;
+
+// Asks disks for one range until enough have answered.
+class QuorumRead {
+ public:
+  QuorumRead(Disks& disks, Range range, From from)
+      : disks_(disks),
+        scheduler_(disks.scheduler()),
+        from_(from),
+        needed_(from == From::kOne ? 1 : disks.majority()),
+        wanted_(from == From::kAll ? disks.size() : needed_),
+        shared_(std::make_shared<Shared>(Reading(disks.cluster(), range, scheduler_.now()))),
+        hedge_at_(reading().started() + kHedgeBlindAfter) {}
+  ~QuorumRead() { shared_->reading.reset(); }
+
+  Task<Reading> run() {
+    for (;;) {
+      const Time now = scheduler_.now();
+      note_progress(now);
+      if (satisfied()) break;
+      ask_more(now);
+      if (has_enough() && (shared_->pending.none() || now >= settle_at_)) break;
+      // Only a read that lacks a disk to ask cares about the disks' other news.
+      shared_->waiting_on = asked() < wanted_ ? &disks_.changed() : &answered_;
+      co_await shared_->waiting_on->wait(next_wake(now));
+    }
+    co_return std::move(*shared_->reading);
+  }
+
+ private:
+  // Outlives a cancelled read, for the sake of the answers still to come.
+  struct Shared {
+    std::optional<Reading> reading;
+    Signal* waiting_on = nullptr;
+    DiskSet pending;
+    std::array<Time, kMaxDisks> retry_at{kLongAgo, kLongAgo, kLongAgo, kLongAgo, kLongAgo};
+  };
+
+  const Reading& reading() const { return *shared_->reading; }
+  size_t asked() const { return (reading().answered() | shared_->pending).count(); }
+  bool has_enough() const { return reading().answered().count() >= needed_; }
+
+  bool satisfied() const {
+    if (from_ == From::kAll) return reading().answered() == disks_.all();
+    return has_enough() && (from_ == From::kOne || reading().proves(reading().range()));
+  }
+
+  // A disk is late relative to those that have answered, so that an overload causes no hedging.
+  void note_progress(Time now) {
+    const Duration elapsed = now - reading().started();
+    if (reading().answered().count() > answers_) {
+      answers_ = reading().answered().count();
+      hedge_at_ = now + elapsed + kLeastHedge;
+    }
+    if (has_enough() && settle_at_ == kNever) {
+      settle_at_ = now + elapsed + kWaitForTheRest;
+      wanted_ = disks_.size();
+    }
+    if (now >= hedge_at_) {
+      wanted_ = std::min(wanted_ + 1, disks_.size());
+      hedge_at_ = now + elapsed + kLeastHedge;
+    }
+  }
+
+  void ask_more(Time now) {
+    while (asked() < wanted_) {
+      const std::optional<size_t> place = quickest_unasked(now);
+      if (!place) return;
+      ask(*place);
+    }
+  }
+
+  // The random factor spreads the load over disks that are about as quick.
+  std::optional<size_t> quickest_unasked(Time now) {
+    std::optional<size_t> best;
+    Duration least = Duration::max();
+    const DiskSet unasked = disks_.usable() & ~reading().answered() & ~shared_->pending;
+    for (size_t place = 0; place < disks_.size(); ++place) {
+      const Link& link = disks_[place];
+      if (!unasked[place] || now < shared_->retry_at[place]) continue;
+      if (!link.has_room_for(reading().range())) continue;
+      const Duration delay = link.delay() + 100us;
+      const Duration score = delay + scheduler_.random_up_to(2 * delay);
+      if (score < least) std::tie(best, least) = std::pair(place, score);
+    }
+    return best;
+  }
+
+  void ask(size_t place) {
+    shared_->pending.set(place);
+    disks_[place].read(reading().range(), [shared = shared_, place, &disks = disks_](Buffer data) {
+      if (!shared->reading) return;
+      shared->pending.reset(place);
+      if (data) {
+        shared->reading->add(place, std::move(data));
+      } else {
+        shared->retry_at[place] = disks.scheduler().now() + kRetryAfter;
+      }
+      shared->waiting_on->notify();
+    });
+  }
+
+  Time next_wake(Time now) const {
+    Time wake = std::min(settle_at_, wanted_ < disks_.size() ? hedge_at_ : kNever);
+    for (const Time retry : shared_->retry_at) {
+      if (retry > now) wake = std::min(wake, retry);
+    }
+    return wake;
+  }
+
+  Disks& disks_;
+  Scheduler& scheduler_;
+  const From from_;
+  const size_t needed_;
+  size_t wanted_;
+  size_t answers_ = 0;
+  std::shared_ptr<Shared> shared_;
+  Signal answered_{scheduler_};
+  Time hedge_at_;
+  Time settle_at_ = kNever;
+};
+
+}  // namespace
+
+Task<Reading> read(Disks& disks, Range range, From from) {
+  QuorumRead read(disks, range, from);
+  co_return co_await read.run();
+}
+
+Task<Reading> read_proved(Disks& disks, Range range) {
+  for (;;) {
+    Reading reading = co_await read(disks, range, From::kMajority);
+    if (reading.proves(range)) co_return reading;
+    disks.scheduler().reached("read: bad sectors left it unproved");
+    co_await disks.scheduler().sleep(kWaitForTheRest);
+  }
+}
+
+}  // namespace tenure

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "protocol/layout/header.h"
+
+namespace tenure {
+
+// The copies of some sectors that one round of reads brought back.
+class Reading {
+ public:
+  Reading(const Cluster& cluster, Range range, Time started);
+
+  void add(size_t place, Buffer data);
+
+  Range range() const { return range_; }
+  // No request was sent before this.
+  Time started() const { return started_; }
+  DiskSet answered() const { return answered_; }
+
+  // The disks whose copy has a good checksum. The others say nothing about this sector.
+  DiskSet intact(SectorNo sector) const { return intact_[sector - range_.first]; }
+  SectorView copy(size_t place, SectorNo sector) const {
+    return sector_at(*copies_[place], sector - range_.first);
+  }
+  // The intact copy with the highest stamp.
+  std::optional<SectorView> newest(SectorNo sector) const;
+
+  // Whether it shows every write to the sector that a majority had acknowledged at its start.
+  bool proves(SectorNo sector) const { return intact(sector).count() >= majority_; }
+  bool proves(Range sectors) const;
+
+ private:
+  ClusterId cluster_;
+  size_t majority_;
+  Range range_;
+  SectorNo first_area_;
+  Time started_;
+  DiskSet answered_;
+  std::array<Buffer, kMaxDisks> copies_;
+  std::vector<uint8_t> intact_;
+};
+
+}  // namespace tenure
