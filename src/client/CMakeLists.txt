@@ -1,3 +1,9 @@
 add_library(libtenure STATIC async_client.cc channel.cc client.cc)
 set_target_properties(libtenure PROPERTIES OUTPUT_NAME tenure)
 target_link_libraries(libtenure PUBLIC tl::expected PRIVATE wire)
+
+tenure_test(client_test SOURCES async_client_test.cc LIBRARIES libtenure wire)
+
+add_executable(client_bench client_bench.cc)
+target_link_libraries(client_bench PRIVATE libtenure wire Threads::Threads)
+set_target_properties(client_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)

@@ -1,2 +1,5 @@
 add_library(wire STATIC codec.cc mark.cc)
 target_link_libraries(wire PUBLIC fmt::fmt tl::expected PRIVATE msgpack)
+
+tenure_test(wire_test SOURCES codec_test.cc mark_test.cc LIBRARIES wire)
+tenure_fuzzer(wire_fuzz SOURCES codec_fuzz.cc LIBRARIES wire)
