@@ -4,5 +4,5 @@ target_link_libraries(disk_list PUBLIC platform protocol)
 add_library(clients STATIC census.cc connection.cc peer.cc process.cc turns.cc)
 target_link_libraries(clients PUBLIC platform wire)
 
-add_executable(tenured EXCLUDE_FROM_ALL event_file.cc host.cc main.cc server.cc session.cc translate.cc)
+add_executable(tenured event_file.cc host.cc main.cc server.cc session.cc translate.cc)
 target_link_libraries(tenured PRIVATE clients disk_list libtenure watchdog CLI11::CLI11)
