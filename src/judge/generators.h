@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "judge/workload.h"
@@ -38,11 +39,14 @@ struct GeneratorOptions {
   std::optional<uint32_t> victim_leases;  // In all.
   std::optional<uint32_t> racers;         // Hosts that ask for each victim's leases.
   std::optional<uint32_t> clones;
-  bool reacquire = false;  // Hosts that boot ask for their leases again.
+  bool reacquire = false;            // Hosts that boot ask for their leases again.
+  std::vector<std::string> without;  // What chaos leaves out: kinds of event, or "together".
 };
 
-// `name` is stall, storm, boot, cold-start, churn, hot, lone, idle, election or chaos. Events have
-// the line numbers that write_workload gives them.
+// stall, storm, boot, cold-start, churn, hot, lone, idle, election and chaos.
+std::vector<std::string> generator_names();
+
+// Events have the line numbers that write_workload gives them.
 Result<Workload> generate(std::string_view name, const GeneratorOptions& options);
 
 }  // namespace tenure::judge

@@ -92,6 +92,7 @@ struct FaultRecord {
   // `off` that has one lifts only those disks: record it just before a start_disk, with the line
   // of the kill_disk.
   std::optional<Outage> outage;
+  std::optional<Action> action;  // Of that line. Tells the checker that no outage is missing.
 };
 
 // An event that did not apply, such as a start_host for a host that is up. A skipped request has

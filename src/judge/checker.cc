@@ -1,0 +1,257 @@
+#include "judge/checker.h"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+#include "judge/holdings.h"
+#include "judge/json_text.h"
+#include "judge/outages.h"
+
+namespace tenure::judge {
+namespace {
+
+// The records that are not null.
+std::vector<Record> evidence(const auto*... records) {
+  std::vector<Record> found;
+  ((records ? void(found.emplace_back(*records)) : void()), ...);
+  return found;
+}
+
+// One boot's use of a host ID.
+struct Membership {
+  const JoinedRecord* joined;
+  const DownRecord* down;
+  Duration end;
+};
+
+class Checker {
+ public:
+  Checker(const History& history, const Workload* workload)
+      : history_(history), workload_(workload), downs_(history), outages_(history, workload) {}
+
+  Verdict run() && {
+    for (const LeaseLog& log : logs_by_lease(history_, downs_)) {
+      check_overlaps(log);
+      check_generations(log);
+      check_write_order(log);
+      check_writes_were_granted(log);
+      check_majorities(log);
+    }
+    check_host_ids();
+    verdict_.majority_judged = outages_.complete();
+    std::ranges::stable_sort(verdict_.breaches, {}, &Breach::promise);
+    add_notes();
+    return std::move(verdict_);
+  }
+
+ private:
+  // Promises 1 and 3.
+  void check_overlaps(const LeaseLog& log) {
+    const Holding* longest = nullptr;
+    for (const Holding& holding : log.holdings) {
+      if (holding.end() < holding.grant->t) ++grants_after_down_;
+      if (longest && holding.grant->t < longest->end()) report_overlap(*longest, *holding.grant);
+      if (!longest || holding.end() > longest->end()) longest = &holding;
+    }
+  }
+
+  void report_overlap(const Holding& old, const ResultRecord& grant) {
+    const auto records = evidence(old.grant, &grant, old.ended, old.down);
+    breach(Promise::kOneHolder, records, "{} was granted to host {} while host {} held it",
+           subject(grant), grant.host, old.grant->host);
+    if (old.ended || (old.grant->host == grant.host && old.grant->boot == grant.boot)) return;
+    breach(Promise::kResetFirst, records, "host {} took {} before its holder, host {}, was down",
+           grant.host, subject(grant), old.grant->host);
+  }
+
+  // Promises 2 and 4.
+  void check_generations(const LeaseLog& log) {
+    const ResultRecord* highest = nullptr;
+    for (const Holding& holding : log.holdings) {
+      const ResultRecord& grant = *holding.grant;
+      if (!highest || grant.generation > highest->generation) {
+        highest = &grant;
+        continue;
+      }
+      const bool term = is_election(grant);
+      breach(term ? Promise::kOneLeader : Promise::kGenerationsRise, evidence(highest, &grant),
+             "{} was granted with {} {} after {}", subject(grant), term ? "term" : "generation",
+             grant.generation, highest->generation);
+    }
+  }
+
+  // Promise 2.
+  void check_write_order(const LeaseLog& log) {
+    const WriteRecord* highest = nullptr;
+    uint64_t granted = 0;
+    auto next = log.holdings.begin();
+    for (const WriteRecord* write : log.writes) {
+      for (; next != log.holdings.end() && next->grant->t < write->t; ++next) {
+        granted = std::max(granted, next->grant->generation);
+      }
+      if (!highest || write->generation > highest->generation) highest = write;
+      if (write->generation < highest->generation) {
+        breach(Promise::kGenerationsRise, evidence(highest, write),
+               "on the image of lease {}, a write of generation {} landed after one of {}",
+               quote(log.name), write->generation, highest->generation);
+      } else if (write->generation < granted) {
+        ++verdict_.late_writes;
+      }
+    }
+  }
+
+  // Promise 2. A client records its grant before it writes, and a record outlives its process.
+  void check_writes_were_granted(const LeaseLog& log) {
+    if (log.writes.empty()) return;
+    std::vector<uint64_t> granted;
+    granted.reserve(log.holdings.size());
+    for (const Holding& holding : log.holdings) granted.push_back(holding.grant->generation);
+    std::ranges::sort(granted);
+
+    std::optional<uint64_t> previous;
+    for (const WriteRecord* write : log.writes) {
+      if (std::exchange(previous, write->generation) == write->generation) continue;
+      if (std::ranges::binary_search(granted, write->generation)) continue;
+      breach(Promise::kGenerationsRise, evidence(write),
+             "the image of lease {} was written with generation {}, which was never granted",
+             quote(log.name), write->generation);
+    }
+  }
+
+  // Promise 5. The whole call must lie within the outage: one that began earlier may have had its
+  // answers on the way, or its client may have been frozen before it could record the grant.
+  void check_majorities(const LeaseLog& log) {
+    for (const Holding& holding : log.holdings) {
+      const ResultRecord& grant = *holding.grant;
+      auto isolation = outages_.isolation(grant.host, grant.asked, grant.t);
+      if (!isolation || shares_earlier_ballot(log, grant, isolation->since)) continue;
+      auto records = evidence(&grant);
+      for (const FaultRecord* fault : isolation->faults) records.emplace_back(*fault);
+      breach(Promise::kMajority, records,
+             "{} was granted to host {}, which could reach no majority of disks during the call",
+             subject(grant), grant.host);
+    }
+  }
+
+  // A daemon may run one ballot for all its callers, and hand the win to one that came later.
+  static bool shares_earlier_ballot(const LeaseLog& log, const ResultRecord& grant,
+                                    Duration outage) {
+    auto same_host = std::ranges::equal_range(log.refusals, grant.host, {}, &ResultRecord::host);
+    return std::ranges::any_of(same_host, [&](const ResultRecord* other) {
+      return other->boot == grant.boot && other->asked <= outage && other->t >= grant.asked;
+    });
+  }
+
+  // Promises 6 and 3.
+  void check_host_ids() {
+    const std::vector<Membership> all = memberships();
+    const Membership* longest = nullptr;
+    for (const Membership& member : all) {
+      if (longest && longest->joined->host_id != member.joined->host_id) longest = nullptr;
+      if (longest && member.joined->t < longest->end) report_shared_id(*longest, *member.joined);
+      if (!longest || member.end > longest->end) longest = &member;
+    }
+  }
+
+  // By ID, then time. A daemon that restarts and joins again gives up the boot's earlier ID.
+  std::vector<Membership> memberships() const {
+    std::vector<Membership> all;
+    for (const JoinedRecord& joined : history_.joins) {
+      const DownRecord* down = downs_.of(joined.host, joined.boot);
+      all.push_back({&joined, down, down ? down->t : kForever});
+    }
+    auto boot = [](const Membership& each) {
+      return std::pair(each.joined->host, each.joined->boot);
+    };
+    std::ranges::sort(
+        all, {}, [&](const Membership& each) { return std::pair(boot(each), each.joined->t); });
+    for (size_t i = 1; i < all.size(); ++i) {
+      if (boot(all[i - 1]) != boot(all[i])) continue;
+      all[i - 1].end = std::min(all[i - 1].end, all[i].joined->t);
+    }
+    std::ranges::sort(all, {}, [](const Membership& each) {
+      return std::tuple(each.joined->host_id, each.joined->t, each.end);
+    });
+    return all;
+  }
+
+  void report_shared_id(const Membership& old, const JoinedRecord& joined) {
+    const auto records = evidence(old.joined, &joined, old.down);
+    breach(Promise::kDistinctIds, records, "hosts {} and {} both ran with host ID {}",
+           old.joined->host, joined.host, joined.host_id);
+    if (!old.down || old.down->why != Why::kReset) return;
+    breach(Promise::kResetFirst, records, "host {} took host ID {} before host {} was reset",
+           joined.host, joined.host_id, old.joined->host);
+  }
+
+  void add_notes() {
+    auto note = [&](size_t count, std::string_view what) {
+      if (count > 0) verdict_.notes.push_back(fmt::format("{}: {}", what, count));
+    };
+    note(verdict_.late_writes,
+         "image writes that landed after a later grant, but before its writes");
+    note(grants_after_down_, "grants recorded after their host was down");
+    note(history_.unknown_records, "records of unknown kinds, passed over");
+  }
+
+  bool is_election(const ResultRecord& result) const {
+    const Event* event = workload_ ? workload_->event_at(result.line) : nullptr;
+    return result.election || (event && event->action == Action::kCampaign);
+  }
+
+  std::string subject(const ResultRecord& result) const {
+    return (is_election(result) ? "election " : "lease ") + quote(result.lease);
+  }
+
+  template <typename... Args>
+  void breach(Promise promise, const std::vector<Record>& records,
+              fmt::format_string<Args...> format, Args&&... args) {
+    if (++verdict_.counts[static_cast<size_t>(promise) - 1] > kBreachesKept) return;
+    verdict_.breaches.push_back(
+        {promise, fmt::format(format, std::forward<Args>(args)...), records});
+  }
+
+  const History& history_;
+  const Workload* workload_;
+  const Downs downs_;
+  Outages outages_;
+  Verdict verdict_;
+  size_t grants_after_down_ = 0;
+};
+
+constexpr std::array<std::string_view, kPromises> kTitles = {
+    "one holder at a time",   "generations rise, in order", "reset before takeover",
+    "one leader, terms rise", "grants need a majority",     "host IDs are distinct"};
+
+std::string state_of(const Verdict& verdict, size_t index) {
+  if (verdict.counts[index] > 0) return fmt::format("BROKEN ({})", verdict.counts[index]);
+  if (static_cast<Promise>(index + 1) == Promise::kMajority && !verdict.majority_judged) {
+    return "not judged: the fault records do not say what failed, so pass --workload";
+  }
+  return "held";
+}
+
+}  // namespace
+
+Verdict check(const History& history, const Workload* workload) {
+  return Checker(history, workload).run();
+}
+
+std::string describe(const Verdict& verdict) {
+  std::string text;
+  for (size_t i = 0; i < kPromises; ++i) {
+    text += fmt::format("promise {}  {:<27} {}\n", i + 1, kTitles[i], state_of(verdict, i));
+  }
+  for (const Breach& breach : verdict.breaches) {
+    text +=
+        fmt::format("breach of promise {}: {}\n", static_cast<int>(breach.promise), breach.what);
+    for (const Record& record : breach.records) text += fmt::format("    {}\n", to_json(record));
+  }
+  for (const std::string& note : verdict.notes) text += fmt::format("note: {}\n", note);
+  if (!verdict.held()) return text + "A promise was broken.\n";
+  return text + (verdict.majority_judged ? "Every promise held.\n"
+                                         : "Every promise that could be judged held.\n");
+}
+
+}  // namespace tenure::judge
