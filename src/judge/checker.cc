@@ -40,7 +40,6 @@ class Checker {
     }
     check_host_ids();
     verdict_.majority_judged = outages_.complete();
-    std::ranges::stable_sort(verdict_.breaches, {}, &Breach::promise);
     add_notes();
     return std::move(verdict_);
   }
@@ -139,7 +138,7 @@ class Checker {
                                     Duration outage) {
     auto same_host = std::ranges::equal_range(log.refusals, grant.host, {}, &ResultRecord::host);
     return std::ranges::any_of(same_host, [&](const ResultRecord* other) {
-      return other->boot == grant.boot && other->asked <= outage && other->t >= grant.asked;
+      return other->boot == grant.boot && other->asked < outage && other->t >= grant.asked;
     });
   }
 
@@ -208,7 +207,8 @@ class Checker {
   void breach(Promise promise, const std::vector<Record>& records,
               fmt::format_string<Args...> format, Args&&... args) {
     if (++verdict_.counts[static_cast<size_t>(promise) - 1] > kBreachesKept) return;
-    verdict_.breaches.push_back(
+    verdict_.breaches.insert(
+        std::ranges::upper_bound(verdict_.breaches, promise, {}, &Breach::promise),
         {promise, fmt::format(format, std::forward<Args>(args)...), records});
   }
 

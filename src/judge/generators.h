@@ -40,7 +40,7 @@ struct GeneratorOptions {
   std::optional<uint32_t> racers;         // Hosts that ask for each victim's leases.
   std::optional<uint32_t> clones;
   bool reacquire = false;            // Hosts that boot ask for their leases again.
-  std::vector<std::string> without;  // What chaos leaves out: kinds of event, or "together".
+  std::vector<std::string> without;  // Kinds of event, "together" or "restart", for chaos.
 };
 
 // stall, storm, boot, cold-start, churn, hot, lone, idle, election and chaos.

@@ -123,8 +123,10 @@ std::optional<Outages::Isolation> Outages::isolation(HostNumber host, Duration f
 
   std::vector<const Span*> out;
   for (const std::vector<Span>& spans : spans_of(host)) {
-    auto next = std::ranges::lower_bound(spans, from, {}, &Span::from);
-    if (next != spans.begin() && until < std::prev(next)->until) out.push_back(&*std::prev(next));
+    auto next = std::ranges::upper_bound(spans, from, {}, &Span::from);
+    if (next == spans.begin()) continue;
+    const Span& span = *std::prev(next);
+    if (span.from < until && until < span.until) out.push_back(&span);
   }
   const size_t enough = disk_count_ - disk_count_ / 2;
   if (out.size() < enough) return std::nullopt;
