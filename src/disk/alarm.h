@@ -1,0 +1,34 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/steady_timer.hpp>
+#include <functional>
+#include <utility>
+
+#include "disk/clock.h"
+
+namespace tenure::disk {
+
+// A timer that rings once, at the earliest time asked for since it last rang.
+class Alarm {
+ public:
+  Alarm(asio::io_context& io, std::function<void()> ring) : timer_(io), ring_(std::move(ring)) {}
+
+  void ring_by(Instant when) {
+    if (when >= set_for_) return;
+    set_for_ = when;
+    timer_.expires_at(when);
+    timer_.async_wait([this](std::error_code cancelled) {
+      if (cancelled) return;
+      set_for_ = Instant::max();
+      ring_();
+    });
+  }
+
+ private:
+  asio::steady_timer timer_;
+  std::function<void()> ring_;
+  Instant set_for_ = Instant::max();
+};
+
+}  // namespace tenure::disk

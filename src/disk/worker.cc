@@ -1,0 +1,107 @@
+#include "disk/worker.h"
+
+#include <asio/post.hpp>
+#include <utility>
+
+#include "disk/fatal.h"
+
+namespace tenure::disk {
+namespace {
+
+constexpr Span kTick = 50ms;
+
+}  // namespace
+
+Worker::Worker(Medium medium, Pacer& pacer, DrainGuard& guard, size_t index, uint64_t seed)
+    : disk_bytes_(medium.store.size()),
+      pacer_(pacer),
+      pipeline_(medium, guard, index, seed, std::bind_front(&Worker::pay, this), Clock::now()) {}
+
+void Worker::start() {
+  tick();
+  thread_ = std::thread([this] { run_or_exit([this] { io_.run(); }); });
+}
+
+void Worker::stop() {
+  io_.stop();
+  if (thread_.joinable()) thread_.join();
+}
+
+void Worker::adopt(asio::ip::tcp::socket socket, Budget::Flow flow) {
+  const auto connection = std::make_shared<Connection>(*this, std::move(socket), flow, disk_bytes_);
+  connections_.emplace(flow, connection);
+  connection->start();
+}
+
+void Worker::set_conditions(std::shared_ptr<const Conditions> conditions, Instant changed_at) {
+  pipeline_.set_conditions(std::move(conditions), changed_at);
+  for (const auto& [flow, connection] : connections_) connection->on_conditions_changed();
+  due_.ring_by(pipeline_.next_due());
+}
+
+void Worker::abort(const std::unordered_set<LabHost>& hosts) {
+  const auto is_named = [&](const Connection& connection) {
+    return connection.host() && hosts.contains(*connection.host());
+  };
+  for (const auto& connection : connections_that(is_named)) connection->abort();
+}
+
+void Worker::run_due() {
+  pipeline_.run_due(Clock::now());
+  due_.ring_by(pipeline_.next_due());
+}
+
+void Worker::add_load_to(Load& total) const {
+  total.connections += connections_.size();
+  total.late_writes += pipeline_.late_writes();
+  for (const auto& [flow, connection] : connections_) total.requests += connection->unanswered();
+}
+
+void Worker::submit(const std::shared_ptr<Job>& job) {
+  pipeline_.submit(job, Clock::now());
+  due_.ring_by(pipeline_.next_due());
+}
+
+void Worker::abandon(Job& job) {
+  pipeline_.abandon(job);
+  due_.ring_by(pipeline_.next_due());
+}
+
+void Worker::forget(const Connection& connection) {
+  pacer_.forget(connection.flow());
+  connections_.erase(connection.flow());
+}
+
+bool Worker::is_silenced(const Export& target) const {
+  return pipeline_.conditions().cut_of(target) == CutMode::kSilent;
+}
+
+bool Worker::pay(const std::shared_ptr<Job>& job, Instant now) {
+  if (pacer_.try_pay(job->request.length, now)) return true;
+  pacer_.enqueue(job->flow, job->request.length, [this, waiting = std::weak_ptr(job)](Instant at) {
+    asio::post(io_, [this, waiting, at] {
+      if (const auto paid = waiting.lock()) pipeline_.start(paid, at);
+      due_.ring_by(pipeline_.next_due());
+    });
+  });
+  return false;
+}
+
+// Epoll hands out events in order, so every socket that was ready at the last tick has been read.
+void Worker::tick() {
+  const Instant now = Clock::now();
+  for (const auto& paused : connections_that(&Connection::is_paused)) paused->close_if_hung_up();
+  pipeline_.saw_hang_ups(std::exchange(last_tick_, now));
+  ticker_.ring_by(now + kTick);
+}
+
+std::vector<std::shared_ptr<Connection>> Worker::connections_that(
+    const std::function<bool(const Connection&)>& match) const {
+  std::vector<std::shared_ptr<Connection>> found;
+  for (const auto& [flow, connection] : connections_) {
+    if (match(*connection)) found.push_back(connection);
+  }
+  return found;
+}
+
+}  // namespace tenure::disk
