@@ -11,3 +11,7 @@ add_executable(tenure-watchdog main.cc)
 target_link_libraries(tenure-watchdog PRIVATE watchdog CLI11::CLI11)
 # One runs on every host, and has no use for libnbd.
 target_link_options(tenure-watchdog PRIVATE -Wl,--as-needed)
+
+tenure_test(watchdog_test SOURCES feeder_test.cc program_test.cc LIBRARIES protocol watchdog)
+target_compile_definitions(watchdog_test PRIVATE TENURE_WATCHDOG="$<TARGET_FILE:tenure-watchdog>")
+add_dependencies(watchdog_test tenure-watchdog)

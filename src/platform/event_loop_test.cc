@@ -1,0 +1,98 @@
+#include "platform/event_loop.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <set>
+#include <thread>
+
+#include "platform/buffer_pool.h"
+#include "platform/file_descriptor.h"
+#include "platform/test_support.h"
+
+namespace tenure {
+namespace {
+
+using testing::HasSubstr;
+using Platform = LoopTest;
+
+Task<Duration> nap(Scheduler& scheduler, Duration duration) {
+  const Time start = scheduler.now();
+  for (int i = 0; i < 1000; ++i) co_await scheduler.yield();
+  co_await scheduler.sleep(duration);
+  co_return scheduler.now() - start;
+}
+
+TEST_F(Platform, CompletesTasksAndNeverWakesEarly) {
+  EXPECT_GE(loop_.complete(nap(loop_.scheduler(), 20ms)), 20ms);
+  // Long enough that Asio's timer is set to fire first.
+  EXPECT_GE(loop_.complete(nap(loop_.scheduler(), 1200ms)), 1200ms);
+}
+
+TEST_F(Platform, AnAlarmObeysOnlyItsLastSetting) {
+  std::vector<Time> rings;
+  Alarm alarm(loop_.io(), [&] { rings.push_back(host_now()); });
+  const Time last = host_now() + 100ms;
+  for (const Time when : {last + 1h, last - 90ms, kLongAgo, kNever, last}) alarm.set(when);
+  ASSERT_TRUE(eventually([&] { return !rings.empty(); }));
+  Alarm(loop_.io(), [&] { rings.push_back(host_now()); }).set(kLongAgo);
+  run_for(50ms);
+  EXPECT_THAT(rings, testing::ElementsAre(testing::Ge(last)));
+}
+
+TEST_F(Platform, RandomNumbersDoNotRepeat) {
+  EventLoop other("other");
+  std::set<uint64_t> seen;
+  for (int i = 0; i < 500; ++i) seen.insert({loop_.random(), other.random()});
+  EXPECT_EQ(seen.size(), 1000);
+}
+
+TEST_F(Platform, LoggingOutrunsAFullPipeAndKeepsNamesOnOneLine) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  const FileDescriptor output(ends[0]);
+  const FileDescriptor saved(dup(STDERR_FILENO));
+  dup2(FileDescriptor(ends[1]).get(), STDERR_FILENO);
+  std::string text;
+  std::thread reader;
+  {
+    Log log("test");
+    for (int i = 0; i < 20'000; ++i) log.write(LogLevel::kInfo, std::string(100, 'x'));
+    log.write(LogLevel::kError, "a\nb {}");
+    reader = std::thread([&] {
+      for (char c = 0; read(output.get(), &c, 1) == 1;) text += c;
+    });
+  }
+  dup2(saved.get(), STDERR_FILENO);
+  reader.join();
+  EXPECT_THAT(text, testing::EndsWith("test error: a\\x0ab {}\n"));
+}
+
+TEST_F(Platform, ListeningReplacesOnlyAnAbandonedSocket) {
+  {
+    const auto first = listen_unix(loop_.io(), path("socket"));
+    ASSERT_TRUE(first);
+    EXPECT_THAT(listen_unix(loop_.io(), path("socket")).error(), HasSubstr("in use"));
+  }
+  EXPECT_TRUE(listen_unix(loop_.io(), path("socket")));
+  std::ofstream(path("file")) << "precious";
+  EXPECT_FALSE(listen_unix(loop_.io(), path("file")));
+  EXPECT_EQ(std::filesystem::file_size(path("file")), 8);
+  EXPECT_THAT(listen_unix(loop_.io(), path(std::string(200, 'x'))).error(), HasSubstr("107 bytes"));
+}
+
+TEST_F(Platform, ThePoolReusesOnlyFreeBuffersAndEmptiesWhenIdle) {
+  BufferPool pool(loop_.io());
+  auto first = pool.take(1 << 20);
+  const std::weak_ptr<void> kept = first;
+  const auto held = pool.take(1 << 20);
+  EXPECT_NE(first, held);
+  first.reset();
+  EXPECT_EQ(pool.take(700 << 10), kept.lock());
+  EXPECT_EQ(pool.take(700 << 10)->size(), 700 << 10);
+  EXPECT_TRUE(eventually([&] { return kept.expired(); }));
+}
+
+}  // namespace
+}  // namespace tenure
