@@ -6,3 +6,9 @@ add_library(judge STATIC
 target_link_libraries(judge
   PUBLIC base protocol CLI11::CLI11 nlohmann_json::nlohmann_json
   PRIVATE simdjson::simdjson ZLIB::ZLIB)
+
+tenure_test(judge_test
+  SOURCES checker_test.cc commands_test.cc generators_test.cc history_test.cc report_test.cc
+    workload_test.cc
+  LIBRARIES judge)
+tenure_fuzzer(judge_files_fuzz SOURCES files_fuzz.cc LIBRARIES judge)

@@ -1,6 +1,6 @@
 // The faults stay within the safety assumptions. Clocks differ by less than 0.1%. Only one disk
 // ever loses data, and a workload cannot know when it has caught up, so from then on no other disk
-// goes down for everyone.
+// goes down for everyone. Cuts could add up to that too, so by then one host is spared all faults.
 
 #include "judge/chaos.h"
 
@@ -11,6 +11,7 @@ namespace {
 
 constexpr double kMostSkew = 0.0004;
 constexpr double kFaultsPerFence = 6;
+constexpr double kMostFaultFences = 1.5;
 constexpr double kMostHold = 4;
 
 class Chaos {
@@ -48,7 +49,7 @@ class Chaos {
   // Mostly short enough to ride out, and sometimes longer than the fence time.
   double fault_length(double at, double limit) {
     const double fences =
-        script_.chance(0.7) ? script_.uniform(0.01, 0.4) : script_.uniform(0.4, 1.5);
+        script_.chance(0.7) ? script_.uniform(0.01, 0.4) : script_.uniform(0.4, kMostFaultFences);
     return std::min(fences * script_.fence(), limit - at);
   }
 
@@ -104,7 +105,11 @@ class Chaos {
     const Action action = kKinds[script_.below(kKinds.size())];
     if (!allows(action)) return;
     const uint32_t count = 1 + script_.below(std::max(1U, script_.hosts() / 8));
-    Event& fault = script_.add(at, action, script_.sample(script_.all_hosts(), count));
+    Hosts exposed = script_.all_hosts();
+    if (forgets_at_ < length_ && at + kMostFaultFences * script_.fence() > forgets_at_) {
+      exposed.pop_back();
+    }
+    Event& fault = script_.add(at, action, script_.sample(exposed, count));
     const double length = fault_length(at, length_);
 
     // A start is skipped if the fault did not bring the host down.
