@@ -1,0 +1,83 @@
+#include "lab/client/holdings.h"
+
+#include "lab/os/clock.h"
+
+namespace tenure::lab {
+
+Holdings::Holdings(asio::io_context& io, Identity identity,
+                   const std::vector<std::string>& image_uris, RecordFile& records,
+                   std::function<void(std::vector<std::string>)> release)
+    : io_(io), identity_(identity), records_(records), release_(std::move(release)) {
+  for (const std::string& uri : image_uris) disks_.emplace_back(io, uri);
+}
+
+void Holdings::begin(std::vector<Grant> grants, const Order& order) {
+  const Duration granted = now();
+  Batch batch;
+  for (Grant& grant : grants) {
+    batch.push_back(std::make_shared<Holding>(Holding{std::move(grant)}));
+    // A name is here twice only if the daemon granted it twice, which is the checker's to find.
+    held_.emplace(batch.back()->grant.lease, batch.back());
+  }
+  if (order.write_every) keep_writing(batch, granted, *order.write_every);
+  if (order.hold) run_at(io_, granted + *order.hold, [this, batch] { end(batch); });
+}
+
+void Holdings::keep_writing(Batch batch, Duration due, Duration every) {
+  std::erase_if(batch, [](const auto& holding) { return holding->ending; });
+  if (batch.empty()) return;
+  for (const auto& holding : batch) write(holding);
+  // A client that was frozen does not make up the writes that it missed.
+  const Duration next = due + every * ((now() - due) / every + 1);
+  run_at(io_, next, [=, this, batch = std::move(batch)]() mutable {
+    keep_writing(std::move(batch), next, every);
+  });
+}
+
+void Holdings::write(const std::shared_ptr<Holding>& holding) {
+  const auto& [lease, generation] = holding->grant;
+  ++holding->open_writes;
+  disks_[judge::image_disk(lease, disks_.size())].write(
+      disk::encode_image_sector(lease, generation).value(), [this, holding] {
+        if (--holding->open_writes == 0 && holding->ending) let_go({holding});
+      });
+}
+
+void Holdings::end(const std::vector<std::string>& leases) {
+  Batch batch;
+  for (const std::string& lease : leases) {
+    if (const auto found = held_.find(lease); found != held_.end()) batch.push_back(found->second);
+  }
+  end(batch);
+}
+
+void Holdings::end_all() {
+  Batch batch;
+  for (const auto& [lease, holding] : held_) batch.push_back(holding);
+  end(batch);
+}
+
+void Holdings::end(const Batch& batch) {
+  Batch quiet;
+  for (const auto& holding : batch) {
+    const bool was_ending = std::exchange(holding->ending, true);
+    if (!was_ending && holding->open_writes == 0) quiet.push_back(holding);
+  }
+  if (!quiet.empty()) let_go(quiet);
+}
+
+void Holdings::let_go(const Batch& batch) {
+  std::vector<std::string> leases;
+  for (const auto& holding : batch) {
+    const auto& [lease, generation] = holding->grant;
+    records_.add(judge::EndedRecord{now(), identity_.host, identity_.boot, lease, generation});
+    leases.push_back(lease);
+    auto entry = held_.equal_range(lease).first;
+    while (entry->second != holding) ++entry;
+    held_.erase(entry);
+  }
+  records_.flush();
+  release_(std::move(leases));
+}
+
+}  // namespace tenure::lab

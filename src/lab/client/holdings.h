@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "lab/client/image_disk.h"
+#include "lab/client/order.h"
+#include "lab/records.h"
+
+namespace tenure::lab {
+
+struct Identity {
+  judge::HostNumber host = 0;
+  judge::Boot boot = 0;
+};
+
+struct Grant {
+  std::string lease;
+  uint64_t generation = 0;
+};
+
+// The leases that a client holds. Like a guest, it writes their images until it is told to stop,
+// and never looks at their expiry.
+class Holdings {
+ public:
+  // `release` gets leases whose writes have all ended, and whose `ended` is on record.
+  Holdings(asio::io_context& io, Identity identity, const std::vector<std::string>& image_uris,
+           RecordFile& records, std::function<void(std::vector<std::string>)> release);
+
+  // Writes and holds as the order says. The grants must be on record.
+  void begin(std::vector<Grant> grants, const Order& order);
+  // Passes over those that are not held.
+  void end(const std::vector<std::string>& leases);
+  void end_all();
+
+  bool empty() const { return held_.empty(); }
+
+ private:
+  struct Holding {
+    Grant grant;
+    size_t open_writes = 0;
+    bool ending = false;
+  };
+  using Batch = std::vector<std::shared_ptr<Holding>>;
+
+  void keep_writing(Batch batch, Duration due, Duration every);
+  void write(const std::shared_ptr<Holding>& holding);
+  void end(const Batch& batch);
+  void let_go(const Batch& batch);
+
+  asio::io_context& io_;
+  Identity identity_;
+  RecordFile& records_;
+  std::function<void(std::vector<std::string>)> release_;
+  std::deque<ImageDisk> disks_;
+  std::unordered_multimap<std::string, std::shared_ptr<Holding>> held_;
+};
+
+}  // namespace tenure::lab

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "judge/history.h"
+
+namespace tenure::lab {
+
+// What the lab tells a host's client, one a line.
+struct Order {
+  enum class Kind : uint8_t {
+    kConnect,  // The daemon listens.
+    kAcquire,
+    kCampaign,
+    kRelease,
+    kStop,  // Release all, and exit.
+  };
+
+  Kind kind = Kind::kConnect;
+  judge::Line line = 0;
+  std::vector<std::string> leases;
+  Duration due{};  // The event's time on the lab's clock. `wait` counts from it.
+  Duration wait{};
+  std::optional<Duration> hold;
+  std::optional<Duration> write_every;
+
+  bool operator==(const Order&) const = default;
+};
+
+// The order for an acquire, a campaign or a release.
+Order order_for(const judge::Event& event, Duration due);
+
+std::string encode(const Order& order);
+Order decode_order(std::string_view line);
+
+// A result of `order`, stamped now. The caller fills in the lease.
+judge::ResultRecord result_of(const Order& order, judge::HostNumber host, judge::Boot boot,
+                              judge::Outcome outcome);
+
+}  // namespace tenure::lab

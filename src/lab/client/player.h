@@ -1,0 +1,59 @@
+#pragma once
+
+#include <asio/posix/stream_descriptor.hpp>
+#include <optional>
+#include <set>
+
+#include "lab/client/holdings.h"
+#include "tenure/async_client.h"
+
+namespace tenure::lab {
+
+// Plays all the clients of one boot of one host: it carries out orders through libtenure, and
+// records what comes back. It stops the loop once a kStop is complete.
+class Player {
+ public:
+  struct Options {
+    Identity identity;
+    std::string daemon_socket;
+    std::string record_file;
+    std::vector<std::string> image_uris;  // One for each disk.
+  };
+
+  Player(asio::io_context& io, Options options);
+  ~Player();
+
+  void obey(Order order);
+
+ private:
+  struct Request {
+    Order order;
+    Duration asked{};
+    bool waits_for_daemon = false;
+  };
+  using RequestPtr = std::shared_ptr<Request>;
+
+  void connect();
+  void poll_daemon();
+  void ask(const RequestPtr& request);
+  void wait_for_daemon(const RequestPtr& request);
+  void call(const RequestPtr& request, std::span<const std::string> leases);
+  void on_results(const Request& request, std::span<LeaseResult> results);
+  void fail(const Request& request, std::span<const std::string> leases, const Error& error);
+  void release(std::vector<std::string> leases);
+  void stop();
+  void exit_if_stopped();
+
+  asio::io_context& io_;
+  Options options_;
+  RecordFile records_;
+  Holdings holdings_;
+  std::optional<Expected<AsyncClient>> daemon_;  // Unset until it listens.
+  asio::posix::stream_descriptor daemon_ready_{io_};
+  std::vector<RequestPtr> early_;  // Asked before the daemon listened.
+  std::set<AsyncClient::RequestId> open_calls_;
+  size_t open_releases_ = 0;
+  bool stopping_ = false;
+};
+
+}  // namespace tenure::lab

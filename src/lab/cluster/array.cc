@@ -1,0 +1,161 @@
+#include "lab/cluster/array.h"
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <nlohmann/json.hpp>
+
+#include "lab/os/channel.h"
+#include "platform/unix_socket.h"
+
+namespace tenure::lab {
+namespace {
+
+// Binds a free port and never listens. The disk can bind it too, but while the disk is down no
+// other lab and no outgoing connection is given that port.
+uint16_t keep_port(const FileDescriptor& keeper) {
+  const int yes = 1;
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  auto* generic = reinterpret_cast<sockaddr*>(&address);
+  socklen_t size = sizeof address;
+  or_throw(bind(keeper.get(), generic, size), "find a free port");
+  or_throw(setsockopt(keeper.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes), "share a port");
+  or_throw(getsockname(keeper.get(), generic, &size), "read a port");
+  return ntohs(address.sin_port);
+}
+
+}  // namespace
+
+Array::Array(Bench& bench, judge::DiskNumber number, std::vector<std::string> options)
+    : bench_(bench),
+      number_(number),
+      options_(std::move(options)),
+      port_keeper_(or_throw(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "make a socket")),
+      port_(keep_port(port_keeper_)) {}
+
+Array::~Array() {
+  for (const char* extension : {"img", "snapshot", "sock"}) unlink(file(extension).c_str());
+}
+
+std::string Array::file(std::string_view extension) const {
+  return fmt::format("disk{}.{}", number_, extension);
+}
+
+std::string Array::address(std::string_view export_name) const {
+  return fmt::format("nbd://127.0.0.1:{}/{}", port_, export_name);
+}
+
+nlohmann::ordered_json Array::describe() const {
+  return {{"disk", number_},
+          {"up", up()},
+          {"address", address()},
+          {"control", socket_path_for_others(file("sock"))},
+          {"pid", process_ ? process_->pid() : 0}};
+}
+
+void Array::start(uint64_t bytes, judge::DiskState contents, Done serving) {
+  Command command{.arguments = {"tenure-disk", file("img"), fmt::format("--size={}", bytes),
+                                fmt::format("--port={}", port_), "--control=" + file("sock"),
+                                fmt::format("--disk={}", number_),
+                                fmt::format("--records={}/{}", kRecordFolder, file("jsonl"))},
+                  .log = file("log")};
+  auto& arguments = command.arguments;
+  arguments.insert(arguments.end(), options_.begin(), options_.end());
+  for (const auto& [id, fault] : faults_) arguments.push_back("--fault=" + format_command(fault));
+  if (contents == judge::DiskState::kEmpty) std::filesystem::remove(file("img"));
+  if (contents == judge::DiskState::kSnapshot) arguments.push_back("--restore=" + file("snapshot"));
+
+  auto [ours, theirs] = make_pipe();
+  command.channel = std::move(theirs);
+  std::make_shared<Channel>(bench_.io, std::move(ours))
+      ->listen([this](std::string_view) { on_serving(); }, [] {});
+  state_ = State::kStarting;
+  once_serving_.push_back(std::move(serving));
+  process_ = bench_.launcher.start(std::move(command), [this](int code) { on_exit(code); });
+}
+
+void Array::on_serving() {
+  if (state_ != State::kStarting) return;
+  state_ = State::kServing;
+  for (const Done& done : std::exchange(once_serving_, {})) done();
+}
+
+void Array::kill(int signal, Done gone) {
+  if (!up()) return gone();
+  once_gone_ = std::move(gone);
+  process_->signal(signal);
+}
+
+void Array::on_exit(int code) {
+  if (!once_gone_) throw exit_error(fmt::format("disk {}", number_), code, file("log"));
+  state_ = State::kDown;
+  std::exchange(once_gone_, nullptr)();
+}
+
+void Array::snapshot(Done done) {
+  std::filesystem::remove(file("snapshot"));
+  has_snapshot_ = true;
+  if (up()) return send(disk::Snapshot{file("snapshot")}, std::move(done));
+  bench_.launcher.start({.arguments = {"/bin/cp", "--sparse=auto", file("img"), file("snapshot")},
+                         .log = file("log")},
+                        [this, done](int code) {
+                          if (code != 0) throw exit_error("cp", code, file("log"));
+                          done();
+                        });
+}
+
+void Array::corrupt(uint64_t sector, Done done) { send(disk::Corrupt{sector}, std::move(done)); }
+
+void Array::impose(const std::string& id, const disk::Command& fault, Done in_force) {
+  faults_.emplace_back(id, fault);
+  send(fault, std::move(in_force));
+}
+
+void Array::lift(const std::string& id, Done lifted) {
+  std::erase_if(faults_, [&](const auto& fault) { return fault.first == id; });
+  send(disk::Lift{id}, std::move(lifted));
+}
+
+void Array::abort_connections(judge::HostNumber host, Done done) {
+  next_abort_.hosts.push_back(host);
+  once_aborted_.push_back(std::move(done));
+  if (!aborting_) send_aborts();
+}
+
+void Array::send_aborts() {
+  aborting_ = !once_aborted_.empty();
+  if (!aborting_) return;
+  const disk::Abort abort = std::exchange(next_abort_, {});
+  const Done finish = [this, waiting = std::exchange(once_aborted_, {})] {
+    for (const Done& done : waiting) done();
+    send_aborts();
+  };
+  // A disk that is not serving has no connections, and a restore must not hold up a reset.
+  state_ == State::kServing ? send(abort, finish) : finish();
+}
+
+// A disk that dies before it answers has no use for the command.
+void Array::send(const disk::Command& command, Done done) {
+  if (state_ == State::kDown) return done();
+  if (state_ == State::kStarting) {
+    return once_serving_.push_back([=, this] { send(command, done); });
+  }
+  auto socket = connect_unix(bench_.io, file("sock"));
+  if (!socket) {
+    if (once_gone_) return done();
+    throw std::runtime_error(socket.error());
+  }
+  const auto control = std::make_shared<Channel>(bench_.io, FileDescriptor(socket->release()));
+  control->send(format_command(command));
+  control->listen(
+      [this, control = control.get()](std::string_view line) {
+        const auto reply = nlohmann::json::parse(line);
+        if (!reply.at("ok")) {
+          throw std::runtime_error(fmt::format("disk {}: {}", number_, reply.value("error", "")));
+        }
+        control->hang_up();
+      },
+      std::move(done));
+}
+
+}  // namespace tenure::lab

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "disk/command.h"
+#include "judge/workload.h"
+#include "lab/cluster/bench.h"
+#include "lab/cluster/done.h"
+
+namespace tenure::lab {
+
+// One tenure-disk, through all its crashes. Call start, kill and snapshot one at a time.
+class Array {
+ public:
+  // `options` go on its command line at every start.
+  Array(Bench& bench, judge::DiskNumber number, std::vector<std::string> options);
+  // Deletes its contents.
+  ~Array();
+
+  std::string address(std::string_view export_name = "") const;
+  bool up() const { return state_ != State::kDown; }
+  bool has_snapshot() const { return has_snapshot_; }
+  nlohmann::ordered_json describe() const;
+
+  void start(uint64_t bytes, judge::DiskState contents, Done serving);
+  void kill(int signal, Done gone);
+  void snapshot(Done done);
+  void corrupt(uint64_t sector, Done done);
+
+  // A fault stands until it is lifted, even across a crash.
+  void impose(const std::string& id, const disk::Command& fault, Done in_force);
+  void lift(const std::string& id, Done lifted);
+
+  void abort_connections(judge::HostNumber host, Done done);
+
+ private:
+  enum class State { kDown, kStarting, kServing };
+
+  std::string file(std::string_view extension) const;
+  void on_serving();
+  void on_exit(int code);
+  void send(const disk::Command& command, Done done);
+  void send_aborts();
+
+  Bench& bench_;
+  judge::DiskNumber number_;
+  std::vector<std::string> options_;
+  FileDescriptor port_keeper_;
+  uint16_t port_ = 0;
+
+  State state_ = State::kDown;
+  std::shared_ptr<Process> process_;
+  std::vector<Done> once_serving_;
+  Done once_gone_;
+  bool has_snapshot_ = false;
+  std::vector<std::pair<std::string, disk::Command>> faults_;  // Oldest first.
+
+  // Hosts that die together share one command.
+  disk::Abort next_abort_;
+  std::vector<Done> once_aborted_;
+  bool aborting_ = false;
+};
+
+}  // namespace tenure::lab

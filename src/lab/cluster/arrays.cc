@@ -1,0 +1,207 @@
+#include "lab/cluster/arrays.h"
+
+#include <asio/post.hpp>
+#include <csignal>
+#include <fstream>
+
+#include "protocol/disk.h"
+#include "protocol/types.h"
+
+namespace tenure::lab {
+namespace {
+
+using judge::Action;
+using judge::DiskNumber;
+using judge::Event;
+
+constexpr const char* kFormatLog = "format.log";
+
+disk::Speed speed_of(const judge::DiskSpeed& speed) {
+  return {speed.latency_ms.value_or(0), speed.jitter_ms.value_or(0), speed.iops.value_or(0),
+          speed.mib_s.value_or(0)};
+}
+
+disk::CutMode mode_of(judge::CutMode mode) {
+  if (mode == judge::CutMode::kError) return disk::CutMode::kError;
+  if (mode == judge::CutMode::kLoseReplies) return disk::CutMode::kLoseReplies;
+  return disk::CutMode::kSilent;
+}
+
+disk::Command fault_of(const Event& event, const std::string& id,
+                       const std::vector<judge::HostNumber>& hosts) {
+  if (event.action == Action::kCut) return disk::Cut{id, hosts, mode_of(event.mode)};
+  if (event.action == Action::kSlow) return disk::Slow{id, speed_of(event.speed)};
+  return disk::Stall{id};
+}
+
+}  // namespace
+
+Arrays::Arrays(Bench& bench, const judge::Cluster& cluster, bool sync)
+    : bench_(bench), cluster_(cluster) {
+  const disk::Speed speed = speed_of(cluster.disk);
+  for (DiskNumber number = 0; number < cluster.disks; ++number) {
+    std::vector<std::string> options{fmt::format("--latency-ms={}", speed.latency_ms),
+                                     fmt::format("--jitter-ms={}", speed.jitter_ms),
+                                     fmt::format("--iops={}", speed.iops),
+                                     fmt::format("--mib-s={}", speed.mib_s),
+                                     fmt::format("--seed={}", cluster.seed * kMaxDisks + number)};
+    if (!sync) options.emplace_back("--no-sync");
+    arrays_.emplace_back(bench, number, std::move(options));
+    all_.push_back(number);
+  }
+}
+
+Command Arrays::format_command(size_t leases) const {
+  return {.arguments = {"tenure", "format", fmt::format("--hosts={}", cluster_.hosts),
+                        fmt::format("--leases={}", leases)},
+          .log = kFormatLog};
+}
+
+void Arrays::set_up(size_t leases, Done done) {
+  Command ask_size = format_command(leases);
+  ask_size.arguments.emplace_back("--size");
+  bench_.launcher.start(std::move(ask_size), [=, this](int code) {
+    if (code != 0 || !(std::ifstream(kFormatLog) >> bytes_)) {
+      throw exit_error("tenure format --size", code, kFormatLog);
+    }
+    const auto start = [this](DiskNumber disk, Done serving) {
+      arrays_[disk].start(bytes_, judge::DiskState::kEmpty, std::move(serving));
+    };
+    for_all(all_, start, [=, this] { format(leases, done); });
+  });
+}
+
+void Arrays::format(size_t leases, Done done) {
+  Command command = format_command(leases);
+  auto& arguments = command.arguments;
+  if (cluster_.profile.empty()) {
+    arguments.push_back(fmt::format("--renew={}", to_seconds(cluster_.timers.renew)));
+    arguments.push_back(fmt::format("--fence={}", to_seconds(cluster_.timers.fence)));
+  } else {
+    arguments.push_back("--timers=" + cluster_.profile);
+  }
+  for (const Array& array : arrays_) arguments.push_back(array.address());
+  bench_.launcher.start(std::move(command), [done = std::move(done)](int code) {
+    if (code != 0) throw exit_error("tenure format", code, kFormatLog);
+    done();
+  });
+}
+
+// A disk that exits cleanly writes its last `io` record.
+void Arrays::shut_down(Done done) {
+  shut_down_ = true;
+  for_all(all_, [this](DiskNumber disk, Done gone) { arrays_[disk].kill(SIGTERM, gone); }, done);
+}
+
+judge::Outage Arrays::outage_of(std::vector<DiskNumber> disks) const {
+  return {.disks = std::move(disks), .disk_count = cluster_.disks};
+}
+
+void Arrays::impose(const Event& event, const std::vector<judge::HostNumber>& hosts, Duration until,
+                    Done done) {
+  const std::string id = fmt::format("line {}", event.line);
+  const disk::Command fault = fault_of(event, id, hosts);
+  std::optional<judge::Outage> outage;
+  if (event.action != Action::kSlow) {
+    outage = outage_of(event.disks);
+    outage->hosts = hosts;
+  }
+  const auto lift = [this, &event, id, outage] {
+    bench_.record_fault(event, false, outage);
+    for (const DiskNumber disk : event.disks) arrays_[disk].lift(id, [] {});
+    bench_.say("the {} of line {} is over", name_of(event.action), event.line);
+  };
+  for_all(
+      event.disks, [&](DiskNumber disk, Done set) { arrays_[disk].impose(id, fault, set); },
+      [=, this, &event] {
+        bench_.record_fault(event, true, outage);
+        run_at(bench_.io, until, lift);
+        done();
+      });
+}
+
+void Arrays::in_turn(std::function<void(Done)> step) {
+  turns_.push_back(std::move(step));
+  if (turns_.size() == 1) next_turn();
+}
+
+void Arrays::next_turn() {
+  if (turns_.empty() || shut_down_) return;
+  turns_.front()([this] {
+    asio::post(bench_.io, [this] {
+      turns_.pop_front();
+      next_turn();
+    });
+  });
+}
+
+void Arrays::change(const Event& event, Done done) {
+  in_turn([this, &event, done](Done next) {
+    const Done finish = [=] {
+      done();
+      next();
+    };
+    if (event.action == Action::kKillDisk) return kill(event, finish);
+    if (event.action == Action::kStartDisk) return start(event, finish);
+    if (event.action == Action::kCorrupt) return corrupt(event, finish);
+    for_all(event.disks, [this](DiskNumber disk, Done d) { arrays_[disk].snapshot(d); }, finish);
+  });
+}
+
+// The event's other disks are skipped, and counted.
+std::vector<DiskNumber> Arrays::those_that(const Event& event,
+                                           const std::function<bool(const Array&)>& qualify) {
+  std::vector<DiskNumber> disks;
+  for (const DiskNumber disk : event.disks) {
+    if (qualify(arrays_[disk])) {
+      disks.push_back(disk);
+    } else {
+      bench_.records.write(judge::SkippedRecord{now(), event.line});
+      bench_.say("line {} is skipped for disk {}", event.line, disk);
+    }
+  }
+  return disks;
+}
+
+void Arrays::kill(const Event& event, Done done) {
+  const auto disks = those_that(event, &Array::up);
+  if (disks.empty()) return done();
+  for (const DiskNumber disk : disks) killed_by_[disk] = &event;
+  for_all(
+      disks, [this](DiskNumber disk, Done gone) { arrays_[disk].kill(SIGKILL, gone); },
+      [=, this, &event] {
+        bench_.record_fault(event, true, outage_of(disks));
+        done();
+      });
+}
+
+void Arrays::start(const Event& event, Done done) {
+  const auto can_start = [&](const Array& array) {
+    return !array.up() && (event.disk_state != judge::DiskState::kSnapshot || array.has_snapshot());
+  };
+  const auto start = [&](DiskNumber disk, Done serving) {
+    bench_.record_fault(*killed_by_.at(disk), false, outage_of({disk}));
+    arrays_[disk].start(bytes_, event.disk_state, std::move(serving));
+  };
+  for_all(those_that(event, can_start), start, std::move(done));
+}
+
+void Arrays::corrupt(const Event& event, Done done) {
+  const auto has_sector = [&](const Array& array) {
+    return array.up() && event.sector < bytes_ / kSectorBytes;
+  };
+  const auto disks = those_that(event, has_sector);
+  if (disks.empty()) return done();
+  for_all(
+      disks, [&](DiskNumber disk, Done d) { arrays_[disk].corrupt(event.sector, d); },
+      [this, &event, done] {
+        bench_.record_fault(event, true);
+        done();
+      });
+}
+
+void Arrays::abort_connections(judge::HostNumber host, Done done) {
+  for_all(all_, [&](DiskNumber disk, Done d) { arrays_[disk].abort_connections(host, d); }, done);
+}
+
+}  // namespace tenure::lab

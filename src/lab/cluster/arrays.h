@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "lab/cluster/array.h"
+
+namespace tenure::lab {
+
+// The cluster's disks, and the events that act on them. Each `done` runs once its event is in
+// force.
+class Arrays {
+ public:
+  Arrays(Bench& bench, const judge::Cluster& cluster, bool sync);
+
+  // Starts and formats them, with room for so many lease names.
+  void set_up(size_t leases, Done done);
+  void shut_down(Done done);
+
+  const std::deque<Array>& each() const { return arrays_; }
+
+  // A cut of `hosts`, a stall or a slow spell, which is lifted at `until`.
+  void impose(const judge::Event& event, const std::vector<judge::HostNumber>& hosts,
+              Duration until, Done done);
+  // A snapshot, a kill, a start or a corruption.
+  void change(const judge::Event& event, Done done);
+  // Those take time, and happen one after another. `step` joins their queue, and calls its
+  // argument to let the next one go.
+  void in_turn(std::function<void(Done)> step);
+
+  void abort_connections(judge::HostNumber host, Done done);
+
+ private:
+  Command format_command(size_t leases) const;
+  void format(size_t leases, Done done);
+  void next_turn();
+  void kill(const judge::Event& event, Done done);
+  void start(const judge::Event& event, Done done);
+  void corrupt(const judge::Event& event, Done done);
+  std::vector<judge::DiskNumber> those_that(const judge::Event& event,
+                                            const std::function<bool(const Array&)>& qualify);
+  judge::Outage outage_of(std::vector<judge::DiskNumber> disks) const;
+
+  Bench& bench_;
+  const judge::Cluster& cluster_;
+  std::deque<Array> arrays_;
+  std::vector<judge::DiskNumber> all_;
+  uint64_t bytes_ = 0;
+  std::deque<std::function<void(Done)>> turns_;
+  std::map<judge::DiskNumber, const judge::Event*> killed_by_;
+  bool shut_down_ = false;
+};
+
+}  // namespace tenure::lab

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <asio/io_context.hpp>
+#include <optional>
+#include <stdexcept>
+
+#include "lab/os/clock.h"
+#include "lab/os/process.h"
+#include "lab/records.h"
+
+namespace tenure::lab {
+
+inline constexpr const char* kRecordFolder = "records";
+
+// What all parts of a cluster share. Their paths are relative to the cluster's folder, which is
+// the current one: the path of a Unix socket has room for only 107 bytes.
+struct Bench {
+  asio::io_context io;
+  Launcher launcher{io};
+  RecordFile records{std::filesystem::path(kRecordFolder) / "lab.jsonl"};
+  std::optional<Duration> time_zero;
+
+  void record_fault(const judge::Event& event, bool on, std::optional<judge::Outage> outage = {}) {
+    judge::FaultRecord record{.t = now(), .line = event.line, .on = on};
+    record.action = event.action;
+    record.outage = std::move(outage);
+    records.write(record);
+  }
+
+  // Tells whoever watches the run.
+  template <typename... Args>
+  void say(fmt::format_string<Args...> format, Args&&... args) const {
+    const std::string when =
+        time_zero ? fmt::format("{:.1f} s", to_seconds(now() - *time_zero)) : "";
+    fmt::print(stderr, "{:>9}  {}\n", when, fmt::format(format, std::forward<Args>(args)...));
+  }
+};
+
+// For the error that ends a run: what happened to a process, and the end of its log.
+std::runtime_error exit_error(const std::string& who, int code, const std::filesystem::path& log);
+
+}  // namespace tenure::lab

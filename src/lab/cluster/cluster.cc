@@ -1,0 +1,274 @@
+#include "lab/cluster/cluster.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace tenure::lab {
+namespace {
+
+using judge::Action;
+using judge::Event;
+using judge::HostNumber;
+
+std::string list(std::string_view noun, const std::vector<uint32_t>& numbers) {
+  constexpr size_t kMostListed = 8;
+  if (numbers.empty()) return "";
+  if (numbers.size() > kMostListed) return fmt::format(", {} {}s", numbers.size(), noun);
+  return fmt::format(", {}{} {}", noun, numbers.size() > 1 ? "s" : "", fmt::join(numbers, " "));
+}
+
+std::string summary_of(const Event& event) {
+  return fmt::format("line {}: {}{}{}{}", event.line, name_of(event.action),
+                     event.all_hosts ? ", all hosts" : list("host", event.hosts),
+                     list("disk", event.disks),
+                     event.length ? fmt::format(", for {} s", to_seconds(*event.length)) : "");
+}
+
+}  // namespace
+
+Result<> check_supported(const Event& event) {
+  if (event.action == Action::kHandover) return failure("\"handover\" is not supported yet");
+  if (event.together) return failure("\"together\" is not supported yet");
+  if (event.action == Action::kKillDaemon && event.length) {
+    return failure("restarting a daemon (\"for\" in \"kill_daemon\") is not supported yet");
+  }
+  return {};
+}
+
+Cluster::Cluster(Bench& bench, const judge::Cluster& description, Options options)
+    : bench_(bench),
+      description_(description),
+      options_(std::move(options)),
+      arrays_(bench, description, options_.sync),
+      boots_(description.hosts) {}
+
+void Cluster::start(Done joined) {
+  bench_.say("starting {} disks and {} hosts", description_.disks, description_.hosts);
+  arrays_.set_up(options_.leases, [this, joined] {
+    for (HostNumber number = 0; number < description_.hosts && !shut_down_; ++number) {
+      if (std::ranges::count(description_.down, number) == 0) boot({.number = number});
+    }
+    await_joins(0, now(), joined);
+  });
+}
+
+void Cluster::await_joins(size_t seen, Duration seen_at, Done joined) {
+  if (shut_down_) return;
+  size_t started = 0;
+  for (HostNumber number = 0; number < description_.hosts; ++number) {
+    if (boots_[number].empty()) continue;
+    if (host(number) == nullptr) {
+      throw std::runtime_error(fmt::format("host {} was reset before time 0", number));
+    }
+    ++started;
+  }
+  const size_t count = hosts_joined();
+  if (count == started) {
+    bench_.time_zero = now();
+    bench_.say("{} hosts have joined", count);
+    return joined();
+  }
+  if (count > seen) seen_at = now();
+  if (now() - seen_at > 2 * description_.timers.fence + 30s) {
+    throw std::runtime_error(fmt::format("only {} of {} hosts joined: see the logs in {}", count,
+                                         started, std::filesystem::current_path().string()));
+  }
+  run_at(bench_.io, now() + 10ms, [=, this] { await_joins(count, seen_at, joined); });
+}
+
+void Cluster::boot(Host::Options options) {
+  auto& boots = boots_[options.number];
+  Host* previous = boots.empty() ? nullptr : &boots.back();
+  options.boot = boots.size() + 1;
+  options.log_renewals = options_.watch_all || options_.watched.contains(options.number);
+  boots.emplace_back(bench_, arrays_, options).start(previous);
+}
+
+void Cluster::shut_down(Done done) {
+  shut_down_ = true;
+  std::vector<Host*> hosts;
+  for (auto& boots : boots_) {
+    if (!boots.empty()) hosts.push_back(&boots.back());
+  }
+  for_all(
+      hosts, [](Host* host, Done down) { host->power_off(std::nullopt, down); },
+      [this, done] { arrays_.shut_down(done); });
+}
+
+Host* Cluster::host(HostNumber number) {
+  if (number >= boots_.size() || boots_[number].empty()) return nullptr;
+  return boots_[number].back().up() ? &boots_[number].back() : nullptr;
+}
+
+size_t Cluster::hosts_joined() const {
+  return std::ranges::count_if(boots_,
+                               [](auto& all) { return !all.empty() && all.back().joined(); });
+}
+
+nlohmann::ordered_json Cluster::describe() const {
+  nlohmann::ordered_json disks, hosts;
+  for (const Array& array : arrays_.each()) disks.push_back(array.describe());
+  for (const auto& boots : boots_) {
+    const nlohmann::ordered_json never{{"host", hosts.size()}, {"up", false}, {"boot", 0}};
+    hosts.push_back(boots.empty() ? never : boots.back().describe());
+  }
+  return {{"disks", disks}, {"hosts", hosts}};
+}
+
+Cluster::Numbers Cluster::hosts_of(const Event& event) {
+  if (!event.all_hosts) return event.hosts;
+  Numbers numbers;
+  for (HostNumber number = 0; number < description_.hosts; ++number) {
+    // For a start, "every host that is up" could only be skipped.
+    if (host(number) != nullptr || event.action == Action::kStartHost) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+// The event's other hosts are skipped, and counted.
+std::vector<Host*> Cluster::those_up(const Event& event) {
+  std::vector<Host*> hosts;
+  for (const HostNumber number : hosts_of(event)) {
+    if (Host* up = host(number)) {
+      hosts.push_back(up);
+    } else {
+      bench_.records.write(judge::SkippedRecord{now(), event.line, number});
+    }
+  }
+  return hosts;
+}
+
+void Cluster::apply(const Event& event, Duration due, Done done) {
+  if (event.leases.empty()) bench_.say("{}", summary_of(event));
+  switch (event.action) {
+    case Action::kAcquire:
+    case Action::kRelease:
+    case Action::kCampaign:
+      request(event, due);
+      return done();
+    case Action::kStartHost:
+      start_hosts(event);
+      return done();
+    case Action::kKillHost:
+      return kill_hosts(event, done);
+    case Action::kStopHost:
+      for (Host* host : those_up(event)) host->stop();
+      return done();
+    case Action::kFreezeHost:
+      freeze_hosts(event, due);
+      return done();
+    case Action::kKillDaemon:
+      kill_daemons(event);
+      return done();
+    case Action::kCut:
+      if (hosts_of(event).empty()) return done();
+      [[fallthrough]];
+    case Action::kStall:
+    case Action::kSlow:
+      return arrays_.impose(event, hosts_of(event), due + *event.length, done);
+    case Action::kSnapshotDisk:
+    case Action::kKillDisk:
+    case Action::kStartDisk:
+    case Action::kCorrupt:
+      return arrays_.change(event, done);
+    case Action::kRepairDisk:
+      return arrays_.in_turn([this, &event, done](Done next) {
+        for_all(event.disks, [&](auto disk, Done over) { repair(event, disk, over); }, done);
+        next();
+      });
+    case Action::kHandover:
+      throw std::logic_error(check_supported(event).error());
+  }
+}
+
+void Cluster::request(const Event& event, Duration due) {
+  const Order order = order_for(event, due);
+  const std::string line = encode(order);
+  if (order.kind == Order::Kind::kRelease) {
+    for (Host* host : those_up(event)) host->send(order, line);
+    return;
+  }
+  for (const HostNumber number : hosts_of(event)) {
+    if (Host* up = host(number)) {
+      up->send(order, line);
+    } else {
+      bench_.records.refuse(
+          result_of(order, number, boots_[number].size(), judge::Outcome::kSkipped), order.leases);
+    }
+  }
+}
+
+void Cluster::start_hosts(const Event& event) {
+  for (const HostNumber number : hosts_of(event)) {
+    if (host(number) != nullptr && !host(number)->bound_to_go_down()) {
+      bench_.records.write(judge::SkippedRecord{now(), event.line, number});
+      continue;
+    }
+    const auto count = static_cast<judge::Boot>(boots_[number].size() + 1);
+    bench_.records.write(judge::StartedRecord{now(), number, count, event.line});
+    boot({.number = number,
+          .host_id = event.host_id,
+          .state = event.host_state,
+          .clone_of = event.clone_of,
+          .clock_rate = event.clock_rate});
+  }
+}
+
+void Cluster::kill_hosts(const Event& event, Done done) {
+  std::vector<Host*> hosts;
+  for (const HostNumber number : hosts_of(event)) {
+    // Not only those that are up: one that is shutting down can lose power too.
+    if (!boots_[number].empty() && boots_[number].back().has_power()) {
+      hosts.push_back(&boots_[number].back());
+    } else {
+      bench_.records.write(judge::SkippedRecord{now(), event.line, number});
+    }
+  }
+  if (hosts.empty()) return done();
+  const auto kill = [&](Host* host, Done down) {
+    event.after_renewal ? host->kill_after_renewal(down)
+                        : host->power_off(judge::Why::kKilled, down);
+  };
+  for_all(hosts, kill, [this, &event, done] {
+    if (!shut_down_) bench_.record_fault(event, true);
+    done();
+  });
+}
+
+void Cluster::kill_daemons(const Event& event) {
+  const std::vector<Host*> hosts = those_up(event);
+  for (Host* host : hosts) host->kill_daemon();
+  if (!hosts.empty()) bench_.record_fault(event, true);
+}
+
+void Cluster::freeze_hosts(const Event& event, Duration due) {
+  const std::vector<Host*> hosts = those_up(event);
+  if (hosts.empty()) return;
+  for (Host* host : hosts) host->freeze(event.only);
+  bench_.record_fault(event, true);
+  run_at(bench_.io, due + *event.length, [this, &event, hosts] {
+    bench_.record_fault(event, false);
+    for (Host* host : hosts) host->thaw(event.only);
+  });
+}
+
+void Cluster::repair(const Event& event, judge::DiskNumber disk, Done done) {
+  const auto give_up = [this, &event](std::string_view reason) {
+    bench_.records.write(judge::SkippedRecord{now(), event.line});
+    bench_.say("line {} had no effect: {}", event.line, reason);
+  };
+  for (HostNumber number = 0; number < description_.hosts; ++number) {
+    Host* at = host(number);
+    if (at == nullptr || !at->joined() || at->frozen()) continue;
+    return at->run_tool({"disk", "repair", std::to_string(disk)}, [=](int code) {
+      if (code != 0) give_up(exit_error("tenure disk repair", code, at->file("tenure.log")).what());
+      done();
+    });
+  }
+  give_up("no host has joined");
+  done();
+}
+
+}  // namespace tenure::lab

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <nlohmann/json_fwd.hpp>
+#include <set>
+
+#include "lab/cluster/host.h"
+
+namespace tenure::lab {
+
+// Real disks and hosts, on which a workload's events can be played.
+class Cluster {
+ public:
+  struct Options {
+    size_t leases = 0;                    // The most names that will be used.
+    bool sync = false;                    // Whether the disks flush their files.
+    std::set<judge::HostNumber> watched;  // The hosts that may be killed after a renewal.
+    bool watch_all = false;
+  };
+
+  Cluster(Bench& bench, const judge::Cluster& description, Options options);
+
+  // `joined` runs at time 0.
+  void start(Done joined);
+  // `due` is the event's time on the lab's clock. `done` runs once a fault is in force, or a
+  // request is on its way. The event must outlive the cluster.
+  void apply(const judge::Event& event, Duration due, Done done);
+  void shut_down(Done done);
+
+  // Null unless it is up.
+  Host* host(judge::HostNumber number);
+  size_t hosts_joined() const;
+  nlohmann::ordered_json describe() const;
+
+ private:
+  using Numbers = std::vector<judge::HostNumber>;
+
+  void await_joins(size_t seen, Duration seen_at, Done joined);
+  void boot(Host::Options options);
+  Numbers hosts_of(const judge::Event& event);
+  std::vector<Host*> those_up(const judge::Event& event);
+  void request(const judge::Event& event, Duration due);
+  void start_hosts(const judge::Event& event);
+  void kill_hosts(const judge::Event& event, Done done);
+  void kill_daemons(const judge::Event& event);
+  void freeze_hosts(const judge::Event& event, Duration due);
+  void repair(const judge::Event& event, judge::DiskNumber disk, Done done);
+
+  Bench& bench_;
+  const judge::Cluster& description_;
+  Options options_;
+  Arrays arrays_;
+  std::vector<std::deque<Host>> boots_;  // Of each host. Only the last can be up.
+  bool shut_down_ = false;
+};
+
+// Refuses an event that the product cannot do yet.
+Result<> check_supported(const judge::Event& event);
+
+}  // namespace tenure::lab

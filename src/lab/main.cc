@@ -1,0 +1,95 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "judge/commands.h"
+#include "lab/remote.h"
+#include "lab/replay.h"
+#include "lab/up.h"
+
+namespace tenure::lab {
+namespace {
+
+struct Arguments {
+  std::filesystem::path workload;
+  UpOptions up;
+  std::string event;
+  uint32_t host = 0;
+  std::vector<std::string> command;
+};
+
+void add_cluster_commands(CLI::App& app, Arguments& given, int& exit_code) {
+  UpOptions& options = given.up;
+  CLI::App* run = app.add_subcommand("run", "Replay a workload on real processes, and judge it");
+  run->add_option("workload", given.workload, "A workload file")->required();
+  run->callback([&] { exit_code = replay(given.workload, options.out, options.sync); });
+
+  CLI::App* up = app.add_subcommand("up", "Start a cluster, and keep it until Ctrl-C");
+  up->add_option("cluster", options.cluster,
+                 R"(Fields of a workload's first line, as in '{"hosts": 5, "timers": "fast"}')");
+  up->add_option("--leases", options.leases, "The most lease names")->capture_default_str();
+  up->callback([&] { exit_code = keep_cluster_up(options); });
+
+  for (CLI::App* command : {run, up}) {
+    command->add_option("--out", options.out, "The folder for the history, the report and the logs")
+        ->required();
+    command->add_flag("--sync", options.sync, "Make the disks flush each write to their files");
+  }
+}
+
+void add_remote_commands(CLI::App& app, Arguments& given, int& exit_code) {
+  std::filesystem::path& out = given.up.out;
+  const auto add = [&](const char* name, const char* description) {
+    CLI::App* command = app.add_subcommand(name, description);
+    command->add_option("folder", out, "The --out of a running `tenure-lab up`")->required();
+    return command;
+  };
+  add("status", "Print a running cluster's sockets, addresses and process IDs")->callback([&] {
+    print_status(out);
+  });
+  add("history", "Print a running cluster's history so far")->callback([&] { print_history(out); });
+
+  CLI::App* inject = add("do", "Play one workload event on a running cluster");
+  inject->add_option("event", given.event, "A workload line without \"at\"")->required();
+  inject->callback([&] { do_event(out, given.event); });
+
+  CLI::App* exec = add("exec", "Run a command on a host of a running cluster");
+  exec->add_option("host", given.host, "The host's number, from 0")->required();
+  // The command follows "--", where CLI11 would still split words such as "[a,b]".
+  exec->footer("The command follows --, as in: tenure-lab exec out 0 -- tenure status");
+  exec->callback([&] {
+    if (given.command.empty()) throw std::runtime_error("give a command after --");
+    exit_code = run_on_host(out, given.host, given.command);
+  });
+}
+
+}  // namespace
+}  // namespace tenure::lab
+
+int main(int argc, char** argv) {
+  using namespace tenure;
+
+  lab::Arguments given;
+  if (argc > 1 && argv[1] == std::string_view("exec")) {
+    char** dashes = std::find(argv, argv + argc, std::string_view("--"));
+    if (dashes != argv + argc) given.command.assign(dashes + 1, argv + argc);
+    argc = static_cast<int>(dashes - argv);
+  }
+  int exit_code = judge::kExitHeld;
+  CLI::App app("Runs Tenure on a cluster of real processes, and checks its promises.",
+               "tenure-lab");
+  app.set_version_flag("--version", TENURE_VERSION);
+  app.require_subcommand(1);
+  lab::add_cluster_commands(app, given, exit_code);
+  judge::add_commands(app, exit_code);
+  lab::add_remote_commands(app, given, exit_code);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : judge::kExitCouldNotRun;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "tenure-lab: {}\n", error.what());
+    return judge::kExitCouldNotRun;
+  }
+  return exit_code;
+}

@@ -1,0 +1,10 @@
+#pragma once
+
+#include <filesystem>
+
+namespace tenure::lab {
+
+// `tenure-lab run`. Returns the exit code, or throws if it could not run.
+int replay(const std::filesystem::path& workload_file, const std::filesystem::path& out, bool sync);
+
+}  // namespace tenure::lab

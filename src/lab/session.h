@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "lab/cluster/cluster.h"
+
+namespace tenure::lab {
+
+// The lab's files under the output folder, apart from the history and the report.
+inline constexpr const char* kClusterFolder = "cluster";
+
+// What happens to a cluster between time 0 and its end.
+class Driver {
+ public:
+  virtual ~Driver() = default;
+  // Called at time 0. `finish` ends the session.
+  virtual void begin(Done finish) = 0;
+  // Called when the session ends, for whatever reason.
+  virtual void end() = 0;
+};
+
+struct Session {
+  std::filesystem::path out;
+  Cluster::Options options;
+  bool ends_at_ctrl_c = false;  // Otherwise a signal leaves the history incomplete.
+  std::function<std::unique_ptr<Driver>(Bench&, Cluster&)> make_driver;
+};
+
+// Starts a cluster, lets the driver use it, takes it down, and writes OUT/history.jsonl. It throws
+// if the history is not complete. Either way no process is left.
+void run_session(const judge::Cluster& description, Session session);
+
+}  // namespace tenure::lab
