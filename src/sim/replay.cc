@@ -1,0 +1,237 @@
+#include "sim/replay.h"
+
+#include <algorithm>
+#include <map>
+#include <unordered_set>
+
+#include "sim/world/faults.h"
+
+namespace tenure::sim {
+namespace {
+
+using judge::Action;
+using judge::Event;
+
+constexpr Duration kLongestCampaign = 1000h;
+
+Speed speed_of(const judge::DiskSpeed& speed) {
+  return {.latency = from_seconds(speed.latency_ms.value_or(0) / 1000),
+          .jitter = from_seconds(speed.jitter_ms.value_or(0) / 1000),
+          .iops = speed.iops,
+          .mib_s = speed.mib_s};
+}
+
+Cut cut_of(judge::CutMode mode) {
+  if (mode == judge::CutMode::kSilent) return Cut::kHoldRequests;
+  return mode == judge::CutMode::kError ? Cut::kErrors : Cut::kLoseReplies;
+}
+
+Part part_of(judge::Frozen frozen) {
+  if (frozen == judge::Frozen::kWholeHost) return Part::kWholeHost;
+  return frozen == judge::Frozen::kDaemon ? Part::kDaemon : Part::kClients;
+}
+
+Setup setup_for(const judge::Workload& workload, Tracing tracing) {
+  std::unordered_set<std::string_view> names;
+  for (const Event& event : workload.events) names.insert(event.leases.begin(), event.leases.end());
+  const judge::Cluster& cluster = workload.cluster;
+  return {.seed = cluster.seed,
+          .hosts = cluster.hosts,
+          .disks = cluster.disks,
+          .timers = cluster.timers,
+          .leases = static_cast<uint32_t>(std::max<size_t>(names.size(), 1)),
+          .speed = speed_of(cluster.disk),
+          .tracing = tracing};
+}
+
+void count_from(Instant origin, judge::History& history) {
+  const auto shift = [&](auto&... kinds) {
+    (std::ranges::for_each(kinds, [&](auto& record) { record.t -= origin; }), ...);
+  };
+  shift(history.starts, history.joins, history.downs, history.results, history.endings,
+        history.writes, history.faults, history.skips, history.io);
+  for (judge::ResultRecord& result : history.results) result.asked -= origin;
+}
+
+class Replayer {
+ public:
+  Replayer(const judge::Workload& workload, Tracing tracing)
+      : workload_(workload), world_(setup_for(workload, tracing)), faults_(world_) {}
+
+  Result<Replayed> run() {
+    if (auto started = start_cluster(); !started) return tl::make_unexpected(started.error());
+    const Instant origin = world_.now();
+    context().trace("time 0");
+    for (const DiskNumber disk : world_.all_disks()) world_.array(disk).take_io();
+    record_io_later();
+    for (const Event& event : workload_.events) {
+      if (event.at > workload_.cluster.duration) break;
+      world_.run_until(origin + event.at);
+      if (!world_.halted()) play(event);
+    }
+    world_.run_until(origin + workload_.cluster.duration);
+    count_from(origin, context().history);
+    context().history.add(judge::EndRecord{world_.now() - origin});
+    return Replayed{std::move(context().history), context().failures};
+  }
+
+ private:
+  Context& context() { return world_.context(); }
+
+  Result<> start_cluster() {
+    const judge::Cluster& cluster = workload_.cluster;
+    Hosts hosts = world_.all_hosts();
+    std::erase_if(hosts, [&](HostNumber host) { return std::ranges::count(cluster.down, host); });
+    const auto all_joined = [&] {
+      // A claimant that is reset is started again: the workload has not begun.
+      for (const HostNumber host : hosts) {
+        if (world_.boot(host) == nullptr) world_.start(host);
+      }
+      return world_.members().size() == hosts.size();
+    };
+    const Duration limit = 20 * cluster.timers.fence;
+    if (world_.run_until(all_joined, limit, 100ms)) return {};
+    if (world_.halted()) return failure("before time 0, {}", context().failures.front());
+    return failure("only {} of {} hosts joined in {} s", world_.members().size(), hosts.size(),
+                   to_seconds(limit));
+  }
+
+  void record_io_later() {
+    context().timeline.after(1s, [this] {
+      for (const DiskNumber disk : world_.all_disks()) {
+        context().history.add(world_.array(disk).take_io());
+      }
+      record_io_later();
+    });
+  }
+
+  void play(const Event& event) {
+    faults_.set_line(event.line);
+    const Hosts hosts = !event.all_hosts                     ? event.hosts
+                        : event.action == Action::kStartHost ? world_.all_hosts()
+                                                             : world_.hosts_up();
+    switch (event.action) {
+      case Action::kCut:
+        return faults_.cut(hosts, event.disks, cut_of(event.mode), *event.length);
+      case Action::kStall:
+        return faults_.stall(event.disks, *event.length);
+      case Action::kSlow:
+        return faults_.slow(event.disks, speed_of(event.speed), *event.length);
+      default:
+        for (const DiskNumber disk : event.disks) play_on_disk(event, disk);
+        for (const HostNumber host : hosts) play_on_host(event, host);
+    }
+  }
+
+  void play_on_host(const Event& event, HostNumber host) {
+    if (event.action == Action::kAcquire || event.action == Action::kCampaign) {
+      return ask(event, host);
+    }
+    Boot* boot = world_.boot(host);
+    if ((boot == nullptr) != (event.action == Action::kStartHost)) return skip(event, host);
+    switch (event.action) {
+      case Action::kStartHost:
+        return start_host(event, host);
+      case Action::kRelease:
+        for (const std::string& lease : event.leases) boot->clients().release(lease);
+        return;
+      case Action::kKillHost:
+        if (!event.after_renewal) return faults_.kill_host(host);
+        return context().traps.set(host, Moment::kExtend, 1,
+                                   [boot](DiskNumber) { boot->power_off(judge::Why::kKilled); });
+      case Action::kStopHost:
+        return boot->stop();
+      case Action::kFreezeHost:
+        return faults_.freeze(host, part_of(event.only), *event.length);
+      default:
+        return faults_.kill_daemon(host, event.length);
+    }
+  }
+
+  void ask(const Event& event, HostNumber host) {
+    const bool election = event.action == Action::kCampaign;
+    Boot* boot = world_.boot(host);
+    for (const std::string& lease : event.leases) {
+      if (boot != nullptr && !boot->clients().shutting_down()) {
+        boot->clients().acquire({.lease = lease,
+                                 .wait = election ? kLongestCampaign : event.wait,
+                                 .hold = event.hold,
+                                 .write_every = event.write_every,
+                                 .election = election,
+                                 .line = event.line});
+        continue;
+      }
+      const judge::Boot number = world_.boots(host).size();
+      context().history.add(judge::ResultRecord{world_.now(), event.line, world_.now(), host,
+                                                number, lease, judge::Outcome::kSkipped, 0,
+                                                election});
+    }
+  }
+
+  // A host keeps no state but its name.
+  void start_host(const Event& event, HostNumber host) {
+    const bool clone = event.host_state == judge::HostState::kClone;
+    world_.start(host, {.name = clone ? fmt::format("clone-of-{}", event.clone_of) : "",
+                        .host_id = event.host_id,
+                        .clock_rate = event.clock_rate,
+                        .line = event.line});
+  }
+
+  void play_on_disk(const Event& event, DiskNumber disk) {
+    Array& array = world_.array(disk);
+    if (array.up() == (event.action == Action::kStartDisk)) return skip(event, {});
+    switch (event.action) {
+      case Action::kSnapshotDisk:
+        snapshots_.insert_or_assign(disk, array.storage());
+        return;
+      case Action::kKillDisk:
+        return faults_.kill_disk(disk);
+      case Action::kStartDisk:
+        return start_disk(event, disk);
+      case Action::kCorrupt:
+        return array.storage().corrupt(event.sector, context().random);
+      default:
+        return repair_disk(event, disk);
+    }
+  }
+
+  void start_disk(const Event& event, DiskNumber disk) {
+    Storage& storage = world_.array(disk).storage();
+    if (event.disk_state == judge::DiskState::kEmpty) storage = world_.blank_disk();
+    if (event.disk_state == judge::DiskState::kSnapshot) {
+      if (!snapshots_.contains(disk)) return skip(event, {});
+      storage = snapshots_.at(disk);
+    }
+    faults_.start_disk(disk);
+  }
+
+  void repair_disk(const Event& event, DiskNumber disk) {
+    const Hosts members = world_.members();
+    if (members.empty()) return skip(event, {});
+    world_.boot(members.front())->clients().repair_disk(disk, [this, &event](Result<> repaired) {
+      if (!repaired) skip(event, {});
+    });
+  }
+
+  void skip(const Event& event, std::optional<HostNumber> host) {
+    context().history.add(judge::SkippedRecord{world_.now(), event.line, host});
+  }
+
+  const judge::Workload& workload_;
+  World world_;
+  Faults faults_;
+  std::map<DiskNumber, Storage> snapshots_;
+};
+
+}  // namespace
+
+Result<Replayed> replay(const judge::Workload& workload, Tracing tracing) {
+  for (const Event& event : workload.events) {
+    if (event.action != Action::kHandover && !event.together) continue;
+    return failure("line {}: {} is not supported", event.line,
+                   event.together ? "together" : "handover");
+  }
+  return Replayer(workload, tracing).run();
+}
+
+}  // namespace tenure::sim

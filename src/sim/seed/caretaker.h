@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+
+#include "sim/world/world.h"
+
+namespace tenure::sim {
+
+// Starts hosts, and starts them again when they go down.
+class Caretaker {
+ public:
+  // `starting` runs just before each start. A careless one clones hosts and configures their IDs.
+  Caretaker(World& world, bool careless, std::function<void(HostNumber)> starting);
+
+  // From now on, it starts hosts at once and without mistakes. It also reboots those that can
+  // never join as they are.
+  void heal();
+
+ private:
+  enum class Ids : uint8_t { kAutomatic, kOwn, kShared };
+
+  void make_round();
+  void start(HostNumber host);
+  BootOptions pick_options(HostNumber host);
+  bool hopeless(Boot& boot);
+
+  World& world_;
+  Random& random_;
+  std::function<void(HostNumber)> starting_;
+  const Ids ids_;
+  const bool clones_;
+  const double restarting_;  // The chance, in each round.
+  Instant healed_ = kForever;
+};
+
+}  // namespace tenure::sim

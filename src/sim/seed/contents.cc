@@ -1,0 +1,132 @@
+#include "sim/seed/contents.h"
+
+namespace tenure::sim {
+namespace {
+
+constexpr Duration kWatchEvery = 25ms;
+
+}  // namespace
+
+// Crashes the disk, and starts it with other contents. `returned` runs once all hosts can know.
+void ContentFaults::replace(DiskNumber disk, Storage contents, Step returned) {
+  const Duration notice = context_.random.any_scale(1ms, 3s);
+  const Duration away = context_.random.any_scale(1ms, 3s);
+  faults_.crash_disk(disk, notice, away);
+  world_.array(disk).storage() = std::move(contents);
+  context_.timeline.after(std::max(notice, away) + 1ms, std::move(returned));
+}
+
+void ContentFaults::wrong_disk(DiskNumber disk, Duration length) {
+  const uint32_t disks = world_.setup().disks;
+  if (busy_ || disks == 1) return;
+  busy_ = true;
+  const bool foreign = context_.random.chance(0.5);
+  const DiskNumber twin = (disk + context_.random.between(1, disks - 1)) % disks;
+  const Storage wrong = foreign ? world_.foreign_disk(disk) : world_.array(twin).storage();
+  const Storage right = world_.array(disk).storage();
+  context_.trace("FAULT disk {} is swapped for {}", disk,
+                 foreign ? "another cluster's" : fmt::format("a copy of disk {}", twin));
+  faults_.begin_doubt(disk);
+  replace(disk, wrong, [] {});
+  context_.timeline.after(length, [=, this] {
+    if (!world_.array(disk).storage().same_contents(wrong)) {
+      context_.fail("a host wrote to the wrong disk in place {}", disk);
+    }
+    context_.trace("disk {} is swapped back", disk);
+    replace(disk, right, [this, disk] { finish(disk); });
+  });
+}
+
+bool ContentFaults::may_forget(DiskNumber disk) {
+  return !busy_ && MinorityWatch(world_, disk).assumption_holds();
+}
+
+void ContentFaults::old_disk(DiskNumber disk, Duration age) {
+  if (!may_forget(disk)) return;
+  busy_ = true;
+  context_.trace("disk {} is copied", disk);
+  context_.timeline.after(age, [this, disk, copy = world_.array(disk).storage()] {
+    busy_ = false;
+    if (!may_forget(disk)) return;
+    context_.trace("FAULT disk {} is restored from the copy", disk);
+    context_.reach("sim: a disk comes back old");
+    replace(disk, copy, [this] { returned_ = true; });
+    follow(disk, true);
+  });
+}
+
+void ContentFaults::empty_disk(DiskNumber disk) {
+  if (!may_forget(disk)) return;
+  context_.trace("FAULT disk {} is wiped", disk);
+  context_.reach("sim: a disk comes back empty");
+  replace(disk, world_.blank_disk(), [this, disk] { operate(disk); });
+  follow(disk, true);
+}
+
+void ContentFaults::corrupt_sector(DiskNumber disk) {
+  const bool beyond_minority = !may_forget(disk);
+  if (beyond_minority && !context_.random.chance(0.2)) return;
+  Storage& storage = world_.array(disk).storage();
+  if (busy_ && !catching_up()) return;
+  if (storage.blank()) return;
+  const SectorNo sector =
+      context_.random.chance(0.6) ? storage.last_written() : storage.any_sector(context_.random);
+  context_.trace("FAULT sector {} of disk {} is corrupted", sector, disk);
+  context_.reach("sim: a sector is corrupted");
+  storage.corrupt(sector, context_.random);
+  if (beyond_minority) {
+    progress_waived_ = true;
+    return;
+  }
+  operate(disk);
+  follow(disk, false);
+}
+
+void ContentFaults::follow(DiskNumber disk, bool lost_writes) {
+  if (!watch_) {
+    busy_ = true;
+    watch_.emplace(world_, disk);
+    faults_.begin_doubt(disk);
+  }
+  if (!watch_->assumption_holds()) {
+    if (lost_writes) {
+      context_.trace("the run ends here: the Minority assumption no longer holds");
+      context_.reach("sim: cut short by the Minority assumption");
+      return world_.halt();
+    }
+    progress_waived_ = true;
+  }
+  if (returned_ && watch_->caught_up()) return finish(disk);
+  context_.timeline.after(kWatchEvery, [=, this] { follow(disk, lost_writes); });
+}
+
+// Looks at the status until the disk is back in the cluster, and repairs it if that is asked for.
+void ContentFaults::operate(DiskNumber disk) {
+  context_.timeline.after(context_.random.between(500ms, 3s), [this, disk] {
+    if (returned_ || !watch_) return;
+    operate(disk);
+    const Hosts members = world_.members();
+    if (members.empty()) return;
+    Clients& clients = world_.boot(context_.random.pick(members))->clients();
+    const uint32_t label = world_.array(disk).storage().label();
+    clients.status({}, [this, &clients, disk, label](const ClusterStatus& status) {
+      const Storage& storage = world_.array(disk).storage();
+      if (!watch_ || storage.label() != label) return;
+      const DiskStatus::State state = status.disks.at(disk).state;
+      if (state == DiskStatus::State::kEmpty) clients.repair_disk(disk, [](Result<>) {});
+      if (state == DiskStatus::State::kOk || state == DiskStatus::State::kStale) {
+        returned_ = !storage.blank();
+      }
+    });
+  });
+}
+
+void ContentFaults::finish(DiskNumber disk) {
+  context_.trace("disk {} counts as sound again", disk);
+  faults_.end_doubt(disk);
+  watch_.reset();
+  returned_ = false;
+  busy_ = false;
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+
+#include "sim/seed/minority.h"
+#include "sim/world/faults.h"
+
+namespace tenure::sim {
+
+// Faults that change what is on a disk. They strike one disk at a time, and do nothing while
+// another is under way.
+class ContentFaults {
+ public:
+  ContentFaults(World& world, Faults& faults)
+      : world_(world), context_(world.context()), faults_(faults) {}
+
+  // Another cluster's disk, or a copy of another of ours, takes its place for a while.
+  void wrong_disk(DiskNumber disk, Duration length);
+  // The disk comes back, after `age`, as it is now.
+  void old_disk(DiskNumber disk, Duration age);
+  // An operator repairs it.
+  void empty_disk(DiskNumber disk);
+  void corrupt_sector(DiskNumber disk);
+
+  bool idle() const { return !busy_; }
+  // Whether a disk has lost writes and not caught up, so that the others should stay up.
+  bool catching_up() const { return watch_.has_value(); }
+  // Corruption went beyond a minority, so only safety can be demanded.
+  bool progress_waived() const { return progress_waived_; }
+
+ private:
+  bool may_forget(DiskNumber disk);
+  void replace(DiskNumber disk, Storage contents, Step returned);
+  void follow(DiskNumber disk, bool lost_writes);
+  void operate(DiskNumber disk);
+  void finish(DiskNumber disk);
+
+  World& world_;
+  Context& context_;
+  Faults& faults_;
+  bool busy_ = false;
+  std::optional<MinorityWatch> watch_;
+  bool returned_ = false;  // And repaired, if it was empty.
+  bool progress_waived_ = false;
+};
+
+}  // namespace tenure::sim

@@ -1,0 +1,100 @@
+#include "sim/seed/load.h"
+
+#include "sim/seed/plan.h"
+#include "sim/world/audit.h"
+
+namespace tenure::sim {
+
+Load::Load(World& world, std::vector<std::string> leases)
+    : world_(world),
+      random_(world.context().random),
+      leases_(std::move(leases)),
+      acts_{&Load::acquire, &Load::acquire},
+      pace_(random_.any_scale(world.setup().timers.fence / 60, world.setup().timers.fence / 4)),
+      longest_hold_(random_.any_scale(20ms, world.setup().timers.fence)),
+      waiting_(random_.pick({0.1, 0.5, 0.9})),
+      keeping_(random_.pick({0.0, 0.0, 0.05, 0.5})) {
+  for (const Act act :
+       {&Load::acquire_and_cancel, &Load::acquire_batch, &Load::stampede, &Load::stampede,
+        &Load::release, &Load::release_and_reacquire, &Load::crash_holder, &Load::status}) {
+    if (random_.chance(0.5)) acts_.push_back(act);
+  }
+}
+
+void Load::start() { act_later(++run_); }
+
+void Load::act_later(uint32_t run) {
+  world_.context().timeline.after(random_.up_to(2 * pace_), [this, run] {
+    if (run != run_) return;
+    if (Boot* boot = world_.boot(random_.below(world_.setup().hosts))) {
+      (this->*random_.pick(acts_))(*boot);
+    }
+    act_later(run);
+  });
+}
+
+Ask Load::make_ask(const std::string& lease) {
+  const Duration fence = world_.setup().timers.fence;
+  Ask ask{.lease = lease, .election = is_election(lease), .names_disk = random_.chance(0.85)};
+  if (random_.chance(waiting_)) {
+    ask.wait = random_.chance(0.5) ? random_.any_scale(1ms, fence) : random_.up_to(2 * fence);
+  }
+  if (!random_.chance(keeping_)) ask.hold = random_.any_scale(1ms, longest_hold_);
+  if (!ask.election) ask.write_every = random_.between(fence / 50, fence / 10);
+  return ask;
+}
+
+std::string Load::any_held(Boot& boot) {
+  const auto& holdings = boot.clients().holdings();
+  return holdings.empty() ? "" : std::next(holdings.begin(), random_.below(holdings.size()))->first;
+}
+
+void Load::acquire(Boot& boot) { boot.clients().acquire(make_ask(random_.pick(leases_))); }
+
+void Load::acquire_and_cancel(Boot& boot) {
+  Clients& clients = boot.clients();
+  const Clients::Call call = clients.acquire(make_ask(random_.pick(leases_)));
+  const Duration ballot = 8 * world_.setup().speed.latency;
+  const Duration delay = random_.chance(0.6) ? random_.up_to(ballot)
+                                             : random_.any_scale(1ms, world_.setup().timers.fence);
+  world_.context().timeline.after(delay, [&clients, call] { clients.cancel(call); });
+}
+
+void Load::acquire_batch(Boot& boot) {
+  for (const std::string& lease : leases_) boot.clients().acquire(make_ask(lease));
+}
+
+// Several hosts ask for one lease within the time of a ballot.
+void Load::stampede(Boot& /*boot*/) {
+  const std::string lease = random_.pick(leases_);
+  const Duration spread = random_.up_to(8 * world_.setup().speed.latency);
+  for (const HostNumber host : random_.some(random_.between(2, 6), world_.setup().hosts)) {
+    world_.context().timeline.after(random_.up_to(spread), [this, host, lease] {
+      if (Boot* boot = world_.boot(host)) boot->clients().acquire(make_ask(lease));
+    });
+  }
+}
+
+void Load::release(Boot& boot) { boot.clients().release(any_held(boot)); }
+
+void Load::release_and_reacquire(Boot& boot) {
+  const std::string lease = any_held(boot);
+  if (lease.empty()) return;
+  if (random_.chance(0.5)) {
+    boot.clients().release(lease);
+  } else {
+    boot.clients().crash_holder(lease);
+  }
+  boot.clients().acquire(make_ask(lease));
+}
+
+void Load::crash_holder(Boot& boot) { boot.clients().crash_holder(any_held(boot)); }
+
+void Load::status(Boot& boot) {
+  boot.clients().status(random_.chance(0.5) ? leases_ : std::vector<std::string>(),
+                        [this, asked = world_.now()](const ClusterStatus& status) {
+                          audit_status(world_, asked, status);
+                        });
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "sim/world/world.h"
+
+namespace tenure::sim {
+
+// A seed's clients: its own random mix of requests, at its own pace.
+class Load {
+ public:
+  Load(World& world, std::vector<std::string> leases);
+
+  void start();
+  void stop() { ++run_; }
+
+ private:
+  using Act = void (Load::*)(Boot&);
+
+  void act_later(uint32_t run);
+  Ask make_ask(const std::string& lease);
+  std::string any_held(Boot& boot);
+
+  void acquire(Boot& boot);
+  void acquire_and_cancel(Boot& boot);
+  void acquire_batch(Boot& boot);
+  void stampede(Boot& boot);
+  void release(Boot& boot);
+  void release_and_reacquire(Boot& boot);
+  void crash_holder(Boot& boot);
+  void status(Boot& boot);
+
+  World& world_;
+  Random& random_;
+  const std::vector<std::string> leases_;
+  std::vector<Act> acts_;
+  const Duration pace_;
+  const Duration longest_hold_;
+  const double waiting_;  // The chance that a request waits.
+  const double keeping_;  // The chance that a holder does not release by itself.
+  uint32_t run_ = 0;
+};
+
+}  // namespace tenure::sim

@@ -1,0 +1,78 @@
+#include "sim/seed/plan.h"
+
+namespace tenure::sim {
+namespace {
+
+constexpr std::string_view kElection = "leader-";
+
+// Small clusters are cheap, and their hosts collide more.
+uint32_t pick_hosts(Random& random) {
+  const uint32_t percentile = random.below(100);
+  if (percentile < 45) return 3;
+  if (percentile < 82) return random.between(4, 5);
+  if (percentile < 96) return random.between(6, 10);
+  return percentile < 99 ? random.between(11, 25) : random.between(26, 50);
+}
+
+Timers pick_timers(Random& random, bool drills) {
+  const uint32_t percentile = random.below(drills ? 40 : 100);
+  if (percentile < 1) return *Timers::profile("patient");
+  if (percentile < 6) return *Timers::profile("default");
+  if (percentile < 16) return *Timers::profile("fast");
+  const auto renew = random.pick<Duration>({500ms, 1s, 1s, 2s, 2s, 3s, 5s});
+  Duration least_fence = renew;
+  while (!Timers::custom(renew, least_fence)) least_fence += 500ms;
+  return *Timers::custom(renew, least_fence + random.pick<Duration>({0s, 1s, 2s, 3500ms, 6s}));
+}
+
+Speed pick_speed(Random& random, bool drills) {
+  Speed speed{.latency = random.any_scale(100us, drills ? 1ms : 10ms)};
+  speed.jitter = random.up_to(2 * speed.latency);
+  speed.tearing = random.pick({0.0, 0.0, 0.1, 0.5});
+  return speed;
+}
+
+std::vector<std::string> pick_leases(Random& random) {
+  std::vector<std::string> leases;
+  for (uint32_t left = random.pick({1, 1, 1, 2, 2, 3, 4, 12}); left > 0; --left) {
+    // The name decides which disk has the image.
+    leases.push_back(fmt::format("vm-{}-{}", leases.size(), random.below(100)));
+  }
+  if (random.chance(0.3)) leases.push_back(fmt::format("{}0", kElection));
+  return leases;
+}
+
+}  // namespace
+
+Plan make_plan(uint64_t seed, bool forgetting, Tracing tracing) {
+  Random random(seed);
+  Plan plan{.leases = pick_leases(random), .drills = random.chance(0.12)};
+  plan.setup = {
+      .seed = random.next(),
+      .hosts = pick_hosts(random),
+      .disks = random.pick({1U, 3U, 3U, 3U, 3U, 3U, 3U, 3U, 5U, 5U}),
+      .timers = pick_timers(random, plan.drills),
+      .leases = static_cast<uint32_t>(plan.leases.size()),
+      .speed = pick_speed(random, plan.drills),
+      .hostility = {.lingering = random.pick({0.0, 0.5, 0.5, 1.0}),
+                    .stubborn_holders = random.chance(0.7),
+                    .holder_patience = random.any_scale(100ms, 10s)},
+      .tracing = tracing,
+  };
+  plan.forgetting = forgetting && random.chance(0.3);
+  return plan;
+}
+
+std::string describe(const Plan& plan) {
+  const Setup& setup = plan.setup;
+  return fmt::format(
+      "{} hosts, {} disks, {} leases; renew {} s, expiry {} s, fence {} s; latency {} s{}{}",
+      setup.hosts, setup.disks, plan.leases.size(), to_seconds(setup.timers.renew),
+      to_seconds(setup.timers.expiry), to_seconds(setup.timers.fence),
+      to_seconds(setup.speed.latency), plan.drills ? "; drills" : "",
+      plan.forgetting ? "; forgetting" : "");
+}
+
+bool is_election(std::string_view lease) { return lease.starts_with(kElection); }
+
+}  // namespace tenure::sim

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "sim/world/world.h"
+
+namespace tenure::sim {
+
+// What a seed chooses before its world exists.
+struct Plan {
+  Setup setup;
+  std::vector<std::string> leases;  // The elections are among them.
+  // One fault at a time, each with its own demands, in place of many at once.
+  bool drills = false;
+  // Whether disks may come back old or empty, or with a corrupt sector.
+  bool forgetting = false;
+};
+
+Plan make_plan(uint64_t seed, bool forgetting, Tracing tracing);
+std::string describe(const Plan& plan);
+
+bool is_election(std::string_view lease);
+
+}  // namespace tenure::sim

@@ -1,0 +1,193 @@
+#include "sim/seed/recovery.h"
+
+#include <fmt/ranges.h>
+
+#include <set>
+
+namespace tenure::sim {
+namespace {
+
+// A feeder that dies while it opens the device leaves the device's own timeout running.
+constexpr Duration kSlowestReset = 2 * DeviceTraits().timeout;
+// Claimants that collide can all lose, and then the ID is out of use for a round.
+constexpr int kClaimRounds = 10;
+
+}  // namespace
+
+// The time to notice a death, declare it, drain, and claim what it left.
+Duration Recovery::round() const {
+  const Timers& timers = plan_.setup.timers;
+  return timers.fence + timers.renew + 3 * kDrain;
+}
+
+bool Recovery::demand(const Complaint& complaint, Duration limit, Duration period) {
+  std::string wrong;
+  world_.run_until([&] { return (wrong = complaint()).empty(); }, limit, period);
+  if (!wrong.empty() && !world_.halted()) {
+    world_.context().fail("no progress in {} s: {}", to_seconds(limit), wrong);
+  }
+  return !world_.halted();
+}
+
+void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
+  const auto calm = [&] {
+    return world_.now() > story_.calm_at() && (contents.idle() || contents.catching_up());
+  };
+  world_.run_until(calm, 1h, 100ms);
+  if (world_.halted()) return;
+  world_.context().trace("HEALED");
+  const Instant healed = world_.now();
+  caretaker.heal();
+  if (contents.progress_waived()) return world_.run_for(2 * round());
+  if (contents.idle() && random_.chance(0.2)) lose_a_minority();
+  if (random_.chance(0.75)) {
+    for (const HostNumber host : world_.hosts_up()) world_.boot(host)->clients().cancel_all();
+  }
+
+  const Duration to_join = kSlowestReset + kClaimRounds * round();
+  const auto repaired = [&] {
+    return contents.idle() || contents.progress_waived() ? "" : "a disk has not been repaired";
+  };
+  if (!demand(repaired, to_join) || contents.progress_waived()) return;
+  if (!demand([&] { return unsettled_host(healed); }, to_join)) return;
+  if (!demand([&] { return unfinished_call(); }, 3 * round())) return;
+  if (!demand([&] { return false_status(); }, 3 * round(), round() / 10)) return;
+  for (const std::string& lease : usable_leases()) {
+    if (!demand([&] { return false_busy(lease); }, round(), 1s)) return;
+  }
+  pass_leases_round();
+}
+
+void Recovery::lose_a_minority() {
+  for (const DiskNumber disk : random_.some(plan_.setup.minority(), plan_.setup.disks)) {
+    story_.kill_disk(disk);
+    lost_.set(disk);
+  }
+}
+
+std::string Recovery::unsettled_host(Instant healed) {
+  for (const HostNumber host : world_.all_hosts()) {
+    Boot* boot = world_.boot(host);
+    if (boot == nullptr || !boot->member()) return fmt::format("host {} has not joined", host);
+    // One that is told to stop must drain, which a lost disk can prevent.
+    if (boot->clients().shutting_down() && lost_.any()) story_.kill_host(host);
+    if (boot->clients().shutting_down()) return fmt::format("host {} has not left", host);
+    const bool renewed = boot->fence().deadline() > healed + plan_.setup.timers.fence_with_drift();
+    if (!renewed || !boot->fence().feeder().alive()) {
+      return fmt::format("host {} has neither renewed nor been reset", host);
+    }
+  }
+  return "";
+}
+
+std::string Recovery::unfinished_call() {
+  for (const HostNumber host : world_.hosts_up()) {
+    const Clients& clients = world_.boot(host)->clients();
+    if (const std::string call = clients.unfinished(); !call.empty()) {
+      return fmt::format("{} on host {} has not returned", call, host);
+    }
+    if (lost_.none() && !clients.releasing().empty()) {
+      return fmt::format("host {} has not released {}", host, *clients.releasing().begin());
+    }
+  }
+  return "";
+}
+
+Boot* Recovery::holder_of(const std::string& lease) {
+  for (const HostNumber host : world_.hosts_up()) {
+    if (world_.boot(host)->clients().holdings().contains(lease)) return world_.boot(host);
+  }
+  return nullptr;
+}
+
+// A lost disk never drains. That blocks its own images, and any holder that named no disk.
+std::vector<std::string> Recovery::usable_leases() {
+  std::vector<std::string> leases = plan_.leases;
+  std::erase_if(leases, [&](const std::string& lease) {
+    if (lost_.none() || is_election(lease)) return false;
+    return lost_[judge::image_disk(lease, plan_.setup.disks)] ||
+           std::ranges::any_of(world_.hosts_up(), [&](HostNumber host) {
+             return world_.boot(host)->clients().releasing().contains(lease);
+           });
+  });
+  return leases;
+}
+
+std::string Recovery::false_status() {
+  const HostNumber asker = random_.below(plan_.setup.hosts);
+  const std::vector<std::string> leases = usable_leases();
+  const std::optional<ClusterStatus> status = story_.status(asker, leases);
+  if (!status) return fmt::format("status on host {} does not answer", asker);
+  if (!status->problem.empty()) return "status says: " + status->problem;
+  if (status->own_id != story_.id_of(asker)) return "status gives the wrong ID for its own host";
+
+  for (const DiskNumber disk : world_.all_disks()) {
+    const DiskStatus& listed = status->disks.at(disk);
+    if ((listed.state == DiskStatus::State::kOk) != lost_[disk]) continue;
+    return fmt::format("status on host {} is wrong about disk {}: {}", asker, disk, listed.detail);
+  }
+  std::set<HostId> listed;
+  std::set<HostId> running;
+  for (const HostStatus& host : status->hosts) {
+    if (host.state == HostStatus::State::kLive) listed.insert(host.id);
+  }
+  for (const HostNumber host : world_.members()) running.insert(*story_.id_of(host));
+  if (listed != running) {
+    return fmt::format("status on host {} lists IDs {} as live, not {}", asker, listed, running);
+  }
+  for (const std::string& lease : leases) {
+    const auto found = std::ranges::find(status->leases, lease, &LeaseStatus::lease);
+    if (found == status->leases.end()) return "status leaves out " + lease;
+    if (std::string wrong = false_lease(*found); !wrong.empty()) return "status " + wrong;
+  }
+  return "";
+}
+
+std::string Recovery::false_lease(const LeaseStatus& lease) {
+  Boot* holder = holder_of(lease.lease);
+  if (holder == nullptr) {
+    if (!lease.holder) return "";
+    return fmt::format("says that ID {} holds {}, but nobody does", lease.holder->id, lease.lease);
+  }
+  const Generation generation = holder->clients().holdings().at(lease.lease).generation;
+  if (lease.holder && lease.holder->id == holder->daemon().id() &&
+      lease.holder->generation == generation && lease.holder->host_name == holder->options().name) {
+    return "";
+  }
+  return fmt::format("does not say that host {} holds {}", holder->host(), lease.lease);
+}
+
+std::string Recovery::false_busy(const std::string& lease) {
+  if (holder_of(lease) == nullptr) return "";
+  const AcquireResult result =
+      story_.await(story_.ask(random_.below(plan_.setup.hosts),
+                              {.lease = lease, .hold = 1ms, .election = is_election(lease)}));
+  if (result.outcome == AcquireResult::Outcome::kGranted) return "";
+  const std::string wrong = false_lease({lease, result.holder});
+  return wrong.empty() ? "" : "a refusal " + wrong;
+}
+
+// Every lease must reach each of a few hosts that want it at once.
+void Recovery::pass_leases_round() {
+  for (const HostNumber host : world_.hosts_up()) world_.boot(host)->clients().release_all();
+  // Only then is it known which releases wait for a lost disk.
+  if (lost_.any()) world_.run_for(plan_.setup.hostility.holder_patience + 1s);
+  std::vector<std::pair<std::string, const Story::Call*>> calls;
+  for (const std::string& lease : usable_leases()) {
+    for (const HostNumber host : random_.some(random_.between(1, 3), plan_.setup.hosts)) {
+      Ask ask{.lease = lease, .wait = 3 * round(), .hold = 10ms, .election = is_election(lease)};
+      if (!ask.election) ask.write_every = 1s;
+      calls.emplace_back(lease, &story_.ask(host, std::move(ask)));
+    }
+  }
+  for (const auto& [lease, call] : calls) {
+    const AcquireResult result = story_.await(*call);
+    if (call->granted() || world_.halted()) continue;
+    world_.context().fail("no progress: host {} cannot get {}: {}", call->host, lease,
+                          result.reason);
+  }
+  // Lets abandoned writes land, so that the checker sees them.
+  world_.run_for(kDrain + 500ms);
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "sim/seed/caretaker.h"
+#include "sim/seed/contents.h"
+#include "sim/seed/plan.h"
+#include "sim/story.h"
+
+namespace tenure::sim {
+
+// Once the faults are over, fails the run unless the cluster recovers in good time.
+class Recovery {
+ public:
+  Recovery(World& world, Story& story, const Plan& plan)
+      : world_(world), story_(story), plan_(plan), random_(world.context().random) {}
+
+  void run(Caretaker& caretaker, const ContentFaults& contents);
+
+ private:
+  // Returns what is still wrong, or nothing.
+  using Complaint = std::function<std::string()>;
+
+  bool demand(const Complaint& complaint, Duration limit, Duration period = 100ms);
+  Duration round() const;
+
+  void lose_a_minority();
+  std::string unsettled_host(Instant healed);
+  std::string unfinished_call();
+  std::string false_status();
+  std::string false_lease(const LeaseStatus& lease);
+  std::string false_busy(const std::string& lease);
+  void pass_leases_round();
+
+  Boot* holder_of(const std::string& lease);
+  std::vector<std::string> usable_leases();
+
+  World& world_;
+  Story& story_;
+  const Plan& plan_;
+  Random& random_;
+  DiskSet lost_;
+};
+
+}  // namespace tenure::sim

@@ -1,0 +1,56 @@
+#include "sim/seed/seed.h"
+
+#include <algorithm>
+
+#include "sim/seed/drills.h"
+#include "sim/seed/nemesis.h"
+#include "sim/seed/recovery.h"
+
+namespace tenure::sim {
+namespace {
+
+void play(World& world, Story& story, const Plan& plan) {
+  ContentFaults contents(world, story);
+  Strikes strikes(world, story, contents);
+  std::optional<Nemesis> nemesis;
+  if (!plan.drills) nemesis.emplace(world, strikes, plan.forgetting);
+  Caretaker caretaker(world, !plan.drills, [&](HostNumber host) {
+    if (nemesis) nemesis->host_is_starting(host);
+  });
+  Load load(world, plan.leases);
+
+  load.start();
+  if (nemesis) {
+    const Duration fence = plan.setup.timers.fence;
+    world.run_for(world.context().random.between(fence, 5 * fence));
+    nemesis->stop();
+    // The faults that are in force run their course, and what comes as they lift matters most.
+    world.run_until(story.calm_at() + kDrain);
+  } else {
+    Drills(world, story, load, plan).run();
+  }
+  load.stop();
+  Recovery(world, story, plan).run(caretaker, contents);
+}
+
+}  // namespace
+
+SeedResult run_seed(uint64_t seed, const SeedOptions& options) {
+  const Plan plan = make_plan(seed, options.forgetting, options.tracing);
+  World world(plan.setup);
+  Story story(world);
+  Context& context = world.context();
+  context.trace("seed {}: {}", seed, describe(plan));
+  play(world, story, plan);
+
+  SeedResult result{.failures = story.failures(), .reached = context.reached};
+  result.simulated = world.now();
+  result.grants = std::ranges::count(context.history.results, judge::Outcome::kGranted,
+                                     &judge::ResultRecord::outcome);
+  result.joins = context.history.joins.size();
+  result.resets = story.resets();
+  result.image_writes = context.history.writes.size();
+  return result;
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,211 @@
+#include "sim/world/array.h"
+
+#include <utility>
+
+#include "sim/world/connection.h"
+
+namespace tenure::sim {
+namespace {
+
+// The drain assumption's own figures, apart from the protocol's, so that a change there is noticed.
+// The fastest clock sees 2 s pass in a little less.
+constexpr Duration kQuickestDrain = 1997ms;
+constexpr uint32_t kMostPieces = 6;
+
+Duration cost_of(const Request& request, const Speed& speed) {
+  const double mib = static_cast<double>(request.count * kSectorBytes) / (1 << 20);
+  return from_seconds(
+      std::max(speed.iops ? 1 / *speed.iops : 0, speed.mib_s ? mib / *speed.mib_s : 0));
+}
+
+}  // namespace
+
+Array::Array(Context& context, DiskNumber number, size_t hosts, SectorNo size, Speed speed)
+    : context_(context),
+      number_(number),
+      size_(size),
+      storage_(number),
+      paths_(hosts),
+      speeds_{speed},
+      budget_(context.timeline, hosts,
+              [this](RequestPtr request) { serve_after(half_trip(), std::move(request)); }) {}
+
+Duration Array::half_trip() {
+  Duration delay = (speed().latency + context_.random.up_to(speed().jitter)) / 2 + 1us;
+  if (context_.random.chance(speed().straggling)) {
+    delay += context_.random.any_scale(1ms, speed().straggle);
+  }
+  return delay;
+}
+
+void Array::submit(RequestPtr request) {
+  request->deliverable = true;
+  Duration& delay = paths_[request->host].next_write_delay;
+  if (request->kind != Request::Kind::kWrite || delay == 0s) return cross_path(std::move(request));
+  context_.timeline.after(std::exchange(delay, {}), [this, request = std::move(request)] {
+    if (request->deliverable) cross_path(request);
+  });
+}
+
+void Array::cross_path(RequestPtr request) {
+  Path& path = paths_[request->host];
+  if (path.has(Cut::kLoseRequests)) {
+    request->deliverable = false;
+  } else if (path.has(Cut::kHoldRequests)) {
+    path.held_requests.push_back(std::move(request));
+  } else if (path.has(Cut::kErrors) || path.has(Cut::kErrorsThatLand)) {
+    request->connection->refuse(request, 2 * half_trip());
+    request->deliverable = request->writes() && path.has(Cut::kErrorsThatLand);
+    if (request->deliverable) serve_after(context_.random.any_scale(1ms, 60s), std::move(request));
+  } else {
+    enqueue(std::move(request));
+  }
+}
+
+void Array::enqueue(RequestPtr request) {
+  const bool limited = speed().iops || speed().mib_s;
+  if (limited && request->kind != Request::Kind::kImageWrite) {
+    const Duration cost = cost_of(*request, speed());
+    budget_.charge(std::move(request), cost);
+  } else {
+    serve_after(half_trip(), std::move(request));
+  }
+}
+
+void Array::serve_after(Duration delay, RequestPtr request) {
+  context_.timeline.after(
+      delay, [this, request = std::move(request)]() mutable { serve(std::move(request)); });
+}
+
+void Array::serve(RequestPtr request) {
+  if (!request->deliverable || request->lingering || request->session != session_) return;
+  if (stalls_ > 0) {
+    backlog_.push_back(std::move(request));
+    return;
+  }
+  if (request->pieces.empty() && request->count > 1 && context_.random.chance(speed().tearing)) {
+    tear(*request);
+  }
+  apply_next_piece(*request);
+  if (request->pieces.empty()) {
+    finish(*request);
+    reply(std::move(request));
+  } else {
+    serve_after(context_.random.up_to(speed().jitter) + half_trip(), std::move(request));
+  }
+}
+
+void Array::tear(Request& request) {
+  std::vector<uint32_t> ends{request.count};
+  while (ends.size() < kMostPieces) ends.push_back(context_.random.between(1, request.count));
+  std::ranges::sort(ends);
+  uint32_t offset = 0;
+  for (const uint32_t end : ends) {
+    if (end > offset) request.pieces.push_back({offset, end - offset});
+    offset = end;
+  }
+  context_.random.shuffle(request.pieces);
+  if (!request.writes()) request.so_far.resize(request.count * kSectorBytes);
+}
+
+void Array::apply_next_piece(Request& request) {
+  const bool torn = !request.pieces.empty();
+  const Request::Piece piece = torn ? request.pieces.back() : Request::Piece{0, request.count};
+  if (torn) request.pieces.pop_back();
+  const auto part_of = [&](auto& bytes) {
+    return std::span(bytes).subspan(piece.offset * kSectorBytes, piece.count * kSectorBytes);
+  };
+
+  if (request.kind == Request::Kind::kWrite) {
+    storage_.write(request.first + piece.offset, part_of(*request.data));
+  } else if (request.kind == Request::Kind::kImageWrite) {
+    context_.history.add(judge::WriteRecord{context_.now(), number_, ++image_writes_,
+                                            request.tag->lease, request.tag->generation});
+  } else if (torn) {
+    storage_.read_into(request.first + piece.offset, part_of(request.so_far));
+    if (request.pieces.empty()) {
+      request.data = std::make_shared<std::vector<uint8_t>>(std::move(request.so_far));
+    }
+  } else {
+    request.data = storage_.read(request.first, request.count);
+  }
+}
+
+void Array::finish(Request& request) {
+  request.deliverable = false;
+  request.connection->note_served(request);
+  if (request.kind == Request::Kind::kImageWrite) return;
+  ++(request.writes() ? io_.writes : io_.reads);
+  (request.writes() ? io_.written_bytes : io_.read_bytes) += request.count * kSectorBytes;
+  context_.traps.pass(request.host, request.writes() ? Moment::kWriteLanded : Moment::kReadServed,
+                      number_);
+}
+
+void Array::reply(RequestPtr request) {
+  Path& path = paths_[request->host];
+  if (path.has(Cut::kLoseReplies) || request->session != session_) return;
+  if (path.has(Cut::kHoldReplies)) {
+    path.held_replies.push_back(std::move(request));
+  } else {
+    Connection& connection = *request->connection;
+    connection.answer(std::move(request), half_trip());
+  }
+}
+
+void Array::abandon(RequestPtr write) {
+  write->lingering = context_.random.chance(context_.hostility.lingering);
+  // A crash lost it, unless it lingers.
+  if (write->session != session_ && !write->lingering) write->deliverable = false;
+  abandoned_.push_back({std::move(write), context_.now()});
+}
+
+void Array::note_steady_answers(Instant since) {
+  while (!abandoned_.empty()) {
+    const Instant earliest_pass = std::max(since, abandoned_.front().since) + kQuickestDrain;
+    if (earliest_pass > context_.now() + kSteadyGap) return;
+    context_.timeline.at(earliest_pass,
+                         [this, write = abandoned_.front().write] { end_now(*write); });
+    abandoned_.pop_front();
+  }
+}
+
+void Array::end_now(Request& write) {
+  write.ended = true;
+  if (write.deliverable && write.label == storage_.label()) {
+    context_.reach("sim: an abandoned write lands at the last moment");
+    do apply_next_piece(write);
+    while (!write.pieces.empty());
+    finish(write);
+  }
+  write.deliverable = false;
+}
+
+void Array::cut(HostNumber host, Cut cut) { ++paths_[host].count(cut); }
+
+void Array::mend(HostNumber host, Cut cut) {
+  Path& path = paths_[host];
+  --path.count(cut);
+  for (RequestPtr& request : std::exchange(path.held_requests, {})) {
+    if (request->deliverable) cross_path(std::move(request));
+  }
+  for (RequestPtr& request : std::exchange(path.held_replies, {})) reply(std::move(request));
+}
+
+void Array::resume() {
+  if (--stalls_ > 0) return;
+  context_.random.shuffle(backlog_);
+  for (RequestPtr& request : std::exchange(backlog_, {})) enqueue(std::move(request));
+}
+
+void Array::crash() {
+  up_ = false;
+  ++session_;
+}
+
+judge::IoRecord Array::take_io() {
+  io_.t = context_.now();
+  io_.disk = number_;
+  return std::exchange(io_, {});
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <array>
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "sim/world/budget.h"
+#include "sim/world/context.h"
+#include "sim/world/request.h"
+#include "sim/world/storage.h"
+
+namespace tenure::sim {
+
+struct Speed {
+  Duration latency = 500us;
+  Duration jitter = 200us;
+  std::optional<double> iops;
+  std::optional<double> mib_s;
+  // The chance that a request, and again that its answer, is held up, and for how long at most.
+  double straggling = 0;
+  Duration straggle{};
+  // The chance that a request for many sectors is served in pieces, up to a `jitter` apart.
+  double tearing = 0;
+};
+
+// What becomes of the traffic between a host and an array.
+enum class Cut : uint8_t {
+  kHoldRequests,  // They arrive when the cut is lifted.
+  kLoseRequests,
+  kHoldReplies,
+  kLoseReplies,
+  kErrors,
+  kErrorsThatLand,  // The write fails, and lands later all the same.
+};
+
+// One shared disk, and every host's path to it.
+class Array {
+ public:
+  using Slowdown = std::list<Speed>::iterator;
+
+  Array(Context& context, DiskNumber number, size_t hosts, SectorNo size, Speed speed);
+  Array(const Array&) = delete;
+
+  DiskNumber number() const { return number_; }
+  SectorNo size() const { return size_; }
+  Storage& storage() { return storage_; }
+  bool up() const { return up_; }
+  // Changes whenever the array breaks its connections.
+  uint32_t session() const { return session_; }
+  bool accepts(HostNumber host) const { return up_ && paths_[host].cuts == Path::Cuts{}; }
+  bool serves(HostNumber host) const { return accepts(host) && stalls_ == 0; }
+  bool serves_well(HostNumber host) const { return serves(host) && speeds_.size() == 1; }
+
+  void submit(RequestPtr request);
+  // The sender can send no more of this write, so it ends with the next drain check.
+  void abandon(RequestPtr write);
+  // A host has had steady answers from `since` until now. So it may soon pass a drain check, and
+  // abandoned writes must land before it can.
+  void note_steady_answers(Instant since);
+
+  // Faults. Those of one kind may overlap.
+  void cut(HostNumber host, Cut cut);
+  void mend(HostNumber host, Cut cut);
+  // Other requests overtake it. Zero undoes this.
+  void delay_next_write(HostNumber host, Duration delay) { paths_[host].next_write_delay = delay; }
+  void stall() { ++stalls_; }
+  void resume();
+  Slowdown slow_down(Speed speed) { return speeds_.insert(speeds_.end(), speed); }
+  void speed_up(Slowdown slowdown) { speeds_.erase(slowdown); }
+  void crash();
+  void restart() { up_ = true; }
+
+  // The lock traffic since the last call.
+  judge::IoRecord take_io();
+
+ private:
+  struct Path {
+    using Cuts = std::array<uint32_t, 6>;
+
+    uint32_t& count(Cut cut) { return cuts.at(static_cast<size_t>(cut)); }
+    bool has(Cut cut) { return count(cut) > 0; }
+
+    Cuts cuts{};
+    Duration next_write_delay{};
+    std::vector<RequestPtr> held_requests;
+    std::vector<RequestPtr> held_replies;
+  };
+
+  struct Abandoned {
+    RequestPtr write;
+    Instant since;
+  };
+
+  const Speed& speed() const { return speeds_.back(); }
+  Duration half_trip();
+  void cross_path(RequestPtr request);
+  void enqueue(RequestPtr request);
+  void serve_after(Duration delay, RequestPtr request);
+  void serve(RequestPtr request);
+  void tear(Request& request);
+  void apply_next_piece(Request& request);
+  void finish(Request& request);
+  void reply(RequestPtr request);
+  void end_now(Request& write);
+
+  Context& context_;
+  const DiskNumber number_;
+  const SectorNo size_;
+  Storage storage_;
+  std::vector<Path> paths_;
+  std::list<Speed> speeds_;  // The last is in force.
+  Budget budget_;
+  bool up_ = true;
+  uint32_t session_ = 0;
+  uint32_t stalls_ = 0;
+  std::vector<RequestPtr> backlog_;
+  std::list<Abandoned> abandoned_;  // Oldest first.
+  uint64_t image_writes_ = 0;
+  judge::IoRecord io_;
+};
+
+}  // namespace tenure::sim

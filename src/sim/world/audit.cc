@@ -1,0 +1,102 @@
+#include "sim/world/audit.h"
+
+#include <algorithm>
+
+#include "judge/checker.h"
+
+namespace tenure::sim {
+namespace {
+
+std::vector<Trouble> suffered(const Faults& faults, HostNumber host, Instant from, Instant to) {
+  std::vector<Trouble> found;
+  for (const Trouble& trouble : faults.troubles()) {
+    const bool hit = trouble.hosts.empty() || std::ranges::count(trouble.hosts, host) > 0;
+    if (hit && trouble.from <= to && trouble.to >= from) found.push_back(trouble);
+  }
+  return found;
+}
+
+bool on_a_minority_of_disks(const std::vector<Trouble>& troubles, const Setup& setup) {
+  DiskSet disks;
+  for (const Trouble& trouble : troubles) {
+    if (trouble.disks.empty()) return false;
+    for (const DiskNumber disk : trouble.disks) disks.set(disk);
+  }
+  return disks.count() <= setup.minority();
+}
+
+bool ridden_out(const Trouble& trouble, const Timers& timers, const DeviceTraits& watchdog) {
+  const Duration length = trouble.to - trouble.from;
+  switch (trouble.kind) {
+    case Trouble::Kind::kStall:
+      return length <= stall_ridden_out(timers);
+    case Trouble::Kind::kBlip:
+      return length + kDrain + 1s <= stall_ridden_out(timers);
+    case Trouble::Kind::kHang:
+      return !watchdog.fixed && length <= hang_ridden_out(timers);
+    default:
+      return false;
+  }
+}
+
+bool called_for(World& world, const Faults& faults, const judge::DownRecord& reset) {
+  const Timers& timers = world.setup().timers;
+  Boot& boot = world.boots(reset.host).at(reset.boot - 1);
+  const Instant window = reset.t - timers.fence - timers.renew - kDrain;
+  // A claim is dated from its start, and a loser must drain every disk, so it rides out less.
+  if (!boot.daemon().id() || boot.daemon().joined_at() > window) {
+    return !suffered(faults, reset.host, boot.started(), reset.t).empty();
+  }
+  const std::vector<Trouble> troubles = suffered(faults, reset.host, window, reset.t);
+  if (on_a_minority_of_disks(troubles, world.setup())) return false;
+  return troubles.size() > 1 || !ridden_out(troubles[0], timers, boot.options().watchdog);
+}
+
+}  // namespace
+
+Duration stall_ridden_out(const Timers& timers) {
+  if (timers == *Timers::profile("patient")) return 70s;
+  return timers.fence - timers.renew - 3 * timers.watchdog_least;
+}
+
+Duration hang_ridden_out(const Timers& timers) { return timers.watchdog_most - 1s; }
+
+void audit_status(World& world, Instant asked, const ClusterStatus& status) {
+  for (const HostStatus& listed : status.hosts) {
+    if (listed.state == HostStatus::State::kLive) continue;
+    for (const HostNumber host : world.members()) {
+      Boot& boot = *world.boot(host);
+      // A clone's name may be that of an earlier holder of its ID.
+      if (boot.cloned() || boot.options().name != listed.name) continue;
+      if (boot.daemon().id() != listed.id || boot.daemon().joined_at() > asked) continue;
+      world.context().fail("status says that host {} is gone, but it runs with ID {}", host,
+                           listed.id);
+    }
+  }
+}
+
+std::vector<std::string> audit(World& world, const Faults& faults) {
+  std::vector<std::string> failures;
+  const judge::History& history = world.context().history;
+  const judge::Verdict verdict = judge::check(history);
+  for (const judge::Breach& breach : verdict.breaches) {
+    failures.push_back(
+        fmt::format("promise {}: {}", static_cast<int>(breach.promise), breach.what));
+    for (const judge::Record& record : breach.records) {
+      world.context().trace("evidence: {}", judge::to_json(record));
+    }
+  }
+  if (verdict.late_writes > 0) failures.emplace_back("an image write landed after a later grant");
+  for (const judge::DownRecord& down : history.downs) {
+    if (down.why != judge::Why::kReset || called_for(world, faults, down)) continue;
+    failures.push_back(
+        fmt::format("at {:.6f} s: host {} was reset, though it should ride out all "
+                    "that it suffered",
+                    to_seconds(down.t), down.host));
+  }
+  const std::vector<std::string>& on_the_way = world.context().failures;
+  failures.insert(failures.end(), on_the_way.begin(), on_the_way.end());
+  return failures;
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,23 @@
+#pragma once
+
+// Checks that need the whole run, or the truth about other hosts.
+
+#include <string>
+#include <vector>
+
+#include "sim/world/faults.h"
+
+namespace tenure::sim {
+
+// The longest stall of every array, and hang of a whole host, that must cause no reset.
+Duration stall_ridden_out(const Timers& timers);
+Duration hang_ridden_out(const Timers& timers);
+
+// Fails the run if a status that was asked for at `asked` calls a running host dead.
+void audit_status(World& world, Instant asked, const ClusterStatus& status);
+
+// Everything that has gone wrong so far: the promises, the checks made along the way, and resets
+// that the timers do not call for.
+std::vector<std::string> audit(World& world, const Faults& faults);
+
+}  // namespace tenure::sim

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+
+#include "sim/world/clients.h"
+#include "sim/world/daemon.h"
+#include "sim/world/fence.h"
+
+namespace tenure::sim {
+
+// Starts the names that belong to one boot alone.
+inline constexpr std::string_view kOwnName = "host-";
+
+struct BootOptions {
+  std::string name;  // Empty: one that no other boot has.
+  std::optional<HostId> host_id;
+  double clock_rate = 1;
+  DeviceTraits watchdog;
+  judge::Line line = 0;  // Of the workload event that asked for it.
+};
+
+// A host, from power-on until it goes down. It stays in memory afterwards, and does nothing.
+class Boot {
+ public:
+  Boot(Context& context, BootName name, std::deque<Array>& arrays, BootOptions options);
+  Boot(const Boot&) = delete;
+
+  HostNumber host() const { return name_.host; }
+  judge::Boot number() const { return name_.boot; }
+  const BootOptions& options() const { return options_; }
+  Instant started() const { return started_; }
+  bool up() const { return up_; }
+  bool cloned() const { return !options_.name.starts_with(kOwnName); }
+  bool member() { return daemon().member(); }
+
+  Fence& fence() { return fence_; }
+  Daemon& daemon() { return sessions_.back().daemon; }
+  Clients& clients() { return sessions_.back().clients; }
+
+  void freeze_clients(Duration length);
+  void sever(DiskNumber disk, Duration delay);
+  // The old daemon's clients go on writing.
+  void restart_daemon();
+  // Clients release, the daemon leaves, and the host goes down.
+  void stop();
+  void power_off(judge::Why why);
+
+ private:
+  struct Session {
+    explicit Session(Boot& boot);
+
+    Daemon daemon;
+    Clients clients;
+  };
+
+  void stop_holders();
+  void leave(Daemon& daemon);
+  void record_down(judge::Why why);
+
+  Context& context_;
+  const BootName name_;
+  std::deque<Array>& arrays_;
+  const BootOptions options_;
+  const Instant started_;
+  const Clock clock_;
+  Fence fence_;
+  std::deque<Session> sessions_;
+  bool up_ = true;
+  bool down_recorded_ = false;
+};
+
+}  // namespace tenure::sim

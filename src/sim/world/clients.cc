@@ -1,0 +1,206 @@
+#include "sim/world/clients.h"
+
+#include <utility>
+
+namespace tenure::sim {
+namespace {
+
+judge::Outcome outcome_of(const AcquireResult& result) {
+  switch (result.outcome) {
+    case AcquireResult::Outcome::kGranted:
+      return judge::Outcome::kGranted;
+    case AcquireResult::Outcome::kBusy:
+      return judge::Outcome::kBusy;
+    case AcquireResult::Outcome::kTimeout:
+      return judge::Outcome::kTimeout;
+    case AcquireResult::Outcome::kUnavailable:
+    case AcquireResult::Outcome::kRefused:
+      break;
+  }
+  return judge::Outcome::kUnavailable;
+}
+
+}  // namespace
+
+std::string Clients::unfinished() const {
+  if (!pending_.empty()) return "an acquire of " + pending_.begin()->second.ask.lease;
+  return status_calls_ > 0 ? "a status call" : "";
+}
+
+Clients::Call Clients::acquire(Ask ask) {
+  const Call call = ++last_call_;
+  process_.run([this, call, ask = std::move(ask)]() mutable {
+    if (shutting_down_) return;
+    context_.trace("host {} asks for {}, waiting {} s", name_.host, ask.lease,
+                   to_seconds(ask.wait));
+    send_acquire(call, ask);
+    pending_.emplace(call, Pending{std::move(ask), context_.now()});
+  });
+  return call;
+}
+
+void Clients::send_acquire(Call call, const Ask& ask) {
+  AcquireRequest request{.lease = ask.lease, .wait = ask.wait};
+  if (ask.election) {
+    request.image_disks = DiskSet();
+  } else if (ask.names_disk) {
+    request.image_disks = DiskSet().set(judge::image_disk(ask.lease, arrays_.size()));
+  }
+  process_.send(daemon_.process(), [this, call, request = std::move(request)] {
+    requests_[call] = daemon_.acquire(request, [this, call, lease = request.lease](auto result) {
+      requests_.erase(call);
+      daemon_.process().send(process_, [=, this] { on_result(call, lease, result); });
+    });
+  });
+}
+
+void Clients::on_result(Call call, const std::string& lease, const AcquireResult& result) {
+  const bool granted = result.outcome == AcquireResult::Outcome::kGranted;
+  const auto pending = pending_.extract(call);
+  if (!pending) {
+    // The answer crossed a cancel.
+    if (granted) send_release(lease, ImageWrites::kEnded);
+    return;
+  }
+  record(pending.mapped(), result);
+  const Ask& ask = pending.mapped().ask;
+  if (granted) hold(ask, result.generation);
+  if (ask.done) ask.done(result);
+}
+
+void Clients::record(const Pending& pending, const AcquireResult& result) {
+  const Ask& ask = pending.ask;
+  const judge::Outcome outcome = outcome_of(result);
+  if (outcome == judge::Outcome::kGranted) {
+    context_.trace("host {} is granted {}, generation {}", name_.host, ask.lease,
+                   result.generation);
+  } else {
+    context_.trace("host {} is refused {}: {}: {}", name_.host, ask.lease, judge::name_of(outcome),
+                   result.reason);
+  }
+  context_.history.add(judge::ResultRecord{context_.now(), ask.line, pending.asked, name_.host,
+                                           name_.boot, ask.lease, outcome, result.generation,
+                                           ask.election, result.reason});
+}
+
+void Clients::hold(const Ask& ask, Generation generation) {
+  const auto [holding, is_new] = holdings_.emplace(ask.lease, Holding{generation});
+  if (!is_new) return context_.fail("host {} was granted {} twice at once", name_.host, ask.lease);
+  if (ask.write_every) {
+    Array& array = arrays_[judge::image_disk(ask.lease, arrays_.size())];
+    holding->second.writer = &writers_.emplace_back(
+        context_, process_, name_.host, array, ImageTag{ask.lease, generation}, *ask.write_every);
+  }
+  if (!ask.hold) return;
+  process_.after(*ask.hold, [this, lease = ask.lease, generation] {
+    const auto held = holdings_.find(lease);
+    if (held != holdings_.end() && held->second.generation == generation) finish(lease);
+  });
+}
+
+void Clients::cancel(Call call) {
+  process_.run([this, call] {
+    const auto pending = pending_.extract(call);
+    if (!pending) return;
+    context_.trace("host {} cancels its request for {}", name_.host, pending.mapped().ask.lease);
+    process_.send(daemon_.process(), [this, call] {
+      if (const auto request = requests_.extract(call)) daemon_.node().cancel(request.mapped());
+    });
+  });
+}
+
+void Clients::cancel_all() {
+  process_.run([this] {
+    while (!pending_.empty()) cancel(pending_.begin()->first);
+  });
+}
+
+void Clients::release(const std::string& lease) {
+  process_.run([this, lease] { finish(lease); });
+}
+
+void Clients::release_all() {
+  process_.run([this] {
+    for (const auto& [lease, holding] : std::map(holdings_)) finish(lease);
+  });
+}
+
+void Clients::finish(const std::string& lease) {
+  const auto holding = holdings_.find(lease);
+  if (holding == holdings_.end() || std::exchange(holding->second.ending, true)) return;
+  if (holding->second.writer == nullptr) return end(lease, ImageWrites::kEnded);
+  holding->second.writer->finish([this, lease](ImageWrites writes) { end(lease, writes); });
+}
+
+void Clients::crash_holder(const std::string& lease) {
+  process_.run([this, lease] {
+    const auto holding = holdings_.find(lease);
+    if (holding == holdings_.end()) return;
+    if (holding->second.writer != nullptr) holding->second.writer->abort();
+    end(lease, ImageWrites::kAborted);
+  });
+}
+
+void Clients::end(const std::string& lease, ImageWrites writes) {
+  context_.trace("host {} releases {}{}", name_.host, lease,
+                 writes == ImageWrites::kAborted ? ", its writes aborted" : "");
+  const Generation generation = holdings_.extract(lease).mapped().generation;
+  context_.history.add(
+      judge::EndedRecord{context_.now(), name_.host, name_.boot, lease, generation});
+  send_release(lease, writes);
+  if (holdings_.empty() && on_nothing_held_) std::exchange(on_nothing_held_, {})();
+}
+
+void Clients::send_release(const std::string& lease, ImageWrites writes) {
+  releasing_.insert(lease);
+  process_.send(daemon_.process(), [this, lease, writes] {
+    daemon_.release(lease, writes, [this, lease] { releasing_.extract(lease); });
+  });
+}
+
+void Clients::status(std::vector<std::string> leases,
+                     std::function<void(const ClusterStatus&)> done) {
+  ++status_calls_;
+  process_.send(daemon_.process(), [this, leases = std::move(leases), done = std::move(done)] {
+    daemon_.node().status(leases, [this, done](ClusterStatus status) {
+      daemon_.process().send(process_, [this, done, status = std::move(status)] {
+        --status_calls_;
+        done(status);
+      });
+    });
+  });
+}
+
+void Clients::repair_disk(DiskNumber disk, std::function<void(Result<>)> done) {
+  context_.trace("host {} is told to repair disk {}", name_.host, disk);
+  process_.send(daemon_.process(), [this, disk, done = std::move(done)] {
+    daemon_.node().repair_disk(disk, [this, done](Result<> repaired) {
+      daemon_.process().send(process_, [=] { done(repaired); });
+    });
+  });
+}
+
+void Clients::shut_down(Step ended) {
+  process_.run([this, ended = std::move(ended)] {
+    if (std::exchange(shutting_down_, true)) return;
+    cancel_all();
+    if (holdings_.empty()) return ended();
+    on_nothing_held_ = ended;
+    release_all();
+  });
+}
+
+void Clients::sever(DiskNumber disk, Duration delay) {
+  for (const auto& [lease, holding] : holdings_) {
+    if (holding.writer != nullptr) holding.writer->sever(disk, delay);
+  }
+}
+
+void Clients::kill() {
+  process_.kill();
+  for (const auto& [lease, holding] : holdings_) {
+    if (holding.writer != nullptr) holding.writer->abort();
+  }
+}
+
+}  // namespace tenure::sim

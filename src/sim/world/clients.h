@@ -1,0 +1,97 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "sim/world/daemon.h"
+#include "sim/world/image_writer.h"
+
+namespace tenure::sim {
+
+struct Ask {
+  std::string lease;
+  Duration wait{};
+  std::optional<Duration> hold;  // Unset: until released.
+  std::optional<Duration> write_every;
+  bool election = false;
+  bool names_disk = true;  // Whether it tells the daemon which disk has the image.
+  judge::Line line = 0;
+  std::function<void(const AcquireResult&)> done;  // Runs in the clients' process.
+};
+
+// All the programs that use one daemon. Call it from outside any process.
+class Clients {
+ public:
+  using Call = uint64_t;
+
+  struct Holding {
+    Generation generation = 0;
+    ImageWriter* writer = nullptr;
+    bool ending = false;
+  };
+
+  Clients(Context& context, BootName name, std::deque<Array>& arrays, Daemon& daemon)
+      : context_(context),
+        name_(name),
+        arrays_(arrays),
+        daemon_(daemon),
+        process_(context.timeline) {}
+  Clients(const Clients&) = delete;
+
+  Process& process() { return process_; }
+  const std::map<std::string, Holding>& holdings() const { return holdings_; }
+  // The leases whose release the daemon has not yet finished.
+  const std::multiset<std::string>& releasing() const { return releasing_; }
+  // Describes a call that has not returned. Empty if there is none.
+  std::string unfinished() const;
+
+  Call acquire(Ask ask);
+  void cancel(Call call);
+  void cancel_all();
+  void release(const std::string& lease);
+  void release_all();
+  // The holder dies with its writes in flight, and the daemon releases the lease for it.
+  void crash_holder(const std::string& lease);
+  void status(std::vector<std::string> leases, std::function<void(const ClusterStatus&)> done);
+  void repair_disk(DiskNumber disk, std::function<void(Result<>)> done);
+  // Releases everything, and takes no more calls. `ended` runs once nothing is held.
+  void shut_down(Step ended);
+  bool shutting_down() const { return shutting_down_; }
+
+  void sever(DiskNumber disk, Duration delay);
+  void kill();
+
+ private:
+  struct Pending {
+    Ask ask;
+    Instant asked;
+  };
+
+  void send_acquire(Call call, const Ask& ask);
+  void on_result(Call call, const std::string& lease, const AcquireResult& result);
+  void record(const Pending& pending, const AcquireResult& result);
+  void hold(const Ask& ask, Generation generation);
+  void finish(const std::string& lease);
+  void end(const std::string& lease, ImageWrites writes);
+  void send_release(const std::string& lease, ImageWrites writes);
+
+  Context& context_;
+  const BootName name_;
+  std::deque<Array>& arrays_;
+  Daemon& daemon_;
+  Process process_;
+
+  Call last_call_ = 0;
+  std::map<Call, Pending> pending_;
+  std::map<Call, Node::RequestId> requests_;  // The daemon's side of `pending_`.
+  uint32_t status_calls_ = 0;
+  std::map<std::string, Holding> holdings_;
+  std::multiset<std::string> releasing_;
+  std::deque<ImageWriter> writers_;
+  bool shutting_down_ = false;
+  Step on_nothing_held_;
+};
+
+}  // namespace tenure::sim

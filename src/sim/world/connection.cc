@@ -1,0 +1,191 @@
+#include "sim/world/connection.h"
+
+#include <algorithm>
+
+namespace tenure::sim {
+
+void Connection::read(SectorNo first, uint32_t count, ReadDone done) {
+  context_.traps.pass(host_, Moment::kReadSent, array_.number());
+  send({.kind = Request::Kind::kRead, .first = first, .count = count}, std::move(done));
+}
+
+void Connection::write(SectorNo first, Buffer data, WriteDone done) {
+  context_.traps.pass(host_, Moment::kWriteSent, array_.number());
+  if (data->size() % kSectorBytes != 0) context_.fail("host {} wrote part of a sector", host_);
+  const uint32_t count = data->size() / kSectorBytes;
+  send({.kind = Request::Kind::kWrite, .first = first, .count = count, .data = std::move(data)},
+       std::move(done));
+}
+
+void Connection::write_image(const ImageTag& tag, WriteDone done) {
+  send({.kind = Request::Kind::kImageWrite, .tag = &tag}, std::move(done));
+}
+
+void Connection::send(Request fields, Done done) {
+  if (closed_ || !fits(fields)) return;
+  waiting_.emplace_hint(waiting_.end(), ++last_id_, std::move(done));
+  if (!connected_) return fail_later(last_id_, 50us, "not connected");
+
+  auto request = std::make_shared<Request>(std::move(fields));
+  request->connection = this;
+  request->id = last_id_;
+  request->host = host_;
+  request->session = session_;
+  request->label = label_;
+  if (request->writes()) {
+    std::erase_if(writes_, [](const RequestPtr& write) { return write->ended; });
+    if (request->kind == Request::Kind::kWrite) check_for_overlap(*request);
+    writes_.push_back(request);
+  }
+  process_.emit([this, request = std::move(request)]() mutable {
+    if (closed_) return;
+    request->sent = context_.now();
+    trace(*request, "sent");
+    array_.submit(std::move(request));
+  });
+}
+
+bool Connection::fits(const Request& request) {
+  if (request.count > 0 && request.first + request.count <= size()) return true;
+  context_.fail("host {} asked for {} sectors from {}, of a disk with {}", host_, request.count,
+                request.first, size());
+  return false;
+}
+
+// Two copies of the same bytes may land in either order, so they do not count.
+void Connection::check_for_overlap(const Request& write) {
+  for (const RequestPtr& old : writes_) {
+    if (old->first >= write.first + write.count || write.first >= old->first + old->count) continue;
+    if (old->first == write.first && *old->data == *write.data) continue;
+    // A frozen process has run ahead, and the old write may end before this one is sent.
+    process_.emit([this, old, sector = std::max(old->first, write.first)] {
+      if (old->ended) return;
+      context_.fail("host {} wrote sector {} of disk {} while its write of {:.6f} s had not ended",
+                    host_, sector, array_.number(), to_seconds(old->sent));
+    });
+  }
+}
+
+bool Connection::may_still_send_writes() const {
+  return std::ranges::any_of(
+      writes_, [this](const RequestPtr& write) { return !write->ended && write->id > abandoned_; });
+}
+
+void Connection::note_served(const Request& request) {
+  trace(request, "served");
+  if (!request.writes()) return;
+  last_landing_ = context_.now();
+  newest_landed_was_sent_ = std::max(newest_landed_was_sent_, request.sent);
+}
+
+void Connection::answer(RequestPtr request, Duration delay) {
+  process_.after(delay, [this, request = std::move(request)] {
+    if (request->id <= given_up_ || request->refused) return;
+    trace(*request, "answered");
+    request->ended = true;
+    keep_steady(*request);
+    complete(request->id, request->data);
+  });
+}
+
+void Connection::refuse(RequestPtr request, Duration delay) {
+  trace(*request, "refused");
+  request->refused = true;
+  fail_later(request->id, delay, "I/O error");
+}
+
+void Connection::fail_later(uint64_t id, Duration delay, const char* why) {
+  process_.after(delay, [this, id, why] { complete(id, failure("{}", why)); });
+}
+
+void Connection::complete(uint64_t id, Result<Buffer> result) {
+  auto entry = waiting_.extract(id);
+  if (!entry || closed_) return;
+  if (auto* read_done = std::get_if<ReadDone>(&entry.mapped())) {
+    (*read_done)(std::move(result));
+  } else {
+    std::get<WriteDone>(entry.mapped())(result.map([](const Buffer&) {}));
+  }
+}
+
+// A process dates an answer when it next reads its clock, so a freeze can hide part of a gap.
+void Connection::keep_steady(const Request& answered) {
+  const Instant now = context_.now();
+  const Duration hidden = std::min(process_.time_lost() - lost_at_last_answer_, kSteadyGap);
+  if (now - last_answer_ > kSteadyGap + hidden) {
+    steady_since_ = std::max(answered.sent, now - kSteadyGap);
+  }
+  last_answer_ = now;
+  lost_at_last_answer_ = process_.time_lost();
+  array_.note_steady_answers(steady_since_);
+}
+
+void Connection::abort() {
+  given_up_ = last_id_;
+  process_.emit([this, up_to = last_id_] {
+    if (context_.tracing.io) context_.trace("host {} aborts on disk {}", host_, array_.number());
+    abandon_writes(up_to);
+    for (const auto& [id, done] : waiting_) {
+      if (id <= up_to) fail_later(id, context_.random.between(10us, 1ms), "aborted");
+    }
+  });
+}
+
+void Connection::abandon_writes(uint64_t up_to) {
+  for (const RequestPtr& write : writes_) {
+    if (!write->ended && write->id > abandoned_ && write->id <= up_to) array_.abandon(write);
+  }
+  abandoned_ = std::max(abandoned_, up_to);
+}
+
+void Connection::on_connection_change(std::function<void()> listener) {
+  listener_ = std::move(listener);
+}
+
+void Connection::open() {
+  if (closed_) return;
+  if (!array_.accepts(host_)) {
+    return process_.after(context_.random.between(50ms, 300ms), [this] { open(); });
+  }
+  connected_ = true;
+  ++connections_;
+  session_ = array_.session();
+  label_ = array_.storage().label();
+  listener_();
+}
+
+void Connection::sever(Duration delay) {
+  if (!connected_) return;
+  process_.after(delay, [this, broken = connections_] {
+    if (connection() == broken) notice_break();
+  });
+}
+
+void Connection::notice_break() {
+  context_.trace("host {} loses its connection to disk {}", host_, array_.number());
+  connected_ = false;
+  abort();
+  process_.after(context_.random.between(100us, 100ms), [this] { open(); });
+  listener_();
+}
+
+void Connection::close() {
+  closed_ = true;
+  connected_ = false;
+  abandon_writes(last_id_);
+  // The caller may be one of the callbacks.
+  context_.timeline.after({}, [this] { waiting_.clear(); });
+  given_up_ = last_id_;
+}
+
+void Connection::trace(const Request& request, std::string_view what) const {
+  if (!context_.tracing.io) return;
+  const std::string subject = request.tag != nullptr
+                                  ? fmt::format("write to image {}, generation {}",
+                                                request.tag->lease, request.tag->generation)
+                                  : fmt::format("{} {}+{}", request.writes() ? "write" : "read",
+                                                request.first, request.count);
+  context_.trace("host {} disk {} #{}: {} {}", host_, array_.number(), request.id, subject, what);
+}
+
+}  // namespace tenure::sim

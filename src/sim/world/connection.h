@@ -1,0 +1,94 @@
+#pragma once
+
+#include <map>
+#include <variant>
+#include <vector>
+
+#include "protocol/disk.h"
+#include "sim/world/array.h"
+#include "sim/world/process.h"
+
+namespace tenure::sim {
+
+// The longest gap between answers that a drain check may allow, on the slowest clock.
+inline constexpr Duration kSteadyGap = 501ms;
+
+// One process's connection to one array.
+class Connection final : public Disk {
+ public:
+  using WriteDone = std::function<void(Result<>)>;
+  using ReadDone = std::function<void(Result<Buffer>)>;
+
+  Connection(Context& context, Process& process, HostNumber host, Array& array)
+      : context_(context), process_(process), host_(host), array_(array) {}
+  Connection(const Connection&) = delete;
+
+  void read(SectorNo first, uint32_t count, ReadDone done) override;
+  void write(SectorNo first, Buffer data, WriteDone done) override;
+  void abort() override;
+  uint64_t connection() const override { return connected_ ? connections_ : 0; }
+  void on_connection_change(std::function<void()> listener) override;
+  SectorNo size() const override { return array_.size(); }
+  std::string address() const override { return fmt::format("disk-{}", array_.number()); }
+  std::string connection_error() const override { return connected_ ? "" : "connection refused"; }
+
+  // `tag` must outlive the world's last step.
+  void write_image(const ImageTag& tag, WriteDone done);
+
+  // Connects now if it can, and keeps trying if not.
+  void open();
+  // For good. No more callbacks run.
+  void close();
+  // Breaks the connection. The process notices after `delay`, and connects again.
+  void sever(Duration delay);
+
+  // For the array.
+  void answer(RequestPtr request, Duration delay);
+  void refuse(RequestPtr request, Duration delay);
+  void note_served(const Request& request);
+
+  // For the checks. Both are about the writes that have landed.
+  Instant last_landing() const { return last_landing_; }
+  Instant newest_landed_was_sent() const { return newest_landed_was_sent_; }
+  // Whether some write is neither acknowledged nor aborted, which a reset would have done.
+  bool may_still_send_writes() const;
+
+ private:
+  using Done = std::variant<ReadDone, WriteDone>;
+
+  void send(Request request, Done done);
+  bool fits(const Request& request);
+  void check_for_overlap(const Request& write);
+  void complete(uint64_t id, Result<Buffer> result);
+  void fail_later(uint64_t id, Duration delay, const char* why);
+  void keep_steady(const Request& answered);
+  void abandon_writes(uint64_t up_to);
+  void notice_break();
+  void trace(const Request& request, std::string_view what) const;
+
+  Context& context_;
+  Process& process_;
+  const HostNumber host_;
+  Array& array_;
+  std::function<void()> listener_ = [] {};
+
+  bool closed_ = false;
+  bool connected_ = false;
+  uint64_t connections_ = 0;
+  uint32_t session_ = 0;
+  uint32_t label_ = 0;
+
+  uint64_t last_id_ = 0;
+  uint64_t given_up_ = 0;   // Requests up to this one get no answer.
+  uint64_t abandoned_ = 0;  // Writes up to this one are the array's to end.
+  std::map<uint64_t, Done> waiting_;
+  std::vector<RequestPtr> writes_;  // All that have not ended, and some that have.
+
+  Instant steady_since_{};
+  Instant last_answer_ = -1h;
+  Duration lost_at_last_answer_{};
+  Instant last_landing_ = -1h;
+  Instant newest_landed_was_sent_ = -1h;
+};
+
+}  // namespace tenure::sim

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "protocol/node.h"
+#include "sim/world/fence.h"
+#include "sim/world/runtime.h"
+
+namespace tenure::sim {
+
+// Which start of which host.
+struct BootName {
+  HostNumber host = 0;
+  judge::Boot boot = 0;
+};
+
+// One start of tenured: the production Node, and checks on all that it tells the world.
+class Daemon final : private Watchdog {
+ public:
+  Daemon(Context& context, BootName name, Clock clock, std::deque<Array>& arrays, Fence& fence,
+         NodeConfig config, Step on_expiry);
+
+  Process& process() { return runtime_.process(); }
+  Connection& connection(DiskNumber disk) { return runtime_.connections().at(disk); }
+
+  // Set once it has joined, and kept when it dies.
+  std::optional<HostId> id() const { return id_; }
+  Instant joined_at() const { return joined_at_; }
+  // It has joined, and has not died, expired or begun to leave.
+  bool member() const { return id_ && member_; }
+  // Why the node gave up joining, if it did.
+  const std::string& fatal_error() const { return fatal_error_; }
+  // When a write of its own last landed, on any disk.
+  Instant last_landing();
+
+  // These run in the daemon's process, and so do their callbacks.
+  Node& node() { return *node_; }
+  Node::RequestId acquire(AcquireRequest request, std::function<void(AcquireResult)> done);
+  void release(const std::string& lease, ImageWrites writes, Step done);
+  Result<> leave(Step done);
+
+  void kill();
+
+ private:
+  void arm(Time deadline, const Timers& timers, std::function<void(Result<>)> done) override;
+  void extend(Time deadline) override;
+  void disarm(std::function<void()> done) override;
+
+  NodeEvents events();
+  template <typename Predicate>
+  bool on_a_majority(Predicate holds_for);
+
+  Context& context_;
+  const BootName name_;
+  const Clock clock_;
+  Fence& fence_;
+  const Feeder::Client client_;
+  Step on_expiry_;
+  Runtime runtime_;
+  std::unique_ptr<Node> node_;
+
+  Duration fence_time_{};
+  std::optional<HostId> id_;
+  Instant joined_at_{};
+  bool member_ = true;
+  std::string fatal_error_;
+};
+
+}  // namespace tenure::sim

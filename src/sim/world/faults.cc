@@ -1,0 +1,195 @@
+#include "sim/world/faults.h"
+
+#include <fmt/ranges.h>
+
+#include <array>
+#include <utility>
+
+namespace tenure::sim {
+namespace {
+
+using judge::Action;
+
+// How long a host may take to connect again.
+constexpr Duration kReconnect = 300ms;
+
+std::string_view name_of(Cut cut) {
+  static constexpr std::array kNames{"requests held", "requests lost", "replies held",
+                                     "replies lost",  "errors",        "errors, but writes land"};
+  return kNames.at(static_cast<size_t>(cut));
+}
+
+std::string_view name_of(Part part) {
+  static constexpr std::array kNames{"whole host", "daemon", "feeder", "clients"};
+  return kNames.at(static_cast<size_t>(part));
+}
+
+}  // namespace
+
+Faults::Faults(World& world)
+    : world_(world),
+      context_(world.context()),
+      killed_(world.setup().disks),
+      doubted_(world.setup().disks) {}
+
+void Faults::note(Trouble::Kind kind, const Hosts& hosts, const Disks& disks, Duration length) {
+  troubles_.push_back({kind, hosts, disks, world_.now(), world_.now() + length});
+  calm_at_ = std::max(calm_at_, troubles_.back().to);
+}
+
+void Faults::impose(Action action, std::optional<judge::Outage> outage, Duration length,
+                    Step lift) {
+  const judge::Line line = next_line();
+  context_.history.add(judge::FaultRecord{world_.now(), line, true, std::move(outage), action});
+  calm_at_ = std::max(calm_at_, world_.now() + length);
+  context_.timeline.after(length, [this, line, action, lift = std::move(lift)] {
+    context_.history.add(judge::FaultRecord{world_.now(), line, false, {}, action});
+    lift();
+  });
+}
+
+void Faults::cut(const Hosts& hosts, const Disks& disks, Cut cut, Duration length) {
+  if (hosts.empty() || disks.empty()) return;
+  context_.trace("FAULT hosts {} are cut from disks {} for {} s: {}", hosts, disks,
+                 to_seconds(length), name_of(cut));
+  note(Trouble::Kind::kOtherDiskFault, hosts, disks, length);
+  for (const DiskNumber disk : disks) {
+    for (const HostNumber host : hosts) world_.array(disk).cut(host, cut);
+  }
+  impose(Action::kCut, judge::Outage{hosts, disks, world_.setup().disks}, length, [=, this] {
+    context_.trace("the cut of hosts {} from disks {} ends", hosts, disks);
+    for (const DiskNumber disk : disks) {
+      for (const HostNumber host : hosts) world_.array(disk).mend(host, cut);
+    }
+  });
+}
+
+void Faults::stall(const Disks& disks, Duration length) {
+  context_.trace("FAULT disks {} stall for {} s", disks, to_seconds(length));
+  note(Trouble::Kind::kStall, {}, disks, length);
+  for (const DiskNumber disk : disks) world_.array(disk).stall();
+  impose(Action::kStall, judge::Outage{{}, disks, world_.setup().disks}, length, [=, this] {
+    context_.trace("the stall of disks {} ends", disks);
+    for (const DiskNumber disk : disks) world_.array(disk).resume();
+  });
+}
+
+void Faults::slow(const Disks& disks, Speed speed, Duration length) {
+  context_.trace("FAULT disks {} are slow for {} s: latency {} s, and {:.0f}% up to {} s more",
+                 disks, to_seconds(length), to_seconds(speed.latency), 100 * speed.straggling,
+                 to_seconds(speed.straggle));
+  note(Trouble::Kind::kOtherDiskFault, {}, disks,
+       length + speed.latency + speed.jitter + speed.straggle);
+  std::vector<std::pair<Array*, Array::Slowdown>> slowed;
+  for (const DiskNumber disk : disks) {
+    slowed.emplace_back(&world_.array(disk), world_.array(disk).slow_down(speed));
+  }
+  impose(Action::kSlow, {}, length, [slowed] {
+    for (const auto& [array, slowdown] : slowed) array->speed_up(slowdown);
+  });
+}
+
+void Faults::delay_write(HostNumber host, const Disks& disks, Duration length) {
+  context_.trace("FAULT host {}'s next writes to disks {} take {} s", host, disks,
+                 to_seconds(length));
+  const Duration window = std::min<Duration>(length, 1s);
+  note(Trouble::Kind::kOtherDiskFault, {host}, disks, window + length);
+  for (const DiskNumber disk : disks) world_.array(disk).delay_next_write(host, length);
+  context_.timeline.after(window, [=, this] {
+    for (const DiskNumber disk : disks) world_.array(disk).delay_next_write(host, {});
+  });
+}
+
+void Faults::blip(const Hosts& hosts, const Disks& disks) {
+  context_.trace("FAULT the connections from hosts {} to disks {} break", hosts, disks);
+  note(Trouble::Kind::kBlip, hosts, disks, kReconnect);
+  for (const HostNumber host : hosts) {
+    if (Boot* boot = world_.boot(host)) {
+      for (const DiskNumber disk : disks) boot->sever(disk, context_.random.up_to(10ms));
+    }
+  }
+}
+
+void Faults::kill_disk(DiskNumber disk, Duration notice) {
+  if (killed_[disk]) return;
+  context_.trace("FAULT disk {} crashes", disk);
+  note(Trouble::Kind::kOtherDiskFault, {}, {disk}, notice + kReconnect);
+  killed_[disk] = {troubles_.size(), next_line()};
+  troubles_.push_back({Trouble::Kind::kOtherDiskFault, {}, {disk}, world_.now(), kForever});
+  context_.history.add(judge::FaultRecord{world_.now(), killed_[disk]->line, true,
+                                          judge::Outage{{}, {disk}, world_.setup().disks},
+                                          Action::kKillDisk});
+  world_.array(disk).crash();
+  for (const HostNumber host : world_.hosts_up()) {
+    world_.boot(host)->sever(disk, context_.random.any_scale(10us, notice));
+  }
+}
+
+void Faults::start_disk(DiskNumber disk) {
+  const std::optional<Open> kill = std::exchange(killed_[disk], {});
+  if (!kill) return;
+  context_.trace("disk {} starts", disk);
+  troubles_[kill->trouble].to = world_.now() + kReconnect;
+  context_.history.add(judge::FaultRecord{world_.now(), kill->line, false,
+                                          judge::Outage{{}, {disk}, world_.setup().disks},
+                                          Action::kKillDisk});
+  world_.array(disk).restart();
+}
+
+void Faults::crash_disk(DiskNumber disk, Duration notice, Duration length) {
+  if (killed_[disk]) return;
+  kill_disk(disk, notice);
+  calm_at_ = std::max(calm_at_, world_.now() + length + kReconnect);
+  context_.timeline.after(length, [this, disk] { start_disk(disk); });
+}
+
+void Faults::begin_doubt(DiskNumber disk) {
+  if (doubted_[disk]) return;
+  doubted_[disk] = troubles_.size();
+  troubles_.push_back({Trouble::Kind::kOtherDiskFault, {}, {disk}, world_.now(), kForever});
+}
+
+void Faults::end_doubt(DiskNumber disk) {
+  if (const auto trouble = std::exchange(doubted_[disk], {})) troubles_[*trouble].to = world_.now();
+}
+
+void Faults::kill_host(HostNumber host) {
+  if (Boot* boot = world_.boot(host)) boot->power_off(judge::Why::kKilled);
+}
+
+void Faults::freeze(HostNumber host, Part part, Duration length) {
+  Boot* boot = world_.boot(host);
+  if (boot == nullptr) return;
+  context_.trace("FAULT host {} freezes for {} s: {}", host, to_seconds(length), name_of(part));
+  const bool whole = part == Part::kWholeHost;
+  if (part != Part::kClients) {
+    note(whole ? Trouble::Kind::kHang : Trouble::Kind::kOtherHostFault, {host}, {}, length);
+  }
+  if (whole || part == Part::kDaemon) boot->daemon().process().freeze(length);
+  if (whole || part == Part::kFeeder) boot->fence().feeder().freeze(length);
+  if (whole || part == Part::kClients) boot->freeze_clients(length);
+  impose(Action::kFreezeHost, {}, length, [] {});
+}
+
+void Faults::kill_daemon(HostNumber host, std::optional<Duration> restart_after) {
+  Boot* boot = world_.boot(host);
+  if (boot == nullptr) return;
+  context_.trace("FAULT host {}'s daemon is killed", host);
+  note(Trouble::Kind::kOtherHostFault, {host}, {}, {});
+  boot->daemon().kill();
+  if (restart_after)
+    impose(Action::kKillDaemon, {}, *restart_after, [boot] { boot->restart_daemon(); });
+}
+
+void Faults::kill_feeder(HostNumber host, std::optional<Duration> restart_after) {
+  Boot* boot = world_.boot(host);
+  if (boot == nullptr) return;
+  context_.trace("FAULT host {}'s feeder is killed", host);
+  note(Trouble::Kind::kOtherHostFault, {host}, {}, {});
+  boot->fence().kill_feeder();
+  if (!restart_after) return;
+  calm_at_ = std::max(calm_at_, world_.now() + *restart_after);
+  context_.timeline.after(*restart_after, [boot] { boot->fence().restart_feeder(); });
+}
+
+}  // namespace tenure::sim

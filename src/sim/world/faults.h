@@ -1,0 +1,83 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "sim/world/world.h"
+
+namespace tenure::sim {
+
+enum class Part : uint8_t { kWholeHost, kDaemon, kFeeder, kClients };
+
+// Something that a host or a disk suffered.
+struct Trouble {
+  enum class Kind : uint8_t {
+    kStall,
+    kBlip,  // Connections broke, and could be made again at once.
+    kOtherDiskFault,
+    kHang,  // Of a whole host.
+    kOtherHostFault,
+  };
+
+  Kind kind;
+  Hosts hosts;  // Empty for all.
+  Disks disks;
+  Instant from;
+  Instant to;  // kForever until it is known.
+};
+
+// Breaks things, and keeps the record of it. Faults on a host that is down do nothing.
+class Faults {
+ public:
+  explicit Faults(World& world);
+
+  // The workload line for the history's records of the next faults. Without it, each has its own.
+  void set_line(judge::Line line) { line_ = line; }
+
+  void cut(const Hosts& hosts, const Disks& disks, Cut cut, Duration length);
+  void stall(const Disks& disks, Duration length);
+  void slow(const Disks& disks, Speed speed, Duration length);
+  // Holds up only the host's next write to each disk, if it is sent soon.
+  void delay_write(HostNumber host, const Disks& disks, Duration length);
+  void blip(const Hosts& hosts, const Disks& disks);
+  // Each host notices at its own time, within `notice`.
+  void kill_disk(DiskNumber disk, Duration notice = 1ms);
+  void start_disk(DiskNumber disk);
+  // Both of those.
+  void crash_disk(DiskNumber disk, Duration notice, Duration length);
+  // For what the disk's contents cause: it is as good as down until end_doubt().
+  void begin_doubt(DiskNumber disk);
+  void end_doubt(DiskNumber disk);
+
+  void kill_host(HostNumber host);
+  void freeze(HostNumber host, Part part, Duration length);
+  void kill_daemon(HostNumber host, std::optional<Duration> restart_after);
+  void kill_feeder(HostNumber host, std::optional<Duration> restart_after);
+
+  const std::vector<Trouble>& troubles() const { return troubles_; }
+  // When the last fault that has a set length is over.
+  Instant calm_at() const { return calm_at_; }
+
+ private:
+  // A fault that lasts until it is lifted.
+  struct Open {
+    size_t trouble;
+    judge::Line line;
+  };
+
+  judge::Line next_line() { return line_ != 0 ? line_ : ++own_lines_; }
+  void note(Trouble::Kind kind, const Hosts& hosts, const Disks& disks, Duration length);
+  void impose(judge::Action action, std::optional<judge::Outage> outage, Duration length,
+              Step lift);
+
+  World& world_;
+  Context& context_;
+  judge::Line line_ = 0;
+  judge::Line own_lines_ = 0;
+  std::vector<Trouble> troubles_;
+  std::vector<std::optional<Open>> killed_;  // By disk.
+  std::vector<std::optional<size_t>> doubted_;
+  Instant calm_at_{};
+};
+
+}  // namespace tenure::sim

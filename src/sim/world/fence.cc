@@ -1,0 +1,106 @@
+#include "sim/world/fence.h"
+
+#include <utility>
+
+namespace tenure::sim {
+
+Fence::Fence(Context& context, HostNumber host, Clock clock, DeviceTraits traits, Step reset)
+    : context_(context),
+      host_(host),
+      clock_(clock),
+      device_([this] { return now(); }, traits),
+      fire_(context.timeline, std::move(reset)),
+      overdue_(context.timeline,
+               [this] { context_.fail("host {} still runs after its fence deadline", host_); }),
+      wake_(context.timeline, [this] {
+        Run& run = runs_.back();
+        run.process.run([this, &run] { pump(run); });
+      }) {
+  runs_.emplace_back(context_.timeline, device_);
+}
+
+void Fence::arm(Process& daemon, Feeder::Client client, Arming arming, Answer answer) {
+  Run& run = runs_.back();
+  const Step lost = [&daemon, answer] {
+    daemon.after(1ms, [answer] { answer(failure("the connection to the feeder is lost")); });
+  };
+  if (!run.process.alive()) return lost();
+  run.on_death[client] = lost;
+  daemon.send(run.process, [=, this, &daemon, &run] {
+    run.feeder.arm(client, arming, now(), [=, this, &daemon, &run](Result<> armed) {
+      if (armed) promise(clock_.instant_of(arming.deadline));
+      run.on_death.erase(client);
+      run.process.send(daemon, [answer, armed] { answer(armed); });
+    });
+    pump(run);
+  });
+}
+
+void Fence::extend(Process& daemon, Feeder::Client client, Time deadline) {
+  Run& run = runs_.back();
+  daemon.send(run.process, [=, this, &run] {
+    if (run.feeder.extend(client, deadline, now())) {
+      promise(std::max(deadline_, clock_.instant_of(deadline)));
+    }
+    pump(run);
+  });
+}
+
+void Fence::disarm(Process& daemon, Feeder::Client client, Step done) {
+  Run& run = runs_.back();
+  // The daemon's connection ended with the feeder that armed.
+  if (deadline_ != kForever && run.feeder.owner() != client) return;
+  daemon.send(run.process, [=, this, &daemon, &run] {
+    run.feeder.disarm(client, [=, this, &daemon, &run](Result<> disarmed) {
+      if (!disarmed) return;
+      promise(kForever);
+      run.process.send(daemon, done);
+    });
+    pump(run);
+  });
+}
+
+void Fence::pump(Run& run) {
+  while (run.process.running() && run.feeder.due() <= now()) {
+    const Time reading = now();
+    context_.traps.pass(host_, Moment::kFeederStep);
+    if (run.process.running()) {
+      run.feeder.step(reading);
+      continue;
+    }
+    run.process.emit([this, &run, reading] {
+      run.feeder.step(reading);
+      fire_.set(fires_at());
+      pump(run);
+    });
+  }
+  if (!powered_) return;
+  fire_.set(fires_at());
+  if (run.process.running()) wake_.set(clock_.instant_of(run.feeder.due()));
+}
+
+void Fence::promise(Instant deadline) {
+  deadline_ = deadline;
+  overdue_.set(deadline == kForever ? kForever : deadline + 1us);
+}
+
+void Fence::kill_feeder() {
+  if (!feeder().alive()) return;
+  feeder().kill();
+  device_.close();
+  fire_.set(fires_at());
+  for (const auto& [client, lost] : std::exchange(runs_.back().on_death, {})) lost();
+}
+
+void Fence::restart_feeder() {
+  if (powered_ && !feeder().alive()) runs_.emplace_back(context_.timeline, device_);
+}
+
+void Fence::power_off() {
+  powered_ = false;
+  feeder().kill();
+  fire_.set(kForever);
+  overdue_.set(kForever);
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,59 @@
+#include "sim/world/image_writer.h"
+
+#include <utility>
+
+namespace tenure::sim {
+namespace {
+
+constexpr uint32_t kQueueDepth = 4;
+
+}  // namespace
+
+ImageWriter::ImageWriter(Context& context, Process& process, HostNumber host, Array& array,
+                         ImageTag tag, Duration every)
+    : context_(context),
+      process_(process),
+      disk_(array.number()),
+      tag_(std::move(tag)),
+      every_(every),
+      connection_(context, process, host, array) {
+  connection_.open();
+  write();
+}
+
+void ImageWriter::write() {
+  if (!writing_) return;
+  process_.after(every_, [this] { write(); });
+  if (in_flight_ == kQueueDepth || connection_.connection() == 0) return;
+  ++in_flight_;
+  connection_.write_image(tag_, [this](Result<> written) {
+    failed_ = failed_ || !written;
+    if (--in_flight_ == 0) conclude();
+  });
+}
+
+void ImageWriter::finish(std::function<void(ImageWrites)> done) {
+  writing_ = false;
+  finished_ = std::move(done);
+  if (in_flight_ == 0) return conclude();
+  process_.after(context_.hostility.holder_patience, [this] { conclude(); });
+}
+
+void ImageWriter::conclude() {
+  if (!finished_) return;
+  const auto done = std::exchange(finished_, {});
+  abort();
+  done(failed_ || in_flight_ > 0 ? ImageWrites::kAborted : ImageWrites::kEnded);
+}
+
+void ImageWriter::abort() {
+  writing_ = false;
+  finished_ = {};
+  connection_.close();
+}
+
+void ImageWriter::sever(DiskNumber disk, Duration delay) {
+  if (disk == disk_) connection_.sever(delay);
+}
+
+}  // namespace tenure::sim

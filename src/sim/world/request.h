@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/disk.h"
+#include "protocol/types.h"
+#include "sim/world/timeline.h"
+#include "sim/world/traps.h"
+
+namespace tenure::sim {
+
+class Connection;
+
+// What a holder writes to its image.
+struct ImageTag {
+  std::string lease;
+  Generation generation = 0;
+};
+
+// A read or a write, on its way from a connection through an array and back.
+struct Request {
+  enum class Kind : uint8_t { kRead, kWrite, kImageWrite };
+
+  struct Piece {
+    uint32_t offset;
+    uint32_t count;
+  };
+
+  Kind kind = Kind::kRead;
+  SectorNo first = 0;
+  uint32_t count = 1;
+  Buffer data;                    // To write, or as read.
+  const ImageTag* tag = nullptr;  // For an image write.
+
+  Connection* connection = nullptr;
+  uint64_t id = 0;  // Within the connection.
+  HostNumber host = 0;
+  uint32_t session = 0;  // The array's, when the connection was made.
+  uint32_t label = 0;    // Of the storage that it had then.
+  Instant sent{};
+
+  bool deliverable = false;     // It has left the host, has not been lost, and is yet to be served.
+  bool lingering = false;       // It waits for the last moment.
+  bool refused = false;         // Its only answer is an error, even if it lands.
+  bool ended = false;           // For a write: in the sense of the drain assumption.
+  std::vector<Piece> pieces;    // If it is torn: those that are left.
+  std::vector<uint8_t> so_far;  // Of a torn read.
+
+  bool writes() const { return kind != Kind::kRead; }
+};
+
+using RequestPtr = std::shared_ptr<Request>;
+
+}  // namespace tenure::sim

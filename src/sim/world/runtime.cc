@@ -1,0 +1,59 @@
+#include "sim/world/runtime.h"
+
+namespace tenure::sim {
+
+Runtime::Runtime(Context& context, HostNumber host, Clock clock, std::deque<Array>& arrays)
+    : context_(context),
+      host_(host),
+      clock_(clock),
+      process_(context.timeline),
+      scheduler_(*this),
+      wake_(context.timeline, [this] { process_.run([this] { take_turn(); }); }) {
+  for (Array& array : arrays) {
+    Connection& connection = connections_.emplace_back(context_, process_, host_, array);
+    process_.after(context_.random.between(100us, 2ms), [&connection] { connection.open(); });
+  }
+}
+
+void Runtime::take_turn() {
+  // Far more than any load needs, so a node that spins fails instead of slowing the run.
+  constexpr uint32_t kTurnsTooManyInASecond = 200'000;
+  if (++turns_ % kTurnsTooManyInASecond == 0) {
+    if (context_.now() - counted_from_ < 1s) context_.fail("host {} spins", host_);
+    counted_from_ = context_.now();
+  }
+  scheduler_.run();
+}
+
+Time Runtime::now() {
+  context_.traps.pass(host_, Moment::kClockRead);
+  return clock_.read(process_.now());
+}
+
+void Runtime::wake_at(Time when) {
+  // A turn takes a little time, so that a busy loop cannot stop the world's clock.
+  wake_.set(std::max(clock_.instant_of(when), process_.now() + 2us));
+}
+
+bool Runtime::logs(LogLevel level) const {
+  return context_.tracing.out != nullptr && (level != LogLevel::kDebug || context_.tracing.io);
+}
+
+void Runtime::log(LogLevel /*level*/, std::string_view message) {
+  process_.emit(
+      [this, text = std::string(message)] { context_.trace("host {} logs: {}", host_, text); });
+}
+
+std::vector<Disk*> Runtime::disks() {
+  std::vector<Disk*> disks;
+  disks.reserve(connections_.size());
+  for (Connection& connection : connections_) disks.push_back(&connection);
+  return disks;
+}
+
+void Runtime::kill() {
+  process_.kill();
+  for (Connection& connection : connections_) connection.close();
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,47 @@
+#include "sim/world/storage.h"
+
+#include <cstring>
+
+namespace tenure::sim {
+
+Buffer Storage::read(SectorNo first, uint32_t count) {
+  for (const Recent& recent : recent_) {
+    if (recent.first == first && recent.count == count && recent.data) return recent.data;
+  }
+  auto data = std::make_shared<std::vector<uint8_t>>(count * kSectorBytes);
+  read_into(first, *data);
+  if (count > 1) recent_[next_recent_++ % recent_.size()] = {first, count, data};
+  return data;
+}
+
+void Storage::read_into(SectorNo first, std::span<uint8_t> out) const {
+  const SectorNo end = first + out.size() / kSectorBytes;
+  for (auto at = sectors_.lower_bound(first); at != sectors_.end() && at->first < end; ++at) {
+    std::memcpy(&out[(at->first - first) * kSectorBytes], at->second.data(), kSectorBytes);
+  }
+}
+
+void Storage::write(SectorNo first, std::span<const uint8_t> data) {
+  const SectorNo end = first + data.size() / kSectorBytes;
+  for (SectorNo sector = first; sector < end; ++sector) {
+    std::memcpy(sectors_[sector].data(), &data[(sector - first) * kSectorBytes], kSectorBytes);
+  }
+  last_written_ = first;
+  for (Recent& recent : recent_) {
+    if (recent.first < end && first < recent.first + recent.count) recent = {};
+  }
+}
+
+SectorNo Storage::any_sector(Random& random) const {
+  if (sectors_.empty()) return 0;
+  return std::next(sectors_.begin(), random.below(sectors_.size()))->first;
+}
+
+void Storage::corrupt(SectorNo sector, Random& random) {
+  Sector bytes{};
+  read_into(sector, bytes);
+  bytes[random.below(kSectorBytes)] ^= random.between(1, 255);
+  write(sector, bytes);
+}
+
+}  // namespace tenure::sim

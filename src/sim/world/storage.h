@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "protocol/disk.h"
+#include "sim/world/random.h"
+
+namespace tenure::sim {
+
+// The contents of a disk. Sectors that were never written take no memory, and read as zeros.
+class Storage {
+ public:
+  // Copies keep the label, which tells one physical disk from another.
+  explicit Storage(uint32_t label) : label_(label) {}
+
+  uint32_t label() const { return label_; }
+
+  Buffer read(SectorNo first, uint32_t count);
+  void read_into(SectorNo first, std::span<uint8_t> out) const;
+  void write(SectorNo first, std::span<const uint8_t> data);
+
+  bool blank() const { return sectors_.empty(); }
+  bool same_contents(const Storage& other) const { return sectors_ == other.sectors_; }
+
+  SectorNo last_written() const { return last_written_; }
+  // Any sector that has been written.
+  SectorNo any_sector(Random& random) const;
+  void corrupt(SectorNo sector, Random& random);
+
+ private:
+  using Sector = std::array<uint8_t, kSectorBytes>;
+
+  // Many hosts make the same large reads, so they share the buffers.
+  struct Recent {
+    SectorNo first = 0;
+    uint32_t count = 0;
+    Buffer data;
+  };
+
+  uint32_t label_;
+  SectorNo last_written_ = 0;
+  std::map<SectorNo, Sector> sectors_;
+  std::array<Recent, 16> recent_;
+  size_t next_recent_ = 0;
+};
+
+}  // namespace tenure::sim

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "protocol/format.h"
+#include "sim/world/array.h"
+#include "sim/world/boot.h"
+#include "sim/world/context.h"
+
+namespace tenure::sim {
+
+using Hosts = std::vector<HostNumber>;
+using Disks = std::vector<DiskNumber>;
+
+struct Setup {
+  uint64_t seed = 1;
+  uint32_t hosts = 3;
+  uint32_t disks = 3;
+  Timers timers = *Timers::profile("default");
+  uint32_t leases = 64;  // The most names that will be used.
+  Speed speed;
+  Hostility hostility;
+  Tracing tracing;
+
+  // The most disks that the cluster can do without.
+  uint32_t minority() const { return disks / 2; }
+};
+
+// Formatted disks, and hosts that can be started on them.
+class World {
+ public:
+  explicit World(const Setup& setup);
+  World(const World&) = delete;
+  ~World() { context_.timeline.clear(); }
+
+  const Setup& setup() const { return setup_; }
+  Context& context() { return context_; }
+  Instant now() const { return context_.now(); }
+  Array& array(DiskNumber disk) { return arrays_.at(disk); }
+
+  Hosts all_hosts() const;
+  Disks all_disks() const;
+
+  // Null if the host is down.
+  Boot* boot(HostNumber host);
+  // Every start of the host so far.
+  std::deque<Boot>& boots(HostNumber host) { return hosts_.at(host); }
+  Hosts hosts_up();
+  Hosts members();
+  // The host must be down.
+  Boot& start(HostNumber host, BootOptions options = {});
+
+  // The contents of another cluster's disk.
+  const Storage& foreign_disk(DiskNumber disk) const { return foreign_.at(disk); }
+  Storage blank_disk() { return Storage(++last_label_); }
+
+  // Nothing runs after a failure, or after halt().
+  bool halted() const { return halted_ || !context_.failures.empty(); }
+  void halt() { halted_ = true; }
+  void run_until(Instant end);
+  void run_for(Duration length) { run_until(now() + length); }
+  // Looks at the condition every `period`. Returns whether it came true within `limit`.
+  bool run_until(const std::function<bool()>& condition, Duration limit, Duration period = 20ms);
+
+ private:
+  FormatOptions format_options() const;
+  void format();
+
+  const Setup setup_;
+  Context context_;
+  std::deque<Array> arrays_;
+  std::deque<Runtime> formatters_;
+  std::vector<std::deque<Boot>> hosts_;
+  std::vector<Storage> foreign_;
+  uint32_t last_label_ = kMaxDisks;
+  bool halted_ = false;
+};
+
+}  // namespace tenure::sim
