@@ -73,6 +73,7 @@ std::string_view name_of(Action action);
 std::string_view name_of(CutMode mode);
 
 // One line of the file. Fields that its action does not take keep their defaults.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): fields are grouped by meaning.
 struct Event {
   Line line = 0;
   Duration at{};
