@@ -4,7 +4,7 @@
 #include <functional>
 #include <utility>
 
-#include "disk/alarm.h"
+#include "disk/wakeup.h"
 
 namespace tenure::disk {
 
@@ -14,9 +14,11 @@ class AcceptLoop {
  public:
   using Socket = Protocol::socket;
 
-  AcceptLoop(asio::io_context& io, const Protocol::endpoint& endpoint,
+  AcceptLoop(asio::io_context& io, Protocol::acceptor acceptor,
              std::function<void(Socket)> accepted)
-      : acceptor_(io, endpoint), retry_(io, [this] { accept(); }), accepted_(std::move(accepted)) {
+      : acceptor_(std::move(acceptor)),
+        retry_(io, [this] { accept(); }),
+        accepted_(std::move(accepted)) {
     accept();
   }
 
@@ -32,7 +34,7 @@ class AcceptLoop {
   }
 
   Protocol::acceptor acceptor_;
-  Alarm retry_;
+  Wakeup retry_;
   std::function<void(Socket)> accepted_;
 };
 

@@ -3,8 +3,11 @@
 #include <asio/read_until.hpp>
 #include <asio/write.hpp>
 #include <memory>
+#include <stdexcept>
 #include <string>
 #include <utility>
+
+#include "platform/unix_socket.h"
 
 namespace tenure::disk {
 namespace {
@@ -58,26 +61,19 @@ class Session : public std::enable_shared_from_this<Session> {
   bool is_last_ = false;
 };
 
-// Removes a socket that nobody listens on. Anything else at the path makes bind() fail.
-Local::endpoint reclaim(asio::io_context& io, const std::filesystem::path& path) {
-  const Local::endpoint endpoint(path.string());
-  if (!std::filesystem::is_socket(path)) return endpoint;
-  std::error_code error;
-  Local::socket(io).connect(endpoint, error);
-  if (error == asio::error::connection_refused) std::filesystem::remove(path);
-  return endpoint;
+Local::acceptor listen_or_throw(asio::io_context& io, const std::string& path) {
+  auto acceptor = listen_unix(io, path);
+  if (!acceptor) throw std::runtime_error(acceptor.error());
+  return std::move(*acceptor);
 }
 
 }  // namespace
 
 ControlServer::ControlServer(asio::io_context& io, const std::filesystem::path& path,
-                             Handler handler) try
-    : path_(path), loop_(io, reclaim(io, path), [handler](Local::socket socket) {
+                             Handler handler)
+    : path_(path), loop_(io, listen_or_throw(io, path), [handler](Local::socket socket) {
         std::make_shared<Session>(std::move(socket), handler)->read_line();
-      }) {
-} catch (const std::system_error& error) {
-  throw std::system_error(error.code(), fmt::format("cannot listen on {}", path.string()));
-}
+      }) {}
 
 ControlServer::~ControlServer() {
   std::error_code ignored;

@@ -40,7 +40,7 @@ void Pacer::grant_due() {
   const Instant next = budget_.grant_due(now);
   awake_ = next != Instant::max();
   lock.unlock();
-  alarm_.ring_by(std::max(next, now + kShortestNap));
+  wakeup_.ring_by(std::max(next, now + kShortestNap));
 }
 
 }  // namespace tenure::disk

@@ -35,7 +35,8 @@ Server::~Server() {
 
 void Server::listen(const Options& options) {
   try {
-    listener_.emplace(io_, options.listen, std::bind_front(&Server::hand_over, this));
+    listener_.emplace(io_, tcp::acceptor(io_, options.listen),
+                      std::bind_front(&Server::hand_over, this));
   } catch (const std::system_error& error) {
     throw std::system_error(
         error.code(), fmt::format("cannot listen on {} port {}",

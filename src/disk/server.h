@@ -63,7 +63,7 @@ class Server {
   asio::thread_pool copier_{1};
   Budget::Flow flows_ = 0;
   Instant next_io_record_ = Clock::now();
-  Alarm io_recorder_{io_, [this] { record_io(); }};
+  Wakeup io_recorder_{io_, [this] { record_io(); }};
   std::optional<AcceptLoop<asio::ip::tcp>> listener_;
   std::optional<ControlServer> control_;
 };

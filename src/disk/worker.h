@@ -7,10 +7,10 @@
 #include <unordered_map>
 #include <unordered_set>
 
-#include "disk/alarm.h"
 #include "disk/connection.h"
 #include "disk/pacer.h"
 #include "disk/pipeline.h"
+#include "disk/wakeup.h"
 
 namespace tenure::disk {
 
@@ -53,8 +53,8 @@ class Worker {
   uint64_t disk_bytes_;
   Pacer& pacer_;
   Pipeline pipeline_;
-  Alarm due_{io_, [this] { run_due(); }};
-  Alarm ticker_{io_, [this] { tick(); }};
+  Wakeup due_{io_, [this] { run_due(); }};
+  Wakeup ticker_{io_, [this] { tick(); }};
   Instant last_tick_ = Clock::now();
   std::unordered_map<Budget::Flow, std::shared_ptr<Connection>> connections_;
   std::thread thread_;

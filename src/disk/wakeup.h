@@ -9,10 +9,11 @@
 
 namespace tenure::disk {
 
-// A timer that rings once, at the earliest time asked for since it last rang.
-class Alarm {
+// A timer that rings once, at the earliest time asked for since it last rang. Unlike a host's
+// Alarm, it runs on the clock of the history, to the nanosecond.
+class Wakeup {
  public:
-  Alarm(asio::io_context& io, std::function<void()> ring) : timer_(io), ring_(std::move(ring)) {}
+  Wakeup(asio::io_context& io, std::function<void()> ring) : timer_(io), ring_(std::move(ring)) {}
 
   void ring_by(Instant when) {
     if (when >= set_for_) return;
