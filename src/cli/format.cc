@@ -46,12 +46,6 @@ int format(const Arguments& arguments) {
   return kOk;
 }
 
-HostId most_hosts() {
-  HostId hosts = kMaxHostIds;
-  while (host_ids_for(hosts) > kMaxHostIds) --hosts;
-  return hosts;
-}
-
 }  // namespace
 
 void add_format(CLI::App& app, Invocation& invocation) {
@@ -59,10 +53,10 @@ void add_format(CLI::App& app, Invocation& invocation) {
   CLI::App& command = *app.add_subcommand("format", "Make a new cluster on blank disks");
   command.add_option("disk", arguments->disks, "1, 3 or 5 NBD URIs. Their order numbers them");
   command.add_option("--hosts", arguments->hosts, "The most hosts that run at once")
-      ->check(CLI::Range(HostId{1}, most_hosts()))
+      ->check(CLI::Range(HostId{1}, kMaxHosts))
       ->capture_default_str();
   command.add_option("--leases", arguments->leases, "The most lease names that will ever be used")
-      ->check(CLI::Range(1, 100'000'000))
+      ->check(CLI::Range(1, 10'000'000))
       ->capture_default_str();
   auto* profile = command.add_option("--timers", arguments->profile, "default, fast or patient");
   auto* renew = command.add_option("--renew", arguments->renew, "Seconds between renewals");

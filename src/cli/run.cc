@@ -88,7 +88,9 @@ int run(Client& client, const CLI::App& command, const Invocation& invocation) {
 int show_leader(Client& client, const std::string& election) {
   const Expected<Status> status = client.status({election});
   if (!status) return report(status.error());
-  if (status->leases.empty()) return report({ErrorCode::kUnavailable, status->problem});
+  if (!status->problem.empty() || status->leases.empty()) {
+    return report({ErrorCode::kUnavailable, status->problem});
+  }
   const auto& leader = status->leases.front().holder;
   fmt::print("{}\n", leader ? describe(*leader, "term") : "no leader");
   return leader ? kOk : kFailed;

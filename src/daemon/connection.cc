@@ -5,6 +5,8 @@
 
 #include <array>
 
+#include "platform/clock.h"
+
 namespace tenure {
 
 Connection::Connection(UnixSocket socket, Turns& turns, Handlers handlers)
@@ -35,15 +37,18 @@ void Connection::end(const std::string& fault) {
   turns_.add(lifetime_.guard([this, fault] { handlers_.ended(fault); }));
 }
 
-// One request at a time, so that clients take turns.
+// Clients take turns by time, so that small requests do not crawl behind large ones.
 void Connection::step() {
+  const Time end = host_now() + 250us;
+  while (!ended_ && host_now() < end) {
+    auto request = input_.next();
+    if (request && !*request) return read();
+    request ? handlers_.request(**request) : dismiss(request.error());
+  }
   if (ended_) {
     input_ = {};
     return read();
   }
-  auto request = input_.next();
-  if (request && !*request) return read();
-  request ? handlers_.request(**request) : dismiss(request.error());
   turns_.add(lifetime_.guard([this] { step(); }));
 }
 
@@ -75,10 +80,14 @@ void Connection::write() {
   socket_.async_wait(UnixSocket::wait_write, lifetime_.guard([this](auto) { write(); }));
 }
 
+bool Connection::hung_up() {
+  pollfd event{socket_.native_handle(), 0, 0};
+  return poll(&event, 1, 0) == 1 && (event.revents & POLLHUP) != 0;
+}
+
 // The end of input is not enough: one process can shut down a socket that others still have.
 void Connection::await_hang_up() {
-  pollfd event{socket_.native_handle(), 0, 0};
-  if (poll(&event, 1, 0) == 1 && (event.revents & POLLHUP) != 0) {
+  if (hung_up()) {
     turns_.add(lifetime_.guard([this] { handlers_.hung_up(); }));
   } else {
     socket_.async_wait(UnixSocket::wait_error, lifetime_.guard([this](auto) { await_hang_up(); }));

@@ -31,6 +31,8 @@ class Connection {
   // Says goodbye, and ignores the client from now on. The socket stays open, so that it still
   // shows when the client has hung up.
   void dismiss(const std::string& why);
+  // True even while requests that the client sent before are still unread.
+  bool hung_up();
 
  private:
   void step();

@@ -23,6 +23,24 @@ NodeEvents Host::node_events() {
           .failed = [this](const std::string& why) { handlers_.ended(failure("{}", why)); }};
 }
 
+Result<> Host::check_room(size_t leases) const {
+  if (open_leases_ + leases <= kMaxOpenLeases) return {};
+  return failure("a host's clients may wait for at most {} leases", kMaxOpenLeases);
+}
+
+Node::RequestId Host::acquire(AcquireRequest request, std::function<void(AcquireResult)> done) {
+  ++open_leases_;
+  return node_.acquire(std::move(request), [this, done = std::move(done)](AcquireResult result) {
+    --open_leases_;
+    done(std::move(result));
+  });
+}
+
+void Host::cancel(Node::RequestId request) {
+  --open_leases_;
+  node_.cancel(request);
+}
+
 Duration Host::time_left() {
   if (!node_.live()) return {};
   return std::max(node_.expiry() - loop_.now(), Duration());

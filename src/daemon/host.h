@@ -22,11 +22,20 @@ class Host {
 
   // Each one reads the disks, which renewals need too.
   static constexpr size_t kMaxOpenReports = 64;
+  static constexpr size_t kMaxOpenLeases = 65536;
 
   Host(EventLoop& loop, const std::vector<Disk*>& disks, Watchdog& watchdog, NodeConfig config,
        const EventFile& events, Handlers handlers);
 
-  Node& node() { return node_; }
+  // Fails if the host cannot wait for this many more leases.
+  Result<> check_room(size_t leases) const;
+  // As in Node. Cancel a request only while it is undecided.
+  Node::RequestId acquire(AcquireRequest request, std::function<void(AcquireResult)> done);
+  void cancel(Node::RequestId request);
+  Result<> release(const std::string& lease, ImageWrites writes, std::function<void()> done) {
+    return node_.release(lease, writes, std::move(done));
+  }
+
   bool expired() const { return expired_; }
   // How long a grant is sure to stand, from now. Zero without a live ID.
   Duration time_left();
@@ -46,6 +55,7 @@ class Host {
   bool expired_ = false;
   bool leaving_ = false;
   size_t open_reports_ = 0;
+  size_t open_leases_ = 0;
   Node node_;
 };
 

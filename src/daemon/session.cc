@@ -47,6 +47,9 @@ void Session::on_request(wire::Request& request) {
   if (greeted_ == std::holds_alternative<wire::Hello>(request)) {
     return connection_.dismiss("a client must say hello first, and only once");
   }
+  const bool only_for_its_answer = std::holds_alternative<wire::Acquire>(request) ||
+                                   std::holds_alternative<wire::AskStatus>(request);
+  if (only_for_its_answer && connection_.hung_up()) return;
   std::visit([this](auto& message) { handle(message); }, request);
 }
 
@@ -70,7 +73,7 @@ void Session::on_holder_gone() {
 }
 
 void Session::release_unasked(const std::string& lease, ImageWrites writes) {
-  const Result<> released = host_.node().release(lease, writes, [] {});
+  const Result<> released = host_.release(lease, writes, [] {});
   if (!released) loop_.log(LogLevel::kError, released.error());
 }
 
@@ -89,6 +92,9 @@ void Session::handle(wire::Acquire& request) {
   if (open_leases_ + request.leases.size() > kMaxOpenLeases) {
     return refuse_if_failed(id, failure("a client may wait for at most {} leases", kMaxOpenLeases));
   }
+  if (const Result<> room = host_.check_room(request.leases.size()); !room) {
+    return refuse_if_failed(id, room);
+  }
 
   const Duration wait(std::min<uint64_t>(request.wait_us, kWaitForever.count()));
   for (uint32_t index = 0; index < request.leases.size(); ++index) {
@@ -101,7 +107,7 @@ void Session::handle(wire::Acquire& request) {
     auto done = [this, id, index, lease = asked->lease](AcquireResult result) {
       on_decided(id, index, lease, std::move(result));
     };
-    acquires_[id].undecided[index] = host_.node().acquire(std::move(*asked), std::move(done));
+    acquires_[id].undecided[index] = host_.acquire(std::move(*asked), std::move(done));
     ++open_leases_;
   }
 }
@@ -121,7 +127,7 @@ void Session::end_undecided(wire::Id id, const Error& error) {
   const auto open = acquires_.find(id);
   if (open == acquires_.end()) return;
   for (const auto& [index, request] : std::exchange(open->second.undecided, {})) {
-    host_.node().cancel(request);
+    host_.cancel(request);
     --open_leases_;
     queue(id, {index, 0, error});
   }
@@ -175,7 +181,7 @@ void Session::handle(wire::Release& request) {
   const auto writes = request.writes_ended ? ImageWrites::kEnded : ImageWrites::kAborted;
   for (const std::string& lease : leases) {
     held_.erase(lease);
-    if (const Result<> started = host_.node().release(lease, writes, finish_one); !started) {
+    if (const Result<> started = host_.release(lease, writes, finish_one); !started) {
       reply->error = Error{ErrorCode::kUnavailable, started.error()};
       --*unfinished;
     }

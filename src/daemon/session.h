@@ -17,6 +17,7 @@ namespace tenure {
 // of the client's processes could write.
 class Session {
  public:
+  // Leases that are asked for and not yet decided.
   static constexpr size_t kMaxOpenLeases = 16384;
 
   // `finished` runs when nothing is held and no request can come. It must not destroy the session.
