@@ -12,7 +12,7 @@ class Claim {
         roster_(roster),
         scheduler_(disks.scheduler()),
         id_(id),
-        from_(roster.newest_epoch(id) < epoch ? From::kMajority : From::kAll),
+        half_closed_(roster.newest_epoch(id) >= epoch),
         door_{epoch, 0},
         nonce_{epoch, scheduler_.random()} {}
 
@@ -32,13 +32,11 @@ class Claim {
   bool won() const { return disks_.is_majority(won_); }
 
   Task<> contend() {
-    const SectorNo door = disks_.layout().door(id_);
-    const Reading reading = co_await roster_.read({door}, from_);
-    const DiskSet open = disks_.where([&](size_t d) {
-      return reading.intact(door)[d] && stamp_of(reading.copy(d, door)).epoch < door_.epoch;
-    });
-    // Having seen it open while armed, we are reset within a fence time of its closing.
-    if (!disks_.is_majority(open) || roster_.record(id_).stamp.epoch >= door_.epoch) {
+    // Having seen the next door open while armed, we are reset before the one after it is used.
+    const Range doors = disks_.layout().doors(id_);
+    const Reading reading = co_await roster_.read(doors, From::kMajority);
+    const Epoch tolerated = half_closed_ ? door_.epoch : door_.epoch - 1;
+    if (!reading.proves(doors) || roster_.newest_epoch(id_) > tolerated) {
       scheduler_.reached("claim: the door was closed");
       lost_ = disks_.all();
       progress_.notify();
@@ -48,14 +46,20 @@ class Claim {
   }
 
   Task<> contend_on(size_t place) {
-    const bool won = roster_.drained(id_)[place] && co_await split(disks_[place]);
+    const bool drained = roster_.drained(id_)[place];
+    // Nobody may win a half-closed epoch. Closing it everywhere lets it be retired.
+    if (drained && half_closed_) {
+      scheduler_.reached("claim: closed a half-closed door");
+      co_await write(disks_[place], disks_.layout().door(id_, door_.epoch), door_);
+    }
+    const bool won = drained && !half_closed_ && co_await split(disks_[place]);
     (won ? won_ : lost_).set(place);
     progress_.notify();
   }
 
   Task<bool> split(Link& link) {
     const SectorNo nonce = disks_.layout().nonce(id_);
-    const SectorNo door = disks_.layout().door(id_);
+    const SectorNo door = disks_.layout().door(id_, door_.epoch);
     const uint64_t session = link.session();
     if (!co_await write(link, nonce, nonce_)) co_return false;
     const std::optional<Stamp> found = co_await read(link, door);
@@ -79,7 +83,7 @@ class Claim {
   Roster& roster_;
   Scheduler& scheduler_;
   const HostId id_;
-  const From from_;  // All, if a failed claim has closed the door on some disk.
+  const bool half_closed_;  // A failed claim has closed this door on some disk.
   const Stamp door_;
   const Stamp nonce_;
   DiskSet won_;

@@ -42,7 +42,7 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::join() {
     if (!joined || *joined) co_return joined;
     scheduler_.reached("join: lost a claim");
     const Layout& layout = disks_.layout();
-    co_await roster_.read({layout.door(*id)}, From::kMajority);
+    co_await roster_.read(layout.doors(*id), From::kMajority);
   }
 }
 

@@ -14,6 +14,15 @@ void for_each_id(const Reading& reading, SectorNo first, HostId ids, Visit visit
   }
 }
 
+Epoch newest_door(const Reading& reading, Range doors, size_t place) {
+  Epoch newest = 0;
+  for (SectorNo door = doors.first; door < doors.end(); ++door) {
+    if (reading.intact(door)[place])
+      newest = std::max(newest, stamp_of(reading.copy(place, door)).epoch);
+  }
+  return newest;
+}
+
 }  // namespace
 
 Roster::Roster(Disks& disks)
@@ -28,7 +37,9 @@ Task<Reading> Roster::read(Range range, From from) {
   bool news = board_.absorb(reading);
   for_each_id(reading, layout.record(1), size(),
               [&](HostId id) { news |= absorb_record(reading, id, now); });
-  for_each_id(reading, layout.door(1), size(), [&](HostId id) { absorb_door(reading, id, now); });
+  for (SectorNo door = range.first; door < range.end() && door < layout.board().first; door += 2) {
+    absorb_doors(reading, (door - layout.doors(1).first) / 2 + 1, now);
+  }
   if (news) changed_.notify();
   co_return reading;
 }
@@ -51,12 +62,10 @@ bool Roster::absorb_record(const Reading& reading, HostId id, Time now) {
 
 // A claim that left no record is timed from when its door was seen closed on a majority: whoever
 // still tries for that epoch started before then.
-void Roster::absorb_door(const Reading& reading, HostId id, Time now) {
+void Roster::absorb_doors(const Reading& reading, HostId id, Time now) {
   Entry& entry = entries_[id];
-  const SectorNo sector = disks_.layout().door(id);
-  const auto door = [&](size_t d) {
-    return reading.intact(sector)[d] ? stamp_of(reading.copy(d, sector)).epoch : 0;
-  };
+  const Range doors = disks_.layout().doors(id);
+  const auto door = [&](size_t d) { return newest_door(reading, doors, d); };
   for (size_t place = 0; place < disks_.size(); ++place) {
     entry.door = std::max(entry.door, door(place));
   }

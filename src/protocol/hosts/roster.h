@@ -54,7 +54,7 @@ class Roster {
   };
 
   bool absorb_record(const Reading& reading, HostId id, Time now);
-  void absorb_door(const Reading& reading, HostId id, Time now);
+  void absorb_doors(const Reading& reading, HostId id, Time now);
   void note_epoch(HostId id, Epoch epoch);
   bool post_finished_drains();
   Task<> post_drains();

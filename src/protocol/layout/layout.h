@@ -29,8 +29,12 @@ struct Layout {
   uint32_t areas = 0;
 
   SectorNo nonce(HostId id) const { return kHeaders.end() + id - 1; }
-  SectorNo door(HostId id) const { return nonce(id) + host_ids; }
-  SectorNo notice_page(HostId id) const { return door(host_ids) + 1 + (id - 1) / kNoticesPerPage; }
+  // One for even epochs and one for odd, so that a late write cannot reopen the next epoch's door.
+  Range doors(HostId id) const { return {nonce(host_ids) + 1 + 2 * (id - 1), 2}; }
+  SectorNo door(HostId id, Epoch epoch) const { return doors(id).first + epoch % 2; }
+  SectorNo notice_page(HostId id) const {
+    return doors(host_ids).end() + (id - 1) / kNoticesPerPage;
+  }
   SectorNo marks() const { return notice_page(host_ids) + 1; }
   SectorNo record(HostId id) const { return marks() + id; }
   Range area(uint32_t index) const {
@@ -42,7 +46,7 @@ struct Layout {
   // The board and the records.
   Range table() const { return Range::between(notice_page(1), record(host_ids) + 1); }
   // The doors and the table.
-  Range survey() const { return Range::between(door(1), table().end()); }
+  Range survey() const { return Range::between(doors(1).first, table().end()); }
 
   SectorNo sectors() const { return area(areas).first; }
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "protocol/layout/block.h"
@@ -77,8 +78,9 @@ class DiskPaxos final : public Ballots {
     if (!search) co_return;
     for (uint32_t probe = 0; probe <= search.mapped().probe; ++probe) {
       const auto own = own_.find(area_of(search.key(), probe));
-      if (own == own_.end() || own->second.block.closed || own->second.lease != search.key())
-        continue;
+      if (own == own_.end() || own->second.block.closed) continue;
+      if (own->second.won.value_or(search.key()) != search.key()) continue;
+      own->second.won.reset();
       own->second.block.closed = true;
       co_await save(own->second);
       member_.announce();
@@ -105,7 +107,7 @@ class DiskPaxos final : public Ballots {
 
   struct OwnBlock {
     Block block;
-    LeaseKey lease;  // On whose behalf it was last opened.
+    std::optional<LeaseKey> won;  // Other leases that tried this area must leave it open.
     std::optional<Mirror> mirror;
   };
 
@@ -151,8 +153,10 @@ class DiskPaxos final : public Ballots {
   };
 
   uint32_t area_of(const LeaseKey& key, uint32_t probe) const {
-    return (key.low % disks_.layout().areas + uint64_t{probe} * (key.high % 1021 + 1)) %
-           disks_.layout().areas;
+    const uint64_t areas = disks_.layout().areas;
+    uint64_t stride = key.high % 1021 + 1;
+    while (std::gcd(stride, areas) != 1) ++stride;
+    return (key.low % areas + probe * stride) % areas;
   }
 
   Holder holder_of(const Tally& tally) const {
@@ -190,7 +194,7 @@ class DiskPaxos final : public Ballots {
       block = {.generation = generation, .value = {before.bound_to.value_or(key)}};
     // A value of ours that was closed may yet be chosen, so the block stays closed.
     if (block.accepted == 0) block.closed = false;
-    own.lease = key;
+
     const uint64_t highest =
         std::max(block.promised, before.generation == generation ? before.promised : 0);
     const uint64_t number = (highest / (kMaxHostIds + 1) + 1) * (kMaxHostIds + 1) + member_.id();
@@ -211,6 +215,7 @@ class DiskPaxos final : public Ballots {
 
     block.decided = true;
     if (block.value == Value{key, member_.id(), member_.epoch()} && !block.closed) {
+      own.won = key;
       own.mirror->touch();
       co_return Outcome{Kind::kWon, generation};
     }
@@ -222,7 +227,10 @@ class DiskPaxos final : public Ballots {
   // A rival's ballot chose our value.
   Task<std::optional<Outcome>> take_up(uint32_t index, const Tally& tally) {
     OwnBlock& own = own_block(index, tally);
-    if (!own.block.closed) co_return Outcome{Kind::kWon, tally.generation};
+    if (!own.block.closed) {
+      own.won = tally.best.value.lease;
+      co_return Outcome{Kind::kWon, tally.generation};
+    }
     co_await save(own);
     co_return std::nullopt;
   }
@@ -261,6 +269,10 @@ class DiskPaxos final : public Ballots {
       const SectorView sector = *reading.newest(area.first + id - 1);
       if (stamp_of(sector).epoch != 0)
         count(tally, id, stamp_of(sector).epoch, decode_block(sector));
+    }
+    // Our own decision may not have reached the disks yet.
+    if (const auto own = own_.find(index); own != own_.end() && own->second.won) {
+      tally.bound_to = own->second.won;
     }
     if (tally.best.decided) {
       const SectorView sector = *reading.newest(area.first + tally.best.value.id - 1);

@@ -35,7 +35,7 @@ Leases::RequestId Leases::acquire(AcquireRequest request, std::function<void(Acq
   const Time deadline = scheduler_.now() + std::clamp<Duration>(request.wait, 0s, kLongestWait);
   if (admitted) {
     const auto [lease, is_new] = leases_.try_emplace(request.lease, scheduler_);
-    lease->second.queue.push_back(id);
+    lease->second.queue.insert(id);
     if (is_new) tasks_.spawn(serve(request.lease));
   }
   requests_.try_emplace(id, std::move(request), deadline, std::move(done), scheduler_);
@@ -92,7 +92,7 @@ std::function<void(AcquireResult)> Leases::withdraw(RequestId id) {
   Request& request = node.mapped();
   request.changed.notify();
   if (const auto lease = leases_.find(request.asked.lease); lease != leases_.end()) {
-    lease->second.queue.remove(id);
+    lease->second.queue.erase(id);
     lease->second.changed.notify();
   }
   return std::move(request.done);
@@ -130,7 +130,7 @@ Task<> Leases::serve(std::string name) {
   co_await scheduler_.yield();
   co_await lease.changed.until([&] { return ballots_ != nullptr || lease.queue.empty(); });
   while (!lease.queue.empty()) {
-    const RequestId id = lease.queue.front();
+    const RequestId id = *lease.queue.begin();
     const auto still_wanted = [&] { return requests_.contains(id); };
     const DiskSet image_disks = requests_.at(id).asked.image_disks.value_or(disks_.all());
     std::optional<Outcome> end;

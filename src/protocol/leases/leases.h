@@ -1,8 +1,8 @@
 #pragma once
 
 #include <functional>
-#include <list>
 #include <map>
+#include <set>
 #include <string>
 
 #include "protocol/leases/ballots.h"
@@ -46,7 +46,7 @@ class Leases {
   struct Lease {
     Lease(Scheduler& scheduler) : changed(scheduler) {}
 
-    std::list<RequestId> queue;
+    std::set<RequestId> queue;
     std::optional<Outcome> refusal;  // What last stood in the way.
     bool refusal_stands = false;
     std::optional<Generation> held;

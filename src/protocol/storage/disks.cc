@@ -5,6 +5,7 @@ namespace {
 
 // How long a start waits for the last disk's label, so that a wrong list is refused outright.
 constexpr Duration kLabelPatience = 1s;
+constexpr Duration kWritePatience = 500ms;
 
 }  // namespace
 
@@ -100,7 +101,14 @@ DiskSet Disks::drained_since(Time time) const {
 }
 
 Task<> Disks::let_go_of_writes() {
-  for (Link& link : links_) co_await link.let_go_of_writes();
+  // Healthy writes end by themselves, which spares the next writer a drain check.
+  const Time patience = scheduler_.now() + kWritePatience;
+  while (where([this](size_t d) { return links_[d].is_writing(); }).any()) {
+    for (Link& link : links_) {
+      if (link.is_writing() && scheduler_.now() >= patience) link.abort();
+    }
+    co_await scheduler_.sleep(5ms);
+  }
 }
 
 DiskStatus Disks::status(size_t place) const {

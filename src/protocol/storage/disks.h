@@ -39,6 +39,7 @@ class Disks {
   // Starts drain checks on those of `wanted` that have not drained since `time`, and returns them.
   DiskSet drain_since(Time time, DiskSet wanted);
   DiskSet drained_since(Time time) const;
+  // Returns once this host can send nothing more of any write made so far.
   Task<> let_go_of_writes();
 
   DiskStatus status(size_t place) const;

@@ -96,14 +96,6 @@ bool Link::has_no_stray_writes() const {
   return !aborting && drained_since(write_failed_);
 }
 
-Task<> Link::let_go_of_writes() {
-  // Healthy writes end by themselves, which spares the next writer a drain check.
-  const Time patience = scheduler_.now() + kPatience;
-  while (writes_ > 0 && scheduler_.now() < patience) co_await scheduler_.sleep(delay() + 1ms);
-  if (writes_ > 0) abort();
-  co_await changed_.until([this] { return writes_ == 0; });
-}
-
 void Link::drain_since(Time time) {
   if (time <= drain_wanted_) return;
   drain_wanted_ = time;

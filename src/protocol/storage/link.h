@@ -37,8 +37,9 @@ class Link {
   bool writable() const { return session_ != 0 && has_no_stray_writes(); }
   // Fails, and sends nothing, unless writable. A write is never resent.
   Task<bool> write(std::vector<Extent> extents);
-  // Returns once this host can send nothing more of any write made so far.
-  Task<> let_go_of_writes();
+  bool is_writing() const { return writes_ > 0; }
+  // Fails every request in flight, as soon as this host can send nothing more of it.
+  void abort();
 
   // Probes the disk until it has drained since `time`.
   void drain_since(Time time);
@@ -70,7 +71,6 @@ class Link {
   Time first_overdue() const;
   Time next_probe() const;
   void probe();
-  void abort();
 
   Scheduler& scheduler_;
   Disk& disk_;
