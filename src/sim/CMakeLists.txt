@@ -1,5 +1,6 @@
 add_library(sim STATIC
-  world/array.cc world/audit.cc world/boot.cc world/budget.cc world/clients.cc world/connection.cc
+  world/array.cc world/audit.cc world/boot.cc world/budget.cc world/buffer_pool.cc
+  world/clients.cc world/connection.cc
   world/context.cc world/daemon.cc world/faults.cc world/fence.cc world/image_writer.cc
   world/process.cc world/runtime.cc world/storage.cc world/timeline.cc world/traps.cc world/world.cc
   seed/caretaker.cc seed/contents.cc seed/drills.cc seed/load.cc seed/minority.cc seed/nemesis.cc
@@ -9,3 +10,21 @@ target_link_libraries(sim PUBLIC feeder judge protocol Threads::Threads)
 
 add_executable(tenure-sim main.cc)
 target_link_libraries(tenure-sim PRIVATE sim)
+
+tenure_test(sim_test
+  SOURCES replay_test.cc seed/seed_test.cc world/audit_test.cc world/connection_test.cc
+    world/storage_test.cc
+  LIBRARIES sim)
+file(GLOB stories CONFIGURE_DEPENDS stories/*_test.cc)
+tenure_test(story_test SOURCES ${stories} LIBRARIES sim)
+
+# The fixed sample, in slices that ctest runs side by side. Sanitizers are ten times slower.
+if(TENURE_SANITIZE)
+  set(slice 150)
+else()
+  set(slice 1500)
+endif()
+foreach(index RANGE 7)
+  math(EXPR from "${index} * ${slice}")
+  add_test(NAME Seeds.From${from} COMMAND tenure-sim seeds --from ${from} --count ${slice} --jobs 1)
+endforeach()

@@ -35,15 +35,16 @@ std::optional<HostId> Story::id_of(HostNumber host) {
 
 std::optional<Instant> Story::reset_at(HostNumber host) {
   std::optional<Instant> last;
-  for (const judge::DownRecord& down : world_.context().history.downs) {
-    if (down.host == host && down.why == judge::Why::kReset) last = down.t;
-  }
+  for (const Boot& boot : world_.boots(host)) last = std::max(last, boot.reset_at());
   return last;
 }
 
 size_t Story::resets() {
-  return std::ranges::count(world_.context().history.downs, judge::Why::kReset,
-                            &judge::DownRecord::why);
+  size_t resets = 0;
+  for (const HostNumber host : world_.all_hosts()) {
+    for (const Boot& boot : world_.boots(host)) resets += boot.reset_at() ? 1 : 0;
+  }
+  return resets;
 }
 
 const Story::Call& Story::ask(HostNumber host, Ask ask) {

@@ -160,12 +160,13 @@ void Array::abandon(RequestPtr write) {
 }
 
 void Array::note_steady_answers(Instant since) {
-  while (!abandoned_.empty()) {
-    const Instant earliest_pass = std::max(since, abandoned_.front().since) + kQuickestDrain;
+  std::erase_if(abandoned_, [](const Abandoned& abandoned) { return abandoned.write->ended; });
+  for (Abandoned& abandoned : abandoned_) {
+    const Instant earliest_pass = std::max(since, abandoned.since) + kQuickestDrain;
     if (earliest_pass > context_.now() + kSteadyGap) return;
-    context_.timeline.at(earliest_pass,
-                         [this, write = abandoned_.front().write] { end_now(*write); });
-    abandoned_.pop_front();
+    if (earliest_pass >= abandoned.ends) continue;
+    abandoned.ends = earliest_pass;
+    context_.timeline.at(earliest_pass, [this, write = abandoned.write] { end_now(*write); });
   }
 }
 

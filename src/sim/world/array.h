@@ -90,6 +90,7 @@ class Array {
   struct Abandoned {
     RequestPtr write;
     Instant since;
+    Instant ends = kForever;
   };
 
   const Speed& speed() const { return speeds_.back(); }
@@ -115,7 +116,7 @@ class Array {
   uint32_t session_ = 0;
   uint32_t stalls_ = 0;
   std::vector<RequestPtr> backlog_;
-  std::list<Abandoned> abandoned_;  // Oldest first.
+  std::vector<Abandoned> abandoned_;  // Oldest first.
   uint64_t image_writes_ = 0;
   judge::IoRecord io_;
 };

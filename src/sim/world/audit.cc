@@ -39,17 +39,15 @@ bool ridden_out(const Trouble& trouble, const Timers& timers, const DeviceTraits
   }
 }
 
-bool called_for(World& world, const Faults& faults, const judge::DownRecord& reset) {
-  const Timers& timers = world.setup().timers;
-  Boot& boot = world.boots(reset.host).at(reset.boot - 1);
-  const Instant window = reset.t - timers.fence - timers.renew - kDrain;
-  // A claim is dated from its start, and a loser must drain every disk, so it rides out less.
-  if (!boot.daemon().id() || boot.daemon().joined_at() > window) {
-    return !suffered(faults, reset.host, boot.started(), reset.t).empty();
-  }
-  const std::vector<Trouble> troubles = suffered(faults, reset.host, window, reset.t);
-  if (on_a_minority_of_disks(troubles, world.setup())) return false;
-  return troubles.size() > 1 || !ridden_out(troubles[0], timers, boot.options().watchdog);
+bool reset_called_for(const Setup& setup, const Faults& faults, Boot& boot) {
+  const Instant reset = *boot.reset_at();
+  const Instant window = reset - setup.timers.fence - setup.timers.renew - kDrain;
+  const bool settled = boot.daemon().id() && boot.daemon().joined_at() <= window;
+  const auto troubles = suffered(faults, boot.host(), settled ? window : boot.started(), reset);
+  if (on_a_minority_of_disks(troubles, setup)) return false;
+  // A host that is joining or leaving does not renew, so it rides out less.
+  if (!settled || boot.clients().shutting_down()) return true;
+  return troubles.size() > 1 || !ridden_out(troubles[0], setup.timers, boot.options().watchdog);
 }
 
 }  // namespace
@@ -79,7 +77,9 @@ std::vector<std::string> audit(World& world, const Faults& faults) {
   std::vector<std::string> failures;
   const judge::History& history = world.context().history;
   const judge::Verdict verdict = judge::check(history);
+  std::optional<judge::Promise> last_broken;
   for (const judge::Breach& breach : verdict.breaches) {
+    if (std::exchange(last_broken, breach.promise) == breach.promise) continue;
     failures.push_back(
         fmt::format("promise {}: {}", static_cast<int>(breach.promise), breach.what));
     for (const judge::Record& record : breach.records) {
@@ -87,12 +87,13 @@ std::vector<std::string> audit(World& world, const Faults& faults) {
     }
   }
   if (verdict.late_writes > 0) failures.emplace_back("an image write landed after a later grant");
-  for (const judge::DownRecord& down : history.downs) {
-    if (down.why != judge::Why::kReset || called_for(world, faults, down)) continue;
-    failures.push_back(
-        fmt::format("at {:.6f} s: host {} was reset, though it should ride out all "
-                    "that it suffered",
-                    to_seconds(down.t), down.host));
+  for (const HostNumber host : world.all_hosts()) {
+    for (Boot& boot : world.boots(host)) {
+      if (!boot.reset_at() || reset_called_for(world.setup(), faults, boot)) continue;
+      failures.push_back(
+          fmt::format("at {:.6f} s: host {} was reset by faults that it must ride out",
+                      to_seconds(*boot.reset_at()), host));
+    }
   }
   const std::vector<std::string>& on_the_way = world.context().failures;
   failures.insert(failures.end(), on_the_way.begin(), on_the_way.end());

@@ -66,6 +66,7 @@ void Boot::power_off(judge::Why why) {
     context_.fail("host {} has left, but its watchdog is still armed", host());
   }
   up_ = false;
+  if (why == judge::Why::kReset) reset_at_ = context_.now();
   fence_.power_off();
   for (Session& session : sessions_) {
     session.daemon.kill();

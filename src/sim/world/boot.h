@@ -31,6 +31,8 @@ class Boot {
   Instant started() const { return started_; }
   bool up() const { return up_; }
   bool cloned() const { return !options_.name.starts_with(kOwnName); }
+  // When its watchdog fired. The history does not show that for a host that was leaving.
+  std::optional<Instant> reset_at() const { return reset_at_; }
   bool member() { return daemon().member(); }
 
   Fence& fence() { return fence_; }
@@ -66,6 +68,7 @@ class Boot {
   Fence fence_;
   std::deque<Session> sessions_;
   bool up_ = true;
+  std::optional<Instant> reset_at_;
   bool down_recorded_ = false;
 };
 

@@ -8,10 +8,24 @@ Buffer Storage::read(SectorNo first, uint32_t count) {
   for (const Recent& recent : recent_) {
     if (recent.first == first && recent.count == count && recent.data) return recent.data;
   }
-  auto data = std::make_shared<std::vector<uint8_t>>(count * kSectorBytes);
-  read_into(first, *data);
+  Buffer data = gather(first, count);
   if (count > 1) recent_[next_recent_++ % recent_.size()] = {first, count, data};
   return data;
+}
+
+Buffer Storage::gather(SectorNo first, uint32_t count) const {
+  constexpr uint32_t kLargeRead = 64;
+  if (count < kLargeRead) {
+    auto data = std::make_shared<std::vector<uint8_t>>(count * kSectorBytes);
+    read_into(first, *data);
+    return data;
+  }
+  std::vector<BufferPool::Filled> filled;
+  const auto end = sectors_.lower_bound(first + count);
+  for (auto at = sectors_.lower_bound(first); at != end; ++at) {
+    filled.push_back({static_cast<uint32_t>(at->first - first), at->second.data()});
+  }
+  return pool_->make(count, filled);
 }
 
 void Storage::read_into(SectorNo first, std::span<uint8_t> out) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/disk.h"
+#include "sim/world/buffer_pool.h"
 #include "sim/world/random.h"
 
 namespace tenure::sim {
@@ -40,11 +41,14 @@ class Storage {
     Buffer data;
   };
 
+  Buffer gather(SectorNo first, uint32_t count) const;
+
   uint32_t label_;
   SectorNo last_written_ = 0;
   std::map<SectorNo, Sector> sectors_;
   std::array<Recent, 16> recent_;
   size_t next_recent_ = 0;
+  std::shared_ptr<BufferPool> pool_ = std::make_shared<BufferPool>();
 };
 
 }  // namespace tenure::sim

@@ -1,0 +1,64 @@
+#include "sim/replay.h"
+
+#include <gmock/gmock.h>
+
+#include "judge/checker.h"
+#include "judge/generators.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+Result<Replayed> replay_text(std::string_view text) {
+  return judge::parse_workload(text).and_then(
+      [](const auto& workload) { return replay(workload); });
+}
+
+TEST(Replay, RecordsAFailover) {
+  const Result<Replayed> run = replay_text(R"({"hosts": 3, "duration": 70, "down": [2]}
+{"at": 0, "do": "acquire", "hosts": [0, 2], "leases": ["vm"], "write_every": 0.5}
+{"at": 5, "do": "kill_host", "hosts": [0]}
+{"at": 5, "do": "acquire", "hosts": "all", "leases": ["vm"], "wait": 60})");
+  ASSERT_TRUE(run) << run.error();
+  const judge::History& history = run->history;
+
+  ASSERT_EQ(history.results.size(), 3);
+  EXPECT_EQ(history.results[0].outcome, judge::Outcome::kSkipped);
+  EXPECT_EQ(history.results[2].outcome, judge::Outcome::kGranted);
+  EXPECT_EQ(history.results[2].host, 1);
+  EXPECT_EQ(history.results[2].asked, 5s);
+  EXPECT_EQ(history.writes.size(), 10);
+  EXPECT_EQ(history.io.size(), 3 * 70);
+  EXPECT_EQ(history.end->t, 70s);
+}
+
+TEST(Replay, RefusesAHandoverByItsLine) {
+  const Result<Replayed> run = replay_text(R"({"hosts": 3, "duration": 10}
+{"at": 0, "do": "handover", "from": 0, "to": 1, "leases": ["vm"]})");
+  ASSERT_FALSE(run);
+  EXPECT_THAT(run.error(), HasSubstr("line 2"));
+}
+
+class StandardWorkload : public testing::TestWithParam<const char*> {};
+
+TEST_P(StandardWorkload, KeepsEveryPromise) {
+  const auto workload = judge::generate(GetParam(), {.hosts = 12, .leases = 120});
+  ASSERT_TRUE(workload) << workload.error();
+  const Result<Replayed> run = replay(*workload);
+  ASSERT_TRUE(run) << run.error();
+
+  const judge::Verdict verdict = judge::check(run->history, &*workload);
+  EXPECT_TRUE(verdict.held()) << judge::describe(verdict);
+  EXPECT_THAT(run->failures, IsEmpty());
+  EXPECT_GE(std::ranges::count(run->history.results, judge::Outcome::kGranted,
+                               &judge::ResultRecord::outcome),
+            120);
+}
+
+INSTANTIATE_TEST_SUITE_P(Small, StandardWorkload,
+                         testing::Values("stall", "storm", "boot", "cold-start", "churn"));
+
+}  // namespace
+}  // namespace tenure::sim

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "protocol/disk.h"
+
+namespace tenure::sim {
+
+// Makes the buffers for large reads of a sparse disk. Clearing each one would take most of a big
+// run's time, so it uses them again, and clears only the sectors that it had filled.
+class BufferPool : public std::enable_shared_from_this<BufferPool> {
+ public:
+  struct Filled {
+    uint32_t index;
+    const uint8_t* bytes;
+  };
+
+  // `count` sectors, all zeros but those.
+  Buffer make(uint32_t count, std::span<const Filled> sectors);
+
+ private:
+  struct Used {
+    std::vector<uint8_t> bytes;
+    std::vector<uint32_t> filled;
+  };
+
+  struct OfOneSize {
+    Buffer zeros;
+    std::vector<std::unique_ptr<Used>> spare;
+  };
+
+  std::map<uint32_t, OfOneSize> by_count_;
+};
+
+}  // namespace tenure::sim

@@ -1,0 +1,119 @@
+// The simulated disk must be as hostile as the drain assumption allows, and no more.
+
+#include <gmock/gmock.h>
+
+#include "sim/world/runtime.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class SimulatedDisk : public testing::Test {
+ protected:
+  SimulatedDisk() {
+    arrays.emplace_back(context, 0, 2, 100, Speed{});
+    for (HostNumber host = 0; host < 2; ++host) {
+      hosts.emplace_back(context, host, Clock(Time(1h), 1), arrays);
+    }
+    wait(10ms);
+  }
+  ~SimulatedDisk() override { context.timeline.clear(); }
+
+  Array& array() { return arrays[0]; }
+  Connection& disk(HostNumber host) { return hosts[host].connections()[0]; }
+  uint8_t stored() { return array().storage().read(7, 1)->front(); }
+
+  void wait(Duration length) {
+    const Instant end = context.now() + length;
+    while (context.timeline.run_next(end)) {
+    }
+  }
+  void write(uint8_t value) {
+    disk(0).write(7, std::make_shared<std::vector<uint8_t>>(kSectorBytes, value),
+                  [this](Result<> result) { answers.push_back(result.has_value()); });
+  }
+  void probe(int times, Duration every) {
+    for (int i = 0; i < times; ++i) {
+      disk(1).read(0, 1, [](const Result<Buffer>&) {});
+      wait(every);
+    }
+  }
+
+  Context context{1, 2, {.lingering = 1}, {}};
+  std::deque<Array> arrays;
+  std::deque<Runtime> hosts;
+  std::vector<bool> answers;
+};
+
+TEST_F(SimulatedDisk, AnAbortedWriteLandsJustBeforeADrainCheckCouldPass) {
+  write(1);
+  disk(0).abort();
+  probe(199, 10ms);
+  EXPECT_EQ(stored(), 0);
+  probe(1, 10ms);
+  EXPECT_EQ(stored(), 1);
+  EXPECT_THAT(answers, ElementsAre(false));
+}
+
+TEST_F(SimulatedDisk, SlowProbesEndNoWrite) {
+  write(1);
+  hosts[0].kill();
+  probe(100, 600ms);
+  EXPECT_EQ(stored(), 0);
+}
+
+TEST_F(SimulatedDisk, ADrainCheckDoesNotEndAWriteThatWasNeverAborted) {
+  array().cut(0, Cut::kHoldRequests);
+  write(1);
+  probe(100, 100ms);
+  EXPECT_EQ(stored(), 0);
+  array().mend(0, Cut::kHoldRequests);
+  wait(10ms);
+  EXPECT_EQ(stored(), 1);
+  EXPECT_THAT(answers, ElementsAre(true));
+}
+
+TEST_F(SimulatedDisk, AnErrorDoesNotEndAWrite) {
+  array().cut(0, Cut::kErrorsThatLand);
+  write(1);
+  wait(2min);
+  EXPECT_THAT(answers, ElementsAre(false));
+  EXPECT_EQ(stored(), 1);
+
+  write(2);
+  EXPECT_THAT(context.failures, ElementsAre(HasSubstr("had not ended")));
+}
+
+TEST_F(SimulatedDisk, AHostThatFreezesInMidStepSeesTheClockJumpAndSendsLate) {
+  const Time before = hosts[0].now();
+  context.traps.set(0, Moment::kWriteSent, 1, [&](auto) { hosts[0].process().freeze(5s); });
+  write(1);
+  EXPECT_EQ(hosts[0].now(), before + 5s);
+  wait(4999ms);
+  EXPECT_EQ(stored(), 0);
+  wait(10ms);
+  EXPECT_EQ(stored(), 1);
+}
+
+TEST_F(SimulatedDisk, AHostThatDiesFrozenNeverSends) {
+  hosts[0].process().freeze(5s);
+  write(1);
+  hosts[0].kill();
+  probe(100, 100ms);
+  EXPECT_EQ(stored(), 0);
+}
+
+TEST_F(SimulatedDisk, AFloodFromOneHostDoesNotDelayAnother) {
+  array().slow_down({.iops = 100});
+  for (int i = 0; i < 1000; ++i) disk(1).read(0, 1, [](const Result<Buffer>&) {});
+  write(1);
+  wait(30ms);
+  EXPECT_THAT(answers, ElementsAre(true));
+  wait(1s);
+  EXPECT_NEAR(array().take_io().reads, 101, 2);
+}
+
+}  // namespace
+}  // namespace tenure::sim
