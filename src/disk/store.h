@@ -45,7 +45,7 @@ class Store {
     uint32_t data_blocks = 0;  // A bit for each block that is not a hole.
     uint32_t last_snapshot = 0;
   };
-  struct alignas(64) Stripe {
+  struct Stripe {
     std::shared_mutex mutex;
     WriteNo last_write = 0;
   };
