@@ -7,6 +7,7 @@
 #include <thread>
 #include <vector>
 
+#include "disk/big_endian.h"
 #include "disk/dice.h"
 #include "disk/temp_folder.h"
 #include "protocol/disk.h"
@@ -69,6 +70,28 @@ TEST(Store, SectorsStayWholeAndSnapshotsAreOneInstantWhileAThreadWrites) {
     ASSERT_TRUE(store.snapshot(folder / "copy", false));
     Store copy(folder / "copy", 0);
     EXPECT_LE(changes(read(copy)), 1);
+  }
+}
+
+TEST(Store, ASnapshotMissesWritesThatOvertakeItsSweep) {
+  constexpr uint64_t kLast = uint64_t{8} << 30;
+  const TempFolder folder;
+  Store store(folder / "disk", kLast + kSectorBytes);
+  const std::jthread writer([&](std::stop_token stop) {
+    Bytes sector(kSectorBytes);
+    for (uint64_t round = 1; !stop.stop_requested(); ++round) {
+      store_big_endian(sector.data(), round);
+      store.write(0, sector);
+      store.write(kLast, sector);
+    }
+  });
+  for (int i = 0; i < 10; ++i) {
+    ASSERT_TRUE(store.snapshot(folder / "copy", false));
+    Store copy(folder / "copy", 0);
+    const auto round_at = [&](uint64_t offset) {
+      return load_big_endian<uint64_t>(read(copy, offset, kSectorBytes).data());
+    };
+    EXPECT_THAT(round_at(0) - round_at(kLast), testing::AnyOf(0, 1));
   }
 }
 
