@@ -35,7 +35,7 @@ class Replayer final : public Driver {
       const judge::Event& event = workload_.events[next_];
       const Duration due = zero + event.at;
       const Duration t = now();
-      if (due > t || t > slice_end) return set_timer(timer_, due, [this] { issue_due_events(); });
+      if (due > t || t > slice_end) return resume_at(due);
       worst_lag_ = std::max(worst_lag_, t - due);
       cluster_.apply(event, due, [] {});
     }
@@ -43,6 +43,16 @@ class Replayer final : public Driver {
       bench_.say("the run is over; no event was issued more than {:.1f} ms late",
                  to_seconds(worst_lag_) * 1000);
       finish_();
+    });
+  }
+
+  // An idle processor is slow to wake, and that would count in a lone request's wait.
+  void resume_at(Duration due) {
+    const Duration head_start = due - now() > 2ms ? 200us : 0us;
+    set_timer(timer_, due - head_start, [this, due] {
+      while (now() < due) {
+      }
+      issue_due_events();
     });
   }
 

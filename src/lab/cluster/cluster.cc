@@ -121,8 +121,7 @@ Cluster::Numbers Cluster::hosts_of(const Event& event) {
   if (!event.all_hosts) return event.hosts;
   Numbers numbers;
   for (HostNumber number = 0; number < description_.hosts; ++number) {
-    // For a start, "every host that is up" could only be skipped.
-    if (host(number) != nullptr || event.action == Action::kStartHost) numbers.push_back(number);
+    if (host(number) != nullptr) numbers.push_back(number);
   }
   return numbers;
 }
@@ -140,8 +139,17 @@ std::vector<Host*> Cluster::those_up(const Event& event) {
   return hosts;
 }
 
+// Of a burst, only the first few are shown.
+void Cluster::announce(const Event& event) {
+  constexpr size_t kMostASecond = 5;
+  const auto second = std::chrono::floor<std::chrono::seconds>(event.at);
+  if (std::exchange(announced_second_, second) != second) announced_ = 0;
+  if (++announced_ <= kMostASecond) bench_.say("{}", summary_of(event));
+  if (announced_ == kMostASecond + 1) bench_.say("and more");
+}
+
 void Cluster::apply(const Event& event, Duration due, Done done) {
-  if (event.leases.empty()) bench_.say("{}", summary_of(event));
+  if (event.leases.empty()) announce(event);
   switch (event.action) {
     case Action::kAcquire:
     case Action::kRelease:

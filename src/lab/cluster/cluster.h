@@ -39,6 +39,7 @@ class Cluster {
   void boot(Host::Options options);
   Numbers hosts_of(const judge::Event& event);
   std::vector<Host*> those_up(const judge::Event& event);
+  void announce(const judge::Event& event);
   void request(const judge::Event& event, Duration due);
   void start_hosts(const judge::Event& event);
   void kill_hosts(const judge::Event& event, Done done);
@@ -51,6 +52,8 @@ class Cluster {
   Options options_;
   Arrays arrays_;
   std::vector<std::deque<Host>> boots_;  // Of each host. Only the last can be up.
+  std::chrono::seconds announced_second_{};
+  size_t announced_ = 0;
   bool shut_down_ = false;
 };
 

@@ -80,6 +80,7 @@ void Host::power_on() {
   if (phase_ == Phase::kDying) return advance();
   name_ = prepare_local_disk(options_.number, options_.state, options_.clone_of);
   const auto reset = [this] {
+    if (!has_power()) return;
     bench_.say("host {} is reset by its watchdog", options_.number);
     power_off(Why::kReset, [] {});
   };
@@ -238,7 +239,6 @@ void Host::power_off(std::optional<Why> why, Done down) {
     for (const Part part : {kDaemon, kFeeder, kClients}) signal(part, number);
   }
   for (const Guest& guest : guests_) guest.line->hang_up();
-  device_.reset();
   orders_.reset();
   client_input_.reset();
   daemon_output_.reset();
@@ -300,6 +300,7 @@ void Host::advance() {
     arrays_.abort_connections(options_.number, [this] {
       phase_ = Phase::kDown;
       if (why_) record_down(*why_);
+      device_.reset();
       for (const Done& done : std::exchange(once_down_, {})) done();
     });
   }

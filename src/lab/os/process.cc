@@ -63,11 +63,13 @@ pid_t spawn(Command& command) {
   birth.arguments.push_back(nullptr);
   birth.environment.push_back(nullptr);
 
-  const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
+  // NOLINTBEGIN(bugprone-unsafe-functions, clang-analyzer-*fork)
+  const pid_t pid = vfork();
   if (pid == 0) {
     become(birth);
     _exit(127);
   }
+  // NOLINTEND(bugprone-unsafe-functions, clang-analyzer-*fork)
   if (birth.error != 0) errno = birth.error;
   return or_throw(birth.error != 0 ? -1 : pid, "start " + command.arguments[0]);
 }
