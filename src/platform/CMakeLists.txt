@@ -3,4 +3,10 @@ add_library(platform STATIC
   unix_socket.cc)
 target_link_libraries(platform PUBLIC base asio PRIVATE PkgConfig::nbd spdlog::spdlog)
 
-tenure_test(platform_test SOURCES event_loop_test.cc nbd_disk_test.cc LIBRARIES platform)
+tenure_test(platform_test SOURCES event_loop_test.cc nbd_disk_test.cc LIBRARIES disk_client platform)
+target_compile_definitions(platform_test PRIVATE TENURE_DISK="$<TARGET_FILE:tenure-disk>")
+add_dependencies(platform_test tenure-disk)
+
+add_executable(read_bench read_bench.cc)
+target_link_libraries(read_bench PRIVATE platform CLI11::CLI11)
+set_target_properties(read_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)

@@ -6,6 +6,8 @@
 #include <array>
 #include <csignal>
 
+#include "base/printable.h"
+
 namespace tenure {
 namespace {
 
@@ -20,19 +22,6 @@ void block_signals() {
   pthread_sigmask(SIG_BLOCK, &all, nullptr);
 }
 
-// Names in a message must not forge a line or drive a terminal.
-std::string escape_controls(std::string_view message) {
-  std::string line;
-  for (const unsigned char c : message) {
-    if (c < ' ' || c == 0x7f) {
-      line += fmt::format("\\x{:02x}", c);
-    } else {
-      line += static_cast<char>(c);
-    }
-  }
-  return line;
-}
-
 }  // namespace
 
 Log::Log(const std::string& program)
@@ -45,7 +34,7 @@ Log::Log(const std::string& program)
 }
 
 void Log::write(LogLevel level, std::string_view message) {
-  logger_->log(kLevels.at(static_cast<size_t>(level)), "{}", escape_controls(message));
+  logger_->log(kLevels.at(static_cast<size_t>(level)), "{}", printable(message));
 }
 
 }  // namespace tenure

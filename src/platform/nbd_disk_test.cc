@@ -1,10 +1,11 @@
-// The NBD disk against a real nbdkit, across a network that fails.
+// The NBD disk against a real nbdkit across a network that fails, and against tenure-disk.
 
 #include <gmock/gmock.h>
 
 #include <fstream>
 #include <random>
 
+#include "disk/control_client.h"
 #include "platform/open_disk.h"
 #include "platform/test_network.h"
 #include "platform/test_support.h"
@@ -280,6 +281,55 @@ TEST_F(NbdDiskTest, EveryRequestEndsOnceAmidAbortsAndBreaks) {
   disk_->abort();
   run_for(10ms);
   EXPECT_THAT(ends, testing::Each(1));
+}
+
+class StandInDiskTest : public NbdDiskTest {
+ protected:
+  void SetUp() override {
+    server_.emplace(std::vector<std::string>{
+        "sh", "-c",
+        R"(cd "$1" && exec "$0" image --size 64MiB --port 0 --control control >address)",
+        TENURE_DISK, path("")});
+    std::string address;
+    ASSERT_TRUE(eventually([&] { return bool(std::ifstream(path("address")) >> address); }));
+    open(address + "/locks-1");
+    ASSERT_TRUE(connects_as(1));
+    ASSERT_TRUE(read(0));
+  }
+  void command(const disk::Command& command) {
+    ASSERT_TRUE(disk::send_command(path("control"), command));
+  }
+};
+
+TEST_F(StandInDiskTest, NoStallOrCutIsAReconnection) {
+  using disk::Cut;
+  using enum disk::CutMode;
+  for (const disk::Command& fault :
+       std::vector<disk::Command>{disk::Stall{"f"}, Cut{"f", {1}, kSilent}, Cut{"f", {1}, kError},
+                                  Cut{"f", {1}, kLoseReplies}}) {
+    SCOPED_TRACE(disk::format_command(fault));
+    outcomes_.clear();
+    command(fault);
+    for (int i = 0; i < 3; ++i) {
+      start_write(0, sectors(1, 1));
+      run_for(700ms);
+      disk_->abort();
+    }
+    ASSERT_TRUE(outcomes_become({false, false, false}));
+    command(disk::Lift{"f"});
+    EXPECT_TRUE(write(1, sectors(1, 2)));
+    EXPECT_EQ(changes_, std::vector<uint64_t>{1});
+  }
+}
+
+TEST_F(StandInDiskTest, AResetByTheServerIsAReconnection) {
+  command(disk::Stall{"f"});
+  start_write(0, sectors(1, 1));
+  command(disk::Abort{{1}});
+  ASSERT_TRUE(outcomes_become({false}));
+  command(disk::Lift{"f"});
+  ASSERT_TRUE(connects_as(2));
+  EXPECT_TRUE(read(0));
 }
 
 }  // namespace
