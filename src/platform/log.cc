@@ -24,17 +24,24 @@ void block_signals() {
 
 }  // namespace
 
-Log::Log(const std::string& program)
-    : writer_(std::make_shared<spdlog::details::thread_pool>(kMostQueued, 1, block_signals)),
-      logger_(std::make_shared<spdlog::async_logger>(
-          program, std::make_shared<spdlog::sinks::stderr_sink_st>(), writer_,
-          spdlog::async_overflow_policy::overrun_oldest)) {
-  logger_->set_level(spdlog::level::debug);
-  logger_->set_pattern("%Y-%m-%d %H:%M:%S.%e %n %l: %v");
+struct Log::Writer {
+  std::shared_ptr<spdlog::details::thread_pool> thread =
+      std::make_shared<spdlog::details::thread_pool>(kMostQueued, 1, block_signals);
+  std::shared_ptr<spdlog::logger> logger;
+};
+
+Log::Log(const std::string& program) : writer_(std::make_unique<Writer>()) {
+  writer_->logger = std::make_shared<spdlog::async_logger>(
+      program, std::make_shared<spdlog::sinks::stderr_sink_st>(), writer_->thread,
+      spdlog::async_overflow_policy::overrun_oldest);
+  writer_->logger->set_level(spdlog::level::debug);
+  writer_->logger->set_pattern("%Y-%m-%d %H:%M:%S.%e %n %l: %v");
 }
 
+Log::~Log() = default;
+
 void Log::write(LogLevel level, std::string_view message) {
-  logger_->log(kLevels.at(static_cast<size_t>(level)), "{}", printable(message));
+  writer_->logger->log(kLevels.at(static_cast<size_t>(level)), "{}", printable(message));
 }
 
 }  // namespace tenure

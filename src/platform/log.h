@@ -6,13 +6,6 @@
 
 #include "base/env.h"
 
-namespace spdlog {
-class logger;
-namespace details {
-class thread_pool;
-}
-}  // namespace spdlog
-
 namespace tenure {
 
 // Writes one line per message to stderr, from a thread of its own, so write() never blocks. If
@@ -20,12 +13,13 @@ namespace tenure {
 class Log {
  public:
   explicit Log(const std::string& program);
+  ~Log();
 
   void write(LogLevel level, std::string_view message);
 
  private:
-  std::shared_ptr<spdlog::details::thread_pool> writer_;
-  std::shared_ptr<spdlog::logger> logger_;
+  struct Writer;
+  std::unique_ptr<Writer> writer_;
 };
 
 }  // namespace tenure

@@ -48,9 +48,9 @@ Result<> FeederClient::reconnect() {
   return {};
 }
 
-void FeederClient::ask(const std::string& request, Answered answered) {
-  if (!socket_) return fail_later(std::move(answered));
-  asked_.push_back(std::move(answered));
+void FeederClient::ask(const std::string& request, const Answered& answered) {
+  if (!socket_) return fail_later(answered);
+  asked_.push_back(answered);
   socket_->send(request);
 }
 
@@ -70,7 +70,7 @@ void FeederClient::on_answer(std::string_view line) {
 void FeederClient::on_lost() {
   socket_.reset();
   if (armed_) loop_.log(LogLevel::kError, "lost tenure-watchdog, so this host will be reset");
-  for (Answered& answered : std::exchange(asked_, {})) fail_later(std::move(answered));
+  for (const Answered& answered : std::exchange(asked_, {})) fail_later(answered);
 }
 
 }  // namespace tenure

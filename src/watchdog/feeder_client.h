@@ -31,7 +31,7 @@ class FeederClient final : public Watchdog {
   FeederClient(EventLoop& loop, std::string path) : loop_(loop), path_(std::move(path)) {}
 
   Result<> reconnect();
-  void ask(const std::string& request, Answered answered);
+  void ask(const std::string& request, const Answered& answered);
   void fail_later(Answered answered);
   void on_answer(std::string_view line);
   void on_lost();

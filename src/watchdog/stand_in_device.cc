@@ -17,12 +17,12 @@ Result<Seconds> to_timeout(int64_t seconds) {
 }  // namespace
 
 Result<Seconds> StandInDevice::open() {
-  const Result<Seconds> timeout = connect_unix(io_, path_)
-                                      .and_then([&](UnixSocket socket) {
-                                        socket_ = std::move(socket);
-                                        return read_answer();
-                                      })
-                                      .and_then(to_timeout);
+  Result<Seconds> timeout = connect_unix(io_, path_)
+                                .and_then([&](UnixSocket socket) {
+                                  socket_ = std::move(socket);
+                                  return read_answer();
+                                })
+                                .and_then(to_timeout);
   if (timeout) return timeout;
   close();
   return failure("cannot open the watchdog device {}: {}", path_, timeout.error());
