@@ -49,6 +49,7 @@ Result<> FeederClient::reconnect() {
 }
 
 void FeederClient::ask(const std::string& request, const Answered& answered) {
+  // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): it loses track of std::function.
   if (!socket_) return fail_later(answered);
   asked_.push_back(answered);
   socket_->send(request);

@@ -42,7 +42,8 @@ struct Host {
 
   // Returns false if there is no step to take before the reset, or by `limit`.
   bool step(Time limit = kNever) {
-    const Time due = std::max(now, feeder->due());
+    if (feeder->due() == kNever) return false;
+    const Time due = feeder->due() > now ? feeder->due() + lateness : now;
     if (due > limit || due >= device.fires_at()) return false;
     feeder->step(now = due);
     return true;
@@ -69,6 +70,7 @@ struct Host {
 
   Timers timers;
   Time now = kStart;
+  Duration lateness{};  // Of the feeder's timer.
   DeviceModel device;
   std::optional<Feeder> feeder{device};
   std::optional<Result<>> armed;
@@ -148,6 +150,7 @@ TEST_P(FeederProfile, RidesOutAStallUntilPastTheExpiry) {
   ASSERT_LE(timers_.renew + GetParam().stall, timers_.expiry);
   for (Duration phase = 0s; phase < 1s; phase += 7ms) {
     Host host(timers_);
+    host.lateness = phase % 200ms;
     ASSERT_TRUE(host.arm());
     const Time sent = kStart + timers_.renew + phase;
     host.run_until(sent + 3ms);
