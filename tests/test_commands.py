@@ -35,7 +35,8 @@ def test_a_refusal_names_the_holder_and_frees_the_rest(hosts):
     for wait in ["0", "0.5"]:
         done = hosts[1].tenure("run", "a", "m", "z", "--wait", wait, "--", "echo", "ran")
         assert (done.returncode, done.stdout) == (75, "")
-        for part in ['"m"', "alpha", f"ID {holder['host_id']}", f"generation {holder['generation']}"]:
+        for part in ['"m"', "alpha", f"ID {holder['host_id']}",
+                     f"generation {holder['generation']}"]:
             assert part in done.stderr
         assert hosts[0].gets("a") and hosts[0].gets("z")
     assert "every disk" in done.stderr

@@ -17,20 +17,12 @@ namespace {
 constexpr int kLowestDescriptor = 10;
 
 // Children inherit it on purpose: a lease is held while any process has the socket.
-int inheritable_socket() {
-  const int low = socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  if (low < 0) return low;
-  const int high = fcntl(low, F_DUPFD, kLowestDescriptor);
-  close(low);
-  return high;
+FileDescriptor inheritable_socket() {
+  const FileDescriptor low(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  return FileDescriptor(low ? fcntl(low.get(), F_DUPFD, kLowestDescriptor) : -1);
 }
 
 }  // namespace
-
-Channel::~Channel() {
-  if (socket_ >= 0) close(socket_);
-  if (epoll_ >= 0) close(epoll_);
-}
 
 Result<> Channel::open(const std::string& path) {
   sockaddr_un address{.sun_family = AF_UNIX};
@@ -40,11 +32,11 @@ Result<> Channel::open(const std::string& path) {
   path.copy(address.sun_path, path.size());
 
   socket_ = inheritable_socket();
-  epoll_ = epoll_create1(EPOLL_CLOEXEC);
+  epoll_.reset(epoll_create1(EPOLL_CLOEXEC));
   epoll_event event{.events = EPOLLIN};
-  if (socket_ < 0 || epoll_ < 0 ||
-      connect(socket_, reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
-      epoll_ctl(epoll_, EPOLL_CTL_ADD, socket_, &event) != 0) {
+  if (!socket_ || !epoll_ ||
+      connect(socket_.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
+      epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket_.get(), &event) != 0) {
     return failure("cannot reach tenured at {}: {}", path, std::strerror(errno));
   }
   return {};
@@ -63,7 +55,8 @@ Result<> Channel::send(const wire::Request& request) {
 
 void Channel::flush() {
   while (sent_ < output_.size()) {
-    const ssize_t count = ::send(socket_, &output_[sent_], output_.size() - sent_, MSG_NOSIGNAL);
+    const ssize_t count =
+        ::send(socket_.get(), &output_[sent_], output_.size() - sent_, MSG_NOSIGNAL);
     if (count < 0 && errno == EINTR) continue;
     if (count < 0 && errno != EPIPE) break;
     sent_ = count < 0 ? output_.size() : sent_ + count;
@@ -75,7 +68,7 @@ void Channel::flush() {
   if (watching_output_ != !output_.empty()) {
     watching_output_ = !output_.empty();
     epoll_event event{.events = watching_output_ ? EPOLLIN | EPOLLOUT : EPOLLIN};
-    epoll_ctl(epoll_, EPOLL_CTL_MOD, socket_, &event);
+    epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, socket_.get(), &event);
   }
 }
 
@@ -86,7 +79,7 @@ Result<std::optional<wire::Reply>> Channel::receive() {
     if (!reply || *reply) return reply;
 
     std::array<char, 32 << 10> bytes;
-    const ssize_t count = recv(socket_, bytes.data(), bytes.size(), 0);
+    const ssize_t count = recv(socket_.get(), bytes.data(), bytes.size(), 0);
     if (count > 0) {
       input_.feed({bytes.data(), static_cast<size_t>(count)});
     } else if (count == 0) {

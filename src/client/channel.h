@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "platform/file_descriptor.h"
 #include "wire/codec.h"
 
 namespace tenure {
@@ -11,14 +12,10 @@ namespace tenure {
 // The client's end of the socket. It never blocks.
 class Channel {
  public:
-  Channel() = default;
-  Channel(const Channel&) = delete;
-  ~Channel();
-
   Result<> open(const std::string& path);
 
   // Readable when receive() has work, which includes sending what did not fit earlier.
-  int fd() const { return epoll_; }
+  int fd() const { return epoll_.get(); }
 
   // Fails only if the request is too large. A broken socket shows in receive().
   Result<> send(const wire::Request& request);
@@ -28,8 +25,8 @@ class Channel {
  private:
   void flush();
 
-  int socket_ = -1;
-  int epoll_ = -1;
+  FileDescriptor socket_;
+  FileDescriptor epoll_;
   std::string output_;
   size_t sent_ = 0;
   bool watching_output_ = false;

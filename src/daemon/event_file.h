@@ -1,11 +1,11 @@
 #pragma once
 
-#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/result.h"
+#include "platform/file_descriptor.h"
 #include "protocol/types.h"
 
 namespace tenure {
@@ -14,15 +14,11 @@ namespace tenure {
 // or if a pipe is full.
 class EventFile {
  public:
-  EventFile() = default;
-  EventFile(const EventFile&) = delete;
-  ~EventFile();
-
   Result<> open(const std::string& path);
   void write(std::string_view event, std::optional<HostId> host_id = {}) const;
 
  private:
-  int file_ = -1;
+  FileDescriptor file_;
 };
 
 }  // namespace tenure
