@@ -9,3 +9,6 @@ socket's buffer.
 
 A turn is now 0.25 ms, and acquires and status requests from a client that has hung up are dropped.
 The same test, a flood of 12 s, then ended in 18 s with set-up included.
+
+Under AddressSanitizer it still timed out, on decoding those requests alone. So the input of a client
+that has hung up and holds nothing is now dropped unread.

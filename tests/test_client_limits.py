@@ -26,7 +26,9 @@ def test_a_free_lease_does_not_wait_for_a_held_one(hosts):
     assert index == 0 and "cancelled" in error[1]
 
 
-def test_open_requests_are_bounded(hosts):
+def test_open_requests_are_bounded(cluster):
+    cluster.format("--renew", "1", "--fence", "10")  # A slow cancellation would expire the host.
+    hosts = cluster.join("alpha")
     hosts[0].hold("vm")
     clients = [RawClient(hosts[0].socket) for _ in range(5)]
     for client in clients[:4]:

@@ -26,6 +26,7 @@ class AsyncClientTest : public testing::Test {
     sockaddr_un address{.sun_family = AF_UNIX};
     path.copy(address.sun_path, sizeof address.sun_path - 1);
     const int listener = socket(AF_UNIX, SOCK_STREAM, 0);
+    if (listener < 0) FAIL();
     ASSERT_EQ(bind(listener, reinterpret_cast<sockaddr*>(&address), sizeof address), 0);
     listen(listener, 1);
     client = std::move(AsyncClient::connect(path).value());

@@ -39,8 +39,12 @@ void Connection::end(const std::string& fault) {
 
 // Clients take turns by time, so that small requests do not crawl behind large ones.
 void Connection::step() {
-  const Time end = host_now() + 250us;
-  while (!ended_ && host_now() < end) {
+  if (!handlers_.may_release() && hung_up()) {
+    end("");
+    return await_hang_up();
+  }
+  const Time turn_ends = host_now() + 250us;
+  while (!ended_ && host_now() < turn_ends) {
     auto request = input_.next();
     if (request && !*request) return read();
     request ? handlers_.request(**request) : dismiss(request.error());

@@ -18,6 +18,8 @@ class Connection {
 
   struct Handlers {
     std::function<void(wire::Request&)> request;
+    // If not, requests that a client left behind when it hung up are dropped unread.
+    std::function<bool()> may_release;
     // No more requests will come. `fault` is empty if the client simply closed.
     std::function<void(const std::string& fault)> ended;
     // After `ended`: no process has the other end of the socket any more.

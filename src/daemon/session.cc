@@ -21,6 +21,7 @@ Session::Session(EventLoop& loop, Host& host, Turns& turns, UnixSocket socket,
       finished_(std::move(finished)),
       connection_(std::move(socket), turns,
                   {.request = [this](wire::Request& request) { on_request(request); },
+                   .may_release = [this] { return !held_.empty(); },
                    .ended = [this](const std::string& fault) { on_ended(fault); },
                    .hung_up = [this] { peer_->on_all_gone([this] { on_holder_gone(); }); }}) {
   peer_->on_exit([this] { end_all_undecided(cancelled()); });

@@ -64,7 +64,7 @@ struct msgpack::adaptor::convert<T> {
       throw type_error();
     }
     in.convert(fields);
-    return in;
+    return in;  // NOLINT(bugprone-return-const-ref-from-parameter): msgpack requires it.
   }
 };
 
