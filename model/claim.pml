@@ -1,0 +1,186 @@
+/* Claims and reuse of one host ID on three disks: hosts/claim.cc, joiner.cc and roster.cc.
+ *
+ * Each STEP is indivisible, and a host may freeze between any two. A host that stops
+ * starts again with a new nonce, any number of times. Time is the rule in `roster`, which
+ * renewal.pml checks against clocks.
+ *
+ * small: HOSTS=2 EPOCHS=2
+ * large: HOSTS=2 EPOCHS=3
+ * large: HOSTS=3 EPOCHS=1
+ *
+ * without fresh_nonce breaks one_owner
+ * without read_door breaks one_owner
+ * without read_nonce breaks one_owner
+ * without win_majority breaks one_owner
+ * without look_while_armed breaks one_owner
+ * without closed_on_majority breaks one_owner
+ * without wait_fence_time breaks one_owner
+ * without drain_before_claim breaks one_owner
+ * without drain_after_verdict breaks one_owner
+ * without abort_before_disarm breaks one_owner
+ * without drain_before_record breaks record_stays
+ *
+ * reach won_past_a_rival
+ * reach reused_after_a_holder
+ * reach reused_after_no_winner
+ * reach reused_with_a_late_write_about
+ */
+#include "common.inc"
+
+mtype = { fresh_nonce, read_door, read_nonce, win_majority, look_while_armed, closed_on_majority,
+          wait_fence_time, drain_before_claim, drain_after_verdict, abort_before_disarm,
+          drain_before_record };
+mtype = { one_owner, one_winner_per_epoch, door_stays, record_stays };
+mtype = { won_past_a_rival, reused_after_a_holder, reused_after_no_winner,
+          reused_with_a_late_write_about };
+
+/* A host's phase. All but IDLE are armed. */
+#define IDLE 0
+#define CLAIMING 1
+#define OWNER 2
+
+/* A claimant's progress on one disk. One that has lost the disk takes no more steps there. */
+#define START 0
+#define WROTE_NONCE 1
+#define WRITING_DOOR 2
+#define WROTE_DOOR 3
+#define WON_DISK 4
+
+typedef Disk {
+  byte nonce;        /* 0 is any nonce that nobody will look for. */
+  byte door;
+  byte drained;      /* The retired epoch after whose verdict this disk last drained. */
+  byte late_door;    /* The epochs, as bits, of abandoned writes that may still land. */
+  byte late_record;
+  byte at[HOSTS]
+};
+Disk disk[DISKS];
+
+byte phase[HOSTS];
+byte epoch[HOSTS];
+byte timed;          /* The hosts, as bits, that armed before the roster began to time `watched`. */
+byte watched;
+byte retired;
+byte last_won;       /* For the checks only. */
+hidden byte i, j;
+
+#define NONCE (with(fresh_nonce) -> h + 1 : 1)
+#define drained_for(d) (disk[d].drained + 1 >= epoch[h])
+#define may_record(d) (drained_for(d) || !with(drain_before_record))
+#define open(d) (disk[d].door < e)
+#define closed(d) (disk[d].door == watched + 1)
+#define won_disk(d) (disk[d].at[h] == WON_DISK)
+#define has_late_write(d) (disk[d].late_door + disk[d].late_record > 0)
+
+#define DISK_KEY(d) (disk[d].nonce + 4 * disk[d].door + 16 * disk[d].drained + \
+                     64 * disk[d].late_door + 1024 * disk[d].late_record + 16384 * \
+                     (disk[d].at[0] + 5 * disk[d].at[1] + 25 * disk[d].at[HOSTS - 1]))
+inline swap_disks(a, b) {
+  swap(disk[a].nonce, disk[b].nonce);
+  swap(disk[a].door, disk[b].door);
+  swap(disk[a].drained, disk[b].drained);
+  swap(disk[a].late_door, disk[b].late_door);
+  swap(disk[a].late_record, disk[b].late_record);
+  for (i : 0 .. HOSTS - 1) { swap(disk[a].at[i], disk[b].at[i]) }
+}
+
+inline land_door(e) { check(door_stays, e >= disk[d].door); disk[d].door = e }
+
+/* What a host has in flight may land later. In the last epoch that can only make a rival lose. */
+#define abandon(late) when(epoch[h] < EPOCHS, add(late, epoch[h]))
+
+inline end_splitter() {
+  for (i : 0 .. DISKS - 1) {
+    when(disk[i].at[h] == WRITING_DOOR, abandon(disk[i].late_door));
+    when(disk[i].nonce == NONCE, disk[i].nonce = 0);
+    disk[i].at[h] = START
+  }
+}
+
+/* Joiner::try_for and Claim::contend. What a host knows of verdicts may be old, so it may try for
+ * any epoch. Doors only close, so its look at them counts as of the first read. */
+proctype joiner(byte h; byte e) {
+  do
+  :: STEP(phase[h] == IDLE && retired + 1 >= e && (MAJORITY(open) || !with(look_while_armed)),
+       phase[h] = CLAIMING; epoch[h] = e)
+  od
+}
+
+proctype host(byte h) {
+  do
+  :: STEP(phase[h] == CLAIMING && (with(win_majority) -> MAJORITY(won_disk) : ANY_DISK(won_disk)),
+       for (i : 0 .. HOSTS - 1) {
+         check(one_owner, phase[i] != OWNER);
+         reach(won_past_a_rival, i != h && phase[i] == CLAIMING)
+       }
+       check(one_winner_per_epoch, epoch[h] > last_won);
+       reach(reused_after_a_holder, last_won > 0);
+       reach(reused_after_no_winner, last_won == 0 && epoch[h] > 1);
+       reach(reused_with_a_late_write_about, last_won > 0 && ANY_DISK(has_late_write));
+       last_won = epoch[h];
+       phase[h] = OWNER;
+       end_splitter())
+  /* A reset, or a loser or leaver that aborts its writes and disarms. Neither waits for a drain. */
+  :: STEP(phase[h] != IDLE,
+       end_splitter();
+       for (i : 0 .. DISKS - 1) {
+         when(phase[h] == OWNER && may_record(i), abandon(disk[i].late_record))
+       }
+       phase[h] = IDLE; epoch[h] = 0; remove(timed, h))
+  :: STEP(!with(abort_before_disarm) && phase[h] == CLAIMING, remove(timed, h))
+  od
+}
+
+/* Claim::split, with no delay between the door and the read-back, and Membership::may_write. */
+proctype link(byte h; byte d) {
+  do
+  :: STEP(phase[h] == CLAIMING && disk[d].at[h] == START &&
+          (drained_for(d) || !with(drain_before_claim)),
+       disk[d].nonce = NONCE; disk[d].at[h] = WROTE_NONCE)
+  :: STEP(disk[d].at[h] == WROTE_NONCE && (disk[d].door < epoch[h] || !with(read_door)),
+       disk[d].at[h] = WRITING_DOOR)
+  :: STEP(disk[d].at[h] == WRITING_DOOR,
+       land_door(epoch[h]); disk[d].at[h] = WROTE_DOOR)
+  :: STEP(disk[d].at[h] == WROTE_DOOR && (disk[d].nonce == NONCE || !with(read_nonce)),
+       disk[d].at[h] = WON_DISK; disk[d].nonce = (with(fresh_nonce) -> 0 : NONCE))
+  :: STEP(phase[h] == OWNER && may_record(d),
+       check(record_stays, disk[d].late_record == 0))
+  od
+}
+
+/* An abandoned write may land, even more than once, until a drain check that began after it. */
+proctype backlog(byte d; byte e) {
+  do
+  :: STEP(has(disk[d].late_door, e), land_door(e))
+  :: STEP(e == 1 && disk[d].nonce != 0, disk[d].nonce = 0)
+  :: STEP(e == (with(drain_after_verdict) -> retired : watched) && disk[d].drained < e,
+       for (i : 1 .. e) { remove(disk[d].late_door, i); remove(disk[d].late_record, i) }
+       disk[d].drained = e)
+  od
+}
+
+/* Roster::absorb_door and Roster::judge, for the host that is first to see each door closed.
+ * A verdict comes a fence time later, so all who were armed by then have stopped. */
+proctype roster() {
+  do
+  :: STEP(watched == retired && watched + 1 < EPOCHS &&
+          (with(closed_on_majority) -> MAJORITY(closed) : ANY_DISK(closed)),
+       watched++;
+       for (i : 0 .. HOSTS - 1) { when(phase[i] != IDLE && with(wait_fence_time), add(timed, i)) })
+  :: STEP(watched > retired && timed == 0, retired = watched)
+  od
+}
+
+init {
+  atomic {
+    for (i : 0 .. HOSTS - 1) {
+      run host(i);
+      for (j : 0 .. DISKS - 1) { run link(i, j) }
+      for (j : 1 .. EPOCHS) { run joiner(i, j) }
+    }
+    for (i : 0 .. DISKS - 1) {
+      for (j : 1 .. EPOCHS) { run backlog(i, j) }
+    }
+    run roster()
+  }
+}
