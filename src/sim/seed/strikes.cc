@@ -122,7 +122,7 @@ void Strikes::squeeze_feeder(Target target) {
 
 void Strikes::freeze_feeder_to_the_brink(HostNumber host, bool then_kill) {
   world_.context().traps.set(host, Moment::kFeederStep, random_.between(1, 3), [=, this](auto) {
-    const Instant fires_at = world_.boot(host)->fence().fires_at();
+    const Instant fires_at = world_.boots(host).back().fence().fires_at();
     if (fires_at == kForever) return;
     const Duration brink = std::max<Duration>(fires_at - world_.now() - 1ms, 2us);
     faults_.freeze(host, Part::kFeeder, brink);
