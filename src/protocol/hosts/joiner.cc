@@ -43,6 +43,8 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::join() {
     scheduler_.reached("join: lost a claim");
     const Layout& layout = disks_.layout();
     co_await roster_.read(layout.doors(*id), From::kMajority);
+    // Rivals have probably taken other IDs too, which would otherwise be tried one by one.
+    co_await roster_.read(layout.table(), From::kOne);
   }
 }
 
