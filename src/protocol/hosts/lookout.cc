@@ -39,10 +39,11 @@ Task<> Lookout::run() {
     co_await scheduler_.sleep_until(next);
     const Time sampled = scheduler_.now();
     // A host that is off duty still looks now and then, in case those on duty have died.
-    if (duty().on || scheduler_.random() % kSurveyOneIn == 0) co_await sample();
+    const bool looks = duty().on || scheduler_.random() % kSurveyOneIn == 0;
+    if (looks) co_await sample();
     const Duration period = duty().period;
     next += period * ((scheduler_.now() - next) / period + 1);
-    co_await judge_due_before(next, sampled);
+    if (looks) co_await judge_due_before(next, sampled);
   }
 }
 
