@@ -6,7 +6,9 @@ namespace tenure {
 namespace {
 
 constexpr Duration kRetryAfter = 200ms;
-constexpr Duration kHedgeBlindAfter = 250ms;
+// While no disk has answered. A majority needs one of those asked anyway, so it is in less hurry.
+constexpr Duration kHedgeHintAfter = 250ms;
+constexpr Duration kHedgeMajorityAfter = 3s;
 constexpr Duration kLeastHedge = 2ms;
 constexpr Duration kWaitForTheRest = 1s;
 
@@ -20,7 +22,7 @@ class QuorumRead {
         needed_(from == From::kOne ? 1 : disks.majority()),
         wanted_(from == From::kAll ? disks.size() : needed_),
         shared_(std::make_shared<Shared>(Reading(disks.cluster(), range, scheduler_.now()))),
-        hedge_at_(reading().started() + kHedgeBlindAfter) {}
+        hedge_at_(reading().started() + (needed_ == 1 ? kHedgeHintAfter : kHedgeMajorityAfter)) {}
   ~QuorumRead() { shared_->reading.reset(); }
 
   Task<Reading> run() {
