@@ -41,14 +41,14 @@ class DiskPaxos final : public Ballots {
     Search& search = searches_[key];
     const Turn turn(*this);
     co_await turn.wait();
-    const Time began = scheduler_.now();
     while (search.probe < kMostProbes) {
       const uint32_t index = area_of(key, search.probe);
       co_await freed_.until([&] { return !busy_areas_.contains(index); });
       const Occupy occupy(*this, index);
+      const Time began = scheduler_.now();
       const Tally tally = co_await read_area(index);
       if (tally.bound_to && tally.bound_to != key) {
-        ++search.probe;
+        search = {.probe = search.probe + 1};
         continue;
       }
       const std::optional<Outcome> outcome =
@@ -65,6 +65,7 @@ class DiskPaxos final : public Ballots {
     if (outcome.kind == Kind::kUndrained) {
       co_await vigil_.await_drain(outcome.holder.id, outcome.undrained, kNever);
     } else if (outcome.kind == Kind::kHeld) {
+      search.collisions = 0;
       co_await await_release(area_of(key, search.probe), outcome.holder);
     } else {
       const Duration most = (search.took + 2ms) * (1 << std::min(search.collisions++, 10));
@@ -101,8 +102,8 @@ class DiskPaxos final : public Ballots {
  private:
   struct Search {
     uint32_t probe = 0;
-    int collisions = 0;
-    Duration took{};
+    int collisions = 0;  // With rivals for this area's current generation.
+    Duration took{};     // The last step in this area.
   };
 
   struct OwnBlock {
