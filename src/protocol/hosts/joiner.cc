@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kBoardPoll = 250ms;
 // Hosts that boot together, or wait for the same verdicts, start their claims this far apart.
 constexpr Duration kSpreadPerId = 250us;
+constexpr Duration kLongestBackOff = 2s;
 
 }  // namespace
 
@@ -32,15 +33,18 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::join() {
                       roster_.size());
   }
   co_await survey();
-  for (int losses = 0;; ++losses) {
+  for (Duration back_off{};;) {
     co_await wait_for_an_id();
-    const Duration spread = kSpreadPerId * roster_.size() + 10ms * std::min(losses, 50);
+    const Duration spread = kSpreadPerId * roster_.size() + back_off;
     co_await scheduler_.sleep(scheduler_.random_up_to(spread));
     const std::optional<HostId> id = pick();
     if (!id) continue;
+    const Time began = scheduler_.now();
     auto joined = co_await try_for(*id);
     if (!joined || *joined) co_return joined;
     scheduler_.reached("join: lost a claim");
+    // Claims that overlap can all lose, which wastes the ID for a fence time.
+    back_off = std::min(2 * (back_off + (scheduler_.now() - began)), kLongestBackOff);
     const Layout& layout = disks_.layout();
     co_await roster_.read(layout.doors(*id), From::kMajority);
     // Rivals have probably taken other IDs too, which would otherwise be tried one by one.
