@@ -1,6 +1,6 @@
 add_library(sim STATIC
   world/array.cc world/audit.cc world/boot.cc world/budget.cc world/buffer_pool.cc
-  world/clients.cc world/connection.cc
+  world/clients.cc world/conduct.cc world/connection.cc
   world/context.cc world/daemon.cc world/faults.cc world/fence.cc world/image_writer.cc
   world/process.cc world/runtime.cc world/storage.cc world/timeline.cc world/traps.cc world/world.cc
   seed/caretaker.cc seed/contents.cc seed/drills.cc seed/load.cc seed/minority.cc seed/nemesis.cc

@@ -105,9 +105,12 @@ void Strikes::nap(Target target) { faults_.freeze(target.host, Part::kDaemon, le
 
 void Strikes::kill_daemon(Target target) { faults_.kill_daemon(target.host, length_or_never()); }
 
-void Strikes::kill_feeder(Target target) { faults_.kill_feeder(target.host, length_or_never()); }
+void Strikes::kill_feeder(Target target) {
+  faults_.kill_feeder(target.host, length_or_never());
+  if (random_.chance(0.4)) kill_daemon(target);
+}
 
-// The worst case of the feeding rule: a late feed, and then a late death.
+// The worst case of the feeding rule: late feeds, and then a late death.
 void Strikes::squeeze_feeder(Target target) {
   Boot* boot = world_.boot(target.host);
   if (boot == nullptr) return;
@@ -117,16 +120,16 @@ void Strikes::squeeze_feeder(Target target) {
   faults_.cut({target.host}, world_.all_disks(), any_cut(), timers.fence);
   const Duration early = random_.between(timers.watchdog_least, 3 * timers.watchdog_most + 1s);
   later(deadline - early - world_.now(),
-        [this, target] { freeze_feeder_to_the_brink(target.host, false); });
+        [this, target] { freeze_feeder_to_the_brink(target.host, random_.between(2, 3)); });
 }
 
-void Strikes::freeze_feeder_to_the_brink(HostNumber host, bool then_kill) {
+void Strikes::freeze_feeder_to_the_brink(HostNumber host, uint32_t times) {
   world_.context().traps.set(host, Moment::kFeederStep, random_.between(1, 3), [=, this](auto) {
     const Instant fires_at = world_.boots(host).back().fence().fires_at();
     if (fires_at == kForever) return;
     const Duration brink = std::max<Duration>(fires_at - world_.now() - 1ms, 2us);
     faults_.freeze(host, Part::kFeeder, brink);
-    if (!then_kill) return freeze_feeder_to_the_brink(host, true);
+    if (times > 1) return freeze_feeder_to_the_brink(host, times - 1);
     later(brink - 1us, [=, this] { faults_.kill_feeder(host, length_or_never()); });
   });
 }

@@ -57,7 +57,7 @@ class Strikes {
   std::optional<Duration> length_or_never();
   Disks disks_around(DiskNumber disk);
   Cut any_cut();
-  void freeze_feeder_to_the_brink(HostNumber host, bool then_kill);
+  void freeze_feeder_to_the_brink(HostNumber host, uint32_t times);
   void later(Duration delay, Step step);
 
   World& world_;

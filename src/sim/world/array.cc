@@ -7,9 +7,6 @@
 namespace tenure::sim {
 namespace {
 
-// The drain assumption's own figures, apart from the protocol's, so that a change there is noticed.
-// The fastest clock sees 2 s pass in a little less.
-constexpr Duration kQuickestDrain = 1997ms;
 constexpr uint32_t kMostPieces = 6;
 
 Duration cost_of(const Request& request, const Speed& speed) {

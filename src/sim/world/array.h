@@ -12,6 +12,11 @@
 
 namespace tenure::sim {
 
+// The drain assumption's 2 s and 0.5 s, on the least favourable clock. They are kept apart from the
+// protocol's constants, so that a change there is noticed.
+inline constexpr Duration kQuickestDrain = 1997ms;
+inline constexpr Duration kSteadyGap = 501ms;
+
 struct Speed {
   Duration latency = 500us;
   Duration jitter = 200us;

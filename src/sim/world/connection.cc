@@ -66,6 +66,10 @@ void Connection::check_for_overlap(const Request& write) {
   }
 }
 
+bool Connection::has_unended_writes() const {
+  return !std::ranges::all_of(writes_, &Request::ended);
+}
+
 bool Connection::may_still_send_writes() const {
   return std::ranges::any_of(
       writes_, [this](const RequestPtr& write) { return !write->ended && write->id > abandoned_; });

@@ -10,9 +10,6 @@
 
 namespace tenure::sim {
 
-// The longest gap between answers that a drain check may allow, on the slowest clock.
-inline constexpr Duration kSteadyGap = 501ms;
-
 // One process's connection to one array.
 class Connection final : public Disk {
  public:
@@ -50,6 +47,7 @@ class Connection final : public Disk {
   // For the checks. Both are about the writes that have landed.
   Instant last_landing() const { return last_landing_; }
   Instant newest_landed_was_sent() const { return newest_landed_was_sent_; }
+  bool has_unended_writes() const;
   // Whether some write is neither acknowledged nor aborted, which a reset would have done.
   bool may_still_send_writes() const;
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "judge/history.h"
+#include "sim/world/ledger.h"
 #include "sim/world/random.h"
 #include "sim/world/timeline.h"
 #include "sim/world/traps.h"
@@ -54,6 +55,7 @@ struct Context {
   const Hostility hostility;
   const Tracing tracing;
   judge::History history;
+  Ledger ledger;
   std::vector<std::string> failures;
   std::set<std::string, std::less<>> reached;
 

@@ -8,11 +8,11 @@ Daemon::Daemon(Context& context, BootName name, Clock clock, std::deque<Array>& 
                Fence& fence, NodeConfig config, Step on_expiry)
     : context_(context),
       name_(name),
-      clock_(clock),
       fence_(fence),
       client_(context.random.next()),
       on_expiry_(std::move(on_expiry)),
-      runtime_(context, name.host, clock, arrays) {
+      runtime_(context, name.host, clock, arrays),
+      conduct_(context, name.host, clock, runtime_) {
   // A trap may spring inside the constructor, and must find this daemon in its place.
   process().after({}, [this, config = std::move(config)] {
     Watchdog& watchdog = *this;
@@ -27,6 +27,7 @@ NodeEvents Daemon::events() {
     process().emit([this, id] {
       context_.trace("host {} joins with ID {}", name_.host, id);
       if (fence_.deadline() == kForever) context_.fail("host {} joined unarmed", name_.host);
+      conduct_.joins(id);
       id_ = id;
       joined_at_ = context_.now();
       context_.history.add(judge::JoinedRecord{joined_at_, name_.host, name_.boot, id});
@@ -35,6 +36,7 @@ NodeEvents Daemon::events() {
   const auto expired = [this] {
     context_.traps.pass(name_.host, Moment::kExpiry);
     member_ = false;
+    conduct_.retires();
     process().emit([this] {
       context_.trace("host {} expires", name_.host);
       on_expiry_();
@@ -47,12 +49,6 @@ NodeEvents Daemon::events() {
   return {joined, expired, failed};
 }
 
-template <typename Predicate>
-bool Daemon::on_a_majority(Predicate holds_for) {
-  const size_t disks = std::ranges::count_if(runtime_.connections(), holds_for);
-  return 2 * disks > runtime_.connections().size();
-}
-
 Instant Daemon::last_landing() {
   Instant last{};
   for (const Connection& disk : runtime_.connections()) {
@@ -63,13 +59,9 @@ Instant Daemon::last_landing() {
 
 Node::RequestId Daemon::acquire(AcquireRequest request, std::function<void(AcquireResult)> done) {
   context_.traps.pass(name_.host, Moment::kAcquire);
-  auto checked = [this, asked = context_.now(), lease = request.lease,
-                  done = std::move(done)](AcquireResult result) {
-    if (result.outcome == AcquireResult::Outcome::kGranted && process().alive()) {
-      if (!on_a_majority([&](Connection& disk) { return disk.last_landing() >= asked; })) {
-        context_.fail("host {} granted {}, but has not written to a majority since it was asked",
-                      name_.host, lease);
-      }
+  auto checked = [this, asked = context_.now(), request, done = std::move(done)](auto result) {
+    if (result.outcome == AcquireResult::Outcome::kGranted) {
+      conduct_.grants(request, asked);
       context_.traps.pass(name_.host, Moment::kGrant);
     }
     done(std::move(result));
@@ -79,6 +71,7 @@ Node::RequestId Daemon::acquire(AcquireRequest request, std::function<void(Acqui
 
 void Daemon::release(const std::string& lease, ImageWrites writes, Step done) {
   context_.traps.pass(name_.host, Moment::kRelease);
+  conduct_.releases(lease, writes);
   const Result<> begun = node_->release(lease, writes, std::move(done));
   if (!begun && node_->live()) {
     context_.fail("host {} refused to release {}: {}", name_.host, lease, begun.error());
@@ -86,7 +79,10 @@ void Daemon::release(const std::string& lease, ImageWrites writes, Step done) {
 }
 
 Result<> Daemon::leave(Step done) {
-  return node_->leave(std::move(done)).map([this] { member_ = false; });
+  return node_->leave(std::move(done)).map([this] {
+    member_ = false;
+    conduct_.retires();
+  });
 }
 
 void Daemon::kill() {
@@ -98,7 +94,7 @@ void Daemon::kill() {
 
 void Daemon::arm(Time deadline, const Timers& timers, std::function<void(Result<>)> done) {
   context_.traps.pass(name_.host, Moment::kArm);
-  fence_time_ = timers.fence;
+  conduct_.arms(deadline, timers);
   const Arming arming{deadline, timers.fence, timers.watchdog_least, timers.watchdog_most};
   process().emit([this, arming, done = std::move(done)] {
     context_.trace("host {} arms its watchdog", name_.host);
@@ -107,12 +103,7 @@ void Daemon::arm(Time deadline, const Timers& timers, std::function<void(Result<
 }
 
 void Daemon::extend(Time deadline) {
-  const Instant dated = clock_.instant_of(deadline - fence_time_);
-  if (process().alive() &&
-      !on_a_majority([&](Connection& disk) { return disk.newest_landed_was_sent() >= dated; })) {
-    context_.fail("host {} dates a renewal {:.6f} s, but nothing sent since is on a majority",
-                  name_.host, to_seconds(dated));
-  }
+  conduct_.extends(deadline);
   context_.traps.pass(name_.host, Moment::kExtend);
   fence_.extend(process(), client_, deadline);
 }
@@ -121,9 +112,7 @@ void Daemon::disarm(std::function<void()> done) {
   context_.traps.pass(name_.host, Moment::kDisarm);
   process().emit([this, done = std::move(done)] {
     context_.trace("host {} disarms its watchdog", name_.host);
-    if (std::ranges::any_of(runtime_.connections(), &Connection::may_still_send_writes)) {
-      context_.fail("host {} disarms while it has writes in flight", name_.host);
-    }
+    conduct_.disarms();
     fence_.disarm(process(), client_, done);
   });
 }

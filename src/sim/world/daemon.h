@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "protocol/node.h"
+#include "sim/world/conduct.h"
 #include "sim/world/fence.h"
 #include "sim/world/runtime.h"
 
@@ -15,7 +16,7 @@ struct BootName {
   judge::Boot boot = 0;
 };
 
-// One start of tenured: the production Node, and checks on all that it tells the world.
+// One start of tenured: the production Node, with its conduct watched.
 class Daemon final : private Watchdog {
  public:
   Daemon(Context& context, BootName name, Clock clock, std::deque<Array>& arrays, Fence& fence,
@@ -48,19 +49,16 @@ class Daemon final : private Watchdog {
   void disarm(std::function<void()> done) override;
 
   NodeEvents events();
-  template <typename Predicate>
-  bool on_a_majority(Predicate holds_for);
 
   Context& context_;
   const BootName name_;
-  const Clock clock_;
   Fence& fence_;
   const Feeder::Client client_;
   Step on_expiry_;
   Runtime runtime_;
+  Conduct conduct_;
   std::unique_ptr<Node> node_;
 
-  Duration fence_time_{};
   std::optional<HostId> id_;
   Instant joined_at_{};
   bool member_ = true;

@@ -1,0 +1,106 @@
+#include "sim/world/conduct.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tenure::sim {
+
+void Conduct::arms(Time deadline, const Timers& timers) {
+  deadline_ = deadline;
+  timers_ = timers;
+}
+
+void Conduct::joins(HostId id) {
+  predecessor_ = std::exchange(context_.ledger.ids[id], this);
+  if (predecessor_ != nullptr) {
+    check_takeover(fmt::format("ID {}", id), predecessor_->deadline() + kQuickestDrain);
+  }
+  check_saved(deadline_);
+  check_expiry_later(runtime_.process().time_lost());
+}
+
+// A step that began in time may be frozen after its last look at the clock, so the checks on the
+// expiry go by when the step began.
+void Conduct::extends(Time deadline) {
+  if (!runtime_.process().alive()) return;
+  if (context_.now() > expiry()) context_.fail("host {} renews after its expiry", host_);
+  check_saved(deadline);
+  deadline_ = deadline;
+}
+
+void Conduct::grants(const AcquireRequest& request, Instant asked) {
+  if (!runtime_.process().alive()) return;
+  if (context_.now() > expiry()) {
+    context_.fail("host {} grants {} after its expiry", host_, request.lease);
+  }
+  if (!on_a_majority([&](const Connection& disk) { return disk.last_landing() >= asked; })) {
+    context_.fail("host {} grants {}, but has not written to a majority since it was asked", host_,
+                  request.lease);
+  }
+  runtime_.process().emit([this, request] {
+    Ledger::Lease& lease = context_.ledger.leases[request.lease];
+    const Conduct* holder = std::exchange(lease.holder, this);
+    const Duration drain = request.image_disks == DiskSet() ? 0s : kQuickestDrain;
+    check_takeover(request.lease, (holder != nullptr ? holder->deadline() : lease.aborted) + drain);
+  });
+}
+
+void Conduct::releases(const std::string& name, ImageWrites writes) {
+  Ledger::Lease& lease = context_.ledger.leases[name];
+  if (lease.holder != this) return;
+  lease.holder = nullptr;
+  if (writes == ImageWrites::kAborted) lease.aborted = context_.now();
+}
+
+void Conduct::disarms() {
+  if (std::ranges::any_of(runtime_.connections(), &Connection::may_still_send_writes)) {
+    context_.fail("host {} disarms while it has writes in flight", host_);
+  }
+}
+
+bool Conduct::has_drained_predecessors(size_t disk) const {
+  for (const Conduct* old = predecessor_; old != nullptr; old = old->predecessor_) {
+    if (old->runtime_.connections()[disk].has_unended_writes()) return false;
+  }
+  return true;
+}
+
+template <typename Predicate>
+bool Conduct::on_a_majority(Predicate holds_for) const {
+  const std::deque<Connection>& disks = runtime_.connections();
+  size_t counted = 0;
+  for (size_t disk = 0; disk < disks.size(); ++disk) {
+    if (holds_for(disks[disk]) && has_drained_predecessors(disk)) ++counted;
+  }
+  return 2 * counted > disks.size();
+}
+
+void Conduct::check_saved(Time deadline) {
+  const Instant dated = clock_.instant_of(deadline - timers_.fence);
+  if (on_a_majority([&](const auto& disk) { return disk.newest_landed_was_sent() >= dated; }))
+    return;
+  context_.fail("host {} dates a renewal {:.6f} s, but no majority that counts has a write since",
+                host_, to_seconds(dated));
+}
+
+void Conduct::check_takeover(std::string_view what, Instant earliest) {
+  if (context_.now() >= earliest) return;
+  context_.fail("host {} takes {} {:.6f} s before its last holder's writes must have ended", host_,
+                what, to_seconds(earliest - context_.now()));
+}
+
+// Blames the node only for a moment that it has had to itself, unfrozen.
+void Conduct::check_expiry_later(Duration time_lost) {
+  constexpr Duration kMoment = 10ms;
+  Process& process = runtime_.process();
+  const Duration left = std::max<Duration>(expiry() - context_.now(), 0s);
+  process.after(left + kMoment, [this, &process, time_lost, was_due = expiry()] {
+    if (retired_) return;
+    if (expiry() == was_due && process.time_lost() == time_lost) {
+      return context_.fail("host {} has expired, and has not said so", host_);
+    }
+    check_expiry_later(process.time_lost());
+  });
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "protocol/api.h"
+#include "sim/world/runtime.h"
+
+namespace tenure::sim {
+
+// Checks each thing that a node tells its clients and its watchdog against the truth.
+//
+// Nobody can tell a dead host from one that runs until its deadline with writes in flight. So
+// takeovers are judged as if every host did, which makes each crash a test of the worst case.
+class Conduct {
+ public:
+  Conduct(Context& context, HostNumber host, Clock clock, Runtime& runtime)
+      : context_(context), host_(host), clock_(clock), runtime_(runtime) {}
+  Conduct(const Conduct&) = delete;
+
+  void arms(Time deadline, const Timers& timers);
+  void joins(HostId id);
+  void extends(Time deadline);
+  void grants(const AcquireRequest& request, Instant asked);
+  void releases(const std::string& lease, ImageWrites writes);
+  // It has expired, or begun to leave.
+  void retires() { retired_ = true; }
+  void disarms();
+
+ private:
+  Instant deadline() const { return clock_.instant_of(deadline_); }
+  Instant expiry() const { return clock_.instant_of(deadline_ - timers_.fence + timers_.expiry); }
+
+  bool has_drained_predecessors(size_t disk) const;
+  template <typename Predicate>
+  bool on_a_majority(Predicate holds_for) const;
+  void check_saved(Time deadline);
+  void check_takeover(std::string_view what, Instant earliest);
+  void check_expiry_later(Duration time_lost);
+
+  Context& context_;
+  const HostNumber host_;
+  const Clock clock_;
+  Runtime& runtime_;
+  Timers timers_{};
+  Time deadline_{};
+  const Conduct* predecessor_ = nullptr;  // The last to join with the same ID.
+  bool retired_ = false;
+};
+
+}  // namespace tenure::sim
