@@ -15,6 +15,7 @@ std::vector<Strikes::Kind> Strikes::kinds(bool forgetting) {
       {"kill feeder", &Strikes::kill_feeder},
       {"squeeze feeder", &Strikes::squeeze_feeder},
       {"cut", &Strikes::cut},
+      {"near miss", &Strikes::near_miss},
       {"split", &Strikes::split},
       {"late write", &Strikes::late_write},
       {"die with writes queued", &Strikes::die_with_writes_queued},
@@ -136,6 +137,26 @@ void Strikes::freeze_feeder_to_the_brink(HostNumber host, uint32_t times) {
 
 void Strikes::cut(Target target) {
   faults_.cut({target.host}, disks_around(target.disk), any_cut(), length());
+}
+
+// The host renews at the last moment, and the others' reads from just before then are held up until
+// after the deadline that it would have missed.
+void Strikes::near_miss(Target target) {
+  Boot* boot = world_.boot(target.host);
+  if (boot == nullptr || boot->fence().deadline() == kForever) return;
+  const Timers& timers = world_.setup().timers;
+  const Duration left = boot->fence().deadline() - world_.now();
+  const Duration silence = left - 3 * timers.watchdog_least;
+  if (silence <= 0s) return;
+  faults_.cut({target.host}, world_.all_disks(), Cut::kHoldRequests, silence);
+  const Duration pause = left - silence + random_.between(1s, 2s);
+  for (const HostNumber host : world_.all_hosts()) {
+    if (host == target.host) continue;
+    later(silence - random_.up_to(std::min<Duration>(silence, 1s)), [=, this] {
+      world_.context().traps.set(host, Moment::kReadServed, random_.between(1, 6),
+                                 [=, this](auto) { faults_.freeze(host, Part::kDaemon, pause); });
+    });
+  }
 }
 
 // Each host keeps a bare majority of its own.

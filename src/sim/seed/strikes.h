@@ -39,6 +39,7 @@ class Strikes {
   void kill_feeder(Target target);
   void squeeze_feeder(Target target);
   void cut(Target target);
+  void near_miss(Target target);
   void split(Target target);
   void late_write(Target target);
   void die_with_writes_queued(Target target);

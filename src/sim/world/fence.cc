@@ -28,6 +28,9 @@ void Fence::arm(Process& daemon, Feeder::Client client, Arming arming, Answer an
   run.on_death[client] = lost;
   daemon.send(run.process, [=, this, &daemon, &run] {
     run.feeder.arm(client, arming, now(), [=, this, &daemon, &run](Result<> armed) {
+      if (armed && deadline_ != kForever) {
+        context_.fail("host {} arms anew while an earlier deadline stands", host_);
+      }
       if (armed) promise(clock_.instant_of(arming.deadline));
       run.on_death.erase(client);
       run.process.send(daemon, [answer, armed] { answer(armed); });
