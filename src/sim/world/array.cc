@@ -169,7 +169,8 @@ void Array::note_steady_answers(Instant since) {
 
 void Array::end_now(Request& write) {
   write.ended = true;
-  if (write.deliverable && write.label == storage_.label()) {
+  const bool arrives = write.lingering || !paths_[write.host].has(Cut::kHoldRequests);
+  if (write.deliverable && arrives && write.label == storage_.label()) {
     context_.reach("sim: an abandoned write lands at the last moment");
     do apply_next_piece(write);
     while (!write.pieces.empty());
