@@ -62,9 +62,8 @@ bool Caretaker::hopeless(Boot& boot) {
   // While the watchdog runs, it is the watchdog's job.
   if (boot.fence().fires_at() != kForever) return false;
   const std::string& error = boot.daemon().fatal_error();
-  if (!error.empty() && boot.started() >= healed_) {
-    world_.context().fail("host {} gave up with nothing wrong: {}", boot.host(), error);
-  }
+  // One that gives up with nothing wrong stays as it is, and fails the demand that it join.
+  if (!error.empty() && boot.started() >= healed_) return false;
   if (!error.empty() || !boot.daemon().process().alive() || !boot.fence().feeder().alive()) {
     return true;
   }

@@ -74,10 +74,7 @@ void ContentFaults::corrupt_sector(DiskNumber disk) {
   context_.trace("FAULT sector {} of disk {} is corrupted", sector, disk);
   context_.reach("sim: a sector is corrupted");
   storage.corrupt(sector, context_.random);
-  if (beyond_minority) {
-    progress_waived_ = true;
-    return;
-  }
+  if (beyond_minority) return waive_progress(disk);
   operate(disk);
   follow(disk, false);
 }
@@ -94,7 +91,7 @@ void ContentFaults::follow(DiskNumber disk, bool lost_writes) {
       context_.reach("sim: cut short by the Minority assumption");
       return world_.halt();
     }
-    progress_waived_ = true;
+    if (!progress_waived_) waive_progress(disk);
   }
   if (returned_ && watch_->caught_up()) return finish(disk);
   context_.timeline.after(kWatchEvery, [=, this] { follow(disk, lost_writes); });
@@ -119,6 +116,12 @@ void ContentFaults::operate(DiskNumber disk) {
       }
     });
   });
+}
+
+void ContentFaults::waive_progress(DiskNumber disk) {
+  context_.trace("disk {} may never be mended, so progress is no longer demanded", disk);
+  progress_waived_ = true;
+  faults_.doubt_for_good(disk);
 }
 
 void ContentFaults::finish(DiskNumber disk) {

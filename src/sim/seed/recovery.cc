@@ -68,6 +68,9 @@ void Recovery::lose_a_minority() {
 std::string Recovery::unsettled_host(Instant healed) {
   for (const HostNumber host : world_.all_hosts()) {
     Boot* boot = world_.boot(host);
+    if (boot != nullptr && !boot->daemon().fatal_error().empty()) {
+      return fmt::format("host {} gave up: {}", host, boot->daemon().fatal_error());
+    }
     if (boot == nullptr || !boot->member()) return fmt::format("host {} has not joined", host);
     // One that is told to stop must drain, which a lost disk can prevent.
     if (boot->clients().shutting_down() && lost_.any()) story_.kill_host(host);

@@ -146,6 +146,10 @@ void Faults::crash_disk(DiskNumber disk, Duration notice, Duration length) {
 void Faults::begin_doubt(DiskNumber disk) {
   if (doubted_[disk]) return;
   doubted_[disk] = troubles_.size();
+  doubt_for_good(disk);
+}
+
+void Faults::doubt_for_good(DiskNumber disk) {
   troubles_.push_back({Trouble::Kind::kOtherDiskFault, {}, {disk}, world_.now(), kForever});
 }
 

@@ -48,6 +48,7 @@ class Faults {
   // For what the disk's contents cause: it is as good as down until end_doubt().
   void begin_doubt(DiskNumber disk);
   void end_doubt(DiskNumber disk);
+  void doubt_for_good(DiskNumber disk);
 
   void kill_host(HostNumber host);
   void freeze(HostNumber host, Part part, Duration length);
