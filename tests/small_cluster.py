@@ -16,7 +16,7 @@ import msgpack
 import pytest
 
 PATIENCE = 30
-SIZE = ["--hosts", "4", "--leases", "5000"]
+SIZE = ["--hosts", "4"]
 # Longer than a drain check, which is all that delays the release of a dead client's lease.
 WRONG_RELEASE_SHOWS = 4
 

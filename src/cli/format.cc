@@ -11,7 +11,7 @@ namespace {
 struct Arguments {
   std::vector<std::string> disks;
   HostId hosts = 100;
-  uint32_t leases = 10000;
+
   std::string profile = "default";
   std::optional<std::string> renew;
   std::optional<std::string> fence;
@@ -27,7 +27,7 @@ Result<Timers> chosen_timers(const Arguments& arguments) {
 int format(const Arguments& arguments) {
   const Result<Timers> timers = chosen_timers(arguments);
   if (!timers) return report({ErrorCode::kRefused, timers.error()});
-  const FormatOptions options{*timers, arguments.hosts, arguments.leases};
+  const FormatOptions options{*timers, arguments.hosts};
   if (arguments.size_only) {
     fmt::print("{}\n", sectors_needed(options) * kSectorBytes);
     return kOk;
@@ -41,8 +41,8 @@ int format(const Arguments& arguments) {
     say(done.error());
     return kFailed;
   }
-  fmt::print("Formatted for {} hosts and {} leases: renewals every {} s, fence time {} s.\n",
-             options.hosts, options.leases, to_seconds(timers->renew), to_seconds(timers->fence));
+  fmt::print("Formatted for {} hosts: renewals every {} s, fence time {} s.\n", options.hosts,
+             to_seconds(timers->renew), to_seconds(timers->fence));
   return kOk;
 }
 
@@ -55,9 +55,7 @@ void add_format(CLI::App& app, Invocation& invocation) {
   command.add_option("--hosts", arguments->hosts, "The most hosts that run at once")
       ->check(CLI::Range(HostId{1}, kMaxHosts))
       ->capture_default_str();
-  command.add_option("--leases", arguments->leases, "The most lease names that will ever be used")
-      ->check(CLI::Range(1, 10'000'000))
-      ->capture_default_str();
+
   auto* profile = command.add_option("--timers", arguments->profile, "default, fast or patient");
   auto* renew = command.add_option("--renew", arguments->renew, "Seconds between renewals");
   auto* fence = command.add_option("--fence", arguments->fence,
@@ -67,8 +65,8 @@ void add_format(CLI::App& app, Invocation& invocation) {
   command.add_flag("--size", arguments->size_only, "Only print the bytes that each disk needs");
   command.footer(
       "Examples:\n"
-      "  tenure format --size --hosts 800 --leases 60000\n"
-      "  tenure format nbd://array-a nbd://array-b nbd://array-c --hosts 800 --leases 60000");
+      "  tenure format --size --hosts 800\n"
+      "  tenure format nbd://array-a nbd://array-b nbd://array-c --hosts 800");
   command.callback([&invocation, arguments] {
     refuse_dashes(invocation);
     invocation.exit_code = format(*arguments);

@@ -27,7 +27,7 @@ void add_cluster_commands(CLI::App& app, Arguments& given, int& exit_code) {
   CLI::App* up = app.add_subcommand("up", "Start a cluster, and keep it until Ctrl-C");
   up->add_option("cluster", options.cluster,
                  R"(Fields of a workload's first line, as in '{"hosts": 5, "timers": "fast"}')");
-  up->add_option("--leases", options.leases, "The most lease names")->capture_default_str();
+
   up->callback([&] { exit_code = keep_cluster_up(options); });
 
   for (CLI::App* command : {run, up}) {

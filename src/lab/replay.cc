@@ -1,7 +1,5 @@
 #include "lab/replay.h"
 
-#include <unordered_set>
-
 #include "judge/commands.h"
 #include "lab/session.h"
 
@@ -78,14 +76,13 @@ class Replayer final : public Driver {
 
 Cluster::Options needs_of(const judge::Workload& workload) {
   Cluster::Options options;
-  std::unordered_set<std::string_view> names;
+
   for (const judge::Event& event : workload.events) {
-    names.insert(event.leases.begin(), event.leases.end());
     if (!event.after_renewal) continue;
     options.watched.insert(event.hosts.begin(), event.hosts.end());
     if (event.all_hosts) options.watch_all = true;
   }
-  options.leases = std::max<size_t>(names.size(), 1);
+
   return options;
 }
 

@@ -144,13 +144,12 @@ int keep_cluster_up(const UpOptions& options) {
 
   const std::filesystem::path folder = absolute(options.out);
   const Duration began = now();
-  run_session(workload->cluster,
-              {.out = folder,
-               .options = {.leases = options.leases, .sync = options.sync, .watch_all = true},
-               .ends_at_ctrl_c = true,
-               .make_driver = [&](Bench& bench, Cluster& cluster) {
-                 return std::make_unique<Console>(bench, cluster, script);
-               }});
+  run_session(workload->cluster, {.out = folder,
+                                  .options = {.sync = options.sync, .watch_all = true},
+                                  .ends_at_ctrl_c = true,
+                                  .make_driver = [&](Bench& bench, Cluster& cluster) {
+                                    return std::make_unique<Console>(bench, cluster, script);
+                                  }});
 
   workload->cluster.duration = now() - began;
   workload->events.assign(script.events.begin(), script.events.end());

@@ -11,7 +11,7 @@ inline constexpr const char* kControlSocket = "lab.sock";
 struct UpOptions {
   std::filesystem::path out;
   std::string cluster = "{}";  // Fields of a workload's first line.
-  size_t leases = 1000;
+
   bool sync = false;
 };
 

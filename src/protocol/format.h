@@ -13,7 +13,7 @@ namespace tenure {
 struct FormatOptions {
   Timers timers;
   HostId hosts = 0;     // The most that run at once. Spare IDs are added.
-  uint32_t leases = 0;  // The most names that the cluster will ever use.
+  
 };
 
 // How many host IDs a cluster of `hosts` gets. They run from 1.

@@ -2,13 +2,16 @@
 
 #include "protocol/hosts/joiner.h"
 #include "protocol/hosts/lookout.h"
+#include "protocol/leases/directory.h"
 #include "protocol/leases/leases.h"
+#include "protocol/repair.h"
 
 namespace tenure {
 namespace {
 
 constexpr Duration kLeavePatience = 2s;
 constexpr Duration kStatusPatience = 3s;
+constexpr Duration kRepairPatience = 10s;
 
 }  // namespace
 
@@ -34,7 +37,7 @@ class Node::Impl {
     if (leaving_) return failure("this host is already leaving");
     if (member_ && !member_->live())
       return failure("this host's ID has expired, so it will be reset");
-    if (const size_t held = leases_.held().size(); held > 0) {
+    if (const size_t held = leases_.held(); held > 0) {
       return failure("this host still holds {} lease{}", held, held == 1 ? "" : "s");
     }
     leaving_ = true;
@@ -47,12 +50,9 @@ class Node::Impl {
     errands_.spawn(report(std::move(leases), std::move(done)));
   }
 
-  void repair_disk(size_t /*disk*/, std::function<void(Result<>)> done) {
-    errands_.spawn([](Scheduler& scheduler, std::function<void(Result<>)> done) -> Task<> {
-      co_await scheduler.yield();
-      done(failure("this version cannot repair disks"));
-    }(scheduler_, std::move(done)));
-  }
+  void repair_disk(size_t disk, std::function<void(Result<>)> done) {
+errands_.spawn(repair(disk, std::move(done)));
+}
 
  private:
   Task<> live_out() {
@@ -64,9 +64,7 @@ class Node::Impl {
     scheduler_.log(LogLevel::kInfo, "joined as host ID {}, epoch {}", member_->id(),
                    member_->epoch());
     lookout_.emplace(disks_, *roster_, member_->id());
-    vigil_.emplace(disks_, *roster_);
-    ballots_ = make_ballots(disks_, *roster_, *vigil_, *member_);
-    leases_.open(*ballots_, *member_);
+    leases_.open(*roster_, *areas_, *member_);
     events_.joined(member_->id());
 
     co_await member_->keep_renewing();
@@ -83,7 +81,9 @@ class Node::Impl {
       co_return failure("list 1, 3 or 5 disks");
     if (auto identified = co_await disks_.identify(); !identified) co_return identified;
     roster_.emplace(disks_);
-    joiner_.emplace(disks_, *roster_, watchdog_, config_.host_name, config_.host_id);
+    areas_.emplace(disks_, *roster_);
+recovery_.emplace(disks_, *roster_);
+joiner_.emplace(disks_, *roster_, watchdog_, *recovery_, config_.host_name, config_.host_id);
     auto member = co_await joiner_->join();
     if (!member) co_return tl::make_unexpected(member.error());
     member_ = std::move(*member);
@@ -131,17 +131,25 @@ class Node::Impl {
   }
 
   Task<bool> read_status(const std::vector<std::string>& leases, ClusterStatus& status) {
-    co_await roster_->read(disks_.layout().table(), From::kMajority);
-    status.hosts = roster_->hosts();
-    if (!ballots_) {
-      if (!leases.empty()) status.problem = "this host has not joined";
-      co_return true;
-    }
-    if (leases.empty()) status.leases = leases_.held();
-    for (const std::string& lease : leases)
-      status.leases.push_back(co_await ballots_->look_up(lease));
-    co_return true;
-  }
+    const From from = disks_.is_majority(disks_.trusted()) ? From::kMajority : From::kAll;
+co_await roster_->read(disks_.layout().table(), from);
+status.hosts = roster_->hosts();
+status.leases = co_await look_up_holders(*roster_, *areas_, leases);
+co_return true;
+}
+
+Task<> repair(size_t disk, std::function<void(Result<>)> done) {
+co_await scheduler_.yield();
+if (disk >= disks_.size()) co_return done(failure("there is no disk {}: this cluster's run from 0 to {}", disk, disks_.size() - 1));
+const std::string lease(kRepairLease);
+Answer<AcquireResult> answer(scheduler_);
+leases_.acquire({lease, kRepairPatience, DiskSet()}, [&](AcquireResult r) { answer.set(std::move(r)); });
+const AcquireResult turn = co_await answer.get();
+if (turn.outcome != AcquireResult::Outcome::kGranted) co_return done(failure("the repair cannot start: {}", turn.reason));
+Result<> result = co_await adopt_blank_disk(disks_, *roster_, disk);
+leases_.release(lease, ImageWrites::kEnded, [] {});
+done(std::move(result));
+}
 
   Scheduler& scheduler_;
   Watchdog& watchdog_;
@@ -152,11 +160,12 @@ class Node::Impl {
 
   Disks disks_;
   std::optional<Roster> roster_;
-  std::optional<Joiner> joiner_;
+  std::optional<Areas> areas_;
+std::optional<Recovery> recovery_;
+std::optional<Joiner> joiner_;
   std::unique_ptr<Membership> member_;
   std::optional<Lookout> lookout_;
-  std::optional<Vigil> vigil_;
-  std::unique_ptr<Ballots> ballots_;
+  
   Leases leases_{disks_, [this] { return obstacle(); }};
   Tasks life_;
   Tasks errands_;

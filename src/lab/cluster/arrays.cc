@@ -51,14 +51,13 @@ Arrays::Arrays(Bench& bench, const judge::Cluster& cluster, bool sync)
   }
 }
 
-Command Arrays::format_command(size_t leases) const {
-  return {.arguments = {"tenure", "format", fmt::format("--hosts={}", cluster_.hosts),
-                        fmt::format("--leases={}", leases)},
+Command Arrays::format_command() const {
+  return {.arguments = {"tenure", "format", fmt::format("--hosts={}", cluster_.hosts)},
           .log = kFormatLog};
 }
 
-void Arrays::set_up(size_t leases, Done done) {
-  Command ask_size = format_command(leases);
+void Arrays::set_up(Done done) {
+  Command ask_size = format_command();
   ask_size.arguments.emplace_back("--size");
   bench_.launcher.start(std::move(ask_size), [=, this](int code) {
     if (code != 0 || !(std::ifstream(kFormatLog) >> bytes_)) {
@@ -67,12 +66,12 @@ void Arrays::set_up(size_t leases, Done done) {
     const auto start = [this](DiskNumber disk, Done serving) {
       arrays_[disk].start(bytes_, judge::DiskState::kEmpty, std::move(serving));
     };
-    for_all(all_, start, [=, this] { format(leases, done); });
+    for_all(all_, start, [=, this] { format(done); });
   });
 }
 
-void Arrays::format(size_t leases, Done done) {
-  Command command = format_command(leases);
+void Arrays::format(Done done) {
+  Command command = format_command();
   auto& arguments = command.arguments;
   if (cluster_.profile.empty()) {
     arguments.push_back(fmt::format("--renew={}", to_seconds(cluster_.timers.renew)));

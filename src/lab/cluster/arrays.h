@@ -14,7 +14,7 @@ class Arrays {
   Arrays(Bench& bench, const judge::Cluster& cluster, bool sync);
 
   // Starts and formats them, with room for so many lease names.
-  void set_up(size_t leases, Done done);
+  void set_up(Done done);
   void shut_down(Done done);
 
   const std::deque<Array>& each() const { return arrays_; }
@@ -31,8 +31,8 @@ class Arrays {
   void abort_connections(judge::HostNumber host, Done done);
 
  private:
-  Command format_command(size_t leases) const;
-  void format(size_t leases, Done done);
+  Command format_command() const;
+  void format(Done done);
   void next_turn();
   void kill(const judge::Event& event, Done done);
   void start(const judge::Event& event, Done done);

@@ -46,7 +46,7 @@ Cluster::Cluster(Bench& bench, const judge::Cluster& description, Options option
 
 void Cluster::start(Done joined) {
   bench_.say("starting {} disks and {} hosts", description_.disks, description_.hosts);
-  arrays_.set_up(options_.leases, [this, joined] {
+  arrays_.set_up([this, joined] {
     for (HostNumber number = 0; number < description_.hosts && !shut_down_; ++number) {
       if (std::ranges::count(description_.down, number) == 0) boot({.number = number});
     }

@@ -12,7 +12,6 @@ namespace tenure::lab {
 class Cluster {
  public:
   struct Options {
-    size_t leases = 0;                    // The most names that will be used.
     bool sync = false;                    // Whether the disks flush their files.
     std::set<judge::HostNumber> watched;  // The hosts that may be killed after a renewal.
     bool watch_all = false;

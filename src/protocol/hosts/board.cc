@@ -1,10 +1,12 @@
 #include "protocol/hosts/board.h"
 
+#include <algorithm>
+
 namespace tenure {
 
 Board::Board(Disks& disks)
     : disks_(disks),
-      pages_(page_of(disks.layout().host_ids) + 1),
+      pages_(disks.layout().board().count),
       retired_at_(pages_.size() * Layout::kNoticesPerPage + 1, kLongAgo) {
   for (size_t place = 0; place < disks.size(); ++place) tasks_.spawn(write_due(place));
 }
@@ -14,13 +16,14 @@ bool Board::learn(HostId id, const Notice& notice) {
   const Notice before = known;
   known.merge(notice);
   if (known.retired > before.retired) retired_at_[id] = disks_.scheduler().now();
-  return known != before;
+  highest_ = std::max(highest_, known.highest);
+return known != before;
 }
 
 bool Board::absorb(const Reading& reading) {
   bool news = false;
-  for (size_t index = 0; index < pages_.size(); ++index) {
-    if (reading.range().contains(disks_.layout().board().first + index)) {
+  if (reading.range().contains(disks_.layout().marks())) absorb_marks(reading);
+for (size_t index = 0; index + 1 < pages_.size(); ++index) { if (reading.range().contains(disks_.layout().board().first + index)) {
       news |= absorb_page(reading, index);
     }
   }
@@ -44,10 +47,48 @@ bool Board::absorb_page(const Reading& reading, size_t index) {
   return news;
 }
 
+void Board::absorb_marks(const Reading& reading) {
+  const SectorNo sector = disks_.layout().marks();
+  std::array<std::optional<Marks>, kMaxDisks> copies;
+  Marks found;
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    if (!reading.intact(sector)[place]) continue;
+    found.merge(copies[place].emplace(decode_marks(reading.copy(place, sector))));
+  }
+  learn(found);
+  marks_seen_ = true;
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    if (reading.answered()[place]) pages_.back().lacking[place] = copies[place] != marks_;
+  }
+}
+
+void Board::learn(const Marks& marks) {
+  const Marks before = marks_;
+  marks_.merge(marks);
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    // The loss may have broken no connection of ours.
+    if (marks_seen_ && marks_.lost[place] > before.lost[place]) disks_[place].restart_session();
+    disks_[place].set_stale(marks_.stale(place));
+  }
+}
+
 void Board::post(HostId id, const Notice& notice) {
   learn(id, notice);
-  pages_[page_of(id)].due = due_ = disks_.all();
+  make_due(pages_[page_of(id)]);
+}
+
+void Board::post(const Marks& marks) {
+  learn(marks);
+  make_due(pages_.back());
+}
+
+void Board::make_due(Page& page) {
+  page.due = due_ = disks_.all();
   posted_.notify();
+}
+
+bool Board::lacking(size_t place) const {
+  return std::ranges::any_of(pages_, [&](const Page& page) { return page.lacking[place]; });
 }
 
 void Board::mend() {
@@ -65,7 +106,11 @@ std::vector<Extent> Board::take_due(size_t place) {
     if (!page.due[place]) continue;
     page.due[place] = page.lacking[place] = false;
     ExtentBuilder out(disks_.cluster().id, disks_.layout().board().first + index);
-    encode_notices(page.notices, out);
+    if (&page == &pages_.back()) {
+encode_marks(marks_, out);
+} else {
+encode_notices(page.notices, out);
+}
     extents.push_back(out.finish());
   }
   due_[place] = false;

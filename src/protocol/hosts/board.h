@@ -8,7 +8,7 @@
 
 namespace tenure {
 
-// The verdicts that hosts share, so that few need to watch a death for themselves.
+// The verdicts and stale marks that hosts share, so that few need to find them out for themselves.
 // Any one disk's copy is believed, and copies are merged, so no majority is needed.
 class Board {
  public:
@@ -26,25 +26,39 @@ class Board {
 
   // Learns it, and tells the disks.
   void post(HostId id, const Notice& notice);
-  // Rewrites the pages that were last seen to lack something known here.
+  const Marks& marks() const { return marks_; }
+void post(const Marks& marks);
+// The highest generation that the notices tell of.
+Generation highest() const { return highest_; }
+
+// Whether the disk was last seen to lack something known here.
+bool lacking(size_t place) const;
+// Rewrites the pages that were last seen to lack something known here.
   void mend();
 
  private:
-  struct Page {
-    NoticePage notices;
-    DiskSet lacking;
-    DiskSet due;
-  };
+  // One sector. The last is the marks'.
+struct Page {
+NoticePage notices;
+DiskSet lacking;
+DiskSet due;
+};
 
   static size_t page_of(HostId id) { return (id - 1) / Layout::kNoticesPerPage; }
   bool absorb_page(const Reading& reading, size_t index);
-  std::vector<Extent> take_due(size_t place);
+  void absorb_marks(const Reading& reading);
+void learn(const Marks& marks);
+void make_due(Page& page);
+std::vector<Extent> take_due(size_t place);
   Task<> write_due(size_t place);
 
   Disks& disks_;
   std::vector<Page> pages_;
   std::vector<Time> retired_at_;
-  DiskSet due_;
+  Marks marks_;
+bool marks_seen_ = false;
+Generation highest_ = 0;
+DiskSet due_;
   Signal posted_{disks_.scheduler()};
   Tasks tasks_;
 };

@@ -1,5 +1,7 @@
 #include "protocol/hosts/claim.h"
 
+#include "protocol/storage/roll_call.h"
+
 namespace tenure {
 namespace {
 
@@ -25,7 +27,8 @@ class Claim {
     const Time now = scheduler_.now();
     co_await progress_.until([this] { return (won_ | lost_) == disks_.all(); },
                              std::min(deadline, now + (now - began) + 10ms));
-    co_return won();
+    // A win on a disk that then forgot must not combine with a later win on another.
+co_return won() && co_await RollCall(disks_, won_, sessions_).hear_majority(deadline);
   }
 
  private:
@@ -54,6 +57,7 @@ class Claim {
     }
     const bool won = drained && !half_closed_ && co_await split(disks_[place]);
     (won ? won_ : lost_).set(place);
+sessions_[place] = disks_[place].session();
     progress_.notify();
   }
 
@@ -88,6 +92,7 @@ class Claim {
   const Stamp nonce_;
   DiskSet won_;
   DiskSet lost_;
+RollCall::Sessions sessions_{};
   Signal progress_{scheduler_};
   Tasks tasks_;
 };

@@ -15,11 +15,12 @@ constexpr Duration kLongestBackOff = 2s;
 
 }  // namespace
 
-Joiner::Joiner(Disks& disks, Roster& roster, Watchdog& watchdog, std::string host_name,
-               std::optional<HostId> wanted_id)
+Joiner::Joiner(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery,
+               std::string host_name, std::optional<HostId> wanted_id)
     : disks_(disks),
       roster_(roster),
       watchdog_(watchdog),
+      recovery_(recovery),
       scheduler_(disks.scheduler()),
       host_name_(std::move(host_name)),
       wanted_id_(wanted_id),
@@ -32,7 +33,10 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::join() {
     co_return failure("there is no host ID {}: this cluster's run from 1 to {}", *wanted_id_,
                       roster_.size());
   }
-  co_await survey();
+
+  // The audit that this waits for is also the first survey.
+  co_await disks_.changed().until([this] { return disks_.is_majority(disks_.trusted()); });
+  surveyed_ = recovery_.first_audit();
   for (Duration back_off{};;) {
     co_await wait_for_an_id();
     const Duration spread = kSpreadPerId * roster_.size() + back_off;
@@ -71,7 +75,18 @@ std::optional<HostId> Joiner::pick() const {
 
 Task<> Joiner::survey() {
   surveyed_ = scheduler_.now();
-  roster_.judge(co_await roster_.read(disks_.layout().survey(), From::kMajority));
+  roster_.judge(co_await roster_.read(disks_.layout().survey(), From::kSettled));
+}
+
+// The next record replaces this one, so it must take over its generations and its duty to drain.
+Task<bool> Joiner::read_predecessor(HostId id) {
+  const Reading reading = co_await roster_.read({disks_.layout().record(id)}, From::kMajority);
+  if (reading.proves(reading.range())) co_return true;
+  // The verdict on the board says how much a bad sector may be hiding.
+  scheduler_.reached("join: the predecessor's record is bad");
+  co_await roster_.read({disks_.layout().notice_page(id)}, From::kMajority);
+  roster_.note_bad_record();
+  co_return true;
 }
 
 Task<> Joiner::wait_for_an_id() {
@@ -107,9 +122,10 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::try_for(HostId id) {
 
   // Giving up early leaves time to disarm, so a host that never joined is not reset.
   const Time give_up = start + timers.expiry / 2;
-  if (co_await claim(disks_, roster_, id, epoch, give_up)) {
-    auto member =
-        std::make_unique<Membership>(disks_, roster_, watchdog_, id, epoch, host_name_, start);
+  if (co_await claim(disks_, roster_, id, epoch, give_up) &&
+      co_await with_deadline(scheduler_, give_up, read_predecessor(id))) {
+    auto member = std::make_unique<Membership>(disks_, roster_, watchdog_, recovery_, id, epoch,
+                                               host_name_, start);
     if (co_await member->establish(give_up)) {
       armed_ = false;
       co_return member;

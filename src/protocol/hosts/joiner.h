@@ -11,7 +11,7 @@ namespace tenure {
 // Finds a host ID that can be claimed, and claims it. It waits unarmed while there is none.
 class Joiner {
  public:
-  Joiner(Disks& disks, Roster& roster, Watchdog& watchdog, std::string host_name,
+  Joiner(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery, std::string host_name,
          std::optional<HostId> wanted_id);
 
   // Fails only if the watchdog cannot be armed or the wanted ID does not exist.
@@ -26,13 +26,15 @@ class Joiner {
   bool claimable(HostId id, bool half_closed) const;
   std::optional<HostId> pick() const;
   Task<> survey();
+Task<bool> read_predecessor(HostId id);
   Task<> wait_for_an_id();
   Task<Result<std::unique_ptr<Membership>>> try_for(HostId id);
 
   Disks& disks_;
   Roster& roster_;
   Watchdog& watchdog_;
-  Scheduler& scheduler_;
+  Recovery& recovery_;
+Scheduler& scheduler_;
   const std::string host_name_;
   const std::optional<HostId> wanted_id_;
   std::vector<HostId> candidates_;

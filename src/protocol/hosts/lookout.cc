@@ -19,13 +19,9 @@ Lookout::Lookout(Disks& disks, Roster& roster, HostId own_id)
 Lookout::Duty Lookout::duty() const {
   const Duration fence = disks_.timers().fence_with_drift();
   const int64_t samples = kSamplesPerSecond * fence / 1s;
-  int64_t hosts = 0;
-  int64_t rank = 0;
-  for (HostId id = 1; id <= roster_.size(); ++id) {
-    if (!roster_.in_use(id) || roster_.record(id).left) continue;
-    ++hosts;
-    rank += id < own_id_ ? 1 : 0;
-  }
+  const std::vector<HostId>& live = roster_.live_ids();
+const int64_t hosts = std::ssize(live);
+const int64_t rank = std::ranges::lower_bound(live, own_id_) - live.begin();
   // A power of two changes seldom as hosts come and go, and keeps the old samples in step.
   const auto each = static_cast<uint64_t>((samples - 1) / std::max<int64_t>(hosts, 1) + 1);
   const uint64_t per_fence =
@@ -49,7 +45,7 @@ Task<> Lookout::run() {
 
 Task<> Lookout::sample() {
   if (scheduler_.random() % kSurveyOneIn == 0) {
-    roster_.judge(co_await roster_.read(disks_.layout().survey(), From::kMajority));
+    roster_.judge(co_await roster_.read(disks_.layout().survey(), From::kSettled));
   } else {
     co_await roster_.read(disks_.layout().table(), From::kOne);
   }
@@ -97,7 +93,7 @@ Task<> judge_due(Disks& disks, Roster& roster, const std::vector<HostId>& ids) {
   if (last == 0) co_return;
   const Range records =
       Range::between(disks.layout().record(first), disks.layout().record(last) + 1);
-  roster.judge(co_await roster.read(records, From::kMajority));
+  roster.judge(co_await roster.read(records, From::kSettled));
 }
 
 }  // namespace tenure

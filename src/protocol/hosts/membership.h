@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "protocol/hosts/ledger.h"
+#include "protocol/hosts/recovery.h"
 #include "protocol/hosts/roster.h"
 #include "protocol/storage/mirror.h"
 #include "protocol/watchdog.h"
@@ -12,7 +14,8 @@ namespace tenure {
 class Membership {
  public:
   // `armed` is when the watchdog was armed for the claim. It is the date of renewal 0.
-  Membership(Disks& disks, Roster& roster, Watchdog& watchdog, HostId id, Epoch epoch,
+// The roster must hold the ID's last record, read from a majority since its verdict.
+  Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery, HostId id, Epoch epoch,
              std::string host_name, Time armed);
 
   HostId id() const { return id_; }
@@ -22,20 +25,22 @@ class Membership {
   Holder as_holder(Generation generation) const {
     return {id_, epoch(), record_.host_name, generation};
   }
-  // Whether this epoch may write its sectors on that disk.
-  bool may_write(size_t place) const;
+  
+// After changing the ledger, touch the mirror.
+Ledger& ledger() { return ledger_; }
+Mirror& mirror() { return mirror_; }
 
   // Returns whether the record reached a majority in time.
   Task<bool> establish(Time deadline);
   // Returns at the expiry.
   Task<> keep_renewing();
-  // Rewrites the record, which tells those who wait for this host to look again.
-  void announce() { mirror_.touch(); }
+  
   // Says that this host has left, if the disks allow it soon, and then writes no more.
   Task<> sign_off();
 
  private:
-  std::vector<Extent> compose(Mirror::Version version);
+  bool may_write(size_t place) const;
+std::vector<Extent> compose(Mirror::Version version);
 
   Disks& disks_;
   Roster& roster_;
@@ -43,6 +48,8 @@ class Membership {
   Scheduler& scheduler_;
   const HostId id_;
   Record record_;
+Filter inherited_;
+Ledger ledger_;
   Time date_;  // When the last renewal that a majority acknowledged was first sent.
   bool signed_off_ = false;
   Mirror mirror_;

@@ -26,12 +26,16 @@ Epoch newest_door(const Reading& reading, Range doors, size_t place) {
 }  // namespace
 
 Roster::Roster(Disks& disks)
-    : disks_(disks), scheduler_(disks.scheduler()), board_(disks), entries_(size() + 1) {
+    : disks_(disks),
+      scheduler_(disks.scheduler()),
+      board_(disks),
+      hosts_(size() + 1),
+      filters_(size()) {
   tasks_.spawn(post_drains());
 }
 
-Task<Reading> Roster::read(Range range, From from) {
-  Reading reading = co_await tenure::read(disks_, range, from);
+Task<Reading> Roster::read(Range range, From from, DiskSet preferred) {
+  Reading reading = co_await tenure::read(disks_, range, from, preferred);
   const Layout& layout = disks_.layout();
   const Time now = scheduler_.now();
   bool news = board_.absorb(reading);
@@ -40,22 +44,26 @@ Task<Reading> Roster::read(Range range, From from) {
   for (SectorNo door = range.first; door < range.end() && door < layout.board().first; door += 2) {
     absorb_doors(reading, (door - layout.doors(1).first) / 2 + 1, now);
   }
-  if (news) changed_.notify();
+  clock_.observe(board_.highest(), now);
+  if (news) note_news();
   co_return reading;
 }
 
 bool Roster::absorb_record(const Reading& reading, HostId id, Time now) {
-  Entry& entry = entries_[id];
+  Host& host = hosts_[id];
   const auto sector = reading.newest(disks_.layout().record(id));
-  if (!sector || stamp_of(*sector) <= entry.record.stamp) return false;
+  if (!sector || stamp_of(*sector) <= host.record.stamp) return false;
   Record record = decode_record(*sector);
   const Epoch epoch = record.stamp.epoch;
-  const bool renewed = epoch != entry.record.stamp.epoch || record.renewal != entry.record.renewal;
-  if (renewed && epoch >= entry.watched) {
-    entry.watched = epoch;
-    entry.since = now;
+  const bool renewed = epoch != host.record.stamp.epoch || record.renewal != host.record.renewal;
+  if (renewed && epoch >= host.watched) {
+    host.watched = epoch;
+    host.since = now;
   }
-  entry.record = std::move(record);
+  filters_.replace(id, host.record.filter, record.filter);
+  floor_ = std::max(floor_, record.floor);
+  clock_.observe(record.highest, now);
+  host.record = std::move(record);
   note_epoch(id, epoch);
   return true;
 }
@@ -63,17 +71,17 @@ bool Roster::absorb_record(const Reading& reading, HostId id, Time now) {
 // A claim that left no record is timed from when its door was seen closed on a majority: whoever
 // still tries for that epoch started before then.
 void Roster::absorb_doors(const Reading& reading, HostId id, Time now) {
-  Entry& entry = entries_[id];
+  Host& host = hosts_[id];
   const Range doors = disks_.layout().doors(id);
   const auto door = [&](size_t d) { return newest_door(reading, doors, d); };
   for (size_t place = 0; place < disks_.size(); ++place) {
-    entry.door = std::max(entry.door, door(place));
+    host.door = std::max(host.door, door(place));
   }
-  note_epoch(id, entry.door);
-  const DiskSet closed = disks_.where([&](size_t d) { return door(d) == entry.door; });
-  if (entry.door > entry.watched && disks_.is_majority(closed)) {
-    entry.watched = entry.door;
-    entry.since = now;
+  note_epoch(id, host.door);
+  const DiskSet closed = disks_.where([&](size_t d) { return door(d) == host.door; });
+  if (host.door > host.watched && disks_.is_majority(closed)) {
+    host.watched = host.door;
+    host.since = now;
   }
 }
 
@@ -82,12 +90,43 @@ void Roster::note_epoch(HostId id, Epoch epoch) {
   if (epoch > 1) board_.learn(id, {.retired = epoch - 1});
 }
 
+void Roster::note_news() {
+  live_ids_outdated_ = true;
+  changed_.notify();
+}
+
+const std::vector<HostId>& Roster::live_ids() const {
+  if (!std::exchange(live_ids_outdated_, false)) return live_ids_;
+  live_ids_.clear();
+  for (HostId id = 1; id <= size(); ++id) {
+    if (in_use(id) && !record(id).left) live_ids_.push_back(id);
+  }
+  return live_ids_;
+}
+
+// A host that is hidden but has no verdict was reset before we went blind, or it would have
+// rewritten its record where we can read it.
+DiskSet Roster::drain_for_hidden(DiskSet wanted) {
+  DiskSet undrained;
+  for (HostId id = 1; blind_since_ != kNever && id <= size(); ++id) {
+    if (!hidden(id)) continue;
+    if (retired(id, newest_epoch(id))) {
+      drain_for(id, wanted);
+      undrained |= wanted & ~drained(id);
+    } else {
+      undrained |= disks_.drain_since(blind_since_, wanted);
+    }
+  }
+  return undrained;
+}
+
 Epoch Roster::newest_epoch(HostId id) const {
-  return std::max({entries_[id].door, record(id).stamp.epoch, board_[id].retired});
+  return std::max(
+      {hosts_[id].door, record(id).stamp.epoch, board_[id].retired, board_[id].claimed});
 }
 
 Time Roster::silent_since(HostId id) const {
-  return retired(id, entries_[id].watched) ? kNever : entries_[id].since;
+  return retired(id, hosts_[id].watched) ? kNever : hosts_[id].since;
 }
 
 Time Roster::verdict_due(HostId id) const {
@@ -99,15 +138,15 @@ void Roster::judge(const Reading& reading) {
   for_each_id(reading, disks_.layout().record(1), size(), [&](HostId id) {
     // Silence counts only if a majority shows it, in a read that started after the deadline.
     if (reading.started() < verdict_due(id)) return;
-    if (!reading.proves(disks_.layout().record(id))) return;
-    const Epoch epoch = entries_[id].watched;
+    if (!reading.proves_alone(disks_.layout().record(id))) return;
+    const Epoch epoch = hosts_[id].watched;
     scheduler_.reached(epoch == record(id).stamp.epoch ? "roster: retired a silent host"
                                                        : "roster: retired a claim with no record");
     scheduler_.log(LogLevel::kInfo, "host ID {}, epoch {}, was silent for the fence time", id,
                    epoch);
-    board_.post(id, {.retired = epoch});
+    board_.post(id, {.retired = epoch, .highest = record(id).highest});
     drain_for(id, disks_.all());
-    changed_.notify();
+    note_news();
   });
 }
 

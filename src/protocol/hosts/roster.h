@@ -4,6 +4,8 @@
 
 #include "protocol/api.h"
 #include "protocol/hosts/board.h"
+#include "protocol/hosts/filter_index.h"
+#include "protocol/hosts/generation_clock.h"
 #include "protocol/layout/record.h"
 #include "protocol/storage/quorum_read.h"
 
@@ -15,16 +17,34 @@ class Roster {
   explicit Roster(Disks& disks);
 
   // Reads doors, board pages or records, and keeps what it sees.
-  Task<Reading> read(Range range, From from);
+  Task<Reading> read(Range range, From from, DiskSet preferred = {});
 
   HostId size() const { return disks_.layout().host_ids; }
-  const Record& record(HostId id) const { return entries_[id].record; }
+  const Record& record(HostId id) const { return hosts_[id].record; }
   // The highest epoch that anybody is known to have tried to claim.
   Epoch newest_epoch(HostId id) const;
   // Whether a majority has shown the door of that epoch closed, or its holder has written.
-  bool newest_is_closed(HostId id) const { return entries_[id].watched == newest_epoch(id); }
+  bool newest_is_closed(HostId id) const { return hosts_[id].watched == newest_epoch(id); }
   bool retired(HostId id, Epoch epoch) const { return epoch <= board_[id].retired; }
   bool in_use(HostId id) const { return !retired(id, record(id).stamp.epoch); }
+
+  // The IDs in use whose holders have not left.
+  const std::vector<HostId>& live_ids() const;
+
+  const FilterIndex& filters() const { return filters_; }
+  // At least every generation of a lease that no record's filter covers.
+  Generation floor() const { return std::max(floor_, board_.highest()); }
+  GenerationClock& clock() { return clock_; }
+
+  // A host is blind when it relies on disks that it could not compare with all the others. The
+  // board may then tell of a record that it cannot read, whose filter could cover any lease.
+  void note_audit(bool complete) { blind_since_ = complete ? kNever : scheduler_.now(); }
+  void note_bad_record() { blind_since_ = std::min(blind_since_, scheduler_.now()); }
+  bool hidden(HostId id) const {
+    return blind_since_ != kNever && board_[id].highest > record(id).highest;
+  }
+  // Starts drain checks on those of `wanted` where such a host's writes may land, and returns them.
+  DiskSet drain_for_hidden(DiskSet wanted);
 
   // When this host first saw the ID's newest renewal or claim. kNever if nobody has the ID.
   Time silent_since(HostId id) const;
@@ -46,7 +66,7 @@ class Roster {
   std::vector<HostStatus> hosts() const;
 
  private:
-  struct Entry {
+  struct Host {
     Record record;
     Epoch door = 0;
     Epoch watched = 0;  // The epoch that `since` is about.
@@ -55,6 +75,7 @@ class Roster {
 
   bool absorb_record(const Reading& reading, HostId id, Time now);
   void absorb_doors(const Reading& reading, HostId id, Time now);
+  void note_news();
   void note_epoch(HostId id, Epoch epoch);
   bool post_finished_drains();
   Task<> post_drains();
@@ -62,7 +83,13 @@ class Roster {
   Disks& disks_;
   Scheduler& scheduler_;
   Board board_;
-  std::vector<Entry> entries_;
+  std::vector<Host> hosts_;
+  FilterIndex filters_;
+  Generation floor_ = 0;
+  GenerationClock clock_{scheduler_};
+  Time blind_since_ = kNever;
+  mutable std::vector<HostId> live_ids_;
+  mutable bool live_ids_outdated_ = true;
   std::map<HostId, DiskSet> draining_;
   Signal changed_{scheduler_};
   Signal drain_started_{scheduler_};

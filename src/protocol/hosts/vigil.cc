@@ -8,6 +8,8 @@ namespace tenure {
 namespace {
 
 constexpr Duration kQuickestPoll = 5ms;
+constexpr Duration kYoung = 5s;
+constexpr Duration kYoungPoll = 40ms;
 constexpr Duration kSlowestPoll = 250ms;
 constexpr Duration kBoardPoll = 100ms;
 // A host spends at most this share of its time waiting for polls, so it backs off under overload.
@@ -18,15 +20,16 @@ constexpr int kRestPerPoll = 8;
 class Vigil::Watching {
  public:
   Watching(Vigil& vigil, HostId id, DiskSet drains) : vigil_(vigil), id_(id) {
-    Watch& watch = vigil.watches_[id];
+    Watch& watch = vigil.watches_.try_emplace(id, vigil.scheduler_).first->second;
     watch.drains |= drains;
     if (watch.waiters++ > 0) return;
     watch.began = watch.polled = vigil.scheduler_.now();
     vigil.watch_began_.notify();
   }
   Watching(const Watching&) = delete;
+Signal& changed() const { return vigil_.watches_.at(id_).changed; }
   ~Watching() {
-    if (--vigil_.watches_[id_].waiters == 0) vigil_.watches_.erase(id_);
+    if (--vigil_.watches_.at(id_).waiters == 0) vigil_.watches_.erase(id_);
   }
 
  private:
@@ -39,29 +42,42 @@ Vigil::Vigil(Disks& disks, Roster& roster)
       roster_(roster),
       scheduler_(disks.scheduler()),
       grace_(150ms + scheduler_.random_up_to(250ms)) {
-  tasks_.spawn(poll_records());
+  tasks_.spawn(relay_news());
+tasks_.spawn(poll_records());
   tasks_.spawn(poll_board());
   tasks_.spawn(stand_in_for_the_lookouts());
 }
 
 Task<> Vigil::await_news(HostId id, Stamp seen, Time deadline) {
   const Watching watching(*this, id, {});
-  co_await roster_.changed().until(
+  co_await watching.changed().until(
       [&] { return roster_.record(id).stamp > seen || roster_.retired(id, seen.epoch); }, deadline);
 }
 
 Task<> Vigil::await_drain(HostId id, DiskSet wanted, Time deadline) {
   const Watching watching(*this, id, wanted);
-  co_await roster_.changed().until([&] { return (wanted & ~roster_.drained(id)).none(); },
+  co_await watching.changed().until([&] { return (wanted & ~roster_.drained(id)).none(); },
                                    deadline);
+}
+
+// Thousands of leases may be waiting, so only those whose host has news are woken.
+Task<> Vigil::relay_news() {
+  for (;;) {
+    co_await roster_.changed().wait();
+    for (auto& [id, watch] : watches_) {
+      const bool written = std::exchange(watch.stamp, roster_.record(id).stamp) != roster_.record(id).stamp;
+      const bool posted = std::exchange(watch.notice, roster_.board()[id]) != roster_.board()[id];
+      if (written || posted) watch.changed.notify();
+    }
+  }
 }
 
 // A wait that has lasted long is likely to last longer.
 Duration Vigil::poll_interval(HostId id, const Watch& watch) const {
   if (!roster_.in_use(id)) return 1h;
-  const Duration interval =
-      std::clamp((watch.polled - watch.began) / 4, kQuickestPoll, kSlowestPoll);
-  return interval * static_cast<int64_t>((watches_.size() + 1) / 2);
+  const Duration age = watch.polled - watch.began;
+const Duration interval = age < kYoung ? std::clamp(age / 8, kQuickestPoll, kYoungPoll) : kSlowestPoll;
+return interval * static_cast<int64_t>(watches_.size() / 4 + 1);
 }
 
 Task<> Vigil::poll_records() {

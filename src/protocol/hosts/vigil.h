@@ -19,15 +19,21 @@ class Vigil {
 
  private:
   struct Watch {
-    size_t waiters = 0;
+    explicit Watch(Scheduler& scheduler) : changed(scheduler) {}
+
+size_t waiters = 0;
     DiskSet drains;
     Time began;
     Time polled;
+Signal changed;
+Stamp stamp;
+Notice notice;
   };
   class Watching;
 
   Duration poll_interval(HostId id, const Watch& watch) const;
-  Task<> poll_records();
+  Task<> relay_news();
+Task<> poll_records();
   Task<> poll_board();
   Task<> stand_in_for_the_lookouts();
 

@@ -4,7 +4,7 @@ namespace tenure {
 namespace {
 
 constexpr std::string_view kMagic = "tenure";
-constexpr uint32_t kFormatVersion = 0;
+constexpr uint32_t kFormatVersion = 1;
 // The header names the cluster, so its own checksum cannot depend on it.
 constexpr ClusterId kAnyCluster = 0;
 
@@ -12,7 +12,7 @@ bool is_sound(const Label& label) {
   const Cluster& cluster = label.cluster;
   return cluster.disks % 2 == 1 && cluster.disks <= kMaxDisks && label.place < cluster.disks &&
          cluster.timers.check() && cluster.layout.host_ids >= 1 &&
-         cluster.layout.host_ids <= kMaxHostIds && cluster.layout.areas >= 1;
+         cluster.layout.host_ids <= kMaxHostIds ;
 }
 
 Label decode_header(SectorView sector, SectorNo address) {
@@ -32,7 +32,7 @@ Label decode_header(SectorView sector, SectorNo address) {
   cluster.timers.watchdog_most = std::chrono::seconds(fields.get<uint16_t>());
   cluster.timers.watchdog_least = std::chrono::seconds(fields.get<uint16_t>());
   cluster.layout.host_ids = fields.get<HostId>();
-  cluster.layout.areas = fields.get<uint32_t>();
+  
   return is_sound(label) ? label : Label{Label::Kind::kOtherData};
 }
 
@@ -48,7 +48,7 @@ Extent encode_headers(const Cluster& cluster, size_t place) {
     out.put<uint32_t>(cluster.timers.fence.count());
     out.put<uint16_t>(cluster.timers.watchdog_most.count());
     out.put<uint16_t>(cluster.timers.watchdog_least.count());
-    out.put(cluster.layout.host_ids).put(cluster.layout.areas);
+    out.put(cluster.layout.host_ids);
   }
   return out.finish();
 }

@@ -20,13 +20,14 @@ struct Range {
 
 // Where everything lies, alike on every disk. Regions that are read together are neighbours:
 //
-//   header x2 | nonces | doors | notices | marks | records | lease areas
+//   header x2 | nonces | doors | notices | marks | records | areas
 struct Layout {
   static constexpr Range kHeaders{0, 2};
   static constexpr HostId kNoticesPerPage = 28;
+static constexpr uint16_t kAreaSectors = 1024;
 
   HostId host_ids = 0;
-  uint32_t areas = 0;
+  
 
   SectorNo nonce(HostId id) const { return kHeaders.end() + id - 1; }
   // One for even epochs and one for odd, so that a late write cannot reopen the next epoch's door.
@@ -37,9 +38,7 @@ struct Layout {
   }
   SectorNo marks() const { return notice_page(host_ids) + 1; }
   SectorNo record(HostId id) const { return marks() + id; }
-  Range area(uint32_t index) const {
-    return {table().end() + SectorNo{index} * host_ids, host_ids};
-  }
+  SectorNo area(HostId id) const { return table().end() + SectorNo{id - 1} * kAreaSectors; }
 
   // The notices and the marks.
   Range board() const { return Range::between(notice_page(1), record(1)); }
@@ -48,7 +47,7 @@ struct Layout {
   // The doors and the table.
   Range survey() const { return Range::between(doors(1).first, table().end()); }
 
-  SectorNo sectors() const { return area(areas).first; }
+  SectorNo sectors() const { return area(host_ids + 1); }
 
   bool operator==(const Layout&) const = default;
 };

@@ -1,6 +1,10 @@
 #include "protocol/layout/notices.h"
 
+#include <algorithm>
+
 namespace tenure {
+
+static_assert(Layout::kNoticesPerPage * (4 + 1 + 4 + 8) <= kPayloadBytes);
 
 void Notice::merge(const Notice& other) {
   if (other.retired > retired) {
@@ -8,17 +12,45 @@ void Notice::merge(const Notice& other) {
     drained.reset();
   }
   if (other.retired == retired) drained |= other.drained;
+claimed = std::max(claimed, other.claimed);
+highest = std::max(highest, other.highest);
+}
+
+void Marks::merge(const Marks& other) {
+  for (size_t place = 0; place < kMaxDisks; ++place) {
+    lost[place] = std::max(lost[place], other.lost[place]);
+    healed[place] = std::max(healed[place], other.healed[place]);
+  }
+}
+
+void encode_marks(const Marks& marks, ExtentBuilder& out) {
+  out.begin_sector();
+  for (size_t place = 0; place < kMaxDisks; ++place) out.put(marks.lost[place]).put(marks.healed[place]);
+}
+
+Marks decode_marks(SectorView sector) {
+  FieldReader fields(sector);
+  Marks marks;
+  for (size_t place = 0; place < kMaxDisks; ++place) {
+    marks.lost[place] = fields.get<uint32_t>();
+    marks.healed[place] = fields.get<uint32_t>();
+  }
+  return marks;
 }
 
 void encode_notices(const NoticePage& page, ExtentBuilder& out) {
   out.begin_sector();
-  for (const Notice& notice : page) out.put(notice.retired).put_disks(notice.drained);
+  for (const Notice& notice : page) {
+out.put(notice.retired).put_disks(notice.drained).put(notice.claimed).put(notice.highest);
+}
 }
 
 NoticePage decode_notices(SectorView sector) {
   FieldReader fields(sector);
   NoticePage page;
-  for (Notice& notice : page) notice = {fields.get<Epoch>(), fields.get_disks()};
+  for (Notice& notice : page) {
+notice = {fields.get<Epoch>(), fields.get_disks(), fields.get<Epoch>(), fields.get<Generation>()};
+}
   return page;
 }
 

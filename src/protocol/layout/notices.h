@@ -14,12 +14,28 @@ namespace tenure {
 struct Notice {
   Epoch retired = 0;  // Whoever held or claimed an epoch up to this one has left or been reset.
   DiskSet drained;    // These disks have passed a drain check since.
+// These two stand in for doors and records that too few disks hold.
+Epoch claimed = 0;       // Somebody has tried for this epoch.
+Generation highest = 0;  // A record with this `highest` was written.
 
   void merge(const Notice& other);
   bool operator==(const Notice&) const = default;
 };
 
 using NoticePage = std::array<Notice, Layout::kNoticesPerPage>;
+
+// A disk is stale from when a loss is counted until that count is healed.
+struct Marks {
+  std::array<uint32_t, kMaxDisks> lost{};
+  std::array<uint32_t, kMaxDisks> healed{};
+
+  bool stale(size_t place) const { return lost[place] > healed[place]; }
+  void merge(const Marks& other);
+  bool operator==(const Marks&) const = default;
+};
+
+void encode_marks(const Marks& marks, ExtentBuilder& out);
+Marks decode_marks(SectorView sector);
 
 void encode_notices(const NoticePage& page, ExtentBuilder& out);
 NoticePage decode_notices(SectorView sector);

@@ -1,18 +1,34 @@
 #include "protocol/layout/record.h"
 
+#include <algorithm>
+
+#include "protocol/layout/layout.h"
+
 namespace tenure {
 
+static_assert(4 + 1 + 1 + 2 + 4 + 8 + 8 + sizeof(Filter) + 1 + kMaxHostNameBytes <= kPayloadBytes);
+
 void encode_record(const Record& record, ExtentBuilder& out) {
-  out.begin_sector(record.stamp).put(record.renewal).put<uint8_t>(record.left);
+  out.begin_sector(record.stamp).put(record.renewal);
+  out.put<uint8_t>(record.left).put<uint8_t>(record.inherited);
+  out.put(record.area_sectors).put(record.changes).put(record.floor).put(record.highest);
+  for (const uint64_t word : record.filter.words) out.put(word);
   out.put_text(record.host_name);
 }
 
 Record decode_record(SectorView sector) {
   FieldReader fields(sector);
-  return {.stamp = stamp_of(sector),
-          .renewal = fields.get<uint32_t>(),
-          .left = fields.get<uint8_t>() != 0,
-          .host_name = std::string(fields.get_text())};
+  Record record{.stamp = stamp_of(sector),
+                .renewal = fields.get<uint32_t>(),
+                .left = fields.get<uint8_t>() != 0,
+                .inherited = fields.get<uint8_t>() != 0,
+                .area_sectors = std::min<uint16_t>(fields.get<uint16_t>(), Layout::kAreaSectors),
+                .changes = fields.get<uint32_t>(),
+                .floor = fields.get<Generation>(),
+                .highest = fields.get<Generation>()};
+  for (uint64_t& word : record.filter.words) word = fields.get<uint64_t>();
+  record.host_name = fields.get_text();
+  return record;
 }
 
 }  // namespace tenure

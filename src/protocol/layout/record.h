@@ -2,15 +2,23 @@
 
 #include <string>
 
+#include "protocol/layout/filter.h"
 #include "protocol/layout/sector.h"
 
 namespace tenure {
 
-// What the holder of a host ID says of itself. Nobody else writes it.
+// What the holder of a host ID says of itself and of its area. Nobody else writes it.
 struct Record {
   Stamp stamp;
   uint32_t renewal = 0;
   bool left = false;
+  // The filter also covers earlier holders of the ID, which some disk has yet to drain.
+  bool inherited = false;
+  uint16_t area_sectors = 0;
+  uint32_t changes = 0;    // Counts changes to the area, so that waiters can ignore renewals.
+  Generation floor = 0;    // At least every generation that the ID has held and the filter lacks.
+  Generation highest = 0;  // At least every generation that the ID has written. Each write raises it.
+  Filter filter;
   std::string host_name;
 };
 

@@ -1,46 +1,51 @@
 #pragma once
 
-#include <memory>
-#include <string>
-#include <vector>
-
-#include "protocol/api.h"
+#include "base/batcher.h"
 #include "protocol/hosts/membership.h"
-#include "protocol/hosts/vigil.h"
+#include "protocol/leases/areas.h"
+#include "protocol/leases/bid.h"
 
 namespace tenure {
 
-// How hosts agree on who holds a lease. Calls for one lease never overlap.
+// Decides who holds a lease. All of promises 1, 2 and 5 that concerns rivals is here.
+//
+// A host writes its claim to a majority, and then reads everybody's records from a majority. Of two
+// claimants, the one whose write finished later sees the other. A claimant wins only when no live
+// host that it saw is left. It never adopts a rival's value: it yields to a live rival, and ignores
+// a fenced one.
 class Ballots {
  public:
-  struct Outcome {
-    enum class Kind {
-      kWon,
-      kHeld,       // By `holder`, which is not known to be dead.
-      kContended,  // A rival's ballot got in the way.
-      kUndrained,  // `holder` is dead, but its writes may still land on `undrained`.
-      kFull,
-    };
+  Ballots(Disks& disks, Roster& roster, Areas& areas, Membership& member);
 
-    Kind kind = Kind::kContended;
-    Generation generation = 0;
-    Holder holder;
-    DiskSet undrained;
-  };
+  // Carries the bid as far as it can go now. Its claim stays open after kUndrained, and after a
+  // kContended in which it has priority.
+  Task<Outcome> attempt(Bid& bid);
+  // Gives up the lease, or the claim to it. Returns once other hosts can see that.
+  Task<> close(const std::string& lease);
 
-  virtual ~Ballots() = default;
+  // What the live host's entry for the lease means for the bid, if anything.
+  Task<std::optional<Outcome>> examine(Bid& bid, HostId id);
+  // Holders first, and then claimants by priority.
+  void sort_suspects(const Bid& bid, std::vector<HostId>& ids) const;
+  // The other hosts whose filters say that they may hold or claim the lease.
+  std::vector<HostId> suspects_of(const Bid& bid) const;
 
-  // Unless it wins, close() must follow before long, also if it is cancelled.
-  virtual Task<Outcome> attempt(const std::string& lease, DiskSet image_disks) = 0;
-  // Returns when another attempt might go better.
-  virtual Task<> back_off(const std::string& lease, const Outcome& outcome) = 0;
-  // Gives up the lease, or any chance of it. Returns once other hosts can see that.
-  virtual Task<> close(const std::string& lease) = 0;
+ private:
+  Task<Time> write_then_read();
+  Task<Time> read_again(const std::vector<HostId>& ids);
+  bool is_suspect(const Bid& bid, HostId id) const;
+  Task<std::optional<Outcome>> clear_suspects(Bid& bid, Time read_at);
+  void withdraw(Bid& bid);
+  Task<> win(Bid& bid);
+  Outcome await_drain(const Bid& bid);
 
-  virtual Task<LeaseStatus> look_up(const std::string& lease) = 0;
+  Disks& disks_;
+  Roster& roster_;
+  Areas& areas_;
+  Membership& member_;
+  Scheduler& scheduler_;
+  Mirror::Version claims_written_by_ = 0;
+  Batcher<Time> rounds_;
 };
-
-std::unique_ptr<Ballots> make_ballots(Disks& disks, Roster& roster, Vigil& vigil,
-                                      Membership& member);
 
 }  // namespace tenure

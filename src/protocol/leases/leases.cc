@@ -1,16 +1,18 @@
 #include "protocol/leases/leases.h"
 
+#include <algorithm>
+
 #include "protocol/leases/refusal.h"
 
 namespace tenure {
 namespace {
 
-using Kind = Ballots::Outcome::Kind;
+using Kind = Outcome::Kind;
 
 constexpr size_t kMostNamesInPlay = 4 * kMaxLeasesPerHost;
 constexpr Duration kLongestWait = std::chrono::years(10);
 // Ballots that only collide show no holder, so even a request that does not wait tries this long.
-constexpr Duration kPatienceWithRivals = 10s;
+constexpr Duration kPatienceWithRivals = 3s;
 constexpr Duration kCheckObstaclesEvery = 250ms;
 
 }  // namespace
@@ -18,8 +20,10 @@ constexpr Duration kCheckObstaclesEvery = 250ms;
 Leases::Leases(Disks& disks, Obstacle obstacle)
     : disks_(disks), scheduler_(disks.scheduler()), obstacle_(std::move(obstacle)) {}
 
-void Leases::open(Ballots& ballots, const Membership& member) {
-  ballots_ = &ballots;
+void Leases::open(Roster& roster, Areas& areas, Membership& member) {
+ballots_.emplace(disks_, roster, areas, member);
+courtesy_.emplace(disks_, roster, areas, *ballots_, member);
+clock_ = &roster.clock();
   member_ = &member;
   for (auto& [name, lease] : leases_) lease.changed.notify();
 }
@@ -80,8 +84,7 @@ std::optional<AcquireResult> Leases::reason_to_give_up(const Request& request) c
   const Lease& lease = leases_.at(request.asked.lease);
   if (!lease.refusal) return std::nullopt;
   const bool waited = request.asked.wait > 0s;
-  const bool settled = lease.refusal->kind == Kind::kContended
-                           ? now > request.deadline - request.asked.wait + kPatienceWithRivals
+  const bool settled = lease.refusal->kind == Kind::kContended && !waited ? now > request.deadline + kPatienceWithRivals
                            : lease.refusal_stands || waited;
   if (!settled) return std::nullopt;
   return explain(*lease.refusal, request.asked);
@@ -112,12 +115,8 @@ Result<> Leases::release(const std::string& name, ImageWrites writes, std::funct
   return {};
 }
 
-std::vector<LeaseStatus> Leases::held() const {
-  std::vector<LeaseStatus> held;
-  for (const auto& [name, lease] : leases_) {
-    if (lease.held) held.push_back({name, member_->as_holder(*lease.held)});
-  }
-  return held;
+size_t Leases::held() const {
+return std::ranges::count_if(leases_, [](const auto& lease) { return lease.second.held.has_value(); });
 }
 
 Task<bool> Leases::await_idle(Time deadline) {
@@ -128,14 +127,15 @@ Task<bool> Leases::await_idle(Time deadline) {
 Task<> Leases::serve(std::string name) {
   Lease& lease = leases_.at(name);
   co_await scheduler_.yield();
-  co_await lease.changed.until([&] { return ballots_ != nullptr || lease.queue.empty(); });
+  co_await lease.changed.until([&] { return ballots_ || lease.queue.empty(); });
   while (!lease.queue.empty()) {
     const RequestId id = *lease.queue.begin();
     const auto still_wanted = [&] { return requests_.contains(id); };
-    const DiskSet image_disks = requests_.at(id).asked.image_disks.value_or(disks_.all());
+    const AcquireRequest& asked = requests_.at(id).asked;
+const DiskSet image_disks = asked.image_disks.value_or(disks_.all());
     std::optional<Outcome> end;
     Tasks contender;
-    if (!shut_) contender.spawn(contend(name, lease, image_disks, end));
+    if (!shut_) contender.spawn(contend({name, image_disks, asked.wait > 0s, clock_->next()}, lease, end));
     co_await lease.changed.until([&] { return end || !still_wanted(); });
     contender.cancel();
     lease.refusal_stands = false;
@@ -144,7 +144,7 @@ Task<> Leases::serve(std::string name) {
     } else if (still_wanted() && (shut_ || !member_->live())) {
       withdraw(id)(unavailable(shut_.value_or("this host's ID has expired")));
     } else if (still_wanted()) {
-      co_await hold(lease, id, end->generation, image_disks);
+      co_await hold(lease, id, end->host.generation, image_disks);
     }
     co_await ballots_->close(name);
     if (std::exchange(lease.release, std::nullopt)) std::exchange(lease.released, nullptr)();
@@ -153,16 +153,17 @@ Task<> Leases::serve(std::string name) {
   if (leases_.empty()) idle_.notify();
 }
 
-Task<> Leases::contend(const std::string& name, Lease& lease, DiskSet image_disks,
-                       std::optional<Outcome>& end) {
-  for (;;) {
-    const Outcome outcome = co_await ballots_->attempt(name, image_disks);
+Task<> Leases::contend(Bid bid, Lease& lease, std::optional<Outcome>& end) {
+Courtesy::Manner manner;
+for (;;) {
+std::optional<Outcome> rival = co_await courtesy_->look(bid, manner);
+const Outcome outcome = rival ? std::move(*rival) : co_await ballots_->attempt(bid);
     if (outcome.kind == Kind::kWon || outcome.kind == Kind::kFull) {
       end = outcome;
       co_return lease.changed.notify();
     }
     refuse(lease, outcome);
-    co_await ballots_->back_off(name, outcome);
+    co_await courtesy_->back_off(bid, manner, outcome);
     lease.refusal_stands = false;
   }
 }
@@ -170,13 +171,13 @@ Task<> Leases::contend(const std::string& name, Lease& lease, DiskSet image_disk
 Task<> Leases::hold(Lease& lease, RequestId winner, Generation generation, DiskSet image_disks) {
   const Holder self = member_->as_holder(generation);
   lease.held = generation;
-  refuse(lease, {Kind::kHeld, 0, self});
+  refuse(lease, {Kind::kHeld, self});
   withdraw(winner)({AcquireResult::Outcome::kGranted, generation});
   co_await lease.changed.until([&] { return lease.release.has_value(); });
   if (lease.release == ImageWrites::kAborted) {
     scheduler_.reached("leases: drained for a holder that died");
     const Time gone = scheduler_.now();
-    refuse(lease, {Kind::kUndrained, 0, self, disks_.drain_since(gone, image_disks)});
+    refuse(lease, {.kind = Kind::kUndrained, .host = self, .undrained = disks_.drain_since(gone, image_disks)});
     co_await disks_.changed().until(
         [&] { return (image_disks & ~disks_.drained_since(gone)).none(); });
   }

@@ -5,7 +5,7 @@
 #include <set>
 #include <string>
 
-#include "protocol/leases/ballots.h"
+#include "protocol/leases/courtesy.h"
 
 namespace tenure {
 
@@ -20,7 +20,7 @@ class Leases {
   Leases(Disks& disks, Obstacle obstacle);
 
   // Requests wait until this is called.
-  void open(Ballots& ballots, const Membership& member);
+  void open(Roster& roster, Areas& areas, Membership& member);
   // Ends every request as unavailable, now and from now on.
   void shut(std::string reason);
 
@@ -28,13 +28,13 @@ class Leases {
   void cancel(RequestId id);
   Result<> release(const std::string& name, ImageWrites writes, std::function<void()> done);
 
-  // Those whose holders may still write.
-  std::vector<LeaseStatus> held() const;
+  // How many have holders that may still write.
+size_t held() const;
   // Returns whether every release and cancellation reached the disks in time.
   Task<bool> await_idle(Time deadline);
 
  private:
-  using Outcome = Ballots::Outcome;
+  
 
   struct Request {
     AcquireRequest asked;
@@ -61,15 +61,16 @@ class Leases {
   std::function<void(AcquireResult)> withdraw(RequestId id);
 
   Task<> serve(std::string name);
-  Task<> contend(const std::string& name, Lease& lease, DiskSet image_disks,
-                 std::optional<Outcome>& end);
+  Task<> contend(Bid bid, Lease& lease, std::optional<Outcome>& end);
   Task<> hold(Lease& lease, RequestId winner, Generation generation, DiskSet image_disks);
   void refuse(Lease& lease, const Outcome& refusal);
 
   Disks& disks_;
   Scheduler& scheduler_;
   Obstacle obstacle_;
-  Ballots* ballots_ = nullptr;
+  std::optional<Ballots> ballots_;
+std::optional<Courtesy> courtesy_;
+GenerationClock* clock_ = nullptr;
   const Membership* member_ = nullptr;
   std::optional<std::string> shut_;
   RequestId requests_made_ = 0;

@@ -3,13 +3,8 @@
 namespace tenure {
 namespace {
 
-using Kind = Ballots::Outcome::Kind;
-using Outcome = AcquireResult::Outcome;
-
-std::string describe(const Holder& holder) {
-  return fmt::format("host {} (ID {}, generation {})", holder.host_name, holder.id,
-                     holder.generation);
-}
+using Kind = Outcome::Kind;
+using Answer = AcquireResult::Outcome;
 
 std::string describe(DiskSet disks) {
   std::string list;
@@ -22,28 +17,35 @@ std::string describe(DiskSet disks) {
 }  // namespace
 
 AcquireResult refused(std::string reason) {
-  return {.outcome = Outcome::kRefused, .reason = std::move(reason)};
+  return {.outcome = Answer::kRefused, .reason = std::move(reason)};
 }
 
 AcquireResult unavailable(std::string reason) {
-  return {.outcome = Outcome::kUnavailable, .reason = std::move(reason)};
+  return {.outcome = Answer::kUnavailable, .reason = std::move(reason)};
 }
 
-AcquireResult explain(const Ballots::Outcome& refusal, const AcquireRequest& request) {
-  const Outcome taken = request.wait > 0s ? Outcome::kTimeout : Outcome::kBusy;
+AcquireResult explain(const Outcome& refusal, const AcquireRequest& request) {
+  const Answer taken = request.wait > 0s ? Answer::kTimeout : Answer::kBusy;
+  const Holder& host = refusal.host;
   switch (refusal.kind) {
     case Kind::kHeld:
-      return {taken, 0, refusal.holder, "held by " + describe(refusal.holder)};
+      return {taken, 0, host,
+              fmt::format("held by host {} (ID {}, generation {})", host.host_name, host.id,
+                          host.generation)};
     case Kind::kUndrained:
       return {
-          Outcome::kUnavailable, 0, refusal.holder,
-          fmt::format("its holder on {} is gone, but its writes may still land on {}{}",
-                      describe(refusal.holder), describe(refusal.undrained),
+          Answer::kUnavailable, 0, host.id != 0 ? std::optional(host) : std::nullopt,
+          fmt::format("its last holder is gone, but its writes may still land on {}{}",
+                      describe(refusal.undrained),
                       request.image_disks ? "" : "; no image disk was named, so all must drain")};
     case Kind::kFull:
-      return refused("there is no room for another lease");
+      return refused(
+          fmt::format("this host has no room for another lease: the limit is {}, and fewer if "
+                      "names pass 100 bytes",
+                      kMaxLeasesPerHost));
     default:
-      return {taken, 0, std::nullopt, "another host is taking it"};
+      return {taken, 0, std::nullopt,
+              fmt::format("host {} (ID {}) is taking it", host.host_name, host.id)};
   }
 }
 

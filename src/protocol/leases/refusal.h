@@ -5,12 +5,12 @@
 #include <string>
 
 #include "protocol/api.h"
-#include "protocol/leases/ballots.h"
+#include "protocol/leases/bid.h"
 
 namespace tenure {
 
 AcquireResult refused(std::string reason);
 AcquireResult unavailable(std::string reason);
-AcquireResult explain(const Ballots::Outcome& refusal, const AcquireRequest& request);
+AcquireResult explain(const Outcome& refusal, const AcquireRequest& request);
 
 }  // namespace tenure

@@ -70,12 +70,11 @@ std::optional<std::string> Disks::misfit(size_t place, const Cluster& cluster) c
 
 // A minority of blank disks is no mistake: they may be waiting for a repair.
 Result<> Disks::check_labels() const {
-  const DiskSet blank =
-      where([this](size_t d) { return links_[d].label().kind == Label::Kind::kBlank; });
+  
   std::optional<Cluster> cluster = majority_cluster();
   for (size_t place = 0; place < size(); ++place) {
     const Link& link = links_[place];
-    if (blank[place] && !is_majority(blank)) continue;
+    if (blank()[place] && !is_majority(blank())) continue;
     if (!cluster && link.label().kind == Label::Kind::kTenure) cluster = link.label().cluster;
     if (const auto why = misfit(place, cluster.value_or(Cluster{}))) {
       return failure("disk {} ({}) {}", place, link.disk().address(), *why);
@@ -86,6 +85,21 @@ Result<> Disks::check_labels() const {
 
 DiskSet Disks::usable() const {
   return where([this](size_t d) { return links_[d].session() != 0; });
+}
+
+DiskSet Disks::trusted() const {
+  return where([this](size_t d) { return links_[d].trusted(); });
+}
+
+DiskSet Disks::settled(Time time) const {
+  const Time long_ago = time - timers().fence_with_drift();
+  return where([&](size_t d) { return links_[d].session_began() <= long_ago && !links_[d].stale(); });
+}
+
+bool Disks::is_everything(DiskSet set) const { return is_majority(set) && (set | blank()) == all(); }
+
+DiskSet Disks::blank() const {
+  return where([this](size_t d) { return links_[d].label().kind == Label::Kind::kBlank; });
 }
 
 DiskSet Disks::drain_since(Time time, DiskSet wanted) {
@@ -117,19 +131,26 @@ DiskStatus Disks::status(size_t place) const {
   const std::string address = link.disk().address();
   if (auto trouble = link.trouble()) return {address, State::kUnreachable, *trouble};
   if (link.label().kind == Label::Kind::kBlank) return {address, State::kEmpty, "not formatted"};
-  if (link.session() != 0) return {address, State::kOk, ""};
+  if (link.trusted()) return {address, State::kOk, ""};
+if (link.session() != 0 && link.stale()) {
+return {address, State::kStale, "it lost writes, and is catching up"};
+}
   if (const auto why = identified() ? misfit(place, cluster_) : std::nullopt) {
     return {address, State::kForeign, "it " + *why};
   }
-  return {address, State::kUnverified, "newly connected"};
+  return {address, State::kUnverified, "newly connected, and not yet compared with the others"};
 }
 
 std::optional<std::string> Disks::trouble() const {
   std::string faults;
   size_t working = 0;
+// While every disk answers, an audit takes only a moment.
+const bool auditing = identified() && is_everything(where([this](size_t d) {
+return links_[d].session() != 0 && !links_[d].trouble();
+}));
   for (size_t place = 0; place < size(); ++place) {
     const DiskStatus disk = status(place);
-    if (disk.state == DiskStatus::State::kOk) {
+    if (disk.state == DiskStatus::State::kOk || (auditing && disk.state == DiskStatus::State::kUnverified)) {
       ++working;
     } else {
       faults += fmt::format("; disk {} ({}): {}", place, disk.address, disk.detail);

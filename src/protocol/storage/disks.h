@@ -34,6 +34,12 @@ class Disks {
   }
   DiskSet all() const { return (1U << size()) - 1; }
   DiskSet usable() const;
+DiskSet trusted() const;
+// Those connected for a fence time before `time`, by when every live host had rewritten its
+// sectors on a majority: a loss before the connection can no longer hide one.
+DiskSet settled(Time time) const;
+// Whether nothing more could be learned than from these. A blank disk has nothing to tell.
+bool is_everything(DiskSet set) const;
   bool is_majority(DiskSet set) const { return set.count() >= majority(); }
 
   // Starts drain checks on those of `wanted` that have not drained since `time`, and returns them.
@@ -50,7 +56,8 @@ class Disks {
   Signal& changed() { return changed_; }
 
  private:
-  std::optional<Cluster> majority_cluster() const;
+  DiskSet blank() const;
+std::optional<Cluster> majority_cluster() const;
   std::optional<std::string> misfit(size_t place, const Cluster& cluster) const;
   Result<> check_labels() const;
 

@@ -39,6 +39,25 @@ void Link::expect(const Cluster& cluster) {
   update_session();
 }
 
+void Link::pass_audit() {
+  audited_ = true;
+  changed_.notify();
+}
+
+void Link::set_stale(bool stale) {
+  if (stale == stale_) return;
+  stale_ = stale;
+  // What was posted while it caught up has yet to be read.
+  audited_ = false;
+  changed_.notify();
+}
+
+void Link::ping() {
+  if (answered_after(pinged_after_)) probe_sent_ = kLongAgo;
+  pinged_after_ = requests_;
+  activity_.notify();
+}
+
 void Link::read(Range range, std::function<void(Buffer)> done) {
   const uint64_t number = begin_request(range.count, false);
   disk_.read(range.first, range.count,
@@ -134,8 +153,7 @@ Link::Request Link::end_request(uint64_t number, const std::string* error) {
   const bool large_read = !request.write && request.sectors >= kLargeRead;
   writes_ -= request.write ? 1 : 0;
   large_reads_ -= large_read ? 1 : 0;
-  if (large_read || error != nullptr || !last_error_.empty() || number <= doomed_up_to_) {
-    changed_.notify();
+  if (large_read || error != nullptr || !last_error_.empty() || number <= doomed_up_to_ || !answered_after(pinged_after_)) { changed_.notify();
   }
   if (error != nullptr) {
     last_error_ = *error;
@@ -143,6 +161,7 @@ Link::Request Link::end_request(uint64_t number, const std::string* error) {
     return request;
   }
   last_error_.clear();
+newest_answered_ = std::max(newest_answered_, number);
   last_answer_ = scheduler_.now();
   if (request.sectors < kLargeRead) {
     // A stall must not be held against the disk for long after it ends.
@@ -170,6 +189,7 @@ void Link::update_session() {
   const bool ours = label_.kind == Label::Kind::kTenure && label_.cluster == cluster_ &&
                     label_.place == place_ && disk_.size() >= cluster_->layout.sectors();
   session_ = ours ? ++sessions_ : 0;
+audited_ = false;
   session_began_ = ours ? scheduler_.now() : kNever;
   changed_.notify();
 }
@@ -205,7 +225,7 @@ Time Link::next_probe() const {
   const Time now = scheduler_.now();
   const bool draining = !drained_since(drain_wanted_);
   const bool urgent = draining || label_.kind == Label::Kind::kUnread || !last_error_.empty() ||
-                      first_overdue() <= now;
+                      !answered_after(pinged_after_) || first_overdue() <= now;
   if (!urgent) return session_ == 0 ? probe_sent_ + kProbeSilentDiskEvery : kNever;
   if (probe_sent_ == kLongAgo) return now;
   const Duration delay = this->delay();

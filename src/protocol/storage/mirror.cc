@@ -1,39 +1,85 @@
 #include "protocol/storage/mirror.h"
 
 namespace tenure {
+namespace {
+
+constexpr Duration kRetryAfter = 200ms;
+
+}  // namespace
 
 Mirror::Mirror(Disks& disks, Source source) : disks_(disks), source_(std::move(source)) {
   for (size_t place = 0; place < disks.size(); ++place) tasks_.spawn(keep_up(place));
 }
 
 Mirror::Version Mirror::touch() {
-  wanted_ = composed_ + 1;
-  touched_.notify();
-  return wanted_;
+  if (wanted_ <= composed_) disks_.changed().notify();
+  return wanted_ = composed_ + 1;
+}
+
+DiskSet Mirror::holders(Version version) const {
+  return disks_.where([&](size_t d) {
+    return copies_[d].version >= version && copies_[d].session == disks_[d].session();
+  });
 }
 
 Task<bool> Mirror::await_majority(Version version, Time deadline) {
-  const auto on_majority = [&] {
-    return disks_.is_majority(disks_.where([&](size_t d) { return holds(d, version); }));
-  };
-  co_return co_await acknowledged_.until(on_majority, deadline);
+  return disks_.changed().until([this, version] { return disks_.is_majority(holders(version)); }, deadline);
 }
 
-bool Mirror::holds(size_t place, Version version) const {
-  return copies_[place].acknowledged >= version;
+RollCall Mirror::roll_call(Version version) const {
+  RollCall::Sessions sessions;
+  for (size_t place = 0; place < kMaxDisks; ++place) sessions[place] = copies_[place].session;
+  return {disks_, holders(version), sessions};
+}
+
+Task<> Mirror::confirm(Version version, RollCall call) {
+  while (!call.majority_answered()) {
+    call = roll_call(version);
+    call.ask();
+    co_await disks_.changed().until([&] { return call.majority_answered() || holders(version) != call.holders(); },
+                                    disks_.scheduler().now() + 1s);
+  }
 }
 
 Task<> Mirror::keep_up(size_t place) {
   Link& link = disks_[place];
+  const auto due = [&] {
+    return wanted_ > 0 && !holders(wanted_)[place] && link.writable() && source_.may_write(place);
+  };
+  uint64_t checked_session = 0;
   for (;;) {
-    co_await touched_.until([&] { return !holds(place, wanted_); });
-    co_await disks_.changed().until([&] { return link.writable() && source_.may_write(place); });
+    co_await disks_.changed().until(due);
+    if (unchecked_[place] || checked_session != link.session()) {
+      const uint64_t session = link.session();
+      if (co_await check(place)) checked_session = session;
+      continue;
+    }
     if (composed_ < wanted_) extents_ = source_.compose(composed_ = wanted_);
-    const Copy copy{composed_, link.session()};
+    Copy copy{composed_, link.session(), extents_.front()};
     if (!co_await link.write(extents_)) continue;
-    copies_[place] = copy;
-    acknowledged_.notify();
+    copies_[place] = std::move(copy);
+    disks_.changed().notify();
   }
+}
+
+// Returns whether the disk answered.
+Task<bool> Mirror::check(size_t place) {
+  const Extent acknowledged = copies_[place].first;
+  if (acknowledged.data) {
+    const Buffer found = co_await disks_[place].read({acknowledged.first});
+    if (!found) {
+      co_await disks_.scheduler().sleep(kRetryAfter);
+      co_return false;
+    }
+    const SectorView sector = sector_at(*found, 0);
+    if (is_intact(sector, disks_.cluster().id, acknowledged.first) &&
+        stamp_of(sector) < stamp_of(sector_at(*acknowledged.data, 0))) {
+      copies_[place] = {};
+      source_.on_loss(place);
+    }
+  }
+  unchecked_.reset(place);
+  co_return true;
 }
 
 }  // namespace tenure

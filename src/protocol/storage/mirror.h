@@ -4,49 +4,59 @@
 #include <functional>
 #include <vector>
 
-#include "protocol/storage/disks.h"
+#include "protocol/storage/roll_call.h"
 
 namespace tenure {
 
-// Keeps sectors that only this host writes up to date on every disk.
+// Keeps the sectors that only this host writes up to date on every disk.
 //
-// Each disk gets one version at a time, so no two writes to a sector are ever in flight together.
-// A disk that falls behind skips to the newest version, and delays no other disk.
+// Each version rewrites them all, so a disk that acknowledges one lacks nothing, whatever it missed
+// or forgot. A disk gets one version at a time, so no two writes to a sector are ever in flight
+// together. A disk that falls behind skips to the newest version, and delays no other.
 class Mirror {
  public:
   using Version = uint64_t;
 
   struct Source {
-    // Encodes the sectors as they are now.
+    // Encodes the sectors as they are now. The first extent is the sector that is read back.
     std::function<std::vector<Extent>(Version)> compose;
     // Whether earlier writers of these sectors have drained from the disk.
     std::function<bool(size_t place)> may_write;
+    // The disk holds an older version than it acknowledged.
+    std::function<void(size_t place)> on_loss;
   };
 
   Mirror(Disks& disks, Source source);
 
   // Notes that the sectors changed. Returns the version that will carry the change.
   Version touch();
-  // Returns whether a majority held the version before the deadline.
+  // Has each disk's next write preceded by a read, to catch a loss that broke no connection.
+  void read_back() { unchecked_ = disks_.all(); }
+
+  // Returns whether a majority acknowledged the version before the deadline.
   Task<bool> await_majority(Version version, Time deadline = kNever);
+  RollCall roll_call(Version version) const;
+  // Returns once the version is durable: `call`, or a later roll call, has been answered.
+  Task<> confirm(Version version, RollCall call);
 
  private:
   struct Copy {
-    Version acknowledged = 0;
+    Version version = 0;
     uint64_t session = 0;
+    Extent first;
   };
 
-  bool holds(size_t place, Version version) const;
+  DiskSet holders(Version version) const;
   Task<> keep_up(size_t place);
+  Task<bool> check(size_t place);
 
   Disks& disks_;
   Source source_;
   Version wanted_ = 0;
   Version composed_ = 0;
   std::vector<Extent> extents_;
-  std::array<Copy, kMaxDisks> copies_;
-  Signal touched_{disks_.scheduler()};
-  Signal acknowledged_{disks_.scheduler()};
+  std::array<Copy, kMaxDisks> copies_;  // As last acknowledged.
+  DiskSet unchecked_;
   Tasks tasks_;
 };
 

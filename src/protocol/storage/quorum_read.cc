@@ -15,10 +15,11 @@ constexpr Duration kWaitForTheRest = 1s;
 // Asks disks for one range until enough have answered.
 class QuorumRead {
  public:
-  QuorumRead(Disks& disks, Range range, From from)
+  QuorumRead(Disks& disks, Range range, From from, DiskSet preferred)
       : disks_(disks),
         scheduler_(disks.scheduler()),
         from_(from),
+preferred_(preferred),
         needed_(from == From::kOne ? 1 : disks.majority()),
         wanted_(from == From::kAll ? disks.size() : needed_),
         shared_(std::make_shared<Shared>(Reading(disks.cluster(), range, scheduler_.now()))),
@@ -36,7 +37,8 @@ class QuorumRead {
       shared_->waiting_on = asked() < wanted_ ? &disks_.changed() : &answered_;
       co_await shared_->waiting_on->wait(next_wake(now));
     }
-    co_return std::move(*shared_->reading);
+    shared_->reading->rely_on(trusted_, settled_, disks_.is_everything(reading().answered()));
+co_return std::move(*shared_->reading);
   }
 
  private:
@@ -53,8 +55,12 @@ class QuorumRead {
   bool has_enough() const { return reading().answered().count() >= needed_; }
 
   bool satisfied() const {
-    if (from_ == From::kAll) return reading().answered() == disks_.all();
-    return has_enough() && (from_ == From::kOne || reading().proves(reading().range()));
+    if (from_ == From::kAll) return disks_.is_everything(reading().answered());
+if (from_ == From::kOne || !has_enough()) return has_enough();
+for (SectorNo sector = reading().range().first; sector < reading().range().end(); ++sector) {
+if (!disks_.is_majority(reading().intact(sector))) return false;
+}
+return true;
   }
 
   // A disk is late relative to those that have answered, so that an overload causes no hedging.
@@ -82,17 +88,25 @@ class QuorumRead {
     }
   }
 
-  // The random factor spreads the load over disks that are about as quick.
+  DiskSet eligible() const {
+if (from_ == From::kMajority) return disks_.trusted();
+if (from_ != From::kSettled) return disks_.usable();
+// Too few settled disks must not mean a wait for a fence time: the caller can try kAll next.
+const DiskSet settled = disks_.settled(reading().started());
+return disks_.is_majority(settled) ? settled : disks_.usable();
+}
+
+// The random factor spreads the load over disks that are about as quick.
   std::optional<size_t> quickest_unasked(Time now) {
     std::optional<size_t> best;
     Duration least = Duration::max();
-    const DiskSet unasked = disks_.usable() & ~reading().answered() & ~shared_->pending;
+    const DiskSet unasked = eligible() & ~reading().answered() & ~shared_->pending;
     for (size_t place = 0; place < disks_.size(); ++place) {
       const Link& link = disks_[place];
       if (!unasked[place] || now < shared_->retry_at[place]) continue;
       if (!link.has_room_for(reading().range())) continue;
       const Duration delay = link.delay() + 100us;
-      const Duration score = delay + scheduler_.random_up_to(2 * delay);
+      const Duration score = delay + scheduler_.random_up_to(2 * delay) + (preferred_[place] ? 0us : 8 * delay);
       if (score < least) std::tie(best, least) = std::pair(place, score);
     }
     return best;
@@ -100,6 +114,8 @@ class QuorumRead {
 
   void ask(size_t place) {
     shared_->pending.set(place);
+trusted_[place] = disks_[place].trusted();
+settled_[place] = disks_.settled(reading().started())[place];
     disks_[place].read(reading().range(), [shared = shared_, place, &disks = disks_](Buffer data) {
       if (!shared->reading) return;
       shared->pending.reset(place);
@@ -123,9 +139,12 @@ class QuorumRead {
   Disks& disks_;
   Scheduler& scheduler_;
   const From from_;
+const DiskSet preferred_;
   const size_t needed_;
   size_t wanted_;
   size_t answers_ = 0;
+DiskSet trusted_;
+DiskSet settled_;
   std::shared_ptr<Shared> shared_;
   Signal answered_{scheduler_};
   Time hedge_at_;
@@ -134,18 +153,10 @@ class QuorumRead {
 
 }  // namespace
 
-Task<Reading> read(Disks& disks, Range range, From from) {
-  QuorumRead read(disks, range, from);
+Task<Reading> read(Disks& disks, Range range, From from, DiskSet preferred) {
+  if (from == From::kSettled && !disks.is_majority(disks.settled(disks.scheduler().now()))) from = From::kAll;
+  QuorumRead read(disks, range, from, preferred);
   co_return co_await read.run();
-}
-
-Task<Reading> read_proved(Disks& disks, Range range) {
-  for (;;) {
-    Reading reading = co_await read(disks, range, From::kMajority);
-    if (reading.proves(range)) co_return reading;
-    disks.scheduler().reached("read: bad sectors left it unproved");
-    co_await disks.scheduler().sleep(kWaitForTheRest);
-  }
 }
 
 }  // namespace tenure

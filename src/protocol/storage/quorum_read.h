@@ -7,15 +7,13 @@ namespace tenure {
 
 enum class From {
   kOne,       // For hints. It proves nothing, unless one disk is a majority.
-  kMajority,  // The quickest disks first, and more if one is late or has a bad sector.
+  kMajority,  // The quickest trusted disks first, and more if one is late or has a bad sector.
+kSettled,   // The same with settled disks, or kAll if they are too few.
   kAll,       // Every disk that answers in good time, and at least a majority.
 };
 
 // Waits for as long as it takes: a slow answer is still an answer. Bad sectors can leave parts of
 // the range unproved.
-Task<Reading> read(Disks& disks, Range range, From from);
-
-// Reads from a majority until the whole range is proved.
-Task<Reading> read_proved(Disks& disks, Range range);
+Task<Reading> read(Disks& disks, Range range, From from, DiskSet preferred = {});
 
 }  // namespace tenure

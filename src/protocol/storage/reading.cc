@@ -6,21 +6,27 @@ Reading::Reading(const Cluster& cluster, Range range, Time started)
     : cluster_(cluster.id),
       majority_(cluster.disks / 2 + 1),
       range_(range),
-      first_area_(cluster.layout.area(0).first),
+      
       started_(started),
       intact_(range.count) {}
 
 void Reading::add(size_t place, Buffer data) {
   for (uint32_t i = 0; i < range_.count; ++i) {
-    const SectorView sector = sector_at(*data, i);
-    const SectorNo address = range_.first + i;
-    // Lease areas are too large to write at format time, so a blank block is an unused one.
-    const bool unused = address >= first_area_ && is_blank(sector);
-    intact_[i] =
-        DiskSet(intact_[i]).set(place, unused || is_intact(sector, cluster_, address)).to_ulong();
+    if (is_intact(sector_at(*data, i), cluster_, range_.first + i)) intact_[i] |= 1U << place;
   }
   copies_[place] = std::move(data);
   answered_.set(place);
+}
+
+void Reading::rely_on(DiskSet trusted, DiskSet settled, bool everything) {
+  trusted_ = trusted;
+  settled_ = settled;
+  everything_ = everything;
+}
+
+bool Reading::proves_alone(SectorNo sector) const {
+  const DiskSet good = intact(sector);
+  return (good & settled_).count() >= majority_ || (everything_ && good == answered_);
 }
 
 std::optional<SectorView> Reading::newest(SectorNo sector) const {

@@ -14,6 +14,8 @@ class Reading {
   Reading(const Cluster& cluster, Range range, Time started);
 
   void add(size_t place, Buffer data);
+// Notes how far the disks could be relied on when the reading started.
+void rely_on(DiskSet trusted, DiskSet settled, bool everything);
 
   Range range() const { return range_; }
   // No request was sent before this.
@@ -28,17 +30,23 @@ class Reading {
   // The intact copy with the highest stamp.
   std::optional<SectorView> newest(SectorNo sector) const;
 
-  // Whether it shows every write to the sector that a majority had acknowledged at its start.
-  bool proves(SectorNo sector) const { return intact(sector).count() >= majority_; }
-  bool proves(Range sectors) const;
+  // Whether the sector, taken with what the last audit saw, shows every write that was durable at
+// the start.
+bool proves(SectorNo sector) const { return (intact(sector) & trusted_).count() >= majority_; }
+bool proves(Range sectors) const;
+// Whether it shows, on its own, every write that a live host relied on at the start.
+bool proves_alone(SectorNo sector) const;
 
  private:
   ClusterId cluster_;
   size_t majority_;
   Range range_;
-  SectorNo first_area_;
+  
   Time started_;
   DiskSet answered_;
+DiskSet trusted_;
+DiskSet settled_;
+bool everything_ = false;
   std::array<Buffer, kMaxDisks> copies_;
   std::vector<uint8_t> intact_;
 };

@@ -23,7 +23,7 @@ World::World(const Setup& setup)
 }
 
 FormatOptions World::format_options() const {
-  return {.timers = setup_.timers, .hosts = setup_.hosts, .leases = setup_.leases};
+  return {.timers = setup_.timers, .hosts = setup_.hosts};
 }
 
 void World::format() {

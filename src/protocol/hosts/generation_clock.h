@@ -1,0 +1,34 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/scheduler.h"
+#include "protocol/types.h"
+
+namespace tenure {
+
+// A Lamport clock that also ticks once a microsecond. Hosts set theirs forward from each other's
+// records, so even one that has been idle can guess a generation above all that have been used.
+// A wrong guess costs a write, and never safety.
+class GenerationClock {
+ public:
+  explicit GenerationClock(Scheduler& scheduler) : scheduler_(scheduler), set_at_(scheduler.now()) {}
+
+  void observe(Generation seen, Time now) {
+    value_ = std::max(seen, value_ + std::max(now - set_at_, 0us).count());
+    set_at_ = std::max(now, set_at_);
+  }
+
+  // Above every value that it has returned or observed.
+  Generation next() {
+    observe(value_ + 1, scheduler_.now());
+    return value_;
+  }
+
+ private:
+  Scheduler& scheduler_;
+  Generation value_ = 0;
+  Time set_at_;
+};
+
+}  // namespace tenure

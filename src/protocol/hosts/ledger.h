@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "protocol/layout/entry.h"
+#include "protocol/layout/record.h"
+
+namespace tenure {
+
+// This host's own entries, placed in the sectors of its area. An entry never moves, so a reader
+// who sees each sector at a different moment cannot miss one that stays.
+class Ledger {
+ public:
+  explicit Ledger(Generation floor) : floor_(floor) {}
+
+  // Adds or changes the lease's entry. Returns false if there is no room.
+  bool put(const Entry& entry);
+  // Returns whether there was an entry. The floor takes over the generation of a held one.
+  bool drop(const std::string& lease);
+
+  size_t size() const { return slots_.size(); }
+Generation floor() const { return floor_; }
+
+  // Fills in what the record says of the area, and encodes the area.
+  void compose(Record& record, ExtentBuilder& area) const;
+
+ private:
+  struct Slot {
+    Entry entry;
+    size_t sector;
+    Filter::Positions positions;
+  };
+  struct Sector {
+    std::vector<const Slot*> slots;
+    size_t free = kEntryBytesPerSector;
+  };
+
+  std::map<std::string, Slot, std::less<>> slots_;
+  std::vector<Sector> sectors_;
+  Generation floor_;
+  uint32_t changes_ = 0;
+};
+
+}  // namespace tenure

@@ -1,0 +1,156 @@
+#include "protocol/hosts/recovery.h"
+
+#include <algorithm>
+
+namespace tenure {
+namespace {
+
+constexpr Duration kSpreadPerId = 1ms;
+constexpr Duration kPollMarksEvery = 1s;
+constexpr Duration kLongestRest = 8s;
+
+}  // namespace
+
+Recovery::Recovery(Disks& disks, Roster& roster)
+    : disks_(disks), roster_(roster), scheduler_(disks.scheduler()) {
+  tasks_.spawn(keep_auditing());
+  for (size_t place = 0; place < disks.size(); ++place) tasks_.spawn(keep_healing(place));
+}
+
+DiskSet Recovery::unaudited() const {
+  return disks_.usable() & disks_.where([this](size_t d) { return !disks_[d].audited(); });
+}
+
+// By then each host has rewritten its sectors on a majority, or has been reset and its writes have
+// had time to end. Hosts that can reach the other disks have posted what this one lacks.
+Time Recovery::blind_trust_from(size_t place) const {
+  return disks_[place].session_began() + disks_.timers().fence_with_drift() + kDrain;
+}
+
+// Every host sees a disk return at once, and they need not all read it at once.
+Duration Recovery::spread() const { return scheduler_.random_up_to(kSpreadPerId * roster_.size()); }
+
+Task<> Recovery::keep_auditing() {
+  for (;;) {
+    co_await disks_.changed().until([this] { return unaudited().any(); });
+    if (disks_.is_majority(disks_.trusted())) co_await scheduler_.sleep(spread());
+    for (Duration rest = 100ms;; rest = std::min(2 * rest, kLongestRest)) {
+      co_await audit();
+      if (unaudited().none()) break;
+      co_await await_another_chance(rest);
+    }
+  }
+}
+
+// The roster keeps the newest record that any disk shows, so once every disk has been read, nothing
+// that one of them forgot can be missed.
+Task<> Recovery::audit() {
+  const Reading reading = co_await survey_every_disk();
+  first_audit_ = std::min(first_audit_, scheduler_.now());
+  const bool complete = disks_.is_everything(reading.answered());
+  const DiskSet read = reading.answered() & disks_.usable();
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    if (!read[place] || disks_[place].audited()) continue;
+    if (complete ? reading.started() < disks_[place].session_began()
+                 : reading.started() < blind_trust_from(place)) {
+      continue;
+    }
+    scheduler_.reached(complete ? "recovery: compared every disk"
+                                : "recovery: trusted a disk blind");
+    roster_.note_audit(complete);
+    disks_[place].pass_audit();
+  }
+}
+
+Task<> Recovery::await_another_chance(Duration rest) {
+  Time deadline = kNever;
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    if (unaudited()[place]) deadline = std::min(deadline, blind_trust_from(place));
+  }
+  co_await scheduler_.sleep(std::clamp(deadline - scheduler_.now(), Duration(100ms), rest));
+  const auto answering = [this](size_t d) {
+    return disks_[d].session() != 0 && !disks_[d].trouble();
+  };
+  co_await disks_.changed().until([&] { return disks_.is_everything(disks_.where(answering)); },
+                                  deadline);
+}
+
+Task<Reading> Recovery::survey_every_disk() {
+  Reading reading = co_await roster_.read(disks_.layout().survey(), From::kAll);
+  for (HostId id = 1; id <= roster_.size(); ++id) post_what_a_majority_lacks(reading, id);
+  roster_.board().mend();
+  roster_.judge(reading);
+  co_return reading;
+}
+
+void Recovery::post_what_a_majority_lacks(const Reading& reading, HostId id) {
+  const auto on_majority = [&](SectorNo sector, Stamp stamp) {
+    return stamp.epoch == 0 || disks_.is_majority(disks_.where([&](size_t d) {
+      return reading.intact(sector)[d] && stamp_of(reading.copy(d, sector)) >= stamp;
+    }));
+  };
+  const Layout& layout = disks_.layout();
+  const Epoch epoch = roster_.newest_epoch(id);
+  const Record& record = roster_.record(id);
+  Notice notice;
+  if (!on_majority(layout.door(id, epoch), {epoch, 0})) notice.claimed = epoch;
+  if (!on_majority(layout.record(id), record.stamp)) notice.highest = record.highest;
+  if (roster_.board().learn(id, notice)) {
+    scheduler_.reached("recovery: posted what a majority lacks");
+    roster_.board().post(id, notice);
+  }
+}
+
+void Recovery::report_loss(size_t place) {
+  scheduler_.reached("recovery: a disk lost writes");
+  scheduler_.log(LogLevel::kWarning,
+                 "disk {} has lost writes, and will not vote until it has caught up", place);
+  disks_[place].restart_session();
+  tasks_.spawn(mark_stale(place));
+}
+
+// The count must pass the one that was last healed, so it is read first.
+Task<> Recovery::mark_stale(size_t place) {
+  co_await roster_.read({disks_.layout().marks()}, From::kAll);
+  Marks marks = roster_.board().marks();
+  if (!marks.stale(place)) marks.lost[place] = marks.healed[place] + 1;
+  roster_.board().post(marks);
+}
+
+Task<> Recovery::keep_healing(size_t place) {
+  const Link& link = disks_[place];
+  const Duration patience = 10 * spread();
+  for (;;) {
+    co_await disks_.changed().until([&] { return link.stale(); });
+    co_await scheduler_.sleep(kPollMarksEvery);
+    co_await roster_.read({disks_.layout().marks()}, From::kOne);
+    roster_.board().mend();
+    if (!link.stale() || link.session() == 0 ||
+        scheduler_.now() < blind_trust_from(place) + patience)
+      continue;
+    if (!co_await has_caught_up(place)) continue;
+    scheduler_.reached("recovery: a stale disk caught up");
+    scheduler_.log(LogLevel::kInfo, "disk {} has caught up", place);
+    Marks marks = roster_.board().marks();
+    marks.healed[place] = marks.lost[place];
+    roster_.board().post(marks);
+  }
+}
+
+// Each write that the disk forgot is also on one of any majority of the sound disks.
+Task<bool> Recovery::has_caught_up(size_t place) {
+  const uint64_t session = disks_[place].session();
+  const auto is_enough = [this](DiskSet disks) {
+    const DiskSet sound = disks_.where([this](size_t d) { return !disks_[d].stale(); });
+    return disks_.is_majority(disks & sound) || disks_.is_everything(disks);
+  };
+  if (!is_enough(disks_.usable() & disks_.where([this](size_t d) { return !disks_[d].trouble(); })))
+    co_return false;
+  if (!is_enough((co_await survey_every_disk()).answered())) co_return false;
+  co_await scheduler_.sleep(100ms + 4 * disks_[place].delay());
+  const Reading board = co_await roster_.read(disks_.layout().board(), From::kAll);
+  co_return board.answered()[place] && !roster_.board().lacking(place) &&
+      disks_[place].session() == session;
+}
+
+}  // namespace tenure

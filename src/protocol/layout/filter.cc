@@ -1,0 +1,33 @@
+#include "protocol/layout/filter.h"
+
+#include <xxhash.h>
+
+namespace tenure {
+
+LeaseKey LeaseKey::of(std::string_view lease) {
+  const XXH128_hash_t hash = XXH3_128bits(lease.data(), lease.size());
+  return {hash.low64, hash.high64};
+}
+
+Filter::Positions Filter::positions(const LeaseKey& key, EntryState state) {
+  const auto salt = static_cast<uint64_t>(state);
+  const std::array halves{scramble(key.low + salt), scramble(key.high + salt)};
+  Positions positions;
+  for (size_t i = 0; i < positions.size(); ++i) {
+    const uint64_t bits = (halves[i / 4] >> (16 * (i % 4))) & 0xffff;
+    positions[i] = (bits * kBits) >> 16;
+  }
+  return positions;
+}
+
+Filter Filter::full() {
+  Filter filter;
+  filter.words.fill(~uint64_t{0});
+  return filter;
+}
+
+void Filter::add(const Positions& positions) {
+  for (const uint16_t bit : positions) words[bit / 64] |= uint64_t{1} << (bit % 64);
+}
+
+}  // namespace tenure

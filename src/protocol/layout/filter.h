@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace tenure {
+
+// What a host has to do with a lease.
+enum class EntryState : uint8_t { kClaiming = 1, kHeld = 2, kWaiting = 3 };
+
+// A hash of a lease's name. Names that share one only cost each other an extra read.
+struct LeaseKey {
+  uint64_t low = 0;
+  uint64_t high = 0;
+
+  static LeaseKey of(std::string_view lease);
+};
+
+// A Bloom filter over a host's entries, each hashed together with its state.
+struct Filter {
+  static constexpr size_t kWords = 49;
+  static constexpr size_t kBits = 64 * kWords;
+  using Positions = std::array<uint16_t, 8>;
+
+  static Positions positions(const LeaseKey& key, EntryState state);
+  static Filter full();
+
+  void add(const Positions& positions);
+  bool empty() const { return words == decltype(words){}; }
+
+  std::array<uint64_t, kWords> words{};
+};
+
+// Spreads the bits of a number over the whole result.
+constexpr uint64_t scramble(uint64_t x) {
+  x = (x ^ (x >> 30)) * 0xbf58476d1ce4e5b9;
+  x = (x ^ (x >> 27)) * 0x94d049bb133111eb;
+  return x ^ (x >> 31);
+}
+
+}  // namespace tenure

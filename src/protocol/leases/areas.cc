@@ -1,0 +1,118 @@
+#include "protocol/leases/areas.h"
+
+#include <algorithm>
+
+namespace tenure {
+namespace {
+
+constexpr size_t kMostCachedSectors = 2048;
+constexpr Duration kRetryBadSectorAfter = 500ms;
+
+Area decode_area(Reading reading, Stamp record) {
+  Area area{.as_of = record, .complete = true};
+  for (SectorNo sector = reading.range().first; sector < reading.range().end(); ++sector) {
+    const std::optional<SectorView> copy = reading.newest(sector);
+    const Stamp stamp = copy ? stamp_of(*copy) : Stamp{};
+    // Every write covers the whole area, so one copy that is as new as the record is enough.
+    if (stamp < record) area.up_to_date = false;
+    if (stamp < record && !reading.proves_alone(sector)) area.complete = false;
+    if (stamp.epoch > record.epoch) area.complete = false;
+    if (stamp.epoch == record.epoch)
+      area.floor = std::max(area.floor, decode_entries(*copy, area.entries));
+  }
+  area.source = std::move(reading);
+  return area;
+}
+
+// A bad record is unknown, but the doors can show that nobody has the ID. Its verdict then says
+// how much the record may be hiding.
+Task<bool> is_harmless(Disks& disks, Roster& roster, HostId id) {
+  const Range doors = disks.layout().doors(id);
+  const Reading reading = co_await roster.read(doors, From::kMajority);
+  if (!reading.proves(doors) || !roster.retired(id, roster.newest_epoch(id))) co_return false;
+  disks.scheduler().reached("areas: went on past a bad record");
+  roster.note_bad_record();
+  co_return true;
+}
+
+}  // namespace
+
+const Entry* Area::find(std::string_view lease) const {
+  const auto found = std::ranges::find(entries, lease, &Entry::lease);
+  return found != entries.end() ? &*found : nullptr;
+}
+
+Areas::Host::Host(Areas& areas, HostId id)
+    : reads(areas.disks_.scheduler(), [&areas, id] { return areas.fetch(id); }),
+      refreshes(areas.disks_.scheduler(), [&areas, id] { return areas.fetch_record(id); }) {}
+
+bool Areas::at_hand(HostId id) const {
+  const auto found = hosts_.find(id);
+  return found != hosts_.end() && found->second.cached &&
+         found->second.cached->as_of == roster_.record(id).stamp;
+}
+
+Task<std::shared_ptr<const Area>> Areas::read(HostId id) {
+  if (at_hand(id)) co_return host(id).cached;
+  co_return co_await host(id).reads.next();
+}
+
+void Areas::prefetch(HostId id) {
+  if (!at_hand(id) && !host(id).reads.busy()) host(id).reads.start();
+}
+
+Task<Time> Areas::refresh(HostId id) { return host(id).refreshes.next(); }
+
+Task<std::shared_ptr<const Area>> Areas::fetch(HostId id) {
+  if (at_hand(id)) co_return host(id).cached;
+  const Stamp stamp = roster_.record(id).stamp;
+  const Range range{disks_.layout().area(id), roster_.record(id).area_sectors};
+  Area area{.as_of = stamp, .complete = true};
+  if (range.count > 0) area = decode_area(co_await tenure::read(disks_, range, From::kOne), stamp);
+  if (!area.up_to_date) {
+    disks_.scheduler().reached("areas: one disk's copy was behind");
+    area = decode_area(co_await tenure::read(disks_, range, From::kMajority), stamp);
+  }
+  if (!area.complete)
+    area = decode_area(co_await tenure::read(disks_, range, From::kSettled), stamp);
+  auto shared = std::make_shared<const Area>(std::move(area));
+  if (shared->complete && shared->up_to_date) remember(id, shared);
+  co_return shared;
+}
+
+Task<Time> Areas::fetch_record(HostId id) {
+  const Layout& layout = disks_.layout();
+  if (roster_.in_use(id)) co_await roster_.read({layout.notice_page(id)}, From::kMajority);
+  co_return co_await prove_records(disks_, roster_, {layout.record(id)});
+}
+
+void Areas::remember(HostId id, std::shared_ptr<const Area> area) {
+  const size_t sectors = roster_.record(id).area_sectors + 1;
+  while (cached_sectors_ + sectors > kMostCachedSectors) {
+    host(cache_order_.front().first).cached.reset();
+    cached_sectors_ -= cache_order_.front().second;
+    cache_order_.pop_front();
+  }
+  host(id).cached = std::move(area);
+  cache_order_.emplace_back(id, sectors);
+  cached_sectors_ += sectors;
+}
+
+Task<Time> prove_records(Disks& disks, Roster& roster, Range range, DiskSet preferred) {
+  const SectorNo first = disks.layout().record(1);
+  for (;;) {
+    const Marks marks = roster.board().marks();
+    const Reading reading = co_await roster.read(range, From::kMajority, preferred);
+    // A disk that this very reading shows to be stale had no right to vote in it.
+    if (roster.board().marks().lost != marks.lost) continue;
+    bool proved = true;
+    for (SectorNo sector = std::max(first, range.first); proved && sector < range.end(); ++sector) {
+      if (!reading.proves(sector)) proved = co_await is_harmless(disks, roster, sector - first + 1);
+    }
+    if (proved) co_return reading.started();
+    disks.scheduler().reached("areas: waited for a bad record to be rewritten");
+    co_await disks.scheduler().sleep(kRetryBadSectorAfter);
+  }
+}
+
+}  // namespace tenure

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "base/batcher.h"
+#include "protocol/hosts/roster.h"
+#include "protocol/layout/entry.h"
+
+namespace tenure {
+
+// Another host's entries, as read from its area.
+struct Area {
+  Stamp as_of;             // The record that it was read for.
+  bool complete = false;   // No entry that the record covers and a live host relies on is missing.
+  bool up_to_date = true;  // No sector is older than the record.
+  Generation floor = 0;
+  std::vector<Entry> entries;
+  std::optional<Reading> source;  // The entries' names point into it.
+
+  const Entry* find(std::string_view lease) const;
+};
+
+// Reads other hosts' records and areas. One read serves every lease that needs it.
+class Areas {
+ public:
+  Areas(Disks& disks, Roster& roster) : disks_(disks), roster_(roster) {}
+
+  // The area, for the record that the roster holds now or a newer one.
+  Task<std::shared_ptr<const Area>> read(HostId id);
+  // Starts on that, so that several can be under way together.
+  void prefetch(HostId id);
+  bool at_hand(HostId id) const;
+
+  // Reads the ID's notice, and then proves its record. Returns when it began on the record.
+  Task<Time> refresh(HostId id);
+
+ private:
+  struct Host {
+    Host(Areas& areas, HostId id);
+
+    Batcher<std::shared_ptr<const Area>> reads;
+    Batcher<Time> refreshes;
+    std::shared_ptr<const Area> cached;
+  };
+
+  Host& host(HostId id) { return hosts_.try_emplace(id, *this, id).first->second; }
+  Task<std::shared_ptr<const Area>> fetch(HostId id);
+  Task<Time> fetch_record(HostId id);
+  void remember(HostId id, std::shared_ptr<const Area> area);
+
+  Disks& disks_;
+  Roster& roster_;
+  std::map<HostId, Host> hosts_;
+  std::deque<std::pair<HostId, size_t>> cache_order_;
+  size_t cached_sectors_ = 0;
+};
+
+// Reads `range` of the table from a majority, until each record in it is proved or known not to
+// matter. Returns when the reading that did so started.
+Task<Time> prove_records(Disks& disks, Roster& roster, Range range, DiskSet preferred = {});
+
+}  // namespace tenure

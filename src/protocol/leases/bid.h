@@ -1,0 +1,60 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/api.h"
+#include "protocol/layout/entry.h"
+
+namespace tenure {
+
+// How one attempt at a lease ended.
+struct Outcome {
+  enum class Kind {
+    kWon,
+    kHeld,       // By `host`, which is not known to be dead.
+    kContended,  // `host` is claiming it too.
+    kQueued,     // `host` has waited longer.
+    kUndrained,  // `host` (ID 0 if unknown) is dead, but its writes may still land on `undrained`.
+    kFull,
+  };
+
+  Kind kind = Kind::kContended;
+  Holder host;            // For kWon, this host.
+  Stamp seen;             // The record of `host` that showed it.
+  Generation ticket = 0;  // Of its entry, or 0 if the entry could not be read.
+  DiskSet undrained;
+};
+
+// One request's pursuit of a lease, from its first attempt until it is closed.
+struct Bid {
+  enum class Stage { kIdle, kQueued, kClaiming, kWon };
+
+  Bid(const std::string& lease, DiskSet image_disks, bool waits, Generation ticket)
+      : lease(lease),
+        key(LeaseKey::of(lease)),
+        image_disks(image_disks),
+        waits(waits),
+        ticket(ticket) {}
+
+  Entry entry(EntryState state) const {
+    return {lease, state, state == EntryState::kWaiting ? 0 : generation, ticket};
+  }
+  Filter::Positions as(EntryState state) const { return Filter::positions(key, state); }
+  // Settles collisions and spreads takeovers: the lower goes first.
+  uint64_t priority(HostId id) const { return scramble(key.low + id); }
+
+  const std::string& lease;
+  const LeaseKey key;
+  const DiskSet image_disks;
+  const bool waits;
+  const Generation ticket;
+
+  Stage stage = Stage::kIdle;
+  Generation generation = 0;
+  std::vector<HostId> suspects;  // May have claimed or held it when our claim became durable.
+  std::vector<HostId> dead;      // May have been writing to its image.
+  Generation must_exceed = 0;
+};
+
+}  // namespace tenure

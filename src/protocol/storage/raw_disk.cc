@@ -1,0 +1,65 @@
+#include "protocol/storage/raw_disk.h"
+
+#include <algorithm>
+
+#include "protocol/storage/drain_check.h"
+
+namespace tenure {
+namespace {
+
+constexpr Duration kConnectPatience = 2500ms;
+constexpr Duration kPatience = 10s;
+// File systems and volume managers all leave a signature within the first MiB.
+constexpr SectorNo kSignatureSectors = 2048;
+
+}  // namespace
+
+Task<Result<>> RawDisk::connect() {
+  const Time deadline = scheduler_.now() + kConnectPatience;
+  while (disk_.connection() == 0 && scheduler_.now() < deadline) co_await scheduler_.sleep(5ms);
+  connection_ = disk_.connection();
+  if (connection_ == 0) co_return fault("cannot be reached: {}", disk_.connection_error());
+  if (disk_.size() < Layout::kHeaders.count) co_return fault("is too small");
+  co_return {};
+}
+
+Result<> RawDisk::check_size(const Layout& layout) const {
+  if (disk_.size() >= layout.sectors()) return {};
+  return fault("has {} bytes, and needs {}", disk_.size() * kSectorBytes, layout.sectors() * kSectorBytes);
+}
+
+template <typename T, typename Send>
+Task<Result<T>> RawDisk::request(Send send) {
+  if (disk_.connection() != connection_) co_return fault("broke its connection");
+  const auto answer = std::make_shared<Answer<Result<T>>>(scheduler_);
+  send([answer](Result<T> result) { answer->set(std::move(result)); });
+  auto result = co_await with_deadline(scheduler_, scheduler_.now() + kPatience, answer->get());
+  if (result && *result) co_return std::move(*result);
+  disk_.abort();
+  co_return result ? fault("failed: {}", result->error()) : fault("does not answer");
+}
+
+Task<Result<Buffer>> RawDisk::read(Range range) {
+  return request<Buffer>([this, range](auto done) { disk_.read(range.first, range.count, done); });
+}
+
+Task<Result<Buffer>> RawDisk::read_start(const Layout& layout) {
+  return read(Range::between(0, std::min(disk_.size(), std::max(kSignatureSectors, layout.table().end()))));
+}
+
+Task<Result<>> RawDisk::write(Extent extent) {
+  return request<void>([this, extent](auto done) { disk_.write(extent.first, extent.data, done); });
+}
+
+Task<Result<>> RawDisk::drain() {
+  const Time began = scheduler_.now();
+  for (DrainCheck check; !check.drained_since(began); co_await scheduler_.sleep(50ms)) {
+    const Time sent = scheduler_.now();
+    if (sent > began + kPatience) co_return fault("is too slow to pass a drain check");
+    if (auto probe = co_await read(Layout::kHeaders); !probe) co_return tl::make_unexpected(probe.error());
+    check.answered(sent, scheduler_.now());
+  }
+  co_return {};
+}
+
+}  // namespace tenure

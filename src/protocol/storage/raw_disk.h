@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+
+#include "base/scheduler.h"
+#include "protocol/layout/header.h"
+
+namespace tenure {
+
+// A disk that is not yet the cluster's, used one request at a time. Nothing is retried, and every
+// failure is a sentence that names the disk.
+class RawDisk {
+ public:
+  RawDisk(Scheduler& scheduler, Disk& disk, size_t place) : scheduler_(scheduler), disk_(disk), place_(place) {}
+
+  // Requests fail once this connection is gone.
+  Task<Result<>> connect();
+  Result<> check_size(const Layout& layout) const;
+
+  Task<Result<Buffer>> read(Range range);
+  // Reads all that a format would overwrite, and any other user's signature.
+  Task<Result<Buffer>> read_start(const Layout& layout);
+  Task<Result<>> write(Extent extent);
+  Task<Result<>> drain();
+
+  template <typename... Args>
+  tl::unexpected<std::string> fault(fmt::format_string<Args...> format, Args&&... args) const {
+    return failure("disk {} ({}) {}", place_, disk_.address(), fmt::format(format, std::forward<Args>(args)...));
+  }
+
+ private:
+  template <typename T, typename Send>
+  Task<Result<T>> request(Send send);
+
+  Scheduler& scheduler_;
+  Disk& disk_;
+  size_t place_;
+  uint64_t connection_ = 0;
+};
+
+}  // namespace tenure

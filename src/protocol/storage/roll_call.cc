@@ -1,0 +1,31 @@
+#include "protocol/storage/roll_call.h"
+
+namespace tenure {
+
+RollCall::RollCall(Disks& disks, DiskSet holders, const Sessions& sessions)
+    : disks_(&disks), holders_(holders), sessions_(sessions) {
+  for (size_t place = 0; place < disks.size(); ++place) sent_before_[place] = disks[place].requests_sent();
+}
+
+DiskSet RollCall::answered() const {
+  return holders_ & disks_->where([this](size_t d) {
+    const Link& link = (*disks_)[d];
+    return link.session() == sessions_[d] && link.answered_after(sent_before_[d]);
+  });
+}
+
+bool RollCall::majority_answered() const { return disks_->is_majority(answered()); }
+
+void RollCall::ask() const {
+  const DiskSet silent = holders_ & ~answered();
+  for (size_t place = 0; place < disks_->size(); ++place) {
+    if (silent[place]) (*disks_)[place].ping();
+  }
+}
+
+Task<bool> RollCall::hear_majority(Time deadline) const {
+  ask();
+  co_return co_await disks_->changed().until([this] { return majority_answered(); }, deadline);
+}
+
+}  // namespace tenure
