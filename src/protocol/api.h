@@ -19,6 +19,9 @@ struct AcquireRequest {
   // The disks that the holder writes to. A takeover returns only once they have drained the old
   // holder's writes. Empty for an election; unset means every disk.
   std::optional<DiskSet> image_disks;
+  // For a handover: takes the lease only from the live host that offers this generation of it.
+  // That may be this host, taking it back. The request waits while that generation is still held.
+  Generation presents = 0;
 };
 
 struct Holder {
@@ -34,6 +37,7 @@ struct AcquireResult {
     kBusy,         // Held, and the request did not wait.
     kTimeout,      // Still held when the wait ended.
     kUnavailable,  // Too few disks, a disk that has not drained, or this host has no ID.
+    kOutdated,     // The generation presented is neither held nor on offer: the lease has moved on.
     kRefused,      // A bad name or disk number, or a limit.
   };
 
@@ -80,6 +84,7 @@ struct HostStatus {
 struct LeaseStatus {
   std::string lease;
   std::optional<Holder> holder;  // Unset if free.
+  bool offered = false;
 };
 
 struct ClusterStatus {

@@ -51,8 +51,8 @@ class Node::Impl {
   }
 
   void repair_disk(size_t disk, std::function<void(Result<>)> done) {
-errands_.spawn(repair(disk, std::move(done)));
-}
+    errands_.spawn(repair(disk, std::move(done)));
+  }
 
  private:
   Task<> live_out() {
@@ -82,8 +82,8 @@ errands_.spawn(repair(disk, std::move(done)));
     if (auto identified = co_await disks_.identify(); !identified) co_return identified;
     roster_.emplace(disks_);
     areas_.emplace(disks_, *roster_);
-recovery_.emplace(disks_, *roster_);
-joiner_.emplace(disks_, *roster_, watchdog_, *recovery_, config_.host_name, config_.host_id);
+    recovery_.emplace(disks_, *roster_);
+    joiner_.emplace(disks_, *roster_, watchdog_, *recovery_, config_.host_name, config_.host_id);
     auto member = co_await joiner_->join();
     if (!member) co_return tl::make_unexpected(member.error());
     member_ = std::move(*member);
@@ -132,24 +132,28 @@ joiner_.emplace(disks_, *roster_, watchdog_, *recovery_, config_.host_name, conf
 
   Task<bool> read_status(const std::vector<std::string>& leases, ClusterStatus& status) {
     const From from = disks_.is_majority(disks_.trusted()) ? From::kMajority : From::kAll;
-co_await roster_->read(disks_.layout().table(), from);
-status.hosts = roster_->hosts();
-status.leases = co_await look_up_holders(*roster_, *areas_, leases);
-co_return true;
-}
+    co_await roster_->read(disks_.layout().table(), from);
+    status.hosts = roster_->hosts();
+    status.leases = co_await look_up_holders(*roster_, *areas_, leases);
+    co_return true;
+  }
 
-Task<> repair(size_t disk, std::function<void(Result<>)> done) {
-co_await scheduler_.yield();
-if (disk >= disks_.size()) co_return done(failure("there is no disk {}: this cluster's run from 0 to {}", disk, disks_.size() - 1));
-const std::string lease(kRepairLease);
-Answer<AcquireResult> answer(scheduler_);
-leases_.acquire({lease, kRepairPatience, DiskSet()}, [&](AcquireResult r) { answer.set(std::move(r)); });
-const AcquireResult turn = co_await answer.get();
-if (turn.outcome != AcquireResult::Outcome::kGranted) co_return done(failure("the repair cannot start: {}", turn.reason));
-Result<> result = co_await adopt_blank_disk(disks_, *roster_, disk);
-leases_.release(lease, ImageWrites::kEnded, [] {});
-done(std::move(result));
-}
+  Task<> repair(size_t disk, std::function<void(Result<>)> done) {
+    co_await scheduler_.yield();
+    if (disk >= disks_.size())
+      co_return done(
+          failure("there is no disk {}: this cluster's run from 0 to {}", disk, disks_.size() - 1));
+    const std::string lease(kRepairLease);
+    Answer<AcquireResult> answer(scheduler_);
+    leases_.acquire({lease, kRepairPatience, DiskSet()},
+                    [&](AcquireResult r) { answer.set(std::move(r)); });
+    const AcquireResult turn = co_await answer.get();
+    if (turn.outcome != AcquireResult::Outcome::kGranted)
+      co_return done(failure("the repair cannot start: {}", turn.reason));
+    Result<> result = co_await adopt_blank_disk(disks_, *roster_, disk);
+    leases_.release(lease, ImageWrites::kEnded, [] {});
+    done(std::move(result));
+  }
 
   Scheduler& scheduler_;
   Watchdog& watchdog_;
@@ -161,11 +165,11 @@ done(std::move(result));
   Disks disks_;
   std::optional<Roster> roster_;
   std::optional<Areas> areas_;
-std::optional<Recovery> recovery_;
-std::optional<Joiner> joiner_;
+  std::optional<Recovery> recovery_;
+  std::optional<Joiner> joiner_;
   std::unique_ptr<Membership> member_;
   std::optional<Lookout> lookout_;
-  
+
   Leases leases_{disks_, [this] { return obstacle(); }};
   Tasks life_;
   Tasks errands_;
@@ -186,6 +190,10 @@ void Node::cancel(RequestId request) { impl_->leases().cancel(request); }
 
 Result<> Node::release(const std::string& lease, ImageWrites writes, std::function<void()> done) {
   return impl_->leases().release(lease, writes, std::move(done));
+}
+
+Result<> Node::offer(const std::string& lease, std::function<void()> done) {
+  return impl_->leases().offer(lease, std::move(done));
 }
 
 bool Node::live() const { return expiry() != kLongAgo; }

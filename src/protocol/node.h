@@ -49,6 +49,11 @@ class Node {
   // `done` runs once other hosts can take the lease. That may be never, if the disks stay away.
   Result<> release(const std::string& lease, ImageWrites writes, std::function<void()> done);
 
+  // Keeps a held lease for whoever presents its generation. The holder's writes must have ended.
+  // `done` runs once other hosts can see the offer. The offer is still this host's to release, even
+  // after it has been taken, unless this host takes it back.
+  Result<> offer(const std::string& lease, std::function<void()> done);
+
   // Whether this host has an ID that has not expired, by the clock as it reads now.
   bool live() const;
   // The local expiry as it stands, or kLongAgo if the host is not live.

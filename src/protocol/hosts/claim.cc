@@ -28,7 +28,7 @@ class Claim {
     co_await progress_.until([this] { return (won_ | lost_) == disks_.all(); },
                              std::min(deadline, now + (now - began) + 10ms));
     // A win on a disk that then forgot must not combine with a later win on another.
-co_return won() && co_await RollCall(disks_, won_, sessions_).hear_majority(deadline);
+    co_return won() && co_await RollCall(disks_, won_, sessions_).hear_majority(deadline);
   }
 
  private:
@@ -37,6 +37,9 @@ co_return won() && co_await RollCall(disks_, won_, sessions_).hear_majority(dead
   Task<> contend() {
     // Having seen the next door open while armed, we are reset before the one after it is used.
     const Range doors = disks_.layout().doors(id_);
+    // A disk that forgets after this look may have reopened a door, so only these sessions count.
+    for (size_t place = 0; place < disks_.size(); ++place)
+      sessions_[place] = disks_[place].session();
     const Reading reading = co_await roster_.read(doors, From::kMajority);
     const Epoch tolerated = half_closed_ ? door_.epoch : door_.epoch - 1;
     if (!reading.proves(doors) || roster_.newest_epoch(id_) > tolerated) {
@@ -49,7 +52,7 @@ co_return won() && co_await RollCall(disks_, won_, sessions_).hear_majority(dead
   }
 
   Task<> contend_on(size_t place) {
-    const bool drained = roster_.drained(id_)[place];
+    const bool drained = roster_.drained(id_)[place] && disks_[place].session() == sessions_[place];
     // Nobody may win a half-closed epoch. Closing it everywhere lets it be retired.
     if (drained && half_closed_) {
       scheduler_.reached("claim: closed a half-closed door");
@@ -57,7 +60,7 @@ co_return won() && co_await RollCall(disks_, won_, sessions_).hear_majority(dead
     }
     const bool won = drained && !half_closed_ && co_await split(disks_[place]);
     (won ? won_ : lost_).set(place);
-sessions_[place] = disks_[place].session();
+
     progress_.notify();
   }
 
@@ -92,7 +95,7 @@ sessions_[place] = disks_[place].session();
   const Stamp nonce_;
   DiskSet won_;
   DiskSet lost_;
-RollCall::Sessions sessions_{};
+  RollCall::Sessions sessions_{};
   Signal progress_{scheduler_};
   Tasks tasks_;
 };

@@ -12,12 +12,15 @@ namespace tenure {
 // A wrong guess costs a write, and never safety.
 class GenerationClock {
  public:
-  explicit GenerationClock(Scheduler& scheduler) : scheduler_(scheduler), set_at_(scheduler.now()) {}
+  explicit GenerationClock(Scheduler& scheduler)
+      : scheduler_(scheduler), set_at_(scheduler.now()) {}
 
   void observe(Generation seen, Time now) {
     value_ = std::max(seen, value_ + std::max(now - set_at_, 0us).count());
     set_at_ = std::max(now, set_at_);
   }
+
+  Generation at(Time time) const { return value_ + (time - set_at_).count(); }
 
   // Above every value that it has returned or observed.
   Generation next() {

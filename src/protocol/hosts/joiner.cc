@@ -89,6 +89,29 @@ Task<bool> Joiner::read_predecessor(HostId id) {
   co_return true;
 }
 
+// An offer that the predecessor took may still be open, and must not be taken again. Each such
+// entry stays in its sector, so that it survives a first write that is torn.
+Task<bool> Joiner::inherit_taken_offers(Membership& member) {
+  const Record& record = roster_.record(member.id());
+  if (!record.has_taken || record.area_sectors == 0) co_return true;
+  const Range area{disks_.layout().area(member.id()), record.area_sectors};
+  const Reading reading = co_await read(disks_, area, From::kAll);
+  for (uint32_t i = 0; i < area.count; ++i) {
+    std::vector<Entry> entries;
+    const auto sector = reading.newest(area.first + i);
+    if (reading.at_least(area.first + i, record.stamp).none() &&
+        !reading.is_exhaustive(area.first + i))
+      co_return false;
+    if (sector) decode_entries(*sector, entries);
+    for (const Entry& entry : entries) {
+      if (entry.taken == 0) continue;
+      scheduler_.reached("join: inherited a taken offer");
+      member.write({entry.lease, EntryState::kSpent, 0, 0, entry.taken}, i);
+    }
+  }
+  co_return true;
+}
+
 Task<> Joiner::wait_for_an_id() {
   while (!pick()) {
     // After a power loss nobody else is watching, so a joiner gives verdicts of its own.
@@ -126,7 +149,8 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::try_for(HostId id) {
       co_await with_deadline(scheduler_, give_up, read_predecessor(id))) {
     auto member = std::make_unique<Membership>(disks_, roster_, watchdog_, recovery_, id, epoch,
                                                host_name_, start);
-    if (co_await member->establish(give_up)) {
+    if (co_await with_deadline(scheduler_, give_up, inherit_taken_offers(*member)) == true &&
+        co_await member->establish(give_up)) {
       armed_ = false;
       co_return member;
     }

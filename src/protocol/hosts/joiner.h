@@ -11,8 +11,8 @@ namespace tenure {
 // Finds a host ID that can be claimed, and claims it. It waits unarmed while there is none.
 class Joiner {
  public:
-  Joiner(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery, std::string host_name,
-         std::optional<HostId> wanted_id);
+  Joiner(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery,
+         std::string host_name, std::optional<HostId> wanted_id);
 
   // Fails only if the watchdog cannot be armed or the wanted ID does not exist.
   Task<Result<std::unique_ptr<Membership>>> join();
@@ -26,7 +26,8 @@ class Joiner {
   bool claimable(HostId id, bool half_closed) const;
   std::optional<HostId> pick() const;
   Task<> survey();
-Task<bool> read_predecessor(HostId id);
+  Task<bool> read_predecessor(HostId id);
+  Task<bool> inherit_taken_offers(Membership& member);
   Task<> wait_for_an_id();
   Task<Result<std::unique_ptr<Membership>>> try_for(HostId id);
 
@@ -34,7 +35,7 @@ Task<bool> read_predecessor(HostId id);
   Roster& roster_;
   Watchdog& watchdog_;
   Recovery& recovery_;
-Scheduler& scheduler_;
+  Scheduler& scheduler_;
   const std::string host_name_;
   const std::optional<HostId> wanted_id_;
   std::vector<HostId> candidates_;

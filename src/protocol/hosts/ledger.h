@@ -15,13 +15,17 @@ class Ledger {
  public:
   explicit Ledger(Generation floor) : floor_(floor) {}
 
-  // Adds or changes the lease's entry. Returns false if there is no room.
-  bool put(const Entry& entry);
-  // Returns whether there was an entry. The floor takes over the generation of a held one.
-  bool drop(const std::string& lease);
+  // Adds or changes the lease's entry, in `sector` or after it. Returns false if there is no room.
+  bool put(const Entry& entry, size_t sector = 0);
+  // Returns whether there was an entry.
+  bool drop(std::string_view lease);
+
+  const Entry* find(std::string_view lease) const;
+  std::vector<Entry> entries() const;
 
   size_t size() const { return slots_.size(); }
-Generation floor() const { return floor_; }
+  // It takes over the generation of each entry that stops being held.
+  Generation floor() const { return floor_; }
 
   // Fills in what the record says of the area, and encodes the area.
   void compose(Record& record, ExtentBuilder& area) const;
@@ -30,7 +34,7 @@ Generation floor() const { return floor_; }
   struct Slot {
     Entry entry;
     size_t sector;
-    Filter::Positions positions;
+    LeaseKey key;
   };
   struct Sector {
     std::vector<const Slot*> slots;

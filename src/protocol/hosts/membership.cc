@@ -7,23 +7,34 @@ constexpr Duration kSignOffPatience = 2s;
 
 }  // namespace
 
-Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery, HostId id, Epoch epoch,
-                       std::string host_name, Time armed)
+Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery,
+                       HostId id, Epoch epoch, std::string host_name, Time armed)
     : disks_(disks),
       roster_(roster),
       watchdog_(watchdog),
       scheduler_(disks.scheduler()),
       id_(id),
-      record_{.stamp = {epoch, 0}, .host_name = std::move(host_name)},
+      record_{
+          .stamp = {epoch, 0}, .renewed = roster.clock().next(), .host_name = std::move(host_name)},
       inherited_(roster.hidden(id) ? Filter::full() : roster.record(id).filter),
-ledger_(std::max(roster.floor(), roster.record(id).highest)),
-date_(armed),
+      ledger_(std::max(roster.floor(), roster.record(id).highest)),
+      date_(armed),
       mirror_(disks, {[this](Mirror::Version version) { return compose(version); },
                       [this](size_t place) { return may_write(place); },
-[&recovery](size_t place) { recovery.report_loss(place); }}) {}
+                      [&recovery](size_t place) { recovery.report_loss(place); }}) {}
 
 bool Membership::may_write(size_t place) const {
   return !signed_off_ && live() && roster_.drained(id_)[place];
+}
+
+bool Membership::write(const Entry& entry, size_t sector) {
+  if (!ledger_.put(entry, sector)) return false;
+  mirror_.touch();
+  return true;
+}
+
+void Membership::erase(std::string_view lease) {
+  if (ledger_.drop(lease)) mirror_.touch();
 }
 
 Task<bool> Membership::establish(Time deadline) {
@@ -39,7 +50,8 @@ Task<> Membership::keep_renewing() {
     co_await scheduler_.sleep_until(due);
     const Time sent = scheduler_.now();
     ++record_.renewal;
-mirror_.read_back();
+    record_.renewed = roster_.clock().next();
+    mirror_.read_back();
     // An answer that comes after the expiry revives nothing.
     if (!co_await mirror_.await_majority(mirror_.touch(), expiry()) || !live()) break;
     date_ = sent;
@@ -57,17 +69,17 @@ Task<> Membership::sign_off() {
 
 std::vector<Extent> Membership::compose(Mirror::Version version) {
   // The duty to drain for a predecessor passes on with its filter, until every disk has done so.
-if (roster_.drained(id_) == disks_.all()) inherited_ = {};
-record_.stamp.version = version;
-record_.inherited = !inherited_.empty();
-record_.filter = inherited_;
-record_.highest = roster_.clock().next();
-ExtentBuilder record(disks_.cluster().id, disks_.layout().record(id_));
-ExtentBuilder area(disks_.cluster().id, disks_.layout().area(id_));
-ledger_.compose(record_, area);
-encode_record(record_, record);
-if (record_.area_sectors == 0) return {record.finish()};
-return {record.finish(), area.finish()};
+  if (roster_.drained(id_) == disks_.all()) inherited_ = {};
+  record_.stamp.version = version;
+  record_.inherited = !inherited_.empty();
+  record_.filter = inherited_;
+  record_.highest = roster_.clock().next();
+  ExtentBuilder record(disks_.cluster().id, disks_.layout().record(id_));
+  ExtentBuilder area(disks_.cluster().id, disks_.layout().area(id_));
+  ledger_.compose(record_, area);
+  encode_record(record_, record);
+  if (record_.area_sectors == 0) return {record.finish()};
+  return {record.finish(), area.finish()};
 }
 
 }  // namespace tenure

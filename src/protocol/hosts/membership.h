@@ -14,9 +14,9 @@ namespace tenure {
 class Membership {
  public:
   // `armed` is when the watchdog was armed for the claim. It is the date of renewal 0.
-// The roster must hold the ID's last record, read from a majority since its verdict.
-  Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery, HostId id, Epoch epoch,
-             std::string host_name, Time armed);
+  // The roster must hold the ID's last record, read from a majority since its verdict.
+  Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery, HostId id,
+             Epoch epoch, std::string host_name, Time armed);
 
   HostId id() const { return id_; }
   Epoch epoch() const { return record_.stamp.epoch; }
@@ -25,22 +25,24 @@ class Membership {
   Holder as_holder(Generation generation) const {
     return {id_, epoch(), record_.host_name, generation};
   }
-  
-// After changing the ledger, touch the mirror.
-Ledger& ledger() { return ledger_; }
-Mirror& mirror() { return mirror_; }
+
+  const Ledger& ledger() const { return ledger_; }
+  // These change the ledger, and start to write it. `write` fails if there is no room.
+  bool write(const Entry& entry, size_t sector = 0);
+  void erase(std::string_view lease);
+  Mirror& mirror() { return mirror_; }
 
   // Returns whether the record reached a majority in time.
   Task<bool> establish(Time deadline);
   // Returns at the expiry.
   Task<> keep_renewing();
-  
+
   // Says that this host has left, if the disks allow it soon, and then writes no more.
   Task<> sign_off();
 
  private:
   bool may_write(size_t place) const;
-std::vector<Extent> compose(Mirror::Version version);
+  std::vector<Extent> compose(Mirror::Version version);
 
   Disks& disks_;
   Roster& roster_;
@@ -48,8 +50,8 @@ std::vector<Extent> compose(Mirror::Version version);
   Scheduler& scheduler_;
   const HostId id_;
   Record record_;
-Filter inherited_;
-Ledger ledger_;
+  Filter inherited_;
+  Ledger ledger_;
   Time date_;  // When the last renewal that a majority acknowledged was first sent.
   bool signed_off_ = false;
   Mirror mirror_;

@@ -85,9 +85,7 @@ Task<Reading> Recovery::survey_every_disk() {
 
 void Recovery::post_what_a_majority_lacks(const Reading& reading, HostId id) {
   const auto on_majority = [&](SectorNo sector, Stamp stamp) {
-    return stamp.epoch == 0 || disks_.is_majority(disks_.where([&](size_t d) {
-      return reading.intact(sector)[d] && stamp_of(reading.copy(d, sector)) >= stamp;
-    }));
+    return stamp.epoch == 0 || disks_.is_majority(reading.at_least(sector, stamp));
   };
   const Layout& layout = disks_.layout();
   const Epoch epoch = roster_.newest_epoch(id);

@@ -104,6 +104,14 @@ const std::vector<HostId>& Roster::live_ids() const {
   return live_ids_;
 }
 
+Generation Roster::highest_hidden() const {
+  Generation highest = 0;
+  for (HostId id = 1; blind_since_ != kNever && id <= size(); ++id) {
+    if (hidden(id)) highest = std::max(highest, board_[id].highest);
+  }
+  return highest;
+}
+
 // A host that is hidden but has no verdict was reset before we went blind, or it would have
 // rewritten its record where we can read it.
 DiskSet Roster::drain_for_hidden(DiskSet wanted) {

@@ -43,6 +43,8 @@ class Roster {
   bool hidden(HostId id) const {
     return blind_since_ != kNever && board_[id].highest > record(id).highest;
   }
+  // The highest generation that such a host may have written.
+  Generation highest_hidden() const;
   // Starts drain checks on those of `wanted` where such a host's writes may land, and returns them.
   DiskSet drain_for_hidden(DiskSet wanted);
 

@@ -7,35 +7,48 @@
 namespace tenure {
 namespace {
 
-constexpr Duration kQuickestPoll = 5ms;
-constexpr Duration kYoung = 5s;
-constexpr Duration kYoungPoll = 40ms;
-constexpr Duration kSlowestPoll = 250ms;
+// A wait that has lasted long is likely to last longer, so its polls slow down.
+constexpr Duration kQuickestPoll = 4ms;
+constexpr Duration kHurriedPoll = 40ms;
+constexpr Duration kHurriedFor = 5s;
+constexpr Duration kSlowPoll = 250ms;
+// Up to this many hosts are polled at those rates, and more share the same budget.
+constexpr size_t kHurriedAtOnce = 8;
+constexpr size_t kSlowAtOnce = 4;
+
 constexpr Duration kBoardPoll = 100ms;
-// A host spends at most this share of its time waiting for polls, so it backs off under overload.
-constexpr int kRestPerPoll = 8;
+constexpr Duration kExpectVerdictEarlyBy = 3s;
+// A host rests this many times as long as a poll took, so that it backs off under overload.
+constexpr int kRestPerPoll = 3;
 
 }  // namespace
 
-class Vigil::Watching {
- public:
-  Watching(Vigil& vigil, HostId id, DiskSet drains) : vigil_(vigil), id_(id) {
-    Watch& watch = vigil.watches_.try_emplace(id, vigil.scheduler_).first->second;
-    watch.drains |= drains;
-    if (watch.waiters++ > 0) return;
-    watch.began = watch.polled = vigil.scheduler_.now();
-    vigil.watch_began_.notify();
-  }
-  Watching(const Watching&) = delete;
-Signal& changed() const { return vigil_.watches_.at(id_).changed; }
-  ~Watching() {
-    if (--vigil_.watches_.at(id_).waiters == 0) vigil_.watches_.erase(id_);
-  }
+Vigil::Watch::Watch(Vigil& vigil, HostId id, bool unhurried)
+    : vigil_(vigil),
+      id_(id),
+      subject_(vigil.subjects_.try_emplace(id, vigil.scheduler_).first->second) {
+  const Time now = vigil.scheduler_.now();
+  if (subject_.watches++ == 0) subject_.polled = now;
+  if (vigil.subjects_.size() == 1) vigil.busy_.notify();
+  if (unhurried) return;
+  subject_.hurried_at = now;
+  vigil.hurry_.notify();
+}
 
- private:
-  Vigil& vigil_;
-  HostId id_;
-};
+Vigil::Watch::~Watch() {
+  if (--subject_.watches == 0) vigil_.subjects_.erase(id_);
+}
+
+Task<> Vigil::Watch::await_news(Stamp seen, Time deadline) const {
+  const Roster& roster = vigil_.roster_;
+  co_await subject_.changed.until(
+      [&] { return roster.record(id_).stamp > seen || roster.retired(id_, seen.epoch); }, deadline);
+}
+
+Task<> Vigil::Watch::await_drain(DiskSet wanted) const {
+  subject_.drains |= wanted;
+  co_await subject_.changed.until([&] { return (wanted & ~vigil_.roster_.drained(id_)).none(); });
+}
 
 Vigil::Vigil(Disks& disks, Roster& roster)
     : disks_(disks),
@@ -43,84 +56,98 @@ Vigil::Vigil(Disks& disks, Roster& roster)
       scheduler_(disks.scheduler()),
       grace_(150ms + scheduler_.random_up_to(250ms)) {
   tasks_.spawn(relay_news());
-tasks_.spawn(poll_records());
+  tasks_.spawn(poll_records());
   tasks_.spawn(poll_board());
   tasks_.spawn(stand_in_for_the_lookouts());
-}
-
-Task<> Vigil::await_news(HostId id, Stamp seen, Time deadline) {
-  const Watching watching(*this, id, {});
-  co_await watching.changed().until(
-      [&] { return roster_.record(id).stamp > seen || roster_.retired(id, seen.epoch); }, deadline);
-}
-
-Task<> Vigil::await_drain(HostId id, DiskSet wanted, Time deadline) {
-  const Watching watching(*this, id, wanted);
-  co_await watching.changed().until([&] { return (wanted & ~roster_.drained(id)).none(); },
-                                   deadline);
 }
 
 // Thousands of leases may be waiting, so only those whose host has news are woken.
 Task<> Vigil::relay_news() {
   for (;;) {
     co_await roster_.changed().wait();
-    for (auto& [id, watch] : watches_) {
-      const bool written = std::exchange(watch.stamp, roster_.record(id).stamp) != roster_.record(id).stamp;
-      const bool posted = std::exchange(watch.notice, roster_.board()[id]) != roster_.board()[id];
-      if (written || posted) watch.changed.notify();
+    for (auto& [id, subject] : subjects_) {
+      const Stamp stamp = roster_.record(id).stamp;
+      const Notice& notice = roster_.board()[id];
+      if (subject.stamp == stamp && subject.notice == notice) continue;
+      subject.stamp = stamp;
+      subject.notice = notice;
+      subject.changed.notify();
     }
   }
 }
 
-// A wait that has lasted long is likely to last longer.
-Duration Vigil::poll_interval(HostId id, const Watch& watch) const {
-  if (!roster_.in_use(id)) return 1h;
-  const Duration age = watch.polled - watch.began;
-const Duration interval = age < kYoung ? std::clamp(age / 8, kQuickestPoll, kYoungPoll) : kSlowestPoll;
-return interval * static_cast<int64_t>(watches_.size() / 4 + 1);
+std::pair<Time, HostId> Vigil::next_poll() const {
+  const auto is_hurried = [](const Subject& subject) {
+    return subject.polled - kHurriedFor < subject.hurried_at;
+  };
+  const size_t hurried =
+      std::ranges::count_if(subjects_, [&](const auto& s) { return is_hurried(s.second); });
+  const auto share = [](size_t count, size_t at_once) {
+    return static_cast<int64_t>((count + at_once - 1) / at_once);
+  };
+  std::pair<Time, HostId> next{kNever, 0};
+  for (const auto& [id, subject] : subjects_) {
+    if (!roster_.in_use(id)) continue;
+    const Duration interval =
+        is_hurried(subject)
+            ? std::clamp((subject.polled - subject.hurried_at) / 4, kQuickestPoll, kHurriedPoll) *
+                  share(hurried, kHurriedAtOnce)
+            : kSlowPoll * share(subjects_.size() - hurried, kSlowAtOnce);
+    next = std::min(next, {subject.polled + interval, id});
+  }
+  return next;
 }
 
 Task<> Vigil::poll_records() {
   for (;;) {
-    const auto due = [this](const auto& w) {
-      return w.second.polled + poll_interval(w.first, w.second);
-    };
-    const auto next = std::ranges::min_element(watches_, {}, due);
+    co_await busy_.until([this] { return !subjects_.empty(); });
+    const auto [due, id] = next_poll();
     const Time now = scheduler_.now();
-    if (next == watches_.end() || due(*next) > now) {
-      co_await watch_began_.wait(next == watches_.end() ? kNever : std::min(due(*next), now + 1s));
+    if (due > now) {
+      co_await hurry_.wait(std::min(due, now + kSlowPoll));
       continue;
     }
-    next->second.polled = now;
-    co_await roster_.read({disks_.layout().record(next->first)}, From::kOne);
-    co_await scheduler_.sleep(std::min(kRestPerPoll * (scheduler_.now() - now), kSlowestPoll));
+    subjects_.at(id).polled = now;
+    co_await roster_.read({disks_.layout().record(id)}, From::kOne);
+    co_await scheduler_.sleep(std::min(kRestPerPoll * (scheduler_.now() - now), kSlowPoll));
   }
+}
+
+// The record says roughly when it was renewed, which we may have seen only much later.
+bool Vigil::expects_notice(HostId id, const Subject& subject) const {
+  if ((subject.drains & ~roster_.drained(id)).any()) return true;
+  const Time soon = scheduler_.now() + kExpectVerdictEarlyBy;
+  const Generation fenced = roster_.record(id).renewed + disks_.timers().fence.count();
+  return roster_.in_use(id) &&
+         (roster_.clock().at(soon) >= fenced || soon >= roster_.verdict_due(id));
 }
 
 Task<> Vigil::poll_board() {
   const Layout& layout = disks_.layout();
   for (;;) {
-    co_await watch_began_.until([this] { return !watches_.empty(); });
-    const Time now = scheduler_.now();
-    const Range pages = Range::between(layout.notice_page(watches_.begin()->first),
-                                       layout.notice_page(watches_.rbegin()->first) + 1);
-    co_await roster_.read(pages, From::kOne);
-    // A verdict is followed by a drain check, so only the end of that needs a quick eye.
-    const bool draining =
-        std::ranges::any_of(watches_, [](const auto& w) { return w.second.drains.any(); });
-    const Duration rest = std::min<Duration>(kRestPerPoll * (scheduler_.now() - now), 1s);
-    co_await scheduler_.sleep(rest + (draining ? kBoardPoll : kSlowestPoll));
+    co_await busy_.until([this] { return !subjects_.empty(); });
+    const Time began = scheduler_.now();
+    std::optional<Range> pages;
+    for (const auto& [id, subject] : subjects_) {
+      if (!expects_notice(id, subject)) continue;
+      pages =
+          Range::between(pages ? pages->first : layout.notice_page(id), layout.notice_page(id) + 1);
+    }
+    if (pages) co_await roster_.read(*pages, From::kOne);
+    const Duration rest = std::min<Duration>(kRestPerPoll * (scheduler_.now() - began), 1s);
+    co_await scheduler_.sleep(rest + kBoardPoll);
   }
 }
 
 Task<> Vigil::stand_in_for_the_lookouts() {
   for (;;) {
+    co_await busy_.until([this] { return !subjects_.empty(); });
     const Time now = scheduler_.now();
-    Time next = watches_.empty() ? kNever : now + kSlowestPoll;
+    Time next = now + kSlowPoll;
     std::vector<HostId> overdue;
-    for (const auto& [id, watch] : watches_) {
+    for (const auto& [id, subject] : subjects_) {
       if (roster_.board().retired_at(id) < now - kDrain - grace_)
-        roster_.drain_for(id, watch.drains);
+        roster_.drain_for(id, subject.drains);
       const Time due = roster_.verdict_due(id);
       if (due <= now - grace_) overdue.push_back(id);
       if (due > now - grace_ && due != kNever) next = std::min(next, due + grace_);
@@ -130,7 +157,7 @@ Task<> Vigil::stand_in_for_the_lookouts() {
       co_await roster_.read(disks_.layout().board(), From::kOne);
       co_await judge_due(disks_, roster_, overdue);
     }
-    co_await watch_began_.wait(next);
+    co_await scheduler_.sleep_until(next);
   }
 }
 

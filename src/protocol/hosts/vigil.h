@@ -6,34 +6,50 @@
 
 namespace tenure {
 
-// Keeps the roster fresh about the few hosts that somebody here is waiting for, within a budget of
+// Keeps the roster fresh about the hosts that somebody here is waiting for, within a budget of
 // small reads. If the board brings no verdict or drain check in time, this host makes its own.
 class Vigil {
+  struct Subject;
+
  public:
+  // Has the host polled for as long as it lives.
+  class Watch {
+   public:
+    // An unhurried watch expects a long wait, and polls slowly from the start.
+    Watch(Vigil& vigil, HostId id, bool unhurried);
+    Watch(const Watch&) = delete;
+    ~Watch();
+
+    // Returns once the ID's record is newer than `seen`, or that epoch is retired.
+    Task<> await_news(Stamp seen, Time deadline) const;
+    // Returns once `wanted` have drained the ID's retired epochs.
+    Task<> await_drain(DiskSet wanted) const;
+
+   private:
+    Vigil& vigil_;
+    HostId id_;
+    Subject& subject_;
+  };
+
   Vigil(Disks& disks, Roster& roster);
 
-  // Returns once the ID's record is newer than `seen`, or that epoch is retired.
-  Task<> await_news(HostId id, Stamp seen, Time deadline);
-  // Returns once `wanted` have drained the ID's retired epochs.
-  Task<> await_drain(HostId id, DiskSet wanted, Time deadline);
-
  private:
-  struct Watch {
-    explicit Watch(Scheduler& scheduler) : changed(scheduler) {}
+  struct Subject {
+    explicit Subject(Scheduler& scheduler) : changed(scheduler) {}
 
-size_t waiters = 0;
+    size_t watches = 0;
     DiskSet drains;
-    Time began;
-    Time polled;
-Signal changed;
-Stamp stamp;
-Notice notice;
+    Time hurried_at = kLongAgo;
+    Time polled = kLongAgo;
+    Stamp stamp;
+    Notice notice;
+    Signal changed;
   };
-  class Watching;
 
-  Duration poll_interval(HostId id, const Watch& watch) const;
   Task<> relay_news();
-Task<> poll_records();
+  std::pair<Time, HostId> next_poll() const;
+  Task<> poll_records();
+  bool expects_notice(HostId id, const Subject& subject) const;
   Task<> poll_board();
   Task<> stand_in_for_the_lookouts();
 
@@ -42,8 +58,9 @@ Task<> poll_records();
   Scheduler& scheduler_;
   // Lets the lookouts go first, and then one waiter before the others.
   const Duration grace_;
-  std::map<HostId, Watch> watches_;
-  Signal watch_began_{scheduler_};
+  std::map<HostId, Subject> subjects_;
+  Signal hurry_{scheduler_};
+  Signal busy_{scheduler_};
   Tasks tasks_;
 };
 

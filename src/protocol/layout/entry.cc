@@ -7,7 +7,11 @@ void begin_entry_sector(Stamp stamp, Generation floor, size_t count, ExtentBuild
 }
 
 void encode_entry(const Entry& entry, ExtentBuilder& out) {
-  out.put(entry.state).put(entry.generation).put(entry.ticket).put_text(entry.lease);
+  out.put(entry.state)
+      .put(entry.generation)
+      .put(entry.ticket)
+      .put(entry.taken)
+      .put_text(entry.lease);
 }
 
 Generation decode_entries(SectorView sector, std::vector<Entry>& entries) {
@@ -18,6 +22,7 @@ Generation decode_entries(SectorView sector, std::vector<Entry>& entries) {
     entry.state = fields.get<EntryState>();
     entry.generation = fields.get<Generation>();
     entry.ticket = fields.get<Generation>();
+    entry.taken = fields.get<Generation>();
     entry.lease = fields.get_text();
     if (!fields.ok()) break;
     entries.push_back(entry);

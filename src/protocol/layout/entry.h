@@ -1,6 +1,7 @@
 #pragma once
 
-// The sectors of a host's area: one entry for each lease that it holds, claims or queues for.
+// The sectors of a host's area: one entry for each lease that it holds, claims, offers or queues
+// for.
 
 #include <string_view>
 #include <vector>
@@ -16,7 +17,9 @@ struct Entry {
   Generation generation = 0;  // Proposed while claiming, and 0 while waiting.
   Generation ticket = 0;      // When the host first asked. It orders the queue.
 
-  size_t bytes() const { return 1 + 8 + 8 + 1 + lease.size(); }
+  Generation taken = 0;  // The offer that the host took, for as long as that may still be open.
+
+  size_t bytes() const { return 1 + 8 + 8 + 8 + 1 + lease.size(); }
 };
 
 inline constexpr size_t kEntryBytesPerSector = kPayloadBytes - 8 - 1;

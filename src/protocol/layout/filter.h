@@ -7,7 +7,13 @@
 namespace tenure {
 
 // What a host has to do with a lease.
-enum class EntryState : uint8_t { kClaiming = 1, kHeld = 2, kWaiting = 3 };
+enum class EntryState : uint8_t {
+  kClaiming = 1,
+  kHeld = 2,
+  kWaiting = 3,
+  kOffered = 4,  // Held, for whoever presents its generation. The filter shows it as held.
+  kSpent = 5,    // Only `taken` counts. The filter shows every entry with a `taken` as spent too.
+};
 
 // A hash of a lease's name. Names that share one only cost each other an extra read.
 struct LeaseKey {
@@ -19,7 +25,7 @@ struct LeaseKey {
 
 // A Bloom filter over a host's entries, each hashed together with its state.
 struct Filter {
-  static constexpr size_t kWords = 49;
+  static constexpr size_t kWords = 48;
   static constexpr size_t kBits = 64 * kWords;
   using Positions = std::array<uint16_t, 8>;
 

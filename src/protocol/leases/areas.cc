@@ -9,13 +9,14 @@ constexpr size_t kMostCachedSectors = 2048;
 constexpr Duration kRetryBadSectorAfter = 500ms;
 
 Area decode_area(Reading reading, Stamp record) {
-  Area area{.as_of = record, .complete = true};
+  Area area{.as_of = record, .newest = record, .complete = true};
   for (SectorNo sector = reading.range().first; sector < reading.range().end(); ++sector) {
     const std::optional<SectorView> copy = reading.newest(sector);
     const Stamp stamp = copy ? stamp_of(*copy) : Stamp{};
+    area.newest = std::max(area.newest, stamp);
     // Every write covers the whole area, so one copy that is as new as the record is enough.
     if (stamp < record) area.up_to_date = false;
-    if (stamp < record && !reading.proves_alone(sector)) area.complete = false;
+    if (stamp < record && !reading.is_exhaustive(sector)) area.complete = false;
     if (stamp.epoch > record.epoch) area.complete = false;
     if (stamp.epoch == record.epoch)
       area.floor = std::max(area.floor, decode_entries(*copy, area.entries));
@@ -67,14 +68,15 @@ Task<std::shared_ptr<const Area>> Areas::fetch(HostId id) {
   if (at_hand(id)) co_return host(id).cached;
   const Stamp stamp = roster_.record(id).stamp;
   const Range range{disks_.layout().area(id), roster_.record(id).area_sectors};
-  Area area{.as_of = stamp, .complete = true};
+  const uint32_t changes = roster_.record(id).changes;
+  Area area{.as_of = stamp, .newest = stamp, .complete = true};
   if (range.count > 0) area = decode_area(co_await tenure::read(disks_, range, From::kOne), stamp);
   if (!area.up_to_date) {
     disks_.scheduler().reached("areas: one disk's copy was behind");
     area = decode_area(co_await tenure::read(disks_, range, From::kMajority), stamp);
   }
-  if (!area.complete)
-    area = decode_area(co_await tenure::read(disks_, range, From::kSettled), stamp);
+  if (!area.complete) area = decode_area(co_await tenure::read(disks_, range, From::kAll), stamp);
+  area.changes = changes;
   auto shared = std::make_shared<const Area>(std::move(area));
   if (shared->complete && shared->up_to_date) remember(id, shared);
   co_return shared;

@@ -13,7 +13,9 @@ namespace tenure {
 // Another host's entries, as read from its area.
 struct Area {
   Stamp as_of;             // The record that it was read for.
-  bool complete = false;   // No entry that the record covers and a live host relies on is missing.
+  uint32_t changes = 0;    // Of that record.
+  Stamp newest;            // Of any sector.
+  bool complete = false;   // No durable entry that the record covers is missing.
   bool up_to_date = true;  // No sector is older than the record.
   Generation floor = 0;
   std::vector<Entry> entries;

@@ -10,13 +10,17 @@ using Stage = Bid::Stage;
 
 // With more suspects than this, one read of the table is cheaper than a read of each.
 constexpr size_t kFewSuspects = 3;
+constexpr Duration kRollCallPatience = 3ms;
+constexpr std::array kSuspectStates{EntryState::kHeld, EntryState::kClaiming, EntryState::kSpent};
 
 }  // namespace
 
-Ballots::Ballots(Disks& disks, Roster& roster, Areas& areas, Membership& member)
+Ballots::Ballots(Disks& disks, Roster& roster, Areas& areas, Handovers& handovers,
+                 Membership& member)
     : disks_(disks),
       roster_(roster),
       areas_(areas),
+      handovers_(handovers),
       member_(member),
       scheduler_(disks.scheduler()),
       rounds_(scheduler_, [this] { return write_then_read(); }) {}
@@ -25,9 +29,9 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
   Time read_at;
   if (bid.stage == Stage::kIdle || bid.stage == Stage::kQueued) {
     bid.generation = roster_.clock().next();
-    if (!member_.ledger().put(bid.entry(EntryState::kClaiming))) co_return Outcome{Kind::kFull};
+    if (!handovers_.enter(bid, EntryState::kClaiming)) co_return Outcome{Kind::kFull};
     bid.stage = Stage::kClaiming;
-    claims_written_by_ = member_.mirror().touch();
+    claims_written_by_ = member_.mirror().newest();
     read_at = co_await rounds_.next();
     // Whoever claims from now on will see our claim, so the suspects can only get fewer.
     bid.suspects = suspects_of(bid);
@@ -35,11 +39,12 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
     read_at = co_await read_again(bid.suspects);
   }
   if (bid.stage == Stage::kClaiming) {
-    if (const std::optional<Outcome> rival = co_await clear_suspects(bid, read_at)) {
-      const HostId id = rival->host.id;
-      if (rival->kind == Kind::kHeld || bid.priority(id) < bid.priority(member_.id()))
-        withdraw(bid);
-      co_return *rival;
+    std::optional<Outcome> obstacle = co_await clear_suspects(bid, read_at);
+    if (!obstacle) obstacle = weigh_offers(bid);
+    if (obstacle) {
+      const bool first = bid.priority(member_.id()) < bid.priority(obstacle->host.id);
+      if (obstacle->kind != Kind::kContended || !first) withdraw(bid);
+      co_return *obstacle;
     }
     co_await win(bid);
   }
@@ -50,12 +55,16 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
 Task<Time> Ballots::write_then_read() {
   Mirror& mirror = member_.mirror();
   const Mirror::Version version = claims_written_by_;
-  co_await mirror.await_majority(version);
-  const RollCall call = mirror.roll_call(version);
-  const Time read_at =
-      co_await prove_records(disks_, roster_, disks_.layout().table(), call.holders());
-  co_await mirror.confirm(version, call);
-  co_return read_at;
+  for (;;) {
+    co_await mirror.await_majority(version);
+    // The read counts only if the claims were durable when it started, which this roll call shows.
+    const RollCall call = mirror.roll_call(version);
+    const Time read_at =
+        co_await prove_records(disks_, roster_, disks_.layout().table(), call.holders());
+    const Time now = scheduler_.now();
+    if (co_await call.hear_majority(now + (now - read_at) + kRollCallPatience)) co_return read_at;
+    scheduler_.reached("ballots: a roll call failed");
+  }
 }
 
 Task<Time> Ballots::read_again(const std::vector<HostId>& ids) {
@@ -67,7 +76,7 @@ Task<Time> Ballots::read_again(const std::vector<HostId>& ids) {
 
 std::vector<HostId> Ballots::suspects_of(const Bid& bid) const {
   std::vector<HostId> ids;
-  for (const EntryState state : {EntryState::kHeld, EntryState::kClaiming}) {
+  for (const EntryState state : kSuspectStates) {
     const std::vector<HostId> matches = roster_.filters().matches(bid.as(state));
     ids.insert(ids.end(), matches.begin(), matches.end());
   }
@@ -77,8 +86,9 @@ std::vector<HostId> Ballots::suspects_of(const Bid& bid) const {
 }
 
 bool Ballots::is_suspect(const Bid& bid, HostId id) const {
-  return roster_.filters().matches(id, bid.as(EntryState::kHeld)) ||
-         roster_.filters().matches(id, bid.as(EntryState::kClaiming));
+  return std::ranges::any_of(kSuspectStates, [&](EntryState state) {
+    return roster_.filters().matches(id, bid.as(state));
+  });
 }
 
 void Ballots::sort_suspects(const Bid& bid, std::vector<HostId>& ids) const {
@@ -99,21 +109,10 @@ Task<std::optional<Outcome>> Ballots::clear_suspects(Bid& bid, Time read_at) {
          ++i) {
       if (roster_.in_use(bid.suspects[i])) areas_.prefetch(bid.suspects[i]);
     }
-    // A dead host's last word is known only from a read that started after its verdict.
-    while (!roster_.in_use(id) && roster_.board().retired_at(id) >= read_at) {
-      scheduler_.reached("ballots: read again after a verdict");
-      const Time started = co_await areas_.refresh(id);
-      if (roster_.board().retired_at(id) <= started) break;
-    }
     const Epoch epoch = roster_.record(id).stamp.epoch;
-    if (is_suspect(bid, id)) {
-      const bool dead = !roster_.in_use(id);
-      if (dead || roster_.record(id).inherited) bid.dead.push_back(id);
-      if (dead) {
-        bid.must_exceed = std::max(bid.must_exceed, roster_.record(id).highest);
-      } else if (const std::optional<Outcome> rival = co_await examine(bid, id)) {
-        co_return rival;
-      }
+    if (std::optional<Outcome> rival = co_await clear(bid, id, read_at)) {
+      if (rival->kind != Kind::kOffered) co_return rival;
+      bid.offers.push_back(std::move(*rival));
     }
     // If the ID changed hands meanwhile, its area no longer speaks for the old holder.
     if (roster_.record(id).stamp.epoch == epoch) std::erase(bid.suspects, id);
@@ -121,36 +120,85 @@ Task<std::optional<Outcome>> Ballots::clear_suspects(Bid& bid, Time read_at) {
   co_return std::nullopt;
 }
 
+Task<std::optional<Outcome>> Ballots::clear(Bid& bid, HostId id, Time read_at) {
+  // A dead host's last word is known only from a read that started after its verdict.
+  for (Time read = read_at - 1us; !roster_.in_use(id) && roster_.board().retired_at(id) > read;) {
+    scheduler_.reached("ballots: read again after a verdict");
+    read = co_await areas_.refresh(id);
+  }
+  if (!is_suspect(bid, id)) co_return std::nullopt;
+  if (!roster_.in_use(id) || roster_.record(id).inherited) bid.dead.push_back(id);
+  if (roster_.in_use(id)) co_return co_await examine(bid, id);
+  co_await account_for_dead(bid, id);
+  co_return std::nullopt;
+}
+
+Task<> Ballots::account_for_dead(Bid& bid, HostId id) {
+  bid.must_exceed = std::max(bid.must_exceed, roster_.record(id).highest);
+  if (bid.presents == 0 || !roster_.filters().matches(id, bid.as(EntryState::kSpent))) co_return;
+  scheduler_.reached("ballots: a dead host may have taken the offer");
+  const std::shared_ptr<const Area> area = co_await areas_.read(id);
+  const Entry* entry = area->find(bid.lease);
+  if (entry != nullptr) bid.taken = std::max(bid.taken, entry->taken);
+  if (!area->complete && area->as_of.epoch == roster_.record(id).stamp.epoch)
+    bid.taken = bid.presents;
+}
+
 Task<std::optional<Outcome>> Ballots::examine(Bid& bid, HostId id) {
   if (id == member_.id()) co_return std::nullopt;
   const std::shared_ptr<const Area> area = co_await areas_.read(id);
-  Outcome rival{
-      Kind::kContended, {id, area->as_of.epoch, roster_.record(id).host_name}, area->as_of};
+  Outcome rival{.kind = Kind::kContended,
+                .host = {id, area->as_of.epoch, roster_.record(id).host_name},
+                .seen = area->as_of,
+                .changes = area->changes};
   if (!area->complete || area->as_of.epoch != roster_.record(id).stamp.epoch) {
     scheduler_.reached("ballots: a suspect's area could not be read");
     co_return rival;
   }
+  bid.must_exceed = std::max(bid.must_exceed, area->floor);
   const Entry* entry = area->find(bid.lease);
-  if (entry == nullptr || entry->state == EntryState::kWaiting) {
-    bid.must_exceed = std::max(bid.must_exceed, area->floor);
+  if (entry == nullptr) co_return std::nullopt;
+  if (entry->state != EntryState::kClaiming) bid.taken = std::max(bid.taken, entry->taken);
+  if (entry->state == EntryState::kWaiting || entry->state == EntryState::kSpent)
     co_return std::nullopt;
-  }
   if (!area->up_to_date) co_return rival;
+  if (entry->state == EntryState::kOffered) rival.kind = Kind::kOffered;
   if (entry->state == EntryState::kHeld) rival.kind = Kind::kHeld;
   rival.host.generation = entry->generation;
   rival.ticket = entry->ticket;
+  if (rival.kind == Kind::kHeld && bid.presents != 0 && entry->generation > bid.presents)
+    rival.kind = Kind::kOutdated;
   co_return rival;
 }
 
+// An offer stands in everybody's way until it is taken, except the one who presents its generation.
+std::optional<Outcome> Ballots::weigh_offers(const Bid& bid) const {
+  const Generation taken = std::max(bid.taken, handovers_.taken(bid.lease));
+  const Generation own = handovers_.offer(bid.lease);
+  bool on_offer = own == bid.presents;
+  for (const Outcome& offer : bid.offers) {
+    const Generation generation = offer.host.generation;
+    on_offer |= generation == bid.presents;
+    if (generation <= std::max(taken, bid.presents)) continue;
+    return bid.presents == 0 ? offer : Outcome{Kind::kOutdated, offer.host};
+  }
+  if (bid.presents == 0) return std::nullopt;
+  // A host whose record we cannot read may have taken it.
+  if (!on_offer || taken >= bid.presents || roster_.highest_hidden() > bid.presents)
+    return Outcome{Kind::kOutdated};
+  return std::nullopt;
+}
+
 void Ballots::withdraw(Bid& bid) {
-  member_.ledger().drop(bid.lease);
-  member_.mirror().touch();
+  handovers_.rest(bid.lease);
   bid.stage = Stage::kIdle;
   bid.dead.clear();
+  bid.offers.clear();
 }
 
 // Nobody else can win while our entry stands, so a guess that was too low needs no second ballot.
 Task<> Ballots::win(Bid& bid) {
+  if (bid.presents != 0) handovers_.note_taken(bid);
   const bool too_low =
       bid.generation <= std::max({bid.must_exceed, roster_.floor(), member_.ledger().floor()});
   if (too_low) {
@@ -158,13 +206,8 @@ Task<> Ballots::win(Bid& bid) {
     roster_.clock().observe(std::max(bid.must_exceed, member_.ledger().floor()), scheduler_.now());
     bid.generation = roster_.clock().next();
   }
-  member_.ledger().put(bid.entry(EntryState::kHeld));
-  Mirror& mirror = member_.mirror();
-  const Mirror::Version version = mirror.touch();
-  if (too_low) {
-    co_await mirror.await_majority(version);
-    co_await mirror.confirm(version, mirror.roll_call(version));
-  }
+  handovers_.enter(bid, EntryState::kHeld);
+  if (too_low) co_await member_.mirror().await_durable(member_.mirror().newest());
   bid.stage = Stage::kWon;
 }
 
@@ -185,11 +228,6 @@ Outcome Ballots::await_drain(const Bid& bid) {
     return {.kind = Kind::kUndrained, .undrained = undrained};
   }
   return {Kind::kWon, member_.as_holder(bid.generation)};
-}
-
-Task<> Ballots::close(const std::string& lease) {
-  if (member_.ledger().drop(lease))
-    co_await member_.mirror().await_majority(member_.mirror().touch());
 }
 
 }  // namespace tenure

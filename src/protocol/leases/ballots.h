@@ -1,9 +1,7 @@
 #pragma once
 
 #include "base/batcher.h"
-#include "protocol/hosts/membership.h"
-#include "protocol/leases/areas.h"
-#include "protocol/leases/bid.h"
+#include "protocol/leases/handovers.h"
 
 namespace tenure {
 
@@ -15,26 +13,27 @@ namespace tenure {
 // a fenced one.
 class Ballots {
  public:
-  Ballots(Disks& disks, Roster& roster, Areas& areas, Membership& member);
+  Ballots(Disks& disks, Roster& roster, Areas& areas, Handovers& handovers, Membership& member);
 
   // Carries the bid as far as it can go now. Its claim stays open after kUndrained, and after a
-  // kContended in which it has priority.
+  // kContended in which it has priority. Handovers::rest ends it.
   Task<Outcome> attempt(Bid& bid);
-  // Gives up the lease, or the claim to it. Returns once other hosts can see that.
-  Task<> close(const std::string& lease);
 
   // What the live host's entry for the lease means for the bid, if anything.
   Task<std::optional<Outcome>> examine(Bid& bid, HostId id);
-  // Holders first, and then claimants by priority.
-  void sort_suspects(const Bid& bid, std::vector<HostId>& ids) const;
-  // The other hosts whose filters say that they may hold or claim the lease.
+  // The hosts whose filters say that they may hold or claim the lease, or have taken an offer of
+  // it. Holders come first, and then claimants by priority.
   std::vector<HostId> suspects_of(const Bid& bid) const;
 
  private:
   Task<Time> write_then_read();
   Task<Time> read_again(const std::vector<HostId>& ids);
   bool is_suspect(const Bid& bid, HostId id) const;
+  void sort_suspects(const Bid& bid, std::vector<HostId>& ids) const;
   Task<std::optional<Outcome>> clear_suspects(Bid& bid, Time read_at);
+  Task<std::optional<Outcome>> clear(Bid& bid, HostId id, Time read_at);
+  Task<> account_for_dead(Bid& bid, HostId id);
+  std::optional<Outcome> weigh_offers(const Bid& bid) const;
   void withdraw(Bid& bid);
   Task<> win(Bid& bid);
   Outcome await_drain(const Bid& bid);
@@ -42,6 +41,7 @@ class Ballots {
   Disks& disks_;
   Roster& roster_;
   Areas& areas_;
+  Handovers& handovers_;
   Membership& member_;
   Scheduler& scheduler_;
   Mirror::Version claims_written_by_ = 0;

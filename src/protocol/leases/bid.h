@@ -14,8 +14,10 @@ struct Outcome {
     kWon,
     kHeld,       // By `host`, which is not known to be dead.
     kContended,  // `host` is claiming it too.
+    kOffered,    // By `host`, to whoever presents its generation.
     kQueued,     // `host` has waited longer.
     kUndrained,  // `host` (ID 0 if unknown) is dead, but its writes may still land on `undrained`.
+    kOutdated,   // The generation presented is not on offer, and never will be.
     kFull,
   };
 
@@ -23,6 +25,7 @@ struct Outcome {
   Holder host;            // For kWon, this host.
   Stamp seen;             // The record of `host` that showed it.
   Generation ticket = 0;  // Of its entry, or 0 if the entry could not be read.
+  uint32_t changes = 0;   // Of that record.
   DiskSet undrained;
 };
 
@@ -30,16 +33,15 @@ struct Outcome {
 struct Bid {
   enum class Stage { kIdle, kQueued, kClaiming, kWon };
 
-  Bid(const std::string& lease, DiskSet image_disks, bool waits, Generation ticket)
+  Bid(const std::string& lease, const AcquireRequest& request, DiskSet image_disks,
+      Generation ticket)
       : lease(lease),
         key(LeaseKey::of(lease)),
         image_disks(image_disks),
-        waits(waits),
+        waits(request.wait > 0s),
+        presents(request.presents),
         ticket(ticket) {}
 
-  Entry entry(EntryState state) const {
-    return {lease, state, state == EntryState::kWaiting ? 0 : generation, ticket};
-  }
   Filter::Positions as(EntryState state) const { return Filter::positions(key, state); }
   // Settles collisions and spreads takeovers: the lower goes first.
   uint64_t priority(HostId id) const { return scramble(key.low + id); }
@@ -48,12 +50,15 @@ struct Bid {
   const LeaseKey key;
   const DiskSet image_disks;
   const bool waits;
+  const Generation presents;
   const Generation ticket;
 
   Stage stage = Stage::kIdle;
   Generation generation = 0;
   std::vector<HostId> suspects;  // May have claimed or held it when our claim became durable.
   std::vector<HostId> dead;      // May have been writing to its image.
+  std::vector<Outcome> offers;   // Open offers of live hosts.
+  Generation taken = 0;          // Offers up to this generation have been taken.
   Generation must_exceed = 0;
 };
 

@@ -18,16 +18,19 @@ constexpr Duration kLastReleaseTurn = 300ms;
 // Those who lost in a crowd are in no hurry to learn who won.
 constexpr Duration kPacedReadEvery = 25ms;
 constexpr Duration kPacedBurst = 8 * kPacedReadEvery;
+constexpr Duration kRetryUnreadAfter = 200ms;
 constexpr size_t kMostWaitersRead = 32;
 constexpr Duration kLongestDeference = 8s;
 
 }  // namespace
 
-Courtesy::Courtesy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, Membership& member)
+Courtesy::Courtesy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots,
+                   Handovers& handovers, Membership& member)
     : disks_(disks),
       roster_(roster),
       areas_(areas),
       ballots_(ballots),
+      handovers_(handovers),
       member_(member),
       scheduler_(disks.scheduler()),
       vigil_(disks, roster),
@@ -40,7 +43,8 @@ Courtesy::Courtesy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots,
                       [this]() -> Task<size_t> { co_return std::exchange(company_, 0); }) {}
 
 Task<std::optional<Outcome>> Courtesy::look(Bid& bid, const Manner& manner) {
-  if (manner.next == Next::kClaim || bid.stage == Bid::Stage::kClaiming ||
+  // A handover is expected, and its guest is paused until it ends.
+  if (bid.presents != 0 || manner.next == Next::kClaim || bid.stage == Bid::Stage::kClaiming ||
       bid.stage == Bid::Stage::kWon)
     co_return std::nullopt;
   if (manner.next == Next::kFirst) co_return co_await first_look(bid);
@@ -63,7 +67,7 @@ Task<std::optional<Outcome>> Courtesy::first_look(Bid& bid) {
     co_await areas_.refresh(*id);
     if (holder() == id) {
       const std::optional<Outcome> rival = co_await ballots_.examine(bid, *id);
-      if (rival && rival->kind == Kind::kHeld) co_return rival;
+      if (rival && (rival->kind == Kind::kHeld || stands_alone(bid, *rival))) co_return rival;
     }
   }
   if (!bid.waits) co_return std::nullopt;
@@ -74,9 +78,16 @@ Task<std::optional<Outcome>> Courtesy::known_rival(Bid& bid, bool paced) {
   for (const HostId id : ballots_.suspects_of(bid)) {
     if (!roster_.in_use(id) || id == member_.id()) continue;
     if (paced && !areas_.at_hand(id)) co_await pace();
-    if (auto rival = co_await ballots_.examine(bid, id)) co_return rival;
+    const std::optional<Outcome> rival = co_await ballots_.examine(bid, id);
+    if (rival && (rival->kind != Kind::kOffered || stands_alone(bid, *rival))) co_return rival;
   }
   co_return std::nullopt;
+}
+
+// Whether it is an offer that nobody seems to have taken.
+bool Courtesy::stands_alone(const Bid& bid, const Outcome& rival) const {
+  return rival.kind == Kind::kOffered && handovers_.taken(bid.lease) < rival.host.generation &&
+         roster_.filters().matches(bid.as(EntryState::kSpent)).empty();
 }
 
 // The waiter with the latest ticket before ours.
@@ -96,7 +107,8 @@ Task<std::optional<Outcome>> Courtesy::waiter_ahead(const Bid& bid) {
     ahead = {Kind::kQueued,
              {id, area->as_of.epoch, roster_.record(id).host_name},
              area->as_of,
-             entry->ticket};
+             entry->ticket,
+             area->changes};
   }
   co_return ahead;
 }
@@ -113,21 +125,25 @@ Task<> Courtesy::pace() {
 }
 
 Task<> Courtesy::back_off(Bid& bid, Manner& manner, const Outcome& outcome) {
-  if (manner.next != Next::kLookInCrowd || outcome.kind != Kind::kContended)
-    manner.next = Next::kLook;
+  if (manner.next != Next::kLookInCrowd) manner.next = Next::kLook;
   switch (outcome.kind) {
     case Kind::kUndrained:
       if (outcome.host.id == 0) co_return co_await disks_.changed().wait(scheduler_.now() + 1s);
-      co_await vigil_.await_drain(outcome.host.id, outcome.undrained, kNever);
+      co_await Vigil::Watch(vigil_, outcome.host.id, false).await_drain(outcome.undrained);
       break;
     case Kind::kQueued:
       co_await queue_behind(bid, manner, outcome);
       break;
     case Kind::kHeld:
-      co_await await_holder(bid, manner, outcome);
+    case Kind::kOffered:
+      if (bid.presents != 0) {
+        co_await await_exit(bid, outcome, manner, kNever);
+      } else {
+        co_await await_holder(bid, manner, outcome);
+      }
       break;
     default:
-      co_await await_exit(bid, outcome, true, kNever);
+      co_await await_exit(bid, outcome, manner, kNever);
   }
 }
 
@@ -137,7 +153,7 @@ Task<> Courtesy::await_holder(Bid& bid, Manner& manner, const Outcome& holder) {
       co_return co_await queue_behind(bid, manner, *ahead);
   }
   const bool first_in_line = manner.passed_over > 0 && enqueue(bid);
-  co_await await_exit(bid, holder, false, kNever);
+  co_await await_exit(bid, holder, manner, kNever);
 
   const HostId id = holder.host.id;
   const bool crowd = co_await count_company() > kCrowd;
@@ -152,6 +168,7 @@ Task<> Courtesy::await_holder(Bid& bid, Manner& manner, const Outcome& holder) {
     ++manner.passed_over;
     co_await scheduler_.sleep(turn(bid, kLastReleaseTurn));
   } else {
+    manner.next = Next::kLook;
     ++manner.passed_over;
   }
 }
@@ -161,7 +178,7 @@ Task<> Courtesy::queue_behind(Bid& bid, Manner& manner, const Outcome& ahead) {
   scheduler_.reached("courtesy: queued behind a waiter");
   enqueue(bid);
   manner.passed_over = std::max(manner.passed_over, 1);
-  if (co_await await_exit(bid, ahead, false, scheduler_.now() + manner.defers_for)) {
+  if (co_await await_exit(bid, ahead, manner, scheduler_.now() + manner.defers_for)) {
     manner.next = Next::kClaim;
   } else {
     scheduler_.reached("courtesy: stopped deferring");
@@ -173,39 +190,46 @@ bool Courtesy::enqueue(Bid& bid) {
   if (bid.stage == Bid::Stage::kQueued) return true;
   // Places in queues must not use up the room for leases.
   if (member_.ledger().size() >= kMaxLeasesPerHost / 4) return false;
-  if (!bid.waits || !member_.ledger().put(bid.entry(EntryState::kWaiting))) return false;
+  if (!bid.waits || !handovers_.enter(bid, EntryState::kWaiting)) return false;
   bid.stage = Bid::Stage::kQueued;
-  member_.mirror().touch();
+
   return true;
 }
 
-// Returns true once the other host is dead, or its entry is gone.
-Task<bool> Courtesy::await_exit(const Bid& bid, Outcome other, bool while_claiming_only,
+// Returns true once the other host is dead, or no longer stands in the way as it did.
+Task<bool> Courtesy::await_exit(const Bid& bid, Outcome other, const Manner& manner,
                                 Time deadline) {
   const HostId id = other.host.id;
+  const Vigil::Watch watch(vigil_, id,
+                           manner.next == Next::kLookInCrowd && other.kind == Kind::kHeld);
   // An entry that could not be read may be half written, and then no new record need follow.
   if (other.ticket == 0) {
-    co_await vigil_.await_news(id, other.seen, scheduler_.now() + 20ms + 4 * disks_[0].delay());
+    co_await watch.await_news(other.seen, scheduler_.now() + kRetryUnreadAfter);
     co_return true;
   }
-  const auto may_be = [&](EntryState state) {
+  const auto stands = [&](EntryState state) {
+    if (other.kind == Kind::kQueued) return state != EntryState::kSpent;
+    if (other.kind == Kind::kContended) return state == EntryState::kClaiming;
+    return state == (other.kind == Kind::kHeld ? EntryState::kHeld : EntryState::kOffered);
+  };
+  const auto may_stand = [&](EntryState state) {
     return roster_.filters().matches(id, bid.as(state));
   };
-  for (uint32_t changes = roster_.record(id).changes - 1;;) {
-    co_await vigil_.await_news(id, other.seen, deadline);
+  for (;;) {
+    co_await watch.await_news(other.seen, deadline);
     if (roster_.retired(id, other.host.epoch)) co_return true;
     const Record& record = roster_.record(id);
     if (record.stamp <= other.seen) co_return false;
     other.seen = record.stamp;
-    if (std::exchange(changes, record.changes) == record.changes) continue;
-    if (!may_be(EntryState::kClaiming) &&
-        (while_claiming_only || !(may_be(EntryState::kHeld) || may_be(EntryState::kWaiting)))) {
+    if (std::exchange(other.changes, record.changes) == record.changes) continue;
+    if (std::ranges::none_of(
+            std::array{EntryState::kClaiming, EntryState::kHeld, EntryState::kWaiting}, may_stand))
       co_return true;
-    }
     const std::shared_ptr<const Area> area = co_await areas_.read(id);
     const Entry* entry = area->find(bid.lease);
-    if (entry == nullptr || entry->ticket != other.ticket || !area->up_to_date) co_return true;
-    if (while_claiming_only && entry->state != EntryState::kClaiming) co_return true;
+    if (entry == nullptr || entry->ticket != other.ticket || !area->up_to_date ||
+        !stands(entry->state))
+      co_return true;
   }
 }
 

@@ -23,7 +23,8 @@ class Courtesy {
     Duration defers_for = 2s;
   };
 
-  Courtesy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, Membership& member);
+  Courtesy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, Handovers& handovers,
+           Membership& member);
 
   // Looks for a reason not to claim now.
   Task<std::optional<Outcome>> look(Bid& bid, const Manner& manner);
@@ -33,6 +34,7 @@ class Courtesy {
  private:
   Task<std::optional<Outcome>> first_look(Bid& bid);
   Task<std::optional<Outcome>> known_rival(Bid& bid, bool paced);
+  bool stands_alone(const Bid& bid, const Outcome& rival) const;
   Task<std::optional<Outcome>> waiter_ahead(const Bid& bid);
   Task<size_t> count_company();
   Task<> pace();
@@ -40,13 +42,14 @@ class Courtesy {
   Task<> await_holder(Bid& bid, Manner& manner, const Outcome& holder);
   Task<> queue_behind(Bid& bid, Manner& manner, const Outcome& ahead);
   bool enqueue(Bid& bid);
-  Task<bool> await_exit(const Bid& bid, Outcome other, bool while_claiming_only, Time deadline);
+  Task<bool> await_exit(const Bid& bid, Outcome other, const Manner& manner, Time deadline);
   Duration turn(const Bid& bid, Duration last) const;
 
   Disks& disks_;
   Roster& roster_;
   Areas& areas_;
   Ballots& ballots_;
+  Handovers& handovers_;
   Membership& member_;
   Scheduler& scheduler_;
   Vigil vigil_;

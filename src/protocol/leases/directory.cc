@@ -12,8 +12,11 @@ std::vector<HostId> hosts_to_read(const Roster& roster, const std::vector<std::s
   if (leases.empty()) return roster.live_ids();
   std::set<HostId> ids;
   for (const std::string& lease : leases) {
-    for (const HostId id : roster.filters().matches(Filter::positions(LeaseKey::of(lease), EntryState::kHeld))) {
-      if (roster.in_use(id)) ids.insert(id);
+    for (const EntryState state : {EntryState::kHeld, EntryState::kSpent}) {
+      for (const HostId id :
+           roster.filters().matches(Filter::positions(LeaseKey::of(lease), state))) {
+        if (roster.in_use(id)) ids.insert(id);
+      }
     }
   }
   return {ids.begin(), ids.end()};
@@ -21,28 +24,38 @@ std::vector<HostId> hosts_to_read(const Roster& roster, const std::vector<std::s
 
 }  // namespace
 
-Task<std::vector<LeaseStatus>> look_up_holders(Roster& roster, Areas& areas, const std::vector<std::string>& leases) {
+Task<std::vector<LeaseStatus>> look_up_holders(Roster& roster, Areas& areas,
+                                               const std::vector<std::string>& leases) {
   const std::vector<HostId> ids = hosts_to_read(roster, leases);
-  std::map<std::string, Holder, std::less<>> holders;
+  std::map<std::string, LeaseStatus> known;
+  std::map<std::string, Generation> taken;
   for (size_t i = 0; i < ids.size(); ++i) {
-    for (size_t next = i; next < std::min(ids.size(), i + kReadAhead); ++next) areas.prefetch(ids[next]);
+    for (size_t next = i; next < std::min(ids.size(), i + kReadAhead); ++next)
+      areas.prefetch(ids[next]);
     const std::shared_ptr<const Area> area = co_await areas.read(ids[i]);
     for (const Entry& entry : area->entries) {
-      if (entry.state != EntryState::kHeld) continue;
+      const std::string lease(entry.lease);
+      if (entry.taken != 0 && entry.state != EntryState::kClaiming)
+        taken[lease] = std::max(taken[lease], entry.taken);
+      if (entry.state != EntryState::kHeld && entry.state != EntryState::kOffered) continue;
       // The areas are read at different moments, so a lease that moved can show up in two.
-      Holder& holder = holders[std::string(entry.lease)];
-      if (entry.generation < holder.generation) continue;
-      holder = {ids[i], area->as_of.epoch, roster.record(ids[i]).host_name, entry.generation};
+      LeaseStatus& status = known[lease];
+      if (status.holder && status.holder->generation > entry.generation) continue;
+      status = {
+          lease,
+          Holder{ids[i], area->as_of.epoch, roster.record(ids[i]).host_name, entry.generation},
+          entry.state == EntryState::kOffered};
     }
   }
+  std::erase_if(known, [&](const auto& lease) {
+    return lease.second.offered && lease.second.holder->generation <= taken[lease.first];
+  });
   std::vector<LeaseStatus> found;
   if (leases.empty()) {
-    for (auto& [lease, holder] : holders) found.push_back({lease, std::move(holder)});
+    for (auto& [lease, status] : known) found.push_back(std::move(status));
   }
-  for (const std::string& lease : leases) {
-    const auto holder = holders.find(lease);
-    found.push_back({lease, holder != holders.end() ? std::optional(holder->second) : std::nullopt});
-  }
+  for (const std::string& lease : leases)
+    found.push_back(known.try_emplace(lease, lease).first->second);
   co_return found;
 }
 

@@ -21,9 +21,11 @@ Leases::Leases(Disks& disks, Obstacle obstacle)
     : disks_(disks), scheduler_(disks.scheduler()), obstacle_(std::move(obstacle)) {}
 
 void Leases::open(Roster& roster, Areas& areas, Membership& member) {
-ballots_.emplace(disks_, roster, areas, member);
-courtesy_.emplace(disks_, roster, areas, *ballots_, member);
-clock_ = &roster.clock();
+  handovers_.emplace(disks_, roster, areas, member);
+  ballots_.emplace(disks_, roster, areas, *handovers_, member);
+  courtesy_.emplace(disks_, roster, areas, *ballots_, *handovers_, member);
+  tasks_.spawn(relay_closed_offers());
+  clock_ = &roster.clock();
   member_ = &member;
   for (auto& [name, lease] : leases_) lease.changed.notify();
 }
@@ -40,6 +42,8 @@ Leases::RequestId Leases::acquire(AcquireRequest request, std::function<void(Acq
   if (admitted) {
     const auto [lease, is_new] = leases_.try_emplace(request.lease, scheduler_);
     lease->second.queue.insert(id);
+    if (request.presents != 0) lease->second.presenters.insert(id);
+    lease->second.changed.notify();
     if (is_new) tasks_.spawn(serve(request.lease));
   }
   requests_.try_emplace(id, std::move(request), deadline, std::move(done), scheduler_);
@@ -83,8 +87,12 @@ std::optional<AcquireResult> Leases::reason_to_give_up(const Request& request) c
   if (auto obstacle = obstacle_()) return unavailable(std::move(*obstacle));
   const Lease& lease = leases_.at(request.asked.lease);
   if (!lease.refusal) return std::nullopt;
+  // Until its own attempt ends, what stood in the way of others says nothing to a presenter.
+  const Generation presents = request.asked.presents;
+  if (presents != 0 && lease.refusal->kind == Kind::kOffered) return std::nullopt;
   const bool waited = request.asked.wait > 0s;
-  const bool settled = lease.refusal->kind == Kind::kContended && !waited ? now > request.deadline + kPatienceWithRivals
+  const bool settled = lease.refusal->kind == Kind::kContended && !waited
+                           ? now > request.deadline + kPatienceWithRivals
                            : lease.refusal_stands || waited;
   if (!settled) return std::nullopt;
   return explain(*lease.refusal, request.asked);
@@ -96,6 +104,7 @@ std::function<void(AcquireResult)> Leases::withdraw(RequestId id) {
   request.changed.notify();
   if (const auto lease = leases_.find(request.asked.lease); lease != leases_.end()) {
     lease->second.queue.erase(id);
+    lease->second.presenters.erase(id);
     lease->second.changed.notify();
   }
   return std::move(request.done);
@@ -103,20 +112,40 @@ std::function<void(AcquireResult)> Leases::withdraw(RequestId id) {
 
 Result<> Leases::release(const std::string& name, ImageWrites writes, std::function<void()> done) {
   const auto found = leases_.find(name);
-  if (found == leases_.end() || !found->second.held || found->second.release) {
+  if (found == leases_.end() || (!found->second.held && !found->second.offered) ||
+      found->second.must_drain) {
     return failure("this host does not hold that lease");
   }
   Lease& lease = found->second;
-  lease.release = writes;
-  lease.released = std::move(done);
-  lease.refusal.reset();
-  if (writes == ImageWrites::kEnded) lease.held.reset();
-  lease.changed.notify();
+  lease.must_drain = lease.held && writes == ImageWrites::kAborted;
+  if (!lease.must_drain) lease.held.reset();
+  lease.offered = false;
+  handovers_->close_offer(name);
+  await_write(lease, std::move(done));
   return {};
 }
 
+Result<> Leases::offer(const std::string& name, std::function<void()> done) {
+  const auto found = leases_.find(name);
+  if (found == leases_.end() || !found->second.held || found->second.must_drain) {
+    return failure("this host does not hold that lease");
+  }
+  Lease& lease = found->second;
+  handovers_->open_offer(name, *std::exchange(lease.held, std::nullopt));
+  lease.offered = true;
+  await_write(lease, std::move(done));
+  return {};
+}
+
+void Leases::await_write(Lease& lease, std::function<void()> done) {
+  lease.when_written.push_back(std::move(done));
+  lease.refusal.reset();
+  lease.changed.notify();
+}
+
 size_t Leases::held() const {
-return std::ranges::count_if(leases_, [](const auto& lease) { return lease.second.held.has_value(); });
+  return std::ranges::count_if(
+      leases_, [](const auto& lease) { return lease.second.held || lease.second.offered; });
 }
 
 Task<bool> Leases::await_idle(Time deadline) {
@@ -128,37 +157,67 @@ Task<> Leases::serve(std::string name) {
   Lease& lease = leases_.at(name);
   co_await scheduler_.yield();
   co_await lease.changed.until([&] { return ballots_ || lease.queue.empty(); });
-  while (!lease.queue.empty()) {
-    const RequestId id = *lease.queue.begin();
-    const auto still_wanted = [&] { return requests_.contains(id); };
-    const AcquireRequest& asked = requests_.at(id).asked;
-const DiskSet image_disks = asked.image_disks.value_or(disks_.all());
-    std::optional<Outcome> end;
-    Tasks contender;
-    if (!shut_) contender.spawn(contend({name, image_disks, asked.wait > 0s, clock_->next()}, lease, end));
-    co_await lease.changed.until([&] { return end || !still_wanted(); });
-    contender.cancel();
-    lease.refusal_stands = false;
-    if (still_wanted() && end->kind == Kind::kFull) {
-      withdraw(id)(explain(*end, {name}));
-    } else if (still_wanted() && (shut_ || !member_->live())) {
-      withdraw(id)(unavailable(shut_.value_or("this host's ID has expired")));
-    } else if (still_wanted()) {
-      co_await hold(lease, id, end->host.generation, image_disks);
+  while (!lease.queue.empty() || lease.offered || !lease.when_written.empty()) {
+    if (const std::optional<RequestId> id = next_in_line(name, lease);
+        id && lease.when_written.empty()) {
+      co_await pursue(name, lease, *id);
+    } else if (lease.when_written.empty()) {
+      if (const Generation offer = handovers_->offer(name))
+        refuse(lease, {Kind::kOffered, member_->as_holder(offer)});
+      co_await lease.changed.wait();
+      lease.refusal.reset();
+      continue;
     }
-    co_await ballots_->close(name);
-    if (std::exchange(lease.release, std::nullopt)) std::exchange(lease.released, nullptr)();
+    handovers_->rest(name);
+    const auto waiting = std::exchange(lease.when_written, {});
+    if (!waiting.empty()) co_await member_->mirror().await_majority(member_->mirror().newest());
+    for (const auto& done : waiting) done();
   }
   leases_.erase(name);
   if (leases_.empty()) idle_.notify();
 }
 
+std::optional<Leases::RequestId> Leases::next_in_line(const std::string& name,
+                                                      const Lease& lease) const {
+  if (!lease.presenters.empty()) return *lease.presenters.begin();
+  if (lease.queue.empty() || handovers_->offer(name) != 0) return std::nullopt;
+  return *lease.queue.begin();
+}
+
+// Returns once the request is gone or has lost its place, and any holding that it won has ended.
+Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
+  const AcquireRequest asked = requests_.at(id).asked;
+  const DiskSet image_disks = asked.image_disks.value_or(disks_.all());
+  std::optional<Outcome> end;
+  Tasks contender;
+  if (!shut_) contender.spawn(contend({name, asked, image_disks, clock_->next()}, lease, end));
+  co_await lease.changed.until(
+      [&] { return end || next_in_line(name, lease) != id || !lease.when_written.empty(); });
+  contender.cancel();
+  lease.refusal_stands = false;
+  if (!end || !requests_.contains(id)) co_return;
+  if (end->kind != Kind::kWon) co_return withdraw(id)(explain(*end, asked));
+  if (shut_ || !member_->live())
+    co_return withdraw(id)(unavailable(shut_.value_or("this host's ID has expired")));
+  co_await hold(lease, id, end->host.generation, image_disks);
+}
+
+Task<> Leases::relay_closed_offers() {
+  for (;;) {
+    co_await handovers_->offer_closed().wait();
+    for (auto& [name, lease] : leases_) {
+      if (lease.offered) lease.changed.notify();
+    }
+  }
+}
+
 Task<> Leases::contend(Bid bid, Lease& lease, std::optional<Outcome>& end) {
-Courtesy::Manner manner;
-for (;;) {
-std::optional<Outcome> rival = co_await courtesy_->look(bid, manner);
-const Outcome outcome = rival ? std::move(*rival) : co_await ballots_->attempt(bid);
-    if (outcome.kind == Kind::kWon || outcome.kind == Kind::kFull) {
+  Courtesy::Manner manner;
+  for (;;) {
+    std::optional<Outcome> rival = co_await courtesy_->look(bid, manner);
+    const Outcome outcome = rival ? std::move(*rival) : co_await ballots_->attempt(bid);
+    if (outcome.kind == Kind::kWon || outcome.kind == Kind::kFull ||
+        outcome.kind == Kind::kOutdated) {
       end = outcome;
       co_return lease.changed.notify();
     }
@@ -171,17 +230,21 @@ const Outcome outcome = rival ? std::move(*rival) : co_await ballots_->attempt(b
 Task<> Leases::hold(Lease& lease, RequestId winner, Generation generation, DiskSet image_disks) {
   const Holder self = member_->as_holder(generation);
   lease.held = generation;
+  lease.offered = false;
   refuse(lease, {Kind::kHeld, self});
   withdraw(winner)({AcquireResult::Outcome::kGranted, generation});
-  co_await lease.changed.until([&] { return lease.release.has_value(); });
-  if (lease.release == ImageWrites::kAborted) {
+  co_await lease.changed.until([&] { return !lease.held || lease.must_drain; });
+  if (lease.must_drain) {
     scheduler_.reached("leases: drained for a holder that died");
     const Time gone = scheduler_.now();
-    refuse(lease, {.kind = Kind::kUndrained, .host = self, .undrained = disks_.drain_since(gone, image_disks)});
+    refuse(lease, {.kind = Kind::kUndrained,
+                   .host = self,
+                   .undrained = disks_.drain_since(gone, image_disks)});
     co_await disks_.changed().until(
         [&] { return (image_disks & ~disks_.drained_since(gone)).none(); });
   }
   lease.held.reset();
+  lease.must_drain = false;
   lease.refusal.reset();
 }
 

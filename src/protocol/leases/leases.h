@@ -28,14 +28,14 @@ class Leases {
   void cancel(RequestId id);
   Result<> release(const std::string& name, ImageWrites writes, std::function<void()> done);
 
-  // How many have holders that may still write.
-size_t held() const;
+  Result<> offer(const std::string& name, std::function<void()> done);
+
+  // How many have holders that may still write, or offers that are not released.
+  size_t held() const;
   // Returns whether every release and cancellation reached the disks in time.
   Task<bool> await_idle(Time deadline);
 
  private:
-  
-
   struct Request {
     AcquireRequest asked;
     Time deadline;
@@ -47,11 +47,13 @@ size_t held() const;
     Lease(Scheduler& scheduler) : changed(scheduler) {}
 
     std::set<RequestId> queue;
+    std::set<RequestId> presenters;  // Those in the queue who present a generation. They go first.
     std::optional<Outcome> refusal;  // What last stood in the way.
     bool refusal_stands = false;
     std::optional<Generation> held;
-    std::optional<ImageWrites> release;
-    std::function<void()> released;
+    bool offered = false;
+    bool must_drain = false;
+    std::vector<std::function<void()>> when_written;
     Signal changed;
   };
 
@@ -61,17 +63,22 @@ size_t held() const;
   std::function<void(AcquireResult)> withdraw(RequestId id);
 
   Task<> serve(std::string name);
+  std::optional<RequestId> next_in_line(const std::string& name, const Lease& lease) const;
+  Task<> pursue(const std::string& name, Lease& lease, RequestId id);
+  Task<> relay_closed_offers();
   Task<> contend(Bid bid, Lease& lease, std::optional<Outcome>& end);
   Task<> hold(Lease& lease, RequestId winner, Generation generation, DiskSet image_disks);
+  static void await_write(Lease& lease, std::function<void()> done);
   void refuse(Lease& lease, const Outcome& refusal);
 
   Disks& disks_;
   Scheduler& scheduler_;
   Obstacle obstacle_;
+  std::optional<Handovers> handovers_;
   std::optional<Ballots> ballots_;
-std::optional<Courtesy> courtesy_;
-GenerationClock* clock_ = nullptr;
-  const Membership* member_ = nullptr;
+  std::optional<Courtesy> courtesy_;
+  GenerationClock* clock_ = nullptr;
+  Membership* member_ = nullptr;
   std::optional<std::string> shut_;
   RequestId requests_made_ = 0;
   Signal idle_{scheduler_};

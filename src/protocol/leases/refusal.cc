@@ -32,6 +32,14 @@ AcquireResult explain(const Outcome& refusal, const AcquireRequest& request) {
       return {taken, 0, host,
               fmt::format("held by host {} (ID {}, generation {})", host.host_name, host.id,
                           host.generation)};
+    case Kind::kOffered:
+      return {taken, 0, host,
+              fmt::format("kept for a handover by host {} (ID {}, generation {})", host.host_name,
+                          host.id, host.generation)};
+    case Kind::kOutdated:
+      return {
+          Answer::kOutdated, 0, host.id != 0 ? std::optional(host) : std::nullopt,
+          fmt::format("generation {} is not on offer: the lease has moved on", request.presents)};
     case Kind::kUndrained:
       return {
           Answer::kUnavailable, 0, host.id != 0 ? std::optional(host) : std::nullopt,
@@ -41,7 +49,7 @@ AcquireResult explain(const Outcome& refusal, const AcquireRequest& request) {
     case Kind::kFull:
       return refused(
           fmt::format("this host has no room for another lease: the limit is {}, and fewer if "
-                      "names pass 100 bytes",
+                      "names pass 94 bytes",
                       kMaxLeasesPerHost));
     default:
       return {taken, 0, std::nullopt,

@@ -153,7 +153,9 @@ Link::Request Link::end_request(uint64_t number, const std::string* error) {
   const bool large_read = !request.write && request.sectors >= kLargeRead;
   writes_ -= request.write ? 1 : 0;
   large_reads_ -= large_read ? 1 : 0;
-  if (large_read || error != nullptr || !last_error_.empty() || number <= doomed_up_to_ || !answered_after(pinged_after_)) { changed_.notify();
+  if (large_read || error != nullptr || !last_error_.empty() || number <= doomed_up_to_ ||
+      !answered_after(pinged_after_)) {
+    changed_.notify();
   }
   if (error != nullptr) {
     last_error_ = *error;
@@ -161,7 +163,7 @@ Link::Request Link::end_request(uint64_t number, const std::string* error) {
     return request;
   }
   last_error_.clear();
-newest_answered_ = std::max(newest_answered_, number);
+  newest_answered_ = std::max(newest_answered_, number);
   last_answer_ = scheduler_.now();
   if (request.sectors < kLargeRead) {
     // A stall must not be held against the disk for long after it ends.
@@ -179,6 +181,16 @@ void Link::on_connection_change() {
   changed_.notify();
 }
 
+void Link::read_label(const std::vector<uint8_t>& headers) {
+  set_label(decode_headers(headers));
+  if (!writable() || writes_ > 0) return;
+  // Any host may mend a bad copy, because all would write the same bytes.
+  const Extent sound = encode_headers(*cluster_, place_);
+  if (headers == *sound.data) return;
+  scheduler_.reached("link: mended a header");
+  send_write(sound, [](bool) {});
+}
+
 void Link::set_label(const Label& label) {
   if (label == label_) return;
   label_ = label;
@@ -189,7 +201,7 @@ void Link::update_session() {
   const bool ours = label_.kind == Label::Kind::kTenure && label_.cluster == cluster_ &&
                     label_.place == place_ && disk_.size() >= cluster_->layout.sectors();
   session_ = ours ? ++sessions_ : 0;
-audited_ = false;
+  audited_ = false;
   session_began_ = ours ? scheduler_.now() : kNever;
   changed_.notify();
 }
@@ -249,7 +261,7 @@ void Link::probe() {
                if (connection != disk_.connection()) return;
                if (sent >= probe_answered_) {
                  probe_answered_ = sent;
-                 if (data) set_label(decode_headers(**data));
+                 if (data) read_label(**data);
                }
                if (data && session_ != 0) {
                  drain_.answered(sent, scheduler_.now());

@@ -27,21 +27,21 @@ class Link {
   // 0 while the disk is not usable. It changes whenever the disk may have lost writes.
   uint64_t session() const { return session_; }
   Time session_began() const { return session_began_; }
-// Acts as if the connection had broken, because the disk is found to have lost writes.
-void restart_session() { update_session(); }
+  // Acts as if the connection had broken, because the disk is found to have lost writes.
+  void restart_session() { update_session(); }
 
-// A disk votes in reads only once this session has been audited, and never while it is stale.
-bool trusted() const { return audited_ && !stale_; }
-bool audited() const { return audited_; }
-bool stale() const { return stale_; }
-void pass_audit();
-void set_stale(bool stale);
+  // A disk votes in reads only once this session has been audited, and never while it is stale.
+  bool trusted() const { return audited_ && !stale_; }
+  bool audited() const { return audited_; }
+  bool stale() const { return stale_; }
+  void pass_audit();
+  void set_stale(bool stale);
 
-// Requests are numbered, so that an answer can show the session alive after some moment.
-uint64_t requests_sent() const { return requests_; }
-bool answered_after(uint64_t request) const { return newest_answered_ > request; }
-// Probes the disk until answered_after(requests_sent()).
-void ping();
+  // Requests are numbered, so that an answer can show the session alive after some moment.
+  uint64_t requests_sent() const { return requests_; }
+  bool answered_after(uint64_t request) const { return newest_answered_ > request; }
+  // Probes the disk until answered_after(requests_sent()).
+  void ping();
 
   // A null buffer means that the read failed, or that the session ended first.
   void read(Range range, std::function<void(Buffer)> done);
@@ -79,6 +79,7 @@ void ping();
   bool has_no_stray_writes() const;
 
   void on_connection_change();
+  void read_label(const std::vector<uint8_t>& headers);
   void set_label(const Label& label);
   void update_session();
 
@@ -98,13 +99,13 @@ void ping();
   uint64_t session_ = 0;
   uint64_t sessions_ = 0;
   Time session_began_ = kNever;
-bool audited_ = false;
-bool stale_ = false;
+  bool audited_ = false;
+  bool stale_ = false;
 
   std::map<uint64_t, Request> in_flight_;
   uint64_t requests_ = 0;
-uint64_t newest_answered_ = 0;
-uint64_t pinged_after_ = 0;
+  uint64_t newest_answered_ = 0;
+  uint64_t pinged_after_ = 0;
   size_t large_reads_ = 0;
   size_t writes_ = 0;
   Duration latency_{};

@@ -23,7 +23,8 @@ DiskSet Mirror::holders(Version version) const {
 }
 
 Task<bool> Mirror::await_majority(Version version, Time deadline) {
-  return disks_.changed().until([this, version] { return disks_.is_majority(holders(version)); }, deadline);
+  return disks_.changed().until([this, version] { return disks_.is_majority(holders(version)); },
+                                deadline);
 }
 
 RollCall Mirror::roll_call(Version version) const {
@@ -32,12 +33,14 @@ RollCall Mirror::roll_call(Version version) const {
   return {disks_, holders(version), sessions};
 }
 
-Task<> Mirror::confirm(Version version, RollCall call) {
-  while (!call.majority_answered()) {
-    call = roll_call(version);
+Task<> Mirror::await_durable(Version version) {
+  for (;;) {
+    co_await await_majority(version);
+    const RollCall call = roll_call(version);
     call.ask();
-    co_await disks_.changed().until([&] { return call.majority_answered() || holders(version) != call.holders(); },
-                                    disks_.scheduler().now() + 1s);
+    co_await disks_.changed().until(
+        [&] { return call.majority_answered() || holders(version) != call.holders(); });
+    if (call.majority_answered()) co_return;
   }
 }
 

@@ -30,14 +30,16 @@ class Mirror {
 
   // Notes that the sectors changed. Returns the version that will carry the change.
   Version touch();
+  Version newest() const { return wanted_; }
   // Has each disk's next write preceded by a read, to catch a loss that broke no connection.
   void read_back() { unchecked_ = disks_.all(); }
 
   // Returns whether a majority acknowledged the version before the deadline.
   Task<bool> await_majority(Version version, Time deadline = kNever);
   RollCall roll_call(Version version) const;
-  // Returns once the version is durable: `call`, or a later roll call, has been answered.
-  Task<> confirm(Version version, RollCall call);
+  // Returns once the version is durable: a majority has acknowledged it and then answered a roll
+  // call.
+  Task<> await_durable(Version version);
 
  private:
   struct Copy {

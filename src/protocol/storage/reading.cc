@@ -6,7 +6,7 @@ Reading::Reading(const Cluster& cluster, Range range, Time started)
     : cluster_(cluster.id),
       majority_(cluster.disks / 2 + 1),
       range_(range),
-      
+
       started_(started),
       intact_(range.count) {}
 
@@ -25,8 +25,15 @@ void Reading::rely_on(DiskSet trusted, DiskSet settled, bool everything) {
 }
 
 bool Reading::proves_alone(SectorNo sector) const {
-  const DiskSet good = intact(sector);
-  return (good & settled_).count() >= majority_ || (everything_ && good == answered_);
+  return (intact(sector) & settled_).count() >= majority_ || is_exhaustive(sector);
+}
+
+DiskSet Reading::at_least(SectorNo sector, Stamp stamp) const {
+  DiskSet disks = intact(sector);
+  for (size_t place = 0; place < kMaxDisks; ++place) {
+    if (disks[place] && stamp_of(copy(place, sector)) < stamp) disks.reset(place);
+  }
+  return disks;
 }
 
 std::optional<SectorView> Reading::newest(SectorNo sector) const {

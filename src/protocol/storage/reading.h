@@ -14,8 +14,8 @@ class Reading {
   Reading(const Cluster& cluster, Range range, Time started);
 
   void add(size_t place, Buffer data);
-// Notes how far the disks could be relied on when the reading started.
-void rely_on(DiskSet trusted, DiskSet settled, bool everything);
+  // Notes how far the disks could be relied on when the reading started.
+  void rely_on(DiskSet trusted, DiskSet settled, bool everything);
 
   Range range() const { return range_; }
   // No request was sent before this.
@@ -27,26 +27,29 @@ void rely_on(DiskSet trusted, DiskSet settled, bool everything);
   SectorView copy(size_t place, SectorNo sector) const {
     return sector_at(*copies_[place], sector - range_.first);
   }
+  DiskSet at_least(SectorNo sector, Stamp stamp) const;
   // The intact copy with the highest stamp.
   std::optional<SectorView> newest(SectorNo sector) const;
 
   // Whether the sector, taken with what the last audit saw, shows every write that was durable at
-// the start.
-bool proves(SectorNo sector) const { return (intact(sector) & trusted_).count() >= majority_; }
-bool proves(Range sectors) const;
-// Whether it shows, on its own, every write that a live host relied on at the start.
-bool proves_alone(SectorNo sector) const;
+  // the start.
+  bool proves(SectorNo sector) const { return (intact(sector) & trusted_).count() >= majority_; }
+  bool proves(Range sectors) const;
+  // Whether no disk can have a copy that it lacks.
+  bool is_exhaustive(SectorNo sector) const { return everything_ && intact(sector) == answered_; }
+  // Whether it shows, on its own, every write that a live host relied on at the start.
+  bool proves_alone(SectorNo sector) const;
 
  private:
   ClusterId cluster_;
   size_t majority_;
   Range range_;
-  
+
   Time started_;
   DiskSet answered_;
-DiskSet trusted_;
-DiskSet settled_;
-bool everything_ = false;
+  DiskSet trusted_;
+  DiskSet settled_;
+  bool everything_ = false;
   std::array<Buffer, kMaxDisks> copies_;
   std::vector<uint8_t> intact_;
 };

@@ -10,6 +10,7 @@ judge::Outcome outcome_of(const AcquireResult& result) {
     case AcquireResult::Outcome::kGranted:
       return judge::Outcome::kGranted;
     case AcquireResult::Outcome::kBusy:
+    case AcquireResult::Outcome::kOutdated:
       return judge::Outcome::kBusy;
     case AcquireResult::Outcome::kTimeout:
       return judge::Outcome::kTimeout;
