@@ -1,0 +1,81 @@
+// Races in which a disk forgets between two steps of a claim.
+
+#include "sim/test_cluster.h"
+
+namespace tenure::sim {
+namespace {
+
+// The array restarts at once with other contents. Hosts but `first` take 3 s to see the break.
+void restore(TestCluster& cluster, DiskNumber disk, const Storage& copy, HostNumber first) {
+  Array& array = cluster.world.array(disk);
+  array.crash();
+  array.storage() = copy;
+  array.restart();
+  for (const HostNumber host : cluster.world.hosts_up()) {
+    cluster.world.boot(host)->sever(disk, host == first ? 1ms : 3s);
+  }
+}
+
+HostId unused_id(TestCluster& cluster) {
+  HostId id = 1;
+  const auto has_it = [&](HostNumber host) { return cluster.id_of(host) == id; };
+  while (std::ranges::any_of(cluster.world.all_hosts(), has_it)) ++id;
+  return id;
+}
+
+// The claim is never on two disks at once until after its host has read, so that read is void.
+TEST(ForgetfulRace, AClaimThatWasNotDurableAtItsReadDoesNotWin) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    TestCluster cluster({.seed = seed});
+    cluster.wait(1min);
+    cluster.wait_for_renewal(0);
+    cluster.wait(100ms);
+    const Storage copy = cluster.world.array(1).storage();
+    cluster.delay_write(0, {0}, 400ms);
+    cluster.delay_write(0, {2}, 1200ms);
+    const Story::Call& first = cluster.ask(0, "vm");
+    cluster.wait(10ms);
+
+    restore(cluster, 1, copy, 1);
+    cluster.wait(340ms);
+    cluster.cut({1}, {0}, Cut::kLoseRequests, 1s);
+    cluster.wait(150ms);
+    const Story::Call& second = cluster.ask(1, "vm");
+    cluster.wait(10s);
+
+    EXPECT_NE(first.granted(), second.granted()) << "seed " << seed;
+  }
+}
+
+// One host saw the door open, and hears so only after a rival has won and a disk has forgotten.
+TEST(ForgetfulRace, ADoorThatADiskReopenedGivesNoSecondWinner) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    TestCluster cluster({.seed = seed});
+    cluster.wait(3min);
+    const HostId id = unused_id(cluster);
+    cluster.kill_host(0);
+    cluster.kill_host(1);
+    const Storage copy = cluster.world.array(1).storage();
+
+    cluster.when(1, Moment::kArm, [&](DiskNumber) {
+      cluster.cut({1}, {0}, Cut::kHoldReplies, 2500ms);
+      cluster.cut({1}, {1}, Cut::kHoldReplies, 1s);
+    });
+    cluster.world.start(1, {.host_id = id});
+    cluster.wait(300ms);
+    cluster.when(0, Moment::kArm,
+                 [&](DiskNumber) { cluster.cut({0}, {2}, Cut::kLoseRequests, 5s); });
+    cluster.world.start(0, {.host_id = id});
+    cluster.wait(300ms);
+    ASSERT_EQ(cluster.id_of(0), id);
+
+    cluster.cut({1}, {0}, Cut::kHoldRequests, 2200ms);
+    restore(cluster, 1, copy, 1);
+    cluster.wait(10s);
+
+    EXPECT_EQ(cluster.id_of(1), std::nullopt) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace tenure::sim
