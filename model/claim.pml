@@ -3,21 +3,25 @@
  * Each STEP is indivisible, and a host may freeze between any two. A host that stops
  * starts again with a new nonce, any number of times. Time is the rule in `roster`, which
  * renewal.pml checks against clocks.
+ * Only one host at a time claims the epochs before CONTESTED.
  *
- * small: HOSTS=2 EPOCHS=2
- * large: HOSTS=2 EPOCHS=3
- * large: HOSTS=3 EPOCHS=1
+ * small: HOSTS=2 EPOCHS=2 CONTESTED=2
+ * small: HOSTS=2 EPOCHS=2 CONTESTED=1
+ * small: HOSTS=2 EPOCHS=3 CONTESTED=3
+ * large: HOSTS=2 EPOCHS=3 CONTESTED=1
+ * large: HOSTS=3 EPOCHS=1 CONTESTED=1
  *
  * without fresh_nonce breaks one_owner
  * without read_door breaks one_owner
  * without read_nonce breaks one_owner
  * without win_majority breaks one_owner
- * without look_while_armed breaks one_owner
- * without closed_on_majority breaks one_owner
+ * without look_while_armed breaks one_owner EPOCHS=3 CONTESTED=3
+ * without door_per_parity breaks one_owner
+ * without closed_on_majority breaks one_owner CONTESTED=1
  * without wait_fence_time breaks one_owner
- * without drain_before_claim breaks one_owner
- * without drain_after_verdict breaks one_owner
- * without abort_before_disarm breaks one_owner
+ * without drain_before_claim breaks one_owner EPOCHS=3 CONTESTED=3
+ * without drain_after_verdict breaks record_stays
+ * without abort_before_disarm breaks one_owner EPOCHS=3 CONTESTED=3
  * without drain_before_record breaks record_stays
  *
  * reach won_past_a_rival
@@ -27,9 +31,9 @@
  */
 #include "common.inc"
 
-mtype = { fresh_nonce, read_door, read_nonce, win_majority, look_while_armed, closed_on_majority,
-          wait_fence_time, drain_before_claim, drain_after_verdict, abort_before_disarm,
-          drain_before_record };
+mtype = { fresh_nonce, read_door, read_nonce, win_majority, look_while_armed, door_per_parity,
+          closed_on_majority, wait_fence_time, drain_before_claim, drain_after_verdict,
+          abort_before_disarm, drain_before_record };
 mtype = { one_owner, one_winner_per_epoch, door_stays, record_stays };
 mtype = { won_past_a_rival, reused_after_a_holder, reused_after_no_winner,
           reused_with_a_late_write_about };
@@ -37,7 +41,8 @@ mtype = { won_past_a_rival, reused_after_a_holder, reused_after_no_winner,
 /* A host's phase. All but IDLE are armed. */
 #define IDLE 0
 #define CLAIMING 1
-#define OWNER 2
+#define CLOSING 2
+#define OWNER 3
 
 /* A claimant's progress on one disk. One that has lost the disk takes no more steps there. */
 #define START 0
@@ -48,7 +53,7 @@ mtype = { won_past_a_rival, reused_after_a_holder, reused_after_no_winner,
 
 typedef Disk {
   byte nonce;        /* 0 is any nonce that nobody will look for. */
-  byte door;
+  byte door[2];      /* For even and odd epochs. */
   byte drained;      /* The retired epoch after whose verdict this disk last drained. */
   byte late_door;    /* The epochs, as bits, of abandoned writes that may still land. */
   byte late_record;
@@ -67,31 +72,40 @@ hidden byte i, j;
 #define NONCE (with(fresh_nonce) -> h + 1 : 1)
 #define drained_for(d) (disk[d].drained + 1 >= epoch[h])
 #define may_record(d) (drained_for(d) || !with(drain_before_record))
-#define open(d) (disk[d].door < e)
-#define closed(d) (disk[d].door == watched + 1)
+#define door_of(d, e) disk[d].door[(with(door_per_parity) -> (e) % 2 : 0)]
+#define newest_door(d) MAX(disk[d].door[0], disk[d].door[1])
+#define open(d) (newest_door(d) < e)
+#define next_is_open(d) (newest_door(d) <= e)
+#define closed(d) (newest_door(d) == watched + 1)
+#define tried(d) (newest_door(d) >= e)
 #define won_disk(d) (disk[d].at[h] == WON_DISK)
 #define has_late_write(d) (disk[d].late_door + disk[d].late_record > 0)
 
-#define DISK_KEY(d) (disk[d].nonce + 4 * disk[d].door + 16 * disk[d].drained + \
-                     64 * disk[d].late_door + 1024 * disk[d].late_record + 16384 * \
+#define DISK_KEY(d) (disk[d].nonce + 4 * disk[d].door[0] + 16 * disk[d].door[1] + \
+                     64 * disk[d].drained + 256 * disk[d].late_door + \
+                     4096 * disk[d].late_record + 65536 * \
                      (disk[d].at[0] + 5 * disk[d].at[1] + 25 * disk[d].at[HOSTS - 1]))
 inline swap_disks(a, b) {
   swap(disk[a].nonce, disk[b].nonce);
-  swap(disk[a].door, disk[b].door);
+  swap(disk[a].door[0], disk[b].door[0]);
+  swap(disk[a].door[1], disk[b].door[1]);
   swap(disk[a].drained, disk[b].drained);
   swap(disk[a].late_door, disk[b].late_door);
   swap(disk[a].late_record, disk[b].late_record);
   for (i : 0 .. HOSTS - 1) { swap(disk[a].at[i], disk[b].at[i]) }
 }
 
-inline land_door(e) { check(door_stays, e >= disk[d].door); disk[d].door = e }
+inline land_door(e) { check(door_stays, e >= door_of(d, e)); door_of(d, e) = e }
 
-/* What a host has in flight may land later. In the last epoch that can only make a rival lose. */
-#define abandon(late) when(epoch[h] < EPOCHS, add(late, epoch[h]))
+/* What a host has in flight may land later. That is tracked if a later epoch uses the sector.
+ * Otherwise it can only close a door, as a CLOSING host does, or make a rival lose. */
+#define abandon(late, reused_in) when(epoch[h] + reused_in <= EPOCHS, add(late, epoch[h]))
+#define abandon_door(d) abandon(disk[d].late_door, 1 + with(door_per_parity))
+#define abandon_record(d) abandon(disk[d].late_record, 1)
 
 inline end_splitter() {
   for (i : 0 .. DISKS - 1) {
-    when(disk[i].at[h] == WRITING_DOOR, abandon(disk[i].late_door));
+    when(disk[i].at[h] == WRITING_DOOR, abandon_door(i));
     when(disk[i].nonce == NONCE, disk[i].nonce = 0);
     disk[i].at[h] = START
   }
@@ -101,8 +115,13 @@ inline end_splitter() {
  * any epoch. Doors only close, so its look at them counts as of the first read. */
 proctype joiner(byte h; byte e) {
   do
-  :: STEP(phase[h] == IDLE && retired + 1 >= e && (MAJORITY(open) || !with(look_while_armed)),
+  :: STEP(phase[h] == IDLE && retired + 1 >= e && (h == 0 || e >= CONTESTED) &&
+          (MAJORITY(open) || !with(look_while_armed)),
        phase[h] = CLAIMING; epoch[h] = e)
+  /* A half-closed epoch is closed everywhere, so that it can be retired. */
+  :: STEP(phase[h] == IDLE && e < EPOCHS && ANY_DISK(tried) &&
+          (MAJORITY(next_is_open) || !with(look_while_armed)),
+       phase[h] = CLOSING; epoch[h] = e)
   od
 }
 
@@ -124,10 +143,11 @@ proctype host(byte h) {
   :: STEP(phase[h] != IDLE,
        end_splitter();
        for (i : 0 .. DISKS - 1) {
-         when(phase[h] == OWNER && may_record(i), abandon(disk[i].late_record))
+         when(phase[h] == CLOSING && drained_for(i), abandon_door(i));
+         when(phase[h] == OWNER && may_record(i), abandon_record(i))
        }
        phase[h] = IDLE; epoch[h] = 0; remove(timed, h))
-  :: STEP(!with(abort_before_disarm) && phase[h] == CLAIMING, remove(timed, h))
+  :: STEP(!with(abort_before_disarm) && phase[h] != OWNER, remove(timed, h))
   od
 }
 
@@ -137,8 +157,9 @@ proctype link(byte h; byte d) {
   :: STEP(phase[h] == CLAIMING && disk[d].at[h] == START &&
           (drained_for(d) || !with(drain_before_claim)),
        disk[d].nonce = NONCE; disk[d].at[h] = WROTE_NONCE)
-  :: STEP(disk[d].at[h] == WROTE_NONCE && (disk[d].door < epoch[h] || !with(read_door)),
+  :: STEP(disk[d].at[h] == WROTE_NONCE && (door_of(d, epoch[h]) < epoch[h] || !with(read_door)),
        disk[d].at[h] = WRITING_DOOR)
+  :: STEP(phase[h] == CLOSING && drained_for(d), land_door(epoch[h]))
   :: STEP(disk[d].at[h] == WRITING_DOOR,
        land_door(epoch[h]); disk[d].at[h] = WROTE_DOOR)
   :: STEP(disk[d].at[h] == WROTE_DOOR && (disk[d].nonce == NONCE || !with(read_nonce)),

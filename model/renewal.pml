@@ -5,8 +5,13 @@
  * two steps. Every variable that holds a time counts down to it. The watchdog keeps the promise
  * that feeder.pml checks, or else is broken, which must not break promise 1.
  *
- * small: RENEWALS=2 EXPIRY=2 FENCE=3
- * large: RENEWALS=3 EXPIRY=3 FENCE=5
+ * With LATE=1, writes may fail and land late. With FORGET=1, one disk loses its record once, and
+ * the holder may go on counting its acknowledgement: renewals need no roll call.
+ *
+ * small: RENEWALS=1 EXPIRY=2 FENCE=3 LATE=1 FORGET=0
+ * small: RENEWALS=1 EXPIRY=2 FENCE=2 LATE=0 FORGET=1
+ * large: RENEWALS=3 EXPIRY=3 FENCE=5 LATE=1 FORGET=0
+ * large: RENEWALS=1 EXPIRY=2 FENCE=2 LATE=1 FORGET=1
  *
  * without date_of_first_send breaks reset_before_verdict
  * without renew_on_majority breaks reset_before_verdict
@@ -15,6 +20,7 @@
  * without read_majority breaks reset_before_verdict
  * without restart_on_renewal breaks reset_before_verdict
  * without allow_for_drift breaks reset_before_verdict
+ * without settled_disks_only breaks reset_before_verdict FENCE=2 LATE=0 FORGET=1
  * without late_answer_is_void breaks expired_before_verdict
  *
  * reach renewed_to_the_bound
@@ -24,7 +30,8 @@
 #include "common.inc"
 
 mtype = { date_of_first_send, renew_on_majority, drain_after_failed_write, read_after_deadline,
-          read_majority, restart_on_renewal, allow_for_drift, late_answer_is_void };
+          read_majority, restart_on_renewal, allow_for_drift, settled_disks_only,
+          late_answer_is_void };
 mtype = { reset_before_verdict, expired_before_verdict, record_stays };
 mtype = { renewed_to_the_bound, retired_after_renewals, retired_with_no_record };
 mtype = { DOWN, AWAITING, ACCEPTED, RESTING, EXPIRED };
@@ -34,7 +41,8 @@ typedef Disk {
   byte record;
   byte late;         /* A failed write that may still land. */
   bool acknowledged; /* The holder's newest record. */
-  bool answered      /* The watcher's read. */
+  bool answered;     /* The watcher's read. */
+  bool forgot
 };
 Disk disk[DISKS];
 
@@ -55,20 +63,27 @@ bool reading;
 bool began_late;     /* The read started when the verdict was due. */
 byte found;          /* The newest record in the read. */
 bool retired;
+byte settles;        /* When its new connection to the disk that forgot is a fence time old. */
+bool doubted;        /* That disk answered, and had not settled when the read started. */
+bool unsettled;
 
 #define live (date > FENCE - EXPIRY)
 #define acknowledged_by(d) disk[d].acknowledged
 #define answered_by(d) disk[d].answered
+#define has_forgotten(d) disk[d].forgot
+#define proved (ALL_DISKS(answered_by) || \
+                MAJORITY(answered_by) && (!doubted || !with(settled_disks_only)))
 #define may_write(d) (holder != DOWN && !disk[d].acknowledged && \
                       (disk[d].late == 0 || !with(drain_after_failed_write)))
 
 #define DISK_KEY(d) (disk[d].record + 8 * disk[d].late + 64 * disk[d].acknowledged + \
-                     128 * disk[d].answered)
+                     128 * disk[d].answered + 256 * disk[d].forgot)
 inline swap_disks(a, b) {
   swap(disk[a].record, disk[b].record);
   swap(disk[a].late, disk[b].late);
   swap(disk[a].acknowledged, disk[b].acknowledged);
-  swap(disk[a].answered, disk[b].answered)
+  swap(disk[a].answered, disk[b].answered);
+  swap(disk[a].forgot, disk[b].forgot)
 }
 hidden byte i;
 
@@ -84,7 +99,8 @@ inline start_timing() {
 proctype clock() {
   do
   :: STEP(holder == DOWN || deadline > 0 || broken_watchdog,
-       count_down(sent); count_down(date); count_down(deadline); count_down(due))
+       count_down(sent); count_down(date); count_down(deadline); count_down(due);
+       count_down(settles))
   :: STEP(due > 0 && !gained, due--; gained = true)
   /* A crash, or the watchdog, which acts before time can pass its deadline. */
   :: STEP(holder != DOWN, end_wait(DOWN); sent = 0; date = 0; deadline = 0)
@@ -112,10 +128,14 @@ proctype membership() {
 proctype link(byte d) {
   do
   :: STEP(may_write(d), land(newest); disk[d].acknowledged = holder == AWAITING)
-  :: STEP(may_write(d) && disk[d].late == 0, disk[d].late = newest)
+  :: STEP(LATE && may_write(d) && disk[d].late == 0, disk[d].late = newest)
   :: STEP(disk[d].late > 0, land(disk[d].late))
   :: STEP(disk[d].late > 0, disk[d].late = 0)
-  :: STEP(reading && !disk[d].answered, raise(found, disk[d].record); disk[d].answered = true)
+  :: STEP(reading && !disk[d].answered,
+       raise(found, disk[d].record); disk[d].answered = true;
+       when(disk[d].forgot && unsettled, doubted = true))
+  :: STEP(FORGET && !ANY_DISK(has_forgotten),
+       disk[d].record = 0; disk[d].forgot = true; settles = FENCE; unsettled = reading)
   od
 }
 
@@ -124,16 +144,17 @@ proctype link(byte d) {
 proctype roster() {
   do
   :: STEP(!watching, start_timing())
-  :: STEP(!reading && !retired, reading = true; began_late = watching && due == 0)
+  :: STEP(!reading && !retired,
+       reading = true; began_late = watching && due == 0; unsettled = settles > 0)
   :: STEP(reading && ANY_DISK(answered_by),
        when(found > seen && (!watching || with(restart_on_renewal)),
             start_timing(); began_late = false);
        raise(seen, found);
        retired = (with(read_after_deadline) -> began_late : watching && due == 0) &&
-                 (MAJORITY(answered_by) || !with(read_majority));
+                 (proved || !with(read_majority));
        reach(retired_after_renewals, retired && seen > 1);
        reach(retired_with_no_record, retired && seen == 0);
-       reading = false; began_late = false; found = 0;
+       reading = false; began_late = false; found = 0; unsettled = false; doubted = false;
        for (i : 0 .. DISKS - 1) { disk[i].answered = false })
   /* The watchdog's deadline is the instant by which the host is down. */
   :: d_step { retired ->
