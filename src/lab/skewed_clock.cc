@@ -4,7 +4,8 @@
 // TENURE_LAB_CLOCK is "RATE ORIGIN": the rate, and the reading in nanoseconds at which the host's
 // clock and the machine's agree.
 
-#include <dlfcn.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <cstdint>
 #include <cstdlib>
@@ -15,8 +16,6 @@ namespace {
 constexpr int64_t kSecond = 1'000'000'000;
 
 struct Skew {
-  decltype(&clock_gettime) real_clock =
-      reinterpret_cast<decltype(&clock_gettime)>(dlsym(RTLD_NEXT, "clock_gettime"));
   double rate = 1;
   int64_t origin = 0;
 
@@ -31,9 +30,10 @@ struct Skew {
 }  // namespace
 
 extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
-  static const Skew skew;
-  const int failed = skew.real_clock(clock, time);
+  // Not through dlsym: that allocates, and a sanitizer's allocator reads the clock under its lock.
+  const auto failed = static_cast<int>(syscall(SYS_clock_gettime, clock, time));
   if (failed != 0 || clock != CLOCK_MONOTONIC_RAW) return failed;
+  static const Skew skew;
   const int64_t elapsed = time->tv_sec * kSecond + time->tv_nsec - skew.origin;
   const int64_t skewed = skew.origin + static_cast<int64_t>(elapsed * skew.rate);
   *time = {.tv_sec = skewed / kSecond, .tv_nsec = skewed % kSecond};
