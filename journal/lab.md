@@ -30,3 +30,11 @@ A cold start of 15,000 leases on 200 hosts waited 2.18 s (p50) without flushing 
 lone acquire 4.64 ms and 4.59 ms. So a real file system is no bottleneck here. Flushing is still off by
 default: no event loses the page cache, and on a slower device it would add latency that the workload
 did not ask for.
+
+## A false exit
+
+The test that restarts nine hosts at once passed four times, and then hung. The lab was in `waitpid` for a
+daemon that was alive. A child that is being started holds copies of the lab's descriptors, so a
+descriptor that the lab closes just then stays in the epoll set, and Asio credits its event to the next
+one that it registers: here, a pidfd. The lab now checks with `WNOHANG` and waits again.
+`AnEventOfAClosedDescriptorIsNoExit` forces that order, and fails with the blocking wait.

@@ -1,10 +1,11 @@
 # What the lab and its clients share.
-add_library(lab_common STATIC client/order.cc os/channel.cc os/process_tree.cc records.cc)
+add_library(lab_common STATIC client/order.cc os/channel.cc os/process.cc os/process_tree.cc
+  records.cc)
 target_link_libraries(lab_common PUBLIC asio disk_client judge nlohmann_json::nlohmann_json)
 
 add_executable(tenure-lab
   cluster/array.cc cluster/arrays.cc cluster/bench.cc cluster/cluster.cc cluster/host.cc
-  cluster/host_folder.cc main.cc os/process.cc remote.cc replay.cc session.cc up.cc)
+  cluster/host_folder.cc main.cc remote.cc replay.cc session.cc up.cc)
 target_link_libraries(tenure-lab PRIVATE CLI11::CLI11 lab_common platform watchdog)
 
 add_executable(tenure-lab-client
@@ -18,4 +19,5 @@ target_link_options(tenure-lab-clock PRIVATE -fno-sanitize=all)
 
 add_dependencies(tenure-lab tenure-lab-client tenure-lab-clock)
 
-tenure_test(lab_test SOURCES records_test.cc client/order_test.cc LIBRARIES lab_common)
+tenure_test(lab_test SOURCES client/order_test.cc os/process_test.cc records_test.cc
+  LIBRARIES lab_common)

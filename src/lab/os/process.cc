@@ -24,7 +24,7 @@ struct Birth {
   int output = -1;
   int log = -1;
   int priority = 0;
-  int error = 0;
+  volatile int error = 0;  // The compiler does not know that the parent sees the child set it.
 };
 
 __attribute__((no_sanitize("address", "thread"))) void become(Birth& birth) {
@@ -97,7 +97,7 @@ std::shared_ptr<Process> Launcher::start(Command command, OnExit on_exit) {
                         on_exit = std::move(on_exit)]() mutable {
     try {
       const pid_t pid = spawn(command);
-      asio::post(io_, [this, pid, process = std::move(process), on_exit = std::move(on_exit)] {
+      asio::post(io_, [pid, process = std::move(process), on_exit = std::move(on_exit)] {
         watch(process, pid, on_exit);
       });
     } catch (const std::system_error&) {
@@ -111,14 +111,20 @@ void Launcher::watch(const std::shared_ptr<Process>& process, pid_t pid, OnExit 
   process->pid_ = pid;
   process->exit_.assign(or_throw(syscall(SYS_pidfd_open, pid, 0), "watch a process"));
   if (process->early_signal_ != 0) process->signal(process->early_signal_);
-  process->exit_.async_wait(asio::posix::descriptor_base::wait_read,
-                            [process, on_exit = std::move(on_exit)](std::error_code) {
-                              int status = 0;
-                              waitpid(process->pid_, &status, 0);
-                              process->exited_ = true;
-                              process->exit_.close();
-                              on_exit(exit_code_of(status));
-                            });
+  await_exit(process, std::move(on_exit));
+}
+
+// Readiness can be false. A child that is being started has copies of our descriptors, so one that
+// we close meanwhile stays in the epoll set, and Asio may credit its event to a newer one.
+void Launcher::await_exit(const std::shared_ptr<Process>& process, OnExit on_exit) {
+  auto check = [process, on_exit = std::move(on_exit)](std::error_code) {
+    int status = 0;
+    if (waitpid(process->pid_, &status, WNOHANG) == 0) return await_exit(process, on_exit);
+    process->exited_ = true;
+    process->exit_.close();
+    on_exit(exit_code_of(status));
+  };
+  process->exit_.async_wait(asio::posix::descriptor_base::wait_read, std::move(check));
 }
 
 const std::filesystem::path& program_folder() {

@@ -57,7 +57,8 @@ class Launcher {
   std::shared_ptr<Process> start(Command command, OnExit on_exit);
 
  private:
-  void watch(const std::shared_ptr<Process>& process, pid_t pid, OnExit on_exit);
+  static void watch(const std::shared_ptr<Process>& process, pid_t pid, OnExit on_exit);
+  static void await_exit(const std::shared_ptr<Process>& process, OnExit on_exit);
 
   asio::io_context& io_;
   asio::thread_pool threads_{4};
