@@ -119,7 +119,7 @@ Task<> Joiner::wait_for_an_id() {
     for (const HostId id : candidates_) {
       if (roster_.verdict_due(id) > surveyed_)
         next_survey = std::min(next_survey, roster_.verdict_due(id));
-      if (roster_.retired(id, roster_.newest_epoch(id))) roster_.drain_for(id, disks_.all());
+      if (!roster_.in_use(id)) roster_.drain_for(id, disks_.all());
     }
     const Time wake = std::min(next_survey, scheduler_.now() + kBoardPoll);
     if (co_await roster_.changed().until([this] { return pick().has_value(); }, wake)) break;
