@@ -34,7 +34,8 @@ did not ask for.
 ## A false exit
 
 The test that restarts nine hosts at once passed four times, and then hung. The lab was in `waitpid` for a
-daemon that was alive. A child that is being started holds copies of the lab's descriptors, so a
-descriptor that the lab closes just then stays in the epoll set, and Asio credits its event to the next
-one that it registers: here, a pidfd. The lab now checks with `WNOHANG` and waits again.
-`AnEventOfAClosedDescriptorIsNoExit` forces that order, and fails with the blocking wait.
+daemon that was alive. I first blamed the copies of the lab's descriptors that a starting child holds, but
+a test of that passed without the fix. The cause is in Asio: an event that it has queued for a descriptor
+that is then closed goes to the next one that it registers, here a pidfd. The lab now checks with
+`WNOHANG` and waits again. `AnEventOfAClosedDescriptorIsNoExit` forces that order, and fails with the
+blocking wait.

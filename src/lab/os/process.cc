@@ -114,8 +114,8 @@ void Launcher::watch(const std::shared_ptr<Process>& process, pid_t pid, OnExit 
   await_exit(process, std::move(on_exit));
 }
 
-// Readiness can be false. A child that is being started has copies of our descriptors, so one that
-// we close meanwhile stays in the epoll set, and Asio may credit its event to a newer one.
+// Readiness can be false: Asio may credit an event that it has queued for a descriptor, since
+// closed, to the next one that it registers.
 void Launcher::await_exit(const std::shared_ptr<Process>& process, OnExit on_exit) {
   auto check = [process, on_exit = std::move(on_exit)](std::error_code) {
     int status = 0;

@@ -1,10 +1,11 @@
 #include "lab/os/process.h"
 
-#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <asio/executor_work_guard.hpp>
+#include <asio/post.hpp>
 #include <csignal>
+#include <thread>
 
 #include "lab/os/channel.h"
 
@@ -40,20 +41,18 @@ TEST_F(Launching, AMissingProgramIsAnError) {
 }
 
 TEST_F(Launching, AnEventOfAClosedDescriptorIsNoExit) {
-  auto [ours, theirs] = make_pipe();
-  const FileDescriptor as_a_child_would(fcntl(ours.get(), F_DUPFD_CLOEXEC, 0));
-  asio::posix::stream_descriptor(io, ours.release()).close();
-
+  // The loop's queue becomes: collect the pipe's event, close the pipe, watch the process.
+  asio::posix::stream_descriptor at_its_end(io, make_pipe().first.release());
+  asio::post(io, [&] { at_its_end.close(); });
   std::optional<int> code;
   const auto process = shell("exec sleep 30", [&](int status) { code = status; });
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+
   run_until([&] { return process->pid() != 0; });
-  theirs.reset();
-  io.restart();
   io.poll();
-  EXPECT_FALSE(code);
+  ASSERT_FALSE(code);
 
   process->signal(SIGKILL);
-  io.restart();
   run_until([&] { return code.has_value(); });
   EXPECT_EQ(code, 128 + SIGKILL);
 }
