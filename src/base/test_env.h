@@ -1,0 +1,43 @@
+#pragma once
+
+#include <algorithm>
+#include <random>
+#include <utility>
+
+#include "base/scheduler.h"
+
+namespace tenure {
+
+// Virtual time for tests. The scheduler runs only when it has asked to.
+class TestEnv final : public Env {
+ public:
+  Time now() override { return now_; }
+  uint64_t random() override { return random_(); }
+  void wake_at(Time when) override { wake_ = when; }
+  bool logs(LogLevel /*level*/) const override { return false; }
+  void log(LogLevel /*level*/, std::string_view /*message*/) override {}
+
+  Scheduler& scheduler() { return scheduler_; }
+  Duration elapsed() const { return now_ - kStart; }
+
+  void run_for(Duration length) {
+    const Time end = now_ + length;
+    while (wake_ <= end) {
+      now_ = std::max(now_, std::exchange(wake_, kNever));
+      scheduler_.run();
+    }
+    now_ = std::max(now_, end);
+  }
+  // Time passes, and nothing runs.
+  void freeze_for(Duration length) { now_ += length; }
+
+ private:
+  static constexpr Time kStart{1h};
+
+  Time now_ = kStart;
+  Time wake_ = kNever;
+  std::mt19937_64 random_;
+  Scheduler scheduler_{*this};
+};
+
+}  // namespace tenure

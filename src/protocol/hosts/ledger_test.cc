@@ -1,0 +1,103 @@
+#include "protocol/hosts/ledger.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "protocol/hosts/filter_index.h"
+#include "protocol/layout/layout.h"
+
+namespace tenure {
+namespace {
+
+using Held = std::pair<EntryState, Generation>;
+
+// What another host would read.
+struct Published {
+  explicit Published(const Ledger& ledger) {
+    ExtentBuilder out(1, 0);
+    ledger.compose(record, out);
+    const Extent area = out.finish();
+    EXPECT_EQ(area.data->size(), record.area_sectors * kSectorBytes);
+    for (size_t index = 0; index < record.area_sectors; ++index) {
+      std::vector<Entry> decoded;
+      EXPECT_EQ(decode_entries(sector_at(*area.data, index), decoded), record.floor);
+      EXPECT_EQ(stamp_of(sector_at(*area.data, index)), record.stamp);
+      for (const Entry& entry : decoded) {
+        entries.emplace(entry.lease, Held{entry.state, entry.generation});
+        sectors.emplace(entry.lease, index);
+      }
+    }
+  }
+
+  bool filter_covers_entries() const {
+    FilterIndex index(1);
+    index.replace(1, {}, record.filter);
+    return std::ranges::all_of(entries, [&](const auto& entry) {
+      return index.matches(1, Filter::positions(LeaseKey::of(entry.first), entry.second.first));
+    });
+  }
+
+  Record record{.stamp = {3, 4}};
+  std::map<std::string, Held> entries;
+  std::map<std::string, size_t> sectors;
+};
+
+std::string name(size_t number, size_t bytes) { return fmt::format("{:0{}}", number, bytes); }
+
+TEST(Ledger, PublishesItsEntriesAndNeverMovesOne) {
+  std::mt19937 random;
+  Ledger ledger(5);
+  std::map<std::string, Held> expected;
+  Generation floor = 5;
+  Published before(ledger);
+  for (Generation step = 1; step <= 2000; ++step) {
+    const size_t number = random() % 64;
+    const std::string lease = name(number, 3 + 4 * number);
+    const auto old = expected.extract(lease);
+    if (random() % 2 == 0) {
+      expected[lease] = {static_cast<EntryState>(1 + random() % 3), step};
+      ASSERT_TRUE(ledger.put({lease, expected[lease].first, step}));
+    } else {
+      ASSERT_EQ(ledger.drop(lease), !old.empty());
+    }
+    const bool held = expected.contains(lease) && expected[lease].first == EntryState::kHeld;
+    if (old && old.mapped().first == EntryState::kHeld && !held) {
+      floor = std::max(floor, old.mapped().second);
+    }
+
+    Published now(ledger);
+    ASSERT_EQ(now.entries, expected);
+    ASSERT_EQ(now.record.floor, floor);
+    ASSERT_TRUE(now.filter_covers_entries());
+    ASSERT_EQ(now.record.changes != before.record.changes, now.entries != before.entries);
+    for (const auto& [name, sector] : now.sectors) {
+      ASSERT_EQ(before.sectors.try_emplace(name, sector).first->second, sector);
+    }
+    before = std::move(now);
+  }
+}
+
+TEST(Ledger, HasRoomForTheLimitAndAgainAfterADrop) {
+  for (const auto& [bytes, room] : {std::pair<size_t, size_t>{4, kMaxLeasesPerHost},
+                                    {94, kMaxLeasesPerHost},
+                                    {kMaxLeaseNameBytes, Layout::kAreaSectors}}) {
+    Ledger ledger(0);
+    while (ledger.put({name(ledger.size(), bytes)})) ASSERT_LE(ledger.size(), room);
+    EXPECT_EQ(Published(ledger).entries.size(), room);
+    EXPECT_TRUE(ledger.put({name(0, bytes), EntryState::kHeld}));
+    ledger.drop(name(0, bytes));
+    EXPECT_TRUE(ledger.put({name(room, bytes)}));
+  }
+}
+
+TEST(Ledger, WritesNoAreaOnceEverythingIsDropped) {
+  Ledger ledger(0);
+  ledger.put({"vm"});
+  ledger.drop("vm");
+  EXPECT_EQ(Published(ledger).record.area_sectors, 0);
+  EXPECT_TRUE(Published(ledger).record.filter.empty());
+}
+
+}  // namespace
+}  // namespace tenure
