@@ -3,6 +3,7 @@ add_library(sim STATIC
   world/clients.cc world/conduct.cc world/connection.cc
   world/context.cc world/daemon.cc world/faults.cc world/fence.cc world/image_writer.cc
   world/process.cc world/runtime.cc world/storage.cc world/timeline.cc world/traps.cc world/world.cc
+  seed/ambush.cc
   seed/caretaker.cc seed/contents.cc seed/drills.cc seed/load.cc seed/minority.cc seed/nemesis.cc
   seed/plan.cc seed/recovery.cc seed/seed.cc seed/strikes.cc seed/sweep.cc
   replay.cc story.cc)

@@ -59,8 +59,7 @@ int run_seeds(const SweepOptions& options) {
   Stopwatch::time_point reported = start;
   const Totals totals = sweep(options, [&](uint64_t seed, const auto& result, const auto& so_far) {
     if (!result.failures.empty()) {
-      std::cout << fmt::format("tenure-sim seed {}{} --trace  # {}\n", seed,
-                               options.forgetting ? " --forgetting" : "", result.failures.front())
+      std::cout << fmt::format("tenure-sim seed {} --trace  # {}\n", seed, result.failures.front())
                 << std::flush;
     }
     if (Stopwatch::now() - reported < 30s) return;
@@ -77,8 +76,7 @@ int report(const std::vector<std::string>& failures) {
 }
 
 int run_one_seed(const Arguments& arguments) {
-  const SeedResult result =
-      run_seed(arguments.seed, {arguments.sweep.forgetting, arguments.tracing()});
+  const SeedResult result = run_seed(arguments.seed, {arguments.tracing()});
   std::cout << fmt::format("seed {} {} after {:.1f} simulated seconds, with {} grants\n",
                            arguments.seed, result.failures.empty() ? "passed" : "failed",
                            to_seconds(result.simulated), result.grants);
@@ -124,10 +122,6 @@ int run(int argc, char** argv) {
   replay->add_option("workload", arguments.workload)->required();
   replay->add_option("--out", arguments.out, "The folder for the history and report")->required();
 
-  for (CLI::App* command : {seeds, seed}) {
-    command->add_flag("--forgetting", arguments.sweep.forgetting,
-                      "Let disks come back old or empty, or with a corrupt sector");
-  }
   for (CLI::App* command : {seed, replay}) {
     command->add_flag("--trace", arguments.trace, "Print faults, requests, results and logs");
     command->add_flag("--trace-io", arguments.trace_io, "Add disk requests and debug logs");

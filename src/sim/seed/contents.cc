@@ -55,6 +55,19 @@ void ContentFaults::old_disk(DiskNumber disk, Duration age) {
   });
 }
 
+void ContentFaults::restore(DiskNumber disk, const Storage& copy,
+                            const std::function<Duration(HostNumber)>& notice) {
+  if (!may_forget(disk)) return;
+  context_.trace("FAULT disk {} restarts at once, with its contents of a moment ago", disk);
+  Array& array = world_.array(disk);
+  array.crash();
+  array.storage() = copy;
+  array.restart();
+  for (const HostNumber host : world_.hosts_up()) world_.boot(host)->sever(disk, notice(host));
+  returned_ = true;
+  follow(disk, true);
+}
+
 void ContentFaults::empty_disk(DiskNumber disk) {
   if (!may_forget(disk)) return;
   context_.trace("FAULT disk {} is wiped", disk);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sim/seed/ambush.h"
 #include "sim/world/audit.h"
 
 namespace tenure::sim {
@@ -16,7 +17,9 @@ void Drills::run() {
 
   std::vector drills{&Drills::stall_every_array, &Drills::hang_a_host, &Drills::blip_every_path,
                      &Drills::lose_a_minority,   &Drills::fail_over,   &Drills::fail_over};
-  if (plan_.forgetting && plan_.setup.disks > 1) drills = {&Drills::roll_back_unseen};
+  if (plan_.forgetting && plan_.setup.disks > 1) {
+    drills = {random_.chance(0.15) ? &Drills::roll_back_unseen : &Drills::ambush};
+  }
   (this->*random_.pick(drills))();
 }
 
@@ -133,6 +136,11 @@ void Drills::roll_back_unseen() {
 
   story_.cut({hosts[1]}, {middle + 1, order.end()}, Cut::kLoseRequests, 3s);
   story_.await(story_.ask(hosts[1], {.lease = lease, .wait = 2s}));
+}
+
+void Drills::ambush() {
+  quieten();
+  Ambush(world_, story_, contents_, plan_.leases[0]).run();
 }
 
 }  // namespace tenure::sim

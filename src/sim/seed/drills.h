@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/seed/contents.h"
 #include "sim/seed/load.h"
 #include "sim/seed/plan.h"
 #include "sim/story.h"
@@ -10,8 +11,13 @@ namespace tenure::sim {
 // finds the resets that should not have happened.
 class Drills {
  public:
-  Drills(World& world, Story& story, Load& load, const Plan& plan)
-      : world_(world), story_(story), load_(load), plan_(plan), random_(world.context().random) {}
+  Drills(World& world, Story& story, ContentFaults& contents, Load& load, const Plan& plan)
+      : world_(world),
+        story_(story),
+        contents_(contents),
+        load_(load),
+        plan_(plan),
+        random_(world.context().random) {}
 
   void run();
 
@@ -22,6 +28,7 @@ class Drills {
   void lose_a_minority();
   void fail_over();
   void roll_back_unseen();
+  void ambush();
 
   HostNumber at_some_phase();
   void quieten();
@@ -30,6 +37,7 @@ class Drills {
 
   World& world_;
   Story& story_;
+  ContentFaults& contents_;
   Load& load_;
   const Plan& plan_;
   Random& random_;

@@ -44,9 +44,10 @@ std::vector<std::string> pick_leases(Random& random) {
 
 }  // namespace
 
-Plan make_plan(uint64_t seed, bool forgetting, Tracing tracing) {
+Plan make_plan(uint64_t seed, Tracing tracing) {
   Random random(seed);
-  Plan plan{.leases = pick_leases(random), .drills = random.chance(0.12)};
+  Plan plan{.leases = pick_leases(random), .forgetting = random.chance(0.4)};
+  plan.drills = random.chance(plan.forgetting ? 0.5 : 0.15);
   plan.setup = {
       .seed = random.next(),
       .hosts = pick_hosts(random),
@@ -59,7 +60,6 @@ Plan make_plan(uint64_t seed, bool forgetting, Tracing tracing) {
                     .holder_patience = random.any_scale(100ms, 10s)},
       .tracing = tracing,
   };
-  plan.forgetting = forgetting && random.chance(0.3);
   return plan;
 }
 

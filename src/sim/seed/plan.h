@@ -17,7 +17,7 @@ struct Plan {
   bool forgetting = false;
 };
 
-Plan make_plan(uint64_t seed, bool forgetting, Tracing tracing);
+Plan make_plan(uint64_t seed, Tracing tracing);
 std::string describe(const Plan& plan);
 
 bool is_election(std::string_view lease);

@@ -27,7 +27,7 @@ void play(World& world, Story& story, const Plan& plan) {
     // The faults that are in force run their course, and what comes as they lift matters most.
     world.run_until(story.calm_at() + kDrain);
   } else {
-    Drills(world, story, load, plan).run();
+    Drills(world, story, contents, load, plan).run();
   }
   load.stop();
   Recovery(world, story, plan).run(caretaker, contents);
@@ -36,7 +36,7 @@ void play(World& world, Story& story, const Plan& plan) {
 }  // namespace
 
 SeedResult run_seed(uint64_t seed, const SeedOptions& options) {
-  const Plan plan = make_plan(seed, options.forgetting, options.tracing);
+  const Plan plan = make_plan(seed, options.tracing);
   World world(plan.setup);
   Story story(world);
   Context& context = world.context();

@@ -9,7 +9,6 @@
 namespace tenure::sim {
 
 struct SeedOptions {
-  bool forgetting = false;  // Whether disks may come back old or empty, or with a corrupt sector.
   Tracing tracing;
 };
 

@@ -11,6 +11,7 @@ std::vector<Strikes::Kind> Strikes::kinds(bool forgetting) {
       {"leave", &Strikes::leave},
       {"freeze", &Strikes::freeze},
       {"nap", &Strikes::nap},
+      {"oversleep", &Strikes::oversleep},
       {"kill daemon", &Strikes::kill_daemon},
       {"kill feeder", &Strikes::kill_feeder},
       {"squeeze feeder", &Strikes::squeeze_feeder},
@@ -103,6 +104,18 @@ void Strikes::freeze(Target target) {
 
 // The feeder goes on, so the daemon wakes with stale beliefs, and may act on them.
 void Strikes::nap(Target target) { faults_.freeze(target.host, Part::kDaemon, length()); }
+
+// The daemon wakes just after its expiry, and finds answers that came in good time.
+void Strikes::oversleep(Target target) {
+  const Moment moment = random_.pick({Moment::kWriteLanded, Moment::kReadServed});
+  world_.context().traps.set(target.host, moment, random_.between(1, 3), [=, this](auto) {
+    const Timers& timers = world_.setup().timers;
+    const Instant deadline = world_.boots(target.host).back().fence().deadline();
+    if (deadline == kForever) return;
+    const Instant wake = deadline - timers.fence + timers.expiry + random_.between(20ms, 200ms);
+    if (wake > world_.now()) faults_.freeze(target.host, Part::kDaemon, wake - world_.now());
+  });
+}
 
 void Strikes::kill_daemon(Target target) { faults_.kill_daemon(target.host, length_or_never()); }
 

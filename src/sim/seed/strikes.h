@@ -35,6 +35,7 @@ class Strikes {
   void leave(Target target);
   void freeze(Target target);
   void nap(Target target);
+  void oversleep(Target target);
   void kill_daemon(Target target);
   void kill_feeder(Target target);
   void squeeze_feeder(Target target);

@@ -13,7 +13,6 @@ struct SweepOptions {
   uint64_t count = 1000;
   uint32_t jobs = 1;
   uint64_t most_failures = 20;  // No more seeds are started after this many.
-  bool forgetting = false;
 };
 
 struct Totals {
