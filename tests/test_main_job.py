@@ -87,8 +87,17 @@ def test_a_cold_start_grants_every_lease(bin_dir, tmp_path):
     run = replay_generated(bin_dir, tmp_path, "cold-start", "--hosts", 6, "--leases", 300,
                            "--timers", "fast", "--length", 10)
 
-    assert len({grant.lease for grant in run.history.grants()}) == 300
-    assert sum(io.writes for io in run.history.all("io") if io.t > 0) >= 2 * 300
+    grants = run.history.grants()
+    assert len({grant.lease for grant in grants}) == 300
+
+    def written_beyond_renewals(disk):
+        seconds = [io for io in run.history.all("io", disk=disk) if io.t > 0]
+        busy = [io.written_bytes for io in seconds if io.t <= grants[-1].t + 1.5]
+        idle = [io.written_bytes for io in seconds[len(busy):]]
+        return sum(busy) - len(busy) * max(idle)
+
+    # However grants share sectors, a majority saved a name's hash and a generation of each.
+    assert sorted(map(written_beyond_renewals, range(3)))[1] >= 300 * 16
 
 
 def test_churn_answers_every_request(bin_dir, tmp_path):
