@@ -5,6 +5,7 @@
 #include "judge/chaos.h"
 
 #include <algorithm>
+#include <set>
 
 namespace tenure::judge {
 namespace {
@@ -118,6 +119,8 @@ class Chaos {
       back = length;
     } else if (action != Action::kKillDaemon || (script_.chance(0.7) && allows("restart"))) {
       fault.length = from_seconds(length);
+    } else {
+      stranded_.insert(fault.hosts.begin(), fault.hosts.end());
     }
     if (action == Action::kFreezeHost) fault.only = static_cast<Frozen>(script_.below(3));
     if (action == Action::kCut) {
@@ -133,6 +136,7 @@ class Chaos {
     if (script_.chance(0.4)) start.host_state = static_cast<HostState>(1 + script_.below(2));
     if (start.host_state == HostState::kClone) start.clone_of = script_.other_host(host);
     if (script_.chance(0.1)) start.host_id = 1 + script_.below(script_.hosts());
+    if (start.host_id) stranded_.insert(host);
   }
 
   // Returns when the fault ends.
@@ -188,6 +192,9 @@ class Chaos {
   double heal() {
     const double at = length_ + script_.fence() + 2;
     const double wait = 2 * script_.fence() + 10;
+    if (!stranded_.empty() && allows(Action::kKillHost)) {
+      script_.add(at, Action::kKillHost, Hosts(stranded_.begin(), stranded_.end()));
+    }
     script_.add(at, Action::kStartHost, script_.all_hosts());
     std::vector<Names> shares = deal("vm", names_, script_.hosts());
     for (HostNumber host = 0; host < shares.size(); ++host) {
@@ -204,6 +211,8 @@ class Chaos {
   const uint32_t names_;
   const DiskNumber forgetful_;
   const double forgets_at_;
+  // May be up for good and never join: the daemon died unarmed, or it wants an ID that is in use.
+  std::set<HostNumber> stranded_;
 };
 
 }  // namespace

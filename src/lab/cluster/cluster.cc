@@ -262,20 +262,19 @@ void Cluster::freeze_hosts(const Event& event, Duration due) {
   });
 }
 
-void Cluster::repair(const Event& event, judge::DiskNumber disk, Done done) {
-  const auto give_up = [this, &event](std::string_view reason) {
-    bench_.records.write(judge::SkippedRecord{now(), event.line});
-    bench_.say("line {} had no effect: {}", event.line, reason);
-  };
-  for (HostNumber number = 0; number < description_.hosts; ++number) {
+// As an operator would, it tries the next host if this one is cut off or dies meanwhile.
+void Cluster::repair(const Event& event, judge::DiskNumber disk, Done done, HostNumber first) {
+  for (HostNumber number = first; number < description_.hosts && !shut_down_; ++number) {
     Host* at = host(number);
     if (at == nullptr || !at->joined() || at->frozen()) continue;
-    return at->run_tool({"disk", "repair", std::to_string(disk)}, [=](int code) {
-      if (code != 0) give_up(exit_error("tenure disk repair", code, at->file("tenure.log")).what());
-      done();
+    return at->run_tool({"disk", "repair", std::to_string(disk)}, [=, this, &event](int code) {
+      if (code == 0) return done();
+      bench_.say("{}", exit_error("tenure disk repair", code, at->file("tenure.log")).what());
+      repair(event, disk, done, number + 1);
     });
   }
-  give_up("no host has joined");
+  bench_.records.write(judge::SkippedRecord{now(), event.line});
+  bench_.say("line {} had no effect: no host could repair disk {}", event.line, disk);
   done();
 }
 
