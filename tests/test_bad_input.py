@@ -117,7 +117,9 @@ def test_bad_lease_names_take_nothing(cluster):
     client.ask(1, ["", "x" * 256, "a\0b"])
     assert [error[0] for _, _, error in client.receive()[3]] == [4, 4, 4]
     assert host.status()["leases"] == []
-    assert client.acquire("good") == 1
+    generation = client.acquire("good")
+    [lease] = host.status()["leases"]
+    assert (lease["name"], lease["holder"]["generation"]) == ("good", generation)
 
 
 def test_garbage_on_the_socket_ends_only_that_connection(cluster):
