@@ -77,16 +77,37 @@ class Cluster:
             process.kill()
             process.wait()
 
-    def add_disk(self, name, size=256 << 20):
+    def add_disk(self, name, size=256 << 20, start=b""):
         path = self.folder / name
         with open(path, "wb") as file:
+            file.write(start)
             file.truncate(size)
+        return self.serve(path)
+
+    def serve(self, path):
         uri = f"nbd+unix:///?socket={path}.sock"
         self.servers[uri] = self.start(
-            "nbdkit", "-f", "-U", f"{path}.sock", "-P", f"{path}.pid", "--filter=fua", "file", path,
-            "fuamode=discard", stderr=subprocess.DEVNULL)
+            "nbdkit", "-f", "--threads=1", "-U", f"{path}.sock", "-P", f"{path}.pid",
+            "--filter=fua", "file", path, "fuamode=discard", stderr=subprocess.DEVNULL)
         eventually(Path(f"{path}.pid").exists)
         return uri
+
+    def stop_disk(self, number):
+        server = self.servers[self.disks[number]]
+        server.kill()
+        server.wait()
+        for file in self.folder.glob(f"disk{number}.*"):
+            file.unlink()
+
+    def swap_disk(self, number, **contents):
+        """Puts another disk at that one's address."""
+        self.stop_disk(number)
+        self.add_disk(f"disk{number}", **contents)
+
+    def start_of(self, name):
+        """All that a formatted disk of this size holds."""
+        with open(self.folder / name, "rb") as file:
+            return file.read(8 << 20)
 
     def contents(self):
         """The blocks that are not zero, on every disk."""

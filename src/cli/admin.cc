@@ -22,7 +22,9 @@ void add_disk_and_leave(CLI::App& app, Invocation& invocation) {
   repair.footer("Example:\n  tenure disk repair 2");
   with_daemon(repair, invocation, [&invocation, number](Client& client) {
     refuse_dashes(invocation);
-    return conclude(client.repair_disk(*number), fmt::format("Disk {} is adopted.", *number));
+    return conclude(
+        client.repair_disk(*number),
+        fmt::format("Disk {} is adopted. It votes once `tenure status` shows it as ok.", *number));
   });
 
   CLI::App& leave = *app.add_subcommand("leave", "Give up this host's ID and stop its daemon");

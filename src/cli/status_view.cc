@@ -43,6 +43,30 @@ std::string summary(const Status& status) {
   return text;
 }
 
+// What the operator can do about a disk in that state.
+std::string advice(const Status::Disk& disk, size_t number) {
+  if (disk.state == "empty") {
+    return fmt::format("If disk {0} is this cluster's to use, run: tenure disk repair {0}\n",
+                       number);
+  }
+  if (disk.state == "foreign") {
+    return fmt::format("Put the right disk, or a blank one, at the address of disk {}.\n", number);
+  }
+  return "";
+}
+
+std::string disk_table(const Status& status) {
+  std::string text = "\nDISK  STATE        ADDRESS\n";
+  std::string footer;
+  for (size_t number = 0; number < status.disks.size(); ++number) {
+    const Status::Disk& disk = status.disks[number];
+    text += fmt::format("{:<4}  {:<11}  {}{}\n", number, disk.state, printable(disk.address),
+                        disk.detail.empty() ? "" : "  " + printable(disk.detail));
+    footer += advice(disk, number);
+  }
+  return text + footer;
+}
+
 Json holder_as_json(const std::optional<LeaseHolder>& holder) {
   if (!holder) return nullptr;
   return {{"host_name", holder->host_name},
@@ -59,11 +83,7 @@ std::string describe(const LeaseHolder& holder, std::string_view generation) {
 }
 
 std::string status_as_text(const Status& status) {
-  std::string text = summary(status) + "\nDISK  STATE        ADDRESS\n";
-  for (size_t number = 0; const Status::Disk& disk : status.disks) {
-    text += fmt::format("{:<4}  {:<11}  {}{}\n", number++, disk.state, printable(disk.address),
-                        disk.detail.empty() ? "" : "  " + printable(disk.detail));
-  }
+  std::string text = summary(status) + disk_table(status);
   if (!status.hosts.empty()) text += "\nID    STATE  HOST\n";
   for (const Status::Host& host : status.hosts) {
     text += fmt::format("{:<4}  {:<5}  {}\n", host.id, host.state, printable(host.name));
