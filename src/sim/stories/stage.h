@@ -22,12 +22,12 @@ inline constexpr Duration kForGood = 10h;
 // Abandoned writes land at the last moment, and holders write until their host is reset.
 inline constexpr Hostility kHostile{.lingering = 1, .stubborn_holders = true};
 
-MATCHER_P(HasOutcome, outcome, "") {
+MATCHER_P(has_outcome, outcome, "") {
   *result_listener << "with the reason: " << arg.reason;
   return arg.outcome == outcome;
 }
-inline auto granted() { return HasOutcome(Outcome::kGranted); }
-inline auto busy() { return HasOutcome(Outcome::kBusy); }
+inline auto granted() { return has_outcome(Outcome::kGranted); }
+inline auto busy() { return has_outcome(Outcome::kBusy); }
 
 // A lease whose image is on that disk, of three.
 inline std::string image_on(DiskNumber disk) {
