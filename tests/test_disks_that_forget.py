@@ -32,8 +32,8 @@ def state_of(lab, host, disk):
 def grant_on_a_and_b_only(lab):
     """Then B crashes. The rival has had no sight of the grant, and never sees A again."""
     lab.do("snapshot_disk", disks=[B])
-    lab.do("cut", hosts=[HOLDER], disks=[C], for_=FOR_GOOD, mode="error")
-    lab.do("cut", hosts=[RIVAL], disks=[A], for_=FOR_GOOD, mode="error")
+    lab.do("cut", hosts=[HOLDER], disks=[C], for_=FOR_GOOD)
+    lab.do("cut", hosts=[RIVAL], disks=[A], for_=FOR_GOOD)
     lab.do("cut", hosts=[RIVAL], disks=[B], for_=2)
     grant = lab.acquire(HOLDER, VM, wait=10, write_every=0.2)
     lab.do("kill_disk", disks=[B])
@@ -104,7 +104,7 @@ def test_generations_rise_though_the_holder_died_around_bs_return(bin_dir, tmp_p
 def test_generations_rise_though_every_host_died_before_b_returned(bin_dir, tmp_path, how):
     with LiveCluster(bin_dir, tmp_path, hosts=2, down=[RIVAL]) as lab:
         lab.do("snapshot_disk", disks=[B])
-        lab.do("cut", hosts=[HOLDER], disks=[C], for_=FOR_GOOD, mode="error")
+        lab.do("cut", hosts=[HOLDER], disks=[C], for_=FOR_GOOD)
         # Generations also grow with time, so B and C must lag by more than the rival will wait.
         time.sleep(20)
         first = lab.acquire(HOLDER, VM, wait=10)

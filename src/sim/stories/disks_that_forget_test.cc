@@ -12,23 +12,30 @@ struct GrantOnAAndB : testing::Test {
     cluster.wait(2min);
     cluster.hide(kHolder, {kC});
     cluster.hide(kRival, {kA});
+    b_before_the_grant = cluster.contents(kB);
     generation = cluster.acquire(kHolder, "vm").generation;
   }
 
-  // B forgets, and the holder cannot put it right for a while.
+  // B forgets, and for a while only the rival can reach it.
   void swap_b(Storage contents) {
-    cluster.hide(kHolder, {kB}, 15s);
+    cluster.cut({kHolder, kWitness}, {kB}, Cut::kLoseRequests, 15s);
     cluster.swap_disk(kB, std::move(contents));
     cluster.wait(1s);
   }
 
+  void zero_on_b(SectorNo sector) {
+    cluster.wait(2ms);  // For the holder's last write to land.
+    cluster.contents(kB).write(sector, std::vector<uint8_t>(kSectorBytes));
+  }
+
   Stage cluster;
   const Storage old_b = cluster.contents(kB);
+  Storage b_before_the_grant = old_b;  // It has lost no write of the rival's.
   Generation generation = 0;
 };
 
 TEST_F(GrantOnAAndB, SurvivesBComingBackOld) {
-  swap_b(old_b);
+  swap_b(b_before_the_grant);
   EXPECT_EQ(cluster.acquire(kRival, "vm", 3min).outcome, Outcome::kTimeout);
   EXPECT_EQ(cluster.state_of(kB, kRival), DiskState::kOk);
   EXPECT_EQ(cluster.resets(), 0);
@@ -36,17 +43,17 @@ TEST_F(GrantOnAAndB, SurvivesBComingBackOld) {
 
 TEST_F(GrantOnAAndB, IsHiddenFromNoHostThatFirstConnectsAfterBCameBackOld) {
   swap_b(old_b);
-  cluster.hide(kRival, {kA});
   cluster.reboot(kRival);
-  EXPECT_FALSE(cluster.await(cluster.ask(kRival, "vm", 3min)).generation);
+  EXPECT_EQ(cluster.acquire(kRival, "vm", 3min).outcome, Outcome::kTimeout);
 }
 
 TEST_F(GrantOnAAndB, SurvivesBComingBackEmptyWhichTakesAnOperator) {
-  swap_b(cluster.world.blank_disk());
+  cluster.swap_disk(kB, cluster.world.blank_disk());
   EXPECT_EQ(cluster.acquire(kRival, "vm", 5s).outcome, Outcome::kUnavailable);
   EXPECT_EQ(cluster.state_of(kB, kWitness), DiskState::kEmpty);
   EXPECT_TRUE(cluster.contents(kB).blank());
 
+  cluster.hide(kHolder, {kB}, 10s);
   ASSERT_TRUE(cluster.repair(kWitness, kB));
   EXPECT_EQ(cluster.acquire(kRival, "vm", 3min).outcome, Outcome::kTimeout);
   EXPECT_EQ(cluster.state_of(kB, kRival), DiskState::kOk);
@@ -82,17 +89,14 @@ TEST_F(GrantOnAAndB, LeavesItsGenerationBehindWhenTheHolderDiesAndBForgets) {
   EXPECT_GT(cluster.await(cluster.ask(kRival, ask)).generation, generation);
 }
 
-TEST_F(GrantOnAAndB, SurvivesABadRecordOrAreaOnB) {
-  const HostId id = cluster.id_of(kHolder).value();
-  for (const SectorNo sector : {cluster.layout().record(id), cluster.layout().area(id)}) {
-    cluster.reboot(kRival);
-    ASSERT_TRUE(cluster.joins(kRival));
-    cluster.wait_for_renewal(kHolder);
-    cluster.wait(10ms);
-    cluster.contents(kB).write(sector, std::vector<uint8_t>(kSectorBytes, 0xff));
+TEST_F(GrantOnAAndB, SurvivesABadRecordOnB) {
+  zero_on_b(cluster.layout().record(cluster.id_of(kHolder).value()));
+  EXPECT_EQ(cluster.acquire(kRival, "vm", 15s).outcome, Outcome::kTimeout);
+}
 
-    EXPECT_EQ(cluster.acquire(kRival, "vm", 15s).outcome, Outcome::kTimeout);
-  }
+TEST_F(GrantOnAAndB, SurvivesABadAreaOnB) {
+  zero_on_b(cluster.layout().area(cluster.id_of(kHolder).value()));
+  EXPECT_EQ(cluster.acquire(kRival, "vm", 15s).outcome, Outcome::kTimeout);
 }
 
 TEST(DisksThatForget, ADeadHostsEpochIsNeverUsedAgain) {

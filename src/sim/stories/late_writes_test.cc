@@ -63,8 +63,7 @@ TEST(LateWrites, AnAcknowledgedWriteOfAnyKindIsReplayedOnOneDisk) {
 
     cluster.hide(kRival, {kA});
     cluster.reboot(kRival);
-    EXPECT_EQ(cluster.acquire(kRival, "vm", 3min).outcome,
-              cluster.id_of(kRival) ? Outcome::kTimeout : Outcome::kUnavailable);
+    EXPECT_EQ(cluster.acquire(kRival, "vm", 3min).outcome, Outcome::kTimeout);
   }
 }
 

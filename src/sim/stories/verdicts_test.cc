@@ -201,7 +201,7 @@ TEST(HostIds, AHostThatIsStoppedAtAnyStepOfItsJoinLeavesUnarmed) {
 TEST(HostIds, LeavingDoesNotHangOnADiskThatNeverAnswers) {
   Stage cluster;
   cluster.stall({kC}, kForGood);
-  cluster.wait_for_renewal(0);
+  cluster.acquire(0, image_on(kA));
 
   cluster.world.boot(0)->stop();
   cluster.wait(5s);
