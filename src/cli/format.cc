@@ -15,6 +15,7 @@ struct Arguments {
   std::string profile = "default";
   std::optional<std::string> renew;
   std::optional<std::string> fence;
+  size_t sector_bytes = kSectorBytes;
   bool size_only = false;
 };
 
@@ -29,12 +30,13 @@ int format(const Arguments& arguments) {
   if (!timers) return report({ErrorCode::kRefused, timers.error()});
   const FormatOptions options{*timers, arguments.hosts};
   if (arguments.size_only) {
-    fmt::print("{}\n", sectors_needed(options) * kSectorBytes);
+    fmt::print("{}\n", sectors_needed(options) * arguments.sector_bytes);
     return kOk;
   }
 
   EventLoop loop("tenure", LogLevel::kWarning);
-  const Result<DiskList> disks = DiskList::open(loop, arguments.disks);
+  const Result<DiskList> disks = DiskList::open(
+      loop, arguments.disks, {.claim = true, .least_sector_bytes = arguments.sector_bytes});
   if (!disks) return report({ErrorCode::kRefused, disks.error()});
   const Result<> done = loop.complete(format_disks(loop.scheduler(), disks->pointers(), options));
   if (!done) {
@@ -51,7 +53,8 @@ int format(const Arguments& arguments) {
 void add_format(CLI::App& app, Invocation& invocation) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command = *app.add_subcommand("format", "Make a new cluster on blank disks");
-  command.add_option("disk", arguments->disks, "1, 3 or 5 NBD URIs. Their order numbers them");
+  command.add_option("disk", arguments->disks,
+                     "1, 3 or 5 paths or NBD URIs. Their order numbers them");
   command.add_option("--hosts", arguments->hosts, "The most hosts that run at once")
       ->check(CLI::Range(HostId{1}, kMaxHosts))
       ->capture_default_str();
@@ -62,11 +65,14 @@ void add_format(CLI::App& app, Invocation& invocation) {
                                    "Seconds from a host's last renewal to its reset");
   renew->needs(fence)->excludes(profile);
   fence->needs(renew);
+  command.add_option("--sector-size", arguments->sector_bytes, "The largest that any host sees")
+      ->check(CLI::IsMember({512, 4096}))
+      ->capture_default_str();
   command.add_flag("--size", arguments->size_only, "Only print the bytes that each disk needs");
   command.footer(
       "Examples:\n"
       "  tenure format --size --hosts 800\n"
-      "  tenure format nbd://array-a nbd://array-b nbd://array-c --hosts 800");
+      "  tenure format /dev/mapper/array-{a,b,c} --hosts 800");
   command.callback([&invocation, arguments] {
     refuse_dashes(invocation);
     invocation.exit_code = format(*arguments);

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-#include "platform/open_disk.h"
 #include "protocol/types.h"
 
 namespace tenure {
 
-Result<DiskList> DiskList::open(EventLoop& loop, const std::vector<std::string>& addresses) {
+Result<DiskList> DiskList::open(EventLoop& loop, const std::vector<std::string>& addresses,
+                                const DiskOptions& options) {
   if (addresses.size() % 2 == 0 || addresses.size() > kMaxDisks) {
     return failure("a cluster has 1, 3 or 5 disks, not {}", addresses.size());
   }
@@ -15,7 +15,7 @@ Result<DiskList> DiskList::open(EventLoop& loop, const std::vector<std::string>&
   for (const std::string& address : addresses) {
     // The protocol finds the same disk under two spellings, from what is written on it.
     if (std::ranges::count(addresses, address) > 1) return failure("{} is listed twice", address);
-    auto disk = open_disk(loop, address);
+    auto disk = open_disk(loop, address, options);
     if (!disk) return failure("{}", disk.error());
     list.disks_.push_back(std::move(*disk));
   }

@@ -4,15 +4,15 @@
 #include <string>
 #include <vector>
 
-#include "platform/event_loop.h"
-#include "protocol/disk.h"
+#include "platform/open_disk.h"
 
 namespace tenure {
 
 // The disks named on a command line.
 class DiskList {
  public:
-  static Result<DiskList> open(EventLoop& loop, const std::vector<std::string>& addresses);
+  static Result<DiskList> open(EventLoop& loop, const std::vector<std::string>& addresses,
+                               const DiskOptions& options = {});
 
   std::vector<Disk*> pointers() const;
 

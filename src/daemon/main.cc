@@ -33,7 +33,7 @@ std::map<std::string, LogLevel> log_levels() {
 
 void describe(CLI::App& app, Options& options) {
   app.set_version_flag("--version", TENURE_VERSION);
-  app.add_option("disk", options.disks, "NBD URIs, in the order given to tenure format")
+  app.add_option("disk", options.disks, "Paths or NBD URIs, in the order given to tenure format")
       ->required();
   app.add_option("--socket", options.socket, "Where clients connect")->capture_default_str();
   app.add_option("--watchdog", options.watchdog, "The socket of tenure-watchdog")
@@ -48,7 +48,7 @@ void describe(CLI::App& app, Options& options) {
   app.add_option("--events", options.events, "Append listening, joined, expired and left as JSON");
   app.footer(
       "Example:\n"
-      "  tenured nbd://array-a nbd://array-b nbd://array-c\n\n"
+      "  tenured /dev/mapper/array-a /dev/mapper/array-b /dev/mapper/array-c\n\n"
       "SIGTERM leaves the cluster, unless leases are held.\n"
       "Exit status: 0 after leaving, 1 if it cannot start or join, 2 for bad options.");
 }

@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <asio/post.hpp>
 
+#include "platform/request_limits.h"
+
 namespace tenure {
 namespace {
 
-constexpr size_t kMostRequestBytes = 32 << 20;  // What every NBD server takes.
 constexpr Duration kLeastBackOff = 16ms;
 constexpr Duration kMostBackOff = 500ms;
 constexpr Duration kProbeInterval = 500ms;
@@ -50,11 +51,8 @@ void NbdDisk::abort() {
 
 void NbdDisk::submit(NbdRequest request, size_t bytes) {
   if (connection_ == 0) return fail_later({std::move(request)}, error_);
-  if (bytes == 0 || bytes % kSectorBytes != 0 || bytes > kMostRequestBytes) {
-    return fail_later({std::move(request)}, "a request must be whole sectors, up to 32 MiB");
-  }
-  if (request.first > size_ || bytes / kSectorBytes > size_ - request.first) {
-    return fail_later({std::move(request)}, "the request runs past the end of the disk");
+  if (const Result<> allowed = check_request(request.first, bytes, size_); !allowed) {
+    return fail_later({std::move(request)}, allowed.error());
   }
   if (trusted_) return carrier_->send(std::move(request));
   waiting_.push_back(std::move(request));

@@ -7,8 +7,8 @@
 
 #include "disk/control_client.h"
 #include "platform/open_disk.h"
+#include "platform/test_disk.h"
 #include "platform/test_network.h"
-#include "platform/test_support.h"
 
 namespace tenure {
 namespace {
@@ -17,11 +17,7 @@ using testing::HasSubstr;
 
 constexpr SectorNo kSectors = 1 << 17;
 
-Buffer sectors(size_t count, uint8_t fill) {
-  return std::make_shared<std::vector<uint8_t>>(count * kSectorBytes, fill);
-}
-
-class NbdDiskTest : public LoopTest {
+class NbdDiskTest : public DiskTest {
  protected:
   void start_server(std::vector<std::string> words = {"memory", "64M"}) {
     server_.reset();
@@ -30,14 +26,8 @@ class NbdDiskTest : public LoopTest {
     server_.emplace(words);
     ASSERT_TRUE(listens(path("nbd")));
   }
-  void open(const std::string& address) {
-    disk_ = open_disk(loop_, address).value();
-    disk_->on_connection_change([this] { changes_.push_back(disk_->connection()); });
-  }
+  void open(const std::string& address) { use(open_disk(loop_, address).value()); }
   void open() { open(fmt::format("nbd://localhost:{}/export", network_.port())); }
-  bool connects_as(uint64_t number) {
-    return eventually([&] { return disk_->connection() == number; });
-  }
   void connect(std::vector<std::string> words = {"memory", "64M"}) {
     start_server(std::move(words));
     open();
@@ -45,28 +35,11 @@ class NbdDiskTest : public LoopTest {
     ASSERT_TRUE(read(0));
   }
 
-  Result<Buffer> read(SectorNo first, uint32_t count = 1) {
-    return result_of<Buffer>([&](auto done) { disk_->read(first, count, done); });
-  }
-  Result<> write(SectorNo first, const Buffer& data) {
-    return result_of([&](auto done) { disk_->write(first, data, done); });
-  }
-  // Its outcome goes to outcomes_.
-  void start_write(SectorNo first, const Buffer& data) {
-    disk_->write(first, data, [this](const Result<>& done) { outcomes_.push_back(bool(done)); });
-  }
-  bool outcomes_become(const std::vector<bool>& expected) {
-    return eventually([&] { return outcomes_ == expected; });
-  }
-
   TestNetwork::Connection& anchor() { return *network_.connections.at(0); }
   TestNetwork::Connection& first_carrier() { return *network_.connections.at(1); }
 
   std::optional<Child> server_;
   TestNetwork network_{loop_.io(), path("nbd")};
-  std::unique_ptr<Disk> disk_;
-  std::vector<uint64_t> changes_;
-  std::vector<bool> outcomes_;
 };
 
 TEST_F(NbdDiskTest, ReadsBackManyWritesOfAnySizeMadeAtOnce) {

@@ -9,10 +9,20 @@
 
 namespace tenure {
 
-// `address` is nbd://HOST[:PORT][/EXPORT] or nbd+unix:///[EXPORT]?socket=PATH.
+struct DiskOptions {
+  // Refuse a block device that is mounted or otherwise claimed, and claim it while it is open.
+  bool claim = false;
+  // Lay out a blank disk as if its sectors were at least this large. Not for NBD.
+  size_t least_sector_bytes = kSectorBytes;
+};
+
+// `address` is nbd://HOST[:PORT][/EXPORT], nbd+unix:///[EXPORT]?socket=PATH, or the path of a file
+// or block device.
 //
-// It fails only on a malformed address or an unknown host name, which it resolves once, here. The
-// disk connects in the background. Destroying it drops its callbacks unrun.
-Result<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& address);
+// It fails only on a malformed address, a relative path that leads nowhere, or an unknown host
+// name, which it resolves once, here. The disk connects in the background. Destroying it drops its
+// callbacks unrun.
+Result<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& address,
+                                        const DiskOptions& options = {});
 
 }  // namespace tenure

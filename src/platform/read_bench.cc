@@ -30,7 +30,7 @@ Result<> measure(EventLoop& loop, Disk& disk, uint32_t kib, int reads) {
   const Usage before;
   for (int i = 0; i < reads; ++i) {
     std::optional<Result<Buffer>> answer;
-    disk.read(0, kib * 2, [&](Result<Buffer> data) { answer = std::move(data); });
+    disk.read(8, kib * 2, [&](Result<Buffer> data) { answer = std::move(data); });
     loop.run_until([&] { return answer.has_value(); });
     if (!*answer) return failure("{}", answer->error());
   }
@@ -48,7 +48,7 @@ int main(int argc, char** argv) {
   std::string address;
   uint32_t kib = 1024;
   int reads = 2000;
-  CLI::App app("Times reads from an NBD disk.");
+  CLI::App app("Times reads from a disk.");
   app.add_option("address", address)->required();
   app.add_option("--kib", kib)->check(CLI::Range(1, 32768));
   app.add_option("--reads", reads)->check(CLI::PositiveNumber);

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "base/result.h"
+#include "platform/file_descriptor.h"
+
+namespace tenure {
+
+struct IoError {
+  std::string message;
+  // The device itself turned this one request down, so the path to it still stands.
+  bool answered = false;
+};
+using IoResult = tl::expected<void, IoError>;
+
+// A file or block device, open for uncached reads and durable writes. Every call may block for any
+// time, the destructor included, and may come from any thread.
+class DirectFile {
+ public:
+  // Suits the buffers of every device that open() accepts.
+  static constexpr size_t kAlignment = 4096;
+
+  // `claim` refuses a block device that the kernel or another program has claimed.
+  static Result<DirectFile> open(const std::string& path, bool claim);
+
+  uint64_t bytes() const { return identity_.bytes; }
+  // Offsets and lengths are multiples of this, which divides kAlignment.
+  size_t sector_bytes() const { return sector_bytes_; }
+
+  // Both fail if the path no longer leads to what was opened, as it was then.
+  IoResult read(uint64_t offset, std::span<uint8_t> into) const;
+  IoResult write(uint64_t offset, std::span<const uint8_t> data) const;
+
+ private:
+  struct Identity {
+    uint64_t device = 0;
+    uint64_t instance = 0;  // The inode, or the number that the kernel gives each new medium.
+    uint64_t bytes = 0;
+
+    bool operator==(const Identity&) const = default;
+  };
+
+  DirectFile(std::string path, FileDescriptor file)
+      : path_(std::move(path)), file_(std::move(file)) {}
+
+  // Of the path, or of the open file if `path` is empty.
+  Result<Identity> identify(const std::string& path) const;
+  IoResult conclude(ssize_t moved, size_t wanted) const;
+
+  std::string path_;
+  FileDescriptor file_;
+  Identity identity_;
+  size_t sector_bytes_ = 0;
+};
+
+}  // namespace tenure
