@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kLeastPooledBytes = 32 << 10;
 constexpr size_t kMostPoolBytes = 6 << 20;
 constexpr Duration kKeep = 1s;
+constexpr size_t kMostIdleBytes = 2 << 20;
 
 }  // namespace
 
@@ -19,7 +20,7 @@ BufferPool::Bytes BufferPool::take(size_t size) {
   if (size < kLeastPooledBytes) return std::make_shared<std::vector<uint8_t>>(size);
   idle_.set(host_now() + kKeep);
   const auto spare = std::ranges::find_if(buffers_, [&](const Bytes& buffer) {
-    return buffer.use_count() == 1 && buffer->capacity() >= size && buffer->capacity() <= 2 * size;
+    return buffer.use_count() == 1 && buffer->capacity() >= size && buffer->capacity() <= 4 * size;
   });
   if (spare != buffers_.end()) {
     buffers_.splice(buffers_.end(), buffers_, spare);
@@ -34,8 +35,12 @@ BufferPool::Bytes BufferPool::take(size_t size) {
 }
 
 void BufferPool::empty() {
-  buffers_.clear();
-  bytes_ = 0;
+  // Faulting in fresh pages for its reads would add a third to the wait of a lone acquire.
+
+  while (buffers_.size() > 1 || bytes_ > kMostIdleBytes) {
+    bytes_ -= buffers_.front()->capacity();
+    buffers_.pop_front();
+  }
   malloc_trim(0);  // glibc would keep them.
 }
 

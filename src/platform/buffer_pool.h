@@ -10,7 +10,7 @@
 namespace tenure {
 
 // Reuses large read buffers, which would otherwise be mapped, faulted in and zeroed for each read.
-// It lets go of them all once reads pause.
+// Once reads pause, it keeps only the last.
 class BufferPool {
  public:
   using Bytes = std::shared_ptr<std::vector<uint8_t>>;

@@ -82,16 +82,18 @@ TEST_F(Platform, ListeningReplacesOnlyAnAbandonedSocket) {
   EXPECT_THAT(listen_unix(loop_.io(), path(std::string(200, 'x'))).error(), HasSubstr("107 bytes"));
 }
 
-TEST_F(Platform, ThePoolReusesOnlyFreeBuffersAndEmptiesWhenIdle) {
+TEST_F(Platform, ThePoolReusesOnlyFreeBuffersAndKeepsOneWhenIdle) {
   BufferPool pool(loop_.io());
   auto first = pool.take(1 << 20);
   const std::weak_ptr<void> kept = first;
-  const auto held = pool.take(1 << 20);
+  auto held = pool.take(1 << 20);
   EXPECT_NE(first, held);
   first.reset();
   EXPECT_EQ(pool.take(700 << 10), kept.lock());
   EXPECT_EQ(pool.take(700 << 10)->size(), 700 << 10);
-  EXPECT_TRUE(eventually([&] { return kept.expired(); }));
+  const std::weak_ptr<void> older = std::exchange(held, nullptr);
+  EXPECT_TRUE(eventually([&] { return older.expired(); }));
+  EXPECT_FALSE(kept.expired());
 }
 
 }  // namespace

@@ -8,8 +8,8 @@ namespace tenure {
 namespace {
 
 // A wait that has lasted long is likely to last longer, so its polls slow down.
-constexpr Duration kQuickestPoll = 4ms;
-constexpr Duration kHurriedPoll = 40ms;
+constexpr Duration kQuickestPoll = 1ms;
+constexpr Duration kHurriedPoll = 30ms;
 constexpr Duration kHurriedFor = 5s;
 constexpr Duration kSlowPoll = 250ms;
 // Up to this many hosts are polled at those rates, and more share the same budget.
@@ -90,7 +90,7 @@ std::pair<Time, HostId> Vigil::next_poll() const {
     if (!roster_.in_use(id)) continue;
     const Duration interval =
         is_hurried(subject)
-            ? std::clamp((subject.polled - subject.hurried_at) / 4, kQuickestPoll, kHurriedPoll) *
+            ? std::clamp((subject.polled - subject.hurried_at) / 2, kQuickestPoll, kHurriedPoll) *
                   share(hurried, kHurriedAtOnce)
             : kSlowPoll * share(subjects_.size() - hurried, kSlowAtOnce);
     next = std::min(next, {subject.polled + interval, id});

@@ -57,17 +57,6 @@ Extent ExtentBuilder::finish() {
   return {first_, std::make_shared<const std::vector<uint8_t>>(std::move(bytes_))};
 }
 
-std::span<const uint8_t> FieldReader::get_bytes(size_t count) {
-  if (count > rest_.size()) {
-    ok_ = false;
-    rest_ = {};
-    return {};
-  }
-  const std::span<const uint8_t> bytes = rest_.first(count);
-  rest_ = rest_.subspan(count);
-  return bytes;
-}
-
 std::string_view FieldReader::get_text() {
   const std::span<const uint8_t> bytes = get_bytes(get<uint8_t>());
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};

@@ -2,11 +2,15 @@
 
 // The frame that every sector shares: a checksum, a stamp, and then little-endian fields.
 
+#include <endian.h>
+
 #include <compare>
 #include <cstdint>
+#include <cstring>
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "protocol/disk.h"
@@ -52,9 +56,9 @@ class ExtentBuilder {
 
   template <typename T>
   ExtentBuilder& put(T value) {
-    for (size_t i = 0; i < sizeof(T); ++i) {
-      bytes_[cursor_++] = static_cast<uint8_t>(static_cast<uint64_t>(value) >> (8 * i));
-    }
+    const uint64_t little = htole64(static_cast<uint64_t>(value));
+    std::memcpy(&bytes_[cursor_], &little, sizeof(T));
+    cursor_ += sizeof(T);
     return *this;
   }
   ExtentBuilder& put_disks(DiskSet disks) { return put<uint8_t>(disks.to_ulong()); }
@@ -79,13 +83,17 @@ class FieldReader {
 
   template <typename T>
   T get() {
-    uint64_t value = 0;
+    uint64_t little = 0;
     const std::span<const uint8_t> bytes = get_bytes(sizeof(T));
-    for (size_t i = 0; i < bytes.size(); ++i) value |= uint64_t{bytes[i]} << (8 * i);
-    return static_cast<T>(value);
+    if (!bytes.empty()) std::memcpy(&little, bytes.data(), sizeof(T));
+    return static_cast<T>(le64toh(little));
   }
   DiskSet get_disks() { return {get<uint8_t>()}; }
-  std::span<const uint8_t> get_bytes(size_t count);
+  std::span<const uint8_t> get_bytes(size_t count) {
+    ok_ = ok_ && count <= rest_.size();
+    if (!ok_) return {};
+    return std::exchange(rest_, rest_.subspan(count)).first(count);
+  }
   std::string_view get_text();
 
   bool ok() const { return ok_; }

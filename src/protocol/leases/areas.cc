@@ -18,7 +18,7 @@ Area decode_area(Reading reading, Stamp record) {
     if (stamp < record) area.up_to_date = false;
     if (stamp < record && !reading.is_exhaustive(sector)) area.complete = false;
     if (stamp.epoch > record.epoch) area.complete = false;
-    if (stamp.epoch == record.epoch)
+    if (copy && stamp.epoch == record.epoch)
       area.floor = std::max(area.floor, decode_entries(*copy, area.entries));
   }
   area.source = std::move(reading);

@@ -42,8 +42,7 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
     std::optional<Outcome> obstacle = co_await clear_suspects(bid, read_at);
     if (!obstacle) obstacle = weigh_offers(bid);
     if (obstacle) {
-      const bool first = bid.priority(member_.id()) < bid.priority(obstacle->host.id);
-      if (obstacle->kind != Kind::kContended || !first) withdraw(bid);
+      if (!outlasts(bid, *obstacle)) withdraw(bid);
       co_return *obstacle;
     }
     co_await win(bid);
@@ -94,30 +93,43 @@ bool Ballots::is_suspect(const Bid& bid, HostId id) const {
 void Ballots::sort_suspects(const Bid& bid, std::vector<HostId>& ids) const {
   const Filter::Positions held = bid.as(EntryState::kHeld);
   std::ranges::sort(ids, {}, [&](HostId id) {
-    return std::tuple(!roster_.filters().matches(id, held), bid.priority(id), id);
+    return std::tuple(!roster_.filters().matches(id, held), scramble(bid.key.low + id));
   });
 }
 
-// Returns the first rival that stands in the way, so that a crowd costs no more reads than one.
+// In a collision the host that asked first keeps its claim, and the others withdraw.
+bool Ballots::outlasts(const Bid& bid, const Outcome& rival) const {
+  return rival.kind == Kind::kContended && std::pair(bid.ticket, member_.id()) < rival.seniority();
+}
+
+// Stops at the first rival that the bid must yield to, so that a crowd is not read by all of it.
 Task<std::optional<Outcome>> Ballots::clear_suspects(Bid& bid, Time read_at) {
-  if (bid.suspects.empty()) co_return std::nullopt;
+  std::optional<Outcome> junior;
   sort_suspects(bid, bid.suspects);
-  for (size_t cleared = 0; !bid.suspects.empty(); ++cleared) {
-    const HostId id = bid.suspects.front();
-    // Read ahead in waves that double: a false match is likely to be followed by more.
-    for (size_t i = 1; std::has_single_bit(cleared) && i <= 2 * cleared && i < bid.suspects.size();
-         ++i) {
-      if (roster_.in_use(bid.suspects[i])) areas_.prefetch(bid.suspects[i]);
-    }
+  for (size_t next = 0, seen = 0; next < bid.suspects.size(); ++seen) {
+    const HostId id = bid.suspects[next];
+    read_ahead(std::span(bid.suspects).subspan(next), seen);
     const Epoch epoch = roster_.record(id).stamp.epoch;
-    if (std::optional<Outcome> rival = co_await clear(bid, id, read_at)) {
-      if (rival->kind != Kind::kOffered) co_return rival;
-      bid.offers.push_back(std::move(*rival));
+    std::optional<Outcome> rival = co_await clear(bid, id, read_at);
+    if (rival && rival->kind != Kind::kOffered) {
+      if (!outlasts(bid, *rival)) co_return rival;
+      if (!junior) junior = std::move(rival);
+      ++next;
+      continue;
     }
+    if (rival) bid.offers.push_back(std::move(*rival));
     // If the ID changed hands meanwhile, its area no longer speaks for the old holder.
-    if (roster_.record(id).stamp.epoch == epoch) std::erase(bid.suspects, id);
+    if (roster_.record(id).stamp.epoch == epoch) bid.suspects.erase(bid.suspects.begin() + next);
   }
-  co_return std::nullopt;
+  co_return junior;
+}
+
+// In waves that double: the more suspects have been passed, the more are likely to be needed.
+void Ballots::read_ahead(std::span<const HostId> ids, size_t seen) {
+  if (!std::has_single_bit(seen)) return;
+  for (const HostId id : ids.first(std::min(ids.size(), 4 * seen))) {
+    if (roster_.in_use(id) && id != member_.id()) areas_.prefetch(id);
+  }
 }
 
 Task<std::optional<Outcome>> Ballots::clear(Bid& bid, HostId id, Time read_at) {
@@ -189,9 +201,16 @@ std::optional<Outcome> Ballots::weigh_offers(const Bid& bid) const {
   return std::nullopt;
 }
 
+void Ballots::stand_in_line(Bid& bid) {
+  // Places in queues must not use up the room for leases.
+  if (bid.stage != Stage::kIdle || member_.ledger().size() >= kMaxLeasesPerHost / 4) return;
+  if (handovers_.enter(bid, EntryState::kWaiting)) bid.stage = Stage::kQueued;
+}
+
 void Ballots::withdraw(Bid& bid) {
-  handovers_.rest(bid.lease);
   bid.stage = Stage::kIdle;
+  if (bid.queues) stand_in_line(bid);
+  if (bid.stage == Stage::kIdle) handovers_.rest(bid.lease);
   bid.dead.clear();
   bid.offers.clear();
 }

@@ -16,13 +16,16 @@ class Ballots {
   Ballots(Disks& disks, Roster& roster, Areas& areas, Handovers& handovers, Membership& member);
 
   // Carries the bid as far as it can go now. Its claim stays open after kUndrained, and after a
-  // kContended in which it has priority. Handovers::rest ends it.
+  // kContended in which it asked first. Handovers::rest ends it.
   Task<Outcome> attempt(Bid& bid);
+
+  // Shows other hosts that the bid waits, if there is room to.
+  void stand_in_line(Bid& bid);
 
   // What the live host's entry for the lease means for the bid, if anything.
   Task<std::optional<Outcome>> examine(Bid& bid, HostId id);
   // The hosts whose filters say that they may hold or claim the lease, or have taken an offer of
-  // it. Holders come first, and then claimants by priority.
+  // it. Holders come first.
   std::vector<HostId> suspects_of(const Bid& bid) const;
 
  private:
@@ -30,6 +33,8 @@ class Ballots {
   Task<Time> read_again(const std::vector<HostId>& ids);
   bool is_suspect(const Bid& bid, HostId id) const;
   void sort_suspects(const Bid& bid, std::vector<HostId>& ids) const;
+  bool outlasts(const Bid& bid, const Outcome& rival) const;
+  void read_ahead(std::span<const HostId> ids, size_t seen);
   Task<std::optional<Outcome>> clear_suspects(Bid& bid, Time read_at);
   Task<std::optional<Outcome>> clear(Bid& bid, HostId id, Time read_at);
   Task<> account_for_dead(Bid& bid, HostId id);

@@ -27,6 +27,9 @@ struct Outcome {
   Generation ticket = 0;  // Of its entry, or 0 if the entry could not be read.
   uint32_t changes = 0;   // Of that record.
   DiskSet undrained;
+
+  // Of two hosts that want a lease, the lower goes first.
+  std::pair<Generation, HostId> seniority() const { return {ticket, host.id}; }
 };
 
 // One request's pursuit of a lease, from its first attempt until it is closed.
@@ -43,8 +46,6 @@ struct Bid {
         ticket(ticket) {}
 
   Filter::Positions as(EntryState state) const { return Filter::positions(key, state); }
-  // Settles collisions and spreads takeovers: the lower goes first.
-  uint64_t priority(HostId id) const { return scramble(key.low + id); }
 
   const std::string& lease;
   const LeaseKey key;
@@ -54,6 +55,7 @@ struct Bid {
   const Generation ticket;
 
   Stage stage = Stage::kIdle;
+  bool queues = false;  // A claim that yields keeps its place in line.
   Generation generation = 0;
   std::vector<HostId> suspects;  // May have claimed or held it when our claim became durable.
   std::vector<HostId> dead;      // May have been writing to its image.

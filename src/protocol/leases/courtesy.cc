@@ -8,6 +8,7 @@ namespace {
 
 using Kind = Outcome::Kind;
 using Next = Courtesy::Manner::Next;
+using Stage = Bid::Stage;
 
 // More bids than this at one moment are a crowd. Their claims would fill this host's filter, and
 // many other hosts are likely to want the same leases.
@@ -15,12 +16,11 @@ constexpr size_t kCrowd = 8;
 // Turns fit inside the drain check that a takeover waits for anyway.
 constexpr Duration kLastTakeoverTurn = 1600ms;
 constexpr Duration kLastReleaseTurn = 300ms;
-// Those who lost in a crowd are in no hurry to learn who won.
-constexpr Duration kPacedReadEvery = 25ms;
-constexpr Duration kPacedBurst = 8 * kPacedReadEvery;
-constexpr Duration kRetryUnreadAfter = 200ms;
-constexpr size_t kMostWaitersRead = 32;
+constexpr int64_t kFrontRanks = 4;
+// A lease that has been held this long is not one that keeps changing hands.
+constexpr Duration kLongTenure = 5s;
 constexpr Duration kLongestDeference = 8s;
+constexpr Duration kRetryUnreadAfter = 200ms;
 
 }  // namespace
 
@@ -30,178 +30,134 @@ Courtesy::Courtesy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots,
       roster_(roster),
       areas_(areas),
       ballots_(ballots),
-      handovers_(handovers),
       member_(member),
       scheduler_(disks.scheduler()),
+      scout_(disks, roster, areas, ballots, handovers, member.id()),
       vigil_(disks, roster),
-      glances_(scheduler_,
-               [this]() -> Task<bool> {
-                 co_await roster_.read(disks_.layout().table(), From::kOne);
-                 co_return true;
-               }),
       company_counts_(scheduler_,
                       [this]() -> Task<size_t> { co_return std::exchange(company_, 0); }) {}
 
 Task<std::optional<Outcome>> Courtesy::look(Bid& bid, const Manner& manner) {
   // A handover is expected, and its guest is paused until it ends.
-  if (bid.presents != 0 || manner.next == Next::kClaim || bid.stage == Bid::Stage::kClaiming ||
-      bid.stage == Bid::Stage::kWon)
+  if (bid.presents != 0 || bid.stage == Stage::kClaiming || bid.stage == Stage::kWon)
     co_return std::nullopt;
-  if (manner.next == Next::kFirst) co_return co_await first_look(bid);
-  const bool paced = manner.next == Next::kLookInCrowd;
-  if (auto rival = co_await known_rival(bid, paced)) co_return rival;
-  co_await glances_.next();
-  co_return co_await known_rival(bid, paced);
+  std::optional<Outcome> rival;
+  if (manner.next == Next::kFirstLook) {
+    rival = co_await first_look(bid);
+  } else if (manner.next != Next::kClaim) {
+    rival = co_await look_again(bid, manner);
+  }
+  if (!rival) co_await await_calm(manner);
+  co_return rival;
 }
 
 // A refusal at first sight goes straight to the caller, so it must rest on a fresh majority read.
 Task<std::optional<Outcome>> Courtesy::first_look(Bid& bid) {
-  const auto holder = [&]() -> std::optional<HostId> {
-    for (const HostId id : roster_.filters().matches(bid.as(EntryState::kHeld))) {
-      if (roster_.in_use(id) && id != member_.id()) return id;
-    }
-    return std::nullopt;
-  };
-  if (co_await count_company() > kCrowd && !holder()) co_await glances_.next();
-  if (const std::optional<HostId> id = holder()) {
-    co_await areas_.refresh(*id);
-    if (holder() == id) {
-      const std::optional<Outcome> rival = co_await ballots_.examine(bid, *id);
-      if (rival && (rival->kind == Kind::kHeld || stands_alone(bid, *rival))) co_return rival;
-    }
+  const bool crowd = co_await in_crowd();
+  bid.queues = bid.waits && !crowd;
+  if (crowd && !scout_.likely_holder(bid)) co_await scout_.glance();
+  if (auto holder = co_await scout_.confirmed_holder(bid)) co_return holder;
+  if (!bid.queues) co_return std::nullopt;
+  co_return co_await scout_.waiter_ahead(bid);
+}
+
+Task<std::optional<Outcome>> Courtesy::look_again(Bid& bid, const Manner& manner) {
+  if (auto rival = co_await scout_.known_rival(bid, manner.outranked)) co_return rival;
+  co_await await_calm(manner);
+  co_await scout_.glance();
+  if (auto rival = co_await scout_.known_rival(bid, manner.outranked)) co_return rival;
+  if (!bid.queues || manner.next == Next::kLookPastWaiters) co_return std::nullopt;
+  co_return co_await scout_.waiter_ahead(bid);
+}
+
+Task<> Courtesy::await_calm(const Manner& manner) {
+  if (!manner.takes_over && scheduler_.now() < disks_.calm_at()) {
+    scheduler_.reached("courtesy: held back from overloaded disks");
+    co_await scheduler_.sleep_until(disks_.calm_at());
   }
-  if (!bid.waits) co_return std::nullopt;
-  co_return co_await waiter_ahead(bid);
 }
 
-Task<std::optional<Outcome>> Courtesy::known_rival(Bid& bid, bool paced) {
-  for (const HostId id : ballots_.suspects_of(bid)) {
-    if (!roster_.in_use(id) || id == member_.id()) continue;
-    if (paced && !areas_.at_hand(id)) co_await pace();
-    const std::optional<Outcome> rival = co_await ballots_.examine(bid, id);
-    if (rival && (rival->kind != Kind::kOffered || stands_alone(bid, *rival))) co_return rival;
-  }
-  co_return std::nullopt;
-}
-
-// Whether it is an offer that nobody seems to have taken.
-bool Courtesy::stands_alone(const Bid& bid, const Outcome& rival) const {
-  return rival.kind == Kind::kOffered && handovers_.taken(bid.lease) < rival.host.generation &&
-         roster_.filters().matches(bid.as(EntryState::kSpent)).empty();
-}
-
-// The waiter with the latest ticket before ours.
-Task<std::optional<Outcome>> Courtesy::waiter_ahead(const Bid& bid) {
-  std::vector<HostId> ids = roster_.filters().matches(bid.as(EntryState::kWaiting));
-  std::erase_if(ids, [this](HostId id) { return !roster_.in_use(id) || id == member_.id(); });
-  std::ranges::sort(ids, std::greater(),
-                    [this](HostId id) { return std::pair(roster_.record(id).highest, id); });
-  ids.resize(std::min(ids.size(), kMostWaitersRead));
-  for (const HostId id : ids) areas_.prefetch(id);
-  std::optional<Outcome> ahead;
-  for (const HostId id : ids) {
-    const std::shared_ptr<const Area> area = co_await areas_.read(id);
-    const Entry* entry = area->find(bid.lease);
-    if (entry == nullptr || entry->ticket >= bid.ticket || (ahead && ahead->ticket > entry->ticket))
-      continue;
-    ahead = {Kind::kQueued,
-             {id, area->as_of.epoch, roster_.record(id).host_name},
-             area->as_of,
-             entry->ticket,
-             area->changes};
-  }
-  co_return ahead;
-}
-
-// How many bids, this one included, have come this far at the same moment.
-Task<size_t> Courtesy::count_company() {
+// Whether many bids have come this far at the same moment.
+Task<bool> Courtesy::in_crowd() {
   ++company_;
-  return company_counts_.next();
-}
-
-Task<> Courtesy::pace() {
-  next_paced_read_ = std::max(next_paced_read_, scheduler_.now() - kPacedBurst) + kPacedReadEvery;
-  co_await scheduler_.sleep_until(next_paced_read_);
+  co_return co_await company_counts_.next() > kCrowd;
 }
 
 Task<> Courtesy::back_off(Bid& bid, Manner& manner, const Outcome& outcome) {
-  if (manner.next != Next::kLookInCrowd) manner.next = Next::kLook;
-  switch (outcome.kind) {
-    case Kind::kUndrained:
-      if (outcome.host.id == 0) co_return co_await disks_.changed().wait(scheduler_.now() + 1s);
-      co_await Vigil::Watch(vigil_, outcome.host.id, false).await_drain(outcome.undrained);
-      break;
-    case Kind::kQueued:
-      co_await queue_behind(bid, manner, outcome);
-      break;
-    case Kind::kHeld:
-    case Kind::kOffered:
-      if (bid.presents != 0) {
-        co_await await_exit(bid, outcome, manner, kNever);
-      } else {
-        co_await await_holder(bid, manner, outcome);
-      }
-      break;
-    default:
-      co_await await_exit(bid, outcome, manner, kNever);
+  manner.next = Next::kLook;
+  if (outcome.kind == Kind::kUndrained && outcome.host.id == 0) {
+    co_await disks_.changed().wait(scheduler_.now() + 1s);
+  } else if (outcome.kind == Kind::kUndrained) {
+    co_await Vigil::Watch(vigil_, outcome.host.id, false).await_drain(outcome.undrained);
+  } else if (bid.presents != 0 || bid.stage == Stage::kClaiming || outcome.ticket == 0) {
+    co_await await_exit(bid, outcome, false, kNever);
+  } else if (outcome.kind == Kind::kQueued) {
+    co_await queue_behind(bid, manner, outcome);
+  } else {
+    co_await await_rival(bid, manner, outcome);
   }
 }
 
-Task<> Courtesy::await_holder(Bid& bid, Manner& manner, const Outcome& holder) {
-  if (bid.waits) {
-    if (const std::optional<Outcome> ahead = co_await waiter_ahead(bid))
+Task<> Courtesy::await_rival(Bid& bid, Manner& manner, const Outcome& rival) {
+  const bool hot = bid.queues && rival.host.generation + kLongTenure.count() >
+                                     roster_.clock().at(scheduler_.now());
+  if (hot) {
+    if (const auto ahead = co_await scout_.waiter_ahead(bid))
       co_return co_await queue_behind(bid, manner, *ahead);
+    ballots_.stand_in_line(bid);
   }
-  const bool first_in_line = manner.passed_over > 0 && enqueue(bid);
-  co_await await_exit(bid, holder, manner, kNever);
+  const Time began = scheduler_.now();
+  co_await await_exit(bid, rival, manner.outranked, kNever);
+  const bool died = roster_.retired(rival.host.id, rival.host.epoch);
+  if (rival.kind == Kind::kContended && !died) co_return;
 
-  const HostId id = holder.host.id;
-  const bool crowd = co_await count_company() > kCrowd;
-  if (roster_.retired(id, holder.host.epoch)) {
+  const bool crowd = co_await in_crowd();
+  manner = {.next = Next::kLook, .takes_over = died};
+  if (died) {
     scheduler_.reached("courtesy: takes its turn after a death");
-    manner = {.next = Next::kLookInCrowd};
-    co_await scheduler_.sleep(turn(bid, kLastTakeoverTurn));
-  } else if (first_in_line) {
+    bid.queues = false;
+    co_await take_turn(bid, manner, kLastTakeoverTurn);
+  } else if (crowd && !hot) {
+    co_await take_turn(bid, manner, kLastReleaseTurn);
+  } else if (hot && scheduler_.now() - began < kLongTenure) {
     manner.next = Next::kClaim;
-  } else if (crowd) {
-    manner.next = Next::kLookInCrowd;
-    ++manner.passed_over;
-    co_await scheduler_.sleep(turn(bid, kLastReleaseTurn));
-  } else {
-    manner.next = Next::kLook;
-    ++manner.passed_over;
   }
+  // A bid that came in a crowd queues once it has seen the lease change hands.
+  if (!died && !crowd) bid.queues = bid.waits;
 }
 
 // The host ahead may be hung or cut off, so nobody defers to it for long without trying the lease.
 Task<> Courtesy::queue_behind(Bid& bid, Manner& manner, const Outcome& ahead) {
   scheduler_.reached("courtesy: queued behind a waiter");
-  enqueue(bid);
-  manner.passed_over = std::max(manner.passed_over, 1);
-  if (co_await await_exit(bid, ahead, manner, scheduler_.now() + manner.defers_for)) {
+  ballots_.stand_in_line(bid);
+  if (co_await await_exit(bid, ahead, false, scheduler_.now() + manner.defers_for)) {
     manner.next = Next::kClaim;
   } else {
     scheduler_.reached("courtesy: stopped deferring");
+    manner.next = Next::kLookPastWaiters;
     manner.defers_for = std::min(2 * manner.defers_for, kLongestDeference);
   }
 }
 
-bool Courtesy::enqueue(Bid& bid) {
-  if (bid.stage == Bid::Stage::kQueued) return true;
-  // Places in queues must not use up the room for leases.
-  if (member_.ledger().size() >= kMaxLeasesPerHost / 4) return false;
-  if (!bid.waits || !handovers_.enter(bid, EntryState::kWaiting)) return false;
-  bid.stage = Bid::Stage::kQueued;
-
-  return true;
+// The delay grows with the logarithm of the rank, so the first waiter has a clear lead whether a
+// few of the hosts are waiting or all of them. Later turns fall together, and share a glance.
+Task<> Courtesy::take_turn(const Bid& bid, Manner& manner, Duration last) {
+  const std::vector<HostId>& live = roster_.live_ids();
+  const auto draw = [&](HostId id) { return scramble(bid.key.low + id); };
+  const uint64_t own = draw(member_.id());
+  const auto rank = std::ranges::count_if(live, [&](HostId id) { return draw(id) < own; });
+  const auto step = [](uint64_t place) { return static_cast<int64_t>(std::bit_width(place)); };
+  const int64_t steps = step(std::max<size_t>(live.size(), 64));
+  manner.outranked = rank >= kFrontRanks;
+  // The first steps are the longest, because those who come later should find the lease taken.
+  const double share = std::sqrt(static_cast<double>(step(rank)) / static_cast<double>(steps));
+  co_await scheduler_.sleep(std::chrono::duration_cast<Duration>(last * share));
 }
 
 // Returns true once the other host is dead, or no longer stands in the way as it did.
-Task<bool> Courtesy::await_exit(const Bid& bid, Outcome other, const Manner& manner,
-                                Time deadline) {
+Task<bool> Courtesy::await_exit(const Bid& bid, Outcome other, bool unhurried, Time deadline) {
   const HostId id = other.host.id;
-  const Vigil::Watch watch(vigil_, id,
-                           manner.next == Next::kLookInCrowd && other.kind == Kind::kHeld);
+  const Vigil::Watch watch(vigil_, id, unhurried);
   // An entry that could not be read may be half written, and then no new record need follow.
   if (other.ticket == 0) {
     co_await watch.await_news(other.seen, scheduler_.now() + kRetryUnreadAfter);
@@ -231,16 +187,6 @@ Task<bool> Courtesy::await_exit(const Bid& bid, Outcome other, const Manner& man
         !stands(entry->state))
       co_return true;
   }
-}
-
-// The delay grows with the logarithm of the rank, so the first waiter has a clear lead whether a
-// few of the hosts are waiting or all of them.
-Duration Courtesy::turn(const Bid& bid, Duration last) const {
-  const std::vector<HostId>& live = roster_.live_ids();
-  const uint64_t own = bid.priority(member_.id());
-  const auto rank = std::ranges::count_if(live, [&](HostId id) { return bid.priority(id) < own; });
-  const double share = std::log1p(rank) / std::log1p(std::max<size_t>(live.size(), 64));
-  return std::chrono::duration_cast<Duration>(last * share);
 }
 
 }  // namespace tenure

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/hosts/vigil.h"
-#include "protocol/leases/ballots.h"
+#include "protocol/leases/scout.h"
 
 namespace tenure {
 
@@ -12,14 +12,21 @@ namespace tenure {
 // - A dead host's waiters take turns by rank, which also spreads its leases over the cluster.
 // - The waiters for a lease that keeps changing hands form a queue, in which each watches only the
 //   host ahead of it.
+// - While the disks are overloaded, only takeovers and handovers go at once.
 class Courtesy {
  public:
   // How a bid has fared so far.
   struct Manner {
-    enum class Next { kFirst, kLook, kLookInCrowd, kClaim };
+    enum class Next {
+      kFirstLook,
+      kLook,
+      kLookPastWaiters,  // Those ahead have had their chance.
+      kClaim,
+    };
 
-    Next next = Next::kFirst;
-    int passed_over = 0;  // Releases that another host was quicker to use.
+    Next next = Next::kFirstLook;
+    bool takes_over = false;  // Its last holder died.
+    bool outranked = false;   // Many hosts have a turn before this one.
     Duration defers_for = 2s;
   };
 
@@ -33,30 +40,25 @@ class Courtesy {
 
  private:
   Task<std::optional<Outcome>> first_look(Bid& bid);
-  Task<std::optional<Outcome>> known_rival(Bid& bid, bool paced);
-  bool stands_alone(const Bid& bid, const Outcome& rival) const;
-  Task<std::optional<Outcome>> waiter_ahead(const Bid& bid);
-  Task<size_t> count_company();
-  Task<> pace();
+  Task<std::optional<Outcome>> look_again(Bid& bid, const Manner& manner);
+  Task<> await_calm(const Manner& manner);
+  Task<bool> in_crowd();
 
-  Task<> await_holder(Bid& bid, Manner& manner, const Outcome& holder);
+  Task<> await_rival(Bid& bid, Manner& manner, const Outcome& rival);
   Task<> queue_behind(Bid& bid, Manner& manner, const Outcome& ahead);
-  bool enqueue(Bid& bid);
-  Task<bool> await_exit(const Bid& bid, Outcome other, const Manner& manner, Time deadline);
-  Duration turn(const Bid& bid, Duration last) const;
+  Task<> take_turn(const Bid& bid, Manner& manner, Duration last);
+  Task<bool> await_exit(const Bid& bid, Outcome other, bool unhurried, Time deadline);
 
   Disks& disks_;
   Roster& roster_;
   Areas& areas_;
   Ballots& ballots_;
-  Handovers& handovers_;
   Membership& member_;
   Scheduler& scheduler_;
+  Scout scout_;
   Vigil vigil_;
-  Batcher<bool> glances_;
   size_t company_ = 0;
   Batcher<size_t> company_counts_;
-  Time next_paced_read_ = kLongAgo;
 };
 
 }  // namespace tenure

@@ -1,11 +1,18 @@
 #include "protocol/storage/disks.h"
 
+#include <algorithm>
+
 namespace tenure {
 namespace {
 
 // How long a start waits for the last disk's label, so that a wrong list is refused outright.
 constexpr Duration kLabelPatience = 1s;
 constexpr Duration kWritePatience = 500ms;
+
+constexpr Duration kUnqueuedLargeRead = 50ms;
+constexpr Duration kMostOwnLatency = 100ms;
+constexpr int kRestPerQueueing = 24;
+constexpr Duration kLongestRest = 8s;
 
 }  // namespace
 
@@ -70,7 +77,6 @@ std::optional<std::string> Disks::misfit(size_t place, const Cluster& cluster) c
 
 // A minority of blank disks is no mistake: they may be waiting for a repair.
 Result<> Disks::check_labels() const {
-  
   std::optional<Cluster> cluster = majority_cluster();
   for (size_t place = 0; place < size(); ++place) {
     const Link& link = links_[place];
@@ -93,10 +99,13 @@ DiskSet Disks::trusted() const {
 
 DiskSet Disks::settled(Time time) const {
   const Time long_ago = time - timers().fence_with_drift();
-  return where([&](size_t d) { return links_[d].session_began() <= long_ago && !links_[d].stale(); });
+  return where(
+      [&](size_t d) { return links_[d].session_began() <= long_ago && !links_[d].stale(); });
 }
 
-bool Disks::is_everything(DiskSet set) const { return is_majority(set) && (set | blank()) == all(); }
+bool Disks::is_everything(DiskSet set) const {
+  return is_majority(set) && (set | blank()) == all();
+}
 
 DiskSet Disks::blank() const {
   return where([this](size_t d) { return links_[d].label().kind == Label::Kind::kBlank; });
@@ -125,6 +134,15 @@ Task<> Disks::let_go_of_writes() {
   }
 }
 
+// When every host rests several times as long as it queued, the queues stay short, and the disks
+// are as busy as before. One slow read may have been a stall, so it takes two.
+void Disks::note_large_read(Duration took) {
+  const auto quickest = std::ranges::min_element(links_, {}, &Link::delay);
+  const Duration expected = kUnqueuedLargeRead + 2 * std::min(quickest->delay(), kMostOwnLatency);
+  const Duration queued = std::min(took, std::exchange(last_large_read_, took)) - expected;
+  calm_at_ = scheduler_.now() + std::min(kRestPerQueueing * queued, kLongestRest);
+}
+
 DiskStatus Disks::status(size_t place) const {
   using State = DiskStatus::State;
   const Link& link = links_[place];
@@ -132,9 +150,9 @@ DiskStatus Disks::status(size_t place) const {
   if (auto trouble = link.trouble()) return {address, State::kUnreachable, *trouble};
   if (link.label().kind == Label::Kind::kBlank) return {address, State::kEmpty, "not formatted"};
   if (link.trusted()) return {address, State::kOk, ""};
-if (link.session() != 0 && link.stale()) {
-return {address, State::kStale, "it lost writes, and is catching up"};
-}
+  if (link.session() != 0 && link.stale()) {
+    return {address, State::kStale, "it lost writes, and is catching up"};
+  }
   if (const auto why = identified() ? misfit(place, cluster_) : std::nullopt) {
     return {address, State::kForeign, "it " + *why};
   }
@@ -144,13 +162,14 @@ return {address, State::kStale, "it lost writes, and is catching up"};
 std::optional<std::string> Disks::trouble() const {
   std::string faults;
   size_t working = 0;
-// While every disk answers, an audit takes only a moment.
-const bool auditing = identified() && is_everything(where([this](size_t d) {
-return links_[d].session() != 0 && !links_[d].trouble();
-}));
+  // While every disk answers, an audit takes only a moment.
+  const bool auditing = identified() && is_everything(where([this](size_t d) {
+                          return links_[d].session() != 0 && !links_[d].trouble();
+                        }));
   for (size_t place = 0; place < size(); ++place) {
     const DiskStatus disk = status(place);
-    if (disk.state == DiskStatus::State::kOk || (auditing && disk.state == DiskStatus::State::kUnverified)) {
+    if (disk.state == DiskStatus::State::kOk ||
+        (auditing && disk.state == DiskStatus::State::kUnverified)) {
       ++working;
     } else {
       faults += fmt::format("; disk {} ({}): {}", place, disk.address, disk.detail);

@@ -34,12 +34,12 @@ class Disks {
   }
   DiskSet all() const { return (1U << size()) - 1; }
   DiskSet usable() const;
-DiskSet trusted() const;
-// Those connected for a fence time before `time`, by when every live host had rewritten its
-// sectors on a majority: a loss before the connection can no longer hide one.
-DiskSet settled(Time time) const;
-// Whether nothing more could be learned than from these. A blank disk has nothing to tell.
-bool is_everything(DiskSet set) const;
+  DiskSet trusted() const;
+  // Those connected for a fence time before `time`, by when every live host had rewritten its
+  // sectors on a majority: a loss before the connection can no longer hide one.
+  DiskSet settled(Time time) const;
+  // Whether nothing more could be learned than from these. A blank disk has nothing to tell.
+  bool is_everything(DiskSet set) const;
   bool is_majority(DiskSet set) const { return set.count() >= majority(); }
 
   // Starts drain checks on those of `wanted` that have not drained since `time`, and returns them.
@@ -47,6 +47,11 @@ bool is_everything(DiskSet set) const;
   DiskSet drained_since(Time time) const;
   // Returns once this host can send nothing more of any write made so far.
   Task<> let_go_of_writes();
+
+  // Large reads that take far longer than small ones are queueing at the disks. Work that can wait
+  // should then wait here, until this time, where urgent work can pass it.
+  void note_large_read(Duration took);
+  Time calm_at() const { return calm_at_; }
 
   DiskStatus status(size_t place) const;
   // Why a majority cannot be used now, or nothing if it can.
@@ -57,7 +62,7 @@ bool is_everything(DiskSet set) const;
 
  private:
   DiskSet blank() const;
-std::optional<Cluster> majority_cluster() const;
+  std::optional<Cluster> majority_cluster() const;
   std::optional<std::string> misfit(size_t place, const Cluster& cluster) const;
   Result<> check_labels() const;
 
@@ -65,6 +70,8 @@ std::optional<Cluster> majority_cluster() const;
   Signal changed_{scheduler_};
   std::deque<Link> links_;
   Cluster cluster_;
+  Duration last_large_read_{};
+  Time calm_at_ = kLongAgo;
 };
 
 }  // namespace tenure

@@ -5,8 +5,7 @@
 namespace tenure {
 namespace {
 
-// A read this large waits for the others, so that no host floods a slow disk.
-constexpr uint32_t kLargeRead = 128;
+// More large reads than this wait, so that no host floods a slow disk.
 constexpr size_t kMostLargeReads = 2;
 
 // A request is overdue after kPatience, and more if it is large. Being overdue only starts probes.

@@ -11,6 +11,8 @@
 
 namespace tenure {
 
+inline constexpr uint32_t kLargeRead = 128;  // In sectors.
+
 // This host's use of one disk. It checks the disk's label on every connection, gives up on requests
 // whose answers are lost, runs drain checks, and allows no write while a failed one may still land.
 class Link {

@@ -19,7 +19,7 @@ class QuorumRead {
       : disks_(disks),
         scheduler_(disks.scheduler()),
         from_(from),
-preferred_(preferred),
+        preferred_(preferred),
         needed_(from == From::kOne ? 1 : disks.majority()),
         wanted_(from == From::kAll ? disks.size() : needed_),
         shared_(std::make_shared<Shared>(Reading(disks.cluster(), range, scheduler_.now()))),
@@ -37,8 +37,10 @@ preferred_(preferred),
       shared_->waiting_on = asked() < wanted_ ? &disks_.changed() : &answered_;
       co_await shared_->waiting_on->wait(next_wake(now));
     }
+    if (reading().range().count >= kLargeRead && from_ != From::kAll)
+      disks_.note_large_read(scheduler_.now() - reading().started());
     shared_->reading->rely_on(trusted_, settled_, disks_.is_everything(reading().answered()));
-co_return std::move(*shared_->reading);
+    co_return std::move(*shared_->reading);
   }
 
  private:
@@ -56,11 +58,11 @@ co_return std::move(*shared_->reading);
 
   bool satisfied() const {
     if (from_ == From::kAll) return disks_.is_everything(reading().answered());
-if (from_ == From::kOne || !has_enough()) return has_enough();
-for (SectorNo sector = reading().range().first; sector < reading().range().end(); ++sector) {
-if (!disks_.is_majority(reading().intact(sector))) return false;
-}
-return true;
+    if (from_ == From::kOne || !has_enough()) return has_enough();
+    for (SectorNo sector = reading().range().first; sector < reading().range().end(); ++sector) {
+      if (!disks_.is_majority(reading().intact(sector))) return false;
+    }
+    return true;
   }
 
   // A disk is late relative to those that have answered, so that an overload causes no hedging.
@@ -89,14 +91,14 @@ return true;
   }
 
   DiskSet eligible() const {
-if (from_ == From::kMajority) return disks_.trusted();
-if (from_ != From::kSettled) return disks_.usable();
-// Too few settled disks must not mean a wait for a fence time: the caller can try kAll next.
-const DiskSet settled = disks_.settled(reading().started());
-return disks_.is_majority(settled) ? settled : disks_.usable();
-}
+    if (from_ == From::kMajority) return disks_.trusted();
+    if (from_ != From::kSettled) return disks_.usable();
+    // Too few settled disks must not mean a wait for a fence time: the caller can try kAll next.
+    const DiskSet settled = disks_.settled(reading().started());
+    return disks_.is_majority(settled) ? settled : disks_.usable();
+  }
 
-// The random factor spreads the load over disks that are about as quick.
+  // The random factor spreads the load over disks that are about as quick.
   std::optional<size_t> quickest_unasked(Time now) {
     std::optional<size_t> best;
     Duration least = Duration::max();
@@ -106,7 +108,8 @@ return disks_.is_majority(settled) ? settled : disks_.usable();
       if (!unasked[place] || now < shared_->retry_at[place]) continue;
       if (!link.has_room_for(reading().range())) continue;
       const Duration delay = link.delay() + 100us;
-      const Duration score = delay + scheduler_.random_up_to(2 * delay) + (preferred_[place] ? 0us : 8 * delay);
+      const Duration score =
+          delay + scheduler_.random_up_to(2 * delay) + (preferred_[place] ? 0us : 8 * delay);
       if (score < least) std::tie(best, least) = std::pair(place, score);
     }
     return best;
@@ -114,8 +117,8 @@ return disks_.is_majority(settled) ? settled : disks_.usable();
 
   void ask(size_t place) {
     shared_->pending.set(place);
-trusted_[place] = disks_[place].trusted();
-settled_[place] = disks_.settled(reading().started())[place];
+    trusted_[place] = disks_[place].trusted();
+    settled_[place] = disks_.settled(reading().started())[place];
     disks_[place].read(reading().range(), [shared = shared_, place, &disks = disks_](Buffer data) {
       if (!shared->reading) return;
       shared->pending.reset(place);
@@ -139,12 +142,12 @@ settled_[place] = disks_.settled(reading().started())[place];
   Disks& disks_;
   Scheduler& scheduler_;
   const From from_;
-const DiskSet preferred_;
+  const DiskSet preferred_;
   const size_t needed_;
   size_t wanted_;
   size_t answers_ = 0;
-DiskSet trusted_;
-DiskSet settled_;
+  DiskSet trusted_;
+  DiskSet settled_;
   std::shared_ptr<Shared> shared_;
   Signal answered_{scheduler_};
   Time hedge_at_;
@@ -154,7 +157,8 @@ DiskSet settled_;
 }  // namespace
 
 Task<Reading> read(Disks& disks, Range range, From from, DiskSet preferred) {
-  if (from == From::kSettled && !disks.is_majority(disks.settled(disks.scheduler().now()))) from = From::kAll;
+  if (from == From::kSettled && !disks.is_majority(disks.settled(disks.scheduler().now())))
+    from = From::kAll;
   QuorumRead read(disks, range, from, preferred);
   co_return co_await read.run();
 }

@@ -1,0 +1,108 @@
+#include "protocol/leases/scout.h"
+
+#include <algorithm>
+
+namespace tenure {
+namespace {
+
+using Kind = Outcome::Kind;
+
+constexpr Duration kPacedReadEvery = 50ms;
+constexpr Duration kPacedBurst = 8 * kPacedReadEvery;
+constexpr size_t kMostWaitersRead = 48;
+
+}  // namespace
+
+Scout::Scout(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, Handovers& handovers,
+             HostId own_id)
+    : disks_(disks),
+      roster_(roster),
+      areas_(areas),
+      ballots_(ballots),
+      handovers_(handovers),
+      own_id_(own_id),
+      glances_(disks.scheduler(), [this]() -> Task<bool> {
+        co_await roster_.read(disks_.layout().table(), From::kOne);
+        co_return true;
+      }) {}
+
+std::optional<HostId> Scout::likely_holder(const Bid& bid) const {
+  std::optional<HostId> best;
+  for (const HostId id : roster_.filters().matches(bid.as(EntryState::kHeld))) {
+    // The emptier the filter, the less likely a false match.
+    if (is_rival(id) &&
+        (!best || roster_.record(id).area_sectors < roster_.record(*best).area_sectors))
+      best = id;
+  }
+  return best;
+}
+
+Task<std::optional<Outcome>> Scout::confirmed_holder(Bid& bid) {
+  const std::optional<HostId> id = likely_holder(bid);
+  if (!id) co_return std::nullopt;
+  co_await areas_.refresh(*id);
+  if (!is_rival(*id) || !roster_.filters().matches(*id, bid.as(EntryState::kHeld)))
+    co_return std::nullopt;
+  const std::optional<Outcome> rival = co_await ballots_.examine(bid, *id);
+  if (!rival || rival->kind == Kind::kContended || !stands_in_the_way(bid, *rival))
+    co_return std::nullopt;
+  co_return rival;
+}
+
+Task<std::optional<Outcome>> Scout::known_rival(Bid& bid, bool paced) {
+  for (const HostId id : ballots_.suspects_of(bid)) {
+    if (!is_rival(id)) continue;
+    if (paced && !areas_.at_hand(id)) co_await pace(id);
+    const std::optional<Outcome> rival = co_await ballots_.examine(bid, id);
+    if (rival && stands_in_the_way(bid, *rival)) co_return rival;
+  }
+  co_return std::nullopt;
+}
+
+// An offer that somebody seems to have taken is for a ballot to weigh.
+bool Scout::stands_in_the_way(const Bid& bid, const Outcome& rival) const {
+  return rival.kind != Kind::kOffered ||
+         (handovers_.taken(bid.lease) < rival.host.generation &&
+          roster_.filters().matches(bid.as(EntryState::kSpent)).empty());
+}
+
+Task<> Scout::pace(HostId id) {
+  Scheduler& scheduler = disks_.scheduler();
+  const Time now = scheduler.now();
+  Time& due = paced_reads_.try_emplace(id, kLongAgo).first->second;
+  if (due < now - kPacedBurst)
+    due = last_paced_read_ = std::max(last_paced_read_, now - kPacedBurst) + kPacedReadEvery;
+  co_await scheduler.sleep_until(due);
+}
+
+Task<std::optional<Outcome>> Scout::waiter_ahead(const Bid& bid) {
+  std::vector<HostId> ids = roster_.filters().matches(bid.as(EntryState::kWaiting));
+  std::ranges::copy(roster_.filters().matches(bid.as(EntryState::kClaiming)),
+                    std::back_inserter(ids));
+  std::erase_if(ids, [this](HostId id) { return !is_rival(id); });
+  if (ids.empty()) co_return std::nullopt;
+  // In a long queue, those that wrote last are likely to be at its end.
+  std::ranges::sort(ids, std::greater(),
+                    [this](HostId id) { return std::pair(roster_.record(id).highest, id); });
+  ids.resize(std::min(ids.size(), kMostWaitersRead));
+  for (const HostId id : ids) areas_.prefetch(id);
+  std::optional<Outcome> ahead;
+  for (const HostId id : ids) {
+    const std::shared_ptr<const Area> area = co_await areas_.read(id);
+    const Entry* entry = area->find(bid.lease);
+    if (entry == nullptr || entry->state == EntryState::kSpent ||
+        entry->state == EntryState::kOffered)
+      continue;
+    const Outcome waiter{Kind::kQueued,
+                         {id, area->as_of.epoch, roster_.record(id).host_name},
+                         area->as_of,
+                         entry->ticket,
+                         area->changes};
+    if (waiter.seniority() < std::pair(bid.ticket, own_id_) &&
+        (!ahead || ahead->seniority() < waiter.seniority()))
+      ahead = waiter;
+  }
+  co_return ahead;
+}
+
+}  // namespace tenure

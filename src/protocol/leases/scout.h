@@ -1,0 +1,41 @@
+#pragma once
+
+#include "protocol/leases/ballots.h"
+
+namespace tenure {
+
+// Finds out who is in a bid's way without claiming anything. It starts from the records that the
+// roster already holds, so what it finds may be out of date, and what it misses proves nothing.
+class Scout {
+ public:
+  Scout(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, Handovers& handovers,
+        HostId own_id);
+
+  // Reads the table from one disk.
+  Task<bool> glance() { return glances_.next(); }
+
+  std::optional<HostId> likely_holder(const Bid& bid) const;
+  // The likely holder, if a majority read made after this call confirms it.
+  Task<std::optional<Outcome>> confirmed_holder(Bid& bid);
+  // A holder or a claimant. If `paced`, the reads wait their turn in a slow queue.
+  Task<std::optional<Outcome>> known_rival(Bid& bid, bool paced);
+  // Of the others that wait or claim, the one that asked last before the bid did.
+  Task<std::optional<Outcome>> waiter_ahead(const Bid& bid);
+
+ private:
+  bool is_rival(HostId id) const { return roster_.in_use(id) && id != own_id_; }
+  bool stands_in_the_way(const Bid& bid, const Outcome& rival) const;
+  Task<> pace(HostId id);
+
+  Disks& disks_;
+  Roster& roster_;
+  Areas& areas_;
+  Ballots& ballots_;
+  Handovers& handovers_;
+  const HostId own_id_;
+  Batcher<bool> glances_;
+  std::map<HostId, Time> paced_reads_;
+  Time last_paced_read_ = kLongAgo;
+};
+
+}  // namespace tenure
