@@ -14,6 +14,7 @@ constexpr Duration kLongestRest = 8s;
 Recovery::Recovery(Disks& disks, Roster& roster)
     : disks_(disks), roster_(roster), scheduler_(disks.scheduler()) {
   tasks_.spawn(keep_auditing());
+  tasks_.spawn(keep_comparing());
   for (size_t place = 0; place < disks.size(); ++place) tasks_.spawn(keep_healing(place));
 }
 
@@ -45,7 +46,7 @@ Task<> Recovery::keep_auditing() {
 // The roster keeps the newest record that any disk shows, so once every disk has been read, nothing
 // that one of them forgot can be missed.
 Task<> Recovery::audit() {
-  const Reading reading = co_await survey_every_disk();
+  const Reading reading = co_await compare_disks(disks_.layout().survey());
   first_audit_ = std::min(first_audit_, scheduler_.now());
   const bool complete = disks_.is_everything(reading.answered());
   const DiskSet read = reading.answered() & disks_.usable();
@@ -68,15 +69,25 @@ Task<> Recovery::await_another_chance(Duration rest) {
     if (unaudited()[place]) deadline = std::min(deadline, blind_trust_from(place));
   }
   co_await scheduler_.sleep(std::clamp(deadline - scheduler_.now(), Duration(100ms), rest));
-  const auto answering = [this](size_t d) {
-    return disks_[d].session() != 0 && !disks_[d].trouble();
-  };
-  co_await disks_.changed().until([&] { return disks_.is_everything(disks_.where(answering)); },
+
+  co_await disks_.changed().until([&] { return disks_.is_everything(disks_.answering()); },
                                   deadline);
 }
 
-Task<Reading> Recovery::survey_every_disk() {
-  Reading reading = co_await roster_.read(disks_.layout().survey(), From::kAll);
+// A disk that this host cannot reach may have forgotten, and hosts that reach it may not reach
+// ours. They trust it blind after a fence time, by when what only our disks hold must be on the
+// board.
+Task<> Recovery::keep_comparing() {
+  const Duration period = disks_.timers().fence / 4;
+  co_await scheduler_.sleep(scheduler_.random_up_to(period));
+  for (;;) {
+    co_await scheduler_.sleep(period);
+    if (!disks_.is_everything(disks_.answering())) co_await compare_disks(disks_.layout().table());
+  }
+}
+
+Task<Reading> Recovery::compare_disks(Range range) {
+  Reading reading = co_await roster_.read(range, From::kAll);
   for (HostId id = 1; id <= roster_.size(); ++id) post_what_a_majority_lacks(reading, id);
   roster_.board().mend();
   roster_.judge(reading);
@@ -91,7 +102,9 @@ void Recovery::post_what_a_majority_lacks(const Reading& reading, HostId id) {
   const Epoch epoch = roster_.newest_epoch(id);
   const Record& record = roster_.record(id);
   Notice notice;
-  if (!on_majority(layout.door(id, epoch), {epoch, 0})) notice.claimed = epoch;
+  const SectorNo door = layout.door(id, epoch);
+  if (!on_majority(reading.range().contains(door) ? door : layout.record(id), {epoch, 0}))
+    notice.claimed = epoch;
   if (!on_majority(layout.record(id), record.stamp)) notice.highest = record.highest;
   if (roster_.board().learn(id, notice)) {
     scheduler_.reached("recovery: posted what a majority lacks");
@@ -142,9 +155,8 @@ Task<bool> Recovery::has_caught_up(size_t place) {
     const DiskSet sound = disks_.where([this](size_t d) { return !disks_[d].stale(); });
     return disks_.is_majority(disks & sound) || disks_.is_everything(disks);
   };
-  if (!is_enough(disks_.usable() & disks_.where([this](size_t d) { return !disks_[d].trouble(); })))
-    co_return false;
-  if (!is_enough((co_await survey_every_disk()).answered())) co_return false;
+  if (!is_enough(disks_.answering())) co_return false;
+  if (!is_enough((co_await compare_disks(disks_.layout().survey())).answered())) co_return false;
   co_await scheduler_.sleep(100ms + 4 * disks_[place].delay());
   const Reading board = co_await roster_.read(disks_.layout().board(), From::kAll);
   co_return board.answered()[place] && !roster_.board().lacking(place) &&

@@ -23,7 +23,8 @@ class Recovery {
   Task<> keep_auditing();
   Task<> audit();
   Task<> await_another_chance(Duration rest);
-  Task<Reading> survey_every_disk();
+  Task<> keep_comparing();
+  Task<Reading> compare_disks(Range range);
   void post_what_a_majority_lacks(const Reading& reading, HostId id);
 
   Task<> mark_stale(size_t place);

@@ -93,6 +93,10 @@ DiskSet Disks::usable() const {
   return where([this](size_t d) { return links_[d].session() != 0; });
 }
 
+DiskSet Disks::answering() const {
+  return usable() & where([this](size_t d) { return !links_[d].trouble(); });
+}
+
 DiskSet Disks::trusted() const {
   return where([this](size_t d) { return links_[d].trusted(); });
 }
@@ -163,9 +167,7 @@ std::optional<std::string> Disks::trouble() const {
   std::string faults;
   size_t working = 0;
   // While every disk answers, an audit takes only a moment.
-  const bool auditing = identified() && is_everything(where([this](size_t d) {
-                          return links_[d].session() != 0 && !links_[d].trouble();
-                        }));
+  const bool auditing = identified() && is_everything(answering());
   for (size_t place = 0; place < size(); ++place) {
     const DiskStatus disk = status(place);
     if (disk.state == DiskStatus::State::kOk ||

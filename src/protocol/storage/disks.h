@@ -34,6 +34,7 @@ class Disks {
   }
   DiskSet all() const { return (1U << size()) - 1; }
   DiskSet usable() const;
+  DiskSet answering() const;
   DiskSet trusted() const;
   // Those connected for a fence time before `time`, by when every live host had rewritten its
   // sectors on a majority: a loss before the connection can no longer hide one.
