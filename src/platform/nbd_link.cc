@@ -101,6 +101,12 @@ Result<> NbdLink::connect(const std::string& uri) {
   if (setsockopt(fd, SOL_SOCKET, SO_LINGER, &reset, sizeof reset) != 0) {
     return failure("cannot set SO_LINGER: {}", std::strerror(errno));
   }
+  // The kernel's first guess is smaller than one large reply, which then sometimes waits 200 ms
+  // for a window update.
+  const int room = 2 << 20;
+  if (setsockopt(fd, SOL_SOCKET, SO_RCVBUF, &room, sizeof room) != 0) {
+    return failure("cannot set SO_RCVBUF: {}", std::strerror(errno));
+  }
   return {};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "protocol/layout/filter.h"
@@ -7,24 +8,32 @@
 
 namespace tenure {
 
-// Every host's filter, stored by bit instead of by host, so that one test covers 64 hosts.
+// Finds the hosts whose filters match.
+//
+// A lone lookup tests each filter. Where many follow, a block of 64 filters is transposed, so that
+// one test covers them all. That costs as much as some dozens of lookups, so it is done lazily.
 class FilterIndex {
  public:
-  explicit FilterIndex(HostId ids) : row_words_(ids / 64 + 1), rows_(Filter::kBits * row_words_) {}
+  explicit FilterIndex(HostId ids) : blocks_(ids / 64 + 1) {}
 
-  void replace(HostId id, const Filter& before, const Filter& after);
+  // Call it whenever the filter changes. It must stay where it is.
+  void track(HostId id, const Filter& filter);
 
-  bool matches(HostId id, const Filter::Positions& positions) const {
-    return ((column_block(id / 64, positions) >> (id % 64)) & 1) != 0;
-  }
+  bool matches(HostId id, const Filter::Positions& positions) const;
   // In rising order.
   std::vector<HostId> matches(const Filter::Positions& positions) const;
 
  private:
-  uint64_t column_block(size_t word, const Filter::Positions& positions) const;
+  struct Block {
+    std::array<const Filter*, 64> filters{};
+    size_t lookups = 0;  // Since a filter changed.
+    std::vector<uint64_t> by_bit;
 
-  size_t row_words_;
-  std::vector<uint64_t> rows_;
+    uint64_t match(const Filter::Positions& positions);
+    void transpose();
+  };
+
+  mutable std::vector<Block> blocks_;
 };
 
 }  // namespace tenure

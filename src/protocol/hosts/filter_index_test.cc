@@ -40,8 +40,7 @@ TEST(FilterIndex, AgreesWithTestingEachFilter) {
       const HostId changed = 1 + random() % ids;
       Filter filter = random() % 20 == 0 ? Filter::full() : Filter();
       for (uint32_t left = random() % 6; left > 0; --left) filter.add(lease(random() % 20));
-      index.replace(changed, filters[changed], filter);
-      filters[changed] = filter;
+      index.track(changed, filters[changed] = filter);
 
       const Filter::Positions wanted = lease(random() % 20);
       std::vector<HostId> matches;
@@ -49,7 +48,10 @@ TEST(FilterIndex, AgreesWithTestingEachFilter) {
         ASSERT_EQ(index.matches(id, wanted), covers(filters[id], wanted));
         if (covers(filters[id], wanted)) matches.push_back(id);
       }
-      ASSERT_EQ(index.matches(wanted), matches);
+      // Enough lookups, now and then, for the index to transpose.
+      for (int lookups = round % 10 == 0 ? 100 : 1; lookups > 0; --lookups) {
+        ASSERT_EQ(index.matches(wanted), matches);
+      }
     }
   }
 }

@@ -60,7 +60,7 @@ bool Roster::absorb_record(const Reading& reading, HostId id, Time now) {
     host.watched = epoch;
     host.since = now;
   }
-  filters_.replace(id, host.record.filter, record.filter);
+  if (record.filter.words != host.record.filter.words) filters_.track(id, host.record.filter);
   floor_ = std::max(floor_, record.floor);
   clock_.observe(record.highest, now);
   host.record = std::move(record);

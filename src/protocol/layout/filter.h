@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <string_view>
@@ -33,6 +34,10 @@ struct Filter {
   static Filter full();
 
   void add(const Positions& positions);
+  bool matches(const Positions& positions) const {
+    return std::ranges::all_of(
+        positions, [this](uint16_t bit) { return (words[bit / 64] >> (bit % 64)) & 1; });
+  }
   bool empty() const { return words == decltype(words){}; }
 
   std::array<uint64_t, kWords> words{};

@@ -149,6 +149,7 @@ Task<> Courtesy::take_turn(const Bid& bid, Manner& manner, Duration last) {
   const auto step = [](uint64_t place) { return static_cast<int64_t>(std::bit_width(place)); };
   const int64_t steps = step(std::max<size_t>(live.size(), 64));
   manner.outranked = rank >= kFrontRanks;
+  if (rank == 0) manner.next = Next::kClaim;
   // The first steps are the longest, because those who come later should find the lease taken.
   const double share = std::sqrt(static_cast<double>(step(rank)) / static_cast<double>(steps));
   co_await scheduler_.sleep(std::chrono::duration_cast<Duration>(last * share));

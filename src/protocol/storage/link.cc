@@ -239,6 +239,9 @@ Time Link::next_probe() const {
                       !answered_after(pinged_after_) || first_overdue() <= now;
   if (!urgent) return session_ == 0 ? probe_sent_ + kProbeSilentDiskEvery : kNever;
   if (probe_sent_ == kLongAgo) return now;
+  // A ping that came while the last probe was under way needs another.
+  if (!answered_after(pinged_after_) && probe_answered_ == probe_sent_ && last_error_.empty())
+    return now;
   const Duration delay = this->delay();
   if (probe_answered_ < probe_sent_ && probe_answered_ + kDrainGap < now && delay > kDrainGap) {
     return probe_sent_ + kProbeSilentDiskEvery;

@@ -1,5 +1,7 @@
 #include "protocol/storage/mirror.h"
 
+#include <algorithm>
+
 namespace tenure {
 namespace {
 
@@ -34,13 +36,15 @@ RollCall Mirror::roll_call(Version version) const {
 }
 
 Task<> Mirror::await_durable(Version version) {
-  for (;;) {
+  // A new holder starts a new call, but an earlier one is likely to be answered first.
+  std::vector<RollCall> calls;
+  const auto answered = [&] { return std::ranges::any_of(calls, &RollCall::majority_answered); };
+  while (!answered()) {
     co_await await_majority(version);
-    const RollCall call = roll_call(version);
-    call.ask();
+    calls.push_back(roll_call(version));
+    calls.back().ask();
     co_await disks_.changed().until(
-        [&] { return call.majority_answered() || holders(version) != call.holders(); });
-    if (call.majority_answered()) co_return;
+        [&] { return answered() || holders(version) != calls.back().holders(); });
   }
 }
 

@@ -6,7 +6,8 @@ namespace tenure {
 namespace {
 
 constexpr Duration kRetryAfter = 200ms;
-// While no disk has answered. A majority needs one of those asked anyway, so it is in less hurry.
+// While no disk has answered. A majority needs one of those asked anyway, and a large read is
+// more likely to be queueing than lost, so those are in less hurry.
 constexpr Duration kHedgeHintAfter = 250ms;
 constexpr Duration kHedgeMajorityAfter = 3s;
 constexpr Duration kLeastHedge = 2ms;
@@ -23,7 +24,9 @@ class QuorumRead {
         needed_(from == From::kOne ? 1 : disks.majority()),
         wanted_(from == From::kAll ? disks.size() : needed_),
         shared_(std::make_shared<Shared>(Reading(disks.cluster(), range, scheduler_.now()))),
-        hedge_at_(reading().started() + (needed_ == 1 ? kHedgeHintAfter : kHedgeMajorityAfter)) {}
+        hedge_at_(reading().started() + (needed_ == 1 && range.count < kLargeRead
+                                             ? kHedgeHintAfter
+                                             : kHedgeMajorityAfter)) {}
   ~QuorumRead() { shared_->reading.reset(); }
 
   Task<Reading> run() {
