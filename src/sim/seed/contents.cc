@@ -1,5 +1,7 @@
 #include "sim/seed/contents.h"
 
+#include "protocol/layout/layout.h"
+
 namespace tenure::sim {
 namespace {
 
@@ -77,8 +79,7 @@ void ContentFaults::empty_disk(DiskNumber disk) {
 }
 
 void ContentFaults::corrupt_sector(DiskNumber disk) {
-  const bool beyond_minority = !may_forget(disk);
-  if (beyond_minority && !context_.random.chance(0.2)) return;
+  if (!may_forget(disk) && !context_.random.chance(0.2)) return;
   Storage& storage = world_.array(disk).storage();
   if (busy_ && !catching_up()) return;
   if (storage.blank()) return;
@@ -87,7 +88,14 @@ void ContentFaults::corrupt_sector(DiskNumber disk) {
   context_.trace("FAULT sector {} of disk {} is corrupted", sector, disk);
   context_.reach("sim: a sector is corrupted");
   storage.corrupt(sector, context_.random);
-  if (beyond_minority) return waive_progress(disk);
+  // Outages end, so only damage to the sole disk, or to a second one, may be beyond mending.
+  if (world_.setup().disks == 1 || (watch_ && watch_->disk() != disk)) {
+    return waive_progress(disk, sector);
+  }
+  if (watch_) {
+    watch_.emplace(world_, disk);
+    return;
+  }
   operate(disk);
   follow(disk, false);
 }
@@ -98,13 +106,10 @@ void ContentFaults::follow(DiskNumber disk, bool lost_writes) {
     watch_.emplace(world_, disk);
     faults_.begin_doubt(disk);
   }
-  if (!watch_->assumption_holds()) {
-    if (lost_writes) {
-      context_.trace("the run ends here: the Minority assumption no longer holds");
-      context_.reach("sim: cut short by the Minority assumption");
-      return world_.halt();
-    }
-    if (!progress_waived_) waive_progress(disk);
+  if (lost_writes && !watch_->assumption_holds()) {
+    context_.trace("the run ends here: the Minority assumption no longer holds");
+    context_.reach("sim: cut short by the Minority assumption");
+    return world_.halt();
   }
   if (returned_ && watch_->caught_up()) return finish(disk);
   context_.timeline.after(kWatchEvery, [=, this] { follow(disk, lost_writes); });
@@ -131,10 +136,12 @@ void ContentFaults::operate(DiskNumber disk) {
   });
 }
 
-void ContentFaults::waive_progress(DiskNumber disk) {
+void ContentFaults::waive_progress(DiskNumber disk, SectorNo sector) {
   context_.trace("disk {} may never be mended, so progress is no longer demanded", disk);
   progress_waived_ = true;
-  faults_.doubt_for_good(disk);
+  context_.reach("sim: corruption beyond a minority");
+  // Renewals need no other sector that they do not rewrite.
+  if (Layout::kHeaders.contains(sector)) faults_.doubt_for_good(disk);
 }
 
 void ContentFaults::finish(DiskNumber disk) {

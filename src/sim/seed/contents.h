@@ -36,7 +36,7 @@ class ContentFaults {
   void replace(DiskNumber disk, Storage contents, Step returned);
   void follow(DiskNumber disk, bool lost_writes);
   void operate(DiskNumber disk);
-  void waive_progress(DiskNumber disk);
+  void waive_progress(DiskNumber disk, SectorNo sector);
   void finish(DiskNumber disk);
 
   World& world_;

@@ -12,6 +12,8 @@ class MinorityWatch {
  public:
   MinorityWatch(World& world, DiskNumber disk) : world_(world), disk_(disk) {}
 
+  DiskNumber disk() const { return disk_; }
+
   // Whether it and the disks that no running, joined host can reach are together a minority.
   bool assumption_holds();
   // Call it often, from the disk's return.
