@@ -1,8 +1,6 @@
 /* Ballots for one lease, with release, deaths and ID reuse: leases/ballots.cc.
  *
- * The disks are abstract. Each ID has a `window` of versions, from the newest that a majority is
- * known to hold to the newest that was sent. Any read of its record or its area returns any of
- * them, which flush.pml justifies. A host may wait or withdraw at any step, which covers every
+ * The disks are those of window.inc. A host may wait or withdraw at any step, which covers every
  * rule for priority, and the `held` mark. A death is also its verdict: see renewal.pml.
  *
  * small: IDS=2 ATTEMPTS=3 DEATHS=1 GENERATIONS=3
@@ -76,10 +74,6 @@ byte dead_writer;      /* Bits: the IDs whose dead holder's image writes may sti
 bool holder_died;
 hidden byte i;
 
-#define me id[h]
-#define seen id[r].window[k]
-#define has_room (me.versions < WINDOW)
-
 inline copy(to, from) {
   to.epoch = from.epoch; to.entry = from.entry; to.inherited = from.inherited;
   to.floor = from.floor; to.highest = from.highest
@@ -88,12 +82,8 @@ inline blank(version) {
   version.epoch = 0; version.entry = 0; version.inherited = 0;
   version.floor = 0; version.highest = 0
 }
-inline flush() { copy(me.window[me.versions], me.own); me.versions++ }
-inline await_majority() {
-  for (i : 0 .. WINDOW - 1) { blank(me.window[i]) }
-  me.versions = 0;
-  flush()
-}
+#include "window.inc"
+
 inline write_entry() { me.own.entry = true; raise(me.own.highest, me.generation); flush() }
 inline end_ballot(next) {
   me.generation = 0; me.to_exceed = 0; me.cleared = 0;
