@@ -1,6 +1,6 @@
 // Races in which a disk forgets between two steps of a claim.
 
-#include "sim/test_cluster.h"
+#include "sim/stories/stage.h"
 
 namespace tenure::sim {
 namespace {
@@ -75,6 +75,33 @@ TEST(ForgetfulRace, ADoorThatADiskReopenedGivesNoSecondWinner) {
 
     EXPECT_EQ(cluster.id_of(1), std::nullopt) << "seed " << seed;
   }
+}
+
+// Each host reaches two disks, so no disk is down for everyone. The epoch's first winner was only
+// on disks 0 and 1. The host that still sees it never reconnects to disk 0, so it posts nothing.
+TEST(ForgetfulRace, AnEpochThatADiskForgotIsNotWonAgainOnBlindTrust) {
+  TestCluster cluster;
+  cluster.wait(3min);
+  const HostId id = unused_id(cluster);
+  cluster.kill_host(0);
+  cluster.kill_host(1);
+  cluster.cut({0}, {2}, Cut::kLoseRequests, 10min);
+  cluster.cut({1}, {1}, Cut::kLoseRequests, 10min);
+  cluster.wait(2min);
+  cluster.cut({2}, {0}, Cut::kLoseRequests, 10min);
+  const Storage copy = cluster.world.array(0).storage();
+  cluster.world.start(0, {.host_id = id});
+  ASSERT_TRUE(cluster.world.run_until([&] { return cluster.id_of(0) == id; }, 2min));
+  cluster.wait(30s);
+  cluster.wait_for_renewal(0);
+
+  cluster.cut({0}, {0}, Cut::kLoseRequests, 10min);
+  restore(cluster, 0, copy, 1);
+  cluster.world.start(1, {.host_id = id});
+  ASSERT_TRUE(cluster.world.run_until([&] { return cluster.id_of(1) == id; }, 5min));
+
+  ASSERT_THAT(cluster.acquire(1, image_on(kC), 1min), granted());
+  EXPECT_THAT(cluster.acquire(2, image_on(kC)), testing::Not(granted()));
 }
 
 }  // namespace
