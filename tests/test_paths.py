@@ -59,7 +59,8 @@ def assert_they_exclude_each_other(first, second):
 def test_a_cluster_runs_on_files_of_the_stated_size(cluster, options):
     size = size_needed(cluster, *options)
     cluster.disks = make_files(cluster, size - 1)
-    assert "needs" in cluster.tenure("format", *cluster.disks, *SIZE, *options).stderr
+    refusal = cluster.tenure("format", *cluster.disks, *SIZE, *options).stderr
+    assert refusal.endswith(f"needs {size}\n")
     make_files(cluster, size)
     cluster.format(*options)
     assert_they_exclude_each_other(*cluster.join("alpha", "beta"))
@@ -72,6 +73,15 @@ def test_a_host_on_devices_shares_leases_with_one_on_their_files(cluster, attach
     devices = [attach(file, sector) for file in files]
     cluster.format(disks=devices)
     assert_they_exclude_each_other(join(cluster, "alpha", devices), join(cluster, "beta", files))
+
+
+@needs_loop_devices
+def test_sizes_allow_for_a_devices_large_sectors(cluster, attach):
+    small = size_needed(cluster)
+    device = attach(make_files(cluster, small)[0], 4096)
+    assert size_needed(cluster, device) == 8 * small
+    refusal = cluster.tenure("format", device, *SIZE).stderr
+    assert f"has {small // 4096 * 4096} bytes, and needs {8 * small}" in refusal
 
 
 def test_a_host_on_nbd_shares_leases_with_one_on_the_servers_files(cluster):

@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "daemon/disk_list.h"
+#include "protocol/storage/raw_disk.h"
 
 namespace tenure::cli {
 namespace {
@@ -25,19 +26,36 @@ Result<Timers> chosen_timers(const Arguments& arguments) {
                         parse_seconds("--fence", *arguments.fence));
 }
 
+int print_size(const FormatOptions& options, size_t slot_bytes) {
+  fmt::print("{}\n", sectors_needed(options) * slot_bytes);
+  return kOk;
+}
+
+int print_size_for(EventLoop& loop, const std::vector<Disk*>& disks, const FormatOptions& options) {
+  size_t slot_bytes = 0;
+  for (size_t place = 0; place < disks.size(); ++place) {
+    RawDisk disk(loop.scheduler(), *disks[place], place);
+    if (const Result<> connected = loop.complete(disk.connect()); !connected) {
+      say(connected.error());
+      return kFailed;
+    }
+    slot_bytes = std::max(slot_bytes, disks[place]->slot_bytes());
+  }
+  return print_size(options, slot_bytes);
+}
+
 int format(const Arguments& arguments) {
   const Result<Timers> timers = chosen_timers(arguments);
   if (!timers) return report({ErrorCode::kRefused, timers.error()});
   const FormatOptions options{*timers, arguments.hosts};
-  if (arguments.size_only) {
-    fmt::print("{}\n", sectors_needed(options) * arguments.sector_bytes);
-    return kOk;
-  }
+  if (arguments.size_only && arguments.disks.empty())
+    return print_size(options, arguments.sector_bytes);
 
   EventLoop loop("tenure", LogLevel::kWarning);
   const Result<DiskList> disks = DiskList::open(
       loop, arguments.disks, {.claim = true, .least_sector_bytes = arguments.sector_bytes});
   if (!disks) return report({ErrorCode::kRefused, disks.error()});
+  if (arguments.size_only) return print_size_for(loop, disks->pointers(), options);
   const Result<> done = loop.complete(format_disks(loop.scheduler(), disks->pointers(), options));
   if (!done) {
     say(done.error());

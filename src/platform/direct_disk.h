@@ -29,6 +29,7 @@ class DirectDisk final : public Disk {
   }
 
   SectorNo size() const override { return slots_ ? slots_->size() : 0; }
+  size_t slot_bytes() const override { return slots_ ? slots_->slot_bytes() : kSectorBytes; }
   std::string address() const override { return path_; }
   std::string connection_error() const override { return error_; }
 

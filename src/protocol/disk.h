@@ -43,6 +43,8 @@ class Disk {
 
   // Valid while connected.
   virtual SectorNo size() const = 0;
+  // How much of the device each sector takes.
+  virtual size_t slot_bytes() const { return kSectorBytes; }
   // For messages: the address, and why there is no connection.
   virtual std::string address() const = 0;
   virtual std::string connection_error() const = 0;

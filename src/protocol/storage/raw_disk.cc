@@ -25,7 +25,8 @@ Task<Result<>> RawDisk::connect() {
 
 Result<> RawDisk::check_size(const Layout& layout) const {
   if (disk_.size() >= layout.sectors()) return {};
-  return fault("has {} bytes, and needs {}", disk_.size() * kSectorBytes, layout.sectors() * kSectorBytes);
+  const size_t slot = disk_.slot_bytes();
+  return fault("has {} bytes, and needs {}", disk_.size() * slot, layout.sectors() * slot);
 }
 
 template <typename T, typename Send>
