@@ -16,10 +16,10 @@ constexpr size_t kMostIdleBytes = 2 << 20;
 
 }  // namespace
 
-BufferPool::Bytes BufferPool::take(size_t size) {
-  if (size < kLeastPooledBytes) return std::make_shared<std::vector<uint8_t>>(size);
+std::shared_ptr<Bytes> BufferPool::take(size_t size) {
+  if (size < kLeastPooledBytes) return std::make_shared<Bytes>(size);
   idle_.set(host_now() + kKeep);
-  const auto spare = std::ranges::find_if(buffers_, [&](const Bytes& buffer) {
+  const auto spare = std::ranges::find_if(buffers_, [&](const auto& buffer) {
     return buffer.use_count() == 1 && buffer->capacity() >= size && buffer->capacity() <= 4 * size;
   });
   if (spare != buffers_.end()) {
@@ -27,7 +27,7 @@ BufferPool::Bytes BufferPool::take(size_t size) {
     (*spare)->resize(size);
     return *spare;
   }
-  Bytes buffer = buffers_.emplace_back(std::make_shared<std::vector<uint8_t>>(size));
+  auto buffer = buffers_.emplace_back(std::make_shared<Bytes>(size));
   for (bytes_ += buffer->capacity(); bytes_ > kMostPoolBytes; buffers_.pop_front()) {
     bytes_ -= buffers_.front()->capacity();
   }

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <cstdint>
 #include <list>
 #include <memory>
-#include <vector>
 
+#include "base/bytes.h"
 #include "platform/alarm.h"
 
 namespace tenure {
@@ -13,17 +12,15 @@ namespace tenure {
 // Once reads pause, it keeps only the last.
 class BufferPool {
  public:
-  using Bytes = std::shared_ptr<std::vector<uint8_t>>;
-
   explicit BufferPool(asio::io_context& io) : idle_(io, [this] { empty(); }) {}
 
   // The contents are left over from an earlier use. Dropping the last copy gives the buffer back.
-  Bytes take(size_t size);
+  std::shared_ptr<Bytes> take(size_t size);
 
  private:
   void empty();
 
-  std::list<Bytes> buffers_;  // In use or not, the least recently taken first.
+  std::list<std::shared_ptr<Bytes>> buffers_;  // In use or not, the least recently taken first.
   size_t bytes_ = 0;
   Alarm idle_;
 };

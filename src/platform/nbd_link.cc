@@ -50,7 +50,7 @@ void NbdLink::send(NbdRequest request) {
     cookie =
         nbd_aio_pwrite(nbd_, data->data(), data->size(), offset, completion, LIBNBD_CMD_FLAG_FUA);
   } else {
-    const BufferPool::Bytes bytes = pool_.take(sent.request.read_sectors * kSectorBytes);
+    const std::shared_ptr<Bytes> bytes = pool_.take(sent.request.read_sectors * kSectorBytes);
     sent.request.data = bytes;
     cookie = nbd_aio_pread(nbd_, bytes->data(), bytes->size(), offset, completion, 0);
   }

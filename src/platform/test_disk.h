@@ -6,7 +6,7 @@
 namespace tenure {
 
 inline Buffer sectors(size_t count, uint8_t fill) {
-  return std::make_shared<Buffer::element_type>(count * kSectorBytes, fill);
+  return std::make_shared<Bytes>(count * kSectorBytes, fill);
 }
 
 // What the tests of every kind of disk share.

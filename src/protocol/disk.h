@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/result.h"
 
 namespace tenure {
@@ -14,7 +15,7 @@ using SectorNo = uint64_t;
 inline constexpr size_t kSectorBytes = 512;
 
 // Whole sectors. Shared, because a request may outlive whoever made it.
-using Buffer = std::shared_ptr<const std::vector<uint8_t>>;
+using Buffer = std::shared_ptr<const Bytes>;
 
 // One array, as the protocol sees it. It has no timeouts and never resends a request.
 //

@@ -32,7 +32,7 @@ Task<Result<>> check_blank(RawDisk& disk, const Layout& layout) {
 // Two addresses can lead to one disk, which only a write can show. The sector is blanked again.
 Task<Result<>> check_distinct(std::vector<RawDisk>& targets, ClusterId cluster) {
   const Range sector{Layout::kHeaders.end()};
-  const Extent blank{sector.first, std::make_shared<const std::vector<uint8_t>>(kSectorBytes)};
+  const Extent blank{sector.first, std::make_shared<const Bytes>(kSectorBytes)};
   for (size_t place = 0; place + 1 < targets.size(); ++place) {
     Result<> result =
         co_await targets[place].write(ExtentBuilder(cluster, sector.first).begin_sector().finish());

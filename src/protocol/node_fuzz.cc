@@ -86,7 +86,7 @@ class Session {
     for (const DiskNumber disk : world_.all_disks()) {
       if (!disks[disk]) continue;
       Storage& storage = world_.array(disk).storage();
-      std::vector<uint8_t> bytes = *storage.read(address, 1);
+      Bytes bytes = *storage.read(address, 1);
       std::ranges::copy(field, bytes.data() + offset);
       const ClusterId cluster = Layout::kHeaders.contains(address) ? 0 : cluster_.id;
       storage.write(address, *reseal(sector_at(bytes, 0), cluster, address));

@@ -19,7 +19,7 @@ std::unique_ptr<NbdLink> ImageDisk::connect(std::function<void()> ready,
 }
 
 void ImageDisk::write(const disk::ImageSector& sector, std::function<void()> ended) {
-  const auto bytes = std::make_shared<std::vector<uint8_t>>(sector.begin(), sector.end());
+  const auto bytes = std::make_shared<Bytes>(sector.begin(), sector.end());
   const uint64_t id = next_write_++;
   open_.emplace(id, OpenWrite{bytes, now(), std::move(ended)});
   watch_oldest();

@@ -53,7 +53,7 @@ Extent encode_headers(const Cluster& cluster, size_t place) {
   return out.finish();
 }
 
-Label decode_headers(const std::vector<uint8_t>& sectors) {
+Label decode_headers(const Bytes& sectors) {
   if (is_blank(sectors)) return {Label::Kind::kBlank};
   const Label first = decode_header(sector_at(sectors, 0), 0);
   return first.kind != Label::Kind::kOtherData ? first : decode_header(sector_at(sectors, 1), 1);

@@ -32,7 +32,7 @@ struct Label {
 
 Extent encode_headers(const Cluster& cluster, size_t place);
 // Either copy of the header will do.
-Label decode_headers(const std::vector<uint8_t>& sectors);
+Label decode_headers(const Bytes& sectors);
 
 // The whole of a new disk but for its headers and areas.
 Extent encode_fresh_hosts(const Cluster& cluster);

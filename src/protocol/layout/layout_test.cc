@@ -67,9 +67,9 @@ TEST_F(LayoutTest, ASectorIsIntactOnlyUnchangedInItsPlaceAndCluster) {
   EXPECT_TRUE(is_intact(sector, kCluster, 9));
   EXPECT_FALSE(is_intact(sector, kCluster + 1, 9));
   EXPECT_FALSE(is_intact(sector, kCluster, 10));
-  EXPECT_FALSE(is_intact(sector_at(std::vector<uint8_t>(kSectorBytes), 0), kCluster, 9));
+  EXPECT_FALSE(is_intact(sector_at(Bytes(kSectorBytes), 0), kCluster, 9));
   for (size_t bit = 0; bit < 8 * kSectorBytes; ++bit) {
-    std::vector<uint8_t> flipped = *extent.data;
+    Bytes flipped = *extent.data;
     flipped[bit / 8] ^= 1 << (bit % 8);
     ASSERT_FALSE(is_intact(sector_at(flipped, 0), kCluster, 9)) << bit;
   }
@@ -157,13 +157,13 @@ TEST_F(LayoutTest, NoticesMergeAlikeInAnyOrder) {
 TEST_F(LayoutTest, EitherCopyOfTheHeaderNamesTheDisk) {
   const Label label{Label::Kind::kTenure, sound_cluster(), 2};
   for (const size_t first : {0, 1}) {
-    std::vector<uint8_t> bytes = *encode_headers(label.cluster, label.place).data;
+    Bytes bytes = *encode_headers(label.cluster, label.place).data;
     bytes[first * kSectorBytes + 30] ^= 1;
     EXPECT_EQ(decode_headers(bytes), label);
     bytes[(1 - first) * kSectorBytes + 30] ^= 1;
     EXPECT_EQ(decode_headers(bytes).kind, Label::Kind::kOtherData);
   }
-  EXPECT_EQ(decode_headers(std::vector<uint8_t>(2 * kSectorBytes)).kind, Label::Kind::kBlank);
+  EXPECT_EQ(decode_headers(Bytes(2 * kSectorBytes)).kind, Label::Kind::kBlank);
 }
 
 TEST_F(LayoutTest, AHeaderThatNoFormatCouldWriteIsOtherData) {

@@ -54,7 +54,7 @@ Extent ExtentBuilder::finish() {
     cursor_ = i * kSectorBytes;
     put(checksum(sector_at(bytes_, i), cluster_, first_ + i));
   }
-  return {first_, std::make_shared<const std::vector<uint8_t>>(std::move(bytes_))};
+  return {first_, std::make_shared<const Bytes>(std::move(bytes_))};
 }
 
 std::string_view FieldReader::get_text() {

@@ -37,7 +37,7 @@ bool is_intact(SectorView sector, ClusterId cluster, SectorNo address);
 bool is_blank(std::span<const uint8_t> bytes);
 Stamp stamp_of(SectorView sector);
 
-inline SectorView sector_at(const std::vector<uint8_t>& bytes, size_t index) {
+inline SectorView sector_at(const Bytes& bytes, size_t index) {
   return SectorView(bytes.data() + index * kSectorBytes, kSectorBytes);
 }
 
@@ -71,7 +71,7 @@ class ExtentBuilder {
  private:
   ClusterId cluster_;
   SectorNo first_;
-  std::vector<uint8_t> bytes_;
+  Bytes bytes_;
   size_t cursor_ = 0;
 };
 

@@ -13,7 +13,7 @@
 namespace tenure {
 namespace {
 
-using Bytes = std::vector<uint8_t>;
+using Bytes = Bytes;
 
 void demand(bool condition) {
   if (!condition) std::abort();

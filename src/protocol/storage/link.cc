@@ -180,7 +180,7 @@ void Link::on_connection_change() {
   changed_.notify();
 }
 
-void Link::read_label(const std::vector<uint8_t>& headers) {
+void Link::read_label(const Bytes& headers) {
   set_label(decode_headers(headers));
   if (!writable() || writes_ > 0) return;
   // Any host may mend a bad copy, because all would write the same bytes.

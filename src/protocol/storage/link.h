@@ -81,7 +81,7 @@ class Link {
   bool has_no_stray_writes() const;
 
   void on_connection_change();
-  void read_label(const std::vector<uint8_t>& headers);
+  void read_label(const Bytes& headers);
   void set_label(const Label& label);
   void update_session();
 

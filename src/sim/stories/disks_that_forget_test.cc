@@ -25,7 +25,7 @@ struct GrantOnAAndB : testing::Test {
 
   void zero_on_b(SectorNo sector) {
     cluster.wait(2ms);  // For the holder's last write to land.
-    cluster.contents(kB).write(sector, std::vector<uint8_t>(kSectorBytes));
+    cluster.contents(kB).write(sector, Bytes(kSectorBytes));
   }
 
   Stage cluster;
@@ -208,7 +208,7 @@ TEST(DisksThatForget, ASectorWithABadChecksumSetsNoGeneration) {
   const SectorNo record = cluster.layout().record(cluster.id_of(kHolder).value());
   cluster.release(kHolder, "vm");
   cluster.kill_host(kHolder);
-  cluster.contents(kB).write(record, std::vector<uint8_t>(kSectorBytes, 0x7f));
+  cluster.contents(kB).write(record, Bytes(kSectorBytes, 0x7f));
   cluster.wait(1min);
 
   // Generations grow by one a microsecond.

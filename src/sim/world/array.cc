@@ -121,7 +121,7 @@ void Array::apply_next_piece(Request& request) {
   } else if (torn) {
     storage_.read_into(request.first + piece.offset, part_of(request.so_far));
     if (request.pieces.empty()) {
-      request.data = std::make_shared<std::vector<uint8_t>>(std::move(request.so_far));
+      request.data = std::make_shared<Bytes>(std::move(request.so_far));
     }
   } else {
     request.data = storage_.read(request.first, request.count);

@@ -12,11 +12,11 @@ constexpr size_t kMostSpares = 256;
 Buffer BufferPool::make(uint32_t count, std::span<const Filled> sectors) {
   OfOneSize& pool = by_count_[count];
   if (sectors.empty()) {
-    if (!pool.zeros) pool.zeros = std::make_shared<std::vector<uint8_t>>(count * kSectorBytes);
+    if (!pool.zeros) pool.zeros = std::make_shared<Bytes>(count * kSectorBytes);
     return pool.zeros;
   }
   if (pool.spare.empty()) {
-    pool.spare.push_back(std::make_unique<Used>(std::vector<uint8_t>(count * kSectorBytes)));
+    pool.spare.push_back(std::make_unique<Used>(Bytes(count * kSectorBytes)));
   }
   const std::shared_ptr<Used> used(pool.spare.back().release(),
                                    [&pool, keep = shared_from_this()](Used* returned) {

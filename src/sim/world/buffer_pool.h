@@ -23,7 +23,7 @@ class BufferPool : public std::enable_shared_from_this<BufferPool> {
 
  private:
   struct Used {
-    std::vector<uint8_t> bytes;
+    Bytes bytes;
     std::vector<uint32_t> filled;
   };
 

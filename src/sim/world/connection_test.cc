@@ -31,7 +31,7 @@ class SimulatedDisk : public testing::Test {
     }
   }
   void write(uint8_t value) {
-    disk(0).write(7, std::make_shared<std::vector<uint8_t>>(kSectorBytes, value),
+    disk(0).write(7, std::make_shared<Bytes>(kSectorBytes, value),
                   [this](Result<> result) { answers.push_back(result.has_value()); });
   }
   void probe(int times, Duration every) {

@@ -46,7 +46,7 @@ struct Request {
   bool refused = false;         // Its only answer is an error, even if it lands.
   bool ended = false;           // For a write: in the sense of the drain assumption.
   std::vector<Piece> pieces;    // If it is torn: those that are left.
-  std::vector<uint8_t> so_far;  // Of a torn read.
+  Bytes so_far;  // Of a torn read.
 
   bool writes() const { return kind != Kind::kRead; }
 };

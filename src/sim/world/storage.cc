@@ -16,7 +16,7 @@ Buffer Storage::read(SectorNo first, uint32_t count) {
 Buffer Storage::gather(SectorNo first, uint32_t count) const {
   constexpr uint32_t kLargeRead = 64;
   if (count < kLargeRead) {
-    auto data = std::make_shared<std::vector<uint8_t>>(count * kSectorBytes);
+    auto data = std::make_shared<Bytes>(count * kSectorBytes);
     read_into(first, *data);
     return data;
   }

@@ -10,13 +10,13 @@ namespace {
 TEST(Storage, SharedAndRecycledBuffersHoldWhatAPlainArrayWould) {
   Random random(1);
   Storage storage(0);
-  std::vector<uint8_t> plain(4000 * kSectorBytes);
-  std::deque<std::pair<Buffer, std::vector<uint8_t>>> kept;
+  Bytes plain(4000 * kSectorBytes);
+  std::deque<std::pair<Buffer, Bytes>> kept;
 
   for (int step = 0; step < 3000; ++step) {
     if (random.chance(0.1)) {
       const SectorNo sector = random.below(3000);
-      const std::vector<uint8_t> data(2 * kSectorBytes, random.between(1, 255));
+      const Bytes data(2 * kSectorBytes, random.between(1, 255));
       storage.write(sector, data);
       std::ranges::copy(data, &plain[sector * kSectorBytes]);
     }
@@ -24,7 +24,7 @@ TEST(Storage, SharedAndRecycledBuffersHoldWhatAPlainArrayWould) {
     const uint32_t count = random.pick({1, 10, 100});
     const uint8_t* expected = &plain[first * kSectorBytes];
     kept.emplace_back(storage.read(first, count),
-                      std::vector(expected, expected + count * kSectorBytes));
+                      Bytes(expected, expected + count * kSectorBytes));
     if (kept.size() < 5) continue;
     ASSERT_TRUE(*kept.front().first == kept.front().second) << "step " << step;
     kept.pop_front();

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <new>
+#include <vector>
+
+namespace tenure {
+
+// Starts large blocks on a page, so that direct I/O needs no copy of them.
+template <typename T>
+struct PageAllocator {
+  using value_type = T;
+  static constexpr std::align_val_t kPage{4096};
+  static constexpr size_t kLeastAligned = 16 << 10;
+
+  T* allocate(size_t count) {
+    const size_t bytes = count * sizeof(T);
+    if (bytes < kLeastAligned) return static_cast<T*>(operator new(bytes));
+    return static_cast<T*>(operator new(bytes, kPage));
+  }
+  void deallocate(T* block, size_t count) {
+    // Not ?:, for which clang 19 runs both sides.
+    if (count * sizeof(T) < kLeastAligned) return operator delete(block);
+    operator delete(block, kPage);
+  }
+  bool operator==(const PageAllocator&) const = default;
+};
+
+using Bytes = std::vector<uint8_t, PageAllocator<uint8_t>>;
+
+}  // namespace tenure
