@@ -106,8 +106,8 @@ TEST(MainJob, AHostCutOffFromTwoArraysIsResetBeforeItsLeaseMoves) {
 
   EXPECT_GT(taken.generation, old);
   ASSERT_TRUE(cluster.reset_at(1));
-  // Its next renewal still lands on the third array, and silence counts from then.
-  EXPECT_LE(cluster.now(), cut + 57s);
+  // Its next renewal lands on the third array alone, which does not extend its deadline.
+  EXPECT_LE(cluster.now(), cut + 47s);
 }
 
 TEST(MainJob, AHostCutOffFromEveryArrayFailsOverIn47Seconds) {
