@@ -32,7 +32,7 @@ struct Published {
 
   bool filter_covers_entries() const {
     FilterIndex index(1);
-    index.replace(1, {}, record.filter);
+    index.track(1, record.filter);
     return std::ranges::all_of(entries, [&](const auto& entry) {
       return index.matches(1, Filter::positions(LeaseKey::of(entry.first), entry.second.first));
     });

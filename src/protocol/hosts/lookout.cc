@@ -20,8 +20,8 @@ Lookout::Duty Lookout::duty() const {
   const Duration fence = disks_.timers().fence_with_drift();
   const int64_t samples = kSamplesPerSecond * fence / 1s;
   const std::vector<HostId>& live = roster_.live_ids();
-const int64_t hosts = std::ssize(live);
-const int64_t rank = std::ranges::lower_bound(live, own_id_) - live.begin();
+  const int64_t hosts = std::ssize(live);
+  const int64_t rank = std::ranges::lower_bound(live, own_id_) - live.begin();
   // A power of two changes seldom as hosts come and go, and keeps the old samples in step.
   const auto each = static_cast<uint64_t>((samples - 1) / std::max<int64_t>(hosts, 1) + 1);
   const uint64_t per_fence =
@@ -93,7 +93,12 @@ Task<> judge_due(Disks& disks, Roster& roster, const std::vector<HostId>& ids) {
   if (last == 0) co_return;
   const Range records =
       Range::between(disks.layout().record(first), disks.layout().record(last) + 1);
-  roster.judge(co_await roster.read(records, From::kSettled));
+  Reading reading = co_await roster.read(records, From::kSettled);
+  const auto is_open = [&](HostId id) {
+    return id >= first && id <= last && roster.needs_more_disks(reading, id);
+  };
+  if (std::ranges::any_of(ids, is_open)) reading = co_await roster.read(records, From::kAll);
+  roster.judge(reading);
 }
 
 }  // namespace tenure

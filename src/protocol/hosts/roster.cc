@@ -57,6 +57,9 @@ bool Roster::absorb_record(const Reading& reading, HostId id, Time now) {
   const Epoch epoch = record.stamp.epoch;
   const bool renewed = epoch != host.record.stamp.epoch || record.renewal != host.record.renewal;
   if (renewed && epoch >= host.watched) {
+    const bool is_next =
+        epoch == host.record.stamp.epoch && record.renewal == host.record.renewal + 1;
+    host.previous_since = is_next ? host.since : kNever;
     host.watched = epoch;
     host.since = now;
   }
@@ -81,6 +84,7 @@ void Roster::absorb_doors(const Reading& reading, HostId id, Time now) {
   const DiskSet closed = disks_.where([&](size_t d) { return door(d) == host.door; });
   if (host.door > host.watched && disks_.is_majority(closed)) {
     host.watched = host.door;
+    host.previous_since = kNever;
     host.since = now;
   }
 }
@@ -134,7 +138,8 @@ Epoch Roster::newest_epoch(HostId id) const {
 }
 
 Time Roster::silent_since(HostId id) const {
-  return retired(id, hosts_[id].watched) ? kNever : hosts_[id].since;
+  return retired(id, hosts_[id].watched) ? kNever
+                                         : std::min(hosts_[id].since, hosts_[id].previous_since);
 }
 
 Time Roster::verdict_due(HostId id) const {
@@ -142,11 +147,40 @@ Time Roster::verdict_due(HostId id) const {
   return since == kNever ? kNever : since + disks_.timers().fence_with_drift();
 }
 
+DiskSet Roster::lacking_newest_renewal(const Reading& reading, HostId id) const {
+  const SectorNo sector = disks_.layout().record(id);
+  return disks_.where([&](size_t d) {
+    if (!reading.intact(sector)[d]) return false;
+    const Record copy = decode_record(reading.copy(d, sector));
+    return std::pair(copy.stamp.epoch, copy.renewal) <
+           std::pair(record(id).stamp.epoch, record(id).renewal);
+  });
+}
+
+bool Roster::needs_more_disks(const Reading& reading, HostId id) const {
+  if (reading.started() < verdict_due(id) || hosts_[id].previous_since == kNever) return false;
+  const DiskSet lacking = lacking_newest_renewal(reading, id);
+  return lacking.any() && !disks_.is_majority(lacking) &&
+         disks_.is_majority(lacking | (disks_.all() & ~reading.answered()));
+}
+
+// Silence counts only if a majority shows it, in a read that started after the deadline.
+bool Roster::proves_silence(const Reading& reading, HostId id) {
+  if (reading.started() < verdict_due(id)) return false;
+  if (hosts_[id].previous_since != kNever) {
+    // A renewal that a majority still lacks came too late for its host.
+    if (disks_.is_majority(lacking_newest_renewal(reading, id) & reading.settled())) {
+      scheduler_.reached("roster: ignored a renewal on a minority");
+      return true;
+    }
+    hosts_[id].previous_since = kNever;
+  }
+  return reading.started() >= verdict_due(id) && reading.proves_alone(disks_.layout().record(id));
+}
+
 void Roster::judge(const Reading& reading) {
   for_each_id(reading, disks_.layout().record(1), size(), [&](HostId id) {
-    // Silence counts only if a majority shows it, in a read that started after the deadline.
-    if (reading.started() < verdict_due(id)) return;
-    if (!reading.proves_alone(disks_.layout().record(id))) return;
+    if (!proves_silence(reading, id)) return;
     const Epoch epoch = hosts_[id].watched;
     scheduler_.reached(epoch == record(id).stamp.epoch ? "roster: retired a silent host"
                                                        : "roster: retired a claim with no record");

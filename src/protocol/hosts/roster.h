@@ -48,12 +48,15 @@ class Roster {
   // Starts drain checks on those of `wanted` where such a host's writes may land, and returns them.
   DiskSet drain_for_hidden(DiskSet wanted);
 
-  // When this host first saw the ID's newest renewal or claim. kNever if nobody has the ID.
+  // When this host first saw the ID's newest renewal or claim, or the renewal before it while the
+  // newest may have reached too few disks to count. kNever if nobody has the ID.
   Time silent_since(HostId id) const;
   // From then on, a read that proves the ID still silent retires it.
   Time verdict_due(HostId id) const;
   // Retires the IDs whose silence the reading proves, posts the verdicts, and drains for them.
   void judge(const Reading& reading);
+  // Whether a verdict that is due depends on disks that the reading lacks.
+  bool needs_more_disks(const Reading& reading, HostId id) const;
 
   // The disks on which no write of the ID's retired epochs can land any more.
   DiskSet drained(HostId id) const;
@@ -73,10 +76,13 @@ class Roster {
     Epoch door = 0;
     Epoch watched = 0;  // The epoch that `since` is about.
     Time since = kNever;
+    Time previous_since = kNever;
   };
 
   bool absorb_record(const Reading& reading, HostId id, Time now);
   void absorb_doors(const Reading& reading, HostId id, Time now);
+  DiskSet lacking_newest_renewal(const Reading& reading, HostId id) const;
+  bool proves_silence(const Reading& reading, HostId id);
   void note_news();
   void note_epoch(HostId id, Epoch epoch);
   bool post_finished_drains();

@@ -21,6 +21,7 @@ class Reading {
   // No request was sent before this.
   Time started() const { return started_; }
   DiskSet answered() const { return answered_; }
+  DiskSet settled() const { return settled_; }
 
   // The disks whose copy has a good checksum. The others say nothing about this sector.
   DiskSet intact(SectorNo sector) const { return intact_[sector - range_.first]; }
