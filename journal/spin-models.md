@@ -28,9 +28,26 @@ to model it, showed three faults. Spin then reproduced each, and each is now a r
 | --- | --- | --- |
 | A failed roll call was repeated, but the read was not. | Two holders | `read_after_each_roll_call` |
 | The splitter ran on a connection made after the look at the doors. | Two owners | `session_of_the_look` |
-| An area older than its record cleared a suspect, if settled disks showed it. | A dead holder's drain skipped | `old_area_never_clears` |
+| An area older than its record cleared a suspect, if settled disks showed it. | A dead holder's drain skipped | `old_area_from_every_disk` |
 
 **A wrong guess.** The first model of forgetting let a host trust a disk after a fence time with no
 read, and Spin found two holders: a read that spans the wait mixes an old answer with a new one.
 The code does read at that point, so the model was wrong. That read is now the defence
 `read_before_blind_trust`, since it is easy to mistake for a formality.
+
+**Handover.** Reading its first version for the model showed ways to present a generation after a
+later grant. None gave two holders. A first model had the fixes that the review proposed, and Spin
+found one more fault in it: a host forgot its own `taken` in mid-ballot. The code then took a simpler
+course, in which an offer blocks until its giver closes it, and the model was rewritten to follow.
+
+| Fault | Defence |
+| --- | --- |
+| A third host won on one disk's word that the offer was gone, while a majority still showed it. | `close_in_two_steps` |
+| A slow presenter read the offer first, and the receiver's entry after that had been dropped. | `offer_read_last` |
+| A presenter had not heard of the giver's death, on which another host had acted. | `doubt_a_silent_giver`, `death_raises_floor` |
+| A successor's torn first write hid the `taken` that it inherited. | `area_of_that_record` |
+| A dead host's claim that presented a huge number closed every later offer. | `taken_below_guess` |
+
+**A gap in a model hid a bug.** `forget_claim` left out blind trust, because a claim is shorter than
+a fence time. But a joiner can trust a disk blind before it claims. A story of that case won one epoch
+twice and granted one lease to two hosts: `AnEpochThatADiskForgotIsNotWonAgainOnBlindTrust`.

@@ -99,7 +99,7 @@ proctype claimant() {
        for (i : 0 .. DISKS - 1) { disk[i].answered = false }
        reader = SUSPECT)
   :: d_step { reader == SUSPECT -> check(fresh, known[RECORD] >= saved) }
-  /* The area from a majority. */
+  /* The area from a majority. The code asks more of one that is old: see forget_ballot.pml. */
   :: d_step { reader == SUSPECT && MAJORITY(answered_by) ->
        check(fresh, known[AREA] >= saved);
        reach(area_older_than_record, known[AREA] < known[RECORD]) }

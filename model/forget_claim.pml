@@ -1,7 +1,7 @@
 /* Claims of one epoch of a host ID while a disk forgets: hosts/claim.cc, and forgetful.inc.
  *
  * The splitter is one step that takes an open door, since claim.pml shows that each disk has at
- * most one winner. Blind trust is left out: a claim is over before a fence time is.
+ * most one winner. Blind trust is left out, though a joiner may have given it before it claims.
  *
  * small: HOSTS=2
  * large: HOSTS=3

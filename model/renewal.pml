@@ -139,7 +139,7 @@ proctype link(byte d) {
   od
 }
 
-/* Roster::absorb_door, absorb_record and judge. Nothing that a holder does reopens a door, so the
+/* Roster::absorb_doors, absorb_record and judge. Nothing that a holder does reopens a door, so the
  * watcher may see it closed at any time. */
 proctype roster() {
   do
