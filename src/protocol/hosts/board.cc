@@ -4,8 +4,9 @@
 
 namespace tenure {
 
-Board::Board(Disks& disks)
+Board::Board(Disks& disks, std::function<void(HostId)> on_news)
     : disks_(disks),
+      on_news_(std::move(on_news)),
       pages_(disks.layout().board().count),
       retired_at_(pages_.size() * Layout::kNoticesPerPage + 1, kLongAgo) {
   for (size_t place = 0; place < disks.size(); ++place) tasks_.spawn(write_due(place));
@@ -17,34 +18,34 @@ bool Board::learn(HostId id, const Notice& notice) {
   known.merge(notice);
   if (known.retired > before.retired) retired_at_[id] = disks_.scheduler().now();
   highest_ = std::max(highest_, known.highest);
-return known != before;
+  if (known == before) return false;
+  on_news_(id);
+  return true;
 }
 
-bool Board::absorb(const Reading& reading) {
-  bool news = false;
+void Board::absorb(const Reading& reading) {
   if (reading.range().contains(disks_.layout().marks())) absorb_marks(reading);
-for (size_t index = 0; index + 1 < pages_.size(); ++index) { if (reading.range().contains(disks_.layout().board().first + index)) {
-      news |= absorb_page(reading, index);
+  for (size_t index = 0; index + 1 < pages_.size(); ++index) {
+    if (reading.range().contains(disks_.layout().board().first + index)) {
+      absorb_page(reading, index);
     }
   }
-  return news;
 }
 
-bool Board::absorb_page(const Reading& reading, size_t index) {
+void Board::absorb_page(const Reading& reading, size_t index) {
   const SectorNo sector = disks_.layout().board().first + index;
   Page& page = pages_[index];
   std::array<std::optional<NoticePage>, kMaxDisks> copies;
-  bool news = false;
+
   for (size_t place = 0; place < disks_.size(); ++place) {
     if (!reading.intact(sector)[place]) continue;
     const NoticePage& copy = copies[place].emplace(decode_notices(reading.copy(place, sector)));
     if (copy == page.notices) continue;
-    for (size_t i = 0; i < copy.size(); ++i) news |= learn(index * copy.size() + i + 1, copy[i]);
+    for (size_t i = 0; i < copy.size(); ++i) learn(index * copy.size() + i + 1, copy[i]);
   }
   for (size_t place = 0; place < disks_.size(); ++place) {
     if (reading.answered()[place]) page.lacking[place] = copies[place] != page.notices;
   }
-  return news;
 }
 
 void Board::absorb_marks(const Reading& reading) {
@@ -107,10 +108,10 @@ std::vector<Extent> Board::take_due(size_t place) {
     page.due[place] = page.lacking[place] = false;
     ExtentBuilder out(disks_.cluster().id, disks_.layout().board().first + index);
     if (&page == &pages_.back()) {
-encode_marks(marks_, out);
-} else {
-encode_notices(page.notices, out);
-}
+      encode_marks(marks_, out);
+    } else {
+      encode_notices(page.notices, out);
+    }
     extents.push_back(out.finish());
   }
   due_[place] = false;

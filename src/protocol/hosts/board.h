@@ -12,7 +12,8 @@ namespace tenure {
 // Any one disk's copy is believed, and copies are merged, so no majority is needed.
 class Board {
  public:
-  explicit Board(Disks& disks);
+  // `on_news` is told of each ID whose notice changes.
+  Board(Disks& disks, std::function<void(HostId)> on_news);
 
   const Notice& operator[](HostId id) const {
     return pages_[page_of(id)].notices[(id - 1) % Layout::kNoticesPerPage];
@@ -22,43 +23,44 @@ class Board {
 
   // Adds to what this host knows. Returns whether any of it was news.
   bool learn(HostId id, const Notice& notice);
-  bool absorb(const Reading& reading);
+  void absorb(const Reading& reading);
 
   // Learns it, and tells the disks.
   void post(HostId id, const Notice& notice);
   const Marks& marks() const { return marks_; }
-void post(const Marks& marks);
-// The highest generation that the notices tell of.
-Generation highest() const { return highest_; }
+  void post(const Marks& marks);
+  // The highest generation that the notices tell of.
+  Generation highest() const { return highest_; }
 
-// Whether the disk was last seen to lack something known here.
-bool lacking(size_t place) const;
-// Rewrites the pages that were last seen to lack something known here.
+  // Whether the disk was last seen to lack something known here.
+  bool lacking(size_t place) const;
+  // Rewrites the pages that were last seen to lack something known here.
   void mend();
 
  private:
   // One sector. The last is the marks'.
-struct Page {
-NoticePage notices;
-DiskSet lacking;
-DiskSet due;
-};
+  struct Page {
+    NoticePage notices;
+    DiskSet lacking;
+    DiskSet due;
+  };
 
   static size_t page_of(HostId id) { return (id - 1) / Layout::kNoticesPerPage; }
-  bool absorb_page(const Reading& reading, size_t index);
+  void absorb_page(const Reading& reading, size_t index);
   void absorb_marks(const Reading& reading);
-void learn(const Marks& marks);
-void make_due(Page& page);
-std::vector<Extent> take_due(size_t place);
+  void learn(const Marks& marks);
+  void make_due(Page& page);
+  std::vector<Extent> take_due(size_t place);
   Task<> write_due(size_t place);
 
   Disks& disks_;
+  std::function<void(HostId)> on_news_;
   std::vector<Page> pages_;
   std::vector<Time> retired_at_;
   Marks marks_;
-bool marks_seen_ = false;
-Generation highest_ = 0;
-DiskSet due_;
+  bool marks_seen_ = false;
+  Generation highest_ = 0;
+  DiskSet due_;
   Signal posted_{disks_.scheduler()};
   Tasks tasks_;
 };

@@ -46,7 +46,7 @@ Task<> Recovery::keep_auditing() {
 // The roster keeps the newest record that any disk shows, so once every disk has been read, nothing
 // that one of them forgot can be missed.
 Task<> Recovery::audit() {
-  const Reading reading = co_await compare_disks(disks_.layout().survey());
+  const Reading reading = co_await compare_disks();
   first_audit_ = std::min(first_audit_, scheduler_.now());
   const bool complete = disks_.is_everything(reading.answered());
   const DiskSet read = reading.answered() & disks_.usable();
@@ -78,16 +78,25 @@ Task<> Recovery::await_another_chance(Duration rest) {
 // ours. They trust it blind after a fence time, by when what only our disks hold must be on the
 // board.
 Task<> Recovery::keep_comparing() {
-  const Duration period = disks_.timers().fence / 4;
+  const Duration period = disks_.timers().fence / 8;
   co_await scheduler_.sleep(scheduler_.random_up_to(period));
-  for (;;) {
+  for (Marks before;; before = roster_.board().marks()) {
     co_await scheduler_.sleep(period);
-    if (!disks_.is_everything(disks_.answering())) co_await compare_disks(disks_.layout().table());
+    const DiskSet reached = disks_.answering();
+    if (disks_.is_everything(reached) || !disks_.is_majority(reached)) continue;
+    // It is enough that one of the hosts that reach the same disks has just done it.
+    co_await roster_.read({disks_.layout().marks()}, From::kOne);
+    if (roster_.board().marks().compared[reached.to_ulong()] != before.compared[reached.to_ulong()])
+      continue;
+    const DiskSet compared = (co_await compare_disks()).answered();
+    Marks marks = roster_.board().marks();
+    ++marks.compared[compared.to_ulong()];
+    roster_.board().post(marks);
   }
 }
 
-Task<Reading> Recovery::compare_disks(Range range) {
-  Reading reading = co_await roster_.read(range, From::kAll);
+Task<Reading> Recovery::compare_disks() {
+  Reading reading = co_await roster_.read(disks_.layout().survey(), From::kAll);
   for (HostId id = 1; id <= roster_.size(); ++id) post_what_a_majority_lacks(reading, id);
   roster_.board().mend();
   roster_.judge(reading);
@@ -102,9 +111,8 @@ void Recovery::post_what_a_majority_lacks(const Reading& reading, HostId id) {
   const Epoch epoch = roster_.newest_epoch(id);
   const Record& record = roster_.record(id);
   Notice notice;
-  const SectorNo door = layout.door(id, epoch);
-  if (!on_majority(reading.range().contains(door) ? door : layout.record(id), {epoch, 0}))
-    notice.claimed = epoch;
+
+  if (!on_majority(layout.door(id, epoch), {epoch, 0})) notice.claimed = epoch;
   if (!on_majority(layout.record(id), record.stamp)) notice.highest = record.highest;
   if (roster_.board().learn(id, notice)) {
     scheduler_.reached("recovery: posted what a majority lacks");
@@ -156,7 +164,7 @@ Task<bool> Recovery::has_caught_up(size_t place) {
     return disks_.is_majority(disks & sound) || disks_.is_everything(disks);
   };
   if (!is_enough(disks_.answering())) co_return false;
-  if (!is_enough((co_await compare_disks(disks_.layout().survey())).answered())) co_return false;
+  if (!is_enough((co_await compare_disks()).answered())) co_return false;
   co_await scheduler_.sleep(100ms + 4 * disks_[place].delay());
   const Reading board = co_await roster_.read(disks_.layout().board(), From::kAll);
   co_return board.answered()[place] && !roster_.board().lacking(place) &&

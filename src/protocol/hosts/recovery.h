@@ -24,7 +24,7 @@ class Recovery {
   Task<> audit();
   Task<> await_another_chance(Duration rest);
   Task<> keep_comparing();
-  Task<Reading> compare_disks(Range range);
+  Task<Reading> compare_disks();
   void post_what_a_majority_lacks(const Reading& reading, HostId id);
 
   Task<> mark_stale(size_t place);

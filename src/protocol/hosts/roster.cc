@@ -28,7 +28,7 @@ Epoch newest_door(const Reading& reading, Range doors, size_t place) {
 Roster::Roster(Disks& disks)
     : disks_(disks),
       scheduler_(disks.scheduler()),
-      board_(disks),
+      board_(disks, [this](HostId id) { note_news(id); }),
       hosts_(size() + 1),
       filters_(size()) {
   tasks_.spawn(post_drains());
@@ -38,21 +38,21 @@ Task<Reading> Roster::read(Range range, From from, DiskSet preferred) {
   Reading reading = co_await tenure::read(disks_, range, from, preferred);
   const Layout& layout = disks_.layout();
   const Time now = scheduler_.now();
-  bool news = board_.absorb(reading);
+  board_.absorb(reading);
   for_each_id(reading, layout.record(1), size(),
-              [&](HostId id) { news |= absorb_record(reading, id, now); });
+              [&](HostId id) { absorb_record(reading, id, now); });
   for (SectorNo door = range.first; door < range.end() && door < layout.board().first; door += 2) {
     absorb_doors(reading, (door - layout.doors(1).first) / 2 + 1, now);
   }
   clock_.observe(board_.highest(), now);
-  if (news) note_news();
+
   co_return reading;
 }
 
-bool Roster::absorb_record(const Reading& reading, HostId id, Time now) {
+void Roster::absorb_record(const Reading& reading, HostId id, Time now) {
   Host& host = hosts_[id];
   const auto sector = reading.newest(disks_.layout().record(id));
-  if (!sector || stamp_of(*sector) <= host.record.stamp) return false;
+  if (!sector || stamp_of(*sector) <= host.record.stamp) return;
   Record record = decode_record(*sector);
   const Epoch epoch = record.stamp.epoch;
   const bool renewed = epoch != host.record.stamp.epoch || record.renewal != host.record.renewal;
@@ -68,7 +68,7 @@ bool Roster::absorb_record(const Reading& reading, HostId id, Time now) {
   clock_.observe(record.highest, now);
   host.record = std::move(record);
   note_epoch(id, epoch);
-  return true;
+  note_news(id);
 }
 
 // A claim that left no record is timed from when its door was seen closed on a majority: whoever
@@ -94,7 +94,8 @@ void Roster::note_epoch(HostId id, Epoch epoch) {
   if (epoch > 1) board_.learn(id, {.retired = epoch - 1});
 }
 
-void Roster::note_news() {
+void Roster::note_news(HostId id) {
+  listener_(id);
   live_ids_outdated_ = true;
   changed_.notify();
 }
@@ -188,7 +189,6 @@ void Roster::judge(const Reading& reading) {
                    epoch);
     board_.post(id, {.retired = epoch, .highest = record(id).highest});
     drain_for(id, disks_.all());
-    note_news();
   });
 }
 
@@ -211,7 +211,7 @@ bool Roster::post_finished_drains() {
     if ((disks & drained(id)).none()) continue;
     if (drained(id) != board_[id].drained) board_.post(id, {board_[id].retired, drained(id)});
     disks &= ~drained(id);
-    changed_.notify();
+    note_news(id);
   }
   std::erase_if(draining_, [](const auto& entry) { return entry.second.none(); });
   return draining_.empty();

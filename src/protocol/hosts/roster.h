@@ -67,6 +67,8 @@ class Roster {
   const Board& board() const { return board_; }
   // Notified on each new record, verdict or drain check.
   Signal& changed() { return changed_; }
+  // Sets the one listener that is also told which ID it concerns.
+  void on_news(std::function<void(HostId)> listener) { listener_ = std::move(listener); }
 
   std::vector<HostStatus> hosts() const;
 
@@ -79,11 +81,11 @@ class Roster {
     Time previous_since = kNever;
   };
 
-  bool absorb_record(const Reading& reading, HostId id, Time now);
+  void absorb_record(const Reading& reading, HostId id, Time now);
   void absorb_doors(const Reading& reading, HostId id, Time now);
   DiskSet lacking_newest_renewal(const Reading& reading, HostId id) const;
   bool proves_silence(const Reading& reading, HostId id);
-  void note_news();
+  void note_news(HostId id);
   void note_epoch(HostId id, Epoch epoch);
   bool post_finished_drains();
   Task<> post_drains();
@@ -98,6 +100,7 @@ class Roster {
   Time blind_since_ = kNever;
   mutable std::vector<HostId> live_ids_;
   mutable bool live_ids_outdated_ = true;
+  std::function<void(HostId)> listener_ = [](HostId) {};
   std::map<HostId, DiskSet> draining_;
   Signal changed_{scheduler_};
   Signal drain_started_{scheduler_};

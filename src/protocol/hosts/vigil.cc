@@ -17,6 +17,7 @@ constexpr size_t kHurriedAtOnce = 8;
 constexpr size_t kSlowAtOnce = 4;
 
 constexpr Duration kBoardPoll = 100ms;
+constexpr Duration kCheckEvery = 1s;
 constexpr Duration kExpectVerdictEarlyBy = 3s;
 // A host rests this many times as long as a poll took, so that it backs off under overload.
 constexpr int kRestPerPoll = 3;
@@ -30,13 +31,18 @@ Vigil::Watch::Watch(Vigil& vigil, HostId id, bool unhurried)
   const Time now = vigil.scheduler_.now();
   if (subject_.watches++ == 0) subject_.polled = now;
   if (vigil.subjects_.size() == 1) vigil.busy_.notify();
+  vigil.check_if_due(id, subject_);
   if (unhurried) return;
+  vigil.hurried_.insert(id);
   subject_.hurried_at = now;
   vigil.hurry_.notify();
 }
 
 Vigil::Watch::~Watch() {
-  if (--subject_.watches == 0) vigil_.subjects_.erase(id_);
+  if (--subject_.watches > 0) return;
+  vigil_.subjects_.erase(id_);
+  vigil_.hurried_.erase(id_);
+  vigil_.due_.erase(id_);
 }
 
 Task<> Vigil::Watch::await_news(Stamp seen, Time deadline) const {
@@ -47,6 +53,7 @@ Task<> Vigil::Watch::await_news(Stamp seen, Time deadline) const {
 
 Task<> Vigil::Watch::await_drain(DiskSet wanted) const {
   subject_.drains |= wanted;
+  vigil_.check_if_due(id_, subject_);
   co_await subject_.changed.until([&] { return (wanted & ~vigil_.roster_.drained(id_)).none(); });
 }
 
@@ -55,85 +62,89 @@ Vigil::Vigil(Disks& disks, Roster& roster)
       roster_(roster),
       scheduler_(disks.scheduler()),
       grace_(150ms + scheduler_.random_up_to(250ms)) {
-  tasks_.spawn(relay_news());
-  tasks_.spawn(poll_records());
+  roster.on_news([this](HostId id) {
+    if (const auto found = subjects_.find(id); found != subjects_.end())
+      found->second.changed.notify();
+  });
+  tasks_.spawn(poll_hurried());
+  tasks_.spawn(poll_the_rest());
   tasks_.spawn(poll_board());
   tasks_.spawn(stand_in_for_the_lookouts());
 }
 
-// Thousands of leases may be waiting, so only those whose host has news are woken.
-Task<> Vigil::relay_news() {
-  for (;;) {
-    co_await roster_.changed().wait();
-    for (auto& [id, subject] : subjects_) {
-      const Stamp stamp = roster_.record(id).stamp;
-      const Notice& notice = roster_.board()[id];
-      if (subject.stamp == stamp && subject.notice == notice) continue;
-      subject.stamp = stamp;
-      subject.notice = notice;
-      subject.changed.notify();
-    }
-  }
+Vigil::~Vigil() {
+  roster_.on_news([](HostId) {});
 }
 
-std::pair<Time, HostId> Vigil::next_poll() const {
-  const auto is_hurried = [](const Subject& subject) {
-    return subject.polled - kHurriedFor < subject.hurried_at;
-  };
-  const size_t hurried =
-      std::ranges::count_if(subjects_, [&](const auto& s) { return is_hurried(s.second); });
-  const auto share = [](size_t count, size_t at_once) {
-    return static_cast<int64_t>((count + at_once - 1) / at_once);
-  };
-  std::pair<Time, HostId> next{kNever, 0};
-  for (const auto& [id, subject] : subjects_) {
-    if (!roster_.in_use(id)) continue;
-    const Duration interval =
-        is_hurried(subject)
-            ? std::clamp((subject.polled - subject.hurried_at) / 2, kQuickestPoll, kHurriedPoll) *
-                  share(hurried, kHurriedAtOnce)
-            : kSlowPoll * share(subjects_.size() - hurried, kSlowAtOnce);
-    next = std::min(next, {subject.polled + interval, id});
-  }
-  return next;
+Task<> Vigil::poll(HostId id) {
+  const Time now = subjects_.at(id).polled = scheduler_.now();
+  if (!roster_.in_use(id)) co_return;
+  co_await roster_.read({disks_.layout().record(id)}, From::kOne);
+  co_await scheduler_.sleep(std::min(kRestPerPoll * (scheduler_.now() - now), kSlowPoll));
 }
 
-Task<> Vigil::poll_records() {
+Task<> Vigil::poll_hurried() {
   for (;;) {
-    co_await busy_.until([this] { return !subjects_.empty(); });
-    const auto [due, id] = next_poll();
     const Time now = scheduler_.now();
-    if (due > now) {
-      co_await hurry_.wait(std::min(due, now + kSlowPoll));
-      continue;
+    std::erase_if(hurried_,
+                  [&](HostId id) { return subjects_.at(id).hurried_at < now - kHurriedFor; });
+    const auto share =
+        static_cast<int64_t>((hurried_.size() + kHurriedAtOnce - 1) / kHurriedAtOnce);
+    std::pair<Time, HostId> next{kNever, 0};
+    for (const HostId id : hurried_) {
+      const Subject& subject = subjects_.at(id);
+      const Duration interval =
+          std::clamp((subject.polled - subject.hurried_at) / 2, kQuickestPoll, kHurriedPoll);
+      next = std::min(next, {subject.polled + share * interval, id});
     }
-    subjects_.at(id).polled = now;
-    co_await roster_.read({disks_.layout().record(id)}, From::kOne);
-    co_await scheduler_.sleep(std::min(kRestPerPoll * (scheduler_.now() - now), kSlowPoll));
+    if (next.first <= now) {
+      co_await poll(next.second);
+    } else {
+      co_await hurry_.wait(next.first);
+    }
+  }
+}
+
+Task<> Vigil::poll_the_rest() {
+  for (HostId last = 0;;) {
+    co_await busy_.until([this] { return !subjects_.empty(); });
+    co_await scheduler_.sleep(kSlowPoll /
+                              static_cast<int64_t>(std::min(subjects_.size(), kSlowAtOnce)));
+    if (subjects_.empty()) continue;
+    const auto next = subjects_.upper_bound(last);
+    last = (next != subjects_.end() ? next : subjects_.begin())->first;
+    if (!hurried_.contains(last)) co_await poll(last);
   }
 }
 
 // The record says roughly when it was renewed, which we may have seen only much later.
-bool Vigil::expects_notice(HostId id, const Subject& subject) const {
-  if ((subject.drains & ~roster_.drained(id)).any()) return true;
+void Vigil::check_if_due(HostId id, const Subject& subject) {
   const Time soon = scheduler_.now() + kExpectVerdictEarlyBy;
   const Generation fenced = roster_.record(id).renewed + disks_.timers().fence.count();
-  return roster_.in_use(id) &&
-         (roster_.clock().at(soon) >= fenced || soon >= roster_.verdict_due(id));
+  const bool silent = roster_.clock().at(soon) >= fenced || soon >= roster_.verdict_due(id);
+  if ((roster_.in_use(id) && silent) || (subject.drains & ~roster_.drained(id)).any()) {
+    if (due_.insert(id).second) fell_due_.notify();
+  } else {
+    due_.erase(id);
+  }
 }
 
 Task<> Vigil::poll_board() {
   const Layout& layout = disks_.layout();
-  for (;;) {
+  for (Time checked = kLongAgo;;) {
     co_await busy_.until([this] { return !subjects_.empty(); });
     const Time began = scheduler_.now();
-    std::optional<Range> pages;
-    for (const auto& [id, subject] : subjects_) {
-      if (!expects_notice(id, subject)) continue;
-      pages =
-          Range::between(pages ? pages->first : layout.notice_page(id), layout.notice_page(id) + 1);
+    if (began >= checked + kCheckEvery) {
+      for (const auto& [id, subject] : subjects_) check_if_due(id, subject);
+      checked = began;
     }
-    if (pages) co_await roster_.read(*pages, From::kOne);
+    if (due_.empty()) {
+      co_await fell_due_.wait(checked + kCheckEvery);
+      continue;
+    }
+    co_await roster_.read(
+        Range::between(layout.notice_page(*due_.begin()), layout.notice_page(*due_.rbegin()) + 1),
+        From::kOne);
     const Duration rest = std::min<Duration>(kRestPerPoll * (scheduler_.now() - began), 1s);
     co_await scheduler_.sleep(rest + kBoardPoll);
   }
@@ -141,13 +152,13 @@ Task<> Vigil::poll_board() {
 
 Task<> Vigil::stand_in_for_the_lookouts() {
   for (;;) {
-    co_await busy_.until([this] { return !subjects_.empty(); });
+    co_await fell_due_.until([this] { return !due_.empty(); });
     const Time now = scheduler_.now();
     Time next = now + kSlowPoll;
     std::vector<HostId> overdue;
-    for (const auto& [id, subject] : subjects_) {
+    for (const HostId id : due_) {
       if (roster_.board().retired_at(id) < now - kDrain - grace_)
-        roster_.drain_for(id, subject.drains);
+        roster_.drain_for(id, subjects_.at(id).drains);
       const Time due = roster_.verdict_due(id);
       if (due <= now - grace_) overdue.push_back(id);
       if (due > now - grace_ && due != kNever) next = std::min(next, due + grace_);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/hosts/roster.h"
 
@@ -32,6 +33,7 @@ class Vigil {
   };
 
   Vigil(Disks& disks, Roster& roster);
+  ~Vigil();
 
  private:
   struct Subject {
@@ -41,15 +43,14 @@ class Vigil {
     DiskSet drains;
     Time hurried_at = kLongAgo;
     Time polled = kLongAgo;
-    Stamp stamp;
-    Notice notice;
+
     Signal changed;
   };
 
-  Task<> relay_news();
-  std::pair<Time, HostId> next_poll() const;
-  Task<> poll_records();
-  bool expects_notice(HostId id, const Subject& subject) const;
+  Task<> poll(HostId id);
+  Task<> poll_hurried();
+  Task<> poll_the_rest();
+  void check_if_due(HostId id, const Subject& subject);
   Task<> poll_board();
   Task<> stand_in_for_the_lookouts();
 
@@ -59,6 +60,9 @@ class Vigil {
   // Lets the lookouts go first, and then one waiter before the others.
   const Duration grace_;
   std::map<HostId, Subject> subjects_;
+  std::set<HostId> hurried_;
+  std::set<HostId> due_;  // Those for whom a verdict or a drain check may be posted soon.
+  Signal fell_due_{scheduler_};
   Signal hurry_{scheduler_};
   Signal busy_{scheduler_};
   Tasks tasks_;

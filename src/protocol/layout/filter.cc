@@ -12,10 +12,10 @@ LeaseKey LeaseKey::of(std::string_view lease) {
 Filter::Positions Filter::positions(const LeaseKey& key, EntryState state) {
   const auto salt = static_cast<uint64_t>(state);
   const std::array halves{scramble(key.low + salt), scramble(key.high + salt)};
-  Positions positions;
-  for (size_t i = 0; i < positions.size(); ++i) {
+  Positions positions{static_cast<uint16_t>(static_cast<size_t>(state) % kStateBits)};
+  for (size_t i = 0; i + 1 < positions.size(); ++i) {
     const uint64_t bits = (halves[i / 4] >> (16 * (i % 4))) & 0xffff;
-    positions[i] = (bits * kBits) >> 16;
+    positions[i + 1] = kStateBits + ((bits * (kBits - kStateBits)) >> 16);
   }
   return positions;
 }

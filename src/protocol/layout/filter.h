@@ -28,7 +28,9 @@ struct LeaseKey {
 struct Filter {
   static constexpr size_t kWords = 48;
   static constexpr size_t kBits = 64 * kWords;
-  using Positions = std::array<uint16_t, 8>;
+  // The first few bits say which states occur at all, which spares most hosts most false matches.
+  static constexpr size_t kStateBits = 8;
+  using Positions = std::array<uint16_t, 1 + 8>;
 
   static Positions positions(const LeaseKey& key, EntryState state);
   static Filter full();

@@ -12,8 +12,8 @@ void Notice::merge(const Notice& other) {
     drained.reset();
   }
   if (other.retired == retired) drained |= other.drained;
-claimed = std::max(claimed, other.claimed);
-highest = std::max(highest, other.highest);
+  claimed = std::max(claimed, other.claimed);
+  highest = std::max(highest, other.highest);
 }
 
 void Marks::merge(const Marks& other) {
@@ -21,11 +21,15 @@ void Marks::merge(const Marks& other) {
     lost[place] = std::max(lost[place], other.lost[place]);
     healed[place] = std::max(healed[place], other.healed[place]);
   }
+  for (size_t set = 0; set < compared.size(); ++set)
+    compared[set] = std::max(compared[set], other.compared[set]);
 }
 
 void encode_marks(const Marks& marks, ExtentBuilder& out) {
   out.begin_sector();
-  for (size_t place = 0; place < kMaxDisks; ++place) out.put(marks.lost[place]).put(marks.healed[place]);
+  for (size_t place = 0; place < kMaxDisks; ++place)
+    out.put(marks.lost[place]).put(marks.healed[place]);
+  for (const uint32_t count : marks.compared) out.put(count);
 }
 
 Marks decode_marks(SectorView sector) {
@@ -35,22 +39,24 @@ Marks decode_marks(SectorView sector) {
     marks.lost[place] = fields.get<uint32_t>();
     marks.healed[place] = fields.get<uint32_t>();
   }
+  for (uint32_t& count : marks.compared) count = fields.get<uint32_t>();
   return marks;
 }
 
 void encode_notices(const NoticePage& page, ExtentBuilder& out) {
   out.begin_sector();
   for (const Notice& notice : page) {
-out.put(notice.retired).put_disks(notice.drained).put(notice.claimed).put(notice.highest);
-}
+    out.put(notice.retired).put_disks(notice.drained).put(notice.claimed).put(notice.highest);
+  }
 }
 
 NoticePage decode_notices(SectorView sector) {
   FieldReader fields(sector);
   NoticePage page;
   for (Notice& notice : page) {
-notice = {fields.get<Epoch>(), fields.get_disks(), fields.get<Epoch>(), fields.get<Generation>()};
-}
+    notice = {fields.get<Epoch>(), fields.get_disks(), fields.get<Epoch>(),
+              fields.get<Generation>()};
+  }
   return page;
 }
 

@@ -14,9 +14,9 @@ namespace tenure {
 struct Notice {
   Epoch retired = 0;  // Whoever held or claimed an epoch up to this one has left or been reset.
   DiskSet drained;    // These disks have passed a drain check since.
-// These two stand in for doors and records that too few disks hold.
-Epoch claimed = 0;       // Somebody has tried for this epoch.
-Generation highest = 0;  // A record with this `highest` was written.
+  // These two stand in for doors and records that too few disks hold.
+  Epoch claimed = 0;       // Somebody has tried for this epoch.
+  Generation highest = 0;  // A record with this `highest` was written.
 
   void merge(const Notice& other);
   bool operator==(const Notice&) const = default;
@@ -28,6 +28,9 @@ using NoticePage = std::array<Notice, Layout::kNoticesPerPage>;
 struct Marks {
   std::array<uint32_t, kMaxDisks> lost{};
   std::array<uint32_t, kMaxDisks> healed{};
+
+  // For each set of disks, how often a host that reaches just those has compared them.
+  std::array<uint32_t, 1 << kMaxDisks> compared{};
 
   bool stale(size_t place) const { return lost[place] > healed[place]; }
   void merge(const Marks& other);

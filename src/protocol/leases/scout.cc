@@ -9,6 +9,7 @@ using Kind = Outcome::Kind;
 
 constexpr Duration kPacedReadEvery = 50ms;
 constexpr Duration kPacedBurst = 8 * kPacedReadEvery;
+
 constexpr size_t kMostWaitersRead = 48;
 
 }  // namespace
@@ -26,27 +27,24 @@ Scout::Scout(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, Hando
         co_return true;
       }) {}
 
-std::optional<HostId> Scout::likely_holder(const Bid& bid) const {
-  std::optional<HostId> best;
-  for (const HostId id : roster_.filters().matches(bid.as(EntryState::kHeld))) {
-    // The emptier the filter, the less likely a false match.
-    if (is_rival(id) &&
-        (!best || roster_.record(id).area_sectors < roster_.record(*best).area_sectors))
-      best = id;
+Task<std::optional<Outcome>> Scout::confirmed_holder(Bid& bid, size_t most) {
+  std::vector<HostId> ids = roster_.filters().matches(bid.as(EntryState::kHeld));
+  // The emptier the filter, the less likely a false match.
+  std::erase_if(ids, [this](HostId id) { return !is_rival(id); });
+  std::ranges::sort(ids, {},
+                    [this](HostId id) { return std::pair(roster_.record(id).area_sectors, id); });
+  ids.resize(std::min(ids.size(), most));
+  for (const HostId id : ids) areas_.prefetch(id);
+  const auto holds = [&](const std::optional<Outcome>& rival) {
+    return rival && rival->kind != Kind::kContended && stands_in_the_way(bid, *rival);
+  };
+  for (const HostId id : ids) {
+    if (!holds(co_await ballots_.examine(bid, id))) continue;
+    co_await areas_.refresh(id);
+    if (!is_rival(id)) continue;
+    if (auto rival = co_await ballots_.examine(bid, id); holds(rival)) co_return rival;
   }
-  return best;
-}
-
-Task<std::optional<Outcome>> Scout::confirmed_holder(Bid& bid) {
-  const std::optional<HostId> id = likely_holder(bid);
-  if (!id) co_return std::nullopt;
-  co_await areas_.refresh(*id);
-  if (!is_rival(*id) || !roster_.filters().matches(*id, bid.as(EntryState::kHeld)))
-    co_return std::nullopt;
-  const std::optional<Outcome> rival = co_await ballots_.examine(bid, *id);
-  if (!rival || rival->kind == Kind::kContended || !stands_in_the_way(bid, *rival))
-    co_return std::nullopt;
-  co_return rival;
+  co_return std::nullopt;
 }
 
 Task<std::optional<Outcome>> Scout::known_rival(Bid& bid, bool paced) {

@@ -14,9 +14,8 @@ class Scout {
   // Reads the table from one disk.
   Task<bool> glance() { return glances_.next(); }
 
-  std::optional<HostId> likely_holder(const Bid& bid) const;
-  // The likely holder, if a majority read made after this call confirms it.
-  Task<std::optional<Outcome>> confirmed_holder(Bid& bid);
+  // A holder among the `most` likeliest, if a majority read made after this call confirms it.
+  Task<std::optional<Outcome>> confirmed_holder(Bid& bid, size_t most);
   // A holder or a claimant. If `paced`, the reads wait their turn in a slow queue.
   Task<std::optional<Outcome>> known_rival(Bid& bid, bool paced);
   // Of the others that wait or claim, the one that asked last before the bid did.

@@ -60,7 +60,11 @@ class QuorumRead {
   bool has_enough() const { return reading().answered().count() >= needed_; }
 
   bool satisfied() const {
-    if (from_ == From::kAll) return disks_.is_everything(reading().answered());
+    if (from_ == From::kAll) {
+      // A disk that has long been silent is asked, but not waited for.
+      const DiskSet awaited = disks_.answering() & ~reading().answered();
+      return disks_.is_everything(reading().answered()) || (has_enough() && awaited.none());
+    }
     if (from_ == From::kOne || !has_enough()) return has_enough();
     for (SectorNo sector = reading().range().first; sector < reading().range().end(); ++sector) {
       if (!disks_.is_majority(reading().intact(sector))) return false;
