@@ -91,6 +91,7 @@ struct ClusterStatus {
   std::optional<HostId> own_id;  // Unset until joined.
   std::optional<Timers> timers;  // Unset until a majority of disks has answered once.
   HostId host_ids = 0;
+  size_t own_entries = 0;  // How much of its room for leases this host is using.
   std::vector<DiskStatus> disks;
   std::vector<HostStatus> hosts;
   std::vector<LeaseStatus> leases;

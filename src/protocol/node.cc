@@ -123,6 +123,7 @@ class Node::Impl {
       status.problem = disks_.trouble().value_or("the disks did not answer in time");
     }
     if (expiry() != kLongAgo) status.own_id = member_->id();
+    if (member_) status.own_entries = member_->ledger().size();
     if (disks_.identified()) status.timers = disks_.timers();
     status.host_ids = disks_.layout().host_ids;
     for (size_t place = 0; place < disks_.size(); ++place)
@@ -192,8 +193,13 @@ Result<> Node::release(const std::string& lease, ImageWrites writes, std::functi
   return impl_->leases().release(lease, writes, std::move(done));
 }
 
-Result<> Node::offer(const std::string& lease, std::function<void()> done) {
+Result<Generation> Node::offer(const std::string& lease, std::function<void()> done) {
   return impl_->leases().offer(lease, std::move(done));
+}
+
+bool Node::close_offer(const std::string& lease, Generation generation,
+                       std::function<void()> done) {
+  return impl_->leases().close_offer(lease, generation, std::move(done));
 }
 
 bool Node::live() const { return expiry() != kLongAgo; }

@@ -50,9 +50,12 @@ class Node {
   Result<> release(const std::string& lease, ImageWrites writes, std::function<void()> done);
 
   // Keeps a held lease for whoever presents its generation. The holder's writes must have ended.
-  // `done` runs once other hosts can see the offer. The offer is still this host's to release, even
-  // after it has been taken, unless this host takes it back.
-  Result<> offer(const std::string& lease, std::function<void()> done);
+  // Returns that generation. `done` runs once other hosts can see the offer.
+  Result<Generation> offer(const std::string& lease, std::function<void()> done);
+  // Close an offer once it has been taken, or to free the lease: until then it keeps others out.
+  // The node closes a taken offer by itself, but only after some seconds. `done` is as for release.
+  // Returns false, and drops `done`, if that offer is not open.
+  bool close_offer(const std::string& lease, Generation generation, std::function<void()> done);
 
   // Whether this host has an ID that has not expired, by the clock as it reads now.
   bool live() const;

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <map>
-#include <unordered_set>
 
 #include "sim/world/faults.h"
+#include "sim/world/handover.h"
 
 namespace tenure::sim {
 namespace {
@@ -32,14 +32,11 @@ Part part_of(judge::Frozen frozen) {
 }
 
 Setup setup_for(const judge::Workload& workload, Tracing tracing) {
-  std::unordered_set<std::string_view> names;
-  for (const Event& event : workload.events) names.insert(event.leases.begin(), event.leases.end());
   const judge::Cluster& cluster = workload.cluster;
   return {.seed = cluster.seed,
           .hosts = cluster.hosts,
           .disks = cluster.disks,
           .timers = cluster.timers,
-          .leases = static_cast<uint32_t>(std::max<size_t>(names.size(), 1)),
           .speed = speed_of(cluster.disk),
           .tracing = tracing};
 }
@@ -111,6 +108,8 @@ class Replayer {
                         : event.action == Action::kStartHost ? world_.all_hosts()
                                                              : world_.hosts_up();
     switch (event.action) {
+      case Action::kHandover:
+        return hand_over(event);
       case Action::kCut:
         return faults_.cut(hosts, event.disks, cut_of(event.mode), *event.length);
       case Action::kStall:
@@ -152,7 +151,7 @@ class Replayer {
     const bool election = event.action == Action::kCampaign;
     Boot* boot = world_.boot(host);
     for (const std::string& lease : event.leases) {
-      if (boot != nullptr && !boot->clients().shutting_down()) {
+      if (takes_requests(host)) {
         boot->clients().acquire({.lease = lease,
                                  .wait = election ? kLongestCampaign : event.wait,
                                  .hold = event.hold,
@@ -161,11 +160,39 @@ class Replayer {
                                  .line = event.line});
         continue;
       }
-      const judge::Boot number = world_.boots(host).size();
-      context().history.add(judge::ResultRecord{world_.now(), event.line, world_.now(), host,
-                                                number, lease, judge::Outcome::kSkipped, 0,
-                                                election});
+      record_unasked(event, host, lease, judge::Outcome::kSkipped);
     }
+  }
+
+  void hand_over(const Event& event) {
+    for (const std::string& lease : event.leases) {
+      const auto missed = [this, &event, &lease](HostNumber host, judge::Outcome outcome) {
+        record_unasked(event, host, lease,
+                       takes_requests(host) ? outcome : judge::Outcome::kSkipped);
+      };
+      if (!takes_requests(event.from) || !takes_requests(event.to)) {
+        missed(event.to, judge::Outcome::kSkipped);
+        continue;
+      }
+      start_handover(world_, {.from = event.from,
+                              .to = {event.to},
+                              .lease = lease,
+                              .wait = event.wait,
+                              .line = event.line,
+                              .missed = missed});
+    }
+  }
+
+  void record_unasked(const Event& event, HostNumber host, const std::string& lease,
+                      judge::Outcome outcome) {
+    const judge::Boot number = world_.boots(host).size();
+    context().history.add(judge::ResultRecord{world_.now(), event.line, world_.now(), host, number,
+                                              lease, outcome, 0,
+                                              event.action == Action::kCampaign});
+  }
+
+  bool takes_requests(HostNumber host) {
+    return world_.boot(host) != nullptr && !world_.boot(host)->clients().shutting_down();
   }
 
   // A host keeps no state but its name.
@@ -227,9 +254,7 @@ class Replayer {
 
 Result<Replayed> replay(const judge::Workload& workload, Tracing tracing) {
   for (const Event& event : workload.events) {
-    if (event.action != Action::kHandover && !event.together) continue;
-    return failure("line {}: {} is not supported", event.line,
-                   event.together ? "together" : "handover");
+    if (event.together) return failure("line {}: together is not supported", event.line);
   }
   return Replayer(workload, tracing).run();
 }

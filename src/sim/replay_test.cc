@@ -34,9 +34,25 @@ TEST(Replay, RecordsAFailover) {
   EXPECT_EQ(history.end->t, 70s);
 }
 
-TEST(Replay, RefusesAHandoverByItsLine) {
+TEST(Replay, HandsOverAndTakesBack) {
   const Result<Replayed> run = replay_text(R"({"hosts": 3, "duration": 10}
-{"at": 0, "do": "handover", "from": 0, "to": 1, "leases": ["vm"]})");
+{"at": 0, "do": "acquire", "hosts": [0], "leases": ["vm"], "write_every": 0.5}
+{"at": 1, "do": "handover", "from": 0, "to": 1, "leases": ["vm", "not held"]}
+{"at": 2, "do": "freeze_host", "hosts": [2], "for": 5}
+{"at": 2, "do": "handover", "from": 1, "to": 2, "leases": ["vm"], "wait": 3})");
+  ASSERT_TRUE(run) << run.error();
+  std::vector<std::string> results;
+  for (const judge::ResultRecord& result : run->history.results)
+    results.push_back(fmt::format("{} {} {}", result.line, result.host, name_of(result.outcome)));
+  EXPECT_THAT(results, testing::ElementsAre("2 0 granted", "3 1 skipped", "3 1 granted",
+                                            "0 1 granted", "5 2 busy"));
+  EXPECT_GT(run->history.writes.back().t, 9s);
+  EXPECT_THAT(run->failures, IsEmpty());
+}
+
+TEST(Replay, RefusesTogetherByItsLine) {
+  const Result<Replayed> run = replay_text(R"({"hosts": 3, "duration": 10}
+{"at": 0, "do": "acquire", "hosts": [0], "leases": ["a", "b"], "together": true})");
   ASSERT_FALSE(run);
   EXPECT_THAT(run.error(), HasSubstr("line 2"));
 }

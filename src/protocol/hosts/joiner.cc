@@ -99,8 +99,11 @@ Task<bool> Joiner::inherit_taken_offers(Membership& member) {
   for (uint32_t i = 0; i < area.count; ++i) {
     std::vector<Entry> entries;
     const auto sector = reading.newest(area.first + i);
+    // The record may have landed without its area, whose sectors are then older or still blank.
+    const DiskSet legible = reading.intact(area.first + i) | reading.blank(area.first + i);
     if (reading.at_least(area.first + i, record.stamp).none() &&
-        !reading.is_exhaustive(area.first + i))
+        !disks_.is_everything(reading.answered()) &&
+        !disks_.is_majority(legible & disks_.trusted()))
       co_return false;
     if (sector) decode_entries(*sector, entries);
     for (const Entry& entry : entries) {

@@ -4,6 +4,7 @@ namespace tenure {
 namespace {
 
 constexpr Duration kSignOffPatience = 2s;
+constexpr Duration kVouchedLag = 1s;
 
 }  // namespace
 
@@ -14,11 +15,11 @@ Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recover
       watchdog_(watchdog),
       scheduler_(disks.scheduler()),
       id_(id),
-      record_{
-          .stamp = {epoch, 0}, .renewed = roster.clock().next(), .host_name = std::move(host_name)},
+      record_{.stamp = {epoch, 0}, .host_name = std::move(host_name)},
       inherited_(roster.hidden(id) ? Filter::full() : roster.record(id).filter),
       ledger_(std::max(roster.floor(), roster.record(id).highest)),
       date_(armed),
+      renewed_(scheduler_.now()),
       mirror_(disks, {[this](Mirror::Version version) { return compose(version); },
                       [this](size_t place) { return may_write(place); },
                       [&recovery](size_t place) { recovery.report_loss(place); }}) {}
@@ -37,6 +38,10 @@ void Membership::erase(std::string_view lease) {
   if (ledger_.drop(lease)) mirror_.touch();
 }
 
+void Membership::vouch() {
+  if (record_.vouched + kVouchedLag.count() < record_.renewed) mirror_.touch();
+}
+
 Task<bool> Membership::establish(Time deadline) {
   roster_.drain_for(id_, disks_.all());
   co_return co_await mirror_.await_majority(mirror_.touch(), deadline) && live();
@@ -50,7 +55,7 @@ Task<> Membership::keep_renewing() {
     co_await scheduler_.sleep_until(due);
     const Time sent = scheduler_.now();
     ++record_.renewal;
-    record_.renewed = roster_.clock().next();
+    renewed_ = sent;
     mirror_.read_back();
     // An answer that comes after the expiry revives nothing.
     if (!co_await mirror_.await_majority(mirror_.touch(), expiry()) || !live()) break;
@@ -70,10 +75,13 @@ Task<> Membership::sign_off() {
 std::vector<Extent> Membership::compose(Mirror::Version version) {
   // The duty to drain for a predecessor passes on with its filter, until every disk has done so.
   if (roster_.drained(id_) == disks_.all()) inherited_ = {};
+  if (record_.stamp.version > 0 && disks_.is_majority(mirror_.holders(record_.stamp.version)))
+    record_.vouched = record_.renewed;
   record_.stamp.version = version;
   record_.inherited = !inherited_.empty();
   record_.filter = inherited_;
   record_.highest = roster_.clock().next();
+  record_.renewed = std::max(record_.renewed, roster_.clock().at(renewed_));
   ExtentBuilder record(disks_.cluster().id, disks_.layout().record(id_));
   ExtentBuilder area(disks_.cluster().id, disks_.layout().area(id_));
   ledger_.compose(record_, area);

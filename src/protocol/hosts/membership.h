@@ -30,6 +30,8 @@ class Membership {
   // These change the ledger, and start to write it. `write` fails if there is no room.
   bool write(const Entry& entry, size_t sector = 0);
   void erase(std::string_view lease);
+  // Writes again if the record, now on a majority, vouches for much less than it could.
+  void vouch();
   Mirror& mirror() { return mirror_; }
 
   // Returns whether the record reached a majority in time.
@@ -52,7 +54,8 @@ class Membership {
   Record record_;
   Filter inherited_;
   Ledger ledger_;
-  Time date_;  // When the last renewal that a majority acknowledged was first sent.
+  Time date_;     // When the last renewal that a majority acknowledged was first sent.
+  Time renewed_;  // When the newest renewal was, acknowledged or not.
   bool signed_off_ = false;
   Mirror mirror_;
 };

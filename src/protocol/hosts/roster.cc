@@ -44,8 +44,13 @@ Task<Reading> Roster::read(Range range, From from, DiskSet preferred) {
   for (SectorNo door = range.first; door < range.end() && door < layout.board().first; door += 2) {
     absorb_doors(reading, (door - layout.doors(1).first) / 2 + 1, now);
   }
-  clock_.observe(board_.highest(), now);
-
+  // A grant that follows a death has a generation a fence time past the last renewal. It nearly
+  // always would anyway, and those who present a dead host's offer rely on it.
+  for_each_id(reading, layout.record(1), size(), [&](HostId id) {
+    if (in_use(id) || record(id).stamp.epoch == 0) return;
+    floor_ = std::max<Generation>(floor_, record(id).renewed + disks_.timers().fence.count());
+  });
+  clock_.observe(floor(), now);
   co_return reading;
 }
 

@@ -79,7 +79,11 @@ Vigil::~Vigil() {
 Task<> Vigil::poll(HostId id) {
   const Time now = subjects_.at(id).polled = scheduler_.now();
   if (!roster_.in_use(id)) co_return;
-  co_await roster_.read({disks_.layout().record(id)}, From::kOne);
+  const SectorNo sector = disks_.layout().record(id);
+  const Reading reading = co_await roster_.read({sector}, From::kOne);
+  // The quickest disk may be one that the host cannot write to.
+  if (reading.at_least(sector, roster_.record(id).stamp).none())
+    co_await roster_.read({sector}, From::kMajority);
   co_await scheduler_.sleep(std::min(kRestPerPoll * (scheduler_.now() - now), kSlowPoll));
 }
 

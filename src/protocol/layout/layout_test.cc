@@ -78,7 +78,7 @@ TEST_F(LayoutTest, ASectorIsIntactOnlyUnchangedInItsPlaceAndCluster) {
 TEST_F(LayoutTest, RecordsComeBackAsWritten) {
   const auto fields = [](const Record& r) {
     return std::tie(r.stamp, r.renewal, r.left, r.inherited, r.area_sectors, r.changes, r.floor,
-                    r.highest, r.renewed, r.has_taken, r.filter.words, r.host_name);
+                    r.highest, r.renewed, r.vouched, r.has_taken, r.filter.words, r.host_name);
   };
   for (int round = 0; round < kRounds; ++round) {
     Record record{.stamp = {word(), random()},
@@ -91,6 +91,7 @@ TEST_F(LayoutTest, RecordsComeBackAsWritten) {
                   .floor = random(),
                   .highest = random(),
                   .renewed = random(),
+                  .vouched = random(),
                   .host_name = text(round % (kMaxHostNameBytes + 1))};
     std::ranges::generate(record.filter.words, std::ref(random));
     encode_record(record, out);

@@ -20,7 +20,8 @@ struct Record {
   Generation floor = 0;  // At least every generation that the ID has held and the filter lacks.
   Generation highest =
       0;  // At least every generation that the ID has written. Each write raises it.
-  Generation renewed = 0;  // The generation clock at the renewal. Only a hint.
+  Generation renewed = 0;  // The generation clock at the renewal.
+  Generation vouched = 0;  // The `renewed` of an earlier version, which a majority acknowledged.
   Filter filter;
   std::string host_name;
 };

@@ -13,6 +13,12 @@ constexpr size_t kFewSuspects = 3;
 constexpr Duration kRollCallPatience = 3ms;
 constexpr std::array kSuspectStates{EntryState::kHeld, EntryState::kClaiming, EntryState::kSpent};
 
+// An older area may be a predecessor's, and a newer one may have dropped a `taken` on the strength
+// of something that only its record tells.
+bool matches_its_record(const Area& area) {
+  return area.complete && area.up_to_date && area.newest == area.as_of;
+}
+
 }  // namespace
 
 Ballots::Ballots(Disks& disks, Roster& roster, Areas& areas, Handovers& handovers,
@@ -40,7 +46,7 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
   }
   if (bid.stage == Stage::kClaiming) {
     std::optional<Outcome> obstacle = co_await clear_suspects(bid, read_at);
-    if (!obstacle) obstacle = weigh_offers(bid);
+    if (!obstacle && bid.presents != 0) obstacle = co_await check_offer(bid);
     if (obstacle) {
       if (!outlasts(bid, *obstacle)) withdraw(bid);
       co_return *obstacle;
@@ -60,8 +66,9 @@ Task<Time> Ballots::write_then_read() {
     const RollCall call = mirror.roll_call(version);
     const Time read_at =
         co_await prove_records(disks_, roster_, disks_.layout().table(), call.holders());
-    const Time now = scheduler_.now();
-    if (co_await call.hear_majority(now + (now - read_at) + kRollCallPatience)) co_return read_at;
+    // The read may have waited minutes for the disks, and the roll call may be past answering.
+    const Duration patience = std::min(scheduler_.now() - read_at, kDrain) + kRollCallPatience;
+    if (co_await call.hear_majority(scheduler_.now() + patience)) co_return read_at;
     scheduler_.reached("ballots: a roll call failed");
   }
 }
@@ -110,14 +117,12 @@ Task<std::optional<Outcome>> Ballots::clear_suspects(Bid& bid, Time read_at) {
     const HostId id = bid.suspects[next];
     read_ahead(std::span(bid.suspects).subspan(next), seen);
     const Epoch epoch = roster_.record(id).stamp.epoch;
-    std::optional<Outcome> rival = co_await clear(bid, id, read_at);
-    if (rival && rival->kind != Kind::kOffered) {
+    if (std::optional<Outcome> rival = co_await clear(bid, id, read_at)) {
       if (!outlasts(bid, *rival)) co_return rival;
       if (!junior) junior = std::move(rival);
       ++next;
       continue;
     }
-    if (rival) bid.offers.push_back(std::move(*rival));
     // If the ID changed hands meanwhile, its area no longer speaks for the old holder.
     if (roster_.record(id).stamp.epoch == epoch) bid.suspects.erase(bid.suspects.begin() + next);
   }
@@ -146,14 +151,18 @@ Task<std::optional<Outcome>> Ballots::clear(Bid& bid, HostId id, Time read_at) {
 }
 
 Task<> Ballots::account_for_dead(Bid& bid, HostId id) {
-  bid.must_exceed = std::max(bid.must_exceed, roster_.record(id).highest);
-  if (bid.presents == 0 || !roster_.filters().matches(id, bid.as(EntryState::kSpent))) co_return;
+  const Generation highest = roster_.record(id).highest;
+  bid.must_exceed = std::max(bid.must_exceed, highest);
+  if (!may_have_taken(bid, id) || highest <= bid.presents) co_return;
   scheduler_.reached("ballots: a dead host may have taken the offer");
   const std::shared_ptr<const Area> area = co_await areas_.read(id);
   const Entry* entry = area->find(bid.lease);
   if (entry != nullptr) bid.taken = std::max(bid.taken, entry->taken);
-  if (!area->complete && area->as_of.epoch == roster_.record(id).stamp.epoch)
-    bid.taken = bid.presents;
+  if (!matches_its_record(*area)) bid.taken = bid.presents;
+}
+
+bool Ballots::may_have_taken(const Bid& bid, HostId id) const {
+  return bid.presents != 0 && roster_.filters().matches(id, bid.as(EntryState::kSpent));
 }
 
 Task<std::optional<Outcome>> Ballots::examine(Bid& bid, HostId id) {
@@ -169,8 +178,10 @@ Task<std::optional<Outcome>> Ballots::examine(Bid& bid, HostId id) {
   }
   bid.must_exceed = std::max(bid.must_exceed, area->floor);
   const Entry* entry = area->find(bid.lease);
+  const Generation taken = entry != nullptr ? entry->taken : 0;
+  if (taken == 0 && may_have_taken(bid, id) && !matches_its_record(*area)) co_return rival;
   if (entry == nullptr) co_return std::nullopt;
-  if (entry->state != EntryState::kClaiming) bid.taken = std::max(bid.taken, entry->taken);
+  if (entry->state != EntryState::kClaiming) bid.taken = std::max(bid.taken, taken);
   if (entry->state == EntryState::kWaiting || entry->state == EntryState::kSpent)
     co_return std::nullopt;
   if (!area->up_to_date) co_return rival;
@@ -178,27 +189,48 @@ Task<std::optional<Outcome>> Ballots::examine(Bid& bid, HostId id) {
   if (entry->state == EntryState::kHeld) rival.kind = Kind::kHeld;
   rival.host.generation = entry->generation;
   rival.ticket = entry->ticket;
-  if (rival.kind == Kind::kHeld && bid.presents != 0 && entry->generation > bid.presents)
-    rival.kind = Kind::kOutdated;
-  co_return rival;
+  if (bid.presents == 0 || rival.kind == Kind::kContended) co_return rival;
+
+  // If the generation presented proves to be on offer, all earlier holdings have ended.
+  if (entry->generation < bid.presents) co_return std::nullopt;
+  if (entry->generation > bid.presents) rival.kind = Kind::kOutdated;
+  if (rival.kind != Kind::kOffered) co_return rival;
+  bid.giver = id;
+  co_return std::nullopt;
 }
 
-// An offer stands in everybody's way until it is taken, except the one who presents its generation.
-std::optional<Outcome> Ballots::weigh_offers(const Bid& bid) const {
-  const Generation taken = std::max(bid.taken, handovers_.taken(bid.lease));
-  const Generation own = handovers_.offer(bid.lease);
-  bool on_offer = own == bid.presents;
-  for (const Outcome& offer : bid.offers) {
-    const Generation generation = offer.host.generation;
-    on_offer |= generation == bid.presents;
-    if (generation <= std::max(taken, bid.presents)) continue;
-    return bid.presents == 0 ? offer : Outcome{Kind::kOutdated, offer.host};
+// Once no rival is left: is the generation presented still the newest, and on offer?
+Task<std::optional<Outcome>> Ballots::check_offer(Bid& bid) {
+  const Outcome outdated{Kind::kOutdated};
+  if (std::max(bid.taken, handovers_.taken(bid.lease)) >= bid.presents) co_return outdated;
+  if (handovers_.offer(bid.lease) != bid.presents) {
+    const HostId id = bid.giver;
+    if (id == 0) co_return outdated;
+    // A later holder leaves no trace once the offer is closed, so the offer is read last.
+    co_await prove_records(disks_, roster_, {disks_.layout().record(id)});
+    bid.giver = 0;
+    std::optional<Outcome> rival = co_await examine(bid, id);
+    if (!roster_.in_use(id) || (!rival && bid.giver == 0)) co_return outdated;
+    if (!rival && may_be_dead(bid, id)) {
+      scheduler_.reached("ballots: a giver may be dead");
+      const Record& record = roster_.record(id);
+      rival = {Kind::kContended, {id, record.stamp.epoch, record.host_name}, record.stamp};
+    }
+    if (rival) {
+      bid.suspects.push_back(id);
+      co_return rival;
+    }
   }
-  if (bid.presents == 0) return std::nullopt;
   // A host whose record we cannot read may have taken it.
-  if (!on_offer || taken >= bid.presents || roster_.highest_hidden() > bid.presents)
-    return Outcome{Kind::kOutdated};
-  return std::nullopt;
+  if (roster_.highest_hidden() > bid.presents) co_return Outcome{Kind::kUndrained};
+  co_return std::nullopt;
+}
+
+// A verdict on the giver need not have reached us. But whoever acted on one has first written a
+// generation that is a fence time past the giver's last renewal: see Roster::read.
+bool Ballots::may_be_dead(const Bid& bid, HostId giver) const {
+  return std::max(roster_.clock().next(), bid.must_exceed) >=
+         roster_.record(giver).vouched + disks_.timers().fence.count();
 }
 
 void Ballots::stand_in_line(Bid& bid) {
@@ -212,12 +244,12 @@ void Ballots::withdraw(Bid& bid) {
   if (bid.queues) stand_in_line(bid);
   if (bid.stage == Stage::kIdle) handovers_.rest(bid.lease);
   bid.dead.clear();
-  bid.offers.clear();
+  bid.giver = 0;
 }
 
 // Nobody else can win while our entry stands, so a guess that was too low needs no second ballot.
 Task<> Ballots::win(Bid& bid) {
-  if (bid.presents != 0) handovers_.note_taken(bid);
+  bid.must_exceed = std::max(bid.must_exceed, bid.presents);
   const bool too_low =
       bid.generation <= std::max({bid.must_exceed, roster_.floor(), member_.ledger().floor()});
   if (too_low) {
@@ -225,12 +257,19 @@ Task<> Ballots::win(Bid& bid) {
     roster_.clock().observe(std::max(bid.must_exceed, member_.ledger().floor()), scheduler_.now());
     bid.generation = roster_.clock().next();
   }
-  handovers_.enter(bid, EntryState::kHeld);
+  // A presenter that gives up before this is durable must leave the offer as it was.
+  handovers_.enter(bid, too_low && bid.presents != 0 ? EntryState::kClaiming : EntryState::kHeld);
   if (too_low) co_await member_.mirror().await_durable(member_.mirror().newest());
+  if (bid.presents != 0) {
+    handovers_.note_taken(bid);
+    handovers_.enter(bid, EntryState::kHeld);
+  }
   bid.stage = Stage::kWon;
 }
 
 Outcome Ballots::await_drain(const Bid& bid) {
+  // The giver waited for every earlier holder, and there has been no later one.
+  if (bid.presents != 0) return {Kind::kWon, member_.as_holder(bid.generation)};
   for (const HostId id : bid.dead) {
     const DiskSet undrained = bid.image_disks & ~roster_.drained(id);
     if (undrained.none()) continue;

@@ -38,7 +38,9 @@ class Ballots {
   Task<std::optional<Outcome>> clear_suspects(Bid& bid, Time read_at);
   Task<std::optional<Outcome>> clear(Bid& bid, HostId id, Time read_at);
   Task<> account_for_dead(Bid& bid, HostId id);
-  std::optional<Outcome> weigh_offers(const Bid& bid) const;
+  bool may_have_taken(const Bid& bid, HostId id) const;
+  Task<std::optional<Outcome>> check_offer(Bid& bid);
+  bool may_be_dead(const Bid& bid, HostId giver) const;
   void withdraw(Bid& bid);
   Task<> win(Bid& bid);
   Outcome await_drain(const Bid& bid);

@@ -59,7 +59,7 @@ struct Bid {
   Generation generation = 0;
   std::vector<HostId> suspects;  // May have claimed or held it when our claim became durable.
   std::vector<HostId> dead;      // May have been writing to its image.
-  std::vector<Outcome> offers;   // Open offers of live hosts.
+  HostId giver = 0;              // Was seen to offer the generation presented.
   Generation taken = 0;          // Offers up to this generation have been taken.
   Generation must_exceed = 0;
 };

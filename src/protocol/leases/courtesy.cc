@@ -25,15 +25,14 @@ constexpr Duration kRetryUnreadAfter = 200ms;
 
 }  // namespace
 
-Courtesy::Courtesy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots,
-                   Handovers& handovers, Membership& member)
+Courtesy::Courtesy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, Membership& member)
     : disks_(disks),
       roster_(roster),
       areas_(areas),
       ballots_(ballots),
       member_(member),
       scheduler_(disks.scheduler()),
-      scout_(disks, roster, areas, ballots, handovers, member.id()),
+      scout_(disks, roster, areas, ballots, member.id()),
       vigil_(disks, roster),
       company_counts_(scheduler_,
                       [this]() -> Task<size_t> { co_return std::exchange(company_, 0); }) {}
@@ -88,7 +87,9 @@ Task<bool> Courtesy::in_crowd() {
 
 Task<> Courtesy::back_off(Bid& bid, Manner& manner, const Outcome& outcome) {
   manner.next = Next::kLook;
-  if (outcome.kind == Kind::kUndrained && outcome.host.id == 0) {
+  if (outcome.kind == Kind::kUndrained && bid.presents != 0) {
+    co_await scheduler_.sleep(1s);
+  } else if (outcome.kind == Kind::kUndrained && outcome.host.id == 0) {
     co_await disks_.changed().wait(scheduler_.now() + 1s);
   } else if (outcome.kind == Kind::kUndrained) {
     co_await Vigil::Watch(vigil_, outcome.host.id, false).await_drain(outcome.undrained);

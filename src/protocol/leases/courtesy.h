@@ -30,8 +30,7 @@ class Courtesy {
     Duration defers_for = 2s;
   };
 
-  Courtesy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, Handovers& handovers,
-           Membership& member);
+  Courtesy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, Membership& member);
 
   // Looks for a reason not to claim now.
   Task<std::optional<Outcome>> look(Bid& bid, const Manner& manner);

@@ -12,11 +12,9 @@ std::vector<HostId> hosts_to_read(const Roster& roster, const std::vector<std::s
   if (leases.empty()) return roster.live_ids();
   std::set<HostId> ids;
   for (const std::string& lease : leases) {
-    for (const EntryState state : {EntryState::kHeld, EntryState::kSpent}) {
-      for (const HostId id :
-           roster.filters().matches(Filter::positions(LeaseKey::of(lease), state))) {
-        if (roster.in_use(id)) ids.insert(id);
-      }
+    const Filter::Positions held = Filter::positions(LeaseKey::of(lease), EntryState::kHeld);
+    for (const HostId id : roster.filters().matches(held)) {
+      if (roster.in_use(id)) ids.insert(id);
     }
   }
   return {ids.begin(), ids.end()};
@@ -28,15 +26,12 @@ Task<std::vector<LeaseStatus>> look_up_holders(Roster& roster, Areas& areas,
                                                const std::vector<std::string>& leases) {
   const std::vector<HostId> ids = hosts_to_read(roster, leases);
   std::map<std::string, LeaseStatus> known;
-  std::map<std::string, Generation> taken;
   for (size_t i = 0; i < ids.size(); ++i) {
     for (size_t next = i; next < std::min(ids.size(), i + kReadAhead); ++next)
       areas.prefetch(ids[next]);
     const std::shared_ptr<const Area> area = co_await areas.read(ids[i]);
     for (const Entry& entry : area->entries) {
       const std::string lease(entry.lease);
-      if (entry.taken != 0 && entry.state != EntryState::kClaiming)
-        taken[lease] = std::max(taken[lease], entry.taken);
       if (entry.state != EntryState::kHeld && entry.state != EntryState::kOffered) continue;
       // The areas are read at different moments, so a lease that moved can show up in two.
       LeaseStatus& status = known[lease];
@@ -47,9 +42,6 @@ Task<std::vector<LeaseStatus>> look_up_holders(Roster& roster, Areas& areas,
           entry.state == EntryState::kOffered};
     }
   }
-  std::erase_if(known, [&](const auto& lease) {
-    return lease.second.offered && lease.second.holder->generation <= taken[lease.first];
-  });
   std::vector<LeaseStatus> found;
   if (leases.empty()) {
     for (auto& [lease, status] : known) found.push_back(std::move(status));

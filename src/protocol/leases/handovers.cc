@@ -1,45 +1,47 @@
 #include "protocol/leases/handovers.h"
 
 #include <algorithm>
-#include <set>
 
 namespace tenure {
 namespace {
 
-// The giver's client usually closes its offer sooner than this, and then nothing need be read.
+// The giver's client usually closes its offer sooner than this, and then little need be read.
 constexpr Duration kFirstLookAfter = 1s;
-constexpr Duration kSlowestLook = 10s;
-constexpr size_t kFewGivers = 64;
+constexpr Duration kSlowestLook = 8s;
+
+Generation find_or_zero(const std::map<std::string, Generation>& map, const std::string& lease) {
+  const auto found = map.find(lease);
+  return found != map.end() ? found->second : 0;
+}
 
 }  // namespace
 
-Handovers::Handovers(Disks& disks, Roster& roster, Areas& areas, Membership& member)
+Handovers::Handovers(Disks& disks, Roster& roster, Areas& areas, Membership& member,
+                     OnTaken on_taken)
     : disks_(disks),
       roster_(roster),
       areas_(areas),
       member_(member),
-      scheduler_(disks.scheduler()) {
-  // A predecessor's entries do not say whose offers it took, so it may have been anybody's.
-  for (const Entry& entry : member.ledger().entries()) {
-    Debt& debt = debts_[std::string(entry.lease)];
-    debt.taken = entry.taken;
-    for (const HostId id : roster.live_ids()) debt.givers[id];
-  }
-  tasks_.spawn(close_taken_offers());
+      scheduler_(disks.scheduler()),
+      on_taken_(std::move(on_taken)) {
+  for (const Entry& inherited : member.ledger().entries())
+    debts_.emplace(inherited.lease, inherited.taken);
+  tasks_.spawn(watch_offers());
   tasks_.spawn(settle_debts());
 }
 
 bool Handovers::enter(const Bid& bid, EntryState state) {
   const Generation generation = state == EntryState::kWaiting ? 0 : bid.generation;
-  // A claim may win and its host die before it writes again, so the claim already says what it
-  // takes.
+  // A claim may win and its host die before it writes again, so the claim says what it takes. One
+  // whose guess is below that must be written again to win, and so it need not believe the caller.
+  const Generation takes = bid.presents < generation ? bid.presents : 0;
   return member_.write(
-      {bid.lease, state, generation, bid.ticket, std::max(taken(bid.lease), bid.presents)});
+      {bid.lease, state, generation, bid.ticket, std::max(taken(bid.lease), takes)});
 }
 
 void Handovers::rest(const std::string& lease) {
-  if (offers_.contains(lease)) {
-    member_.write({lease, EntryState::kOffered, offer(lease), offer(lease), taken(lease)});
+  if (const Generation generation = offer(lease)) {
+    member_.write({lease, EntryState::kOffered, generation, generation, taken(lease)});
   } else if (debts_.contains(lease)) {
     member_.write({lease, EntryState::kSpent, 0, 0, taken(lease)});
   } else {
@@ -47,68 +49,48 @@ void Handovers::rest(const std::string& lease) {
   }
 }
 
-void Handovers::rest_unless_bidding(const std::string& lease) {
-  const Entry* entry = member_.ledger().find(lease);
-  if (entry == nullptr) return;
-  if (entry->state == EntryState::kOffered || entry->state == EntryState::kSpent)
-    return rest(lease);
-  if (entry->state == EntryState::kHeld)
-    member_.write({lease, entry->state, entry->generation, entry->ticket, taken(lease)});
-}
-
 void Handovers::open_offer(const std::string& lease, Generation generation) {
   offers_[lease] = generation;
   changed_.notify();
 }
 
-void Handovers::close_offer(const std::string& lease) {
-  if (offers_.erase(lease) > 0) rest_unless_bidding(lease);
+// Others act on one disk's word that the entry is gone. By then no majority may show the offer.
+Task<> Handovers::close_offer(const std::string& lease) {
+  const Generation generation = offers_.extract(lease).mapped();
+  member_.write({lease, EntryState::kHeld, generation, generation, taken(lease)});
+  co_await member_.mirror().await_durable(member_.mirror().newest());
 }
 
-Generation Handovers::offer(const std::string& lease) const {
-  const auto found = offers_.find(lease);
-  return found != offers_.end() ? found->second : 0;
-}
+Generation Handovers::offer(const std::string& lease) const { return find_or_zero(offers_, lease); }
 
-Generation Handovers::taken(const std::string& lease) const {
-  const auto found = debts_.find(lease);
-  return found != debts_.end() ? found->second.taken : 0;
-}
+Generation Handovers::taken(const std::string& lease) const { return find_or_zero(debts_, lease); }
 
+// An offer of our own is safely closed: the claim that replaced it is durable.
 void Handovers::note_taken(const Bid& bid) {
-  Debt& debt = debts_[bid.lease];
-  debt.taken = bid.presents;
-  // Our own offer counts too: until its closing is on a majority, another host may see it open.
-  if (offers_.erase(bid.lease) > 0) debt.givers[member_.id()].reset();
-  for (const Outcome& offer : bid.offers) debt.givers[offer.host.id].reset();
+  offers_.erase(bid.lease);
+  debts_[bid.lease] = bid.presents;
   changed_.notify();
 }
 
-Task<> Handovers::close_taken_offers() {
-  for (Duration rest = kFirstLookAfter;; rest = std::min(2 * rest, kSlowestLook)) {
-    if (offers_.empty()) rest = kFirstLookAfter;
+Task<> Handovers::watch_offers() {
+  for (Duration rest = kFirstLookAfter;;) {
     co_await changed_.until([this] { return !offers_.empty(); });
-    const std::map<std::string, Generation> before = offers_;
+    Generations old = offers_;
     co_await scheduler_.sleep(rest);
-    const auto still_open = [this](const auto& old) { return offer(old.first) == old.second; };
-    if (std::ranges::none_of(before, still_open)) {
-      rest = kFirstLookAfter / 2;
-      continue;
-    }
-    co_await roster_.read(disks_.layout().table(), From::kOne);
-    for (const auto& old : before) {
-      if (!still_open(old) || !co_await is_taken(old.first, old.second) || !still_open(old))
-        continue;
+    std::erase_if(old, [this](const auto& o) { return offer(o.first) != o.second; });
+    rest = old.empty() ? kFirstLookAfter : std::min(2 * rest, kSlowestLook);
+    if (!old.empty()) co_await roster_.read(disks_.layout().table(), From::kMajority);
+    for (const auto& [lease, generation] : old) {
+      if (!co_await is_taken(lease, generation)) continue;
       scheduler_.reached("handovers: closed an offer that was taken");
-      close_offer(old.first);
-      offer_closed_.notify();
+      on_taken_(lease, generation);
     }
   }
 }
 
 Task<bool> Handovers::is_taken(const std::string& lease, Generation generation) {
-  for (const HostId id :
-       roster_.filters().matches(Filter::positions(LeaseKey::of(lease), EntryState::kSpent))) {
+  const Filter::Positions spent = Filter::positions(LeaseKey::of(lease), EntryState::kSpent);
+  for (const HostId id : roster_.filters().matches(spent)) {
     const bool dead = !roster_.in_use(id);
     const std::shared_ptr<const Area> area = co_await areas_.read(id);
     const Entry* entry = area->find(lease);
@@ -118,55 +100,58 @@ Task<bool> Handovers::is_taken(const std::string& lease, Generation generation) 
   co_return false;
 }
 
+// The ballot that took an offer read the table, so the roster knows every giver that matters.
 Task<> Handovers::settle_debts() {
-  const Layout& layout = disks_.layout();
+  if (!debts_.empty()) co_await prove_records(disks_, roster_, disks_.layout().table());
   for (;;) {
     co_await changed_.until([this] { return !debts_.empty(); });
+    const Generations old = debts_;
     co_await scheduler_.sleep(kFirstLookAfter);
-    std::map<HostId, std::vector<std::string>> owed;
-    for (const auto& [lease, debt] : debts_) {
-      for (const auto& [giver, closed] : debt.givers) owed[giver].push_back(lease);
+    std::set<HostId> givers;
+    for (const auto& [lease, generation] : old) givers.merge(givers_of(lease));
+    std::set<HostId> dead;
+    for (const HostId giver : givers) {
+      if (!roster_.in_use(giver)) dead.insert(giver);
+      co_await areas_.refresh(giver);
     }
-    std::optional<Reading> table;
-    if (owed.size() > kFewGivers) table = co_await roster_.read(layout.table(), From::kMajority);
-    for (const auto& [giver, leases] : owed) {
-      std::optional<Reading> own;
-      if (!table) own = co_await roster_.read({layout.record(giver)}, From::kMajority);
-      for (const std::string& lease : leases)
-        co_await check_giver(lease, giver, table ? *table : *own);
-    }
-    for (auto debt = debts_.begin(); debt != debts_.end();) {
-      if (!debt++->second.givers.empty()) continue;
-      rest_unless_bidding(debts_.extract(std::prev(debt)).key());
+    // Our record's clock tells presenters of a death: see Ballots::check_offer.
+    if (!dead.empty()) co_await member_.mirror().await_durable(member_.mirror().touch());
+    for (const auto& [lease, generation] : old) {
+      bool open = false;
+      for (const HostId giver : givers_of(lease))
+        open = open || (!dead.contains(giver) && co_await may_offer(giver, lease, generation));
+      if (!open && taken(lease) == generation) forget_debt(lease);
     }
   }
 }
 
-// One disk may show an offer closed while a majority still shows it open.
-Task<> Handovers::check_giver(const std::string& lease, HostId giver, const Reading& reading) {
-  const Generation taken = debts_.at(lease).taken;
-  if (!debts_.at(lease).givers.at(giver) && roster_.in_use(giver)) {
-    Stamp closed_in = roster_.record(giver).stamp;
-    if (roster_.filters().matches(giver,
-                                  Filter::positions(LeaseKey::of(lease), EntryState::kHeld)) ||
-        roster_.filters().matches(giver,
-                                  Filter::positions(LeaseKey::of(lease), EntryState::kClaiming))) {
-      const std::shared_ptr<const Area> area = co_await areas_.read(giver);
-      const Entry* entry = area->find(lease);
-      // A giver's claim may be a take-back, which leaves the offer open if it fails.
-      const bool open = entry != nullptr &&
-                        (entry->state == EntryState::kClaiming ||
-                         (entry->state == EntryState::kOffered && entry->generation <= taken));
-      if (open || !area->complete || !area->up_to_date || debts_.at(lease).taken != taken)
-        co_return;
-      closed_in = area->newest;
-    }
-    debts_.at(lease).givers.at(giver) = closed_in;
+std::set<HostId> Handovers::givers_of(const std::string& lease) const {
+  std::set<HostId> givers;
+  for (const EntryState state : {EntryState::kHeld, EntryState::kClaiming}) {
+    for (const HostId id : roster_.filters().matches(Filter::positions(LeaseKey::of(lease), state)))
+      givers.insert(id);
   }
-  auto& givers = debts_.at(lease).givers;
-  const SectorNo sector = disks_.layout().record(giver);
-  if (!roster_.in_use(giver) || disks_.is_majority(reading.at_least(sector, *givers.at(giver))))
-    givers.erase(giver);
+  givers.erase(member_.id());
+  return givers;
+}
+
+// A claim may be a take-back, which leaves the offer open if it fails.
+Task<bool> Handovers::may_offer(HostId giver, const std::string& lease, Generation up_to) {
+  const std::shared_ptr<const Area> area = co_await areas_.read(giver);
+  if (!area->complete || !area->up_to_date) co_return true;
+  const Entry* entry = area->find(lease);
+  if (entry == nullptr || entry->generation == 0) co_return false;
+  co_return entry->state == EntryState::kClaiming || entry->generation <= up_to;
+}
+
+void Handovers::forget_debt(const std::string& lease) {
+  debts_.erase(lease);
+  Entry entry = *member_.ledger().find(lease);
+  if (entry.state == EntryState::kSpent) return member_.erase(lease);
+  // A claim says what it takes, and its bid writes the entry again anyway.
+  if (entry.state == EntryState::kClaiming) return;
+  entry.taken = 0;
+  member_.write(entry);
 }
 
 }  // namespace tenure

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <map>
+#include <set>
 #include <string>
 
 #include "protocol/hosts/membership.h"
@@ -11,11 +13,14 @@ namespace tenure {
 
 // What stays in this host's entries between bids: its open offers, and the offers that it took.
 //
-// A giver's entry stays until the receiver has won, so no third host can cut in. The receiver's
-// entry stays until the giver's is gone, so a generation can be presented only once.
+// An offer keeps out everybody but a presenter, until its giver closes it. The receiver's entry
+// says what it took until then, so a generation can be presented only once.
 class Handovers {
  public:
-  Handovers(Disks& disks, Roster& roster, Areas& areas, Membership& member);
+  // Told of an offer of this host's that another host has taken.
+  using OnTaken = std::function<void(const std::string& lease, Generation)>;
+
+  Handovers(Disks& disks, Roster& roster, Areas& areas, Membership& member, OnTaken on_taken);
 
   // Writes the bid's entry in that state. Returns false if there is no room.
   bool enter(const Bid& bid, EntryState state);
@@ -23,38 +28,35 @@ class Handovers {
   void rest(const std::string& lease);
 
   void open_offer(const std::string& lease, Generation generation);
-  void close_offer(const std::string& lease);
+  // No bid for the lease may run meanwhile.
+  Task<> close_offer(const std::string& lease);
   // The generation that this host offers, or 0.
   Generation offer(const std::string& lease) const;
-  // The highest generation whose offer this host is known to have taken, or 0.
+
+  // The highest generation that this host took from an offer that may still be open, or 0.
   Generation taken(const std::string& lease) const;
   void note_taken(const Bid& bid);
 
-  // Notified when an offer closes because another host has taken it.
-  Signal& offer_closed() { return offer_closed_; }
-
  private:
-  struct Debt {
-    Generation taken = 0;
-    // Those whose offers may be open, with the record in which each was first seen closed.
-    std::map<HostId, std::optional<Stamp>> givers;
-  };
+  using Generations = std::map<std::string, Generation>;
 
-  void rest_unless_bidding(const std::string& lease);
-  Task<> close_taken_offers();
+  Task<> watch_offers();
   Task<bool> is_taken(const std::string& lease, Generation generation);
+
   Task<> settle_debts();
-  Task<> check_giver(const std::string& lease, HostId giver, const Reading& reading);
+  std::set<HostId> givers_of(const std::string& lease) const;
+  Task<bool> may_offer(HostId giver, const std::string& lease, Generation up_to);
+  void forget_debt(const std::string& lease);
 
   Disks& disks_;
   Roster& roster_;
   Areas& areas_;
   Membership& member_;
   Scheduler& scheduler_;
-  std::map<std::string, Generation> offers_;
-  std::map<std::string, Debt> debts_;
+  OnTaken on_taken_;
+  Generations offers_;
+  Generations debts_;  // See taken().
   Signal changed_{scheduler_};
-  Signal offer_closed_{scheduler_};
   Tasks tasks_;
 };
 

@@ -21,10 +21,11 @@ Leases::Leases(Disks& disks, Obstacle obstacle)
     : disks_(disks), scheduler_(disks.scheduler()), obstacle_(std::move(obstacle)) {}
 
 void Leases::open(Roster& roster, Areas& areas, Membership& member) {
-  handovers_.emplace(disks_, roster, areas, member);
+  handovers_.emplace(disks_, roster, areas, member, [this](const auto& name, Generation taken) {
+    close_offer(name, taken, [] {});
+  });
   ballots_.emplace(disks_, roster, areas, *handovers_, member);
-  courtesy_.emplace(disks_, roster, areas, *ballots_, *handovers_, member);
-  tasks_.spawn(relay_closed_offers());
+  courtesy_.emplace(disks_, roster, areas, *ballots_, member);
   clock_ = &roster.clock();
   member_ = &member;
   for (auto& [name, lease] : leases_) lease.changed.notify();
@@ -42,7 +43,7 @@ Leases::RequestId Leases::acquire(AcquireRequest request, std::function<void(Acq
   if (admitted) {
     const auto [lease, is_new] = leases_.try_emplace(request.lease, scheduler_);
     lease->second.queue.insert(id);
-    if (request.presents != 0) lease->second.presenters.insert(id);
+    if (request.presents != 0) lease->second.add_presenter(id);
     lease->second.changed.notify();
     if (is_new) tasks_.spawn(serve(request.lease));
   }
@@ -60,6 +61,12 @@ Result<> Leases::admit(const AcquireRequest& request) const {
     return failure("this host already holds or waits for {} leases", kMostNamesInPlay);
   }
   return {};
+}
+
+// What stood in the way of a request that presents nothing may be out of date.
+void Leases::Lease::add_presenter(RequestId id) {
+  if (presenters.empty() && !held) refusal.reset();
+  presenters.insert(id);
 }
 
 void Leases::cancel(RequestId id) {
@@ -82,13 +89,15 @@ Task<> Leases::attend(RequestId id, Result<> admitted) {
 // Past its deadline, a request still waits for one attempt to end, as long as the disks answer.
 std::optional<AcquireResult> Leases::reason_to_give_up(const Request& request) const {
   if (shut_) return unavailable(*shut_);
+  const Lease& lease = leases_.at(request.asked.lease);
+  const Generation presents = request.asked.presents;
+  if (presents != 0 && lease.held > presents)
+    return explain({Kind::kOutdated, member_->as_holder(*lease.held)}, request.asked);
   const Time now = scheduler_.now();
   if (now < request.deadline) return std::nullopt;
   if (auto obstacle = obstacle_()) return unavailable(std::move(*obstacle));
-  const Lease& lease = leases_.at(request.asked.lease);
   if (!lease.refusal) return std::nullopt;
   // Until its own attempt ends, what stood in the way of others says nothing to a presenter.
-  const Generation presents = request.asked.presents;
   if (presents != 0 && lease.refusal->kind == Kind::kOffered) return std::nullopt;
   const bool waited = request.asked.wait > 0s;
   const bool settled = lease.refusal->kind == Kind::kContended && !waited
@@ -112,29 +121,32 @@ std::function<void(AcquireResult)> Leases::withdraw(RequestId id) {
 
 Result<> Leases::release(const std::string& name, ImageWrites writes, std::function<void()> done) {
   const auto found = leases_.find(name);
-  if (found == leases_.end() || (!found->second.held && !found->second.offered) ||
-      found->second.must_drain) {
-    return failure("this host does not hold that lease");
-  }
-  Lease& lease = found->second;
-  lease.must_drain = lease.held && writes == ImageWrites::kAborted;
-  if (!lease.must_drain) lease.held.reset();
-  lease.offered = false;
-  handovers_->close_offer(name);
-  await_write(lease, std::move(done));
-  return {};
-}
-
-Result<> Leases::offer(const std::string& name, std::function<void()> done) {
-  const auto found = leases_.find(name);
   if (found == leases_.end() || !found->second.held || found->second.must_drain) {
     return failure("this host does not hold that lease");
   }
   Lease& lease = found->second;
-  handovers_->open_offer(name, *std::exchange(lease.held, std::nullopt));
-  lease.offered = true;
+  lease.must_drain = writes == ImageWrites::kAborted;
+  if (!lease.must_drain) lease.held.reset();
   await_write(lease, std::move(done));
   return {};
+}
+
+Result<Generation> Leases::offer(const std::string& name, std::function<void()> done) {
+  const auto found = leases_.find(name);
+  const std::optional<Generation> held = found != leases_.end() ? found->second.held : std::nullopt;
+  return release(name, ImageWrites::kEnded, std::move(done)).map([&] {
+    handovers_->open_offer(name, *held);
+    return *held;
+  });
+}
+
+bool Leases::close_offer(const std::string& name, Generation generation,
+                         std::function<void()> done) {
+  if (!handovers_ || generation == 0 || handovers_->offer(name) != generation) return false;
+  Lease& lease = leases_.at(name);
+  lease.closing = true;
+  await_write(lease, std::move(done));
+  return true;
 }
 
 void Leases::await_write(Lease& lease, std::function<void()> done) {
@@ -144,8 +156,10 @@ void Leases::await_write(Lease& lease, std::function<void()> done) {
 }
 
 size_t Leases::held() const {
-  return std::ranges::count_if(
-      leases_, [](const auto& lease) { return lease.second.held || lease.second.offered; });
+  return std::ranges::count_if(leases_, [this](const auto& named) {
+    const auto& [name, lease] = named;
+    return lease.held || (offers(name) && !lease.closing);
+  });
 }
 
 Task<bool> Leases::await_idle(Time deadline) {
@@ -157,7 +171,7 @@ Task<> Leases::serve(std::string name) {
   Lease& lease = leases_.at(name);
   co_await scheduler_.yield();
   co_await lease.changed.until([&] { return ballots_ || lease.queue.empty(); });
-  while (!lease.queue.empty() || lease.offered || !lease.when_written.empty()) {
+  while (!lease.queue.empty() || offers(name) || !lease.when_written.empty()) {
     if (const std::optional<RequestId> id = next_in_line(name, lease);
         id && lease.when_written.empty()) {
       co_await pursue(name, lease, *id);
@@ -168,9 +182,11 @@ Task<> Leases::serve(std::string name) {
       lease.refusal.reset();
       continue;
     }
+    if (std::exchange(lease.closing, false)) co_await handovers_->close_offer(name);
     handovers_->rest(name);
     const auto waiting = std::exchange(lease.when_written, {});
     if (!waiting.empty()) co_await member_->mirror().await_majority(member_->mirror().newest());
+    if (!waiting.empty() && offers(name)) member_->vouch();
     for (const auto& done : waiting) done();
   }
   leases_.erase(name);
@@ -180,7 +196,7 @@ Task<> Leases::serve(std::string name) {
 std::optional<Leases::RequestId> Leases::next_in_line(const std::string& name,
                                                       const Lease& lease) const {
   if (!lease.presenters.empty()) return *lease.presenters.begin();
-  if (lease.queue.empty() || handovers_->offer(name) != 0) return std::nullopt;
+  if (lease.queue.empty() || offers(name)) return std::nullopt;
   return *lease.queue.begin();
 }
 
@@ -195,20 +211,16 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
       [&] { return end || next_in_line(name, lease) != id || !lease.when_written.empty(); });
   contender.cancel();
   lease.refusal_stands = false;
+  // A take-back may have won just as its offer was to be closed.
+  if (lease.closing && !offers(name)) {
+    lease.closing = false;
+    for (const auto& done : std::exchange(lease.when_written, {})) done();
+  }
   if (!end || !requests_.contains(id)) co_return;
   if (end->kind != Kind::kWon) co_return withdraw(id)(explain(*end, asked));
   if (shut_ || !member_->live())
     co_return withdraw(id)(unavailable(shut_.value_or("this host's ID has expired")));
   co_await hold(lease, id, end->host.generation, image_disks);
-}
-
-Task<> Leases::relay_closed_offers() {
-  for (;;) {
-    co_await handovers_->offer_closed().wait();
-    for (auto& [name, lease] : leases_) {
-      if (lease.offered) lease.changed.notify();
-    }
-  }
 }
 
 Task<> Leases::contend(Bid bid, Lease& lease, std::optional<Outcome>& end) {
@@ -230,7 +242,6 @@ Task<> Leases::contend(Bid bid, Lease& lease, std::optional<Outcome>& end) {
 Task<> Leases::hold(Lease& lease, RequestId winner, Generation generation, DiskSet image_disks) {
   const Holder self = member_->as_holder(generation);
   lease.held = generation;
-  lease.offered = false;
   refuse(lease, {Kind::kHeld, self});
   withdraw(winner)({AcquireResult::Outcome::kGranted, generation});
   co_await lease.changed.until([&] { return !lease.held || lease.must_drain; });
@@ -254,7 +265,7 @@ void Leases::refuse(Lease& lease, const Outcome& refusal) {
   const Time now = scheduler_.now();
   for (const RequestId id : lease.queue) {
     Request& request = requests_.at(id);
-    if (now >= request.deadline) request.changed.notify();
+    if (now >= request.deadline || request.asked.presents != 0) request.changed.notify();
   }
 }
 

@@ -28,9 +28,10 @@ class Leases {
   void cancel(RequestId id);
   Result<> release(const std::string& name, ImageWrites writes, std::function<void()> done);
 
-  Result<> offer(const std::string& name, std::function<void()> done);
+  Result<Generation> offer(const std::string& name, std::function<void()> done);
+  bool close_offer(const std::string& name, Generation generation, std::function<void()> done);
 
-  // How many have holders that may still write, or offers that are not released.
+  // How many have holders that may still write, or open offers.
   size_t held() const;
   // Returns whether every release and cancellation reached the disks in time.
   Task<bool> await_idle(Time deadline);
@@ -45,13 +46,14 @@ class Leases {
 
   struct Lease {
     Lease(Scheduler& scheduler) : changed(scheduler) {}
+    void add_presenter(RequestId id);
 
     std::set<RequestId> queue;
     std::set<RequestId> presenters;  // Those in the queue who present a generation. They go first.
     std::optional<Outcome> refusal;  // What last stood in the way.
     bool refusal_stands = false;
     std::optional<Generation> held;
-    bool offered = false;
+    bool closing = false;  // Its offer is to be closed.
     bool must_drain = false;
     std::vector<std::function<void()>> when_written;
     Signal changed;
@@ -65,7 +67,7 @@ class Leases {
   Task<> serve(std::string name);
   std::optional<RequestId> next_in_line(const std::string& name, const Lease& lease) const;
   Task<> pursue(const std::string& name, Lease& lease, RequestId id);
-  Task<> relay_closed_offers();
+  bool offers(const std::string& name) const { return handovers_ && handovers_->offer(name) != 0; }
   Task<> contend(Bid bid, Lease& lease, std::optional<Outcome>& end);
   Task<> hold(Lease& lease, RequestId winner, Generation generation, DiskSet image_disks);
   static void await_write(Lease& lease, std::function<void()> done);

@@ -41,6 +41,8 @@ AcquireResult explain(const Outcome& refusal, const AcquireRequest& request) {
           Answer::kOutdated, 0, host.id != 0 ? std::optional(host) : std::nullopt,
           fmt::format("generation {} is not on offer: the lease has moved on", request.presents)};
     case Kind::kUndrained:
+      if (refusal.undrained.none())
+        return unavailable("only a disk that cannot be read can say whether the offer was taken");
       return {
           Answer::kUnavailable, 0, host.id != 0 ? std::optional(host) : std::nullopt,
           fmt::format("its last holder is gone, but its writes may still land on {}{}",

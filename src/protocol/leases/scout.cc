@@ -14,13 +14,11 @@ constexpr size_t kMostWaitersRead = 48;
 
 }  // namespace
 
-Scout::Scout(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, Handovers& handovers,
-             HostId own_id)
+Scout::Scout(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, HostId own_id)
     : disks_(disks),
       roster_(roster),
       areas_(areas),
       ballots_(ballots),
-      handovers_(handovers),
       own_id_(own_id),
       glances_(disks.scheduler(), [this]() -> Task<bool> {
         co_await roster_.read(disks_.layout().table(), From::kOne);
@@ -36,7 +34,7 @@ Task<std::optional<Outcome>> Scout::confirmed_holder(Bid& bid, size_t most) {
   ids.resize(std::min(ids.size(), most));
   for (const HostId id : ids) areas_.prefetch(id);
   const auto holds = [&](const std::optional<Outcome>& rival) {
-    return rival && rival->kind != Kind::kContended && stands_in_the_way(bid, *rival);
+    return rival && rival->kind != Kind::kContended;
   };
   for (const HostId id : ids) {
     if (!holds(co_await ballots_.examine(bid, id))) continue;
@@ -52,16 +50,9 @@ Task<std::optional<Outcome>> Scout::known_rival(Bid& bid, bool paced) {
     if (!is_rival(id)) continue;
     if (paced && !areas_.at_hand(id)) co_await pace(id);
     const std::optional<Outcome> rival = co_await ballots_.examine(bid, id);
-    if (rival && stands_in_the_way(bid, *rival)) co_return rival;
+    if (rival) co_return rival;
   }
   co_return std::nullopt;
-}
-
-// An offer that somebody seems to have taken is for a ballot to weigh.
-bool Scout::stands_in_the_way(const Bid& bid, const Outcome& rival) const {
-  return rival.kind != Kind::kOffered ||
-         (handovers_.taken(bid.lease) < rival.host.generation &&
-          roster_.filters().matches(bid.as(EntryState::kSpent)).empty());
 }
 
 Task<> Scout::pace(HostId id) {

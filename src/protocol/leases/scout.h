@@ -8,8 +8,7 @@ namespace tenure {
 // roster already holds, so what it finds may be out of date, and what it misses proves nothing.
 class Scout {
  public:
-  Scout(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, Handovers& handovers,
-        HostId own_id);
+  Scout(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, HostId own_id);
 
   // Reads the table from one disk.
   Task<bool> glance() { return glances_.next(); }
@@ -23,14 +22,12 @@ class Scout {
 
  private:
   bool is_rival(HostId id) const { return roster_.in_use(id) && id != own_id_; }
-  bool stands_in_the_way(const Bid& bid, const Outcome& rival) const;
   Task<> pace(HostId id);
 
   Disks& disks_;
   Roster& roster_;
   Areas& areas_;
   Ballots& ballots_;
-  Handovers& handovers_;
   const HostId own_id_;
   Batcher<bool> glances_;
   std::map<HostId, Time> paced_reads_;

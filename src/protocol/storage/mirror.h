@@ -34,6 +34,8 @@ class Mirror {
   // Has each disk's next write preceded by a read, to catch a loss that broke no connection.
   void read_back() { unchecked_ = disks_.all(); }
 
+  // The disks that have acknowledged the version, or a later one.
+  DiskSet holders(Version version) const;
   // Returns whether a majority acknowledged the version before the deadline.
   Task<bool> await_majority(Version version, Time deadline = kNever);
   RollCall roll_call(Version version) const;
@@ -48,7 +50,6 @@ class Mirror {
     Extent first;
   };
 
-  DiskSet holders(Version version) const;
   Task<> keep_up(size_t place);
   Task<bool> check(size_t place);
 

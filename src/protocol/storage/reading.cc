@@ -1,5 +1,7 @@
 #include "protocol/storage/reading.h"
 
+#include <algorithm>
+
 namespace tenure {
 
 Reading::Reading(const Cluster& cluster, Range range, Time started)
@@ -26,6 +28,14 @@ void Reading::rely_on(DiskSet trusted, DiskSet settled, bool everything) {
 
 bool Reading::proves_alone(SectorNo sector) const {
   return (intact(sector) & settled_).count() >= majority_ || is_exhaustive(sector);
+}
+
+DiskSet Reading::blank(SectorNo sector) const {
+  DiskSet disks = answered_;
+  for (size_t place = 0; place < kMaxDisks; ++place) {
+    if (disks[place] && std::ranges::max(copy(place, sector)) != 0) disks.reset(place);
+  }
+  return disks;
 }
 
 DiskSet Reading::at_least(SectorNo sector, Stamp stamp) const {

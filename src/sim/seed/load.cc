@@ -19,6 +19,7 @@ Load::Load(World& world, std::vector<std::string> leases)
         &Load::release, &Load::release_and_reacquire, &Load::crash_holder, &Load::status}) {
     if (random_.chance(0.5)) acts_.push_back(act);
   }
+  acts_.insert(acts_.end(), random_.pick({0, 0, 1, 4}), &Load::hand_over);
 }
 
 void Load::start() { act_later(++run_); }

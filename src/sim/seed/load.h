@@ -31,6 +31,12 @@ class Load {
   void crash_holder(Boot& boot);
   void status(Boot& boot);
 
+  Duration any_delay();
+  void later(Duration delay, std::function<void(Boot&)> act);
+  void hand_over(Boot& boot);
+  void move(HostNumber from, const std::string& lease);
+  void disturb(HostNumber giver, const std::string& lease, Generation generation);
+
   World& world_;
   Random& random_;
   const std::vector<std::string> leases_;

@@ -53,7 +53,6 @@ Plan make_plan(uint64_t seed, Tracing tracing) {
       .hosts = pick_hosts(random),
       .disks = random.pick({1U, 3U, 3U, 3U, 3U, 3U, 3U, 3U, 5U, 5U}),
       .timers = pick_timers(random, plan.drills),
-      .leases = static_cast<uint32_t>(plan.leases.size()),
       .speed = pick_speed(random, plan.drills),
       .hostility = {.lingering = random.pick({0.0, 0.5, 0.5, 1.0}),
                     .stubborn_holders = random.chance(0.7),

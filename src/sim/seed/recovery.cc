@@ -50,12 +50,15 @@ void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
   };
   if (!demand(repaired, to_join) || contents.progress_waived()) return;
   if (!demand([&] { return unsettled_host(healed); }, to_join)) return;
+  if (!demand([&] { return open_offer(); }, 3 * round())) return;
   if (!demand([&] { return unfinished_call(); }, 3 * round())) return;
   if (!demand([&] { return false_status(); }, 3 * round(), round() / 10)) return;
   for (const std::string& lease : usable_leases()) {
     if (!demand([&] { return false_busy(lease); }, round(), 1s)) return;
   }
   pass_leases_round();
+  if (!world_.halted()) hand_a_lease_over();
+  if (lost_.none()) demand([&] { return stuck_entry(); }, round(), 1s);
 }
 
 void Recovery::lose_a_minority() {

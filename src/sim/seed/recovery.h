@@ -29,6 +29,9 @@ class Recovery {
   std::string false_lease(const LeaseStatus& lease);
   std::string false_busy(const std::string& lease);
   void pass_leases_round();
+  std::string open_offer();
+  void hand_a_lease_over();
+  std::string stuck_entry();
 
   Boot* holder_of(const std::string& lease);
   std::vector<std::string> usable_leases();

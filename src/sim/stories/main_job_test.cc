@@ -86,7 +86,7 @@ TEST(MainJob, HostsThatBootTogetherGetDistinctIdsEvenAsClones) {
 }
 
 TEST(MainJob, AColdStartGivesEveryHostItsShare) {
-  TestCluster cluster({.hosts = 10, .leases = 300});
+  TestCluster cluster({.hosts = 10});
   std::vector<const Story::Call*> calls;
   calls.reserve(300);
   for (uint32_t lease = 0; lease < 300; ++lease) {

@@ -32,8 +32,9 @@ Clients::Call Clients::acquire(Ask ask) {
   const Call call = ++last_call_;
   process_.run([this, call, ask = std::move(ask)]() mutable {
     if (shutting_down_) return;
-    context_.trace("host {} asks for {}, waiting {} s", name_.host, ask.lease,
-                   to_seconds(ask.wait));
+    context_.trace("host {} asks for {}, waiting {} s{}", name_.host, ask.lease,
+                   to_seconds(ask.wait),
+                   ask.presents != 0 ? fmt::format(", presenting {}", ask.presents) : "");
     send_acquire(call, ask);
     pending_.emplace(call, Pending{std::move(ask), context_.now()});
   });
@@ -41,7 +42,7 @@ Clients::Call Clients::acquire(Ask ask) {
 }
 
 void Clients::send_acquire(Call call, const Ask& ask) {
-  AcquireRequest request{.lease = ask.lease, .wait = ask.wait};
+  AcquireRequest request{.lease = ask.lease, .wait = ask.wait, .presents = ask.presents};
   if (ask.election) {
     request.image_disks = DiskSet();
   } else if (ask.names_disk) {
@@ -78,6 +79,7 @@ void Clients::record(const Pending& pending, const AcquireResult& result) {
   } else {
     context_.trace("host {} is refused {}: {}: {}", name_.host, ask.lease, judge::name_of(outcome),
                    result.reason);
+    if (ask.only_grants) return;
   }
   context_.history.add(judge::ResultRecord{context_.now(), ask.line, pending.asked, name_.host,
                                            name_.boot, ask.lease, outcome, result.generation,
@@ -85,7 +87,7 @@ void Clients::record(const Pending& pending, const AcquireResult& result) {
 }
 
 void Clients::hold(const Ask& ask, Generation generation) {
-  const auto [holding, is_new] = holdings_.emplace(ask.lease, Holding{generation});
+  const auto [holding, is_new] = holdings_.emplace(ask.lease, Holding{generation, ask});
   if (!is_new) return context_.fail("host {} was granted {} twice at once", name_.host, ask.lease);
   if (ask.write_every) {
     Array& array = arrays_[judge::image_disk(ask.lease, arrays_.size())];
@@ -117,13 +119,22 @@ void Clients::cancel_all() {
 }
 
 void Clients::release(const std::string& lease) {
-  process_.run([this, lease] { finish(lease); });
+  close_offer(lease);
+  process_.run([this, lease] { forgo(lease); });
 }
 
 void Clients::release_all() {
   process_.run([this] {
-    for (const auto& [lease, holding] : std::map(holdings_)) finish(lease);
+    while (!offers_.empty()) close_offer(std::string(offers_.begin()->first));
+    for (const auto& [lease, holding] : std::map(holdings_)) forgo(lease);
   });
+}
+
+void Clients::forgo(const std::string& lease) {
+  const auto holding = holdings_.find(lease);
+  if (holding != holdings_.end() && holding->second.on_offer)
+    std::exchange(holding->second.on_offer, {})({});
+  finish(lease);
 }
 
 void Clients::finish(const std::string& lease) {
@@ -143,12 +154,14 @@ void Clients::crash_holder(const std::string& lease) {
 }
 
 void Clients::end(const std::string& lease, ImageWrites writes) {
+  Holding holding = std::move(holdings_.extract(lease).mapped());
+  context_.history.add(
+      judge::EndedRecord{context_.now(), name_.host, name_.boot, lease, holding.generation});
+  if (holding.on_offer && writes == ImageWrites::kEnded) return send_offer(std::move(holding));
   context_.trace("host {} releases {}{}", name_.host, lease,
                  writes == ImageWrites::kAborted ? ", its writes aborted" : "");
-  const Generation generation = holdings_.extract(lease).mapped().generation;
-  context_.history.add(
-      judge::EndedRecord{context_.now(), name_.host, name_.boot, lease, generation});
   send_release(lease, writes);
+  if (holding.on_offer) holding.on_offer({});
   if (holdings_.empty() && on_nothing_held_) std::exchange(on_nothing_held_, {})();
 }
 
@@ -185,9 +198,9 @@ void Clients::shut_down(Step ended) {
   process_.run([this, ended = std::move(ended)] {
     if (std::exchange(shutting_down_, true)) return;
     cancel_all();
+    release_all();
     if (holdings_.empty()) return ended();
     on_nothing_held_ = ended;
-    release_all();
   });
 }
 

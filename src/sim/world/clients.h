@@ -17,6 +17,8 @@ struct Ask {
   std::optional<Duration> write_every;
   bool election = false;
   bool names_disk = true;  // Whether it tells the daemon which disk has the image.
+  Generation presents = 0;
+  bool only_grants = false;  // Whether the history leaves out a refusal.
   judge::Line line = 0;
   std::function<void(const AcquireResult&)> done;  // Runs in the clients' process.
 };
@@ -26,8 +28,17 @@ class Clients {
  public:
   using Call = uint64_t;
 
+  // Gets the request that would take the offer, or nothing if the lease could not be offered.
+  using OnOffer = std::function<void(const std::optional<Ask>&)>;
+
+  struct Offer {
+    Ask ask;
+    Call take_back = 0;
+  };
   struct Holding {
     Generation generation = 0;
+    Ask ask;
+    OnOffer on_offer;
     ImageWriter* writer = nullptr;
     bool ending = false;
   };
@@ -42,6 +53,7 @@ class Clients {
 
   Process& process() { return process_; }
   const std::map<std::string, Holding>& holdings() const { return holdings_; }
+  const std::map<std::string, Offer>& offers() const { return offers_; }
   // The leases whose release the daemon has not yet finished.
   const std::multiset<std::string>& releasing() const { return releasing_; }
   // Describes a call that has not returned. Empty if there is none.
@@ -50,8 +62,14 @@ class Clients {
   Call acquire(Ask ask);
   void cancel(Call call);
   void cancel_all();
+  // These two close offers as well.
   void release(const std::string& lease);
   void release_all();
+  // Offers the lease once its writes have ended. If they had to be aborted, it is released.
+  void offer(const std::string& lease, OnOffer offered);
+  // These do nothing once that offer is closed.
+  void take_back(const std::string& lease, Generation generation);
+  void close_offer(const std::string& lease, std::optional<Generation> generation = {});
   // The holder dies with its writes in flight, and the daemon releases the lease for it.
   void crash_holder(const std::string& lease);
   void status(std::vector<std::string> leases, std::function<void(const ClusterStatus&)> done);
@@ -73,8 +91,10 @@ class Clients {
   void on_result(Call call, const std::string& lease, const AcquireResult& result);
   void record(const Pending& pending, const AcquireResult& result);
   void hold(const Ask& ask, Generation generation);
+  void forgo(const std::string& lease);
   void finish(const std::string& lease);
   void end(const std::string& lease, ImageWrites writes);
+  void send_offer(Holding holding);
   void send_release(const std::string& lease, ImageWrites writes);
 
   Context& context_;
@@ -88,6 +108,7 @@ class Clients {
   std::map<Call, Node::RequestId> requests_;  // The daemon's side of `pending_`.
   uint32_t status_calls_ = 0;
   std::map<std::string, Holding> holdings_;
+  std::map<std::string, Offer> offers_;
   std::multiset<std::string> releasing_;
   std::deque<ImageWriter> writers_;
   bool shutting_down_ = false;

@@ -28,7 +28,7 @@ void Conduct::extends(Time deadline) {
   deadline_ = deadline;
 }
 
-void Conduct::grants(const AcquireRequest& request, Instant asked) {
+void Conduct::grants(const AcquireRequest& request, Generation generation, Instant asked) {
   if (!runtime_.process().alive()) return;
   if (context_.now() > expiry()) {
     context_.fail("host {} grants {} after its expiry", host_, request.lease);
@@ -37,9 +37,10 @@ void Conduct::grants(const AcquireRequest& request, Instant asked) {
     context_.fail("host {} grants {}, but has not written to a majority since it was asked", host_,
                   request.lease);
   }
-  runtime_.process().emit([this, request] {
+  runtime_.process().emit([this, request, generation] {
     Ledger::Lease& lease = context_.ledger.leases[request.lease];
-    const Conduct* holder = std::exchange(lease.holder, this);
+    check_offer(request, lease);
+    const Conduct* holder = std::exchange(lease, {this, lease.aborted, generation}).holder;
     const Duration drain = request.image_disks == DiskSet() ? 0s : kQuickestDrain;
     check_takeover(request.lease, (holder != nullptr ? holder->deadline() : lease.aborted) + drain);
   });

@@ -18,8 +18,12 @@ class Conduct {
   void arms(Time deadline, const Timers& timers);
   void joins(HostId id);
   void extends(Time deadline);
-  void grants(const AcquireRequest& request, Instant asked);
+  void grants(const AcquireRequest& request, Generation generation, Instant asked);
   void releases(const std::string& lease, ImageWrites writes);
+  void offers(const std::string& lease);
+  void closes_offer(const std::string& lease, Generation generation);
+  void presents(const AcquireRequest& request);
+  void calls_outdated(const AcquireRequest& request);
   // It has expired, or begun to leave.
   void retires() { retired_ = true; }
   void disarms();
@@ -33,6 +37,8 @@ class Conduct {
   bool on_a_majority(Predicate holds_for) const;
   void check_saved(Time deadline);
   void check_takeover(std::string_view what, Instant earliest);
+  bool offer_stands(const Ledger::Lease& lease) const;
+  void check_offer(const AcquireRequest& request, const Ledger::Lease& lease);
   void check_expiry_later(Duration time_lost);
 
   Context& context_;

@@ -59,11 +59,13 @@ Instant Daemon::last_landing() {
 
 Node::RequestId Daemon::acquire(AcquireRequest request, std::function<void(AcquireResult)> done) {
   context_.traps.pass(name_.host, Moment::kAcquire);
+  if (request.presents != 0) conduct_.presents(request);
   auto checked = [this, asked = context_.now(), request, done = std::move(done)](auto result) {
     if (result.outcome == AcquireResult::Outcome::kGranted) {
-      conduct_.grants(request, asked);
+      conduct_.grants(request, result.generation, asked);
       context_.traps.pass(name_.host, Moment::kGrant);
     }
+    if (result.outcome == AcquireResult::Outcome::kOutdated) conduct_.calls_outdated(request);
     done(std::move(result));
   };
   return node_->acquire(std::move(request), std::move(checked));
@@ -76,6 +78,19 @@ void Daemon::release(const std::string& lease, ImageWrites writes, Step done) {
   if (!begun && node_->live()) {
     context_.fail("host {} refused to release {}: {}", name_.host, lease, begun.error());
   }
+}
+
+void Daemon::offer(const std::string& lease) {
+  context_.traps.pass(name_.host, Moment::kRelease);
+  conduct_.offers(lease);
+  const Result<Generation> begun = node_->offer(lease, [] {});
+  if (!begun) context_.fail("host {} refused to offer {}: {}", name_.host, lease, begun.error());
+}
+
+void Daemon::close_offer(const std::string& lease, Generation generation, const Step& done) {
+  context_.traps.pass(name_.host, Moment::kRelease);
+  conduct_.closes_offer(lease, generation);
+  if (!node_->close_offer(lease, generation, done)) done();
 }
 
 Result<> Daemon::leave(Step done) {

@@ -39,6 +39,8 @@ class Daemon final : private Watchdog {
   Node& node() { return *node_; }
   Node::RequestId acquire(AcquireRequest request, std::function<void(AcquireResult)> done);
   void release(const std::string& lease, ImageWrites writes, Step done);
+  void offer(const std::string& lease);
+  void close_offer(const std::string& lease, Generation generation, const Step& done);
   Result<> leave(Step done);
 
   void kill();

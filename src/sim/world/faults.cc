@@ -144,6 +144,7 @@ void Faults::crash_disk(DiskNumber disk, Duration notice, Duration length) {
 }
 
 void Faults::begin_doubt(DiskNumber disk) {
+  context_.ledger.doubts_disks = true;
   if (doubted_[disk]) return;
   doubted_[disk] = troubles_.size();
   doubt_for_good(disk);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "protocol/types.h"
 #include "sim/world/timeline.h"
@@ -15,10 +16,16 @@ struct Ledger {
   struct Lease {
     const Conduct* holder = nullptr;  // Null once released.
     Instant aborted = -1h;            // When a holder last died with its writes in flight.
+    Generation generation = 0;        // The last granted. The rest is about that one.
+    bool offered = false;
+    const Conduct* giver = nullptr;  // Null once its client has closed the offer.
+    std::vector<const Conduct*> presenters;
   };
 
   std::map<std::string, Lease> leases;
   std::map<HostId, const Conduct*> ids;
+  // A disk has lost writes, so a host may be unable to tell whether an offer was taken.
+  bool doubts_disks = false;
 };
 
 }  // namespace tenure::sim

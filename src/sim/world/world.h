@@ -18,7 +18,6 @@ struct Setup {
   uint32_t hosts = 3;
   uint32_t disks = 3;
   Timers timers = *Timers::profile("default");
-  uint32_t leases = 64;  // The most names that will be used.
   Speed speed;
   Hostility hostility;
   Tracing tracing;

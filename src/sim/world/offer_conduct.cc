@@ -1,0 +1,61 @@
+// The checks on handovers.
+
+#include <algorithm>
+
+#include "sim/world/conduct.h"
+
+namespace tenure::sim {
+
+void Conduct::offers(const std::string& name) {
+  Ledger::Lease& lease = context_.ledger.leases[name];
+  if (lease.holder != this) return;
+  lease.holder = nullptr;
+  lease.giver = this;
+  lease.offered = true;
+}
+
+void Conduct::closes_offer(const std::string& name, Generation generation) {
+  Ledger::Lease& lease = context_.ledger.leases[name];
+  if (lease.generation == generation) lease.giver = nullptr;
+}
+
+void Conduct::presents(const AcquireRequest& request) {
+  Ledger::Lease& lease = context_.ledger.leases[request.lease];
+  if (request.presents >= lease.generation) lease.presenters.push_back(this);
+}
+
+// Nobody can tell whether a presenter that has since died was granted the lease.
+bool Conduct::offer_stands(const Ledger::Lease& lease) const {
+  const auto gone = [](const Conduct* host) {
+    return host->retired_ || !host->runtime_.process().alive();
+  };
+  return lease.giver != nullptr && context_.now() < lease.giver->deadline() &&
+         std::ranges::none_of(lease.presenters, gone);
+}
+
+void Conduct::calls_outdated(const AcquireRequest& request) {
+  const Ledger::Lease& lease = context_.ledger.leases[request.lease];
+  if (!runtime_.process().alive() || context_.ledger.doubts_disks) return;
+  if (request.presents != lease.generation || !offer_stands(lease)) return;
+  context_.fail("host {} calls generation {} of {} outdated, but it is on offer", host_,
+                request.presents, request.lease);
+}
+
+void Conduct::check_offer(const AcquireRequest& request, const Ledger::Lease& lease) {
+  if (request.presents == 0) {
+    if (!offer_stands(lease)) return;
+    context_.fail("host {} cuts in on host {}'s offer of {}", host_, lease.giver->host_,
+                  request.lease);
+  } else if (request.presents != lease.generation) {
+    context_.fail("host {} wins {} by presenting generation {}, but {} has been granted", host_,
+                  request.lease, request.presents, lease.generation);
+  } else if (!lease.offered) {
+    context_.fail("host {} wins {} by presenting a generation that was never offered", host_,
+                  request.lease);
+  } else {
+    context_.reach(lease.giver == this ? "sim: a lease is taken back"
+                                       : "sim: a lease is handed over");
+  }
+}
+
+}  // namespace tenure::sim
