@@ -10,6 +10,8 @@ find_package(ZLIB REQUIRED)
 
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(nbd REQUIRED IMPORTED_TARGET libnbd)
+pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
+pkg_check_modules(sanlock REQUIRED IMPORTED_TARGET libsanlock_client)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 
 add_library(asio INTERFACE)
