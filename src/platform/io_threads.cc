@@ -1,18 +1,39 @@
 #include "platform/io_threads.h"
 
+#include <semaphore.h>
+
 #include <asio/post.hpp>
-#include <condition_variable>
 #include <csignal>
 #include <map>
 #include <mutex>
 #include <thread>
-
-#include "base/time.h"
+#include <vector>
 
 namespace tenure {
 namespace {
 
-constexpr Duration kKeepIdle = 2s;
+constexpr time_t kKeepIdleSeconds = 2;
+
+// Wakes one thread. Signalling a shared condition variable can make the loop wait for a thread that
+// it woke before.
+class Bell {
+ public:
+  Bell() { sem_init(&semaphore_, 0, 0); }
+  Bell(const Bell&) = delete;
+  ~Bell() { sem_destroy(&semaphore_); }
+
+  void ring() { sem_post(&semaphore_); }
+  void wait() { sem_wait(&semaphore_); }
+  void wait_a_while() {
+    timespec end{};
+    clock_gettime(CLOCK_MONOTONIC, &end);
+    end.tv_sec += kKeepIdleSeconds;
+    sem_clockwait(&semaphore_, CLOCK_MONOTONIC, &end);
+  }
+
+ private:
+  sem_t semaphore_;
+};
 
 }  // namespace
 
@@ -23,15 +44,13 @@ struct IoThreads::Shared : std::enable_shared_from_this<Shared> {
   void add_thread() {
     std::thread(serve, shared_from_this()).detach();
     ++threads;
-    ++idle;
   }
 
   std::mutex mutex;
-  std::condition_variable wake;
   asio::io_context* io;  // Null once the owner is gone. Only the loop's thread changes it.
   std::map<Ticket, Work> queue;
   size_t threads = 0;
-  size_t idle = 0;
+  std::vector<std::shared_ptr<Bell>> idle;  // The last goes first, so that spare ones time out.
 };
 
 IoThreads::IoThreads(asio::io_context& io) : shared_(std::make_shared<Shared>(io)) {
@@ -42,20 +61,25 @@ IoThreads::IoThreads(asio::io_context& io) : shared_(std::make_shared<Shared>(io
 IoThreads::~IoThreads() {
   const std::lock_guard lock(shared_->mutex);
   shared_->io = nullptr;
-  shared_->wake.notify_all();
+  for (const auto& bell : shared_->idle) bell->ring();
 }
 
 IoThreads::Ticket IoThreads::run(Turn turn, Work work) {
   const Ticket ticket{turn, ++tickets_};
   std::unique_lock lock(shared_->mutex);
   shared_->queue.emplace(ticket, std::move(work));
+  if (!shared_->idle.empty()) {
+    const std::shared_ptr<Bell> bell = std::move(shared_->idle.back());
+    shared_->idle.pop_back();
+    lock.unlock();
+    bell->ring();
+    return ticket;
+  }
   try {
-    if (shared_->queue.size() > shared_->idle && shared_->threads < kMost) shared_->add_thread();
+    if (shared_->threads < kMost) shared_->add_thread();
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
     // The machine is out of threads, so the work waits for one that we have.
   }
-  lock.unlock();
-  shared_->wake.notify_one();
   return ticket;
 }
 
@@ -69,24 +93,28 @@ void IoThreads::serve(const std::shared_ptr<Shared>& shared) {
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
-  const auto needed = [&] { return shared->io == nullptr || !shared->queue.empty(); };
+  const auto bell = std::make_shared<Bell>();
   std::unique_lock lock(shared->mutex);
-  for (;;) {
-    if (!shared->wake.wait_for(lock, kKeepIdle, needed) && shared->threads > 1) break;
-    shared->wake.wait(lock, needed);
-    if (shared->io == nullptr) break;
+  while (shared->io != nullptr) {
+    if (shared->queue.empty()) {
+      shared->idle.push_back(bell);
+      const bool last = shared->threads == 1;
+      lock.unlock();
+      last ? bell->wait() : bell->wait_a_while();
+      lock.lock();
+      const bool unwanted = std::erase(shared->idle, bell) > 0;
+      if (unwanted && shared->threads > 1 && shared->queue.empty()) break;
+      continue;
+    }
     Work work = std::move(shared->queue.extract(shared->queue.begin()).mapped());
-    --shared->idle;
     lock.unlock();
     std::function<void()> done = std::exchange(work, nullptr)();
     lock.lock();
-    ++shared->idle;
     if (!done || shared->io == nullptr) continue;
     asio::post(*shared->io, [owner = std::weak_ptr(shared), done = std::move(done)] {
       if (const auto alive = owner.lock(); alive && alive->io != nullptr) done();
     });
   }
-  --shared->idle;
   --shared->threads;
 }
 
