@@ -28,9 +28,11 @@ bool MinorityWatch::caught_up() {
     const auto reaches = [&](DiskNumber disk) { return world_.array(disk).serves_well(host); };
     const size_t reached = std::ranges::count_if(world_.all_disks(), reaches);
     if (!reaches(disk_) || 2 * (reached - 1) <= world_.setup().disks - 1) continue;
-    const std::pair boot(host, world_.boot(host)->number());
-    const Instant since = in_touch_since_.try_emplace(boot, world_.now()).first->second;
-    still_in_touch[boot] = since;
+    // After a break the host cannot know that the disk has not forgotten again.
+    Boot& boot = *world_.boot(host);
+    const std::tuple link(host, boot.number(), boot.daemon().connection(disk_).connection());
+    const Instant since = in_touch_since_.try_emplace(link, world_.now()).first->second;
+    still_in_touch[link] = since;
     long_enough = long_enough || world_.now() - since >= 3 * world_.setup().timers.fence;
   }
   in_touch_since_ = std::move(still_in_touch);

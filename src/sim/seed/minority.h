@@ -1,13 +1,14 @@
 #pragma once
 
 #include <map>
+#include <tuple>
 
 #include "sim/world/world.h"
 
 namespace tenure::sim {
 
 // Follows a disk that lost writes until, by the Minority assumption, it has caught up: some joined
-// host has reached it and a majority of the others for three fence times.
+// host has reached it, on one connection, and a majority of the others for three fence times.
 class MinorityWatch {
  public:
   MinorityWatch(World& world, DiskNumber disk) : world_(world), disk_(disk) {}
@@ -24,7 +25,7 @@ class MinorityWatch {
 
   World& world_;
   const DiskNumber disk_;
-  std::map<std::pair<HostNumber, judge::Boot>, Instant> in_touch_since_;
+  std::map<std::tuple<HostNumber, judge::Boot, uint64_t>, Instant> in_touch_since_;
 };
 
 }  // namespace tenure::sim
