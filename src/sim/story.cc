@@ -33,6 +33,13 @@ std::optional<HostId> Story::id_of(HostNumber host) {
   return up(host) ? world_.boot(host)->daemon().id() : std::nullopt;
 }
 
+HostId Story::unused_id() {
+  HostId id = 1;
+  const auto has_it = [&](HostNumber host) { return id_of(host) == id; };
+  while (std::ranges::any_of(world_.all_hosts(), has_it)) ++id;
+  return id;
+}
+
 std::optional<Instant> Story::reset_at(HostNumber host) {
   std::optional<Instant> last;
   for (const Boot& boot : world_.boots(host)) last = std::max(last, boot.reset_at());

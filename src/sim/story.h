@@ -36,6 +36,8 @@ class Story : public Faults {
   bool start_all(Duration limit = 10min);
   bool up(HostNumber host) { return world_.boot(host) != nullptr; }
   std::optional<HostId> id_of(HostNumber host);
+  // The lowest that no running host has.
+  HostId unused_id();
   // When the host's watchdog last reset it.
   std::optional<Instant> reset_at(HostNumber host);
   size_t resets();

@@ -208,6 +208,28 @@ TEST(Feeder, ARestartLeavesAPendingResetAlone) {
   EXPECT_EQ(host.run_to_reset(), reset);
 }
 
+// The timeout that the survey leaves is longer than the one that a late start has room for.
+TEST(Feeder, AnArmingThatIsHeldUpPromisesOnlyWhatItCanKeep) {
+  int promises = 0;
+  for (Duration late = 0s; late < 24s; late += 500ms) {
+    for (int steps = 0; steps < 10; ++steps) {
+      Host host(profile("fast"));
+      host.start_arming();
+      host.now += late;
+      for (int step = 0; step < steps && !host.armed; ++step) host.step();
+      host.freeze(1);
+      while (!host.armed && host.step()) {
+      }
+      if (!host.armed.value()) continue;
+      ++promises;
+      host.freeze(1);
+      host.kill_and_restart();
+      EXPECT_LE(host.run_to_reset(), kStart + 24s) << to_seconds(late) << " s late, " << steps;
+    }
+  }
+  EXPECT_GT(promises, 0);
+}
+
 TEST(Feeder, RefusesDeadlinesThatNoRenewalCouldEarn) {
   Host host(profile("fast"));
   ASSERT_TRUE(host.arm());

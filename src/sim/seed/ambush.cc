@@ -1,7 +1,5 @@
 #include "sim/seed/ambush.h"
 
-#include <algorithm>
-
 namespace tenure::sim {
 namespace {
 
@@ -34,7 +32,7 @@ void Ambush::run() {
                     &Ambush::forget_after_the_win, &Ambush::forget_unseen});
   const bool for_an_id = plot == &Ambush::forget_before_an_old_answer ||
                          (plot != &Ambush::forget_unseen && random_.chance(0.3));
-  if (for_an_id) id_ = unused_id();
+  if (for_an_id) id_ = story_.unused_id();
   (this->*plot)();
   world_.run_until(story_.calm_at() + kDrain);
 }
@@ -167,13 +165,6 @@ void Ambush::hinder_repair() {
   }
   if (random_.chance(0.5)) return story_.kill_host(victim_);
   story_.cut({victim_}, {shared_}, Cut::kLoseRequests, random_.between(1s, 2 * fence()));
-}
-
-HostId Ambush::unused_id() {
-  HostId id = 1;
-  const auto has_it = [&](HostNumber host) { return story_.id_of(host) == id; };
-  while (std::ranges::any_of(world_.all_hosts(), has_it)) ++id;
-  return id;
 }
 
 }  // namespace tenure::sim

@@ -28,7 +28,6 @@ class Ambush {
   void go(HostNumber host, Step as_it_starts = [] {});
   void restore(const Storage& copy);
   void hinder_repair();
-  HostId unused_id();
   Storage copy() { return world_.array(shared_).storage(); }
   Duration fence() const { return world_.setup().timers.fence; }
 

@@ -57,15 +57,9 @@ void ContentFaults::old_disk(DiskNumber disk, Duration age) {
   });
 }
 
-void ContentFaults::restore(DiskNumber disk, const Storage& copy,
-                            const std::function<Duration(HostNumber)>& notice) {
+void ContentFaults::restore(DiskNumber disk, const Storage& copy, const Faults::Notice& notice) {
   if (!may_forget(disk)) return;
-  context_.trace("FAULT disk {} restarts at once, with its contents of a moment ago", disk);
-  Array& array = world_.array(disk);
-  array.crash();
-  array.storage() = copy;
-  array.restart();
-  for (const HostNumber host : world_.hosts_up()) world_.boot(host)->sever(disk, notice(host));
+  faults_.restore_disk(disk, copy, notice);
   returned_ = true;
   follow(disk, true);
 }

@@ -18,9 +18,7 @@ class ContentFaults {
   void wrong_disk(DiskNumber disk, Duration length);
   // The disk comes back, after `age`, as it is now.
   void old_disk(DiskNumber disk, Duration age);
-  // It restarts at once, as the copy is. `notice` says how long each host takes to see that.
-  void restore(DiskNumber disk, const Storage& copy,
-               const std::function<Duration(HostNumber)>& notice);
+  void restore(DiskNumber disk, const Storage& copy, const Faults::Notice& notice);
   // An operator repairs it.
   void empty_disk(DiskNumber disk);
   void corrupt_sector(DiskNumber disk);

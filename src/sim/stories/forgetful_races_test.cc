@@ -7,20 +7,7 @@ namespace {
 
 // The array restarts at once with other contents. Hosts but `first` take 3 s to see the break.
 void restore(TestCluster& cluster, DiskNumber disk, const Storage& copy, HostNumber first) {
-  Array& array = cluster.world.array(disk);
-  array.crash();
-  array.storage() = copy;
-  array.restart();
-  for (const HostNumber host : cluster.world.hosts_up()) {
-    cluster.world.boot(host)->sever(disk, host == first ? 1ms : 3s);
-  }
-}
-
-HostId unused_id(TestCluster& cluster) {
-  HostId id = 1;
-  const auto has_it = [&](HostNumber host) { return cluster.id_of(host) == id; };
-  while (std::ranges::any_of(cluster.world.all_hosts(), has_it)) ++id;
-  return id;
+  cluster.restore_disk(disk, copy, [=](HostNumber host) { return host == first ? 1ms : 3000ms; });
 }
 
 // The claim is never on two disks at once until after its host has read, so that read is void.
@@ -52,7 +39,7 @@ TEST(ForgetfulRace, ADoorThatADiskReopenedGivesNoSecondWinner) {
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     TestCluster cluster({.seed = seed});
     cluster.wait(3min);
-    const HostId id = unused_id(cluster);
+    const HostId id = cluster.unused_id();
     cluster.kill_host(0);
     cluster.kill_host(1);
     const Storage copy = cluster.world.array(1).storage();

@@ -143,6 +143,16 @@ void Faults::crash_disk(DiskNumber disk, Duration notice, Duration length) {
   context_.timeline.after(length, [this, disk] { start_disk(disk); });
 }
 
+void Faults::restore_disk(DiskNumber disk, const Storage& copy, const Notice& notice) {
+  context_.trace("FAULT disk {} restarts at once, with older contents", disk);
+  begin_doubt(disk);
+  Array& array = world_.array(disk);
+  array.crash();
+  array.storage() = copy;
+  array.restart();
+  for (const HostNumber host : world_.hosts_up()) world_.boot(host)->sever(disk, notice(host));
+}
+
 void Faults::begin_doubt(DiskNumber disk) {
   context_.ledger.doubts_disks = true;
   if (doubted_[disk]) return;

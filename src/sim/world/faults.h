@@ -29,6 +29,9 @@ struct Trouble {
 // Breaks things, and keeps the record of it. Faults on a host that is down do nothing.
 class Faults {
  public:
+  // How long each host takes to see that its connection broke.
+  using Notice = std::function<Duration(HostNumber)>;
+
   explicit Faults(World& world);
 
   // The workload line for the history's records of the next faults. Without it, each has its own.
@@ -45,6 +48,8 @@ class Faults {
   void start_disk(DiskNumber disk);
   // Both of those.
   void crash_disk(DiskNumber disk, Duration notice, Duration length);
+  // It restarts at once, as the copy is, and is in doubt.
+  void restore_disk(DiskNumber disk, const Storage& copy, const Notice& notice);
   // For what the disk's contents cause: it is as good as down until end_doubt().
   void begin_doubt(DiskNumber disk);
   void end_doubt(DiskNumber disk);

@@ -1,0 +1,189 @@
+// Schedules that need one defence each, and that seeds seldom or never reach. scripts/mutate names
+// the defence that each of them tests.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::Not;
+
+constexpr Point kLastReadOfAClaim{Moment::kReadServed, 2};
+
+// A settled cluster, and a lease whose image is on C.
+struct ImageOnC {
+  ImageOnC() { cluster.wait(2min); }
+
+  Stage cluster{{.hostility = kHostile}};
+  const std::string image = image_on(kC);
+  const HostId holders_id = cluster.id_of(kHolder).value();
+};
+
+// The holder dies while its record still says "claiming", so that only a ballot looks at its area.
+TEST(Defences, AnAreaThatASuccessorRewroteDoesNotExcuseTheDrain) {
+  for (const Point point : every_step()) {
+    auto [cluster, image, id] = ImageOnC();
+    cluster.stall({kC}, 3min);
+    cluster.wait_for_renewal(kHolder);
+    const Story::Call& first = cluster.ask(kHolder, image);
+    cluster.upon(kHolder, kLastReadOfAClaim, [&] { cluster.hide(kHolder, {kA, kB}, 2s); });
+    cluster.wait(1s);
+    ASSERT_TRUE(first.granted());
+    cluster.reboot(kHolder, {.host_id = id});
+    cluster.campaign(kHolder, "another name");
+    cluster.wait(42s);
+
+    const Story::Call& call = cluster.ask(kRival, image, 5min);
+    cluster.upon(kRival, point, [&] { cluster.freeze(kRival, Part::kDaemon, 10s); });
+    cluster.wait(1min);
+    EXPECT_FALSE(call.result) << point;
+  }
+}
+
+TEST(Defences, AJoinerThatSleptThroughAGrantStillInheritsItsDrain) {
+  auto [cluster, image, id] = ImageOnC();
+  cluster.reboot(kWitness, {.host_id = id});
+  cluster.wait(1100ms);
+  cluster.freeze(kWitness, Part::kDaemon, 70s);
+  cluster.stall({kC}, 3min);
+  ASSERT_THAT(cluster.acquire(kHolder, image), granted());
+  cluster.wait(1s);
+  cluster.kill_host(kHolder);
+
+  ASSERT_TRUE(cluster.joins(kWitness, 80s));
+  EXPECT_THAT(cluster.acquire(kRival, image, 1min), Not(granted()));
+}
+
+TEST(Defences, TheSuccessorToARecordThatItCannotReadInheritsEveryDrain) {
+  auto [cluster, image, id] = ImageOnC();
+  const Storage old_b = cluster.contents(kB);
+  cluster.hide(kHolder, {kA});
+  cluster.hide(kRival, {kC});
+  ASSERT_THAT(cluster.acquire(kHolder, image), granted());
+  // It answers, so it is not down, but too slowly to pass a drain check.
+  cluster.slow({kC}, {.latency = 600ms}, 10min);
+  cluster.wait(1s);
+  cluster.kill_host(kHolder);
+  cluster.kill_host(kRival);
+  cluster.restore_disk(kB, old_b, [](HostNumber) { return 1ms; });
+
+  cluster.reboot(kRival, {.host_id = id});
+  ASSERT_TRUE(cluster.joins(kRival));
+  EXPECT_THAT(cluster.acquire(kWitness, image, 1min), Not(granted()));
+}
+
+TEST(Defences, ADiskWhoseConnectionKeepsBreakingHasNotDrained) {
+  auto [cluster, image, id] = ImageOnC();
+  cluster.acquire(kHolder, image);
+  cluster.clients(kHolder).crash_holder(image);
+  const Story::Call& call = cluster.ask(kRival, image, 1min);
+  for (int second = 0; second < 10; ++second) {
+    cluster.blip({kHolder}, {kC});
+    cluster.wait(1s);
+  }
+  EXPECT_FALSE(call.result);
+  EXPECT_THAT(cluster.await(call), granted());
+}
+
+// The rival's claim waits behind the holder's, whose generation is ahead of all that it has seen.
+TEST(Defences, AClaimThatOutlivesADeadWinnerExceedsItsGeneration) {
+  for (int number = 0; number < 8; ++number) {
+    const std::string lease = fmt::format("vm-{}", number);
+    Stage cluster;
+    cluster.wait_for_renewal(kHolder);
+    // Each request moves the holder's generations on.
+    for (int other = 0; other < 50; ++other) cluster.campaign(kHolder, std::to_string(other));
+    const Story::Call& first = cluster.ask(kHolder, lease);
+    cluster.upon(kHolder, kLastReadOfAClaim, [&] { cluster.hide(kHolder, {kA, kB, kC}); });
+
+    const AcquireResult second = cluster.acquire(kRival, lease, 2min);
+    ASSERT_TRUE(first.granted());
+    EXPECT_GT(second.generation, first.result->generation);
+  }
+}
+
+// The rival's audit hears from A before the grant, and from B after B has lost it.
+TEST(Defences, AReadThatBeganBeforeADiskForgotIsNoAuditOfIt) {
+  Stage cluster;
+  cluster.wait(2min);
+  cluster.hide(kHolder, {kC});
+  cluster.slow({kC}, {.latency = 900ms}, 2s);
+  cluster.hide(kRival, {kB}, 1250ms);
+  cluster.blip({kRival}, {kC});
+  cluster.wait(1200ms);
+
+  const Storage old_b = cluster.contents(kB);
+  cluster.hide(kRival, {kA}, 10s);
+  ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+  cluster.restore_disk(kB, old_b, [](HostNumber host) { return host == kRival ? 1ms : 5000ms; });
+  cluster.wait(2s);
+  EXPECT_THAT(cluster.acquire(kRival, "vm"), Not(granted()));
+}
+
+TEST(Defences, AHostPutsItsGrantBackAsSoonAsTheDiskReconnects) {
+  Stage cluster;
+  const Storage old_b = cluster.contents(kB);
+  cluster.wait_for_renewal(kHolder);
+  cluster.acquire(kHolder, "vm");
+  cluster.wait(10ms);
+  cluster.swap_disk(kB, old_b);
+  cluster.wait(1s);
+
+  const SectorNo area = cluster.layout().area(cluster.id_of(kHolder).value());
+  EXPECT_EQ(*cluster.contents(kB).read(area, 1), *cluster.contents(kA).read(area, 1));
+}
+
+// A goes down before anybody has compared B with it, so time alone must not restore B's vote.
+TEST(Defences, ADiskThatIsKnownToHaveForgottenIsNeverTrustedBlind) {
+  Stage cluster;
+  const Storage old_b = cluster.contents(kB);
+  cluster.hide(kHolder, {kC});
+  cluster.wait(2min);
+  cluster.acquire(kHolder, "vm");
+  cluster.kill_host(kHolder);
+  cluster.kill_disk(kA);
+  cluster.swap_disk(kB, old_b);
+
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kC), 5min), Not(granted()));
+  cluster.start_disk(kA);
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kC), 5min), granted());
+}
+
+// No running host has written to B, so none can notice by itself that B has lost something.
+TEST(Defences, ARepairedDiskIsNeverTrustedBlind) {
+  Stage cluster;
+  for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
+  cluster.swap_disk(kB, cluster.world.blank_disk());
+  ASSERT_TRUE(cluster.start_all());
+  ASSERT_TRUE(cluster.repair(kWitness, kB));
+  cluster.wait(2s);
+  cluster.kill_disk(kA);
+
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kC), 5min), Not(granted()));
+  cluster.start_disk(kA);
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kC), 5min), granted());
+}
+
+// Nobody will ever rewrite it.
+TEST(Defences, ABadRecordOfAnUnusedIdStopsNoAcquireWhileADiskIsDown) {
+  Stage cluster;
+  cluster.wait(10min);
+  cluster.corrupt(kB, cluster.layout().record(cluster.unused_id()));
+  cluster.kill_disk(kA);
+
+  const Story::Call& call = cluster.ask(kHolder, image_on(kC));
+  cluster.wait(1s);
+  EXPECT_TRUE(call.granted());
+}
+
+TEST(Defences, AnAcquireGoesRoundADiskThatStallsUnderItsRead) {
+  Stage cluster;
+  cluster.wait(1min);
+  const Story::Call& call = cluster.ask(kHolder, "vm");
+  cluster.when(kHolder, Moment::kReadSent, [&](DiskNumber disk) { cluster.stall({disk}, 1min); });
+  cluster.wait(1s);
+  EXPECT_TRUE(call.granted());
+}
+
+}  // namespace
+}  // namespace tenure::sim
