@@ -12,17 +12,21 @@ constexpr Point kLastReadOfAClaim{Moment::kReadServed, 2};
 
 // A settled cluster, and a lease whose image is on C.
 struct ImageOnC {
-  ImageOnC() { cluster.wait(2min); }
+  explicit ImageOnC(uint64_t seed = 1) : cluster({.seed = seed, .hostility = kHostile}) {
+    cluster.wait(2min);
+  }
 
-  Stage cluster{{.hostility = kHostile}};
+  Stage cluster;
   const std::string image = image_on(kC);
   const HostId holders_id = cluster.id_of(kHolder).value();
 };
 
 // The holder dies while its record still says "claiming", so that only a ballot looks at its area.
+// When the rival wakes, that read races with one of the table, so many seeds are tried.
 TEST(Defences, AnAreaThatASuccessorRewroteDoesNotExcuseTheDrain) {
-  for (const Point point : every_step()) {
-    auto [cluster, image, id] = ImageOnC();
+  for (uint32_t seed = 0; seed < 80; ++seed) {
+    const Point point{Moment::kReadSent, 1 + seed % 5};
+    auto [cluster, image, id] = ImageOnC(seed);
     cluster.stall({kC}, 3min);
     cluster.wait_for_renewal(kHolder);
     const Story::Call& first = cluster.ask(kHolder, image);
@@ -33,10 +37,12 @@ TEST(Defences, AnAreaThatASuccessorRewroteDoesNotExcuseTheDrain) {
     cluster.campaign(kHolder, "another name");
     cluster.wait(42s);
 
+    // Requests that come in a crowd look for no queue first.
+    for (int other = 0; other < 10; ++other) cluster.campaign(kRival, std::to_string(other));
     const Story::Call& call = cluster.ask(kRival, image, 5min);
     cluster.upon(kRival, point, [&] { cluster.freeze(kRival, Part::kDaemon, 10s); });
     cluster.wait(1min);
-    EXPECT_FALSE(call.result) << point;
+    EXPECT_FALSE(call.result) << "seed " << seed;
   }
 }
 
