@@ -81,6 +81,7 @@ void Ambush::forget_after_the_win() {
   };
   const bool hidden_early = random_.chance(0.7);
   if (hidden_early) hide();
+  if (random_.chance(0.3)) hide_the_loss_from_witnesses();
   Storage before = copy();
   // The rival must not see the win before it is lost.
   story_.cut({rival_}, {shared_}, Cut::kLoseRequests, 100ms);
@@ -155,6 +156,14 @@ void Ambush::restore(const Storage& copy) {
     if (host == rival_) return 1ms;
     return others_are_slow ? random_.between(2s, 3s) : random_.any_scale(1ms, 2s);
   });
+}
+
+// Then no host reaches every disk, and those that have the win see no reconnection.
+void Ambush::hide_the_loss_from_witnesses() {
+  Hosts witnesses = world_.all_hosts();
+  std::erase(witnesses, victim_);
+  std::erase(witnesses, rival_);
+  story_.cut(witnesses, {shared_}, Cut::kLoseRequests, 3 * fence());
 }
 
 // The victim would soon rewrite what was lost, and the witnesses would drain for it.

@@ -11,7 +11,7 @@ namespace tenure::sim {
 // A victim and a rival want one lease or one host ID. Their majorities share a single disk, and
 // that disk forgets. Faults that strike at random almost never line up like this.
 //
-// The other hosts reach every disk, so the Minority assumption holds.
+// The other hosts reach the rest of the disks, so the Minority assumption holds.
 class Ambush {
  public:
   // The cluster is quiet, and has three or more disks.
@@ -27,6 +27,7 @@ class Ambush {
 
   void go(HostNumber host, Step as_it_starts = [] {});
   void restore(const Storage& copy);
+  void hide_the_loss_from_witnesses();
   void hinder_repair();
   Storage copy() { return world_.array(shared_).storage(); }
   Duration fence() const { return world_.setup().timers.fence; }

@@ -69,7 +69,7 @@ TEST(ForgetfulRace, ADoorThatADiskReopenedGivesNoSecondWinner) {
 TEST(ForgetfulRace, AnEpochThatADiskForgotIsNotWonAgainOnBlindTrust) {
   TestCluster cluster;
   cluster.wait(3min);
-  const HostId id = unused_id(cluster);
+  const HostId id = cluster.unused_id();
   cluster.kill_host(0);
   cluster.kill_host(1);
   cluster.cut({0}, {2}, Cut::kLoseRequests, 10min);
