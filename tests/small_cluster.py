@@ -196,7 +196,7 @@ class RawClient:
     """Speaks the client protocol without the library's care."""
 
     REQUESTS = ["hello", "acquire", "cancel", "confirm", "release", "status", "leave", "repair",
-                "abandon"]
+                "abandon", "offer"]
     REPLIES = ["goodbye", "decisions", "confirmed", "done", "status"]
 
     def __init__(self, path, version=1):

@@ -46,9 +46,15 @@ class AsyncClient {
   // Undecided leases end as kCancelled. A grant that is already on its way still arrives.
   void cancel(RequestId request);
 
-  // Refused as a whole unless this client holds every lease. `done` runs once other hosts can take
-  // them, which waits for the disks.
+  // Refused as a whole unless this client holds or has offered every lease. `done` runs once other
+  // hosts can take them, which waits for the disks.
   Expected<> release(std::vector<std::string> leases, Writes writes, OnDone done);
+
+  // Keeps the leases for whoever presents their generations, this client included. Every write
+  // must have been acknowledged. Refused as a whole unless this client holds every lease. An offer
+  // is open until it is taken or released, or this connection ends.
+  // `done` runs once other hosts can see the offers.
+  Expected<> offer(std::vector<std::string> leases, OnDone done);
 
   // Reports on the named leases, or on all that can be listed if there are none.
   Expected<> status(std::vector<std::string> leases, OnStatus done);

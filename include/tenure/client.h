@@ -23,15 +23,17 @@ class Client {
   std::vector<LeaseResult> acquire_each(std::vector<LeaseRequest> leases,
                                         std::chrono::microseconds wait = kNoWait);
   // Takes every lease or none, and cannot deadlock with another such call. The generations are in
-  // the order of `leases`.
+  // the order of `leases`. It refuses `presents`, since a handover cannot be undone.
   Expected<std::vector<uint64_t>> acquire_all(const std::vector<LeaseRequest>& leases,
                                               std::chrono::microseconds wait = kNoWait);
 
-  // Refused as a whole unless this client holds every lease. Returns once other hosts can take
-  // them. After kTimeout they are no longer the caller's, and the daemon finishes the release.
+  // Refused as a whole unless this client holds or has offered every lease. Returns once other
+  // hosts can take them. After kTimeout they are no longer the caller's, and the daemon finishes
+  // the release.
   Expected<> release(std::vector<std::string> leases, Writes writes = Writes::kEnded);
 
   // As in AsyncClient.
+  Expected<> offer(std::vector<std::string> leases);
   Expected<Status> status(std::vector<std::string> leases = {});
   Expected<> leave();
   Expected<> repair_disk(uint32_t disk);

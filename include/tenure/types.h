@@ -19,6 +19,7 @@ enum class ErrorCode : uint8_t {
   kRefused = 4,       // A bad argument, a limit, or not the caller's to do. Nothing changed.
   kCancelled = 5,     // The caller withdrew the request.
   kDisconnected = 6,  // The daemon cannot be reached. This is never a release.
+  kOutdated = 7,      // The generation presented is not on offer, and never will be.
 };
 
 struct LeaseHolder {
@@ -42,6 +43,9 @@ struct LeaseRequest {
   // The disks that the holder writes to, numbered from 0 in format order. A takeover waits until
   // they have drained the old holder's writes. Empty for an election; unset means every disk.
   std::optional<std::vector<uint32_t>> image_disks;
+  // For a handover: takes the lease only if this generation is on offer, and nobody has been
+  // granted the lease since. The request waits while that generation is still held.
+  uint64_t presents = 0;
 };
 
 struct LeaseResult {
@@ -75,6 +79,7 @@ struct Status {
   struct Lease {
     std::string name;
     std::optional<LeaseHolder> holder;  // Unset if free.
+    bool offered = false;               // The holder keeps it for whoever presents its generation.
   };
   struct Timing {
     double renew_s = 0;

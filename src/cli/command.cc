@@ -64,6 +64,7 @@ int report(const Error& error) {
   switch (error.code) {
     case ErrorCode::kBusy:
     case ErrorCode::kTimeout:
+    case ErrorCode::kOutdated:
       return kBusy;
     case ErrorCode::kUnavailable:
     case ErrorCode::kDisconnected:

@@ -90,8 +90,9 @@ std::string status_as_text(const Status& status) {
   }
   if (!status.leases.empty()) text += fmt::format("\n{:<24}  HOLDER\n", "LEASE");
   for (const Status::Lease& lease : status.leases) {
-    text += fmt::format("{:<24}  {}\n", printable(lease.name),
-                        lease.holder ? describe(*lease.holder) : "free");
+    text += fmt::format("{:<24}  {}{}\n", printable(lease.name),
+                        lease.holder ? describe(*lease.holder) : "free",
+                        lease.offered ? ", on offer" : "");
   }
   return text;
 }
@@ -120,7 +121,9 @@ std::string status_as_json(const Status& status) {
         {{"id", host.id}, {"epoch", host.epoch}, {"name", host.name}, {"state", host.state}});
   }
   for (const Status::Lease& lease : status.leases) {
-    json["leases"].push_back({{"name", lease.name}, {"holder", holder_as_json(lease.holder)}});
+    json["leases"].push_back({{"name", lease.name},
+                              {"holder", holder_as_json(lease.holder)},
+                              {"offered", lease.offered}});
   }
   return json.dump(2, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace) + "\n";
 }

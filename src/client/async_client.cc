@@ -86,12 +86,24 @@ class AsyncClient::Impl {
   Expected<> release(std::vector<std::string> leases, Writes writes, OnDone done) {
     if (auto counted = check_count(leases.size(), 1); !counted) return counted;
     // The daemon cannot tell a grant that the caller has from one that is still on its way.
-    for (const std::string& lease : leases) {
-      if (held_.contains(lease)) continue;
-      return fail(ErrorCode::kRefused, fmt::format("this client does not hold \"{}\"", lease));
+    wire::Release request{.writes_ended = writes == Writes::kEnded};
+    for (std::string& lease : leases)
+      (offered_.contains(lease) ? request.offers : request.leases).push_back(std::move(lease));
+    if (auto held = give_up(request.leases); !held) return held;
+    for (const std::string& lease : request.offers) offered_.erase(lease);
+    return call(std::move(request), std::move(done));
+  }
+
+  Expected<> offer(std::vector<std::string> leases, OnDone done) {
+    if (auto counted = check_count(leases.size(), 1); !counted) return counted;
+    if (offered_.size() + leases.size() > wire::kMaxOffers) {
+      return fail(
+          ErrorCode::kRefused,
+          fmt::format("a client may have {} offers that it has not released", wire::kMaxOffers));
     }
-    for (const std::string& lease : leases) held_.erase(lease);
-    return call(wire::Release{0, std::move(leases), writes == Writes::kEnded}, std::move(done));
+    if (auto held = give_up(leases); !held) return held;
+    offered_.insert(leases.begin(), leases.end());
+    return call(wire::Offer{0, std::move(leases)}, std::move(done));
   }
 
   Expected<> status(std::vector<std::string> leases, OnStatus done) {
@@ -120,6 +132,15 @@ class AsyncClient::Impl {
     wire::Decisions reply;
     microseconds asked;
   };
+
+  Expected<> give_up(const std::vector<std::string>& leases) {
+    for (const std::string& lease : leases) {
+      if (held_.contains(lease)) continue;
+      return fail(ErrorCode::kRefused, fmt::format("this client does not hold \"{}\"", lease));
+    }
+    for (const std::string& lease : leases) held_.erase(lease);
+    return {};
+  }
 
   Expected<> send(const wire::Request& request) {
     if (broken_) return tl::make_unexpected(*broken_);
@@ -185,7 +206,7 @@ class AsyncClient::Impl {
     for (auto& [index, generation, error] : reply.decisions) {
       if (index >= open.leases.size() || open.decided[index] || (!error && generation == 0)) break;
       open.decided[index] = true;
-      if (!error) held_.insert(open.leases[index].name);
+      if (!error) offered_.erase(*held_.insert(open.leases[index].name).first);
       results.push_back({index, std::move(open.leases[index].name), generation});
       if (error) results.back().generation = tl::make_unexpected(std::move(*error));
     }
@@ -230,6 +251,7 @@ class AsyncClient::Impl {
   std::map<wire::Id, OnDone> calls_;
   std::map<wire::Id, OnStatus> statuses_;
   std::unordered_set<std::string> held_;
+  std::unordered_set<std::string> offered_;
 };
 
 std::string default_socket_path() {
@@ -260,6 +282,10 @@ Expected<AsyncClient::RequestId> AsyncClient::acquire(std::vector<LeaseRequest> 
 
 Expected<> AsyncClient::release(std::vector<std::string> leases, Writes writes, OnDone done) {
   return impl_->release(std::move(leases), writes, std::move(done));
+}
+
+Expected<> AsyncClient::offer(std::vector<std::string> leases, OnDone done) {
+  return impl_->offer(std::move(leases), std::move(done));
 }
 
 Expected<> AsyncClient::status(std::vector<std::string> leases, OnStatus done) {

@@ -89,6 +89,11 @@ Expected<std::vector<uint64_t>> Client::acquire_all(const std::vector<LeaseReque
         Error{ErrorCode::kRefused, fmt::format("\"{}\" is listed twice", name_of(*twice))});
   }
 
+  if (std::ranges::any_of(leases, &LeaseRequest::presents)) {
+    return tl::make_unexpected(
+        Error{ErrorCode::kRefused, "a handover cannot be all or none: use acquire_each"});
+  }
+
   const auto deadline = Clock::now() + std::min(wait, kWaitForever);
   std::vector<uint64_t> generations(leases.size());
   size_t kept = 0;  // The first `kept` of `order` are held.
@@ -123,6 +128,11 @@ Expected<> Client::release(std::vector<std::string> leases, Writes writes) {
   return await<void>(connection_, kPatience, [&](auto done) {
     return connection_.release(std::move(leases), writes, done);
   });
+}
+
+Expected<> Client::offer(std::vector<std::string> leases) {
+  return await<void>(connection_, kPatience,
+                     [&](auto done) { return connection_.offer(std::move(leases), done); });
 }
 
 Expected<Status> Client::status(std::vector<std::string> leases) {

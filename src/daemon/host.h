@@ -35,6 +35,12 @@ class Host {
   Result<> release(const std::string& lease, ImageWrites writes, std::function<void()> done) {
     return node_.release(lease, writes, std::move(done));
   }
+  Result<Generation> offer(const std::string& lease, std::function<void()> done) {
+    return node_.offer(lease, std::move(done));
+  }
+  bool close_offer(const std::string& lease, Generation generation, std::function<void()> done) {
+    return node_.close_offer(lease, generation, std::move(done));
+  }
 
   bool expired() const { return expired_; }
   // How long a grant is sure to stand, from now. Zero without a live ID.

@@ -56,6 +56,8 @@ void Session::on_request(wire::Request& request) {
 
 void Session::on_ended(const std::string& fault) {
   end_all_undecided(cancelled());
+  for (const auto& [lease, generation] : std::exchange(offered_, {}))
+    host_.close_offer(lease, generation, [] {});
   if (!fault.empty()) {
     loop_.scheduler().log(LogLevel::kWarning, "dismissed client {}, which keeps its {} leases: {}",
                           peer_->pid(), held_.size(), fault);
@@ -121,6 +123,7 @@ void Session::on_decided(wire::Id id, uint32_t index, const std::string& lease,
     return queue(id, {index, 0, to_error(std::move(result))});
   }
   held_.insert(lease);
+  offered_.erase(lease);
   queue(id, {index, result.generation});
 }
 
@@ -166,28 +169,65 @@ void Session::handle(wire::Confirm& request) {
 void Session::handle(wire::Release& request) {
   const wire::Id id = request.id;
   if (host_.expired()) return connection_.send(wire::Done{id, expired()});
+  if (const Result<> held = check_held(request.leases); !held) return refuse_if_failed(id, held);
+
+  const auto reply = std::make_shared<wire::Done>(id);
+  const auto step_done = answer_after(request.leases.size() + request.offers.size() + 1, reply);
+  const auto writes = request.writes_ended ? ImageWrites::kEnded : ImageWrites::kAborted;
+  for (const std::string& lease : request.leases) {
+    if (held_.erase(lease) == 0) {
+      step_done();
+    } else if (const Result<> started = host_.release(lease, writes, step_done); !started) {
+      reply->error = Error{ErrorCode::kUnavailable, started.error()};
+      step_done();
+    }
+  }
+  for (const std::string& lease : request.offers) {
+    const auto offer = offered_.extract(lease);
+    if (!offer || !host_.close_offer(lease, offer.mapped(), step_done)) step_done();
+  }
+  step_done();
+}
+
+void Session::handle(wire::Offer& request) {
+  const wire::Id id = request.id;
+  if (host_.expired()) return connection_.send(wire::Done{id, expired()});
+  if (const Result<> held = check_held(request.leases); !held) return refuse_if_failed(id, held);
   const std::unordered_set<std::string> leases(request.leases.begin(), request.leases.end());
-  for (const std::string& lease : leases) {
-    if (held_.contains(lease)) continue;
-    return refuse_if_failed(id, check_lease_name(lease).and_then([&]() -> Result<> {
-      return failure("this client does not hold \"{}\"", lease);
-    }));
+  if (offered_.size() + leases.size() > wire::kMaxOffers) {
+    return refuse_if_failed(
+        id, failure("a client may have {} offers that it has not released", wire::kMaxOffers));
   }
 
   const auto reply = std::make_shared<wire::Done>(id);
-  const auto unfinished = std::make_shared<size_t>(leases.size() + 1);
-  const auto finish_one = lifetime_.guard([this, reply, unfinished] {
-    if (--*unfinished == 0) connection_.send(*reply);
-  });
-  const auto writes = request.writes_ended ? ImageWrites::kEnded : ImageWrites::kAborted;
+  const auto step_done = answer_after(leases.size() + 1, reply);
   for (const std::string& lease : leases) {
     held_.erase(lease);
-    if (const Result<> started = host_.release(lease, writes, finish_one); !started) {
-      reply->error = Error{ErrorCode::kUnavailable, started.error()};
-      --*unfinished;
+    if (const Result<Generation> offered = host_.offer(lease, step_done)) {
+      offered_[lease] = *offered;
+    } else {
+      reply->error = Error{ErrorCode::kUnavailable, offered.error()};
+      step_done();
     }
   }
-  if (--*unfinished == 0) connection_.send(*reply);
+  step_done();
+}
+
+Result<> Session::check_held(const std::vector<std::string>& leases) const {
+  for (const std::string& lease : leases) {
+    if (held_.contains(lease)) continue;
+    return check_lease_name(lease).and_then(
+        [&]() -> Result<> { return failure("this client does not hold \"{}\"", lease); });
+  }
+  return {};
+}
+
+// The reply is sent when the result has been called that many times.
+std::function<void()> Session::answer_after(size_t steps,
+                                            const std::shared_ptr<wire::Done>& reply) {
+  return lifetime_.guard([this, reply, left = std::make_shared<size_t>(steps)] {
+    if (--*left == 0) connection_.send(*reply);
+  });
 }
 
 void Session::handle(wire::AskStatus& request) {

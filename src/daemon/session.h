@@ -43,6 +43,7 @@ class Session {
   void handle(wire::Cancel& request);
   void handle(wire::Confirm& request);
   void handle(wire::Release& request);
+  void handle(wire::Offer& request);
   void handle(wire::AskStatus& request);
   void handle(wire::Leave& request);
   void handle(wire::RepairDisk& request);
@@ -53,6 +54,8 @@ class Session {
   void end_all_undecided(const Error& error);
   void queue(wire::Id id, wire::Decision decision);
   void send_decisions(wire::Id id);
+  Result<> check_held(const std::vector<std::string>& leases) const;
+  std::function<void()> answer_after(size_t steps, const std::shared_ptr<wire::Done>& reply);
   void release_unasked(const std::string& lease, ImageWrites writes);
   void refuse_if_failed(wire::Id id, const Result<>& result);
   Result<> check_privileged() const;
@@ -66,6 +69,8 @@ class Session {
   std::map<wire::Id, OpenAcquire> acquires_;
   size_t open_leases_ = 0;
   std::unordered_set<std::string> held_;
+  // Not released yet, but perhaps taken. The client no longer writes for these.
+  std::map<std::string, Generation> offered_;
   Connection connection_;
   Lifetime lifetime_;
 };

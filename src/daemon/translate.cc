@@ -14,6 +14,8 @@ ErrorCode code_of(AcquireResult::Outcome outcome) {
       return ErrorCode::kBusy;
     case AcquireResult::Outcome::kTimeout:
       return ErrorCode::kTimeout;
+    case AcquireResult::Outcome::kOutdated:
+      return ErrorCode::kOutdated;
     case AcquireResult::Outcome::kRefused:
       return ErrorCode::kRefused;
     default:
@@ -52,7 +54,7 @@ const char* name_of(HostStatus::State state) {
 }  // namespace
 
 Result<AcquireRequest> to_protocol(const LeaseRequest& lease, Duration wait) {
-  AcquireRequest request{.lease = lease.name, .wait = wait};
+  AcquireRequest request{.lease = lease.name, .wait = wait, .presents = lease.presents};
   if (!lease.image_disks) return request;
   request.image_disks.emplace();
   for (const uint32_t disk : *lease.image_disks) {
@@ -79,7 +81,8 @@ Status to_client(ClusterStatus cluster) {
     status.hosts.push_back({host.id, host.epoch, std::move(host.name), name_of(host.state)});
   }
   for (LeaseStatus& lease : cluster.leases) {
-    status.leases.push_back({std::move(lease.lease), to_client(std::move(lease.holder))});
+    status.leases.push_back(
+        {std::move(lease.lease), to_client(std::move(lease.holder)), lease.offered});
   }
   status.problem = std::move(cluster.problem);
   return status;

@@ -189,6 +189,36 @@ double lone(Script& script) {
   return start + length + kTail;
 }
 
+// Each lease keeps moving, as guests do, and other hosts poll it just as it moves.
+double handover(Script& script) {
+  const GeneratorOptions& options = script.options();
+  const double start = background(script);
+  const double length = options.length.value_or(30);
+  const double rate = options.rate.value_or(script.hosts() / 16.0);
+  trouble_one_disk(script, start, length);
+  // They take turns, so that each has long arrived before it moves again.
+  Hosts holders(options.names.value_or(10 * std::ceil(rate)));
+  for (size_t i = 0; i < holders.size(); ++i) {
+    holders[i] = script.below(script.hosts());
+    script.acquire(0, {holders[i]}, {lease_name("guest", i)}, start, "guest").write_every =
+        kWriteEvery;
+  }
+  for (size_t turn = 0; const double at : script.arrivals(start, length, rate)) {
+    const size_t guest = turn++ % holders.size();
+    Event& move = script.add(at, Action::kHandover);
+    move.from = holders[guest];
+    move.to = holders[guest] = script.other_host(move.from);
+    move.leases = {lease_name("guest", guest)};
+    move.wait = from_seconds(options.wait.value_or(30));
+    move.tag = "handover";
+    for (uint32_t left = options.racers.value_or(3); left > 0; --left) {
+      const double asked = std::max(0.0, at + script.uniform(-0.005, 0.01));
+      script.acquire(asked, {script.other_host(move.to)}, move.leases, 0, "poll").hold = 10ms;
+    }
+  }
+  return start + length + kTail;
+}
+
 double idle(Script& script) { return background(script) + script.options().length.value_or(60); }
 
 // The first leaders stand alone, so that the workload knows whom to kill.
@@ -216,7 +246,7 @@ struct Generator {
   uint32_t least_hosts;
 };
 
-constexpr std::array<Generator, 10> kGenerators = {{
+constexpr std::array<Generator, 11> kGenerators = {{
     {"stall", stall, 2},
     {"storm", storm, 2},
     {"boot", boot, 2},
@@ -224,6 +254,7 @@ constexpr std::array<Generator, 10> kGenerators = {{
     {"churn", churn, 1},
     {"hot", hot, 1},
     {"lone", lone, 1},
+    {"handover", handover, 2},
     {"idle", idle, 1},
     {"election", election, 2},
     {"chaos", write_chaos, 2},

@@ -61,6 +61,33 @@ bool by_handover(const ResultRecord& grant, const Workload& workload) {
   return event && event->action == Action::kHandover;
 }
 
+// A handover that is refused although its giver, still up, had stopped writing for it, because a
+// host that it did not name was granted the lease next.
+bool was_cut_in_on(const ResultRecord& refusal, const LeaseLog& log, const Workload& workload,
+                   const History& history) {
+  const Event& event = *workload.event_at(refusal.line);
+  const auto next = std::ranges::upper_bound(log.holdings, event.at, {},
+                                             [](const Holding& h) { return h.grant->t; });
+  if (next == log.holdings.begin() || next == log.holdings.end()) return false;
+  const Holding& given = *std::prev(next);
+  const ResultRecord& grant = *next->grant;
+  if (given.grant->host != event.from || !given.ended || given.ended->t < event.at) return false;
+  if (grant.line == 0 || by_handover(grant, workload) || grant.t > event.at + event.wait)
+    return false;
+  // An offer ends with its giver or a release, and may be used up by a receiver that dies.
+  const auto ends_offer = [&](const DownRecord& down) {
+    return (down.host == event.from || down.host == event.to) && down.t > event.at &&
+           down.t < grant.t;
+  };
+  const auto releases = [&](const Event& other) {
+    return other.action == Action::kRelease && other.at <= grant.t &&
+           (other.all_hosts || std::ranges::count(other.hosts, event.from) > 0) &&
+           std::ranges::count(other.leases, log.name) > 0;
+  };
+  return std::ranges::none_of(history.downs, ends_offer) &&
+         std::none_of(&event, workload.events.data() + workload.events.size(), releases);
+}
+
 // Every answered call on the lease, by when it was asked.
 std::vector<const ResultRecord*> calls_of(const LeaseLog& log) {
   std::vector<const ResultRecord*> calls = log.refusals;
@@ -120,13 +147,19 @@ Json report_release_gaps(const Workload& workload, const std::vector<LeaseLog>& 
   return spread(std::move(gaps));
 }
 
-Json report_handovers(const Workload& workload, const std::vector<LeaseLog>& logs) {
+Json report_handovers(const Workload& workload, const History& history,
+                      const std::vector<LeaseLog>& logs) {
   std::vector<Duration> waits;
   std::vector<Duration> pauses;
   size_t failed = 0;
   size_t taken_back = 0;
+  size_t cut_in = 0;
   for (const LeaseLog& log : logs) {
-    for (const ResultRecord* refusal : log.refusals) failed += by_handover(*refusal, workload);
+    for (const ResultRecord* refusal : log.refusals) {
+      if (!by_handover(*refusal, workload)) continue;
+      ++failed;
+      cut_in += was_cut_in_on(*refusal, log, workload, history);
+    }
     const EndedRecord* previous = nullptr;
     for (const Holding& holding : log.holdings) {
       const ResultRecord& grant = *holding.grant;
@@ -141,6 +174,7 @@ Json report_handovers(const Workload& workload, const std::vector<LeaseLog>& log
   return {{"wait", spread(std::move(waits))},
           {"pause", spread(std::move(pauses))},
           {"failed", failed},
+          {"cut_in", cut_in},
           {"taken_back", taken_back}};
 }
 

@@ -84,6 +84,20 @@ TEST(Report, TimesHandovers) {
   EXPECT_EQ(report["release_to_grant"]["count"], 0);
 }
 
+TEST(Report, CountsACutInUnlessTheOfferHadEnded) {
+  const std::string events = R"({"at": 0, "do": "acquire", "hosts": [0], "leases": ["vm"]}
+      {"at": 5, "do": "handover", "from": 0, "to": 1, "leases": ["vm"]}
+      {"at": 5, "do": "acquire", "hosts": [2], "leases": ["vm"], "wait": 9})";
+  const std::string release = R"(
+      {"at": 6, "do": "release", "hosts": [0], "leases": ["vm"]})";
+  std::vector<Record> records{grant(1, 0, 1), ended(5.25, 0, 1), grant(5, 7, 2, 2, 4),
+                              call(5, 8, 1, Outcome::kBusy, 3)};
+  EXPECT_EQ(report_of(events, records)["handovers"]["cut_in"], 1);
+  EXPECT_EQ(report_of(events + release, records)["handovers"]["cut_in"], 0);
+  records.emplace_back(down(6, 0, Why::kKilled));
+  EXPECT_EQ(report_of(events, records)["handovers"]["cut_in"], 0);
+}
+
 TEST(Report, SumsIoFromTimeZero) {
   Json disk = report_of("", {IoRecord{2s, 0, 3, 0, 300, 0}, IoRecord{1s, 0, 1, 2, 100, 50},
                              IoRecord{-1s, 0, 9, 9, 9, 9}})["io"][0];

@@ -82,6 +82,7 @@ std::string summarize(const Report& report) {
          spread_line("release to next grant", report.at("release_to_grant")) +
          spread_line("handovers", handovers.at("wait")) +
          count_line("failed handovers", handovers, "failed") +
+         count_line("handovers that a third host cut in on", handovers, "cut_in") +
          count_line("leases taken back", handovers, "taken_back") +
          count_line("skipped events", report.at("skipped"), "events");
 }

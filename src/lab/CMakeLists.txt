@@ -5,11 +5,11 @@ target_link_libraries(lab_common PUBLIC asio disk_client judge nlohmann_json::nl
 
 add_executable(tenure-lab
   cluster/array.cc cluster/arrays.cc cluster/bench.cc cluster/cluster.cc cluster/host.cc
-  cluster/host_folder.cc main.cc remote.cc replay.cc session.cc up.cc)
+  cluster/handovers.cc cluster/host_folder.cc main.cc remote.cc replay.cc session.cc up.cc)
 target_link_libraries(tenure-lab PRIVATE CLI11::CLI11 lab_common platform watchdog)
 
 add_executable(tenure-lab-client
-  client/holdings.cc client/image_disk.cc client/main.cc client/player.cc)
+  client/holdings.cc client/image_disk.cc client/main.cc client/player.cc client/player_offers.cc)
 target_link_libraries(tenure-lab-client PRIVATE CLI11::CLI11 lab_common libtenure platform)
 
 # Not instrumented: it is preloaded into programs that have no sanitizer, such as a guest's shell.

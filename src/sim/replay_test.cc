@@ -74,7 +74,8 @@ TEST_P(StandardWorkload, KeepsEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Small, StandardWorkload,
-                         testing::Values("stall", "storm", "boot", "cold-start", "churn"));
+                         testing::Values("stall", "storm", "boot", "cold-start", "churn",
+                                         "handover"));
 
 }  // namespace
 }  // namespace tenure::sim

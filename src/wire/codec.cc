@@ -13,14 +13,14 @@ template <typename T, typename... Types>
 concept OneOf = (std::same_as<std::remove_const_t<T>, Types> || ...);
 
 // The order of each type's fields on the wire.
-auto fields(OneOf<LeaseRequest> auto& v) { return std::tie(v.name, v.image_disks); }
+auto fields(OneOf<LeaseRequest> auto& v) { return std::tie(v.name, v.image_disks, v.presents); }
 auto fields(OneOf<LeaseHolder> auto& v) {
   return std::tie(v.host_name, v.host_id, v.epoch, v.generation);
 }
 auto fields(OneOf<Error> auto& v) { return std::tie(v.code, v.message, v.holder); }
 auto fields(OneOf<Status::Disk> auto& v) { return std::tie(v.address, v.state, v.detail); }
 auto fields(OneOf<Status::Host> auto& v) { return std::tie(v.id, v.epoch, v.name, v.state); }
-auto fields(OneOf<Status::Lease> auto& v) { return std::tie(v.name, v.holder); }
+auto fields(OneOf<Status::Lease> auto& v) { return std::tie(v.name, v.holder, v.offered); }
 auto fields(OneOf<Status::Timing> auto& v) { return std::tie(v.renew_s, v.expiry_s, v.fence_s); }
 auto fields(OneOf<Status> auto& v) {
   return std::tie(v.host_name, v.state, v.host_id, v.host_ids, v.timers, v.disks, v.hosts, v.leases,
@@ -29,8 +29,8 @@ auto fields(OneOf<Status> auto& v) {
 auto fields(OneOf<Hello> auto& v) { return std::tie(v.version); }
 auto fields(OneOf<Acquire> auto& v) { return std::tie(v.id, v.leases, v.wait_us); }
 auto fields(OneOf<Cancel, Confirm, Leave> auto& v) { return std::tie(v.id); }
-auto fields(OneOf<Release> auto& v) { return std::tie(v.id, v.leases, v.writes_ended); }
-auto fields(OneOf<AskStatus> auto& v) { return std::tie(v.id, v.leases); }
+auto fields(OneOf<Release> auto& v) { return std::tie(v.id, v.leases, v.writes_ended, v.offers); }
+auto fields(OneOf<AskStatus, Offer> auto& v) { return std::tie(v.id, v.leases); }
 auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk); }
 auto fields(OneOf<Abandon> auto& v) { return std::tie(v.kept); }
 auto fields(OneOf<Decision> auto& v) { return std::tie(v.index, v.generation, v.error); }
@@ -42,6 +42,10 @@ auto fields(OneOf<Goodbye> auto& v) { return std::tie(v.reason); }
 
 template <typename T>
 concept Record = requires(T& value) { fields(value); };
+
+// How many of a type's last fields a sender may leave out.
+template <typename T>
+constexpr size_t kOptionalFields = OneOf<T, LeaseRequest, Release> ? 1 : 0;
 
 }  // namespace
 }  // namespace tenure::wire
@@ -60,7 +64,9 @@ template <tenure::wire::Record T>
 struct msgpack::adaptor::convert<T> {
   const msgpack::object& operator()(const msgpack::object& in, T& value) const {
     auto fields = tenure::wire::fields(value);
-    if (in.type != type::ARRAY || in.via.array.size < std::tuple_size_v<decltype(fields)>) {
+    constexpr size_t kLeast =
+        std::tuple_size_v<decltype(fields)> - tenure::wire::kOptionalFields<T>;
+    if (in.type != type::ARRAY || in.via.array.size < kLeast) {
       throw type_error();
     }
     in.convert(fields);

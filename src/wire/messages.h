@@ -17,6 +17,7 @@ namespace tenure::wire {
 inline constexpr uint32_t kVersion = 1;
 
 inline constexpr size_t kMaxLeasesPerCall = 4096;
+inline constexpr size_t kMaxOffers = 16384;  // That one client has not released.
 inline constexpr size_t kMaxRequestBytes = 2 << 20;
 inline constexpr size_t kMaxReplyBytes = 256 << 20;
 
@@ -41,6 +42,12 @@ struct Release {
   Id id = 0;
   std::vector<std::string> leases;
   bool writes_ended = false;
+  // Listed apart, so that closing an offer never releases a grant that is on its way.
+  std::vector<std::string> offers;
+};
+struct Offer {
+  Id id = 0;
+  std::vector<std::string> leases;
 };
 struct AskStatus {
   Id id = 0;
@@ -73,7 +80,7 @@ struct Confirmed {
   Id id = 0;
   uint64_t valid_us = 0;  // 0 once the host has expired.
 };
-// Ends a Release, Leave or RepairDisk, or refuses any request as a whole.
+// Ends a Release, Offer, Leave or RepairDisk, or refuses any request as a whole.
 struct Done {
   Id id = 0;
   std::optional<Error> error;
@@ -88,8 +95,8 @@ struct Goodbye {
 };
 
 // A message's place in its list is its type on the wire, so add only at the end.
-using Request =
-    std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk, Abandon>;
+using Request = std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk,
+                             Abandon, Offer>;
 using Reply = std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply>;
 
 }  // namespace tenure::wire

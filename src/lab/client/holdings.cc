@@ -6,8 +6,13 @@ namespace tenure::lab {
 
 Holdings::Holdings(asio::io_context& io, Identity identity,
                    const std::vector<std::string>& image_uris, RecordFile& records,
-                   std::function<void(std::vector<std::string>)> release)
-    : io_(io), identity_(identity), records_(records), release_(std::move(release)) {
+                   std::function<void(std::vector<std::string>)> release,
+                   std::function<void(const Order&)> offer)
+    : io_(io),
+      identity_(identity),
+      records_(records),
+      release_(std::move(release)),
+      offer_(std::move(offer)) {
   for (const std::string& uri : image_uris) disks_.emplace_back(io, uri);
 }
 
@@ -15,7 +20,8 @@ void Holdings::begin(std::vector<Grant> grants, const Order& order) {
   const Duration granted = now();
   Batch batch;
   for (Grant& grant : grants) {
-    batch.push_back(std::make_shared<Holding>(Holding{std::move(grant)}));
+    batch.push_back(
+        std::make_shared<Holding>(Holding{std::move(grant), order.hold, order.write_every}));
     // A name is here twice only if the daemon granted it twice, which is the checker's to find.
     held_.emplace(batch.back()->grant.lease, batch.back());
   }
@@ -48,13 +54,33 @@ void Holdings::end(const std::vector<std::string>& leases) {
   for (const std::string& lease : leases) {
     if (const auto found = held_.find(lease); found != held_.end()) batch.push_back(found->second);
   }
+  for (const auto& holding : batch) holding->handover.reset();
   end(batch);
 }
 
 void Holdings::end_all() {
   Batch batch;
   for (const auto& [lease, holding] : held_) batch.push_back(holding);
+  for (const auto& holding : batch) holding->handover.reset();
   end(batch);
+}
+
+std::vector<std::string> Holdings::hand_over(Order order) {
+  const std::vector<std::string> leases = std::exchange(order.leases, {});
+  order.kind = Order::Kind::kPresent;
+  const auto handover = std::make_shared<const Order>(std::move(order));
+  std::vector<std::string> not_held;
+  Batch batch;
+  for (const std::string& lease : leases) {
+    const auto found = held_.find(lease);
+    if (found == held_.end() || found->second->ending || found->second->handover) {
+      not_held.push_back(lease);
+    } else {
+      batch.emplace_back(found->second)->handover = handover;
+    }
+  }
+  end(batch);
+  return not_held;
 }
 
 void Holdings::end(const Batch& batch) {
@@ -68,16 +94,34 @@ void Holdings::end(const Batch& batch) {
 
 void Holdings::let_go(const Batch& batch) {
   std::vector<std::string> leases;
+  std::vector<Order> offers;
   for (const auto& holding : batch) {
     const auto& [lease, generation] = holding->grant;
     records_.add(judge::EndedRecord{now(), identity_.host, identity_.boot, lease, generation});
-    leases.push_back(lease);
+    if (holding->handover) {
+      add_offer(*holding, offers);
+    } else {
+      leases.push_back(lease);
+    }
     auto entry = held_.equal_range(lease).first;
     while (entry->second != holding) ++entry;
     held_.erase(entry);
   }
   records_.flush();
-  release_(std::move(leases));
+  for (const Order& order : offers) offer_(order);
+  if (!leases.empty()) release_(std::move(leases));
+}
+
+// Leases go in one order if they are held and written alike.
+void Holdings::add_offer(const Holding& holding, std::vector<Order>& offers) {
+  if (offers.empty() || offers.back().hold != holding.hold ||
+      offers.back().write_every != holding.write_every) {
+    offers.push_back(*holding.handover);
+    offers.back().hold = holding.hold;
+    offers.back().write_every = holding.write_every;
+  }
+  offers.back().leases.push_back(holding.grant.lease);
+  offers.back().generations.push_back(holding.grant.generation);
 }
 
 }  // namespace tenure::lab

@@ -28,20 +28,27 @@ struct Grant {
 class Holdings {
  public:
   // `release` gets leases whose writes have all ended, and whose `ended` is on record.
+  // `offer` gets those that are being handed over instead, as the order for their receiver.
   Holdings(asio::io_context& io, Identity identity, const std::vector<std::string>& image_uris,
-           RecordFile& records, std::function<void(std::vector<std::string>)> release);
+           RecordFile& records, std::function<void(std::vector<std::string>)> release,
+           std::function<void(const Order&)> offer);
 
   // Writes and holds as the order says. The grants must be on record.
   void begin(std::vector<Grant> grants, const Order& order);
   // Passes over those that are not held.
   void end(const std::vector<std::string>& leases);
   void end_all();
+  // Returns those that it does not hold.
+  std::vector<std::string> hand_over(Order order);
 
   bool empty() const { return held_.empty(); }
 
  private:
   struct Holding {
     Grant grant;
+    std::optional<Duration> hold;
+    std::optional<Duration> write_every;
+    std::shared_ptr<const Order> handover;
     size_t open_writes = 0;
     bool ending = false;
   };
@@ -51,11 +58,13 @@ class Holdings {
   void write(const std::shared_ptr<Holding>& holding);
   void end(const Batch& batch);
   void let_go(const Batch& batch);
+  static void add_offer(const Holding& holding, std::vector<Order>& offers);
 
   asio::io_context& io_;
   Identity identity_;
   RecordFile& records_;
   std::function<void(std::vector<std::string>)> release_;
+  std::function<void(const Order&)> offer_;
   std::deque<ImageDisk> disks_;
   std::unordered_multimap<std::string, std::shared_ptr<Holding>> held_;
 };

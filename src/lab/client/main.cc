@@ -21,10 +21,10 @@ int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
   try {
     asio::io_context io(1);
-    Player player(io, options);
-    std::make_shared<Channel>(io, tenure::FileDescriptor(STDIN_FILENO))
-        ->listen([&](std::string_view line) { player.obey(decode_order(line)); },
-                 [] { throw std::runtime_error("the lab has gone"); });
+    const auto lab = std::make_shared<Channel>(io, tenure::FileDescriptor(STDIN_FILENO));
+    Player player(io, options, [&](const Order& order) { lab->send(encode(order)); });
+    lab->listen([&](std::string_view line) { player.obey(decode_order(line)); },
+                [] { throw std::runtime_error("the lab has gone"); });
     io.run();
   } catch (const std::exception& error) {
     fmt::print(stderr, "{}\n", error.what());

@@ -26,7 +26,9 @@ Order order_for(const judge::Event& event, Duration due) {
               .due = due,
               .wait = event.wait,
               .hold = event.hold,
-              .write_every = event.write_every};
+              .write_every = event.write_every,
+              .giver = event.from};
+  if (event.action == judge::Action::kHandover) order.kind = Order::Kind::kOffer;
   if (event.action == judge::Action::kRelease) order.kind = Order::Kind::kRelease;
   if (event.action == judge::Action::kCampaign) {
     order.kind = Order::Kind::kCampaign;
@@ -37,7 +39,8 @@ Order order_for(const judge::Event& event, Duration due) {
 
 std::string encode(const Order& order) {
   return json::array({order.kind, order.line, order.leases, order.due.count(), order.wait.count(),
-                      from_length(order.hold), from_length(order.write_every)})
+                      from_length(order.hold), from_length(order.write_every), order.giver,
+                      order.generations})
       .dump();
 }
 
@@ -49,7 +52,9 @@ Order decode_order(std::string_view line) {
           .due = *to_length(fields.at(3)),
           .wait = *to_length(fields.at(4)),
           .hold = to_length(fields.at(5)),
-          .write_every = to_length(fields.at(6))};
+          .write_every = to_length(fields.at(6)),
+          .giver = fields.at(7),
+          .generations = fields.at(8)};
 }
 
 judge::ResultRecord result_of(const Order& order, judge::HostNumber host, judge::Boot boot,

@@ -9,14 +9,21 @@
 
 namespace tenure::lab {
 
-// What the lab tells a host's client, one a line.
+// How long a handover with less wait than this is given for its one attempt.
+inline constexpr Duration kOneAttempt = 100ms;
+
+// What the lab tells a host's client, one a line. In a handover, clients send the next step back.
 struct Order {
   enum class Kind : uint8_t {
     kConnect,  // The daemon listens.
     kAcquire,
     kCampaign,
     kRelease,
-    kStop,  // Release all, and exit.
+    kStop,        // Release all, and exit.
+    kOffer,       // To the giver.
+    kNotHeld,     // From the giver.
+    kPresent,     // From the giver to the receiver.
+    kCloseOffer,  // From the receiver to the giver.
   };
 
   Kind kind = Kind::kConnect;
@@ -26,11 +33,13 @@ struct Order {
   Duration wait{};
   std::optional<Duration> hold;
   std::optional<Duration> write_every;
+  judge::HostNumber giver = 0;
+  std::vector<uint64_t> generations;  // Those offered, one for each lease.
 
   bool operator==(const Order&) const = default;
 };
 
-// The order for an acquire, a campaign or a release.
+// The order for an acquire, a campaign, a release or a handover.
 Order order_for(const judge::Event& event, Duration due);
 
 std::string encode(const Order& order);

@@ -8,7 +8,9 @@ namespace {
 
 judge::Outcome outcome_of(const Expected<uint64_t>& generation) {
   if (generation) return judge::Outcome::kGranted;
-  if (generation.error().code == ErrorCode::kBusy) return judge::Outcome::kBusy;
+  if (generation.error().code == ErrorCode::kBusy ||
+      generation.error().code == ErrorCode::kOutdated)
+    return judge::Outcome::kBusy;
   if (generation.error().code == ErrorCode::kTimeout) return judge::Outcome::kTimeout;
   return judge::Outcome::kUnavailable;
 }
@@ -17,6 +19,10 @@ judge::Outcome outcome_of(const Expected<uint64_t>& generation) {
 Duration wait_left(const Order& order) {
   if (order.wait == kNoWait || order.wait >= kWaitForever) return order.wait;
   return std::max(order.due + order.wait - now(), 1us);
+}
+
+void complain_of(const Expected<>& done) {
+  if (!done) fmt::print(stderr, "a release or an offer failed: {}\n", done.error().message);
 }
 
 // libtenure takes only so many leases in one call.
@@ -29,12 +35,15 @@ void in_parts(std::span<const std::string> leases, Call call) {
 
 }  // namespace
 
-Player::Player(asio::io_context& io, Options options)
+Player::Player(asio::io_context& io, Options options, std::function<void(const Order&)> tell_lab)
     : io_(io),
       options_(std::move(options)),
+      tell_lab_(std::move(tell_lab)),
       records_(options_.record_file),
-      holdings_(io, options_.identity, options_.image_uris, records_,
-                [this](std::vector<std::string> leases) { release(std::move(leases)); }) {}
+      holdings_(
+          io, options_.identity, options_.image_uris, records_,
+          [this](std::vector<std::string> leases) { release(std::move(leases)); },
+          [this](const Order& present) { offer(present); }) {}
 
 Player::~Player() { daemon_ready_.release(); }
 
@@ -44,9 +53,17 @@ void Player::obey(Order order) {
       return connect();
     case Order::Kind::kAcquire:
     case Order::Kind::kCampaign:
+    case Order::Kind::kPresent:
       return ask(std::make_shared<Request>(Request{std::move(order), now()}));
     case Order::Kind::kRelease:
+      close_offers(order);
       return holdings_.end(order.leases);
+    case Order::Kind::kOffer:
+      return begin_handover(std::move(order));
+    case Order::Kind::kCloseOffer:
+      return close_offers(order);
+    case Order::Kind::kNotHeld:
+      return;
     case Order::Kind::kStop:
       return stop();
   }
@@ -88,25 +105,31 @@ void Player::wait_for_daemon(const RequestPtr& request) {
   });
 }
 
-void Player::call(const RequestPtr& request, std::span<const std::string> leases) {
+std::optional<AsyncClient::RequestId> Player::call(const RequestPtr& request,
+                                                   std::span<const std::string> leases) {
   std::vector<LeaseRequest> wanted;
   for (const std::string& lease : leases) {
     std::vector<uint32_t> image_disks;
-    if (request->order.kind == Order::Kind::kAcquire) {
+    if (request->order.kind != Order::Kind::kCampaign) {
       image_disks.push_back(judge::image_disk(lease, options_.image_uris.size()));
     }
     wanted.push_back({lease, std::move(image_disks)});
+    if (request->order.kind == Order::Kind::kPresent)
+      wanted.back().presents = request->order.generations.at(&lease - request->order.leases.data());
   }
   const auto id = std::make_shared<AsyncClient::RequestId>();
   auto on_some = [this, request, id, undecided = leases.size()](auto results) mutable {
     undecided -= results.size();
     if (undecided == 0) open_calls_.erase(*id);
-    on_results(*request, results);
+    request->order.line == 0 ? on_taken_back(*request, results[0]) : on_results(*request, results);
   };
   const auto sent = (*daemon_)->acquire(std::move(wanted), wait_left(request->order), on_some);
-  if (!sent) return fail(*request, leases, sent.error());
-  *id = *sent;
-  open_calls_.insert(*id);
+  if (!sent) {
+    if (request->order.line != 0) fail(*request, leases, sent.error());
+    return std::nullopt;
+  }
+  open_calls_.insert(*id = *sent);
+  return *id;
 }
 
 void Player::on_results(const Request& request, std::span<LeaseResult> results) {
@@ -121,9 +144,12 @@ void Player::on_results(const Request& request, std::span<LeaseResult> results) 
     record.generation = generation.value_or(0);
     record.reason = generation ? "" : generation.error().message;
     records_.add(record);
-    if (generation) grants.push_back({std::move(lease), *generation});
+    if (!generation) continue;
+    offers_.erase(lease);
+    grants.push_back({std::move(lease), *generation});
   }
   records_.flush();
+  if (request.order.kind == Order::Kind::kPresent) report_taken(request.order, grants);
   if (!grants.empty()) holdings_.begin(std::move(grants), request.order);
   if (stopping_) holdings_.end_all();
   exit_if_stopped();
@@ -138,19 +164,22 @@ void Player::fail(const Request& request, std::span<const std::string> leases, c
 }
 
 void Player::release(std::vector<std::string> leases) {
-  const auto report = [](const Expected<>& released) {
-    if (!released) fmt::print(stderr, "a release failed: {}\n", released.error().message);
-  };
-  if (*daemon_) {
-    const auto sent = (*daemon_)->release(std::move(leases), Writes::kEnded, [=, this](auto done) {
-      report(done);
-      --open_releases_;
-      exit_if_stopped();
-    });
-    report(sent);
-    if (sent) ++open_releases_;
-  }
+  if (*daemon_) expect_done((*daemon_)->release(std::move(leases), Writes::kEnded, on_done()));
   exit_if_stopped();
+}
+
+// For a release or an offer. A clean stop waits for these.
+AsyncClient::OnDone Player::on_done() {
+  return [this](const Expected<>& done) {
+    complain_of(done);
+    --open_releases_;
+    exit_if_stopped();
+  };
+}
+
+void Player::expect_done(const Expected<>& sent) {
+  complain_of(sent);
+  if (sent) ++open_releases_;
 }
 
 // Calls that are still open are cut short, and get no result.
@@ -158,6 +187,9 @@ void Player::stop() {
   stopping_ = true;
   for (const RequestPtr& request : early_) request->waits_for_daemon = false;
   for (const AsyncClient::RequestId id : open_calls_) (*daemon_)->cancel(id);
+  Order all_offers;
+  for (const auto& [lease, offer] : offers_) all_offers.leases.push_back(lease);
+  close_offers(all_offers);
   holdings_.end_all();
   exit_if_stopped();
 }

@@ -29,7 +29,6 @@ std::string summary_of(const Event& event) {
 }  // namespace
 
 Result<> check_supported(const Event& event) {
-  if (event.action == Action::kHandover) return failure("\"handover\" is not supported yet");
   if (event.together) return failure("\"together\" is not supported yet");
   if (event.action == Action::kKillDaemon && event.length) {
     return failure("restarting a daemon (\"for\" in \"kill_daemon\") is not supported yet");
@@ -83,6 +82,7 @@ void Cluster::boot(Host::Options options) {
   Host* previous = boots.empty() ? nullptr : &boots.back();
   options.boot = boots.size() + 1;
   options.log_renewals = options_.watch_all || options_.watched.contains(options.number);
+  options.on_order = [this](Order order) { handovers_.relay(std::move(order)); };
   boots.emplace_back(bench_, arrays_, options).start(previous);
 }
 
@@ -187,7 +187,8 @@ void Cluster::apply(const Event& event, Duration due, Done done) {
         next();
       });
     case Action::kHandover:
-      throw std::logic_error(check_supported(event).error());
+      hand_over(event, due);
+      return done();
   }
 }
 
@@ -206,6 +207,13 @@ void Cluster::request(const Event& event, Duration due) {
           result_of(order, number, boots_[number].size(), judge::Outcome::kSkipped), order.leases);
     }
   }
+}
+
+void Cluster::hand_over(const Event& event, Duration due) {
+  if (host(event.from) != nullptr && host(event.to) != nullptr) return handovers_.start(event, due);
+  bench_.records.refuse(
+      result_of(order_for(event, due), event.to, boots_[event.to].size(), judge::Outcome::kSkipped),
+      event.leases);
 }
 
 void Cluster::start_hosts(const Event& event) {

@@ -4,6 +4,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <set>
 
+#include "lab/cluster/handovers.h"
 #include "lab/cluster/host.h"
 
 namespace tenure::lab {
@@ -40,6 +41,7 @@ class Cluster {
   std::vector<Host*> those_up(const judge::Event& event);
   void announce(const judge::Event& event);
   void request(const judge::Event& event, Duration due);
+  void hand_over(const judge::Event& event, Duration due);
   void start_hosts(const judge::Event& event);
   void kill_hosts(const judge::Event& event, Done done);
   void kill_daemons(const judge::Event& event);
@@ -52,6 +54,7 @@ class Cluster {
   Options options_;
   Arrays arrays_;
   std::vector<std::deque<Host>> boots_;  // Of each host. Only the last can be up.
+  Handovers handovers_{bench_, [this](judge::HostNumber number) { return host(number); }};
   std::chrono::seconds announced_second_{};
   size_t announced_ = 0;
   bool shut_down_ = false;

@@ -40,6 +40,7 @@ Host::Host(Bench& bench, Arrays& arrays, const Options& options)
       clock_environment_(clock_environment(options.clock_rate)) {
   auto [ours, theirs] = socket_pair();
   orders_ = std::make_shared<Channel>(bench.io, std::move(ours));
+  orders_->listen([this](std::string_view line) { options_.on_order(decode_order(line)); }, [] {});
   client_input_ = std::move(theirs);
 }
 
@@ -192,7 +193,8 @@ void Host::on_client_exit(int code) {
 
 void Host::send(const Order& order, std::string_view line) {
   if (orders_) return orders_->send(line);
-  if (order.kind == Order::Kind::kRelease) return;
+  using enum Order::Kind;
+  if (order.kind == kRelease || order.kind == kOffer || order.kind == kCloseOffer) return;
   auto result = result_of(order, options_.number, boot(), judge::Outcome::kUnavailable);
   result.reason = "the host's clients were killed";
   bench_.records.refuse(result, order.leases);

@@ -22,13 +22,15 @@ class Host {
     judge::HostState state = judge::HostState::kEmpty;
     judge::HostNumber clone_of = 0;
     double clock_rate = 1;
-    bool log_renewals = false;  // kill_after_renewal needs it.
+    bool log_renewals = false;            // kill_after_renewal needs it.
+    std::function<void(Order)> on_order;  // Gets what its client sends.
   };
 
   Host(Bench& bench, Arrays& arrays, const Options& options);
   // Powers on once `previous`, the boot before this one, is down.
   void start(Host* previous);
 
+  judge::HostNumber number() const { return options_.number; }
   judge::Boot boot() const { return options_.boot; }
   // Whether it takes requests.
   bool up() const { return phase_ == Phase::kUp; }

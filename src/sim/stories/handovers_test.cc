@@ -1,0 +1,186 @@
+// A generation is presented at most once, and only if nobody has had the lease since.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+constexpr HostNumber kGiver = 0;
+constexpr HostNumber kReceiver = 1;
+constexpr HostNumber kThird = 2;
+
+auto outdated() { return has_outcome(Outcome::kOutdated); }
+
+class Migration : public Stage {
+ public:
+  using Stage::Stage;
+
+  // The host takes "vm" and offers it.
+  Generation pause(HostNumber host = kGiver) {
+    const Generation generation = acquire(host, "vm").generation;
+    offer(host);
+    return generation;
+  }
+  void offer(HostNumber host) {
+    clients(host).offer("vm", [](const std::optional<Ask>& ask) { EXPECT_TRUE(ask); });
+    wait(20ms);
+  }
+  const Call& start_presenting(HostNumber host, Generation generation, Duration wait = {}) {
+    return ask(host, {.lease = "vm", .wait = wait, .write_every = 500ms, .presents = generation});
+  }
+  AcquireResult present(HostNumber host, Generation generation, Duration wait = {}) {
+    return await(start_presenting(host, generation, wait));
+  }
+  // Long enough to join with the ID of a host that died.
+  void reboot_as_before(HostNumber host, HostId id) {
+    reboot(host, {.host_id = id});
+    ASSERT_TRUE(joins(host));
+  }
+};
+
+TEST(Handover, OnlyTheGenerationThatWasGrantedResumes) {
+  Migration stage;
+  const Generation generation = stage.pause();
+  EXPECT_THAT(stage.present(kGiver, generation - 1), outdated());
+  EXPECT_THAT(stage.present(kGiver, generation + 1), outdated());
+  EXPECT_THAT(stage.present(kReceiver, generation + 1), outdated());
+  EXPECT_THAT(stage.acquire(kGiver, "vm"), busy());
+  EXPECT_THAT(stage.acquire(kThird, "vm"), busy());
+  EXPECT_TRUE(stage.view(kThird, {"vm"}).leases.at(0).offered);
+  stage.wait(10min);
+  EXPECT_GT(stage.present(kGiver, generation).generation, generation);
+}
+
+TEST(Handover, AGuestThatRanElsewhereDoesNotResume) {
+  for (const Duration pause : {Duration(0s), Duration(1min)}) {
+    Migration stage;
+    const Generation generation = stage.pause();
+    ASSERT_THAT(stage.present(kReceiver, generation), granted());
+    ASSERT_TRUE(stage.release(kReceiver, "vm"));
+    stage.wait(pause);
+    EXPECT_THAT(stage.present(kThird, generation), outdated());
+    EXPECT_THAT(stage.present(kGiver, generation), outdated());
+  }
+}
+
+TEST(Handover, AGiverThatHangsDelaysNoReceiverAndLetsNoSecondOneIn) {
+  Migration stage;
+  const Generation first = stage.pause();
+  stage.freeze(kGiver, Part::kWholeHost, 8s);
+  const Generation second = stage.present(kReceiver, first).generation;
+  stage.offer(kReceiver);
+  ASSERT_THAT(stage.present(kThird, second), granted());
+  stage.clients(kReceiver).close_offer("vm");
+  ASSERT_TRUE(stage.release(kThird, "vm"));
+  stage.wait(5s);
+  EXPECT_THAT(stage.present(kReceiver, first), outdated());
+  EXPECT_THAT(stage.acquire(kReceiver, "vm", 30s), granted());
+}
+
+TEST(Handover, TheDaemonClosesATakenOfferThatItsClientForgot) {
+  Migration stage;
+  const Generation generation = stage.pause();
+  stage.wait(5min);
+  ASSERT_THAT(stage.present(kReceiver, generation), granted());
+  ASSERT_TRUE(stage.release(kReceiver, "vm"));
+  stage.wait(20s);
+  EXPECT_EQ(stage.view(kGiver).own_entries, 0);
+  EXPECT_EQ(stage.view(kReceiver).own_entries, 0);
+  EXPECT_THAT(stage.acquire(kThird, "vm"), granted());
+}
+
+// The third host reads the one disk that the giver can write, and the receiver the other two.
+TEST(Handover, AnOfferThatIsClosedOnOneDiskFreesNothing) {
+  Migration stage;
+  const Generation generation = stage.pause();
+  stage.hide(kGiver, {kB, kC}, 5s);
+  stage.hide(kThird, {kC}, 5s);
+  stage.hide(kReceiver, {kA}, 5s);
+  stage.clients(kGiver).close_offer("vm");
+  stage.wait(20ms);
+  EXPECT_THAT(stage.await(stage.ask(kThird, {.lease = "vm", .hold = 1ms})), busy());
+  stage.wait(1s);
+  stage.present(kReceiver, generation);
+}
+
+// The late one has read the offer, and hears of its rival only once all traces are gone.
+TEST(Handover, APresenterThatWaitedForARivalLooksAtTheOfferAgain) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    for (const Point point : every_step(4)) {
+      Migration stage({.seed = seed});
+      const Generation generation = stage.pause();
+      const auto& first = stage.start_presenting(kReceiver, generation, 1min);
+      stage.wait(seed * 100us);
+      const auto& second = stage.start_presenting(kThird, generation, 1min);
+      stage.when(
+          kThird, point.moment, [&](DiskNumber) { stage.freeze(kThird, Part::kDaemon, 6s); },
+          point.nth);
+      stage.wait(100ms);
+      if (first.granted()) stage.clients(kGiver).close_offer("vm");
+      stage.clients(kReceiver).release("vm");
+      stage.wait(10s);
+      EXPECT_NE(first.granted(), second.granted()) << point << ", seed " << seed;
+    }
+  }
+}
+
+// The giver is slow to notice, so only the ID's next holder can tell what the receiver took.
+TEST(Handover, AReceiverThatDiesAtItsGrantUsesTheOfferUp) {
+  for (const bool id_is_reused : {false, true}) {
+    for (Duration phase = 0s; phase < 8s; phase += 1s) {
+      Migration stage;
+      const Generation generation = stage.pause();
+      const HostId id = *stage.id_of(kReceiver);
+      stage.wait(1min + phase);
+      stage.start_presenting(kReceiver, generation);
+      stage.upon(kReceiver, {Moment::kGrant, 1}, [&] { stage.kill_host(kReceiver); });
+      if (id_is_reused) stage.reboot_as_before(kReceiver, id);
+      EXPECT_THAT(stage.present(kThird, generation, 2min), outdated());
+      EXPECT_THAT(stage.acquire(kThird, "vm", 1min), granted());
+    }
+  }
+}
+
+// Late writes can wipe a verdict off the board, and a host that joins then thinks the giver alive.
+TEST(Handover, ADeadGiversOfferIsVoidEvenIfTheVerdictIsLost) {
+  Migration stage;
+  const Generation generation = stage.pause();
+  stage.kill_host(kGiver);
+  stage.kill_host(kReceiver);
+  const Range board = stage.layout().board();
+  const Buffer no_verdicts = stage.contents(kA).read(board.first, board.count);
+  ASSERT_THAT(stage.acquire(kThird, "vm", 2min), granted());
+  ASSERT_TRUE(stage.release(kThird, "vm"));
+  stage.kill_host(kThird);
+  for (const DiskNumber disk : {kA, kB, kC}) stage.contents(disk).write(board.first, *no_verdicts);
+
+  stage.world.start(kReceiver);
+  EXPECT_THAT(stage.present(kReceiver, generation, 5min), outdated());
+}
+
+TEST(Handover, AMadeUpGenerationSpoilsNoLaterOffer) {
+  Migration stage;
+  stage.start_presenting(kThird, Generation{1} << 63);
+  stage.upon(kThird, {Moment::kReadSent, 1}, [&] { stage.kill_host(kThird); });
+  stage.wait(2min);
+  const Generation generation = stage.pause();
+  stage.wait(1min);
+  EXPECT_THAT(stage.present(kReceiver, generation), granted());
+}
+
+// A record that says "an offer was taken" can land without the area that says which.
+TEST(Handover, APresenterThatDiesAtAnyStepLeavesItsIdUsable) {
+  for (const Point point : every_step(6)) {
+    Migration stage;
+    const Generation generation = stage.pause();
+    const HostId id = *stage.id_of(kReceiver);
+    stage.start_presenting(kReceiver, generation);
+    stage.upon(kReceiver, point, [&] { stage.kill_host(kReceiver); });
+    stage.reboot_as_before(kReceiver, id);
+    stage.clients(kGiver).close_offer("vm");
+    EXPECT_THAT(stage.acquire(kReceiver, "vm", 1min), granted()) << point;
+  }
+}
+
+}  // namespace
+}  // namespace tenure::sim
