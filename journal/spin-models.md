@@ -51,3 +51,9 @@ course, in which an offer blocks until its giver closes it, and the model was re
 **A gap in a model hid a bug.** `forget_claim` left out blind trust, because a claim is shorter than
 a fence time. But a joiner can trust a disk blind before it claims. A story of that case won one epoch
 twice and granted one lease to two hosts: `AnEpochThatADiskForgotIsNotWonAgainOnBlindTrust`.
+The first fix compared only records. With blind trust in the model, Spin showed that it must compare
+doors too (`compare_doors`).
+
+**A smaller bound.** Once `renewal` timed two renewals at once, its search with `RENEWALS=3 EXPIRY=3
+FENCE=5` was stopped after 330 s, with no error so far. It had taken 37 million states before. The
+large search is now `RENEWALS=2 EXPIRY=2 FENCE=3`.

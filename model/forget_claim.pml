@@ -1,7 +1,9 @@
 /* Claims of one epoch of a host ID while a disk forgets: hosts/claim.cc, and forgetful.inc.
  *
  * The splitter is one step that takes an open door, since claim.pml shows that each disk has at
- * most one winner. Blind trust is left out, though a joiner may have given it before it claims.
+ * most one winner. Blind trust comes a fence time after the loss. By then each claim that
+ * began before it is over, and some joined host has compared disks 1 and 2. An OWNER stays one, so
+ * a second winner is found even if the first has died.
  *
  * small: HOSTS=2
  * large: HOSTS=3
@@ -10,40 +12,55 @@
  * without keep_what_was_seen breaks one_owner
  * without roll_call breaks one_owner
  * without session_of_the_look breaks one_owner
+ * without compare_disks breaks one_owner
+ * without compare_doors breaks one_owner
  *
  * reach won_on_an_audited_disk
+ * reach won_on_blind_trust
  */
 #include "common.inc"
 #include "forgetful.inc"
 
-mtype = { audit, keep_what_was_seen, roll_call, session_of_the_look };
-mtype = { one_owner, won_on_an_audited_disk };
+mtype = { audit, keep_what_was_seen, roll_call, session_of_the_look, compare_disks, compare_doors };
+mtype = { one_owner, won_on_an_audited_disk, won_on_blind_trust };
 mtype = { IDLE, LOOKING, SPLITTING, CALLING, OWNER };
 
 bool closed[DISKS];
+bool recorded[DISKS];
+bool compared;
+bool posted;             /* The board on disks 1 and 2 says that the epoch was claimed. */
 
 mtype phase[HOSTS] = IDLE;
 bool seen_closed[HOSTS];
 byte answered[HOSTS];
 byte usable[HOSTS];      /* The disks that are in the same session as before the look. */
 byte won[HOSTS];         /* In the current session. */
+bool blind[HOSTS];
+byte early;              /* The hosts, as bits, whose claims began before the loss, and go on. */
 hidden byte i;
 
 proctype host(byte h) {
   do
-  :: d_step { phase[h] == IDLE -> usable[h] = ALL; phase[h] = LOOKING }
+  :: d_step { phase[h] == IDLE -> usable[h] = ALL; phase[h] = LOOKING;
+       when(!forgotten, add(early, h)) }
   :: d_step { phase[h] == LOOKING && is_majority(answered[h]) && !seen_closed[h] ->
        answered[h] = 0; phase[h] = SPLITTING }
   :: d_step { phase[h] == SPLITTING && is_majority(won[h]) -> phase[h] = CALLING }
   :: d_step { phase[h] == CALLING && roll_call_passed(won[h]) ->
        for (i : 0 .. HOSTS - 1) { check(one_owner, phase[i] != OWNER) }
        reach(won_on_an_audited_disk, session[h] == TRUSTED && has(won[h], 0));
-       phase[h] = OWNER }
+       reach(won_on_blind_trust, blind[h] && has(won[h], 0));
+       phase[h] = OWNER; remove(early, h) }
+  /* Recovery::keep_comparing, on a host that lacks disk 0. */
+  :: d_step { forgotten ->
+       compared = true;
+       raise(posted, recorded[1] ^ recorded[2]);
+       when(with(compare_doors), raise(posted, closed[1] ^ closed[2])) }
   :: d_step { session[h] == BROKEN -> session[h] = NEW; remove(usable[h], 0); remove(won[h], 0) }
   :: d_step { session[h] == NEW ->
        when(with(keep_what_was_seen), raise(seen_closed[h], closed[1] | closed[2]));
        session[h] = TRUSTED }
-  :: d_step { !forgotten -> closed[0] = false; break_connections(); skip }
+  :: d_step { !forgotten -> closed[0] = false; recorded[0] = false; break_connections(); skip }
   od
 }
 
@@ -55,6 +72,12 @@ proctype link(byte h; byte d) {
               (has(usable[h], d) || !with(session_of_the_look)) ->
        closed[d] = true; add(won[h], d) }
   :: d_step { phase[h] == CALLING && d == 0 && connected && has(won[h], d) -> heard[h] = true }
+  :: d_step { phase[h] == OWNER && connected -> recorded[d] = true }
+  /* An audit of disks 0 and d alone. */
+  :: d_step { d != 0 && session[h] == NEW && early == 0 && (compared || !with(compare_disks)) ->
+       raise(seen_closed[h], closed[0] | closed[d] | recorded[d]);
+       raise(seen_closed[h], posted);
+       session[h] = TRUSTED; blind[h] = true }
   od
 }
 

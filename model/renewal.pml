@@ -10,7 +10,7 @@
  *
  * small: RENEWALS=1 EXPIRY=2 FENCE=3 LATE=1 FORGET=0
  * small: RENEWALS=1 EXPIRY=2 FENCE=2 LATE=0 FORGET=1
- * large: RENEWALS=3 EXPIRY=3 FENCE=5 LATE=1 FORGET=0
+ * large: RENEWALS=2 EXPIRY=2 FENCE=3 LATE=1 FORGET=0
  * large: RENEWALS=1 EXPIRY=2 FENCE=2 LATE=1 FORGET=1
  *
  * without date_of_first_send breaks reset_before_verdict
@@ -21,19 +21,22 @@
  * without restart_on_renewal breaks reset_before_verdict
  * without allow_for_drift breaks reset_before_verdict
  * without settled_disks_only breaks reset_before_verdict FENCE=2 LATE=0 FORGET=1
+ * without lacking_on_majority breaks reset_before_verdict
+ * without lacking_on_settled breaks reset_before_verdict FENCE=2 LATE=0 FORGET=1
  * without late_answer_is_void breaks expired_before_verdict
  *
  * reach renewed_to_the_bound
  * reach retired_after_renewals
+ * reach ignored_a_renewal
  * reach retired_with_no_record RENEWALS=0
  */
 #include "common.inc"
 
 mtype = { date_of_first_send, renew_on_majority, drain_after_failed_write, read_after_deadline,
           read_majority, restart_on_renewal, allow_for_drift, settled_disks_only,
-          late_answer_is_void };
+          lacking_on_majority, lacking_on_settled, late_answer_is_void };
 mtype = { reset_before_verdict, expired_before_verdict, record_stays };
-mtype = { renewed_to_the_bound, retired_after_renewals, retired_with_no_record };
+mtype = { renewed_to_the_bound, retired_after_renewals, ignored_a_renewal, retired_with_no_record };
 mtype = { DOWN, AWAITING, ACCEPTED, RESTING, EXPIRED };
 
 /* Records are numbered from 1, which is the one that establishes the epoch. 0 is none. */
@@ -41,7 +44,8 @@ typedef Disk {
   byte record;
   byte late;         /* A failed write that may still land. */
   bool acknowledged; /* The holder's newest record. */
-  bool answered;     /* The watcher's read. */
+  bool answered;     /* The watcher's read, */
+  bool lacked;       /* which showed less than the newest record that it had seen. */
   bool forgot
 };
 Disk disk[DISKS];
@@ -59,8 +63,12 @@ bool watching;
 byte seen;
 byte due;
 bool gained;
+bool has_previous;   /* It also times the renewal before the one that it has seen. */
+byte previous_due;
+bool previous_gained;
 bool reading;
 bool began_late;     /* The read started when the verdict was due. */
+bool began_after_previous;
 byte found;          /* The newest record in the read. */
 bool retired;
 byte settles;        /* When its new connection to the disk that forgot is a fence time old. */
@@ -70,19 +78,22 @@ bool unsettled;
 #define live (date > FENCE - EXPIRY)
 #define acknowledged_by(d) disk[d].acknowledged
 #define answered_by(d) disk[d].answered
+#define lacked_by(d) disk[d].lacked
 #define has_forgotten(d) disk[d].forgot
 #define proved (ALL_DISKS(answered_by) || \
                 MAJORITY(answered_by) && (!doubted || !with(settled_disks_only)))
+#define shown_lacking (with(lacking_on_majority) -> MAJORITY(lacked_by) : ANY_DISK(lacked_by))
 #define may_write(d) (holder != DOWN && !disk[d].acknowledged && \
                       (disk[d].late == 0 || !with(drain_after_failed_write)))
 
 #define DISK_KEY(d) (disk[d].record + 8 * disk[d].late + 64 * disk[d].acknowledged + \
-                     128 * disk[d].answered + 256 * disk[d].forgot)
+                     128 * disk[d].answered + 256 * disk[d].forgot + 512 * disk[d].lacked)
 inline swap_disks(a, b) {
   swap(disk[a].record, disk[b].record);
   swap(disk[a].late, disk[b].late);
   swap(disk[a].acknowledged, disk[b].acknowledged);
   swap(disk[a].answered, disk[b].answered);
+  swap(disk[a].lacked, disk[b].lacked);
   swap(disk[a].forgot, disk[b].forgot)
 }
 hidden byte i;
@@ -100,8 +111,9 @@ proctype clock() {
   do
   :: STEP(holder == DOWN || deadline > 0 || broken_watchdog,
        count_down(sent); count_down(date); count_down(deadline); count_down(due);
-       count_down(settles))
+       count_down(previous_due); count_down(settles))
   :: STEP(due > 0 && !gained, due--; gained = true)
+  :: STEP(previous_due > 0 && !previous_gained, previous_due--; previous_gained = true)
   /* A crash, or the watchdog, which acts before time can pass its deadline. */
   :: STEP(holder != DOWN, end_wait(DOWN); sent = 0; date = 0; deadline = 0)
   od
@@ -133,6 +145,8 @@ proctype link(byte d) {
   :: STEP(disk[d].late > 0, disk[d].late = 0)
   :: STEP(reading && !disk[d].answered,
        raise(found, disk[d].record); disk[d].answered = true;
+       disk[d].lacked = began_after_previous && disk[d].record < seen &&
+                        !(disk[d].forgot && unsettled && with(lacking_on_settled));
        when(disk[d].forgot && unsettled, doubted = true))
   :: STEP(FORGET && !ANY_DISK(has_forgotten),
        disk[d].record = 0; disk[d].forgot = true; settles = FENCE; unsettled = reading)
@@ -145,17 +159,24 @@ proctype roster() {
   do
   :: STEP(!watching, start_timing())
   :: STEP(!reading && !retired,
-       reading = true; began_late = watching && due == 0; unsettled = settles > 0)
+       reading = true; began_late = watching && due == 0; unsettled = settles > 0;
+       began_after_previous = has_previous && previous_due == 0)
   :: STEP(reading && ANY_DISK(answered_by),
        when(found > seen && (!watching || with(restart_on_renewal)),
-            start_timing(); began_late = false);
+            has_previous = seen > 0 && found == seen + 1;
+            previous_due = (has_previous -> due : 0); previous_gained = has_previous && gained;
+            start_timing(); began_late = false; began_after_previous = false);
        raise(seen, found);
        retired = (with(read_after_deadline) -> began_late : watching && due == 0) &&
                  (proved || !with(read_majority));
+       /* Roster::proves_silence */
+       reach(ignored_a_renewal, !retired && began_after_previous && shown_lacking);
+       when(began_after_previous && shown_lacking, retired = true);
        reach(retired_after_renewals, retired && seen > 1);
        reach(retired_with_no_record, retired && seen == 0);
        reading = false; began_late = false; found = 0; unsettled = false; doubted = false;
-       for (i : 0 .. DISKS - 1) { disk[i].answered = false })
+       began_after_previous = false;
+       for (i : 0 .. DISKS - 1) { disk[i].answered = false; disk[i].lacked = false })
   /* The watchdog's deadline is the instant by which the host is down. */
   :: d_step { retired ->
        check(reset_before_verdict, holder == DOWN || deadline == 0 || broken_watchdog);
