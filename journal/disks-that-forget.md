@@ -1,0 +1,39 @@
+# Disks that forget
+
+## The problem
+
+A disk that returns old or empty can make two majorities miss each other. A host sees only a broken
+connection, and a host that has just booted sees nothing at all.
+
+## Options
+
+- **Count the disk for each host once that host has renewed there.** This helps only if every ID is in
+  use: a free ID may have been claimed on the lost writes, so a ballot waits a fence time anyway. Dropped.
+- **Let a host with an unbroken connection vouch for the disk.** It would cut the 46 s join while an
+  array is down to one or two renewals. Not built. It is the first thing to try if that wait hurts.
+- **Copy the other disks onto it.** See [one-phase-ballots.md](one-phase-ballots.md).
+- **Audit, or else wait; copy nothing.** Chosen. Live hosts rewrite their own sectors, and a dead host
+  leaves only an epoch and a generation, which fit on the board.
+
+## Wrong guesses
+
+The first version passed 40,000 seeds with forgetting on, and still had five safety bugs. All were found
+by reading the code or by modelling it, and each now has a story or a Spin variant that fails without
+its fix.
+
+1. A ballot whose roll call failed made another roll call, but kept its read. Double grant.
+2. A claimant ran the splitter on a connection made after it had looked at the doors. Two owners of an ID.
+3. An area older than its record could clear a dead holder, skipping its generation and its drain.
+4. With each host cut from a different disk, nobody compared the disk that forgot with the one that
+   remembered, and an epoch was won twice. Double grant. The simulator could not find it, because I had
+   told it a stronger Minority assumption than the real one.
+5. The fix for 4 compared records but not doors, so a win with no record yet was still missed.
+
+One liveness bug did come from a seed. A record that only an unreachable disk held made every ballot
+wait for a verdict that nobody would give. Such a host is already reset, so now only a drain is awaited.
+
+The roll call is an addition to the first design, which counted acknowledgements. Spin shows a double
+grant without it.
+
+The lesson: random schedules rarely line up a rollback with one particular write. The simulator needed
+directed strikes to find these, and gained them only after they were known.
