@@ -20,6 +20,7 @@ constexpr size_t kMostLikelyHolders = 64;
 constexpr int64_t kFrontRanks = 4;
 // A lease that has been held this long is not one that keeps changing hands.
 constexpr Duration kLongTenure = 5s;
+constexpr Duration kSameMoment = 5ms;
 constexpr Duration kLongestDeference = 8s;
 constexpr Duration kRetryUnreadAfter = 200ms;
 
@@ -41,42 +42,46 @@ Task<std::optional<Outcome>> Courtesy::look(Bid& bid, const Manner& manner) {
   // A handover is expected, and its guest is paused until it ends.
   if (bid.presents != 0 || bid.stage == Stage::kClaiming || bid.stage == Stage::kWon)
     co_return std::nullopt;
-  std::optional<Outcome> rival;
-  if (manner.next == Next::kFirstLook) {
-    rival = co_await first_look(bid);
-  } else if (manner.next != Next::kClaim) {
-    rival = co_await look_again(bid, manner);
-  }
-  if (!rival) co_await await_calm(manner);
-  co_return rival;
-}
+  if (manner.next == Next::kFirstLook) co_return co_await first_look(bid);
+if (manner.next != Next::kClaim) co_return co_await look_again(bid, manner);
+if (!manner.takes_over) co_await await_calm();
+co_return std::nullopt; }
 
 // A refusal at first sight goes straight to the caller, so it must rest on a fresh majority read.
 Task<std::optional<Outcome>> Courtesy::first_look(Bid& bid) {
   const bool crowd = co_await in_crowd();
   bid.queues = bid.waits && !crowd;
-  if (crowd) co_await scout_.glance();
+  if (crowd) {
+co_await await_calm();
+co_await scout_.glance();
+}
   // A lone bid loses little by leaving doubtful matches to its ballot.
   if (auto holder = co_await scout_.confirmed_holder(bid, crowd ? kMostLikelyHolders : 1))
     co_return holder;
-  if (!bid.queues) co_return std::nullopt;
-  co_return co_await scout_.waiter_ahead(bid);
+  if (bid.queues) {
+if (auto ahead = co_await scout_.waiter_ahead(bid)) co_return ahead;
+}
+if (!crowd) co_await await_calm();
+co_return std::nullopt;
 }
 
 Task<std::optional<Outcome>> Courtesy::look_again(Bid& bid, const Manner& manner) {
   if (auto rival = co_await scout_.known_rival(bid, manner.outranked)) co_return rival;
-  co_await await_calm(manner);
+  if (!manner.takes_over) co_await await_calm();
   co_await scout_.glance();
   if (auto rival = co_await scout_.known_rival(bid, manner.outranked)) co_return rival;
   if (!bid.queues || manner.next == Next::kLookPastWaiters) co_return std::nullopt;
   co_return co_await scout_.waiter_ahead(bid);
 }
 
-Task<> Courtesy::await_calm(const Manner& manner) {
-  if (!manner.takes_over && scheduler_.now() < disks_.calm_at()) {
+// All the bids that have waited go together, and share their writes and reads.
+Task<> Courtesy::await_calm() {
+  for (const Time asked = scheduler_.now(); last_calm_ + kSameMoment < asked;) {
+    if (scheduler_.now() >= last_calm_ + disks_.rest()) break;
     scheduler_.reached("courtesy: held back from overloaded disks");
-    co_await scheduler_.sleep_until(disks_.calm_at());
+    co_await scheduler_.sleep_until(last_calm_ + disks_.rest());
   }
+  last_calm_ = scheduler_.now();
 }
 
 // Whether many bids have come this far at the same moment.

@@ -40,7 +40,7 @@ class Courtesy {
  private:
   Task<std::optional<Outcome>> first_look(Bid& bid);
   Task<std::optional<Outcome>> look_again(Bid& bid, const Manner& manner);
-  Task<> await_calm(const Manner& manner);
+  Task<> await_calm();
   Task<bool> in_crowd();
 
   Task<> await_rival(Bid& bid, Manner& manner, const Outcome& rival);
@@ -56,7 +56,8 @@ class Courtesy {
   Scheduler& scheduler_;
   Scout scout_;
   Vigil vigil_;
-  size_t company_ = 0;
+  Time last_calm_ = kLongAgo;
+size_t company_ = 0;
   Batcher<size_t> company_counts_;
 };
 

@@ -11,8 +11,8 @@ constexpr Duration kWritePatience = 500ms;
 
 constexpr Duration kUnqueuedLargeRead = 50ms;
 constexpr Duration kMostOwnLatency = 100ms;
-constexpr int kRestPerQueueing = 24;
-constexpr Duration kLongestRest = 8s;
+constexpr int kRestPerQueueing = 32;
+constexpr Duration kLongestRest = 12s;
 
 }  // namespace
 
@@ -144,7 +144,7 @@ void Disks::note_large_read(Duration took) {
   const auto quickest = std::ranges::min_element(links_, {}, &Link::delay);
   const Duration expected = kUnqueuedLargeRead + 2 * std::min(quickest->delay(), kMostOwnLatency);
   const Duration queued = std::min(took, std::exchange(last_large_read_, took)) - expected;
-  calm_at_ = scheduler_.now() + std::min(kRestPerQueueing * queued, kLongestRest);
+  rest_ = std::clamp<Duration>(kRestPerQueueing * queued, rest_ > kUnqueuedLargeRead ? rest_ / 2 : 0us, kLongestRest);
 }
 
 DiskStatus Disks::status(size_t place) const {

@@ -50,9 +50,9 @@ class Disks {
   Task<> let_go_of_writes();
 
   // Large reads that take far longer than small ones are queueing at the disks. Work that can wait
-  // should then wait here, until this time, where urgent work can pass it.
+  // should then wait on this host, where urgent work can pass it, and go out this far apart.
   void note_large_read(Duration took);
-  Time calm_at() const { return calm_at_; }
+  Duration rest() const { return rest_; }
 
   DiskStatus status(size_t place) const;
   // Why a majority cannot be used now, or nothing if it can.
@@ -72,7 +72,7 @@ class Disks {
   std::deque<Link> links_;
   Cluster cluster_;
   Duration last_large_read_{};
-  Time calm_at_ = kLongAgo;
+  Duration rest_{};
 };
 
 }  // namespace tenure
