@@ -132,6 +132,10 @@ class Node::Impl {
   }
 
   Task<bool> read_status(const std::vector<std::string>& leases, ClusterStatus& status) {
+    // What this host has just been granted should show.
+    if (member_ && !ended_)
+      co_await member_->mirror().await_majority(member_->mirror().touch(),
+                                                scheduler_.now() + kStatusPatience / 3);
     const From from = disks_.is_majority(disks_.trusted()) ? From::kMajority : From::kAll;
     co_await roster_->read(disks_.layout().table(), from);
     status.hosts = roster_->hosts();

@@ -18,8 +18,8 @@ struct Record {
   uint16_t area_sectors = 0;
   uint32_t changes = 0;  // Counts changes to the area, so that waiters can ignore renewals.
   Generation floor = 0;  // At least every generation that the ID has held and the filter lacks.
-  Generation highest =
-      0;  // At least every generation that the ID has written. Each write raises it.
+  // At least every generation that the ID has written. Each write raises it.
+  Generation highest = 0;
   Generation renewed = 0;  // The generation clock at the renewal.
   Generation vouched = 0;  // The `renewed` of an earlier version, which a majority acknowledged.
   Filter filter;

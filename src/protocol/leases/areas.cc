@@ -5,7 +5,7 @@
 namespace tenure {
 namespace {
 
-constexpr size_t kMostCachedSectors = 2048;
+constexpr size_t kMostCachedSectors = 4096;
 constexpr Duration kRetryBadSectorAfter = 500ms;
 
 Area decode_area(Reading reading, Stamp record) {
@@ -59,12 +59,14 @@ Task<std::shared_ptr<const Area>> Areas::read(HostId id) {
 }
 
 void Areas::prefetch(HostId id) {
-  if (!at_hand(id) && !host(id).reads.busy()) host(id).reads.start();
+  if (!reads_.is_full() && !at_hand(id) && !host(id).reads.busy()) host(id).reads.start();
 }
 
 Task<Time> Areas::refresh(HostId id) { return host(id).refreshes.next(); }
 
 Task<std::shared_ptr<const Area>> Areas::fetch(HostId id) {
+  Semaphore::Ticket ticket(reads_);
+  co_await ticket.wait();
   if (at_hand(id)) co_return host(id).cached;
   const Stamp stamp = roster_.record(id).stamp;
   const Range range{disks_.layout().area(id), roster_.record(id).area_sectors};
@@ -83,6 +85,8 @@ Task<std::shared_ptr<const Area>> Areas::fetch(HostId id) {
 }
 
 Task<Time> Areas::fetch_record(HostId id) {
+  Semaphore::Ticket ticket(reads_);
+  co_await ticket.wait();
   const Layout& layout = disks_.layout();
   if (roster_.in_use(id)) co_await roster_.read({layout.notice_page(id)}, From::kMajority);
   co_return co_await prove_records(disks_, roster_, {layout.record(id)});

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/batcher.h"
+#include "base/semaphore.h"
 #include "protocol/hosts/roster.h"
 #include "protocol/layout/entry.h"
 
@@ -31,7 +32,7 @@ class Areas {
 
   // The area, for the record that the roster holds now or a newer one.
   Task<std::shared_ptr<const Area>> read(HostId id);
-  // Starts on that, so that several can be under way together.
+  // Starts on that, so that several can be under way together, unless enough are already.
   void prefetch(HostId id);
   bool at_hand(HostId id) const;
 
@@ -54,6 +55,9 @@ class Areas {
 
   Disks& disks_;
   Roster& roster_;
+  // Renewals share the connections, and must never queue behind many of these reads.
+  Semaphore reads_{disks_.scheduler(), 12};
+
   std::map<HostId, Host> hosts_;
   std::deque<std::pair<HostId, size_t>> cache_order_;
   size_t cached_sectors_ = 0;

@@ -32,7 +32,6 @@ Task<std::optional<Outcome>> Scout::confirmed_holder(Bid& bid, size_t most) {
   std::ranges::sort(ids, {},
                     [this](HostId id) { return std::pair(roster_.record(id).area_sectors, id); });
   ids.resize(std::min(ids.size(), most));
-  for (const HostId id : ids) areas_.prefetch(id);
   const auto holds = [&](const std::optional<Outcome>& rival) {
     return rival && rival->kind != Kind::kContended;
   };
