@@ -1,0 +1,227 @@
+// Does one job of scripts/test-blackbox on libtenure's public header, and appends all that it asks
+// and is told to the record. tools/blackbox/play/jobs.py describes the job, its only argument.
+
+#include <fcntl.h>
+#include <tenure/client.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <iostream>
+#include <nlohmann/json.hpp>
+#include <sstream>
+#include <thread>
+
+#include "blackbox/image_writer.h"
+
+namespace blackbox {
+namespace {
+
+using nlohmann::json;
+
+double now() {
+  return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
+
+std::chrono::milliseconds to_duration(double seconds) {
+  return std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(seconds));
+}
+
+template <typename T>
+const char* outcome(const tenure::Expected<T>& result) {
+  constexpr std::array kNames = {"",        "busy",      "timeout",      "unavailable",
+                                 "refused", "cancelled", "disconnected", "outdated"};
+  return result ? "ok" : kNames.at(static_cast<size_t>(result.error().code));
+}
+
+struct Grant {
+  std::string lease;
+  uint64_t generation = 0;
+  std::optional<ImageWriter> image;
+};
+
+class Job {
+ public:
+  explicit Job(json spec) : spec_(std::move(spec)) {
+    for (const json& lease : spec_["leases"]) {
+      tenure::LeaseRequest request{.name = lease["name"], .image_disks = std::vector<uint32_t>{}};
+      if (!lease["disk"].is_null()) request.image_disks->push_back(lease["disk"]);
+      request.presents = spec_["presents"];
+      if (spec_["names_no_disk"]) request.image_disks.reset();
+      requests_.push_back(std::move(request));
+    }
+  }
+
+  int run() { return spec_["via"] == "command" ? run_as_command() : run_on_library(); }
+
+ private:
+  // One append each, so that a kill tears no record.
+  void note(const char* event, json fields) const {
+    fields.update({{"ev", event}, {"t", now()}, {"boot", spec_["boot"]}, {"job", spec_["job"]}});
+    const std::string line = fields.dump() + "\n";
+    const int file = open(spec_["record"].get<std::string>().c_str(), O_WRONLY | O_APPEND);
+    if (::write(file, line.data(), line.size()) != std::ssize(line)) std::abort();
+    close(file);
+  }
+
+  void take_answer(size_t index, double asked, const tenure::Expected<uint64_t>& answer) {
+    const json& lease = spec_["leases"][index];
+    json fields = {{"asked", asked},
+                   {"lease", lease["name"]},
+                   {"outcome", outcome(answer)},
+                   {"presents", requests_[index].presents}};
+    if (answer) {
+      fields["generation"] = *answer;
+      Grant& grant = grants_.emplace_back(Grant{lease["name"], *answer, std::nullopt});
+      if (!lease["disk"].is_null()) {
+        grant.image.emplace(spec_["images"][lease["disk"].get<size_t>()], grant.lease, *answer,
+                            to_duration(spec_["patience"]));
+      }
+    } else {
+      fields["message"] = answer.error().message;
+      // A failure of acquire_all does not say which lease its holder has.
+      if (const auto& holder = answer.error().holder; holder && spec_["via"] != "all") {
+        fields["holder"] = {{"host_name", holder->host_name},
+                            {"host_id", holder->host_id},
+                            {"generation", holder->generation}};
+      }
+    }
+    note("answer", std::move(fields));
+  }
+
+  void acquire(tenure::Client& client) {
+    const auto wait = to_duration(spec_["wait"]);
+    const double asked = now();
+    if (spec_["via"] == "all") {
+      const auto all = client.acquire_all(requests_, wait);
+      for (size_t i = 0; i < requests_.size(); ++i) {
+        take_answer(i, asked, all.map([&](const auto& generations) { return generations[i]; }));
+      }
+    } else if (spec_["via"] == "each") {
+      for (const auto& result : client.acquire_each(requests_, wait)) {
+        take_answer(result.index, asked, result.generation);
+      }
+    } else {
+      take_answer(0, asked, client.acquire(requests_[0], wait));
+    }
+  }
+
+  // Returns whether a write may still land. No connection to an image outlives it.
+  bool hold() {
+    if (spec_["ending"] == "fork") {
+      if (fork() != 0) _exit(0);
+      closefrom(3);
+    }
+    const double until = now() + spec_["hold"].get<double>();
+    while (true) {
+      for (Grant& grant : grants_) {
+        if (grant.image) grant.image->write();
+      }
+      if (now() >= until) break;
+      std::this_thread::sleep_for(to_duration(std::min(0.1, until - now())));
+    }
+    bool unended = false;
+    for (Grant& grant : grants_) {
+      if (grant.image && spec_["ending"] == "die") grant.image->send();
+      unended |= grant.image && grant.image->may_still_land();
+    }
+    for (Grant& grant : grants_) {
+      note("ended", {{"lease", grant.lease},
+                     {"generation", grant.generation},
+                     {"acknowledged", grant.image ? grant.image->acknowledged() : 0}});
+      grant.image.reset();
+    }
+    if (spec_["ending"] == "die") (void)raise(SIGKILL);
+    return unended;
+  }
+
+  bool release(tenure::Client& client, bool unended) {
+    std::vector<std::string> names(grants_.size());
+    std::ranges::transform(grants_, names.begin(), &Grant::lease);
+    const auto done =
+        client.release(names, unended ? tenure::Writes::kAborted : tenure::Writes::kEnded);
+    for (const Grant& grant : std::exchange(grants_, {})) {
+      note("released",
+           {{"lease", grant.lease}, {"generation", grant.generation}, {"outcome", outcome(done)}});
+    }
+    return done.has_value();
+  }
+
+  // Prints the generation, for the runner to carry to the presenters.
+  int give(tenure::Client& client) {
+    acquire(client);
+    if (grants_.empty()) return 0;
+    const std::string lease = grants_[0].lease;
+    const uint64_t generation = grants_[0].generation;
+    std::cout << generation << '\n' << std::flush;
+    if (hold()) return release(client, true) ? 0 : 1;
+    if (!client.offer({lease})) return 1;
+    note("offered", {{"lease", lease}, {"generation", generation}});
+    std::this_thread::sleep_for(to_duration(spec_["linger"]));
+    note("offer_ending", {{"lease", lease}, {"generation", generation}});
+    if (spec_["ending"] == "offer_and_exit") return 0;
+    if (spec_["ending"] == "offer_and_resume") {
+      std::vector<Grant> offered = std::exchange(grants_, {});
+      requests_[0].presents = generation;
+      acquire(client);
+      if (!grants_.empty()) return release(client, hold()) ? 0 : 1;
+      grants_ = std::move(offered);
+    }
+    return release(client, false) ? 0 : 1;
+  }
+
+  void release_what_is_not_ours(tenure::Client& client) const {
+    for (const auto& request : requests_) {
+      note("stray_release",
+           {{"lease", request.name}, {"outcome", outcome(client.release({request.name}))}});
+    }
+  }
+
+  int run_on_library() {
+    auto client = tenure::Client::connect();
+    if (!client) return 1;
+    if (spec_["ending"].get<std::string>().starts_with("offer")) return give(*client);
+    for (int round = 0; round < spec_["rounds"]; ++round) {
+      acquire(*client);
+      if (grants_.empty()) {
+        release_what_is_not_ours(*client);
+        std::this_thread::sleep_for(to_duration(0.02));
+        continue;
+      }
+      const bool unended = hold();
+      if (spec_["ending"] != "release") _exit(0);
+      if (!release(*client, unended)) return 1;
+    }
+    return 0;
+  }
+
+  // Under `tenure run` or `tenure elect`, which hold the leases.
+  int run_as_command() {
+    const bool election = spec_["leases"][0]["disk"].is_null();
+    const char* text = std::getenv(election ? "TENURE_TERM" : "TENURE_GENERATIONS");
+    std::istringstream generations(text != nullptr ? text : "");
+    for (size_t i = 0; i < requests_.size(); ++i) {
+      uint64_t generation = 0;
+      if (!(generations >> generation)) std::abort();
+      take_answer(i, spec_["asked"], generation);
+    }
+    return hold() ? 1 : 0;
+  }
+
+  json spec_;
+  std::vector<tenure::LeaseRequest> requests_;
+  std::vector<Grant> grants_;
+};
+
+}  // namespace
+}  // namespace blackbox
+
+int main(int argc, char** argv) try {
+  if (argc != 2) throw std::invalid_argument("usage: blackbox-client JOB");
+  return blackbox::Job(nlohmann::json::parse(argv[1])).run();
+} catch (const std::exception& error) {
+  (void)std::fprintf(stderr, "%s\n", error.what());
+  std::abort();
+}

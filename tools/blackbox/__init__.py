@@ -1,0 +1,1 @@
+"""Checks Tenure from outside, by its documents alone. See docs/promises.md."""

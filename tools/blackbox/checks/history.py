@@ -1,0 +1,119 @@
+"""A record, indexed by what the checks ask of it."""
+
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+
+from ..record import Event
+from ..timers import timers_named
+
+
+@dataclass
+class Life:
+    """One boot. What never happened, happened at infinity."""
+
+    number: int
+    host: int
+    name: str
+    host_id: int | None = None
+    joined: float = math.inf
+    expired: float = math.inf
+    left: float = math.inf
+    down: float = math.inf
+
+
+@dataclass
+class Hold:
+    lease: str
+    generation: int
+    life: Life
+    job: Event
+    asked: float
+    granted: float
+    presents: int
+    ended: float = math.inf  # The holder stopped writing, or was killed by itself.
+    released: float = math.inf
+    acknowledged: int = 0
+
+    @property
+    def until(self) -> float:
+        return min(self.ended, self.life.expired, self.life.down)
+
+    def __str__(self) -> str:
+        return (f"{self.lease!r} generation {self.generation} (boot {self.life.number}, "
+                f"job {self.job['job']}, {self.granted:.3f} to {self.until:.3f})")
+
+
+@dataclass
+class Verdict:
+    evidence: int = 0
+    breaches: list[str] = field(default_factory=list)
+    remark: str = ""
+
+    def expect(self, holds: bool, *breach: object) -> None:
+        """Counts one case that could have broken the promise."""
+        self.evidence += 1
+        self.forbid(not holds, *breach)
+
+    def forbid(self, happened: bool, *breach: object) -> None:
+        """For a side condition, whose cases are no evidence for the promise itself."""
+        if happened:
+            self.breaches.append(" ".join(map(str, breach)))
+
+
+class History:
+    def __init__(self, events: Iterable[Event]) -> None:
+        self._by_kind: dict[str, list[Event]] = defaultdict(list)
+        for event in sorted(events, key=lambda event: float(event["t"])):
+            self._by_kind[event["ev"]].append(event)
+        if not self["run"] or not self["end"]:
+            raise ValueError("the record is not that of a whole run")
+        self.run = self["run"][0]
+        self.timers = timers_named(self.run["timers"])
+        self.jobs = {job["job"]: job for job in self["job"]}
+        self.lives = self._find_lives()
+        self.holds = self._find_holds()
+        over = {event["id"]: event["t"] for event in self["disk_fault_over"]}
+        self.disk_faults = [e | {"over": over.get(e["id"], math.inf)} for e in self["disk_fault"]]
+
+    def __getitem__(self, kind: str) -> list[Event]:
+        return self._by_kind[kind]
+
+    def all_holds(self) -> Iterator[Hold]:
+        return itertools.chain.from_iterable(self.holds.values())
+
+    def successions(self) -> Iterator[tuple[Hold, Hold]]:
+        for holds in self.holds.values():
+            yield from itertools.pairwise(holds)
+
+    def _find_lives(self) -> dict[int, Life]:
+        lives = {e["boot"]: Life(e["boot"], e["host"], e["name"]) for e in self["boot"]}
+        for kind in ("joined", "expired", "left", "down"):
+            for event in reversed(self[kind]):
+                setattr(lives[event["boot"]], kind, event["t"])
+        for event in reversed(self["joined"]):
+            lives[event["boot"]].host_id = event["host_id"]
+        return lives
+
+    def _find_holds(self) -> dict[str, list[Hold]]:
+        def by_grant(kind: str) -> dict[tuple[int, str, int], Event]:
+            return {(e["job"], e["lease"], e["generation"]): e for e in self[kind]}
+
+        ends, releases = by_grant("ended"), by_grant("released")
+        kills = {event["job"]: event["t"] for event in self["job_killed"]}
+        holds: dict[str, list[Hold]] = defaultdict(list)
+        for answer in self["answer"]:
+            if answer["outcome"] != "ok":
+                continue
+            key = job, lease, generation = answer["job"], answer["lease"], answer["generation"]
+            hold = Hold(lease, generation, self.lives[answer["boot"]], self.jobs[job],
+                        answer["asked"], answer["t"], answer["presents"],
+                        ended=kills.get(job, math.inf))
+            if key in ends:
+                hold.ended, hold.acknowledged = ends[key]["t"], ends[key]["acknowledged"]
+            if key in releases and releases[key]["outcome"] == "ok":
+                hold.released = releases[key]["t"]
+            holds[lease].append(hold)
+        return holds

@@ -1,0 +1,61 @@
+"""Every promise in docs/promises.md: its name, what counts as evidence, and its check."""
+
+from collections.abc import Callable, Iterable
+
+from ..record import Event
+from . import answers, handover, safety, stand_in, timing
+from .history import History, Verdict
+
+PROMISES: dict[str, tuple[str, Callable[[History, Verdict], None]]] = {
+    "one-holder": ("changes of holder", safety.one_holder),
+    "generations": ("changes of holder", safety.rising_generations),
+    "no-interleaving": ("changes of writer", safety.no_interleaving),
+    "reset-first": ("takeovers", safety.reset_first),
+    "one-leader": ("changes of leader", safety.one_leader),
+    "majority": ("acquires without a majority", safety.majority),
+    "host-ids": ("reuses of an ID", safety.distinct_ids),
+    "stall": ("stalled hosts", timing.stalls),
+    "hang": ("hung hosts", timing.hangs),
+    "failover": ("timed takeovers", timing.failover),
+    "failover-unanswered": ("timed takeovers", timing.unanswered_failover),
+    "watchdog": ("resets", timing.reset_by_the_deadline),
+    "expiry": ("holders at an expiry", timing.expiry),
+    "forked-holders": ("successors", safety.forked_holders),
+    "dead-holders": ("successors", safety.dead_holders),
+    "handover": ("generations presented", handover.presented_once),
+    "offer-keeps": ("requests during an offer", handover.nobody_cuts_in),
+    "outdated": ("late presenters", handover.outdated_is_final),
+    "forgetting": ("successions across a loss", safety.forgotten_grants),
+    "catching-up": ("disks that forgot", timing.catching_up),
+    "recovery": ("leases taken at the end", timing.recovery),
+    "no-crashes": ("boots and clients", timing.no_crashes),
+    "status-leases": ("leases shown", answers.status_of_leases),
+    "status-hosts": ("hosts shown dead", answers.status_of_hosts),
+    "named-holder": ("refusals", answers.refusals_name_the_holder),
+    "waits": ("waits that ended", answers.waits),
+    "own-releases": ("releases by others", answers.only_the_holder_releases),
+    "bad-requests": ("bad requests", answers.bad_requests),
+    "disk-keeps": ("writers", stand_in.acknowledged_writes),
+    "disk-stalls": ("stalls and crashes", stand_in.stalls_hold_writes),
+}
+
+
+def judge(events: Iterable[Event]) -> dict[str, Verdict]:
+    history = History(events)
+    verdicts = {name: Verdict() for name in PROMISES}
+    for name, (_, check) in PROMISES.items():
+        check(history, verdicts[name])
+    return verdicts
+
+
+def report(verdicts: dict[str, Verdict]) -> bool:
+    """Prints a line for each promise. Returns whether all were put to the test, and held."""
+    for name, verdict in verdicts.items():
+        word = "BROKEN" if verdict.breaches else "held" if verdict.evidence else "UNTESTED"
+        remark = f", {verdict.remark}" if verdict.remark else ""
+        print(f"{word:9}{name:20}{verdict.evidence:8,} {PROMISES[name][0]}{remark}")
+        for breach in verdict.breaches[:3]:
+            print(f"           {breach}")
+        if len(verdict.breaches) > 3:
+            print(f"           and {len(verdict.breaches) - 3} more")
+    return all(verdict.evidence and not verdict.breaches for verdict in verdicts.values())

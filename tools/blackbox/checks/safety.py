@@ -1,0 +1,92 @@
+"""The six promises, and what holders and disks that forget add to them."""
+
+import itertools
+import math
+from collections import defaultdict
+
+from ..record import Event
+from .history import History, Hold, Life, Verdict
+
+
+def _is_election(hold: Hold) -> bool:
+    return any(lease == {"name": hold.lease, "disk": None} for lease in hold.job["leases"])
+
+
+def one_holder(history: History, verdict: Verdict) -> None:
+    for old, new in history.successions():
+        if not _is_election(old):
+            verdict.expect(old.until <= new.granted, old, "overlaps", new)
+
+
+def rising_generations(history: History, verdict: Verdict) -> None:
+    for old, new in history.successions():
+        if not _is_election(old):
+            verdict.expect(old.generation < new.generation, old, "came before", new)
+
+
+def no_interleaving(history: History, verdict: Verdict) -> None:
+    latest: dict[str, Event] = {}
+    for write in sorted(history["write"], key=lambda write: int(write["seq"])):
+        last = latest.get(write["lease"], write)
+        if last["generation"] != write["generation"]:
+            verdict.expect(last["generation"] < write["generation"], write, "landed after", last)
+        latest[write["lease"]] = write
+
+
+def reset_first(history: History, verdict: Verdict) -> None:
+    for old, new in history.successions():
+        if old.ended > min(old.life.expired, old.life.down, new.granted):
+            verdict.expect(old.life.down <= new.granted, new, "came before the reset of", old)
+
+
+def one_leader(history: History, verdict: Verdict) -> None:
+    for old, new in history.successions():
+        if _is_election(old):
+            verdict.expect(old.generation < new.generation and old.until <= new.granted,
+                           old, "was followed by", new)
+
+
+def majority(history: History, verdict: Verdict) -> None:
+    # A frozen disk may still have been answering as the signal went out.
+    outages = [f for f in history.disk_faults if f["kind"] not in ("slow", "frozen")]
+    for answer in history["answer"]:
+        host = history.lives[answer["boot"]].host
+        away = {f["disk"] for f in outages if f["t"] <= answer["asked"] and answer["t"] <= f["over"]
+                and host in f.get("hosts", [host])}
+        if 2 * len(away) > history.run["disks"]:
+            verdict.expect(answer["outcome"] != "ok", answer, "without disks", away)
+
+
+def distinct_ids(history: History, verdict: Verdict) -> None:
+    owners: dict[int, list[Life]] = defaultdict(list)
+    for join in history["joined"]:
+        life = history.lives[join["boot"]]
+        verdict.forbid(life.joined != join["t"], "a restarted daemon joined:", join)
+        owners[join["host_id"]].append(life)
+    for lives in owners.values():
+        for old, new in itertools.pairwise(lives):
+            verdict.expect(min(old.left, old.down) <= new.joined, old, "shares its ID with", new)
+
+
+def _outlived(history: History, verdict: Verdict, ending: str) -> None:
+    last_write = {(w["lease"], w["generation"]): w["t"] for w in history["write"]}
+    for old, new in history.successions():
+        if old.job["ending"] == ending and old.ended < math.inf:
+            quiet = max(old.ended, last_write.get((old.lease, old.generation), 0))
+            verdict.expect(quiet <= new.granted, old, f"wrote until {quiet:.3f}, after", new)
+
+
+def forked_holders(history: History, verdict: Verdict) -> None:
+    _outlived(history, verdict, "fork")
+
+
+def dead_holders(history: History, verdict: Verdict) -> None:
+    _outlived(history, verdict, "die")
+
+
+def forgotten_grants(history: History, verdict: Verdict) -> None:
+    losses = [event["t"] for event in history["forgot"]]
+    for old, new in history.successions():
+        if any(old.granted < loss < new.granted for loss in losses):
+            verdict.expect(old.until <= new.granted and old.generation < new.generation,
+                           old, "was forgotten by", new)

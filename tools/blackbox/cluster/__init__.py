@@ -1,0 +1,1 @@
+"""Runs real disks and hosts, and plays their power switches and watchdog devices."""

@@ -1,0 +1,111 @@
+"""Formatted disks, and hosts that come back by themselves whenever they go down."""
+
+import asyncio
+import itertools
+import random
+import signal
+from collections.abc import Callable, Coroutine
+from pathlib import Path
+from typing import Any
+
+from ..record import Record, now, read_events
+from ..timers import format_options, timers_named
+from .boot import Boot
+from .disk import Disk
+from .processes import Group, Reaper
+
+
+async def wait_until(condition: Callable[[], object], seconds: float) -> bool:
+    deadline = now() + seconds
+    while not condition() and now() < deadline:
+        await asyncio.sleep(0.1)
+    return bool(condition())
+
+
+class Cluster:
+    def __init__(self, build: Path, folder: Path, record: Record, tasks: asyncio.TaskGroup,
+                 seed: int, timers: str) -> None:
+        self.build = build
+        self.record = record
+        self.timers = timers_named(timers)
+        self.disks: list[Disk] = []
+        self.boots: dict[int, Boot] = {}  # the latest of each host
+        self.calm = False  # Hosts restart at once, and take any ID.
+        self._format_options = format_options(timers)
+        self._folder = folder
+        self._seed = seed
+        self._tasks = tasks
+        self._hosts: list[asyncio.Task[None]] = []
+        self._closing = False
+        self._boot_numbers = itertools.count()
+        self._reaper = Reaper(self._note_crash)
+        self._disk_group = Group(self._reaper, folder / "disks.log", {})
+
+    def dice(self, purpose: str) -> random.Random:
+        return random.Random(f"{self._seed} {purpose}")
+
+    def in_background(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
+        return self._tasks.create_task(work)
+
+    def joined(self) -> list[Boot]:
+        return [b for b in self.boots.values() if b.group.alive and b.host_id is not None]
+
+    async def format(self, *options: object) -> tuple[int | None, str]:
+        return await self._disk_group.run(
+            [self.build / "bin/tenure", "format", *(d.address for d in self.disks), *options])
+
+    async def start(self, hosts: int, disks: int) -> None:
+        _, size = await self.format("--size", "--hosts", hosts)
+        self.disks = [Disk(n, self.build / "bin/tenure-disk", self._folder, int(size),
+                           self._disk_group, self.record) for n in range(disks)]
+        await asyncio.gather(*(disk.start() for disk in self.disks))
+        status, _ = await self.format("--hosts", hosts, *self._format_options)
+        if status != 0:
+            raise RuntimeError("tenure format failed: see disks.log")
+        self._hosts = [self.in_background(self._keep_up(host)) for host in range(hosts)]
+
+    async def close(self) -> None:
+        self._closing = True
+        for boot in self.boots.values():
+            boot.kill("end")
+        await asyncio.gather(*self._hosts)
+        self._disk_group.kill()
+        await self._disk_group.gone()
+        for disk in self.disks:
+            for event in read_events(disk.file.with_suffix(".jsonl")):
+                self.record.note(**event)
+            disk.file.unlink()
+            disk.snapshot.unlink(missing_ok=True)
+
+    def _note_crash(self, pid: int, status: int) -> None:
+        if status < 0 and -status != signal.SIGKILL:
+            self.record.note("crash", pid=pid, signal=-status)
+
+    async def _keep_up(self, host: int) -> None:
+        dice = self.dice(f"host {host}")
+        wanted = None
+        for life in itertools.count():
+            if self._closing:
+                return
+            boot = Boot(next(self._boot_numbers), host, self.build / "bin", self._folder,
+                        self.disks, self._reaper, self.record)
+            await boot.power_on(wanted)
+            self.boots[host] = boot
+            ended = asyncio.create_task(boot.ended.wait())
+            while not ended.done():
+                if self._closing or self._is_stranded(boot, wanted):
+                    boot.kill("stranded")
+                await asyncio.wait([ended], timeout=1)
+            await boot.bury()
+            await wait_until(lambda: self.calm, dice.uniform(0, self.timers.fence / 4))
+            # Every other life asks for the last one's ID, so that IDs are reused in any run.
+            wanted = boot.host_id if life % 2 == 0 and not self.calm else None
+
+    def _is_stranded(self, boot: Boot, wanted: int | None) -> bool:
+        """Whether it takes an operator: no watchdog will reset it, and it will never join."""
+        if boot.device.running:
+            return False
+        if boot.daemon.status is not None:
+            return True
+        lost_its_id = now() - boot.born > 2 * self.timers.fence
+        return wanted is not None and lost_its_id

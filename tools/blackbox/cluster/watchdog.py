@@ -1,0 +1,85 @@
+"""Both sides of a feeder, as docs/watchdog.md describes them."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from ..record import now
+
+
+class Device:
+    """A watchdog device. `fire` gets the time at which the reset was due."""
+
+    def __init__(self, path: Path, fire: Callable[[float], None]) -> None:
+        self.path = path
+        self._fire = fire
+        self._timeout = 5
+        self._timer: asyncio.TimerHandle | None = None
+        self._open = False
+        self.stop()
+
+    @property
+    def running(self) -> bool:
+        return self._timer is not None
+
+    def stop(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer = None
+        Path(f"{self.path}.state").write_text("inactive\n")
+
+    def _ping(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        else:
+            Path(f"{self.path}.state").write_text("active\n")
+        due = now() + self._timeout
+        self._timer = asyncio.get_running_loop().call_at(due, self._fire, due)
+
+    async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.closing(writer):
+            if self._open:
+                writer.write(b"error busy\n")
+                return
+            self._open = True
+            self._ping()
+            writer.write(b"ok %d\n" % self._timeout)
+            words: list[bytes] = []
+            with contextlib.suppress(ConnectionError):
+                while (words := (await reader.readline()).split()) and words != [b"stop"]:
+                    sets_timeout = words[0] == b"timeout"
+                    if sets_timeout:
+                        self._timeout = int(words[1])
+                    self._ping()
+                    writer.write(b"ok %d\n" % self._timeout if sets_timeout else b"ok\n")
+            self._open = False
+            if words == [b"stop"]:
+                self.stop()
+                writer.write(b"ok\n")
+            else:
+                self._ping()
+
+
+class Tap:
+    """Relays the daemon's connection to the feeder, and so learns of each renewal's deadline."""
+
+    def __init__(self, feeder: Path) -> None:
+        self.deadline: float | None = None
+        self.renewed = asyncio.Event()
+        self._feeder = feeder
+
+    async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            answers, requests = await asyncio.open_unix_connection(self._feeder)
+            await asyncio.gather(self._relay(reader, requests), self._relay(answers, writer))
+
+    async def _relay(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+            while line := await reader.readline():
+                writer.write(line)
+                if line.startswith((b"arm ", b"extend ")):
+                    raw = time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
+                    self.deadline = int(line.split()[1]) / 1e6 - raw + now()
+                    self.renewed.set()

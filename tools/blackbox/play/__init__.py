@@ -1,0 +1,1 @@
+"""What happens to the cluster: load, drills and random faults."""

@@ -1,0 +1,89 @@
+"""Random faults that overlap, within the assumptions."""
+
+import asyncio
+import random
+
+from ..cluster.boot import Boot
+from ..cluster.cluster import Cluster
+from ..record import now
+from .faults import cut, forget, freeze, kill_and_restart, together
+
+
+class Chaos:
+    def __init__(self, cluster: Cluster, seconds: float) -> None:
+        self._cluster = cluster
+        self._fence = cluster.timers.fence
+        self._end = now() + seconds
+
+    async def run(self) -> None:
+        """Returns once every fault has been lifted."""
+        async with asyncio.TaskGroup() as faults:
+            faults.create_task(self._break_disks())
+            dice = self._cluster.dice("host faults")
+            while now() < self._end:
+                faults.create_task(self._break_hosts(random.Random(dice.random())))
+                await asyncio.sleep(dice.expovariate(len(self._cluster.boots) / self._fence / 3))
+
+    def _length(self, dice: random.Random) -> float:
+        """Often close to the expiry, where a host's fate is a race."""
+        return dice.choice([dice.uniform(0, 1), dice.uniform(0, 1.3) * self._fence,
+                            self._cluster.timers.expiry - dice.uniform(-1, 2)])
+
+    async def _break_hosts(self, dice: random.Random) -> None:
+        cluster, seconds = self._cluster, self._length(dice)
+        boot = cluster.boots[dice.randrange(len(cluster.boots))]
+        kind = dice.choices(["power", "blackout", "freeze", "kill", "cut", "leave"],
+                            [3, 0.3, 5, 3, 8, 2])[0]
+        if kind == "power":
+            boot.kill("power")
+        elif kind == "blackout":
+            share = dice.choice([0.5, 1])
+            for victim in cluster.boots.values():
+                if dice.random() < share:
+                    victim.kill("power")
+        elif kind == "freeze":
+            await freeze(cluster, boot, dice.choice(["host", "daemon", "feeder"]), seconds)
+        elif kind == "kill":
+            await kill_and_restart(cluster, boot, dice.choice(["daemon", "feeder"]), seconds / 4)
+        elif kind == "cut":
+            disks = dice.sample(cluster.disks, dice.randint(1, len(cluster.disks)))
+            async with cut(disks, [boot.host], dice.choice(["silent", "error", "lose_replies"])):
+                await asyncio.sleep(seconds)
+        else:
+            await self._leave(boot)
+
+    async def _leave(self, boot: Boot) -> None:
+        boot.takes_jobs = False
+        for _ in range(10):
+            await asyncio.sleep(0.5)
+            if (await boot.tenure("leave"))[0] != 2:
+                break
+        boot.takes_jobs = True
+
+    async def _break_disks(self) -> None:
+        """One fault at a time, so that no disk is down while another has not caught up."""
+        cluster, dice = self._cluster, self._cluster.dice("disk faults")
+        kinds = ["empty"]
+        while now() < self._end:
+            if not kinds:
+                kinds = dice.sample(["old", "old", "empty", "stall", "stall", "crash", "crash",
+                                     "freeze", "slow"], 9)
+            kind = kinds.pop()
+            if kind in ("old", "empty"):
+                await forget(cluster, dice.choice(cluster.disks), kind == "empty", dice)
+            else:
+                await self._take_disks_away(kind, dice)
+            await asyncio.sleep(dice.uniform(0, self._fence / 3))
+
+    async def _take_disks_away(self, kind: str, dice: random.Random) -> None:
+        minority = len(self._cluster.disks) // 2
+        count = dice.choice([1, minority, minority + 1, len(self._cluster.disks)])
+        seconds = self._length(dice) * (2 if count <= minority else 0.7)
+        latency, jitter = dice.choice([5, 100]), dice.choice([20, 600])
+        async with together(
+                disk.fault("stall") if kind == "stall" else
+                disk.crashed() if kind == "crash" else
+                disk.frozen() if kind == "freeze" else
+                disk.fault("slow", latency_ms=latency, jitter_ms=jitter)
+                for disk in dice.sample(self._cluster.disks, count)):
+            await asyncio.sleep(seconds)

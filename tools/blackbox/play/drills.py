@@ -1,0 +1,97 @@
+"""Faults on an otherwise healthy cluster, under load, for the promises that state a time."""
+
+import asyncio
+import contextlib
+
+from ..cluster.boot import Boot
+from ..cluster.cluster import Cluster
+from ..record import now
+from .faults import cut, freeze, kill_and_restart, together
+from .jobs import Job, Lease
+
+# How a holder fails: the kind of cut, and whether its writes may land unanswered on a majority.
+FAILURES = {"power": False, "daemon": False, "silent": False, "lose_replies": True}
+
+
+async def try_what_must_be_refused(cluster: Cluster) -> None:
+    boot = cluster.boots[0]
+    Job([Lease("kept", None)], wait=5, hold=8).start(cluster, boot)
+    await boot.tenure("run", "joined", "--wait=5", "--", "true")
+    await asyncio.sleep(1)
+    attempts: list[tuple[int, list[str]]] = [
+        (2, ["leave"]),
+        (2, ["disk", "repair", "0"]),
+        (2, ["disk", "repair", "9"]),
+        (2, ["run", "x" * 256, "--", "true"]),
+        (2, ["run", "", "--", "true"]),
+        (2, ["run", "spare", "--image-disk=9", "--", "true"]),
+        (75, ["run", "spare", "kept", "--", "true"]),
+        (1, ["elect", "nobody"]),
+    ]
+
+    async def attempt(expected: int, words: list[str]) -> None:
+        status, _ = await boot.tenure(*words)
+        cluster.record.note("refusal", what=" ".join(words)[:40], expected=expected, status=status)
+
+    await asyncio.gather(*(attempt(*each) for each in attempts))
+    status, _ = await cluster.format()
+    cluster.record.note("refusal", what="format", expected=1, status=status)
+    second = boot.start_daemon()
+    await second.exited.wait()
+    cluster.record.note("refusal", what="a second daemon", expected=1, status=second.status)
+
+
+async def stall_every_array(cluster: Cluster) -> None:
+    """Begins just before one host's renewal is due, which is the worst phase."""
+    timers = cluster.timers
+    await cluster.boots[0].next_renewal()
+    await asyncio.sleep(timers.renew - 0.1)
+    boots, began = cluster.joined(), now()
+    async with together(disk.fault("stall") for disk in cluster.disks):
+        await asyncio.sleep(began + timers.stall - now())
+    await _see_who_survives(cluster, "stall", boots, began)
+
+
+async def hang_hosts(cluster: Cluster) -> None:
+    """One host hangs just before its renewal is due, and the others at any phase."""
+    boots = cluster.joined()[:4]
+    await boots[0].next_renewal()
+    await asyncio.sleep(cluster.timers.renew - 0.1)
+    began = now()
+    await asyncio.gather(*(freeze(cluster, boot, "host", cluster.timers.hang) for boot in boots))
+    await _see_who_survives(cluster, "hang", boots, began)
+
+
+async def _see_who_survives(cluster: Cluster, kind: str, boots: list[Boot], began: float) -> None:
+    lasted = now() - began
+    await asyncio.sleep(began + cluster.timers.fence - now())
+    cluster.record.note("ride_out", kind=kind, began=began, lasted=lasted,
+                        boots=[boot.number for boot in boots])
+
+
+async def fail_holders(cluster: Cluster) -> None:
+    boots = cluster.dice("failover").sample(cluster.joined(), len(cluster.joined()))
+    victims, heirs = boots[:len(FAILURES)], boots[len(FAILURES):]
+    await asyncio.gather(*(_fail_holder(cluster, how, victim, heirs)
+                           for how, victim in zip(FAILURES, victims)))
+
+
+async def _fail_holder(cluster: Cluster, how: str, victim: Boot, heirs: list[Boot]) -> None:
+    """Fails it just after a renewal, which is the worst phase."""
+    leases = [Lease(f"{how}-image", 0), Lease(f"{how}-leader", None)]
+    long = 2 * cluster.timers.fence
+    Job(leases, "all", wait=5, hold=2 * long, patience=long).start(cluster, victim)
+    await asyncio.sleep(1)
+    await victim.next_renewal()
+    cluster.record.note("failover", how=how, boot=victim.number, unanswered=FAILURES[how],
+                        leases=[lease.name for lease in leases])
+    async with contextlib.AsyncExitStack() as faults:
+        if how == "power":
+            victim.kill("power")
+        elif how == "daemon":
+            await kill_and_restart(cluster, victim, "daemon", 0)
+        else:
+            majority = cluster.disks[:len(cluster.disks) // 2 + 1]
+            await faults.enter_async_context(cut(majority, [victim.host], how))
+        await asyncio.gather(*(Job([lease], wait=long).run(cluster, heir)
+                               for lease in leases for heir in heirs[:3]))

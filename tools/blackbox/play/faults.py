@@ -1,0 +1,91 @@
+"""The faults that drills and chaos share."""
+
+import asyncio
+import contextlib
+import random
+import signal
+from collections.abc import AsyncIterator, Iterable, Sequence
+from typing import AsyncContextManager
+
+from ..cluster.boot import Boot
+from ..cluster.cluster import Cluster, wait_until
+from ..cluster.disk import Disk
+from ..record import now
+
+
+@contextlib.asynccontextmanager
+async def together(faults: Iterable[AsyncContextManager[None]]) -> AsyncIterator[None]:
+    entered = list(faults)
+    await asyncio.gather(*(fault.__aenter__() for fault in entered))
+    yield
+    await asyncio.gather(*(fault.__aexit__(None, None, None) for fault in entered))
+
+
+def cut(disks: Sequence[Disk], hosts: Sequence[int], mode: str) -> AsyncContextManager[None]:
+    return together(disk.fault("cut", hosts=hosts, mode=mode) for disk in disks)
+
+
+async def freeze(cluster: Cluster, boot: Boot, part: str, seconds: float) -> None:
+    send = {"host": boot.group.signal, "daemon": boot.daemon.signal, "feeder": boot.feeder.signal}
+    cluster.record.note("freeze", boot=boot.number, part=part, seconds=seconds)
+    send[part](signal.SIGSTOP)
+    await asyncio.sleep(seconds)
+    send[part](signal.SIGCONT)
+
+
+async def kill_and_restart(cluster: Cluster, boot: Boot, part: str, seconds: float) -> None:
+    process = boot.daemon if part == "daemon" else boot.feeder
+    process.signal(signal.SIGKILL)
+    await process.exited.wait()
+    cluster.record.note("part_killed", boot=boot.number, part=part)
+    await asyncio.sleep(seconds)
+    if part == "daemon":
+        boot.daemon = boot.start_daemon()
+    else:
+        await boot.start_feeder()
+
+
+async def forget(cluster: Cluster, disk: Disk, empty: bool, dice: random.Random) -> None:
+    """Has a disk lose grants that one group of hosts made without a second disk, while another
+    group cannot see a third. Returns when it has caught up, or should long have."""
+    fence = cluster.timers.fence
+    hosts = dice.sample(sorted(cluster.boots), 2 * (len(cluster.boots) // 3))
+    others = [other for other in cluster.disks if other is not disk]
+    dice.shuffle(others)
+    half = len(others) // 2
+    await disk.send(do="snapshot", path=str(disk.snapshot))
+    async with cut(others[:half], hosts[::2], "silent"), cut(others[half:], hosts[1::2], "silent"):
+        await asyncio.sleep(dice.uniform(1, fence / 3))
+        async with disk.crashed(*([] if empty else ["--restore", disk.snapshot])):
+            await asyncio.sleep(dice.choice([0, 0, fence / 4]))
+            if empty:
+                disk.file.unlink()
+            cluster.record.note("forgot", disk=disk.number, empty=empty)
+        if empty:
+            with disk.noted("blank"):
+                await asyncio.sleep(dice.uniform(2, fence / 2))
+        await asyncio.sleep(dice.choice([0, 0.3, 0.3, 1.3]) * fence)
+    if empty:
+        await _repair(cluster, disk, dice)
+    since = now() + fence
+    if await wait_until(lambda: _is_ok_for_all(cluster, disk, since), 10 * fence):
+        cluster.record.note("caught_up", disk=disk.number)
+
+
+async def _repair(cluster: Cluster, disk: Disk, dice: random.Random) -> None:
+    """The host that runs the command may be dying or cut off, so an operator tries others."""
+    deadline = now() + 10 * cluster.timers.fence
+    while now() < deadline:
+        if joined := cluster.joined():
+            status, _ = await dice.choice(joined).tenure("disk", "repair", disk.number)
+            cluster.record.note("repair", disk=disk.number, status=status)
+            if status == 0 or _is_ok_for_all(cluster, disk, now() - 3):
+                return
+        await asyncio.sleep(1)
+
+
+def _is_ok_for_all(cluster: Cluster, disk: Disk, since: float) -> bool:
+    views = {boot.status["disks"][disk.number]["state"] for boot in cluster.boots.values()
+             if boot.status and boot.status["state"] == "joined"
+             and boot.status["asked"] > max(since, now() - 3)}
+    return now() > since + 2 and views - {"unreachable"} == {"ok"}

@@ -1,0 +1,111 @@
+"""Clients on every host that contend for a few leases, and that ask for the status."""
+
+import asyncio
+import json
+import random
+import signal
+from collections.abc import Sequence
+
+from ..cluster.boot import Boot
+from ..cluster.cluster import Cluster
+from ..cluster.processes import Process
+from ..record import now
+from .jobs import Job, Lease
+
+CLIENTS_PER_HOST = 3
+ODD_NAMES = ['-dash', 'a "quoted" {name}', "two\nlines", "größe-日本", "x" * 255]
+
+
+async def ask_status(cluster: Cluster, boot: Boot, names: Sequence[str] = ()) -> None:
+    asked = now()
+    status, text = await boot.tenure("status", "--json", *(f"--lease={name}" for name in names))
+    if status == 0:
+        boot.status = view = json.loads(text) | {"asked": asked}
+        cluster.record.note("status", boot=boot.number, named=names, **view)
+
+
+class Load:
+    def __init__(self, cluster: Cluster, hosts: int) -> None:
+        names = [f"vm-{n}" for n in range(6 * hosts)] + ODD_NAMES
+        self.images = [Lease(name, n % len(cluster.disks)) for n, name in enumerate(names)]
+        self.elections = [Lease(f"leader-{n}", None) for n in range(max(3, hosts // 2))]
+        self._cluster = cluster
+        self._running = True
+        self._clients = [cluster.in_background(self._be_a_client(host, n))
+                         for host in range(hosts) for n in range(CLIENTS_PER_HOST)]
+        self.watchers = [cluster.in_background(self._watch(host)) for host in range(hosts)]
+
+    async def stop(self, seconds: float) -> None:
+        """Lets the jobs end by themselves, and counts those that do not."""
+        self._running = False
+        _, stuck = await asyncio.wait(self._clients, timeout=seconds)
+        self._cluster.record.note("load_stopped", stuck=len(stuck))
+
+    def _pick_job(self, dice: random.Random) -> Job:
+        fence = self._cluster.timers.fence
+        via = dice.choice(["one", "one", "each", "all", "command"])
+        if dice.random() < 0.2:
+            leases = [dice.choice(self.elections)]
+        else:
+            # A few leases are hot, and the rest keep the load going while those wait for a fence.
+            pool = self.images[:dice.choice([4, 12, len(self.images), len(self.images)])]
+            leases = dice.sample(pool, 1 if via == "one" else dice.randint(1, len(pool) // 12 + 2))
+        hold = dice.choices([0, 0.02, 0.3, fence / 3], [6, 6, 4, 1])[0]
+        return Job(leases, via, hold=hold, rounds=20 if hold < 0.1 else 1,
+                   wait=dice.choices([0, 0.05, 0.3, fence / 2], [6, 3, 3, 1])[0],
+                   ending=dice.choices(["release", "die", "fork"], [20, 1, 1])[0],
+                   patience=dice.choice([0.3, fence / 2]),
+                   names_no_disk=leases[0].disk is not None and dice.random() < 0.1)
+
+    async def _be_a_client(self, host: int, number: int) -> None:
+        dice = self._cluster.dice(f"client {host} {number}")
+        while self._running:
+            await asyncio.sleep(dice.uniform(0.05, 0.4))
+            boot = self._cluster.boots.get(host)
+            if not boot or not boot.group.alive or not boot.takes_jobs:
+                continue
+            if dice.random() < 0.15:
+                await self._hand_over(dice, boot)
+                continue
+            job = self._pick_job(dice)
+            if job.wait > 0.1:
+                job.rounds = 1
+            process = job.start(self._cluster, boot)
+            if dice.random() < 0.08 and job.ending != "fork":
+                await self._interfere(dice, job, process)
+            await process.exited.wait()
+
+    async def _hand_over(self, dice: random.Random, giver: Boot) -> None:
+        """Presenters come early, on time and late, and other clients want the lease too."""
+        cluster = self._cluster
+        leases = [dice.choice(self.images[:dice.choice([12, len(self.images)])])]
+        job = Job(leases, wait=0.3, hold=0.1, linger=dice.choice([0.02, 0.3, 1]),
+                  ending=dice.choice(["offer", "offer_and_exit", "offer_and_resume"]))
+        process, generation = await giver.group.start(job.command(cluster, giver))
+
+        async def present(delay: float, wait: float, host: int) -> None:
+            await asyncio.sleep(delay)
+            await Job(leases, wait=wait, presents=int(generation)).run(cluster, cluster.boots[host])
+
+        await asyncio.gather(process.exited.wait(), *(
+            present(dice.choice([0, 0.11, 0.11, 0.5, 1.5]), dice.choice([0, 0.5]), host)
+            for host in dice.choices(sorted(cluster.boots), k=3 if generation else 0)))
+
+    async def _interfere(self, dice: random.Random, job: Job, process: Process) -> None:
+        await asyncio.sleep(dice.uniform(0, 0.3))
+        if dice.random() < 0.5:
+            process.signal(signal.SIGSTOP)
+            await asyncio.sleep(dice.uniform(0, self._cluster.timers.fence / 2))
+            process.signal(signal.SIGCONT)
+            return
+        if job.via != "command":  # A command outlives `tenure run`, and still holds its leases.
+            self._cluster.record.note("job_killed", job=job.job)
+        process.signal(signal.SIGKILL)
+
+    async def _watch(self, host: int) -> None:
+        dice = self._cluster.dice(f"status {host}")
+        while True:
+            await asyncio.sleep(dice.uniform(0.5, 1.5))
+            if boot := self._cluster.boots.get(host):
+                some = dice.sample(self.images + self.elections, dice.choice([0, 8]))
+                await ask_status(self._cluster, boot, [lease.name for lease in some])

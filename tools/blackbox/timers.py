@@ -1,0 +1,36 @@
+"""The times that the documents promise, in seconds."""
+
+from dataclasses import dataclass
+
+DRAIN = 2
+
+
+@dataclass(frozen=True)
+class Timers:
+    renew: float
+    expiry: float
+    fence: float
+    stall: float  # of every array, ridden out
+    hang: float  # of the whole host, ridden out
+
+    def failover(self, unanswered: bool) -> float:
+        return self.fence + DRAIN + 1 + (self.renew if unanswered else 0)
+
+
+PROFILES = {
+    "default": Timers(renew=10, expiry=38, fence=44, stall=25, hang=10),
+    "fast": Timers(renew=2, expiry=20, fence=24, stall=16, hang=6),
+    "patient": Timers(renew=10, expiry=84, fence=90, stall=70, hang=20),
+}
+# No document has a row for these, so the ride-outs keep the margins of `fast`.
+SHORT = Timers(renew=1, expiry=6, fence=10, stall=3, hang=2)
+
+
+def timers_named(name: str) -> Timers:
+    return PROFILES.get(name, SHORT)
+
+
+def format_options(name: str) -> list[str]:
+    if name in PROFILES:
+        return ["--timers", name]
+    return ["--renew", str(SHORT.renew), "--fence", str(SHORT.fence)]
