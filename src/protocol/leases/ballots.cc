@@ -8,8 +8,8 @@ namespace {
 using Kind = Outcome::Kind;
 using Stage = Bid::Stage;
 
-// With more suspects than this, one read of the table is cheaper than a read of each.
-constexpr size_t kFewSuspects = 3;
+// With more rivals left than this, one read of the table is quicker than waiting for each in turn.
+constexpr size_t kFewSuspects = 48;
 constexpr Duration kRollCallPatience = 3ms;
 constexpr std::array kSuspectStates{EntryState::kHeld, EntryState::kClaiming, EntryState::kSpent};
 
@@ -32,20 +32,19 @@ Ballots::Ballots(Disks& disks, Roster& roster, Areas& areas, Handovers& handover
       rounds_(scheduler_, [this] { return write_then_read(); }) {}
 
 Task<Outcome> Ballots::attempt(Bid& bid) {
-  Time read_at;
   if (bid.stage == Stage::kIdle || bid.stage == Stage::kQueued) {
     bid.generation = roster_.clock().next();
     if (!handovers_.enter(bid, EntryState::kClaiming)) co_return Outcome{Kind::kFull};
     bid.stage = Stage::kClaiming;
     claims_written_by_ = member_.mirror().newest();
-    read_at = co_await rounds_.next();
+    bid.read_at = co_await rounds_.next();
     // Whoever claims from now on will see our claim, so the suspects can only get fewer.
     bid.suspects = suspects_of(bid);
-  } else if (bid.stage == Stage::kClaiming) {
-    read_at = co_await read_again(bid.suspects);
+  } else if (bid.stage == Stage::kClaiming && bid.suspects.size() > kFewSuspects) {
+bid.read_at = co_await rounds_.next();
   }
   if (bid.stage == Stage::kClaiming) {
-    std::optional<Outcome> obstacle = co_await clear_suspects(bid, read_at);
+    std::optional<Outcome> obstacle = co_await clear_suspects(bid);
     if (!obstacle && bid.presents != 0) obstacle = co_await check_offer(bid);
     if (obstacle) {
       if (!outlasts(bid, *obstacle)) withdraw(bid);
@@ -73,12 +72,7 @@ Task<Time> Ballots::write_then_read() {
   }
 }
 
-Task<Time> Ballots::read_again(const std::vector<HostId>& ids) {
-  if (ids.size() > kFewSuspects) co_return co_await rounds_.next();
-  Time read_at = kNever;
-  for (const HostId id : ids) read_at = std::min(read_at, co_await areas_.refresh(id));
-  co_return read_at;
-}
+
 
 std::vector<HostId> Ballots::suspects_of(const Bid& bid) const {
   std::vector<HostId> ids;
@@ -110,14 +104,14 @@ bool Ballots::outlasts(const Bid& bid, const Outcome& rival) const {
 }
 
 // Stops at the first rival that the bid must yield to, so that a crowd is not read by all of it.
-Task<std::optional<Outcome>> Ballots::clear_suspects(Bid& bid, Time read_at) {
+Task<std::optional<Outcome>> Ballots::clear_suspects(Bid& bid) {
   std::optional<Outcome> junior;
   sort_suspects(bid, bid.suspects);
   for (size_t next = 0, seen = 0; next < bid.suspects.size(); ++seen) {
     const HostId id = bid.suspects[next];
     read_ahead(std::span(bid.suspects).subspan(next), seen);
     const Epoch epoch = roster_.record(id).stamp.epoch;
-    if (std::optional<Outcome> rival = co_await clear(bid, id, read_at)) {
+    if (std::optional<Outcome> rival = co_await clear(bid, id)) {
       if (!outlasts(bid, *rival)) co_return rival;
       if (!junior) junior = std::move(rival);
       ++next;
@@ -137,9 +131,9 @@ void Ballots::read_ahead(std::span<const HostId> ids, size_t seen) {
   }
 }
 
-Task<std::optional<Outcome>> Ballots::clear(Bid& bid, HostId id, Time read_at) {
+Task<std::optional<Outcome>> Ballots::clear(Bid& bid, HostId id) {
   // A dead host's last word is known only from a read that started after its verdict.
-  for (Time read = read_at - 1us; !roster_.in_use(id) && roster_.board().retired_at(id) > read;) {
+  for (Time read = bid.read_at - 1us; !roster_.in_use(id) && roster_.board().retired_at(id) > read;) {
     scheduler_.reached("ballots: read again after a verdict");
     read = co_await areas_.refresh(id);
   }

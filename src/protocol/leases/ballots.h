@@ -30,13 +30,13 @@ class Ballots {
 
  private:
   Task<Time> write_then_read();
-  Task<Time> read_again(const std::vector<HostId>& ids);
+  
   bool is_suspect(const Bid& bid, HostId id) const;
   void sort_suspects(const Bid& bid, std::vector<HostId>& ids) const;
   bool outlasts(const Bid& bid, const Outcome& rival) const;
   void read_ahead(std::span<const HostId> ids, size_t seen);
-  Task<std::optional<Outcome>> clear_suspects(Bid& bid, Time read_at);
-  Task<std::optional<Outcome>> clear(Bid& bid, HostId id, Time read_at);
+  Task<std::optional<Outcome>> clear_suspects(Bid& bid);
+  Task<std::optional<Outcome>> clear(Bid& bid, HostId id);
   Task<> account_for_dead(Bid& bid, HostId id);
   bool may_have_taken(const Bid& bid, HostId id) const;
   Task<std::optional<Outcome>> check_offer(Bid& bid);
