@@ -35,6 +35,9 @@ class Vigil {
   Vigil(Disks& disks, Roster& roster);
   ~Vigil();
 
+  // Whether a lease that somebody here waits for is about to be taken over.
+  bool expects_takeover() const { return !due_.empty(); }
+
  private:
   struct Subject {
     explicit Subject(Scheduler& scheduler) : changed(scheduler) {}

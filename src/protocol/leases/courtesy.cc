@@ -20,7 +20,7 @@ constexpr size_t kMostLikelyHolders = 64;
 constexpr int64_t kFrontRanks = 4;
 // A lease that has been held this long is not one that keeps changing hands.
 constexpr Duration kLongTenure = 5s;
-constexpr Duration kSameMoment = 5ms;
+
 constexpr Duration kLongestDeference = 8s;
 constexpr Duration kRetryUnreadAfter = 200ms;
 
@@ -36,33 +36,36 @@ Courtesy::Courtesy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots,
       scout_(disks, roster, areas, ballots, member.id()),
       vigil_(disks, roster),
       company_counts_(scheduler_,
-                      [this]() -> Task<size_t> { co_return std::exchange(company_, 0); }) {}
+                      [this]() -> Task<size_t> { co_return std::exchange(company_, 0); }) {
+  tasks_.spawn(keep_gate());
+}
 
 Task<std::optional<Outcome>> Courtesy::look(Bid& bid, const Manner& manner) {
   // A handover is expected, and its guest is paused until it ends.
   if (bid.presents != 0 || bid.stage == Stage::kClaiming || bid.stage == Stage::kWon)
     co_return std::nullopt;
   if (manner.next == Next::kFirstLook) co_return co_await first_look(bid);
-if (manner.next != Next::kClaim) co_return co_await look_again(bid, manner);
-if (!manner.takes_over) co_await await_calm();
-co_return std::nullopt; }
+  if (manner.next != Next::kClaim) co_return co_await look_again(bid, manner);
+  if (!manner.takes_over) co_await await_calm();
+  co_return std::nullopt;
+}
 
 // A refusal at first sight goes straight to the caller, so it must rest on a fresh majority read.
 Task<std::optional<Outcome>> Courtesy::first_look(Bid& bid) {
   const bool crowd = co_await in_crowd();
   bid.queues = bid.waits && !crowd;
   if (crowd) {
-co_await await_calm();
-co_await scout_.glance();
-}
+    co_await await_calm();
+    co_await scout_.glance();
+  }
   // A lone bid loses little by leaving doubtful matches to its ballot.
   if (auto holder = co_await scout_.confirmed_holder(bid, crowd ? kMostLikelyHolders : 1))
     co_return holder;
   if (bid.queues) {
-if (auto ahead = co_await scout_.waiter_ahead(bid)) co_return ahead;
-}
-if (!crowd) co_await await_calm();
-co_return std::nullopt;
+    if (auto ahead = co_await scout_.waiter_ahead(bid)) co_return ahead;
+  }
+  if (!crowd) co_await await_calm();
+  co_return std::nullopt;
 }
 
 Task<std::optional<Outcome>> Courtesy::look_again(Bid& bid, const Manner& manner) {
@@ -74,14 +77,29 @@ Task<std::optional<Outcome>> Courtesy::look_again(Bid& bid, const Manner& manner
   co_return co_await scout_.waiter_ahead(bid);
 }
 
-// All the bids that have waited go together, and share their writes and reads.
 Task<> Courtesy::await_calm() {
-  for (const Time asked = scheduler_.now(); last_calm_ + kSameMoment < asked;) {
-    if (scheduler_.now() >= last_calm_ + disks_.rest()) break;
-    scheduler_.reached("courtesy: held back from overloaded disks");
-    co_await scheduler_.sleep_until(last_calm_ + disks_.rest());
+  if (disks_.rest() == 0us) co_return;
+  scheduler_.reached("courtesy: held back from overloaded disks");
+  at_gate_ = true;
+  arrived_.notify();
+  co_await gate_.wait();
+}
+
+// All the bids that have waited go together, and share their writes and reads.
+Task<> Courtesy::keep_gate() {
+  for (Time opened = scheduler_.now();; opened = scheduler_.now()) {
+    co_await arrived_.until([this] { return at_gate_; });
+    // Hosts that were held up together should not all come back together.
+    const Duration rest = disks_.rest();
+    co_await scheduler_.sleep_until(opened + rest / 2 + scheduler_.random_up_to(rest));
+    const Time limit = scheduler_.now() + rest;
+    while (scheduler_.now() < limit &&
+           (vigil_.expects_takeover() || scheduler_.now() < turns_end_)) {
+      co_await scheduler_.sleep(rest / 16 + 1ms);
+    }
+    at_gate_ = false;
+    gate_.notify();
   }
-  last_calm_ = scheduler_.now();
 }
 
 // Whether many bids have come this far at the same moment.
@@ -151,6 +169,9 @@ Task<> Courtesy::queue_behind(Bid& bid, Manner& manner, const Outcome& ahead) {
 // The delay grows with the logarithm of the rank, so the first waiter has a clear lead whether a
 // few of the hosts are waiting or all of them. Later turns fall together, and share a glance.
 Task<> Courtesy::take_turn(const Bid& bid, Manner& manner, Duration last) {
+  // Ballots take longer on overloaded disks, so the turns do too.
+  last += std::min(disks_.rest(), 2 * last);
+  turns_end_ = std::max(turns_end_, scheduler_.now() + last);
   const std::vector<HostId>& live = roster_.live_ids();
   const auto draw = [&](HostId id) { return scramble(bid.key.low + id); };
   const uint64_t own = draw(member_.id());

@@ -41,6 +41,7 @@ class Courtesy {
   Task<std::optional<Outcome>> first_look(Bid& bid);
   Task<std::optional<Outcome>> look_again(Bid& bid, const Manner& manner);
   Task<> await_calm();
+  Task<> keep_gate();
   Task<bool> in_crowd();
 
   Task<> await_rival(Bid& bid, Manner& manner, const Outcome& rival);
@@ -56,9 +57,13 @@ class Courtesy {
   Scheduler& scheduler_;
   Scout scout_;
   Vigil vigil_;
-  Time last_calm_ = kLongAgo;
-size_t company_ = 0;
+  Time turns_end_ = kLongAgo;
+  bool at_gate_ = false;
+  Signal arrived_{scheduler_};
+  Signal gate_{scheduler_};
+  size_t company_ = 0;
   Batcher<size_t> company_counts_;
+  Tasks tasks_;
 };
 
 }  // namespace tenure

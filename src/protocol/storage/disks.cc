@@ -12,7 +12,7 @@ constexpr Duration kWritePatience = 500ms;
 constexpr Duration kUnqueuedLargeRead = 50ms;
 constexpr Duration kMostOwnLatency = 100ms;
 constexpr int kRestPerQueueing = 40;
-constexpr Duration kLongestRest = 16s;
+constexpr Duration kLongestRest = 12s;
 
 }  // namespace
 
@@ -144,9 +144,8 @@ void Disks::note_large_read(Duration took) {
   const auto quickest = std::ranges::min_element(links_, {}, &Link::delay);
   const Duration expected = kUnqueuedLargeRead + 2 * std::min(quickest->delay(), kMostOwnLatency);
   const Duration queued = std::min(took, std::exchange(last_large_read_, took)) - expected;
-  rest_ = std::clamp<Duration>(kRestPerQueueing * queued, rest_ > kUnqueuedLargeRead ? rest_ * 3 / 4 : 0us, kLongestRest);
-// Hosts that were held up together should not all come back together.
-rest_ -= scheduler_.random_up_to(rest_ / 2);
+  rest_ = std::clamp<Duration>(kRestPerQueueing * queued,
+                               rest_ > kUnqueuedLargeRead ? rest_ * 2 / 3 : 0us, kLongestRest);
 }
 
 DiskStatus Disks::status(size_t place) const {

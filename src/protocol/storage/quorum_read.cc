@@ -72,12 +72,12 @@ class QuorumRead {
     return true;
   }
 
-  // A disk is late relative to those that have answered, so that an overload causes no hedging.
+  // A disk is late relative to those that have answered, and in an overload only when very late.
   void note_progress(Time now) {
     const Duration elapsed = now - reading().started();
     if (reading().answered().count() > answers_) {
       answers_ = reading().answered().count();
-      hedge_at_ = now + elapsed + kLeastHedge;
+      hedge_at_ = now + elapsed + kLeastHedge + disks_.rest() / 2;
     }
     if (has_enough() && settle_at_ == kNever) {
       settle_at_ = now + elapsed + kWaitForTheRest;
