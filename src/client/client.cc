@@ -103,7 +103,9 @@ Expected<std::vector<uint64_t>> Client::acquire_all(const std::vector<LeaseReque
     for (size_t i = kept; i < (waiting ? kept + 1 : order.size()); ++i) {
       asked.push_back(leases[order[i]]);
     }
-    const auto time_left = std::chrono::ceil<microseconds>(deadline - Clock::now());
+    // A call that has waited ends as a timeout, even if no time is left for its last attempt.
+    const auto time_left = std::max(std::chrono::ceil<microseconds>(deadline - Clock::now()),
+                                    std::min(wait, microseconds(1)));
     std::optional<Error> error;
     std::vector<std::string> surplus;
     for (LeaseResult& result : acquire_each(std::move(asked), waiting ? time_left : kNoWait)) {

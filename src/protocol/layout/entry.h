@@ -19,6 +19,11 @@ struct Entry {
 
   Generation taken = 0;  // The offer that the host took, for as long as that may still be open.
 
+  // An offer is closed in two steps, and is written as held in between. A real holder's ticket is
+  // older than its generation.
+  bool is_offer() const {
+    return state == EntryState::kOffered || (state == EntryState::kHeld && ticket == generation);
+  }
   size_t bytes() const { return 1 + 8 + 8 + 8 + 1 + lease.size(); }
 };
 

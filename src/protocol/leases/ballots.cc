@@ -41,7 +41,7 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
     // Whoever claims from now on will see our claim, so the suspects can only get fewer.
     bid.suspects = suspects_of(bid);
   } else if (bid.stage == Stage::kClaiming && bid.suspects.size() > kFewSuspects) {
-bid.read_at = co_await rounds_.next();
+    bid.read_at = co_await rounds_.next();
   }
   if (bid.stage == Stage::kClaiming) {
     std::optional<Outcome> obstacle = co_await clear_suspects(bid);
@@ -72,8 +72,6 @@ Task<Time> Ballots::write_then_read() {
   }
 }
 
-
-
 std::vector<HostId> Ballots::suspects_of(const Bid& bid) const {
   std::vector<HostId> ids;
   for (const EntryState state : kSuspectStates) {
@@ -91,10 +89,12 @@ bool Ballots::is_suspect(const Bid& bid, HostId id) const {
   });
 }
 
+// The bids of one host share an order, so that they share their reads. Hosts differ in theirs.
 void Ballots::sort_suspects(const Bid& bid, std::vector<HostId>& ids) const {
   const Filter::Positions held = bid.as(EntryState::kHeld);
   std::ranges::sort(ids, {}, [&](HostId id) {
-    return std::tuple(!roster_.filters().matches(id, held), scramble(bid.key.low + id));
+    return std::tuple(!roster_.filters().matches(id, held),
+                      scramble(uint64_t{member_.id()} << 32 | id));
   });
 }
 
@@ -133,7 +133,8 @@ void Ballots::read_ahead(std::span<const HostId> ids, size_t seen) {
 
 Task<std::optional<Outcome>> Ballots::clear(Bid& bid, HostId id) {
   // A dead host's last word is known only from a read that started after its verdict.
-  for (Time read = bid.read_at - 1us; !roster_.in_use(id) && roster_.board().retired_at(id) > read;) {
+  for (Time read = bid.read_at - 1us;
+       !roster_.in_use(id) && roster_.board().retired_at(id) > read;) {
     scheduler_.reached("ballots: read again after a verdict");
     read = co_await areas_.refresh(id);
   }

@@ -46,6 +46,8 @@ struct Bid {
         ticket(ticket) {}
 
   Filter::Positions as(EntryState state) const { return Filter::positions(key, state); }
+  // Ranks the hosts for a takeover of this lease: the lowest goes first.
+  uint64_t draw(HostId id) const { return scramble(key.low + id); }
 
   const std::string& lease;
   const LeaseKey key;
@@ -57,8 +59,8 @@ struct Bid {
   Stage stage = Stage::kIdle;
   bool queues = false;  // A claim that yields keeps its place in line.
   Generation generation = 0;
-  Time read_at;  // When the read of the table that followed the claim started.
-std::vector<HostId> suspects;  // May have claimed or held it when our claim became durable.
+  Time read_at;                  // When the read of the table that followed the claim started.
+  std::vector<HostId> suspects;  // May have claimed or held it when our claim became durable.
   std::vector<HostId> dead;      // May have been writing to its image.
   HostId giver = 0;              // Was seen to offer the generation presented.
   Generation taken = 0;          // Offers up to this generation have been taken.

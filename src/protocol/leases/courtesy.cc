@@ -70,7 +70,11 @@ Task<std::optional<Outcome>> Courtesy::first_look(Bid& bid) {
 
 Task<std::optional<Outcome>> Courtesy::look_again(Bid& bid, const Manner& manner) {
   if (auto rival = co_await scout_.known_rival(bid, manner.outranked)) co_return rival;
-  if (!manner.takes_over) co_await await_calm();
+  if (!manner.takes_over) {
+    co_await await_calm();
+  } else if (auto rival = co_await scout_.rival_in_front(bid, manner.outranked)) {
+    co_return rival;
+  }
   co_await scout_.glance();
   if (auto rival = co_await scout_.known_rival(bid, manner.outranked)) co_return rival;
   if (!bid.queues || manner.next == Next::kLookPastWaiters) co_return std::nullopt;
@@ -173,9 +177,9 @@ Task<> Courtesy::take_turn(const Bid& bid, Manner& manner, Duration last) {
   last += std::min(disks_.rest(), 2 * last);
   turns_end_ = std::max(turns_end_, scheduler_.now() + last);
   const std::vector<HostId>& live = roster_.live_ids();
-  const auto draw = [&](HostId id) { return scramble(bid.key.low + id); };
-  const uint64_t own = draw(member_.id());
-  const auto rank = std::ranges::count_if(live, [&](HostId id) { return draw(id) < own; });
+
+  const uint64_t own = bid.draw(member_.id());
+  const auto rank = std::ranges::count_if(live, [&](HostId id) { return bid.draw(id) < own; });
   const auto step = [](uint64_t place) { return static_cast<int64_t>(std::bit_width(place)); };
   const int64_t steps = step(std::max<size_t>(live.size(), 64));
   manner.outranked = rank >= kFrontRanks;

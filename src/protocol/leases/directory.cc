@@ -39,7 +39,7 @@ Task<std::vector<LeaseStatus>> look_up_holders(Roster& roster, Areas& areas,
       status = {
           lease,
           Holder{ids[i], area->as_of.epoch, roster.record(ids[i]).host_name, entry.generation},
-          entry.state == EntryState::kOffered};
+          entry.is_offer()};
     }
   }
   std::vector<LeaseStatus> found;

@@ -78,7 +78,7 @@ Task<> Leases::attend(RequestId id, Result<> admitted) {
   co_await scheduler_.yield();
   while (requests_.contains(id)) {
     Request& request = requests_.at(id);
-    const auto result = admitted ? reason_to_give_up(request) : refused(admitted.error());
+    const auto result = admitted ? reason_to_give_up(id) : refused(admitted.error());
     if (result) co_return withdraw(id)(*result);
     const Time now = scheduler_.now();
     co_await request.changed.wait(now < request.deadline ? request.deadline
@@ -87,7 +87,8 @@ Task<> Leases::attend(RequestId id, Result<> admitted) {
 }
 
 // Past its deadline, a request still waits for one attempt to end, as long as the disks answer.
-std::optional<AcquireResult> Leases::reason_to_give_up(const Request& request) const {
+std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
+  const Request& request = requests_.at(id);
   if (shut_) return unavailable(*shut_);
   const Lease& lease = leases_.at(request.asked.lease);
   const Generation presents = request.asked.presents;
@@ -104,6 +105,9 @@ std::optional<AcquireResult> Leases::reason_to_give_up(const Request& request) c
                            ? now > request.deadline + kPatienceWithRivals
                            : lease.refusal_stands || waited;
   if (!settled) return std::nullopt;
+  if (id > lease.refusal_covers && lease.refusal->host.id != member_->id()) {
+    return explain({Kind::kQueued, member_->as_holder(0)}, request.asked);
+  }
   return explain(*lease.refusal, request.asked);
 }
 
@@ -205,6 +209,8 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   const AcquireRequest asked = requests_.at(id).asked;
   const DiskSet image_disks = asked.image_disks.value_or(disks_.all());
   std::optional<Outcome> end;
+  lease.refusal.reset();
+  lease.refusal_covers = requests_made_;
   Tasks contender;
   if (!shut_) contender.spawn(contend({name, asked, image_disks, clock_->next()}, lease, end));
   co_await lease.changed.until(

@@ -52,6 +52,7 @@ class Leases {
     std::set<RequestId> presenters;  // Those in the queue who present a generation. They go first.
     std::optional<Outcome> refusal;  // What last stood in the way.
     bool refusal_stands = false;
+    RequestId refusal_covers = 0;  // It may rest on reads older than any later request.
     std::optional<Generation> held;
     bool closing = false;  // Its offer is to be closed.
     bool must_drain = false;
@@ -61,7 +62,7 @@ class Leases {
 
   Result<> admit(const AcquireRequest& request) const;
   Task<> attend(RequestId id, Result<> admitted);
-  std::optional<AcquireResult> reason_to_give_up(const Request& request) const;
+  std::optional<AcquireResult> reason_to_give_up(RequestId id) const;
   std::function<void(AcquireResult)> withdraw(RequestId id);
 
   Task<> serve(std::string name);

@@ -44,10 +44,14 @@ AcquireResult explain(const Outcome& refusal, const AcquireRequest& request) {
       if (refusal.undrained.none())
         return unavailable("only a disk that cannot be read can say whether the offer was taken");
       return {
-          Answer::kUnavailable, 0, host.id != 0 ? std::optional(host) : std::nullopt,
+          Answer::kUnavailable, 0, host.generation != 0 ? std::optional(host) : std::nullopt,
           fmt::format("its last holder is gone, but its writes may still land on {}{}",
                       describe(refusal.undrained),
                       request.image_disks ? "" : "; no image disk was named, so all must drain")};
+    case Kind::kQueued:
+      return {taken, 0, std::nullopt,
+              fmt::format("an earlier request on host {} (ID {}) is waiting for it", host.host_name,
+                          host.id)};
     case Kind::kFull:
       return refused(
           fmt::format("this host has no room for another lease: the limit is {}, and fewer if "

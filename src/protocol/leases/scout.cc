@@ -10,6 +10,8 @@ using Kind = Outcome::Kind;
 constexpr Duration kPacedReadEvery = 50ms;
 constexpr Duration kPacedBurst = 8 * kPacedReadEvery;
 
+constexpr size_t kFrontRead = 4;
+constexpr Duration kStormLasts = 5s;
 constexpr size_t kMostWaitersRead = 48;
 
 }  // namespace
@@ -51,6 +53,29 @@ Task<std::optional<Outcome>> Scout::known_rival(Bid& bid, bool paced) {
     const std::optional<Outcome> rival = co_await ballots_.examine(bid, id);
     if (rival) co_return rival;
   }
+  co_return std::nullopt;
+}
+
+Task<std::optional<Outcome>> Scout::rival_in_front(Bid& bid, bool paced) {
+  const std::vector<HostId>& live = roster_.live_ids();
+  std::vector<HostId> front(std::min(live.size(), kFrontRead));
+  const auto draw = [&](HostId id) { return bid.draw(id); };
+  std::ranges::partial_sort_copy(live, front, {}, draw, draw);
+  const Time now = disks_.scheduler().now();
+  if (std::exchange(front_read_at_, now) < now - kStormLasts) front_hits_ = 0;
+  // If the front does not race then few hosts do, so a glance is cheap, and pacing would delay
+  // the winner.
+  if (front_hits_ < 0 || front.empty()) co_return std::nullopt;
+  if (paced && front_hits_ > 0) co_await pace(front[0]);
+  for (const HostId id : front) {
+    if (id == own_id_) co_return std::nullopt;
+    co_await roster_.read({disks_.layout().record(id)}, From::kOne);
+    if (auto rival = co_await known_rival(bid, paced)) {
+      ++front_hits_;
+      co_return rival;
+    }
+  }
+  --front_hits_;
   co_return std::nullopt;
 }
 

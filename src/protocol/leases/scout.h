@@ -17,6 +17,9 @@ class Scout {
   Task<std::optional<Outcome>> confirmed_holder(Bid& bid, size_t most);
   // A holder or a claimant. If `paced`, the reads wait their turn in a slow queue.
   Task<std::optional<Outcome>> known_rival(Bid& bid, bool paced);
+  // The same after reading the records of the first hosts in rank, who are the likely winners of a
+  // takeover. If a whole crowd glanced instead, claims and drain checks would starve.
+  Task<std::optional<Outcome>> rival_in_front(Bid& bid, bool paced);
   // Of the others that wait or claim, the one that asked last before the bid did.
   Task<std::optional<Outcome>> waiter_ahead(const Bid& bid);
 
@@ -31,6 +34,8 @@ class Scout {
   const HostId own_id_;
   Batcher<bool> glances_;
   std::map<HostId, Time> paced_reads_;
+  int front_hits_ = 0;  // Less the misses.
+  Time front_read_at_ = kLongAgo;
   Time last_paced_read_ = kLongAgo;
 };
 
