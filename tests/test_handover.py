@@ -1,7 +1,12 @@
 """Handovers on real processes: through the lab, and through the client protocol."""
 
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
 from lab import at, replay, replay_generated
-from small_cluster import RawClient
+from small_cluster import PATIENCE, RawClient
 
 BUSY, REFUSED, OUTDATED = 1, 4, 7
 
@@ -11,8 +16,8 @@ def move(seconds, giver, receiver, leases, **fields):
 
 
 def test_leases_keep_moving_and_no_host_that_polls_cuts_in(bin_dir, tmp_path):
-    run = replay_generated(bin_dir, tmp_path, "handover", "--hosts", 6, "--leases", 60, "--rate", 10,
-                           "--names", 60, "--length", 10, "--racers", 5)
+    run = replay_generated(bin_dir, tmp_path, "handover", "--hosts", 6, "--leases", 60,
+                           "--rate", 10, "--names", 60, "--length", 10, "--racers", 5)
 
     moves = run.tagged("handover")
     assert len(moves) == len(run.lines(tag="handover")) > 50
@@ -85,6 +90,15 @@ def test_a_dead_givers_offer_fails_over(bin_dir, tmp_path):
     assert run.history.outcomes(line=4) == ["busy"]
 
 
+def test_chaos_with_handovers(bin_dir, tmp_path):
+    run = replay_generated(bin_dir, tmp_path, "chaos", "--hosts", 6, "--renew", 1, "--fence", 10,
+                           "--rate", 20, "--without", "together,restart")
+
+    assert run.report["handovers"]["wait"]["count"] > 0
+    assert run.report["handovers"]["cut_in"] == 0
+    assert {result.outcome for result in run.tagged("healed")} == {"granted"}
+
+
 def offer(client, *leases):
     client.send("offer", 2, leases)
     return client.receive()[2]
@@ -132,3 +146,21 @@ def test_an_offer_closes_with_its_connection(hosts):
 
     assert hosts[1].gets("vm", wait=20)
     assert present(RawClient(hosts[1].socket), "vm", generation) == (0, OUTDATED)
+
+
+def test_expiry_spares_a_client_that_has_offered_all_that_it_held(cluster):
+    cluster.format("--renew", "1", "--fence", "10")
+    [host] = cluster.join("alpha")
+    script = ("import sys; from small_cluster import RawClient; client = RawClient(sys.argv[1]);"
+              "client.acquire('vm'); client.send('offer', 2, ['vm']);"
+              "print(client.receive(), flush=True); sys.stdin.read()")
+    giver = cluster.start(sys.executable, "-c", script, host.socket, cwd=Path(__file__).parent,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert giver.stdout.readline() == "['done', 2, None]\n"
+    holder = host.hold("other")
+    for disk in cluster.disks[:2]:
+        cluster.servers[disk].send_signal(signal.SIGSTOP)
+
+    assert holder.wait(PATIENCE) == -signal.SIGKILL
+    giver.communicate(timeout=PATIENCE)
+    assert giver.returncode == 0

@@ -89,6 +89,22 @@ TEST_F(AsyncClientTest, DeliversEachLeaseAsItIsDecided) {
   EXPECT_EQ(results[1].generation.error().holder->generation, 9);
 }
 
+TEST_F(AsyncClientTest, ReleasesAnOfferApartFromAHoldingUntilItIsTakenBack) {
+  const auto ignore = [](const Expected<>&) {};
+  answer(wire::Decisions{ask({{"a"}, {"b"}, {"c"}}), kHour, {{0, 7}, {1, 7}, {2, 7}}});
+  EXPECT_FALSE(client->offer({"a", "not held"}, ignore));
+  ASSERT_TRUE(client->offer({"a", "b"}, ignore));
+  EXPECT_THAT(expect<wire::Offer>().leases, testing::ElementsAre("a", "b"));
+  EXPECT_FALSE(client->offer({"a"}, ignore));
+  answer(wire::Decisions{ask({{.name = "b", .presents = 7}}), kHour, {{0, 8}}});
+
+  ASSERT_TRUE(client->release({"a", "b", "c"}, Writes::kEnded, ignore));
+  const auto release = expect<wire::Release>();
+  EXPECT_THAT(release.offers, testing::ElementsAre("a"));
+  EXPECT_THAT(release.leases, testing::ElementsAre("b", "c"));
+  EXPECT_FALSE(client->release({"a"}, Writes::kEnded, ignore));
+}
+
 TEST_F(AsyncClientTest, AClosedSocketIsNeverSuccess) {
   answer(wire::Decisions{ask({{"a"}, {"b"}}), kHour, {{0, 7}}});
   Expected<> released;

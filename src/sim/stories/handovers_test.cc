@@ -103,37 +103,39 @@ TEST(Handover, AnOfferThatIsClosedOnOneDiskFreesNothing) {
   stage.present(kReceiver, generation);
 }
 
-// The late one has read the offer, and hears of its rival only once all traces are gone.
-TEST(Handover, APresenterThatWaitedForARivalLooksAtTheOfferAgain) {
-  for (uint64_t seed = 1; seed <= 20; ++seed) {
-    for (const Point point : every_step(4)) {
-      Migration stage({.seed = seed});
-      const Generation generation = stage.pause();
-      const auto& first = stage.start_presenting(kReceiver, generation, 1min);
-      stage.wait(seed * 100us);
-      const auto& second = stage.start_presenting(kThird, generation, 1min);
-      stage.when(
-          kThird, point.moment, [&](DiskNumber) { stage.freeze(kThird, Part::kDaemon, 6s); },
-          point.nth);
-      stage.wait(100ms);
-      if (first.granted()) stage.clients(kGiver).close_offer("vm");
-      stage.clients(kReceiver).release("vm");
-      stage.wait(10s);
-      EXPECT_NE(first.granted(), second.granted()) << point << ", seed " << seed;
-    }
+// The late presenter reads A while the offer is open, and C once the receiver has dropped its
+// entry. The giver cannot write to C, so together they show an offer that nobody took.
+TEST(Handover, APresenterWhoseReadIsSlowLooksAtTheOfferAgain) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Migration stage({.seed = seed, .hosts = 20});
+    const Generation generation = stage.pause();
+    ASSERT_THAT(stage.present(kReceiver, generation), granted());
+    stage.clients(kReceiver).release("vm");
+    // The receiver looks at the giver a second after its grant.
+    stage.wait(950ms);
+    ASSERT_THAT(stage.acquire(kThird, "vm"), busy());
+    stage.hide(kGiver, {kC}, 5s);
+    stage.hide(kThird, {kB}, 5s);
+    const auto& late = stage.start_presenting(kThird, generation);
+    stage.upon(kThird, {Moment::kReadSent, 1},
+               [&] { stage.cut({kThird}, {kC}, Cut::kHoldRequests, 100ms); });
+    stage.wait(10ms);
+    stage.clients(kGiver).close_offer("vm");
+    EXPECT_THAT(stage.await(late), outdated()) << "seed " << seed;
   }
 }
 
-// The giver is slow to notice, so only the ID's next holder can tell what the receiver took.
-TEST(Handover, AReceiverThatDiesAtItsGrantUsesTheOfferUp) {
+// Its claim alone could have won. The giver is slow to notice, so others must tell what it took.
+TEST(Handover, AReceiverThatDiesAfterItsClaimUsesTheOfferUp) {
   for (const bool id_is_reused : {false, true}) {
     for (Duration phase = 0s; phase < 8s; phase += 1s) {
       Migration stage;
+      stage.wait(phase);
       const Generation generation = stage.pause();
       const HostId id = *stage.id_of(kReceiver);
-      stage.wait(1min + phase);
+      stage.wait(1min - phase);
       stage.start_presenting(kReceiver, generation);
-      stage.upon(kReceiver, {Moment::kGrant, 1}, [&] { stage.kill_host(kReceiver); });
+      stage.upon(kReceiver, {Moment::kReadSent, 1}, [&] { stage.kill_host(kReceiver); });
       if (id_is_reused) stage.reboot_as_before(kReceiver, id);
       EXPECT_THAT(stage.present(kThird, generation, 2min), outdated());
       EXPECT_THAT(stage.acquire(kThird, "vm", 1min), granted());

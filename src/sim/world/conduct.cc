@@ -37,6 +37,7 @@ void Conduct::grants(const AcquireRequest& request, Generation generation, Insta
     context_.fail("host {} grants {}, but has not written to a majority since it was asked", host_,
                   request.lease);
   }
+  if (request.presents != 0) context_.ledger.leases[request.lease].taken = true;
   runtime_.process().emit([this, request, generation] {
     Ledger::Lease& lease = context_.ledger.leases[request.lease];
     check_offer(request, lease);

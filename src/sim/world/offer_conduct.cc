@@ -36,7 +36,7 @@ bool Conduct::offer_stands(const Ledger::Lease& lease) const {
 void Conduct::calls_outdated(const AcquireRequest& request) {
   const Ledger::Lease& lease = context_.ledger.leases[request.lease];
   if (!runtime_.process().alive() || context_.ledger.doubts_disks) return;
-  if (request.presents != lease.generation || !offer_stands(lease)) return;
+  if (request.presents != lease.generation || lease.taken || !offer_stands(lease)) return;
   context_.fail("host {} calls generation {} of {} outdated, but it is on offer", host_,
                 request.presents, request.lease);
 }
