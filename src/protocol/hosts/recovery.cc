@@ -36,6 +36,8 @@ Task<> Recovery::keep_auditing() {
     co_await disks_.changed().until([this] { return unaudited().any(); });
     if (disks_.is_majority(disks_.trusted())) co_await scheduler_.sleep(spread());
     for (Duration rest = 100ms;; rest = std::min(2 * rest, kLongestRest)) {
+      // Only audits that fail although every disk answers are a reason to back off.
+      if (!disks_.is_everything(disks_.answering())) rest = 100ms;
       co_await audit();
       if (unaudited().none()) break;
       co_await await_another_chance(rest);
