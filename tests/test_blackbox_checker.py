@@ -32,11 +32,11 @@ def faultless_record():
         at(t + 0.1, "write", f"{label} write", seq=int(t * 10), disk=0, **grant)
         if end:
             at(end, "ended", f"{label} end", job=label, acknowledged=1, **grant)
-            at(end + 0.1, "released", job=label, outcome="ok", **grant)
+            at(end + 0.1, "released", f"{label} release", job=label, outcome="ok", **grant)
 
-    def status(label, t, boot, hosts, leases=()):
+    def status(label, t, boot, hosts, leases=(), named=("vm",)):
         at(t, "status", label, boot=boot, asked=t - 0.1, problem=None, state="joined",
-           host_id=boot, named=["vm"], leases=list(leases), disks=[{"state": "empty"}],
+           host_id=boot, named=named, leases=list(leases), disks=[{"state": "empty"}],
            hosts=[{"id": id, "epoch": 1, "state": state} for id, state in hosts.items()])
 
     at(0, "run", "run", hosts=1, disks=3, timers="short")
@@ -64,6 +64,9 @@ def faultless_record():
     at(3.05, "offered", boot=0, lease="guest", generation=1)
     ask("third", 3.08, 2, "guest", "busy")
     hold("guest", 2, 1, 4, end=5, presents=1)
+    status("taken", 5.5, 0, {}, [{"name": "guest", "holder": holder | {"generation": 1},
+                                  "offered": True}], named=["guest"])
+    events["guest 1 release"]["t"] = 5.8
     ask("late", 6, 2, "guest", "outdated", presents=1)
 
     for boot in (1, 2):
@@ -71,6 +74,7 @@ def faultless_record():
         at(20, "failover", boot=boot, unanswered=boot == 2, leases=[f"lost-{boot}"])
         at(26, "expired", f"expiry {boot}", boot=boot)
         hold(f"lost-{boot}", 2, 0, 32)
+    events["lost-1 1 write"]["t"] = 29
     status("obituary", 33, 0, {1: "dead"})
 
     for disk in (0, 1):
@@ -92,6 +96,7 @@ BREACHES = [
     ("one-holder", "vm 1 end", {"t": 4.5}),
     ("generations", "vm 4", {"generation": 3}),
     ("no-interleaving", "vm 1 write", {"seq": 45}),
+    ("drain", "lost-1 1 write", {"t": 32.05}),
     ("reset-first", "down 1", {"t": 32.5}),
     ("one-leader", "leader 2", {"generation": 1}),
     ("one-leader", "leader 1 end", {"t": 4.5}),
@@ -121,9 +126,15 @@ BREACHES = [
     ("status-leases", "status", {"leases": []}),
     ("status-leases", "last", {"leases": [{"name": "vm", "holder": {
         "host_id": 0, "host_name": "host-0", "generation": 3}}]}),
+    ("status-leases", "guest 1 release", {"t": 5.2}),
+    ("no-earlier-holder", "taken", {"leases": [{"name": "guest", "holder": {
+        "host_id": 0, "host_name": "host-0", "generation": 1}}]}),
     ("status-hosts", "obituary", {"t": 26.9}),
     ("named-holder", "refusal", {"holder": {"host_id": 1, "host_name": "x", "generation": 3}}),
     ("named-holder", "refusal", {"holder": {"host_id": 1, "host_name": "host-1", "generation": 2}}),
+    ("named-holder", "refusal", {"holder": {"host_id": 1, "host_name": "host-1", "generation": 0}}),
+    ("no-earlier-holder", "refusal", {"holder": {
+        "host_id": 1, "host_name": "host-1", "generation": 2}}),
     ("waits", "refusal", {"asked": 8.6}),
     ("waits", "refusal", {"outcome": "busy"}),
     ("own-releases", "stray", {"outcome": "ok"}),

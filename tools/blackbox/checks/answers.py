@@ -1,7 +1,9 @@
 """What status and refusals tell a client."""
 
 import bisect
+import itertools
 from collections.abc import Iterator
+from dataclasses import dataclass
 
 from ..record import Event
 from .history import History, Hold, Verdict
@@ -13,34 +15,79 @@ def _last_granted(history: History, lease: str, before: float) -> Hold | None:
     return holds[index - 1] if index else None
 
 
-def _check_holder(history: History, verdict: Verdict, call: Event, lease: str,
-                  holder: Event | None) -> None:
-    """A generation that no client saw is allowed: its caller may have died or given it back."""
-    where = f"boot {call['boot']} at {call['asked']:.3f} to {call['t']:.3f} was told {holder},"
-    last = _last_granted(history, lease, call["asked"])
-    if holder is None:
-        if last:
-            verdict.expect(last.until < call["t"], where, "during", last)
-        return
-    if last:
-        over = last.generation + (last.released < call["asked"])
-        verdict.expect(holder["generation"] >= over, where, "after", last)
+def _hold_of(history: History, lease: str, generation: int) -> Hold | None:
     holds = history.holds.get(lease, [])
-    index = bisect.bisect_left(holds, holder["generation"], key=lambda hold: hold.generation)
-    if index < len(holds) and (hold := holds[index]).generation == holder["generation"]:
-        named = holder["host_id"], holder["host_name"]
-        verdict.forbid(named != (hold.life.host_id, hold.life.name), where, "not", hold)
+    index = bisect.bisect_left(holds, generation, key=lambda hold: hold.generation)
+    return holds[index] if holds[index:] and holds[index].generation == generation else None
+
+
+@dataclass
+class Sighting:
+    """What one call was told of one lease. No client need have seen the generation that it names:
+    its caller may have died, or given it back."""
+
+    call: Event
+    holder: Event | None
+    may_be_an_offer: bool
+    named: Hold | None
+    last: Hold | None  # the last grant before the call
+
+    def __str__(self) -> str:
+        return (f"boot {self.call['boot']} at {self.call['asked']:.3f} to {self.call['t']:.3f} "
+                f"was told {self.holder}. The last grant: {self.last}")
+
+
+def _sighting(history: History, call: Event, lease: str, holder: Event | None,
+              may_be_an_offer: bool) -> Sighting:
+    named = _hold_of(history, lease, holder["generation"]) if holder else None
+    return Sighting(call, holder, may_be_an_offer, named,
+                    _last_granted(history, lease, call["asked"]))
 
 
 def _full_statuses(history: History) -> Iterator[Event]:
     return (status for status in history["status"] if status["problem"] is None)
 
 
-def status_of_leases(history: History, verdict: Verdict) -> None:
+def _in_statuses(history: History) -> Iterator[Sighting]:
     for status in _full_statuses(history):
-        shown = {lease["name"]: lease["holder"] for lease in status["leases"]}
-        for lease in status["named"] or history.holds:
-            _check_holder(history, verdict, status, lease, shown.get(lease))
+        shown = {lease["name"]: lease for lease in status["leases"]}
+        for name in status["named"] or history.holds:
+            lease = shown.get(name, {})
+            yield _sighting(history, status, name, lease.get("holder"), lease.get("offered", False))
+
+
+def _in_refusals(history: History) -> Iterator[Sighting]:
+    return (_sighting(history, answer, answer["lease"], answer["holder"], True)
+            for answer in history["answer"] if "holder" in answer)
+
+
+def _check_holder(seen: Sighting, verdict: Verdict) -> None:
+    if not seen.holder:
+        return
+    verdict.forbid(seen.holder["generation"] == 0, seen)
+    if hold := seen.named:
+        told = seen.holder["host_id"], seen.holder["host_name"]
+        verdict.forbid(told != (hold.life.host_id, hold.life.name), seen, "It was", hold)
+        verdict.expect(hold.released > seen.call["asked"], seen, "That had been released.")
+
+
+def status_of_leases(history: History, verdict: Verdict) -> None:
+    for seen in _in_statuses(history):
+        _check_holder(seen, verdict)
+        if seen.last and seen.last.until > seen.call["t"]:
+            verdict.expect(seen.holder is not None
+                           and seen.holder["generation"] >= seen.last.generation, seen)
+
+
+def no_earlier_holder(history: History, verdict: Verdict) -> None:
+    for seen in itertools.chain(_in_statuses(history), _in_refusals(history)):
+        if not seen.holder or not seen.holder["generation"] or not seen.last:
+            continue
+        # An offer that another client has taken keeps the lease busy until its giver releases it.
+        taken_offer = (seen.may_be_an_offer and seen.named is not None
+                       and seen.last.presents == seen.named.generation
+                       and seen.last.job is not seen.named.job)
+        verdict.expect(taken_offer or seen.holder["generation"] >= seen.last.generation, seen)
 
 
 def status_of_hosts(history: History, verdict: Verdict) -> None:
@@ -55,9 +102,8 @@ def status_of_hosts(history: History, verdict: Verdict) -> None:
 
 
 def refusals_name_the_holder(history: History, verdict: Verdict) -> None:
-    for answer in history["answer"]:
-        if "holder" in answer:
-            _check_holder(history, verdict, answer, answer["lease"], answer["holder"])
+    for seen in _in_refusals(history):
+        _check_holder(seen, verdict)
 
 
 def waits(history: History, verdict: Verdict) -> None:

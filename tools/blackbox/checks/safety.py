@@ -68,8 +68,20 @@ def distinct_ids(history: History, verdict: Verdict) -> None:
             verdict.expect(min(old.left, old.down) <= new.joined, old, "shares its ID with", new)
 
 
+def _last_writes(history: History) -> dict[tuple[str, int], float]:
+    return {(write["lease"], write["generation"]): write["t"] for write in history["write"]}
+
+
+def late_writes(history: History, verdict: Verdict) -> None:
+    last_write = _last_writes(history)
+    for old, new in history.successions():
+        landed = last_write.get((old.lease, old.generation), 0)
+        if landed > old.until:
+            verdict.expect(landed <= new.granted, old, f"wrote at {landed:.3f}, after", new)
+
+
 def _outlived(history: History, verdict: Verdict, ending: str) -> None:
-    last_write = {(w["lease"], w["generation"]): w["t"] for w in history["write"]}
+    last_write = _last_writes(history)
     for old, new in history.successions():
         if old.job["ending"] == ending and old.ended < math.inf:
             quiet = max(old.ended, last_write.get((old.lease, old.generation), 0))

@@ -69,6 +69,25 @@ async def _see_who_survives(cluster: Cluster, kind: str, boots: list[Boot], bega
                         boots=[boot.number for boot in boots])
 
 
+async def pause_an_array_under_a_dying_holder(cluster: Cluster) -> None:
+    """The image on the paused array must wait for it, and the one on another must not."""
+    heir, victim = cluster.joined()[-2:]
+    queued, elsewhere = Lease("paused-image", 1), Lease("unpaused-image", 0)
+    long = 2 * cluster.timers.fence
+    Job([queued, elsewhere], "all", wait=5, hold=2 * long, patience=long).start(cluster, victim)
+    await asyncio.sleep(1)
+    async with cluster.disks[1].fault("stall"):
+        await asyncio.sleep(0.3)
+        await victim.next_renewal()
+        cluster.record.note("failover", how="paused", boot=victim.number, unanswered=False,
+                            leases=[elsewhere.name])
+        victim.kill("power")
+        takeovers = asyncio.gather(*(Job([lease], wait=long, patience=long).run(cluster, heir)
+                                     for lease in (queued, elsewhere)))
+        await asyncio.sleep(cluster.timers.failover(unanswered=False))
+    await takeovers
+
+
 async def fail_holders(cluster: Cluster) -> None:
     boots = cluster.dice("failover").sample(cluster.joined(), len(cluster.joined()))
     victims, heirs = boots[:len(FAILURES)], boots[len(FAILURES):]

@@ -39,7 +39,8 @@ async def _play(cluster: Cluster, load: Load, hosts: int, length: float) -> None
     phase("drills")
     await drills.try_what_must_be_refused(cluster)
     await drills.stall_every_array(cluster)
-    await drills.hang_hosts(cluster)
+    await asyncio.gather(drills.hang_hosts(cluster),
+                         drills.pause_an_array_under_a_dying_holder(cluster))
     await drills.fail_holders(cluster)
     phase("chaos")
     await Chaos(cluster, length).run()
