@@ -133,7 +133,7 @@ BREACHES = [
     ("named-holder", "refusal", {"holder": {"host_id": 1, "host_name": "x", "generation": 3}}),
     ("named-holder", "refusal", {"holder": {"host_id": 1, "host_name": "host-1", "generation": 2}}),
     ("named-holder", "refusal", {"holder": {"host_id": 1, "host_name": "host-1", "generation": 0}}),
-    ("no-earlier-holder", "refusal", {"holder": {
+    ("no-earlier-holder", "refusal", {"asked": 9.5, "t": 10, "holder": {
         "host_id": 1, "host_name": "host-1", "generation": 2}}),
     ("waits", "refusal", {"asked": 8.6}),
     ("waits", "refusal", {"outcome": "busy"}),

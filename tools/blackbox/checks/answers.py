@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -79,15 +80,35 @@ def status_of_leases(history: History, verdict: Verdict) -> None:
                            and seen.holder["generation"] >= seen.last.generation, seen)
 
 
+def _may_be_releasing(history: History, host_id: int, since: float, asked: float) -> bool:
+    """Whether a release that began before `since` could still be short of a majority."""
+    if asked < since + 1:
+        return True
+    owners = [life for life in history.lives.values()
+              if life.host_id == host_id and life.joined < since]
+    if not owners:
+        return False
+    life = max(owners, key=lambda life: life.joined)
+    stopped = any(event["boot"] == life.number and event["t"] < asked
+                  and since < event["t"] + event.get("seconds", math.inf)
+                  for event in history["freeze"] + history["part_killed"])
+    return stopped or min(life.expired, life.down) < asked or any(
+        fault["t"] < asked and since < fault["over"]
+        and life.host in fault.get("hosts", [life.host]) for fault in history.disk_faults)
+
+
 def no_earlier_holder(history: History, verdict: Verdict) -> None:
     for seen in itertools.chain(_in_statuses(history), _in_refusals(history)):
-        if not seen.holder or not seen.holder["generation"] or not seen.last:
+        if not seen.holder or not seen.last:
             continue
-        # An offer that another client has taken keeps the lease busy until its giver releases it.
-        taken_offer = (seen.may_be_an_offer and seen.named is not None
-                       and seen.last.presents == seen.named.generation
-                       and seen.last.job is not seen.named.job)
-        verdict.expect(taken_offer or seen.holder["generation"] >= seen.last.generation, seen)
+        if seen.holder["generation"] >= seen.last.generation:
+            verdict.evidence += 1
+        elif seen.named and seen.last.presents == seen.named.generation:
+            # An offer that has been taken keeps the lease busy until its giver releases it.
+            verdict.expect(seen.may_be_an_offer, seen)
+        else:
+            verdict.expect(_may_be_releasing(history, seen.holder["host_id"],
+                                             seen.last.granted, seen.call["asked"]), seen)
 
 
 def status_of_hosts(history: History, verdict: Verdict) -> None:

@@ -63,7 +63,7 @@ class Chaos:
     async def _break_disks(self) -> None:
         """One fault at a time, so that no disk is down while another has not caught up."""
         cluster, dice = self._cluster, self._cluster.dice("disk faults")
-        kinds = ["empty"]
+        kinds = ["old", "empty"]
         while now() < self._end:
             if not kinds:
                 kinds = dice.sample(["old", "old", "empty", "stall", "stall", "crash", "crash",

@@ -11,6 +11,7 @@ from ..cluster.boot import Boot
 from ..cluster.cluster import Cluster, wait_until
 from ..cluster.disk import Disk
 from ..record import now
+from .jobs import Job, Lease
 
 
 @contextlib.asynccontextmanager
@@ -55,14 +56,15 @@ async def forget(cluster: Cluster, disk: Disk, empty: bool, dice: random.Random)
     half = len(others) // 2
     await disk.send(do="snapshot", path=str(disk.snapshot))
     async with cut(others[:half], hosts[::2], "silent"), cut(others[half:], hosts[1::2], "silent"):
+        # The rival can learn of this grant only from the disk that forgets it.
+        holder, rival = (cluster.boots[host] for host in hosts[:2])
+        bait = [Lease("forgotten", None)]
+        Job(bait, wait=1, hold=fence).start(cluster, holder)
         await asyncio.sleep(dice.uniform(1, fence / 3))
-        async with disk.crashed(*([] if empty else ["--restore", disk.snapshot])):
-            await asyncio.sleep(dice.choice([0, 0, fence / 4]))
-            if empty:
-                disk.file.unlink()
-            cluster.record.note("forgot", disk=disk.number, empty=empty)
-        if empty:
-            with disk.noted("blank"):
+        async with cut([disk], [holder.host], "silent"):
+            await _lose_contents(cluster, disk, empty, dice.choice([0, 0, fence / 4]))
+            Job(bait, wait=2 * fence).start(cluster, rival)
+            with disk.noted("blank") if empty else contextlib.nullcontext():
                 await asyncio.sleep(dice.uniform(2, fence / 2))
         await asyncio.sleep(dice.choice([0, 0.3, 0.3, 1.3]) * fence)
     if empty:
@@ -70,6 +72,14 @@ async def forget(cluster: Cluster, disk: Disk, empty: bool, dice: random.Random)
     since = now() + fence
     if await wait_until(lambda: _is_ok_for_all(cluster, disk, since), 10 * fence):
         cluster.record.note("caught_up", disk=disk.number)
+
+
+async def _lose_contents(cluster: Cluster, disk: Disk, empty: bool, down_for: float) -> None:
+    async with disk.crashed(*([] if empty else ["--restore", disk.snapshot])):
+        await asyncio.sleep(down_for)
+        if empty:
+            disk.file.unlink()
+        cluster.record.note("forgot", disk=disk.number, empty=empty)
 
 
 async def _repair(cluster: Cluster, disk: Disk, dice: random.Random) -> None:
