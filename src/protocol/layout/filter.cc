@@ -2,6 +2,9 @@
 
 #include <xxhash.h>
 
+#include <bit>
+#include <cmath>
+
 namespace tenure {
 
 LeaseKey LeaseKey::of(std::string_view lease) {
@@ -24,6 +27,12 @@ Filter Filter::full() {
   Filter filter;
   filter.words.fill(~uint64_t{0});
   return filter;
+}
+
+double Filter::false_match_rate() const {
+  int set = 0;
+  for (const uint64_t word : words) set += std::popcount(word);
+  return std::pow(static_cast<double>(set) / kBits, Positions().size() - 1);
 }
 
 void Filter::add(const Positions& positions) {

@@ -40,7 +40,9 @@ struct Filter {
     return std::ranges::all_of(
         positions, [this](uint16_t bit) { return (words[bit / 64] >> (bit % 64)) & 1; });
   }
-  bool empty() const { return words == decltype(words){}; }
+  // The share of absent entries that match.
+double false_match_rate() const;
+bool empty() const { return words == decltype(words){}; }
 
   std::array<uint64_t, kWords> words{};
 };

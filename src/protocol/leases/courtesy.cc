@@ -16,7 +16,7 @@ constexpr size_t kCrowd = 8;
 // Turns fit inside the drain check that a takeover waits for anyway.
 constexpr Duration kLastTakeoverTurn = 1600ms;
 constexpr Duration kLastReleaseTurn = 300ms;
-constexpr size_t kMostLikelyHolders = 64;
+
 constexpr int64_t kFrontRanks = 4;
 // A lease that has been held this long is not one that keeps changing hands.
 constexpr Duration kLongTenure = 5s;
@@ -58,8 +58,8 @@ Task<std::optional<Outcome>> Courtesy::first_look(Bid& bid) {
     co_await await_calm();
     co_await scout_.glance();
   }
-  // A lone bid loses little by leaving doubtful matches to its ballot.
-  if (auto holder = co_await scout_.confirmed_holder(bid, crowd ? kMostLikelyHolders : 1))
+  
+  if (auto holder = co_await scout_.confirmed_holder(bid))
     co_return holder;
   if (bid.queues) {
     if (auto ahead = co_await scout_.waiter_ahead(bid)) co_return ahead;

@@ -1,6 +1,7 @@
 #include "protocol/leases/scout.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace tenure {
 namespace {
@@ -24,16 +25,16 @@ Scout::Scout(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, HostI
       own_id_(own_id),
       glances_(disks.scheduler(), [this]() -> Task<bool> {
         co_await roster_.read(disks_.layout().table(), From::kOne);
-        co_return true;
-      }) {}
+        co_return true; }),
+likely_holders_(disks.scheduler(), [this] { return weigh_matches(); }) {}
 
-Task<std::optional<Outcome>> Scout::confirmed_holder(Bid& bid, size_t most) {
+Task<std::optional<Outcome>> Scout::confirmed_holder(Bid& bid) {
   std::vector<HostId> ids = roster_.filters().matches(bid.as(EntryState::kHeld));
-  // The emptier the filter, the less likely a false match.
   std::erase_if(ids, [this](HostId id) { return !is_rival(id); });
-  std::ranges::sort(ids, {},
-                    [this](HostId id) { return std::pair(roster_.record(id).area_sectors, id); });
-  ids.resize(std::min(ids.size(), most));
+++askers_;
+for (const HostId id : ids) ++matches_[id];
+const Hosts likely = co_await likely_holders_.next();
+std::erase_if(ids, [&](HostId id) { return !likely->contains(id); });
   const auto holds = [&](const std::optional<Outcome>& rival) {
     return rival && rival->kind != Kind::kContended;
   };
@@ -44,6 +45,23 @@ Task<std::optional<Outcome>> Scout::confirmed_holder(Bid& bid, size_t most) {
     if (auto rival = co_await ballots_.examine(bid, id); holds(rival)) co_return rival;
   }
   co_return std::nullopt;
+}
+
+// Among the bids that ask together, a host is a likely holder if it matches more of them than chance
+// explains. The other matches are left to the ballots, which would read them again anyway.
+Task<Scout::Hosts> Scout::weigh_matches() {
+  const auto askers = static_cast<double>(std::exchange(askers_, 0));
+  const auto hosts = static_cast<double>(roster_.size());
+  auto likely = std::make_shared<std::set<HostId>>();
+  for (const auto& [id, count] : std::exchange(matches_, {})) {
+    const double rate = roster_.record(id).filter.false_match_rate();
+    const double expected = askers * rate;
+    const auto matches = static_cast<double>(count);
+    const bool surprising = matches > expected + 4 * std::sqrt(expected) && (count > 1 || expected * hosts < 1);
+    // A full filter matches everything, so only a read can tell.
+    if (surprising || (count > 1 && matches == askers)) likely->insert(id);
+  }
+  co_return likely;
 }
 
 Task<std::optional<Outcome>> Scout::known_rival(Bid& bid, bool paced) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/leases/ballots.h"
 
 namespace tenure {
@@ -13,8 +15,8 @@ class Scout {
   // Reads the table from one disk.
   Task<bool> glance() { return glances_.next(); }
 
-  // A holder among the `most` likeliest, if a majority read made after this call confirms it.
-  Task<std::optional<Outcome>> confirmed_holder(Bid& bid, size_t most);
+  // A likely holder, if a majority read made after this call confirms it.
+  Task<std::optional<Outcome>> confirmed_holder(Bid& bid);
   // A holder or a claimant. If `paced`, the reads wait their turn in a slow queue.
   Task<std::optional<Outcome>> known_rival(Bid& bid, bool paced);
   // The same after reading the records of the first hosts in rank, who are the likely winners of a
@@ -24,7 +26,10 @@ class Scout {
   Task<std::optional<Outcome>> waiter_ahead(const Bid& bid);
 
  private:
-  bool is_rival(HostId id) const { return roster_.in_use(id) && id != own_id_; }
+  using Hosts = std::shared_ptr<const std::set<HostId>>;
+
+Task<Hosts> weigh_matches();
+bool is_rival(HostId id) const { return roster_.in_use(id) && id != own_id_; }
   Task<> pace(HostId id);
 
   Disks& disks_;
@@ -33,6 +38,9 @@ class Scout {
   Ballots& ballots_;
   const HostId own_id_;
   Batcher<bool> glances_;
+size_t askers_ = 0;
+std::map<HostId, size_t> matches_;
+Batcher<Hosts> likely_holders_;
   std::map<HostId, Time> paced_reads_;
   int front_hits_ = 0;  // Less the misses.
   Time front_read_at_ = kLongAgo;
