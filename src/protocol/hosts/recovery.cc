@@ -7,7 +7,8 @@ namespace {
 
 constexpr Duration kSpreadPerId = 1ms;
 constexpr Duration kPollMarksEvery = 1s;
-constexpr Duration kLongestRest = 8s;
+constexpr Duration kShortestRest = 100ms;
+constexpr Duration kLongestRest = 4s;
 
 }  // namespace
 
@@ -35,9 +36,7 @@ Task<> Recovery::keep_auditing() {
   for (;;) {
     co_await disks_.changed().until([this] { return unaudited().any(); });
     if (disks_.is_majority(disks_.trusted())) co_await scheduler_.sleep(spread());
-    for (Duration rest = 100ms;; rest = std::min(2 * rest, kLongestRest)) {
-      // Only audits that fail although every disk answers are a reason to back off.
-      if (!disks_.is_everything(disks_.answering())) rest = 100ms;
+    for (Duration rest = kShortestRest;; rest = std::min(2 * rest, kLongestRest)) {
       co_await audit();
       if (unaudited().none()) break;
       co_await await_another_chance(rest);
@@ -70,11 +69,11 @@ Task<> Recovery::await_another_chance(Duration rest) {
   for (size_t place = 0; place < disks_.size(); ++place) {
     if (unaudited()[place]) deadline = std::min(deadline, blind_trust_from(place));
   }
-  co_await scheduler_.sleep(std::clamp(deadline - scheduler_.now(), Duration(100ms), rest));
-
-  co_await disks_.changed().until([&] { return disks_.is_everything(disks_.answering()); },
-                                  deadline);
-}
+  const auto all_answer = [this] { return disks_.is_everything(disks_.answering()); };
+// If they all seemed to answer and the audit failed anyway, one is slow, so there is no hurry.
+if (!all_answer()) rest = kShortestRest;
+co_await scheduler_.sleep(std::clamp(deadline - scheduler_.now(), kShortestRest, rest));
+co_await disks_.changed().until(all_answer, deadline); }
 
 // A disk that this host cannot reach may have forgotten, and hosts that reach it may not reach
 // ours. They trust it blind after a fence time, by when what only our disks hold must be on the

@@ -67,8 +67,9 @@ Generation Handovers::taken(const std::string& lease) const { return find_or_zer
 
 // An offer of our own is safely closed: the claim that replaced it is durable.
 void Handovers::note_taken(const Bid& bid) {
-  offers_.erase(bid.lease);
-  debts_[bid.lease] = bid.presents;
+  scheduler_.reached("handovers: a presenter won");
+offers_.erase(bid.lease);
+debts_[bid.lease] = bid.presents;
   changed_.notify();
 }
 

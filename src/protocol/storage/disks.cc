@@ -75,12 +75,13 @@ std::optional<std::string> Disks::misfit(size_t place, const Cluster& cluster) c
   return std::nullopt;
 }
 
-// A minority of blank disks is no mistake: they may be waiting for a repair.
+// A minority of blank or damaged disks is no mistake: they may be waiting for a repair.
 Result<> Disks::check_labels() const {
-  std::optional<Cluster> cluster = majority_cluster();
+  const DiskSet unlabelled = blank() | where([this](size_t d) { return links_[d].label().kind == Label::Kind::kOtherData; });
+std::optional<Cluster> cluster = majority_cluster();
   for (size_t place = 0; place < size(); ++place) {
     const Link& link = links_[place];
-    if (blank()[place] && !is_majority(blank())) continue;
+    if (unlabelled[place] && !is_majority(unlabelled)) continue;
     if (!cluster && link.label().kind == Label::Kind::kTenure) cluster = link.label().cluster;
     if (const auto why = misfit(place, cluster.value_or(Cluster{}))) {
       return failure("disk {} ({}) {}", place, link.disk().address(), *why);
