@@ -2,6 +2,8 @@
 
 #include "protocol/layout/layout.h"
 
+#include "protocol/format.h"
+
 namespace tenure::sim {
 namespace {
 
@@ -82,6 +84,9 @@ void ContentFaults::corrupt_sector(DiskNumber disk) {
   context_.trace("FAULT sector {} of disk {} is corrupted", sector, disk);
   context_.reach("sim: a sector is corrupted");
   storage.corrupt(sector, context_.random);
+  const Layout layout{host_ids_for(world_.setup().hosts)};
+  if (sector >= layout.doors(1).first && sector < layout.board().first)
+    bad_doors_.emplace_back(disk, sector, *storage.read(sector, 1));
   // Outages end, so only damage to the sole disk, or to a second one, may be beyond mending.
   if (world_.setup().disks == 1 || (watch_ && watch_->disk() != disk)) {
     return waive_progress(disk, sector);
@@ -92,6 +97,13 @@ void ContentFaults::corrupt_sector(DiskNumber disk) {
   }
   operate(disk);
   follow(disk, false);
+}
+
+bool ContentFaults::has_bad_door() const {
+  return std::ranges::any_of(bad_doors_, [this](const auto& door) {
+    const auto& [disk, sector, damaged] = door;
+    return *world_.array(disk).storage().read(sector, 1) == damaged;
+  });
 }
 
 void ContentFaults::follow(DiskNumber disk, bool lost_writes) {

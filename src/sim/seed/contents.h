@@ -29,6 +29,9 @@ class ContentFaults {
   // Corruption went beyond a minority, so only safety can be demanded.
   bool progress_waived() const { return progress_waived_; }
 
+  // Only a claimant of its ID rewrites a door, so until then its disk has not caught up.
+  bool has_bad_door() const;
+
  private:
   bool may_forget(DiskNumber disk);
   void replace(DiskNumber disk, Storage contents, Step returned);
@@ -40,6 +43,7 @@ class ContentFaults {
   World& world_;
   Context& context_;
   Faults& faults_;
+  std::vector<std::tuple<DiskNumber, SectorNo, Bytes>> bad_doors_;
   bool busy_ = false;
   std::optional<MinorityWatch> watch_;
   bool returned_ = false;  // And repaired, if it was empty.

@@ -30,6 +30,15 @@ void Recovery::hand_a_lease_over() {
   const Ask ask{.lease = lease, .wait = round(), .election = is_election(lease)};
   story_.await(story_.ask(hosts[0], ask));
 
+  // With a disk lost, a new connection votes only after a fence time.
+  const auto unverified = [&] {
+    const std::optional<ClusterStatus> status = story_.status(hosts[1], {lease});
+    const bool waits = status && std::ranges::count(status->disks, DiskStatus::State::kUnverified,
+                                                    &DiskStatus::state) > 0;
+    return waits ? "a disk is still unverified" : "";
+  };
+  if (lost_.any()) demand(unverified, round(), 1s);
+
   const auto arrived = [&] { return world_.boot(hosts[1])->clients().holdings().contains(lease); };
   start_handover(world_, {.from = hosts[0], .to = {hosts[1]}, .lease = lease, .wait = round()});
   for (const HostNumber third : std::span(hosts).subspan(2))

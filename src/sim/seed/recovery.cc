@@ -39,7 +39,7 @@ void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
   const Instant healed = world_.now();
   caretaker.heal();
   if (contents.progress_waived()) return world_.run_for(2 * round());
-  if (contents.idle() && random_.chance(0.2)) lose_a_minority();
+  if (contents.idle() && random_.chance(0.2) && !contents.has_bad_door()) lose_a_minority();
   if (random_.chance(0.75)) {
     for (const HostNumber host : world_.hosts_up()) world_.boot(host)->clients().cancel_all();
   }

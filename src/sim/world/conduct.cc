@@ -54,9 +54,18 @@ void Conduct::releases(const std::string& name, ImageWrites writes) {
   if (writes == ImageWrites::kAborted) lease.aborted = context_.now();
 }
 
-void Conduct::disarms() {
-  if (std::ranges::any_of(runtime_.connections(), &Connection::may_still_send_writes)) {
-    context_.fail("host {} disarms while it has writes in flight", host_);
+std::vector<uint64_t> Conduct::requests_so_far() const {
+  std::vector<uint64_t> ids;
+  for (const Connection& connection : runtime_.connections())
+    ids.push_back(connection.last_request());
+  return ids;
+}
+
+void Conduct::disarms(const std::vector<uint64_t>& requests_before) {
+  for (size_t disk = 0; disk < requests_before.size(); ++disk) {
+    if (runtime_.connections()[disk].may_still_send_writes(requests_before[disk])) {
+      context_.fail("host {} disarms while it has writes in flight", host_);
+    }
   }
 }
 

@@ -26,7 +26,8 @@ class Conduct {
   void calls_outdated(const AcquireRequest& request);
   // It has expired, or begun to leave.
   void retires() { retired_ = true; }
-  void disarms();
+  std::vector<uint64_t> requests_so_far() const;
+  void disarms(const std::vector<uint64_t>& requests_before);
 
  private:
   Instant deadline() const { return clock_.instant_of(deadline_); }

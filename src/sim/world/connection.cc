@@ -70,9 +70,10 @@ bool Connection::has_unended_writes() const {
   return !std::ranges::all_of(writes_, &Request::ended);
 }
 
-bool Connection::may_still_send_writes() const {
-  return std::ranges::any_of(
-      writes_, [this](const RequestPtr& write) { return !write->ended && write->id > abandoned_; });
+bool Connection::may_still_send_writes(uint64_t up_to) const {
+  return std::ranges::any_of(writes_, [&](const RequestPtr& write) {
+    return !write->ended && write->id > abandoned_ && write->id <= up_to;
+  });
 }
 
 void Connection::note_served(const Request& request) {

@@ -49,7 +49,8 @@ class Connection final : public Disk {
   Instant newest_landed_was_sent() const { return newest_landed_was_sent_; }
   bool has_unended_writes() const;
   // Whether some write is neither acknowledged nor aborted, which a reset would have done.
-  bool may_still_send_writes() const;
+  bool may_still_send_writes(uint64_t up_to) const;
+  uint64_t last_request() const { return last_id_; }
 
  private:
   using Done = std::variant<ReadDone, WriteDone>;

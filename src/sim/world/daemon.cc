@@ -125,9 +125,10 @@ void Daemon::extend(Time deadline) {
 
 void Daemon::disarm(std::function<void()> done) {
   context_.traps.pass(name_.host, Moment::kDisarm);
-  process().emit([this, done = std::move(done)] {
+  // A frozen process runs ahead, and may go on to post on the board before this takes effect.
+  process().emit([this, sent = conduct_.requests_so_far(), done = std::move(done)] {
     context_.trace("host {} disarms its watchdog", name_.host);
-    conduct_.disarms();
+    conduct_.disarms(sent);
     fence_.disarm(process(), client_, done);
   });
 }
