@@ -20,6 +20,15 @@ was never committed, the check rests on its author's account and on the test as 
 | Simulator: a disk counts as caught up only on an unbroken connection | Yes. After each break the disk may have forgotten again, so the hosts rightly kept it stale. | Yes. It only delays the next fault, and the disk must still catch up once faults end. |
 | `AnAreaThatASuccessorRewroteDoesNotExcuseTheDrain` tries 80 seeds | Yes. It passed with its defence removed. | It asserts the same, at five points of freezing instead of 32. `scripts/mutate` checks that it can fail. |
 | `forget_ballot.pml` reads before blind trust | Yes. `Recovery::audit` trusts a disk only after a read that began once the wait was over. | Yes. Removing the read is a search that must fail. |
+| `test_a_cold_start_grants_every_lease`, checked a second time | Yes. No document promises a write request for each lease. | Yes. The old count included renewals, and the new one subtracts them and names a majority. |
+| `chaos` cuts the power of hosts that might never join | Yes. A daemon that dies unarmed is never reset, and a host that asks for an ID in use waits for good. Both are by design. | For safety, yes: the cut comes a fence time after the last fault. For progress, **not quite.** It also hits hosts that asked for an ID and got it, about one start in ten, so a lease that is stuck on one of them would be freed. The black-box check restarts only hosts that have not joined, and then takes every lease. |
+| The lab tries a repair on the next host | Yes. The first host could be cut off, or die meanwhile. | As strict. Each failure is still shown, and neither version fails a test on it. `test_repair_and_status.py` demands that a repair succeeds. |
+| `test_bad_lease_names_take_nothing` no longer expects generation 1 | Yes. Generations may start anywhere, and skip. | **Not quite.** It still shows that nothing is left held, and now that status agrees with the grant. Generation 1 also showed that a refused command never held `good` for a moment, which no client can now see. |
+| `ThePoolReusesOnlyFreeBuffersAndKeepsOneWhenIdle` | No. The pool changed on purpose. | Yes. The checks of reuse are the same, the older buffer must go, and the newer must stay. The 2 MiB limit on what stays has no test. |
+| Simulator: the narrower waiver after corruption | The wider one was. | Stricter. Each case that it waives was waived before, and it no longer excuses a reset unless a header is damaged. It still waives progress if the first damage was mended but not yet seen to be. |
+| Black box: `short` stalls for 3 s, not 5 s | Its author says yes: 5 s came from a guessed expiry of 8 s, which is 6 s. | Not yet checked. It leaves the 2 s margin of `fast`, and is 1 s longer than `docs/safety.md` promises. |
+| Black box: an offer that was taken may still be named | Its author says yes: `docs/library.md` keeps the lease busy until the giver releases. | Not yet checked. Status must mark it as offered, and it must go once the release has returned. |
+| Black box: a holder whose release is held up may be named late | No. The documents were changed to allow it. | Not yet checked. It is allowed only within 1 s of the next grant, or after a fault that touched the host. |
 
 **47 s or 57 s.** The 57 s are for a host whose renewal may be on a majority without its knowing. A
 host cut off from two arrays writes its next renewal to the third alone, and the other two prove that
