@@ -25,14 +25,12 @@ DirectDisk::DirectDisk(EventLoop& loop, std::string path, const DiskOptions& opt
 }
 
 void DirectDisk::read(SectorNo first, uint32_t count, std::function<void(Result<Buffer>)> done) {
-  if (const Result<> allowed = check(first, count * kSectorBytes); !allowed) {
-    return fail_later([done](Result<> failed) { done(failure("{}", failed.error())); },
-                      allowed.error());
-  }
-  const auto bytes = pool_.take(count * kSectorBytes);
-  auto filled = [bytes, done = std::move(done)](Result<> result) {
+  const Result<> allowed = check(first, count * kSectorBytes);
+  const auto bytes = pool_.take(allowed ? count * kSectorBytes : 0);
+  Done filled = [bytes, done = std::move(done)](Result<> result) {
     done(result.map([&] { return Buffer(bytes); }));
   };
+  if (!allowed) return fail_later(std::move(filled), allowed.error());
   submit({.done = std::move(filled)},
          [first, bytes](const Slots& slots) { return slots.read(first, *bytes); });
 }
