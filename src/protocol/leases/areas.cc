@@ -17,6 +17,7 @@ Area decode_area(Reading reading, Stamp record) {
     // Every write covers the whole area, so one copy that is as new as the record is enough.
     if (stamp < record) area.up_to_date = false;
     if (stamp < record && !reading.is_exhaustive(sector)) area.complete = false;
+    if (stamp.epoch != record.epoch) area.same_epoch = false;
     if (stamp.epoch > record.epoch) area.complete = false;
     if (copy && stamp.epoch == record.epoch)
       area.floor = std::max(area.floor, decode_entries(*copy, area.entries));
@@ -65,7 +66,7 @@ void Areas::prefetch(HostId id) {
 Task<Time> Areas::refresh(HostId id) { return host(id).refreshes.next(); }
 
 Task<std::shared_ptr<const Area>> Areas::fetch(HostId id) {
-  Semaphore::Ticket ticket(reads_);
+  Elevator::Ticket ticket(reads_, order(id));
   co_await ticket.wait();
   if (at_hand(id)) co_return host(id).cached;
   const Stamp stamp = roster_.record(id).stamp;
@@ -85,7 +86,7 @@ Task<std::shared_ptr<const Area>> Areas::fetch(HostId id) {
 }
 
 Task<Time> Areas::fetch_record(HostId id) {
-  Semaphore::Ticket ticket(reads_);
+  Elevator::Ticket ticket(reads_, order(id));
   co_await ticket.wait();
   const Layout& layout = disks_.layout();
   if (roster_.in_use(id)) co_await roster_.read({layout.notice_page(id)}, From::kMajority);

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "base/batcher.h"
-#include "base/semaphore.h"
+#include "base/elevator.h"
 #include "protocol/hosts/roster.h"
 #include "protocol/layout/entry.h"
 
@@ -18,6 +18,7 @@ struct Area {
   Stamp newest;            // Of any sector.
   bool complete = false;   // No durable entry that the record covers is missing.
   bool up_to_date = true;  // No sector is older than the record.
+  bool same_epoch = true;  // No sector is missing, or another holder's.
   Generation floor = 0;
   std::vector<Entry> entries;
   std::optional<Reading> source;  // The entries' names point into it.
@@ -35,6 +36,8 @@ class Areas {
   // Starts on that, so that several can be under way together, unless enough are already.
   void prefetch(HostId id);
   bool at_hand(HostId id) const;
+  // Reads are made in this order, which differs from host to host. Bids that follow it share them.
+  uint64_t order(HostId id) const { return scramble(salt_ + id); }
 
   // Reads the ID's notice, and then proves its record. Returns when it began on the record.
   Task<Time> refresh(HostId id);
@@ -56,7 +59,8 @@ class Areas {
   Disks& disks_;
   Roster& roster_;
   // Renewals share the connections, and must never queue behind many of these reads.
-  Semaphore reads_{disks_.scheduler(), 12};
+  const uint64_t salt_ = disks_.scheduler().random();
+  Elevator reads_{disks_.scheduler(), 12};
 
   std::map<HostId, Host> hosts_;
   std::deque<std::pair<HostId, size_t>> cache_order_;

@@ -89,13 +89,14 @@ bool Ballots::is_suspect(const Bid& bid, HostId id) const {
   });
 }
 
-// The bids of one host share an order, so that they share their reads. Hosts differ in theirs.
 void Ballots::sort_suspects(const Bid& bid, std::vector<HostId>& ids) const {
   const Filter::Positions held = bid.as(EntryState::kHeld);
-  std::ranges::sort(ids, {}, [&](HostId id) {
-    return std::tuple(!roster_.filters().matches(id, held),
-                      scramble(uint64_t{member_.id()} << 32 | id));
-  });
+  const auto likely_holds = [&](HostId id) {
+    return roster_.filters().matches(id, held) &&
+           roster_.record(id).filter.false_match_rate() * roster_.size() < 1;
+  };
+  std::ranges::sort(ids, {},
+                    [&](HostId id) { return std::pair(!likely_holds(id), areas_.order(id)); });
 }
 
 // In a collision the host that asked first keeps its claim, and the others withdraw.
@@ -153,7 +154,8 @@ Task<> Ballots::account_for_dead(Bid& bid, HostId id) {
   const std::shared_ptr<const Area> area = co_await areas_.read(id);
   const Entry* entry = area->find(bid.lease);
   if (entry != nullptr) bid.taken = std::max(bid.taken, entry->taken);
-  if (!matches_its_record(*area)) bid.taken = bid.presents;
+  // Its last write may be torn, but a win would be in an earlier one that we can see.
+  if (!area->complete || !area->same_epoch) bid.taken = bid.presents;
 }
 
 bool Ballots::may_have_taken(const Bid& bid, HostId id) const {

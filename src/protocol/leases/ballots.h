@@ -25,12 +25,12 @@ class Ballots {
   // What the live host's entry for the lease means for the bid, if anything.
   Task<std::optional<Outcome>> examine(Bid& bid, HostId id);
   // The hosts whose filters say that they may hold or claim the lease, or have taken an offer of
-  // it. Holders come first.
+  // it. Likely holders come first.
   std::vector<HostId> suspects_of(const Bid& bid) const;
 
  private:
   Task<Time> write_then_read();
-  
+
   bool is_suspect(const Bid& bid, HostId id) const;
   void sort_suspects(const Bid& bid, std::vector<HostId>& ids) const;
   bool outlasts(const Bid& bid, const Outcome& rival) const;
