@@ -23,6 +23,7 @@ class Conduct {
   void offers(const std::string& lease);
   void closes_offer(const std::string& lease, Generation generation);
   void presents(const AcquireRequest& request);
+  void presents_too_late(const AcquireRequest& request);
   void calls_outdated(const AcquireRequest& request);
   // It has expired, or begun to leave.
   void retires() { retired_ = true; }

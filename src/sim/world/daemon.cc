@@ -66,6 +66,8 @@ Node::RequestId Daemon::acquire(AcquireRequest request, std::function<void(Acqui
       context_.traps.pass(name_.host, Moment::kGrant);
     }
     if (result.outcome == AcquireResult::Outcome::kOutdated) conduct_.calls_outdated(request);
+    if (request.presents != 0 && result.reason.starts_with("this host's ID has expired"))
+      conduct_.presents_too_late(request);
     done(std::move(result));
   };
   return node_->acquire(std::move(request), std::move(checked));

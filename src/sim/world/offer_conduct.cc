@@ -24,6 +24,12 @@ void Conduct::presents(const AcquireRequest& request) {
   if (request.presents >= lease.generation) lease.presenters.push_back(this);
 }
 
+// A presenter may win, freeze past its expiry, and so never hand out the grant.
+void Conduct::presents_too_late(const AcquireRequest& request) {
+  Ledger::Lease& lease = context_.ledger.leases[request.lease];
+  if (request.presents == lease.generation) lease.taken = true;
+}
+
 // Nobody can tell whether a presenter that has since died was granted the lease.
 bool Conduct::offer_stands(const Ledger::Lease& lease) const {
   const auto gone = [](const Conduct* host) {
