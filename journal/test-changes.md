@@ -26,6 +26,10 @@ was never committed, the check rests on its author's account and on the test as 
 | `test_bad_lease_names_take_nothing` no longer expects generation 1 | Yes. Generations may start anywhere, and skip. | **Not quite.** It still shows that nothing is left held, and now that status agrees with the grant. Generation 1 also showed that a refused command never held `good` for a moment, which no client can now see. |
 | `ThePoolReusesOnlyFreeBuffersAndKeepsOneWhenIdle` | No. The pool changed on purpose. | Yes. The checks of reuse are the same, the older buffer must go, and the newer must stay. The 2 MiB limit on what stays has no test. |
 | Simulator: the narrower waiver after corruption | The wider one was. | Stricter. Each case that it waives was waived before, and it no longer excuses a reset unless a header is damaged. It still waives progress if the first damage was mended but not yet seen to be. |
+| Simulator: only writes sent before a disarm must have ended | Yes. A frozen process runs ahead of its effects, so a later board write seemed to come first. | Nearly. Every write before the call still counts. Any write after it is now exempt, and not only the board's. |
+| Simulator: no disk is lost for good while a door is corrupt | **No.** It found a real limit, which is now in `docs/safety.md`: nothing mends a bad door, and status shows its disk as `ok`. | **No.** It drops the lost disk from the whole seed, where it need only excuse a host that wants that ID. Safety checks are unchanged. |
+| Simulator: the handover drill waits for unverified disks | Yes. With a disk lost, a new connection votes only after a fence time. | Yes. The wait has a limit of its own, and the handover keeps its limit. |
+| Simulator: `outdated` is right once a frozen daemon has taken the offer | Yes. The grant was counted only when the daemon woke. | Yes. Only a real grant to a presenter excuses it, and the next grant ends the excuse. |
 | Black box: `short` stalls for 3 s, not 5 s | Its author says yes: 5 s came from a guessed expiry of 8 s, which is 6 s. | Not yet checked. It leaves the 2 s margin of `fast`, and is 1 s longer than `docs/safety.md` promises. |
 | Black box: an offer that was taken may still be named | Its author says yes: `docs/library.md` keeps the lease busy until the giver releases. | Not yet checked. Status must mark it as offered, and it must go once the release has returned. |
 | Black box: a holder whose release is held up may be named late | No. The documents were changed to allow it. | Not yet checked. It is allowed only within 1 s of the next grant, or after a fault that touched the host. |
