@@ -108,6 +108,27 @@ TEST(Defences, AClaimThatOutlivesADeadWinnerExceedsItsGeneration) {
   }
 }
 
+// The witness audits, and dies before a record of its own can pass on the generations that it saw.
+TEST(Defences, AGenerationThatOnlyALostDiskHadIsStillExceeded) {
+  Stage cluster;
+  cluster.wait(2min);
+  cluster.kill_host(kRival);
+  cluster.hide(kHolder, {kC});
+  cluster.hide(kRival, {kA});
+  cluster.wait_for_renewal(kWitness);
+  const Storage old_b = cluster.contents(kB);
+  // Each request moves the holder's generations on.
+  for (int other = 0; other < 1000; ++other) cluster.campaign(kHolder, std::to_string(other));
+  const Generation lost = cluster.await(cluster.campaign(kHolder, "leader")).generation;
+  cluster.kill_host(kHolder);
+  cluster.restore_disk(kB, old_b, [](HostNumber) { return 1ms; });
+  cluster.wait(1s);
+  cluster.kill_host(kWitness);
+
+  cluster.reboot(kRival);
+  EXPECT_GT(cluster.await(cluster.campaign(kRival, "leader")).generation, lost);
+}
+
 // The rival's audit hears from A before the grant, and from B after B has lost it.
 TEST(Defences, AReadThatBeganBeforeADiskForgotIsNoAuditOfIt) {
   Stage cluster;
