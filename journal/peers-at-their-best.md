@@ -16,7 +16,7 @@ We first passed the host count to `sanlock_write_resource`, and gained nothing: 
 reads of 1 MiB as before, and the lease on disk still had room for every host. Only the command line's
 `-n`, which its help does not list, took effect. The first read stays at 1 MiB even so.
 
-We kept the third row. Against the first, Tenure would meet the lone-acquire target everywhere.
+We kept the third row.
 
 ## Trying to close the gaps
 
