@@ -32,6 +32,7 @@ was never committed, the check rests on its author's account and on the test as 
 | Simulator: `outdated` is right once a frozen daemon has taken the offer | Yes. The grant was counted only when the daemon woke. | Yes. Only a real grant to a presenter excuses it, and the next grant ends the excuse. |
 | Black box: `short` stalls for 3 s, not 5 s | Its author says yes: 5 s came from a guessed expiry of 8 s, which is 6 s. | Not yet checked. It leaves the 2 s margin of `fast`, and is 1 s longer than `docs/safety.md` promises. |
 | Black box: an offer that was taken may still be named | Its author says yes: `docs/library.md` keeps the lease busy until the giver releases. | Not yet checked. Status must mark it as offered, and it must go once the release has returned. |
+| Black box: a host's epoch comes from a status asked after its join | Its author says yes: one that spanned the join listed the ID's last owner, who was rightly dead. | Not yet checked. Every later status still gives the epoch. |
 | Black box: a holder whose release is held up may be named late | No. The documents were changed to allow it. | Not yet checked. It is allowed only within 1 s of the next grant, or after a fault that touched the host. |
 
 **47 s or 57 s.** The 57 s are for a host whose renewal may be on a majority without its knowing. A

@@ -113,7 +113,8 @@ def no_earlier_holder(history: History, verdict: Verdict) -> None:
 
 def status_of_hosts(history: History, verdict: Verdict) -> None:
     owners = {(host["id"], host["epoch"]): history.lives[status["boot"]]
-              for status in _full_statuses(history) if status["state"] == "joined"
+              for status in _full_statuses(history)
+              if history.lives[status["boot"]].joined < status["asked"]
               for host in status["hosts"] if host["id"] == status["host_id"]}
     for status in _full_statuses(history):
         for host in status["hosts"]:

@@ -1,0 +1,42 @@
+# A check that shares nothing with the lab
+
+The lab, its checker and the protocol were written side by side, so a misreading of a promise could
+be in all three. The [black-box check](../docs/promises.md) was written from the documents, and its
+author opened the protocol's code only once there was a failure to explain.
+
+## What it found
+
+No run broke any of the six promises, a ride-out or a failover time. Every finding was a wrong answer
+that no other test looked for. The first three needed no fault at all.
+
+| Finding | How often | Outcome |
+| --- | --- | --- |
+| A request behind a local waiter was refused in the name of a holder that had released, up to 2.3 s earlier. | In each run | Fixed |
+| A refusal named a dead holder with generation 0. | 200 in the first run | Fixed |
+| `acquire_all` ended a wait as `kBusy`. | 1 wait in 100 | Fixed |
+| Status showed a taken offer as held while it was being closed. | 10 to 80 times a run | Fixed |
+| A release that reached one disk let the lease move, and readers of the other two named the old holder. | A few times a run | Documented |
+| Status listed an entry from an area sector that had fallen out of use, up to 24 s after its release. | 3 times in 17 runs | Open |
+
+## Broken builds
+
+Each is a mutation from `tests/mutations/`, run once on 6 or 8 hosts.
+
+| Defence removed | Lines that broke |
+| --- | --- |
+| `ballot-yields-to-claims` | `one-holder` 50 times, `generations`, `no-interleaving`, `reset-first`, `one-leader`, `handover` |
+| `holder-includes-descendants` | `forked-holders`, `one-leader`, `status-leases` |
+| `holder-death-needs-drain` | `dead-holders`, `drain`, `no-interleaving` |
+| `drain-before-takeover` | **None at first.** Random faults never paused the image's array across a whole failover. With a drill for that: `drain` and `no-interleaving`. |
+| `audit-after-reconnect` | **None**, even with a grant staged on the disk that forgets. |
+| The same, with `stale-disk-does-not-vote` and `rewrite-after-reconnect` | `status-leases`. No lease was granted twice. |
+| `feeder-leaves-two-timeouts` | **None.** It takes a freeze between the feeder's check and its feed, which a random signal does not hit. |
+
+So a passing `forgetting` or `watchdog` line is weak evidence for any one defence. The simulator and
+the feeder's own tests can place a fault at an exact step, and real processes cannot.
+
+## Wrong guesses
+
+Three failures were the check's own, and [test-changes.md](test-changes.md) lists them. It guessed the
+expiry for a 10 s fence time, which no document then gave. It took a taken offer for a closed one. And
+it read a host's epoch from a status that spanned its join.
