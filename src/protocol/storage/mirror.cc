@@ -54,9 +54,11 @@ Task<> Mirror::keep_up(size_t place) {
     return wanted_ > 0 && !holders(wanted_)[place] && link.writable() && source_.may_write(place);
   };
   uint64_t checked_session = 0;
+  // This waits for no drain check, or a disk that forgot would be shown as sound meanwhile.
+  const auto returned = [&] { return link.session() != 0 && link.session() != checked_session; };
   for (;;) {
-    co_await disks_.changed().until(due);
-    if (unchecked_[place] || checked_session != link.session()) {
+    co_await disks_.changed().until([&] { return returned() || due(); });
+    if (unchecked_[place] || returned()) {
       const uint64_t session = link.session();
       if (co_await check(place)) checked_session = session;
       continue;
