@@ -9,7 +9,7 @@ namespace tenure {
 
 // A Lamport clock that also ticks once a microsecond. Hosts set theirs forward from each other's
 // records, so even one that has been idle can guess a generation above all that have been used.
-// A wrong guess costs a write, and never safety.
+// A wrong guess costs a write. Only its order matters for safety, never how well it keeps time.
 class GenerationClock {
  public:
   explicit GenerationClock(Scheduler& scheduler)
