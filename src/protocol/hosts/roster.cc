@@ -164,18 +164,19 @@ DiskSet Roster::lacking_newest_renewal(const Reading& reading, HostId id) const 
 }
 
 bool Roster::needs_more_disks(const Reading& reading, HostId id) const {
-  if (reading.started() < verdict_due(id) || hosts_[id].previous_since == kNever) return false;
-  const DiskSet lacking = lacking_newest_renewal(reading, id);
-  return lacking.any() && !disks_.is_majority(lacking) &&
-         disks_.is_majority(lacking | (disks_.all() & ~reading.answered()));
+  return reading.started() >= verdict_due(id) && lacking_newest_renewal(reading, id).any() &&
+         !disks_.is_everything(reading.answered());
 }
 
 // Silence counts only if a majority shows it, in a read that started after the deadline.
 bool Roster::proves_silence(const Reading& reading, HostId id) {
   if (reading.started() < verdict_due(id)) return false;
   if (hosts_[id].previous_since != kNever) {
-    // A renewal that a majority still lacks came too late for its host.
-    if (disks_.is_majority(lacking_newest_renewal(reading, id) & reading.settled())) {
+    // A renewal that a majority still lacks came too late for its host. A disk that has it must be
+    // in the reading too: if one of the others lost it unseen, that disk shows a later one.
+    const DiskSet lacking = lacking_newest_renewal(reading, id);
+    if (disks_.is_majority(lacking & reading.settled()) &&
+        lacking != reading.intact(disks_.layout().record(id))) {
       scheduler_.reached("roster: ignored a renewal on a minority");
       return true;
     }

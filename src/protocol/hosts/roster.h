@@ -55,7 +55,7 @@ class Roster {
   Time verdict_due(HostId id) const;
   // Retires the IDs whose silence the reading proves, posts the verdicts, and drains for them.
   void judge(const Reading& reading);
-  // Whether a verdict that is due depends on disks that the reading lacks.
+  // Whether a verdict is due, and the disks disagree so that the others should be heard first.
   bool needs_more_disks(const Reading& reading, HostId id) const;
 
   // The disks on which no write of the ID's retired epochs can land any more.

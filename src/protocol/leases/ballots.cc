@@ -154,8 +154,12 @@ Task<> Ballots::account_for_dead(Bid& bid, HostId id) {
   const std::shared_ptr<const Area> area = co_await areas_.read(id);
   const Entry* entry = area->find(bid.lease);
   if (entry != nullptr) bid.taken = std::max(bid.taken, entry->taken);
-  // Its last write may be torn, but a win would be in an earlier one that we can see.
-  if (!area->complete || !area->same_epoch) bid.taken = bid.presents;
+  // Its last write may be torn, but a win would be in an earlier one that we can see. Only before
+  // its
+  // first renewal can what it inherited be in a predecessor's sectors, which we do not decode.
+  const bool own_sectors = area->same_epoch || (roster_.record(id).renewal > 0 &&
+                                                area->newest.epoch == area->as_of.epoch);
+  if (!area->fully_seen || !own_sectors) bid.taken = bid.presents;
 }
 
 bool Ballots::may_have_taken(const Bid& bid, HostId id) const {

@@ -58,9 +58,8 @@ Task<std::optional<Outcome>> Courtesy::first_look(Bid& bid) {
     co_await await_calm();
     co_await scout_.glance();
   }
-  
-  if (auto holder = co_await scout_.confirmed_holder(bid))
-    co_return holder;
+
+  if (auto holder = co_await scout_.confirmed_holder(bid)) co_return holder;
   if (bid.queues) {
     if (auto ahead = co_await scout_.waiter_ahead(bid)) co_return ahead;
   }

@@ -33,6 +33,11 @@ Task<std::vector<LeaseStatus>> look_up_holders(Roster& roster, Areas& areas,
     for (const Entry& entry : area->entries) {
       const std::string lease(entry.lease);
       if (entry.state != EntryState::kHeld && entry.state != EntryState::kOffered) continue;
+      // A sector that is behind its record may be left over from when the area was last this large.
+      if (!area->up_to_date &&
+          !roster.filters().matches(ids[i],
+                                    Filter::positions(LeaseKey::of(lease), EntryState::kHeld)))
+        continue;
       // The areas are read at different moments, so a lease that moved can show up in two.
       LeaseStatus& status = known[lease];
       if (status.holder && status.holder->generation > entry.generation) continue;

@@ -68,8 +68,8 @@ Generation Handovers::taken(const std::string& lease) const { return find_or_zer
 // An offer of our own is safely closed: the claim that replaced it is durable.
 void Handovers::note_taken(const Bid& bid) {
   scheduler_.reached("handovers: a presenter won");
-offers_.erase(bid.lease);
-debts_[bid.lease] = bid.presents;
+  offers_.erase(bid.lease);
+  debts_[bid.lease] = bid.presents;
   changed_.notify();
 }
 

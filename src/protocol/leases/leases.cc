@@ -96,7 +96,7 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
     return explain({Kind::kOutdated, member_->as_holder(*lease.held)}, request.asked);
   const Time now = scheduler_.now();
   // A take-back that has won has used up the offer, so giving up now would lose the lease.
-if (now < request.deadline || lease.decided) return std::nullopt;
+  if (now < request.deadline || lease.decided) return std::nullopt;
   if (auto obstacle = obstacle_()) return unavailable(std::move(*obstacle));
   if (!lease.refusal) return std::nullopt;
   // Until its own attempt ends, what stood in the way of others says nothing to a presenter.
@@ -217,7 +217,7 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   co_await lease.changed.until(
       [&] { return end || next_in_line(name, lease) != id || !lease.when_written.empty(); });
   contender.cancel();
-lease.decided = false;
+  lease.decided = false;
   lease.refusal_stands = false;
   // A take-back may have won just as its offer was to be closed.
   if (lease.closing && !offers(name)) {
@@ -239,7 +239,7 @@ Task<> Leases::contend(Bid bid, Lease& lease, std::optional<Outcome>& end) {
     if (outcome.kind == Kind::kWon || outcome.kind == Kind::kFull ||
         outcome.kind == Kind::kOutdated) {
       end = outcome;
-lease.decided = true;
+      lease.decided = true;
       co_return lease.changed.notify();
     }
     refuse(lease, outcome);

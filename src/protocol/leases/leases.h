@@ -52,7 +52,7 @@ class Leases {
     std::set<RequestId> presenters;  // Those in the queue who present a generation. They go first.
     std::optional<Outcome> refusal;  // What last stood in the way.
     bool refusal_stands = false;
-bool decided = false;  // The bid under way has ended, and its request is about to hear how.
+    bool decided = false;  // The bid under way has ended, and its request is about to hear how.
     RequestId refusal_covers = 0;  // It may rest on reads older than any later request.
     std::optional<Generation> held;
     bool closing = false;  // Its offer is to be closed.

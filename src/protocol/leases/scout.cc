@@ -23,18 +23,20 @@ Scout::Scout(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, HostI
       areas_(areas),
       ballots_(ballots),
       own_id_(own_id),
-      glances_(disks.scheduler(), [this]() -> Task<bool> {
-        co_await roster_.read(disks_.layout().table(), From::kOne);
-        co_return true; }),
-likely_holders_(disks.scheduler(), [this] { return weigh_matches(); }) {}
+      glances_(disks.scheduler(),
+               [this]() -> Task<bool> {
+                 co_await roster_.read(disks_.layout().table(), From::kOne);
+                 co_return true;
+               }),
+      likely_holders_(disks.scheduler(), [this] { return weigh_matches(); }) {}
 
 Task<std::optional<Outcome>> Scout::confirmed_holder(Bid& bid) {
   std::vector<HostId> ids = roster_.filters().matches(bid.as(EntryState::kHeld));
   std::erase_if(ids, [this](HostId id) { return !is_rival(id); });
-++askers_;
-for (const HostId id : ids) ++matches_[id];
-const Hosts likely = co_await likely_holders_.next();
-std::erase_if(ids, [&](HostId id) { return !likely->contains(id); });
+  ++askers_;
+  for (const HostId id : ids) ++matches_[id];
+  const Hosts likely = co_await likely_holders_.next();
+  std::erase_if(ids, [&](HostId id) { return !likely->contains(id); });
   const auto holds = [&](const std::optional<Outcome>& rival) {
     return rival && rival->kind != Kind::kContended;
   };
@@ -47,8 +49,8 @@ std::erase_if(ids, [&](HostId id) { return !likely->contains(id); });
   co_return std::nullopt;
 }
 
-// Among the bids that ask together, a host is a likely holder if it matches more of them than chance
-// explains. The other matches are left to the ballots, which would read them again anyway.
+// Among the bids that ask together, a host is a likely holder if it matches more of them than
+// chance explains. The other matches are left to the ballots, which would read them again anyway.
 Task<Scout::Hosts> Scout::weigh_matches() {
   const auto askers = static_cast<double>(std::exchange(askers_, 0));
   const auto hosts = static_cast<double>(roster_.size());
@@ -57,7 +59,8 @@ Task<Scout::Hosts> Scout::weigh_matches() {
     const double rate = roster_.record(id).filter.false_match_rate();
     const double expected = askers * rate;
     const auto matches = static_cast<double>(count);
-    const bool surprising = matches > expected + 4 * std::sqrt(expected) && (count > 1 || expected * hosts < 1);
+    const bool surprising =
+        matches > expected + 4 * std::sqrt(expected) && (count > 1 || expected * hosts < 1);
     // A full filter matches everything, so only a read can tell.
     if (surprising || (count > 1 && matches == askers)) likely->insert(id);
   }

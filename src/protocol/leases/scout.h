@@ -28,8 +28,8 @@ class Scout {
  private:
   using Hosts = std::shared_ptr<const std::set<HostId>>;
 
-Task<Hosts> weigh_matches();
-bool is_rival(HostId id) const { return roster_.in_use(id) && id != own_id_; }
+  Task<Hosts> weigh_matches();
+  bool is_rival(HostId id) const { return roster_.in_use(id) && id != own_id_; }
   Task<> pace(HostId id);
 
   Disks& disks_;
@@ -38,9 +38,9 @@ bool is_rival(HostId id) const { return roster_.in_use(id) && id != own_id_; }
   Ballots& ballots_;
   const HostId own_id_;
   Batcher<bool> glances_;
-size_t askers_ = 0;
-std::map<HostId, size_t> matches_;
-Batcher<Hosts> likely_holders_;
+  size_t askers_ = 0;
+  std::map<HostId, size_t> matches_;
+  Batcher<Hosts> likely_holders_;
   std::map<HostId, Time> paced_reads_;
   int front_hits_ = 0;  // Less the misses.
   Time front_read_at_ = kLongAgo;

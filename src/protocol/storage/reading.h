@@ -39,7 +39,9 @@ class Reading {
   bool proves(SectorNo sector) const { return (intact(sector) & trusted_).count() >= majority_; }
   bool proves(Range sectors) const;
   // Whether no disk can have a copy that it lacks.
-  bool is_exhaustive(SectorNo sector) const { return everything_ && intact(sector) == answered_; }
+  bool is_exhaustive(SectorNo sector, DiskSet excused = {}) const {
+    return everything_ && (intact(sector) | excused) == answered_;
+  }
   // Whether it shows, on its own, every write that a live host relied on at the start.
   bool proves_alone(SectorNo sector) const;
 
