@@ -13,7 +13,8 @@ namespace tenure {
 template <typename T>
 class Batcher {
  public:
-  Batcher(Scheduler& scheduler, std::function<Task<T>()> work) : scheduler_(scheduler), work_(std::move(work)) {}
+  Batcher(Scheduler& scheduler, std::function<Task<T>()> work)
+      : scheduler_(scheduler), work_(std::move(work)) {}
 
   // Returns the result of a run that starts after this call.
   Task<T> next() {

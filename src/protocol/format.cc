@@ -8,10 +8,7 @@
 namespace tenure {
 namespace {
 
-
 constexpr HostId kLeastSpareIds = 2;
-
-
 
 Layout layout_for(const FormatOptions& options) {
   return {.host_ids = host_ids_for(options.hosts)};
@@ -53,7 +50,7 @@ Result<> check_options(size_t disks, const FormatOptions& options) {
   if (options.hosts < 1 || options.hosts > kMaxHosts) {
     return failure("the number of hosts must be from 1 to {}", kMaxHosts);
   }
-  
+
   return options.timers.check();
 }
 
@@ -70,8 +67,8 @@ Task<Result<>> format_disks(Scheduler& scheduler, std::vector<Disk*> disks, Form
                         layout_for(options)};
   std::vector<RawDisk> targets;
   for (Disk* disk : disks) {
-    result =
-        co_await check_blank(targets.emplace_back(scheduler, *disk, targets.size()), cluster.layout);
+    result = co_await check_blank(targets.emplace_back(scheduler, *disk, targets.size()),
+                                  cluster.layout);
     if (!result) co_return result;
   }
   result = co_await check_distinct(targets, cluster.id);

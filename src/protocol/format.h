@@ -12,8 +12,7 @@ namespace tenure {
 
 struct FormatOptions {
   Timers timers;
-  HostId hosts = 0;     // The most that run at once. Spare IDs are added.
-  
+  HostId hosts = 0;  // The most that run at once. Spare IDs are added.
 };
 
 // How many host IDs a cluster of `hosts` gets. They run from 1.

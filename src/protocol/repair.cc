@@ -11,12 +11,14 @@ Task<Result<>> check_adoptable(RawDisk& disk, const Cluster& cluster) {
   if (!start) co_return tl::make_unexpected(start.error());
   const Label label = decode_headers(**start);
   if (label.kind == Label::Kind::kTenure) {
-    co_return label.cluster == cluster ? disk.fault("is not empty: it is this cluster's disk {}", label.place)
-                                       : disk.fault("belongs to another cluster");
+    co_return label.cluster == cluster
+        ? disk.fault("is not empty: it is this cluster's disk {}", label.place)
+        : disk.fault("belongs to another cluster");
   }
   for (SectorNo address = 0; address < (*start)->size() / kSectorBytes; ++address) {
     const SectorView sector = sector_at(**start, address);
-    if (!is_blank(sector) && !is_intact(sector, cluster.id, address)) co_return disk.fault("holds other data");
+    if (!is_blank(sector) && !is_intact(sector, cluster.id, address))
+      co_return disk.fault("holds other data");
   }
   co_return disk.check_size(cluster.layout);
 }

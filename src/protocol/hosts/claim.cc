@@ -71,8 +71,8 @@ class Claim {
     if (!co_await write(link, nonce, nonce_)) co_return false;
     const std::optional<Stamp> found = co_await read(link, door);
     if (found && found->epoch >= door_.epoch) co_return false;
-// A bad door may have been closed, so that disk is lost. Closing it mends it for later claims.
-if (link.session() != session || !co_await write(link, door, door_) || !found) co_return false;
+    // A bad door may have been closed, so that disk is lost. Closing it mends it for later claims.
+    if (link.session() != session || !co_await write(link, door, door_) || !found) co_return false;
     co_return co_await read(link, nonce) == nonce_&& link.session() == session;
   }
 

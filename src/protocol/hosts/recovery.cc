@@ -70,10 +70,11 @@ Task<> Recovery::await_another_chance(Duration rest) {
     if (unaudited()[place]) deadline = std::min(deadline, blind_trust_from(place));
   }
   const auto all_answer = [this] { return disks_.is_everything(disks_.answering()); };
-// If they all seemed to answer and the audit failed anyway, one is slow, so there is no hurry.
-if (!all_answer()) rest = kShortestRest;
-co_await scheduler_.sleep(std::clamp(deadline - scheduler_.now(), kShortestRest, rest));
-co_await disks_.changed().until(all_answer, deadline); }
+  // If they all seemed to answer and the audit failed anyway, one is slow, so there is no hurry.
+  if (!all_answer()) rest = kShortestRest;
+  co_await scheduler_.sleep(std::clamp(deadline - scheduler_.now(), kShortestRest, rest));
+  co_await disks_.changed().until(all_answer, deadline);
+}
 
 // A disk that this host cannot reach may have forgotten, and hosts that reach it may not reach
 // ours. They trust it blind after a fence time, by when what only our disks hold must be on the

@@ -41,8 +41,8 @@ struct Filter {
         positions, [this](uint16_t bit) { return (words[bit / 64] >> (bit % 64)) & 1; });
   }
   // The share of absent entries that match.
-double false_match_rate() const;
-bool empty() const { return words == decltype(words){}; }
+  double false_match_rate() const;
+  bool empty() const { return words == decltype(words){}; }
 
   std::array<uint64_t, kWords> words{};
 };

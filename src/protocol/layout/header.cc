@@ -12,7 +12,7 @@ bool is_sound(const Label& label) {
   const Cluster& cluster = label.cluster;
   return cluster.disks % 2 == 1 && cluster.disks <= kMaxDisks && label.place < cluster.disks &&
          cluster.timers.check() && cluster.layout.host_ids >= 1 &&
-         cluster.layout.host_ids <= kMaxHostIds ;
+         cluster.layout.host_ids <= kMaxHostIds;
 }
 
 Label decode_header(SectorView sector, SectorNo address) {
@@ -32,7 +32,7 @@ Label decode_header(SectorView sector, SectorNo address) {
   cluster.timers.watchdog_most = std::chrono::seconds(fields.get<uint16_t>());
   cluster.timers.watchdog_least = std::chrono::seconds(fields.get<uint16_t>());
   cluster.layout.host_ids = fields.get<HostId>();
-  
+
   return is_sound(label) ? label : Label{Label::Kind::kOtherData};
 }
 

@@ -24,10 +24,9 @@ struct Range {
 struct Layout {
   static constexpr Range kHeaders{0, 2};
   static constexpr HostId kNoticesPerPage = 28;
-static constexpr uint16_t kAreaSectors = 1024;
+  static constexpr uint16_t kAreaSectors = 1024;
 
   HostId host_ids = 0;
-  
 
   SectorNo nonce(HostId id) const { return kHeaders.end() + id - 1; }
   // One for even epochs and one for odd, so that a late write cannot reopen the next epoch's door.

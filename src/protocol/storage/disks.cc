@@ -77,8 +77,10 @@ std::optional<std::string> Disks::misfit(size_t place, const Cluster& cluster) c
 
 // A minority of blank or damaged disks is no mistake: they may be waiting for a repair.
 Result<> Disks::check_labels() const {
-  const DiskSet unlabelled = blank() | where([this](size_t d) { return links_[d].label().kind == Label::Kind::kOtherData; });
-std::optional<Cluster> cluster = majority_cluster();
+  const DiskSet unlabelled = blank() | where([this](size_t d) {
+                               return links_[d].label().kind == Label::Kind::kOtherData;
+                             });
+  std::optional<Cluster> cluster = majority_cluster();
   for (size_t place = 0; place < size(); ++place) {
     const Link& link = links_[place];
     if (unlabelled[place] && !is_majority(unlabelled)) continue;

@@ -8,7 +8,7 @@ namespace tenure {
 enum class From {
   kOne,       // For hints. It proves nothing, unless one disk is a majority.
   kMajority,  // The quickest trusted disks first, and more if one is late or has a bad sector.
-kSettled,   // The same with settled disks, or kAll if they are too few.
+  kSettled,   // The same with settled disks, or kAll if they are too few.
   kAll,       // Every disk that answers in good time, and at least a majority.
 };
 

@@ -45,7 +45,8 @@ Task<Result<Buffer>> RawDisk::read(Range range) {
 }
 
 Task<Result<Buffer>> RawDisk::read_start(const Layout& layout) {
-  return read(Range::between(0, std::min(disk_.size(), std::max(kSignatureSectors, layout.table().end()))));
+  return read(
+      Range::between(0, std::min(disk_.size(), std::max(kSignatureSectors, layout.table().end()))));
 }
 
 Task<Result<>> RawDisk::write(Extent extent) {
@@ -57,7 +58,8 @@ Task<Result<>> RawDisk::drain() {
   for (DrainCheck check; !check.drained_since(began); co_await scheduler_.sleep(50ms)) {
     const Time sent = scheduler_.now();
     if (sent > began + kPatience) co_return fault("is too slow to pass a drain check");
-    if (auto probe = co_await read(Layout::kHeaders); !probe) co_return tl::make_unexpected(probe.error());
+    if (auto probe = co_await read(Layout::kHeaders); !probe)
+      co_return tl::make_unexpected(probe.error());
     check.answered(sent, scheduler_.now());
   }
   co_return {};

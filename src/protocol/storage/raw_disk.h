@@ -11,7 +11,8 @@ namespace tenure {
 // failure is a sentence that names the disk.
 class RawDisk {
  public:
-  RawDisk(Scheduler& scheduler, Disk& disk, size_t place) : scheduler_(scheduler), disk_(disk), place_(place) {}
+  RawDisk(Scheduler& scheduler, Disk& disk, size_t place)
+      : scheduler_(scheduler), disk_(disk), place_(place) {}
 
   // Requests fail once this connection is gone.
   Task<Result<>> connect();
@@ -25,7 +26,8 @@ class RawDisk {
 
   template <typename... Args>
   tl::unexpected<std::string> fault(fmt::format_string<Args...> format, Args&&... args) const {
-    return failure("disk {} ({}) {}", place_, disk_.address(), fmt::format(format, std::forward<Args>(args)...));
+    return failure("disk {} ({}) {}", place_, disk_.address(),
+                   fmt::format(format, std::forward<Args>(args)...));
   }
 
  private:

@@ -4,7 +4,8 @@ namespace tenure {
 
 RollCall::RollCall(Disks& disks, DiskSet holders, const Sessions& sessions)
     : disks_(&disks), holders_(holders), sessions_(sessions) {
-  for (size_t place = 0; place < disks.size(); ++place) sent_before_[place] = disks[place].requests_sent();
+  for (size_t place = 0; place < disks.size(); ++place)
+    sent_before_[place] = disks[place].requests_sent();
 }
 
 DiskSet RollCall::answered() const {

@@ -41,12 +41,12 @@ struct Request {
   uint32_t label = 0;    // Of the storage that it had then.
   Instant sent{};
 
-  bool deliverable = false;     // It has left the host, has not been lost, and is yet to be served.
-  bool lingering = false;       // It waits for the last moment.
-  bool refused = false;         // Its only answer is an error, even if it lands.
-  bool ended = false;           // For a write: in the sense of the drain assumption.
-  std::vector<Piece> pieces;    // If it is torn: those that are left.
-  Bytes so_far;  // Of a torn read.
+  bool deliverable = false;   // It has left the host, has not been lost, and is yet to be served.
+  bool lingering = false;     // It waits for the last moment.
+  bool refused = false;       // Its only answer is an error, even if it lands.
+  bool ended = false;         // For a write: in the sense of the drain assumption.
+  std::vector<Piece> pieces;  // If it is torn: those that are left.
+  Bytes so_far;               // Of a torn read.
 
   bool writes() const { return kind != Kind::kRead; }
 };

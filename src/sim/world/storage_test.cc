@@ -23,8 +23,7 @@ TEST(Storage, SharedAndRecycledBuffersHoldWhatAPlainArrayWould) {
     const SectorNo first = 100 * random.below(39);
     const uint32_t count = random.pick({1, 10, 100});
     const uint8_t* expected = &plain[first * kSectorBytes];
-    kept.emplace_back(storage.read(first, count),
-                      Bytes(expected, expected + count * kSectorBytes));
+    kept.emplace_back(storage.read(first, count), Bytes(expected, expected + count * kSectorBytes));
     if (kept.size() < 5) continue;
     ASSERT_TRUE(*kept.front().first == kept.front().second) << "step " << step;
     kept.pop_front();
