@@ -54,7 +54,8 @@ void Boot::leave(Daemon& daemon) {
       [this, &daemon] { daemon.process().emit([this] { power_off(judge::Why::kStopped); }); });
   if (!leaving) return daemon.process().after(250ms, [this, &daemon] { leave(daemon); });
   // An earlier daemon's clients may still hold leases, and then the watchdog has the last word.
-  if (sessions_.size() == 1) record_down(judge::Why::kStopped);
+  // But then this daemon could not have armed, and so has no ID.
+  if (sessions_.size() == 1 || daemon.id()) record_down(judge::Why::kStopped);
 }
 
 void Boot::power_off(judge::Why why) {
