@@ -19,7 +19,10 @@ Generation decode_entries(SectorView sector, std::vector<Entry>& entries) {
   const auto floor = fields.get<Generation>();
   for (size_t left = fields.get<uint8_t>(); left > 0; --left) {
     Entry entry;
-    entry.state = fields.get<EntryState>();
+    // An unknown state counts as a claim, which keeps others out and grants nothing.
+    const auto state = fields.get<uint8_t>();
+    if (state >= 1 && state <= static_cast<uint8_t>(EntryState::kSpent))
+      entry.state = static_cast<EntryState>(state);
     entry.generation = fields.get<Generation>();
     entry.ticket = fields.get<Generation>();
     entry.taken = fields.get<Generation>();

@@ -15,6 +15,10 @@ class Caretaker {
   // From now on, it starts hosts at once and without mistakes. It also reboots those that can
   // never join as they are.
   void heal();
+  // Whether it may start a host that asks for this ID, and so can use no other.
+  bool may_demand(HostId id) const {
+    return ids_ == Ids::kOwn ? id <= world_.setup().hosts : ids_ == Ids::kShared && id <= 2;
+  }
 
  private:
   enum class Ids : uint8_t { kAutomatic, kOwn, kShared };

@@ -99,11 +99,14 @@ void ContentFaults::corrupt_sector(DiskNumber disk) {
   follow(disk, false);
 }
 
-bool ContentFaults::has_bad_door() const {
-  return std::ranges::any_of(bad_doors_, [this](const auto& door) {
-    const auto& [disk, sector, damaged] = door;
-    return *world_.array(disk).storage().read(sector, 1) == damaged;
-  });
+std::vector<HostId> ContentFaults::ids_with_bad_doors() const {
+  const Layout layout{host_ids_for(world_.setup().hosts)};
+  std::vector<HostId> ids;
+  for (const auto& [disk, sector, damaged] : bad_doors_) {
+    if (*world_.array(disk).storage().read(sector, 1) == damaged)
+      ids.push_back((sector - layout.doors(1).first) / 2 + 1);
+  }
+  return ids;
 }
 
 void ContentFaults::follow(DiskNumber disk, bool lost_writes) {

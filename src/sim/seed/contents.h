@@ -30,7 +30,7 @@ class ContentFaults {
   bool progress_waived() const { return progress_waived_; }
 
   // Only a claimant of its ID rewrites a door, so until then its disk has not caught up.
-  bool has_bad_door() const;
+  std::vector<HostId> ids_with_bad_doors() const;
 
  private:
   bool may_forget(DiskNumber disk);

@@ -39,7 +39,9 @@ void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
   const Instant healed = world_.now();
   caretaker.heal();
   if (contents.progress_waived()) return world_.run_for(2 * round());
-  if (contents.idle() && random_.chance(0.2) && !contents.has_bad_door()) lose_a_minority();
+  const bool needs_a_bad_door = std::ranges::any_of(
+      contents.ids_with_bad_doors(), [&](HostId id) { return caretaker.may_demand(id); });
+  if (contents.idle() && random_.chance(0.2) && !needs_a_bad_door) lose_a_minority();
   if (random_.chance(0.75)) {
     for (const HostNumber host : world_.hosts_up()) world_.boot(host)->clients().cancel_all();
   }
