@@ -25,9 +25,10 @@ void block_signals() {
 }  // namespace
 
 struct Log::Writer {
+  std::shared_ptr<spdlog::logger> logger;
+  // Last, so that it is joined before the logger goes.
   std::shared_ptr<spdlog::details::thread_pool> thread =
       std::make_shared<spdlog::details::thread_pool>(kMostQueued, 1, block_signals);
-  std::shared_ptr<spdlog::logger> logger;
 };
 
 Log::Log(const std::string& program) : writer_(std::make_unique<Writer>()) {
