@@ -11,6 +11,8 @@
 #include <csignal>
 #include <exception>
 
+#include "lab/os/channel.h"
+
 namespace tenure::lab {
 namespace {
 
@@ -24,7 +26,7 @@ struct Birth {
   int output = -1;
   int log = -1;
   int priority = 0;
-  volatile int error = 0;  // The compiler does not know that the parent sees the child set it.
+  int failure = -1;  // For errno. Memory would not do: ThreadSanitizer turns vfork into fork.
 };
 
 __attribute__((no_sanitize("address", "thread"))) void become(Birth& birth) {
@@ -36,7 +38,7 @@ __attribute__((no_sanitize("address", "thread"))) void become(Birth& birth) {
   dup2(birth.output, STDOUT_FILENO);
   dup2(birth.log, STDERR_FILENO);
   execve(birth.arguments[0], birth.arguments.data(), birth.environment.data());
-  birth.error = errno;
+  write(birth.failure, &errno, sizeof(errno));
 }
 
 // posix_spawn cannot ask for a signal at the parent's death, and fork would copy the page tables
@@ -48,11 +50,13 @@ pid_t spawn(Command& command) {
       or_throw(open(command.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666),
                "open " + command.log.string()));
   const int channel = command.channel.get();
+  auto [failures, failure] = make_pipe();
   Birth birth{.parent = getpid(),
               .input = channel >= 0 ? channel : nothing.get(),
               .output = channel >= 0 ? channel : log.get(),
               .log = log.get(),
-              .priority = getpriority(PRIO_PROCESS, 0) + command.niceness};
+              .priority = getpriority(PRIO_PROCESS, 0) + command.niceness,
+              .failure = failure.get()};
   for (std::string& argument : command.arguments) birth.arguments.push_back(argument.data());
   for (char** entry = environ; *entry != nullptr; ++entry) birth.environment.push_back(*entry);
   for (std::string& entry : command.environment) {
@@ -70,8 +74,13 @@ pid_t spawn(Command& command) {
     _exit(127);
   }
   // NOLINTEND(bugprone-unsafe-functions, clang-analyzer-*fork)
-  if (birth.error != 0) errno = birth.error;
-  return or_throw(birth.error != 0 ? -1 : pid, "start " + command.arguments[0]);
+  int error = pid < 0 ? errno : 0;
+  failure.reset();
+  TEMP_FAILURE_RETRY(read(failures.get(), &error, sizeof(error)));
+  if (error != 0) {
+    throw std::system_error(error, std::generic_category(), "cannot start " + command.arguments[0]);
+  }
+  return pid;
 }
 
 }  // namespace
