@@ -30,6 +30,10 @@ was never committed, the check rests on its author's account and on the test as 
 | Simulator: no disk is lost for good while a door is corrupt | **No.** It found a real limit, which is now in `docs/safety.md`: nothing mends a bad door, and status shows its disk as `ok`. | **No.** It drops the lost disk from the whole seed, where it need only excuse a host that wants that ID. Safety checks are unchanged. |
 | Simulator: the handover drill waits for unverified disks | Yes. With a disk lost, a new connection votes only after a fence time. | Yes. The wait has a limit of its own, and the handover keeps its limit. |
 | Simulator: `outdated` is right once a frozen daemon has taken the offer | Yes. The grant was counted only when the daemon woke. | Yes. Only a real grant to a presenter excuses it, and the next grant ends the excuse. |
+| Simulator: the bad-door waiver, narrowed | The wider one was. | Nearly. It spares only seeds in which a host may demand that very ID. The limit itself stands. |
+| Simulator: a restarted daemon's stop is recorded as it begins | Yes. A daemon that had left and disarmed seemed to keep its ID. | Yes. It applies only to a daemon with an ID, which it can get only if no earlier one is armed, and that has its own check. |
+| Simulator: a presenter that expired may have used the offer | Yes. Its claim was on the disks, as a dead one's is. | Yes. It excuses only `outdated`, for that generation. It goes by the refusal's text, so a rewording fails seeds rather than passing them. |
+| Simulator: an unbroken connection, checked a second time | Yes. `Recovery::keep_healing` waits a fence time from the start of the session. | Yes. The three fence times are the same. |
 | Black box: `short` stalls for 3 s, not 5 s | Its author says yes: 5 s came from a guessed expiry of 8 s, which is 6 s. | Not yet checked. It leaves the 2 s margin of `fast`, and is 1 s longer than `docs/safety.md` promises. |
 | Black box: an offer that was taken may still be named | Its author says yes: `docs/library.md` keeps the lease busy until the giver releases. | Not yet checked. Status must mark it as offered, and it must go once the release has returned. |
 | Black box: a host's epoch comes from a status asked after its join | Its author says yes: one that spanned the join listed the ID's last owner, who was rightly dead. | Not yet checked. Every later status still gives the epoch. |

@@ -12,6 +12,7 @@ from ..cluster.cluster import Cluster, wait_until
 from ..cluster.disk import Disk
 from ..record import now
 from .jobs import Job, Lease
+from .load import ask_status
 
 
 @contextlib.asynccontextmanager
@@ -66,6 +67,8 @@ async def forget(cluster: Cluster, disk: Disk, empty: bool, dice: random.Random)
             Job(bait, wait=2 * fence).start(cluster, rival)
             with disk.noted("blank") if empty else contextlib.nullcontext():
                 await asyncio.sleep(dice.uniform(2, fence / 2))
+                cluster.in_background(ask_status(cluster, rival, [bait[0].name]))
+                await asyncio.sleep(0.5)
         await asyncio.sleep(dice.choice([0, 0.3, 0.3, 1.3]) * fence)
     if empty:
         await _repair(cluster, disk, dice)
