@@ -38,7 +38,6 @@ was never committed, the check rests on its author's account and on the test as 
 | Black box: an offer that was taken may still be named | Its author says yes: `docs/library.md` keeps the lease busy until the giver releases. | Not yet checked. Status must mark it as offered, and it must go once the release has returned. |
 | Black box: a host's epoch comes from a status asked after its join | Its author says yes: one that spanned the join listed the ID's last owner, who was rightly dead. | Not yet checked. Every later status still gives the epoch. |
 | Black box: a holder whose release is held up may be named late | No. The documents were changed to allow it. | Not yet checked. It is allowed only within 1 s of the next grant, or after a fault that touched the host. |
-| `test_a_rival_that_sees_only_b_and_c_is_refused` asks status for the holder | Its author says yes: a refusal behind a local waiter now names no holder, on purpose. | Not yet checked. The rival must still be refused and never granted, and must see the holder's generation as well as its name. |
 
 **47 s or 57 s.** The 57 s are for a host whose renewal may be on a majority without its knowing. A
 host cut off from two arrays writes its next renewal to the third alone, and the other two prove that

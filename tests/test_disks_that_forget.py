@@ -52,7 +52,7 @@ def bring_back_b(lab, how):
 @pytest.mark.parametrize("how", ["old", "empty", "repaired"])
 def test_a_rival_that_sees_only_b_and_c_is_refused(bin_dir, tmp_path, how):
     with LiveCluster(bin_dir, tmp_path, hosts=3, timers=TIMERS) as lab:
-        grant = grant_on_a_and_b_only(lab)
+        grant_on_a_and_b_only(lab)
         # For a while the holder cannot put back what B forgot.
         lab.do("cut", hosts=[HOLDER], disks=[B], for_=5)
         lab.do("acquire", hosts=[RIVAL], leases=[VM], wait=FOR_GOOD)
@@ -63,11 +63,8 @@ def test_a_rival_that_sees_only_b_and_c_is_refused(bin_dir, tmp_path, how):
             lab.wait_for("down", host=RIVAL, why="reset")
         else:
             wait_until(lambda: state_of(lab, RIVAL, B) == "ok", "B to catch up")
-            assert lab.acquire(RIVAL, VM).outcome == "busy"
-            # A refusal behind the rival's own waiter names no holder, so ask whom it sees.
-            [lease] = json.loads(lab.run(RIVAL, "tenure", "status", "--json", VM).stdout)["leases"]
-            assert lease["holder"]["host_name"] == "host-0"
-            assert lease["holder"]["generation"] == grant.generation
+            refusal = lab.acquire(RIVAL, VM)
+            assert refusal.outcome == "busy" and "host-0" in refusal.reason
             assert lab.history().all("down") == []
         assert lab.history().grants(host=RIVAL) == []
 

@@ -78,7 +78,12 @@ Task<> Leases::attend(RequestId id, Result<> admitted) {
   co_await scheduler_.yield();
   while (requests_.contains(id)) {
     Request& request = requests_.at(id);
-    const auto result = admitted ? reason_to_give_up(id) : refused(admitted.error());
+    auto result = admitted ? reason_to_give_up(id) : refused(admitted.error());
+    if (result && admitted && !shut_ && !obstacle_() && refusal_may_be_old(id)) {
+      result = co_await refuse_afresh(request.asked);
+      if (!requests_.contains(id)) co_return;
+      if (leases_.at(request.asked.lease).decided) result.reset();
+    }
     if (result) co_return withdraw(id)(*result);
     const Time now = scheduler_.now();
     co_await request.changed.wait(now < request.deadline ? request.deadline
@@ -106,10 +111,22 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
                            ? now > request.deadline + kPatienceWithRivals
                            : lease.refusal_stands || waited;
   if (!settled) return std::nullopt;
-  if (id > lease.refusal_covers && lease.refusal->host.id != member_->id()) {
-    return explain({Kind::kQueued, member_->as_holder(0)}, request.asked);
-  }
+
   return explain(*lease.refusal, request.asked);
+}
+
+bool Leases::refusal_may_be_old(RequestId id) const {
+  const Lease& lease = leases_.at(requests_.at(id).asked.lease);
+  return lease.refusal && id > lease.refusal_covers && lease.refusal->host.id != member_->id();
+}
+
+// For a request behind a local waiter, whose holder may have released before this request came.
+Task<AcquireResult> Leases::refuse_afresh(AcquireRequest asked) {
+  Bid bid(asked.lease, asked, {}, 0);
+  const auto holder = co_await with_deadline(scheduler_, scheduler_.now() + kPatienceWithRivals,
+                                             courtesy_->confirmed_holder(bid));
+  co_return explain(holder && *holder ? **holder : Outcome{Kind::kQueued, member_->as_holder(0)},
+                    asked);
 }
 
 std::function<void(AcquireResult)> Leases::withdraw(RequestId id) {

@@ -64,6 +64,8 @@ class Leases {
   Result<> admit(const AcquireRequest& request) const;
   Task<> attend(RequestId id, Result<> admitted);
   std::optional<AcquireResult> reason_to_give_up(RequestId id) const;
+  bool refusal_may_be_old(RequestId id) const;
+  Task<AcquireResult> refuse_afresh(AcquireRequest asked);
   std::function<void(AcquireResult)> withdraw(RequestId id);
 
   Task<> serve(std::string name);
