@@ -119,7 +119,8 @@ class Node::Impl {
     co_await scheduler_.yield();
     ClusterStatus status;
     const Time deadline = scheduler_.now() + kStatusPatience;
-    if (!roster_ || !co_await with_deadline(scheduler_, deadline, read_status(leases, status))) {
+    if (!roster_ ||
+        co_await with_deadline(scheduler_, deadline, read_status(leases, status)) != true) {
       status.problem = disks_.trouble().value_or("the disks did not answer in time");
     }
     if (expiry() != kLongAgo) status.own_id = member_->id();
@@ -137,7 +138,9 @@ class Node::Impl {
       co_await member_->mirror().await_majority(member_->mirror().touch(),
                                                 scheduler_.now() + kStatusPatience / 3);
     const From from = disks_.is_majority(disks_.trusted()) ? From::kMajority : From::kAll;
-    co_await roster_->read(disks_.layout().table(), from);
+    const Reading reading = co_await roster_->read(disks_.layout().table(), from);
+    // A disk that may have forgotten proves nothing, unless every other has answered too.
+    if (from == From::kAll && !disks_.is_everything(reading.answered())) co_return false;
     status.hosts = roster_->hosts();
     status.leases = co_await look_up_holders(*roster_, *areas_, leases);
     co_return true;
