@@ -37,3 +37,13 @@ grant without it.
 
 The lesson: random schedules rarely line up a rollback with one particular write. The simulator needed
 directed strikes to find these, and gained them only after they were known.
+
+## What a million seeds added
+
+The first million had about 30 failures, none of the six promises. Later ones, on changed code, found
+one that mattered: the rule that ignores a renewal on a minority let a rollback that broke no connection
+retire a live host, in 2 seeds of a million. That is outside the assumptions, but the older rule had
+survived it. A verdict now hears every disk when they disagree.
+
+One limit remains. Only a claimant may write a door, since anybody else's write could land at any time.
+So a corrupt door stays until its ID is claimed again, and `status` does not show it.

@@ -41,3 +41,6 @@ The probes stay at 8. The state bits cost nothing and are in. A cache for 80 suc
 area reads under way (`45fbd7f`), 80 hosts with 1,000 real leases make a lone acquire 5.7 ms and the others'
 cold start 7.3 s. To remove the cliff, one read of an area must
 serve every open bid, or a name's hash must say which sector to read. Neither was built here.
+
+The first of those was built later, and that cold start now takes 1.6 s: see
+[crowds-and-overload.md](crowds-and-overload.md).

@@ -56,7 +56,7 @@ def assert_they_exclude_each_other(first, second):
 
 
 @pytest.mark.parametrize("options", [[], ["--sector-size", "4096"]])
-def test_a_cluster_runs_on_files_of_the_stated_size(cluster, options):
+def test_hosts_run_on_files_of_the_stated_size(cluster, options):
     size = size_needed(cluster, *options)
     cluster.disks = make_files(cluster, size - 1)
     refusal = cluster.tenure("format", *cluster.disks, *SIZE, *options).stderr
