@@ -1,9 +1,11 @@
 import os
 import subprocess
 
+import pytest
 from conftest import ROOT
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="sanlock's daemon needs root")
 def test_a_tiny_run_measures_every_system(bin_dir, tmp_path):
     done = subprocess.run(
         [ROOT / "scripts/bench-peers", "--hosts", "2", "--disks", "3", "--clients", "3", "--leases",
