@@ -160,6 +160,34 @@ TEST(Defences, AHostPutsItsGrantBackAsSoonAsTheDiskReconnects) {
   EXPECT_EQ(*cluster.contents(kB).read(area, 1), *cluster.contents(kA).read(area, 1));
 }
 
+// A snapshot can fall between the two requests of one write, and then the read-back sees no loss.
+TEST(Defences, AHostRewritesItsAreaAfterAReconnectionThoughItsRecordIsThere) {
+  Stage cluster;
+  const SectorNo area = cluster.layout().area(cluster.id_of(kHolder).value());
+  const Buffer old_area = cluster.contents(kB).read(area, 1);
+  cluster.wait_for_renewal(kHolder);
+  cluster.acquire(kHolder, "vm");
+  cluster.wait(10ms);
+  Storage torn = cluster.contents(kB);
+  torn.write(area, *old_area);
+  cluster.swap_disk(kB, torn);
+  cluster.wait(1s);
+
+  EXPECT_EQ(*cluster.contents(kB).read(area, 1), *cluster.contents(kA).read(area, 1));
+}
+
+// Nobody waits for the lease, and the last renewal comes long after the others joined.
+TEST(Defences, ADeathIsNoticedOnTimeThoughNobodyIsWaiting) {
+  Stage cluster;
+  cluster.acquire(kHolder, "vm");
+  cluster.wait(45s);
+  cluster.wait_for_renewal(kHolder);
+  cluster.kill_host(kHolder);
+  cluster.wait(47s);
+
+  EXPECT_THAT(cluster.acquire(kRival, "vm"), granted());
+}
+
 // A goes down before anybody has compared B with it, so time alone must not restore B's vote.
 TEST(Defences, ADiskThatIsKnownToHaveForgottenIsNeverTrustedBlind) {
   Stage cluster;
