@@ -16,7 +16,8 @@ that no other test looked for. The first three needed no fault at all.
 | `acquire_all` ended a wait as `kBusy`. | 1 wait in 100 | Fixed |
 | Status showed a taken offer as held while it was being closed. | 10 to 80 times a run | Fixed |
 | A release that reached one disk let the lease move, and readers of the other two named the old holder. | A few times a run | Documented |
-| Status listed an entry from an area sector that had fallen out of use, up to 24 s after its release. | 3 times in 17 runs | Open |
+| Status listed an entry from an area sector that had fallen out of use, 1.1 s after its release. | Once in 17 runs | Fixed |
+| A host with no trusted majority let a stale disk vote in status, and named a holder up to 24 s after its release. | 4 times in 36 runs | Fixed |
 
 ## Broken builds
 
@@ -36,6 +37,10 @@ So a passing `forgetting` or `watchdog` line is weak evidence for any one defenc
 the feeder's own tests can place a fault at an exact step, and real processes cannot.
 
 ## Wrong guesses
+
+The last two findings looked alike, and at first both were blamed on the unused sector. A build with
+that fix, which logged each entry that it dropped, dropped nine in six runs and still failed once.
+The first fix for the stale disk, a majority read always, made status wait 3 s.
 
 Three failures were the check's own, and [test-changes.md](test-changes.md) lists them. It guessed the
 expiry for a 10 s fence time, which no document then gave. It took a taken offer for a closed one. And

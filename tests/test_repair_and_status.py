@@ -22,7 +22,8 @@ def await_disk(host, state):
     """Returns all that `tenure status` prints, once disk 1 is in that state."""
     eventually(lambda: host.status()["disks"][1]["state"] == state)
     text = host.tenure("status").stdout
-    assert [line.split()[1] for line in text.splitlines() if "disk1.sock" in line] == [state]
+    rows = [line for line in text.splitlines() if not line.startswith("Problem:")]
+    assert [row.split()[1] for row in rows if "disk1.sock" in row] == [state]
     return text
 
 
@@ -65,7 +66,8 @@ def test_status_shows_a_disk_that_cannot_be_compared_as_unverified(cluster, host
     cluster.stop_disk(1)
     cluster.serve(cluster.folder / "disk1")
 
-    assert await_disk(hosts[0], "unverified").startswith("Cluster:   unavailable: 1 of 3")
+    text = await_disk(hosts[0], "unverified")
+    assert text.startswith("Cluster:   unavailable: 1 of 3") and "\nProblem:   no majority" in text
     assert await_disk(hosts[0], "ok").startswith("Cluster:   degraded: 2 of 3")
 
 
