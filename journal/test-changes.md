@@ -34,11 +34,11 @@ was never committed, the check rests on its author's account and on the test as 
 | Simulator: a restarted daemon's stop is recorded as it begins | Yes. A daemon that had left and disarmed seemed to keep its ID. | Yes. It applies only to a daemon with an ID, which it can get only if no earlier one is armed, and that has its own check. |
 | Simulator: a presenter that expired may have used the offer | Yes. Its claim was on the disks, as a dead one's is. | Yes. It excuses only `outdated`, for that generation. It goes by the refusal's text, so a rewording fails seeds rather than passing them. |
 | Simulator: an unbroken connection, checked a second time | Yes. `Recovery::keep_healing` waits a fence time from the start of the session. | Yes. The three fence times are the same. |
-| `await_disk` skips status's `Problem:` line | The change's author says yes: status now has a problem to report there, which names the disk a second time. | Not yet checked. The disk's row is checked as before, and the problem is now demanded. |
-| Black box: `short` stalls for 3 s, not 5 s | Its author says yes: 5 s came from a guessed expiry of 8 s, which is 6 s. | Not yet checked. It leaves the 2 s margin of `fast`, and is 1 s longer than `docs/safety.md` promises. |
-| Black box: an offer that was taken may still be named | Its author says yes: `docs/library.md` keeps the lease busy until the giver releases. | Not yet checked. Status must mark it as offered, and it must go once the release has returned. |
-| Black box: a host's epoch comes from a status asked after its join | Its author says yes: one that spanned the join listed the ID's last owner, who was rightly dead. | Not yet checked. Every later status still gives the epoch. |
-| Black box: a holder whose release is held up may be named late | No. The documents were changed to allow it. | Not yet checked. It is allowed only within 1 s of the next grant, or after a fault that touched the host. |
+| `await_disk` skips status's `Problem:` line | The change's author says yes: status now has a problem to report there, which names the disk a second time. | Yes. The disk's row is checked as before, and the problem is now demanded. |
+| Black box: `short` stalls for 3 s, not 5 s | Its author says yes: 5 s came from a guessed expiry of 8 s, which is 6 s. | Yes. It leaves the 2 s margin of `fast`, and is 1 s longer than `docs/safety.md` promises. |
+| Black box: an offer that was taken may still be named | Its author says yes: `docs/library.md` keeps the lease busy until the giver releases. | Yes. Status must mark it as offered, and it must go once the release has returned. |
+| Black box: a host's epoch comes from a status asked after its join | Its author says yes: one that spanned the join listed the ID's last owner, who was rightly dead. | Yes. Every later status still gives the epoch. |
+| Black box: a holder whose release is held up may be named late | No. The documents were changed to allow it. | It matches the documents, so it is looser than before. It is allowed only within 1 s of the next grant, or after a fault that touched the host. |
 
 **47 s or 57 s.** The 57 s are for a host whose renewal may be on a majority without its knowing. A
 host cut off from two arrays writes its next renewal to the third alone, and the other two prove that
