@@ -111,12 +111,15 @@ def replay(bin_dir, folder, *events, **cluster):
     return replay_file(bin_dir, workload, folder / "out")
 
 
+def generate(bin_dir, *arguments):
+    """The cluster line and the events that `tenure-lab generate` makes of the arguments."""
+    text = subprocess.check_output([bin_dir / "tenure-lab", "generate", *map(str, arguments)])
+    cluster, *events = map(json.loads, text.splitlines())
+    return cluster, events
+
+
 def replay_generated(bin_dir, folder, *arguments):
-    """Plays what `tenure-lab generate` makes of the arguments."""
-    workload = folder / "workload.jsonl"
-    with workload.open("w") as file:
-        subprocess.run([bin_dir / "tenure-lab", "generate", *map(str, arguments)], stdout=file,
-                       check=True)
+    workload = write_workload(folder / "workload.jsonl", *generate(bin_dir, *arguments))
     return replay_file(bin_dir, workload, folder / "out")
 
 

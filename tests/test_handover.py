@@ -5,7 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from lab import at, replay, replay_generated
+from lab import at, generate, replay, replay_file, replay_generated, write_workload
 from small_cluster import PATIENCE, RawClient
 
 BUSY, REFUSED, OUTDATED = 1, 4, 7
@@ -90,11 +90,25 @@ def test_a_dead_givers_offer_fails_over(bin_dir, tmp_path):
     assert run.history.outcomes(line=4) == ["busy"]
 
 
-def test_chaos_with_handovers(bin_dir, tmp_path):
-    run = replay_generated(bin_dir, tmp_path, "chaos", "--hosts", 6, "--renew", 1, "--fence", 10,
-                           "--rate", 20, "--without", "together,restart")
+def relays(hosts, until):
+    """Four handovers a second, each of a lease that nobody else wants until it is on offer."""
+    for n in range(4 * until):
+        start, lease = n / 4, [f"relay-{n}"]
+        giver, receiver, third = ((n + i) % hosts for i in range(3))
+        yield at(start, "acquire", hosts=[giver], leases=lease, hold=3, write_every=0.2)
+        yield move(start + 1, giver, receiver, lease, wait=5, tag="relay")
+        yield at(start + 1, "acquire", hosts=[third], leases=lease, hold=0)
 
-    assert run.report["handovers"]["wait"]["count"] > 0
+
+def test_chaos_with_handovers(bin_dir, tmp_path):
+    cluster, events = generate(bin_dir, "chaos", "--hosts", 6, "--renew", 1, "--fence", 10,
+                               "--rate", 20, "--without", "together,restart")
+    # The generator's own handovers are of leases in such demand that every one may be skipped.
+    events = sorted([*events, *relays(hosts=6, until=40)], key=lambda event: event["at"])
+    workload = write_workload(tmp_path / "workload.jsonl", cluster, events)
+    run = replay_file(bin_dir, workload, tmp_path / "out")
+
+    assert run.report["handovers"]["wait"]["count"] >= 5
     assert run.report["handovers"]["cut_in"] == 0
     assert {result.outcome for result in run.tagged("healed")} == {"granted"}
 
