@@ -7,6 +7,8 @@ pytest_plugins = ["small_cluster"]
 
 ROOT = Path(__file__).resolve().parent.parent
 
+os.environ.pop("TENURE_CONFIG", None)
+
 
 @pytest.fixture(scope="session")
 def bin_dir():

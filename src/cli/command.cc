@@ -6,15 +6,17 @@
 
 #include "base/printable.h"
 #include "base/time.h"
+#include "config/option.h"
 #include "protocol/types.h"
 
 namespace tenure::cli {
 
 void with_daemon(CLI::App& command, Invocation& invocation, std::function<int(Client&)> action) {
-  const auto path = std::make_shared<std::string>(default_socket_path());
-  command.add_option("--socket", *path, "The daemon's socket")->capture_default_str();
-  command.callback([&invocation, path, action = std::move(action)] {
-    Expected<Client> client = Client::connect(*path);
+  const auto config = std::make_shared<Config>();
+  add_config_option(command, *config);
+  add_socket_option(command, *config, "The daemon's socket");
+  command.callback([&invocation, config, action = std::move(action)] {
+    Expected<Client> client = Client::connect(config->socket);
     invocation.exit_code = client ? action(*client) : report(client.error());
   });
 }

@@ -5,4 +5,4 @@ add_library(clients STATIC census.cc connection.cc peer.cc process.cc turns.cc)
 target_link_libraries(clients PUBLIC platform wire)
 
 add_executable(tenured event_file.cc host.cc main.cc server.cc session.cc translate.cc)
-target_link_libraries(tenured PRIVATE clients disk_list libtenure watchdog CLI11::CLI11)
+target_link_libraries(tenured PRIVATE clients config disk_list libtenure watchdog)

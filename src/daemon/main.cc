@@ -7,20 +7,15 @@
 #include <csignal>
 #include <cstring>
 
+#include "config/option.h"
 #include "daemon/disk_list.h"
 #include "daemon/server.h"
-#include "tenure/async_client.h"
 #include "watchdog/feeder_client.h"
 
 namespace tenure {
 namespace {
 
-struct Options {
-  std::vector<std::string> disks;
-  std::string socket = default_socket_path();
-  std::string watchdog = "/run/tenure/watchdog.sock";
-  NodeConfig node{.host_name = asio::ip::host_name()};
-  std::string log_level = "info";
+struct Options : Config {
   std::string events;
 };
 
@@ -33,14 +28,13 @@ std::map<std::string, LogLevel> log_levels() {
 
 void describe(CLI::App& app, Options& options) {
   app.set_version_flag("--version", TENURE_VERSION);
-  app.add_option("disk", options.disks, "Paths or NBD URIs, in the order given to tenure format")
-      ->required();
-  app.add_option("--socket", options.socket, "Where clients connect")->capture_default_str();
-  app.add_option("--watchdog", options.watchdog, "The socket of tenure-watchdog")
+  add_config_option(app, options);
+  app.add_option("disk", options.disks, "Paths or NBD URIs, in the order given to tenure format");
+  add_socket_option(app, options, "Where clients connect");
+  app.add_option("--watchdog", options.watchdog_socket, "The socket of tenure-watchdog")
       ->capture_default_str();
-  app.add_option("--name", options.node.host_name, "The name that other hosts see")
-      ->capture_default_str();
-  app.add_option("--host-id", options.node.host_id, "The host ID to claim (default: any free one)")
+  app.add_option("--name", options.name, "The name that other hosts see (default: the hostname)");
+  app.add_option("--host-id", options.host_id, "The host ID to claim (default: any free one)")
       ->check(CLI::Range(HostId{1}, kMaxHostIds));
   app.add_option("--log-level", options.log_level, "The least that is logged to stderr")
       ->check(CLI::IsMember(log_levels()))
@@ -51,6 +45,9 @@ void describe(CLI::App& app, Options& options) {
       "  tenured /dev/mapper/array-a /dev/mapper/array-b /dev/mapper/array-c\n\n"
       "SIGTERM leaves the cluster, unless leases are held.\n"
       "Exit status: 0 after leaving, 1 if it cannot start or join, 2 for bad options.");
+  app.callback([&options] {
+    if (options.disks.empty()) throw CLI::RequiredError("A list of disks, here or in tenure.toml,");
+  });
 }
 
 // The lock lasts until the process ends. Unlinking its file would let two daemons each lock one.
@@ -105,10 +102,12 @@ class Daemon {
 };
 
 Result<> serve(EventLoop& loop, const Options& options) {
-  if (Result<> named = check_host_name(options.node.host_name); !named) return named;
+  NodeConfig node{.host_name = options.name.value_or(asio::ip::host_name())};
+  node.host_id = options.host_id;
+  if (Result<> named = check_host_name(node.host_name); !named) return named;
   const auto disks = DiskList::open(loop, options.disks);
   if (!disks) return failure("{}", disks.error());
-  const auto watchdog = FeederClient::connect(loop, options.watchdog);
+  const auto watchdog = FeederClient::connect(loop, options.watchdog_socket);
   if (!watchdog) return failure("refusing to run without a watchdog: {}", watchdog.error());
   if (Result<> locked = lock_socket(options.socket); !locked) return locked;
   EventFile events;
@@ -117,7 +116,7 @@ Result<> serve(EventLoop& loop, const Options& options) {
   }
   auto acceptor = listen_unix(loop.io(), options.socket, 0660);
   if (!acceptor) return failure("{}", acceptor.error());
-  return Daemon(loop, *disks, **watchdog, options.node, events, std::move(*acceptor)).run();
+  return Daemon(loop, *disks, **watchdog, node, events, std::move(*acceptor)).run();
 }
 
 }  // namespace

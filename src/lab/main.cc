@@ -67,6 +67,7 @@ void add_remote_commands(CLI::App& app, Arguments& given, int& exit_code) {
 }  // namespace tenure::lab
 
 int main(int argc, char** argv) {
+  setenv("TENURE_CONFIG", "/dev/null", 1);  // The machine's settings are not for the lab's hosts.
   using namespace tenure;
 
   lab::Arguments given;

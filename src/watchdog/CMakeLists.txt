@@ -8,7 +8,7 @@ add_library(watchdog STATIC
 target_link_libraries(watchdog PUBLIC feeder platform)
 
 add_executable(tenure-watchdog main.cc)
-target_link_libraries(tenure-watchdog PRIVATE watchdog CLI11::CLI11)
+target_link_libraries(tenure-watchdog PRIVATE config watchdog)
 # One runs on every host, and has no use for libnbd.
 target_link_options(tenure-watchdog PRIVATE -Wl,--as-needed)
 

@@ -3,6 +3,7 @@
 #include <csignal>
 #include <iostream>
 
+#include "config/option.h"
 #include "watchdog/feeder_server.h"
 #include "watchdog/linux_device.h"
 #include "watchdog/stand_in_device.h"
@@ -32,24 +33,31 @@ int serve(EventLoop& loop, const std::string& socket, Device& device) {
 }  // namespace tenure
 
 int main(int argc, char** argv) {
-  std::string socket;
-  std::optional<std::string> device;
-  std::string stand_in;
+  tenure::Config config;
+  std::optional<std::string> stand_in;
   CLI::App app("Feeds this host's watchdog device until tenured's fence deadline.");
   app.set_version_flag("--version", TENURE_VERSION);
-  app.add_option("--socket", socket, "Where tenured connects")->type_name("PATH")->required();
-  auto* devices = app.add_option_group("Device")->require_option(1);
-  devices->add_option("--device", device, "A Linux watchdog device, such as /dev/watchdog0")
+  tenure::add_config_option(app, config);
+  app.add_option("--socket", config.watchdog_socket, "Where tenured connects")
+      ->type_name("PATH")
+      ->capture_default_str();
+  app.add_option("--device", config.watchdog_device,
+                 "A Linux watchdog device, such as /dev/watchdog0")
       ->type_name("PATH");
-  devices->add_option("--stand-in", stand_in, "A stand-in device, as tenure-lab serves")
-      ->type_name("PATH");
+  app.add_option("--stand-in", stand_in, "A stand-in device, as tenure-lab serves")
+      ->type_name("PATH")
+      ->excludes("--device");
+  app.callback([&] {
+    if (!stand_in && !config.watchdog_device)
+      throw CLI::RequiredError("A device, here or in tenure.toml,");
+  });
   CLI11_PARSE(app, argc, argv);
 
   tenure::EventLoop loop("tenure-watchdog");
-  if (device) {
-    tenure::LinuxDevice real(*device);
-    return tenure::serve(loop, socket, real);
+  if (!stand_in) {
+    tenure::LinuxDevice real(*config.watchdog_device);
+    return tenure::serve(loop, config.watchdog_socket, real);
   }
-  tenure::StandInDevice played(loop.io(), stand_in);
-  return tenure::serve(loop, socket, played);
+  tenure::StandInDevice played(loop.io(), *stand_in);
+  return tenure::serve(loop, config.watchdog_socket, played);
 }

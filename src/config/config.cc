@@ -1,0 +1,148 @@
+#include "config/config.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+
+#include "base/printable.h"
+#include "config/value.h"
+#include "protocol/types.h"
+
+namespace tenure {
+namespace {
+
+constexpr size_t kMaxFileBytes = 64 * 1024;
+
+template <auto field>
+Result<> into(const toml::node& node, Config& config) {
+  return read_value(node, config.*field);
+}
+
+// Programs start in different folders, so a relative path would mean something else to each.
+template <auto field>
+Result<> path_into(const toml::node& node, Config& config) {
+  if (Result<> read = into<field>(node, config); !read) return read;
+  if (!node.as_string()->get().starts_with('/'))
+    return failure("must be a path that starts with /");
+  return {};
+}
+
+Result<> read_disks(const toml::node& node, Config& config) {
+  if (Result<> read = read_value(node, config.disks); !read) return read;
+  for (const std::string& disk : config.disks) {
+    if (!disk.starts_with('/') && disk.find("://") == std::string::npos) {
+      return failure(R"(has "{}", which is neither an NBD URI nor a path that starts with /)",
+                     disk);
+    }
+  }
+  return {};
+}
+
+Result<> read_host_id(const toml::node& node, Config& config) {
+  HostId id = 0;
+  if (Result<> read = read_value(node, id); !read) return read;
+  if (id < 1 || id > kMaxHostIds) return failure("must be from 1 to {}", kMaxHostIds);
+  config.host_id = id;
+  return {};
+}
+
+Result<> read_log_level(const toml::node& node, Config& config) {
+  constexpr std::array kLevels = {"debug", "info", "warning", "error"};
+  if (Result<> read = read_value(node, config.log_level); !read) return read;
+  if (std::ranges::count(kLevels, config.log_level) > 0) return {};
+  return failure("must be one of {}", fmt::join(kLevels, ", "));
+}
+
+struct Key {
+  std::string_view name;
+  Result<> (*read)(const toml::node&, Config&);
+};
+
+constexpr std::array kKeys = {
+    Key{"disks", read_disks},
+    Key{"name", into<&Config::name>},
+    Key{"host_id", read_host_id},
+    Key{"socket", path_into<&Config::socket>},
+    Key{"log_level", read_log_level},
+    Key{"watchdog.device", path_into<&Config::watchdog_device>},
+    Key{"watchdog.socket", path_into<&Config::watchdog_socket>},
+};
+
+// What the writer of an unknown key may have meant.
+std::string hint_for(const std::string& name) {
+  const auto last_word = [](std::string_view key) { return key.substr(key.rfind('.') + 1); };
+  for (const Key& key : kKeys) {
+    if (last_word(key.name) != last_word(name)) continue;
+    const size_t dot = key.name.rfind('.');
+    if (dot == std::string_view::npos) return "Move it above the first [section]";
+    return fmt::format("Move it under [{}]", key.name.substr(0, dot));
+  }
+  return fmt::format("The keys are {}", fmt::join(config_keys(), ", "));
+}
+
+// An error starts with the line's number.
+// NOLINTNEXTLINE(misc-no-recursion): only into a known section.
+Result<> read_table(const toml::table& table, const std::string& prefix, Config& config) {
+  for (const auto& [word, node] : table) {
+    const std::string name = prefix + std::string(word.str());
+    const auto line = word.source().begin.line;
+    const auto inside = [&](const Key& key) { return key.name.starts_with(name + '.'); };
+    if (const auto* key = std::ranges::find(kKeys, name, &Key::name); key != kKeys.end()) {
+      const Result<> read = key->read(node, config);
+      if (!read) return failure("{}: {} {}", line, name, read.error());
+    } else if (std::ranges::none_of(kKeys, inside)) {
+      return failure(R"({}: unknown key "{}". {})", line, name, hint_for(name));
+    } else if (!node.is_table()) {
+      return failure("{0}: {1} is a section: write [{1}], and its keys below", line, name);
+    } else if (Result<> read = read_table(*node.as_table(), name + '.', config); !read) {
+      return read;
+    }
+  }
+  return {};
+}
+
+// A build folder has an empty file beside its programs, which hides the machine's from tests.
+std::string machine_file() {
+  std::error_code ignored;
+  const auto beside =
+      std::filesystem::read_symlink("/proc/self/exe", ignored).replace_filename("tenure.toml");
+  return beside.is_absolute() && exists(beside, ignored) ? beside.string() : TENURE_CONFIG_FILE;
+}
+
+}  // namespace
+
+Result<Config> parse_config(std::string_view text, std::string_view path) {
+  Config config;
+  try {
+    const Result<> read = read_table(toml::parse(text), "", config);
+    if (!read) return failure("{}:{}", path, printable(read.error()));
+  } catch (const toml::parse_error& error) {
+    return failure("{}:{}: {}", path, error.source().begin.line, printable(error.description()));
+  }
+  return config;
+}
+
+Result<Config> load_config(const std::optional<std::string>& path) {
+  const std::string chosen = path ? *path : machine_file();
+  std::ifstream file(chosen, std::ios::binary);
+  if (!file && !path && errno == ENOENT) return Config{};
+  std::string text(kMaxFileBytes + 1, '\0');
+  file.read(text.data(), std::ssize(text));
+  if (file.good()) return failure("{} is longer than {} KiB", chosen, kMaxFileBytes / 1024);
+  if (!file.eof()) return failure("cannot read {}: {}", chosen, std::strerror(errno));
+  text.resize(file.gcount());
+  return parse_config(text, chosen);
+}
+
+std::vector<std::string_view> config_keys() {
+  std::vector<std::string_view> names(kKeys.size());
+  std::ranges::transform(kKeys, names.begin(), &Key::name);
+  return names;
+}
+
+}  // namespace tenure

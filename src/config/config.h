@@ -1,0 +1,39 @@
+#pragma once
+
+// tenure.toml, which tenured, tenure-watchdog and tenure all read.
+//
+// To add a key, give it a field here, a row in config.cc and a paragraph in packaging/tenure.toml.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace tenure {
+
+struct Config {
+  std::vector<std::string> disks;
+  std::optional<std::string> name;
+  std::optional<uint32_t> host_id;
+  std::string socket = "/run/tenure/tenured.sock";
+  std::string log_level = "info";
+
+  std::optional<std::string> watchdog_device;
+  std::string watchdog_socket = "/run/tenure/watchdog.sock";
+
+  bool operator==(const Config&) const = default;
+};
+
+// Errors start with `path` and the line.
+Result<Config> parse_config(std::string_view text, std::string_view path);
+
+// Reads `path`. With none, it reads the machine's file, which need not exist.
+Result<Config> load_config(const std::optional<std::string>& path);
+
+// Every key, as in "watchdog.device".
+std::vector<std::string_view> config_keys();
+
+}  // namespace tenure

@@ -1,0 +1,96 @@
+#include "config/config.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <regex>
+#include <sstream>
+
+#include "tenure/async_client.h"
+
+namespace tenure {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+std::string error_in(std::string_view text) {
+  const Result<Config> config = parse_config(text, "f");
+  return config ? "no error" : config.error();
+}
+
+std::string sample() {
+  std::stringstream text;
+  text << std::ifstream(SAMPLE).rdbuf();
+  return text.str();
+}
+
+TEST(Config, ReadsKeysAndSections) {
+  const Result<Config> config = parse_config(
+      "disks = ['/a', 'nbd://b', '/c']\nname = 'é\"'\nhost_id = 7\n[watchdog]\ndevice = '/w'", "f");
+  ASSERT_TRUE(config) << config.error();
+  EXPECT_THAT(config->disks, ElementsAre("/a", "nbd://b", "/c"));
+  EXPECT_EQ(config->name, "é\"");
+  EXPECT_EQ(config->host_id, 7);
+  EXPECT_EQ(config->watchdog_device, "/w");
+}
+
+TEST(Config, TakesFilesAsPeopleTypeThem) {
+  const Result<Config> plain = parse_config("disks = ['/a']\nwatchdog.device = '/w'\n", "f");
+  ASSERT_TRUE(plain);
+  EXPECT_EQ(parse_config("\xef\xbb\xbf\r\n\tdisks=[ # One.\r\n \"/a\" ,\r\n]  \r\n\r\n"
+                         "[ watchdog ]\r\n  device = \"/w\"",
+                         "f"),
+            plain);
+  EXPECT_EQ(parse_config("disks = '/a'\nwatchdog = {device = '/w'}", "f"), plain);
+}
+
+TEST(Config, AnErrorNamesTheLineAndTheCause) {
+  EXPECT_THAT(error_in("\ndisk = []"), StartsWith("f:2: unknown key \"disk\". The keys are disks"));
+  EXPECT_THAT(error_in("\n\n[watchdgo]"), StartsWith("f:3: unknown key \"watchdgo\""));
+  EXPECT_THAT(error_in("[watchdog]\ndisks = []"), HasSubstr("Move it above the first [section]"));
+  EXPECT_THAT(error_in("device = '/w'"), HasSubstr("Move it under [watchdog]"));
+  EXPECT_THAT(error_in("watchdog = '/w'"), StartsWith("f:1: watchdog is a section"));
+  EXPECT_THAT(error_in("name = 'a'\nname = 'b'"), StartsWith("f:2: "));
+  EXPECT_THAT(error_in("\nname = host"), StartsWith("f:2: "));
+  EXPECT_EQ(error_in("name = 3"), "f:1: name must be text in quotes");
+  EXPECT_EQ(error_in("name = \"a\\u0000\""), "f:1: name must not contain a NUL");
+  EXPECT_EQ(error_in("host_id = '3'"), "f:1: host_id must be a whole number, without quotes");
+  EXPECT_EQ(error_in("host_id = 4294967297"), "f:1: host_id cannot be 4294967297");
+  EXPECT_THAT(error_in("host_id = 0"), StartsWith("f:1: host_id must be from 1 to"));
+  EXPECT_THAT(error_in("log_level = 'loud'"), HasSubstr("one of debug, info, warning, error"));
+  EXPECT_EQ(error_in("socket = 's'"), "f:1: socket must be a path that starts with /");
+  EXPECT_EQ(error_in("disks = ['/a', '']"), "f:1: disks has an item that must not be empty");
+  EXPECT_THAT(error_in("disks = ['sda']"), HasSubstr("\"sda\", which is neither"));
+  EXPECT_THAT(error_in("\"\\u001b\" = 1"), HasSubstr("\\x1b"));
+}
+
+TEST(Config, ANamedFileMustBeReadableAndShort) {
+  EXPECT_EQ(load_config("/dev/null"), Config{});
+  EXPECT_THAT(load_config("/no/such").error(), HasSubstr("No such file"));
+  EXPECT_THAT(load_config("/").error(), HasSubstr("Is a directory"));
+  EXPECT_THAT(load_config("/dev/zero").error(), HasSubstr("longer than 64 KiB"));
+}
+
+TEST(Config, TheLibraryHasTheSameDefaultSocket) {
+  unsetenv("TENURE_SOCKET");
+  EXPECT_EQ(Config{}.socket, default_socket_path());
+}
+
+TEST(Config, TheSampleNamesNoDisks) {
+  const Result<Config> config = load_config(SAMPLE);
+  ASSERT_TRUE(config) << config.error();
+  EXPECT_TRUE(config->disks.empty());
+}
+
+TEST(Config, TheSampleShowsEveryKeyWithAValidValue) {
+  const std::string text = std::regex_replace(sample(), std::regex("\n#([a-z])"), "\n$1");
+  EXPECT_EQ(error_in(text), "no error");
+  for (const std::string_view key : config_keys()) {
+    EXPECT_THAT(text, HasSubstr(fmt::format("\n{} = ", key.substr(key.rfind('.') + 1))));
+  }
+}
+
+}  // namespace
+}  // namespace tenure

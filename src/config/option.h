@@ -1,0 +1,38 @@
+#pragma once
+
+#include <CLI/App.hpp>
+
+#include "config/config.h"
+
+namespace tenure {
+
+// Adds --config, and makes parsing `command` load the file into `config`. CLI11 sets options in the
+// order of their adding, so one that is added later and bound to a field overrides the file.
+inline void add_config_option(CLI::App& command, Config& config) {
+  const auto load = [&command, &config](const std::string& path) {
+    // CLI11 also forces this on the subcommands that were not given, and before it prints help.
+    if (!command.parsed()) return;
+    for (const CLI::App* app = &command; app != nullptr; app = app->get_parent()) {
+      if (app->get_help_ptr()->count() > 0) return;
+    }
+    Result<Config> loaded = load_config(path.empty() ? std::nullopt : std::optional(path));
+    if (!loaded) throw CLI::ConfigError(loaded.error());
+    config = std::move(*loaded);
+  };
+  command
+      .add_option_function<std::string>(
+          "--config", load, "The settings (default: " TENURE_CONFIG_FILE "). Options override them")
+      ->type_name("FILE")
+      ->envname("TENURE_CONFIG")
+      ->force_callback();
+}
+
+// Adds --socket, for the daemon's socket.
+inline void add_socket_option(CLI::App& command, Config& config, const std::string& description) {
+  command.add_option("--socket", config.socket, description)
+      ->type_name("PATH")
+      ->envname("TENURE_SOCKET")
+      ->capture_default_str();
+}
+
+}  // namespace tenure

@@ -1,0 +1,66 @@
+"""tenure.toml, as the three programs read it."""
+
+import json
+import os
+import subprocess
+
+import pytest
+from small_cluster import Host, eventually
+
+PROGRAMS = [["tenured"], ["tenure-watchdog"], ["tenure", "leave"]]
+
+
+def settings(host, **more):
+    path = host.folder / "tenure.toml"
+    keys = {"disks": host.cluster.disks, "socket": str(host.socket),
+            "watchdog.socket": str(host.folder / "watchdog"), **more}
+    path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items()))
+    return path
+
+
+def start(host, *options):
+    host.cluster.start(host.cluster.bin_dir / "tenured", "--events", host.folder / "events",
+                       *options)
+    eventually(lambda: host.event("joined"))
+
+
+def test_the_file_alone_runs_a_host(cluster):
+    cluster.format()
+    host = Host(cluster, "unused")
+    path = settings(host, name="from-file", host_id=3)
+    start(host, "--config", path)
+    environment = {**os.environ, "TENURE_CONFIG": str(path)}
+    status = json.loads(cluster.tenure("status", "--json", env=environment).stdout)
+    assert (status["host_name"], status["host_id"]) == ("from-file", 3)
+
+
+def test_options_win_wherever_they_stand(cluster):
+    cluster.format()
+    host = Host(cluster, "unused")
+    path = settings(host, name="from-file", host_id=3, disks=["/no/such/disk"],
+                    socket=str(host.folder / "unused"))
+    start(host, "--name", "from-option", *cluster.disks, "--config", path, "--host-id", 2,
+          "--socket", host.socket)
+    # TENURE_SOCKET wins over the file too.
+    status = json.loads(cluster.tenure("status", "--json", "--config", path,
+                                       env=host.environment).stdout)
+    assert (status["host_name"], status["host_id"]) == ("from-option", 2)
+
+
+@pytest.mark.parametrize("words", PROGRAMS, ids=" ".join)
+def test_a_typo_is_refused_with_its_line_but_help_still_works(bin_dir, tmp_path, words):
+    path = tmp_path / "tenure.toml"
+    path.write_text(f'socket = "{tmp_path}/s"\n[watchdog]\ndevcie = "{tmp_path}/device"\n')
+    command = [bin_dir / words[0], *words[1:], "--config", path]
+    refused = subprocess.run(command, capture_output=True, text=True, timeout=30)
+    assert refused.returncode != 0
+    assert f'{path}:3: unknown key "watchdog.devcie"' in refused.stderr
+    assert "--config" in subprocess.check_output([*command, "--help"], text=True)
+
+
+def test_programs_in_a_build_folder_read_the_file_beside_them(bin_dir, tmp_path):
+    assert all(line.startswith("#") for line in (bin_dir / "tenure.toml").read_text().splitlines())
+    subprocess.run(["cp", bin_dir / "tenured", tmp_path], check=True)
+    (tmp_path / "tenure.toml").write_text("beside = 1\n")
+    refused = subprocess.run([tmp_path / "tenured"], capture_output=True, text=True, timeout=30)
+    assert 'unknown key "beside"' in refused.stderr
