@@ -3,6 +3,7 @@
 #include <chrono>
 
 #include "base/result.h"
+#include "base/time.h"
 
 namespace tenure {
 
@@ -25,6 +26,9 @@ class Device {
   virtual Result<> ping() = 0;
   // The magic close, which stops the timer.
   virtual Result<> stop() = 0;
+
+  // The longest that the chip takes to reset the host, after a feed with that timeout.
+  virtual Duration resets_within(Seconds timeout) const { return timeout; }
 };
 
 }  // namespace tenure

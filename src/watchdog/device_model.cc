@@ -3,7 +3,7 @@
 namespace tenure {
 
 void DeviceModel::close() {
-  if (check_open()) fires_at_ = clock_() + timeout_;
+  if (check_open()) fires_at_ = clock_() + resets_within(timeout_);
   open_ = false;
 }
 
@@ -22,7 +22,7 @@ Result<Seconds> DeviceModel::set_timeout(Seconds timeout) {
 }
 
 Result<> DeviceModel::ping() {
-  return check_open().map([&] { fires_at_ = clock_() + timeout_; });
+  return check_open().map([&] { fires_at_ = clock_() + resets_within(timeout_); });
 }
 
 Result<> DeviceModel::stop() {

@@ -11,6 +11,7 @@ struct DeviceTraits {
   Seconds timeout = 60s;  // Until one is set.
   Seconds step = 1s;      // Timeouts are rounded up to a multiple of this.
   bool fixed = false;     // The timeout cannot be set.
+  int counts = 1;         // How many timeouts pass before the reset.
 };
 
 // A Linux watchdog device with magic close, on the given clock. Its owner resets the host at
@@ -32,6 +33,7 @@ class DeviceModel final : public Device {
   Result<Seconds> set_timeout(Seconds timeout) override;
   Result<> ping() override;
   Result<> stop() override;
+  Duration resets_within(Seconds timeout) const override { return traits_.counts * timeout; }
 
  private:
   Result<> check_open() const;

@@ -1,6 +1,7 @@
 #include "watchdog/feeder.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 #include <utility>
 
@@ -9,6 +10,8 @@ namespace {
 
 constexpr Seconds kMostTimeout = 60s;
 constexpr Duration kMostFence = 1h;
+// Longer timeouts are left to mark a device that nobody has armed.
+constexpr Duration kMostReset = 100s;
 constexpr std::string_view kStillArmed =
     "the watchdog is still armed for an earlier daemon, and will reset this host";
 
@@ -24,6 +27,9 @@ Result<> check_arming(const Arming& arming, Time now) {
   }
   if (arming.fence <= 0s || arming.fence > kMostFence) {
     return failure("the fence time must be positive, and at most an hour");
+  }
+  if (arming.renew < 0s || arming.renew > arming.fence) {
+    return failure("the renewal interval must be within the fence time");
   }
   return check_deadline(arming.deadline, arming.fence, now);
 }
@@ -107,7 +113,17 @@ void Feeder::survey() {
     timeout_ = *timeout;
     requests_.emplace(timeout_, surveyed_);
   }
-  if (++surveyed_ > arming_.most) go_to(Step::kCheck);
+  if (++surveyed_ <= arming_.most) return;
+  // Otherwise the feeding would stop between renewals, and a healthy host would be reset.
+  const Duration shortest = shortest_reset();
+  if (shortest <= kMostReset && arming_.renew + 3 * shortest <= arming_.fence)
+    return go_to(Step::kCheck);
+  give_up(fmt::format(
+      "the watchdog device's shortest timeout is {:.3g} s, which is too long: use another device{}",
+      to_seconds(shortest),
+      shortest > kMostReset ? ""
+                            : fmt::format(", or timers with a fence time of at least {:.0f} s",
+                                          std::ceil(to_seconds(arming_.renew + 3 * shortest)))));
 }
 
 void Feeder::check(Time now) {
@@ -115,13 +131,7 @@ void Feeder::check(Time now) {
     chosen_ = *timeout;
     return go_to(Step::kFeed);
   }
-  if (!promised_) {
-    const Seconds least = requests_.empty() ? timeout_ : requests_.begin()->first;
-    return give_up(
-        fmt::format("the watchdog device's shortest timeout is {} s, and three of them do not fit "
-                    "in the {:.1f} s before the fence deadline",
-                    least.count(), to_seconds(arming_.deadline - now)));
-  }
+  if (!promised_) return give_up("arming the watchdog took too long");
   trouble_ = "no renewal came in time";
   go_to(Step::kCheck, kNever);
 }
@@ -137,11 +147,13 @@ void Feeder::feed() {
 }
 
 void Feeder::record(Time now) {
-  fires_by_ = now + timeout_;
+  fires_by_ = now + device_.resets_within(timeout_);
   go_to(Step::kCheck, next_check(now));
   if (promised_) return;
   // Our death would ping once more.
-  if (fires_by_ + timeout_ > arming_.deadline) return give_up("arming the watchdog took too long");
+  if (fires_by_ + device_.resets_within(timeout_) > arming_.deadline) {
+    return give_up("arming the watchdog took too long");
+  }
   promised_ = true;
   std::exchange(done_, {})({});
 }
@@ -154,7 +166,9 @@ void Feeder::stop() {
 // The rule. The feed may be held up until just before the timer fires, and our death may ping
 // just before it fires again, so two more timeouts must fit.
 std::optional<Seconds> Feeder::longest_timeout(Time now) const {
-  const auto fits = [&](Seconds timeout) {
+  const auto fits = [&](Seconds offered) {
+    const Duration timeout = device_.resets_within(offered);
+    if (timeout > kMostReset) return false;
     const Time fires_by = promised_ ? std::max(fires_by_, now) : now + timeout;
     return fires_by + 2 * timeout <= arming_.deadline;
   };
@@ -163,6 +177,10 @@ std::optional<Seconds> Feeder::longest_timeout(Time now) const {
   }
   if (requests_.empty() && fits(timeout_)) return timeout_;
   return std::nullopt;
+}
+
+Duration Feeder::shortest_reset() const {
+  return device_.resets_within(requests_.empty() ? timeout_ : requests_.begin()->first);
 }
 
 // Checks fall midway between whole intervals before the deadline. The last feed then carries the

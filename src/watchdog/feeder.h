@@ -17,6 +17,7 @@ struct Arming {
   Duration fence;  // No deadline is ever further ahead than this.
   Seconds least;   // The range of timeouts to ask the device for.
   Seconds most;
+  Duration renew{};  // The interval at which the deadline will be extended.
 };
 
 // Feeds a device so that it fires by the deadline, even if the feeder freezes or dies between any
@@ -62,6 +63,7 @@ class Feeder {
   void stop();
 
   std::optional<Seconds> longest_timeout(Time now) const;
+  Duration shortest_reset() const;
   Time next_check(Time now) const;
   void go_to(Step step, Time when = kLongAgo);
   void give_up(std::string reason);

@@ -14,8 +14,9 @@ Result<std::unique_ptr<FeederClient>> FeederClient::connect(EventLoop& loop,
 
 void FeederClient::arm(Time deadline, const Timers& timers, std::function<void(Result<>)> done) {
   if (!socket_) std::ignore = reconnect();  // ask() reports a failure.
-  ask(fmt::format("arm {} {} {} {}", deadline.time_since_epoch().count(), timers.fence.count(),
-                  timers.watchdog_least.count(), timers.watchdog_most.count()),
+  ask(fmt::format("arm {} {} {} {} {}", deadline.time_since_epoch().count(), timers.fence.count(),
+                  timers.watchdog_least.count(), timers.watchdog_most.count(),
+                  timers.renew.count()),
       [this, done = std::move(done)](Result<> armed) {
         armed_ |= armed.has_value();
         done(std::move(armed));

@@ -25,6 +25,9 @@ class FeederClient final : public Watchdog {
   void extend(Time deadline) override;
   void disarm(std::function<void()> done) override;
 
+  // Whether the feeder has gone while armed.
+  bool lost() const { return armed_ && !socket_; }
+
  private:
   using Answered = std::function<void(Result<>)>;
 

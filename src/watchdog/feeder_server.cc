@@ -17,6 +17,13 @@ void FeederServer::stop_when_unarmed() {
   run_steps();
 }
 
+FeederServer::Situation FeederServer::situation() const {
+  const auto owner = feeder_.owner();
+  return {.armed = owner.has_value(),
+          .daemon_gone = owner && !clients_.contains(*owner),
+          .trouble = feeder_.trouble()};
+}
+
 void FeederServer::on_accept(UnixSocket socket) {
   if (clients_.size() >= kMostConnections) {
     clients_.erase(std::ranges::find_if(
@@ -46,12 +53,13 @@ Result<> FeederServer::serve(Client client, const Command& command) {
   if (command.is("disarm", 0)) {
     return complete("disarmed", [&](auto done) { feeder_.disarm(client, done); });
   }
-  if (!command.is("arm", 4)) return failure("unknown request");
+  if (!command.is("arm", 5)) return failure("unknown request");
   if (stopping_) return failure("tenure-watchdog is stopping");
   const Arming arming{.deadline = Time(Duration(numbers[0])),
                       .fence = Duration(numbers[1]),
                       .least = Seconds(numbers[2]),
-                      .most = Seconds(numbers[3])};
+                      .most = Seconds(numbers[3]),
+                      .renew = Duration(numbers[4])};
   return complete("armed", [&](auto done) { feeder_.arm(client, arming, host_now(), done); });
 }
 

@@ -22,6 +22,14 @@ class FeederServer {
   // Stops the loop as soon as the watchdog is not armed.
   void stop_when_unarmed();
 
+  // What would explain a reset, if one came now.
+  struct Situation {
+    bool armed = false;
+    bool daemon_gone = false;
+    std::string trouble;  // As in Feeder.
+  };
+  Situation situation() const;
+
  private:
   using Client = Feeder::Client;
 

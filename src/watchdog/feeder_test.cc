@@ -24,7 +24,8 @@ struct Host {
   void start_arming(Feeder::Client client = kDaemon) {
     armed.reset();
     feeder->arm(client,
-                {now + timers.fence, timers.fence, timers.watchdog_least, timers.watchdog_most},
+                {now + timers.fence, timers.fence, timers.watchdog_least, timers.watchdog_most,
+                 timers.renew},
                 now, [this](Result<> result) { armed = std::move(result); });
   }
   Result<> arm(Feeder::Client client = kDaemon) {
@@ -87,7 +88,8 @@ struct Profile {
 class FeederProfile : public testing::TestWithParam<Profile> {
  protected:
   const Timers timers_ = profile(GetParam().name);
-  const std::vector<DeviceTraits> devices_{{}, {.step = 4s}, {.timeout = 5s, .fixed = true}};
+  const std::vector<DeviceTraits> devices_{
+      {}, {.step = 4s}, {.timeout = 5s, .fixed = true}, {.counts = 2}};
 };
 
 INSTANTIATE_TEST_SUITE_P(, FeederProfile,
@@ -243,6 +245,30 @@ TEST(Feeder, RefusesASlowDeviceAndLeavesItStopped) {
     Host host(profile("default"), traits);
     EXPECT_THAT(host.arm().error(), HasSubstr("shortest timeout is 60 s"));
     EXPECT_EQ(host.device.fires_at(), kNever);
+  }
+}
+
+TEST(Feeder, RefusesADeviceThatItCouldNotFeedBetweenRenewals) {
+  const DeviceTraits traits{.timeout = 12s, .fixed = true};
+  Host host(profile("default"), traits);
+  EXPECT_THAT(host.arm().error(), HasSubstr("a fence time of at least 46 s"));
+  EXPECT_EQ(host.device.fires_at(), kNever);
+  EXPECT_TRUE(Host(Timers::custom(10s, 46s).value(), traits).arm());
+}
+
+TEST(Feeder, KeepsAHostAliveOnAChipThatCountsTwiceOrRoundsToMinutes) {
+  for (const auto& [timers, traits] :
+       {std::pair{profile("fast"), DeviceTraits{.step = 3s, .counts = 2}},
+        {Timers::custom(10s, 190s).value(), {.step = 60s}}}) {
+    Host host(timers, traits);
+    ASSERT_TRUE(host.arm());
+    for (int renewal = 0; renewal < 50; ++renewal) {
+      host.run_until(host.now + timers.renew + 100ms);
+      ASSERT_TRUE(host.renew(host.now - 100ms));
+    }
+    EXPECT_FALSE(host.device.fired());
+    const Time deadline = host.now - 100ms + timers.fence;
+    EXPECT_LE(host.run_to_reset(), deadline);
   }
 }
 
