@@ -1,10 +1,10 @@
 add_library(platform STATIC
   alarm.cc buffer_pool.cc direct_disk.cc direct_file.cc event_loop.cc io_threads.cc log.cc
-  nbd_address.cc nbd_disk.cc nbd_link.cc open_disk.cc slots.cc unix_socket.cc)
-target_link_libraries(platform PUBLIC base asio PRIVATE PkgConfig::nbd spdlog::spdlog)
+  log_queue.cc nbd_address.cc nbd_disk.cc nbd_link.cc open_disk.cc slots.cc unix_socket.cc)
+target_link_libraries(platform PUBLIC base asio PRIVATE PkgConfig::nbd)
 
-tenure_test(platform_test SOURCES direct_disk_test.cc event_loop_test.cc nbd_disk_test.cc
-  LIBRARIES disk_client platform)
+tenure_test(platform_test SOURCES direct_disk_test.cc event_loop_test.cc log_queue_test.cc
+  nbd_disk_test.cc LIBRARIES disk_client platform)
 target_compile_definitions(platform_test PRIVATE TENURE_DISK="$<TARGET_FILE:tenure-disk>")
 add_dependencies(platform_test tenure-disk)
 

@@ -91,7 +91,7 @@ void DirectDisk::let_go(const std::string& reason) {
 void DirectDisk::open() {
   threads_.run(Turn::kFirst, [this, path = path_, options = options_] {
     auto opened =
-        DirectFile::open(path, options.claim)
+        DirectFile::open(path, options.claim, options.read_only)
             .and_then([&](DirectFile file) {
               return Slots::open(std::move(file), options.least_sector_bytes);
             })

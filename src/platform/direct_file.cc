@@ -15,13 +15,13 @@ namespace {
 
 std::string last_error() { return std::generic_category().message(errno); }
 
-Result<size_t> sector_of_device(int file) {
+Result<size_t> sector_of_device(int file, bool only_to_read) {
   int bytes = 0;
   int read_only = 0;
   if (ioctl(file, BLKSSZGET, &bytes) != 0 || ioctl(file, BLKROGET, &read_only) != 0) {
     return failure("{}", last_error());
   }
-  if (read_only != 0) return failure("it is read-only");
+  if (read_only != 0 && !only_to_read) return failure("it is read-only");
   return bytes;
 }
 
@@ -43,14 +43,15 @@ Result<size_t> sector_of_file(int file) {
 
 }  // namespace
 
-Result<DirectFile> DirectFile::open(const std::string& path, bool claim) {
+Result<DirectFile> DirectFile::open(const std::string& path, bool claim, bool only_to_read) {
   // Opening some other kinds of file has effects: it would arm a watchdog.
   struct stat facts{};
   if (stat(path.c_str(), &facts) != 0) return failure("{}", last_error());
   const bool device = S_ISBLK(facts.st_mode);
   if (!device && !S_ISREG(facts.st_mode)) return failure("it is neither a file nor a block device");
 
-  const int flags = O_RDWR | O_DIRECT | O_DSYNC | O_CLOEXEC | (claim && device ? O_EXCL : 0);
+  const int access = only_to_read ? O_RDONLY : O_RDWR | O_DSYNC;
+  const int flags = access | O_DIRECT | O_CLOEXEC | (claim && device ? O_EXCL : 0);
   const int descriptor = ::open(path.c_str(), flags);
   if (descriptor < 0 && errno == EINVAL) return failure("its file system has no direct I/O");
   if (descriptor < 0 && errno == EBUSY) {
@@ -59,7 +60,8 @@ Result<DirectFile> DirectFile::open(const std::string& path, bool claim) {
   if (descriptor < 0) return failure("{}", last_error());
   DirectFile file(path, FileDescriptor(descriptor));
 
-  const Result<size_t> sector = device ? sector_of_device(descriptor) : sector_of_file(descriptor);
+  const Result<size_t> sector =
+      device ? sector_of_device(descriptor, only_to_read) : sector_of_file(descriptor);
   if (!sector) return failure("{}", sector.error());
   if (*sector > kAlignment) return failure("its sectors are over {} bytes", kAlignment);
   file.sector_bytes_ = *sector;

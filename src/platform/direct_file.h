@@ -24,7 +24,7 @@ class DirectFile {
   static constexpr size_t kAlignment = 4096;
 
   // `claim` refuses a block device that the kernel or another program has claimed.
-  static Result<DirectFile> open(const std::string& path, bool claim);
+  static Result<DirectFile> open(const std::string& path, bool claim, bool only_to_read);
 
   uint64_t bytes() const { return identity_.bytes; }
   // Offsets and lengths are multiples of this, which divides kAlignment.

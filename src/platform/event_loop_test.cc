@@ -66,7 +66,8 @@ TEST_F(Platform, LoggingOutrunsAFullPipeAndKeepsNamesOnOneLine) {
   }
   dup2(saved.get(), STDERR_FILENO);
   reader.join();
-  EXPECT_THAT(text, testing::EndsWith("test error: a\\x0ab {}\n"));
+  EXPECT_THAT(text, testing::HasSubstr("test error: a\\x0ab {}\n"));
+  EXPECT_THAT(text, testing::HasSubstr("test warning: dropped "));
 }
 
 TEST_F(Platform, ListeningReplacesOnlyAnAbandonedSocket) {

@@ -1,48 +1,161 @@
 #include "platform/log.h"
 
-#include <spdlog/async.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <fmt/chrono.h>
+#include <poll.h>
+#include <sys/stat.h>
+#include <syslog.h>
+#include <unistd.h>
 
 #include <array>
+#include <climits>
+#include <condition_variable>
 #include <csignal>
+#include <mutex>
+#include <utility>
+#include <vector>
 
 #include "base/printable.h"
+#include "platform/clock.h"
+#include "platform/log_queue.h"
 
 namespace tenure {
 namespace {
 
-constexpr size_t kMostQueued = 512;
-constexpr std::array kLevels{spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
-                             spdlog::level::err};
+constexpr Duration kTellOfDropsEvery = 2s;
+constexpr Duration kPatienceAtExit = 3s;
 
-// Keeps signals for the main thread, and survives the SIGPIPE of a log reader that has gone.
-void block_signals() {
-  sigset_t all;
-  sigfillset(&all);
-  pthread_sigmask(SIG_BLOCK, &all, nullptr);
+struct Level {
+  const char* name;
+  int priority;
+};
+constexpr std::array kLevels{Level{"debug", LOG_DEBUG}, Level{"info", LOG_INFO},
+                             Level{"warning", LOG_WARNING}, Level{"error", LOG_ERR}};
+
+// As systemd.exec(5) says: the variable is inherited, even where stderr has been redirected.
+bool stderr_is_the_journal() {
+  const char* const stream = std::getenv("JOURNAL_STREAM");
+  struct stat facts{};
+  return stream != nullptr && fstat(STDERR_FILENO, &facts) == 0 &&
+         stream == fmt::format("{}:{}", facts.st_dev, facts.st_ino);
+}
+
+void write_all(std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t count = ::write(STDERR_FILENO, text.data(), text.size());
+    if (count < 0 && errno != EAGAIN) return;
+    pollfd room{.fd = STDERR_FILENO, .events = POLLOUT};
+    if (count < 0) poll(&room, 1, -1);
+    if (count > 0) text.remove_prefix(count);
+  }
 }
 
 }  // namespace
 
-struct Log::Writer {
-  std::shared_ptr<spdlog::logger> logger;
-  // Last, so that it is joined before the logger goes.
-  std::shared_ptr<spdlog::details::thread_pool> thread =
-      std::make_shared<spdlog::details::thread_pool>(kMostQueued, 1, block_signals);
+class Log::Writer {
+ public:
+  explicit Writer(std::string program) : program_(std::move(program)) {}
+
+  void add(LogQueue::Line line) {
+    const std::lock_guard lock(mutex_);
+    queue_.add(std::move(line), host_now());
+    changed_.notify_all();
+  }
+
+  uint64_t dropped() {
+    const std::lock_guard lock(mutex_);
+    return queue_.dropped();
+  }
+
+  // The mutex is never held during a write.
+  void run() {
+    std::unique_lock lock(mutex_);
+    for (Time told = kLongAgo;;) {
+      if (queue_.has_untold_drops() && (ending_ || host_now() >= told + kTellOfDropsEvery)) {
+        queue_.tell_of_drops();
+        told = host_now();
+      }
+      if (!queue_.empty()) {
+        const std::vector<LogQueue::Line> lines = take_some();
+        lock.unlock();
+        write(lines);
+        lock.lock();
+        ++writes_;
+      } else if (ending_) {
+        break;
+      } else if (queue_.has_untold_drops()) {
+        changed_.wait_for(lock, kTellOfDropsEvery);
+      } else {
+        changed_.wait(lock);
+      }
+    }
+    ended_ = true;
+    changed_.notify_all();
+  }
+
+  // Returns whether run() has ended.
+  bool end() {
+    std::unique_lock lock(mutex_);
+    ending_ = true;
+    changed_.notify_all();
+    for (uint64_t before = writes_;; before = writes_) {
+      if (changed_.wait_for(lock, kPatienceAtExit, [this] { return ended_; })) return true;
+      if (writes_ == before) return false;
+    }
+  }
+
+ private:
+  std::vector<LogQueue::Line> take_some() {
+    std::vector<LogQueue::Line> lines;
+    while (!queue_.empty() && lines.size() < 32) lines.push_back(queue_.take());
+    return lines;
+  }
+
+  // Up to PIPE_BUF, a write is not mixed with another process's.
+  void write(const std::vector<LogQueue::Line>& lines) const {
+    std::string text;
+    for (const LogQueue::Line& line : lines) {
+      const std::string next = render(line);
+      if (text.size() + next.size() > PIPE_BUF) write_all(std::exchange(text, {}));
+      text += next;
+    }
+    write_all(text);
+  }
+
+  std::string render(const LogQueue::Line& line) const {
+    const Level& level = kLevels.at(static_cast<size_t>(line.level));
+    if (journal_) return fmt::format("<{}>{}\n", level.priority, line.message);
+    return fmt::format("{:%F %T}.{:03} {} {}: {}\n",
+                       fmt::localtime(std::chrono::system_clock::to_time_t(line.made)),
+                       line.made.time_since_epoch() / 1ms % 1000, program_, level.name,
+                       line.message);
+  }
+
+  const std::string program_;
+  const bool journal_ = stderr_is_the_journal();
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  LogQueue queue_;
+  uint64_t writes_ = 0;
+  bool ending_ = false;
+  bool ended_ = false;
 };
 
-Log::Log(const std::string& program) : writer_(std::make_unique<Writer>()) {
-  writer_->logger = std::make_shared<spdlog::async_logger>(
-      program, std::make_shared<spdlog::sinks::stderr_sink_st>(), writer_->thread,
-      spdlog::async_overflow_policy::overrun_oldest);
-  writer_->logger->set_level(spdlog::level::debug);
-  writer_->logger->set_pattern("%Y-%m-%d %H:%M:%S.%e %n %l: %v");
+Log::Log(const std::string& program) : writer_(std::make_shared<Writer>(program)) {
+  thread_ = std::thread([writer = writer_] {
+    // Keeps signals for the main thread, and survives the SIGPIPE of a reader that has gone.
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, nullptr);
+    writer->run();
+  });
 }
 
-Log::~Log() = default;
+Log::~Log() { writer_->end() ? thread_.join() : thread_.detach(); }
 
 void Log::write(LogLevel level, std::string_view message) {
-  writer_->logger->log(kLevels.at(static_cast<size_t>(level)), "{}", printable(message));
+  writer_->add({level, printable(message)});
 }
+
+uint64_t Log::dropped() const { return writer_->dropped(); }
 
 }  // namespace tenure

@@ -20,10 +20,12 @@ Duration handshake_patience(unsigned failures) { return failures % 8 == 7 ? 4s :
 
 }  // namespace
 
-NbdDisk::NbdDisk(EventLoop& loop, std::string address, std::vector<std::string> uris)
+NbdDisk::NbdDisk(EventLoop& loop, std::string address, std::vector<std::string> uris,
+                 bool read_only)
     : loop_(loop),
       address_(std::move(address)),
       uris_(std::move(uris)),
+      read_only_(read_only),
       pool_(loop.io()),
       alarm_(loop.io(), [this] { on_alarm(); }) {
   open_anchor();
@@ -51,6 +53,8 @@ void NbdDisk::abort() {
 
 void NbdDisk::submit(NbdRequest request, size_t bytes) {
   if (connection_ == 0) return fail_later({std::move(request)}, error_);
+  if (read_only_ && request.data)
+    return fail_later({std::move(request)}, "it is open only to read");
   if (const Result<> allowed = check_request(request.first, bytes, size_); !allowed) {
     return fail_later({std::move(request)}, allowed.error());
   }
@@ -77,7 +81,7 @@ void NbdDisk::on_alarm() {
 
 std::unique_ptr<NbdLink> NbdDisk::dial(NbdLink::Events events) {
   alarm_.set(loop_.now() + handshake_patience(failures_));
-  return std::make_unique<NbdLink>(loop_.io(), pool_, uris_.front(), std::move(events));
+  return std::make_unique<NbdLink>(loop_.io(), pool_, uris_.front(), std::move(events), read_only_);
 }
 
 void NbdDisk::retry_soon() {

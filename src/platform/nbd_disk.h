@@ -17,7 +17,7 @@ namespace tenure {
 class NbdDisk final : public Disk {
  public:
   // `uris` lead to one server, with no name to resolve.
-  NbdDisk(EventLoop& loop, std::string address, std::vector<std::string> uris);
+  NbdDisk(EventLoop& loop, std::string address, std::vector<std::string> uris, bool read_only);
 
   void read(SectorNo first, uint32_t count, std::function<void(Result<Buffer>)> done) override;
   void write(SectorNo first, Buffer data, std::function<void(Result<>)> done) override;
@@ -53,6 +53,7 @@ class NbdDisk final : public Disk {
   EventLoop& loop_;
   std::string address_;
   std::vector<std::string> uris_;  // The one in use comes first.
+  const bool read_only_;
   BufferPool pool_;
   std::unique_ptr<NbdLink> anchor_;
   std::unique_ptr<NbdLink> carrier_;

@@ -27,9 +27,11 @@ bool is_readable(int fd) {
 
 }  // namespace
 
-NbdLink::NbdLink(asio::io_context& io, BufferPool& pool, const std::string& uri, Events events)
+NbdLink::NbdLink(asio::io_context& io, BufferPool& pool, const std::string& uri, Events events,
+                 bool read_only)
     : pool_(pool),
       events_(std::move(events)),
+      read_only_(read_only),
       socket_(io),
       report_later_(io, [this] { report(); }) {
   if (const Result<> started = connect(uri); !started) broken_ = started.error();
@@ -111,6 +113,8 @@ Result<> NbdLink::connect(const std::string& uri) {
 }
 
 Result<> NbdLink::check_server() const {
+  if (size() == 0) return failure("the export is smaller than a sector");
+  if (read_only_) return {};
   if (nbd_is_read_only(nbd_) != 0) return failure("the export is read-only");
   if (nbd_can_fua(nbd_) != 1) {
     return failure("the server does not offer FUA, so its writes may not be durable");
@@ -118,7 +122,6 @@ Result<> NbdLink::check_server() const {
   if (nbd_can_multi_conn(nbd_) != 1) {
     return failure("the server does not offer multi-conn, so hosts may miss each other's writes");
   }
-  if (size() == 0) return failure("the export is smaller than a sector");
   return {};
 }
 

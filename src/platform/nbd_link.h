@@ -33,7 +33,8 @@ class NbdLink {
     std::function<void(const std::string& reason)> broken;
   };
 
-  NbdLink(asio::io_context& io, BufferPool& pool, const std::string& uri, Events events);
+  NbdLink(asio::io_context& io, BufferPool& pool, const std::string& uri, Events events,
+          bool read_only = false);
   ~NbdLink() { close(); }
 
   bool ready() const { return ready_; }
@@ -66,6 +67,7 @@ class NbdLink {
 
   BufferPool& pool_;
   Events events_;
+  const bool read_only_;
   nbd_handle* nbd_ = nullptr;
   // A duplicate, because libnbd closes its own descriptor without telling us.
   asio::posix::stream_descriptor socket_;

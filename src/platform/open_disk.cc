@@ -17,7 +17,7 @@ Result<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& addr
   if (options.least_sector_bytes > kSectorBytes) {
     return failure("{} is an NBD disk, which always has 512-byte sectors", address);
   }
-  return std::make_unique<NbdDisk>(loop, address, std::move(*uris));
+  return std::make_unique<NbdDisk>(loop, address, std::move(*uris), options.read_only);
 }
 
 }  // namespace tenure

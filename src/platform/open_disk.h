@@ -14,6 +14,8 @@ struct DiskOptions {
   bool claim = false;
   // Lay out a blank disk as if its sectors were at least this large. Not for NBD.
   size_t least_sector_bytes = kSectorBytes;
+  // Ask only for the right to read. Every write then fails.
+  bool read_only = false;
 };
 
 // `address` is nbd://HOST[:PORT][/EXPORT], nbd+unix:///[EXPORT]?socket=PATH, or the path of a file

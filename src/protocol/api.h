@@ -79,6 +79,7 @@ struct HostStatus {
   Epoch epoch = 0;
   std::string name;
   State state = State::kLive;
+  Duration silence{};  // An estimate of how long ago it last renewed. No verdict rests on it.
 };
 
 struct LeaseStatus {

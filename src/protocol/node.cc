@@ -50,6 +50,25 @@ class Node::Impl {
     errands_.spawn(report(std::move(leases), std::move(done)));
   }
 
+  Vitals vitals() const {
+    Vitals vitals{.verdicts = roster_ ? roster_->verdicts() : 0};
+    if (disks_.identified()) vitals.cluster = disks_.cluster();
+    for (size_t place = 0; place < disks_.size(); ++place) {
+      vitals.disks.push_back(
+          {disks_.status(place), disks_[place].delay(), disks_[place].writable()});
+    }
+    if (!member_) return vitals;
+    vitals.renewed = member_->expiry() - disks_.timers().expiry;
+    vitals.id = member_->id();
+    vitals.epoch = member_->epoch();
+    vitals.entries = member_->ledger().size();
+    return vitals;
+  }
+
+  std::vector<HostStatus> hosts() const {
+    return roster_ ? roster_->hosts() : std::vector<HostStatus>();
+  }
+
   void repair_disk(size_t disk, std::function<void(Result<>)> done) {
     errands_.spawn(repair(disk, std::move(done)));
   }
@@ -67,7 +86,7 @@ class Node::Impl {
     leases_.open(*roster_, *areas_, *member_);
     events_.joined(member_->id());
 
-    co_await member_->keep_renewing();
+    co_await member_->keep_renewing(events_.renewed);
     const std::string why = disks_.trouble().value_or("this host was too slow to renew it");
     scheduler_.log(LogLevel::kError, "the host ID has expired, so the host will be reset: {}", why);
     end("this host's ID has expired, so it will be reset");
@@ -218,6 +237,10 @@ Result<> Node::leave(std::function<void()> done) { return impl_->leave(std::move
 void Node::status(std::vector<std::string> leases, std::function<void(ClusterStatus)> done) {
   impl_->status(std::move(leases), std::move(done));
 }
+
+Vitals Node::vitals() const { return impl_->vitals(); }
+
+std::vector<HostStatus> Node::hosts() const { return impl_->hosts(); }
 
 void Node::repair_disk(size_t disk, std::function<void(Result<>)> done) {
   impl_->repair_disk(disk, std::move(done));

@@ -10,6 +10,7 @@
 #include "base/scheduler.h"
 #include "protocol/api.h"
 #include "protocol/disk.h"
+#include "protocol/vitals.h"
 #include "protocol/watchdog.h"
 
 namespace tenure {
@@ -25,6 +26,7 @@ struct NodeEvents {
   std::function<void()> expired = [] {};
   // The node cannot join, and will not try again: the disks or the watchdog are set up wrongly.
   std::function<void(const std::string& reason)> failed = [](const std::string&) {};
+  std::function<void(const Renewal&)> renewed = [](const Renewal&) {};
 };
 
 // One host's part in the protocol. It starts to join when constructed.
@@ -68,6 +70,10 @@ class Node {
 
   // Reports on the named leases, or on all that can be listed if there are none.
   void status(std::vector<std::string> leases, std::function<void(ClusterStatus)> done);
+
+  // These two read nothing. The hosts are as this one last saw them.
+  Vitals vitals() const;
+  std::vector<HostStatus> hosts() const;
 
   // Adopts an empty disk in the place of a lost one.
   void repair_disk(size_t disk, std::function<void(Result<>)> done);

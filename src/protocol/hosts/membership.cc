@@ -47,7 +47,7 @@ Task<bool> Membership::establish(Time deadline) {
   co_return co_await mirror_.await_majority(mirror_.touch(), deadline) && live();
 }
 
-Task<> Membership::keep_renewing() {
+Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal) {
   const Timers& timers = disks_.timers();
   // The first interval is cut short at random, to spread out hosts that booted together.
   Time due = date_ + scheduler_.random_up_to(timers.renew);
@@ -57,11 +57,13 @@ Task<> Membership::keep_renewing() {
     ++record_.renewal;
     renewed_ = sent;
     mirror_.read_back();
+    const Mirror::Version version = mirror_.touch();
     // An answer that comes after the expiry revives nothing.
     if (!co_await mirror_.await_majority(mirror_.touch(), expiry()) || !live()) break;
     date_ = sent;
     watchdog_.extend(date_ + timers.fence);
     scheduler_.log(LogLevel::kDebug, "renewal {} acknowledged", record_.renewal);
+    on_renewal({record_.renewal, due, sent, scheduler_.now(), mirror_.holders(version)});
     due = date_ + timers.renew;
   }
 }

@@ -6,6 +6,7 @@
 #include "protocol/hosts/recovery.h"
 #include "protocol/hosts/roster.h"
 #include "protocol/storage/mirror.h"
+#include "protocol/vitals.h"
 #include "protocol/watchdog.h"
 
 namespace tenure {
@@ -37,7 +38,7 @@ class Membership {
   // Returns whether the record reached a majority in time.
   Task<bool> establish(Time deadline);
   // Returns at the expiry.
-  Task<> keep_renewing();
+  Task<> keep_renewing(std::function<void(const Renewal&)> on_renewal);
 
   // Says that this host has left, if the disks allow it soon, and then writes no more.
   Task<> sign_off();

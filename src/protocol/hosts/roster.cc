@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/in_quotes.h"
+
 namespace tenure {
 namespace {
 
@@ -185,14 +187,26 @@ bool Roster::proves_silence(const Reading& reading, HostId id) {
   return reading.started() >= verdict_due(id) && reading.proves_alone(disks_.layout().record(id));
 }
 
+void Roster::log_verdict(HostId id, Epoch epoch) {
+  ++verdicts_;
+  const Record& last = record(id);
+  if (epoch != last.stamp.epoch || last.left) {
+    return scheduler_.log(LogLevel::kInfo, "verdict: host ID {}, epoch {}, is free again", id,
+                          epoch);
+  }
+  scheduler_.log(LogLevel::kWarning,
+                 "verdict: host {} (ID {}, epoch {}) is dead, as it was silent for the fence time "
+                 "after renewal {}",
+                 in_quotes(last.host_name), id, epoch, last.renewal);
+}
+
 void Roster::judge(const Reading& reading) {
   for_each_id(reading, disks_.layout().record(1), size(), [&](HostId id) {
     if (!proves_silence(reading, id)) return;
     const Epoch epoch = hosts_[id].watched;
     scheduler_.reached(epoch == record(id).stamp.epoch ? "roster: retired a silent host"
                                                        : "roster: retired a claim with no record");
-    scheduler_.log(LogLevel::kInfo, "host ID {}, epoch {}, was silent for the fence time", id,
-                   epoch);
+    log_verdict(id, epoch);
     board_.post(id, {.retired = epoch, .highest = record(id).highest});
     drain_for(id, disks_.all());
   });
@@ -232,12 +246,15 @@ Task<> Roster::post_drains() {
 
 std::vector<HostStatus> Roster::hosts() const {
   using State = HostStatus::State;
+  const Time now = scheduler_.now();
   std::vector<HostStatus> hosts;
   for (HostId id = 1; id <= size(); ++id) {
     const Record& host = record(id);
     if (host.stamp.epoch == 0) continue;
     const State state = host.left ? State::kLeft : in_use(id) ? State::kLive : State::kDead;
-    hosts.push_back({id, host.stamp.epoch, host.host_name, state});
+    const Duration by_clock(static_cast<int64_t>(clock_.at(now) - host.renewed));
+    const Duration watched = now - std::min(now, hosts_[id].since);
+    hosts.push_back({id, host.stamp.epoch, host.host_name, state, std::max(by_clock, watched)});
   }
   return hosts;
 }

@@ -71,6 +71,8 @@ class Roster {
   void on_news(std::function<void(HostId)> listener) { listener_ = std::move(listener); }
 
   std::vector<HostStatus> hosts() const;
+  // How many this host has given.
+  uint64_t verdicts() const { return verdicts_; }
 
  private:
   struct Host {
@@ -85,6 +87,7 @@ class Roster {
   void absorb_doors(const Reading& reading, HostId id, Time now);
   DiskSet lacking_newest_renewal(const Reading& reading, HostId id) const;
   bool proves_silence(const Reading& reading, HostId id);
+  void log_verdict(HostId id, Epoch epoch);
   void note_news(HostId id);
   void note_epoch(HostId id, Epoch epoch);
   bool post_finished_drains();
@@ -96,6 +99,7 @@ class Roster {
   std::vector<Host> hosts_;
   FilterIndex filters_;
   Generation floor_ = 0;
+  uint64_t verdicts_ = 0;
   GenerationClock clock_{scheduler_};
   Time blind_since_ = kNever;
   mutable std::vector<HostId> live_ids_;

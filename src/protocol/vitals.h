@@ -1,0 +1,39 @@
+#pragma once
+
+// What a node can say of itself without reading the disks. It is for logs and metrics only.
+
+#include <optional>
+#include <vector>
+
+#include "protocol/api.h"
+#include "protocol/layout/header.h"
+
+namespace tenure {
+
+// A renewal that a majority acknowledged in time.
+struct Renewal {
+  uint32_t number = 0;
+  Time due;
+  Time sent;
+  Time acknowledged;
+  DiskSet disks;  // Those that had acknowledged it by then.
+};
+
+struct Vitals {
+  struct Disk {
+    DiskStatus status;
+    Duration delay{};       // How long a small request may be expected to take.
+    bool writable = false;  // False while a failed write may still land.
+  };
+
+  std::optional<Cluster> cluster;  // Unset until a majority of disks has answered once.
+  std::vector<Disk> disks;
+  // The date of the last renewal that a majority acknowledged. Unset until the host has joined.
+  std::optional<Time> renewed;
+  HostId id = 0;
+  Epoch epoch = 0;
+  size_t entries = 0;     // How much of its room for leases this host is using.
+  uint64_t verdicts = 0;  // Those that this host gave.
+};
+
+}  // namespace tenure
