@@ -1,7 +1,8 @@
 add_library(disk_list STATIC disk_list.cc)
 target_link_libraries(disk_list PUBLIC platform protocol)
 
-add_library(clients STATIC census.cc connection.cc peer.cc process.cc turns.cc)
+add_library(clients STATIC census.cc cgroupfs.cc cgroups.cc connection.cc holder_id.cc peer.cc
+  process.cc procfs.cc turns.cc)
 target_link_libraries(clients PUBLIC platform wire)
 
 add_executable(tenured event_file.cc host.cc main.cc server.cc session.cc translate.cc)

@@ -3,41 +3,86 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "daemon/census.h"
+#include "daemon/cgroups.h"
+#include "daemon/holder_id.h"
 #include "daemon/process.h"
 
 namespace tenure {
 
-// The process at the other end of a connection, and its descendants.
+class Peers;
+
+// A process that may hold leases, and its descendants. A descendant is one that is in the process's
+// cgroup or bears its mark: service managers change the first, and logins reset the second.
 class Peer {
  public:
-  static Result<std::unique_ptr<Peer>> of_socket(EventLoop& loop, Census& census, int socket);
+  const HolderId& id() const { return id_; }
+  pid_t pid() const { return id_.pid; }
+  uid_t uid() const { return id_.uid; }
+  // Root, or the user that runs the daemon.
+  bool privileged() const;
+  // Whether both stand for one process, which has not exited.
+  bool same_process(Peer& other);
 
-  pid_t pid() const { return process_->pid(); }
-  uid_t uid() const { return uid_; }
+  // Call it before the process is first granted a lease, unless it must stay in its cgroup.
+  void enclose();
 
-  // Runs when the process that connected has exited.
-  void on_exit(std::function<void()> exited) { process_->on_exit(std::move(exited)); }
+  // Runs when the process has exited, but never from inside this call.
+  void on_exit(std::function<void()> exited);
   // Runs when its descendants have exited too.
   void on_all_gone(std::function<void()> gone);
   void kill_all();
 
  private:
-  Peer(EventLoop& loop, Census& census) : loop_(loop), census_(census) {}
+  friend class Peers;
 
+  // `process` is null if it has exited.
+  Peer(Peers& peers, const HolderId& id, std::unique_ptr<Process> process);
+
+  void check_start_time();
+  void note_exit();
+  void await_empty_cgroup();
   void look_for_survivors();
   void kill_descendants(int rounds);
   void kill(Process& process);
 
-  EventLoop& loop_;
-  Census& census_;
-  uid_t uid_ = 0;
+  Peers& peers_;
+  HolderId id_;
   std::unique_ptr<Process> process_;
   std::optional<wire::Mark> mark_;
+  Cgroups::Enclosure enclosure_;
+  bool enclosed_ = false;
+  std::vector<std::function<void()>> exited_;
   std::unique_ptr<Process> survivor_;
   std::function<void()> gone_;
+  Alarm look_again_;
   Lifetime lifetime_;
+};
+
+// Makes peers, and outlives them.
+class Peers {
+ public:
+  Peers(EventLoop& loop, Turns& turns) : loop_(loop), turns_(turns) {}
+
+  // The process at the other end of a connection.
+  Result<std::unique_ptr<Peer>> of_socket(int socket);
+  // Any process. It counts as root's, so only a privileged client may name one.
+  Result<std::unique_ptr<Peer>> of_process(pid_t pid) { return open(pid, 0); }
+  // A holder of an earlier daemon in this boot, even one that has exited since.
+  Result<std::unique_ptr<Peer>> adopt(const HolderId& id);
+
+ private:
+  friend class Peer;
+
+  Result<std::unique_ptr<Peer>> open(pid_t pid, uid_t uid);
+
+  EventLoop& loop_;
+  Turns& turns_;
+  Census census_{loop_, turns_};
+  IoThreads threads_{loop_.io()};
+  Cgroups cgroups_{loop_, threads_};
 };
 
 }  // namespace tenure

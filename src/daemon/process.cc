@@ -12,7 +12,8 @@ namespace tenure {
 Result<std::unique_ptr<Process>> Process::open(asio::io_context& io, pid_t pid) {
   const int pidfd = static_cast<int>(syscall(SYS_pidfd_open, pid, 0));
   if (pidfd >= 0) return std::unique_ptr<Process>(new Process(io, pid, pidfd));
-  if (errno == ESRCH) return nullptr;
+  // The other two mean that the number is now a thread's.
+  if (errno == ESRCH || errno == EINVAL || errno == ENOENT) return nullptr;
   return failure("cannot watch process {}: {}", pid, std::strerror(errno));
 }
 

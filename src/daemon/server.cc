@@ -39,7 +39,7 @@ Result<> Server::admit(UnixSocket& socket) {
   if (sessions_.size() >= max_sessions_) {
     return failure("{} clients are connected, which is the limit", max_sessions_);
   }
-  auto peer = Peer::of_socket(loop_, census_, socket.native_handle());
+  auto peer = peers_.of_socket(socket.native_handle());
   if (!peer) return failure("{}", peer.error());
   const uint64_t key = ++last_session_;
   const auto finished = [this, key] { turns_.add([this, key] { sessions_.erase(key); }); };

@@ -3,7 +3,6 @@
 #include <map>
 #include <memory>
 
-#include "daemon/census.h"
 #include "daemon/host.h"
 #include "daemon/session.h"
 #include "daemon/turns.h"
@@ -26,7 +25,7 @@ class Server {
   Host& host_;
   size_t max_sessions_;
   Turns turns_{loop_.io()};
-  Census census_{loop_, turns_};
+  Peers peers_{loop_, turns_};
   uint64_t last_session_ = 0;
   std::map<uint64_t, Session> sessions_;
   Listener listener_;

@@ -1,0 +1,41 @@
+#pragma once
+
+// Holders' cgroups in the v2 hierarchy. Each is named for its holder, and lies inside the cgroup
+// that the holder was in, so that every limit and every service manager still applies.
+//
+// Only `populated` suits the event loop. The rest takes a kernel lock that any move of a process
+// holds for tens of milliseconds.
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "base/result.h"
+
+namespace tenure::cgroupfs {
+
+using Path = std::filesystem::path;
+
+// Empty if none is mounted.
+Path find_hierarchy();
+
+// Moves a process into a cgroup of its own, and then what it has forked meanwhile. That leaves out
+// its `older` children, or all of them if that is unset. The result is empty if it has exited.
+Result<Path> enclose(const Path& hierarchy, pid_t pid, const std::optional<std::set<pid_t>>& older);
+
+// Whether any thread in or under it has yet to end. True if that cannot be told.
+bool populated(const Path& cgroup);
+
+// No fork can outrun this.
+void kill(const Path& cgroup);
+
+// False while it is in use.
+bool remove(const Path& cgroup);
+
+// The cgroups that earlier daemons made, by holder. It removes those that are empty.
+std::multimap<pid_t, Path> survey(const Path& hierarchy);
+
+}  // namespace tenure::cgroupfs
