@@ -43,8 +43,15 @@ class AsyncClient {
   // `on_results` runs as leases are decided, until each has had exactly one result.
   Expected<RequestId> acquire(std::vector<LeaseRequest> leases, std::chrono::microseconds wait,
                               OnResults on_results);
+  // Takes every lease or none, and cannot deadlock with another such call. `on_results` runs once,
+  // with a grant for each lease or an error for each. It refuses `presents`, since a handover
+  // cannot be undone.
+  Expected<RequestId> acquire_all(std::vector<LeaseRequest> leases, std::chrono::microseconds wait,
+                                  OnResults on_results);
   // Undecided leases end as kCancelled. A grant that is already on its way still arrives.
   void cancel(RequestId request);
+  // The request's callback runs no more, and the daemon releases any grant that is on its way.
+  void abandon(RequestId request);
 
   // Refused as a whole unless this client holds or has offered every lease. `done` runs once other
   // hosts can take them, which waits for the disks.
@@ -55,6 +62,13 @@ class AsyncClient {
   // is open until it is taken or released, or this connection ends.
   // `done` runs once other hosts can see the offers.
   Expected<> offer(std::vector<std::string> leases, OnDone done);
+
+  // The leases that this client holds and has not offered, in no order.
+  std::vector<std::string> held() const;
+  // How long they are sure to stand, by what the daemon last said. Call refresh() whenever half of
+  // it has passed. If it runs out all the same, the leases are lost.
+  std::chrono::microseconds time_left() const;
+  Expected<> refresh(OnDone done);
 
   // Reports on the named leases, or on all that can be listed if there are none.
   Expected<> status(std::vector<std::string> leases, OnStatus done);

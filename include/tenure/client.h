@@ -1,47 +1,80 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "tenure/async_client.h"
+#include "tenure/canceller.h"
 #include "tenure/types.h"
 
 namespace tenure {
 
-// A connection to this host's daemon whose calls block. Use it from one thread at a time.
+class SharedConnection;
+
+// A connection to this host's daemon whose calls block. Any number of threads may use it at once.
+// A forked child may not: its calls are refused.
 //
 // A lease is held until release(), or until this process and all that it starts after connecting
 // have exited. Destroying the client releases nothing.
+//
+// A call ends as kTimeout if the daemon has not answered 30 s after its wait, and as kCancelled
+// as soon as its canceller is used. Either way it is granted nothing that it does not return.
 class Client {
  public:
-  static Expected<Client> connect(const std::string& socket_path = default_socket_path());
+  using Wait = std::chrono::microseconds;
 
-  // Returns the grant's generation. An election is a lease with no image disks, and its
-  // generation is the term.
-  Expected<uint64_t> acquire(LeaseRequest lease, std::chrono::microseconds wait = kNoWait);
+  static Expected<Client> connect(const std::string& socket_path = default_socket_path());
+  explicit Client(AsyncClient connection);
+  Client(Client&&) noexcept;
+  Client& operator=(Client&&) noexcept;
+  ~Client();
+
+  // Returns the grant's generation.
+  Expected<uint64_t> acquire(LeaseRequest lease, Wait wait = kNoWait,
+                             const Canceller* canceller = nullptr);
   // Asks for each lease on its own merits. The results are in the order of `leases`.
-  std::vector<LeaseResult> acquire_each(std::vector<LeaseRequest> leases,
-                                        std::chrono::microseconds wait = kNoWait);
+  std::vector<LeaseResult> acquire_each(std::vector<LeaseRequest> leases, Wait wait = kNoWait,
+                                        const Canceller* canceller = nullptr);
   // Takes every lease or none, and cannot deadlock with another such call. The generations are in
   // the order of `leases`. It refuses `presents`, since a handover cannot be undone.
-  Expected<std::vector<uint64_t>> acquire_all(const std::vector<LeaseRequest>& leases,
-                                              std::chrono::microseconds wait = kNoWait);
+  Expected<std::vector<uint64_t>> acquire_all(std::vector<LeaseRequest> leases, Wait wait = kNoWait,
+                                              const Canceller* canceller = nullptr);
 
   // Refused as a whole unless this client holds or has offered every lease. Returns once other
-  // hosts can take them. After kTimeout they are no longer the caller's, and the daemon finishes
-  // the release.
-  Expected<> release(std::vector<std::string> leases, Writes writes = Writes::kEnded);
+  // hosts can take them. After any other error they are no longer the caller's, and the daemon
+  // finishes the release.
+  Expected<> release(std::vector<std::string> leases, Writes writes = Writes::kEnded,
+                     const Canceller* canceller = nullptr);
+  // As in AsyncClient.
+  Expected<> offer(std::vector<std::string> leases, const Canceller* canceller = nullptr);
+
+  // Who holds each lease, from a fresh read of a majority of disks, in the order of `leases`.
+  Expected<std::vector<Status::Lease>> who_holds(std::vector<std::string> leases,
+                                                 const Canceller* canceller = nullptr);
+
+  // How long this client's leases are sure to stand. Each renewal extends it.
+  Expected<Wait> time_left(const Canceller* canceller = nullptr);
+  // Returns once this client holds leases that are sure to stand for `notice` or less, even if the
+  // daemon is dead or frozen. Stop writing and release them: at the expiry, holders are killed.
+  Expected<Loss> await_loss(Wait notice = kDefaultNotice, Wait wait = kWaitForever,
+                            const Canceller* canceller = nullptr);
+
+  // An election is a lease with no image disks, and its generation is the term.
+  // Waits to be leader, publishes `value`, and returns the term.
+  Expected<uint64_t> campaign(std::string election, std::string value = {},
+                              Wait wait = kWaitForever, const Canceller* canceller = nullptr);
+  Expected<> resign(std::string election, const Canceller* canceller = nullptr);
+  Expected<Leader> leader(std::string election, const Canceller* canceller = nullptr);
 
   // As in AsyncClient.
-  Expected<> offer(std::vector<std::string> leases);
-  Expected<Status> status(std::vector<std::string> leases = {});
+  Expected<Status> status(std::vector<std::string> leases = {},
+                          const Canceller* canceller = nullptr);
   Expected<> leave();
   Expected<> repair_disk(uint32_t disk);
 
  private:
-  explicit Client(AsyncClient connection) : connection_(std::move(connection)) {}
-
-  AsyncClient connection_;
+  std::unique_ptr<SharedConnection> connection_;
 };
 
 }  // namespace tenure

@@ -20,6 +20,7 @@ enum class ErrorCode : uint8_t {
   kCancelled = 5,     // The caller withdrew the request.
   kDisconnected = 6,  // The daemon cannot be reached. This is never a release.
   kOutdated = 7,      // The generation presented is not on offer, and never will be.
+  kInternal = 8,      // This process ran out of memory or descriptors.
 };
 
 struct LeaseHolder {
@@ -27,12 +28,16 @@ struct LeaseHolder {
   uint32_t host_id = 0;
   uint32_t epoch = 0;  // Counts the claims of that host ID.
   uint64_t generation = 0;
+  bool shared = false;  // It is one of the lease's readers.
+  std::string value;    // What it published with the grant, such as a leader's address.
 };
 
 struct Error {
   ErrorCode code = ErrorCode::kRefused;
   std::string message;
-  std::optional<LeaseHolder> holder;
+  std::optional<LeaseHolder> holder;  // Who is in the way, if that is known.
+  std::string lease;                  // Which lease failed, if the error is about one.
+  std::vector<uint32_t> disks;        // For kUnavailable: those that are missing or undrained.
 };
 
 template <typename T = void>
@@ -46,12 +51,25 @@ struct LeaseRequest {
   // For a handover: takes the lease only if this generation is on offer, and nobody has been
   // granted the lease since. The request waits while that generation is still held.
   uint64_t presents = 0;
+  // For reading only. Any number of readers can hold a lease at once, while no writer does.
+  bool shared = false;
+  // Bytes that anybody can read with the generation while the lease is held.
+  std::string value;
 };
 
 struct LeaseResult {
   uint32_t index = 0;  // The lease's place in the call.
   std::string name;
   Expected<uint64_t> generation;
+};
+
+// Unset while an election has none. Its generation is the term.
+using Leader = std::optional<LeaseHolder>;
+
+// This host has not renewed its ID, or cannot say that it has.
+struct Loss {
+  std::vector<std::string> leases;        // All that the client holds.
+  std::chrono::microseconds time_left{};  // Until they may be gone.
 };
 
 // What a holder knows of its writes when it releases.
@@ -62,6 +80,7 @@ enum class Writes : uint8_t {
 
 inline constexpr std::chrono::microseconds kNoWait{0};
 inline constexpr std::chrono::microseconds kWaitForever = std::chrono::hours(24 * 365 * 100);
+inline constexpr std::chrono::microseconds kDefaultNotice = std::chrono::seconds(1);
 
 // The cluster, as one host sees it.
 struct Status {
@@ -78,8 +97,9 @@ struct Status {
   };
   struct Lease {
     std::string name;
-    std::optional<LeaseHolder> holder;  // Unset if free.
+    std::optional<LeaseHolder> holder;  // Unset if free or shared.
     bool offered = false;               // The holder keeps it for whoever presents its generation.
+    std::vector<LeaseHolder> readers;   // One for each host that shares it.
   };
   struct Timing {
     double renew_s = 0;

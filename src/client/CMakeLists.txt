@@ -1,4 +1,6 @@
-add_library(libtenure STATIC async_client.cc channel.cc client.cc)
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+list(FILTER sources EXCLUDE REGEX "_(test|bench)\\.cc$")
+add_library(libtenure STATIC ${sources})
 set_target_properties(libtenure PROPERTIES OUTPUT_NAME tenure)
 target_link_libraries(libtenure PUBLIC tl::expected PRIVATE wire)
 

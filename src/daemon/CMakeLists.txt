@@ -5,5 +5,6 @@ add_library(clients STATIC census.cc cgroupfs.cc cgroups.cc connection.cc holder
   process.cc procfs.cc turns.cc)
 target_link_libraries(clients PUBLIC platform wire)
 
-add_executable(tenured event_file.cc host.cc main.cc server.cc session.cc translate.cc)
+add_executable(tenured event_file.cc host.cc main.cc server.cc session.cc session_acquire.cc
+  session_release.cc session_reports.cc translate.cc)
 target_link_libraries(tenured PRIVATE clients config disk_list libtenure watchdog)

@@ -24,7 +24,7 @@ NodeEvents Host::node_events() {
 }
 
 Result<> Host::check_room(size_t leases) const {
-  if (open_leases_ + leases <= kMaxOpenLeases) return {};
+  if (open_leases_ + together_.open_leases() + leases <= kMaxOpenLeases) return {};
   return failure("a host's clients may wait for at most {} leases", kMaxOpenLeases);
 }
 

@@ -7,6 +7,7 @@
 #include "daemon/event_file.h"
 #include "platform/event_loop.h"
 #include "protocol/node.h"
+#include "protocol/together.h"
 #include "tenure/types.h"
 
 namespace tenure {
@@ -32,6 +33,7 @@ class Host {
   // As in Node. Cancel a request only while it is undecided.
   Node::RequestId acquire(AcquireRequest request, std::function<void(AcquireResult)> done);
   void cancel(Node::RequestId request);
+  Together& together() { return together_; }
   Result<> release(const std::string& lease, ImageWrites writes, std::function<void()> done) {
     return node_.release(lease, writes, std::move(done));
   }
@@ -63,6 +65,7 @@ class Host {
   size_t open_reports_ = 0;
   size_t open_leases_ = 0;
   Node node_;
+  Together together_{loop_.scheduler(), node_};
 };
 
 }  // namespace tenure

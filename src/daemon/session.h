@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 #include <string>
-#include <unordered_set>
+#include <unordered_map>
 #include <vector>
 
 #include "daemon/connection.h"
@@ -29,9 +29,18 @@ class Session {
   void dismiss(const std::string& why);
 
  private:
+  struct OpenTogether {
+    Together::RequestId request = 0;
+    size_t leases = 0;
+  };
   struct OpenAcquire {
     std::map<uint32_t, Node::RequestId> undecided;  // By place in the call.
+    std::optional<OpenTogether> together;
     std::vector<wire::Decision> unsent;
+  };
+  struct Grant {
+    Generation generation = 0;
+    wire::Id request = 0;
   };
 
   void on_request(wire::Request& request);
@@ -49,7 +58,11 @@ class Session {
   void handle(wire::RepairDisk& request);
   void handle(wire::Abandon& request);
 
-  void on_decided(wire::Id id, uint32_t index, const std::string& lease, AcquireResult result);
+  void acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait);
+  void acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait);
+  void refuse_all(wire::Id id, const std::string& lease, Error error);
+  Result<AcquireRequest> admit(const LeaseRequest& lease, Duration wait) const;
+  void grant(wire::Id id, uint32_t index, const std::string& lease, Generation generation);
   void end_undecided(wire::Id id, const Error& error);
   void end_all_undecided(const Error& error);
   void queue(wire::Id id, wire::Decision decision);
@@ -68,7 +81,7 @@ class Session {
   bool greeted_ = false;
   std::map<wire::Id, OpenAcquire> acquires_;
   size_t open_leases_ = 0;
-  std::unordered_set<std::string> held_;
+  std::unordered_map<std::string, Grant> held_;
   // Not released yet, but perhaps taken. The client no longer writes for these.
   std::map<std::string, Generation> offered_;
   Connection connection_;

@@ -64,6 +64,11 @@ Result<AcquireRequest> to_protocol(const LeaseRequest& lease, Duration wait) {
   return request;
 }
 
+Error expired_error() {
+  return {ErrorCode::kUnavailable, "this host has expired, and will be reset"};
+}
+Error cancelled_error() { return {ErrorCode::kCancelled, "the request was cancelled"}; }
+
 Error to_error(AcquireResult result) {
   return {code_of(result.outcome), std::move(result.reason), to_client(std::move(result.holder))};
 }

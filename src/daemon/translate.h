@@ -10,6 +10,8 @@ namespace tenure {
 
 Result<AcquireRequest> to_protocol(const LeaseRequest& lease, Duration wait);
 
+Error expired_error();
+Error cancelled_error();
 // For any outcome but a grant.
 Error to_error(AcquireResult result);
 

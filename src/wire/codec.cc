@@ -13,26 +13,32 @@ template <typename T, typename... Types>
 concept OneOf = (std::same_as<std::remove_const_t<T>, Types> || ...);
 
 // The order of each type's fields on the wire.
-auto fields(OneOf<LeaseRequest> auto& v) { return std::tie(v.name, v.image_disks, v.presents); }
-auto fields(OneOf<LeaseHolder> auto& v) {
-  return std::tie(v.host_name, v.host_id, v.epoch, v.generation);
+auto fields(OneOf<LeaseRequest> auto& v) {
+  return std::tie(v.name, v.image_disks, v.presents, v.shared, v.value);
 }
-auto fields(OneOf<Error> auto& v) { return std::tie(v.code, v.message, v.holder); }
+auto fields(OneOf<LeaseHolder> auto& v) {
+  return std::tie(v.host_name, v.host_id, v.epoch, v.generation, v.shared, v.value);
+}
+auto fields(OneOf<Error> auto& v) {
+  return std::tie(v.code, v.message, v.holder, v.lease, v.disks);
+}
 auto fields(OneOf<Status::Disk> auto& v) { return std::tie(v.address, v.state, v.detail); }
 auto fields(OneOf<Status::Host> auto& v) { return std::tie(v.id, v.epoch, v.name, v.state); }
-auto fields(OneOf<Status::Lease> auto& v) { return std::tie(v.name, v.holder, v.offered); }
+auto fields(OneOf<Status::Lease> auto& v) {
+  return std::tie(v.name, v.holder, v.offered, v.readers);
+}
 auto fields(OneOf<Status::Timing> auto& v) { return std::tie(v.renew_s, v.expiry_s, v.fence_s); }
 auto fields(OneOf<Status> auto& v) {
   return std::tie(v.host_name, v.state, v.host_id, v.host_ids, v.timers, v.disks, v.hosts, v.leases,
                   v.problem);
 }
 auto fields(OneOf<Hello> auto& v) { return std::tie(v.version); }
-auto fields(OneOf<Acquire> auto& v) { return std::tie(v.id, v.leases, v.wait_us); }
+auto fields(OneOf<Acquire> auto& v) { return std::tie(v.id, v.leases, v.wait_us, v.together); }
 auto fields(OneOf<Cancel, Confirm, Leave> auto& v) { return std::tie(v.id); }
 auto fields(OneOf<Release> auto& v) { return std::tie(v.id, v.leases, v.writes_ended, v.offers); }
 auto fields(OneOf<AskStatus, Offer> auto& v) { return std::tie(v.id, v.leases); }
 auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk); }
-auto fields(OneOf<Abandon> auto& v) { return std::tie(v.kept); }
+auto fields(OneOf<Abandon> auto& v) { return std::tie(v.kept, v.id); }
 auto fields(OneOf<Decision> auto& v) { return std::tie(v.index, v.generation, v.error); }
 auto fields(OneOf<Decisions> auto& v) { return std::tie(v.id, v.valid_us, v.decisions); }
 auto fields(OneOf<Confirmed> auto& v) { return std::tie(v.id, v.valid_us); }
@@ -45,7 +51,9 @@ concept Record = requires(T& value) { fields(value); };
 
 // How many of a type's last fields a sender may leave out.
 template <typename T>
-constexpr size_t kOptionalFields = OneOf<T, LeaseRequest, Release> ? 1 : 0;
+constexpr size_t kOptionalFields = OneOf<T, Acquire, Release, Abandon> ? 1 : 0;
+template <>
+constexpr size_t kOptionalFields<LeaseRequest> = 3;
 
 }  // namespace
 }  // namespace tenure::wire

@@ -30,6 +30,7 @@ struct Acquire {
   Id id = 0;
   std::vector<LeaseRequest> leases;
   uint64_t wait_us = 0;
+  bool together = false;  // All or none: one Decisions grants every lease, or Done refuses.
 };
 struct Cancel {
   Id id = 0;  // Of an Acquire.
@@ -61,9 +62,10 @@ struct RepairDisk {
   uint32_t disk = 0;
 };
 
-// The client is closing, and will never see the grants that are on their way.
+// The client will never look at the grants that are on their way.
 struct Abandon {
   std::vector<std::string> kept;  // The leases that it does know of.
+  Id id = 0;                      // Of the one Acquire that it gives up, or 0 for all.
 };
 
 struct Decision {

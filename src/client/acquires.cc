@@ -1,0 +1,110 @@
+#include "client/acquires.h"
+
+#include <algorithm>
+
+#include "client/clock.h"
+#include "client/errors.h"
+
+namespace tenure {
+namespace {
+
+using std::chrono::microseconds;
+
+bool is_grant(const wire::Decision& decision) { return !decision.error; }
+
+}  // namespace
+
+Expected<wire::Id> Acquires::start(wire::Acquire request, AsyncClient::OnResults on_results) {
+  const wire::Id id = request.id = conversation_.next_id();
+  const size_t count = request.leases.size();
+  const microseconds asked = boot_time();
+  wire::Request message = std::move(request);
+  const auto handler = [this, id](wire::Reply& reply) { return on_reply(id, reply); };
+  return check_count(count)
+      .and_then([&] { return conversation_.start(id, message, handler); })
+      .map([&] {
+        open_[id] = std::make_shared<Open>(Open{std::move(std::get<wire::Acquire>(message).leases),
+                                                std::vector<bool>(count), count, asked,
+                                                std::move(on_results)});
+        return id;
+      });
+}
+
+void Acquires::cancel(wire::Id id) {
+  if (open_.contains(id)) conversation_.tell(wire::Cancel{id});
+}
+
+void Acquires::abandon(wire::Id id) {
+  if (open_.erase(id) == 0) return;
+  conversation_.close(id);
+  conversation_.tell(wire::Abandon{holdings_.held(), id});
+}
+
+void Acquires::abandon_all() {
+  if (open_.empty()) return;
+  for (const auto& [id, open] : std::exchange(open_, {})) conversation_.close(id);
+  conversation_.tell(wire::Abandon{holdings_.held()});
+}
+
+Result<> Acquires::on_reply(wire::Id id, wire::Reply& reply) {
+  const Open& open = *open_.at(id);
+  if (auto* decisions = std::get_if<wire::Decisions>(&reply))
+    return deliver_if_fresh(*decisions, open.asked);
+  const Error* error = Conversation::error_in(reply);
+  if (error == nullptr) return Conversation::wrong_kind();
+  wire::Decisions rest{id};
+  for (uint32_t index = 0; index < open.decided.size(); ++index) {
+    if (!open.decided[index]) rest.decisions.push_back({index, 0, *error});
+  }
+  return deliver(rest);
+}
+
+// The reply was written after `asked`, so its grants stand until at least asked + valid_us.
+// Past that, this process may have been frozen while its host expired, so it asks again.
+Result<> Acquires::deliver_if_fresh(wire::Decisions& reply, microseconds asked) {
+  holdings_.note_expiry(asked, reply.valid_us);
+  const microseconds now = boot_time();
+  const bool fresh = static_cast<uint64_t>((now - asked).count()) < reply.valid_us;
+  if (fresh || std::ranges::none_of(reply.decisions, is_grant)) return deliver(reply);
+  const wire::Id id = conversation_.next_id();
+  auto on_answer = [this, id, asked, now, reply = std::move(reply)](wire::Reply& answer) mutable {
+    conversation_.close(id);
+    if (!open_.contains(reply.id)) return Result<>();
+    if (Conversation::error_in(answer) != nullptr) return deliver_if_fresh(reply, asked);
+    const auto* confirmed = std::get_if<wire::Confirmed>(&answer);
+    if (confirmed == nullptr) return Conversation::wrong_kind();
+    reply.valid_us = confirmed->valid_us;
+    for (wire::Decision& decision : reply.decisions) {
+      if (reply.valid_us > 0 || !is_grant(decision)) continue;
+      decision.error = Error{ErrorCode::kUnavailable, "this host expired after the grant"};
+    }
+    return deliver_if_fresh(reply, now);
+  };
+  conversation_.start(id, wire::Confirm{id}, std::move(on_answer));
+  return {};
+}
+
+Result<> Acquires::deliver(wire::Decisions& reply) {
+  const std::shared_ptr<Open> open = open_.at(reply.id);
+  std::vector<LeaseResult> results;
+  results.reserve(reply.decisions.size());
+  for (auto& [index, generation, error] : reply.decisions) {
+    if (index >= open->leases.size() || open->decided[index] || (!error && generation == 0)) break;
+    open->decided[index] = true;
+    std::string& name = open->leases[index].name;
+    if (!error) holdings_.add(name);
+    if (error && error->lease.empty()) error->lease = name;
+    results.push_back({index, std::move(name), generation});
+    if (error) results.back().generation = tl::make_unexpected(std::move(*error));
+  }
+  open->undecided -= results.size();
+  if (open->undecided == 0) {
+    open_.erase(reply.id);
+    conversation_.close(reply.id);
+  }
+  if (!results.empty()) open->on_results(results);
+  if (results.size() < reply.decisions.size()) return failure("tenured sent a malformed result");
+  return {};
+}
+
+}  // namespace tenure

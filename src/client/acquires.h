@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "client/conversation.h"
+#include "client/holdings.h"
+#include "tenure/async_client.h"
+
+namespace tenure {
+
+// A client's open acquires. A grant reaches the caller only while it is sure to stand.
+class Acquires {
+ public:
+  Acquires(Conversation& conversation, Holdings& holdings)
+      : conversation_(conversation), holdings_(holdings) {}
+
+  Expected<wire::Id> start(wire::Acquire request, AsyncClient::OnResults on_results);
+  void cancel(wire::Id id);
+  void abandon(wire::Id id);
+  void abandon_all();
+
+ private:
+  struct Open {
+    std::vector<LeaseRequest> leases;
+    std::vector<bool> decided;
+    size_t undecided = 0;
+    std::chrono::microseconds asked;
+    AsyncClient::OnResults on_results;
+  };
+
+  Result<> on_reply(wire::Id id, wire::Reply& reply);
+  Result<> deliver_if_fresh(wire::Decisions& reply, std::chrono::microseconds asked);
+  Result<> deliver(wire::Decisions& reply);
+
+  Conversation& conversation_;
+  Holdings& holdings_;
+  std::map<wire::Id, std::shared_ptr<Open>> open_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,63 @@
+#include "client/conversation.h"
+
+#include "wire/mark.h"
+
+namespace tenure {
+
+Result<> Conversation::open(const std::string& path) {
+  return wire::mark_this_process().and_then([&] { return channel_.open(path); }).and_then([&] {
+    return channel_.send(wire::Hello{wire::kVersion});
+  });
+}
+
+Expected<> Conversation::dispatch() {
+  while (!broken_) {
+    auto reply = channel_.receive();
+    if (reply && !*reply) return {};
+    const Result<> routed = reply ? route(**reply) : tl::make_unexpected(reply.error());
+    if (!routed) break_off({ErrorCode::kDisconnected, routed.error()});
+  }
+  return tl::make_unexpected(*broken_);
+}
+
+Expected<> Conversation::tell(const wire::Request& request) {
+  if (broken_) return tl::make_unexpected(*broken_);
+  return channel_.send(request).map_error(
+      [](const std::string& why) { return Error{ErrorCode::kRefused, why}; });
+}
+
+Expected<> Conversation::start(wire::Id id, const wire::Request& request, Handler handler) {
+  return tell(request).map([&] { open_[id] = std::make_shared<Handler>(std::move(handler)); });
+}
+
+const Error* Conversation::error_in(const wire::Reply& reply) {
+  const auto* done = std::get_if<wire::Done>(&reply);
+  return done != nullptr && done->error ? &*done->error : nullptr;
+}
+
+Result<> Conversation::route(wire::Reply& reply) {
+  if (const auto* goodbye = std::get_if<wire::Goodbye>(&reply))
+    return failure("tenured ended the connection: {}", goodbye->reason);
+  const wire::Id id = std::visit(
+      [](const auto& message) -> wire::Id {
+        if constexpr (requires { message.id; }) return message.id;
+        return 0;
+      },
+      reply);
+  if (id == 0 || id > last_id_) return failure("tenured answered a request that was never made");
+  const auto open = open_.find(id);
+  if (open == open_.end()) return {};
+  const std::shared_ptr<Handler> handler = open->second;  // It may close its own request.
+  if (error_in(reply) != nullptr) open_.erase(open);
+  return (*handler)(reply);
+}
+
+void Conversation::break_off(const Error& error) {
+  broken_ = error;
+  while (!open_.empty()) {
+    wire::Reply reply = wire::Done{open_.begin()->first, error};
+    route(reply);
+  }
+}
+
+}  // namespace tenure

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "client/channel.h"
+
+namespace tenure {
+
+// The requests that are open on one connection. It hands each reply to whoever asked.
+class Conversation {
+ public:
+  // Gets a request's replies until close(). An error of any kind comes as wire::Done, and closes
+  // the request. A handler that fails has found a reply malformed, which ends the conversation.
+  using Handler = std::function<Result<>(wire::Reply&)>;
+
+  Result<> open(const std::string& path);
+  int fd() const { return channel_.fd(); }
+  Expected<> dispatch();
+
+  wire::Id next_id() { return ++last_id_; }
+  // For a request that has no answer of its own.
+  Expected<> tell(const wire::Request& request);
+  Expected<> start(wire::Id id, const wire::Request& request, Handler handler);
+  // Later replies are dropped.
+  void close(wire::Id id) { open_.erase(id); }
+
+  // For a request with one answer.
+  template <typename Answer, typename Message>
+  Expected<wire::Id> ask(Message message, std::function<void(Expected<Answer>)> done) {
+    const wire::Id id = message.id = next_id();
+    auto handler = [this, id, done = std::move(done)](wire::Reply& reply) -> Result<> {
+      if (const Error* error = error_in(reply)) {
+        done(tl::make_unexpected(*error));
+        return {};
+      }
+      auto* answer = std::get_if<Answer>(&reply);
+      if (answer == nullptr) return wrong_kind();
+      close(id);
+      done(std::move(*answer));
+      return {};
+    };
+    return start(id, std::move(message), std::move(handler)).map([id] { return id; });
+  }
+
+  static const Error* error_in(const wire::Reply& reply);
+  static Result<> wrong_kind() { return failure("tenured sent the wrong kind of answer"); }
+
+ private:
+  Result<> route(wire::Reply& reply);
+  void break_off(const Error& error);
+
+  Channel channel_;
+  std::optional<Error> broken_;
+  wire::Id last_id_ = 0;
+  std::map<wire::Id, std::shared_ptr<Handler>> open_;
+};
+
+}  // namespace tenure

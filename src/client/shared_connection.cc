@@ -1,0 +1,89 @@
+#include "client/shared_connection.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstring>
+
+namespace tenure {
+namespace {
+
+using namespace std::chrono_literals;
+using std::chrono::microseconds;
+
+constexpr microseconds kAskToGiveUpEvery = 100ms;
+
+tl::unexpected<Error> cancelled() { return fail(ErrorCode::kCancelled, "the call was cancelled"); }
+
+}  // namespace
+
+Expected<> SharedConnection::check(const Canceller* canceller) const {
+  // A child's release would free a lease that its parent still writes under.
+  if (getpid() != owner_)
+    return fail(ErrorCode::kRefused, "a forked child cannot use its parent's client");
+  if (canceller != nullptr && canceller->cancelled()) return cancelled();
+  return {};
+}
+
+Expected<SharedConnection::Seat*> SharedConnection::find_seat() {
+  for (Seat& seat : seats_) {
+    if (seat.done == nullptr) return &seat;
+  }
+  FileDescriptor bell(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!bell) return fail(ErrorCode::kInternal, "cannot wait: {}", std::strerror(errno));
+  return &seats_.emplace_back(Seat{std::move(bell)});
+}
+
+void SharedConnection::dispatch(const Seat& own) {
+  broken_ = !connection_.dispatch();  // The error reaches the callbacks.
+  for (const Seat& seat : seats_) {
+    if (&seat != &own && seat.done != nullptr && (*seat.done)()) eventfd_write(seat.bell.get(), 1);
+  }
+}
+
+Expected<> SharedConnection::Turn::wait(const std::function<bool()>& done, microseconds limit) {
+  const Expected<Seat*> found = shared_->find_seat();
+  if (!found) return tl::make_unexpected(found.error());
+  const auto leave = [](Seat* seat) { seat->done = nullptr; };
+  const std::unique_ptr<Seat, decltype(leave)> seat(*found);
+  seat->done = &done;
+
+  const microseconds deadline = boot_time() + limit;
+  while (!done()) {
+    const bool go_on = sleep(seat->bell.get(), std::max(deadline - boot_time(), 0us));
+    if (!go_on && !done()) return cancelled();
+    shared_->dispatch(*seat);
+    if (!done() && boot_time() >= deadline) {
+      return fail(ErrorCode::kTimeout, "tenured has not answered after {:.3g} s",
+                  std::chrono::duration<double>(limit).count());
+    }
+  }
+  return {};
+}
+
+// Returns false if the call is cancelled.
+bool SharedConnection::Turn::sleep(int bell, microseconds limit) {
+  const bool asks = canceller_ != nullptr && canceller_->give_up_;
+  std::array<pollfd, 3> events{{{shared_->broken_ ? -1 : shared_->connection_.fd(), POLLIN, 0},
+                                {bell, POLLIN, 0},
+                                {canceller_ != nullptr ? canceller_->event_ : -1, POLLIN, 0}}};
+  if (asks) limit = std::min(limit, kAskToGiveUpEvery);
+  const timespec timeout{limit / 1s, (limit % 1s) / 1ns};
+
+  lock_.unlock();
+  const int ready = ppoll(events.data(), events.size(), &timeout, nullptr);
+  bool gives_up = false;
+  if (asks && (ready <= 0 || boot_time() >= asked_to_give_up_ + kAskToGiveUpEvery)) {
+    gives_up = canceller_->give_up_();
+    asked_to_give_up_ = boot_time();
+  }
+  lock_.lock();
+
+  eventfd_t rings = 0;
+  if (events[1].revents != 0) eventfd_read(bell, &rings);
+  return !gives_up && (canceller_ == nullptr || !canceller_->cancelled());
+}
+
+}  // namespace tenure

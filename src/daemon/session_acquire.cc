@@ -1,0 +1,148 @@
+// A session's acquires, from the request to the reply.
+
+#include <unordered_set>
+
+#include "daemon/session.h"
+#include "daemon/translate.h"
+
+namespace tenure {
+
+void Session::handle(wire::Acquire& request) {
+  const wire::Id id = request.id;
+  if (acquires_.contains(id)) return connection_.dismiss("a request reused an open request's ID");
+  if (host_.expired()) return connection_.send(wire::Done{id, expired_error()});
+  if (request.leases.empty()) return refuse_if_failed(id, failure("no lease was named"));
+  if (open_leases_ + request.leases.size() > kMaxOpenLeases) {
+    return refuse_if_failed(id, failure("a client may wait for at most {} leases", kMaxOpenLeases));
+  }
+  if (const Result<> room = host_.check_room(request.leases.size()); !room) {
+    return refuse_if_failed(id, room);
+  }
+
+  const Duration wait(std::min<uint64_t>(request.wait_us, kWaitForever.count()));
+  request.together ? acquire_all(id, request.leases, wait) : acquire_each(id, request.leases, wait);
+}
+
+void Session::acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait) {
+  for (uint32_t index = 0; index < leases.size(); ++index) {
+    auto asked = admit(leases[index], wait);
+    if (!asked) {
+      queue(id, {index, 0, Error{ErrorCode::kRefused, asked.error()}});
+      continue;
+    }
+    // No guard is needed: a session cancels these before it finishes.
+    auto done = [this, id, index, lease = asked->lease](AcquireResult result) {
+      acquires_[id].undecided.erase(index);
+      --open_leases_;
+      if (result.outcome != AcquireResult::Outcome::kGranted) {
+        return queue(id, {index, 0, to_error(std::move(result))});
+      }
+      grant(id, index, lease, result.generation);
+    };
+    acquires_[id].undecided[index] = host_.acquire(std::move(*asked), std::move(done));
+    ++open_leases_;
+  }
+}
+
+void Session::acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait) {
+  std::vector<AcquireRequest> all;
+  std::vector<std::string> names;
+  for (const LeaseRequest& lease : leases) {
+    auto asked = admit(lease, wait);
+    if (!asked) return refuse_all(id, lease.name, {ErrorCode::kRefused, asked.error()});
+    all.push_back(std::move(*asked));
+    names.push_back(lease.name);
+  }
+  auto done = [this, id, names = std::move(names)](Together::Outcome outcome) {
+    open_leases_ -= names.size();
+    acquires_.erase(id);
+    if (!outcome) {
+      auto& [index, result] = outcome.error();
+      return refuse_all(id, names[index], to_error(std::move(result)));
+    }
+    for (uint32_t index = 0; index < names.size(); ++index)
+      grant(id, index, names[index], (*outcome)[index]);
+  };
+  acquires_[id].together = {host_.together().acquire(std::move(all), wait, std::move(done)),
+                            leases.size()};
+  open_leases_ += leases.size();
+}
+
+void Session::refuse_all(wire::Id id, const std::string& lease, Error error) {
+  error.lease = lease.substr(0, kMaxLeaseNameBytes);
+  connection_.send(wire::Done{id, std::move(error)});
+}
+
+Result<AcquireRequest> Session::admit(const LeaseRequest& lease, Duration wait) const {
+  return to_protocol(lease, wait);
+}
+
+void Session::grant(wire::Id id, uint32_t index, const std::string& lease, Generation generation) {
+  held_[lease] = {generation, id};
+  offered_.erase(lease);
+  queue(id, {index, generation});
+}
+
+void Session::end_undecided(wire::Id id, const Error& error) {
+  const auto open = acquires_.find(id);
+  if (open == acquires_.end()) return;
+  for (const auto& [index, request] : std::exchange(open->second.undecided, {})) {
+    host_.cancel(request);
+    --open_leases_;
+    queue(id, {index, 0, error});
+  }
+  if (const auto together = std::exchange(open->second.together, {})) {
+    host_.together().cancel(together->request);
+    open_leases_ -= together->leases;
+    for (uint32_t index = 0; index < together->leases; ++index) queue(id, {index, 0, error});
+  }
+}
+
+void Session::end_all_undecided(const Error& error) {
+  for (const auto& open : acquires_) end_undecided(open.first, error);
+}
+
+void Session::queue(wire::Id id, wire::Decision decision) {
+  auto& unsent = acquires_[id].unsent;
+  if (unsent.empty()) turns_.add(lifetime_.guard([this, id] { send_decisions(id); }));
+  unsent.push_back(std::move(decision));
+}
+
+void Session::send_decisions(wire::Id id) {
+  const auto open = acquires_.find(id);
+  if (open == acquires_.end()) return;
+  // The daemon may have been frozen since the grant, so the clock is read again.
+  const uint64_t valid_us = host_.time_left().count();
+  wire::Decisions reply{id, valid_us, std::exchange(open->second.unsent, {})};
+  for (wire::Decision& decision : reply.decisions) {
+    if (valid_us == 0 && !decision.error) decision = {decision.index, 0, expired_error()};
+  }
+  if (open->second.undecided.empty()) acquires_.erase(open);
+  connection_.send(std::move(reply));
+}
+
+void Session::handle(wire::Cancel& request) { end_undecided(request.id, cancelled_error()); }
+
+void Session::handle(wire::Confirm& request) {
+  connection_.send(wire::Confirmed{request.id, static_cast<uint64_t>(host_.time_left().count())});
+}
+
+void Session::handle(wire::Abandon& request) {
+  if (request.id == 0) {
+    end_all_undecided(cancelled_error());
+    acquires_.clear();
+  } else {
+    end_undecided(request.id, cancelled_error());
+    acquires_.erase(request.id);
+  }
+  if (host_.expired()) return;
+  const std::unordered_set<std::string> kept(request.kept.begin(), request.kept.end());
+  std::erase_if(held_, [&](const auto& holding) {
+    const auto& [lease, grant] = holding;
+    if (kept.contains(lease) || (request.id != 0 && request.id != grant.request)) return false;
+    release_unasked(lease, ImageWrites::kEnded);
+    return true;
+  });
+}
+
+}  // namespace tenure

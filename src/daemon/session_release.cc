@@ -1,0 +1,74 @@
+// A session's releases and offers.
+
+#include <unordered_set>
+
+#include "daemon/session.h"
+#include "daemon/translate.h"
+
+namespace tenure {
+
+void Session::handle(wire::Release& request) {
+  const wire::Id id = request.id;
+  if (host_.expired()) return connection_.send(wire::Done{id, expired_error()});
+  if (const Result<> held = check_held(request.leases); !held) return refuse_if_failed(id, held);
+
+  const auto reply = std::make_shared<wire::Done>(id);
+  const auto step_done = answer_after(request.leases.size() + request.offers.size() + 1, reply);
+  const auto writes = request.writes_ended ? ImageWrites::kEnded : ImageWrites::kAborted;
+  for (const std::string& lease : request.leases) {
+    if (held_.erase(lease) == 0) {
+      step_done();
+    } else if (const Result<> started = host_.release(lease, writes, step_done); !started) {
+      reply->error = Error{ErrorCode::kUnavailable, started.error()};
+      step_done();
+    }
+  }
+  for (const std::string& lease : request.offers) {
+    const auto offer = offered_.extract(lease);
+    if (!offer || !host_.close_offer(lease, offer.mapped(), step_done)) step_done();
+  }
+  step_done();
+}
+
+void Session::handle(wire::Offer& request) {
+  const wire::Id id = request.id;
+  if (host_.expired()) return connection_.send(wire::Done{id, expired_error()});
+  if (const Result<> held = check_held(request.leases); !held) return refuse_if_failed(id, held);
+  const std::unordered_set<std::string> leases(request.leases.begin(), request.leases.end());
+  if (offered_.size() + leases.size() > wire::kMaxOffers) {
+    return refuse_if_failed(
+        id, failure("a client may have {} offers that it has not released", wire::kMaxOffers));
+  }
+
+  const auto reply = std::make_shared<wire::Done>(id);
+  const auto step_done = answer_after(leases.size() + 1, reply);
+  for (const std::string& lease : leases) {
+    held_.erase(lease);
+    if (const Result<Generation> offered = host_.offer(lease, step_done)) {
+      offered_[lease] = *offered;
+    } else {
+      reply->error = Error{ErrorCode::kUnavailable, offered.error()};
+      step_done();
+    }
+  }
+  step_done();
+}
+
+Result<> Session::check_held(const std::vector<std::string>& leases) const {
+  for (const std::string& lease : leases) {
+    if (held_.contains(lease)) continue;
+    return check_lease_name(lease).and_then(
+        [&]() -> Result<> { return failure("this client does not hold \"{}\"", lease); });
+  }
+  return {};
+}
+
+// The reply is sent when the result has been called that many times.
+std::function<void()> Session::answer_after(size_t steps,
+                                            const std::shared_ptr<wire::Done>& reply) {
+  return lifetime_.guard([this, reply, left = std::make_shared<size_t>(steps)] {
+    if (--*left == 0) connection_.send(*reply);
+  });
+}
+
+}  // namespace tenure

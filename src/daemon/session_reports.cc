@@ -1,0 +1,37 @@
+// What a session asks about the cluster, and its operator's requests.
+
+#include <unistd.h>
+
+#include "daemon/session.h"
+#include "daemon/translate.h"
+
+namespace tenure {
+
+void Session::handle(wire::AskStatus& request) {
+  const auto done = [this, id = request.id](Status status) {
+    connection_.send(wire::StatusReply{id, std::move(status)});
+  };
+  refuse_if_failed(request.id, host_.status(std::move(request.leases), lifetime_.guard(done)));
+}
+
+void Session::handle(wire::Leave& request) {
+  if (host_.expired()) return connection_.send(wire::Done{request.id, expired_error()});
+  const auto done = lifetime_.guard([this, id = request.id] { connection_.send(wire::Done{id}); });
+  refuse_if_failed(request.id, check_privileged().and_then([&] { return host_.leave(done); }));
+}
+
+void Session::handle(wire::RepairDisk& request) {
+  if (host_.expired()) return connection_.send(wire::Done{request.id, expired_error()});
+  const auto done = lifetime_.guard([this, id = request.id](const Result<>& repaired) {
+    repaired ? connection_.send(wire::Done{id}) : refuse_if_failed(id, repaired);
+  });
+  refuse_if_failed(request.id, check_privileged().and_then(
+                                   [&] { return host_.repair_disk(request.disk, done); }));
+}
+
+Result<> Session::check_privileged() const {
+  if (peer_->uid() == 0 || peer_->uid() == geteuid()) return {};
+  return failure("only root and the user that runs tenured may do that");
+}
+
+}  // namespace tenure

@@ -1,0 +1,159 @@
+#include "protocol/together.h"
+
+#include <algorithm>
+
+#include "protocol/leases/refusal.h"
+
+namespace tenure {
+namespace {
+
+using Ending = AcquireResult::Outcome;
+
+// How long a refusal waits for other hosts to see that nothing was kept.
+constexpr Duration kReleasePatience = 3s;
+constexpr Duration kLongestWait = std::chrono::years(10);
+
+}  // namespace
+
+struct Together::Call {
+  struct Part {
+    size_t index = 0;
+    AcquireRequest asked;
+    std::optional<Node::RequestId> open;
+    AcquireResult result;
+
+    const std::string& name() const { return asked.lease; }
+    bool held() const { return result.outcome == Ending::kGranted; }
+  };
+
+  explicit Call(Scheduler& scheduler) : changed(scheduler) {}
+
+  std::optional<Refusal> flaw() const {
+    if (parts.empty()) return Refusal{0, refused("no lease was named")};
+    if (const auto twice = std::ranges::adjacent_find(parts, {}, &Part::name); twice != parts.end())
+      return Refusal{twice->index, refused("it is listed twice")};
+    for (const Part& part : parts) {
+      if (part.asked.presents != 0)
+        return Refusal{part.index, refused("a handover cannot be undone, so not be all or none")};
+    }
+    return std::nullopt;
+  }
+
+  // What no wait can mend comes first.
+  Refusal refusal(size_t end) const {
+    const auto first = parts.begin() + kept;
+    const auto found = std::find_if(first, parts.begin() + end, [](const Part& part) {
+      return part.result.outcome == Ending::kRefused;
+    });
+    const Part& part = found != parts.begin() + end ? *found : *first;
+    return {part.index, part.result};
+  }
+
+  std::vector<Part> parts;  // By name.
+  size_t kept = 0;          // So many of the first parts are held.
+  bool waits = false;
+  Time deadline;
+  size_t undecided = 0;
+  size_t releasing = 0;
+  bool cancelled = false;
+  Signal changed;
+};
+
+Together::RequestId Together::acquire(std::vector<AcquireRequest> leases, Duration wait,
+                                      std::function<void(Outcome)> done) {
+  const auto call = std::make_shared<Call>(scheduler_);
+  call->parts.reserve(leases.size());
+  for (AcquireRequest& lease : leases)
+    call->parts.push_back({call->parts.size(), std::move(lease)});
+  std::ranges::sort(call->parts, {}, &Call::Part::name);
+  call->waits = wait > 0s;
+  call->deadline = scheduler_.now() + std::clamp<Duration>(wait, 0s, kLongestWait);
+  open_leases_ += leases.size();
+  calls_[++last_id_] = call;
+  tasks_.spawn(serve(last_id_, call, std::move(done)));
+  return last_id_;
+}
+
+void Together::cancel(RequestId request) {
+  const auto found = calls_.find(request);
+  if (found == calls_.end()) return;
+  const std::shared_ptr<Call> call = found->second;
+  for (Call::Part& part : call->parts) {
+    if (part.open) node_.cancel(*part.open);
+  }
+  give_back(call, 0);
+  call->cancelled = true;
+  call->changed.notify();
+  close(request);
+}
+
+void Together::close(RequestId id) { open_leases_ -= calls_.extract(id).mapped()->parts.size(); }
+
+Task<> Together::serve(RequestId id, std::shared_ptr<Call> call,
+                       std::function<void(Outcome)> done) {
+  std::optional<Refusal> refusal = call->flaw();
+  if (refusal) {
+    co_await scheduler_.yield();
+  } else {
+    refusal = co_await take(call);
+  }
+  if (refusal) {
+    give_back(call, 0);
+    co_await call->changed.until([&] { return call->releasing == 0; },
+                                 scheduler_.now() + kReleasePatience);
+  }
+  if (call->cancelled) co_return;
+  close(id);
+  if (refusal) co_return done(tl::make_unexpected(std::move(*refusal)));
+  std::vector<Generation> generations(call->parts.size());
+  for (const Call::Part& part : call->parts) generations[part.index] = part.result.generation;
+  done(std::move(generations));
+}
+
+// By turns: try all that remain at once, then wait for the first that failed.
+Task<std::optional<Together::Refusal>> Together::take(std::shared_ptr<Call> call) {
+  const size_t all = call->parts.size();
+  for (bool waiting = false; call->kept < all; waiting = !waiting) {
+    if (call->waits && call->kept + 1 == all) waiting = true;
+    const size_t end = waiting ? call->kept + 1 : all;
+    // A call that has waited ends as a timeout, even if no time is left for its last attempt.
+    co_await attempt(*call, end, waiting ? std::max(call->deadline - scheduler_.now(), 1us) : 0us);
+    if (call->cancelled) break;
+    while (call->kept < end && call->parts[call->kept].held()) ++call->kept;
+    if (call->kept == end) continue;
+    Refusal refusal = call->refusal(end);
+    if (waiting || !call->waits || refusal.result.outcome == Ending::kRefused) co_return refusal;
+    scheduler_.reached("together: waited for one of several");
+    give_back(call, call->kept);
+  }
+  co_return std::nullopt;
+}
+
+// Asks for the parts from the first that is not kept up to `end`.
+Task<> Together::attempt(Call& call, size_t end, Duration wait) {
+  for (size_t i = call.kept; i < end; ++i) {
+    Call::Part& part = call.parts[i];
+    part.asked.wait = wait;
+    ++call.undecided;
+    part.open = node_.acquire(part.asked, [&call, &part](AcquireResult result) {
+      part.open.reset();
+      part.result = std::move(result);
+      if (--call.undecided == 0) call.changed.notify();
+    });
+  }
+  co_await call.changed.until([&] { return call.undecided == 0 || call.cancelled; });
+}
+
+void Together::give_back(const std::shared_ptr<Call>& call, size_t from) {
+  for (size_t i = from; i < call->parts.size(); ++i) {
+    Call::Part& part = call->parts[i];
+    if (!part.held()) continue;
+    part.result = {};
+    const auto released = [call] {
+      if (--call->releasing == 0) call->changed.notify();
+    };
+    if (node_.release(part.name(), ImageWrites::kEnded, released)) ++call->releasing;
+  }
+}
+
+}  // namespace tenure

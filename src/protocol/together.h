@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "protocol/node.h"
+
+namespace tenure {
+
+// Takes several leases from a Node, all or none.
+//
+// A call waits for a lease only while it holds none with a later name, so waits cannot form a
+// cycle. Nobody hears of a grant until all are held, so giving one back needs no drain.
+// Destroy it just before its node.
+class Together {
+ public:
+  using RequestId = uint64_t;
+  struct Refusal {
+    size_t index = 0;  // Of the lease that stood in the way.
+    AcquireResult result;
+  };
+  // The generations are in the order of the call.
+  using Outcome = tl::expected<std::vector<Generation>, Refusal>;
+
+  Together(Scheduler& scheduler, Node& node) : scheduler_(scheduler), node_(node) {}
+
+  // `wait` replaces each lease's own. `done` runs from Scheduler::run.
+  RequestId acquire(std::vector<AcquireRequest> leases, Duration wait,
+                    std::function<void(Outcome)> done);
+  // Its callback will not run, and no lease will be left held. No effect once it has run.
+  void cancel(RequestId request);
+
+  // The leases of all open calls.
+  size_t open_leases() const { return open_leases_; }
+
+ private:
+  struct Call;
+
+  Task<> serve(RequestId id, std::shared_ptr<Call> call, std::function<void(Outcome)> done);
+  Task<std::optional<Refusal>> take(std::shared_ptr<Call> call);
+  Task<> attempt(Call& call, size_t end, Duration wait);
+  void give_back(const std::shared_ptr<Call>& call, size_t from);
+  void close(RequestId id);
+
+  Scheduler& scheduler_;
+  Node& node_;
+  RequestId last_id_ = 0;
+  size_t open_leases_ = 0;
+  std::map<RequestId, std::shared_ptr<Call>> calls_;
+  Tasks tasks_;
+};
+
+}  // namespace tenure
