@@ -1,55 +1,73 @@
 #include "base/scheduler.h"
 
+#include <utility>
+
 namespace tenure {
 
 void Wait::await_suspend(std::coroutine_handle<> coroutine) {
   coroutine_ = coroutine;
-  if (signal_ != nullptr) listening_ = signal_->waiters_.insert(signal_->waiters_.end(), this);
-  if (deadline_ != kNever) scheduler_.enqueue(*this, deadline_);
+  if (deadline_ == kLongAgo) {
+    join(scheduler_.ready_);
+  } else {
+    if (signal_ != nullptr) join(signal_->waiters_);
+    if (deadline_ != kNever) timer_ = scheduler_.timers_.emplace(deadline_, this);
+  }
+  scheduler_.request_wake(deadline_);
+}
+
+void Wait::join(List& list) {
+  list_ = &list;
+  place_ = list.insert(list.end(), this);
+}
+
+void Wait::cancel_timer() {
+  if (timer_) scheduler_.timers_.erase(*timer_);
+  timer_.reset();
 }
 
 void Wait::unlink() {
-  if (queued_) scheduler_.queue_.erase(*queued_);
-  if (listening_) signal_->waiters_.erase(*listening_);
-  queued_.reset();
-  listening_.reset();
+  cancel_timer();
+  if (list_ != nullptr) std::exchange(list_, nullptr)->erase(place_);
 }
 
 void Scheduler::run() {
   running_ = true;
   // One reading of the clock bounds the turn, so a busy queue cannot starve the host's I/O.
   const Time start = now();
-  while (!queue_.empty() && queue_.begin()->first <= start) {
-    Wait& wait = *queue_.begin()->second;
+  while (next_due() <= start) {
+    Wait& wait = ready_.empty() ? *timers_.begin()->second : *ready_.front();
     wait.unlink();
     wait.coroutine_.resume();
   }
   running_ = false;
   wake_ = kNever;
-  if (!queue_.empty()) request_wake(queue_.begin()->first);
+  request_wake(next_due());
 }
 
-void Scheduler::enqueue(Wait& wait, Time when) {
-  wait.queued_ = queue_.emplace(when, &wait);
-  if (!running_) request_wake(when);
+Time Scheduler::next_due() const {
+  if (!ready_.empty()) return kLongAgo;
+  return timers_.empty() ? kNever : timers_.begin()->first;
 }
 
 void Scheduler::request_wake(Time when) {
-  if (when >= wake_) return;
+  if (running_ || when >= wake_) return;
   wake_ = when;
   env_.wake_at(when == kLongAgo ? now() : when);
 }
 
 Signal::~Signal() {
-  for (Wait* wait : waiters_) wait->listening_.reset();
+  for (Wait* wait : waiters_) wait->list_ = nullptr;
 }
 
 void Signal::notify() {
-  while (!waiters_.empty()) {
-    Wait& wait = *waiters_.front();
-    wait.unlink();
-    scheduler_.enqueue(wait, kLongAgo);
+  if (waiters_.empty()) return;
+  Wait::List& ready = scheduler_.ready_;
+  for (Wait* wait : waiters_) {
+    wait->cancel_timer();
+    wait->list_ = &ready;
   }
+  ready.splice(ready.end(), waiters_);
+  scheduler_.request_wake(kLongAgo);
 }
 
 void Tasks::spawn(Task<> task) {

@@ -32,16 +32,20 @@ class [[nodiscard]] Wait {
  private:
   friend class Scheduler;
   friend class Signal;
-  using Queue = std::multimap<Time, Wait*>;
+  using List = std::list<Wait*>;
+  using Timers = std::multimap<Time, Wait*>;
 
+  void join(List& list);
+  void cancel_timer();
   void unlink();
 
   Scheduler& scheduler_;
   Signal* signal_;
   Time deadline_;
   std::coroutine_handle<> coroutine_;
-  std::optional<Queue::iterator> queued_;
-  std::optional<std::list<Wait*>::iterator> listening_;
+  std::optional<Timers::iterator> timer_;
+  List* list_ = nullptr;  // Its signal's waiters, or those that are ready.
+  List::iterator place_;
 };
 
 // Resumes coroutines one at a time, in an order that depends only on the Env's answers.
@@ -74,11 +78,12 @@ class Scheduler {
   friend class Wait;
   friend class Signal;
 
-  void enqueue(Wait& wait, Time when);
+  Time next_due() const;
   void request_wake(Time when);
 
   Env& env_;
-  Wait::Queue queue_;
+  Wait::List ready_;
+  Wait::Timers timers_;
   Time wake_ = kNever;
   bool running_ = false;
 };
@@ -109,7 +114,7 @@ class Signal {
   friend class Wait;
 
   Scheduler& scheduler_;
-  std::list<Wait*> waiters_;
+  Wait::List waiters_;
 };
 
 // Carries a callback's result to a coroutine. Share it, as the coroutine may be cancelled first.

@@ -10,9 +10,11 @@ namespace tenure {
 namespace {
 
 constexpr size_t kLeastPooledBytes = 32 << 10;
-constexpr size_t kMostPoolBytes = 6 << 20;
+constexpr size_t kMostPoolBytes = 18 << 20;
 constexpr Duration kKeep = 1s;
-constexpr size_t kMostIdleBytes = 2 << 20;
+// A ballot reads the table from two disks. Anything larger than a table of 2,000 hosts is rare.
+constexpr size_t kMostIdleBuffers = 2;
+constexpr size_t kLargestIdleBuffer = 3 << 19;
 
 }  // namespace
 
@@ -20,7 +22,7 @@ std::shared_ptr<Bytes> BufferPool::take(size_t size) {
   if (size < kLeastPooledBytes) return std::make_shared<Bytes>(size);
   idle_.set(host_now() + kKeep);
   const auto spare = std::ranges::find_if(buffers_, [&](const auto& buffer) {
-    return buffer.use_count() == 1 && buffer->capacity() >= size && buffer->capacity() <= 4 * size;
+    return buffer.use_count() == 1 && buffer->capacity() >= size && buffer->capacity() <= 2 * size;
   });
   if (spare != buffers_.end()) {
     buffers_.splice(buffers_.end(), buffers_, spare);
@@ -36,11 +38,10 @@ std::shared_ptr<Bytes> BufferPool::take(size_t size) {
 
 void BufferPool::empty() {
   // Faulting in fresh pages for its reads would add a third to the wait of a lone acquire.
-
-  while (buffers_.size() > 1 || bytes_ > kMostIdleBytes) {
-    bytes_ -= buffers_.front()->capacity();
-    buffers_.pop_front();
-  }
+  buffers_.remove_if([](const auto& buffer) { return buffer->capacity() > kLargestIdleBuffer; });
+  while (buffers_.size() > kMostIdleBuffers) buffers_.pop_front();
+  bytes_ = 0;
+  for (const auto& buffer : buffers_) bytes_ += buffer->capacity();
   malloc_trim(0);  // glibc would keep them.
 }
 

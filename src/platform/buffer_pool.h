@@ -9,7 +9,7 @@
 namespace tenure {
 
 // Reuses large read buffers, which would otherwise be mapped, faulted in and zeroed for each read.
-// Once reads pause, it keeps only the last.
+// Once reads pause, it keeps only what one ballot needs.
 class BufferPool {
  public:
   explicit BufferPool(asio::io_context& io) : idle_(io, [this] { empty(); }) {}

@@ -18,7 +18,6 @@ DirectDisk::DirectDisk(EventLoop& loop, std::string path, const DiskOptions& opt
     : loop_(loop),
       path_(std::move(path)),
       options_(options),
-      pool_(loop.io()),
       reopen_(loop.io(), [this] { open(); }),
       threads_(loop.io()) {
   open();
@@ -26,7 +25,7 @@ DirectDisk::DirectDisk(EventLoop& loop, std::string path, const DiskOptions& opt
 
 void DirectDisk::read(SectorNo first, uint32_t count, std::function<void(Result<Buffer>)> done) {
   const Result<> allowed = check(first, count * kSectorBytes);
-  const auto bytes = pool_.take(allowed ? count * kSectorBytes : 0);
+  const auto bytes = loop_.buffers().take(allowed ? count * kSectorBytes : 0);
   Done filled = [bytes, done = std::move(done)](Result<> result) {
     done(result.map([&] { return Buffer(bytes); }));
   };

@@ -4,7 +4,6 @@
 #include <memory>
 #include <string>
 
-#include "platform/buffer_pool.h"
 #include "platform/event_loop.h"
 #include "platform/io_threads.h"
 #include "platform/open_disk.h"
@@ -55,7 +54,6 @@ class DirectDisk final : public Disk {
   EventLoop& loop_;
   const std::string path_;
   const DiskOptions options_;
-  BufferPool pool_;
   std::shared_ptr<const Slots> slots_;  // Null while there is no connection.
   std::map<uint64_t, Request> requests_;
   uint64_t last_request_ = 0;

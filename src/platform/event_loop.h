@@ -7,6 +7,7 @@
 #include "base/scheduler.h"
 #include "base/task.h"
 #include "platform/alarm.h"
+#include "platform/buffer_pool.h"
 #include "platform/clock.h"
 #include "platform/log.h"
 
@@ -20,6 +21,7 @@ class EventLoop final : public Env {
 
   asio::io_context& io() { return io_; }
   Scheduler& scheduler() { return scheduler_; }
+  BufferPool& buffers() { return buffers_; }
 
   // Runs until stop(), even with nothing to do.
   void run();
@@ -49,6 +51,7 @@ class EventLoop final : public Env {
   Scheduler scheduler_{*this};  // Outlives io_, whose unrun handlers may own coroutines.
   asio::io_context io_{1};
   Alarm alarm_{io_, [this] { scheduler_.run(); }};
+  BufferPool buffers_{io_};
 };
 
 }  // namespace tenure

@@ -83,7 +83,7 @@ TEST_F(Platform, ListeningReplacesOnlyAnAbandonedSocket) {
   EXPECT_THAT(listen_unix(loop_.io(), path(std::string(200, 'x'))).error(), HasSubstr("107 bytes"));
 }
 
-TEST_F(Platform, ThePoolReusesOnlyFreeBuffersAndKeepsOneWhenIdle) {
+TEST_F(Platform, ThePoolReusesOnlyFreeBuffersAndKeepsTwoWhenIdle) {
   BufferPool pool(loop_.io());
   auto first = pool.take(1 << 20);
   const std::weak_ptr<void> kept = first;
@@ -93,8 +93,12 @@ TEST_F(Platform, ThePoolReusesOnlyFreeBuffersAndKeepsOneWhenIdle) {
   EXPECT_EQ(pool.take(700 << 10), kept.lock());
   EXPECT_EQ(pool.take(700 << 10)->size(), 700 << 10);
   const std::weak_ptr<void> older = std::exchange(held, nullptr);
+  const std::weak_ptr<void> small = pool.take(100 << 10);
+  const std::weak_ptr<void> huge = pool.take(2 << 20);
   EXPECT_TRUE(eventually([&] { return older.expired(); }));
+  EXPECT_TRUE(huge.expired());
   EXPECT_FALSE(kept.expired());
+  EXPECT_FALSE(small.expired());
 }
 
 }  // namespace

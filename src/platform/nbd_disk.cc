@@ -26,7 +26,6 @@ NbdDisk::NbdDisk(EventLoop& loop, std::string address, std::vector<std::string> 
       address_(std::move(address)),
       uris_(std::move(uris)),
       read_only_(read_only),
-      pool_(loop.io()),
       alarm_(loop.io(), [this] { on_alarm(); }) {
   open_anchor();
 }
@@ -81,7 +80,8 @@ void NbdDisk::on_alarm() {
 
 std::unique_ptr<NbdLink> NbdDisk::dial(NbdLink::Events events) {
   alarm_.set(loop_.now() + handshake_patience(failures_));
-  return std::make_unique<NbdLink>(loop_.io(), pool_, uris_.front(), std::move(events), read_only_);
+  return std::make_unique<NbdLink>(loop_.io(), loop_.buffers(), uris_.front(), std::move(events),
+                                   read_only_);
 }
 
 void NbdDisk::retry_soon() {

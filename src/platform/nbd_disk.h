@@ -54,7 +54,6 @@ class NbdDisk final : public Disk {
   std::string address_;
   std::vector<std::string> uris_;  // The one in use comes first.
   const bool read_only_;
-  BufferPool pool_;
   std::unique_ptr<NbdLink> anchor_;
   std::unique_ptr<NbdLink> carrier_;
   std::list<NbdRequest> waiting_;  // For a trusted carrier.
