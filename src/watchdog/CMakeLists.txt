@@ -3,7 +3,8 @@ add_library(feeder STATIC device_model.cc feeder.cc)
 target_link_libraries(feeder PUBLIC base)
 
 add_library(watchdog STATIC
-  feeder_client.cc feeder_server.cc line_socket.cc linux_device.cc listener.cc messages.cc
+  feeder_client.cc feeder_server.cc incarnation.cc
+  line_socket.cc linux_device.cc listener.cc messages.cc
   stand_in_device.cc stand_in_server.cc state_file.cc)
 target_link_libraries(watchdog PUBLIC feeder platform)
 

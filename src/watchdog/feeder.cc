@@ -66,6 +66,12 @@ void Feeder::disarm(Client client, Done done) {
   go_to(Step::kStop);
 }
 
+Result<> Feeder::pass_on(Client successor) {
+  if (!promised_) return failure("the watchdog is being armed or disarmed");
+  owner_ = successor;
+  return {};
+}
+
 void Feeder::step(Time now) {
   if (now < due_) return;
   switch (step_) {

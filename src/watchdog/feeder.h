@@ -39,6 +39,8 @@ class Feeder {
   // Only the client that armed may do these.
   Result<> extend(Client client, Time deadline, Time now);
   void disarm(Client client, Done done);
+  // Gives those rights to another client, and changes no deadline. The owner must have ended.
+  Result<> pass_on(Client successor);
 
   // When step() is next wanted: kLongAgo for at once, kNever while there is nothing to do.
   // It can change with any other call.

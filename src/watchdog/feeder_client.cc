@@ -1,10 +1,18 @@
 #include "watchdog/feeder_client.h"
 
 #include <asio/post.hpp>
+#include <thread>
 
 #include "watchdog/messages.h"
 
 namespace tenure {
+namespace {
+
+// A daemon that has been killed, or has begun to exec, takes a moment to close its connection.
+constexpr Duration kPatienceWithPredecessor = 2s;
+constexpr Duration kAskAgainAfter = 5ms;
+
+}  // namespace
 
 Result<std::unique_ptr<FeederClient>> FeederClient::connect(EventLoop& loop,
                                                             const std::string& path) {
@@ -12,15 +20,33 @@ Result<std::unique_ptr<FeederClient>> FeederClient::connect(EventLoop& loop,
   return client->reconnect().map([&] { return std::move(client); });
 }
 
+Result<FileDescriptor> FeederClient::resume() {
+  for (const Time limit = loop_.now() + kPatienceWithPredecessor;;) {
+    std::optional<Result<>> answer;
+    ask("resume", [&](Result<> resumed) { answer = std::move(resumed); });
+    loop_.run_until([&] { return answer.has_value(); });
+    if (*answer && socket_) {
+      FileDescriptor notebook = socket_->take_file();
+      armed_ = static_cast<bool>(notebook);
+      return notebook;
+    }
+    if (!socket_) return failure("tenure-watchdog has gone from {}", path_);
+    if (loop_.now() >= limit) return failure("{}", answer->error());
+    std::this_thread::sleep_for(kAskAgainAfter);
+  }
+}
+
 void FeederClient::arm(Time deadline, const Timers& timers, std::function<void(Result<>)> done) {
   if (!socket_) std::ignore = reconnect();  // ask() reports a failure.
-  ask(fmt::format("arm {} {} {} {} {}", deadline.time_since_epoch().count(), timers.fence.count(),
+  ask(
+      fmt::format("arm {} {} {} {} {}", deadline.time_since_epoch().count(), timers.fence.count(),
                   timers.watchdog_least.count(), timers.watchdog_most.count(),
                   timers.renew.count()),
       [this, done = std::move(done)](Result<> armed) {
         armed_ |= armed.has_value();
         done(std::move(armed));
-      });
+      },
+      notebook_);
 }
 
 void FeederClient::extend(Time deadline) {
@@ -49,11 +75,11 @@ Result<> FeederClient::reconnect() {
   return {};
 }
 
-void FeederClient::ask(const std::string& request, const Answered& answered) {
+void FeederClient::ask(const std::string& request, const Answered& answered, int file) {
   // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): it loses track of std::function.
   if (!socket_) return fail_later(answered);
   asked_.push_back(answered);
-  socket_->send(request);
+  socket_->send(request, file);
 }
 
 void FeederClient::fail_later(Answered answered) {

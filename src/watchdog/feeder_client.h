@@ -21,6 +21,12 @@ class FeederClient final : public Watchdog {
   // Fails if no feeder listens at `path`.
   static Result<std::unique_ptr<FeederClient>> connect(EventLoop& loop, const std::string& path);
 
+  // Takes over the incarnation that is armed, and returns its notebook, or no file if none is.
+  // It runs the loop for some seconds at most, while the last daemon ends.
+  Result<FileDescriptor> resume();
+  // arm() gives the feeder this file, to keep for the next daemon.
+  void set_notebook(int file) { notebook_ = file; }
+
   void arm(Time deadline, const Timers& timers, std::function<void(Result<>)> done) override;
   void extend(Time deadline) override;
   void disarm(std::function<void()> done) override;
@@ -34,7 +40,7 @@ class FeederClient final : public Watchdog {
   FeederClient(EventLoop& loop, std::string path) : loop_(loop), path_(std::move(path)) {}
 
   Result<> reconnect();
-  void ask(const std::string& request, const Answered& answered);
+  void ask(const std::string& request, const Answered& answered, int file = -1);
   void fail_later(Answered answered);
   void on_answer(std::string_view line);
   void on_lost();
@@ -43,6 +49,7 @@ class FeederClient final : public Watchdog {
   std::string path_;
   std::unique_ptr<LineSocket> socket_;
   std::deque<Answered> asked_;
+  int notebook_ = -1;
   bool armed_ = false;
   Lifetime lifetime_;
 };

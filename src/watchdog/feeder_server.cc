@@ -31,9 +31,7 @@ void FeederServer::on_accept(UnixSocket socket) {
   }
   const Client client = next_client_++;
   const auto on_line = [this, client](std::string_view line) {
-    const Result<> answer = serve(client, Command::parse(line));
-    run_steps();
-    clients_.at(client)->send(format_answer(answer));
+    answer(client, Command::parse(line));
   };
   clients_[client] =
       std::make_unique<LineSocket>(std::move(socket), on_line, [this, client] { on_end(client); });
@@ -42,7 +40,35 @@ void FeederServer::on_accept(UnixSocket socket) {
 void FeederServer::on_end(Client client) {
   clients_.erase(client);
   if (client != feeder_.owner()) return;
-  loop_.log(LogLevel::kError, "the daemon has gone without disarming, so this host will be reset");
+  loop_.log(LogLevel::kWarning,
+            "the daemon has gone without disarming, so this host will be reset unless it resumes");
+}
+
+void FeederServer::answer(Client client, const Command& command) {
+  LineSocket& socket = *clients_.at(client);
+  if (command.is("resume", 0)) {
+    if (!feeder_.owner()) return socket.send("ok");
+    const Result<> passed = pass_on(client);
+    return socket.send(format_answer(passed), passed ? incarnation_.notebook() : -1);
+  }
+  const bool was_armed = feeder_.owner().has_value();
+  const Result<> result = serve(client, command);
+  if (!feeder_.owner()) {
+    incarnation_ = {};
+  } else if (!was_armed) {
+    incarnation_ = {socket.fd(), socket.take_file()};
+  }
+  run_steps();
+  socket.send(format_answer(result));
+}
+
+Result<> FeederServer::pass_on(Client successor) {
+  if (clients_.contains(*feeder_.owner())) {
+    return failure("the watchdog is armed for another daemon, which is still running");
+  }
+  return incarnation_.pass_to(clients_.at(successor)->fd())
+      .and_then([&] { return feeder_.pass_on(successor); })
+      .map([&] { loop_.log(LogLevel::kInfo, "resumed by a new daemon"); });
 }
 
 Result<> FeederServer::serve(Client client, const Command& command) {

@@ -6,6 +6,7 @@
 
 #include "platform/event_loop.h"
 #include "watchdog/feeder.h"
+#include "watchdog/incarnation.h"
 #include "watchdog/line_socket.h"
 #include "watchdog/listener.h"
 #include "watchdog/messages.h"
@@ -35,7 +36,9 @@ class FeederServer {
 
   void on_accept(UnixSocket socket);
   void on_end(Client client);
+  void answer(Client client, const Command& command);
   Result<> serve(Client client, const Command& command);
+  Result<> pass_on(Client successor);
   Result<> complete(std::string_view outcome, const std::function<void(Feeder::Done)>& start);
   void run_steps();
 
@@ -43,6 +46,7 @@ class FeederServer {
   Feeder feeder_;
   std::map<Client, std::unique_ptr<LineSocket>> clients_;
   Client next_client_ = 1;
+  Incarnation incarnation_;  // While armed.
   std::string logged_trouble_;
   bool stopping_ = false;
   Listener listener_;

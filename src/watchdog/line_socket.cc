@@ -1,8 +1,27 @@
 #include "watchdog/line_socket.h"
 
+#include <sys/socket.h>
+
 #include <algorithm>
+#include <array>
+#include <cstring>
 
 namespace tenure {
+namespace {
+
+// Text, and room for exactly one descriptor: the kernel closes any more that come.
+struct Message {
+  explicit Message(std::string& text) : data{text.data(), text.size()} {}
+
+  iovec data;
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr header{.msg_iov = &data,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = CMSG_LEN(sizeof(int))};
+};
+
+}  // namespace
 
 LineSocket::LineSocket(UnixSocket socket, std::function<void(std::string_view)> on_line,
                        std::function<void()> on_end)
@@ -11,25 +30,44 @@ LineSocket::LineSocket(UnixSocket socket, std::function<void(std::string_view)> 
   read();
 }
 
-void LineSocket::send(std::string_view line) {
+void LineSocket::send(std::string_view line, int file) {
   std::string text(line.substr(0, kMostBytes - 1));
   std::ranges::replace(text, '\n', ' ');
   text += '\n';
-  asio::error_code error;
-  if (socket_.write_some(asio::buffer(text), error) == text.size()) return;
+  Message message(text);
+  if (file >= 0) {
+    cmsghdr* const control = CMSG_FIRSTHDR(&message.header);
+    *control = {CMSG_LEN(sizeof file), SOL_SOCKET, SCM_RIGHTS};
+    std::memcpy(CMSG_DATA(control), &file, sizeof file);
+  } else {
+    message.header.msg_controllen = 0;
+  }
+  if (sendmsg(fd(), &message.header, MSG_NOSIGNAL) == std::ssize(text)) return;
   // The pending read then reports the end, after the lines that the peer had already sent.
-  socket_.shutdown(UnixSocket::shutdown_both, error);
+  shutdown(fd(), SHUT_RDWR);
 }
 
-// Not async_read_until, whose inner steps would touch a socket that has been destroyed.
 void LineSocket::read() {
-  socket_.async_read_some(asio::buffer(chunk_.data(), kMostBytes - input_.size()),
-                          lifetime_.guard([this](asio::error_code error, size_t bytes) {
-                            input_.append(chunk_.data(), bytes);
-                            if (!deliver_lines()) return;
-                            if (!error && input_.size() < kMostBytes) return read();
-                            std::exchange(on_end_, {})();
-                          }));
+  socket_.async_wait(UnixSocket::wait_read, lifetime_.guard([this](asio::error_code error) {
+    const bool open = !error && receive();
+    if (!deliver_lines()) return;
+    if (open && input_.size() < kMostBytes) return read();
+    std::exchange(on_end_, {})();
+  }));
+}
+
+bool LineSocket::receive() {
+  std::string chunk(kMostBytes - input_.size(), '\0');
+  Message message(chunk);
+  const ssize_t count = recvmsg(fd(), &message.header, MSG_CMSG_CLOEXEC);
+  if (count <= 0) return count < 0 && errno == EAGAIN;
+  input_.append(chunk, 0, count);
+  if (const cmsghdr* const control = CMSG_FIRSTHDR(&message.header)) {
+    int file = -1;
+    std::memcpy(&file, CMSG_DATA(control), sizeof file);
+    file_.reset(file);
+  }
+  return true;
 }
 
 bool LineSocket::deliver_lines() {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <array>
 #include <functional>
 #include <string>
 #include <string_view>
 
+#include "platform/file_descriptor.h"
 #include "platform/lifetime.h"
 #include "platform/unix_socket.h"
 
@@ -19,18 +19,24 @@ class LineSocket {
   LineSocket(UnixSocket socket, std::function<void(std::string_view)> on_line,
              std::function<void()> on_end);
 
-  void send(std::string_view line);
+  // The peer gets a copy of `file`, if there is one.
+  void send(std::string_view line, int file = -1);
+  // The last file that came, with the line being handled or before it.
+  FileDescriptor take_file() { return std::move(file_); }
+  int fd() { return socket_.native_handle(); }
 
  private:
   void read();
+  // Returns false at the end of the input.
+  bool receive();
   // Returns false if a handler destroyed this.
   bool deliver_lines();
 
   UnixSocket socket_;
   std::function<void(std::string_view)> on_line_;
   std::function<void()> on_end_;
-  std::array<char, kMostBytes> chunk_{};
   std::string input_;
+  FileDescriptor file_;
   Lifetime lifetime_;
 };
 

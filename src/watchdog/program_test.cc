@@ -1,5 +1,6 @@
 // tenure-watchdog as a real process, between the daemon's client class and a stand-in device.
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <asio/write.hpp>
@@ -92,6 +93,32 @@ TEST_F(WatchdogProgram, ALostDaemonIsResetWhateverItsSuccessorDoes) {
     daemon_->extend(host_now() + kTimers.fence);
     return reset_at_.has_value();
   });
+  expect_reset_by_the_deadline();
+}
+
+TEST_F(WatchdogProgram, PassesTheNotebookOnOnlyOnceItsDaemonHasGone) {
+  EXPECT_FALSE(daemon_->resume().value());
+  std::ofstream(path("notes")) << "x";
+  const FileDescriptor notes(open(path("notes").c_str(), O_RDONLY | O_CLOEXEC));
+  daemon_->set_notebook(notes.get());
+  ASSERT_TRUE(arm(*daemon_));
+  auto successor = connect();
+  EXPECT_THAT(successor->resume().error(), HasSubstr("still running"));
+
+  daemon_ = std::move(successor);
+  const FileDescriptor notebook = daemon_->resume().value();
+  char kept = 0;
+  EXPECT_EQ(read(notebook.get(), &kept, 1), 1);
+  EXPECT_EQ(kept, 'x');
+  ASSERT_TRUE(disarm(*daemon_));
+  EXPECT_FALSE(device_->running());
+  EXPECT_FALSE(connect()->resume().value());
+}
+
+TEST_F(WatchdogProgram, ADaemonThatLeftNoNotebookHasNoSuccessor) {
+  ASSERT_TRUE(arm(*daemon_));
+  daemon_ = connect();
+  EXPECT_THAT(daemon_->resume().error(), HasSubstr("no notebook"));
   expect_reset_by_the_deadline();
 }
 

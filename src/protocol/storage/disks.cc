@@ -29,11 +29,15 @@ Task<Result<>> Disks::identify() {
     co_await changed_.until([&] { return read() == all(); }, scheduler_.now() + kLabelPatience);
     if (auto checked = check_labels(); !checked) co_return checked;
     if (const auto cluster = majority_cluster()) {
-      cluster_ = *cluster;
-      for (Link& link : links_) link.expect(cluster_);
+      expect(*cluster);
       co_return {};
     }
   }
+}
+
+void Disks::expect(const Cluster& cluster) {
+  cluster_ = cluster;
+  for (Link& link : links_) link.expect(cluster_);
 }
 
 std::optional<Cluster> Disks::majority_cluster() const {

@@ -16,6 +16,8 @@ class Disks {
 
   // Learns the cluster from a majority of labels. It fails if the disks are listed wrongly.
   Task<Result<>> identify();
+  // For a host that already knows its cluster.
+  void expect(const Cluster& cluster);
   bool identified() const { return cluster_.disks != 0; }
   const Cluster& cluster() const { return cluster_; }
   const Layout& layout() const { return cluster_.layout; }

@@ -13,6 +13,15 @@ Mirror::Mirror(Disks& disks, Source source) : disks_(disks), source_(std::move(s
   for (size_t place = 0; place < disks.size(); ++place) tasks_.spawn(keep_up(place));
 }
 
+void Mirror::resume(const Progress& progress, const std::function<Extent(Version)>& first) {
+  progress_ = progress;
+  composed_ = progress.composed;
+  // The disks count as holding nothing, but one that has less than it acknowledged is caught.
+  for (size_t place = 0; place < disks_.size(); ++place)
+    copies_[place].first = first(progress.acknowledged[place]);
+  touch();
+}
+
 Mirror::Version Mirror::touch() {
   if (wanted_ <= composed_) disks_.changed().notify();
   return wanted_ = composed_ + 1;
@@ -65,7 +74,13 @@ Task<> Mirror::keep_up(size_t place) {
     }
     if (composed_ < wanted_) extents_ = source_.compose(composed_ = wanted_);
     Copy copy{composed_, link.session(), extents_.front()};
+    progress_.composed = composed_;
+    progress_.unended.set(place);
+    source_.on_progress();
     if (!co_await link.write(extents_)) continue;
+    progress_.acknowledged[place] = copy.version;
+    progress_.unended.reset(place);
+    source_.on_progress();
     copies_[place] = std::move(copy);
     disks_.changed().notify();
   }

@@ -24,9 +24,22 @@ class Mirror {
     std::function<bool(size_t place)> may_write;
     // The disk holds an older version than it acknowledged.
     std::function<void(size_t place)> on_loss;
+    // progress() has changed. No write is sent between that and this.
+    std::function<void()> on_progress = [] {};
+  };
+
+  // What a successor must know to carry on.
+  struct Progress {
+    Version composed = 0;
+    std::array<Version, kMaxDisks> acknowledged{};
+    DiskSet unended;  // The last write to these was not acknowledged, so it may still land.
   };
 
   Mirror(Disks& disks, Source source);
+
+  const Progress& progress() const { return progress_; }
+  // `first` gives the first extent of a version, of which only the address and the stamp matter.
+  void resume(const Progress& progress, const std::function<Extent(Version)>& first);
 
   // Notes that the sectors changed. Returns the version that will carry the change.
   Version touch();
@@ -60,6 +73,7 @@ class Mirror {
   std::vector<Extent> extents_;
   std::array<Copy, kMaxDisks> copies_;  // As last acknowledged.
   DiskSet unchecked_;
+  Progress progress_;
   Tasks tasks_;
 };
 

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+#include <map>
+#include <string>
+#include <string_view>
+#include <type_traits>
+
+namespace tenure {
+
+// What a daemon's successor needs to carry on as the same incarnation. It outlives the process, but
+// never the boot.
+//
+// Changes count from the next commit, all or none. Commit only between steps, and before anything
+// that depends on them leaves the process. A successor then finds a state that this daemon was
+// really in, and no earlier than any that a disk or a client has heard of.
+class Notebook {
+ public:
+  // An upgraded daemon reads its predecessor's notes. A new kind of note, or a field at the end of
+  // one, needs no new format if older daemons may ignore it.
+  static constexpr uint32_t kFormat = 1;
+
+  enum class Kind : char {
+    kMember = 'm',    // The cluster and the host ID. Without it, nothing is held.
+    kProgress = 'p',  // Renewals, versions, and the writes in flight.
+    kEntry = 'e',     // By lease: its entry and its sector.
+    kHandover = 'o',  // By lease: the open offer, and the offer taken.
+    kHolding = 'h',   // By lease: a grant that has not ended.
+    kClient = 'c',    // By client: its processes.
+    kGrant = 'g',     // By client and lease: what it holds or offers.
+  };
+
+  class Keeper {
+   public:
+    virtual ~Keeper() = default;
+    // Keeps `log` in the place of the last one, wholly or not at all. They share `same` bytes.
+    virtual void keep(std::string_view log, size_t same) = 0;
+  };
+
+  // A note's fields. Those that it lacks are left as they were.
+  class Note {
+   public:
+    explicit Note(std::string_view bytes = {}) : rest_(bytes) {}
+    template <typename... Fields>
+    void get(Fields&... fields) {
+      (take(fields), ...);
+    }
+
+   private:
+    void take(std::string_view& text);
+    void take(std::string& text);
+    template <typename T>
+    void take(T& value) {
+      if (rest_.size() < sizeof value) return;
+      std::memcpy(&value, rest_.data(), sizeof value);
+      rest_.remove_prefix(sizeof value);
+    }
+
+    std::string_view rest_;
+  };
+
+  Notebook() = default;
+  // `log` is what a keeper last kept for the incarnation, if there is one.
+  explicit Notebook(Keeper& keeper, std::string log = {});
+  Notebook(const Notebook&) = delete;
+
+  // Each field is text, or a value with no padding or pointers.
+  template <typename... Fields>
+  void put(Kind kind, std::string_view key, const Fields&... fields) {
+    const size_t length_at = begin_note(kind, key);
+    (add(fields), ...);
+    end_note(length_at);
+  }
+  void erase(Kind kind, std::string_view key) { put(kind, key); }
+  void clear();
+  void commit();
+
+  // The notes that it started with, by key.
+  std::map<std::string, Note> inherited(Kind kind) const;
+
+ private:
+  size_t begin_note(Kind kind, std::string_view key);
+  void end_note(size_t length_at);
+  void add(std::string_view text);
+  void add(const std::string& text) { add(std::string_view(text)); }
+  template <typename T>
+  void add(const T& value) {
+    static_assert(std::has_unique_object_representations_v<T> && !std::is_pointer_v<T>);
+    log_.append(reinterpret_cast<const char*>(&value), sizeof value);
+  }
+  void compact();
+
+  Keeper* keeper_ = nullptr;
+  std::string inherited_;
+  std::string log_;  // Each change, as a kind, a key and the fields. None means erased.
+  size_t kept_ = 0;
+  bool changed_ = false;
+  size_t compacted_ = 0;
+};
+
+}  // namespace tenure
