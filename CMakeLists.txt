@@ -1,5 +1,7 @@
 cmake_minimum_required(VERSION 3.25)
+include(cmake/compiler.cmake)
 project(tenure VERSION 0.1.0 LANGUAGES CXX)
+tenure_check_compiler()
 
 include(cmake/options.cmake)
 include(cmake/dependencies.cmake)
@@ -11,3 +13,5 @@ foreach(component IN LISTS components)
   cmake_path(GET component PARENT_PATH folder)
   add_subdirectory(${folder})
 endforeach()
+
+include(cmake/install.cmake)

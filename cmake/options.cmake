@@ -1,5 +1,6 @@
 set(TENURE_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 option(TENURE_FUZZ "Build the fuzzers, and instrument everything for them" OFF)
+option(TENURE_WERROR "Treat warnings as errors" ON)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -9,7 +10,7 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 
-add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
+add_compile_options(-Wall -Wextra $<$<BOOL:${TENURE_WERROR}>:-Werror> -Wno-missing-field-initializers)
 add_compile_definitions(TENURE_VERSION="${PROJECT_VERSION}")
 add_link_options(-fuse-ld=lld)
 include_directories(${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)

@@ -16,6 +16,8 @@ target_link_libraries(tenure-lab-client PRIVATE CLI11::CLI11 lab_common libtenur
 add_library(tenure-lab-clock MODULE skewed_clock.cc)
 target_compile_options(tenure-lab-clock PRIVATE -fno-sanitize=all)
 target_link_options(tenure-lab-clock PRIVATE -fno-sanitize=all)
+set_target_properties(tenure-lab-clock
+  PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/tenure)
 
 add_dependencies(tenure-lab tenure-lab-client tenure-lab-clock)
 

@@ -25,7 +25,7 @@ std::vector<std::string> clock_environment(double rate) {
   const std::chrono::nanoseconds origin = host_now().time_since_epoch();
   // LD_PRELOAD cannot name a path with a space in it, but the search path can.
   return {"LD_PRELOAD=libtenure-lab-clock.so",
-          "LD_LIBRARY_PATH=" + (program_folder().parent_path() / "lib").string(),
+          "LD_LIBRARY_PATH=" + (program_folder().parent_path() / "lib/tenure").string(),
           fmt::format("TENURE_LAB_CLOCK={} {}", rate, origin.count())};
 }
 
