@@ -84,16 +84,25 @@ inline constexpr std::chrono::microseconds kDefaultNotice = std::chrono::seconds
 
 // The cluster, as one host sees it.
 struct Status {
+  struct BadSector {
+    uint64_t sector = 0;
+    std::string part;  // As in "door of ID 7".
+  };
   struct Disk {
     std::string address;
     std::string state;  // ok, unreachable, unverified, stale, empty or foreign
     std::string detail;
+    std::optional<double> latency_s;  // Of a small request, just now.
+    uint64_t bad_sector_count = 0;
+    std::vector<BadSector> bad_sectors;  // The first 64.
   };
   struct Host {
     uint32_t id = 0;
     uint32_t epoch = 0;
     std::string name;
     std::string state;  // live, left or dead
+    // An estimate, from a clock that the hosts share through the disks. It is exact for this host.
+    double renewed_ago_s = 0;
   };
   struct Lease {
     std::string name;
@@ -116,6 +125,10 @@ struct Status {
   std::vector<Host> hosts;
   std::vector<Lease> leases;
   std::string problem;  // Why hosts and leases could not be read, if so.
+  std::string cluster;  // Its ID, in hex. Empty until the disks have answered.
+  // Since this host sent the last renewal that a majority acknowledged. Unset until joined.
+  std::optional<double> renewed_ago_s;
+  std::string last_reset;  // Why Tenure had this host reset before this boot, if it did.
 };
 
 }  // namespace tenure

@@ -1,10 +1,13 @@
 add_library(disk_list STATIC disk_list.cc)
 target_link_libraries(disk_list PUBLIC platform protocol)
 
+add_library(translate STATIC translate.cc)
+target_link_libraries(translate PUBLIC protocol)
+
 add_library(clients STATIC census.cc cgroupfs.cc cgroups.cc connection.cc holder_id.cc peer.cc
   process.cc procfs.cc turns.cc)
 target_link_libraries(clients PUBLIC platform wire)
 
 add_executable(tenured event_file.cc host.cc main.cc server.cc session.cc session_acquire.cc
-  session_release.cc session_reports.cc translate.cc)
-target_link_libraries(tenured PRIVATE clients config disk_list libtenure watchdog)
+  session_release.cc session_reports.cc)
+target_link_libraries(tenured PRIVATE clients config disk_list libtenure monitor watchdog)

@@ -23,6 +23,8 @@ ErrorCode code_of(AcquireResult::Outcome outcome) {
   }
 }
 
+}  // namespace
+
 const char* name_of(DiskStatus::State state) {
   switch (state) {
     case DiskStatus::State::kOk:
@@ -50,8 +52,6 @@ const char* name_of(HostStatus::State state) {
       return "dead";
   }
 }
-
-}  // namespace
 
 Result<AcquireRequest> to_protocol(const LeaseRequest& lease, Duration wait) {
   AcquireRequest request{.lease = lease.name, .wait = wait, .presents = lease.presents};
@@ -83,7 +83,8 @@ Status to_client(ClusterStatus cluster) {
     status.disks.push_back({std::move(disk.address), name_of(disk.state), std::move(disk.detail)});
   }
   for (HostStatus& host : cluster.hosts) {
-    status.hosts.push_back({host.id, host.epoch, std::move(host.name), name_of(host.state)});
+    status.hosts.push_back(
+        {host.id, host.epoch, std::move(host.name), name_of(host.state), to_seconds(host.silence)});
   }
   for (LeaseStatus& lease : cluster.leases) {
     status.leases.push_back(

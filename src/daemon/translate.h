@@ -15,6 +15,9 @@ Error cancelled_error();
 // For any outcome but a grant.
 Error to_error(AcquireResult result);
 
+const char* name_of(DiskStatus::State state);
+const char* name_of(HostStatus::State state);
+
 // Leaves the host's own name and state empty.
 Status to_client(ClusterStatus cluster);
 

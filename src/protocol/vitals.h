@@ -7,6 +7,7 @@
 
 #include "protocol/api.h"
 #include "protocol/layout/header.h"
+#include "protocol/storage/traffic.h"
 
 namespace tenure {
 
@@ -24,6 +25,7 @@ struct Vitals {
     DiskStatus status;
     Duration delay{};       // How long a small request may be expected to take.
     bool writable = false;  // False while a failed write may still land.
+    Traffic traffic;
   };
 
   std::optional<Cluster> cluster;  // Unset until a majority of disks has answered once.

@@ -22,15 +22,20 @@ auto fields(OneOf<LeaseHolder> auto& v) {
 auto fields(OneOf<Error> auto& v) {
   return std::tie(v.code, v.message, v.holder, v.lease, v.disks);
 }
-auto fields(OneOf<Status::Disk> auto& v) { return std::tie(v.address, v.state, v.detail); }
-auto fields(OneOf<Status::Host> auto& v) { return std::tie(v.id, v.epoch, v.name, v.state); }
+auto fields(OneOf<Status::BadSector> auto& v) { return std::tie(v.sector, v.part); }
+auto fields(OneOf<Status::Disk> auto& v) {
+  return std::tie(v.address, v.state, v.detail, v.latency_s, v.bad_sector_count, v.bad_sectors);
+}
+auto fields(OneOf<Status::Host> auto& v) {
+  return std::tie(v.id, v.epoch, v.name, v.state, v.renewed_ago_s);
+}
 auto fields(OneOf<Status::Lease> auto& v) {
   return std::tie(v.name, v.holder, v.offered, v.readers);
 }
 auto fields(OneOf<Status::Timing> auto& v) { return std::tie(v.renew_s, v.expiry_s, v.fence_s); }
 auto fields(OneOf<Status> auto& v) {
   return std::tie(v.host_name, v.state, v.host_id, v.host_ids, v.timers, v.disks, v.hosts, v.leases,
-                  v.problem);
+                  v.problem, v.cluster, v.renewed_ago_s, v.last_reset);
 }
 auto fields(OneOf<Hello> auto& v) { return std::tie(v.version); }
 auto fields(OneOf<Acquire> auto& v) { return std::tie(v.id, v.leases, v.wait_us, v.together); }

@@ -19,7 +19,11 @@ uint64_t checksum(SectorView sector, ClusterId cluster, SectorNo address) {
 }  // namespace
 
 bool is_intact(SectorView sector, ClusterId cluster, SectorNo address) {
-  return FieldReader(sector, 0).get<uint64_t>() == checksum(sector, cluster, address);
+  return cluster_of(sector, address) == cluster;
+}
+
+ClusterId cluster_of(SectorView sector, SectorNo address) {
+  return FieldReader(sector, 0).get<uint64_t>() ^ checksum(sector, 0, address);
 }
 
 bool is_blank(std::span<const uint8_t> bytes) {

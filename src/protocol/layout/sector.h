@@ -34,6 +34,8 @@ inline constexpr size_t kPayloadBytes = kSectorBytes - kFrameBytes;
 
 // The checksum covers the cluster and the address too, so a misplaced sector is never believed.
 bool is_intact(SectorView sector, ClusterId cluster, SectorNo address);
+// The one cluster for which the sector is intact at that address.
+ClusterId cluster_of(SectorView sector, SectorNo address);
 bool is_blank(std::span<const uint8_t> bytes);
 Stamp stamp_of(SectorView sector);
 

@@ -150,6 +150,8 @@ uint64_t Link::begin_request(uint32_t sectors, bool write) {
 Link::Request Link::end_request(uint64_t number, const std::string* error) {
   const Request request = in_flight_.extract(number).mapped();
   const bool large_read = !request.write && request.sectors >= kLargeRead;
+  (request.write ? traffic_.writes : traffic_.reads)
+      .add(request.sectors, scheduler_.now() - request.sent, error != nullptr);
   writes_ -= request.write ? 1 : 0;
   large_reads_ -= large_read ? 1 : 0;
   if (large_read || error != nullptr || !last_error_.empty() || number <= doomed_up_to_ ||
@@ -174,6 +176,7 @@ Link::Request Link::end_request(uint64_t number, const std::string* error) {
 
 void Link::on_connection_change() {
   drain_.failed();
+  if (disk_.connection() == 0) ++traffic_.disconnections;
   probe_sent_ = probe_answered_ = kLongAgo;
   set_label({});
   activity_.notify();

@@ -8,6 +8,7 @@
 #include "protocol/disk.h"
 #include "protocol/layout/header.h"
 #include "protocol/storage/drain_check.h"
+#include "protocol/storage/traffic.h"
 
 namespace tenure {
 
@@ -66,6 +67,7 @@ class Link {
   Duration delay() const;
   // Why the disk is not answering, or nothing if it is.
   std::optional<std::string> trouble() const;
+  const Traffic& traffic() const { return traffic_; }
 
  private:
   struct Request {
@@ -113,6 +115,7 @@ class Link {
   Duration latency_{};
   Time last_answer_ = kLongAgo;
   std::string last_error_;
+  Traffic traffic_;
 
   DrainCheck drain_;
   Time drain_wanted_ = kLongAgo;

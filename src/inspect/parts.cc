@@ -1,0 +1,44 @@
+#include "inspect/parts.h"
+
+#include <array>
+
+namespace tenure::inspect {
+
+Part Part::at(const Layout& layout, SectorNo sector) {
+  const auto id = [&](SectorNo first, SectorNo each) -> HostId {
+    return (sector - first) / each + 1;
+  };
+  if (Layout::kHeaders.contains(sector)) return {Kind::kHeader};
+  if (sector < layout.doors(1).first) return {Kind::kNonce, id(layout.nonce(1), 1)};
+  if (sector < layout.board().first) return {Kind::kDoor, id(layout.doors(1).first, 2)};
+  if (sector < layout.marks()) return {Kind::kNotices};
+  if (sector == layout.marks()) return {Kind::kMarks};
+  if (sector < layout.table().end()) return {Kind::kRecord, id(layout.record(1), 1)};
+  return {Kind::kArea, id(layout.area(1), Layout::kAreaSectors)};
+}
+
+std::string_view Part::name() const {
+  constexpr std::array kNames{"header", "nonce", "door", "notices", "marks", "record", "area"};
+  return kNames.at(static_cast<size_t>(kind));
+}
+
+std::string Part::phrase() const {
+  return id == 0 ? std::string(name()) : fmt::format("{} of ID {}", name(), id);
+}
+
+bool is_sound(SectorView sector, ClusterId cluster, SectorNo address) {
+  return is_intact(sector, Layout::kHeaders.contains(address) ? 0 : cluster, address);
+}
+
+void list_bad_sectors(const std::set<SectorNo>& bad, const Layout& layout, Status::Disk& disk) {
+  constexpr size_t kMostListed = 64;
+  disk.bad_sector_count = bad.size();
+  for (const SectorNo sector : bad) {
+    if (disk.bad_sectors.size() == kMostListed) break;
+    disk.bad_sectors.push_back({sector, Part::at(layout, sector).phrase()});
+  }
+}
+
+std::string cluster_name(ClusterId id) { return fmt::format("{:016x}", id); }
+
+}  // namespace tenure::inspect

@@ -1,0 +1,38 @@
+#pragma once
+
+// Which part of the format a sector is.
+
+#include <set>
+#include <string>
+
+#include "protocol/layout/header.h"
+#include "tenure/types.h"
+
+namespace tenure::inspect {
+
+struct Part {
+  enum class Kind { kHeader, kNonce, kDoor, kNotices, kMarks, kRecord, kArea };
+
+  static Part at(const Layout& layout, SectorNo sector);
+  // "door"
+  std::string_view name() const;
+  // "door of ID 7"
+  std::string phrase() const;
+
+  Kind kind = Kind::kHeader;
+  HostId id = 0;  // Whose it is, if it is one ID's.
+};
+
+// The sectors before the areas. A format writes them all, so each has a checksum.
+inline Range front_of(const Layout& layout) { return Range::between(0, layout.table().end()); }
+
+// As is_intact, but for headers too.
+bool is_sound(SectorView sector, ClusterId cluster, SectorNo address);
+
+// Counts them all, and lists the first few.
+void list_bad_sectors(const std::set<SectorNo>& bad, const Layout& layout, Status::Disk& disk);
+
+// As people see it.
+std::string cluster_name(ClusterId id);
+
+}  // namespace tenure::inspect

@@ -1,0 +1,154 @@
+#include "inspect/snapshot.h"
+
+#include <algorithm>
+
+#include "inspect/parts.h"
+
+namespace tenure::inspect {
+namespace {
+
+constexpr size_t kReadsAtOnce = 8;  // On each disk.
+constexpr int kRoundsToSettle = 2;
+// How much of an area is read when no copy of its record can say.
+constexpr uint32_t kGuessedAreaSectors = 64;
+
+Task<> run_and_count(Task<> task, size_t& left, Signal& ended) {
+  co_await task;
+  --left;
+  ended.notify();
+}
+
+Task<> run_together(Scheduler& scheduler, std::vector<Task<>> tasks) {
+  size_t left = tasks.size();
+  Signal ended(scheduler);
+  Tasks running;
+  for (Task<>& task : tasks) running.spawn(run_and_count(std::move(task), left, ended));
+  co_await ended.until([&] { return left == 0; });
+}
+
+Task<> read_next(DiskCopy& copy, const std::vector<Range>& ranges, size_t& next) {
+  while (next < ranges.size()) co_await copy.read(ranges[next++]);
+}
+
+// No disk waits for another.
+Task<> read_everywhere(const std::vector<Group::Member>& members, std::vector<Range> ranges) {
+  std::vector<size_t> next(members.size());
+  std::vector<Task<>> tasks;
+  for (size_t i = 0; i < members.size() * kReadsAtOnce; ++i) {
+    tasks.push_back(read_next(*members[i % members.size()].copy, ranges, next[i % members.size()]));
+  }
+  co_await run_together(members.front().copy->scheduler(), std::move(tasks));
+}
+
+}  // namespace
+
+Task<> Group::read_areas(const std::vector<HostId>& ids) {
+  std::vector<Range> ranges;
+  for (const HostId id : ids) ranges.push_back(area(id));
+  return read_everywhere(members, std::move(ranges));
+}
+
+Task<> Group::settle(std::vector<HostId> ids) {
+  for (int round = 0; round < kRoundsToSettle; ++round) {
+    std::erase_if(ids, [this](HostId id) { return !copies_differ(id); });
+    std::vector<Range> records;
+    for (const HostId id : ids) records.push_back({cluster.layout.record(id)});
+    co_await read_everywhere(members, std::move(records));
+    co_await read_areas(ids);
+  }
+}
+
+bool Group::copies_differ(HostId id) const {
+  std::set<Stamp> stamps;
+  const auto note = [&](SectorNo sector) {
+    for (const SectorView copy : intact(sector)) stamps.insert(stamp_of(copy));
+  };
+  note(cluster.layout.record(id));
+  const Range sectors = area(id);
+  for (SectorNo sector = sectors.first; sector < sectors.end(); ++sector) note(sector);
+  return stamps.size() > 1;
+}
+
+std::vector<SectorView> Group::intact(SectorNo sector) const {
+  std::vector<SectorView> copies;
+  for (const Member& member : members) {
+    const auto copy = member.copy->sector(sector);
+    if (copy && is_sound(*copy, cluster.id, sector)) copies.push_back(*copy);
+  }
+  return copies;
+}
+
+std::optional<SectorView> Group::newest(SectorNo sector) const {
+  const std::vector<SectorView> copies = intact(sector);
+  if (copies.empty()) return std::nullopt;
+  return std::ranges::max(copies, {}, stamp_of);
+}
+
+std::optional<Record> Group::record(HostId id) const {
+  const auto sector = newest(cluster.layout.record(id));
+  return sector ? std::optional(decode_record(*sector)) : std::nullopt;
+}
+
+Range Group::area(HostId id) const {
+  const std::vector<SectorView> copies = intact(cluster.layout.record(id));
+  Range range{cluster.layout.area(id), copies.empty() && door(id) > 0 ? kGuessedAreaSectors : 0};
+  for (const SectorView copy : copies) {
+    range.count = std::max<uint32_t>(range.count, decode_record(copy).area_sectors);
+  }
+  return range;
+}
+
+Notice Group::notice(HostId id) const {
+  Notice merged;
+  for (const SectorView copy : intact(cluster.layout.notice_page(id))) {
+    merged.merge(decode_notices(copy)[(id - 1) % Layout::kNoticesPerPage]);
+  }
+  return merged;
+}
+
+Marks Group::marks() const {
+  Marks merged;
+  for (const SectorView copy : intact(cluster.layout.marks())) merged.merge(decode_marks(copy));
+  return merged;
+}
+
+Epoch Group::door(HostId id) const {
+  Epoch highest = 0;
+  const Range doors = cluster.layout.doors(id);
+  for (SectorNo sector = doors.first; sector < doors.end(); ++sector) {
+    if (const auto copy = newest(sector)) highest = std::max(highest, stamp_of(*copy).epoch);
+  }
+  return highest;
+}
+
+Task<> Snapshot::take(Scheduler& scheduler, const std::vector<Disk*>& listed, Time deadline,
+                      HostId host_ids) {
+  std::vector<Task<>> openings;
+  for (Disk* disk : listed) openings.push_back(disks.emplace_back(scheduler, *disk).open(deadline));
+  co_await run_together(scheduler, std::move(openings));
+  form_groups(host_ids);
+  for (const Group& group : groups) {
+    co_await read_everywhere(group.members, {front_of(group.cluster.layout)});
+  }
+}
+
+void Snapshot::form_groups(HostId host_ids) {
+  for (size_t number = 0; number < disks.size(); ++number) {
+    DiskCopy& copy = disks[number];
+    if (!copy.cluster_id()) continue;
+    auto group = std::ranges::find(groups, *copy.cluster_id(),
+                                   [](const Group& known) { return known.cluster.id; });
+    if (group == groups.end()) {
+      group = groups.emplace(group);
+      group->cluster = {.id = *copy.cluster_id(), .layout = {host_ids}};
+    }
+    group->members.push_back({number, &copy});
+    if (copy.label().kind == Label::Kind::kTenure) group->cluster = copy.label().cluster;
+  }
+  std::erase_if(groups, [](const Group& group) { return group.cluster.layout.host_ids == 0; });
+  std::ranges::sort(groups, {}, [](const Group& group) {
+    return std::pair(-std::ssize(group.members), group.members.front().number);
+  });
+}
+
+}  // namespace tenure::inspect

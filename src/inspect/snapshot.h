@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "inspect/disk_copy.h"
+#include "protocol/layout/notices.h"
+#include "protocol/layout/record.h"
+
+namespace tenure::inspect {
+
+// The listed disks that hold one cluster's sectors.
+class Group {
+ public:
+  struct Member {
+    size_t number = 0;  // Its place in the list.
+    DiskCopy* copy = nullptr;
+  };
+
+  // Reads the areas of those IDs.
+  Task<> read_areas(const std::vector<HostId>& ids);
+  // Reads again what each of those IDs wrote, if its copies differ. One that was caught in
+  // mid-write then agrees.
+  Task<> settle(std::vector<HostId> ids);
+
+  // Of every disk that has the sector with a good checksum.
+  std::vector<SectorView> intact(SectorNo sector) const;
+  std::optional<SectorView> newest(SectorNo sector) const;
+  std::optional<Record> record(HostId id) const;
+  // As much of it as any copy of the record counts.
+  Range area(HostId id) const;
+  // These two merge every copy.
+  Notice notice(HostId id) const;
+  Marks marks() const;
+  // The highest epoch in any copy of the ID's doors.
+  Epoch door(HostId id) const;
+
+  Cluster cluster;
+  std::vector<Member> members;
+
+ private:
+  bool copies_differ(HostId id) const;
+};
+
+// One look at some disks, with no cluster to join and no write.
+class Snapshot {
+ public:
+  // Reads all but the areas, of the disks that are connected by the deadline. `host_ids` gives the
+  // layout of a cluster that has no header left, or is 0.
+  Task<> take(Scheduler& scheduler, const std::vector<Disk*>& disks, Time deadline,
+              HostId host_ids = 0);
+
+  std::deque<DiskCopy> disks;
+  std::vector<Group> groups;  // The largest first.
+
+ private:
+  void form_groups(HostId host_ids);
+};
+
+}  // namespace tenure::inspect

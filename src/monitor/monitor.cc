@@ -1,0 +1,88 @@
+#include "monitor/monitor.h"
+
+#include "inspect/parts.h"
+
+namespace tenure::monitor {
+namespace {
+
+constexpr Duration kCheckPatience = 1s;
+constexpr Duration kRestAfterCheck = 1s;
+
+// However many hosts are scraped, their checks together read a disk only every few seconds.
+Duration rest_between_scrapes_checks(const Vitals& vitals) {
+  return vitals.cluster ? 4s * vitals.cluster->layout.host_ids : 0s;
+}
+
+}  // namespace
+
+Monitor::Monitor(Scheduler& scheduler, const Node& node, const std::vector<Disk*>& disks)
+    : scheduler_(scheduler), node_(node) {
+  for (Disk* disk : disks) checks_.emplace_back(scheduler, *disk, checks_.size());
+  tasks_.spawn(keep_looking());
+}
+
+Task<> Monitor::keep_looking() {
+  for (;;) {
+    const Time due = scheduler_.now() + HealthLog::kLookEvery;
+    co_await scheduler_.sleep_until(due);
+    const Duration overslept = scheduler_.now() - due;
+    tallies_.loop_delay.add(overslept);
+    const Vitals vitals = node_.vitals();
+    health_.look(vitals, overslept);
+    for (size_t place = 0; place < checks_.size(); ++place) {
+      const DiskStatus::State state = vitals.disks[place].status.state;
+      if (state == DiskStatus::State::kEmpty || state == DiskStatus::State::kForeign)
+        checks_[place].forget();
+    }
+  }
+}
+
+void Monitor::renewed(const Renewal& renewal) {
+  tallies_.renewals.add(renewal.acknowledged - renewal.due);
+  if (health_.renewed(renewal, node_.vitals())) ++tallies_.late_renewals;
+}
+
+void Monitor::decided(std::optional<ErrorCode> refusal, Duration waited, size_t leases) {
+  for (size_t i = 0; i < leases; ++i) tallies_.acquires[refusal].add(waited);
+}
+
+void Monitor::check_sectors() { check_sectors(node_.vitals(), kRestAfterCheck); }
+
+void Monitor::check_sectors(const Vitals& vitals, Duration rest) {
+  for (size_t place = 0; place < checks_.size(); ++place) {
+    if (vitals.disks[place].status.state == DiskStatus::State::kOk)
+      checks_[place].start(*vitals.cluster, rest);
+  }
+}
+
+void Monitor::complete(Status status, std::function<void(Status)> done) {
+  tasks_.spawn(complete_later(std::move(status), std::move(done)));
+}
+
+Task<> Monitor::complete_later(Status status, std::function<void(Status)> done) {
+  for (SectorCheck& check : checks_) co_await check.await_end_within(kCheckPatience);
+  const Vitals vitals = node_.vitals();
+  if (!vitals.cluster) co_return done(std::move(status));
+  status.cluster = inspect::cluster_name(vitals.cluster->id);
+  for (size_t place = 0; place < checks_.size(); ++place) {
+    status.disks[place].latency_s = to_seconds(vitals.disks[place].delay);
+    inspect::list_bad_sectors(checks_[place].bad(), vitals.cluster->layout, status.disks[place]);
+  }
+  if (vitals.renewed) {
+    const Duration age = scheduler_.now() - *vitals.renewed;
+    status.renewed_ago_s = to_seconds(age);
+    for (Status::Host& host : status.hosts) {
+      if (host.id == vitals.id && host.epoch == vitals.epoch) host.renewed_ago_s = to_seconds(age);
+    }
+  }
+  done(std::move(status));
+}
+
+std::string Monitor::metrics(const HostFacts& host) {
+  Figures figures{host, tallies_, node_.vitals(), node_.hosts(), leases_.held(), scheduler_.now()};
+  for (const SectorCheck& check : checks_) figures.bad_sectors.push_back(check.bad().size());
+  check_sectors(figures.vitals, rest_between_scrapes_checks(figures.vitals));
+  return as_metrics(figures);
+}
+
+}  // namespace tenure::monitor

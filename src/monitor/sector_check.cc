@@ -1,0 +1,62 @@
+#include "monitor/sector_check.h"
+
+#include <algorithm>
+
+#include "inspect/parts.h"
+
+namespace tenure::monitor {
+namespace {
+
+// One read of this size is in flight at a time, so a renewal never waits long behind it.
+constexpr uint32_t kSectorsAtOnce = 256;
+constexpr Duration kPatience = 30s;
+
+}  // namespace
+
+void SectorCheck::start(const Cluster& cluster, Duration rest) {
+  if (ended_ > scheduler_.now() - rest) return;
+  started_ = scheduler_.now();
+  ended_ = kNever;
+  tasks_.spawn(run(cluster));
+}
+
+Task<bool> SectorCheck::await_end_within(Duration patience) {
+  return changed_.until([this] { return ended_ != kNever; }, started_ + patience);
+}
+
+Task<> SectorCheck::run(Cluster cluster) {
+  const auto found =
+      co_await with_deadline(scheduler_, scheduler_.now() + kPatience, find_bad(cluster));
+  if (found && *found && **found != bad_) {
+    bad_ = **found;
+    if (bad_.empty()) {
+      scheduler_.log(LogLevel::kInfo, "disk {} has no bad sectors now", place_);
+    } else {
+      scheduler_.log(LogLevel::kWarning, "disk {} has bad sectors: {} in all, from sector {} ({})",
+                     place_, bad_.size(), *bad_.begin(),
+                     inspect::Part::at(cluster.layout, *bad_.begin()).phrase());
+    }
+  }
+  ended_ = scheduler_.now();
+  changed_.notify();
+}
+
+Task<std::optional<std::set<SectorNo>>> SectorCheck::find_bad(const Cluster& cluster) {
+  const uint64_t connection = disk_.connection();
+  const SectorNo end = inspect::front_of(cluster.layout).end();
+  std::set<SectorNo> bad;
+  for (SectorNo first = 0; first < end; first += kSectorsAtOnce) {
+    const Range range = Range::between(first, std::min(end, first + kSectorsAtOnce));
+    const auto answer = std::make_shared<Answer<Result<Buffer>>>(scheduler_);
+    disk_.read(range.first, range.count,
+               [answer](Result<Buffer> data) { answer->set(std::move(data)); });
+    const Result<Buffer> data = co_await answer->get();
+    if (!data || disk_.connection() != connection) co_return std::nullopt;
+    for (uint32_t i = 0; i < range.count; ++i) {
+      if (!inspect::is_sound(sector_at(**data, i), cluster.id, first + i)) bad.insert(first + i);
+    }
+  }
+  co_return bad;
+}
+
+}  // namespace tenure::monitor

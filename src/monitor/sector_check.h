@@ -1,0 +1,41 @@
+#pragma once
+
+#include <set>
+
+#include "base/scheduler.h"
+#include "protocol/layout/header.h"
+
+namespace tenure::monitor {
+
+// Looks for bad checksums before the areas of one disk. Some, such as a door's, stay for good and
+// do no harm until another disk fails, so nothing else would show them.
+class SectorCheck {
+ public:
+  SectorCheck(Scheduler& scheduler, Disk& disk, size_t place)
+      : scheduler_(scheduler), disk_(disk), place_(place) {}
+
+  // Starts a check, unless one is under way or ended within `rest`.
+  void start(const Cluster& cluster, Duration rest);
+  // Returns when none is under way, or once it has taken that long.
+  Task<bool> await_end_within(Duration patience);
+
+  // As the last whole check found them.
+  const std::set<SectorNo>& bad() const { return bad_; }
+  // The disk is no longer the one that was checked.
+  void forget() { bad_.clear(); }
+
+ private:
+  Task<> run(Cluster cluster);
+  Task<std::optional<std::set<SectorNo>>> find_bad(const Cluster& cluster);
+
+  Scheduler& scheduler_;
+  Disk& disk_;
+  const size_t place_;
+  std::set<SectorNo> bad_;
+  Time started_ = kLongAgo;
+  Time ended_ = kLongAgo;  // kNever while one is under way.
+  Signal changed_{scheduler_};
+  Tasks tasks_;
+};
+
+}  // namespace tenure::monitor
