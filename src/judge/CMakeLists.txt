@@ -1,6 +1,6 @@
 add_library(judge STATIC
   json_lines.cc workload.cc workload_reader.cc workload_writer.cc history.cc history_file.cc
-  holdings.cc outages.cc checker.cc
+  holdings.cc outages.cc all_or_none.cc checker.cc
   report.cc report_io.cc report_moves.cc report_tags.cc summary.cc
   script.cc generators.cc chaos.cc commands.cc)
 target_link_libraries(judge
@@ -9,6 +9,6 @@ target_link_libraries(judge
 
 tenure_test(judge_test
   SOURCES checker_test.cc commands_test.cc generators_test.cc history_test.cc report_test.cc
-    workload_test.cc
+    all_or_none_test.cc workload_test.cc
   LIBRARIES judge)
 tenure_fuzzer(judge_files_fuzz SOURCES files_fuzz.cc LIBRARIES judge)

@@ -4,6 +4,7 @@
 #include <map>
 #include <tuple>
 
+#include "judge/all_or_none.h"
 #include "judge/holdings.h"
 #include "judge/json_text.h"
 #include "judge/outages.h"
@@ -39,6 +40,7 @@ class Checker {
       check_majorities(log);
     }
     check_host_ids();
+    if (workload_) verdict_.partial_grants = find_partial_grants(history_, *workload_);
     verdict_.majority_judged = outages_.complete();
     add_notes();
     return std::move(verdict_);
@@ -248,6 +250,8 @@ std::string describe(const Verdict& verdict) {
         fmt::format("breach of promise {}: {}\n", static_cast<int>(breach.promise), breach.what);
     for (const Record& record : breach.records) text += fmt::format("    {}\n", to_json(record));
   }
+  for (const std::string& call : verdict.partial_grants)
+    text += fmt::format("breach of all or none: {}\n", call);
   for (const std::string& note : verdict.notes) text += fmt::format("note: {}\n", note);
   if (!verdict.held()) return text + "A promise was broken.\n";
   return text + (verdict.majority_judged ? "Every promise held.\n"

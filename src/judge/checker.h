@@ -38,8 +38,10 @@ struct Verdict {
   // not interleave, yet a takeover that waits for the drain has none.
   size_t late_writes = 0;
   std::vector<std::string> notes;  // Oddities that break no promise.
+  // Calls for all or none that got some. Only the workload shows which calls those are.
+  std::vector<std::string> partial_grants;
 
-  bool held() const { return breaches.empty(); }
+  bool held() const { return breaches.empty() && partial_grants.empty(); }
 };
 
 // The workload, if given, explains the fault records that carry no outage, and tells elections

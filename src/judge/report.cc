@@ -24,6 +24,7 @@ Json report_verdict(const Verdict& verdict) {
   return {{"held", verdict.held()},
           {"promises", promises},
           {"breaches", breaches},
+          {"partial_grants", verdict.partial_grants},
           {"late_writes", verdict.late_writes},
           {"notes", verdict.notes}};
 }

@@ -34,7 +34,7 @@ struct Together::Call {
       return Refusal{twice->index, refused("it is listed twice")};
     for (const Part& part : parts) {
       if (part.asked.presents != 0)
-        return Refusal{part.index, refused("a handover cannot be undone, so not be all or none")};
+        return Refusal{part.index, refused("a handover cannot be all or none")};
     }
     return std::nullopt;
   }

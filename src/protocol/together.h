@@ -24,7 +24,18 @@ class Together {
   // The generations are in the order of the call.
   using Outcome = tl::expected<std::vector<Generation>, Refusal>;
 
-  Together(Scheduler& scheduler, Node& node) : scheduler_(scheduler), node_(node) {}
+  // Node's calls of these names, or wrappers that watch them.
+  struct NodeCalls {
+    std::function<Node::RequestId(AcquireRequest, std::function<void(AcquireResult)>)> acquire;
+    std::function<void(Node::RequestId)> cancel;
+    std::function<Result<>(const std::string&, ImageWrites, std::function<void()>)> release;
+  };
+
+  Together(Scheduler& scheduler, NodeCalls node) : scheduler_(scheduler), node_(std::move(node)) {}
+  Together(Scheduler& scheduler, Node& node)
+      : Together(scheduler,
+                 {std::bind_front(&Node::acquire, &node), std::bind_front(&Node::cancel, &node),
+                  std::bind_front(&Node::release, &node)}) {}
 
   // `wait` replaces each lease's own. `done` runs from Scheduler::run.
   RequestId acquire(std::vector<AcquireRequest> leases, Duration wait,
@@ -45,7 +56,7 @@ class Together {
   void close(RequestId id);
 
   Scheduler& scheduler_;
-  Node& node_;
+  NodeCalls node_;
   RequestId last_id_ = 0;
   size_t open_leases_ = 0;
   std::map<RequestId, std::shared_ptr<Call>> calls_;

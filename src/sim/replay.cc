@@ -149,18 +149,25 @@ class Replayer {
 
   void ask(const Event& event, HostNumber host) {
     const bool election = event.action == Action::kCampaign;
-    Boot* boot = world_.boot(host);
+    std::vector<Ask> asks;
     for (const std::string& lease : event.leases) {
-      if (takes_requests(host)) {
-        boot->clients().acquire({.lease = lease,
-                                 .wait = election ? kLongestCampaign : event.wait,
-                                 .hold = event.hold,
-                                 .write_every = event.write_every,
-                                 .election = election,
-                                 .line = event.line});
+      if (!takes_requests(host)) {
+        record_unasked(event, host, lease, judge::Outcome::kSkipped);
         continue;
       }
-      record_unasked(event, host, lease, judge::Outcome::kSkipped);
+      asks.push_back({.lease = lease,
+                      .wait = election ? kLongestCampaign : event.wait,
+                      .hold = event.hold,
+                      .write_every = event.write_every,
+                      .election = election,
+                      .line = event.line});
+    }
+    if (asks.empty()) return;
+    Clients& clients = world_.boot(host)->clients();
+    if (event.together) {
+      clients.acquire_all(std::move(asks));
+    } else {
+      for (Ask& one : asks) clients.acquire(std::move(one));
     }
   }
 
@@ -253,9 +260,6 @@ class Replayer {
 }  // namespace
 
 Result<Replayed> replay(const judge::Workload& workload, Tracing tracing) {
-  for (const Event& event : workload.events) {
-    if (event.together) return failure("line {}: together is not supported", event.line);
-  }
   return Replayer(workload, tracing).run();
 }
 

@@ -2,13 +2,14 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "judge/checker.h"
 #include "judge/generators.h"
 
 namespace tenure::sim {
 namespace {
 
-using testing::HasSubstr;
 using testing::IsEmpty;
 
 Result<Replayed> replay_text(std::string_view text) {
@@ -50,11 +51,34 @@ TEST(Replay, HandsOverAndTakesBack) {
   EXPECT_THAT(run->failures, IsEmpty());
 }
 
-TEST(Replay, RefusesTogetherByItsLine) {
+TEST(Replay, TakesLeasesTogether) {
   const Result<Replayed> run = replay_text(R"({"hosts": 3, "duration": 10}
-{"at": 0, "do": "acquire", "hosts": [0], "leases": ["a", "b"], "together": true})");
-  ASSERT_FALSE(run);
-  EXPECT_THAT(run.error(), HasSubstr("line 2"));
+{"at": 0, "do": "acquire", "hosts": [0], "leases": ["b"], "hold": 3}
+{"at": 1, "do": "acquire", "hosts": [1], "leases": ["a", "b"], "together": true}
+{"at": 2, "do": "acquire", "hosts": [2], "leases": ["a", "b"], "together": true, "wait": 5})");
+  ASSERT_TRUE(run) << run.error();
+  std::vector<std::string> results;
+  for (const judge::ResultRecord& result : run->history.results)
+    results.push_back(fmt::format("{} {} {}", result.host, result.lease, name_of(result.outcome)));
+  EXPECT_THAT(results, testing::ElementsAre("0 b granted", "1 a busy", "1 b busy", "2 a granted",
+                                            "2 b granted"));
+}
+
+TEST(Replay, KeepsCallsAllOrNoneThroughChaos) {
+  const auto workload = judge::generate("chaos", {.hosts = 6, .without = {"restart"}});
+  ASSERT_TRUE(workload) << workload.error();
+  const Result<Replayed> run = replay(*workload);
+  ASSERT_TRUE(run) << run.error();
+
+  const judge::Verdict verdict = judge::check(run->history, &*workload);
+  EXPECT_TRUE(verdict.held()) << judge::describe(verdict);
+  EXPECT_THAT(run->failures, IsEmpty());
+  std::set<judge::Outcome> outcomes;
+  for (const judge::ResultRecord& result : run->history.results) {
+    if (result.line != 0 && workload->event_at(result.line)->together)
+      outcomes.insert(result.outcome);
+  }
+  EXPECT_THAT(outcomes, testing::IsSupersetOf({judge::Outcome::kGranted, judge::Outcome::kBusy}));
 }
 
 class StandardWorkload : public testing::TestWithParam<const char*> {};

@@ -27,7 +27,8 @@ Order order_for(const judge::Event& event, Duration due) {
               .wait = event.wait,
               .hold = event.hold,
               .write_every = event.write_every,
-              .giver = event.from};
+              .giver = event.from,
+              .together = event.together};
   if (event.action == judge::Action::kHandover) order.kind = Order::Kind::kOffer;
   if (event.action == judge::Action::kRelease) order.kind = Order::Kind::kRelease;
   if (event.action == judge::Action::kCampaign) {
@@ -40,7 +41,7 @@ Order order_for(const judge::Event& event, Duration due) {
 std::string encode(const Order& order) {
   return json::array({order.kind, order.line, order.leases, order.due.count(), order.wait.count(),
                       from_length(order.hold), from_length(order.write_every), order.giver,
-                      order.generations})
+                      order.generations, order.together})
       .dump();
 }
 
@@ -54,7 +55,8 @@ Order decode_order(std::string_view line) {
           .hold = to_length(fields.at(5)),
           .write_every = to_length(fields.at(6)),
           .giver = fields.at(7),
-          .generations = fields.at(8)};
+          .generations = fields.at(8),
+          .together = fields.at(9)};
 }
 
 judge::ResultRecord result_of(const Order& order, judge::HostNumber host, judge::Boot boot,

@@ -35,6 +35,7 @@ struct Order {
   std::optional<Duration> write_every;
   judge::HostNumber giver = 0;
   std::vector<uint64_t> generations;  // Those offered, one for each lease.
+  bool together = false;
 
   bool operator==(const Order&) const = default;
 };

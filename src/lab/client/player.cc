@@ -93,6 +93,7 @@ void Player::poll_daemon() {
 void Player::ask(const RequestPtr& request) {
   if (!daemon_) return wait_for_daemon(request);
   if (!*daemon_) return fail(*request, request->order.leases, daemon_->error());
+  if (request->order.together) return void(call(request, request->order.leases));
   in_parts(request->order.leases, [&](auto leases) { call(request, leases); });
 }
 
@@ -123,7 +124,10 @@ std::optional<AsyncClient::RequestId> Player::call(const RequestPtr& request,
     if (undecided == 0) open_calls_.erase(*id);
     request->order.line == 0 ? on_taken_back(*request, results[0]) : on_results(*request, results);
   };
-  const auto sent = (*daemon_)->acquire(std::move(wanted), wait_left(request->order), on_some);
+  const Duration wait = wait_left(request->order);
+  const auto sent = request->order.together
+                        ? (*daemon_)->acquire_all(std::move(wanted), wait, on_some)
+                        : (*daemon_)->acquire(std::move(wanted), wait, on_some);
   if (!sent) {
     if (request->order.line != 0) fail(*request, leases, sent.error());
     return std::nullopt;

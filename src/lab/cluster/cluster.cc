@@ -29,7 +29,6 @@ std::string summary_of(const Event& event) {
 }  // namespace
 
 Result<> check_supported(const Event& event) {
-  if (event.together) return failure("\"together\" is not supported yet");
   if (event.action == Action::kKillDaemon && event.length) {
     return failure("restarting a daemon (\"for\" in \"kill_daemon\") is not supported yet");
   }

@@ -14,9 +14,9 @@ Load::Load(World& world, std::vector<std::string> leases)
       longest_hold_(random_.any_scale(20ms, world.setup().timers.fence)),
       waiting_(random_.pick({0.1, 0.5, 0.9})),
       keeping_(random_.pick({0.0, 0.0, 0.05, 0.5})) {
-  for (const Act act :
-       {&Load::acquire_and_cancel, &Load::acquire_batch, &Load::stampede, &Load::stampede,
-        &Load::release, &Load::release_and_reacquire, &Load::crash_holder, &Load::status}) {
+  for (const Act act : {&Load::acquire_and_cancel, &Load::acquire_batch, &Load::acquire_together,
+                        &Load::stampede, &Load::stampede, &Load::release,
+                        &Load::release_and_reacquire, &Load::crash_holder, &Load::status}) {
     if (random_.chance(0.5)) acts_.push_back(act);
   }
   acts_.insert(acts_.end(), random_.pick({0, 0, 1, 4}), &Load::hand_over);
@@ -63,6 +63,17 @@ void Load::acquire_and_cancel(Boot& boot) {
 
 void Load::acquire_batch(Boot& boot) {
   for (const std::string& lease : leases_) boot.clients().acquire(make_ask(lease));
+}
+
+void Load::acquire_together(Boot& boot) {
+  std::vector<Ask> asks;
+  for (const uint32_t lease : random_.some(random_.between(2, 4), leases_.size()))
+    asks.push_back(make_ask(leases_[lease]));
+  Clients& clients = boot.clients();
+  const Clients::Call call = clients.acquire_all(std::move(asks));
+  if (random_.chance(0.8)) return;
+  world_.context().timeline.after(random_.any_scale(100us, world_.setup().timers.fence),
+                                  [&clients, call] { clients.cancel(call); });
 }
 
 // Several hosts ask for one lease within the time of a ballot.

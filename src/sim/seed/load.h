@@ -25,6 +25,7 @@ class Load {
   void acquire(Boot& boot);
   void acquire_and_cancel(Boot& boot);
   void acquire_batch(Boot& boot);
+  void acquire_together(Boot& boot);
   void stampede(Boot& boot);
   void release(Boot& boot);
   void release_and_reacquire(Boot& boot);

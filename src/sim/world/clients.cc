@@ -41,14 +41,18 @@ Clients::Call Clients::acquire(Ask ask) {
   return call;
 }
 
-void Clients::send_acquire(Call call, const Ask& ask) {
+AcquireRequest Clients::request_for(const Ask& ask) const {
   AcquireRequest request{.lease = ask.lease, .wait = ask.wait, .presents = ask.presents};
   if (ask.election) {
     request.image_disks = DiskSet();
   } else if (ask.names_disk) {
     request.image_disks = DiskSet().set(judge::image_disk(ask.lease, arrays_.size()));
   }
-  process_.send(daemon_.process(), [this, call, request = std::move(request)] {
+  return request;
+}
+
+void Clients::send_acquire(Call call, const Ask& ask) {
+  process_.send(daemon_.process(), [this, call, request = request_for(ask)] {
     requests_[call] = daemon_.acquire(request, [this, call, lease = request.lease](auto result) {
       requests_.erase(call);
       daemon_.process().send(process_, [=, this] { on_result(call, lease, result); });
@@ -106,7 +110,9 @@ void Clients::cancel(Call call) {
     const auto pending = pending_.extract(call);
     if (!pending) return;
     context_.trace("host {} cancels its request for {}", name_.host, pending.mapped().ask.lease);
+    for (size_t i = 1; i <= pending.mapped().followers; ++i) pending_.erase(call + i);
     process_.send(daemon_.process(), [this, call] {
+      if (const auto all = together_.extract(call)) daemon_.together().cancel(all.mapped());
       if (const auto request = requests_.extract(call)) daemon_.node().cancel(request.mapped());
     });
   });

@@ -60,6 +60,8 @@ class Clients {
   std::string unfinished() const;
 
   Call acquire(Ask ask);
+  // All or none, with the first one's wait. Each gets a result, and the call cancels them all.
+  Call acquire_all(std::vector<Ask> asks);
   void cancel(Call call);
   void cancel_all();
   // These two close offers as well.
@@ -85,9 +87,12 @@ class Clients {
   struct Pending {
     Ask ask;
     Instant asked;
+    size_t followers = 0;  // The next so many calls were made together with this one.
   };
 
+  AcquireRequest request_for(const Ask& ask) const;
   void send_acquire(Call call, const Ask& ask);
+  void send_acquire_all(Call first, const std::vector<AcquireRequest>& requests, Duration wait);
   void on_result(Call call, const std::string& lease, const AcquireResult& result);
   void record(const Pending& pending, const AcquireResult& result);
   void hold(const Ask& ask, Generation generation);
@@ -106,6 +111,7 @@ class Clients {
   Call last_call_ = 0;
   std::map<Call, Pending> pending_;
   std::map<Call, Node::RequestId> requests_;  // The daemon's side of `pending_`.
+  std::map<Call, Together::RequestId> together_;
   uint32_t status_calls_ = 0;
   std::map<std::string, Holding> holdings_;
   std::map<std::string, Offer> offers_;

@@ -18,6 +18,7 @@ Daemon::Daemon(Context& context, BootName name, Clock clock, std::deque<Array>& 
     Watchdog& watchdog = *this;
     node_ =
         std::make_unique<Node>(runtime_.scheduler(), runtime_.disks(), watchdog, config, events());
+    together_.emplace(runtime_.scheduler(), watched_calls());
   });
 }
 
@@ -47,6 +48,14 @@ NodeEvents Daemon::events() {
     fatal_error_ = reason;
   };
   return {joined, expired, failed};
+}
+
+Together::NodeCalls Daemon::watched_calls() {
+  return {std::bind_front(&Daemon::acquire, this), [this](auto id) { node_->cancel(id); },
+          [this](const std::string& lease, ImageWrites writes, Step done) {
+            release(lease, writes, std::move(done));
+            return Result<>();
+          }};
 }
 
 Instant Daemon::last_landing() {
@@ -106,7 +115,10 @@ void Daemon::kill() {
   member_ = false;
   runtime_.kill();
   // The node may be in the middle of a step.
-  context_.timeline.after({}, [this] { node_.reset(); });
+  context_.timeline.after({}, [this] {
+    together_.reset();
+    node_.reset();
+  });
 }
 
 void Daemon::arm(Time deadline, const Timers& timers, std::function<void(Result<>)> done) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "protocol/node.h"
+#include "protocol/together.h"
 #include "sim/world/conduct.h"
 #include "sim/world/fence.h"
 #include "sim/world/runtime.h"
@@ -37,6 +38,7 @@ class Daemon final : private Watchdog {
 
   // These run in the daemon's process, and so do their callbacks.
   Node& node() { return *node_; }
+  Together& together() { return *together_; }
   Node::RequestId acquire(AcquireRequest request, std::function<void(AcquireResult)> done);
   void release(const std::string& lease, ImageWrites writes, Step done);
   void offer(const std::string& lease);
@@ -51,6 +53,7 @@ class Daemon final : private Watchdog {
   void disarm(std::function<void()> done) override;
 
   NodeEvents events();
+  Together::NodeCalls watched_calls();
 
   Context& context_;
   const BootName name_;
@@ -60,6 +63,7 @@ class Daemon final : private Watchdog {
   Runtime runtime_;
   Conduct conduct_;
   std::unique_ptr<Node> node_;
+  std::optional<Together> together_;
 
   std::optional<HostId> id_;
   Instant joined_at_{};

@@ -1,0 +1,43 @@
+// The clients' calls for several leases, all or none.
+
+#include "sim/world/clients.h"
+
+namespace tenure::sim {
+
+Clients::Call Clients::acquire_all(std::vector<Ask> asks) {
+  const Call first = last_call_ + 1;
+  last_call_ += asks.size();
+  process_.run([this, first, asks = std::move(asks)] {
+    if (shutting_down_) return;
+    std::vector<AcquireRequest> requests;
+    for (const Ask& ask : asks) {
+      context_.trace("host {} asks for {}, as one of {} together, waiting {} s", name_.host,
+                     ask.lease, asks.size(), to_seconds(asks[0].wait));
+      pending_.emplace(first + requests.size(), Pending{ask, context_.now()});
+      requests.push_back(request_for(ask));
+    }
+    pending_.at(first).followers = asks.size() - 1;
+    send_acquire_all(first, requests, asks[0].wait);
+  });
+  return first;
+}
+
+void Clients::send_acquire_all(Call first, const std::vector<AcquireRequest>& requests,
+                               Duration wait) {
+  const auto on_outcome = [this, first, requests](const Together::Outcome& outcome) {
+    if (outcome) context_.reach("sim: leases are granted together");
+    for (size_t i = 0; i < requests.size(); ++i) {
+      on_result(first + i, requests[i].lease,
+                outcome ? AcquireResult{AcquireResult::Outcome::kGranted, (*outcome)[i]}
+                        : outcome.error().result);
+    }
+  };
+  process_.send(daemon_.process(), [=, this] {
+    together_[first] = daemon_.together().acquire(requests, wait, [=, this](auto outcome) {
+      together_.erase(first);
+      daemon_.process().send(process_, [=] { on_outcome(outcome); });
+    });
+  });
+}
+
+}  // namespace tenure::sim
