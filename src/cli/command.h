@@ -32,6 +32,7 @@ struct Invocation {
 void add_format(CLI::App& app, Invocation& invocation);
 void add_run_and_elect(CLI::App& app, Invocation& invocation);
 void add_status(CLI::App& app, Invocation& invocation);
+void add_doctor(CLI::App& app, Invocation& invocation);
 void add_disk_and_leave(CLI::App& app, Invocation& invocation);
 
 // Adds --socket, and makes the subcommand run `action` on a connection to it.

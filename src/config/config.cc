@@ -70,6 +70,7 @@ constexpr std::array kKeys = {
     Key{"socket", path_into<&Config::socket>},
     Key{"log_level", read_log_level},
     Key{"watchdog.device", path_into<&Config::watchdog_device>},
+    Key{"watchdog.allow_softdog", into<&Config::allow_softdog>},
     Key{"watchdog.socket", path_into<&Config::watchdog_socket>},
 };
 

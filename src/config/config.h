@@ -22,6 +22,7 @@ struct Config {
   std::string log_level = "info";
 
   std::optional<std::string> watchdog_device;
+  bool allow_softdog = false;
   std::string watchdog_socket = "/run/tenure/watchdog.sock";
 
   bool operator==(const Config&) const = default;

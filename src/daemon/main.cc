@@ -10,6 +10,7 @@
 #include "config/option.h"
 #include "daemon/disk_list.h"
 #include "daemon/server.h"
+#include "platform/residence.h"
 #include "watchdog/feeder_client.h"
 
 namespace tenure {
@@ -137,6 +138,7 @@ int main(int argc, char** argv) {
   std::signal(SIGHUP, SIG_IGN);
 
   EventLoop loop("tenured", log_levels().at(options.log_level));
+  for (const std::string& risk : stay_resident()) loop.log(LogLevel::kWarning, risk);
   const Result<> served = serve(loop, options);
   if (!served) loop.log(LogLevel::kError, served.error());
   return served ? 0 : 1;

@@ -1,10 +1,9 @@
 #include "platform/buffer_pool.h"
 
-#include <malloc.h>
-
 #include <algorithm>
 
 #include "platform/clock.h"
+#include "platform/residence.h"
 
 namespace tenure {
 namespace {
@@ -42,7 +41,7 @@ void BufferPool::empty() {
   while (buffers_.size() > kMostIdleBuffers) buffers_.pop_front();
   bytes_ = 0;
   for (const auto& buffer : buffers_) bytes_ += buffer->capacity();
-  malloc_trim(0);  // glibc would keep them.
+  release_free_memory();
 }
 
 }  // namespace tenure

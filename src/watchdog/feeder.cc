@@ -98,8 +98,8 @@ void Feeder::inspect() {
   if (!running) return finish(failure("{}", running.error()));
   if (*running) {
     return finish(failure(
-        "the watchdog device is already running: another program is using it, or an earlier "
-        "feeder left it to reset this host"));
+        "the watchdog device is already running: another program is using it, or an earlier feeder "
+        "left it to reset this host. Stop that program, or wait for the reset"));
   }
   go_to(Step::kOpen);
 }
@@ -138,7 +138,7 @@ void Feeder::check(Time now) {
     return go_to(Step::kFeed);
   }
   if (!promised_) return give_up("arming the watchdog took too long");
-  trouble_ = "no renewal came in time";
+  trouble_ = kNoRenewal;
   go_to(Step::kCheck, kNever);
 }
 

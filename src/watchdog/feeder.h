@@ -30,6 +30,7 @@ class Feeder {
   using Done = std::function<void(Result<>)>;
 
   static constexpr Duration kInterval = 500ms;
+  static constexpr std::string_view kNoRenewal = "no renewal came in time";
 
   explicit Feeder(Device& device) : device_(device) {}
 

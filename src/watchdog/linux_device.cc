@@ -1,29 +1,40 @@
 #include "watchdog/linux_device.h"
 
 #include <fcntl.h>
-#include <linux/major.h>
 #include <linux/watchdog.h>
 #include <sys/ioctl.h>
-#include <sys/stat.h>
-#include <sys/sysmacros.h>
 
 #include <cstring>
-#include <fstream>
 
 namespace tenure {
+namespace {
+
+std::string_view remedy_for_open(int error) {
+  if (error == EBUSY) return ". Stop the program that has it open";
+  if (error == EACCES || error == EPERM) return ". Run tenure-watchdog as root";
+  if (error == EIO) return ". Let the watchdog reset the host, in the firmware's settings";
+  return "";
+}
+
+}  // namespace
 
 Result<bool> LinuxDevice::running() {
-  return sysfs_folder().and_then([&](const std::string& folder) -> Result<bool> {
-    if (std::ifstream(folder + "/nowayout").get() == '1') {
-      return failure("{} cannot be disarmed: load its driver with nowayout=0", path_);
-    }
-    return state_.running(folder + "/state");
-  });
+  const Result<DeviceFacts> facts = inspect();
+  if (!facts) return tl::make_unexpected(facts.error());
+  facts_ = *facts;
+  const Result<bool> running =
+      check_not_inert(facts_, allow_softdog_, facts_.is_softdog() ? read_kernel_log() : "")
+          .and_then([&] { return state_.running(facts_.folder / "state"); });
+  if (running != true) return running;
+  const std::optional<DeviceUser> user = find_device_user(path_);
+  if (!user) return true;
+  return failure("the watchdog device {} is busy: {} (process {}) has it open. {}", path_,
+                 user->name, user->pid, user->remedy());
 }
 
 Result<Seconds> LinuxDevice::open() {
   device_.reset(::open(path_.c_str(), O_WRONLY | O_CLOEXEC));
-  if (!device_) return cannot("open");
+  if (!device_) return cannot("open", remedy_for_open(errno));
   return check_driver().or_else([&](const std::string&) { std::ignore = stop(); });
 }
 
@@ -33,42 +44,43 @@ Result<Seconds> LinuxDevice::set_timeout(Seconds timeout) {
   return Seconds(seconds);
 }
 
+// Unlike WDIOC_KEEPALIVE, a write works with every driver.
 Result<> LinuxDevice::ping() {
-  if (ioctl(device_.get(), WDIOC_KEEPALIVE, 0) != 0) return cannot("feed");
+  if (write(device_.get(), "", 1) != 1) return cannot("feed");
   return {};
 }
 
 Result<> LinuxDevice::stop() {
-  const FileDescriptor closing = std::move(device_);
-  if (write(closing.get(), "V", 1) != 1) return cannot("disarm");
-  return {};
-}
-
-Result<std::string> LinuxDevice::sysfs_folder() const {
-  struct stat status{};
-  if (stat(path_.c_str(), &status) != 0) return cannot("find");
-  if (!S_ISCHR(status.st_mode)) return failure("{} is not a watchdog device", path_);
-  if (major(status.st_rdev) == MISC_MAJOR) {
-    return failure("{} does not show its state: name a numbered device, such as /dev/watchdog0",
-                   path_);
+  if (const FileDescriptor closing = std::move(device_); write(closing.get(), "V", 1) != 1) {
+    return cannot("disarm");
   }
-  return fmt::format("/sys/dev/char/{}:{}", major(status.st_rdev), minor(status.st_rdev));
+  return inspect().and_then([&](const DeviceFacts& facts) -> Result<> {
+    if (facts.running) return failure("the watchdog device {} did not stop", path_);
+    return {};
+  });
 }
 
 // Returns the timeout.
 Result<Seconds> LinuxDevice::check_driver() {
   watchdog_info info{};
   if (ioctl(device_.get(), WDIOC_GETSUPPORT, &info) != 0) return cannot("identify");
-  if ((info.options & WDIOF_MAGICCLOSE) == 0) {
-    return failure("{} has no magic close, so a crash would disarm it: use another device", path_);
+  if ((info.options & WDIOF_MAGICCLOSE) == 0 && !facts_.nowayout) {
+    return failure(
+        "{} has no magic close, so a crash would disarm it. Load its driver with nowayout=1, or "
+        "use another device",
+        path_);
   }
   int seconds = 0;
-  if (ioctl(device_.get(), WDIOC_GETTIMEOUT, &seconds) != 0) return cannot("read the timeout of");
+  if (ioctl(device_.get(), WDIOC_GETTIMEOUT, &seconds) != 0) {
+    return cannot("read the timeout of", ". Use another device");
+  }
   return Seconds(seconds);
 }
 
-tl::unexpected<std::string> LinuxDevice::cannot(std::string_view action) const {
-  return failure("cannot {} the watchdog device {}: {}", action, path_, std::strerror(errno));
+tl::unexpected<std::string> LinuxDevice::cannot(std::string_view action,
+                                                std::string_view remedy) const {
+  return failure("cannot {} the watchdog device {}: {}{}", action, path_, std::strerror(errno),
+                 remedy);
 }
 
 }  // namespace tenure

@@ -4,60 +4,132 @@
 #include <iostream>
 
 #include "config/option.h"
+#include "platform/residence.h"
+#include "resets/option.h"
+#include "resets/witness.h"
 #include "watchdog/feeder_server.h"
 #include "watchdog/linux_device.h"
+#include "watchdog/parking.h"
 #include "watchdog/stand_in_device.h"
+#include "watchdog/test_fire.h"
 
 namespace tenure {
 namespace {
 
-int serve(EventLoop& loop, const std::string& socket, Device& device) {
-  auto acceptor = listen_unix(loop.io(), socket);
+struct Options {
+  Config config;
+  std::optional<std::string> stand_in;
+  std::optional<std::string> state_dir;
+  bool test_fire = false;
+};
+
+Note note_on(const FeederServer::Situation& now) {
+  if (!now.armed) return {};
+  if (now.daemon_gone) return {Cause::kDaemonGone};
+  if (now.trouble == Feeder::kNoRenewal) return {Cause::kNoRenewal};
+  if (!now.trouble.empty()) return {Cause::kDeviceFailed, now.trouble};
+  return {Cause::kArmed};
+}
+
+// A feeder that has never armed leaves the note alone: an earlier one's reset may be pending.
+Witness::Observe observer_of(const FeederServer& server) {
+  return [&server, has_armed = false]() mutable -> std::optional<Note> {
+    const FeederServer::Situation now = server.situation();
+    has_armed |= now.armed;
+    return has_armed ? std::optional(note_on(now)) : std::nullopt;
+  };
+}
+
+int serve(EventLoop& loop, const Options& options, Device& device) {
+  auto acceptor = listen_unix(loop.io(), options.config.watchdog_socket);
   if (!acceptor) {
     loop.log(LogLevel::kError, acceptor.error());
     return 1;
   }
   FeederServer server(loop, std::move(*acceptor), device);
+  std::optional<Witness> witness;
+  if (options.state_dir) {
+    witness.emplace(loop, Notes(*options.state_dir), Author::kFeeder, observer_of(server));
+  }
   // The set goes on catching these after the first.
   asio::signal_set signals(loop.io(), SIGTERM, SIGINT, SIGHUP);
   signals.async_wait([&](asio::error_code cancelled, int) {
     if (!cancelled) server.stop_when_unarmed();
   });
-  std::signal(SIGPIPE, SIG_IGN);
   std::cout << "ready\n" << std::flush;
   loop.run();
+  if (witness) witness->settle();
   return 0;
 }
 
-}  // namespace
-}  // namespace tenure
+int use(EventLoop& loop, const Options& options, Device& device) {
+  if (!options.test_fire) return serve(loop, options, device);
+  loop.log(LogLevel::kError, test_fire(loop, device, options.state_dir));
+  return 1;
+}
 
-int main(int argc, char** argv) {
-  tenure::Config config;
-  std::optional<std::string> stand_in;
-  CLI::App app("Feeds this host's watchdog device until tenured's fence deadline.");
+int use_linux_device(EventLoop& loop, const Options& options) {
+  LinuxDevice real(*options.config.watchdog_device, options.config.allow_softdog);
+  Parking device(real, [&] { return real.inspect(); });
+  // It may be mended before a daemon asks, and the daemon is told if it is not.
+  if (const Result<> fit = device.adopt(); !fit) loop.log(LogLevel::kWarning, fit.error());
+  Alarm tending(loop.io(), [&] {
+    device.tend();
+    tending.set(loop.now() + Feeder::kInterval);
+  });
+  tending.set(kLongAgo);
+  const int status = use(loop, options, device);
+  if (const std::optional<Seconds> left = device.parked_for()) {
+    loop.log(
+        LogLevel::kWarning,
+        fmt::format("the watchdog device has nowayout, so it resets this host in {} s{}",
+                    left->count(),
+                    *left < Parking::kLeastParked ? "" : ", unless tenure-watchdog starts again"));
+  }
+  return status;
+}
+
+void describe(CLI::App& app, Options& options) {
+  Config& config = options.config;
   app.set_version_flag("--version", TENURE_VERSION);
-  tenure::add_config_option(app, config);
+  add_config_option(app, config);
   app.add_option("--socket", config.watchdog_socket, "Where tenured connects")
       ->type_name("PATH")
       ->capture_default_str();
   app.add_option("--device", config.watchdog_device,
                  "A Linux watchdog device, such as /dev/watchdog0")
       ->type_name("PATH");
-  app.add_option("--stand-in", stand_in, "A stand-in device, as tenure-lab serves")
+  app.add_option("--stand-in", options.stand_in, "A stand-in device, as tenure-lab serves")
       ->type_name("PATH")
       ->excludes("--device");
+  add_state_dir_option(app, options.state_dir);
+  app.add_flag("--test-fire", options.test_fire,
+               "RESET THIS HOST NOW through the device, and time how long that takes");
   app.callback([&] {
-    if (!stand_in && !config.watchdog_device)
+    if (!options.stand_in && !config.watchdog_device) {
       throw CLI::RequiredError("A device, here or in tenure.toml,");
+    }
   });
-  CLI11_PARSE(app, argc, argv);
+}
 
-  tenure::EventLoop loop("tenure-watchdog");
-  if (!stand_in) {
-    tenure::LinuxDevice real(*config.watchdog_device);
-    return tenure::serve(loop, config.watchdog_socket, real);
+}  // namespace
+}  // namespace tenure
+
+int main(int argc, char** argv) {
+  using namespace tenure;
+  Options options;
+  CLI::App app("Feeds this host's watchdog device until tenured's fence deadline.");
+  describe(app, options);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
   }
-  tenure::StandInDevice played(loop.io(), *stand_in);
-  return tenure::serve(loop, config.watchdog_socket, played);
+  std::signal(SIGPIPE, SIG_IGN);
+
+  EventLoop loop("tenure-watchdog");
+  for (const std::string& risk : stay_resident()) loop.log(LogLevel::kWarning, risk);
+  if (!options.stand_in) return use_linux_device(loop, options);
+  StandInDevice played(loop.io(), *options.stand_in);
+  return use(loop, options, played);
 }

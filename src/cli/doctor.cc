@@ -1,0 +1,47 @@
+#include "doctor/doctor.h"
+
+#include <CLI/CLI.hpp>
+
+#include "cli/command.h"
+#include "config/option.h"
+#include "resets/option.h"
+
+namespace tenure::cli {
+namespace {
+
+struct Arguments : Config {
+  std::optional<std::string> state_dir;
+  bool json = false;
+};
+
+}  // namespace
+
+void add_doctor(CLI::App& app, Invocation& invocation) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command =
+      *app.add_subcommand("doctor", "Check this host's set-up, and say why it was last reset");
+  add_config_option(command, *arguments);
+  command.add_option("disk", arguments->disks, "The disks, in order, if not those of tenure.toml");
+  add_socket_option(command, *arguments, "The daemon's socket");
+  command.add_option("--watchdog", arguments->watchdog_socket, "The socket of tenure-watchdog")
+      ->type_name("PATH")
+      ->capture_default_str();
+  command.add_option("--device", arguments->watchdog_device, "The watchdog device")
+      ->type_name("PATH");
+  add_state_dir_option(command, arguments->state_dir);
+  command.add_flag("--json", arguments->json, "Print one JSON object");
+  command.footer(
+      "It changes nothing, and works whether or not the daemon runs. Root sees the most.\n\n"
+      "Example:\n"
+      "  sudo tenure doctor\n\n"
+      "Exit status: 0 if there are only warnings, 1 if there is a problem.");
+  command.callback([&invocation, arguments] {
+    refuse_dashes(invocation);
+    const doctor::Findings findings = doctor::examine(
+        doctor::Machine::real(), *arguments, arguments->state_dir.value_or("/var/lib/tenure"));
+    fmt::print("{}", arguments->json ? doctor::as_json(findings) : doctor::as_text(findings));
+    invocation.exit_code = doctor::count(findings, doctor::Level::kProblem) == 0 ? kOk : kFailed;
+  });
+}
+
+}  // namespace tenure::cli

@@ -1,0 +1,76 @@
+#include <algorithm>
+
+#include "daemon/disk_list.h"
+#include "doctor/doctor.h"
+#include "protocol/storage/raw_disk.h"
+
+namespace tenure::doctor {
+namespace {
+
+Task<Result<Label>> read_label(RawDisk disk) {
+  if (auto connected = co_await disk.connect(); !connected)
+    co_return tl::make_unexpected(connected.error());
+  const Result<Buffer> headers = co_await disk.read(Layout::kHeaders);
+  if (!headers) co_return tl::make_unexpected(headers.error());
+  const Label label = decode_headers(**headers);
+  if (label.kind != Label::Kind::kTenure) co_return label;
+  co_return disk.check_size(label.cluster.layout).map([&] { return label; });
+}
+
+size_t disks_of(ClusterId cluster, const std::vector<Result<Label>>& labels) {
+  return std::ranges::count_if(labels, [&](const Result<Label>& label) {
+    return label && label->kind == Label::Kind::kTenure && label->cluster.id == cluster;
+  });
+}
+
+void judge(Check& check, const Disk& disk, size_t place, const std::vector<Result<Label>>& labels) {
+  if (!labels[place])
+    return check.fail(labels[place].error(), "Mend the disk, the path to it, or its address");
+  const Label& label = *labels[place];
+  const std::string name = fmt::format("disk {} ({})", place, disk.address());
+  const std::string replace = "Put the right disk at that address, or a blank one";
+  if (label.kind == Label::Kind::kBlank) {
+    return check.fail(name + " is blank",
+                      fmt::format("For a new cluster run `tenure format`, and to replace a lost "
+                                  "disk `tenure disk repair {}`",
+                                  place));
+  }
+  if (label.kind == Label::Kind::kOtherVersion) {
+    return check.fail(name + " has a format that this version does not know",
+                      "Upgrade Tenure on this host");
+  }
+  if (label.kind != Label::Kind::kTenure) return check.fail(name + " holds other data", replace);
+  const auto outvotes = [&](const Result<Label>& other) {
+    return other && other->kind == Label::Kind::kTenure && other->cluster.id != label.cluster.id &&
+           disks_of(other->cluster.id, labels) >= disks_of(label.cluster.id, labels);
+  };
+  if (std::ranges::any_of(labels, outvotes)) {
+    return check.fail(name + " is not of the same cluster as the others", replace);
+  }
+  if (label.place != place || label.cluster.disks != labels.size()) {
+    return check.fail(
+        fmt::format("{} was formatted as disk {} of {}", name, label.place, label.cluster.disks),
+        "List each disk once, in the order given to `tenure format`");
+  }
+  check.ok(fmt::format("{} is in its place in cluster {:016x}, laid out for {}-byte sectors", name,
+                       label.cluster.id, disk.slot_bytes()));
+}
+
+}  // namespace
+
+void check_labels(const std::vector<std::string>& disks, Findings& findings) {
+  Check check(findings, "disk-identity");
+  EventLoop loop("tenure", LogLevel::kError);
+  const Result<DiskList> list = DiskList::open(loop, disks, {.read_only = true});
+  if (!list) return check.fail(list.error(), "Set disks in tenure.toml");
+  const std::vector<Disk*> opened = list->pointers();
+  std::vector<Result<Label>> labels;
+  labels.reserve(opened.size());
+  for (Disk* disk : opened) {
+    labels.push_back(loop.complete(read_label({loop.scheduler(), *disk, labels.size()})));
+  }
+  for (size_t place = 0; place < opened.size(); ++place)
+    judge(check, *opened[place], place, labels);
+}
+
+}  // namespace tenure::doctor

@@ -1,0 +1,90 @@
+#include "platform/residence.h"
+
+#include <link.h>
+#include <malloc.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <array>
+#include <span>
+
+#include "platform/small_files.h"
+
+namespace tenure {
+namespace {
+
+bool locked = false;
+
+// Rare paths must not wait for the local disk, so the code that they may run is read in now. What
+// libnbd links for TLS and URIs is ten times as much, and is not run after start-up.
+bool is_needed(std::string_view object) {
+  constexpr std::array kLibraries = {"/ld-",     "/libc.",      "/libstdc++.", "/libgcc_s.",
+                                     "/libfmt.", "/libxxhash.", "/libnbd."};
+  return object.empty() || std::ranges::any_of(kLibraries, [&](std::string_view name) {
+           return object.find(name) != std::string_view::npos;
+         });
+}
+
+int read_in(dl_phdr_info* object, size_t, void*) {
+  if (!is_needed(object->dlpi_name)) return 0;
+  for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+    if (segment.p_type != PT_LOAD) continue;
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    mlock(reinterpret_cast<void*>(object->dlpi_addr + segment.p_vaddr), segment.p_filesz);
+  }
+  return 0;
+}
+
+// Under any finite limit an allocation could fail later, which is worse than paging. With a limit
+// of zero, locking works only for a process that no limit applies to.
+bool lock_memory() {
+  rlimit limit{};
+  getrlimit(RLIMIT_MEMLOCK, &limit);
+  limit.rlim_cur = limit.rlim_max == RLIM_INFINITY ? RLIM_INFINITY : 0;
+  setrlimit(RLIMIT_MEMLOCK, &limit);
+  // On fault, or each thread's stack would take 8 MiB.
+  if (mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) != 0) return false;
+  dl_iterate_phdr(read_in, nullptr);
+  return true;
+}
+
+bool avoid_oom_killer() {
+  constexpr auto kScore = "/proc/self/oom_score_adj";
+  std::ofstream(kScore) << "-1000";
+  return first_line(kScore) == "-1000";
+}
+
+char* const heap_start = static_cast<char*>(sbrk(0));
+
+size_t heap_bytes() { return std::max<ptrdiff_t>(static_cast<char*>(sbrk(0)) - heap_start, 0); }
+
+}  // namespace
+
+std::vector<std::string> stay_resident() {
+  // A huge page would pin 2 MiB for each stack, and finding one can stall.
+  prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  std::vector<std::string> refused;
+  locked = lock_memory();
+  if (!locked) {
+    refused.emplace_back(
+        "memory is not locked, so paging could get this host reset: that needs "
+        "CAP_IPC_LOCK or LimitMEMLOCK=infinity");
+  }
+  if (!avoid_oom_killer()) {
+    refused.emplace_back(
+        "the OOM killer could get this host reset: avoiding it needs "
+        "CAP_SYS_RESOURCE or OOMScoreAdjust=-1000");
+  }
+  return refused;
+}
+
+// glibc frees with MADV_DONTNEED, which locked pages ignore.
+void release_free_memory() {
+  if (locked) munlock(heap_start, heap_bytes());
+  malloc_trim(0);
+  if (locked) mlock2(heap_start, heap_bytes(), MLOCK_ONFAULT);
+}
+
+}  // namespace tenure
