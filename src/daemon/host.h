@@ -44,6 +44,9 @@ class Host {
     return node_.close_offer(lease, generation, std::move(done));
   }
 
+  Vitals vitals() const { return node_.vitals(); }
+  void set_last_reset(std::string sentence) { last_reset_ = std::move(sentence); }
+
   bool expired() const { return expired_; }
   // How long a grant is sure to stand, from now. Zero without a live ID.
   Duration time_left();
@@ -60,6 +63,7 @@ class Host {
   const EventFile& events_;
   Handlers handlers_;
   std::string name_;
+  std::string last_reset_;
   bool expired_ = false;
   bool leaving_ = false;
   size_t open_reports_ = 0;

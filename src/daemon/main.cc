@@ -9,8 +9,11 @@
 
 #include "config/option.h"
 #include "daemon/disk_list.h"
+#include "daemon/reset_note.h"
 #include "daemon/server.h"
 #include "platform/residence.h"
+#include "resets/option.h"
+#include "resets/witness.h"
 #include "watchdog/feeder_client.h"
 
 namespace tenure {
@@ -18,6 +21,7 @@ namespace {
 
 struct Options : Config {
   std::string events;
+  std::optional<std::string> state_dir;
 };
 
 std::map<std::string, LogLevel> log_levels() {
@@ -41,6 +45,7 @@ void describe(CLI::App& app, Options& options) {
       ->check(CLI::IsMember(log_levels()))
       ->capture_default_str();
   app.add_option("--events", options.events, "Append listening, joined, expired and left as JSON");
+  add_state_dir_option(app, options.state_dir);
   app.footer(
       "Example:\n"
       "  tenured /dev/mapper/array-a /dev/mapper/array-b /dev/mapper/array-c\n\n"
@@ -73,6 +78,13 @@ class Daemon {
     events.write("listening");
   }
 
+  void explain_resets(const std::string& state_dir, const FeederClient& feeder) {
+    witness_.emplace(loop_, Notes(state_dir), Author::kDaemon, [this, &feeder] {
+      return reset_note(host_.vitals(), feeder.lost(), loop_.now());
+    });
+    witness_->recall([this](std::string sentence) { host_.set_last_reset(std::move(sentence)); });
+  }
+
   Result<> run() {
     loop_.run();
     return outcome_;
@@ -98,6 +110,7 @@ class Daemon {
   EventLoop& loop_;
   Host host_;
   Server server_;
+  std::optional<Witness> witness_;
   asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT};
   Result<> outcome_;
 };
@@ -117,7 +130,9 @@ Result<> serve(EventLoop& loop, const Options& options) {
   }
   auto acceptor = listen_unix(loop.io(), options.socket, 0660);
   if (!acceptor) return failure("{}", acceptor.error());
-  return Daemon(loop, *disks, **watchdog, node, events, std::move(*acceptor)).run();
+  Daemon daemon(loop, *disks, **watchdog, node, events, std::move(*acceptor));
+  if (options.state_dir) daemon.explain_resets(*options.state_dir, **watchdog);
+  return daemon.run();
 }
 
 }  // namespace
