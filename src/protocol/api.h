@@ -22,6 +22,12 @@ struct AcquireRequest {
   // For a handover: takes the lease only from the live host that offers this generation of it.
   // That may be this host, taking it back. The request waits while that generation is still held.
   Generation presents = 0;
+  // Asks for a share, which keeps out only writers: requests that are not shared. The readers on
+  // one host have one generation, above every earlier writer's and below every later one's. A
+  // reader yields to a writer that has waited longer, unless it presents a share that is on offer.
+  bool shared = false;
+  // What observers are to read with this grant's generation. A share has none.
+  std::string value;
 };
 
 struct Holder {
@@ -29,6 +35,9 @@ struct Holder {
   Epoch epoch = 0;
   std::string host_name;
   Generation generation = 0;
+  bool shared = false;
+
+  bool operator==(const Holder&) const = default;
 };
 
 struct AcquireResult {
@@ -45,6 +54,7 @@ struct AcquireResult {
   Generation generation = 0;
   std::optional<Holder> holder;
   std::string reason;  // A sentence for the user, unless granted.
+  DiskSet disks;       // For kUnavailable: those that have not drained, or do not vote.
 };
 
 // What is known of a holder's image writes when its lease is released.
@@ -84,8 +94,12 @@ struct HostStatus {
 
 struct LeaseStatus {
   std::string lease;
-  std::optional<Holder> holder;  // Unset if free.
+  std::optional<Holder> holder;  // Unset if free or shared.
   bool offered = false;
+  std::string value;            // What `holder` published with that very generation.
+  std::vector<Holder> readers;  // One for each host that shares it, by ID.
+
+  bool operator==(const LeaseStatus&) const = default;
 };
 
 struct ClusterStatus {

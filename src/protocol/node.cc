@@ -228,6 +228,18 @@ bool Node::close_offer(const std::string& lease, Generation generation,
   return impl_->leases().close_offer(lease, generation, std::move(done));
 }
 
+Result<> Node::publish(const std::string& lease, const std::string& value,
+                       std::function<void()> done) {
+  return impl_->leases().publish(lease, value, std::move(done));
+}
+
+Result<Node::WatchId> Node::watch(const std::string& lease,
+                                  std::function<void(const LeaseStatus&)> changed) {
+  return impl_->leases().watches().add(lease, std::move(changed));
+}
+
+void Node::unwatch(WatchId watch) { impl_->leases().watches().remove(watch); }
+
 bool Node::live() const { return expiry() != kLongAgo; }
 
 Time Node::expiry() const { return impl_->expiry(); }

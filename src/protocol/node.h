@@ -36,6 +36,7 @@ struct NodeEvents {
 class Node {
  public:
   using RequestId = uint64_t;
+  using WatchId = uint64_t;
 
   // `disks` are in the order given at format time.
   Node(Scheduler& scheduler, const std::vector<Disk*>& disks, Watchdog& watchdog, NodeConfig config,
@@ -43,21 +44,32 @@ class Node {
   ~Node();
 
   // Requests made in one turn of the event loop share their disk I/O. A lease that another request
-  // on this host holds is busy too.
+  // on this host holds is busy too, unless both are shared.
   RequestId acquire(AcquireRequest request, std::function<void(AcquireResult)> done);
   // Its callback will not run, and the lease will not be left held. No effect once it has run.
   void cancel(RequestId request);
 
   // `done` runs once other hosts can take the lease. That may be never, if the disks stay away.
+  // Each shared grant is one share, and needs a release or an offer of its own.
   Result<> release(const std::string& lease, ImageWrites writes, std::function<void()> done);
 
   // Keeps a held lease for whoever presents its generation. The holder's writes must have ended.
   // Returns that generation. `done` runs once other hosts can see the offer.
+  // An offered share keeps out only writers, and stays open however often it is presented.
   Result<Generation> offer(const std::string& lease, std::function<void()> done);
   // Close an offer once it has been taken, or to free the lease: until then it keeps others out.
   // The node closes a taken offer by itself, but only after some seconds. `done` is as for release.
   // Returns false, and drops `done`, if that offer is not open.
   bool close_offer(const std::string& lease, Generation generation, std::function<void()> done);
+
+  // Changes the value of a lease that this host holds alone. `done` runs once it is on a majority.
+  Result<> publish(const std::string& lease, const std::string& value, std::function<void()> done);
+
+  // Tells who holds the lease alone: soon after the join, and then whenever the holder, generation,
+  // offer or value changes. A dead holder counts until its verdict. Changes in quick succession may
+  // be told as one, but never out of order. Readers are left out.
+  Result<WatchId> watch(const std::string& lease, std::function<void(const LeaseStatus&)> changed);
+  void unwatch(WatchId watch);
 
   // Whether this host has an ID that has not expired, by the clock as it reads now.
   bool live() const;

@@ -25,4 +25,9 @@ Result<> check_host_name(std::string_view name) {
   return check_name("host", name, kMaxHostNameBytes);
 }
 
+Result<> check_value(std::string_view value) {
+  if (value.size() <= kMaxValueBytes) return {};
+  return failure("the value is {} bytes long, and the limit is {}", value.size(), kMaxValueBytes);
+}
+
 }  // namespace tenure

@@ -18,6 +18,8 @@ inline constexpr HostId kMaxHostIds = 4000;
 inline constexpr size_t kMaxLeaseNameBytes = 255;
 inline constexpr size_t kMaxHostNameBytes = 64;
 inline constexpr size_t kMaxLeasesPerHost = 4096;
+inline constexpr size_t kMaxValueBytes = 200;
+inline constexpr size_t kMaxWatchedLeases = 1024;
 
 // Disks by their place in the list given at format time, from 0.
 using DiskSet = std::bitset<kMaxDisks>;
@@ -25,5 +27,7 @@ using DiskSet = std::bitset<kMaxDisks>;
 // Names are UTF-8 with no NUL, and not empty.
 Result<> check_lease_name(std::string_view name);
 Result<> check_host_name(std::string_view name);
+// A value is any bytes.
+Result<> check_value(std::string_view value);
 
 }  // namespace tenure

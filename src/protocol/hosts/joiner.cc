@@ -93,7 +93,7 @@ Task<bool> Joiner::read_predecessor(HostId id) {
 // entry stays in its sector, so that it survives a first write that is torn.
 Task<bool> Joiner::inherit_taken_offers(Membership& member) {
   const Record& record = roster_.record(member.id());
-  if (!record.has_taken || record.area_sectors == 0) co_return true;
+  if (!record.filter.may_have(EntryState::kSpent) || record.area_sectors == 0) co_return true;
   const Range area{disks_.layout().area(member.id()), record.area_sectors};
   const Reading reading = co_await read(disks_, area, From::kAll);
   for (uint32_t i = 0; i < area.count; ++i) {

@@ -7,39 +7,82 @@
 namespace tenure {
 
 bool Ledger::put(const Entry& entry, size_t sector) {
-  auto found = slots_.find(entry.lease);
-  if (found == slots_.end()) {
-    if (sectors_.size() < sector) sectors_.resize(sector);
-    const auto fits = [&](const Sector& candidate) { return candidate.free >= entry.bytes(); };
-    const auto index = static_cast<size_t>(
-        std::find_if(sectors_.begin() + sector, sectors_.end(), fits) - sectors_.begin());
-    if (index == Layout::kAreaSectors || slots_.size() == kMaxLeasesPerHost) return false;
-    if (index == sectors_.size()) sectors_.emplace_back();
-    found =
-        slots_.emplace(entry.lease, Slot{.sector = index, .key = LeaseKey::of(entry.lease)}).first;
-    sectors_[index].slots.push_back(&found->second);
-    sectors_[index].free -= entry.bytes();
+  if (entry.state == EntryState::kValue) return put_value(entry, sector);
+  if (const auto found = slots_.find(entry.lease); found != slots_.end()) {
+    supersede(found->second.entry, entry);
+    found->second.entry = entry;
+    found->second.entry.lease = found->first;
+  } else {
+    const std::optional<size_t> room = find_room(entry.bytes(), sector);
+    if (!room || slots_.size() == kMaxLeasesPerHost) return false;
+    add_slot(slots_, entry, *room);
   }
-  Slot& slot = found->second;
-  if (slot.entry.state == EntryState::kHeld && entry.state != EntryState::kHeld)
-    floor_ = std::max(floor_, slot.entry.generation);
-  slot.entry = entry;
-  slot.entry.lease = found->first;
+  if (entry.is_in_line()) ++in_line_;
+  ++changes_;
+  return true;
+}
 
+bool Ledger::put_value(const Entry& entry, size_t sector) {
+  std::optional<size_t> room;
+  if (const auto found = values_.find(entry.lease); found != values_.end()) {
+    const Slot& old = found->second;
+    if (sectors_[old.sector].free + old.entry.bytes() >= entry.bytes()) room = old.sector;
+  }
+  if (!room) room = find_room(entry.bytes(), sector);
+  if (!room) return false;
+  remove_slot(values_, entry.lease);
+  add_slot(values_, entry, *room);
   ++changes_;
   return true;
 }
 
 bool Ledger::drop(std::string_view lease) {
-  const auto found = slots_.find(lease);
-  if (found == slots_.end()) return false;
-  const Slot& slot = found->second;
-  if (slot.entry.state == EntryState::kHeld) floor_ = std::max(floor_, slot.entry.generation);
-  std::erase(sectors_[slot.sector].slots, &slot);
-  sectors_[slot.sector].free += slot.entry.bytes();
-  slots_.erase(found);
+  const Entry* entry = find(lease);
+  if (entry == nullptr) return false;
+  supersede(*entry, {.state = EntryState::kSpent});
+  remove_slot(slots_, lease);
   ++changes_;
   return true;
+}
+
+void Ledger::supersede(const Entry& old, const Entry& entry) {
+  const bool granted = old.state == EntryState::kHeld || old.is_share();
+  if (granted && entry.state != old.state) floor_ = std::max(floor_, old.generation);
+  if (old.is_in_line()) --in_line_;
+  if (old.has_value && !entry.has_value) remove_slot(values_, old.lease);
+}
+
+std::optional<size_t> Ledger::find_room(size_t bytes, size_t first) const {
+  size_t index = first;
+  while (index < sectors_.size() && sectors_[index].free < bytes) ++index;
+  return index < Layout::kAreaSectors ? std::optional(index) : std::nullopt;
+}
+
+void Ledger::add_slot(Slots& slots, const Entry& entry, size_t sector) {
+  auto& [lease, slot] =
+      *slots.emplace(entry.lease, Slot{entry, sector, LeaseKey::of(entry.lease)}).first;
+  slot.entry.lease = lease;
+  slot.entry.value = slot.value = entry.value;
+  if (sectors_.size() <= sector) sectors_.resize(sector + 1);
+  sectors_[sector].slots.push_back(&slot);
+  sectors_[sector].free -= entry.bytes();
+}
+
+void Ledger::remove_slot(Slots& slots, std::string_view lease) {
+  const auto found = slots.find(lease);
+  if (found == slots.end()) return;
+  const Slot& slot = found->second;
+  std::erase(sectors_[slot.sector].slots, &slot);
+  sectors_[slot.sector].free += slot.entry.bytes();
+  slots.erase(found);
+}
+
+void Ledger::set_watching(const std::string& lease, bool watching) {
+  if (watching) {
+    watched_.emplace(lease, LeaseKey::of(lease));
+  } else {
+    watched_.erase(lease);
+  }
 }
 
 const Entry* Ledger::find(std::string_view lease) const {
@@ -59,18 +102,14 @@ void Ledger::compose(Record& record, ExtentBuilder& area) const {
   record.area_sectors = sectors_.rend() - std::find_if(sectors_.rbegin(), sectors_.rend(), in_use);
   record.changes = changes_;
   record.floor = floor_;
-  record.has_taken = false;
+  for (const auto& [lease, key] : watched_)
+    record.filter.add(Filter::positions(key, EntryState::kWatching));
   for (size_t i = 0; i < record.area_sectors; ++i) {
     // A reader may see an older record with this sector, so the sector carries the floor too.
     begin_entry_sector(record.stamp, floor_, sectors_[i].slots.size(), area);
     for (const Slot* slot : sectors_[i].slots) {
       encode_entry(slot->entry, area);
-      const EntryState state = slot->entry.state;
-      record.filter.add(
-          Filter::positions(slot->key, state == EntryState::kOffered ? EntryState::kHeld : state));
-      if (slot->entry.taken == 0) continue;
-      record.filter.add(Filter::positions(slot->key, EntryState::kSpent));
-      record.has_taken = true;
+      add_to_filter(slot->entry, slot->key, record.filter);
     }
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,20 +11,26 @@
 namespace tenure {
 
 // This host's own entries, placed in the sectors of its area. An entry never moves, so a reader
-// who sees each sector at a different moment cannot miss one that stays.
+// who sees each sector at a different moment cannot miss one that stays. Only values move.
 class Ledger {
  public:
   explicit Ledger(Generation floor) : floor_(floor) {}
 
-  // Adds or changes the lease's entry, in `sector` or after it. Returns false if there is no room.
+  // Adds or changes the lease's entry or its value, in `sector` or after it. Returns false if there
+  // is no room. A value goes when the lease's entry no longer says that it has one.
   bool put(const Entry& entry, size_t sector = 0);
   // Returns whether there was an entry.
   bool drop(std::string_view lease);
 
+  // Shows in the filter, or no longer, that this host wants to hear of the lease's next holder.
+  void set_watching(const std::string& lease, bool watching);
+
   const Entry* find(std::string_view lease) const;
   std::vector<Entry> entries() const;
 
+  // Values are not counted.
   size_t size() const { return slots_.size(); }
+  size_t in_line() const { return in_line_; }
   // It takes over the generation of each entry that stops being held.
   Generation floor() const { return floor_; }
 
@@ -35,13 +42,24 @@ class Ledger {
     Entry entry;
     size_t sector;
     LeaseKey key;
+    std::string value;
   };
+  using Slots = std::map<std::string, Slot, std::less<>>;
   struct Sector {
     std::vector<const Slot*> slots;
     size_t free = kEntryBytesPerSector;
   };
 
-  std::map<std::string, Slot, std::less<>> slots_;
+  std::optional<size_t> find_room(size_t bytes, size_t first) const;
+  void add_slot(Slots& slots, const Entry& entry, size_t sector);
+  void remove_slot(Slots& slots, std::string_view lease);
+  bool put_value(const Entry& entry, size_t sector);
+  void supersede(const Entry& old, const Entry& entry);
+
+  Slots slots_;
+  Slots values_;
+  std::map<std::string, LeaseKey> watched_;
+  size_t in_line_ = 0;
   std::vector<Sector> sectors_;
   Generation floor_;
   uint32_t changes_ = 0;

@@ -38,6 +38,11 @@ void Membership::erase(std::string_view lease) {
   if (ledger_.drop(lease)) mirror_.touch();
 }
 
+void Membership::set_watching(const std::string& lease, bool watching) {
+  ledger_.set_watching(lease, watching);
+  mirror_.touch();
+}
+
 void Membership::vouch() {
   if (record_.vouched + kVouchedLag.count() < record_.renewed) mirror_.touch();
 }

@@ -23,14 +23,15 @@ class Membership {
   Epoch epoch() const { return record_.stamp.epoch; }
   Time expiry() const { return date_ + disks_.timers().expiry; }
   bool live() const { return scheduler_.now() < expiry(); }
-  Holder as_holder(Generation generation) const {
-    return {id_, epoch(), record_.host_name, generation};
+  Holder as_holder(Generation generation, bool shared = false) const {
+    return {id_, epoch(), record_.host_name, generation, shared};
   }
 
   const Ledger& ledger() const { return ledger_; }
   // These change the ledger, and start to write it. `write` fails if there is no room.
   bool write(const Entry& entry, size_t sector = 0);
   void erase(std::string_view lease);
+  void set_watching(const std::string& lease, bool watching);
   // Writes again if the record, now on a majority, vouches for much less than it could.
   void vouch();
   Mirror& mirror() { return mirror_; }

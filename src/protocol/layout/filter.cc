@@ -13,12 +13,16 @@ LeaseKey LeaseKey::of(std::string_view lease) {
 }
 
 Filter::Positions Filter::positions(const LeaseKey& key, EntryState state) {
+  // Every host may share a base image, and then its state bit spares no writer a false match.
+  const size_t probes = state == EntryState::kSharing ? 2 * kProbes : kProbes;
   const auto salt = static_cast<uint64_t>(state);
-  const std::array halves{scramble(key.low + salt), scramble(key.high + salt)};
-  Positions positions{static_cast<uint16_t>(static_cast<size_t>(state) % kStateBits)};
-  for (size_t i = 0; i + 1 < positions.size(); ++i) {
-    const uint64_t bits = (halves[i / 4] >> (16 * (i % 4))) & 0xffff;
-    positions[i + 1] = kStateBits + ((bits * (kBits - kStateBits)) >> 16);
+  Positions positions{{static_cast<uint16_t>(salt % kStateBits)}, 1};
+  std::array halves{key.low, key.high};
+  for (size_t i = 0; i < probes; ++i) {
+    uint64_t& half = halves[i / 4 % 2];
+    if (i % 4 == 0) half = scramble(half + salt);
+    const uint64_t bits = (half >> (16 * (i % 4))) & 0xffff;
+    positions.bits[positions.count++] = kStateBits + ((bits * (kBits - kStateBits)) >> 16);
   }
   return positions;
 }
@@ -32,7 +36,7 @@ Filter Filter::full() {
 double Filter::false_match_rate() const {
   int set = 0;
   for (const uint64_t word : words) set += std::popcount(word);
-  return std::pow(static_cast<double>(set) / kBits, Positions().size() - 1);
+  return std::pow(static_cast<double>(set) / kBits, kProbes);
 }
 
 void Filter::add(const Positions& positions) {

@@ -12,8 +12,17 @@ enum class EntryState : uint8_t {
   kClaiming = 1,
   kHeld = 2,
   kWaiting = 3,
-  kOffered = 4,  // Held, for whoever presents its generation. The filter shows it as held.
-  kSpent = 5,    // Only `taken` counts. The filter shows every entry with a `taken` as spent too.
+  kOffered = 4,  // Held, for whoever presents its generation.
+  kClosing = 5,  // An offer that can no longer be presented, and still keeps everybody out.
+  kSpent = 6,    // Only `taken` counts.
+
+  kClaimingShare = 7,
+  kSharing = 8,
+  kAwaitingShare = 9,
+  kOfferingShare = 10,
+
+  kValue = 11,     // A second entry for the lease, with its holder's value.
+  kWatching = 12,  // Only ever in a filter.
 };
 
 // A hash of a lease's name. Names that share one only cost each other an extra read.
@@ -29,8 +38,17 @@ struct Filter {
   static constexpr size_t kWords = 48;
   static constexpr size_t kBits = 64 * kWords;
   // The first few bits say which states occur at all, which spares most hosts most false matches.
-  static constexpr size_t kStateBits = 8;
-  using Positions = std::array<uint16_t, 1 + 8>;
+  static constexpr size_t kStateBits = 16;
+  static constexpr size_t kProbes = 8;
+
+  // A state's bit, and then the probes.
+  struct Positions {
+    std::array<uint16_t, 1 + 2 * kProbes> bits{};
+    uint16_t count = 0;
+
+    const uint16_t* begin() const { return bits.data(); }
+    const uint16_t* end() const { return bits.data() + count; }
+  };
 
   static Positions positions(const LeaseKey& key, EntryState state);
   static Filter full();
@@ -40,6 +58,8 @@ struct Filter {
     return std::ranges::all_of(
         positions, [this](uint16_t bit) { return (words[bit / 64] >> (bit % 64)) & 1; });
   }
+  // Whether any entry may be in that state.
+  bool may_have(EntryState state) const { return (words[0] >> static_cast<size_t>(state)) & 1; }
   // The share of absent entries that match.
   double false_match_rate() const;
   bool empty() const { return words == decltype(words){}; }

@@ -20,11 +20,12 @@ struct Range {
 
 // Where everything lies, alike on every disk. Regions that are read together are neighbours:
 //
-//   header x2 | nonces | doors | notices | marks | records | areas
+//   header x2 | nonces | doors | notices | marks | records | areas | bells
 struct Layout {
   static constexpr Range kHeaders{0, 2};
   static constexpr HostId kNoticesPerPage = 28;
   static constexpr uint16_t kAreaSectors = 1024;
+  static constexpr uint32_t kBells = 64;
 
   HostId host_ids = 0;
 
@@ -38,6 +39,7 @@ struct Layout {
   SectorNo marks() const { return notice_page(host_ids) + 1; }
   SectorNo record(HostId id) const { return marks() + id; }
   SectorNo area(HostId id) const { return table().end() + SectorNo{id - 1} * kAreaSectors; }
+  Range bells() const { return {area(host_ids + 1), kBells}; }
 
   // The notices and the marks.
   Range board() const { return Range::between(notice_page(1), record(1)); }
@@ -46,7 +48,7 @@ struct Layout {
   // The doors and the table.
   Range survey() const { return Range::between(doors(1).first, table().end()); }
 
-  SectorNo sectors() const { return area(host_ids + 1); }
+  SectorNo sectors() const { return bells().end(); }
 
   bool operator==(const Layout&) const = default;
 };

@@ -42,7 +42,7 @@ Cluster sound_cluster() { return {kCluster, 3, *Timers::profile("fast"), {40}}; 
 TEST_F(LayoutTest, NoTwoThingsShareASectorAndNoneIsWasted) {
   for (const HostId ids : {1U, 27U, 28U, 29U, 57U, kMaxHostIds}) {
     const Layout layout{ids};
-    std::vector<Range> parts{Layout::kHeaders, {layout.marks()}};
+    std::vector<Range> parts{Layout::kHeaders, {layout.marks()}, layout.bells()};
     for (HostId id = 1; id <= ids; ++id) {
       parts.insert(parts.end(), {{layout.nonce(id)},
                                  {layout.door(id, 1)},
@@ -78,14 +78,13 @@ TEST_F(LayoutTest, ASectorIsIntactOnlyUnchangedInItsPlaceAndCluster) {
 TEST_F(LayoutTest, RecordsComeBackAsWritten) {
   const auto fields = [](const Record& r) {
     return std::tie(r.stamp, r.renewal, r.left, r.inherited, r.area_sectors, r.changes, r.floor,
-                    r.highest, r.renewed, r.vouched, r.has_taken, r.filter.words, r.host_name);
+                    r.highest, r.renewed, r.vouched, r.filter.words, r.host_name);
   };
   for (int round = 0; round < kRounds; ++round) {
     Record record{.stamp = {word(), random()},
                   .renewal = word(),
                   .left = below(2) == 0,
                   .inherited = below(2) == 0,
-                  .has_taken = below(2) == 0,
                   .area_sectors = static_cast<uint16_t>(below(Layout::kAreaSectors + 1)),
                   .changes = word(),
                   .floor = random(),
@@ -106,7 +105,7 @@ TEST_F(LayoutTest, ARecordCannotPointPastItsArea) {
 
 TEST_F(LayoutTest, EntriesThatFillASectorComeBackAsWritten) {
   const auto fields = [](const Entry& e) {
-    return std::tie(e.lease, e.state, e.generation, e.ticket, e.taken);
+    return std::tie(e.lease, e.state, e.generation, e.ticket, e.taken, e.has_value, e.value);
   };
   for (int round = 0; round < kRounds; ++round) {
     const std::string names = text(kMaxLeaseNameBytes);
@@ -114,7 +113,12 @@ TEST_F(LayoutTest, EntriesThatFillASectorComeBackAsWritten) {
     for (size_t room = kEntryBytesPerSector; room > Entry().bytes();) {
       const size_t length = std::min<size_t>(1 + below(1 + round), room - Entry().bytes());
       entries.push_back({std::string_view(names).substr(0, length),
-                         static_cast<EntryState>(1 + below(5)), random(), random(), random()});
+                         static_cast<EntryState>(1 + below(10)), random(), random(), random(),
+                         below(2) == 0});
+      if (const size_t left = room - entries.back().bytes(); left > 0 && below(4) == 0) {
+        entries.back().state = EntryState::kValue;
+        entries.back().value = std::string_view(names).substr(0, below(left));
+      }
       room -= entries.back().bytes();
     }
     const Generation floor = random();

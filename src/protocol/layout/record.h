@@ -14,7 +14,6 @@ struct Record {
   bool left = false;
   // The filter also covers earlier holders of the ID, which some disk has yet to drain.
   bool inherited = false;
-  bool has_taken = false;  // Some entry has a `taken`, which the ID's next holder must keep.
   uint16_t area_sectors = 0;
   uint32_t changes = 0;  // Counts changes to the area, so that waiters can ignore renewals.
   Generation floor = 0;  // At least every generation that the ID has held and the filter lacks.

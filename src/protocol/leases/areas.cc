@@ -42,7 +42,9 @@ Task<bool> is_harmless(Disks& disks, Roster& roster, HostId id) {
 }  // namespace
 
 const Entry* Area::find(std::string_view lease) const {
-  const auto found = std::ranges::find(entries, lease, &Entry::lease);
+  const auto found = std::ranges::find_if(entries, [&](const Entry& entry) {
+    return entry.lease == lease && entry.state != EntryState::kValue;
+  });
   return found != entries.end() ? &*found : nullptr;
 }
 

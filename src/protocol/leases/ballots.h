@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/batcher.h"
-#include "protocol/leases/handovers.h"
+#include "protocol/leases/offer_check.h"
 
 namespace tenure {
 
@@ -10,7 +10,7 @@ namespace tenure {
 // A host writes its claim to a majority, and then reads everybody's records from a majority. Of two
 // claimants, the one whose write finished later sees the other. A claimant wins only when no live
 // host that it saw is left. It never adopts a rival's value: it yields to a live rival, and ignores
-// a fenced one.
+// a fenced one. Readers run the same ballot, in which only writers are their rivals.
 class Ballots {
  public:
   Ballots(Disks& disks, Roster& roster, Areas& areas, Handovers& handovers, Membership& member);
@@ -22,25 +22,14 @@ class Ballots {
   // Shows other hosts that the bid waits, if there is room to.
   void stand_in_line(Bid& bid);
 
-  // What the live host's entry for the lease means for the bid, if anything.
-  Task<std::optional<Outcome>> examine(Bid& bid, HostId id);
-  // The hosts whose filters say that they may hold or claim the lease, or have taken an offer of
-  // it. Likely holders come first.
-  std::vector<HostId> suspects_of(const Bid& bid) const;
+  Rivals& rivals() { return rivals_; }
 
  private:
   Task<Time> write_then_read();
 
-  bool is_suspect(const Bid& bid, HostId id) const;
-  void sort_suspects(const Bid& bid, std::vector<HostId>& ids) const;
   bool outlasts(const Bid& bid, const Outcome& rival) const;
-  void read_ahead(std::span<const HostId> ids, size_t seen);
   Task<std::optional<Outcome>> clear_suspects(Bid& bid);
   Task<std::optional<Outcome>> clear(Bid& bid, HostId id);
-  Task<> account_for_dead(Bid& bid, HostId id);
-  bool may_have_taken(const Bid& bid, HostId id) const;
-  Task<std::optional<Outcome>> check_offer(Bid& bid);
-  bool may_be_dead(const Bid& bid, HostId giver) const;
   void withdraw(Bid& bid);
   Task<> win(Bid& bid);
   Outcome await_drain(const Bid& bid);
@@ -51,6 +40,8 @@ class Ballots {
   Handovers& handovers_;
   Membership& member_;
   Scheduler& scheduler_;
+  Rivals rivals_;
+  OfferCheck offer_check_;
   Mirror::Version claims_written_by_ = 0;
   Batcher<Time> rounds_;
 };

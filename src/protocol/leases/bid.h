@@ -12,7 +12,7 @@ namespace tenure {
 struct Outcome {
   enum class Kind {
     kWon,
-    kHeld,       // By `host`, which is not known to be dead.
+    kHeld,       // Or shared, by `host`, which is not known to be dead.
     kContended,  // `host` is claiming it too.
     kOffered,    // By `host`, to whoever presents its generation.
     kQueued,     // `host` has waited longer.
@@ -27,6 +27,7 @@ struct Outcome {
   Generation ticket = 0;  // Of its entry, or 0 if the entry could not be read.
   uint32_t changes = 0;   // Of that record.
   DiskSet undrained;
+  EntryState state = EntryState::kClaiming;  // Of its entry.
 
   // Of two hosts that want a lease, the lower goes first.
   std::pair<Generation, HostId> seniority() const { return {ticket, host.id}; }
@@ -43,19 +44,32 @@ struct Bid {
         image_disks(image_disks),
         waits(request.wait > 0s),
         presents(request.presents),
+        shared(request.shared),
+        value(request.value),
         ticket(ticket) {}
 
   Filter::Positions as(EntryState state) const { return Filter::positions(key, state); }
-  // Ranks the hosts for a takeover of this lease: the lowest goes first.
-  uint64_t draw(HostId id) const { return scramble(key.low + id); }
+  // The state of its entry at that stage.
+  EntryState state_at(Stage next) const {
+    if (next == Stage::kQueued) return shared ? EntryState::kAwaitingShare : EntryState::kWaiting;
+    if (next == Stage::kWon) return shared ? EntryState::kSharing : EntryState::kHeld;
+    return shared ? EntryState::kClaimingShare : EntryState::kClaiming;
+  }
+  // Whether winning uses an offer up.
+  bool takes_offer() const { return presents != 0 && !shared; }
 
   const std::string& lease;
   const LeaseKey key;
   const DiskSet image_disks;
   const bool waits;
   const Generation presents;
+  const bool shared;
+  const std::string value;
   const Generation ticket;
 
+  // The generation with which this host already shares the lease. Such a bid leaves the entry
+  // alone.
+  Generation joins = 0;
   Stage stage = Stage::kIdle;
   bool queues = false;  // A claim that yields keeps its place in line.
   Generation generation = 0;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/leases/ranks.h"
+
 namespace tenure {
 namespace {
 
@@ -17,12 +19,26 @@ constexpr size_t kCrowd = 8;
 constexpr Duration kLastTakeoverTurn = 1600ms;
 constexpr Duration kLastReleaseTurn = 300ms;
 
-constexpr int64_t kFrontRanks = 4;
 // A lease that has been held this long is not one that keeps changing hands.
 constexpr Duration kLongTenure = 5s;
 
 constexpr Duration kLongestDeference = 8s;
 constexpr Duration kRetryUnreadAfter = 200ms;
+// Two hosts may share with one generation, so the one that a presenter watches may be the wrong
+// one.
+constexpr Duration kSeekShareAgainAfter = 1s;
+
+// The states in which a host may have an entry that somebody waits behind.
+constexpr std::array kStatesInTheWay{EntryState::kClaiming, EntryState::kHeld,
+                                     EntryState::kWaiting,  EntryState::kClaimingShare,
+                                     EntryState::kSharing,  EntryState::kAwaitingShare};
+
+// A writer in line waits for the whole turn of the host ahead.
+bool still_stands(const Bid& bid, const Outcome& other, const Entry& entry) {
+  if (entry.ticket != other.ticket) return false;
+  if (other.kind != Kind::kQueued) return entry.state == other.state;
+  return bid.shared ? entry.is_in_line() || entry.is_claim() : entry.state != EntryState::kSpent;
+}
 
 }  // namespace
 
@@ -33,7 +49,7 @@ Courtesy::Courtesy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots,
       ballots_(ballots),
       member_(member),
       scheduler_(disks.scheduler()),
-      scout_(disks, roster, areas, ballots, member.id()),
+      scout_(disks, roster, areas, ballots.rivals(), member.id()),
       vigil_(disks, roster),
       company_counts_(scheduler_,
                       [this]() -> Task<size_t> { co_return std::exchange(company_, 0); }) {
@@ -61,7 +77,7 @@ Task<std::optional<Outcome>> Courtesy::first_look(Bid& bid) {
 
   if (auto holder = co_await scout_.confirmed_holder(bid)) co_return holder;
   if (bid.queues) {
-    if (auto ahead = co_await scout_.waiter_ahead(bid)) co_return ahead;
+    if (auto ahead = co_await ballots_.rivals().waiter_ahead(bid)) co_return ahead;
   }
   if (!crowd) co_await await_calm();
   co_return std::nullopt;
@@ -77,7 +93,7 @@ Task<std::optional<Outcome>> Courtesy::look_again(Bid& bid, const Manner& manner
   co_await scout_.glance();
   if (auto rival = co_await scout_.known_rival(bid, manner.outranked)) co_return rival;
   if (!bid.queues || manner.next == Next::kLookPastWaiters) co_return std::nullopt;
-  co_return co_await scout_.waiter_ahead(bid);
+  co_return co_await ballots_.rivals().waiter_ahead(bid);
 }
 
 Task<> Courtesy::await_calm() {
@@ -113,12 +129,19 @@ Task<bool> Courtesy::in_crowd() {
 
 Task<> Courtesy::back_off(Bid& bid, Manner& manner, const Outcome& outcome) {
   manner.next = Next::kLook;
+  // Readers keep coming until they see a writer in line.
+  if (outcome.host.shared && bid.waits && bid.presents == 0) {
+    bid.queues = true;
+    ballots_.stand_in_line(bid);
+  }
   if (outcome.kind == Kind::kUndrained && bid.presents != 0) {
     co_await scheduler_.sleep(1s);
   } else if (outcome.kind == Kind::kUndrained && outcome.host.id == 0) {
     co_await disks_.changed().wait(scheduler_.now() + 1s);
   } else if (outcome.kind == Kind::kUndrained) {
     co_await Vigil::Watch(vigil_, outcome.host.id, false).await_drain(outcome.undrained);
+  } else if (bid.presents != 0 && bid.shared) {
+    co_await await_exit(bid, outcome, false, scheduler_.now() + kSeekShareAgainAfter);
   } else if (bid.presents != 0 || bid.stage == Stage::kClaiming || outcome.ticket == 0) {
     co_await await_exit(bid, outcome, false, kNever);
   } else if (outcome.kind == Kind::kQueued) {
@@ -132,7 +155,7 @@ Task<> Courtesy::await_rival(Bid& bid, Manner& manner, const Outcome& rival) {
   const bool hot = bid.queues && rival.host.generation + kLongTenure.count() >
                                      roster_.clock().at(scheduler_.now());
   if (hot) {
-    if (const auto ahead = co_await scout_.waiter_ahead(bid))
+    if (const auto ahead = co_await ballots_.rivals().waiter_ahead(bid))
       co_return co_await queue_behind(bid, manner, *ahead);
     ballots_.stand_in_line(bid);
   }
@@ -156,11 +179,15 @@ Task<> Courtesy::await_rival(Bid& bid, Manner& manner, const Outcome& rival) {
   if (!died && !crowd) bid.queues = bid.waits;
 }
 
-// The host ahead may be hung or cut off, so nobody defers to it for long without trying the lease.
+// The host ahead may be hung or cut off, so no writer defers to it for long without trying the
+// lease. A reader must, because the writer ahead may have to wait long for other readers.
 Task<> Courtesy::queue_behind(Bid& bid, Manner& manner, const Outcome& ahead) {
   scheduler_.reached("courtesy: queued behind a waiter");
-  ballots_.stand_in_line(bid);
-  if (co_await await_exit(bid, ahead, false, scheduler_.now() + manner.defers_for)) {
+  if (bid.waits) ballots_.stand_in_line(bid);
+  if (bid.shared) {
+    scheduler_.reached("courtesy: a reader yields to a writer in line");
+    co_await await_exit(bid, ahead, false, kNever);
+  } else if (co_await await_exit(bid, ahead, false, scheduler_.now() + manner.defers_for)) {
     manner.next = Next::kClaim;
   } else {
     scheduler_.reached("courtesy: stopped deferring");
@@ -176,9 +203,7 @@ Task<> Courtesy::take_turn(const Bid& bid, Manner& manner, Duration last) {
   last += std::min(disks_.rest(), 2 * last);
   turns_end_ = std::max(turns_end_, scheduler_.now() + last);
   const std::vector<HostId>& live = roster_.live_ids();
-
-  const uint64_t own = bid.draw(member_.id());
-  const auto rank = std::ranges::count_if(live, [&](HostId id) { return bid.draw(id) < own; });
+  const size_t rank = rank_of(bid.key, member_.id(), live);
   const auto step = [](uint64_t place) { return static_cast<int64_t>(std::bit_width(place)); };
   const int64_t steps = step(std::max<size_t>(live.size(), 64));
   manner.outranked = rank >= kFrontRanks;
@@ -197,11 +222,6 @@ Task<bool> Courtesy::await_exit(const Bid& bid, Outcome other, bool unhurried, T
     co_await watch.await_news(other.seen, scheduler_.now() + kRetryUnreadAfter);
     co_return true;
   }
-  const auto stands = [&](EntryState state) {
-    if (other.kind == Kind::kQueued) return state != EntryState::kSpent;
-    if (other.kind == Kind::kContended) return state == EntryState::kClaiming;
-    return state == (other.kind == Kind::kHeld ? EntryState::kHeld : EntryState::kOffered);
-  };
   const auto may_stand = [&](EntryState state) {
     return roster_.filters().matches(id, bid.as(state));
   };
@@ -212,14 +232,10 @@ Task<bool> Courtesy::await_exit(const Bid& bid, Outcome other, bool unhurried, T
     if (record.stamp <= other.seen) co_return false;
     other.seen = record.stamp;
     if (std::exchange(other.changes, record.changes) == record.changes) continue;
-    if (std::ranges::none_of(
-            std::array{EntryState::kClaiming, EntryState::kHeld, EntryState::kWaiting}, may_stand))
-      co_return true;
+    if (std::ranges::none_of(kStatesInTheWay, may_stand)) co_return true;
     const std::shared_ptr<const Area> area = co_await areas_.read(id);
     const Entry* entry = area->find(bid.lease);
-    if (entry == nullptr || entry->ticket != other.ticket || !area->up_to_date ||
-        !stands(entry->state))
-      co_return true;
+    if (entry == nullptr || !area->up_to_date || !still_stands(bid, other, *entry)) co_return true;
   }
 }
 

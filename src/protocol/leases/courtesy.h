@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/hosts/vigil.h"
+#include "protocol/leases/ballots.h"
 #include "protocol/leases/scout.h"
 
 namespace tenure {
@@ -12,6 +13,7 @@ namespace tenure {
 // - A dead host's waiters take turns by rank, which also spreads its leases over the cluster.
 // - The waiters for a lease that keeps changing hands form a queue, in which each watches only the
 //   host ahead of it.
+// - A writer that meets a reader stands in line at once, and later readers wait behind it.
 // - While the disks are overloaded, only takeovers and handovers go at once.
 class Courtesy {
  public:
@@ -38,6 +40,8 @@ class Courtesy {
   Task<std::optional<Outcome>> confirmed_holder(Bid& bid) { return scout_.confirmed_holder(bid); }
   // Returns when another attempt might go better.
   Task<> back_off(Bid& bid, Manner& manner, const Outcome& outcome);
+
+  Vigil& vigil() { return vigil_; }
 
  private:
   Task<std::optional<Outcome>> first_look(Bid& bid);

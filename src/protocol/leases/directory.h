@@ -1,11 +1,29 @@
 #pragma once
 
+#include <map>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "protocol/leases/areas.h"
 
 namespace tenure {
+
+// The value that goes with a holder's entry, among its host's entries. Null if it has none, or if
+// the area was read in mid-write.
+const Entry* find_value(std::span<const Entry> entries, const Entry& holding);
+
+// Works out who holds what from the entries of live hosts, which may be read at different moments.
+class Directory {
+ public:
+  // Add hosts in the order of their IDs. The generation in `host` is not used.
+  void add(const Holder& host, std::span<const Entry> entries);
+  // The named leases, or every held lease if there are no names.
+  std::vector<LeaseStatus> report(const std::vector<std::string>& leases) const;
+
+ private:
+  std::map<std::string, LeaseStatus, std::less<>> known_;
+};
 
 // Says who holds the named leases, or every held lease if there are no names. As for an acquire, a
 // holder counts until its verdict. The roster must have just read the table.

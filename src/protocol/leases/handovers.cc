@@ -30,13 +30,23 @@ Handovers::Handovers(Disks& disks, Roster& roster, Areas& areas, Membership& mem
   tasks_.spawn(settle_debts());
 }
 
-bool Handovers::enter(const Bid& bid, EntryState state) {
-  const Generation generation = state == EntryState::kWaiting ? 0 : bid.generation;
+bool Handovers::enter(const Bid& bid, Bid::Stage stage) {
+  if (bid.joins != 0) return true;
+  const bool in_line = stage == Bid::Stage::kQueued;
+  const Generation generation = in_line ? 0 : bid.generation;
   // A claim may win and its host die before it writes again, so the claim says what it takes. One
   // whose guess is below that must be written again to win, and so it need not believe the caller.
-  const Generation takes = bid.presents < generation ? bid.presents : 0;
-  return member_.write(
-      {bid.lease, state, generation, bid.ticket, std::max(taken(bid.lease), takes)});
+  const Generation takes = bid.takes_offer() && bid.presents < generation ? bid.presents : 0;
+  const bool has_value = !in_line && !bid.value.empty();
+  const Entry entry{
+      bid.lease, bid.state_at(stage), generation, bid.ticket, std::max(taken(bid.lease), takes),
+      has_value};
+  if (!member_.write(entry)) return false;
+  return !has_value || member_.write({.lease = bid.lease,
+                                      .state = EntryState::kValue,
+                                      .generation = generation,
+                                      .ticket = bid.ticket,
+                                      .value = bid.value});
 }
 
 void Handovers::rest(const std::string& lease) {
@@ -57,7 +67,7 @@ void Handovers::open_offer(const std::string& lease, Generation generation) {
 // Others act on one disk's word that the entry is gone. By then no majority may show the offer.
 Task<> Handovers::close_offer(const std::string& lease) {
   const Generation generation = offers_.extract(lease).mapped();
-  member_.write({lease, EntryState::kHeld, generation, generation, taken(lease)});
+  member_.write({lease, EntryState::kClosing, generation, generation, taken(lease)});
   co_await member_.mirror().await_durable(member_.mirror().newest());
 }
 
@@ -115,7 +125,7 @@ Task<> Handovers::settle_debts() {
       if (!roster_.in_use(giver)) dead.insert(giver);
       co_await areas_.refresh(giver);
     }
-    // Our record's clock tells presenters of a death: see Ballots::check_offer.
+    // Our record's clock tells presenters of a death: see OfferCheck::doubt_about.
     if (!dead.empty()) co_await member_.mirror().await_durable(member_.mirror().touch());
     for (const auto& [lease, generation] : old) {
       bool open = false;
@@ -141,7 +151,7 @@ Task<bool> Handovers::may_offer(HostId giver, const std::string& lease, Generati
   const std::shared_ptr<const Area> area = co_await areas_.read(giver);
   if (!area->complete || !area->up_to_date) co_return true;
   const Entry* entry = area->find(lease);
-  if (entry == nullptr || entry->generation == 0) co_return false;
+  if (entry == nullptr || entry->generation == 0 || entry->is_a_readers()) co_return false;
   co_return entry->state == EntryState::kClaiming || entry->generation <= up_to;
 }
 

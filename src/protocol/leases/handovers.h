@@ -22,8 +22,8 @@ class Handovers {
 
   Handovers(Disks& disks, Roster& roster, Areas& areas, Membership& member, OnTaken on_taken);
 
-  // Writes the bid's entry in that state. Returns false if there is no room.
-  bool enter(const Bid& bid, EntryState state);
+  // Writes the bid's entry for that stage. Returns false if there is no room.
+  bool enter(const Bid& bid, Bid::Stage stage);
   // Leaves only what handovers still need of the lease's entry.
   void rest(const std::string& lease);
 

@@ -6,6 +6,8 @@
 #include <string>
 
 #include "protocol/leases/courtesy.h"
+#include "protocol/leases/shares.h"
+#include "protocol/leases/watches.h"
 
 namespace tenure {
 
@@ -31,6 +33,9 @@ class Leases {
   Result<Generation> offer(const std::string& name, std::function<void()> done);
   bool close_offer(const std::string& name, Generation generation, std::function<void()> done);
 
+  Result<> publish(const std::string& name, const std::string& value, std::function<void()> done);
+  Watches& watches() { return watches_; }
+
   // How many have holders that may still write, or open offers.
   size_t held() const;
   // Returns whether every release and cancellation reached the disks in time.
@@ -42,6 +47,7 @@ class Leases {
     Time deadline;
     std::function<void(AcquireResult)> done;
     Signal changed;
+    Generation ticket = 0;  // From its first turn, and kept if it needs another.
   };
 
   struct Lease {
@@ -54,6 +60,7 @@ class Leases {
     bool refusal_stands = false;
     bool decided = false;  // The bid under way has ended, and its request is about to hear how.
     RequestId refusal_covers = 0;  // It may rest on reads older than any later request.
+    RequestId claim_covers = 0;    // The last request that came before the bid claimed.
     std::optional<Generation> held;
     bool closing = false;  // Its offer is to be closed.
     bool must_drain = false;
@@ -64,25 +71,39 @@ class Leases {
   Result<> admit(const AcquireRequest& request) const;
   Task<> attend(RequestId id, Result<> admitted);
   std::optional<AcquireResult> reason_to_give_up(RequestId id) const;
+  bool is_behind_a_waiter(const Lease& lease, RequestId id) const;
   bool refusal_may_be_old(RequestId id) const;
   Task<AcquireResult> refuse_afresh(AcquireRequest asked);
   std::function<void(AcquireResult)> withdraw(RequestId id);
+  void refuse(Lease& lease, const Outcome& refusal);
+  DiskSet image_disks_of(RequestId id) const {
+    return requests_.at(id).asked.image_disks.value_or(disks_.all());
+  }
 
   Task<> serve(std::string name);
   std::optional<RequestId> next_in_line(const std::string& name, const Lease& lease) const;
+  Outcome own_obstacle(const std::string& name) const;
   Task<> pursue(const std::string& name, Lease& lease, RequestId id);
   bool offers(const std::string& name) const { return handovers_ && handovers_->offer(name) != 0; }
+  Generation shares(const std::string& name) const {
+    return shares_ ? shares_->generation(name) : 0;
+  }
   Task<> contend(Bid bid, Lease& lease, std::optional<Outcome>& end);
+
   Task<> hold(Lease& lease, RequestId winner, Generation generation, DiskSet image_disks);
+  void share(const std::string& name, const Lease& lease, RequestId winner, Generation generation);
+  bool holds_alone(const std::string& name) const;
   static void await_write(Lease& lease, std::function<void()> done);
-  void refuse(Lease& lease, const Outcome& refusal);
+  Task<> after_write(std::function<void()> done);
 
   Disks& disks_;
   Scheduler& scheduler_;
   Obstacle obstacle_;
   std::optional<Handovers> handovers_;
+  std::optional<Shares> shares_;
   std::optional<Ballots> ballots_;
   std::optional<Courtesy> courtesy_;
+  Watches watches_{disks_};
   GenerationClock* clock_ = nullptr;
   Membership* member_ = nullptr;
   std::optional<std::string> shut_;

@@ -20,8 +20,8 @@ AcquireResult refused(std::string reason) {
   return {.outcome = Answer::kRefused, .reason = std::move(reason)};
 }
 
-AcquireResult unavailable(std::string reason) {
-  return {.outcome = Answer::kUnavailable, .reason = std::move(reason)};
+AcquireResult unavailable(std::string reason, DiskSet disks) {
+  return {.outcome = Answer::kUnavailable, .reason = std::move(reason), .disks = disks};
 }
 
 AcquireResult explain(const Outcome& refusal, const AcquireRequest& request) {
@@ -30,8 +30,8 @@ AcquireResult explain(const Outcome& refusal, const AcquireRequest& request) {
   switch (refusal.kind) {
     case Kind::kHeld:
       return {taken, 0, host,
-              fmt::format("held by host {} (ID {}, generation {})", host.host_name, host.id,
-                          host.generation)};
+              fmt::format("{} by host {} (ID {}, generation {})", host.shared ? "shared" : "held",
+                          host.host_name, host.id, host.generation)};
     case Kind::kOffered:
       return {taken, 0, host,
               fmt::format("kept for a handover by host {} (ID {}, generation {})", host.host_name,
@@ -47,7 +47,8 @@ AcquireResult explain(const Outcome& refusal, const AcquireRequest& request) {
           Answer::kUnavailable, 0, host.generation != 0 ? std::optional(host) : std::nullopt,
           fmt::format("its last holder is gone, but its writes may still land on {}{}",
                       describe(refusal.undrained),
-                      request.image_disks ? "" : "; no image disk was named, so all must drain")};
+                      request.image_disks ? "" : "; no image disk was named, so all must drain"),
+          refusal.undrained};
     case Kind::kQueued:
       return {taken, 0, std::nullopt,
               fmt::format("an earlier request on host {} (ID {}) is waiting for it", host.host_name,
@@ -55,7 +56,7 @@ AcquireResult explain(const Outcome& refusal, const AcquireRequest& request) {
     case Kind::kFull:
       return refused(
           fmt::format("this host has no room for another lease: the limit is {}, and fewer if "
-                      "names pass 94 bytes",
+                      "names pass 94 bytes or there are many values",
                       kMaxLeasesPerHost));
     default:
       return {taken, 0, std::nullopt,

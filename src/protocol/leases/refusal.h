@@ -10,7 +10,7 @@
 namespace tenure {
 
 AcquireResult refused(std::string reason);
-AcquireResult unavailable(std::string reason);
+AcquireResult unavailable(std::string reason, DiskSet disks = {});
 AcquireResult explain(const Outcome& refusal, const AcquireRequest& request);
 
 }  // namespace tenure

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/leases/ranks.h"
+
 namespace tenure {
 namespace {
 
@@ -11,17 +13,17 @@ using Kind = Outcome::Kind;
 constexpr Duration kPacedReadEvery = 50ms;
 constexpr Duration kPacedBurst = 8 * kPacedReadEvery;
 
-constexpr size_t kFrontRead = 4;
 constexpr Duration kStormLasts = 5s;
-constexpr size_t kMostWaitersRead = 48;
+// Old records may name every host as a reader. If a few prove wrong, the table is quicker to read.
+constexpr size_t kMostReadersTried = 4;
 
 }  // namespace
 
-Scout::Scout(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, HostId own_id)
+Scout::Scout(Disks& disks, Roster& roster, Areas& areas, Rivals& rivals, HostId own_id)
     : disks_(disks),
       roster_(roster),
       areas_(areas),
-      ballots_(ballots),
+      rivals_(rivals),
       own_id_(own_id),
       glances_(disks.scheduler(),
                [this]() -> Task<bool> {
@@ -31,8 +33,14 @@ Scout::Scout(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, HostI
       likely_holders_(disks.scheduler(), [this] { return weigh_matches(); }) {}
 
 Task<std::optional<Outcome>> Scout::confirmed_holder(Bid& bid) {
-  std::vector<HostId> ids = roster_.filters().matches(bid.as(EntryState::kHeld));
-  std::erase_if(ids, [this](HostId id) { return !is_rival(id); });
+  std::vector<HostId> ids = rivals_.showing(bid, {EntryState::kHeld});
+  if (!bid.shared) {
+    std::vector<HostId> readers = rivals_.showing(bid, {EntryState::kSharing});
+    std::erase_if(readers, [&](HostId id) { return std::ranges::binary_search(ids, id); });
+    rivals_.sort_suspects(bid, readers);
+    readers.resize(std::min(readers.size(), kMostReadersTried));
+    ids.insert(ids.end(), readers.begin(), readers.end());
+  }
   ++askers_;
   for (const HostId id : ids) ++matches_[id];
   const Hosts likely = co_await likely_holders_.next();
@@ -41,10 +49,10 @@ Task<std::optional<Outcome>> Scout::confirmed_holder(Bid& bid) {
     return rival && rival->kind != Kind::kContended;
   };
   for (const HostId id : ids) {
-    if (!holds(co_await ballots_.examine(bid, id))) continue;
+    if (!holds(co_await rivals_.examine(bid, id))) continue;
     co_await areas_.refresh(id);
-    if (!is_rival(id)) continue;
-    if (auto rival = co_await ballots_.examine(bid, id); holds(rival)) co_return rival;
+    if (!rivals_.is_other(id)) continue;
+    if (auto rival = co_await rivals_.examine(bid, id); holds(rival)) co_return rival;
   }
   co_return std::nullopt;
 }
@@ -68,20 +76,20 @@ Task<Scout::Hosts> Scout::weigh_matches() {
 }
 
 Task<std::optional<Outcome>> Scout::known_rival(Bid& bid, bool paced) {
-  for (const HostId id : ballots_.suspects_of(bid)) {
-    if (!is_rival(id)) continue;
+  const Filter::Positions sharing = bid.as(EntryState::kSharing);
+  size_t readers = 0;
+  for (const HostId id : rivals_.suspects_of(bid)) {
+    if (!rivals_.is_other(id)) continue;
+    if (roster_.filters().matches(id, sharing) && ++readers > kMostReadersTried) continue;
     if (paced && !areas_.at_hand(id)) co_await pace(id);
-    const std::optional<Outcome> rival = co_await ballots_.examine(bid, id);
+    const std::optional<Outcome> rival = co_await rivals_.examine(bid, id);
     if (rival) co_return rival;
   }
   co_return std::nullopt;
 }
 
 Task<std::optional<Outcome>> Scout::rival_in_front(Bid& bid, bool paced) {
-  const std::vector<HostId>& live = roster_.live_ids();
-  std::vector<HostId> front(std::min(live.size(), kFrontRead));
-  const auto draw = [&](HostId id) { return bid.draw(id); };
-  std::ranges::partial_sort_copy(live, front, {}, draw, draw);
+  const std::vector<HostId> front = front_ranks(bid.key, roster_.live_ids());
   const Time now = disks_.scheduler().now();
   if (std::exchange(front_read_at_, now) < now - kStormLasts) front_hits_ = 0;
   // If the front does not race then few hosts do, so a glance is cheap, and pacing would delay
@@ -107,36 +115,6 @@ Task<> Scout::pace(HostId id) {
   if (due < now - kPacedBurst)
     due = last_paced_read_ = std::max(last_paced_read_, now - kPacedBurst) + kPacedReadEvery;
   co_await scheduler.sleep_until(due);
-}
-
-Task<std::optional<Outcome>> Scout::waiter_ahead(const Bid& bid) {
-  std::vector<HostId> ids = roster_.filters().matches(bid.as(EntryState::kWaiting));
-  std::ranges::copy(roster_.filters().matches(bid.as(EntryState::kClaiming)),
-                    std::back_inserter(ids));
-  std::erase_if(ids, [this](HostId id) { return !is_rival(id); });
-  if (ids.empty()) co_return std::nullopt;
-  // In a long queue, those that wrote last are likely to be at its end.
-  std::ranges::sort(ids, std::greater(),
-                    [this](HostId id) { return std::pair(roster_.record(id).highest, id); });
-  ids.resize(std::min(ids.size(), kMostWaitersRead));
-  for (const HostId id : ids) areas_.prefetch(id);
-  std::optional<Outcome> ahead;
-  for (const HostId id : ids) {
-    const std::shared_ptr<const Area> area = co_await areas_.read(id);
-    const Entry* entry = area->find(bid.lease);
-    if (entry == nullptr || entry->state == EntryState::kSpent ||
-        entry->state == EntryState::kOffered)
-      continue;
-    const Outcome waiter{Kind::kQueued,
-                         {id, area->as_of.epoch, roster_.record(id).host_name},
-                         area->as_of,
-                         entry->ticket,
-                         area->changes};
-    if (waiter.seniority() < std::pair(bid.ticket, own_id_) &&
-        (!ahead || ahead->seniority() < waiter.seniority()))
-      ahead = waiter;
-  }
-  co_return ahead;
 }
 
 }  // namespace tenure

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "protocol/leases/ballots.h"
+#include "protocol/leases/rivals.h"
 
 namespace tenure {
 
@@ -10,7 +10,7 @@ namespace tenure {
 // roster already holds, so what it finds may be out of date, and what it misses proves nothing.
 class Scout {
  public:
-  Scout(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, HostId own_id);
+  Scout(Disks& disks, Roster& roster, Areas& areas, Rivals& rivals, HostId own_id);
 
   // Reads the table from one disk.
   Task<bool> glance() { return glances_.next(); }
@@ -22,20 +22,17 @@ class Scout {
   // The same after reading the records of the first hosts in rank, who are the likely winners of a
   // takeover. If a whole crowd glanced instead, claims and drain checks would starve.
   Task<std::optional<Outcome>> rival_in_front(Bid& bid, bool paced);
-  // Of the others that wait or claim, the one that asked last before the bid did.
-  Task<std::optional<Outcome>> waiter_ahead(const Bid& bid);
 
  private:
   using Hosts = std::shared_ptr<const std::set<HostId>>;
 
   Task<Hosts> weigh_matches();
-  bool is_rival(HostId id) const { return roster_.in_use(id) && id != own_id_; }
   Task<> pace(HostId id);
 
   Disks& disks_;
   Roster& roster_;
   Areas& areas_;
-  Ballots& ballots_;
+  Rivals& rivals_;
   const HostId own_id_;
   Batcher<bool> glances_;
   size_t askers_ = 0;

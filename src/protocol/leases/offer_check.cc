@@ -1,0 +1,88 @@
+#include "protocol/leases/offer_check.h"
+
+#include <algorithm>
+
+namespace tenure {
+
+using Kind = Outcome::Kind;
+
+Task<> OfferCheck::account_for_dead(Bid& bid, HostId id) {
+  if (!rivals_.may_have_taken(bid, id) || roster_.record(id).highest <= bid.presents) co_return;
+  scheduler_.reached("ballots: a dead host may have taken the offer");
+  const std::shared_ptr<const Area> area = co_await areas_.read(id);
+  const Entry* entry = area->find(bid.lease);
+  if (entry != nullptr) bid.taken = std::max(bid.taken, entry->taken);
+  // Its last write may be torn, but a win would be in an earlier one that we can see. Only before
+  // its first renewal can what it inherited be in a predecessor's sectors, which we do not decode.
+  const bool own_sectors = area->same_epoch || (roster_.record(id).renewal > 0 &&
+                                                area->newest.epoch == area->as_of.epoch);
+  if (!area->fully_seen || !own_sectors) bid.taken = bid.presents;
+}
+
+// Is the generation presented still the newest, and on offer?
+Task<std::optional<Outcome>> OfferCheck::check_offer(Bid& bid) {
+  const Outcome outdated{Kind::kOutdated};
+  if (std::max(bid.taken, handovers_.taken(bid.lease)) >= bid.presents) co_return outdated;
+  if (handovers_.offer(bid.lease) != bid.presents) {
+    const HostId id = bid.giver;
+    if (id == 0) co_return outdated;
+    // A later holder leaves no trace once the offer is closed, so the offer is read last.
+    co_await prove_records(disks_, roster_, {disks_.layout().record(id)});
+    bid.giver = 0;
+    std::optional<Outcome> rival = co_await rivals_.examine(bid, id);
+    if (!roster_.in_use(id) || (!rival && bid.giver == 0)) co_return outdated;
+    if (!rival) rival = doubt_about(bid, id);
+    if (rival) {
+      bid.suspects.push_back(id);
+      co_return rival;
+    }
+  }
+  // A host whose record we cannot read may have taken it.
+  if (roster_.highest_hidden() > bid.presents) co_return Outcome{Kind::kUndrained};
+  co_return std::nullopt;
+}
+
+// While the share that is presented stands, no writer can have come since. A share that is not on
+// offer is no proof: it ends in one step, so a writer may have seen it gone on a single disk.
+Task<std::optional<Outcome>> OfferCheck::check_share(const Bid& bid) {
+  if (bid.joins == bid.presents) co_return std::nullopt;
+  Outcome verdict{Kind::kOutdated};
+  const std::vector<HostId> ids =
+      rivals_.showing(bid, {EntryState::kOfferingShare, EntryState::kSharing});
+  for (size_t i = 0; i < ids.size(); ++i) {
+    rivals_.read_ahead(std::span(ids).subspan(i), i);
+    std::optional<Outcome> giver = co_await presented_share(bid, ids[i]);
+    if (giver && giver->state == EntryState::kOfferingShare) {
+      co_await prove_records(disks_, roster_, {disks_.layout().record(ids[i])});
+      giver = co_await presented_share(bid, ids[i]);
+    }
+    if (!giver) continue;
+    if (giver->state == EntryState::kOfferingShare) co_return doubt_about(bid, ids[i]);
+    if (giver->state == EntryState::kSharing) co_return giver;
+    verdict = std::move(*giver);
+  }
+  co_return verdict;
+}
+
+// The host, if it has the share that is presented or its area cannot be read.
+Task<std::optional<Outcome>> OfferCheck::presented_share(const Bid& bid, HostId id) {
+  const std::shared_ptr<const Area> area = co_await areas_.read(id);
+  if (roster_.retired(id, area->as_of.epoch)) co_return std::nullopt;
+  if (!area->complete || !area->up_to_date) co_return rivals_.describe(id, *area);
+  const Entry* entry = area->find(bid.lease);
+  if (entry == nullptr || !entry->is_share() || entry->generation != bid.presents)
+    co_return std::nullopt;
+  co_return rivals_.describe(id, *area, entry);
+}
+
+// A verdict on the giver need not have reached us. But whoever acted on one has first written a
+// generation that is a fence time past the giver's last renewal: see Roster::read.
+std::optional<Outcome> OfferCheck::doubt_about(const Bid& bid, HostId giver) const {
+  const Record& record = roster_.record(giver);
+  const Generation now = std::max(roster_.clock().next(), bid.must_exceed);
+  if (now < record.vouched + disks_.timers().fence.count()) return std::nullopt;
+  scheduler_.reached("ballots: a giver may be dead");
+  return Outcome{Kind::kContended, {giver, record.stamp.epoch, record.host_name}, record.stamp};
+}
+
+}  // namespace tenure

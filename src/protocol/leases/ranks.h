@@ -1,0 +1,32 @@
+#pragma once
+
+// The order in which hosts take their turns at a lease. It differs from lease to lease, which
+// spreads a dead host's leases over the cluster.
+
+#include <algorithm>
+#include <vector>
+
+#include "protocol/layout/filter.h"
+#include "protocol/types.h"
+
+namespace tenure {
+
+// The likely winners. They hurry, and the others look at them first.
+inline constexpr size_t kFrontRanks = 4;
+
+// The lowest goes first.
+inline uint64_t draw(const LeaseKey& key, HostId id) { return scramble(key.low + id); }
+
+// How many of `hosts` go before that one.
+inline size_t rank_of(const LeaseKey& key, HostId id, const std::vector<HostId>& hosts) {
+  return std::ranges::count(hosts, true, [&](HostId h) { return draw(key, h) < draw(key, id); });
+}
+
+inline std::vector<HostId> front_ranks(const LeaseKey& key, const std::vector<HostId>& hosts) {
+  std::vector<HostId> front(std::min(hosts.size(), kFrontRanks));
+  const auto by_draw = [&](HostId id) { return draw(key, id); };
+  std::ranges::partial_sort_copy(hosts, front, {}, by_draw, by_draw);
+  return front;
+}
+
+}  // namespace tenure

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <span>
+
+#include "protocol/leases/areas.h"
+#include "protocol/leases/bid.h"
+
+namespace tenure {
+
+// Says what other hosts' filters and entries mean for a bid. Readers are no rivals to each other.
+class Rivals {
+ public:
+  Rivals(Scheduler& scheduler, Roster& roster, Areas& areas, HostId own_id)
+      : scheduler_(scheduler), roster_(roster), areas_(areas), own_id_(own_id) {}
+
+  // The hosts whose filters say that they may hold or claim the lease, or have taken an offer of
+  // it. Likely holders come first.
+  std::vector<HostId> suspects_of(const Bid& bid) const;
+  bool is_suspect(const Bid& bid, HostId id) const;
+  void sort_suspects(const Bid& bid, std::vector<HostId>& ids) const;
+  // The other live hosts whose filters show the lease in one of the states, in that order.
+  std::vector<HostId> showing(const Bid& bid, std::initializer_list<EntryState> states) const;
+  bool is_other(HostId id) const { return roster_.in_use(id) && id != own_id_; }
+  bool may_have_taken(const Bid& bid, HostId id) const;
+
+  // Call it before each of a series of reads, with the hosts that are left and how many have
+  // passed.
+  void read_ahead(std::span<const HostId> ids, size_t seen);
+  // What the live host's entry for the lease means for the bid, if anything.
+  Task<std::optional<Outcome>> examine(Bid& bid, HostId id);
+  // Of the rivals that wait or claim, the one that asked last before the bid did.
+  Task<std::optional<Outcome>> waiter_ahead(const Bid& bid);
+
+  // The host as a rival. With no entry, it is one whose entry could not be read.
+  Outcome describe(HostId id, const Area& area, const Entry* entry = nullptr) const;
+
+ private:
+  Scheduler& scheduler_;
+  Roster& roster_;
+  Areas& areas_;
+  const HostId own_id_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,101 @@
+#include "protocol/leases/shares.h"
+
+namespace tenure {
+
+const Shares::Share& Shares::find(const std::string& lease) const {
+  static const Share kNone;
+  const auto found = shares_.find(lease);
+  return found != shares_.end() ? found->second : kNone;
+}
+
+Generation Shares::generation(const std::string& lease) const { return find(lease).generation; }
+
+bool Shares::has_reader(const std::string& lease) const { return find(lease).readers > 0; }
+
+bool Shares::in_use(const std::string& lease) const {
+  const Share& share = find(lease);
+  return share.readers + share.offers + share.draining > 0;
+}
+
+DiskSet Shares::undrained(const std::string& lease) const {
+  const Share& share = find(lease);
+  if (share.draining == 0 || share.readers + share.offers > 0) return {};
+  return share.image_disks & ~disks_.drained_since(share.last_death);
+}
+
+void Shares::add_reader(const std::string& lease, Generation generation, DiskSet image_disks) {
+  Share& share = shares_[lease];
+  share.generation = generation;
+  share.image_disks |= image_disks;
+  ++share.readers;
+}
+
+// A reader may write, as the guests on a cluster file system do, so a dead one is drained for.
+void Shares::release(const std::string& lease, ImageWrites writes, Done done) {
+  --shares_.at(lease).readers;
+  if (writes == ImageWrites::kEnded) return end_if_unused(lease, std::move(done));
+  tasks_.spawn(drain(lease, std::move(done)));
+}
+
+Task<> Shares::drain(std::string lease, Done done) {
+  disks_.scheduler().reached("shares: drained for a reader that died");
+  Share& share = shares_.at(lease);
+  ++share.draining;
+  const Time gone = share.last_death = disks_.scheduler().now();
+  const DiskSet wanted = disks_.drain_since(gone, share.image_disks);
+  co_await disks_.changed().until([&] { return (wanted & ~disks_.drained_since(gone)).none(); });
+  --share.draining;
+  end_if_unused(lease, std::move(done));
+}
+
+void Shares::offer(const std::string& lease, Done done) {
+  Share& share = shares_.at(lease);
+  --share.readers;
+  ++share.offers;
+  show_offers(lease);
+  tasks_.spawn(offered(std::move(done)));
+}
+
+Task<> Shares::offered(Done done) {
+  co_await disks_.scheduler().yield();
+  co_await member_.mirror().await_majority(member_.mirror().newest());
+  member_.vouch();
+  done();
+}
+
+bool Shares::close_offer(const std::string& lease, Generation generation, Done done) {
+  if (find(lease).offers == 0 || find(lease).generation != generation) return false;
+  tasks_.spawn(close(lease, std::move(done)));
+  return true;
+}
+
+// Writers act on one disk's word that the entry is gone. By then no majority may show the offer.
+Task<> Shares::close(std::string lease, Done done) {
+  Share& share = shares_.at(lease);
+  --share.offers;
+  ++share.closing;
+  show_offers(lease);
+  co_await member_.mirror().await_durable(member_.mirror().newest());
+  --share.closing;
+  end_if_unused(lease, std::move(done));
+}
+
+void Shares::show_offers(const std::string& lease) {
+  Entry entry = *member_.ledger().find(lease);
+  const EntryState state =
+      shares_.at(lease).offers > 0 ? EntryState::kOfferingShare : EntryState::kSharing;
+  if (std::exchange(entry.state, state) != state) member_.write(entry);
+}
+
+void Shares::end_if_unused(const std::string& lease, Done done) {
+  if (in_use(lease) || find(lease).closing > 0) return tasks_.spawn(soon(std::move(done)));
+  shares_.erase(lease);
+  on_ended_(lease, std::move(done));
+}
+
+Task<> Shares::soon(Done done) {
+  co_await disks_.scheduler().yield();
+  done();
+}
+
+}  // namespace tenure

@@ -1,0 +1,79 @@
+#include "protocol/leases/sightings.h"
+
+#include <set>
+
+#include "protocol/leases/directory.h"
+
+namespace tenure {
+
+Task<bool> Sightings::update() {
+  std::set<HostId> ids;
+  for (const EntryState state : {EntryState::kHeld, EntryState::kClaiming}) {
+    for (const HostId id : roster_.filters().matches(Filter::positions(key_, state))) {
+      if (roster_.in_use(id)) ids.insert(id);
+    }
+  }
+  std::erase_if(hosts_, [&](const auto& host) { return !ids.contains(host.first); });
+  bool settled = true;
+  for (const HostId id : ids) {
+    Sighting& sighting = hosts_[id];
+    const Record& record = roster_.record(id);
+    if (sighting.read_for == std::pair(record.stamp.epoch, record.changes)) continue;
+    if (co_await read(id, sighting)) continue;
+    settled = false;
+    if (!sighting.polled) sighting.polled.emplace(vigil_, id, false);
+  }
+  conclude();
+  co_return settled;
+}
+
+Task<bool> Sightings::read(HostId id, Sighting& sighting) {
+  const std::shared_ptr<const Area> area = co_await areas_.read(id);
+  if (!area->complete || !area->up_to_date) co_return false;
+  // An earlier read may have come from a disk that was ahead of this one.
+  if (area->newest < sighting.newest) co_return false;
+  const Entry* entry = area->find(status_.lease);
+  const bool holds = entry != nullptr && entry->is_holding();
+  const Entry* value = holds ? find_value(area->entries, *entry) : nullptr;
+  if (holds && entry->has_value && value == nullptr) co_return false;
+
+  sighting.read_for = {area->as_of.epoch, area->changes};
+  sighting.newest = area->newest;
+  sighting.status = {status_.lease};
+  sighting.published = value != nullptr ? value->ticket : 0;
+  if (holds) {
+    sighting.status.holder = {id, area->as_of.epoch, roster_.record(id).host_name,
+                              entry->generation};
+    sighting.status.offered = entry->is_offer();
+    if (value != nullptr) sighting.status.value = value->value;
+  }
+  if (!holds && (entry == nullptr || entry->state != EntryState::kClaiming)) {
+    sighting.polled.reset();
+  } else if (!sighting.polled) {
+    sighting.polled.emplace(vigil_, id, holds);
+  }
+  co_return true;
+}
+
+// Hosts are seen at different moments, so an old holder can still show after its successor has
+// gone.
+void Sightings::conclude() {
+  const Sighting* newest = nullptr;
+  for (const auto& [id, sighting] : hosts_) {
+    const std::optional<Holder>& holder = sighting.status.holder;
+    if (!holder || roster_.retired(id, holder->epoch) || holder->generation < newest_.first)
+      continue;
+    if (holder->generation > newest_.first) newest_ = {holder->generation, 0};
+    newest = &sighting;
+  }
+  if (newest == nullptr) {
+    status_ = {status_.lease};
+    return;
+  }
+  // An offer has no value.
+  if (!newest->status.offered && newest->published < newest_.second) return;
+  newest_.second = std::max(newest_.second, newest->published);
+  status_ = newest->status;
+}
+
+}  // namespace tenure

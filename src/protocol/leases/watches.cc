@@ -1,0 +1,172 @@
+#include "protocol/leases/watches.h"
+
+#include <algorithm>
+
+namespace tenure {
+namespace {
+
+// A client that polls comes back soon, and should not cost a write and a survey each time.
+constexpr Duration kLinger = 10s;
+constexpr Duration kRetryUnreadAfter = 200ms;
+
+// A lease that has just been freed is likely to be taken soon.
+constexpr Duration kQuickestListen = 10ms;
+constexpr Duration kSlowestListen = 250ms;
+// The quickest disk may be one that the winner cannot write to.
+constexpr uint64_t kMajorityOneIn = 4;
+// With many bells or a large table, this holds the reads to 128 KiB a second.
+constexpr Duration kRestPerSector = 4ms;
+
+}  // namespace
+
+Watches::Watches(Disks& disks)
+    : disks_(disks),
+      scheduler_(disks.scheduler()),
+      surveys_(scheduler_, [this] { return survey(); }) {}
+
+void Watches::open(Roster& roster, Areas& areas, Membership& member, Vigil& vigil) {
+  roster_ = &roster;
+  areas_ = &areas;
+  member_ = &member;
+  vigil_ = &vigil;
+  bells_.emplace(disks_, member.id());
+  tasks_.spawn(pass_on_news());
+  tasks_.spawn(listen());
+  tasks_.spawn(make_up_for_lost_rings());
+  note_news();
+}
+
+Result<Watches::Id> Watches::add(const std::string& lease, Callback changed) {
+  if (auto named = check_lease_name(lease); !named) return tl::make_unexpected(named.error());
+  if (subjects_.size() >= kMaxWatchedLeases && !subjects_.contains(lease)) {
+    return failure("this host watches {} leases, or did in the last {} s, which is the limit",
+                   kMaxWatchedLeases, kLinger / 1s);
+  }
+  const Id id = ++watches_made_;
+  leases_[id] = lease;
+  const auto [subject, is_new] = subjects_.try_emplace(lease, Bells::bell_of(LeaseKey::of(lease)));
+  subject->second.watchers[id] = {std::move(changed)};
+  if (is_new) tasks_.spawn(follow(lease));
+  note_news();
+  return id;
+}
+
+void Watches::remove(Id id) {
+  const auto lease = leases_.extract(id);
+  if (!lease) return;
+  Subject& subject = subjects_.at(lease.mapped());
+  subject.watchers.erase(id);
+  subject.last_watched = scheduler_.now();
+  note_news();
+}
+
+void Watches::announce(const std::string& lease) {
+  const LeaseKey key = LeaseKey::of(lease);
+  const std::vector<HostId> ids =
+      roster_->filters().matches(Filter::positions(key, EntryState::kWatching));
+  if (std::ranges::any_of(ids, [this](HostId id) { return roster_->in_use(id); }))
+    bells_->ring(Bells::bell_of(key));
+}
+
+void Watches::note_news() {
+  ++news_;
+  changed_.notify();
+}
+
+Task<> Watches::pass_on_news() {
+  for (;;) {
+    co_await changed_.until([this] { return !subjects_.empty(); });
+    co_await roster_->changed().wait();
+    note_news();
+  }
+}
+
+// Lives for as long as the lease is watched.
+Task<> Watches::follow(std::string lease) {
+  Subject& subject = subjects_.at(lease);
+  co_await changed_.until([&] { return member_ != nullptr || subject.watchers.empty(); });
+  if (member_ != nullptr) {
+    member_->set_watching(lease, true);
+    co_await surveys_.next();
+    Sightings sightings(*roster_, *areas_, *vigil_, lease);
+    const auto ends = [&] {
+      return subject.watchers.empty() ? subject.last_watched + kLinger : kNever;
+    };
+    while (scheduler_.now() < ends()) {
+      const uint64_t seen = news_;
+      const bool settled = co_await sightings.update();
+      if (sightings.open_to_all() && !subject.open_to_all) {
+        opened_at_ = scheduler_.now();
+        opened_.notify();
+      }
+      subject.open_to_all = sightings.open_to_all();
+      // A host that could not be read may be the holder.
+      if (settled || sightings.status().holder) tell(subject, sightings.status());
+      co_await changed_.until([&] { return news_ != seen; },
+                              settled ? ends() : scheduler_.now() + kRetryUnreadAfter);
+    }
+    member_->set_watching(lease, false);
+  }
+  subjects_.erase(lease);
+}
+
+// A callback may add or remove watchers, itself included.
+void Watches::tell(Subject& subject, const LeaseStatus& status) {
+  for (auto next = subject.watchers.begin(); next != subject.watchers.end();) {
+    const Id id = next->first;
+    if (next->second.told != status) {
+      next->second.told = status;
+      const Callback changed = next->second.changed;
+      changed(status);
+    }
+    next = subject.watchers.upper_bound(id);
+  }
+}
+
+// Rings that came before the table is read need no answer.
+Task<bool> Watches::survey() {
+  co_await member_->mirror().await_majority(member_->mirror().newest());
+  co_await bells_->listen(Bells::Set().set(), From::kOne);
+  co_await roster_->read(disks_.layout().table(), From::kMajority);
+  co_return true;
+}
+
+Bells::Set Watches::bells_wanted() const {
+  Bells::Set wanted;
+  for (const auto& [lease, subject] : subjects_) {
+    if (subject.open_to_all) wanted.set(subject.bell);
+  }
+  return wanted;
+}
+
+Task<> Watches::listen() {
+  for (uint64_t count = 1;; ++count) {
+    co_await opened_.until([this] { return bells_wanted().any(); });
+    const Bells::Set wanted = bells_wanted();
+    const From from = count % kMajorityOneIn == 0 ? From::kMajority : From::kOne;
+    const std::vector<Bells::Ring> rings = co_await bells_->listen(wanted, from);
+    for (const Bells::Ring& ring : rings) {
+      co_await roster_->read({disks_.layout().record(ring.host)}, From::kMajority);
+      rung_.set(ring.bell);
+      opened_.notify();
+    }
+    const Duration rest =
+        std::clamp((scheduler_.now() - opened_at_) / 2, kQuickestListen, kSlowestListen);
+    co_await scheduler_.sleep(std::max(rest, kRestPerSector * bells_->span(wanted).count));
+  }
+}
+
+// If a lease is still free a while after its bell rang, that ring may have hidden its own.
+Task<> Watches::make_up_for_lost_rings() {
+  for (;;) {
+    co_await opened_.until([this] { return rung_.any(); });
+    const Bells::Set rung = std::exchange(rung_, {});
+    co_await scheduler_.sleep(kSlowestListen);
+    if ((rung & bells_wanted()).none()) continue;
+    scheduler_.reached("watches: a ring may have hidden another");
+    co_await roster_->read(disks_.layout().table(), From::kMajority);
+    co_await scheduler_.sleep(2 * kRestPerSector * disks_.layout().table().count);
+  }
+}
+
+}  // namespace tenure

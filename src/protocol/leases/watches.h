@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "protocol/hosts/membership.h"
+#include "protocol/leases/bells.h"
+#include "protocol/leases/sightings.h"
+
+namespace tenure {
+
+// Tells this host's clients who holds the leases that they watch. Nothing here matters for safety.
+//
+// A holder's record is polled, as a waiter would. For a free lease only its bell is. A watcher's
+// filter says what it watches, and it writes that before it reads the table. So either it sees a
+// claim, or the claimant sees that the lease is watched, and rings when it wins.
+class Watches {
+ public:
+  using Id = uint64_t;
+  using Callback = std::function<void(const LeaseStatus&)>;
+
+  explicit Watches(Disks& disks);
+
+  // Watches are silent until this is called.
+  void open(Roster& roster, Areas& areas, Membership& member, Vigil& vigil);
+
+  Result<Id> add(const std::string& lease, Callback changed);
+  void remove(Id id);
+
+  // This host has just won the lease.
+  void announce(const std::string& lease);
+
+ private:
+  struct Watcher {
+    Callback changed;
+    std::optional<LeaseStatus> told;
+  };
+  struct Subject {
+    size_t bell = 0;
+    std::map<Id, Watcher> watchers;
+    Time last_watched = kLongAgo;
+    bool open_to_all = false;
+  };
+
+  Task<> follow(std::string lease);
+  static void tell(Subject& subject, const LeaseStatus& status);
+  Task<bool> survey();
+  Task<> pass_on_news();
+  void note_news();
+
+  Bells::Set bells_wanted() const;
+  Task<> listen();
+  Task<> make_up_for_lost_rings();
+
+  Disks& disks_;
+  Scheduler& scheduler_;
+  Roster* roster_ = nullptr;
+  Areas* areas_ = nullptr;
+  Membership* member_ = nullptr;
+  Vigil* vigil_ = nullptr;
+  std::optional<Bells> bells_;
+
+  Id watches_made_ = 0;
+  std::map<Id, std::string> leases_;
+  std::map<std::string, Subject> subjects_;
+  uint64_t news_ = 0;
+  Signal changed_{scheduler_};
+  Time opened_at_ = kLongAgo;  // When a lease last became open to all.
+  Bells::Set rung_;
+  Signal opened_{scheduler_};  // Or rung.
+  Batcher<bool> surveys_;
+  Tasks tasks_;
+};
+
+}  // namespace tenure
