@@ -72,6 +72,14 @@ struct Loss {
   std::chrono::microseconds time_left{};  // Until they may be gone.
 };
 
+// A lease that a process has.
+struct Holding {
+  std::string name;
+  uint64_t generation = 0;
+  bool shared = false;
+  bool offered = false;  // Somebody may have taken it since.
+};
+
 // What a holder knows of its writes when it releases.
 enum class Writes : uint8_t {
   kEnded = 0,    // Every one was acknowledged.

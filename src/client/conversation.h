@@ -17,6 +17,8 @@ class Conversation {
   using Handler = std::function<Result<>(wire::Reply&)>;
 
   Result<> open(const std::string& path);
+  // For a process that will hold nothing itself.
+  Result<> open_unmarked(const std::string& path);
   int fd() const { return channel_.fd(); }
   Expected<> dispatch();
 

@@ -9,5 +9,5 @@ add_library(clients STATIC census.cc cgroupfs.cc cgroups.cc connection.cc holder
 target_link_libraries(clients PUBLIC platform wire)
 
 add_executable(tenured event_file.cc host.cc main.cc server.cc session.cc session_acquire.cc
-  session_release.cc session_reports.cc)
+  session_release.cc session_reports.cc ward.cc ward_hold.cc wards.cc)
 target_link_libraries(tenured PRIVATE clients config disk_list libtenure monitor watchdog)

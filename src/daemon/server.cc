@@ -43,12 +43,14 @@ Result<> Server::admit(UnixSocket& socket) {
   if (!peer) return failure("{}", peer.error());
   const uint64_t key = ++last_session_;
   const auto finished = [this, key] { turns_.add([this, key] { sessions_.erase(key); }); };
-  sessions_.try_emplace(key, loop_, host_, turns_, std::move(socket), std::move(*peer), finished);
+  sessions_.try_emplace(key, loop_, host_, turns_, wards_, std::move(socket), std::move(*peer),
+                        finished);
   return {};
 }
 
 void Server::stop_holders() {
   for (auto& [key, session] : sessions_) session.stop_holder();
+  wards_.stop_all();
 }
 
 void Server::dismiss_all(const std::string& why) {

@@ -26,6 +26,7 @@ class Server {
   size_t max_sessions_;
   Turns turns_{loop_.io()};
   Peers peers_{loop_, turns_};
+  Wards wards_{loop_, host_, turns_, peers_};
   uint64_t last_session_ = 0;
   std::map<uint64_t, Session> sessions_;
   Listener listener_;

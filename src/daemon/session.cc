@@ -4,11 +4,12 @@
 
 namespace tenure {
 
-Session::Session(EventLoop& loop, Host& host, Turns& turns, UnixSocket socket,
+Session::Session(EventLoop& loop, Host& host, Turns& turns, Wards& wards, UnixSocket socket,
                  std::unique_ptr<Peer> peer, std::function<void()> finished)
     : loop_(loop),
       host_(host),
       turns_(turns),
+      wards_(wards),
       peer_(std::move(peer)),
       finished_(std::move(finished)),
       connection_(std::move(socket), turns,
@@ -77,6 +78,16 @@ void Session::handle(wire::Hello& hello) {
   if (hello.version == wire::kVersion) return;
   connection_.dismiss(fmt::format("the client speaks protocol version {}, and tenured speaks {}",
                                   hello.version, wire::kVersion));
+}
+
+void Session::handle(wire::ForProcess& request) {
+  // Its sender has given up, and may since have asked for the opposite on another connection.
+  if (connection_.hung_up()) return;
+  const auto answer = [this, id = request.id](Expected<std::vector<Holding>> holdings) {
+    holdings ? connection_.send(wire::ProcessHoldings{id, std::move(*holdings)})
+             : connection_.send(wire::Done{id, std::move(holdings.error())});
+  };
+  wards_.serve(*peer_, request, lifetime_.guard(answer));
 }
 
 void Session::refuse_if_failed(wire::Id id, const Result<>& result) {

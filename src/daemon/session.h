@@ -10,6 +10,7 @@
 #include "daemon/connection.h"
 #include "daemon/host.h"
 #include "daemon/peer.h"
+#include "daemon/wards.h"
 
 namespace tenure {
 
@@ -21,8 +22,8 @@ class Session {
   static constexpr size_t kMaxOpenLeases = 16384;
 
   // `finished` runs when nothing is held and no request can come. It must not destroy the session.
-  Session(EventLoop& loop, Host& host, Turns& turns, UnixSocket socket, std::unique_ptr<Peer> peer,
-          std::function<void()> finished);
+  Session(EventLoop& loop, Host& host, Turns& turns, Wards& wards, UnixSocket socket,
+          std::unique_ptr<Peer> peer, std::function<void()> finished);
 
   // The host has expired.
   void stop_holder();
@@ -57,6 +58,7 @@ class Session {
   void handle(wire::Leave& request);
   void handle(wire::RepairDisk& request);
   void handle(wire::Abandon& request);
+  void handle(wire::ForProcess& request);
 
   void acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait);
   void acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait);
@@ -76,6 +78,7 @@ class Session {
   EventLoop& loop_;
   Host& host_;
   Turns& turns_;
+  Wards& wards_;
   std::unique_ptr<Peer> peer_;
   std::function<void()> finished_;
   bool greeted_ = false;

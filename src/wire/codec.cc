@@ -44,6 +44,11 @@ auto fields(OneOf<Release> auto& v) { return std::tie(v.id, v.leases, v.writes_e
 auto fields(OneOf<AskStatus, Offer> auto& v) { return std::tie(v.id, v.leases); }
 auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk); }
 auto fields(OneOf<Abandon> auto& v) { return std::tie(v.kept, v.id); }
+auto fields(OneOf<ForProcess> auto& v) {
+  return std::tie(v.id, v.asker, v.pid, v.action, v.leases, v.wait_us);
+}
+auto fields(OneOf<Holding> auto& v) { return std::tie(v.name, v.generation, v.shared, v.offered); }
+auto fields(OneOf<ProcessHoldings> auto& v) { return std::tie(v.id, v.holdings); }
 auto fields(OneOf<Decision> auto& v) { return std::tie(v.index, v.generation, v.error); }
 auto fields(OneOf<Decisions> auto& v) { return std::tie(v.id, v.valid_us, v.decisions); }
 auto fields(OneOf<Confirmed> auto& v) { return std::tie(v.id, v.valid_us); }
@@ -64,6 +69,7 @@ constexpr size_t kOptionalFields<LeaseRequest> = 3;
 }  // namespace tenure::wire
 
 MSGPACK_ADD_ENUM(tenure::ErrorCode);
+MSGPACK_ADD_ENUM(tenure::wire::ForProcess::Action);
 
 template <tenure::wire::Record T>
 struct msgpack::adaptor::pack<T> {

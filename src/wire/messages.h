@@ -68,6 +68,18 @@ struct Abandon {
   Id id = 0;                      // Of the one Acquire that it gives up, or 0 for all.
 };
 
+// Acts on another process's leases: see tenure/proxy.h.
+struct ForProcess {
+  enum class Action : uint8_t { kList, kHold, kOfferAll, kRelease };
+
+  Id id = 0;
+  int32_t asker = 0;  // The sender's own process ID, which shows that both ends number alike.
+  int32_t pid = 0;
+  Action action = Action::kList;
+  std::vector<LeaseRequest> leases;
+  uint64_t wait_us = 0;
+};
+
 struct Decision {
   uint32_t index = 0;
   uint64_t generation = 0;  // A grant, if above 0 and there is no error.
@@ -91,6 +103,10 @@ struct StatusReply {
   Id id = 0;
   Status status;
 };
+struct ProcessHoldings {
+  Id id = 0;
+  std::vector<Holding> holdings;
+};
 // The daemon serves this connection no more. Its leases stay held.
 struct Goodbye {
   std::string reason;
@@ -98,7 +114,7 @@ struct Goodbye {
 
 // A message's place in its list is its type on the wire, so add only at the end.
 using Request = std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk,
-                             Abandon, Offer>;
-using Reply = std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply>;
+                             Abandon, Offer, ForProcess>;
+using Reply = std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply, ProcessHoldings>;
 
 }  // namespace tenure::wire

@@ -1,0 +1,113 @@
+// A ward's offers, releases and end.
+
+#include "daemon/ward.h"
+
+namespace tenure {
+namespace {
+
+// Runs `done` once the result has been called that many times.
+std::function<void()> after(size_t steps, std::function<void()> done) {
+  return [left = std::make_shared<size_t>(steps), done = std::move(done)] {
+    if (--*left == 0) done();
+  };
+}
+
+}  // namespace
+
+Ward::Ward(EventLoop& loop, Host& host, std::unique_ptr<Peer> peer, std::function<void()> idle)
+    : loop_(loop), host_(host), peer_(std::move(peer)), idle_(std::move(idle)) {
+  peer_->on_all_gone([this] { on_gone(); });
+}
+
+std::vector<Holding> Ward::holdings() const {
+  std::vector<Holding> holdings;
+  holdings.reserve(leases_.size());
+  for (const auto& [name, lease] : leases_) {
+    if (!lease.closing) holdings.push_back({name, lease.generation, lease.shared, lease.offered});
+  }
+  return holdings;
+}
+
+void Ward::note_grant(const AcquireRequest& request, Generation generation) {
+  leases_[request.lease] = {generation, request.image_disks};
+}
+
+void Ward::offer_all(Answer answer) {
+  const auto holdings = std::make_shared<std::vector<Holding>>();
+  const auto step_done = after(leases_.size() + 1, [answer, holdings] { answer(*holdings); });
+  for (const auto& [name, lease] : leases_)
+    lease.shared || lease.offered ? step_done() : offer(name, step_done);
+  *holdings = this->holdings();
+  step_done();
+}
+
+void Ward::offer(const std::string& name, const std::function<void()>& done) {
+  const Result<Generation> offered = host_.offer(name, done);
+  leases_.at(name).offered = offered.has_value();
+  if (offered) return;
+  loop_.log(LogLevel::kError, offered.error());
+  done();
+}
+
+void Ward::release(const std::vector<LeaseRequest>& leases, Answer answer) {
+  const auto holdings = std::make_shared<std::vector<Holding>>();
+  const auto step_done = after(leases.size() + 1, [answer, holdings] { answer(*holdings); });
+  for (const LeaseRequest& lease : leases) give_up(lease.name, step_done);
+  *holdings = this->holdings();
+  step_done();
+}
+
+// Closing an offer would free the lease with no drain, so the offer is taken back and released.
+void Ward::give_up(const std::string& name, const std::function<void()>& done) {
+  const auto found = leases_.find(name);
+  if (found == leases_.end() || found->second.closing) return done();
+  Lease& lease = found->second;
+  if (!lease.offered) return release_held(name, ImageWrites::kAborted, done);
+
+  lease.closing = true;
+  const auto decided = [this, name, done, offer = lease.generation](const AcquireResult& result) {
+    if (result.outcome == AcquireResult::Outcome::kGranted) {
+      release_held(name, ImageWrites::kAborted, done);
+    } else {
+      leases_.erase(name);
+      const bool taken = result.outcome == AcquireResult::Outcome::kOutdated;
+      if (!taken || !host_.close_offer(name, offer, done)) done();
+    }
+    if (is_idle()) idle_();
+  };
+  host_.acquire({.lease = name,
+                 .wait = kWaitForever,
+                 .image_disks = lease.image_disks,
+                 .presents = lease.generation},
+                decided);
+}
+
+void Ward::release_held(const std::string& name, ImageWrites writes,
+                        const std::function<void()>& done) {
+  const Result<> released = host_.release(name, writes, done);
+  leases_.erase(name);
+  if (released) return;
+  loop_.log(LogLevel::kError, released.error());
+  done();
+}
+
+void Ward::on_gone() {
+  gone_ = true;
+  if (hold_ || host_.expired()) return;
+  const std::vector<Holding> left = holdings();
+  if (!left.empty()) {
+    loop_.scheduler().log(LogLevel::kInfo, "process {} has ended, so its {} leases are released",
+                          peer_->pid(), left.size());
+  }
+  for (const Holding& holding : left) give_up(holding.name, [] {});
+  if (is_idle()) idle_();
+}
+
+void Ward::stop() {
+  if (leases_.empty()) return;
+  peer_->kill_all();
+  loop_.scheduler().log(LogLevel::kError, "killing process {}, which has {} leases", peer_->pid(),
+                        leases_.size());
+}
+
+}  // namespace tenure

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "daemon/host.h"
+#include "daemon/peer.h"
+
+namespace tenure {
+
+// A process whose leases another process manages, as libvirtd does for QEMU. See tenure/proxy.h.
+//
+// Unlike a client, it counts as a writer of the leases that it has offered: QEMU says that it has
+// stopped before its writes have ended, and runs block jobs while paused.
+class Ward {
+ public:
+  using Answer = std::function<void(Expected<std::vector<Holding>>)>;
+
+  // `idle` runs whenever the ward has nothing and awaits nothing. It must not destroy the ward.
+  Ward(EventLoop& loop, Host& host, std::unique_ptr<Peer> peer, std::function<void()> idle);
+
+  Peer& peer() { return *peer_; }
+  bool is_idle() const { return leases_.empty() && !hold_; }
+  // While a hold is open, only holdings() may be called.
+  bool is_taking() const { return hold_.has_value(); }
+
+  std::vector<Holding> holdings() const;
+  void hold(const std::vector<LeaseRequest>& leases, Duration wait, Answer answer);
+  void offer_all(Answer answer);
+  void release(const std::vector<LeaseRequest>& leases, Answer answer);
+
+  // The host has expired.
+  void stop();
+
+ private:
+  struct Lease {
+    Generation generation = 0;
+    std::optional<DiskSet> image_disks;
+    bool shared = false;
+    bool offered = false;
+    bool closing = false;  // Its offer is being taken back, to be released.
+  };
+  struct OpenHold {
+    std::vector<AcquireRequest> fresh;
+    std::vector<AcquireRequest> presented;
+    Answer answer;
+    size_t undecided = 0;
+    std::optional<Error> error;
+  };
+
+  Expected<> plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) const;
+  void take_fresh(Duration wait);
+  void take_presented();
+  void fail_hold(const std::string& lease, AcquireResult refusal);
+  void undo_hold();
+  void end_hold();
+
+  void note_grant(const AcquireRequest& request, Generation generation);
+  void offer(const std::string& name, const std::function<void()>& done);
+  void give_up(const std::string& name, const std::function<void()>& done);
+  void release_held(const std::string& name, ImageWrites writes, const std::function<void()>& done);
+  void on_gone();
+
+  EventLoop& loop_;
+  Host& host_;
+  std::unique_ptr<Peer> peer_;
+  std::function<void()> idle_;
+  std::map<std::string, Lease> leases_;
+  std::optional<OpenHold> hold_;
+  bool gone_ = false;
+};
+
+}  // namespace tenure

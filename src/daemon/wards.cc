@@ -1,0 +1,71 @@
+#include "daemon/wards.h"
+
+#include "daemon/translate.h"
+#include "tenure/proxy.h"
+
+namespace tenure {
+
+using Action = wire::ForProcess::Action;
+
+void Wards::serve(const Peer& asker, const wire::ForProcess& request, Ward::Answer answer) {
+  const auto refuse = [&](const std::string& why) {
+    answer(tl::make_unexpected(Error{ErrorCode::kRefused, why}));
+  };
+  if (host_.expired()) return answer(tl::make_unexpected(expired_error()));
+  const Result<Ward*> admitted = admit(asker, request);
+  if (!admitted) return refuse(admitted.error());
+  Ward& ward = **admitted;
+  sweep(request.pid);
+
+  if (request.action == Action::kList) return answer(ward.holdings());
+  if (ward.is_taking())
+    return refuse(fmt::format("an earlier request for process {} is still open", request.pid));
+  const Duration wait(std::min<uint64_t>(request.wait_us, Duration(Proxy::kLongestWait).count()));
+  switch (request.action) {
+    case Action::kHold:
+      return ward.hold(request.leases, wait, std::move(answer));
+    case Action::kOfferAll:
+      return ward.offer_all(std::move(answer));
+    case Action::kRelease:
+      return ward.release(request.leases, std::move(answer));
+    default:
+      return refuse("the action is unknown");
+  }
+}
+
+Result<Ward*> Wards::admit(const Peer& asker, const wire::ForProcess& request) {
+  if (!asker.privileged())
+    return failure("only root and the user that runs tenured may act for a process");
+  if (request.asker != asker.pid())
+    return failure("the caller is not in tenured's PID namespace, so it cannot name a process");
+  if (request.pid <= 0) return failure("{} is not a process ID", request.pid);
+  return peers_.of_process(request.pid).map([&](std::unique_ptr<Peer> peer) {
+    for (auto [next, end] = wards_.equal_range(request.pid); next != end; ++next) {
+      if (next->second.peer().same_process(*peer)) return &next->second;
+    }
+    return &add(std::move(peer));
+  });
+}
+
+Ward& Wards::add(std::unique_ptr<Peer> peer) {
+  const pid_t pid = peer->pid();
+  const auto idle = [this, pid] { sweep(pid); };
+  return wards_
+      .emplace(std::piecewise_construct, std::tuple(pid),
+               std::forward_as_tuple(loop_, host_, std::move(peer), idle))
+      ->second;
+}
+
+// Forgets that process in a later turn, if it then has nothing.
+void Wards::sweep(pid_t pid) {
+  turns_.add([this, pid] {
+    for (auto [next, end] = wards_.equal_range(pid); next != end;)
+      next = next->second.is_idle() ? wards_.erase(next) : std::next(next);
+  });
+}
+
+void Wards::stop_all() {
+  for (auto& [pid, ward] : wards_) ward.stop();
+}
+
+}  // namespace tenure

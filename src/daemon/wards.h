@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+
+#include "daemon/turns.h"
+#include "daemon/ward.h"
+#include "wire/messages.h"
+
+namespace tenure {
+
+// Every process that has leases through a proxy.
+class Wards {
+ public:
+  Wards(EventLoop& loop, Host& host, Turns& turns, Peers& peers)
+      : loop_(loop), host_(host), turns_(turns), peers_(peers) {}
+
+  // `asker` sent the request. `answer` may run at once.
+  void serve(const Peer& asker, const wire::ForProcess& request, Ward::Answer answer);
+  // The host has expired.
+  void stop_all();
+
+ private:
+  Result<Ward*> admit(const Peer& asker, const wire::ForProcess& request);
+  Ward& add(std::unique_ptr<Peer> peer);
+  void sweep(pid_t pid);
+
+  EventLoop& loop_;
+  Host& host_;
+  Turns& turns_;
+  Peers& peers_;
+  // A number can be reused while its last process's leases are still being released.
+  std::multimap<pid_t, Ward> wards_;
+};
+
+}  // namespace tenure

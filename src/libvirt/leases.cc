@@ -1,0 +1,162 @@
+// The calls that take and give up a guest's leases.
+//
+// libvirt's driver says what it means only by the order of its calls, all on one thread:
+//
+//     start, hot-plug       probe, acquire
+//     resume, switch over   probe, state_to_args, acquire
+//     pause                 probe, inquire, release
+//     begin a migration     probe, inquire
+//     hot-unplug            probe, release
+//
+// A probe is an inquire that asks for no state. The driver parses the state and then passes acquire
+// the resources that it had before, so the generations reach acquire through `earlier`.
+
+#include <unistd.h>
+
+#include <cerrno>
+#include <csignal>
+#include <cstdlib>
+#include <cstring>
+#include <span>
+#include <utility>
+
+#include "base/time.h"
+#include "libvirt/failure.h"
+#include "libvirt/resource.h"
+#include "libvirt/state.h"
+#include "tenure/proxy.h"
+
+namespace tenure::libvirt {
+namespace {
+
+// A guest that has just ended keeps its leases through a drain check.
+constexpr auto kWaitForStart = 5s;
+// Giving up costs a migration, so this rides out a stall of the disks.
+constexpr auto kWaitForOffer = 30s;
+
+// What this thread's last call left for its next.
+struct Earlier {
+  State parsed;
+  pid_t inquired = 0;
+};
+thread_local Earlier earlier;
+
+// With a registered descriptor, a process speaks for itself.
+pid_t subject(int sock, int pid) { return sock >= 0 ? getpid() : pid; }
+
+int finish(const Proxy::Holdings& holdings) { return holdings ? 0 : fail(holdings.error()); }
+
+// The driver skips the acquire, and lets the guest run, unless this succeeds. So it never asks the
+// daemon, and fails only if there is no process that could run.
+int probe(pid_t pid) { return pid <= 0 || (kill(pid, 0) != 0 && errno == ESRCH) ? -ESRCH : 0; }
+
+Result<std::vector<LeaseRequest>> to_requests(int count, sanlk_resource* resources[]) {
+  if (count < 0 || (count > 0 && resources == nullptr)) return failure("the resources are missing");
+  std::vector<LeaseRequest> requests;
+  requests.reserve(count);
+  for (const sanlk_resource* resource : std::span(resources, count)) {
+    if (resource == nullptr) return failure("a resource is missing");
+    Result<LeaseRequest> request = to_request(*resource);
+    if (!request) return failure("{}", request.error());
+    requests.push_back(std::move(*request));
+  }
+  return requests;
+}
+
+Proxy::Holdings release_all(const Proxy& proxy) {
+  return proxy.list().and_then([&](const std::vector<Holding>& holdings) {
+    std::vector<std::string> names;
+    names.reserve(holdings.size());
+    for (const Holding& holding : holdings) names.push_back(holding.name);
+    return proxy.release(names);
+  });
+}
+
+// The caller frees each resource, and the list. Like libvirt, this aborts if memory runs out.
+sanlk_resource** copy_out(const std::vector<sanlk_resource>& resources) {
+  auto** list = static_cast<sanlk_resource**>(calloc(resources.size() + 1, sizeof(void*)));
+  if (list == nullptr) std::abort();
+  for (size_t i = 0; i < resources.size(); ++i) {
+    list[i] = static_cast<sanlk_resource*>(malloc(sizeof(sanlk_resource)));
+    if (list[i] == nullptr) std::abort();
+    *list[i] = resources[i];
+  }
+  return list;
+}
+
+}  // namespace
+}  // namespace tenure::libvirt
+
+using namespace tenure;
+using namespace tenure::libvirt;
+
+int sanlock_acquire(int sock, int pid, uint32_t flags, int res_count, sanlk_resource* res_args[],
+                    sanlk_options* /*opt_in*/) {
+  const State parsed = std::exchange(earlier, {}).parsed;
+  if (flags != 0) return unsupported("sanlock_acquire with flags");
+  auto leases = to_requests(res_count, res_args);
+  if (!leases) return refuse(leases.error());
+  if (leases->empty()) return 0;
+
+  bool presents = false;
+  for (LeaseRequest& lease : *leases) {
+    if (const auto found = parsed.find(lease.name); found != parsed.end())
+      lease.presents = found->second;
+    presents |= lease.presents != 0;
+  }
+  const auto wait = presents ? kWaitForOffer : kWaitForStart;
+  return finish(Proxy(subject(sock, pid)).hold(std::move(*leases), wait));
+}
+
+int sanlock_release(int sock, int pid, uint32_t flags, int res_count, sanlk_resource* res_args[]) {
+  const bool pausing = std::exchange(earlier, {}).inquired == subject(sock, pid);
+  const Proxy proxy(subject(sock, pid));
+  if (flags == SANLK_REL_ALL) return finish(release_all(proxy));
+  if (flags != 0) return unsupported("sanlock_release with flags other than SANLK_REL_ALL");
+  // In a pause the count is inquire's, and need not fit the resources.
+  if (pausing) return finish(proxy.offer_all());
+
+  const auto leases = to_requests(res_count, res_args);
+  if (!leases) return refuse(leases.error());
+  std::vector<std::string> names;
+  for (const LeaseRequest& lease : *leases) names.push_back(lease.name);
+  return names.empty() ? 0 : finish(proxy.release(names));
+}
+
+// Offered leases are listed too: libvirt pauses twice, and keeps only the second state.
+int sanlock_inquire(int sock, int pid, uint32_t flags, int* res_count, char** res_state) {
+  earlier = {};
+  pid = subject(sock, pid);
+  if (res_count != nullptr) *res_count = 0;
+  if (res_state == nullptr) return probe(pid);
+  if (flags != 0) return unsupported("sanlock_inquire with flags");
+
+  const Proxy::Holdings holdings = Proxy(pid).list();
+  if (!holdings) return fail(holdings.error());
+  State state;
+  for (const Holding& holding : *holdings) {
+    if (!holding.shared) state[holding.name] = holding.generation;
+  }
+  *res_state = strdup(format_state(state).c_str());
+  if (*res_state == nullptr) return -ENOMEM;
+  if (res_count != nullptr) *res_count = static_cast<int>(holdings->size());
+  earlier.inquired = pid;
+  return 0;
+}
+
+int sanlock_state_to_args(char* res_state, int* res_count, sanlk_resource*** res_args) {
+  earlier = {};
+  if (res_state == nullptr || res_count == nullptr || res_args == nullptr) return -EINVAL;
+  Result<State> state = parse_state(res_state);
+  if (!state) return refuse(state.error());
+
+  std::vector<sanlk_resource> resources;
+  for (const auto& [name, generation] : *state) {
+    resources.push_back({.lver = generation, .flags = SANLK_RES_LVER});
+    if (!set_lease_name(resources.back(), name)) return refuse("a name in the state is too long");
+  }
+  *res_args = copy_out(resources);
+  *res_count = static_cast<int>(resources.size());
+  earlier.parsed = std::move(*state);
+  return 0;
+}

@@ -1,0 +1,80 @@
+#include "libvirt/resource.h"
+
+#include <charconv>
+#include <cstring>
+#include <filesystem>
+
+#include "base/in_quotes.h"
+
+namespace tenure::libvirt {
+namespace {
+
+constexpr std::string_view kImageDisk = "image-disk-";
+constexpr size_t kLongestPart = SANLK_NAME_LEN;
+
+// A field that is full has no terminator.
+template <size_t Size>
+std::string text_of(const char (&field)[Size]) {
+  return {field, strnlen(field, Size)};
+}
+
+std::optional<std::vector<uint32_t>> parse_numbers(std::string_view list) {
+  std::vector<uint32_t> numbers;
+  for (const char* next = list.begin();;) {
+    const auto [end, error] = std::from_chars(next, list.end(), numbers.emplace_back());
+    if (error != std::errc() || (end != list.end() && *end != ',')) return std::nullopt;
+    if (end == list.end()) return numbers;
+    next = end + 1;
+  }
+}
+
+}  // namespace
+
+std::string lease_name(const sanlk_resource& resource) {
+  const std::string lockspace = text_of(resource.lockspace_name);
+  return (lockspace.empty() ? "" : lockspace + "/") + text_of(resource.name);
+}
+
+// Either part may have slashes of its own.
+bool set_lease_name(sanlk_resource& resource, std::string_view name) {
+  const size_t earliest = std::max(name.size(), kLongestPart + 2) - kLongestPart - 1;
+  const size_t slash = name.find('/', earliest);
+  const bool split = slash <= kLongestPart;
+  const std::string_view key = split ? name.substr(slash + 1) : name;
+  if (key.size() > kLongestPart || name.find('\0') != std::string_view::npos) return false;
+  name.copy(resource.lockspace_name, split ? slash : 0);
+  key.copy(resource.name, key.size());
+  return true;
+}
+
+Result<std::optional<std::vector<uint32_t>>> image_disks_at(const std::string& path) {
+  std::string name = std::filesystem::path(path).filename();
+  std::error_code not_a_link;
+  if (!name.starts_with(kImageDisk))
+    name = std::filesystem::read_symlink(path, not_a_link).filename();
+  if (!name.starts_with(kImageDisk)) return std::nullopt;
+  auto disks = parse_numbers(std::string_view(name).substr(kImageDisk.size()));
+  if (disks) return disks;
+  return failure("{} must list disk numbers, as in {}0 or {}0,2", in_quotes(name), kImageDisk,
+                 kImageDisk);
+}
+
+Result<LeaseRequest> to_request(const sanlk_resource& resource) {
+  constexpr uint32_t kMeaningful = SANLK_RES_LVER | SANLK_RES_SHARED;
+  constexpr uint32_t kOnlyAboutLayout = SANLK_RES_ALIGN1M | SANLK_RES_ALIGN2M | SANLK_RES_ALIGN4M |
+                                        SANLK_RES_ALIGN8M | SANLK_RES_SECTOR512 |
+                                        SANLK_RES_SECTOR4K;
+  if (const uint32_t others = resource.flags & ~(kMeaningful | kOnlyAboutLayout))
+    return failure("the resource flags {:#x} are not supported", others);
+  if (resource.name[0] == '\0') return failure("a lease needs a key");
+
+  const std::string path = resource.num_disks == 1 ? text_of(resource.disks[0].path) : "";
+  return image_disks_at(path).map([&](auto&& disks) {
+    return LeaseRequest{.name = lease_name(resource),
+                        .image_disks = std::forward<decltype(disks)>(disks),
+                        .presents = (resource.flags & SANLK_RES_LVER) != 0 ? resource.lver : 0,
+                        .shared = (resource.flags & SANLK_RES_SHARED) != 0};
+  });
+}
+
+}  // namespace tenure::libvirt

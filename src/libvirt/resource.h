@@ -1,0 +1,25 @@
+#pragma once
+
+// Between sanlock's resources and Tenure's leases.
+
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "libvirt/sanlock_api.h"
+#include "tenure/types.h"
+
+namespace tenure::libvirt {
+
+// "LOCKSPACE/KEY", or "KEY" if there is no lockspace.
+std::string lease_name(const sanlk_resource& resource);
+// Fills in a lockspace and a key that give this name, if any do.
+bool set_lease_name(sanlk_resource& resource, std::string_view name);
+
+// A path that ends in "image-disk-0,2", or is a symbolic link to one that does, names those disks.
+// Any other names none, which means every disk.
+Result<std::optional<std::vector<uint32_t>>> image_disks_at(const std::string& path);
+
+Result<LeaseRequest> to_request(const sanlk_resource& resource);
+
+}  // namespace tenure::libvirt

@@ -1,0 +1,112 @@
+"""Lab hosts that each run a stock libvirtd, and the XML of their guests."""
+
+import json
+import os
+import signal
+import subprocess
+import uuid
+from pathlib import Path
+
+from lab import wait_until
+
+QEMU_CONF = """
+lock_manager = "sanlock"
+security_driver = "none"
+dynamic_ownership = 0
+cgroup_controllers = []
+stdio_handler = "file"
+"""
+
+
+def lease(key, image_disk=0):
+    return (f"<lease><lockspace>guests</lockspace><key>{key}</key>"
+            f"<target path='/tenure/image-disk-{image_disk}'/></lease>")
+
+
+def disk(image, target="vda", extra=""):
+    return (f"<disk type='file'><driver name='qemu' type='raw' cache='none'/>"
+            f"<source file='{image.path}'/><target dev='{target}'/>{extra}</disk>")
+
+
+def guest(name, *devices, extra=""):
+    return f"""
+        <domain type='qemu'>
+          <name>{name}</name>
+          <uuid>{uuid.uuid5(uuid.NAMESPACE_DNS, name)}</uuid>
+          <memory unit='MiB'>32</memory>
+          <os><type arch='x86_64' machine='pc'>hvm</type></os>
+          <features><acpi/></features>
+          {extra}
+          <devices>
+            <controller type='usb' model='none'/>
+            <memballoon model='none'/>
+            {"".join(devices)}
+          </devices>
+        </domain>"""
+
+
+class Hypervisor:
+    def __init__(self, lab, number, folder, library, images, automatic):
+        self.number = number
+        self.name = ("alpha", "beta", "gamma")[number]
+        self._lab = lab
+        self._folder = folder / self.name
+        self._library = library
+        self._images = images
+        self.uri = f"qemu+unix:///system?socket={self._folder}/run/libvirt/libvirt-sock"
+        self._configure(automatic)
+
+    def _configure(self, automatic):
+        etc = self._folder / "etc"
+        (etc / "libvirt").mkdir(parents=True)
+        (etc / "libvirt/qemu.conf").write_text(QEMU_CONF)
+        (etc / "libvirt/qemu-sanlock.conf").write_text(
+            "auto_disk_leases = 1\nhost_id = 1\n" if automatic else "")
+        (etc / "libvirt/libvirtd.conf").write_text(
+            f'host_uuid = "{uuid.uuid4()}"\nauth_unix_rw = "none"\n'
+            'log_outputs = "3:file:/var/log/libvirtd.log"\n')
+        (etc / "passwd").write_text("root:x:0:0::/root:/bin/sh\n"
+                                    "libvirt-qemu:x:64055:64055::/:/bin/false\n")
+        (etc / "group").write_text("root:x:0:\nlibvirt-qemu:x:64055:\n")
+
+    def boot(self):
+        self._lab.spawn(self.number, "env", f"LD_LIBRARY_PATH={self._library.parent}", "unshare",
+                        "--mount", "--uts", Path(__file__).with_name("boot-host"), self._folder,
+                        self.name, *(f"{i.name}={i.uri(self.name)}" for i in self._images))
+
+    def await_libvirtd(self):
+        wait_until(lambda: self.attempt("list").returncode == 0, f"{self.name}'s libvirtd")
+
+    def crash_libvirtd(self):
+        pid_file = self._folder / "run/libvirtd.pid"
+        pid = pid_file.read_text()
+        os.kill(int(pid), signal.SIGKILL)
+        wait_until(lambda: pid_file.read_text() not in (pid, ""), "a new libvirtd")
+        self.await_libvirtd()
+
+    def attempt(self, *words, xml=None):
+        """Runs virsh. `xml` stands for the file that ends the command."""
+        return subprocess.run(
+            ["virsh", "-c", self.uri, *words, *(["--file", "/dev/stdin"] if xml else [])],
+            input=xml, capture_output=True, text=True, timeout=180)
+
+    def virsh(self, *words, xml=None):
+        done = self.attempt(*words, xml=xml)
+        assert done.returncode == 0, done.stderr
+        return done.stdout.strip()
+
+    def refusal(self, *words, xml=None):
+        done = self.attempt(*words, xml=xml)
+        assert done.returncode != 0, f"virsh {words} succeeded on {self.name}"
+        return done.stderr
+
+    def state(self, name):
+        return self.virsh("domstate", name)
+
+    def qemu_pid(self, name):
+        return int((self._folder / f"run/libvirt/qemu/{name}.pid").read_text())
+
+    def lease(self, name):
+        """What `tenure status` says of it."""
+        status = self._lab.run(self.number, "tenure", "status", "--json", "--", name)
+        return json.loads(status.stdout)["leases"][0]

@@ -1,0 +1,241 @@
+"""The replacement for sanlock's client library. scripts/test-libvirt tests it under libvirt."""
+
+import ctypes
+import os
+import signal
+import subprocess
+import sys
+import time
+from types import SimpleNamespace
+
+import pytest
+from lab import LiveCluster
+from sanlock_driver import SHARED, Guest, Refused, check, load, resource
+from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, Host, eventually, running
+
+
+@pytest.fixture
+def library_path(bin_dir):
+    path = bin_dir.parent / "lib/libvirt/libsanlock_client.so.1"
+    if b"san_init" in path.read_bytes():
+        pytest.skip("Python cannot load a library that was built with a sanitizer")
+    return path
+
+
+@pytest.fixture
+def library(library_path):
+    return load(library_path)
+
+
+@pytest.fixture
+def launch(cluster, library):
+    """Starts a guest's process, which has no lease until it is resumed."""
+    def launch(host, *resources, state=None):
+        return Guest(library, host.socket, cluster.start("sleep", "600"), resources, state)
+    return launch
+
+
+@pytest.fixture
+def start(launch):
+    def start(host, *resources):
+        guest = launch(host, *resources)
+        resume_in_the_end(guest)
+        return guest
+    return start
+
+
+def resume_in_the_end(guest):
+    """The library waits only a few seconds for a drain, or for a slow machine."""
+    def resumed():
+        try:
+            guest.resume()
+        except Refused as refusal:
+            return print(refusal)
+        return True
+    eventually(resumed)
+
+
+def situation(host, key):
+    """Who has the lease, and whether it is on offer."""
+    [lease] = host.status(f"guests/{key}")["leases"]
+    return lease["holder"] and (lease["holder"]["host_name"], lease["offered"])
+
+
+def test_a_second_start_is_refused_until_the_first_guest_has_ended(hosts, launch, start):
+    alpha, beta = hosts
+    first = start(alpha, resource("vm"))
+    second = launch(beta, resource("another"), resource("vm"))
+
+    with pytest.raises(Refused, match='Tenure: lease "guests/vm": held by host alpha'):
+        second.resume()
+    assert beta.gets("guests/another", wait=PATIENCE)
+    first.destroy()
+    resume_in_the_end(second)
+    assert situation(alpha, "vm") == ("beta", False)
+
+
+def test_a_pause_keeps_the_lease_offered(hosts, start):
+    alpha, beta = hosts
+    guest = start(alpha, resource("it's <a> 100% \"=\" é"))
+    running_state = guest.migration_state()
+    guest.pause()
+    guest.pause()
+
+    assert guest.state == running_state
+    assert situation(beta, "it's <a> 100% \"=\" é") == ("alpha", True)
+    assert not beta.gets("guests/it's <a> 100% \"=\" é")
+    guest.resume()
+    assert guest.migration_state() not in (b"", running_state)
+
+
+def test_a_migration_moves_every_lease_and_the_source_cannot_resume(hosts, launch, start):
+    alpha, beta = hosts
+    resources = [resource(f"disk{n}") for n in range(8)]
+    source = start(alpha, *resources)
+    destination = launch(beta, *resources, state=source.migration_state())
+    source.pause()
+    destination.resume()
+
+    assert {situation(alpha, f"disk{n}") for n in range(8)} == {("beta", False)}
+    destination.destroy()
+    assert alpha.gets("guests/disk0", wait=PATIENCE)
+    for source.state in (source.state, None):  # The daemon remembers, even if libvirt forgets.
+        with pytest.raises(Refused, match="the lease has moved on"):
+            source.resume()
+
+
+def test_a_destination_that_lacks_one_lease_leaves_the_offer_open(hosts, launch, start):
+    alpha, beta = hosts
+    source = start(alpha, resource("vm"))
+    destination = launch(beta, resource("vm"), resource("too far", "/image-disk-4"),
+                         state=source.migration_state())
+    source.pause()
+
+    with pytest.raises(Refused, match="no such image disk"):
+        destination.resume()
+    source.resume()
+    assert situation(beta, "vm") == ("alpha", False)
+
+
+def test_a_paused_guest_that_dies_is_drained_for_on_its_own_disk(cluster, hosts, start, tmp_path):
+    alpha, beta = hosts
+    (tmp_path / "automatic").symlink_to("image-disk-1")
+    guest = start(alpha, resource("stalled"), resource("all", "/dev/leases"),
+                  resource("sound", tmp_path / "automatic"))
+    guest.pause()
+    array = cluster.servers[cluster.disks[0]]
+    array.send_signal(signal.SIGSTOP)
+    guest.destroy()
+
+    assert beta.gets("guests/sound", wait=PATIENCE)
+    time.sleep(WRONG_RELEASE_SHOWS)
+    assert not beta.gets("guests/stalled") and not beta.gets("guests/all")
+    array.send_signal(signal.SIGCONT)
+    assert beta.gets("guests/stalled", wait=PATIENCE) and beta.gets("guests/all", wait=PATIENCE)
+
+
+def test_hot_plug_touches_only_its_own_lease(hosts, start):
+    alpha, beta = hosts
+    guest = start(alpha, resource("boot"))
+    data, spare = resource("data"), resource("spare")
+    guest.attach(data)
+    guest.attach(spare)
+    guest.migration_state()
+    guest.detach(data)
+
+    assert beta.gets("guests/data", wait=PATIENCE)
+    assert situation(beta, "boot") == situation(beta, "spare") == ("alpha", False)
+    guest.pause()
+    guest.detach(spare)
+    assert beta.gets("guests/spare", wait=PATIENCE)
+    assert situation(beta, "boot") == ("alpha", True)
+    guest.resume()
+
+
+def test_no_guest_resumes_while_the_daemon_is_down(hosts, launch, start):
+    alpha, _ = hosts
+    guest = start(alpha, resource("vm"))
+    guest.pause()
+    alpha.daemon.kill()
+    alpha.daemon.wait()
+
+    for paused in (guest, launch(alpha, resource("new"))):
+        with pytest.raises(Refused, match="tenured"):
+            paused.resume()
+
+
+def test_a_paused_guest_is_killed_when_its_host_expires(bin_dir, tmp_path, launch):
+    with LiveCluster(bin_dir, tmp_path, hosts=1, timers="fast") as lab:
+        guest = launch(SimpleNamespace(socket=lab.host(0)["socket"]), resource("vm"))
+        resume_in_the_end(guest)
+        guest.pause()
+        lab.do("cut", hosts=[0], disks=[0, 1, 2], for_=600)
+        assert guest.process.wait(3 * PATIENCE) == -signal.SIGKILL
+
+
+REGISTER_AND_EXEC = """
+import ctypes, os, sys
+library = ctypes.CDLL(sys.argv[1])
+library.sanlock_strerror.restype = ctypes.c_char_p
+if (sock := library.sanlock_register()) < 0:
+    sys.exit(library.sanlock_strerror(sock).decode())
+assert library.sanlock_restrict(sock, 1) == 0
+os.execvp("sh", ["sh", "-c", "sleep 600 & echo $!; wait"])
+"""
+
+
+def test_a_registered_wrappers_child_keeps_its_leases_held(cluster, hosts, library, library_path):
+    alpha, beta = hosts
+    wrapper = cluster.start(sys.executable, "-c", REGISTER_AND_EXEC, library_path,
+                            env=alpha.environment, stdout=subprocess.PIPE)
+    child = cluster.adopt(wrapper.stdout.readline())
+    guest = Guest(library, alpha.socket, wrapper, [resource("vm")])
+    resume_in_the_end(guest)
+    guest.destroy()
+
+    assert not beta.gets("guests/vm", wait=WRONG_RELEASE_SHOWS) and running(child)
+    os.kill(child, signal.SIGKILL)
+    assert beta.gets("guests/vm", wait=PATIENCE)
+
+
+def test_registering_needs_the_daemon(cluster, library_path):
+    done = subprocess.run([sys.executable, "-c", REGISTER_AND_EXEC, library_path], text=True,
+                          env=Host(cluster, "alpha").environment, capture_output=True)
+    assert done.returncode == 1 and "Tenure: cannot reach tenured" in done.stderr
+
+
+def test_only_a_process_that_cannot_run_counts_as_unregistered(cluster, library):
+    ended = cluster.start("true")
+    ended.wait()
+    results = [library.sanlock_inquire(-1, pid, 0, None, None)
+               for pid in (os.getpid(), ended.pid, 0, -1)]
+    assert [result >= 0 for result in results] == [True, False, False, False]
+
+
+def test_bad_leases_are_refused_by_name(hosts, launch):
+    alpha, _ = hosts
+    for resources, state, complaint in [
+            ([resource("vm", "/image-disk-one")], None, '"image-disk-one" must list disk numbers'),
+            ([resource("vm", "/image-disk-99")], None, "there is no disk 99"),
+            ([resource("vm", flags=0x8)], None, "flags 0x8 are not supported"),
+            ([resource("")], None, "needs a key"),
+            ([resource("vm"), resource("vm", flags=SHARED)], None, "both shared and exclusive"),
+            ([resource("vm")], b"guests:vm:/dev/leases:0:7", "both ends of a migration")]:
+        with pytest.raises(Refused, match=complaint):
+            launch(alpha, *resources, state=state).resume()
+    assert alpha.status()["leases"] == []
+
+
+def test_calls_that_are_not_supported_say_so(library):
+    def killpath(action):
+        return library.sanlock_killpath(3, 0, b"/helper", b"qemu:///system 1234 " + action)
+
+    assert killpath(b"poweroff") == 0
+    for call, complaint in [
+            (lambda: killpath(b"pause"), "on_lockfailure can only be poweroff"),
+            (lambda: library.sanlock_restrict(3, 2), "SIGKILL from a holder is not supported"),
+            (lambda: library.sanlock_acquire(-1, 1, 1, 0, None, None), "flags is not supported"),
+            (lambda: library.sanlock_convert(-1, 1, 0, ctypes.byref(resource("vm"))),
+             "sanlock_convert is not supported")]:
+        with pytest.raises(Refused, match=complaint):
+            check(library, call())
