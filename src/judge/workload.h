@@ -89,6 +89,7 @@ struct Event {
   std::optional<Duration> hold;  // acquire, campaign; unset means for good
   std::optional<Duration> write_every;
   bool together = false;
+  bool shared = false;
   HostNumber from = 0;  // handover
   HostNumber to = 0;
 

@@ -162,6 +162,7 @@ class EventReader {
     fields_.optional("hold", event_.hold);
     fields_.optional("write_every", event_.write_every);
     fields_.optional("together", event_.together);
+    fields_.optional("shared", event_.shared);
   }
 
   void read_handover() {

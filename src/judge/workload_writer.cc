@@ -46,6 +46,7 @@ void put_options(const Event& event, Json& json) {
   if (event.hold) json["hold"] = to_seconds(*event.hold);
   if (event.write_every) json["write_every"] = to_seconds(*event.write_every);
   if (event.together) json["together"] = true;
+  if (event.shared) json["shared"] = true;
   if (event.length) json["for"] = to_seconds(*event.length);
   if (event.after_renewal) json["after_renewal"] = true;
   if (event.host_id) json["host_id"] = *event.host_id;

@@ -38,6 +38,7 @@ Task<> Leases::serve(std::string name) {
   Lease& lease = leases_.at(name);
   co_await scheduler_.yield();
   co_await lease.changed.until([&] { return ballots_ || lease.queue.empty(); });
+  if (lease.held) co_await hold(lease);
   while (!lease.queue.empty() || offers(name) || shares(name) != 0 || !lease.when_written.empty()) {
     if (const std::optional<RequestId> id = next_in_line(name, lease);
         id && lease.when_written.empty()) {
@@ -107,7 +108,9 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
     co_return withdraw(id)(unavailable(shut_.value_or("this host's ID has expired")));
   if (asked.shared) co_return share(name, lease, id, end->host.generation);
   watches_.announce(name);
-  co_await hold(lease, id, end->host.generation, image_disks);
+  adopt(name, end->host.generation, false, image_disks);
+  withdraw(id)({AcquireResult::Outcome::kGranted, end->host.generation});
+  co_await hold(lease);
 }
 
 Task<> Leases::contend(Bid bid, Lease& lease, std::optional<Outcome>& end) {

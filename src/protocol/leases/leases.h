@@ -28,6 +28,9 @@ class Leases {
 
   RequestId acquire(AcquireRequest request, std::function<void(AcquireResult)> done);
   void cancel(RequestId id);
+  // Counts one more holder of a lease whose entry is written already. A grant ends with this, and a
+  // daemon that resumes calls it for each of its holders, straight after `open`.
+  void adopt(const std::string& name, Generation generation, bool shared, DiskSet image_disks);
   Result<> release(const std::string& name, ImageWrites writes, std::function<void()> done);
 
   Result<Generation> offer(const std::string& name, std::function<void()> done);
@@ -62,6 +65,7 @@ class Leases {
     RequestId refusal_covers = 0;  // It may rest on reads older than any later request.
     RequestId claim_covers = 0;    // The last request that came before the bid claimed.
     std::optional<Generation> held;
+    DiskSet image_disks;   // Of its holder.
     bool closing = false;  // Its offer is to be closed.
     bool must_drain = false;
     std::vector<std::function<void()>> when_written;
@@ -90,7 +94,7 @@ class Leases {
   }
   Task<> contend(Bid bid, Lease& lease, std::optional<Outcome>& end);
 
-  Task<> hold(Lease& lease, RequestId winner, Generation generation, DiskSet image_disks);
+  Task<> hold(Lease& lease);
   void share(const std::string& name, const Lease& lease, RequestId winner, Generation generation);
   bool holds_alone(const std::string& name) const;
   static void await_write(Lease& lease, std::function<void()> done);

@@ -8,14 +8,24 @@ namespace tenure {
 
 using Kind = Outcome::Kind;
 
-Task<> Leases::hold(Lease& lease, RequestId winner, Generation generation, DiskSet image_disks) {
-  const Holder self = member_->as_holder(generation);
+void Leases::adopt(const std::string& name, Generation generation, bool shared,
+                   DiskSet image_disks) {
+  const auto [found, is_new] = leases_.try_emplace(name, scheduler_);
+  if (is_new) tasks_.spawn(serve(name));
+  if (shared) return shares_->add_reader(name, generation, image_disks);
+  Lease& lease = found->second;
   lease.held = generation;
-  refuse(lease, {Kind::kHeld, self});
-  withdraw(winner)({AcquireResult::Outcome::kGranted, generation});
+  lease.image_disks = image_disks;
+  refuse(lease, {Kind::kHeld, member_->as_holder(generation)});
+}
+
+// Returns once the holder has gone, and its writes have ended.
+Task<> Leases::hold(Lease& lease) {
   co_await lease.changed.until([&] { return !lease.held || lease.must_drain; });
   if (lease.must_drain) {
     scheduler_.reached("leases: drained for a holder that died");
+    const Holder self = member_->as_holder(*lease.held);
+    const DiskSet image_disks = lease.image_disks;
     const Time gone = scheduler_.now();
     refuse(lease, {.kind = Kind::kUndrained,
                    .host = self,
@@ -40,7 +50,7 @@ void Leases::share(const std::string& name, const Lease& lease, RequestId winner
   }
   for (const RequestId id : readers) {
     if (!requests_.contains(id)) continue;
-    shares_->add_reader(name, generation, image_disks_of(id));
+    adopt(name, generation, true, image_disks_of(id));
     withdraw(id)({AcquireResult::Outcome::kGranted, generation});
   }
 }
