@@ -126,13 +126,13 @@ def replay_generated(bin_dir, folder, *arguments):
 class LiveCluster:
     """`tenure-lab up`, for a `with` block. Leaving the block checks the promises."""
 
-    def __init__(self, bin_dir, folder, **cluster):
+    def __init__(self, bin_dir, folder, *options, **cluster):
         self.out = folder / "out"
         self._lab = bin_dir / "tenure-lab"
         self._environment = {**os.environ, "PATH": f"{bin_dir}:{os.environ['PATH']}"}
         self._guests = []
         self.process = subprocess.Popen(
-            [self._lab, "up", json.dumps(cluster_line(**cluster)), "--out", self.out],
+            [self._lab, "up", json.dumps(cluster_line(**cluster)), "--out", self.out, *options],
             stdout=subprocess.PIPE, text=True)
         assert any(line.startswith("ready") for line in self.process.stdout), "it did not start"
 

@@ -1,15 +1,17 @@
 # What the lab and its clients share.
-add_library(lab_common STATIC client/order.cc os/channel.cc os/process.cc os/process_tree.cc
-  records.cc)
+add_library(lab_common STATIC client/order.cc image_area.cc os/channel.cc os/process.cc
+  os/process_tree.cc records.cc)
 target_link_libraries(lab_common PUBLIC asio disk_client judge nlohmann_json::nlohmann_json)
 
 add_executable(tenure-lab
   cluster/array.cc cluster/arrays.cc cluster/bench.cc cluster/cluster.cc cluster/host.cc
-  cluster/handovers.cc cluster/host_folder.cc main.cc remote.cc replay.cc session.cc up.cc)
+  cluster/handovers.cc cluster/host_folder.cc cluster/stock_disk.cc main.cc remote.cc replay.cc
+  session.cc up.cc)
 target_link_libraries(tenure-lab PRIVATE CLI11::CLI11 lab_common platform watchdog)
 
 add_executable(tenure-lab-client
-  client/holdings.cc client/image_disk.cc client/main.cc client/player.cc client/player_offers.cc)
+  client/holdings.cc client/image_disk.cc client/image_writer.cc client/main.cc client/player.cc
+  client/player_offers.cc)
 target_link_libraries(tenure-lab-client PRIVATE CLI11::CLI11 lab_common libtenure platform)
 
 # Not instrumented: it is preloaded into programs that have no sanitizer, such as a guest's shell.
@@ -21,5 +23,5 @@ set_target_properties(tenure-lab-clock
 
 add_dependencies(tenure-lab tenure-lab-client tenure-lab-clock)
 
-tenure_test(lab_test SOURCES client/order_test.cc os/process_test.cc records_test.cc
+tenure_test(lab_test SOURCES client/order_test.cc image_area_test.cc os/process_test.cc records_test.cc
   LIBRARIES lab_common)

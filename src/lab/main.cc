@@ -18,11 +18,20 @@ struct Arguments {
   std::vector<std::string> command;
 };
 
+std::map<std::string, Storage> storages() {
+  return {{"stand-in", Storage::kStandIn},
+          {"nbdkit", Storage::kNbdkit},
+          {"qemu-nbd", Storage::kQemuNbd},
+          {"loop", Storage::kLoop},
+          {"loop-4k", Storage::kLoop4k}};
+}
+
 void add_cluster_commands(CLI::App& app, Arguments& given, int& exit_code) {
   UpOptions& options = given.up;
   CLI::App* run = app.add_subcommand("run", "Replay a workload on real processes, and judge it");
   run->add_option("workload", given.workload, "A workload file")->required();
-  run->callback([&] { exit_code = replay(given.workload, options.out, options.sync); });
+  run->callback(
+      [&] { exit_code = replay(given.workload, options.out, options.storage, options.sync); });
 
   CLI::App* up = app.add_subcommand("up", "Start a cluster, and keep it until Ctrl-C");
   up->add_option("cluster", options.cluster,
@@ -33,6 +42,11 @@ void add_cluster_commands(CLI::App& app, Arguments& given, int& exit_code) {
   for (CLI::App* command : {run, up}) {
     command->add_option("--out", options.out, "The folder for the history, the report and the logs")
         ->required();
+    command
+        ->add_option_function<std::string>(
+            "--storage", [&](const std::string& name) { options.storage = storages().at(name); },
+            "What plays the disks (default: stand-in). Loop devices need root")
+        ->check(CLI::IsMember(storages()));
     command->add_flag("--sync", options.sync, "Make the disks flush each write to their files");
   }
 }

@@ -89,17 +89,19 @@ Cluster::Options needs_of(const judge::Workload& workload) {
 }  // namespace
 
 int replay(const std::filesystem::path& workload_file, const std::filesystem::path& out,
-           bool sync) {
+           Storage storage, bool sync) {
   const auto workload = judge::read_workload(workload_file);
   if (!workload) throw std::runtime_error(workload.error());
   for (const judge::Event& event : workload->events) {
-    if (const auto supported = check_supported(event); !supported) {
+    const auto supported =
+        check_supported(event).and_then([&] { return check_playable(event, storage); });
+    if (!supported) {
       throw std::runtime_error(
           fmt::format("{}: line {}: {}", workload_file.string(), event.line, supported.error()));
     }
   }
   const std::filesystem::path folder = absolute(out);
-  Session session{.out = folder, .options = needs_of(*workload)};
+  Session session{.out = folder, .storage = storage, .options = needs_of(*workload)};
   session.options.sync = sync;
   session.make_driver = [&](Bench& bench, Cluster& cluster) {
     return std::make_unique<Replayer>(bench, cluster, *workload);

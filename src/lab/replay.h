@@ -2,9 +2,12 @@
 
 #include <filesystem>
 
+#include "lab/cluster/storage.h"
+
 namespace tenure::lab {
 
 // `tenure-lab run`. Returns the exit code, or throws if it could not run.
-int replay(const std::filesystem::path& workload_file, const std::filesystem::path& out, bool sync);
+int replay(const std::filesystem::path& workload_file, const std::filesystem::path& out,
+           Storage storage, bool sync);
 
 }  // namespace tenure::lab

@@ -56,6 +56,7 @@ struct Ending {
 
 Ending run_cluster(const judge::Cluster& description, const Session& session) {
   Bench bench;
+  bench.storage = session.storage;
   asio::signal_set signals(bench.io, SIGINT, SIGTERM, SIGHUP);
   Cluster cluster(bench, description, session.options);
   const std::unique_ptr<Driver> driver = session.make_driver(bench, cluster);

@@ -22,6 +22,7 @@ class Driver {
 
 struct Session {
   std::filesystem::path out;
+  Storage storage = Storage::kStandIn;
   Cluster::Options options;
   bool ends_at_ctrl_c = false;  // Otherwise a signal leaves the history incomplete.
   std::function<std::unique_ptr<Driver>(Bench&, Cluster&)> make_driver;

@@ -109,6 +109,8 @@ class Console final : public Driver {
     auto parsed = parse_lines(script_.header + "\n" + fields.dump());
     if (!parsed) return tl::make_unexpected(parsed.error());
     if (auto supported = check_supported(parsed->events.at(0)); !supported) return supported;
+    if (auto playable = check_playable(parsed->events[0], bench_.storage); !playable)
+      return playable;
     judge::Event& event = script_.events.emplace_back(std::move(parsed->events[0]));
     event.line = script_.events.size() + 1;
     cluster_.apply(event, due, [caller, &event] {
@@ -145,6 +147,7 @@ int keep_cluster_up(const UpOptions& options) {
   const std::filesystem::path folder = absolute(options.out);
   const Duration began = now();
   run_session(workload->cluster, {.out = folder,
+                                  .storage = options.storage,
                                   .options = {.sync = options.sync, .watch_all = true},
                                   .ends_at_ctrl_c = true,
                                   .make_driver = [&](Bench& bench, Cluster& cluster) {

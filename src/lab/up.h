@@ -3,6 +3,8 @@
 #include <filesystem>
 #include <string>
 
+#include "lab/cluster/storage.h"
+
 namespace tenure::lab {
 
 // In the cluster's folder. It takes one JSON object a line, and answers each with one.
@@ -12,6 +14,7 @@ struct UpOptions {
   std::filesystem::path out;
   std::string cluster = "{}";  // Fields of a workload's first line.
 
+  Storage storage = Storage::kStandIn;
   bool sync = false;
 };
 

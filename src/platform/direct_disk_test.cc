@@ -5,9 +5,9 @@
 #include <fstream>
 
 #include "platform/io_threads.h"
+#include "platform/loop_device.h"
 #include "platform/open_disk.h"
 #include "platform/test_disk.h"
-#include "platform/test_loop_device.h"
 
 namespace tenure {
 namespace {

@@ -13,7 +13,7 @@ Holdings::Holdings(asio::io_context& io, Identity identity,
       records_(records),
       release_(std::move(release)),
       offer_(std::move(offer)) {
-  for (const std::string& uri : image_uris) disks_.emplace_back(io, uri);
+  for (const std::string& uri : image_uris) disks_.push_back(open_images(io, uri));
 }
 
 void Holdings::begin(std::vector<Grant> grants, const Order& order) {
@@ -43,7 +43,7 @@ void Holdings::keep_writing(Batch batch, Duration due, Duration every) {
 void Holdings::write(const std::shared_ptr<Holding>& holding) {
   const auto& [lease, generation] = holding->grant;
   ++holding->open_writes;
-  disks_[judge::image_disk(lease, disks_.size())].write(
+  disks_[judge::image_disk(lease, disks_.size())](
       disk::encode_image_sector(lease, generation).value(), [this, holding] {
         if (--holding->open_writes == 0 && holding->ending) let_go({holding});
       });

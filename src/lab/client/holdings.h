@@ -1,13 +1,12 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <memory>
 #include <string>
 #include <unordered_map>
 #include <vector>
 
-#include "lab/client/image_disk.h"
+#include "lab/client/image_writer.h"
 #include "lab/client/order.h"
 #include "lab/records.h"
 
@@ -65,7 +64,7 @@ class Holdings {
   RecordFile& records_;
   std::function<void(std::vector<std::string>)> release_;
   std::function<void(const Order&)> offer_;
-  std::deque<ImageDisk> disks_;
+  std::vector<ImageWriter> disks_;
   std::unordered_multimap<std::string, std::shared_ptr<Holding>> held_;
 };
 

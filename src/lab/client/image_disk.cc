@@ -18,10 +18,10 @@ std::unique_ptr<NbdLink> ImageDisk::connect(std::function<void()> ready,
       io_, pool_, uri_, NbdLink::Events{std::move(ready), [=](const std::string&) { broken(); }});
 }
 
-void ImageDisk::write(const disk::ImageSector& sector, std::function<void()> ended) {
+void ImageDisk::write(SectorNo at, const disk::ImageSector& sector, std::function<void()> ended) {
   const auto bytes = std::make_shared<Bytes>(sector.begin(), sector.end());
   const uint64_t id = next_write_++;
-  open_.emplace(id, OpenWrite{bytes, now(), std::move(ended)});
+  open_.emplace(id, OpenWrite{at, bytes, now(), std::move(ended)});
   watch_oldest();
   if (!writes_) {
     const auto send_all = [this] {
@@ -33,9 +33,11 @@ void ImageDisk::write(const disk::ImageSector& sector, std::function<void()> end
 }
 
 void ImageDisk::send(uint64_t id) {
-  writes_->send({.data = open_.at(id).sector, .done = [this, id](const Result<Buffer>& answer) {
-                   answer ? open_.extract(id).mapped().ended() : abort_writes();
-                 }});
+  const OpenWrite& write = open_.at(id);
+  writes_->send(
+      {.first = write.at, .data = write.sector, .done = [this, id](const Result<Buffer>& answer) {
+         answer ? open_.extract(id).mapped().ended() : abort_writes();
+       }});
 }
 
 void ImageDisk::watch_oldest() {

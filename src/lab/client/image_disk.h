@@ -24,10 +24,11 @@ class ImageDisk {
 
   // `ended` runs once the write is acknowledged, or is known never to have been sent. After an
   // error or no answer, it runs once the connection is aborted and the disk passes a drain check.
-  void write(const disk::ImageSector& sector, std::function<void()> ended);
+  void write(SectorNo at, const disk::ImageSector& sector, std::function<void()> ended);
 
  private:
   struct OpenWrite {
+    SectorNo at = 0;
     Buffer sector;
     Duration since{};
     std::function<void()> ended;

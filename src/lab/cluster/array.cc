@@ -2,9 +2,12 @@
 
 #include <netinet/in.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 
+#include <asio/ip/tcp.hpp>
 #include <nlohmann/json.hpp>
 
+#include "disk/export_name.h"
 #include "lab/os/channel.h"
 #include "platform/unix_socket.h"
 
@@ -26,10 +29,11 @@ uint16_t keep_port(const FileDescriptor& keeper) {
 
 }  // namespace
 
-Array::Array(Bench& bench, judge::DiskNumber number, std::vector<std::string> options)
+Array::Array(Bench& bench, judge::DiskNumber number, std::vector<std::string> options, bool sync)
     : bench_(bench),
       number_(number),
       options_(std::move(options)),
+      sync_(sync),
       port_keeper_(or_throw(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "make a socket")),
       port_(keep_port(port_keeper_)) {}
 
@@ -42,18 +46,27 @@ std::string Array::file(std::string_view extension) const {
 }
 
 std::string Array::address(std::string_view export_name) const {
+  if (stock_) return stock_->address(port_);
   return fmt::format("nbd://127.0.0.1:{}/{}", port_, export_name);
+}
+
+std::string Array::image_address(judge::HostNumber host) const {
+  return stock_ ? stock_->image_address(port_) : address(disk::image_export(host));
 }
 
 nlohmann::ordered_json Array::describe() const {
   return {{"disk", number_},
           {"up", up()},
           {"address", address()},
-          {"control", socket_path_for_others(file("sock"))},
+          {"control", stock_ ? "" : socket_path_for_others(file("sock"))},
           {"pid", process_ ? process_->pid() : 0}};
 }
 
 void Array::start(uint64_t bytes, judge::DiskState contents, Done serving) {
+  state_ = State::kStarting;
+  once_serving_.push_back(std::move(serving));
+  if (bench_.storage != Storage::kStandIn) return start_stock(bytes, contents);
+
   Command command{.arguments = {"tenure-disk", file("img"), fmt::format("--size={}", bytes),
                                 fmt::format("--port={}", port_), "--control=" + file("sock"),
                                 fmt::format("--disk={}", number_),
@@ -61,6 +74,7 @@ void Array::start(uint64_t bytes, judge::DiskState contents, Done serving) {
                   .log = file("log")};
   auto& arguments = command.arguments;
   arguments.insert(arguments.end(), options_.begin(), options_.end());
+  if (!sync_) arguments.emplace_back("--no-sync");
   for (const auto& [id, fault] : faults_) arguments.push_back("--fault=" + format_command(fault));
   if (contents == judge::DiskState::kEmpty) std::filesystem::remove(file("img"));
   if (contents == judge::DiskState::kSnapshot) arguments.push_back("--restore=" + file("snapshot"));
@@ -69,9 +83,35 @@ void Array::start(uint64_t bytes, judge::DiskState contents, Done serving) {
   command.channel = std::move(theirs);
   std::make_shared<Channel>(bench_.io, std::move(ours))
       ->listen([this](std::string_view) { on_serving(); }, [] {});
-  state_ = State::kStarting;
-  once_serving_.push_back(std::move(serving));
   process_ = bench_.launcher.start(std::move(command), [this](int code) { on_exit(code); });
+}
+
+void Array::start_stock(uint64_t bytes, judge::DiskState contents) {
+  if (!stock_) stock_.emplace(bench_, number_, file("img"), bytes, sync_);
+  if (contents == judge::DiskState::kEmpty) stock_->erase();
+  if (is_loop(bench_.storage)) return on_serving();
+  process_ = bench_.launcher.start({.arguments = stock_->server(port_), .log = file("log")},
+                                   [this](int code) { on_exit(code); });
+  await_stock_server();
+}
+
+void Array::await_stock_server() {
+  if (state_ != State::kStarting) return;
+  asio::error_code refused;
+  asio::ip::tcp::socket(bench_.io).connect({asio::ip::address_v4::loopback(), port_}, refused);
+  if (refused || process_->pid() == 0) {
+    return run_at(bench_.io, now() + 10ms, [this] { await_stock_server(); });
+  }
+  stall_stock_server();
+  on_serving();
+}
+
+// A stall is the only fault that it can have. It is in force once every thread has stopped.
+void Array::stall_stock_server() {
+  if (!process_ || process_->pid() == 0) return;
+  process_->signal(faults_.empty() ? SIGCONT : SIGSTOP);
+  siginfo_t stopped{};
+  if (!faults_.empty()) waitid(P_PID, process_->pid(), &stopped, WSTOPPED | WEXITED | WNOWAIT);
 }
 
 void Array::on_serving() {
@@ -81,9 +121,9 @@ void Array::on_serving() {
 }
 
 void Array::kill(int signal, Done gone) {
-  if (!up()) return gone();
+  if (!up() || !process_) return gone();
   once_gone_ = std::move(gone);
-  process_->signal(signal);
+  process_->signal(stock_ ? SIGKILL : signal);
 }
 
 void Array::on_exit(int code) {
@@ -139,6 +179,10 @@ void Array::send(const disk::Command& command, Done done) {
   if (state_ == State::kDown) return done();
   if (state_ == State::kStarting) {
     return once_serving_.push_back([=, this] { send(command, done); });
+  }
+  if (stock_) {
+    stall_stock_server();
+    return done();
   }
   auto socket = connect_unix(bench_.io, file("sock"));
   if (!socket) {

@@ -8,18 +8,21 @@
 #include "judge/workload.h"
 #include "lab/cluster/bench.h"
 #include "lab/cluster/done.h"
+#include "lab/cluster/stock_disk.h"
 
 namespace tenure::lab {
 
-// One tenure-disk, through all its crashes. Call start, kill and snapshot one at a time.
+// One tenure-disk or stock disk, through all its crashes. Call start, kill and snapshot one at a
+// time.
 class Array {
  public:
-  // `options` go on its command line at every start.
-  Array(Bench& bench, judge::DiskNumber number, std::vector<std::string> options);
+  // `options` go on tenure-disk's command line at every start.
+  Array(Bench& bench, judge::DiskNumber number, std::vector<std::string> options, bool sync);
   // Deletes its contents.
   ~Array();
 
   std::string address(std::string_view export_name = "") const;
+  std::string image_address(judge::HostNumber host) const;
   bool up() const { return state_ != State::kDown; }
   bool has_snapshot() const { return has_snapshot_; }
   nlohmann::ordered_json describe() const;
@@ -39,6 +42,9 @@ class Array {
   enum class State { kDown, kStarting, kServing };
 
   std::string file(std::string_view extension) const;
+  void start_stock(uint64_t bytes, judge::DiskState contents);
+  void await_stock_server();
+  void stall_stock_server();
   void on_serving();
   void on_exit(int code);
   void send(const disk::Command& command, Done done);
@@ -47,6 +53,8 @@ class Array {
   Bench& bench_;
   judge::DiskNumber number_;
   std::vector<std::string> options_;
+  bool sync_;
+  std::optional<StockDisk> stock_;
   FileDescriptor port_keeper_;
   uint16_t port_ = 0;
 

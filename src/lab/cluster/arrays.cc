@@ -45,8 +45,7 @@ Arrays::Arrays(Bench& bench, const judge::Cluster& cluster, bool sync)
                                      fmt::format("--iops={}", speed.iops),
                                      fmt::format("--mib-s={}", speed.mib_s),
                                      fmt::format("--seed={}", cluster.seed * kMaxDisks + number)};
-    if (!sync) options.emplace_back("--no-sync");
-    arrays_.emplace_back(bench, number, std::move(options));
+    arrays_.emplace_back(bench, number, std::move(options), sync);
     all_.push_back(number);
   }
 }
@@ -59,6 +58,7 @@ Command Arrays::format_command() const {
 void Arrays::set_up(Done done) {
   Command ask_size = format_command();
   ask_size.arguments.emplace_back("--size");
+  if (bench_.storage == Storage::kLoop4k) ask_size.arguments.emplace_back("--sector-size=4096");
   bench_.launcher.start(std::move(ask_size), [=, this](int code) {
     if (code != 0 || !(std::ifstream(kFormatLog) >> bytes_)) {
       throw exit_error("tenure format --size", code, kFormatLog);

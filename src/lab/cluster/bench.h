@@ -6,6 +6,7 @@
 #include <optional>
 #include <stdexcept>
 
+#include "lab/cluster/storage.h"
 #include "lab/os/clock.h"
 #include "lab/os/process.h"
 #include "lab/records.h"
@@ -17,6 +18,7 @@ inline constexpr const char* kRecordFolder = "records";
 // What all parts of a cluster share. Their paths are relative to the cluster's folder, which is
 // the current one: the path of a Unix socket has room for only 107 bytes.
 struct Bench {
+  Storage storage = Storage::kStandIn;
   asio::io_context io;
   Launcher launcher{io};
   RecordFile records{std::filesystem::path(kRecordFolder) / "lab.jsonl"};

@@ -115,7 +115,7 @@ void Host::start_client() {
                     fmt::format("--records={}/host{}.{}.jsonl", kRecordFolder, host, boot())},
       .channel = std::move(client_input_)};
   for (const Array& array : arrays_.each()) {
-    command.arguments.push_back(array.address(disk::image_export(host)));
+    command.arguments.push_back(array.image_address(host));
   }
   client_ = launch(kClients, std::move(command), [this](int code) { on_client_exit(code); });
 }
