@@ -240,13 +240,33 @@ double election(Script& script) {
   return death + options.length.value_or(script.fence() + 20);
 }
 
+// Each daemon in turn is killed and started again, under churn. Then a rival asks for every lease.
+double restart(Script& script) {
+  const GeneratorOptions& options = script.options();
+  const double end = churn(script);
+  const double start = script.settle_time(usual_leases(script));
+  const Hosts order = script.sample(script.all_hosts(), script.hosts());
+  const std::vector<Names> shares = deal("vm", usual_leases(script), script.hosts());
+  const double checks = 1 + script.hosts() / 80.0;
+  for (size_t i = 0; i < order.size(); ++i) {
+    const HostNumber host = order[i];
+    const double share = static_cast<double>(i) / order.size();
+    script.add(start + options.length.value_or(30) * share, Action::kKillDaemon, {host}).length =
+        100ms;
+    if (host < shares.size())
+      script.acquire(end + checks * share, {script.other_host(host)}, shares[host], 0, "rival");
+  }
+  // Long enough to see any reset that the last kill causes.
+  return end + std::max(checks, script.fence());
+}
+
 struct Generator {
   std::string_view name;
   double (*write)(Script&);
   uint32_t least_hosts;
 };
 
-constexpr std::array<Generator, 11> kGenerators = {{
+constexpr std::array<Generator, 12> kGenerators = {{
     {"stall", stall, 2},
     {"storm", storm, 2},
     {"boot", boot, 2},
@@ -257,6 +277,7 @@ constexpr std::array<Generator, 11> kGenerators = {{
     {"handover", handover, 2},
     {"idle", idle, 1},
     {"election", election, 2},
+    {"restart", restart, 2},
     {"chaos", write_chaos, 2},
 }};
 

@@ -43,7 +43,7 @@ struct GeneratorOptions {
   std::vector<std::string> without;  // Kinds of event, "together" or "restart", for chaos.
 };
 
-// stall, storm, boot, cold-start, churn, hot, lone, handover, idle, election and chaos.
+// stall, storm, boot, cold-start, churn, hot, lone, handover, idle, election, restart and chaos.
 std::vector<std::string> generator_names();
 
 // Events have the line numbers that write_workload gives them.

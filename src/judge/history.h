@@ -41,6 +41,13 @@ struct JoinedRecord {
   uint32_t host_id = 0;
 };
 
+// A restarted daemon has carried on with its predecessor's ID and leases.
+struct ResumedRecord {
+  Duration t{};
+  HostNumber host = 0;
+  Boot boot = 0;
+};
+
 struct DownRecord {
   Duration t{};
   HostNumber host = 0;
@@ -116,13 +123,15 @@ struct EndRecord {
   Duration t{};
 };
 
-using Record = std::variant<StartedRecord, JoinedRecord, DownRecord, ResultRecord, EndedRecord,
-                            WriteRecord, FaultRecord, SkippedRecord, IoRecord, EndRecord>;
+using Record =
+    std::variant<StartedRecord, JoinedRecord, DownRecord, ResultRecord, EndedRecord, WriteRecord,
+                 FaultRecord, SkippedRecord, IoRecord, EndRecord, ResumedRecord>;
 
 // Records by kind, each kind in any order.
 struct History {
   std::vector<StartedRecord> starts;
   std::vector<JoinedRecord> joins;
+  std::vector<ResumedRecord> resumptions;
   std::vector<DownRecord> downs;
   std::vector<ResultRecord> results;
   std::vector<EndedRecord> endings;

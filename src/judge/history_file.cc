@@ -56,6 +56,8 @@ void own_fields(auto& io, JoinedRecord& record) {
   io.required("host_id", record.host_id);
 }
 
+void own_fields(auto& io, ResumedRecord& record) { boot_fields(io, record); }
+
 void own_fields(auto& io, DownRecord& record) {
   boot_fields(io, record);
   io.required("why", record.why);
@@ -187,8 +189,8 @@ void write_history(const History& history, std::ostream& out) {
   auto write = [&](const auto&... lists) {
     (std::ranges::for_each(lists, [&](const auto& each) { out << to_json(each) << '\n'; }), ...);
   };
-  write(history.starts, history.joins, history.downs, history.results, history.endings,
-        history.writes, history.faults, history.skips, history.io);
+  write(history.starts, history.joins, history.resumptions, history.downs, history.results,
+        history.endings, history.writes, history.faults, history.skips, history.io);
   if (history.end) out << to_json(*history.end) << '\n';
 }
 

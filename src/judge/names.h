@@ -40,8 +40,8 @@ inline constexpr auto kNames<Outcome> =
     words("granted", "busy", "timeout", "unavailable", "skipped");
 
 // In the order of Record's alternatives.
-inline constexpr auto kRecordNames =
-    words("started", "joined", "down", "result", "ended", "write", "fault", "skipped", "io", "end");
+inline constexpr auto kRecordNames = words("started", "joined", "down", "result", "ended", "write",
+                                           "fault", "skipped", "io", "end", "resumed");
 static_assert(kRecordNames.size() == std::variant_size_v<Record>);
 static_assert(kNames<Action>.size() == static_cast<size_t>(Action::kCorrupt) + 1);
 

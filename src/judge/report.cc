@@ -104,6 +104,7 @@ Report make_report(const Workload& workload, const History& history, const Verdi
   report["resets"] = report_resets(history);
   report["joins"] = report_joins(workload, history);
   report["failovers"] = report_failovers(workload, history, logs);
+  report["restarts"] = report_restarts(workload, history, logs);
   report["release_to_grant"] = report_release_gaps(workload, logs);
   report["handovers"] = report_handovers(workload, history, logs);
   report["skipped"] = report_skipped(workload, history);

@@ -18,6 +18,8 @@ Json report_tags(const Workload& workload, const History& history);
 Json report_io(const Workload& workload, const History& history);
 Json report_failovers(const Workload& workload, const History& history,
                       const std::vector<LeaseLog>& logs);
+Json report_restarts(const Workload& workload, const History& history,
+                     const std::vector<LeaseLog>& logs);
 Json report_release_gaps(const Workload& workload, const std::vector<LeaseLog>& logs);
 Json report_handovers(const Workload& workload, const History& history,
                       const std::vector<LeaseLog>& logs);

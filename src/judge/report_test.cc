@@ -40,6 +40,21 @@ TEST(Report, CountsRequestsWithNoResultOnHostsThatWereUp) {
   EXPECT_EQ(tag["wait"]["p50"], nullptr);
 }
 
+TEST(Report, CountsTheLeasesThatRestartsKeptAndLost) {
+  const Json restarts = report_of(
+      R"({"at": 0, "do": "acquire", "hosts": [0, 1], "leases": ["vm", "b", "c", "d", "e"]}
+      {"at": 5, "do": "kill_daemon", "hosts": [0, 1], "for": 1})",
+      {grant(0, 1, 0, 1, 2, "vm"), grant(0, 1, 0, 1, 2, "b"), grant(0, 1, 0, 1, 2, "c"),
+       grant(0, 1, 1, 1, 2, "d"), grant(0, 9, 0, 1, 2, "e"), fault_on(5, 3),
+       ResumedRecord{7s, 0, 1}, call(8, 9, 2, Outcome::kBusy), grant(8, 9, 2, 2, 2, "b"),
+       call(2, 3, 2, Outcome::kBusy, 2, "c"), down(40, 1, Why::kReset)})["restarts"];
+  EXPECT_EQ(restarts["count"], 1);
+  EXPECT_EQ(restarts["worst"], 2);
+  EXPECT_EQ(restarts["leases_held"], 4);
+  EXPECT_EQ(restarts["leases_lost"], 2);
+  EXPECT_EQ(restarts["leases_confirmed"], 1);
+}
+
 TEST(Report, TimesAFailoverFromItsCauseToTheLastLease) {
   Report report = report_of(
       R"({"at": 0, "do": "acquire", "hosts": [0], "leases": ["vm", "b", "c"]}

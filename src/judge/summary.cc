@@ -69,6 +69,14 @@ std::string count_line(std::string_view title, const Json& json, const char* key
   return count(json, key) == 0 ? "" : fmt::format("{}: {}\n", title, count(json, key));
 }
 
+std::string restart_lines(const Json& restarts) {
+  const std::string resumed = spread_line("daemons that resumed", restarts);
+  if (count(restarts, "leases_held") == 0) return resumed;
+  return resumed + fmt::format("leases held over a restart: {}, lost {}, confirmed by a rival {}\n",
+                               count(restarts, "leases_held"), count(restarts, "leases_lost"),
+                               count(restarts, "leases_confirmed"));
+}
+
 }  // namespace
 
 std::string summarize(const Report& report) {
@@ -76,7 +84,7 @@ std::string summarize(const Report& report) {
   return tag_table(report.at("tags")) + disk_lines(report.at("io")) +
          reset_line(report.at("resets")) + spread_line("joins", report.at("joins")) +
          count_line("starts that never joined", report.at("joins"), "never_joined") +
-         spread_line("failovers", report.at("failovers")) +
+         restart_lines(report.at("restarts")) + spread_line("failovers", report.at("failovers")) +
          count_line("leases of dead hosts not held again", report.at("failovers"),
                     "leases_not_held_again") +
          spread_line("release to next grant", report.at("release_to_grant")) +

@@ -37,8 +37,12 @@ auto fields(OneOf<Status> auto& v) {
   return std::tie(v.host_name, v.state, v.host_id, v.host_ids, v.timers, v.disks, v.hosts, v.leases,
                   v.problem, v.cluster, v.renewed_ago_s, v.last_reset);
 }
-auto fields(OneOf<Hello> auto& v) { return std::tie(v.version); }
-auto fields(OneOf<Acquire> auto& v) { return std::tie(v.id, v.leases, v.wait_us, v.together); }
+auto fields(OneOf<Hello> auto& v) {
+  return std::tie(v.version, v.token, v.socket, v.resent, v.holds);
+}
+auto fields(OneOf<Acquire> auto& v) {
+  return std::tie(v.id, v.leases, v.wait_us, v.together, v.decided);
+}
 auto fields(OneOf<Cancel, Confirm, Leave> auto& v) { return std::tie(v.id); }
 auto fields(OneOf<Release> auto& v) { return std::tie(v.id, v.leases, v.writes_ended, v.offers); }
 auto fields(OneOf<AskStatus, Offer> auto& v) { return std::tie(v.id, v.leases); }
@@ -61,7 +65,11 @@ concept Record = requires(T& value) { fields(value); };
 
 // How many of a type's last fields a sender may leave out.
 template <typename T>
-constexpr size_t kOptionalFields = OneOf<T, Acquire, Release, Abandon> ? 1 : 0;
+constexpr size_t kOptionalFields = OneOf<T, Release, Abandon> ? 1 : 0;
+template <>
+constexpr size_t kOptionalFields<Hello> = 4;
+template <>
+constexpr size_t kOptionalFields<Acquire> = 2;
 template <>
 constexpr size_t kOptionalFields<LeaseRequest> = 3;
 

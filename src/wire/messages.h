@@ -25,12 +25,18 @@ using Id = uint64_t;
 
 struct Hello {
   uint32_t version = 0;
+  // The rest lets a client carry on with a daemon that has restarted. Its request IDs must rise.
+  uint64_t token = 0;   // A secret that names the client to each daemon, or 0.
+  uint64_t socket = 0;  // The inode of its end of this connection.
+  Id resent = 0;        // An earlier daemon may have acted on the requests up to this one.
+  bool holds = false;   // It believes that it holds leases.
 };
 struct Acquire {
   Id id = 0;
   std::vector<LeaseRequest> leases;
   uint64_t wait_us = 0;
-  bool together = false;  // All or none: one Decisions grants every lease, or Done refuses.
+  bool together = false;          // All or none: one Decisions grants every lease, or Done refuses.
+  std::vector<uint32_t> decided;  // If it is sent again: the leases that have had their result.
 };
 struct Cancel {
   Id id = 0;  // Of an Acquire.
