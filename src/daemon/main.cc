@@ -11,6 +11,7 @@
 #include "daemon/disk_list.h"
 #include "daemon/reset_note.h"
 #include "daemon/server.h"
+#include "platform/ready.h"
 #include "platform/residence.h"
 #include "resets/option.h"
 #include "resets/witness.h"
@@ -76,6 +77,7 @@ class Daemon {
         server_(loop, host_, std::move(acceptor)) {
     await_signal();
     events.write("listening");
+    notify_ready(loop.io());
   }
 
   void explain_resets(const std::string& state_dir, const FeederClient& feeder) {

@@ -4,6 +4,7 @@
 #include <iostream>
 
 #include "config/option.h"
+#include "platform/ready.h"
 #include "platform/residence.h"
 #include "resets/option.h"
 #include "resets/witness.h"
@@ -57,6 +58,7 @@ int serve(EventLoop& loop, const Options& options, Device& device) {
     if (!cancelled) server.stop_when_unarmed();
   });
   std::cout << "ready\n" << std::flush;
+  notify_ready(loop.io());
   loop.run();
   if (witness) witness->settle();
   return 0;
