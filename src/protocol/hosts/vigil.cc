@@ -9,6 +9,7 @@ namespace {
 
 // A wait that has lasted long is likely to last longer, so its polls slow down.
 constexpr Duration kQuickestPoll = 1ms;
+constexpr Duration kSteadyPoll = 10ms;
 constexpr Duration kHurriedPoll = 30ms;
 constexpr Duration kHurriedFor = 5s;
 constexpr Duration kSlowPoll = 250ms;
@@ -24,7 +25,7 @@ constexpr int kRestPerPoll = 3;
 
 }  // namespace
 
-Vigil::Watch::Watch(Vigil& vigil, HostId id, bool unhurried)
+Vigil::Watch::Watch(Vigil& vigil, HostId id, Pace pace)
     : vigil_(vigil),
       id_(id),
       subject_(vigil.subjects_.try_emplace(id, vigil.scheduler_).first->second) {
@@ -32,9 +33,10 @@ Vigil::Watch::Watch(Vigil& vigil, HostId id, bool unhurried)
   if (subject_.watches++ == 0) subject_.polled = now;
   if (vigil.subjects_.size() == 1) vigil.busy_.notify();
   vigil.check_if_due(id, subject_);
-  if (unhurried) return;
+  if (pace == Pace::kSlow) return;
   vigil.hurried_.insert(id);
   subject_.hurried_at = now;
+  subject_.least_interval = pace == Pace::kQuick ? kQuickestPoll : kSteadyPoll;
   vigil.hurry_.notify();
 }
 
@@ -87,6 +89,11 @@ Task<> Vigil::poll(HostId id) {
   co_await scheduler_.sleep(std::min(kRestPerPoll * (scheduler_.now() - now), kSlowPoll));
 }
 
+Duration Vigil::Subject::interval() const {
+  const Duration waited = polled - hurried_at;
+  return std::clamp(waited / 2, least_interval, std::clamp(waited / 32, kSteadyPoll, kHurriedPoll));
+}
+
 Task<> Vigil::poll_hurried() {
   for (;;) {
     const Time now = scheduler_.now();
@@ -97,9 +104,8 @@ Task<> Vigil::poll_hurried() {
     std::pair<Time, HostId> next{kNever, 0};
     for (const HostId id : hurried_) {
       const Subject& subject = subjects_.at(id);
-      const Duration interval =
-          std::clamp((subject.polled - subject.hurried_at) / 2, kQuickestPoll, kHurriedPoll);
-      next = std::min(next, {subject.polled + share * interval, id});
+
+      next = std::min(next, {subject.polled + share * subject.interval(), id});
     }
     if (next.first <= now) {
       co_await poll(next.second);

@@ -13,11 +13,17 @@ class Vigil {
   struct Subject;
 
  public:
+  // How soon news is expected.
+  enum class Pace {
+    kQuick,   // Within a write or two.
+    kSteady,  // Once those ahead in a queue have had their turns.
+    kSlow,
+  };
+
   // Has the host polled for as long as it lives.
   class Watch {
    public:
-    // An unhurried watch expects a long wait, and polls slowly from the start.
-    Watch(Vigil& vigil, HostId id, bool unhurried);
+    Watch(Vigil& vigil, HostId id, Pace pace);
     Watch(const Watch&) = delete;
     ~Watch();
 
@@ -45,9 +51,11 @@ class Vigil {
     size_t watches = 0;
     DiskSet drains;
     Time hurried_at = kLongAgo;
+    Duration least_interval{};
     Time polled = kLongAgo;
-
     Signal changed;
+
+    Duration interval() const;
   };
 
   Task<> poll(HostId id);

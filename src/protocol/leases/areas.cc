@@ -48,6 +48,10 @@ const Entry* Area::find(std::string_view lease) const {
   return found != entries.end() ? &*found : nullptr;
 }
 
+Areas::Areas(Disks& disks, Roster& roster) : disks_(disks), roster_(roster) {
+  tasks_.spawn(empty_idle_cache());
+}
+
 Areas::Host::Host(Areas& areas, HostId id)
     : reads(areas.disks_.scheduler(), [&areas, id] { return areas.fetch(id); }),
       refreshes(areas.disks_.scheduler(), [&areas, id] { return areas.fetch_record(id); }) {}
@@ -99,14 +103,30 @@ Task<Time> Areas::fetch_record(HostId id) {
 
 void Areas::remember(HostId id, std::shared_ptr<const Area> area) {
   const size_t sectors = roster_.record(id).area_sectors + 1;
-  while (cached_sectors_ + sectors > kMostCachedSectors) {
-    host(cache_order_.front().first).cached.reset();
-    cached_sectors_ -= cache_order_.front().second;
-    cache_order_.pop_front();
-  }
+  shrink_cache_to(kMostCachedSectors - sectors);
   host(id).cached = std::move(area);
   cache_order_.emplace_back(id, sectors);
   cached_sectors_ += sectors;
+  remembered_at_ = disks_.scheduler().now();
+  remembered_.notify();
+}
+
+void Areas::shrink_cache_to(size_t sectors) {
+  for (; cached_sectors_ > sectors; cache_order_.pop_front()) {
+    host(cache_order_.front().first).cached.reset();
+    cached_sectors_ -= cache_order_.front().second;
+  }
+}
+
+// Each renewal outdates its host's copy anyway.
+Task<> Areas::empty_idle_cache() {
+  Scheduler& scheduler = disks_.scheduler();
+  const Duration useful_for = disks_.timers().renew;
+  for (;;) {
+    co_await remembered_.until([this] { return cached_sectors_ > 0; });
+    co_await scheduler.sleep_until(remembered_at_ + useful_for);
+    if (scheduler.now() >= remembered_at_ + useful_for) shrink_cache_to(0);
+  }
 }
 
 Task<Time> prove_records(Disks& disks, Roster& roster, Range range, DiskSet preferred) {

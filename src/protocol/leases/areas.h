@@ -30,7 +30,7 @@ struct Area {
 // Reads other hosts' records and areas. One read serves every lease that needs it.
 class Areas {
  public:
-  Areas(Disks& disks, Roster& roster) : disks_(disks), roster_(roster) {}
+  Areas(Disks& disks, Roster& roster);
 
   // The area, for the record that the roster holds now or a newer one.
   Task<std::shared_ptr<const Area>> read(HostId id);
@@ -56,6 +56,8 @@ class Areas {
   Task<std::shared_ptr<const Area>> fetch(HostId id);
   Task<Time> fetch_record(HostId id);
   void remember(HostId id, std::shared_ptr<const Area> area);
+  void shrink_cache_to(size_t sectors);
+  Task<> empty_idle_cache();
 
   Disks& disks_;
   Roster& roster_;
@@ -66,6 +68,9 @@ class Areas {
   std::map<HostId, Host> hosts_;
   std::deque<std::pair<HostId, size_t>> cache_order_;
   size_t cached_sectors_ = 0;
+  Signal remembered_{disks_.scheduler()};
+  Time remembered_at_ = kLongAgo;
+  Tasks tasks_;
 };
 
 // Reads `range` of the table from a majority, until each record in it is proved or known not to

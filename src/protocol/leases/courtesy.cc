@@ -10,6 +10,7 @@ namespace {
 
 using Kind = Outcome::Kind;
 using Next = Courtesy::Manner::Next;
+using Pace = Vigil::Pace;
 using Stage = Bid::Stage;
 
 // More bids than this at one moment are a crowd. Their claims would fill this host's filter, and
@@ -51,10 +52,9 @@ Courtesy::Courtesy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots,
       scheduler_(disks.scheduler()),
       scout_(disks, roster, areas, ballots.rivals(), member.id()),
       vigil_(disks, roster),
+      gate_(disks, vigil_),
       company_counts_(scheduler_,
-                      [this]() -> Task<size_t> { co_return std::exchange(company_, 0); }) {
-  tasks_.spawn(keep_gate());
-}
+                      [this]() -> Task<size_t> { co_return std::exchange(company_, 0); }) {}
 
 Task<std::optional<Outcome>> Courtesy::look(Bid& bid, const Manner& manner) {
   // A handover is expected, and its guest is paused until it ends.
@@ -62,7 +62,7 @@ Task<std::optional<Outcome>> Courtesy::look(Bid& bid, const Manner& manner) {
     co_return std::nullopt;
   if (manner.next == Next::kFirstLook) co_return co_await first_look(bid);
   if (manner.next != Next::kClaim) co_return co_await look_again(bid, manner);
-  if (!manner.takes_over) co_await await_calm();
+  if (!manner.takes_over) co_await gate_.pass();
   co_return std::nullopt;
 }
 
@@ -71,7 +71,7 @@ Task<std::optional<Outcome>> Courtesy::first_look(Bid& bid) {
   const bool crowd = co_await in_crowd();
   bid.queues = bid.waits && !crowd;
   if (crowd) {
-    co_await await_calm();
+    co_await gate_.pass();
     co_await scout_.glance();
   }
 
@@ -79,14 +79,14 @@ Task<std::optional<Outcome>> Courtesy::first_look(Bid& bid) {
   if (bid.queues) {
     if (auto ahead = co_await ballots_.rivals().waiter_ahead(bid)) co_return ahead;
   }
-  if (!crowd) co_await await_calm();
+  if (!crowd) co_await gate_.pass();
   co_return std::nullopt;
 }
 
 Task<std::optional<Outcome>> Courtesy::look_again(Bid& bid, const Manner& manner) {
   if (auto rival = co_await scout_.known_rival(bid, manner.outranked)) co_return rival;
   if (!manner.takes_over) {
-    co_await await_calm();
+    co_await gate_.pass();
   } else if (auto rival = co_await scout_.rival_in_front(bid, manner.outranked)) {
     co_return rival;
   }
@@ -94,31 +94,6 @@ Task<std::optional<Outcome>> Courtesy::look_again(Bid& bid, const Manner& manner
   if (auto rival = co_await scout_.known_rival(bid, manner.outranked)) co_return rival;
   if (!bid.queues || manner.next == Next::kLookPastWaiters) co_return std::nullopt;
   co_return co_await ballots_.rivals().waiter_ahead(bid);
-}
-
-Task<> Courtesy::await_calm() {
-  if (disks_.rest() == 0us) co_return;
-  scheduler_.reached("courtesy: held back from overloaded disks");
-  at_gate_ = true;
-  arrived_.notify();
-  co_await gate_.wait();
-}
-
-// All the bids that have waited go together, and share their writes and reads.
-Task<> Courtesy::keep_gate() {
-  for (Time opened = scheduler_.now();; opened = scheduler_.now()) {
-    co_await arrived_.until([this] { return at_gate_; });
-    // Hosts that were held up together should not all come back together.
-    const Duration rest = disks_.rest();
-    co_await scheduler_.sleep_until(opened + rest / 2 + scheduler_.random_up_to(rest));
-    const Time limit = scheduler_.now() + rest;
-    while (scheduler_.now() < limit &&
-           (vigil_.expects_takeover() || scheduler_.now() < turns_end_)) {
-      co_await scheduler_.sleep(rest / 16 + 1ms);
-    }
-    at_gate_ = false;
-    gate_.notify();
-  }
 }
 
 // Whether many bids have come this far at the same moment.
@@ -139,11 +114,11 @@ Task<> Courtesy::back_off(Bid& bid, Manner& manner, const Outcome& outcome) {
   } else if (outcome.kind == Kind::kUndrained && outcome.host.id == 0) {
     co_await disks_.changed().wait(scheduler_.now() + 1s);
   } else if (outcome.kind == Kind::kUndrained) {
-    co_await Vigil::Watch(vigil_, outcome.host.id, false).await_drain(outcome.undrained);
+    co_await Vigil::Watch(vigil_, outcome.host.id, Pace::kQuick).await_drain(outcome.undrained);
   } else if (bid.presents != 0 && bid.shared) {
-    co_await await_exit(bid, outcome, false, scheduler_.now() + kSeekShareAgainAfter);
+    co_await await_exit(bid, outcome, Pace::kQuick, scheduler_.now() + kSeekShareAgainAfter);
   } else if (bid.presents != 0 || bid.stage == Stage::kClaiming || outcome.ticket == 0) {
-    co_await await_exit(bid, outcome, false, kNever);
+    co_await await_exit(bid, outcome, Pace::kQuick, kNever);
   } else if (outcome.kind == Kind::kQueued) {
     co_await queue_behind(bid, manner, outcome);
   } else {
@@ -160,7 +135,7 @@ Task<> Courtesy::await_rival(Bid& bid, Manner& manner, const Outcome& rival) {
     ballots_.stand_in_line(bid);
   }
   const Time began = scheduler_.now();
-  co_await await_exit(bid, rival, manner.outranked, kNever);
+  co_await await_exit(bid, rival, manner.outranked ? Pace::kSlow : Pace::kQuick, kNever);
   const bool died = roster_.retired(rival.host.id, rival.host.epoch);
   if (rival.kind == Kind::kContended && !died) co_return;
 
@@ -186,8 +161,8 @@ Task<> Courtesy::queue_behind(Bid& bid, Manner& manner, const Outcome& ahead) {
   if (bid.waits) ballots_.stand_in_line(bid);
   if (bid.shared) {
     scheduler_.reached("courtesy: a reader yields to a writer in line");
-    co_await await_exit(bid, ahead, false, kNever);
-  } else if (co_await await_exit(bid, ahead, false, scheduler_.now() + manner.defers_for)) {
+    co_await await_exit(bid, ahead, Pace::kSteady, kNever);
+  } else if (co_await await_exit(bid, ahead, Pace::kSteady, scheduler_.now() + manner.defers_for)) {
     manner.next = Next::kClaim;
   } else {
     scheduler_.reached("courtesy: stopped deferring");
@@ -201,7 +176,7 @@ Task<> Courtesy::queue_behind(Bid& bid, Manner& manner, const Outcome& ahead) {
 Task<> Courtesy::take_turn(const Bid& bid, Manner& manner, Duration last) {
   // Ballots take longer on overloaded disks, so the turns do too.
   last += std::min(disks_.rest(), 2 * last);
-  turns_end_ = std::max(turns_end_, scheduler_.now() + last);
+  gate_.keep_shut_until(scheduler_.now() + last);
   const std::vector<HostId>& live = roster_.live_ids();
   const size_t rank = rank_of(bid.key, member_.id(), live);
   const auto step = [](uint64_t place) { return static_cast<int64_t>(std::bit_width(place)); };
@@ -214,9 +189,9 @@ Task<> Courtesy::take_turn(const Bid& bid, Manner& manner, Duration last) {
 }
 
 // Returns true once the other host is dead, or no longer stands in the way as it did.
-Task<bool> Courtesy::await_exit(const Bid& bid, Outcome other, bool unhurried, Time deadline) {
+Task<bool> Courtesy::await_exit(const Bid& bid, Outcome other, Pace pace, Time deadline) {
   const HostId id = other.host.id;
-  const Vigil::Watch watch(vigil_, id, unhurried);
+  const Vigil::Watch watch(vigil_, id, pace);
   // An entry that could not be read may be half written, and then no new record need follow.
   if (other.ticket == 0) {
     co_await watch.await_news(other.seen, scheduler_.now() + kRetryUnreadAfter);

@@ -2,6 +2,7 @@
 
 #include "protocol/hosts/vigil.h"
 #include "protocol/leases/ballots.h"
+#include "protocol/leases/gate.h"
 #include "protocol/leases/scout.h"
 
 namespace tenure {
@@ -46,14 +47,13 @@ class Courtesy {
  private:
   Task<std::optional<Outcome>> first_look(Bid& bid);
   Task<std::optional<Outcome>> look_again(Bid& bid, const Manner& manner);
-  Task<> await_calm();
-  Task<> keep_gate();
+
   Task<bool> in_crowd();
 
   Task<> await_rival(Bid& bid, Manner& manner, const Outcome& rival);
   Task<> queue_behind(Bid& bid, Manner& manner, const Outcome& ahead);
   Task<> take_turn(const Bid& bid, Manner& manner, Duration last);
-  Task<bool> await_exit(const Bid& bid, Outcome other, bool unhurried, Time deadline);
+  Task<bool> await_exit(const Bid& bid, Outcome other, Vigil::Pace pace, Time deadline);
 
   Disks& disks_;
   Roster& roster_;
@@ -63,13 +63,9 @@ class Courtesy {
   Scheduler& scheduler_;
   Scout scout_;
   Vigil vigil_;
-  Time turns_end_ = kLongAgo;
-  bool at_gate_ = false;
-  Signal arrived_{scheduler_};
-  Signal gate_{scheduler_};
+  Gate gate_;
   size_t company_ = 0;
   Batcher<size_t> company_counts_;
-  Tasks tasks_;
 };
 
 }  // namespace tenure

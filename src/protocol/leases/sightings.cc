@@ -21,7 +21,7 @@ Task<bool> Sightings::update() {
     if (sighting.read_for == std::pair(record.stamp.epoch, record.changes)) continue;
     if (co_await read(id, sighting)) continue;
     settled = false;
-    if (!sighting.polled) sighting.polled.emplace(vigil_, id, false);
+    if (!sighting.polled) sighting.polled.emplace(vigil_, id, Vigil::Pace::kQuick);
   }
   conclude();
   co_return settled;
@@ -50,7 +50,7 @@ Task<bool> Sightings::read(HostId id, Sighting& sighting) {
   if (!holds && (entry == nullptr || entry->state != EntryState::kClaiming)) {
     sighting.polled.reset();
   } else if (!sighting.polled) {
-    sighting.polled.emplace(vigil_, id, holds);
+    sighting.polled.emplace(vigil_, id, holds ? Vigil::Pace::kSlow : Vigil::Pace::kQuick);
   }
   co_return true;
 }

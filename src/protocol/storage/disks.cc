@@ -13,6 +13,7 @@ constexpr Duration kUnqueuedLargeRead = 50ms;
 constexpr Duration kMostOwnLatency = 100ms;
 constexpr int kRestPerQueueing = 40;
 constexpr Duration kLongestRest = 12s;
+constexpr int kRestsRemembered = 3;
 
 }  // namespace
 
@@ -151,9 +152,13 @@ void Disks::note_large_read(Duration took) {
   const auto quickest = std::ranges::min_element(links_, {}, &Link::delay);
   const Duration expected = kUnqueuedLargeRead + 2 * std::min(quickest->delay(), kMostOwnLatency);
   const Duration queued = std::min(took, std::exchange(last_large_read_, took)) - expected;
-  rest_ = std::clamp<Duration>(kRestPerQueueing * queued,
-                               rest_ > kUnqueuedLargeRead ? rest_ * 2 / 3 : 0us, kLongestRest);
+  const Duration lingering = rest() > kUnqueuedLargeRead ? rest() * 2 / 3 : 0us;
+  rest_ = std::clamp<Duration>(kRestPerQueueing * queued, lingering, kLongestRest);
+  if (queued > 0us) rest_ends_ = scheduler_.now() + kRestsRemembered * rest_;
 }
+
+// A host that reads seldom must not still be resting from an overload that ended long ago.
+Duration Disks::rest() const { return scheduler_.now() < rest_ends_ ? rest_ : 0us; }
 
 DiskStatus Disks::status(size_t place) const {
   using State = DiskStatus::State;

@@ -54,7 +54,7 @@ class Disks {
   // Large reads that take far longer than small ones are queueing at the disks. Work that can wait
   // should then wait on this host, where urgent work can pass it, and go out this far apart.
   void note_large_read(Duration took);
-  Duration rest() const { return rest_; }
+  Duration rest() const;
 
   DiskStatus status(size_t place) const;
   // Why a majority cannot be used now, or nothing if it can.
@@ -75,6 +75,7 @@ class Disks {
   Cluster cluster_;
   Duration last_large_read_{};
   Duration rest_{};
+  Time rest_ends_ = kLongAgo;
 };
 
 }  // namespace tenure

@@ -6,11 +6,13 @@ namespace tenure {
 namespace {
 
 constexpr Duration kRetryAfter = 200ms;
+constexpr Duration kLinger = 1ms;
 
 }  // namespace
 
 Mirror::Mirror(Disks& disks, Source source) : disks_(disks), source_(std::move(source)) {
   for (size_t place = 0; place < disks.size(); ++place) tasks_.spawn(keep_up(place));
+  tasks_.spawn(write_what_is_owed());
 }
 
 void Mirror::resume(const Progress& progress, const std::function<Extent(Version)>& first) {
@@ -25,6 +27,20 @@ void Mirror::resume(const Progress& progress, const std::function<Extent(Version
 Mirror::Version Mirror::touch() {
   if (wanted_ <= composed_) disks_.changed().notify();
   return wanted_ = composed_ + 1;
+}
+
+void Mirror::touch_later() {
+  owed_ = composed_ + 1;
+  owes_.notify();
+}
+
+Task<> Mirror::write_what_is_owed() {
+  for (;;) {
+    co_await owes_.until([this] { return owed_ > wanted_; });
+    const Version owed = owed_;
+    co_await disks_.scheduler().sleep(kLinger);
+    if (owed > wanted_) touch();
+  }
 }
 
 DiskSet Mirror::holders(Version version) const {

@@ -43,6 +43,8 @@ class Mirror {
 
   // Notes that the sectors changed. Returns the version that will carry the change.
   Version touch();
+  // The same for a change that nobody here waits for. It goes with the next, if that comes soon.
+  void touch_later();
   Version newest() const { return wanted_; }
   // Has each disk's next write preceded by a read, to catch a loss that broke no connection.
   void read_back() { unchecked_ = disks_.all(); }
@@ -63,6 +65,7 @@ class Mirror {
     Extent first;
   };
 
+  Task<> write_what_is_owed();
   Task<> keep_up(size_t place);
   Task<bool> check(size_t place);
 
@@ -70,6 +73,8 @@ class Mirror {
   Source source_;
   Version wanted_ = 0;
   Version composed_ = 0;
+  Version owed_ = 0;
+  Signal owes_{disks_.scheduler()};
   std::vector<Extent> extents_;
   std::array<Copy, kMaxDisks> copies_;  // As last acknowledged.
   DiskSet unchecked_;
