@@ -4,8 +4,8 @@ target_link_libraries(disk_list PUBLIC platform protocol)
 add_library(translate STATIC translate.cc)
 target_link_libraries(translate PUBLIC protocol)
 
-add_library(clients STATIC census.cc cgroupfs.cc cgroups.cc connection.cc holder_id.cc peer.cc
-  process.cc procfs.cc turns.cc)
+add_library(clients STATIC census.cc cgroupfs.cc cgroups.cc client_socket.cc connection.cc
+  holder_id.cc peer.cc process.cc procfs.cc turns.cc users.cc)
 target_link_libraries(clients PUBLIC platform wire)
 
 add_executable(tenured event_file.cc host.cc main.cc server.cc session.cc session_acquire.cc

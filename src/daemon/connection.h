@@ -4,6 +4,7 @@
 #include <string>
 
 #include "daemon/turns.h"
+#include "daemon/users.h"
 #include "platform/lifetime.h"
 #include "platform/unix_socket.h"
 #include "wire/codec.h"
@@ -26,7 +27,9 @@ class Connection {
     std::function<void()> hung_up;
   };
 
-  Connection(UnixSocket socket, Turns& turns, Handlers handlers);
+  Connection(UnixSocket socket, Turns& turns, const User& user, Handlers handlers);
+  Connection(const Connection&) = delete;
+  ~Connection();
 
   // Never runs a handler.
   void send(const wire::Reply& reply);
@@ -37,6 +40,8 @@ class Connection {
   bool hung_up();
 
  private:
+  void later(std::function<void()> job);
+  void count_bytes();
   void step();
   void read();
   void write();
@@ -45,6 +50,8 @@ class Connection {
 
   UnixSocket socket_;
   Turns& turns_;
+  User user_;
+  Share bytes_{user_, Users::kBytes, 0};
   Handlers handlers_;
   wire::Decoder<wire::Request> input_;
   std::string output_;

@@ -1,7 +1,6 @@
 #include "daemon/peer.h"
 
 #include <sys/socket.h>
-#include <unistd.h>
 
 #include <cstring>
 
@@ -23,6 +22,8 @@ Result<std::unique_ptr<Peer>> Peers::of_socket(int socket) {
   }
   if (credentials.pid == 0) return failure("the client is outside tenured's PID namespace");
 
+  const Result<> room = User(users_, credentials.uid).check_room(Users::kConnections, 1);
+  if (!room) return failure("{}", room.error());
   auto peer = open(credentials.pid, credentials.uid);
   // The number may have passed to somebody else's process while the connection waited.
   if (peer && !(*peer)->privileged() &&
@@ -57,6 +58,7 @@ Result<std::unique_ptr<Peer>> Peers::adopt(const HolderId& id) {
 Peer::Peer(Peers& peers, const HolderId& id, std::unique_ptr<Process> process)
     : peers_(peers),
       id_(id),
+      user_(peers.users_, id.uid),
       process_(std::move(process)),
       enclosure_(peers.cgroups_),
       look_again_(peers.loop_.io(), [this] {
@@ -65,8 +67,6 @@ Peer::Peer(Peers& peers, const HolderId& id, std::unique_ptr<Process> process)
   if (id.mark_high != 0) mark_ = {id.mark_low, id.mark_high};
   if (process_) process_->on_exit([this] { note_exit(); });
 }
-
-bool Peer::privileged() const { return uid() == 0 || uid() == geteuid(); }
 
 bool Peer::same_process(Peer& other) {
   const auto runs = [](Peer& peer) { return peer.process_ && !peer.process_->exited(); };

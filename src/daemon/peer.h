@@ -9,6 +9,7 @@
 #include "daemon/cgroups.h"
 #include "daemon/holder_id.h"
 #include "daemon/process.h"
+#include "daemon/users.h"
 
 namespace tenure {
 
@@ -21,8 +22,8 @@ class Peer {
   const HolderId& id() const { return id_; }
   pid_t pid() const { return id_.pid; }
   uid_t uid() const { return id_.uid; }
-  // Root, or the user that runs the daemon.
-  bool privileged() const;
+  const User& user() const { return user_; }
+  bool privileged() const { return user_.privileged(); }
   // Whether both stand for one process, which has not exited.
   bool same_process(Peer& other);
 
@@ -50,6 +51,8 @@ class Peer {
 
   Peers& peers_;
   HolderId id_;
+  User user_;
+  Share connection_{user_, Users::kConnections};
   std::unique_ptr<Process> process_;
   std::optional<wire::Mark> mark_;
   Cgroups::Enclosure enclosure_;
@@ -64,7 +67,7 @@ class Peer {
 // Makes peers, and outlives them.
 class Peers {
  public:
-  Peers(EventLoop& loop, Turns& turns) : loop_(loop), turns_(turns) {}
+  Peers(EventLoop& loop, Turns& turns, Users& users) : loop_(loop), turns_(turns), users_(users) {}
 
   // The process at the other end of a connection.
   Result<std::unique_ptr<Peer>> of_socket(int socket);
@@ -80,6 +83,7 @@ class Peers {
 
   EventLoop& loop_;
   Turns& turns_;
+  Users& users_;
   Census census_{loop_, turns_};
   IoThreads threads_{loop_.io()};
   Cgroups cgroups_{loop_, threads_};

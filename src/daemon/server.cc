@@ -3,8 +3,13 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 
+#include "daemon/client_socket.h"
+
 namespace tenure {
 namespace {
+
+// Unprivileged users get their part of this for requests and replies.
+constexpr size_t kBufferedBytes = 128 << 20;
 
 // Clients must never take the descriptors that reconnecting to a disk needs.
 size_t make_room_for_sessions() {
@@ -23,6 +28,7 @@ void turn_away(UnixSocket& socket, const std::string& why) {
   std::string goodbye;
   wire::encode(wire::Goodbye{why}, goodbye);
   send(socket.native_handle(), goodbye.data(), goodbye.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  close_client_socket(socket);
 }
 
 }  // namespace
@@ -31,6 +37,7 @@ Server::Server(EventLoop& loop, Host& host, UnixAcceptor acceptor)
     : loop_(loop),
       host_(host),
       max_sessions_(make_room_for_sessions()),
+      users_({max_sessions_, kMaxLeasesPerHost, Host::kMaxOpenReports, kBufferedBytes}),
       listener_(loop.io(), std::move(acceptor), [this](UnixSocket socket) {
         if (const Result<> admitted = admit(socket); !admitted) turn_away(socket, admitted.error());
       }) {}

@@ -25,7 +25,8 @@ class Server {
   Host& host_;
   size_t max_sessions_;
   Turns turns_{loop_.io()};
-  Peers peers_{loop_, turns_};
+  Users users_;
+  Peers peers_{loop_, turns_, users_};
   Wards wards_{loop_, host_, turns_, peers_};
   uint64_t last_session_ = 0;
   std::map<uint64_t, Session> sessions_;

@@ -12,7 +12,7 @@ Session::Session(EventLoop& loop, Host& host, Turns& turns, Wards& wards, UnixSo
       wards_(wards),
       peer_(std::move(peer)),
       finished_(std::move(finished)),
-      connection_(std::move(socket), turns,
+      connection_(std::move(socket), turns, peer_->user(),
                   {.request = [this](wire::Request& request) { on_request(request); },
                    .may_release = [this] { return !held_.empty(); },
                    .ended = [this](const std::string& fault) { on_ended(fault); },
@@ -50,7 +50,7 @@ void Session::on_request(wire::Request& request) {
 void Session::on_ended(const std::string& fault) {
   end_all_undecided(cancelled_error());
   for (const auto& [lease, generation] : std::exchange(offered_, {}))
-    host_.close_offer(lease, generation, [] {});
+    host_.close_offer(lease, generation, with_places(lease, [] {}));
   if (!fault.empty()) {
     loop_.scheduler().log(LogLevel::kWarning, "dismissed client {}, which keeps its {} leases: {}",
                           peer_->pid(), held_.size(), fault);
@@ -69,7 +69,7 @@ void Session::on_holder_gone() {
 }
 
 void Session::release_unasked(const std::string& lease, ImageWrites writes) {
-  const Result<> released = host_.release(lease, writes, [] {});
+  const Result<> released = host_.release(lease, writes, with_places(lease, [] {}));
   if (!released) loop_.log(LogLevel::kError, released.error());
 }
 

@@ -30,9 +30,13 @@ class Session {
   void dismiss(const std::string& why);
 
  private:
+  // What a lease counts against its user. Null for a privileged one.
+  using Places = std::shared_ptr<Share>;
+
   struct OpenTogether {
     Together::RequestId request = 0;
     size_t leases = 0;
+    std::vector<Places> places;
   };
   struct OpenAcquire {
     std::map<uint32_t, Node::RequestId> undecided;  // By place in the call.
@@ -64,6 +68,8 @@ class Session {
   void acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait);
   void refuse_all(wire::Id id, const std::string& lease, Error error);
   Result<AcquireRequest> admit(const LeaseRequest& lease, Duration wait) const;
+  Places take_places(const LeaseRequest& lease) const;
+  std::function<void()> with_places(const std::string& lease, std::function<void()> done);
   void grant(wire::Id id, uint32_t index, const std::string& lease, Generation generation);
   void end_undecided(wire::Id id, const Error& error);
   void end_all_undecided(const Error& error);
@@ -87,6 +93,7 @@ class Session {
   std::unordered_map<std::string, Grant> held_;
   // Not released yet, but perhaps taken. The client no longer writes for these.
   std::map<std::string, Generation> offered_;
+  std::unordered_map<std::string, Places> places_;
   Connection connection_;
   Lifetime lifetime_;
 };

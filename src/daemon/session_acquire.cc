@@ -4,8 +4,24 @@
 
 #include "daemon/session.h"
 #include "daemon/translate.h"
+#include "protocol/repair.h"
 
 namespace tenure {
+namespace {
+
+// Of the host's kMaxLeasesPerHost. A long name or a value may need a sector, which holds four.
+size_t places_for(const LeaseRequest& lease) {
+  constexpr size_t kShortName = 94;
+  return (lease.name.size() <= kShortName ? 1 : 4) + (lease.value.empty() ? 0 : 4);
+}
+
+size_t places_for(const std::vector<LeaseRequest>& leases) {
+  size_t places = 0;
+  for (const LeaseRequest& lease : leases) places += places_for(lease);
+  return places;
+}
+
+}  // namespace
 
 void Session::handle(wire::Acquire& request) {
   const wire::Id id = request.id;
@@ -15,10 +31,12 @@ void Session::handle(wire::Acquire& request) {
   if (open_leases_ + request.leases.size() > kMaxOpenLeases) {
     return refuse_if_failed(id, failure("a client may wait for at most {} leases", kMaxOpenLeases));
   }
-  if (const Result<> room = host_.check_room(request.leases.size()); !room) {
-    return refuse_if_failed(id, room);
-  }
+  const Result<> room = host_.check_room(request.leases.size()).and_then([&] {
+    return peer_->user().check_room(Users::kLeases, places_for(request.leases));
+  });
+  if (!room) return refuse_if_failed(id, room);
 
+  peer_->enclose();
   const Duration wait(std::min<uint64_t>(request.wait_us, kWaitForever.count()));
   request.together ? acquire_all(id, request.leases, wait) : acquire_each(id, request.leases, wait);
 }
@@ -31,12 +49,14 @@ void Session::acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases,
       continue;
     }
     // No guard is needed: a session cancels these before it finishes.
-    auto done = [this, id, index, lease = asked->lease](AcquireResult result) {
+    auto done = [this, id, index, lease = asked->lease,
+                 places = take_places(leases[index])](AcquireResult result) {
       acquires_[id].undecided.erase(index);
       --open_leases_;
       if (result.outcome != AcquireResult::Outcome::kGranted) {
         return queue(id, {index, 0, to_error(std::move(result))});
       }
+      places_[lease] = places;
       grant(id, index, lease, result.generation);
     };
     acquires_[id].undecided[index] = host_.acquire(std::move(*asked), std::move(done));
@@ -47,24 +67,28 @@ void Session::acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases,
 void Session::acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait) {
   std::vector<AcquireRequest> all;
   std::vector<std::string> names;
+  std::vector<Places> places;
   for (const LeaseRequest& lease : leases) {
     auto asked = admit(lease, wait);
     if (!asked) return refuse_all(id, lease.name, {ErrorCode::kRefused, asked.error()});
     all.push_back(std::move(*asked));
     names.push_back(lease.name);
+    places.push_back(take_places(lease));
   }
   auto done = [this, id, names = std::move(names)](Together::Outcome outcome) {
     open_leases_ -= names.size();
-    acquires_.erase(id);
+    const auto places = std::move(acquires_.extract(id).mapped().together->places);
     if (!outcome) {
       auto& [index, result] = outcome.error();
       return refuse_all(id, names[index], to_error(std::move(result)));
     }
-    for (uint32_t index = 0; index < names.size(); ++index)
+    for (uint32_t index = 0; index < names.size(); ++index) {
+      places_[names[index]] = places[index];
       grant(id, index, names[index], (*outcome)[index]);
+    }
   };
   acquires_[id].together = {host_.together().acquire(std::move(all), wait, std::move(done)),
-                            leases.size()};
+                            leases.size(), std::move(places)};
   open_leases_ += leases.size();
 }
 
@@ -74,7 +98,19 @@ void Session::refuse_all(wire::Id id, const std::string& lease, Error error) {
 }
 
 Result<AcquireRequest> Session::admit(const LeaseRequest& lease, Duration wait) const {
+  if (lease.name.starts_with(kOwnLeasePrefix) && !peer_->privileged()) {
+    return failure("names that start with \"{}\" are Tenure's own", kOwnLeasePrefix);
+  }
+  // Anybody can read an offer's generation in the status.
+  if (lease.presents != 0 && !peer_->privileged() && !offered_.contains(lease.name)) {
+    return failure("only root and the user that runs tenured may take another client's offer");
+  }
   return to_protocol(lease, wait);
+}
+
+Session::Places Session::take_places(const LeaseRequest& lease) const {
+  if (peer_->privileged()) return nullptr;
+  return std::make_shared<Share>(peer_->user(), Users::kLeases, places_for(lease));
 }
 
 void Session::grant(wire::Id id, uint32_t index, const std::string& lease, Generation generation) {

@@ -18,14 +18,16 @@ void Session::handle(wire::Release& request) {
   for (const std::string& lease : request.leases) {
     if (held_.erase(lease) == 0) {
       step_done();
-    } else if (const Result<> started = host_.release(lease, writes, step_done); !started) {
+    } else if (const Result<> started = host_.release(lease, writes, with_places(lease, step_done));
+               !started) {
       reply->error = Error{ErrorCode::kUnavailable, started.error()};
       step_done();
     }
   }
   for (const std::string& lease : request.offers) {
     const auto offer = offered_.extract(lease);
-    if (!offer || !host_.close_offer(lease, offer.mapped(), step_done)) step_done();
+    if (!offer || !host_.close_offer(lease, offer.mapped(), with_places(lease, step_done)))
+      step_done();
   }
   step_done();
 }
@@ -52,6 +54,16 @@ void Session::handle(wire::Offer& request) {
     }
   }
   step_done();
+}
+
+// A lease takes up room until its release is done, which may wait for a disk.
+std::function<void()> Session::with_places(const std::string& lease, std::function<void()> done) {
+  auto taken = places_.extract(lease);
+  if (!taken || !taken.mapped()) return done;
+  return [places = std::move(taken.mapped()), done = std::move(done)] {
+    places->set(0);
+    done();
+  };
 }
 
 Result<> Session::check_held(const std::vector<std::string>& leases) const {

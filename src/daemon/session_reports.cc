@@ -1,17 +1,23 @@
 // What a session asks about the cluster, and its operator's requests.
 
-#include <unistd.h>
-
 #include "daemon/session.h"
 #include "daemon/translate.h"
 
 namespace tenure {
 
 void Session::handle(wire::AskStatus& request) {
-  const auto done = [this, id = request.id](Status status) {
+  if (const Result<> room = peer_->user().check_room(Users::kReports, 1); !room) {
+    return refuse_if_failed(request.id, room);
+  }
+  auto answer = lifetime_.guard([this, id = request.id](Status status) {
     connection_.send(wire::StatusReply{id, std::move(status)});
+  });
+  const auto report = std::make_shared<Share>(peer_->user(), Users::kReports);
+  auto done = [report, answer](Status status) mutable {
+    report->set(0);
+    answer(std::move(status));
   };
-  refuse_if_failed(request.id, host_.status(std::move(request.leases), lifetime_.guard(done)));
+  refuse_if_failed(request.id, host_.status(std::move(request.leases), done));
 }
 
 void Session::handle(wire::Leave& request) {
@@ -30,7 +36,7 @@ void Session::handle(wire::RepairDisk& request) {
 }
 
 Result<> Session::check_privileged() const {
-  if (peer_->uid() == 0 || peer_->uid() == geteuid()) return {};
+  if (peer_->privileged()) return {};
   return failure("only root and the user that runs tenured may do that");
 }
 

@@ -21,6 +21,7 @@ template <typename Message>
 class Decoder {
  public:
   void feed(std::string_view bytes) { buffer_.append(bytes); }
+  size_t buffered() const { return buffer_.size(); }
   // Unset until a whole frame has come. After an error the stream is of no more use.
   Result<std::optional<Message>> next();
 

@@ -1,0 +1,21 @@
+#pragma once
+
+// A client can attach descriptors to what it sends. Whoever drops the last copy of one waits for
+// it to close, which takes as long as its sender likes: a TCP socket can be told to linger for
+// hours. So the event loop must neither read such a message nor close a socket that holds one.
+
+#include <span>
+
+#include "platform/unix_socket.h"
+
+namespace tenure {
+
+// Call it before receive_plain.
+void prepare_client_socket(UnixSocket& socket);
+
+// As recv without waiting, but it fails with EPROTO where descriptors are attached.
+ssize_t receive_plain(UnixSocket& socket, std::span<char> bytes);
+
+void close_client_socket(UnixSocket& socket);
+
+}  // namespace tenure

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <map>
+
+#include "base/result.h"
+
+namespace tenure {
+
+// Root, or the user that runs the daemon.
+bool is_privileged(uid_t uid);
+
+// What unprivileged users have taken of this host. Each may have half of a resource, and all of
+// them together three quarters, so none can shut out root or exhaust the daemon.
+class Users {
+ public:
+  enum Resource : uint8_t { kConnections, kLeases, kReports, kBytes, kResources };
+  using Amounts = std::array<size_t, kResources>;
+
+  explicit Users(const Amounts& whole) : whole_(whole) {}
+
+ private:
+  friend class User;
+  friend class Share;
+
+  Amounts whole_;
+  Amounts taken_{};
+  std::map<uid_t, Amounts> by_user_;
+};
+
+class User {
+ public:
+  User(Users& users, uid_t uid) : users_(&users), uid_(uid), privileged_(is_privileged(uid)) {}
+
+  uid_t uid() const { return uid_; }
+  bool privileged() const { return privileged_; }
+  Result<> check_room(Users::Resource resource, size_t more) const;
+
+ private:
+  friend class Share;
+
+  Users* users_;
+  uid_t uid_;
+  bool privileged_;
+};
+
+// Counts against a user for as long as it exists.
+class Share {
+ public:
+  Share(const User& user, Users::Resource resource, size_t amount = 1);
+  Share(const Share&) = delete;
+  ~Share() { set(0); }
+
+  void set(size_t amount);
+
+ private:
+  User user_;
+  Users::Resource resource_;
+  size_t amount_ = 0;
+};
+
+}  // namespace tenure

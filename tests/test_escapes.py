@@ -1,0 +1,174 @@
+"""Holders whose processes drop their mark, change their cgroup, or are slow to die."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually, running
+from test_holders import ESCAPE, assert_held_until_killed, start_raw_client
+
+HIERARCHY = next((path for path in map(Path, ["/sys/fs/cgroup", "/sys/fs/cgroup/unified"])
+                  if (path / "cgroup.controllers").exists()), None)
+
+
+def cgroup_of(pid):
+    return HIERARCHY / Path(f"/proc/{pid}/cgroup").read_text().rpartition("0::/")[2].strip()
+
+
+def enclosed(pid, holder):
+    return cgroup_of(pid).name.startswith(f"tenure-{holder}-")
+
+
+needs_cgroups = pytest.mark.skipif(
+    not HIERARCHY or not os.access(cgroup_of("self") / "cgroup.procs", os.W_OK),
+    reason="needs the right to make cgroups")
+
+DROP_MARK = "import resource; resource.setrlimit(10, (0, 0))"
+HOP = """
+import os, sys, time
+os.closerange(3, 1000); print(os.getpid(), flush=True); sys.stdin.readline()
+while os.path.exists(sys.argv[1]):
+    time.sleep(0.001)
+    if os.fork(): os._exit(0)
+"""
+OUTLIVE_LEADER = """
+import ctypes, os, threading, time
+os.closerange(3, 1000); threading.Thread(target=time.sleep, args=[600]).start()
+print(os.getpid(), flush=True); ctypes.CDLL(None).pthread_exit(None)
+"""
+
+
+def remove(cgroup):
+    with contextlib.suppress(OSError):
+        for inner, _, _ in os.walk(cgroup, topdown=False):
+            os.rmdir(inner)
+    return not cgroup.exists()
+
+
+@pytest.fixture
+def scope():
+    """A cgroup such as systemd or libvirt would make."""
+    cgroup = cgroup_of("self") / f"scope-{os.getpid()}"
+    cgroup.mkdir()
+    yield cgroup
+    (cgroup / "cgroup.kill").write_text("1")
+    eventually(lambda: remove(cgroup))
+
+
+def move(pid, cgroup):
+    (cgroup / "cgroup.procs").write_text(str(pid))
+
+
+def start_unmarked_orphan(cluster, host):
+    run = host.start_tenure("run", "vm", "--", sys.executable, "-c", DROP_MARK + ESCAPE[2])
+    orphan = cluster.adopt(run.stdout.readline())
+    eventually(lambda: enclosed(orphan, run.pid))
+    run.kill()
+    return orphan
+
+
+def start_hopper(cluster, host, first=""):
+    """Returns a `tenure run` and its command, which starts to change its PID after a line."""
+    (cluster.folder / "go-on").touch()
+    run = host.start_tenure("run", "vm", "--", sys.executable, "-c", first + HOP,
+                            cluster.folder / "go-on")
+    hopper = int(run.stdout.readline())
+    eventually(lambda: enclosed(hopper, run.pid))
+    return run, hopper
+
+
+def assert_held_while_it_hops(cluster, other, run):
+    print(file=run.stdin, flush=True)
+    run.kill()
+    assert not other.gets("vm", wait=WRONG_RELEASE_SHOWS)
+    (cluster.folder / "go-on").unlink()
+    assert other.gets("vm", wait=PATIENCE)
+
+
+@needs_cgroups
+def test_a_descendant_that_drops_its_mark_keeps_the_lease(cluster, hosts):
+    orphan = start_unmarked_orphan(cluster, hosts[0])
+    cgroup = cgroup_of(orphan)
+    assert_held_until_killed(hosts[1], orphan)
+    eventually(lambda: not cgroup.exists())
+
+
+@needs_cgroups
+def test_an_unmarked_descendant_that_keeps_changing_its_pid_keeps_the_lease(cluster, hosts):
+    run, _ = start_hopper(cluster, hosts[0], first=DROP_MARK)
+    assert_held_while_it_hops(cluster, hosts[1], run)
+
+
+@needs_cgroups
+def test_a_descendant_that_a_manager_has_moved_keeps_the_lease(cluster, hosts, scope):
+    run, hopper = start_hopper(cluster, hosts[0])
+    move(hopper, scope)
+    assert_held_while_it_hops(cluster, hosts[1], run)
+
+
+@needs_cgroups
+def test_expiry_kills_an_unmarked_descendant_that_keeps_changing_its_pid(cluster):
+    cluster.format("--renew", "1", "--fence", "10")
+    [host] = cluster.join("alpha")
+    run, _ = start_hopper(cluster, host, first=DROP_MARK)
+    print(file=run.stdin, flush=True)
+    for disk in cluster.disks[:2]:
+        cluster.servers[disk].send_signal(signal.SIGSTOP)
+    run.communicate(timeout=PATIENCE)  # Its output ends with the last of them.
+    assert run.returncode == -signal.SIGKILL
+
+
+@needs_cgroups
+def test_a_holder_stays_under_the_cgroup_that_its_manager_chose(hosts, scope):
+    first, second = scope / "first", scope / "second"
+    first.mkdir()
+    second.mkdir()
+    holder, _ = start_raw_client(hosts[0], f"""
+import signal; signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+open("{first}/cgroup.procs", "w").write("0")
+client.acquire("a"); other = RawClient(sys.argv[1]); other.acquire("b"); print()
+signal.sigwait([signal.SIGUSR1]); client.acquire("c"); print()""")
+
+    def settle():  # Holders are enclosed in turn.
+        later = hosts[0].hold(f"after-{len(hosts[0].cluster.processes)}")
+        eventually(lambda: enclosed(later.pid, later.pid))
+
+    settle()
+    assert enclosed(holder.pid, holder.pid) and cgroup_of(holder.pid).parent == first
+    move(holder.pid, second)
+    holder.send_signal(signal.SIGUSR1)
+    holder.stdout.readline()
+    settle()
+    assert cgroup_of(holder.pid) == second
+    assert not hosts[1].gets("a")
+
+
+@needs_cgroups
+def test_a_child_from_before_the_holder_connected_is_left_out(cluster, hosts):
+    run = cluster.start("sh", "-c", 'sleep 600 >&- & echo $!; exec "$@"', "sh",
+                        cluster.bin_dir / "tenure", "run", "vm", "--", "sh", "-c",
+                        "echo $$; exec sleep 600", env=hosts[0].environment, stdout=subprocess.PIPE)
+    older, command = (cluster.adopt(run.stdout.readline()) for _ in range(2))
+    eventually(lambda: enclosed(command, run.pid))
+    run.kill()
+    assert_held_until_killed(hosts[1], command)
+    assert running(older)
+
+
+def test_a_descendants_thread_that_outlives_its_leader_keeps_the_lease(cluster, hosts):
+    run = hosts[0].start_tenure("run", "vm", "--", sys.executable, "-c", OUTLIVE_LEADER)
+    command = cluster.adopt(run.stdout.readline())
+    eventually(lambda: not running(command))
+    run.kill()
+    assert_held_until_killed(hosts[1], command)
+
+
+def test_a_holders_thread_that_outlives_its_leader_keeps_the_lease(hosts):
+    holder, _ = start_raw_client(hosts[0], "client.acquire('vm')" + OUTLIVE_LEADER)
+    eventually(lambda: not running(holder.pid))
+    assert_held_until_killed(hosts[1], holder.pid)
