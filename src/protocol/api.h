@@ -63,6 +63,15 @@ enum class ImageWrites {
   kAborted,  // The holder is gone, so its image disks must drain first.
 };
 
+// One grant or offer that a daemon took over from its predecessor.
+struct Kept {
+  std::string lease;
+  Generation generation = 0;
+  bool offered = false;
+
+  auto operator<=>(const Kept&) const = default;
+};
+
 struct DiskStatus {
   enum class State {
     kOk,

@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kLeavePatience = 2s;
 constexpr Duration kStatusPatience = 3s;
 constexpr Duration kRepairPatience = 10s;
+constexpr Duration kPausePatience = 1s;
+constexpr Duration kOverdueRenewal = 2s;
+// Requests that outlive a daemon must not be refused because its successor is still connecting.
+constexpr Duration kTimeToReconnect = 3s;
 
 }  // namespace
 
@@ -25,7 +29,14 @@ class Node::Impl {
         config_(std::move(config)),
         events_(std::move(events)),
         disks_(scheduler, disks) {
+    if (config_.succeeds) succeed();
     life_.spawn(live_out());
+  }
+
+  const std::vector<Kept>& kept() const { return kept_; }
+  void pause(std::function<void(Result<>)> done) { errands_.spawn(pause_writes(std::move(done))); }
+  void unpause() {
+    if (member_) member_->unpause();
   }
 
   Leases& leases() { return leases_; }
@@ -74,19 +85,46 @@ class Node::Impl {
   }
 
  private:
+  // It reads no disk, so holders are adopted, and stopped at the expiry, even if none answers.
+  void succeed() {
+    const std::optional<Membership::Identity> identity = Membership::identity_in(notebook_);
+    if (!identity) {
+      scheduler_.reached("resume: the last daemon had no ID");
+      armed_for_nothing_ = true;
+      return notebook_.clear();
+    }
+    if (!check_succession(notebook_, disks_.size())) return;
+    disks_.expect(identity->cluster);
+    make_parts();
+    member_ = std::make_unique<Membership>(disks_, *roster_, watchdog_, *recovery_, identity->id,
+                                           identity->epoch, identity->host_name, kLongAgo);
+    member_->resume(notebook_);
+    leases_.open(*roster_, *areas_, *member_);
+    kept_ = leases_.resume();
+    reconnects_until_ = scheduler_.now() + kTimeToReconnect;
+  }
+
   Task<> live_out() {
     co_await scheduler_.yield();
-    if (const Result<> joined = co_await join(); !joined) {
-      end(joined.error());
-      co_return events_.failed(joined.error());
+    bool resuming = member_ != nullptr;
+    if (!resuming) {
+      if (const Result<> joined = co_await join(); !joined) {
+        end(joined.error());
+        co_return events_.failed(joined.error());
+      }
+      member_->keep_in(notebook_);
+      leases_.open(*roster_, *areas_, *member_);
+      notebook_.commit();
     }
-    scheduler_.log(LogLevel::kInfo, "joined as host ID {}, epoch {}", member_->id(),
-                   member_->epoch());
+    scheduler_.log(LogLevel::kInfo, "{} as host ID {}, epoch {}", resuming ? "resuming" : "joined",
+                   member_->id(), member_->epoch());
     lookout_.emplace(disks_, *roster_, member_->id());
-    leases_.open(*roster_, *areas_, *member_);
-    events_.joined(member_->id());
+    if (!resuming) events_.joined(member_->id());
 
-    co_await member_->keep_renewing(events_.renewed);
+    co_await member_->keep_renewing([&](const Renewal& renewal) {
+      if (std::exchange(resuming, false)) events_.resumed(member_->id());
+      events_.renewed(renewal);
+    });
     const std::string why = disks_.trouble().value_or("this host was too slow to renew it");
     scheduler_.log(LogLevel::kError, "the host ID has expired, so the host will be reset: {}", why);
     end("this host's ID has expired, so it will be reset");
@@ -95,18 +133,42 @@ class Node::Impl {
   }
 
   Task<Result<>> join() {
+    if (auto fits = check_succession(notebook_, disks_.size()); !fits) co_return fits;
+    co_await disarm_if_idle();
     if (auto named = check_host_name(config_.host_name); !named) co_return named;
     if (disks_.size() % 2 == 0 || disks_.size() > kMaxDisks)
       co_return failure("list 1, 3 or 5 disks");
     if (auto identified = co_await disks_.identify(); !identified) co_return identified;
-    roster_.emplace(disks_);
-    areas_.emplace(disks_, *roster_);
-    recovery_.emplace(disks_, *roster_);
+    make_parts();
     joiner_.emplace(disks_, *roster_, watchdog_, *recovery_, config_.host_name, config_.host_id);
     auto member = co_await joiner_->join();
     if (!member) co_return tl::make_unexpected(member.error());
     member_ = std::move(*member);
     co_return {};
+  }
+
+  void make_parts() {
+    roster_.emplace(disks_);
+    areas_.emplace(disks_, *roster_);
+    recovery_.emplace(disks_, *roster_);
+  }
+
+  // A daemon that died as it joined or left had no holders, and its death aborted its writes.
+  Task<> disarm_if_idle() {
+    if (armed_for_nothing_) co_await disarm(disks_, watchdog_);
+    armed_for_nothing_ = false;
+  }
+
+  Task<> pause_writes(std::function<void(Result<>)> done) {
+    co_await scheduler_.yield();
+    if (ended_) co_return done(failure("this host has expired, or is leaving"));
+    if (!member_) co_return done({});
+    const Timers& timers = disks_.timers();
+    const Time overdue = member_->expiry() - timers.expiry + timers.renew + kOverdueRenewal;
+    const bool ready = co_await member_->pause(scheduler_.now() + kPausePatience);
+    if (ready && !ended_ && scheduler_.now() < overdue) co_return done({});
+    member_->unpause();
+    done(failure("{}", disks_.trouble().value_or("the disks are slow to take this host's writes")));
   }
 
   void end(std::string reason) {
@@ -125,10 +187,12 @@ class Node::Impl {
     } else if (joiner_) {
       co_await joiner_->stand_down();
     }
+    co_await disarm_if_idle();
     done();
   }
 
   std::optional<std::string> obstacle() const {
+    if (scheduler_.now() < reconnects_until_) return std::nullopt;
     if (auto trouble = disks_.trouble()) return trouble;
     if (member_) return std::nullopt;
     return "this host has no ID: " + (joiner_ ? joiner_->obstacle() : "it is still joining");
@@ -186,6 +250,11 @@ class Node::Impl {
   Watchdog& watchdog_;
   const NodeConfig config_;
   const NodeEvents events_;
+  Notebook own_notebook_;
+  Notebook& notebook_ = config_.notebook != nullptr ? *config_.notebook : own_notebook_;
+  std::vector<Kept> kept_;
+  bool armed_for_nothing_ = false;
+  Time reconnects_until_ = kLongAgo;
   bool ended_ = false;
   bool leaving_ = false;
 
@@ -208,6 +277,22 @@ Node::Node(Scheduler& scheduler, const std::vector<Disk*>& disks, Watchdog& watc
                                    std::move(events))) {}
 
 Node::~Node() = default;
+
+Result<> Node::check_succession(const Notebook& notebook, size_t disks) {
+  const std::optional<Membership::Identity> identity = Membership::identity_in(notebook);
+  if (!identity || identity->cluster.disks == disks) return {};
+  return failure("the last daemon had {} disks, and {} are listed", identity->cluster.disks, disks);
+}
+
+const std::vector<Kept>& Node::kept() const { return impl_->kept(); }
+
+void Node::await_written(const std::string& lease, std::function<void()> done) {
+  impl_->leases().await_written(lease, std::move(done));
+}
+
+void Node::pause(std::function<void(Result<>)> done) { impl_->pause(std::move(done)); }
+
+void Node::unpause() { impl_->unpause(); }
 
 Node::RequestId Node::acquire(AcquireRequest request, std::function<void(AcquireResult)> done) {
   return impl_->leases().acquire(std::move(request), std::move(done));

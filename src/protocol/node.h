@@ -10,6 +10,7 @@
 #include "base/scheduler.h"
 #include "protocol/api.h"
 #include "protocol/disk.h"
+#include "protocol/notebook.h"
 #include "protocol/vitals.h"
 #include "protocol/watchdog.h"
 
@@ -18,6 +19,10 @@ namespace tenure {
 struct NodeConfig {
   std::string host_name;
   std::optional<HostId> host_id;  // Unset: any free ID.
+  // Its owner commits it before anybody is told of a grant.
+  Notebook* notebook = nullptr;
+  // The watchdog is armed for an earlier daemon that has ended, and the notebook is that daemon's.
+  bool succeeds = false;
 };
 
 struct NodeEvents {
@@ -27,9 +32,11 @@ struct NodeEvents {
   // The node cannot join, and will not try again: the disks or the watchdog are set up wrongly.
   std::function<void(const std::string& reason)> failed = [](const std::string&) {};
   std::function<void(const Renewal&)> renewed = [](const Renewal&) {};
+  // In the place of `joined`: the node has carried on for an earlier daemon, and has renewed.
+  std::function<void(HostId)> resumed = [](HostId) {};
 };
 
-// One host's part in the protocol. It starts to join when constructed.
+// One host's part in the protocol. When constructed it starts to join, or has resumed.
 //
 // Callbacks and events run from Scheduler::run, and may call the node, but not destroy it.
 // Destroy it before its scheduler, disks and watchdog, and run none of their callbacks afterwards.
@@ -42,6 +49,17 @@ class Node {
   Node(Scheduler& scheduler, const std::vector<Disk*>& disks, Watchdog& watchdog, NodeConfig config,
        NodeEvents events);
   ~Node();
+
+  // Why a node with that many disks could not carry on from the notebook, if so.
+  static Result<> check_succession(const Notebook& notebook, size_t disks);
+  // What it had when it resumed. Each stays until it is released or closed.
+  const std::vector<Kept>& kept() const;
+  // For a release or an offer that an earlier daemon began. `done` is as for those.
+  void await_written(const std::string& lease, std::function<void()> done);
+  // Holds back writes, so that a successor need not drain. It fails, and changes nothing, unless
+  // that successor would have a majority of disks and ample time.
+  void pause(std::function<void(Result<>)> done);
+  void unpause();
 
   // Requests made in one turn of the event loop share their disk I/O. A lease that another request
   // on this host holds is busy too, unless both are shared.

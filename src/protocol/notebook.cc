@@ -66,12 +66,14 @@ void Notebook::add(std::string_view text) {
 }
 
 void Notebook::clear() {
+  inherited_.clear();
   log_.clear();
   kept_ = 0;
   changed_ = true;
 }
 
 void Notebook::commit() {
+  last_notes_();
   if (!std::exchange(changed_, false)) return;
   if (log_.size() > kGrowth * std::max(compacted_, kLeastCompactedBytes)) compact();
   if (keeper_ != nullptr) keeper_->keep(log_, kept_);

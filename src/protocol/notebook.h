@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <cstring>
+#include <functional>
 #include <map>
 #include <string>
 #include <string_view>
@@ -24,11 +25,13 @@ class Notebook {
   enum class Kind : char {
     kMember = 'm',    // The cluster and the host ID. Without it, nothing is held.
     kProgress = 'p',  // Renewals, versions, and the writes in flight.
-    kEntry = 'e',     // By lease: its entry and its sector.
+    kEntries = 'e',   // By sector of the area.
     kHandover = 'o',  // By lease: the open offer, and the offer taken.
     kHolding = 'h',   // By lease: a grant that has not ended.
+    kShare = 's',     // By lease: how many readers and offers its entry stands for.
     kClient = 'c',    // By client: its processes.
     kGrant = 'g',     // By client and lease: what it holds or offers.
+    kWard = 'w',      // By ward and lease: the same for a process that has a proxy.
   };
 
   class Keeper {
@@ -75,6 +78,8 @@ class Notebook {
   void erase(Kind kind, std::string_view key) { put(kind, key); }
   void clear();
   void commit();
+  // For notes that are cheaper to make once for each commit than once for each change.
+  void before_each_commit(std::function<void()> last_notes) { last_notes_ = std::move(last_notes); }
 
   // The notes that it started with, by key.
   std::map<std::string, Note> inherited(Kind kind) const;
@@ -92,6 +97,7 @@ class Notebook {
   void compact();
 
   Keeper* keeper_ = nullptr;
+  std::function<void()> last_notes_ = [] {};
   std::string inherited_;
   std::string log_;  // Each change, as a kind, a key and the fields. None means erased.
   size_t kept_ = 0;

@@ -20,7 +20,7 @@ struct Shelf : Notebook::Keeper {
     Shelf other;
     const Notebook successor(other, log);
     Notes found;
-    for (auto [key, note] : successor.inherited(Kind::kEntry)) note.get(found[key]);
+    for (auto [key, note] : successor.inherited(Kind::kEntries)) note.get(found[key]);
     return found;
   }
 
@@ -37,10 +37,10 @@ TEST(Notebook, ASuccessorFindsExactlyWhatWasCommitted) {
     const std::string key = std::to_string(random() % 50);
     const uint32_t choice = random() % 1000;
     if (choice < 500) {
-      notebook->put(Kind::kEntry, key, staged[key] = std::string(random() % 300, '\0'));
+      notebook->put(Kind::kEntries, key, staged[key] = std::string(random() % 300, '\0'));
       notebook->put(Kind::kHolding, key, step);
     } else if (choice < 700) {
-      notebook->erase(Kind::kEntry, key);
+      notebook->erase(Kind::kEntries, key);
       staged.erase(key);
     } else if (choice < 998) {
       notebook->commit();

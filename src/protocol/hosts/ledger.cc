@@ -12,6 +12,7 @@ bool Ledger::put(const Entry& entry, size_t sector) {
     supersede(found->second.entry, entry);
     found->second.entry = entry;
     found->second.entry.lease = found->first;
+    note_change(found->second.sector);
   } else {
     const std::optional<size_t> room = find_room(entry.bytes(), sector);
     if (!room || slots_.size() == kMaxLeasesPerHost) return false;
@@ -66,6 +67,7 @@ void Ledger::add_slot(Slots& slots, const Entry& entry, size_t sector) {
   if (sectors_.size() <= sector) sectors_.resize(sector + 1);
   sectors_[sector].slots.push_back(&slot);
   sectors_[sector].free -= entry.bytes();
+  note_change(sector);
 }
 
 void Ledger::remove_slot(Slots& slots, std::string_view lease) {
@@ -74,7 +76,17 @@ void Ledger::remove_slot(Slots& slots, std::string_view lease) {
   const Slot& slot = found->second;
   std::erase(sectors_[slot.sector].slots, &slot);
   sectors_[slot.sector].free += slot.entry.bytes();
+  note_change(slot.sector);
   slots.erase(found);
+}
+
+void Ledger::note_change(size_t sector) {
+  if (!std::exchange(sectors_[sector].changed, true)) changed_sectors_.push_back(sector);
+}
+
+std::vector<size_t> Ledger::take_changed_sectors() {
+  for (const size_t sector : changed_sectors_) sectors_[sector].changed = false;
+  return std::exchange(changed_sectors_, {});
 }
 
 void Ledger::set_watching(const std::string& lease, bool watching) {
@@ -105,13 +117,15 @@ void Ledger::compose(Record& record, ExtentBuilder& area) const {
   for (const auto& [lease, key] : watched_)
     record.filter.add(Filter::positions(key, EntryState::kWatching));
   for (size_t i = 0; i < record.area_sectors; ++i) {
-    // A reader may see an older record with this sector, so the sector carries the floor too.
-    begin_entry_sector(record.stamp, floor_, sectors_[i].slots.size(), area);
-    for (const Slot* slot : sectors_[i].slots) {
-      encode_entry(slot->entry, area);
-      add_to_filter(slot->entry, slot->key, record.filter);
-    }
+    compose_sector(i, record.stamp, area);
+    for (const Slot* slot : sectors_[i].slots) add_to_filter(slot->entry, slot->key, record.filter);
   }
+}
+
+void Ledger::compose_sector(size_t index, Stamp stamp, ExtentBuilder& out) const {
+  // A reader may see an older record with this sector, so the sector carries the floor too.
+  begin_entry_sector(stamp, floor_, sectors_[index].slots.size(), out);
+  for (const Slot* slot : sectors_[index].slots) encode_entry(slot->entry, out);
 }
 
 }  // namespace tenure

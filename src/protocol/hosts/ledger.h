@@ -14,7 +14,7 @@ namespace tenure {
 // who sees each sector at a different moment cannot miss one that stays. Only values move.
 class Ledger {
  public:
-  explicit Ledger(Generation floor) : floor_(floor) {}
+  explicit Ledger(Generation floor, uint32_t changes = 0) : floor_(floor), changes_(changes) {}
 
   // Adds or changes the lease's entry or its value, in `sector` or after it. Returns false if there
   // is no room. A value goes when the lease's entry no longer says that it has one.
@@ -36,6 +36,9 @@ class Ledger {
 
   // Fills in what the record says of the area, and encodes the area.
   void compose(Record& record, ExtentBuilder& area) const;
+  void compose_sector(size_t index, Stamp stamp, ExtentBuilder& out) const;
+  // The sectors that have changed since the last call.
+  std::vector<size_t> take_changed_sectors();
 
  private:
   struct Slot {
@@ -48,12 +51,14 @@ class Ledger {
   struct Sector {
     std::vector<const Slot*> slots;
     size_t free = kEntryBytesPerSector;
+    bool changed = false;
   };
 
   std::optional<size_t> find_room(size_t bytes, size_t first) const;
   void add_slot(Slots& slots, const Entry& entry, size_t sector);
   void remove_slot(Slots& slots, std::string_view lease);
   bool put_value(const Entry& entry, size_t sector);
+  void note_change(size_t sector);
   void supersede(const Entry& old, const Entry& entry);
 
   Slots slots_;
@@ -61,8 +66,9 @@ class Ledger {
   std::map<std::string, LeaseKey> watched_;
   size_t in_line_ = 0;
   std::vector<Sector> sectors_;
+  std::vector<size_t> changed_sectors_;
   Generation floor_;
-  uint32_t changes_ = 0;
+  uint32_t changes_;
 };
 
 }  // namespace tenure

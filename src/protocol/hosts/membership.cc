@@ -22,9 +22,11 @@ Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recover
       renewed_(scheduler_.now()),
       mirror_(disks, {[this](Mirror::Version version) { return compose(version); },
                       [this](size_t place) { return may_write(place); },
-                      [&recovery](size_t place) { recovery.report_loss(place); }}) {}
+                      [&recovery](size_t place) { recovery.report_loss(place); },
+                      [this] { commit_progress(); }}) {}
 
 bool Membership::may_write(size_t place) const {
+  if (paused_ || (unended_[place] && !disks_[place].drained_since(resumed_))) return false;
   return !signed_off_ && live() && roster_.drained(id_)[place];
 }
 
@@ -55,18 +57,23 @@ Task<bool> Membership::establish(Time deadline) {
 Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal) {
   const Timers& timers = disks_.timers();
   // The first interval is cut short at random, to spread out hosts that booted together.
-  Time due = date_ + scheduler_.random_up_to(timers.renew);
+  Time due = resumed() ? resumed_ : date_ + scheduler_.random_up_to(timers.renew);
   for (;;) {
     co_await scheduler_.sleep_until(due);
-    const Time sent = scheduler_.now();
-    ++record_.renewal;
-    renewed_ = sent;
+    // A retry keeps its number and its date, even in another daemon.
+    if (!std::exchange(renewing_, true)) {
+      ++record_.renewal;
+      renewed_ = scheduler_.now();
+    }
+    const Time sent = renewed_;
     mirror_.read_back();
     const Mirror::Version version = mirror_.touch();
     // An answer that comes after the expiry revives nothing.
     if (!co_await mirror_.await_majority(mirror_.touch(), expiry()) || !live()) break;
     date_ = sent;
+    renewing_ = false;
     watchdog_.extend(date_ + timers.fence);
+    commit_progress();
     scheduler_.log(LogLevel::kDebug, "renewal {} acknowledged", record_.renewal);
     on_renewal({record_.renewal, due, sent, scheduler_.now(), mirror_.holders(version)});
     due = date_ + timers.renew;

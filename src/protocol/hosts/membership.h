@@ -5,6 +5,7 @@
 #include "protocol/hosts/ledger.h"
 #include "protocol/hosts/recovery.h"
 #include "protocol/hosts/roster.h"
+#include "protocol/notebook.h"
 #include "protocol/storage/mirror.h"
 #include "protocol/vitals.h"
 #include "protocol/watchdog.h"
@@ -44,7 +45,30 @@ class Membership {
   // Says that this host has left, if the disks allow it soon, and then writes no more.
   Task<> sign_off();
 
+  struct Identity {
+    Cluster cluster;
+    HostId id = 0;
+    Epoch epoch = 0;
+    std::string host_name;
+  };
+  // Unset if the notebook's last daemon had not joined, or had left.
+  static std::optional<Identity> identity_in(const Notebook& notebook);
+  // Call one of these before anything is granted. `resume` is for a membership of that identity,
+  // and the last daemon must have ended.
+  void keep_in(Notebook& notebook);
+  void resume(Notebook& notebook);
+  Notebook& notebook() { return *notebook_; }
+  bool resumed() const { return resumed_ != kNever; }
+
+  // Starts no more writes. Returns whether a successor could write to a majority at once.
+  Task<bool> pause(Time deadline);
+  void unpause();
+
  private:
+  void note_sectors();
+  void note_progress();
+  void commit_progress();
+  void restore_ledger(const Notebook& notebook);
   bool may_write(size_t place) const;
   std::vector<Extent> compose(Mirror::Version version);
 
@@ -56,9 +80,14 @@ class Membership {
   Record record_;
   Filter inherited_;
   Ledger ledger_;
-  Time date_;     // When the last renewal that a majority acknowledged was first sent.
-  Time renewed_;  // When the newest renewal was, acknowledged or not.
+  Time date_;              // When the last renewal that a majority acknowledged was first sent.
+  Time renewed_;           // When the newest renewal was, acknowledged or not.
+  bool renewing_ = false;  // It is not.
   bool signed_off_ = false;
+  bool paused_ = false;
+  Notebook* notebook_ = nullptr;
+  Time resumed_ = kNever;
+  DiskSet unended_;  // Where the last daemon's writes may land, until a drain check since then.
   Mirror mirror_;
 };
 

@@ -24,10 +24,34 @@ Handovers::Handovers(Disks& disks, Roster& roster, Areas& areas, Membership& mem
       member_(member),
       scheduler_(disks.scheduler()),
       on_taken_(std::move(on_taken)) {
-  for (const Entry& inherited : member.ledger().entries())
-    debts_.emplace(inherited.lease, inherited.taken);
+  if (member.resumed()) {
+    resume();
+  } else {
+    for (const Entry& inherited : member.ledger().entries())
+      debts_.emplace(inherited.lease, inherited.taken);
+    for (const auto& debt : debts_) note(debt.first);
+  }
   tasks_.spawn(watch_offers());
   tasks_.spawn(settle_debts());
+}
+
+// An entry does not show these while it is a claim.
+void Handovers::note(const std::string& lease) {
+  Notebook& notebook = member_.notebook();
+  if (offer(lease) == 0 && taken(lease) == 0)
+    return notebook.erase(Notebook::Kind::kHandover, lease);
+  notebook.put(Notebook::Kind::kHandover, lease, offer(lease), taken(lease));
+}
+
+void Handovers::resume() {
+  for (auto [lease, noted] : member_.notebook().inherited(Notebook::Kind::kHandover)) {
+    Generation offered = 0;
+    Generation owed = 0;
+    noted.get(offered, owed);
+    if (offered != 0) offers_[lease] = offered;
+    if (owed != 0) debts_[lease] = owed;
+    scheduler_.reached(offered != 0 ? "resume: kept an offer" : "resume: kept a taken offer");
+  }
 }
 
 bool Handovers::enter(const Bid& bid, Bid::Stage stage) {
@@ -61,12 +85,14 @@ void Handovers::rest(const std::string& lease) {
 
 void Handovers::open_offer(const std::string& lease, Generation generation) {
   offers_[lease] = generation;
+  note(lease);
   changed_.notify();
 }
 
 // Others act on one disk's word that the entry is gone. By then no majority may show the offer.
 Task<> Handovers::close_offer(const std::string& lease) {
   const Generation generation = offers_.extract(lease).mapped();
+  note(lease);
   member_.write({lease, EntryState::kClosing, generation, generation, taken(lease)});
   co_await member_.mirror().await_durable(member_.mirror().newest());
 }
@@ -80,6 +106,7 @@ void Handovers::note_taken(const Bid& bid) {
   scheduler_.reached("handovers: a presenter won");
   offers_.erase(bid.lease);
   debts_[bid.lease] = bid.presents;
+  note(bid.lease);
   changed_.notify();
 }
 
@@ -157,6 +184,7 @@ Task<bool> Handovers::may_offer(HostId giver, const std::string& lease, Generati
 
 void Handovers::forget_debt(const std::string& lease) {
   debts_.erase(lease);
+  note(lease);
   Entry entry = *member_.ledger().find(lease);
   if (entry.state == EntryState::kSpent) return member_.erase(lease);
   // A claim says what it takes, and its bid writes the entry again anyway.

@@ -40,6 +40,9 @@ class Handovers {
  private:
   using Generations = std::map<std::string, Generation>;
 
+  void note(const std::string& lease);
+  void resume();
+
   Task<> watch_offers();
   Task<bool> is_taken(const std::string& lease, Generation generation);
 

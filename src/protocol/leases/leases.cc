@@ -49,6 +49,7 @@ Task<> Leases::serve(std::string name) {
       lease.refusal.reset();
       continue;
     }
+    note(name, lease);
     if (std::exchange(lease.closing, false)) co_await handovers_->close_offer(name);
     if (shares(name) == 0) handovers_->rest(name);
     const auto waiting = std::exchange(lease.when_written, {});

@@ -23,18 +23,22 @@ class Leases {
 
   // Requests wait until this is called.
   void open(Roster& roster, Areas& areas, Membership& member);
+  // Takes up what the last daemon had, straight after `open`. Returns its grants and offers.
+  std::vector<Kept> resume();
   // Ends every request as unavailable, now and from now on.
   void shut(std::string reason);
 
   RequestId acquire(AcquireRequest request, std::function<void(AcquireResult)> done);
   void cancel(RequestId id);
-  // Counts one more holder of a lease whose entry is written already. A grant ends with this, and a
-  // daemon that resumes calls it for each of its holders, straight after `open`.
+  // Counts one more holder of a lease whose entry is written already.
   void adopt(const std::string& name, Generation generation, bool shared, DiskSet image_disks);
   Result<> release(const std::string& name, ImageWrites writes, std::function<void()> done);
 
   Result<Generation> offer(const std::string& name, std::function<void()> done);
   bool close_offer(const std::string& name, Generation generation, std::function<void()> done);
+
+  // `done` runs once what has been done with the lease so far is on a majority.
+  void await_written(const std::string& name, std::function<void()> done);
 
   Result<> publish(const std::string& name, const std::string& value, std::function<void()> done);
   Watches& watches() { return watches_; }
@@ -95,6 +99,7 @@ class Leases {
   Task<> contend(Bid bid, Lease& lease, std::optional<Outcome>& end);
 
   Task<> hold(Lease& lease);
+  void note(const std::string& name, const Lease& lease);
   void share(const std::string& name, const Lease& lease, RequestId winner, Generation generation);
   bool holds_alone(const std::string& name) const;
   static void await_write(Lease& lease, std::function<void()> done);

@@ -16,6 +16,7 @@ void Leases::adopt(const std::string& name, Generation generation, bool shared,
   Lease& lease = found->second;
   lease.held = generation;
   lease.image_disks = image_disks;
+  note(name, lease);
   refuse(lease, {Kind::kHeld, member_->as_holder(generation)});
 }
 
@@ -70,6 +71,7 @@ Result<> Leases::release(const std::string& name, ImageWrites writes, std::funct
   Lease& lease = leases_.at(name);
   lease.must_drain = writes == ImageWrites::kAborted;
   if (!lease.must_drain) lease.held.reset();
+  note(name, lease);
   await_write(lease, std::move(done));
   return {};
 }
@@ -128,7 +130,8 @@ Result<> Leases::publish(const std::string& name, const std::string& value,
 }
 
 Task<> Leases::after_write(std::function<void()> done) {
-  co_await member_->mirror().await_majority(member_->mirror().newest());
+  co_await scheduler_.yield();
+  if (member_ != nullptr) co_await member_->mirror().await_majority(member_->mirror().newest());
   done();
 }
 

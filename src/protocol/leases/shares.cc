@@ -28,6 +28,31 @@ void Shares::add_reader(const std::string& lease, Generation generation, DiskSet
   share.generation = generation;
   share.image_disks |= image_disks;
   ++share.readers;
+  note(lease);
+}
+
+void Shares::note(const std::string& lease) {
+  const Share& share = find(lease);
+  if (share.generation == 0) return member_.notebook().erase(Notebook::Kind::kShare, lease);
+  member_.notebook().put(Notebook::Kind::kShare, lease, share.generation, share.image_disks,
+                         share.readers, share.offers, share.draining > 0, share.closing > 0);
+}
+
+std::vector<Kept> Shares::resume() {
+  std::vector<Kept> kept;
+  for (auto [lease, noted] : member_.notebook().inherited(Notebook::Kind::kShare)) {
+    Share& share = shares_[lease];
+    bool draining = false;
+    bool closing = false;
+    noted.get(share.generation, share.image_disks, share.readers, share.offers, draining, closing);
+    kept.insert(kept.end(), share.readers, {lease, share.generation, false});
+    kept.insert(kept.end(), share.offers, {lease, share.generation, true});
+    if (draining) tasks_.spawn(drain(lease, [] {}));
+    if (!closing) continue;
+    ++share.offers;
+    tasks_.spawn(close(lease, [] {}));
+  }
+  return kept;
 }
 
 // A reader may write, as the guests on a cluster file system do, so a dead one is drained for.
@@ -41,6 +66,7 @@ Task<> Shares::drain(std::string lease, Done done) {
   disks_.scheduler().reached("shares: drained for a reader that died");
   Share& share = shares_.at(lease);
   ++share.draining;
+  note(lease);
   const Time gone = share.last_death = disks_.scheduler().now();
   const DiskSet wanted = disks_.drain_since(gone, share.image_disks);
   co_await disks_.changed().until([&] { return (wanted & ~disks_.drained_since(gone)).none(); });
@@ -81,6 +107,7 @@ Task<> Shares::close(std::string lease, Done done) {
 }
 
 void Shares::show_offers(const std::string& lease) {
+  note(lease);
   Entry entry = *member_.ledger().find(lease);
   const EntryState state =
       shares_.at(lease).offers > 0 ? EntryState::kOfferingShare : EntryState::kSharing;
@@ -88,8 +115,10 @@ void Shares::show_offers(const std::string& lease) {
 }
 
 void Shares::end_if_unused(const std::string& lease, Done done) {
+  note(lease);
   if (in_use(lease) || find(lease).closing > 0) return tasks_.spawn(soon(std::move(done)));
   shares_.erase(lease);
+  note(lease);
   on_ended_(lease, std::move(done));
 }
 

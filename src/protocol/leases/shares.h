@@ -35,6 +35,9 @@ class Shares {
   // Returns false, and drops `done`, if there is no such offer.
   bool close_offer(const std::string& lease, Generation generation, Done done);
 
+  // Takes up what the last daemon had. Returns its readers and offers.
+  std::vector<Kept> resume();
+
  private:
   struct Share {
     Generation generation = 0;
@@ -47,6 +50,7 @@ class Shares {
   };
 
   const Share& find(const std::string& lease) const;
+  void note(const std::string& lease);
   void show_offers(const std::string& lease);
   Task<> drain(std::string lease, Done done);
   Task<> close(std::string lease, Done done);
