@@ -126,7 +126,12 @@ def test_garbage_on_the_socket_ends_only_that_connection(cluster):
     cluster.format()
     [host] = cluster.join("alpha")
     host.hold("vm")
-    before = host.status()
+
+    def standing():
+        status = host.status()
+        return [status[field] for field in ("health", "state", "host_id", "leases")]
+
+    before = standing()
     noise = random.Random(1)
     for garbage in [b"GET / HTTP/1.1\r\n\r\n", bytes(64), RawClient.frame("leave", 1),
                     RawClient.frame("hello", 99), RawClient.frame("hello", "one"),
@@ -135,5 +140,5 @@ def test_garbage_on_the_socket_ends_only_that_connection(cluster):
         client.socket.sendall(garbage)
         assert client.receive()[0] == "goodbye"
         client.close()
-    assert host.status() == before
+    assert standing() == before
     eventually(lambda: "protocol version 99" in host.log())

@@ -81,7 +81,8 @@ def test_status_lists_every_holder_by_name(hosts):
         assert [(lease["name"], lease["holder"]["host_name"]) for lease in leases] == holders
         rows = host.tenure("status").stdout.splitlines()[-4:]
         assert [tuple(row.split()[:2]) for row in rows] == holders
-    assert hosts[0].status("z")["leases"] == [{"name": "z", "holder": None, "offered": False}]
+    assert hosts[0].status("z")["leases"] == [
+        {"name": "z", "holder": None, "offered": False, "readers": []}]
 
 
 @pytest.mark.parametrize("contents, state, why", [

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <charconv>
 #include <cstdio>
+#include <cstring>
 
 #include "base/printable.h"
 #include "base/time.h"
@@ -25,11 +26,17 @@ void refuse_dashes(const Invocation& invocation) {
   if (!invocation.after_dashes.empty()) throw CLI::ExtrasError(invocation.after_dashes);
 }
 
+const CLI::Option* add_repeatable(CLI::App& command, const std::string& name,
+                                  const std::string& type, const std::string& description) {
+  return command.add_option(name)
+      ->description(description + ". Repeatable")
+      ->type_name(type)
+      ->take_all();
+}
+
 void allow_lease_names(CLI::App& command) {
   command.allow_extras();
-  command.add_option("--lease", "A name that looks like an option, as in --lease=-a. Repeatable")
-      ->type_name("NAME")
-      ->take_all();
+  add_repeatable(command, "--lease", "NAME", "A name that looks like an option, as in --lease=-a");
 }
 
 std::vector<std::string> lease_names(const CLI::App& command, std::vector<std::string> more) {
@@ -55,6 +62,13 @@ std::chrono::microseconds parse_seconds(const std::string& option, const std::st
     throw CLI::ValidationError(fmt::format("{} takes seconds, not \"{}\"", option, text));
   }
   return from_seconds(std::min(seconds, to_seconds(kWaitForever)));
+}
+
+bool print(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0)
+    return true;
+  say(fmt::format("cannot write the output: {}", std::strerror(errno)));
+  return false;
 }
 
 void say(std::string_view message) {

@@ -33,6 +33,7 @@ void add_format(CLI::App& app, Invocation& invocation);
 void add_run_and_elect(CLI::App& app, Invocation& invocation);
 void add_status(CLI::App& app, Invocation& invocation);
 void add_doctor(CLI::App& app, Invocation& invocation);
+void add_dump(CLI::App& app, Invocation& invocation);
 void add_disk_and_leave(CLI::App& app, Invocation& invocation);
 
 // Adds --socket, and makes the subcommand run `action` on a connection to it.
@@ -40,12 +41,17 @@ void with_daemon(CLI::App& command, Invocation& invocation, std::function<int(Cl
 // For a subcommand that takes nothing after "--".
 void refuse_dashes(const Invocation& invocation);
 
+// An option whose results() are its values just as they were given.
+const CLI::Option* add_repeatable(CLI::App& command, const std::string& name,
+                                  const std::string& type, const std::string& description);
 // Lets `command` take lease names. CLI11's own lists would split a name such as "[a,b]".
 void allow_lease_names(CLI::App& command);
 // These throw CLI11's errors for a bad name or number.
 std::vector<std::string> lease_names(const CLI::App& command, std::vector<std::string> more = {});
 std::chrono::microseconds parse_seconds(const std::string& option, const std::string& text);
 
+// Writes to stdout at once. If it cannot, it says why and returns false.
+bool print(std::string_view text);
 // Writes a line to stderr.
 void say(std::string_view message);
 // Says what is wrong, and returns its exit code.

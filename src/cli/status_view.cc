@@ -1,46 +1,89 @@
 #include "cli/status_view.h"
 
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
+#include <tuple>
 
-#include "base/printable.h"
+#include "base/in_quotes.h"
+#include "cli/status_facts.h"
 
 namespace tenure::cli {
 namespace {
 
-using Json = nlohmann::ordered_json;
+// Another host's age is an estimate, so it gets some slack.
+constexpr double kLateAfterSeconds = 3;
+constexpr size_t kMostNamed = 4;  // Of a lease's readers, or of a disk's bad sectors.
 
-struct Health {
-  std::string word;
-  std::string why;
-};
-
-Health health_of(const Status& status) {
-  const size_t all = status.disks.size();
-  const size_t ok = std::ranges::count(status.disks, "ok", &Status::Disk::state);
-  const std::string disks = fmt::format("{} of {} disks are ok", ok, all);
-  if (status.state == "expired") return {"unavailable", "this host has expired, and will be reset"};
-  if (2 * ok <= all) return {"unavailable", disks + ", and acquires need a majority"};
-  if (!status.problem.empty()) return {"unavailable", status.problem};
-  if (ok < all) return {"degraded", disks};
-  return {"healthy", disks};
+std::string counted(size_t count, std::string_view thing) {
+  return fmt::format("{} {}{}", count, thing, count == 1 ? "" : "s");
 }
 
-std::string summary(const Status& status) {
+std::string roughly(double seconds) {
+  if (seconds < 120) return fmt::format("~{:.0f} s", seconds);
+  if (seconds < 2 * 3600) return fmt::format("~{:.0f} min", seconds / 60);
+  if (seconds < 48 * 3600) return fmt::format("~{:.0f} h", seconds / 3600);
+  return fmt::format("~{:.0f} d", seconds / (24 * 3600));
+}
+
+// "a, b and 3 more"
+std::string some_of(const std::vector<std::string>& names, size_t all) {
+  const std::string more = fmt::format(" and {} more", all - names.size());
+  return fmt::format("{}{}", fmt::join(names, ", "), all > names.size() ? more : "");
+}
+
+bool is_late(const Status& status, const Status::Host& host) {
+  return host.state == "live" && status.timers &&
+         host.renewed_ago_s > status.timers->renew_s + kLateAfterSeconds;
+}
+
+std::string this_host(const Status& status) {
+  if (status.state == "outside") return "has not joined, and reads the disks itself";
+  std::string text = fmt::format("{}, {}", printable(status.host_name), status.state);
+  if (status.host_id) text += fmt::format(", ID {}", *status.host_id);
+  if (!status.host_id || !status.renewed_ago_s) return text;
+  return text + fmt::format(", renewed {:.1f} s ago, expires in {:.1f} s", *status.renewed_ago_s,
+                            expires_in(status, *status.renewed_ago_s));
+}
+
+std::string host_counts(const Status& status) {
+  const auto in = [&](const char* state) {
+    return std::ranges::count(status.hosts, state, &Status::Host::state);
+  };
+  const auto late = std::ranges::count_if(
+      status.hosts, [&](const Status::Host& host) { return is_late(status, host); });
+  return fmt::format("{} live{}, {} dead, {} left", in("live"),
+                     late > 0 ? fmt::format(" ({} late)", late) : "", in("dead"), in("left"));
+}
+
+std::string lease_counts(const Status& status) {
+  const auto where = [&](auto test) { return std::ranges::count_if(status.leases, test); };
+  const auto offered = where([](const Status::Lease& lease) { return lease.offered; });
+  const auto shared = where([](const Status::Lease& lease) { return !lease.readers.empty(); });
+  return fmt::format("{} held{}{}", status.leases.size(),
+                     shared > 0 ? fmt::format(", {} of them shared", shared) : "",
+                     offered > 0 ? fmt::format(", {} on offer", offered) : "");
+}
+
+std::string summary(const Status& status, const StatusStyle& style) {
   const Health health = health_of(status);
-  std::string text = fmt::format("Cluster:   {}: {}\n", health.word, printable(health.why));
+  std::string text = fmt::format("Cluster:   {}: {}", health.word, printable(health.why));
+  size_t bad = 0;
+  for (const Status::Disk& disk : status.disks) bad += disk.bad_sector_count;
+  text += bad > 0 ? fmt::format(", with {}\n", counted(bad, "bad sector")) : "\n";
   if (!status.problem.empty() && status.problem != health.why) {
     text += fmt::format("Problem:   {}\n", printable(status.problem));
   }
-  text += fmt::format("This host: {}, {}{}\n", printable(status.host_name), status.state,
-                      status.host_id ? fmt::format(", ID {}", *status.host_id) : "");
+  text += fmt::format("This host: {}\n", this_host(status));
+  if (!status.last_reset.empty())
+    text += fmt::format("Last reset: {}\n", printable(status.last_reset));
   if (const auto& timers = status.timers) {
     text += fmt::format("Timers:    renew {} s, expiry {} s, fence {} s\n", timers->renew_s,
                         timers->expiry_s, timers->fence_s);
   }
-  return text;
+  if (!status.problem.empty() || style.named_hosts) return text;
+  text += fmt::format("Hosts:     {}, of {} IDs\n", host_counts(status), status.host_ids);
+  return style.named_leases ? text : text + fmt::format("Leases:    {}\n", lease_counts(status));
 }
 
 // What the operator can do about a disk in that state.
@@ -52,27 +95,117 @@ std::string advice(const Status::Disk& disk, size_t number) {
   if (disk.state == "foreign") {
     return fmt::format("Put the right disk, or a blank one, at the address of disk {}.\n", number);
   }
-  return "";
+  if (disk.bad_sector_count == 0) return "";
+  std::vector<std::string> sectors;
+  for (const Status::BadSector& bad : disk.bad_sectors) {
+    if (sectors.size() < kMostNamed)
+      sectors.push_back(fmt::format("{} ({})", bad.sector, bad.part));
+  }
+  return fmt::format("Disk {} has {}: {}. See: tenure dump --disagree\n", number,
+                     counted(disk.bad_sector_count, "bad sector"),
+                     some_of(sectors, disk.bad_sector_count));
 }
 
 std::string disk_table(const Status& status) {
-  std::string text = "\nDISK  STATE        ADDRESS\n";
+  std::string text = "\nDISK  STATE          LATENCY  ADDRESS\n";
   std::string footer;
   for (size_t number = 0; number < status.disks.size(); ++number) {
     const Status::Disk& disk = status.disks[number];
-    text += fmt::format("{:<4}  {:<11}  {}{}\n", number, disk.state, printable(disk.address),
+    const bool timed = disk.latency_s && disk.state != "unreachable";
+    text += fmt::format("{:<4}  {:<11}  {:>9}  {}{}\n", number, disk.state,
+                        timed ? fmt::format("{:.1f} ms", *disk.latency_s * 1000) : "-",
+                        printable(disk.address),
                         disk.detail.empty() ? "" : "  " + printable(disk.detail));
     footer += advice(disk, number);
   }
   return text + footer;
 }
 
-Json holder_as_json(const std::optional<LeaseHolder>& holder) {
-  if (!holder) return nullptr;
-  return {{"host_name", holder->host_name},
-          {"host_id", holder->host_id},
-          {"epoch", holder->epoch},
-          {"generation", holder->generation}};
+// All of them by name, if they fit. Otherwise those that are not just one more live host.
+std::vector<const Status::Host*> hosts_to_show(const Status& status, const StatusStyle& style,
+                                               const std::map<uint32_t, size_t>& leases) {
+  std::vector<const Status::Host*> hosts(status.hosts.size());
+  std::ranges::transform(status.hosts, hosts.begin(), [](const auto& host) { return &host; });
+  if (hosts.size() <= style.most_rows) {
+    std::ranges::sort(hosts, {}, [](const auto* host) { return std::tie(host->name, host->id); });
+    return hosts;
+  }
+  enum Rank { kThis, kHolder, kLate, kDead, kOrdinary };
+  const auto rank = [&](const Status::Host* host) {
+    if (host->id == status.host_id) return kThis;
+    if (style.named_leases && leases.contains(host->id)) return kHolder;
+    return is_late(status, *host) ? kLate : host->state == "dead" ? kDead : kOrdinary;
+  };
+  std::erase_if(hosts, [&](const Status::Host* host) { return rank(host) == kOrdinary; });
+  // The latest of the late, and those that died last.
+  std::ranges::sort(hosts, {}, [&](const Status::Host* host) {
+    return std::pair(rank(host), host->renewed_ago_s * (rank(host) == kLate ? -1 : 1));
+  });
+  hosts.resize(std::min(hosts.size(), style.most_rows));
+  return hosts;
+}
+
+std::string host_row(const Status& status, const Status::Host& host, const std::string& leases) {
+  const bool exact = host.id == status.host_id;
+  const auto span = [&](double seconds) {
+    return exact ? fmt::format("{:.1f} s", seconds) : roughly(seconds);
+  };
+  const double left = expires_in(status, host.renewed_ago_s);
+  const std::string expires = host.state != "live" ? "-" : left > 0 ? span(left) : "passed";
+  return fmt::format("{:<4}  {:<5}  {:>12}  {:>10}  {:>6}  {}\n", host.id,
+                     is_late(status, host) ? "late" : host.state, span(host.renewed_ago_s) + " ago",
+                     expires, leases, printable(host.name));
+}
+
+std::string host_table(const Status& status, const StatusStyle& style) {
+  if (status.hosts.empty())
+    return style.named_hosts && status.problem.empty() ? "\nNo such host.\n" : "";
+  std::map<uint32_t, size_t> leases = leases_by_host(status);
+  const std::vector<const Status::Host*> hosts = hosts_to_show(status, style, leases);
+  std::string text = "\n";
+  if (!hosts.empty()) text += "ID    STATE       RENEWED  EXPIRES IN  LEASES  HOST\n";
+  for (const Status::Host* host : hosts) {
+    text += host_row(status, *host, style.named_leases ? "-" : std::to_string(leases[host->id]));
+  }
+  if (const size_t hidden = status.hosts.size() - hosts.size(); hidden > 0)
+    text += fmt::format("Not shown: {}. See --all and --host.\n", counted(hidden, "host"));
+  if (status.state == "outside") {
+    return text +
+           "~ is an estimate, counted back from the newest write. If every host has died, only\n"
+           "--watch shows it.\n";
+  }
+  const auto is_other = [&](const Status::Host* host) { return host->id != status.host_id; };
+  if (std::ranges::none_of(hosts, is_other)) return text;
+  return text + "~ is an estimate from the disks. A host keeps its leases until it is dead.\n";
+}
+
+std::string holding(const Status::Lease& lease, size_t most_readers) {
+  if (const auto& holder = lease.holder) {
+    return fmt::format("{}{}{}", describe(*holder), lease.offered ? ", on offer" : "",
+                       holder->value.empty() ? "" : ", value " + in_quotes(holder->value));
+  }
+  if (lease.readers.empty()) return "free";
+  std::vector<std::string> readers;
+  for (const LeaseHolder& reader : lease.readers) {
+    if (readers.size() < most_readers)
+      readers.push_back(fmt::format("{} (ID {})", printable(reader.host_name), reader.host_id));
+  }
+  return "shared by " + some_of(readers, lease.readers.size());
+}
+
+std::string lease_table(const Status& status, const StatusStyle& style) {
+  if (status.leases.empty()) return "";
+  if (!style.named_leases && status.leases.size() > style.most_rows) {
+    return fmt::format("\nNot shown: {}. Name some, or see --all and --host.\n",
+                       counted(status.leases.size(), "lease"));
+  }
+  std::string text = fmt::format("\n{:<24}  HOLDER\n", "LEASE");
+  for (const Status::Lease& lease : status.leases) {
+    const bool all = lease.readers.size() <= style.most_rows;
+    text += fmt::format("{:<24}  {}\n", printable(lease.name),
+                        holding(lease, all ? lease.readers.size() : kMostNamed));
+  }
+  return text;
 }
 
 }  // namespace
@@ -82,50 +215,9 @@ std::string describe(const LeaseHolder& holder, std::string_view generation) {
                      holder.generation);
 }
 
-std::string status_as_text(const Status& status) {
-  std::string text = summary(status) + disk_table(status);
-  if (!status.hosts.empty()) text += "\nID    STATE  HOST\n";
-  for (const Status::Host& host : status.hosts) {
-    text += fmt::format("{:<4}  {:<5}  {}\n", host.id, host.state, printable(host.name));
-  }
-  if (!status.leases.empty()) text += fmt::format("\n{:<24}  HOLDER\n", "LEASE");
-  for (const Status::Lease& lease : status.leases) {
-    text += fmt::format("{:<24}  {}{}\n", printable(lease.name),
-                        lease.holder ? describe(*lease.holder) : "free",
-                        lease.offered ? ", on offer" : "");
-  }
-  return text;
-}
-
-std::string status_as_json(const Status& status) {
-  Json json{{"health", health_of(status).word},
-            {"problem", status.problem.empty() ? Json() : Json(status.problem)},
-            {"host_name", status.host_name},
-            {"state", status.state},
-            {"host_id", status.host_id ? Json(*status.host_id) : Json()},
-            {"host_ids", status.host_ids},
-            {"timers", nullptr},
-            {"disks", Json::array()},
-            {"hosts", Json::array()},
-            {"leases", Json::array()}};
-  if (const auto& timers = status.timers) {
-    json["timers"] = {
-        {"renew", timers->renew_s}, {"expiry", timers->expiry_s}, {"fence", timers->fence_s}};
-  }
-  for (const Status::Disk& disk : status.disks) {
-    json["disks"].push_back(
-        {{"address", disk.address}, {"state", disk.state}, {"detail", disk.detail}});
-  }
-  for (const Status::Host& host : status.hosts) {
-    json["hosts"].push_back(
-        {{"id", host.id}, {"epoch", host.epoch}, {"name", host.name}, {"state", host.state}});
-  }
-  for (const Status::Lease& lease : status.leases) {
-    json["leases"].push_back({{"name", lease.name},
-                              {"holder", holder_as_json(lease.holder)},
-                              {"offered", lease.offered}});
-  }
-  return json.dump(2, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace) + "\n";
+std::string status_as_text(const Status& status, const StatusStyle& style) {
+  return summary(status, style) + disk_table(status) + host_table(status, style) +
+         lease_table(status, style);
 }
 
 }  // namespace tenure::cli

@@ -10,7 +10,17 @@ namespace tenure::cli {
 // "host-7 (ID 12), generation 4", safe for a terminal.
 std::string describe(const LeaseHolder& holder, std::string_view generation = "generation");
 
-std::string status_as_text(const Status& status);
-std::string status_as_json(const Status& status);
+struct StatusStyle {
+  // In each of the tables of hosts and leases. The hosts that matter most are kept.
+  size_t most_rows = 30;
+  // The status is of some leases that were asked for, not of all.
+  bool named_leases = false;
+  // It has been narrowed to some hosts.
+  bool named_hosts = false;
+};
+
+std::string status_as_text(const Status& status, const StatusStyle& style = {});
+// It ends with a newline, and has no other if `one_line`.
+std::string status_as_json(const Status& status, bool one_line = false);
 
 }  // namespace tenure::cli

@@ -1,2 +1,6 @@
-add_library(inspect STATIC disk_copy.cc parts.cc snapshot.cc)
-target_link_libraries(inspect PUBLIC protocol)
+add_library(sector_parts STATIC parts.cc)
+target_link_libraries(sector_parts PUBLIC protocol)
+
+add_library(inspection STATIC
+  disk_copy.cc disk_table.cc dump.cc dump_text.cc fields.cc observer.cc snapshot.cc)
+target_link_libraries(inspection PUBLIC sector_parts nlohmann_json::nlohmann_json PRIVATE translate)

@@ -84,6 +84,14 @@ std::optional<SectorView> Group::newest(SectorNo sector) const {
   return std::ranges::max(copies, {}, stamp_of);
 }
 
+bool Group::is_damaged(SectorNo sector) const {
+  return std::ranges::any_of(members, [&](const Member& member) {
+    const auto copy = member.copy->sector(sector);
+    return copy ? !is_blank(*copy) && !is_sound(*copy, cluster.id, sector)
+                : member.copy->unreadable().contains(sector);
+  });
+}
+
 std::optional<Record> Group::record(HostId id) const {
   const auto sector = newest(cluster.layout.record(id));
   return sector ? std::optional(decode_record(*sector)) : std::nullopt;

@@ -26,6 +26,8 @@ class Group {
   // Of every disk that has the sector with a good checksum.
   std::vector<SectorView> intact(SectorNo sector) const;
   std::optional<SectorView> newest(SectorNo sector) const;
+  // Whether some disk has it unreadable, or with a bad checksum and not just blank.
+  bool is_damaged(SectorNo sector) const;
   std::optional<Record> record(HostId id) const;
   // As much of it as any copy of the record counts.
   Range area(HostId id) const;

@@ -1,0 +1,54 @@
+#include "cli/ask_daemon.h"
+
+#include <poll.h>
+
+#include "client/channel.h"
+
+namespace tenure::cli {
+namespace {
+
+// The daemon itself gives the disks 3 s.
+constexpr int kStatusSeconds = 15;
+
+// Counts polls, not the clock, so that time for which this process was frozen too is left out.
+Result<wire::Reply> converse(const std::string& socket, const wire::Request& request, int seconds) {
+  Channel channel;
+  const Result<> sent = channel.open(socket)
+                            .and_then([&] { return channel.send(wire::Hello{wire::kVersion}); })
+                            .and_then([&] { return channel.send(request); });
+  if (!sent) return tl::make_unexpected(sent.error());
+  for (int silent = 0; silent < seconds;) {
+    pollfd ready{.fd = channel.fd(), .events = POLLIN};
+    if (poll(&ready, 1, 1000) == 0) ++silent;
+    auto reply = channel.receive();
+    if (!reply) return tl::make_unexpected(reply.error());
+    if (*reply) return std::move(**reply);
+  }
+  return failure("tenured at {} did not answer for {} s", socket, seconds);
+}
+
+template <typename Answer>
+Expected<Answer> ask(const std::string& socket, const wire::Request& request, int seconds) {
+  Result<wire::Reply> reply = converse(socket, request, seconds);
+  if (!reply) return tl::make_unexpected(Error{ErrorCode::kDisconnected, reply.error()});
+  if (auto* answer = std::get_if<Answer>(&*reply)) return std::move(*answer);
+  if (auto* done = std::get_if<wire::Done>(&*reply); done != nullptr && done->error)
+    return tl::make_unexpected(*done->error);
+  const auto* goodbye = std::get_if<wire::Goodbye>(&*reply);
+  return tl::make_unexpected(
+      Error{ErrorCode::kDisconnected, goodbye != nullptr ? "tenured refused: " + goodbye->reason
+                                                         : "tenured gave a wrong answer"});
+}
+
+}  // namespace
+
+Expected<Status> ask_status(const std::string& socket, std::vector<std::string> leases) {
+  if (leases.size() > wire::kMaxLeasesPerCall) {
+    return tl::make_unexpected(
+        Error{ErrorCode::kRefused, fmt::format("name at most {} leases", wire::kMaxLeasesPerCall)});
+  }
+  return ask<wire::StatusReply>(socket, wire::AskStatus{1, std::move(leases)}, kStatusSeconds)
+      .map([](wire::StatusReply&& reply) { return std::move(reply.status); });
+}
+
+}  // namespace tenure::cli

@@ -1,0 +1,16 @@
+#pragma once
+
+// Questions that an operator asks when things are going wrong, so none waits for ever on a daemon
+// that is frozen. Each has a connection of its own.
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "tenure/types.h"
+
+namespace tenure::cli {
+
+Expected<Status> ask_status(const std::string& socket, std::vector<std::string> leases);
+
+}  // namespace tenure::cli

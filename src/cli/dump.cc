@@ -1,0 +1,64 @@
+#include "inspect/dump.h"
+
+#include <CLI/CLI.hpp>
+
+#include "cli/command.h"
+#include "cli/read_only_disks.h"
+#include "config/option.h"
+
+namespace tenure::cli {
+namespace {
+
+struct Arguments {
+  Config config;
+  inspect::DumpOptions options;
+  bool json = false;
+};
+
+int dump(const Arguments& arguments) {
+  ReadOnlyDisks disks;
+  if (const Result<> opened = disks.open(arguments.config.disks); !opened)
+    return report({ErrorCode::kRefused, opened.error()});
+  const inspect::Json dump = disks.loop().complete(
+      inspect::dump(disks.loop().scheduler(), disks.pointers(), arguments.options));
+  constexpr auto kReplace = inspect::Json::error_handler_t::replace;
+  if (!print(arguments.json ? dump.dump(1, ' ', /*ensure_ascii=*/true, kReplace) + "\n"
+                            : inspect::dump_as_text(dump)))
+    return kFailed;
+  const auto is_away = [](const inspect::Json& disk) { return disk["kind"] == "unreachable"; };
+  return std::any_of(dump["disks"].begin(), dump["disks"].end(), is_away) ? kUnavailable : kOk;
+}
+
+}  // namespace
+
+void add_dump(CLI::App& app, Invocation& invocation) {
+  const auto arguments = std::make_shared<Arguments>();
+  inspect::DumpOptions& options = arguments->options;
+  CLI::App& command = *app.add_subcommand("dump", "Decode the disks, without writing to them");
+  add_config_option(command, arguments->config);
+  command.add_option("disk", arguments->config.disks,
+                     "Any paths or NBD URIs (default: those in the configuration file)");
+  const CLI::Option* hosts =
+      add_repeatable(command, "--host", "NAME|ID", "Only this host's sectors");
+  const CLI::Option* leases =
+      add_repeatable(command, "--lease", "NAME", "Only the entries for this lease");
+  command.add_flag("--disagree", options.only_disagreements,
+                   "Only sectors that are damaged, or not the same on every disk");
+  command.add_flag("--json", arguments->json, "Print one JSON object");
+  command.add_option("--host-ids", options.host_ids, "The number of IDs, if no header is left")
+      ->check(CLI::Range(HostId{1}, kMaxHostIds));
+  command.footer(
+      "Examples:\n"
+      "  tenure dump --lease vm-1\n"
+      "  tenure dump --disagree\n"
+      "  tenure dump /dev/mapper/array-b --host hv-12 --json\n\n"
+      "Exit status: 0 whatever the disks hold, 2 for bad usage, 69 if a disk does not answer.");
+  command.callback([&invocation, arguments, hosts, leases] {
+    refuse_dashes(invocation);
+    arguments->options.hosts = hosts->results();
+    arguments->options.leases = leases->results();
+    invocation.exit_code = dump(*arguments);
+  });
+}
+
+}  // namespace tenure::cli

@@ -1,0 +1,108 @@
+#include "inspect/disk_table.h"
+
+#include <algorithm>
+
+#include "inspect/parts.h"
+
+namespace tenure::inspect {
+namespace {
+
+bool is_one_of(const Group& group, const DiskCopy& copy) {
+  return copy.problem().empty() && copy.label().kind == Label::Kind::kTenure &&
+         copy.label().cluster.id == group.cluster.id;
+}
+
+// One renewal behind may be a write under way.
+size_t hosts_behind(const Group& group, const DiskCopy& copy) {
+  size_t behind = 0;
+  for (HostId id = 1; id <= group.cluster.layout.host_ids; ++id) {
+    const SectorNo sector = group.cluster.layout.record(id);
+    const auto bytes = copy.sector(sector);
+    if (!bytes || !is_intact(*bytes, group.cluster.id, sector)) continue;
+    const Record here = decode_record(*bytes);
+    const Record newest = *group.record(id);
+    behind += newest.renewal > (here.stamp.epoch == newest.stamp.epoch ? here.renewal + 1 : 1) &&
+              newest.stamp.epoch > group.notice(id).retired;
+  }
+  return behind;
+}
+
+Status::Disk as_member(const Group& group, const DiskCopy& copy, size_t listed_as) {
+  Status::Disk disk{copy.address(), "ok", "", to_seconds(copy.latency())};
+  const size_t place = copy.label().place;
+  if (copy.size() < group.cluster.layout.sectors()) {
+    disk.state = "foreign";
+    disk.detail = "it is smaller than its format";
+  } else if (group.marks().stale(place)) {
+    disk.state = "stale";
+    disk.detail = "it lost writes, and is catching up";
+  } else if (const size_t behind = hosts_behind(group, copy); behind > 0) {
+    disk.detail = fmt::format("it lacks the last renewals of {} of the live hosts", behind);
+  } else if (listed_as != place) {
+    disk.detail = fmt::format("it is listed here as disk {}", listed_as);
+  }
+  list_bad_sectors(copy.bad_sectors(), group.cluster.layout, disk);
+  return disk;
+}
+
+Status::Disk as_stranger(const DiskCopy& copy) {
+  const Identity identity = identify(copy);
+  if (identity.kind == "unreachable") return {copy.address(), "unreachable", identity.sentence};
+  const bool empty = copy.label().kind == Label::Kind::kBlank;
+  return {copy.address(), empty ? "empty" : "foreign", identity.sentence,
+          to_seconds(copy.latency())};
+}
+
+}  // namespace
+
+Identity identify(const DiskCopy& copy) {
+  if (!copy.problem().empty()) return {"unreachable", copy.problem()};
+  const Label& label = copy.label();
+  if (label.kind == Label::Kind::kTenure) {
+    return {"tenure", fmt::format("it is disk {} of cluster {}", label.place,
+                                  cluster_name(label.cluster.id))};
+  }
+  if (copy.cluster_id()) {
+    return {"headless",
+            fmt::format("it has sectors of cluster {}, but no header: {}",
+                        cluster_name(*copy.cluster_id()),
+                        label.kind == Label::Kind::kBlank
+                            ? "a format or a repair did not finish, or its start was wiped"
+                            : "both copies are damaged")};
+  }
+  if (label.kind == Label::Kind::kBlank) return {"blank", "not formatted"};
+  if (label.kind == Label::Kind::kOtherVersion)
+    return {"other_version", "it has a disk format that this version of Tenure does not know"};
+  return {"other_data", "it is not a Tenure disk: it holds other data"};
+}
+
+std::vector<Status::Disk> disk_table(const Snapshot& snapshot) {
+  const Group* const group = snapshot.groups.empty() ? nullptr : &snapshot.groups.front();
+  std::vector<Status::Disk> table(
+      std::max<size_t>(snapshot.disks.size(), group != nullptr ? group->cluster.disks : 0),
+      {"", "unreachable", "it is not listed"});
+  std::vector<size_t> strangers;
+  // A disk that is listed in its own place keeps it from a twin.
+  for (const bool in_place : {true, false}) {
+    for (size_t number = 0; number < snapshot.disks.size(); ++number) {
+      const DiskCopy& copy = snapshot.disks[number];
+      const size_t place = copy.label().place;
+      if ((place == number) != in_place) continue;
+      if (group != nullptr && is_one_of(*group, copy) && place < table.size() &&
+          table[place].address.empty()) {
+        table[place] = as_member(*group, copy, number);
+      } else {
+        strangers.push_back(number);
+      }
+    }
+  }
+  for (const size_t number : strangers) {
+    Status::Disk& gap = table[number].address.empty()
+                            ? table[number]
+                            : *std::ranges::find(table, "", &Status::Disk::address);
+    gap = as_stranger(snapshot.disks[number]);
+  }
+  return table;
+}
+
+}  // namespace tenure::inspect

@@ -1,0 +1,143 @@
+#include "inspect/observer.h"
+
+#include <algorithm>
+
+#include "daemon/translate.h"
+#include "inspect/disk_table.h"
+#include "inspect/parts.h"
+#include "protocol/leases/directory.h"
+
+namespace tenure::inspect {
+namespace {
+
+// An epoch is claimed only once the one before it is retired.
+bool is_retired(const Group& group, HostId id, Epoch epoch) {
+  return epoch <= group.notice(id).retired || epoch < group.door(id);
+}
+
+// The IDs whose areas may say who holds those leases.
+std::vector<HostId> ids_to_read(const Group& group, const std::vector<HostStatus>& hosts,
+                                const std::vector<std::string>& leases) {
+  std::vector<LeaseKey> keys(leases.size());
+  std::ranges::transform(leases, keys.begin(), LeaseKey::of);
+  std::vector<HostId> ids;
+  for (const HostStatus& host : hosts) {
+    if (host.state != HostStatus::State::kLive) continue;
+    const Filter filter = group.record(host.id)->filter;
+    const auto matches = [&](const LeaseKey& key) {
+      return filter.matches(Filter::positions(key, EntryState::kHeld));
+    };
+    if (leases.empty() || std::ranges::any_of(keys, matches)) ids.push_back(host.id);
+  }
+  return ids;
+}
+
+Result<std::vector<LeaseStatus>> list_leases(const Group& group, const std::vector<HostId>& ids,
+                                             const std::vector<std::string>& leases) {
+  std::map<std::string, LeaseStatus> known;
+  for (const HostId id : ids) {
+    const std::optional<Record> record = group.record(id);
+    if (!record) return failure("no disk has a good copy of the record of ID {}", id);
+    Area area{.as_of = record->stamp};
+    const Range range{group.cluster.layout.area(id), record->area_sectors};
+    for (SectorNo sector = range.first; sector < range.end(); ++sector) {
+      const std::optional<SectorView> copy = group.newest(sector);
+      if (!copy && group.is_damaged(sector))
+        return failure("no disk has a good copy of sector {}, in the area of ID {}", sector, id);
+      const Stamp stamp = copy ? stamp_of(*copy) : Stamp();
+      if (stamp < record->stamp) area.up_to_date = false;
+      if (stamp.epoch == record->stamp.epoch) decode_entries(*copy, area.entries);
+    }
+    for (const Entry& entry : area.entries) {
+      if (entry.state != EntryState::kHeld && entry.state != EntryState::kOffered) continue;
+      const auto held = Filter::positions(LeaseKey::of(entry.lease), EntryState::kHeld);
+      if (!area.up_to_date && !record->filter.matches(held)) continue;
+      LeaseStatus& status = known[std::string(entry.lease)];
+      if (status.holder && status.holder->generation > entry.generation) continue;
+      status = {std::string(entry.lease),
+                Holder{id, record->stamp.epoch, record->host_name, entry.generation},
+                entry.is_offer()};
+    }
+  }
+  std::vector<LeaseStatus> found;
+  if (leases.empty()) {
+    for (auto& [lease, status] : known) found.push_back(std::move(status));
+  }
+  for (const std::string& lease : leases)
+    found.push_back(known.try_emplace(lease, lease).first->second);
+  return found;
+}
+
+}  // namespace
+
+Task<Status> Observer::look(std::vector<std::string> leases) {
+  Snapshot snapshot;
+  co_await snapshot.take(scheduler_, disks_, connected_by_);
+  ClusterStatus found;
+  Group* const group = snapshot.groups.empty() ? nullptr : &snapshot.groups.front();
+  if (group == nullptr) {
+    found.problem = "no disk that answers has a Tenure header";
+  } else if (auto hosts = list_hosts(*group)) {
+    found.hosts = std::move(*hosts);
+    const std::vector<HostId> ids = ids_to_read(*group, found.hosts, leases);
+    co_await group->read_areas(ids);
+    list_leases(*group, ids, leases)
+        .map([&](std::vector<LeaseStatus> listed) { found.leases = std::move(listed); })
+        .map_error([&](std::string why) { found.problem = std::move(why); });
+  } else {
+    found.problem = hosts.error();
+  }
+
+  const std::vector<Status::Disk> disks = disk_table(snapshot);
+  if (group != nullptr) {
+    const size_t ok = std::ranges::count(disks, "ok", &Status::Disk::state);
+    if (2 * ok <= group->cluster.disks) {
+      found = {.problem =
+                   "no majority of disks, so what they show may be out of date. "
+                   "`tenure dump` shows it"};
+    }
+    found.timers = group->cluster.timers;
+    found.host_ids = group->cluster.layout.host_ids;
+  }
+  Status status = to_client(std::move(found));
+  status.state = "outside";
+  status.disks = disks;
+  if (group != nullptr) status.cluster = cluster_name(group->cluster.id);
+  co_return status;
+}
+
+Result<std::vector<HostStatus>> Observer::list_hosts(const Group& group) {
+  if (std::exchange(cluster_, group.cluster.id) != group.cluster.id || !clock_) {
+    clock_.emplace(scheduler_);
+    sightings_.clear();
+  }
+  std::map<HostId, Record> records;
+  for (HostId id = 1; id <= group.cluster.layout.host_ids; ++id) {
+    std::optional<Record> record = group.record(id);
+    if (!record && !is_retired(group, id, group.door(id)))
+      return failure("no disk has a good copy of the record of ID {}", id);
+    if (!record || record->stamp.epoch == 0) continue;
+    clock_->observe(record->highest, scheduler_.now());
+    records.emplace(id, std::move(*record));
+  }
+  using State = HostStatus::State;
+  std::vector<HostStatus> hosts;
+  for (const auto& [id, record] : records) {
+    const Epoch epoch = record.stamp.epoch;
+    const State unless_left = is_retired(group, id, epoch) ? State::kDead : State::kLive;
+    hosts.push_back({id, epoch, record.host_name, record.left ? State::kLeft : unless_left,
+                     silence_of(id, record)});
+  }
+  return hosts;
+}
+
+Duration Observer::silence_of(HostId id, const Record& record) {
+  const Time now = scheduler_.now();
+  const std::pair renewal(record.stamp.epoch, record.renewal);
+  Sighting& sighting = sightings_[id];
+  if (renewal > sighting.renewal) sighting = {renewal, now};
+  return std::max(Duration(static_cast<int64_t>(clock_->at(now) - record.renewed)),
+                  now - sighting.since);
+}
+
+}  // namespace tenure::inspect

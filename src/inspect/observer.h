@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "inspect/snapshot.h"
+#include "protocol/api.h"
+#include "protocol/hosts/generation_clock.h"
+#include "tenure/types.h"
+
+namespace tenure::inspect {
+
+// Works out a cluster's status from its disks, on a machine that has not joined. It gives no
+// verdicts, so a host is live until one that has joined finds it dead.
+class Observer {
+ public:
+  Observer(Scheduler& scheduler, std::vector<Disk*> disks)
+      : scheduler_(scheduler), disks_(std::move(disks)) {}
+
+  // Reports on the named leases, or on all. Ages get better with each look, since the first cannot
+  // tell how long ago the newest write was.
+  Task<Status> look(std::vector<std::string> leases);
+
+ private:
+  struct Sighting {
+    std::pair<Epoch, uint32_t> renewal;
+    Time since;
+  };
+
+  Result<std::vector<HostStatus>> list_hosts(const Group& group);
+  Duration silence_of(HostId id, const Record& record);
+
+  Scheduler& scheduler_;
+  const std::vector<Disk*> disks_;
+  const Time connected_by_ = scheduler_.now() + DiskCopy::kPatience;
+  // What is remembered of the cluster from look to look.
+  ClusterId cluster_ = 0;
+  std::optional<GenerationClock> clock_;
+  std::map<HostId, Sighting> sightings_;
+};
+
+}  // namespace tenure::inspect
