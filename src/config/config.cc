@@ -8,6 +8,7 @@
 #include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <locale>
 
 #include "base/printable.h"
 #include "config/value.h"
@@ -54,6 +55,7 @@ Result<> read_host_id(const toml::node& node, Config& config) {
 Result<> read_log_level(const toml::node& node, Config& config) {
   constexpr std::array kLevels = {"debug", "info", "warning", "error"};
   if (Result<> read = read_value(node, config.log_level); !read) return read;
+  for (char& letter : config.log_level) letter = std::tolower(letter, std::locale::classic());
   if (std::ranges::count(kLevels, config.log_level) > 0) return {};
   return failure("must be one of {}", fmt::join(kLevels, ", "));
 }
@@ -123,7 +125,8 @@ Result<Config> parse_config(std::string_view text, std::string_view path) {
     const Result<> read = read_table(toml::parse(text), "", config);
     if (!read) return failure("{}:{}", path, printable(read.error()));
   } catch (const toml::parse_error& error) {
-    return failure("{}:{}: {}", path, error.source().begin.line, printable(error.description()));
+    return failure(R"({}:{}: {}. A setting looks like key = "text", in straight quotes)", path,
+                   error.source().begin.line, printable(error.description()));
   }
   return config;
 }

@@ -43,7 +43,8 @@ TEST(Config, TakesFilesAsPeopleTypeThem) {
                          "[ watchdog ]\r\n  device = \"/w\"",
                          "f"),
             plain);
-  EXPECT_EQ(parse_config("disks = '/a'\nwatchdog = {device = '/w'}", "f"), plain);
+  EXPECT_EQ(parse_config("disks = '/a'\nwatchdog = {device = '/w'}\nlog_level = 'INFO'", "f"),
+            plain);
 }
 
 TEST(Config, AnErrorNamesTheLineAndTheCause) {
@@ -53,7 +54,8 @@ TEST(Config, AnErrorNamesTheLineAndTheCause) {
   EXPECT_THAT(error_in("device = '/w'"), HasSubstr("Move it under [watchdog]"));
   EXPECT_THAT(error_in("watchdog = '/w'"), StartsWith("f:1: watchdog is a section"));
   EXPECT_THAT(error_in("name = 'a'\nname = 'b'"), StartsWith("f:2: "));
-  EXPECT_THAT(error_in("\nname = host"), StartsWith("f:2: "));
+  EXPECT_THAT(error_in("\nname = host"), AllOf(StartsWith("f:2: "), HasSubstr("straight quotes")));
+  EXPECT_THAT(error_in("disks = '/a, /b, /c'"), StartsWith("f:1: disks must be a list"));
   EXPECT_EQ(error_in("name = 3"), "f:1: name must be text in quotes");
   EXPECT_EQ(error_in("name = \"a\\u0000\""), "f:1: name must not contain a NUL");
   EXPECT_EQ(error_in("host_id = '3'"), "f:1: host_id must be a whole number, without quotes");

@@ -39,7 +39,10 @@ Result<> read_value(const toml::node& node, Number& number) {
 }
 
 inline Result<> read_value(const toml::node& node, std::vector<std::string>& list) {
-  if (node.is_string()) return read_value(node, list.emplace_back());
+  // Text with a comma or a space in it was probably meant as several items.
+  if (node.is_string() && node.as_string()->get().find_first_of(", ") == std::string::npos) {
+    return read_value(node, list.emplace_back());
+  }
   if (!node.is_array()) return failure(R"(must be a list, such as ["a", "b", "c"])");
   for (const toml::node& item : *node.as_array()) {
     const Result<> read = read_value(item, list.emplace_back());
