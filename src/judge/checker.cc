@@ -26,6 +26,32 @@ struct Membership {
   Duration end;
 };
 
+// Ranks the generations of a lease. The readers between two writers rank alike, because their
+// writes may interleave.
+class WriteOrder {
+ public:
+  explicit WriteOrder(const LeaseLog& log) {
+    if (log.writes.empty()) return;
+    std::map<uint64_t, bool> only_shared;
+    for (const Holding& holding : log.holdings)
+      only_shared.try_emplace(holding.grant->generation, true).first->second &=
+          holding.grant->shared;
+    std::optional<uint64_t> first_reader;
+    for (const auto& [generation, shared] : only_shared) {
+      first_reader = shared ? std::optional(first_reader.value_or(generation)) : std::nullopt;
+      if (shared) ranks_[generation] = *first_reader;
+    }
+  }
+
+  uint64_t operator()(uint64_t generation) const {
+    const auto found = ranks_.find(generation);
+    return found != ranks_.end() ? found->second : generation;
+  }
+
+ private:
+  std::map<uint64_t, uint64_t> ranks_;
+};
+
 class Checker {
  public:
   Checker(const History& history, const Workload* workload)
@@ -50,29 +76,38 @@ class Checker {
   // Promises 1 and 3.
   void check_overlaps(const LeaseLog& log) {
     const Holding* longest = nullptr;
+    const Holding* longest_alone = nullptr;
     for (const Holding& holding : log.holdings) {
-      if (holding.end() < holding.grant->t) ++grants_after_down_;
-      if (longest && holding.grant->t < longest->end()) report_overlap(*longest, *holding.grant);
+      const ResultRecord& grant = *holding.grant;
+      if (holding.end() < grant.t) ++grants_after_down_;
+      const Holding* rival = grant.shared ? longest_alone : longest;
+      if (rival && grant.t < rival->end()) report_overlap(*rival, grant);
       if (!longest || holding.end() > longest->end()) longest = &holding;
+      if (!grant.shared && (!longest_alone || holding.end() > longest_alone->end()))
+        longest_alone = &holding;
     }
   }
 
   void report_overlap(const Holding& old, const ResultRecord& grant) {
     const auto records = evidence(old.grant, &grant, old.ended, old.down);
-    breach(Promise::kOneHolder, records, "{} was granted to host {} while host {} held it",
-           subject(grant), grant.host, old.grant->host);
+    breach(Promise::kOneHolder, records, "{} was granted to host {} while host {} {} it",
+           subject(grant), grant.host, old.grant->host, old.grant->shared ? "shared" : "held");
     if (old.ended || (old.grant->host == grant.host && old.grant->boot == grant.boot)) return;
     breach(Promise::kResetFirst, records, "host {} took {} before its holder, host {}, was down",
            grant.host, subject(grant), old.grant->host);
   }
 
-  // Promises 2 and 4.
+  // Promises 2 and 4. Readers are in no order among themselves.
   void check_generations(const LeaseLog& log) {
-    const ResultRecord* highest = nullptr;
+    const ResultRecord* highest_of_all = nullptr;
+    const ResultRecord* highest_alone = nullptr;
     for (const Holding& holding : log.holdings) {
       const ResultRecord& grant = *holding.grant;
+      const ResultRecord* highest = grant.shared ? highest_alone : highest_of_all;
       if (!highest || grant.generation > highest->generation) {
-        highest = &grant;
+        if (!grant.shared) highest_alone = &grant;
+        if (!highest_of_all || grant.generation > highest_of_all->generation)
+          highest_of_all = &grant;
         continue;
       }
       const bool term = is_election(grant);
@@ -84,19 +119,20 @@ class Checker {
 
   // Promise 2.
   void check_write_order(const LeaseLog& log) {
+    const WriteOrder order(log);
     const WriteRecord* highest = nullptr;
     uint64_t granted = 0;
     auto next = log.holdings.begin();
     for (const WriteRecord* write : log.writes) {
       for (; next != log.holdings.end() && next->grant->t < write->t; ++next) {
-        granted = std::max(granted, next->grant->generation);
+        granted = std::max(granted, order(next->grant->generation));
       }
       if (!highest || write->generation > highest->generation) highest = write;
-      if (write->generation < highest->generation) {
+      if (order(write->generation) < order(highest->generation)) {
         breach(Promise::kGenerationsRise, evidence(highest, write),
                "on the image of lease {}, a write of generation {} landed after one of {}",
                quote(log.name), write->generation, highest->generation);
-      } else if (write->generation < granted) {
+      } else if (order(write->generation) < granted) {
         ++verdict_.late_writes;
       }
     }

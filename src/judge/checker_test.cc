@@ -48,6 +48,46 @@ TEST(OneHolder, CatchesAnOverlapOfOneMicrosecond) {
   EXPECT_THAT(broken({grant(1, 0, 1), ended(5, 0, 1), grant(5, 1, 2)}), IsEmpty());
 }
 
+ResultRecord share(double t, HostNumber host, uint64_t generation) {
+  ResultRecord result = grant(t, host, generation);
+  result.shared = true;
+  return result;
+}
+
+TEST(Shares, ReadersOverlapEachOtherAndNoWriter) {
+  EXPECT_THAT(broken({share(1, 0, 7), share(2, 1, 5), share(3, 1, 5)}), IsEmpty());
+  EXPECT_THAT(
+      broken({share(1, 0, 1), share(2, 1, 2), ended(3, 1, 2), grant(4, 2, 3), ended(5, 0, 1)}),
+      ElementsAre(1));
+  EXPECT_THAT(broken({grant(1, 0, 1), share(2, 1, 2), ended(3, 0, 1)}), ElementsAre(1));
+  EXPECT_THAT(broken({share(1, 0, 1), grant(2, 1, 2), down(3, 0, Why::kReset)}), ElementsAre(1, 3));
+}
+
+TEST(Shares, EachReaderOnAHostNeedsItsOwnEnd) {
+  std::vector<Record> records{share(1, 0, 1), share(2, 0, 1), ended(3, 0, 1), grant(5, 1, 2)};
+  EXPECT_THAT(broken(records), ElementsAre(1, 3));
+  records.emplace_back(ended(4, 0, 1));
+  EXPECT_THAT(broken(records), IsEmpty());
+}
+
+TEST(Shares, TheirGenerationsLieBetweenTheWriters) {
+  EXPECT_THAT(broken({grant(1, 0, 5), ended(2, 0, 5), share(3, 1, 5)}), ElementsAre(2));
+  EXPECT_THAT(
+      broken({share(1, 0, 9), share(2, 1, 3), ended(3, 0, 9), ended(3, 1, 3), grant(4, 2, 8)}),
+      ElementsAre(2));
+}
+
+TEST(Shares, TheirWritesMayInterleaveOnlyBetweenTheSameWriters) {
+  const auto with_writes = [](uint64_t first, uint64_t second) {
+    return broken({share(1, 0, 1), share(1, 1, 2), ended(2, 0, 1), ended(2, 1, 2), grant(3, 2, 3),
+                   ended(4, 2, 3), share(5, 0, 4), wrote(6, 1, first), wrote(7, 2, second)});
+  };
+  EXPECT_THAT(with_writes(2, 1), IsEmpty());
+  EXPECT_THAT(with_writes(3, 2), ElementsAre(2));
+  EXPECT_THAT(with_writes(4, 3), ElementsAre(2));
+  EXPECT_THAT(with_writes(4, 2), ElementsAre(2));
+}
+
 TEST(OneHolder, CatchesTwoHoldersOnOneHost) {
   EXPECT_THAT(broken({grant(1, 0, 1), grant(2, 0, 2)}), ElementsAre(1));
 }

@@ -66,6 +66,7 @@ struct ResultRecord {
   uint64_t generation = 0;  // Of a grant.
   bool election = false;    // Of a campaign. Lets the checker tell terms from generations.
   std::string reason;       // Why it was refused, if the product said.
+  bool shared = false;      // Of a request for a share.
 };
 
 struct EndedRecord {

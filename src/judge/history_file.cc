@@ -71,6 +71,7 @@ void own_fields(auto& io, ResultRecord& record) {
   io.required("outcome", record.outcome);
   if (record.outcome == Outcome::kGranted) io.required("generation", record.generation);
   io.optional("election", record.election);
+  io.optional("shared", record.shared);
   io.optional("reason", record.reason);
 }
 

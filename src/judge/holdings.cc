@@ -14,19 +14,25 @@ auto holding_key(const Kind* record) {
   return std::tuple(record->generation, record->host, record->boot, record->t);
 }
 
-const EndedRecord* ending_of(const ResultRecord* grant, const Endings& sorted) {
+// The readers on one host have one generation, so each of them uses an ending up.
+const EndedRecord* ending_of(const ResultRecord* grant, const Endings& sorted,
+                             std::vector<bool>& used) {
   auto found = std::ranges::lower_bound(sorted, holding_key(grant), {}, holding_key<EndedRecord>);
+  while (found != sorted.end() && used[found - sorted.begin()]) ++found;
   if (found == sorted.end()) return nullptr;
   const EndedRecord* ended = *found;
   const bool same = ended->generation == grant->generation && ended->host == grant->host &&
                     ended->boot == grant->boot;
+  if (same && grant->shared) used[found - sorted.begin()] = true;
   return same ? ended : nullptr;
 }
 
 void close_holdings(std::vector<Holding>& holdings, Endings& endings, const Downs& downs) {
   std::ranges::sort(endings, {}, holding_key<EndedRecord>);
+  std::ranges::sort(holdings, {}, [](const Holding& holding) { return holding.grant->t; });
+  std::vector<bool> used(endings.size());
   for (Holding& holding : holdings) {
-    holding.ended = ending_of(holding.grant, endings);
+    holding.ended = ending_of(holding.grant, endings, used);
     const DownRecord* down = downs.of(holding.grant->host, holding.grant->boot);
     if (down && down->t < holding.end()) holding = {.grant = holding.grant, .down = down};
   }

@@ -42,12 +42,17 @@ std::vector<Failover> find_failovers(const std::vector<LeaseLog>& logs) {
     for (size_t i = 0; i < log.holdings.size(); ++i) {
       const DownRecord* down = log.holdings[i].down;
       if (!down) continue;
+      // A reader's death holds up only the next writer.
+      const bool shared = log.holdings[i].grant->shared;
+      const auto next = std::find_if(log.holdings.begin() + i + 1, log.holdings.end(),
+                                     [&](const Holding& h) { return !shared || !h.grant->shared; });
+      if (shared && next == log.holdings.end()) continue;
       Failover& failover = by_time[{down->t, down->host, down->boot}];
       failover.down = down;
       ++failover.leases;
-      if (i + 1 == log.holdings.size()) continue;
+      if (next == log.holdings.end()) continue;
       ++failover.held_again;
-      failover.last_grant = std::max(failover.last_grant, log.holdings[i + 1].grant->t);
+      failover.last_grant = std::max(failover.last_grant, next->grant->t);
     }
   }
   std::vector<Failover> failovers;
@@ -72,6 +77,7 @@ bool was_cut_in_on(const ResultRecord& refusal, const LeaseLog& log, const Workl
   const Holding& given = *std::prev(next);
   const ResultRecord& grant = *next->grant;
   if (given.grant->host != event.from || !given.ended || given.ended->t < event.at) return false;
+  if (grant.shared && given.grant->shared) return false;
   if (grant.line == 0 || by_handover(grant, workload) || grant.t > event.at + event.wait)
     return false;
   // An offer ends with its giver or a release, and may be used up by a receiver that dies.
@@ -133,9 +139,13 @@ Json report_release_gaps(const Workload& workload, const std::vector<LeaseLog>& 
     const std::vector<const ResultRecord*> calls = calls_of(log);
     auto call = calls.begin();
     Duration waited_until = Duration::min();
+    const Holding* last = nullptr;  // Of several readers, the last to go.
     for (size_t i = 0; i + 1 < log.holdings.size(); ++i) {
-      const EndedRecord* ended = log.holdings[i].ended;
+      const Holding& holding = log.holdings[i];
+      if (!last || !holding.grant->shared || holding.end() > last->end()) last = &holding;
+      const EndedRecord* ended = last->ended;
       const ResultRecord& next = *log.holdings[i + 1].grant;
+      if (next.shared && holding.grant->shared) continue;
       if (!ended || next.line == 0 || by_handover(next, workload)) continue;
       for (; call != calls.end() && (*call)->asked <= ended->t; ++call) {
         waited_until = std::max(waited_until, (*call)->t);
@@ -166,7 +176,7 @@ Json report_handovers(const Workload& workload, const History& history,
       taken_back += grant.line == 0;
       if (by_handover(grant, workload)) {
         waits.push_back(grant.t - workload.event_at(grant.line)->at);
-        if (previous) pauses.push_back(grant.t - previous->t);
+        if (previous && !grant.shared) pauses.push_back(grant.t - previous->t);
       }
       previous = holding.ended;
     }

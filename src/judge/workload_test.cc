@@ -16,7 +16,7 @@ constexpr std::string_view kEveryEvent =
     R"({"hosts": 8, "disks": 3, "seed": 9, "duration": 120, "down": [3], "timers": "fast", )"
     R"("disk": {"latency_ms": 0.5, "iops": 50000}}
 {"at": 0, "do": "acquire", "hosts": [7], "leases": ["a", "-\"é\n{}"], "write_every": 0.5}
-{"at": 0, "do": "acquire", "hosts": "all", "leases": ["b"], "wait": 9, "hold": 0, "together": true}
+{"at": 0, "do": "acquire", "hosts": "all", "leases": ["b"], "wait": 9, "hold": 0, "together": true, "shared": true}
 {"at": 1, "do": "release", "hosts": [7], "leases": ["a"], "tag": "t"}
 {"at": 1, "do": "handover", "from": 7, "to": 2, "leases": ["a"]}
 {"at": 1.000001, "do": "campaign", "hosts": [1, 2], "election": "e", "hold": 3}
@@ -60,7 +60,8 @@ TEST(Workload, ReadsEveryKindOfEvent) {
                             .leases = {"b"},
                             .wait = 9s,
                             .hold = 0s,
-                            .together = true}));
+                            .together = true,
+                            .shared = true}));
   EXPECT_EQ(line(5), (Event{.line = 5,
                             .at = 1s,
                             .action = Action::kHandover,

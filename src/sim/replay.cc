@@ -160,6 +160,7 @@ class Replayer {
                       .hold = event.hold,
                       .write_every = event.write_every,
                       .election = election,
+                      .shared = event.shared,
                       .line = event.line});
     }
     if (asks.empty()) return;

@@ -12,7 +12,8 @@ std::string Recovery::open_offer() {
     Clients& clients = world_.boot(host)->clients();
     for (const auto& [lease, offer] : std::map(clients.offers())) {
       const Generation generation = offer.ask.presents;
-      if (world_.context().ledger.leases[lease].generation != generation) continue;
+      if (!offer.ask.shared && world_.context().ledger.leases[lease].generation != generation)
+        continue;
       wrong = fmt::format("host {} cannot take back {}", host, lease);
       // A take-back may have to wait for a lost disk to drain.
       lost_.any() ? clients.close_offer(lease) : clients.take_back(lease, generation);

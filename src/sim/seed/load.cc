@@ -1,14 +1,15 @@
 #include "sim/seed/load.h"
 
-#include "sim/seed/plan.h"
 #include "sim/world/audit.h"
 
 namespace tenure::sim {
 
-Load::Load(World& world, std::vector<std::string> leases)
+Load::Load(World& world, const Plan& plan)
     : world_(world),
       random_(world.context().random),
-      leases_(std::move(leases)),
+      leases_(plan.leases),
+      sharing_(plan.sharing),
+      watching_(plan.watching),
       acts_{&Load::acquire, &Load::acquire},
       pace_(random_.any_scale(world.setup().timers.fence / 60, world.setup().timers.fence / 4)),
       longest_hold_(random_.any_scale(20ms, world.setup().timers.fence)),
@@ -20,6 +21,8 @@ Load::Load(World& world, std::vector<std::string> leases)
     if (random_.chance(0.5)) acts_.push_back(act);
   }
   acts_.insert(acts_.end(), random_.pick({0, 0, 1, 4}), &Load::hand_over);
+  if (sharing_ > 0) acts_.push_back(&Load::read_in_company);
+  if (watching_) acts_.insert(acts_.end(), {&Load::watch, &Load::watch, &Load::publish});
 }
 
 void Load::start() { act_later(++run_); }
@@ -42,6 +45,8 @@ Ask Load::make_ask(const std::string& lease) {
   }
   if (!random_.chance(keeping_)) ask.hold = random_.any_scale(1ms, longest_hold_);
   if (!ask.election) ask.write_every = random_.between(fence / 50, fence / 10);
+  ask.shared = sharing_ > 0 && !ask.election && random_.chance(sharing_);
+  if (watching_ && !ask.shared && random_.chance(0.8)) ask.value = fresh_value(random_);
   return ask;
 }
 
@@ -106,7 +111,32 @@ void Load::status(Boot& boot) {
   boot.clients().status(random_.chance(0.5) ? leases_ : std::vector<std::string>(),
                         [this, asked = world_.now()](const ClusterStatus& status) {
                           audit_status(world_, asked, status);
+                          for (const LeaseStatus& lease : status.leases) {
+                            if (lease.value.empty()) continue;
+                            check_value(world_.context(), lease.lease, lease.holder->generation,
+                                        lease.value);
+                          }
                         });
+}
+
+// Several clients of one host ask within the time of a ballot.
+void Load::read_in_company(Boot& boot) {
+  const std::string lease = random_.pick(leases_);
+  for (uint32_t left = random_.between(2, 4); left > 0; --left) {
+    world_.context().timeline.after(
+        random_.up_to(random_.pick({0, 8}) * world_.setup().speed.latency),
+        [&clients = boot.clients(), ask = make_ask(lease)] { clients.acquire(ask); });
+  }
+}
+
+void Load::watch(Boot& boot) {
+  const std::string lease = random_.pick(leases_);
+  random_.chance(0.85) ? boot.clients().watch(lease) : boot.clients().unwatch(lease);
+}
+
+void Load::publish(Boot& /*boot*/) {
+  const std::string lease = random_.pick(leases_);
+  for (const HostNumber host : world_.hosts_up()) world_.boot(host)->clients().publish(lease);
 }
 
 }  // namespace tenure::sim

@@ -3,14 +3,14 @@
 #include <string>
 #include <vector>
 
-#include "sim/world/world.h"
+#include "sim/seed/plan.h"
 
 namespace tenure::sim {
 
 // A seed's clients: its own random mix of requests, at its own pace.
 class Load {
  public:
-  Load(World& world, std::vector<std::string> leases);
+  Load(World& world, const Plan& plan);
 
   void start();
   void stop() { ++run_; }
@@ -31,6 +31,9 @@ class Load {
   void release_and_reacquire(Boot& boot);
   void crash_holder(Boot& boot);
   void status(Boot& boot);
+  void read_in_company(Boot& boot);
+  void watch(Boot& boot);
+  void publish(Boot& boot);
 
   Duration any_delay();
   void later(Duration delay, std::function<void(Boot&)> act);
@@ -41,6 +44,8 @@ class Load {
   World& world_;
   Random& random_;
   const std::vector<std::string> leases_;
+  const double sharing_;
+  const bool watching_;
   std::vector<Act> acts_;
   const Duration pace_;
   const Duration longest_hold_;

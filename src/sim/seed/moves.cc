@@ -27,7 +27,8 @@ void Load::hand_over(Boot& /*boot*/) {
 
 void Load::move(HostNumber from, const std::string& lease) {
   const Setup& setup = world_.setup();
-  const Generation generation = world_.boot(from)->clients().holdings().at(lease).generation;
+  const Generation generation =
+      world_.boot(from)->clients().holdings().find(lease)->second.generation;
   const auto adjust = [this, run = run_](Ask& ask) {
     if (random_.chance(0.4)) ask.hold = random_.any_scale(1us, 10ms);
     if (random_.chance(0.2)) ask.wait = 0s;

@@ -15,6 +15,8 @@ struct Plan {
   bool drills = false;
   // Whether disks may come back old or empty, or with a corrupt sector.
   bool forgetting = false;
+  double sharing = 0;     // The chance that a request is for a share.
+  bool watching = false;  // Whether holders publish values, and hosts watch.
 };
 
 Plan make_plan(uint64_t seed, Tracing tracing);

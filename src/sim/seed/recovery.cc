@@ -58,7 +58,10 @@ void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
   for (const std::string& lease : usable_leases()) {
     if (!demand([&] { return false_busy(lease); }, round(), 1s)) return;
   }
+  if (plan_.watching && !demand([&] { return false_watch(); }, round())) return;
   pass_leases_round();
+  if (!world_.halted() && plan_.sharing > 0) starve_nobody();
+  if (!world_.halted() && plan_.watching) watch_a_leader_come_and_go();
   if (!world_.halted()) hand_a_lease_over();
   if (lost_.none()) demand([&] { return stuck_entry(); }, round(), 1s);
 }
@@ -103,7 +106,9 @@ std::string Recovery::unfinished_call() {
 
 Boot* Recovery::holder_of(const std::string& lease) {
   for (const HostNumber host : world_.hosts_up()) {
-    if (world_.boot(host)->clients().holdings().contains(lease)) return world_.boot(host);
+    const auto& holdings = world_.boot(host)->clients().holdings();
+    const auto found = holdings.find(lease);
+    if (found != holdings.end() && !found->second.ask.shared) return world_.boot(host);
   }
   return nullptr;
 }
@@ -147,6 +152,7 @@ std::string Recovery::false_status() {
     const auto found = std::ranges::find(status->leases, lease, &LeaseStatus::lease);
     if (found == status->leases.end()) return "status leaves out " + lease;
     if (std::string wrong = false_lease(*found); !wrong.empty()) return "status " + wrong;
+    if (std::string wrong = false_readers(*found); !wrong.empty()) return "status " + wrong;
   }
   return "";
 }
@@ -157,7 +163,7 @@ std::string Recovery::false_lease(const LeaseStatus& lease) {
     if (!lease.holder) return "";
     return fmt::format("says that ID {} holds {}, but nobody does", lease.holder->id, lease.lease);
   }
-  const Generation generation = holder->clients().holdings().at(lease.lease).generation;
+  const Generation generation = holder->clients().holdings().find(lease.lease)->second.generation;
   if (lease.holder && lease.holder->id == holder->daemon().id() &&
       lease.holder->generation == generation && lease.holder->host_name == holder->options().name) {
     return "";
@@ -166,12 +172,18 @@ std::string Recovery::false_lease(const LeaseStatus& lease) {
 }
 
 std::string Recovery::false_busy(const std::string& lease) {
-  if (holder_of(lease) == nullptr) return "";
+  const auto holds = [&](HostNumber host) {
+    return world_.boot(host)->clients().holdings().contains(lease);
+  };
+  if (std::ranges::none_of(world_.hosts_up(), holds)) return "";
   const AcquireResult result =
       story_.await(story_.ask(random_.below(plan_.setup.hosts),
                               {.lease = lease, .hold = 1ms, .election = is_election(lease)}));
   if (result.outcome == AcquireResult::Outcome::kGranted) return "";
-  const std::string wrong = false_lease({lease, result.holder});
+  const bool by_reader = result.holder && result.holder->shared;
+  if (!result.holder) return "a refusal names nobody: " + result.reason;
+  const std::string wrong =
+      by_reader ? false_reader(lease, *result.holder) : false_lease({lease, result.holder});
   return wrong.empty() ? "" : "a refusal " + wrong;
 }
 

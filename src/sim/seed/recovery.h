@@ -33,6 +33,14 @@ class Recovery {
   void hand_a_lease_over();
   std::string stuck_entry();
 
+  std::string false_readers(const LeaseStatus& lease);
+  std::string false_reader(const std::string& lease, const Holder& named);
+  void starve_nobody();
+  void outlast_a_stream(const std::string& lease, bool of_readers);
+  std::string false_watch();
+  void watch_a_leader_come_and_go();
+
+  // One that holds it alone.
   Boot* holder_of(const std::string& lease);
   std::vector<std::string> usable_leases();
 

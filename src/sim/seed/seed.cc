@@ -17,7 +17,7 @@ void play(World& world, Story& story, const Plan& plan) {
   Caretaker caretaker(world, !plan.drills, [&](HostNumber host) {
     if (nemesis) nemesis->host_is_starting(host);
   });
-  Load load(world, plan.leases);
+  Load load(world, plan);
 
   load.start();
   if (nemesis) {

@@ -1,5 +1,7 @@
 // The giver's side of a handover.
 
+#include <algorithm>
+
 #include "sim/world/clients.h"
 
 namespace tenure::sim {
@@ -11,10 +13,15 @@ constexpr Duration kLongestTakeBack = 1000h;
 
 void Clients::offer(const std::string& lease, OnOffer offered) {
   process_.run([this, lease, offered = std::move(offered)] {
-    const auto holding = holdings_.find(lease);
-    if (holding == holdings_.end() || holding->second.ending) return offered({});
-    holding->second.on_offer = offered;
-    finish(lease);
+    Holding* holding = active(lease);
+    // These clients keep track of one offer for each lease.
+    const bool offers_a_share = (offers_.contains(lease) && offers_.at(lease).ask.shared) ||
+                                std::ranges::any_of(holdings_, [&](const auto& held) {
+                                  return held.first == lease && held.second.on_offer;
+                                });
+    if (holding == nullptr || offers_a_share) return offered({});
+    holding->on_offer = offered;
+    finish(holding->number);
   });
 }
 

@@ -1,5 +1,6 @@
 #include "sim/world/clients.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace tenure::sim {
@@ -32,8 +33,8 @@ Clients::Call Clients::acquire(Ask ask) {
   const Call call = ++last_call_;
   process_.run([this, call, ask = std::move(ask)]() mutable {
     if (shutting_down_) return;
-    context_.trace("host {} asks for {}, waiting {} s{}", name_.host, ask.lease,
-                   to_seconds(ask.wait),
+    context_.trace("host {} asks for {}{}, waiting {} s{}", name_.host,
+                   ask.shared ? "a share of " : "", ask.lease, to_seconds(ask.wait),
                    ask.presents != 0 ? fmt::format(", presenting {}", ask.presents) : "");
     send_acquire(call, ask);
     pending_.emplace(call, Pending{std::move(ask), context_.now()});
@@ -42,7 +43,11 @@ Clients::Call Clients::acquire(Ask ask) {
 }
 
 AcquireRequest Clients::request_for(const Ask& ask) const {
-  AcquireRequest request{.lease = ask.lease, .wait = ask.wait, .presents = ask.presents};
+  AcquireRequest request{.lease = ask.lease,
+                         .wait = ask.wait,
+                         .presents = ask.presents,
+                         .shared = ask.shared,
+                         .value = ask.value};
   if (ask.election) {
     request.image_disks = DiskSet();
   } else if (ask.names_disk) {
@@ -87,22 +92,33 @@ void Clients::record(const Pending& pending, const AcquireResult& result) {
   }
   context_.history.add(judge::ResultRecord{context_.now(), ask.line, pending.asked, name_.host,
                                            name_.boot, ask.lease, outcome, result.generation,
-                                           ask.election, result.reason});
+                                           ask.election, result.reason, ask.shared});
 }
 
 void Clients::hold(const Ask& ask, Generation generation) {
-  const auto [holding, is_new] = holdings_.emplace(ask.lease, Holding{generation, ask});
-  if (!is_new) return context_.fail("host {} was granted {} twice at once", name_.host, ask.lease);
+  const auto other = holdings_.find(ask.lease);
+  if (other != holdings_.end() && !(ask.shared && other->second.ask.shared))
+    return context_.fail("host {} was granted {} twice at once", name_.host, ask.lease);
+  const auto holding = holdings_.emplace(ask.lease, Holding{generation, ask});
+  const uint64_t number = holding->second.number = ++holdings_begun_;
   if (ask.write_every) {
     Array& array = arrays_[judge::image_disk(ask.lease, arrays_.size())];
     holding->second.writer = &writers_.emplace_back(
         context_, process_, name_.host, array, ImageTag{ask.lease, generation}, *ask.write_every);
   }
-  if (!ask.hold) return;
-  process_.after(*ask.hold, [this, lease = ask.lease, generation] {
-    const auto held = holdings_.find(lease);
-    if (held != holdings_.end() && held->second.generation == generation) finish(lease);
-  });
+  if (ask.hold) process_.after(*ask.hold, [this, number] { finish(number); });
+}
+
+Clients::Holdings::iterator Clients::find(uint64_t number) {
+  return std::ranges::find(holdings_, number, [](const auto& held) { return held.second.number; });
+}
+
+// A holding of the lease that has not begun to end.
+Clients::Holding* Clients::active(const std::string& lease) {
+  for (auto [held, end] = holdings_.equal_range(lease); held != end; ++held) {
+    if (!held->second.ending) return &held->second;
+  }
+  return nullptr;
 }
 
 void Clients::cancel(Call call) {
@@ -126,28 +142,31 @@ void Clients::cancel_all() {
 
 void Clients::release(const std::string& lease) {
   close_offer(lease);
-  process_.run([this, lease] { forgo(lease); });
+  process_.run([this, lease] {
+    const auto [first, last] = holdings_.equal_range(lease);
+    for (const auto& [name, holding] : Holdings(first, last)) forgo(holding.number);
+  });
 }
 
 void Clients::release_all() {
   process_.run([this] {
     while (!offers_.empty()) close_offer(std::string(offers_.begin()->first));
-    for (const auto& [lease, holding] : std::map(holdings_)) forgo(lease);
+    for (const auto& [lease, holding] : Holdings(holdings_)) forgo(holding.number);
   });
 }
 
-void Clients::forgo(const std::string& lease) {
-  const auto holding = holdings_.find(lease);
+void Clients::forgo(uint64_t number) {
+  const auto holding = find(number);
   if (holding != holdings_.end() && holding->second.on_offer)
     std::exchange(holding->second.on_offer, {})({});
-  finish(lease);
+  finish(number);
 }
 
-void Clients::finish(const std::string& lease) {
-  const auto holding = holdings_.find(lease);
+void Clients::finish(uint64_t number) {
+  const auto holding = find(number);
   if (holding == holdings_.end() || std::exchange(holding->second.ending, true)) return;
-  if (holding->second.writer == nullptr) return end(lease, ImageWrites::kEnded);
-  holding->second.writer->finish([this, lease](ImageWrites writes) { end(lease, writes); });
+  if (holding->second.writer == nullptr) return end(number, ImageWrites::kEnded);
+  holding->second.writer->finish([this, number](ImageWrites writes) { end(number, writes); });
 }
 
 void Clients::crash_holder(const std::string& lease) {
@@ -155,12 +174,13 @@ void Clients::crash_holder(const std::string& lease) {
     const auto holding = holdings_.find(lease);
     if (holding == holdings_.end()) return;
     if (holding->second.writer != nullptr) holding->second.writer->abort();
-    end(lease, ImageWrites::kAborted);
+    end(holding->second.number, ImageWrites::kAborted);
   });
 }
 
-void Clients::end(const std::string& lease, ImageWrites writes) {
-  Holding holding = std::move(holdings_.extract(lease).mapped());
+void Clients::end(uint64_t number, ImageWrites writes) {
+  Holding holding = std::move(holdings_.extract(find(number)).mapped());
+  const std::string lease = holding.ask.lease;
   context_.history.add(
       judge::EndedRecord{context_.now(), name_.host, name_.boot, lease, holding.generation});
   if (holding.on_offer && writes == ImageWrites::kEnded) return send_offer(std::move(holding));

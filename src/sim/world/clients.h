@@ -7,6 +7,7 @@
 
 #include "sim/world/daemon.h"
 #include "sim/world/image_writer.h"
+#include "sim/world/values.h"
 
 namespace tenure::sim {
 
@@ -18,6 +19,8 @@ struct Ask {
   bool election = false;
   bool names_disk = true;  // Whether it tells the daemon which disk has the image.
   Generation presents = 0;
+  bool shared = false;
+  std::string value;
   bool only_grants = false;  // Whether the history leaves out a refusal.
   judge::Line line = 0;
   std::function<void(const AcquireResult&)> done;  // Runs in the clients' process.
@@ -41,6 +44,11 @@ class Clients {
     OnOffer on_offer;
     ImageWriter* writer = nullptr;
     bool ending = false;
+    uint64_t number = 0;
+  };
+  struct Watch {
+    Node::WatchId id = 0;
+    WatchLog log;
   };
 
   Clients(Context& context, BootName name, std::deque<Array>& arrays, Daemon& daemon)
@@ -52,7 +60,9 @@ class Clients {
   Clients(const Clients&) = delete;
 
   Process& process() { return process_; }
-  const std::map<std::string, Holding>& holdings() const { return holdings_; }
+  // A lease is there once for each of its readers.
+  const std::multimap<std::string, Holding>& holdings() const { return holdings_; }
+  const std::map<std::string, Watch>& watches() const { return watches_; }
   const std::map<std::string, Offer>& offers() const { return offers_; }
   // The leases whose release the daemon has not yet finished.
   const std::multiset<std::string>& releasing() const { return releasing_; }
@@ -74,6 +84,10 @@ class Clients {
   void close_offer(const std::string& lease, std::optional<Generation> generation = {});
   // The holder dies with its writes in flight, and the daemon releases the lease for it.
   void crash_holder(const std::string& lease);
+  // Revises the holder's value, if it has one.
+  void publish(const std::string& lease);
+  void watch(const std::string& lease);
+  void unwatch(const std::string& lease);
   void status(std::vector<std::string> leases, std::function<void(const ClusterStatus&)> done);
   void repair_disk(DiskNumber disk, std::function<void(Result<>)> done);
   // Releases everything, and takes no more calls. `ended` runs once nothing is held.
@@ -84,6 +98,8 @@ class Clients {
   void kill();
 
  private:
+  using Holdings = std::multimap<std::string, Holding>;
+
   struct Pending {
     Ask ask;
     Instant asked;
@@ -96,9 +112,11 @@ class Clients {
   void on_result(Call call, const std::string& lease, const AcquireResult& result);
   void record(const Pending& pending, const AcquireResult& result);
   void hold(const Ask& ask, Generation generation);
-  void forgo(const std::string& lease);
-  void finish(const std::string& lease);
-  void end(const std::string& lease, ImageWrites writes);
+  Holdings::iterator find(uint64_t number);
+  Holding* active(const std::string& lease);
+  void forgo(uint64_t number);
+  void finish(uint64_t number);
+  void end(uint64_t number, ImageWrites writes);
   void send_offer(Holding holding);
   void send_release(const std::string& lease, ImageWrites writes);
 
@@ -113,7 +131,9 @@ class Clients {
   std::map<Call, Node::RequestId> requests_;  // The daemon's side of `pending_`.
   std::map<Call, Together::RequestId> together_;
   uint32_t status_calls_ = 0;
-  std::map<std::string, Holding> holdings_;
+  uint64_t holdings_begun_ = 0;
+  Holdings holdings_;
+  std::map<std::string, Watch> watches_;  // In the daemon's process.
   std::map<std::string, Offer> offers_;
   std::multiset<std::string> releasing_;
   std::deque<ImageWriter> writers_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "sim/world/values.h"
+
 namespace tenure::sim {
 
 void Conduct::arms(Time deadline, const Timers& timers) {
@@ -37,6 +39,7 @@ void Conduct::grants(const AcquireRequest& request, Generation generation, Insta
     context_.fail("host {} grants {}, but has not written to a majority since it was asked", host_,
                   request.lease);
   }
+  if (request.shared) return grants_share(request, generation);
   if (request.presents != 0) context_.ledger.leases[request.lease].taken = true;
   runtime_.process().emit([this, request, generation] {
     Ledger::Lease& lease = context_.ledger.leases[request.lease];
@@ -44,10 +47,17 @@ void Conduct::grants(const AcquireRequest& request, Generation generation, Insta
     const Conduct* holder = std::exchange(lease, {this, lease.aborted, generation}).holder;
     const Duration drain = request.image_disks == DiskSet() ? 0s : kQuickestDrain;
     check_takeover(request.lease, (holder != nullptr ? holder->deadline() : lease.aborted) + drain);
+    check_readers_gone(request, drain);
+    check_value(context_, request.lease, generation, request.value);
   });
 }
 
 void Conduct::releases(const std::string& name, ImageWrites writes) {
+  if (Share& share = shares_[name]; share.readers > 0) {
+    --share.readers;
+    if (writes == ImageWrites::kAborted) context_.ledger.readers[name].aborted = context_.now();
+    return;
+  }
   Ledger::Lease& lease = context_.ledger.leases[name];
   if (lease.holder != this) return;
   lease.holder = nullptr;

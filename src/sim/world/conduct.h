@@ -31,6 +31,12 @@ class Conduct {
   void disarms(const std::vector<uint64_t>& requests_before);
 
  private:
+  struct Share {
+    Generation generation = 0;
+    size_t readers = 0;
+    size_t offers = 0;
+  };
+
   Instant deadline() const { return clock_.instant_of(deadline_); }
   Instant expiry() const { return clock_.instant_of(deadline_ - timers_.fence + timers_.expiry); }
 
@@ -41,6 +47,12 @@ class Conduct {
   void check_takeover(std::string_view what, Instant earliest);
   bool offer_stands(const Ledger::Lease& lease) const;
   void check_offer(const AcquireRequest& request, const Ledger::Lease& lease);
+  void grants_share(const AcquireRequest& request, Generation generation);
+  void check_share(const AcquireRequest& request, Generation generation);
+  void check_readers_gone(const AcquireRequest& request, Duration drain);
+  void calls_share_outdated(const AcquireRequest& request);
+  // Null if it has neither readers nor offers.
+  const Share* share_of(const std::string& lease) const;
   void check_expiry_later(Duration time_lost);
 
   Context& context_;
@@ -51,6 +63,7 @@ class Conduct {
   Time deadline_{};
   const Conduct* predecessor_ = nullptr;  // The last to join with the same ID.
   bool retired_ = false;
+  std::map<std::string, Share> shares_;
 };
 
 }  // namespace tenure::sim

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,8 +23,16 @@ struct Ledger {
     const Conduct* giver = nullptr;  // Null once its client has closed the offer.
     std::vector<const Conduct*> presenters;
   };
+  struct Readers {
+    std::vector<const Conduct*> hosts;  // Since the last writer.
+    Instant aborted = -1h;
+    std::set<Generation> generations;
+  };
 
   std::map<std::string, Lease> leases;
+  std::map<std::string, Readers> readers;
+  // The part of each term's value that does not change, as it was first granted or seen.
+  std::map<std::pair<std::string, Generation>, std::string> values;
   std::map<HostId, const Conduct*> ids;
   // A disk has lost writes, so a host may be unable to tell whether an offer was taken.
   bool doubts_disks = false;

@@ -7,6 +7,11 @@
 namespace tenure::sim {
 
 void Conduct::offers(const std::string& name) {
+  if (Share& share = shares_[name]; share.readers > 0) {
+    --share.readers;
+    ++share.offers;
+    return;
+  }
   Ledger::Lease& lease = context_.ledger.leases[name];
   if (lease.holder != this) return;
   lease.holder = nullptr;
@@ -15,19 +20,23 @@ void Conduct::offers(const std::string& name) {
 }
 
 void Conduct::closes_offer(const std::string& name, Generation generation) {
+  if (Share& share = shares_[name]; share.offers > 0 && share.generation == generation) {
+    --share.offers;
+    return;
+  }
   Ledger::Lease& lease = context_.ledger.leases[name];
   if (lease.generation == generation) lease.giver = nullptr;
 }
 
 void Conduct::presents(const AcquireRequest& request) {
   Ledger::Lease& lease = context_.ledger.leases[request.lease];
-  if (request.presents >= lease.generation) lease.presenters.push_back(this);
+  if (!request.shared && request.presents >= lease.generation) lease.presenters.push_back(this);
 }
 
 // A presenter may win, freeze past its expiry, and so never hand out the grant.
 void Conduct::presents_too_late(const AcquireRequest& request) {
   Ledger::Lease& lease = context_.ledger.leases[request.lease];
-  if (request.presents == lease.generation) lease.taken = true;
+  if (!request.shared && request.presents == lease.generation) lease.taken = true;
 }
 
 // Nobody can tell whether a presenter that has since died was granted the lease.
@@ -42,6 +51,7 @@ bool Conduct::offer_stands(const Ledger::Lease& lease) const {
 void Conduct::calls_outdated(const AcquireRequest& request) {
   const Ledger::Lease& lease = context_.ledger.leases[request.lease];
   if (!runtime_.process().alive() || context_.ledger.doubts_disks) return;
+  if (request.shared) return calls_share_outdated(request);
   if (request.presents != lease.generation || lease.taken || !offer_stands(lease)) return;
   context_.fail("host {} calls generation {} of {} outdated, but it is on offer", host_,
                 request.presents, request.lease);
