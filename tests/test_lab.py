@@ -247,7 +247,6 @@ def test_a_guest_does_not_outlive_a_killed_lab(bin_dir, tmp_path):
     (json.dumps(at(1, "acquire", hosts=[0], leases=[""])), "empty"),
     (json.dumps(at(1, "acquire", hosts=[0], leases=["x" * 256])), "255"),
     (json.dumps(at(1, "handover", from_=0, to=0, leases=["a"])), "the same host"),
-    (json.dumps(at(1, "kill_daemon", hosts=[0], for_=1)), "restarting a daemon"),
 ])
 def test_a_bad_workload_is_refused_by_line_before_anything_starts(bin_dir, tmp_path, line, cause):
     workload = write_workload(tmp_path / "w.jsonl", cluster_line(hosts=2, duration=5),

@@ -93,8 +93,7 @@ int replay(const std::filesystem::path& workload_file, const std::filesystem::pa
   const auto workload = judge::read_workload(workload_file);
   if (!workload) throw std::runtime_error(workload.error());
   for (const judge::Event& event : workload->events) {
-    const auto supported =
-        check_supported(event).and_then([&] { return check_playable(event, storage); });
+    const auto supported = check_playable(event, storage);
     if (!supported) {
       throw std::runtime_error(
           fmt::format("{}: line {}: {}", workload_file.string(), event.line, supported.error()));

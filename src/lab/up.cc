@@ -108,7 +108,6 @@ class Console final : public Driver {
     fields["at"] = to_seconds(due - *bench_.time_zero);
     auto parsed = parse_lines(script_.header + "\n" + fields.dump());
     if (!parsed) return tl::make_unexpected(parsed.error());
-    if (auto supported = check_supported(parsed->events.at(0)); !supported) return supported;
     if (auto playable = check_playable(parsed->events[0], bench_.storage); !playable)
       return playable;
     judge::Event& event = script_.events.emplace_back(std::move(parsed->events[0]));

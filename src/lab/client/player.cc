@@ -70,6 +70,8 @@ void Player::obey(Order order) {
 }
 
 void Player::connect() {
+  // The library finds a daemon's successor by itself.
+  if (daemon_ && *daemon_) return;
   daemon_ = AsyncClient::connect(options_.daemon_socket);
   if (*daemon_) {
     daemon_ready_.assign((*daemon_)->fd());

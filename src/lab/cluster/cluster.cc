@@ -28,13 +28,6 @@ std::string summary_of(const Event& event) {
 
 }  // namespace
 
-Result<> check_supported(const Event& event) {
-  if (event.action == Action::kKillDaemon && event.length) {
-    return failure("restarting a daemon (\"for\" in \"kill_daemon\") is not supported yet");
-  }
-  return {};
-}
-
 Cluster::Cluster(Bench& bench, const judge::Cluster& description, Options options)
     : bench_(bench),
       description_(description),
@@ -167,7 +160,7 @@ void Cluster::apply(const Event& event, Duration due, Done done) {
       freeze_hosts(event, due);
       return done();
     case Action::kKillDaemon:
-      kill_daemons(event);
+      kill_daemons(event, due);
       return done();
     case Action::kCut:
       if (hosts_of(event).empty()) return done();
@@ -252,10 +245,16 @@ void Cluster::kill_hosts(const Event& event, Done done) {
   });
 }
 
-void Cluster::kill_daemons(const Event& event) {
+void Cluster::kill_daemons(const Event& event, Duration due) {
   const std::vector<Host*> hosts = those_up(event);
+  if (hosts.empty()) return;
   for (Host* host : hosts) host->kill_daemon();
-  if (!hosts.empty()) bench_.record_fault(event, true);
+  bench_.record_fault(event, true);
+  if (!event.length) return;
+  run_at(bench_.io, due + *event.length, [this, &event, hosts] {
+    bench_.record_fault(event, false);
+    for (Host* host : hosts) host->restart_daemon();
+  });
 }
 
 void Cluster::freeze_hosts(const Event& event, Duration due) {

@@ -44,7 +44,7 @@ class Cluster {
   void hand_over(const judge::Event& event, Duration due);
   void start_hosts(const judge::Event& event);
   void kill_hosts(const judge::Event& event, Done done);
-  void kill_daemons(const judge::Event& event);
+  void kill_daemons(const judge::Event& event, Duration due);
   void freeze_hosts(const judge::Event& event, Duration due);
   void repair(const judge::Event& event, judge::DiskNumber disk, Done done,
               judge::HostNumber first = 0);
@@ -59,8 +59,5 @@ class Cluster {
   size_t announced_ = 0;
   bool shut_down_ = false;
 };
-
-// Refuses an event that the product cannot do yet.
-Result<> check_supported(const judge::Event& event);
 
 }  // namespace tenure::lab

@@ -29,6 +29,10 @@ std::vector<std::string> clock_environment(double rate) {
           fmt::format("TENURE_LAB_CLOCK={} {}", rate, origin.count())};
 }
 
+FileDescriptor copy_of(const FileDescriptor& pipe) {
+  return FileDescriptor(or_throw(fcntl(pipe.get(), F_DUPFD_CLOEXEC, 0), "copy a pipe"));
+}
+
 pid_t pid_of(const std::shared_ptr<Process>& process) { return process ? process->pid() : 0; }
 
 }  // namespace
@@ -91,7 +95,7 @@ void Host::power_on() {
   device_ = std::move(*device);
 
   auto [ours, theirs] = make_pipe();
-  daemon_output_ = FileDescriptor(or_throw(fcntl(theirs.get(), F_DUPFD_CLOEXEC, 0), "copy a pipe"));
+  daemon_output_ = copy_of(theirs);
   ++unfinished_;
   std::make_shared<Channel>(bench_.io, std::move(ours))
       ->listen([this](std::string_view line) { on_output(line); },
@@ -121,10 +125,12 @@ void Host::start_client() {
 }
 
 void Host::start_daemon() {
+  if (phase_ > Phase::kStopping || !feeder_ready_ || daemon_kills_ > 0) return;
+  if (daemon_ && daemon_->running()) return;
+  daemon_killed_ = false;
   Command command{.arguments = {"tenured", "--socket", file("tenured.sock"), "--watchdog",
                                 file("watchdog.sock"), "--name", name_, "--events=/dev/stdout"},
-                  .channel = std::move(daemon_output_)};
-  if (phase_ > Phase::kStopping || daemon_killed_) return;
+                  .channel = copy_of(daemon_output_)};
   auto& arguments = command.arguments;
   if (options_.host_id) arguments.push_back(fmt::format("--host-id={}", *options_.host_id));
   if (options_.log_renewals) arguments.emplace_back("--log-level=debug");
@@ -156,11 +162,19 @@ std::shared_ptr<Process> Host::launch(Part part, Command command, Launcher::OnEx
 
 // The feeder prints one line, and then the daemon prints its events.
 void Host::on_output(std::string_view line) {
-  if (line == "ready") return start_daemon();
+  if (line == "ready") {
+    feeder_ready_ = true;
+    return start_daemon();
+  }
   const auto event = nlohmann::json::parse(line);
   const std::string kind = event.at("ev");
   if (kind == "listening" && orders_) orders_->send(encode({.kind = Order::Kind::kConnect}));
   if (kind == "expired") bench_.say("host {} has expired, and stops its holders", options_.number);
+  if (kind == "resumed") {
+    host_id_ = event.at("host_id").get<uint32_t>();
+    bench_.records.write(
+        judge::ResumedRecord{from_seconds(event.at("t")), options_.number, boot()});
+  }
   if (kind == "joined") {
     host_id_ = event.at("host_id").get<uint32_t>();
     bench_.records.write(
@@ -179,7 +193,7 @@ void Host::report_exit(const std::string& program, int code) {
 void Host::on_feeder_exit(int code) { report_exit("tenure-watchdog", code); }
 
 void Host::on_daemon_exit(int code) {
-  if (!daemon_killed_) report_exit("tenured", code);
+  daemon_killed_ ? start_daemon() : report_exit("tenured", code);
 }
 
 void Host::on_client_exit(int code) {
@@ -226,8 +240,14 @@ void Host::add_freezes(judge::Frozen what, int count) {
 }
 
 void Host::kill_daemon() {
+  ++daemon_kills_;
   daemon_killed_ = true;
   signal(kDaemon, SIGKILL);
+}
+
+void Host::restart_daemon() {
+  --daemon_kills_;
+  start_daemon();
 }
 
 void Host::power_off(std::optional<Why> why, Done down) {

@@ -49,7 +49,9 @@ class Host {
   void power_off(std::optional<judge::Why> why, Done down);
   void kill_after_renewal(Done down);
   void stop();
+  // Kills may overlap: the daemon starts again once each has had its restart.
   void kill_daemon();
+  void restart_daemon();
   // Freezes may overlap: a part goes on once each has had its thaw.
   void freeze(judge::Frozen what) { add_freezes(what, 1); }
   void thaw(judge::Frozen what) { add_freezes(what, -1); }
@@ -95,7 +97,9 @@ class Host {
   Phase phase_ = Phase::kUp;
   bool powered_ = false;
   bool doomed_ = false;
-  bool daemon_killed_ = false;
+  bool feeder_ready_ = false;
+  int daemon_kills_ = 0;        // That have had no restart.
+  bool daemon_killed_ = false;  // The last one that was started.
   bool clients_released_ = false;
   std::optional<uint32_t> host_id_;
   std::optional<judge::Why> why_;
@@ -111,7 +115,7 @@ class Host {
 
   std::shared_ptr<Channel> orders_;
   FileDescriptor client_input_;   // Until the client has it.
-  FileDescriptor daemon_output_;  // Until the daemon has it.
+  FileDescriptor daemon_output_;  // Each daemon gets a copy.
 };
 
 }  // namespace tenure::lab
