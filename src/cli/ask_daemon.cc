@@ -9,6 +9,8 @@ namespace {
 
 // The daemon itself gives the disks 3 s.
 constexpr int kStatusSeconds = 15;
+// Within Prometheus's default timeout.
+constexpr int kMetricsSeconds = 5;
 
 // Counts polls, not the clock, so that time for which this process was frozen too is left out.
 Result<wire::Reply> converse(const std::string& socket, const wire::Request& request, int seconds) {
@@ -49,6 +51,11 @@ Expected<Status> ask_status(const std::string& socket, std::vector<std::string> 
   }
   return ask<wire::StatusReply>(socket, wire::AskStatus{1, std::move(leases)}, kStatusSeconds)
       .map([](wire::StatusReply&& reply) { return std::move(reply.status); });
+}
+
+Expected<std::string> ask_metrics(const std::string& socket) {
+  return ask<wire::MetricsReply>(socket, wire::AskMetrics{1}, kMetricsSeconds)
+      .map([](wire::MetricsReply&& reply) { return std::move(reply.text); });
 }
 
 }  // namespace tenure::cli

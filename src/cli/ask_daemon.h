@@ -12,5 +12,6 @@
 namespace tenure::cli {
 
 Expected<Status> ask_status(const std::string& socket, std::vector<std::string> leases);
+Expected<std::string> ask_metrics(const std::string& socket);
 
 }  // namespace tenure::cli

@@ -34,6 +34,7 @@ void add_run_and_elect(CLI::App& app, Invocation& invocation);
 void add_status(CLI::App& app, Invocation& invocation);
 void add_doctor(CLI::App& app, Invocation& invocation);
 void add_dump(CLI::App& app, Invocation& invocation);
+void add_metrics(CLI::App& app, Invocation& invocation);
 void add_disk_and_leave(CLI::App& app, Invocation& invocation);
 
 // Adds --socket, and makes the subcommand run `action` on a connection to it.

@@ -16,6 +16,7 @@ int main(int argc, char** argv) {
   add_run_and_elect(app, invocation);
   add_status(app, invocation);
   add_dump(app, invocation);
+  add_metrics(app, invocation);
   add_doctor(app, invocation);
   add_disk_and_leave(app, invocation);
   app.footer(

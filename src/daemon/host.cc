@@ -10,7 +10,8 @@ Host::Host(EventLoop& loop, const std::vector<Disk*>& disks, Watchdog& watchdog,
       events_(events),
       handlers_(std::move(handlers)),
       name_(config.host_name),
-      node_(loop.scheduler(), disks, watchdog, std::move(config), node_events()) {}
+      node_(loop.scheduler(), disks, watchdog, std::move(config), node_events()),
+      monitor_(loop.scheduler(), node_, disks) {}
 
 NodeEvents Host::node_events() {
   const auto expire = [this] {
@@ -20,7 +21,8 @@ NodeEvents Host::node_events() {
   };
   return {.joined = [this](HostId id) { events_.write("joined", id); },
           .expired = expire,
-          .failed = [this](const std::string& why) { handlers_.ended(failure("{}", why)); }};
+          .failed = [this](const std::string& why) { handlers_.ended(failure("{}", why)); },
+          .renewed = [this](const Renewal& renewal) { monitor_.renewed(renewal); }};
 }
 
 Result<> Host::check_room(size_t leases) const {
@@ -70,16 +72,29 @@ Result<> Host::status(std::vector<std::string> leases, std::function<void(Status
     if (Result<> checked = check_lease_name(lease); !checked) return checked;
   }
   return open_report().map([&] {
+    if (leases.empty()) monitor_.check_sectors();
     node_.status(std::move(leases), [this, done = std::move(done)](ClusterStatus cluster) {
-      --open_reports_;
       Status status = to_client(std::move(cluster));
       status.host_name = name_;
-      status.state = status.host_id ? "joined" : "joining";
-      if (leaving_) status.state = "leaving";
-      if (expired_) status.state = "expired";
-      done(std::move(status));
+      status.state = state();
+      status.last_reset = last_reset_;
+      monitor_.complete(std::move(status), [this, done](Status complete) {
+        --open_reports_;
+        done(std::move(complete));
+      });
     });
   });
+}
+
+std::string Host::metrics() {
+  return monitor_.metrics({name_, state(), open_leases_ + together_.open_leases(),
+                           loop_.dropped_log_lines(), !last_reset_.empty()});
+}
+
+const char* Host::state() const {
+  if (expired_) return "expired";
+  if (leaving_) return "leaving";
+  return node_.live() ? "joined" : "joining";
 }
 
 Result<> Host::repair_disk(size_t disk, std::function<void(Result<>)> done) {

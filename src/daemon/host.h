@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "daemon/event_file.h"
+#include "monitor/monitor.h"
 #include "platform/event_loop.h"
 #include "protocol/node.h"
 #include "protocol/together.h"
@@ -44,6 +45,8 @@ class Host {
     return node_.close_offer(lease, generation, std::move(done));
   }
 
+  monitor::Monitor& monitor() { return monitor_; }
+  std::string metrics();
   Vitals vitals() const { return node_.vitals(); }
   void set_last_reset(std::string sentence) { last_reset_ = std::move(sentence); }
 
@@ -57,6 +60,7 @@ class Host {
 
  private:
   NodeEvents node_events();
+  const char* state() const;
   Result<> open_report();
 
   EventLoop& loop_;
@@ -69,6 +73,7 @@ class Host {
   size_t open_reports_ = 0;
   size_t open_leases_ = 0;
   Node node_;
+  monitor::Monitor monitor_;
   Together together_{loop_.scheduler(), node_};
 };
 

@@ -68,7 +68,12 @@ void Session::on_holder_gone() {
   finished_();
 }
 
+void Session::log_end(const std::string& lease, Ending ending) {
+  host_.monitor().leases().ended(lease, peer_->pid(), ending);
+}
+
 void Session::release_unasked(const std::string& lease, ImageWrites writes) {
+  log_end(lease, Ending::kAbandoned);
   const Result<> released = host_.release(lease, writes, with_places(lease, [] {}));
   if (!released) loop_.log(LogLevel::kError, released.error());
 }

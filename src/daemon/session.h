@@ -32,6 +32,7 @@ class Session {
  private:
   // What a lease counts against its user. Null for a privileged one.
   using Places = std::shared_ptr<Share>;
+  using Ending = monitor::LeaseLog::Ending;
 
   struct OpenTogether {
     Together::RequestId request = 0;
@@ -42,6 +43,7 @@ class Session {
     std::map<uint32_t, Node::RequestId> undecided;  // By place in the call.
     std::optional<OpenTogether> together;
     std::vector<wire::Decision> unsent;
+    Time asked = host_now();
   };
   struct Grant {
     Generation generation = 0;
@@ -59,6 +61,7 @@ class Session {
   void handle(wire::Release& request);
   void handle(wire::Offer& request);
   void handle(wire::AskStatus& request);
+  void handle(wire::AskMetrics& request);
   void handle(wire::Leave& request);
   void handle(wire::RepairDisk& request);
   void handle(wire::Abandon& request);
@@ -77,6 +80,7 @@ class Session {
   void send_decisions(wire::Id id);
   Result<> check_held(const std::vector<std::string>& leases) const;
   std::function<void()> answer_after(size_t steps, const std::shared_ptr<wire::Done>& reply);
+  void log_end(const std::string& lease, Ending ending);
   void release_unasked(const std::string& lease, ImageWrites writes);
   void refuse_if_failed(wire::Id id, const Result<>& result);
   Result<> check_privileged() const;

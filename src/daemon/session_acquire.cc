@@ -77,10 +77,13 @@ void Session::acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases, 
   }
   auto done = [this, id, names = std::move(names)](Together::Outcome outcome) {
     open_leases_ -= names.size();
-    const auto places = std::move(acquires_.extract(id).mapped().together->places);
+    const auto places = std::exchange(acquires_[id].together, {})->places;
     if (!outcome) {
       auto& [index, result] = outcome.error();
-      return refuse_all(id, names[index], to_error(std::move(result)));
+      Error error = to_error(std::move(result));
+      host_.monitor().decided(error.code, loop_.now() - acquires_[id].asked, names.size());
+      acquires_.erase(id);
+      return refuse_all(id, names[index], std::move(error));
     }
     for (uint32_t index = 0; index < names.size(); ++index) {
       places_[names[index]] = places[index];
@@ -116,6 +119,7 @@ Session::Places Session::take_places(const LeaseRequest& lease) const {
 void Session::grant(wire::Id id, uint32_t index, const std::string& lease, Generation generation) {
   held_[lease] = {generation, id};
   offered_.erase(lease);
+  host_.monitor().leases().began({lease, generation, false, peer_->pid(), peer_->uid()});
   queue(id, {index, generation});
 }
 
@@ -140,6 +144,8 @@ void Session::end_all_undecided(const Error& error) {
 
 void Session::queue(wire::Id id, wire::Decision decision) {
   auto& unsent = acquires_[id].unsent;
+  host_.monitor().decided(decision.error ? std::optional(decision.error->code) : std::nullopt,
+                          loop_.now() - acquires_[id].asked);
   if (unsent.empty()) turns_.add(lifetime_.guard([this, id] { send_decisions(id); }));
   unsent.push_back(std::move(decision));
 }

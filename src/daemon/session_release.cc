@@ -18,8 +18,11 @@ void Session::handle(wire::Release& request) {
   for (const std::string& lease : request.leases) {
     if (held_.erase(lease) == 0) {
       step_done();
-    } else if (const Result<> started = host_.release(lease, writes, with_places(lease, step_done));
-               !started) {
+      continue;
+    }
+    log_end(lease, Ending::kReleased);
+    if (const Result<> started = host_.release(lease, writes, with_places(lease, step_done));
+        !started) {
       reply->error = Error{ErrorCode::kUnavailable, started.error()};
       step_done();
     }
@@ -46,6 +49,7 @@ void Session::handle(wire::Offer& request) {
   const auto step_done = answer_after(leases.size() + 1, reply);
   for (const std::string& lease : leases) {
     held_.erase(lease);
+    log_end(lease, Ending::kOffered);
     if (const Result<Generation> offered = host_.offer(lease, step_done)) {
       offered_[lease] = *offered;
     } else {

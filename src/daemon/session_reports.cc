@@ -20,6 +20,10 @@ void Session::handle(wire::AskStatus& request) {
   refuse_if_failed(request.id, host_.status(std::move(request.leases), done));
 }
 
+void Session::handle(wire::AskMetrics& request) {
+  connection_.send(wire::MetricsReply{request.id, host_.metrics()});
+}
+
 void Session::handle(wire::Leave& request) {
   if (host_.expired()) return connection_.send(wire::Done{request.id, expired_error()});
   const auto done = lifetime_.guard([this, id = request.id] { connection_.send(wire::Done{id}); });

@@ -65,8 +65,8 @@ class Node::Impl {
     Vitals vitals{.verdicts = roster_ ? roster_->verdicts() : 0};
     if (disks_.identified()) vitals.cluster = disks_.cluster();
     for (size_t place = 0; place < disks_.size(); ++place) {
-      vitals.disks.push_back(
-          {disks_.status(place), disks_[place].delay(), disks_[place].writable()});
+      vitals.disks.push_back({disks_.status(place), disks_[place].delay(), disks_[place].writable(),
+                              disks_[place].traffic()});
     }
     if (!member_) return vitals;
     vitals.renewed = member_->expiry() - disks_.timers().expiry;

@@ -43,7 +43,7 @@ auto fields(OneOf<Hello> auto& v) {
 auto fields(OneOf<Acquire> auto& v) {
   return std::tie(v.id, v.leases, v.wait_us, v.together, v.decided);
 }
-auto fields(OneOf<Cancel, Confirm, Leave> auto& v) { return std::tie(v.id); }
+auto fields(OneOf<Cancel, Confirm, Leave, AskMetrics> auto& v) { return std::tie(v.id); }
 auto fields(OneOf<Release> auto& v) { return std::tie(v.id, v.leases, v.writes_ended, v.offers); }
 auto fields(OneOf<AskStatus, Offer> auto& v) { return std::tie(v.id, v.leases); }
 auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk); }
@@ -58,6 +58,7 @@ auto fields(OneOf<Decisions> auto& v) { return std::tie(v.id, v.valid_us, v.deci
 auto fields(OneOf<Confirmed> auto& v) { return std::tie(v.id, v.valid_us); }
 auto fields(OneOf<Done> auto& v) { return std::tie(v.id, v.error); }
 auto fields(OneOf<StatusReply> auto& v) { return std::tie(v.id, v.status); }
+auto fields(OneOf<MetricsReply> auto& v) { return std::tie(v.id, v.text); }
 auto fields(OneOf<Goodbye> auto& v) { return std::tie(v.reason); }
 
 template <typename T>

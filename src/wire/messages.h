@@ -60,6 +60,9 @@ struct AskStatus {
   Id id = 0;
   std::vector<std::string> leases;
 };
+struct AskMetrics {
+  Id id = 0;
+};
 struct Leave {
   Id id = 0;
 };
@@ -113,6 +116,10 @@ struct ProcessHoldings {
   Id id = 0;
   std::vector<Holding> holdings;
 };
+struct MetricsReply {
+  Id id = 0;
+  std::string text;  // In Prometheus's format.
+};
 // The daemon serves this connection no more. Its leases stay held.
 struct Goodbye {
   std::string reason;
@@ -120,7 +127,8 @@ struct Goodbye {
 
 // A message's place in its list is its type on the wire, so add only at the end.
 using Request = std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk,
-                             Abandon, Offer, ForProcess>;
-using Reply = std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply, ProcessHoldings>;
+                             Abandon, Offer, ForProcess, AskMetrics>;
+using Reply =
+    std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply, ProcessHoldings, MetricsReply>;
 
 }  // namespace tenure::wire

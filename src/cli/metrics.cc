@@ -1,0 +1,60 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/ask_daemon.h"
+#include "cli/command.h"
+#include "config/option.h"
+#include "monitor/exporter.h"
+#include "monitor/exposition.h"
+
+namespace tenure::cli {
+namespace {
+
+std::string page_of(const Expected<std::string>& answer) {
+  monitor::Exposition up;
+  up.gauge("up", "1 if tenured answered.").add(answer.has_value());
+  return up.text() + answer.value_or("");
+}
+
+int print_once(const std::string& socket) {
+  const Expected<std::string> answer = ask_metrics(socket);
+  if (!print(page_of(answer))) return kFailed;
+  return answer ? kOk : report(answer.error());
+}
+
+int serve(const std::string& socket, const std::string& address) {
+  std::string trouble;
+  auto exporter = monitor::Exporter::listen(address, [&] {
+    const Expected<std::string> answer = ask_metrics(socket);
+    const std::string now = answer ? "" : answer.error().message;
+    if (std::exchange(trouble, now) != now) say(answer ? "tenured answers again" : now);
+    return page_of(answer);
+  });
+  if (!exporter) return report({ErrorCode::kRefused, exporter.error()});
+  say(fmt::format("serving /metrics on port {}", (*exporter)->port()));
+  say((*exporter)->run());
+  return kFailed;
+}
+
+}  // namespace
+
+void add_metrics(CLI::App& app, Invocation& invocation) {
+  const auto config = std::make_shared<Config>();
+  CLI::App& command =
+      *app.add_subcommand("metrics", "Print or serve this host's Prometheus metrics");
+  add_config_option(command, *config);
+  add_socket_option(command, *config, "The daemon's socket");
+  const CLI::Option* listen =
+      command.add_option("--listen", "Serve them over HTTP until killed")->type_name("IP:PORT");
+  command.footer(
+      "Examples:\n"
+      "  tenure metrics\n"
+      "  tenure metrics --listen 127.0.0.1:9742\n\n"
+      "Without the daemon the only metric is tenure_up 0, and printing exits with 69.");
+  command.callback([&invocation, config, listen] {
+    refuse_dashes(invocation);
+    invocation.exit_code =
+        *listen ? serve(config->socket, listen->as<std::string>()) : print_once(config->socket);
+  });
+}
+
+}  // namespace tenure::cli
