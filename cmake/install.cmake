@@ -55,7 +55,8 @@ install(DIRECTORY docs TYPE DOC)
 
 # It would take the place of sanlock's own library, so only `--component tenure-libvirt` installs it.
 install(TARGETS sanlock_client LIBRARY COMPONENT tenure-libvirt NAMELINK_SKIP EXCLUDE_FROM_ALL)
-add_dependencies(product sanlock_client)
+install(TARGETS tenure-libvirt-hook COMPONENT tenure-libvirt EXCLUDE_FROM_ALL)
+add_dependencies(product sanlock_client tenure-libvirt-hook)
 
 install_programs(tenure-lab tenure-disk tenure-lab tenure-lab-client tenure-sim)
 install(TARGETS tenure-lab-clock DESTINATION lib/tenure COMPONENT tenure-lab)

@@ -17,7 +17,8 @@ namespace tenure {
 //
 // Each call blocks on a connection of its own, and returns all that the process then has. Repeating
 // a call is harmless. The leases are released, after a drain, once the process and its descendants
-// have exited. That goes for its offers too: a process may still be writing when they are made.
+// have exited. That goes for its offers too, which first stay open for 2 s: a process may still be
+// writing when they are made.
 class Proxy {
  public:
   using Holdings = Expected<std::vector<Holding>>;

@@ -2,8 +2,13 @@
 
 #include "daemon/ward.h"
 
+#include "platform/clock.h"
+
 namespace tenure {
 namespace {
+
+// A guest that migrates while paused presents them only as its source is killed.
+constexpr Duration kOffersOutliveWard = 2s;
 
 // Runs `done` once the result has been called that many times.
 std::function<void()> after(size_t steps, std::function<void()> done) {
@@ -29,7 +34,7 @@ std::vector<Holding> Ward::holdings() const {
 }
 
 void Ward::note_grant(const AcquireRequest& request, Generation generation) {
-  leases_[request.lease] = {generation, request.image_disks};
+  leases_[request.lease] = {generation, request.image_disks, request.shared};
 }
 
 void Ward::offer_all(Answer answer) {
@@ -93,13 +98,16 @@ void Ward::release_held(const std::string& name, ImageWrites writes,
 
 void Ward::on_gone() {
   gone_ = true;
+  give_up_all(false);
+  close_offers_.set(host_now() + kOffersOutliveWard);
+}
+
+// An open hold ends with another call.
+void Ward::give_up_all(bool offers_too) {
   if (hold_ || host_.expired()) return;
-  const std::vector<Holding> left = holdings();
-  if (!left.empty()) {
-    loop_.scheduler().log(LogLevel::kInfo, "process {} has ended, so its {} leases are released",
-                          peer_->pid(), left.size());
+  for (const Holding& holding : holdings()) {
+    if (offers_too || !holding.offered) give_up(holding.name, [] {});
   }
-  for (const Holding& holding : left) give_up(holding.name, [] {});
   if (is_idle()) idle_();
 }
 

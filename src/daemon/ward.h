@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -25,10 +26,11 @@ class Ward {
 
   Peer& peer() { return *peer_; }
   bool is_idle() const { return leases_.empty() && !hold_; }
-  // While a hold is open, only holdings() may be called.
-  bool is_taking() const { return hold_.has_value(); }
-
   std::vector<Holding> holdings() const;
+
+  // Runs `change` once no hold is open, in order. Returns false if too many are waiting.
+  bool in_turn(std::function<void()> change);
+  // Call these only from a change.
   void hold(const std::vector<LeaseRequest>& leases, Duration wait, Answer answer);
   void offer_all(Answer answer);
   void release(const std::vector<LeaseRequest>& leases, Answer answer);
@@ -58,12 +60,14 @@ class Ward {
   void fail_hold(const std::string& lease, AcquireResult refusal);
   void undo_hold();
   void end_hold();
+  void run_changes();
 
   void note_grant(const AcquireRequest& request, Generation generation);
   void offer(const std::string& name, const std::function<void()>& done);
   void give_up(const std::string& name, const std::function<void()>& done);
   void release_held(const std::string& name, ImageWrites writes, const std::function<void()>& done);
   void on_gone();
+  void give_up_all(bool offers_too);
 
   EventLoop& loop_;
   Host& host_;
@@ -71,7 +75,9 @@ class Ward {
   std::function<void()> idle_;
   std::map<std::string, Lease> leases_;
   std::optional<OpenHold> hold_;
+  std::deque<std::function<void()>> changes_;
   bool gone_ = false;
+  Alarm close_offers_{loop_.io(), [this] { give_up_all(true); }};
 };
 
 }  // namespace tenure

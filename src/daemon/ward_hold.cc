@@ -7,6 +7,8 @@
 namespace tenure {
 namespace {
 
+constexpr size_t kMostChanges = 64;
+
 tl::unexpected<Error> refuse(const std::string& lease, std::string why) {
   return tl::make_unexpected(Error{.code = ErrorCode::kRefused,
                                    .message = std::move(why),
@@ -14,6 +16,21 @@ tl::unexpected<Error> refuse(const std::string& lease, std::string why) {
 }
 
 }  // namespace
+
+bool Ward::in_turn(std::function<void()> change) {
+  if (changes_.size() == kMostChanges) return false;
+  changes_.push_back(std::move(change));
+  run_changes();
+  return true;
+}
+
+void Ward::run_changes() {
+  while (!hold_ && !changes_.empty()) {
+    const std::function<void()> change = std::move(changes_.front());
+    changes_.pop_front();
+    change();
+  }
+}
 
 void Ward::hold(const std::vector<LeaseRequest>& leases, Duration wait, Answer answer) {
   OpenHold hold;
@@ -100,6 +117,7 @@ void Ward::end_hold() {
   if (error && !host_.expired()) undo_hold();
   const OpenHold ended = *std::exchange(hold_, std::nullopt);
   ended.error ? ended.answer(tl::make_unexpected(*ended.error)) : ended.answer(holdings());
+  run_changes();
   if (gone_) return on_gone();
   if (is_idle()) idle_();
 }

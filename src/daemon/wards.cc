@@ -4,33 +4,41 @@
 #include "tenure/proxy.h"
 
 namespace tenure {
+namespace {
 
 using Action = wire::ForProcess::Action;
 
-void Wards::serve(const Peer& asker, const wire::ForProcess& request, Ward::Answer answer) {
-  const auto refuse = [&](const std::string& why) {
-    answer(tl::make_unexpected(Error{ErrorCode::kRefused, why}));
-  };
-  if (host_.expired()) return answer(tl::make_unexpected(expired_error()));
-  const Result<Ward*> admitted = admit(asker, request);
-  if (!admitted) return refuse(admitted.error());
-  Ward& ward = **admitted;
-  sweep(request.pid);
+tl::unexpected<Error> refusal(std::string why) {
+  return tl::make_unexpected(Error{ErrorCode::kRefused, std::move(why)});
+}
 
-  if (request.action == Action::kList) return answer(ward.holdings());
-  if (ward.is_taking())
-    return refuse(fmt::format("an earlier request for process {} is still open", request.pid));
+void change(Ward& ward, const wire::ForProcess& request, const Ward::Answer& answer) {
   const Duration wait(std::min<uint64_t>(request.wait_us, Duration(Proxy::kLongestWait).count()));
   switch (request.action) {
     case Action::kHold:
-      return ward.hold(request.leases, wait, std::move(answer));
+      return ward.hold(request.leases, wait, answer);
     case Action::kOfferAll:
-      return ward.offer_all(std::move(answer));
+      return ward.offer_all(answer);
     case Action::kRelease:
-      return ward.release(request.leases, std::move(answer));
+      return ward.release(request.leases, answer);
     default:
-      return refuse("the action is unknown");
+      return answer(refusal("the action is unknown"));
   }
+}
+
+}  // namespace
+
+void Wards::serve(const Peer& asker, wire::ForProcess request, const Ward::Answer& answer) {
+  if (host_.expired()) return answer(tl::make_unexpected(expired_error()));
+  const Result<Ward*> ward = admit(asker, request);
+  if (!ward) return answer(refusal(ward.error()));
+  sweep(request.pid);
+
+  if (request.action == Action::kList) return answer((*ward)->holdings());
+  const bool queued = (*ward)->in_turn([this, ward = *ward, request = std::move(request), answer] {
+    host_.expired() ? answer(tl::make_unexpected(expired_error())) : change(*ward, request, answer);
+  });
+  if (!queued) answer(refusal("too many requests for that process are open"));
 }
 
 Result<Ward*> Wards::admit(const Peer& asker, const wire::ForProcess& request) {

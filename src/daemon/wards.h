@@ -15,7 +15,7 @@ class Wards {
       : loop_(loop), host_(host), turns_(turns), peers_(peers) {}
 
   // `asker` sent the request. `answer` may run at once.
-  void serve(const Peer& asker, const wire::ForProcess& request, Ward::Answer answer);
+  void serve(const Peer& asker, wire::ForProcess request, const Ward::Answer& answer);
   // The host has expired.
   void stop_all();
 

@@ -8,5 +8,9 @@ target_link_options(sanlock_client PRIVATE -Wl,--version-script=${CMAKE_CURRENT_
 set_target_properties(sanlock_client PROPERTIES
   SOVERSION 1 LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/libvirt)
 
+find_package(pugixml REQUIRED)
+add_executable(tenure-libvirt-hook hook_main.cc status_file.cc)
+target_link_libraries(tenure-libvirt-hook PRIVATE libtenure sanlock_text pugixml::pugixml)
+
 tenure_test(libvirt_test SOURCES state_test.cc LIBRARIES sanlock_text)
 tenure_fuzzer(state_fuzz SOURCES state_fuzz.cc LIBRARIES sanlock_text)

@@ -29,8 +29,8 @@
 namespace tenure::libvirt {
 namespace {
 
-// A guest that has just ended keeps its leases through a drain check.
-constexpr auto kWaitForStart = 5s;
+// A guest that has just ended keeps its leases through a drain check, and its offers 2 s more.
+constexpr auto kWaitForStart = 6s;
 // Giving up costs a migration, so this rides out a stall of the disks.
 constexpr auto kWaitForOffer = 30s;
 

@@ -46,19 +46,23 @@ def guest(name, *devices, extra=""):
 
 
 class Hypervisor:
-    def __init__(self, lab, number, folder, library, images, automatic):
+    def __init__(self, lab, number, folder, bin_dir, images, automatic):
         self.number = number
         self.name = ("alpha", "beta", "gamma")[number]
         self._lab = lab
         self._folder = folder / self.name
-        self._library = library
+        self._bin_dir = bin_dir
         self._images = images
         self.uri = f"qemu+unix:///system?socket={self._folder}/run/libvirt/libvirt-sock"
+        self.hook = self._folder / "etc/libvirt/hooks/qemu.d/tenure"
         self._configure(automatic)
 
     def _configure(self, automatic):
         etc = self._folder / "etc"
-        (etc / "libvirt").mkdir(parents=True)
+        self.hook.parent.mkdir(parents=True)
+        self.hook.symlink_to(self._bin_dir / "tenure-libvirt-hook")
+        (etc / "hosts").write_text("127.0.0.1 localhost\n127.0.0.2 alpha\n127.0.0.3 beta\n"
+                                   "127.0.0.4 gamma\n")
         (etc / "libvirt/qemu.conf").write_text(QEMU_CONF)
         (etc / "libvirt/qemu-sanlock.conf").write_text(
             "auto_disk_leases = 1\nhost_id = 1\n" if automatic else "")
@@ -69,8 +73,13 @@ class Hypervisor:
                                     "libvirt-qemu:x:64055:64055::/:/bin/false\n")
         (etc / "group").write_text("root:x:0:\nlibvirt-qemu:x:64055:\n")
 
+    def file(self, path):
+        """Where a file of this host's is on the machine."""
+        return self._folder / path.lstrip("/")
+
     def boot(self):
-        self._lab.spawn(self.number, "env", f"LD_LIBRARY_PATH={self._library.parent}", "unshare",
+        library = self._bin_dir.parent / "lib/libvirt"
+        self._lab.spawn(self.number, "env", f"LD_LIBRARY_PATH={library}", "unshare",
                         "--mount", "--uts", Path(__file__).with_name("boot-host"), self._folder,
                         self.name, *(f"{i.name}={i.uri(self.name)}" for i in self._images))
 
@@ -86,8 +95,9 @@ class Hypervisor:
 
     def attempt(self, *words, xml=None):
         """Runs virsh. `xml` stands for the file that ends the command."""
+        file = ["--xml" if words[0] == "migrate" else "--file", "/dev/stdin"] if xml else []
         return subprocess.run(
-            ["virsh", "-c", self.uri, *words, *(["--file", "/dev/stdin"] if xml else [])],
+            ["virsh", "-c", self.uri, *words, *file],
             input=xml, capture_output=True, text=True, timeout=180)
 
     def virsh(self, *words, xml=None):
@@ -103,8 +113,14 @@ class Hypervisor:
     def state(self, name):
         return self.virsh("domstate", name)
 
+    def has_qemu(self, name):
+        return (self._folder / f"run/libvirt/qemu/{name}.pid").exists()
+
     def qemu_pid(self, name):
         return int((self._folder / f"run/libvirt/qemu/{name}.pid").read_text())
+
+    def log(self):
+        return f"{self.name}:\n" + (self._folder / "var/log/libvirtd.log").read_text()
 
     def lease(self, name):
         """What `tenure status` says of it."""

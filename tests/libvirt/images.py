@@ -28,7 +28,10 @@ class Image:
              "--filter=log", "file", file, f"logfile={self._log}"], stderr=subprocess.DEVNULL)
         wait_until(file.with_suffix(".pid").exists, "nbdkit")
 
-    def stop(self):
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
         self._server.kill()
         self._server.wait()
 

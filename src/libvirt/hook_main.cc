@@ -1,0 +1,80 @@
+// libvirt's QEMU hook, for guests that arrive paused.
+//
+// libvirt takes such a guest's leases only at its next resume, and by then the source's offers have
+// closed. So this waits for each incoming migration to end, and presents the offers itself.
+
+#include <syslog.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <iostream>
+#include <limits>
+#include <thread>
+
+#include "base/in_quotes.h"
+#include "base/time.h"
+#include "libvirt/state.h"
+#include "libvirt/status_file.h"
+#include "tenure/proxy.h"
+
+namespace tenure::libvirt {
+namespace {
+
+constexpr std::string_view kUsage = R"(Usage: tenure-libvirt-hook GUEST OPERATION STEP EXTRA
+libvirtd runs this as /etc/libvirt/hooks/qemu.d/tenure. It takes the leases of a guest that is
+paused when its migration ends.
+)";
+
+bool awaits_leases(const std::optional<GuestStatus>& guest) {
+  return guest && guest->state == "paused" && !guest->lock_state.empty() && guest->pid > 0 &&
+         kill(guest->pid, 0) == 0;
+}
+
+bool has_arrived(const GuestStatus& guest) {
+  return guest.reason == "user" || guest.reason == "ioerror";
+}
+
+Result<> present_offers(const GuestStatus& guest) {
+  return parse_state(guest.lock_state).and_then([&](const State& state) -> Result<> {
+    std::vector<LeaseRequest> leases;
+    for (const auto& [name, generation] : state)
+      leases.push_back({.name = name, .presents = generation});
+    const Proxy::Holdings held = Proxy(guest.pid).hold(std::move(leases), Proxy::kLongestWait);
+    if (held) return {};
+    return failure("lease {}: {}", in_quotes(held.error().lease), held.error().message);
+  });
+}
+
+Result<> follow_migration(const std::string& path, pid_t pid) {
+  for (;; std::this_thread::sleep_for(50ms)) {
+    const std::optional<GuestStatus> guest = read_guest_status(path);
+    if (!awaits_leases(guest) || guest->pid != pid) return {};
+    if (has_arrived(*guest)) return present_offers(*guest);
+  }
+}
+
+void on_started(const std::string& name) {
+  const std::string path = "/run/libvirt/qemu/" + name + ".xml";
+  const std::optional<GuestStatus> guest = read_guest_status(path);
+  if (!awaits_leases(guest)) return;
+  // libvirtd waits for its hooks, and for their output to close.
+  const Result<> followed =
+      daemon(0, 0) == 0 ? follow_migration(path, guest->pid) : Result<>(failure("cannot fork"));
+  if (followed) return;
+  syslog(LOG_DAEMON | LOG_ERR, "guest %s arrived paused, and cannot take its leases: %s",
+         in_quotes(name).c_str(), followed.error().c_str());
+}
+
+}  // namespace
+}  // namespace tenure::libvirt
+
+// A failure would kill the guest, so none is reported to libvirtd.
+int main(int argc, char** argv) {
+  if (argc != 5) {
+    std::cerr << tenure::libvirt::kUsage;
+    return 2;
+  }
+  std::cin.ignore(std::numeric_limits<std::streamsize>::max());
+  if (std::string_view(argv[2]) == "started") tenure::libvirt::on_started(argv[1]);
+  return 0;
+}

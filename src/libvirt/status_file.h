@@ -1,0 +1,21 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+
+namespace tenure::libvirt {
+
+// What libvirtd has saved about a guest that has a QEMU.
+struct GuestStatus {
+  pid_t pid = 0;
+  std::string state;       // running, paused, ...
+  std::string reason;      // For that state: user, migration, ...
+  std::string lock_state;  // What its next resume will present.
+};
+
+// Unset if the guest has gone. libvirtd replaces the file whole.
+std::optional<GuestStatus> read_guest_status(const std::string& path);
+
+}  // namespace tenure::libvirt

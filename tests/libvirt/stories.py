@@ -1,0 +1,357 @@
+"""Guests under stock libvirt and QEMU. Run these through scripts/test-libvirt."""
+
+import contextlib
+import hashlib
+import socket
+import subprocess
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from threading import Event
+from types import SimpleNamespace
+
+import pytest
+from hypervisors import Hypervisor, disk, guest, lease
+from images import Image
+from lab import LiveCluster, is_running, wait_until
+from small_cluster import WRONG_RELEASE_SHOWS, RawClient
+
+REFUSED = "Failed to acquire lock: Tenure: "
+HELD_BY = REFUSED + 'lease "guests/vm": held by host'
+KEPT_BY = REFUSED + 'lease "guests/vm": kept for a handover by host'
+MOVED_ON = "the lease has moved on"
+
+
+@contextlib.contextmanager
+def datacentre(bin_dir, automatic):
+    # pytest's own folders are too long for socket paths.
+    with contextlib.ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="tenure-")))
+        images = [stack.enter_context(Image(folder, name)) for name in ("boot", "data", "other")]
+        lab = stack.enter_context(LiveCluster(bin_dir, folder, hosts=3, timers="fast"))
+        hosts = [Hypervisor(lab, n, folder, bin_dir, images, automatic) for n in range(3)]
+        for host in hosts:
+            host.boot()
+        for host in hosts:
+            host.await_libvirtd()
+        yield SimpleNamespace(lab=lab, hosts=hosts, boot=images[0], data=images[1], other=images[2],
+                              vm=guest("vm", disk(images[0]), "" if automatic else lease("vm")))
+        for host in hosts:
+            print(host.log())
+
+
+@pytest.fixture
+def site(bin_dir):
+    """Hosts whose guests need a <lease>."""
+    with datacentre(bin_dir, automatic=False) as site:
+        yield site
+
+
+@pytest.fixture
+def automatic_site(bin_dir):
+    with datacentre(bin_dir, automatic=True) as site:
+        yield site
+
+
+@pytest.fixture(params=["site", "automatic_site"])
+def either_site(request):
+    return request.getfixturevalue(request.param)
+
+
+def automatic_key(path):
+    return hashlib.md5(path.encode()).hexdigest()
+
+
+def start(site, host, xml=None):
+    host.virsh("create", xml=xml or site.vm)
+    site.boot.await_writes(host)
+
+
+def migration(destination, *options):
+    """--unsafe, because libvirt cannot tell that the images are shared."""
+    with socket.create_server(("127.0.0.1", 0)) as unused:
+        port = unused.getsockname()[1]
+    return ["migrate", "vm", destination.uri, "--unsafe", "--migrateuri",
+            f"tcp://127.0.0.1:{port}", *(options or ["--live"])]
+
+
+@contextlib.contextmanager
+def always_starting(site, host):
+    """The host tries to start the guest throughout the block, and Tenure must refuse each try."""
+    def insist():
+        refusals = []
+        while not refusals or not over.is_set():
+            refusals.append(host.refusal("create", xml=site.vm))
+        return refusals
+
+    over = Event()
+    with ThreadPoolExecutor() as pool:
+        tries = pool.submit(insist)
+        wait_until(lambda: host.has_qemu("vm"), "the first try")
+        try:
+            yield
+        finally:
+            over.set()
+    assert [refusal for refusal in tries.result() if REFUSED not in refusal] == []
+
+
+def test_without_a_common_lease_nothing_stops_two_writers(site):
+    """So in the other stories it is Tenure that refuses, and the image would show a failure."""
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    start(site, beta, guest("vm", disk(site.boot), lease("unrelated")))
+    site.boot.await_writes(alpha)
+    assert site.boot.writers()[:3] == ["alpha", "beta", "alpha"]
+
+
+def test_a_second_start_is_refused_until_the_first_guest_ends(either_site):
+    site = either_site
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    refusal = beta.refusal("create", xml=site.vm)
+    assert REFUSED in refusal and "held by host" in refusal
+
+    alpha.virsh("destroy", "vm")
+    start(site, beta)
+    assert site.boot.writers() == ["alpha", "beta"]
+
+
+def test_live_migrations_succeed_while_a_third_host_keeps_starting_the_guest(either_site):
+    site = either_site
+    alpha, beta, gamma = site.hosts
+    start(site, alpha)
+    with always_starting(site, gamma):
+        for options in ["--live"], ["--live", "--p2p"], ["--p2p"]:
+            for source, destination in (alpha, beta), (beta, alpha):
+                source.virsh(*migration(destination, *options))
+                site.boot.await_writes(destination)
+    assert site.boot.writers() == ["alpha"] + ["beta", "alpha"] * 3
+
+
+@pytest.mark.parametrize("paused", [False, True])
+def test_the_guest_starts_elsewhere_only_after_its_host_is_reset(site, paused):
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    if paused:
+        alpha.virsh("suspend", "vm")
+    # With its daemon hung, only the watchdog stops the guest.
+    site.lab.do("freeze_host", hosts=[0], only="daemon", for_=600)
+
+    wait_until(lambda: beta.attempt("create", xml=site.vm).returncode == 0, "the failover", 120)
+    assert site.lab.history().all("down", host=0, why="reset")
+    site.boot.await_writes(beta)
+    assert site.boot.writers() == ["alpha", "beta"]
+
+
+def test_a_paused_guest_keeps_its_lease_and_resumes(site):
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    alpha.virsh("suspend", "vm")
+    assert KEPT_BY in beta.refusal("create", xml=site.vm)
+
+    alpha.virsh("resume", "vm")
+    site.boot.await_writes(alpha)
+    assert HELD_BY in beta.refusal("create", xml=site.vm)
+    assert site.boot.writers() == ["alpha"]
+
+
+def test_a_paused_guest_whose_lease_has_moved_on_cannot_resume(site):
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    alpha.virsh("suspend", "vm")
+    offer = beta.lease("guests/vm")["holder"]["generation"]
+    taker = RawClient(site.lab.host(1)["socket"])
+    taker.send("acquire", 1, [["guests/vm", [0], offer]], 30_000_000)
+    assert taker.receive()[3][0][1] > offer
+    assert MOVED_ON in alpha.refusal("resume", "vm")
+
+    # Nor when the lease is free again, and the image has changed.
+    taker.send("release", 2, ["guests/vm"], True)
+    assert taker.receive() == ["done", 2, None]
+    wait_until(lambda: beta.attempt("create", xml=site.vm).returncode == 0, "the offer to close")
+    site.boot.await_writes(beta)
+    beta.virsh("destroy", "vm")
+    wait_until(lambda: not beta.lease("guests/vm")["holder"], "the lease to be free")
+    assert MOVED_ON in alpha.refusal("resume", "vm")
+    assert alpha.state("vm") == "paused"
+    assert site.boot.writers() == ["alpha", "beta"]
+
+
+def test_a_migration_that_fails_at_the_switch_resumes_at_the_source(site):
+    alpha, beta, gamma = site.hosts
+    start(site, alpha)
+    before = alpha.lease("guests/vm")["holder"]["generation"]
+    # The source has stopped and made its offer when the destination finds this lease taken.
+    gamma.virsh("create", xml=guest("blocker", lease("taken")))
+    greedy = guest("vm", disk(site.boot), lease("vm"), lease("taken"))
+    with always_starting(site, gamma):
+        refusal = alpha.refusal(*migration(beta), xml=greedy)
+
+    assert REFUSED + 'lease "guests/taken"' in refusal
+    assert alpha.state("vm") == "running"
+    site.boot.await_writes(alpha)
+    assert alpha.lease("guests/vm")["holder"]["generation"] > before
+    assert site.boot.writers() == ["alpha"]
+
+
+def test_a_migration_to_a_host_that_is_cut_off_resumes_at_the_source(site):
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    site.lab.do("cut", hosts=[1], disks=[0, 1, 2], for_=600)
+    assert REFUSED in alpha.refusal(*migration(beta))
+
+    assert alpha.state("vm") == "running"
+    site.boot.await_writes(alpha)
+    assert site.boot.writers() == ["alpha"]
+
+
+def test_no_guest_resumes_or_starts_while_the_daemon_is_down(site):
+    alpha, _, _ = site.hosts
+    start(site, alpha)
+    alpha.virsh("suspend", "vm")
+    site.lab.do("kill_daemon", hosts=[0])
+
+    assert REFUSED in alpha.refusal("resume", "vm")
+    assert alpha.state("vm") == "paused"
+    assert "Tenure: " in alpha.refusal("create", xml=guest("new", disk(site.data), lease("new")))
+    assert site.data.writers() == []
+
+
+def test_a_restart_of_libvirtd_loses_nothing(site):
+    alpha, beta, gamma = site.hosts
+    start(site, alpha)
+    with always_starting(site, gamma):
+        alpha.crash_libvirtd()
+        alpha.virsh("suspend", "vm")
+        alpha.crash_libvirtd()
+        alpha.virsh("resume", "vm")
+        site.boot.await_writes(alpha)
+        alpha.crash_libvirtd()
+        alpha.virsh(*migration(beta))
+        site.boot.await_writes(beta)
+    assert site.boot.writers() == ["alpha", "beta"]
+
+
+def test_a_stalled_array_holds_up_only_the_images_on_it(site):
+    alpha, beta, _ = site.hosts
+    elsewhere = guest("elsewhere", disk(site.data), lease("elsewhere", image_disk=1))
+    start(site, alpha)
+    alpha.virsh("create", xml=elsewhere)
+    site.lab.do("stall", disks=[0], for_=25)
+    stall_ends = time.monotonic() + 25
+    # QEMU's last writes could be in that array's queue, though libvirt has said that it stopped.
+    alpha.virsh("suspend", "vm")
+    alpha.virsh("destroy", "vm")
+    alpha.virsh("destroy", "elsewhere")
+
+    beta.virsh("create", xml=elsewhere)
+    assert time.monotonic() < stall_ends
+    wait_until(lambda: beta.attempt("create", xml=site.vm).returncode == 0, "the array to drain")
+    assert time.monotonic() > stall_ends
+
+
+def test_a_lease_can_be_plugged_in_and_out(site):
+    alpha, beta, _ = site.hosts
+    rival = guest("rival", lease("extra"))
+    start(site, alpha)
+    alpha.virsh("attach-device", "vm", xml=lease("extra"))
+    assert REFUSED in beta.refusal("create", xml=rival)
+
+    alpha.virsh("detach-device", "vm", xml=lease("extra"))
+    beta.virsh("create", xml=rival)
+    assert REFUSED in alpha.refusal("attach-device", "vm", xml=lease("extra"))
+    assert HELD_BY in beta.refusal("create", xml=site.vm)
+
+
+def test_a_disk_can_be_plugged_in_and_out(automatic_site):
+    site = automatic_site
+    alpha, beta, _ = site.hosts
+    data = disk(site.data, "sda")
+    rival = guest("rival", disk(site.data))
+    scsi = "<controller type='scsi' model='virtio-scsi'/>"
+    start(site, alpha, guest("vm", disk(site.boot), scsi))
+    alpha.virsh("attach-device", "vm", xml=data)
+    assert REFUSED in beta.refusal("create", xml=rival)
+
+    alpha.virsh("detach-device", "vm", xml=data)
+    beta.virsh("create", xml=rival)
+    assert REFUSED in alpha.refusal("attach-device", "vm", xml=data)
+    assert REFUSED in beta.refusal("create", xml=site.vm)
+
+
+def test_a_link_names_an_automatic_leases_image_disk(automatic_site):
+    site = automatic_site
+    alpha, _, _ = site.hosts
+    folder = alpha.file("/var/lib/libvirt/sanlock")
+    (folder / "image-disk-4").touch()
+    (folder / automatic_key(site.boot.path)).symlink_to("image-disk-4")
+    assert "no such image disk" in alpha.refusal("create", xml=site.vm)
+
+
+def test_a_guest_is_killed_when_its_host_expires(site):
+    alpha, _, _ = site.hosts
+
+    def on_failure(action):
+        return guest("vm", disk(site.boot), lease("vm"),
+                     extra=f"<on_lockfailure>{action}</on_lockfailure>")
+
+    assert "can only be poweroff" in alpha.refusal("create", xml=on_failure("pause"))
+    start(site, alpha, on_failure("poweroff"))
+    qemu, daemon = alpha.qemu_pid("vm"), site.lab.host(0)["pids"]["daemon"]
+    site.lab.do("cut", hosts=[0], disks=[0, 1], for_=600)
+    wait_until(lambda: not is_running(qemu), "QEMU to end")
+    assert is_running(daemon), "the guest ran until the reset"
+
+
+@pytest.mark.parametrize("paused_before", [True, False])
+def test_a_guest_that_arrives_paused_keeps_its_lease(site, paused_before):
+    alpha, beta, gamma = site.hosts
+    start(site, alpha)
+    with always_starting(site, gamma):
+        if paused_before:
+            alpha.virsh("suspend", "vm")
+        alpha.virsh(*migration(beta, "--live", *([] if paused_before else ["--suspend"])))
+        wait_until(lambda: beta.lease("guests/vm")["holder"]["host_id"]
+                   == site.lab.host(1)["host_id"], "the destination to take the lease")
+        time.sleep(WRONG_RELEASE_SHOWS)
+        assert beta.state("vm") == "paused"
+
+    beta.virsh("resume", "vm")
+    site.boot.await_writes(beta)
+    assert site.boot.writers() == ["alpha", "beta"]
+
+
+def test_with_no_hook_it_resumes_only_once_its_lease_is_plugged_in_again(site):
+    alpha, beta, _ = site.hosts
+    beta.hook.unlink()
+    start(site, alpha)
+    alpha.virsh("suspend", "vm")
+    alpha.virsh(*migration(beta))
+    wait_until(lambda: not beta.lease("guests/vm")["holder"], "the source's offer to close")
+    assert MOVED_ON in beta.refusal("resume", "vm")
+
+    beta.virsh("detach-device", "vm", xml=lease("vm"))
+    beta.virsh("attach-device", "vm", xml=lease("vm"))
+    beta.virsh("resume", "vm")
+    site.boot.await_writes(beta)
+
+
+def test_a_saved_guest_is_restored_and_a_snapshot_takes_a_lease(automatic_site):
+    site = automatic_site
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    alpha.virsh("save", "vm", "/var/lib/vm.saved")
+    alpha.virsh("restore", "/var/lib/vm.saved")
+    site.boot.await_writes(alpha)
+
+    overlay = "/var/lib/overlay.qcow2"
+    subprocess.run(["qemu-img", "create", "-qu", "-f", "qcow2", "-F", "raw", "-b", site.boot.path,
+                    alpha.file(overlay), "1M"], check=True)
+    alpha.file(overlay).chmod(0o666)
+    alpha.virsh("snapshot-create-as", "vm", "--disk-only", "--no-metadata", "--reuse-external",
+                "--diskspec", f"vda,file={overlay}")
+    assert alpha.lease(f"__LIBVIRT__DISKS__/{automatic_key(overlay)}")["holder"]
+    alpha.virsh("blockcommit", "vm", "vda", "--active", "--pivot")
+    site.boot.await_writes(alpha)
+    assert REFUSED in beta.refusal("create", xml=site.vm)
