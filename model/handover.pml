@@ -1,4 +1,5 @@
-/* Handover of one lease: leases/handovers.cc, ballots.cc and Joiner::inherit_taken_offers.
+/* Handover of one lease: leases/handovers.cc, offer_check.cc, rivals.cc, ballots.cc and
+ * Joiner::inherit_taken_offers. A reader treats an offer as any claimant does: see shares.pml.
  *
  * The disks are those of window.inc. Host 0 starts as the holder of generation 1. Any host may
  * claim, present, offer, release, withdraw or die at any step. A read of a record and its area is
@@ -43,7 +44,7 @@ mtype = { one_holder, generations_rise, presented_once, presented_in_turn, no_cu
 mtype = { handed_over, taken_back, handed_on, granted_after_an_offer, inherited_debt_settled };
 mtype = { DEAD, JOINING, IDLE, CLOSING, WRITING, READING, CHECKED, SAVING, WON, HOLDING };
 
-/* An entry's state. NONE with a `taken` is the code's kSpent. */
+/* An entry's state. NONE with a `taken` is the code's kSpent, and HELD in phase CLOSING its kClosing. */
 #define NONE 0
 #define CLAIMING 1
 #define HELD 2
@@ -104,7 +105,8 @@ inline blank(version) {
 #include "window.inc"
 
 inline write(new_state, new_generation, new_taken) {
-  when(me.own.state == HELD && new_state != HELD, raise(me.own.floor, me.own.generation));
+  when(me.own.state == HELD && new_state != HELD && me.phase != CLOSING,
+       raise(me.own.floor, me.own.generation));
   me.own.state = new_state; me.own.generation = new_generation; me.own.taken = new_taken;
   flush()
 }
@@ -176,7 +178,7 @@ proctype host(byte h) {
        :: d_step { true -> claim(last_granted + 1); skip }
        fi }
   :: d_step { me.phase == WRITING -> await_majority(); me.phase = READING }
-  /* Ballots::check_offer, where it reads nothing. */
+  /* OfferCheck::check_offer, where it reads nothing. */
   :: d_step { no_rival_left &&
               (me.presents == 0 ||
                untaken && (me.offer == me.presents || me.giver > 0 && !with(offer_read_last))) ->
@@ -267,13 +269,13 @@ inline clear() {
 }
 proctype reader(byte h; byte r; byte k) {
   do
-  /* Ballots::examine */
+  /* Rivals::examine */
   :: d_step { suspected && is_no_rival ->
        raise(me.to_exceed, seen.floor);
        when(me.presents > 0, raise(me.taken, seen.taken));
        when(on_offer, me.giver = 1 << r);
        clear() }
-  /* Ballots::account_for_dead, and Roster::read. */
+  /* Ballots::clear, OfferCheck::account_for_dead, and Roster::read. */
   :: d_step { suspected && is_dead ->
        note_death;
        raise(me.to_exceed, highest(seen));
@@ -284,7 +286,7 @@ proctype reader(byte h; byte r; byte k) {
   :: d_step { suspected && seen.epoch > id[r].window[0].epoch && !with(area_of_that_record) ->
        raise(me.to_exceed, seen.floor);
        clear() }
-  /* Ballots::check_offer */
+  /* OfferCheck::check_offer and doubt_about */
   :: d_step { no_rival_left && untaken && has(me.giver, r) && readable && on_offer &&
               !may_be_dead ->
        me.phase = CHECKED }

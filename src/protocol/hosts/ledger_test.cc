@@ -91,6 +91,27 @@ TEST(Ledger, HasRoomForTheLimitAndAgainAfterADrop) {
   }
 }
 
+TEST(Ledger, AValueMovesToWhereItFitsAndGoesWithItsEntry) {
+  Ledger ledger(0);
+  const std::string lease = name(0, 150);
+  const std::string longest(kMaxValueBytes, 'v');
+  const auto put_value = [&](std::string_view value) {
+    return ledger.put({.lease = lease, .state = EntryState::kValue, .value = value});
+  };
+  ledger.put({.lease = lease, .state = EntryState::kHeld, .has_value = true});
+  ASSERT_TRUE(put_value("short"));
+  EXPECT_EQ(Published(ledger).record.area_sectors, 1);
+  ASSERT_TRUE(put_value(longest));
+  EXPECT_EQ(Published(ledger).record.area_sectors, 2);
+  EXPECT_EQ(Published(ledger).sectors.at(lease), 0);
+  EXPECT_EQ(ledger.size(), 1);
+  ledger.put({lease, EntryState::kOffered});
+  EXPECT_EQ(Published(ledger).record.area_sectors, 1);
+
+  while (ledger.put({name(ledger.size(), kMaxLeaseNameBytes)})) continue;
+  EXPECT_FALSE(put_value(longest));
+}
+
 TEST(Ledger, WritesNoAreaOnceEverythingIsDropped) {
   Ledger ledger(0);
   ledger.put({"vm"});

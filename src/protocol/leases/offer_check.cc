@@ -47,8 +47,9 @@ Task<std::optional<Outcome>> OfferCheck::check_offer(Bid& bid) {
 Task<std::optional<Outcome>> OfferCheck::check_share(const Bid& bid) {
   if (bid.joins == bid.presents) co_return std::nullopt;
   Outcome verdict{Kind::kOutdated};
-  const std::vector<HostId> ids =
-      rivals_.showing(bid, {EntryState::kOfferingShare, EntryState::kSharing});
+  // A grant can return while a majority still shows only its claim.
+  const std::vector<HostId> ids = rivals_.showing(
+      bid, {EntryState::kOfferingShare, EntryState::kSharing, EntryState::kClaimingShare});
   for (size_t i = 0; i < ids.size(); ++i) {
     rivals_.read_ahead(std::span(ids).subspan(i), i);
     std::optional<Outcome> giver = co_await presented_share(bid, ids[i]);
@@ -58,7 +59,7 @@ Task<std::optional<Outcome>> OfferCheck::check_share(const Bid& bid) {
     }
     if (!giver) continue;
     if (giver->state == EntryState::kOfferingShare) co_return doubt_about(bid, ids[i]);
-    if (giver->state == EntryState::kSharing) co_return giver;
+    if (giver->host.shared) co_return giver;
     verdict = std::move(*giver);
   }
   co_return verdict;
@@ -70,7 +71,7 @@ Task<std::optional<Outcome>> OfferCheck::presented_share(const Bid& bid, HostId 
   if (roster_.retired(id, area->as_of.epoch)) co_return std::nullopt;
   if (!area->complete || !area->up_to_date) co_return rivals_.describe(id, *area);
   const Entry* entry = area->find(bid.lease);
-  if (entry == nullptr || !entry->is_share() || entry->generation != bid.presents)
+  if (entry == nullptr || !entry->is_a_readers() || entry->generation != bid.presents)
     co_return std::nullopt;
   co_return rivals_.describe(id, *area, entry);
 }
