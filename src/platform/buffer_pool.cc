@@ -28,19 +28,24 @@ std::shared_ptr<Bytes> BufferPool::take(size_t size) {
     (*spare)->resize(size);
     return *spare;
   }
+  // A rare large read takes the place of the spare buffers, and does not add to them.
+  if (size > kLargestIdleBuffer)
+    buffers_.remove_if([](const auto& b) { return b.use_count() == 1; });
   auto buffer = buffers_.emplace_back(std::make_shared<Bytes>(size));
-  for (bytes_ += buffer->capacity(); bytes_ > kMostPoolBytes; buffers_.pop_front()) {
-    bytes_ -= buffers_.front()->capacity();
-  }
+  while (bytes() > kMostPoolBytes) buffers_.pop_front();
   return buffer;
+}
+
+size_t BufferPool::bytes() const {
+  size_t total = 0;
+  for (const auto& buffer : buffers_) total += buffer->capacity();
+  return total;
 }
 
 void BufferPool::empty() {
   // Faulting in fresh pages for its reads would add a third to the wait of a lone acquire.
   buffers_.remove_if([](const auto& buffer) { return buffer->capacity() > kLargestIdleBuffer; });
   while (buffers_.size() > kMostIdleBuffers) buffers_.pop_front();
-  bytes_ = 0;
-  for (const auto& buffer : buffers_) bytes_ += buffer->capacity();
   release_free_memory();
 }
 

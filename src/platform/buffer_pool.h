@@ -18,10 +18,11 @@ class BufferPool {
   std::shared_ptr<Bytes> take(size_t size);
 
  private:
+  size_t bytes() const;
   void empty();
 
   std::list<std::shared_ptr<Bytes>> buffers_;  // In use or not, the least recently taken first.
-  size_t bytes_ = 0;
+
   Alarm idle_;
 };
 

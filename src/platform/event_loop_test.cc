@@ -94,11 +94,15 @@ TEST_F(Platform, ThePoolReusesOnlyFreeBuffersAndKeepsTwoWhenIdle) {
   EXPECT_EQ(pool.take(700 << 10)->size(), 700 << 10);
   const std::weak_ptr<void> older = std::exchange(held, nullptr);
   const std::weak_ptr<void> small = pool.take(100 << 10);
-  const std::weak_ptr<void> huge = pool.take(2 << 20);
+
   EXPECT_TRUE(eventually([&] { return older.expired(); }));
-  EXPECT_TRUE(huge.expired());
+
   EXPECT_FALSE(kept.expired());
   EXPECT_FALSE(small.expired());
+
+  const std::weak_ptr<void> huge = pool.take(2 << 20);
+  EXPECT_TRUE(kept.expired());
+  EXPECT_TRUE(eventually([&] { return huge.expired(); }));
 }
 
 }  // namespace

@@ -6,6 +6,12 @@ namespace {
 constexpr Duration kSignOffPatience = 2s;
 constexpr Duration kVouchedLag = 1s;
 
+// The claim already keeps rivals out, so the grant goes first, and a quick release saves the write.
+bool confirms_claim(const Entry* old, const Entry& entry) {
+  return old != nullptr && old->state == EntryState::kClaiming &&
+         entry.state == EntryState::kHeld && old->generation == entry.generation;
+}
+
 }  // namespace
 
 Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery,
@@ -31,8 +37,13 @@ bool Membership::may_write(size_t place) const {
 }
 
 bool Membership::write(const Entry& entry, size_t sector) {
+  const bool confirms = confirms_claim(ledger_.find(entry.lease), entry);
   if (!ledger_.put(entry, sector)) return false;
-  mirror_.touch();
+  if (confirms) {
+    mirror_.touch_later();
+  } else {
+    mirror_.touch();
+  }
   return true;
 }
 

@@ -5,7 +5,8 @@
 namespace tenure {
 namespace {
 
-constexpr size_t kMostCachedSectors = 4096;
+constexpr size_t kMostCachedSectors = 2048;
+static_assert(kMostCachedSectors > Layout::kAreaSectors);
 constexpr Duration kRetryBadSectorAfter = 500ms;
 
 Area decode_area(Reading reading, Stamp record) {
@@ -24,6 +25,7 @@ Area decode_area(Reading reading, Stamp record) {
     if (copy && stamp.epoch == record.epoch)
       area.floor = std::max(area.floor, decode_entries(*copy, area.entries));
   }
+  area.entries.shrink_to_fit();
   area.source = std::move(reading);
   return area;
 }
