@@ -77,6 +77,9 @@ struct Tally {
     json["no_result"] = no_result;
     json["wait"] = spread(waits);
     json["refusal_wait"] = spread(refusal_waits);
+    std::vector<Duration> answer_waits = waits;
+    answer_waits.insert(answer_waits.end(), refusal_waits.begin(), refusal_waits.end());
+    json["answer_wait"] = spread(std::move(answer_waits));
     json["last_grant"] = waits.empty() ? Json() : Json(to_seconds(last_grant));
     size_t most = 0;
     for (auto [host, grants] : grants_by_host) most = std::max(most, grants);
