@@ -23,6 +23,9 @@ enum class ErrorCode : uint8_t {
   kInternal = 8,      // This process ran out of memory or descriptors.
 };
 
+// "busy", "timeout" and so on, or "unknown".
+const char* name_of(ErrorCode code);
+
 struct LeaseHolder {
   std::string host_name;
   uint32_t host_id = 0;
@@ -52,8 +55,9 @@ struct LeaseRequest {
   // granted the lease since. The request waits while that generation is still held.
   uint64_t presents = 0;
   // For reading only. Any number of readers can hold a lease at once, while no writer does.
+  // Each shared grant needs a release of its own.
   bool shared = false;
-  // Bytes that anybody can read with the generation while the lease is held.
+  // Up to 200 bytes that anybody can read with the generation while the lease is held alone.
   std::string value;
 };
 

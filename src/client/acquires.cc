@@ -30,14 +30,15 @@ Expected<wire::Id> Acquires::start(wire::Acquire request, AsyncClient::OnResults
       });
 }
 
-void Acquires::cancel(wire::Id id) {
-  if (open_.contains(id)) conversation_.tell(wire::Cancel{id});
-}
-
-void Acquires::abandon(wire::Id id) {
-  if (open_.erase(id) == 0) return;
-  conversation_.close(id);
-  conversation_.tell(wire::Abandon{holdings_.held(), id});
+bool Acquires::abandon(wire::Id id) {
+  const auto open = open_.extract(id);
+  if (!open) return false;
+  wire::Abandon request{.id = id};
+  for (uint32_t index = 0; index < open.mapped()->decided.size(); ++index) {
+    if (open.mapped()->decided[index]) request.decided.push_back(index);
+  }
+  conversation_.tell(request);
+  return true;
 }
 
 void Acquires::abandon_all() {
@@ -92,7 +93,7 @@ Result<> Acquires::deliver(wire::Decisions& reply) {
     if (index >= open->leases.size() || open->decided[index] || (!error && generation == 0)) break;
     open->decided[index] = true;
     std::string& name = open->leases[index].name;
-    if (!error) holdings_.add(name);
+    if (!error) holdings_.add(open->leases[index]);
     if (error && error->lease.empty()) error->lease = name;
     results.push_back({index, std::move(name), generation});
     if (error) results.back().generation = tl::make_unexpected(std::move(*error));

@@ -16,8 +16,8 @@ class Acquires {
       : conversation_(conversation), holdings_(holdings) {}
 
   Expected<wire::Id> start(wire::Acquire request, AsyncClient::OnResults on_results);
-  void cancel(wire::Id id);
-  void abandon(wire::Id id);
+  // Returns whether that was an open acquire.
+  bool abandon(wire::Id id);
   void abandon_all();
 
  private:

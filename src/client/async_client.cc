@@ -59,8 +59,15 @@ AsyncClient::~AsyncClient() = default;
 
 int AsyncClient::fd() const { return impl_->conversation.fd(); }
 Expected<> AsyncClient::dispatch() { return impl_->conversation.dispatch(); }
-void AsyncClient::cancel(RequestId request) { impl_->acquires.cancel(request); }
-void AsyncClient::abandon(RequestId request) { impl_->acquires.abandon(request); }
+
+void AsyncClient::cancel(RequestId request) {
+  if (impl_->conversation.is_open(request)) impl_->conversation.tell(wire::Cancel{request});
+}
+
+void AsyncClient::abandon(RequestId request) {
+  if (!impl_->acquires.abandon(request)) cancel(request);
+  impl_->conversation.close(request);
+}
 
 Expected<AsyncClient::RequestId> AsyncClient::acquire(std::vector<LeaseRequest> leases,
                                                       microseconds wait, OnResults on_results) {

@@ -26,6 +26,7 @@ class Conversation {
   // For a request that has no answer of its own.
   Expected<> tell(const wire::Request& request);
   Expected<> start(wire::Id id, const wire::Request& request, Handler handler);
+  bool is_open(wire::Id id) const { return open_.contains(id); }
   // Later replies are dropped.
   void close(wire::Id id) { open_.erase(id); }
 

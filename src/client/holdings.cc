@@ -7,32 +7,78 @@
 
 namespace tenure {
 
-void Holdings::add(std::string lease) {
-  if (!offered_.empty()) offered_.erase(lease);
-  held_.insert(std::move(lease));
+// The daemon ends an offer by the same rule.
+void Holdings::add(const LeaseRequest& granted) {
+  Lease& lease = leases_[granted.name];
+  if (lease.offered && (granted.presents != 0 || !lease.shared)) {
+    lease.offered = false;
+    --offers_;
+  }
+  ++lease.grants;
+  lease.shared = granted.shared;
+}
+
+// Applies `change` to each lease and its place, and undoes all if it returns false for one.
+template <typename Change>
+Expected<> Holdings::change_all(const std::vector<std::string>& names, Change change) {
+  if (auto counted = check_count(names.size()); !counted) return counted;
+  std::vector<std::pair<Leases::iterator, Lease>> before;
+  before.reserve(names.size());
+  for (const std::string& name : names) {
+    const auto found = leases_.find(name);
+    if (found != leases_.end()) before.emplace_back(found, found->second);
+    if (found != leases_.end() && change(found->second, before.size() - 1)) continue;
+    for (size_t i = before.size(); i-- > 0;) before[i].first->second = before[i].second;
+    auto refusal =
+        fail(ErrorCode::kRefused, "this client does not hold \"{}\"{}", name,
+             found != leases_.end() && found->second.offered ? ", or has offered it" : "");
+    refusal.value().lease = name;
+    return refusal;
+  }
+  // A share may be listed twice, so only the change that emptied it may drop it.
+  for (const auto& [lease, old] : before) {
+    if (old.grants + (old.offered ? 1 : 0) == 1 && lease->second.grants == 0 &&
+        !lease->second.offered)
+      leases_.erase(lease);
+  }
+  return {};
 }
 
 Expected<wire::Release> Holdings::release(std::vector<std::string> leases, Writes writes) {
-  if (auto counted = check_count(leases.size()); !counted)
-    return tl::make_unexpected(counted.error());
-  wire::Release request{.writes_ended = writes == Writes::kEnded};
-  for (std::string& lease : leases)
-    (offered_.contains(lease) ? request.offers : request.leases).push_back(std::move(lease));
-  return give_up(request.leases).map([&] {
-    for (const std::string& lease : request.offers) offered_.erase(lease);
-    return std::move(request);
+  std::vector<size_t> offers;
+  const auto give_up = [&](Lease& lease, size_t place) {
+    if (!std::exchange(lease.offered, false)) return lease.grants-- > 0;
+    offers.push_back(place);
+    return true;
+  };
+  return change_all(leases, give_up).map([&] {
+    wire::Release request{.writes_ended = writes == Writes::kEnded};
+    offers_ -= offers.size();
+    for (const size_t place : offers) request.offers.push_back(std::exchange(leases[place], {}));
+    if (!offers.empty()) std::erase(leases, "");
+    request.leases = std::move(leases);
+    return request;
   });
 }
 
 Expected<wire::Offer> Holdings::offer(std::vector<std::string> leases) {
-  if (offered_.size() + leases.size() > wire::kMaxOffers) {
+  if (offers_ + leases.size() > wire::kMaxOffers) {
     return fail(ErrorCode::kRefused, "a client may have {} offers that it has not released",
                 wire::kMaxOffers);
   }
-  return check_count(leases.size()).and_then([&] { return give_up(leases); }).map([&] {
-    offered_.insert(leases.begin(), leases.end());
+  const auto open = [](Lease& lease, size_t) {
+    return !std::exchange(lease.offered, true) && lease.grants-- > 0;
+  };
+  return change_all(leases, open).map([&] {
+    offers_ += leases.size();
     return wire::Offer{0, std::move(leases)};
   });
+}
+
+std::vector<std::string> Holdings::held() const {
+  std::vector<std::string> names;
+  for (const auto& [name, lease] : leases_) names.insert(names.end(), lease.grants, name);
+  return names;
 }
 
 void Holdings::note_expiry(std::chrono::microseconds asked, uint64_t valid_us) {
@@ -42,17 +88,6 @@ void Holdings::note_expiry(std::chrono::microseconds asked, uint64_t valid_us) {
 
 std::chrono::microseconds Holdings::time_left() const {
   return std::max(sure_until_ - boot_time(), kNoWait);
-}
-
-Expected<> Holdings::give_up(const std::vector<std::string>& leases) {
-  for (const std::string& lease : leases) {
-    if (held_.contains(lease)) continue;
-    auto refusal = fail(ErrorCode::kRefused, "this client does not hold \"{}\"", lease);
-    refusal.value().lease = lease;
-    return refusal;
-  }
-  for (const std::string& lease : leases) held_.erase(lease);
-  return {};
 }
 
 }  // namespace tenure

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <string>
-#include <unordered_set>
+#include <unordered_map>
 #include <vector>
 
 #include "tenure/types.h"
@@ -13,22 +13,31 @@ namespace tenure {
 // still on their way, so the library checks releases and offers itself.
 class Holdings {
  public:
-  void add(std::string lease);
+  void add(const LeaseRequest& granted);
   // These make the request and forget the leases, or refuse and change nothing.
   Expected<wire::Release> release(std::vector<std::string> leases, Writes writes);
   Expected<wire::Offer> offer(std::vector<std::string> leases);
 
-  std::vector<std::string> held() const { return {held_.begin(), held_.end()}; }
+  // A name comes once for each grant.
+  std::vector<std::string> held() const;
 
   // The daemon, asked at `asked`, has said that this much is left until its host's expiry.
   void note_expiry(std::chrono::microseconds asked, uint64_t valid_us);
   std::chrono::microseconds time_left() const;
 
  private:
-  Expected<> give_up(const std::vector<std::string>& leases);
+  struct Lease {
+    uint32_t grants = 0;  // Several only if shared.
+    bool shared = false;
+    bool offered = false;
+  };
+  using Leases = std::unordered_map<std::string, Lease>;
 
-  std::unordered_set<std::string> held_;
-  std::unordered_set<std::string> offered_;
+  template <typename Change>
+  Expected<> change_all(const std::vector<std::string>& names, Change change);
+
+  Leases leases_;
+  size_t offers_ = 0;
   std::chrono::microseconds sure_until_{};
 };
 

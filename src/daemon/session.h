@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -20,6 +21,9 @@ class Session {
  public:
   // Leases that are asked for and not yet decided.
   static constexpr size_t kMaxOpenLeases = 16384;
+  // Shares take no room on the disks beyond the first, so they need a limit of their own.
+  static constexpr size_t kMaxGrants = 32768;
+  static constexpr size_t kMaxWatches = 1024;
 
   // `finished` runs when nothing is held and no request can come. It must not destroy the session.
   Session(EventLoop& loop, Host& host, Turns& turns, Wards& wards, UnixSocket socket,
@@ -48,6 +52,12 @@ class Session {
   struct Grant {
     Generation generation = 0;
     wire::Id request = 0;
+    uint32_t index = 0;  // Its place in that request.
+    bool shared = false;
+  };
+  struct OpenWatch {
+    Node::WatchId watch = 0;
+    Places places;
   };
 
   void on_request(wire::Request& request);
@@ -65,6 +75,8 @@ class Session {
   void handle(wire::Leave& request);
   void handle(wire::RepairDisk& request);
   void handle(wire::Abandon& request);
+  void handle(wire::Publish& request);
+  void handle(wire::Watch& request);
   void handle(wire::ForProcess& request);
 
   void acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait);
@@ -73,7 +85,10 @@ class Session {
   Result<AcquireRequest> admit(const LeaseRequest& lease, Duration wait) const;
   Places take_places(const LeaseRequest& lease) const;
   std::function<void()> with_places(const std::string& lease, std::function<void()> done);
-  void grant(wire::Id id, uint32_t index, const std::string& lease, Generation generation);
+  Result<> widen_places(const LeaseRequest& lease);
+  void grant(wire::Id id, uint32_t index, const AcquireRequest& asked, Generation generation);
+  std::optional<Grant> give_up(const std::string& lease);
+  void end_watch(wire::Id id, const wire::Reply& reply);
   void end_undecided(wire::Id id, const Error& error);
   void end_all_undecided(const Error& error);
   void queue(wire::Id id, wire::Decision decision);
@@ -94,9 +109,12 @@ class Session {
   bool greeted_ = false;
   std::map<wire::Id, OpenAcquire> acquires_;
   size_t open_leases_ = 0;
-  std::unordered_map<std::string, Grant> held_;
+  // Each share is a grant of its own, and the oldest comes first.
+  std::multimap<std::string, Grant> held_;
   // Not released yet, but perhaps taken. The client no longer writes for these.
   std::map<std::string, Generation> offered_;
+  std::set<std::string> offered_shares_;  // Those of `offered_` that are shares.
+  std::map<wire::Id, OpenWatch> watches_;
   std::unordered_map<std::string, Places> places_;
   Connection connection_;
   Lifetime lifetime_;

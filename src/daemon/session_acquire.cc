@@ -31,6 +31,9 @@ void Session::handle(wire::Acquire& request) {
   if (open_leases_ + request.leases.size() > kMaxOpenLeases) {
     return refuse_if_failed(id, failure("a client may wait for at most {} leases", kMaxOpenLeases));
   }
+  if (held_.size() + open_leases_ + request.leases.size() > kMaxGrants) {
+    return refuse_if_failed(id, failure("a client may hold and wait for {} grants", kMaxGrants));
+  }
   const Result<> room = host_.check_room(request.leases.size()).and_then([&] {
     return peer_->user().check_room(Users::kLeases, places_for(request.leases));
   });
@@ -49,15 +52,15 @@ void Session::acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases,
       continue;
     }
     // No guard is needed: a session cancels these before it finishes.
-    auto done = [this, id, index, lease = asked->lease,
+    auto done = [this, id, index, asked = *asked,
                  places = take_places(leases[index])](AcquireResult result) {
       acquires_[id].undecided.erase(index);
       --open_leases_;
       if (result.outcome != AcquireResult::Outcome::kGranted) {
         return queue(id, {index, 0, to_error(std::move(result))});
       }
-      places_[lease] = places;
-      grant(id, index, lease, result.generation);
+      places_[asked.lease] = places;
+      grant(id, index, asked, result.generation);
     };
     acquires_[id].undecided[index] = host_.acquire(std::move(*asked), std::move(done));
     ++open_leases_;
@@ -66,28 +69,26 @@ void Session::acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases,
 
 void Session::acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait) {
   std::vector<AcquireRequest> all;
-  std::vector<std::string> names;
   std::vector<Places> places;
   for (const LeaseRequest& lease : leases) {
     auto asked = admit(lease, wait);
     if (!asked) return refuse_all(id, lease.name, {ErrorCode::kRefused, asked.error()});
     all.push_back(std::move(*asked));
-    names.push_back(lease.name);
     places.push_back(take_places(lease));
   }
-  auto done = [this, id, names = std::move(names)](Together::Outcome outcome) {
-    open_leases_ -= names.size();
+  auto done = [this, id, all](Together::Outcome outcome) {
+    open_leases_ -= all.size();
     const auto places = std::exchange(acquires_[id].together, {})->places;
     if (!outcome) {
       auto& [index, result] = outcome.error();
       Error error = to_error(std::move(result));
-      host_.monitor().decided(error.code, loop_.now() - acquires_[id].asked, names.size());
+      host_.monitor().decided(error.code, loop_.now() - acquires_[id].asked, all.size());
       acquires_.erase(id);
-      return refuse_all(id, names[index], std::move(error));
+      return refuse_all(id, all[index].lease, std::move(error));
     }
-    for (uint32_t index = 0; index < names.size(); ++index) {
-      places_[names[index]] = places[index];
-      grant(id, index, names[index], (*outcome)[index]);
+    for (uint32_t index = 0; index < all.size(); ++index) {
+      places_[all[index].lease] = places[index];
+      grant(id, index, all[index], (*outcome)[index]);
     }
   };
   acquires_[id].together = {host_.together().acquire(std::move(all), wait, std::move(done)),
@@ -116,10 +117,26 @@ Session::Places Session::take_places(const LeaseRequest& lease) const {
   return std::make_shared<Share>(peer_->user(), Users::kLeases, places_for(lease));
 }
 
-void Session::grant(wire::Id id, uint32_t index, const std::string& lease, Generation generation) {
-  held_[lease] = {generation, id};
-  offered_.erase(lease);
-  host_.monitor().leases().began({lease, generation, false, peer_->pid(), peer_->uid()});
+Result<> Session::widen_places(const LeaseRequest& lease) {
+  const auto places = places_.find(lease.name);
+  if (places == places_.end() || !places->second || lease.value.empty()) return {};
+  return peer_->user().check_room(Users::kLeases, places_for(lease)).map([&] {
+    places->second->set(places_for(lease));
+  });
+}
+
+void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
+                    Generation generation) {
+  const std::string& lease = asked.lease;
+  held_.emplace(lease, Grant{generation, id, index, asked.shared});
+  // The offer of a share stands beside new shares, and only a take-back ends it.
+  if (!offered_shares_.contains(lease)) {
+    offered_.erase(lease);
+  } else if (asked.presents != 0) {
+    offered_shares_.erase(lease);
+    if (const auto offer = offered_.extract(lease)) host_.close_offer(lease, offer.mapped(), [] {});
+  }
+  host_.monitor().leases().began({lease, generation, asked.shared, peer_->pid(), peer_->uid()});
   queue(id, {index, generation});
 }
 
@@ -178,13 +195,18 @@ void Session::handle(wire::Abandon& request) {
     acquires_.erase(request.id);
   }
   if (host_.expired()) return;
-  const std::unordered_set<std::string> kept(request.kept.begin(), request.kept.end());
+  std::unordered_multiset<std::string> kept(request.kept.begin(), request.kept.end());
+  const std::unordered_set<uint32_t> decided(request.decided.begin(), request.decided.end());
+  std::vector<std::string> unseen;
   std::erase_if(held_, [&](const auto& holding) {
     const auto& [lease, grant] = holding;
-    if (kept.contains(lease) || (request.id != 0 && request.id != grant.request)) return false;
-    release_unasked(lease, ImageWrites::kEnded);
-    return true;
+    const bool seen = request.id == 0
+                          ? !kept.extract(lease).empty()
+                          : grant.request != request.id || decided.contains(grant.index);
+    if (!seen) unseen.push_back(lease);
+    return !seen;
   });
+  for (const std::string& lease : unseen) release_unasked(lease, ImageWrites::kEnded);
 }
 
 }  // namespace tenure

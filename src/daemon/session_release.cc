@@ -1,5 +1,6 @@
 // A session's releases and offers.
 
+#include <algorithm>
 #include <unordered_set>
 
 #include "daemon/session.h"
@@ -16,7 +17,7 @@ void Session::handle(wire::Release& request) {
   const auto step_done = answer_after(request.leases.size() + request.offers.size() + 1, reply);
   const auto writes = request.writes_ended ? ImageWrites::kEnded : ImageWrites::kAborted;
   for (const std::string& lease : request.leases) {
-    if (held_.erase(lease) == 0) {
+    if (!give_up(lease)) {
       step_done();
       continue;
     }
@@ -28,6 +29,7 @@ void Session::handle(wire::Release& request) {
     }
   }
   for (const std::string& lease : request.offers) {
+    offered_shares_.erase(lease);
     const auto offer = offered_.extract(lease);
     if (!offer || !host_.close_offer(lease, offer.mapped(), with_places(lease, step_done)))
       step_done();
@@ -44,14 +46,17 @@ void Session::handle(wire::Offer& request) {
     return refuse_if_failed(
         id, failure("a client may have {} offers that it has not released", wire::kMaxOffers));
   }
+  if (std::ranges::any_of(leases, [this](const auto& lease) { return offered_.contains(lease); }))
+    return refuse_if_failed(id, failure("a client may offer one share of a lease at a time"));
 
   const auto reply = std::make_shared<wire::Done>(id);
   const auto step_done = answer_after(leases.size() + 1, reply);
   for (const std::string& lease : leases) {
-    held_.erase(lease);
+    const bool shared = give_up(lease)->shared;
     log_end(lease, Ending::kOffered);
     if (const Result<Generation> offered = host_.offer(lease, step_done)) {
       offered_[lease] = *offered;
+      if (shared) offered_shares_.insert(lease);
     } else {
       reply->error = Error{ErrorCode::kUnavailable, offered.error()};
       step_done();
@@ -60,8 +65,15 @@ void Session::handle(wire::Offer& request) {
   step_done();
 }
 
+std::optional<Session::Grant> Session::give_up(const std::string& lease) {
+  const auto [oldest, end] = held_.equal_range(lease);
+  if (oldest == end) return std::nullopt;
+  return held_.extract(oldest).mapped();
+}
+
 // A lease takes up room until its release is done, which may wait for a disk.
 std::function<void()> Session::with_places(const std::string& lease, std::function<void()> done) {
+  if (held_.contains(lease) || offered_.contains(lease)) return done;
   auto taken = places_.extract(lease);
   if (!taken || !taken.mapped()) return done;
   return [places = std::move(taken.mapped()), done = std::move(done)] {

@@ -5,7 +5,8 @@ namespace {
 
 std::optional<LeaseHolder> to_client(std::optional<Holder> holder) {
   if (!holder) return std::nullopt;
-  return LeaseHolder{std::move(holder->host_name), holder->id, holder->epoch, holder->generation};
+  return LeaseHolder{std::move(holder->host_name), holder->id, holder->epoch, holder->generation,
+                     holder->shared};
 }
 
 ErrorCode code_of(AcquireResult::Outcome outcome) {
@@ -54,7 +55,11 @@ const char* name_of(HostStatus::State state) {
 }
 
 Result<AcquireRequest> to_protocol(const LeaseRequest& lease, Duration wait) {
-  AcquireRequest request{.lease = lease.name, .wait = wait, .presents = lease.presents};
+  AcquireRequest request{.lease = lease.name,
+                         .wait = wait,
+                         .presents = lease.presents,
+                         .shared = lease.shared,
+                         .value = lease.value};
   if (!lease.image_disks) return request;
   request.image_disks.emplace();
   for (const uint32_t disk : *lease.image_disks) {
@@ -70,7 +75,19 @@ Error expired_error() {
 Error cancelled_error() { return {ErrorCode::kCancelled, "the request was cancelled"}; }
 
 Error to_error(AcquireResult result) {
-  return {code_of(result.outcome), std::move(result.reason), to_client(std::move(result.holder))};
+  Error error{code_of(result.outcome), std::move(result.reason),
+              to_client(std::move(result.holder))};
+  for (uint32_t disk = 0; disk < kMaxDisks; ++disk) {
+    if (result.disks[disk]) error.disks.push_back(disk);
+  }
+  return error;
+}
+
+Status::Lease to_client(LeaseStatus lease) {
+  Status::Lease shown{std::move(lease.lease), to_client(std::move(lease.holder)), lease.offered};
+  if (shown.holder) shown.holder->value = std::move(lease.value);
+  for (Holder& reader : lease.readers) shown.readers.push_back(*to_client(std::move(reader)));
+  return shown;
 }
 
 Status to_client(ClusterStatus cluster) {
@@ -86,10 +103,7 @@ Status to_client(ClusterStatus cluster) {
     status.hosts.push_back(
         {host.id, host.epoch, std::move(host.name), name_of(host.state), to_seconds(host.silence)});
   }
-  for (LeaseStatus& lease : cluster.leases) {
-    status.leases.push_back(
-        {std::move(lease.lease), to_client(std::move(lease.holder)), lease.offered});
-  }
+  for (LeaseStatus& lease : cluster.leases) status.leases.push_back(to_client(std::move(lease)));
   status.problem = std::move(cluster.problem);
   return status;
 }

@@ -47,7 +47,10 @@ auto fields(OneOf<Cancel, Confirm, Leave, AskMetrics> auto& v) { return std::tie
 auto fields(OneOf<Release> auto& v) { return std::tie(v.id, v.leases, v.writes_ended, v.offers); }
 auto fields(OneOf<AskStatus, Offer> auto& v) { return std::tie(v.id, v.leases); }
 auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk); }
-auto fields(OneOf<Abandon> auto& v) { return std::tie(v.kept, v.id); }
+auto fields(OneOf<Abandon> auto& v) { return std::tie(v.kept, v.id, v.decided); }
+auto fields(OneOf<Publish> auto& v) { return std::tie(v.id, v.lease, v.value); }
+auto fields(OneOf<Watch> auto& v) { return std::tie(v.id, v.lease, v.generation, v.value); }
+auto fields(OneOf<LeaderReply> auto& v) { return std::tie(v.id, v.leader); }
 auto fields(OneOf<ForProcess> auto& v) {
   return std::tie(v.id, v.asker, v.pid, v.action, v.leases, v.wait_us);
 }
@@ -66,7 +69,9 @@ concept Record = requires(T& value) { fields(value); };
 
 // How many of a type's last fields a sender may leave out.
 template <typename T>
-constexpr size_t kOptionalFields = OneOf<T, Release, Abandon> ? 1 : 0;
+constexpr size_t kOptionalFields = OneOf<T, Release> ? 1 : 0;
+template <>
+constexpr size_t kOptionalFields<Abandon> = 2;
 template <>
 constexpr size_t kOptionalFields<Hello> = 4;
 template <>

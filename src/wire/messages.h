@@ -39,7 +39,7 @@ struct Acquire {
   std::vector<uint32_t> decided;  // If it is sent again: the leases that have had their result.
 };
 struct Cancel {
-  Id id = 0;  // Of an Acquire.
+  Id id = 0;  // Of an Acquire or a Watch.
 };
 // Asks whether the grants sent so far still stand.
 struct Confirm {
@@ -73,8 +73,22 @@ struct RepairDisk {
 
 // The client will never look at the grants that are on their way.
 struct Abandon {
-  std::vector<std::string> kept;  // The leases that it does know of.
+  std::vector<std::string> kept;  // The grants that it does know of, unless `id` is set.
   Id id = 0;                      // Of the one Acquire that it gives up, or 0 for all.
+  std::vector<uint32_t> decided;  // That Acquire's leases that have had their result.
+};
+
+struct Publish {
+  Id id = 0;
+  std::string lease;
+  std::string value;
+};
+// It stays open until the leader is not the one that the client has seen.
+struct Watch {
+  Id id = 0;
+  std::string lease;
+  uint64_t generation = 0;  // 0 for no leader.
+  std::string value;
 };
 
 // Acts on another process's leases: see tenure/proxy.h.
@@ -103,7 +117,7 @@ struct Confirmed {
   Id id = 0;
   uint64_t valid_us = 0;  // 0 once the host has expired.
 };
-// Ends a Release, Offer, Leave or RepairDisk, or refuses any request as a whole.
+// Ends a Release, Offer, Publish, Leave or RepairDisk, or refuses any request as a whole.
 struct Done {
   Id id = 0;
   std::optional<Error> error;
@@ -111,6 +125,10 @@ struct Done {
 struct StatusReply {
   Id id = 0;
   Status status;
+};
+struct LeaderReply {
+  Id id = 0;
+  Leader leader;
 };
 struct ProcessHoldings {
   Id id = 0;
