@@ -12,6 +12,7 @@
 #include "judge/generators.h"
 #include "judge/json_text.h"
 #include "judge/report.h"
+#include "judge/timeline/timeline.h"
 
 namespace tenure::judge {
 namespace {
@@ -46,8 +47,13 @@ Result<History> read_whole_history(const fs::path& file) {
   return history;
 }
 
+Result<> write_chart(const fs::path& file, const Result<timeline::Chart>& chart) {
+  if (!chart) return tl::make_unexpected(chart.error());
+  return write_to(file, [&](std::ostream& out) { out << timeline::as_svg(*chart); });
+}
+
 int judge_and_report(const Workload& workload, const fs::path& history_file,
-                     const fs::path& report_file) {
+                     const fs::path& report_file, const fs::path& chart_file = {}) {
   auto history = read_whole_history(history_file);
   if (!history) return could_not_run(history.error());
   const Verdict verdict = check(*history, &workload);
@@ -57,6 +63,8 @@ int judge_and_report(const Workload& workload, const fs::path& history_file,
   if (report_file.empty()) return exit_code;
 
   auto written = write_to(report_file, [&](std::ostream& out) { out << dump(report, 1) << '\n'; });
+  if (written && !chart_file.empty())
+    written = write_chart(chart_file, timeline::chart_of(*history, &workload, &verdict));
   if (!written) could_not_run(written.error());
   // A broken promise matters more than a missing report.
   return written || exit_code == kExitBroken ? exit_code : kExitCouldNotRun;
@@ -108,6 +116,49 @@ void add_report(CLI::App& app, int& exit_code) {
     auto workload = read_workload(files->workload);
     exit_code = workload ? judge_and_report(*workload, files->history, files->out)
                          : could_not_run(workload.error());
+  });
+}
+
+Result<> draw(Files files, const timeline::Options& options) {
+  const Result<History> history = read_history(files.history);
+  if (!history) return tl::make_unexpected(history.error());
+  for (const char* name : {"workload.jsonl", "cluster/workload.jsonl"}) {
+    const fs::path beside = fs::path(files.history).replace_filename(name);
+    if (files.workload.empty() && read_workload(beside)) files.workload = beside;
+  }
+  const Result<Workload> read = read_workload(files.workload);
+  if (!read && !files.workload.empty()) return tl::make_unexpected(read.error());
+  const Workload* const workload = read ? &*read : nullptr;
+  const Verdict verdict = check(*history, workload);
+  return write_chart(files.out, timeline::chart_of(*history, workload,
+                                                   history->end ? &verdict : nullptr, options));
+}
+
+void add_timeline(CLI::App& app, int& exit_code) {
+  auto files = std::make_shared<Files>();
+  auto options = std::make_shared<timeline::Options>();
+  CLI::App* command = app.add_subcommand("timeline", "Draw a history as an SVG image");
+  command->add_option("history", files->history, "The history file")->required();
+  command->add_option("--workload", files->workload,
+                      "Explains the faults (default: workload.jsonl beside the history, if any)");
+  command->add_option("--out", files->out, "The file to write (default: standard output)");
+  const auto add_time = [&](const char* name, std::optional<Duration>& time, const char* words) {
+    const auto set = [&time](double seconds) {
+      if (!(std::abs(seconds) < 1e9)) throw CLI::ValidationError("that is no time in a run");
+      time = from_seconds(seconds);
+    };
+    command->add_option_function<double>(name, set, words)->type_name("S");
+  };
+  add_time("--from", options->from, "The first moment drawn (default: 0)");
+  add_time("--to", options->to, "The last moment drawn (default: the end)");
+  command->add_option("--host", options->hosts, "Only this host and its leases. Repeatable")
+      ->allow_extra_args(false);
+  const CLI::Option* leases =
+      command->add_option("--lease", "Only this lease. Repeatable")->type_name("NAME")->take_all();
+  command->callback([files, options, leases, &exit_code] {
+    options->leases = leases->results();
+    const Result<> drawn = draw(*files, *options);
+    exit_code = drawn ? kExitHeld : could_not_run(drawn.error());
   });
 }
 
@@ -176,10 +227,12 @@ void add_commands(CLI::App& app, int& exit_code) {
   add_check(app, exit_code);
   add_generate(app, exit_code);
   add_report(app, exit_code);
+  add_timeline(app, exit_code);
 }
 
 int judge_run(const Workload& workload, const fs::path& folder) {
-  return judge_and_report(workload, folder / "history.jsonl", folder / "report.json");
+  return judge_and_report(workload, folder / "history.jsonl", folder / "report.json",
+                          folder / "timeline.svg");
 }
 
 }  // namespace tenure::judge
