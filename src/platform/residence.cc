@@ -18,10 +18,11 @@ namespace {
 bool locked = false;
 
 // Rare paths must not wait for the local disk, so the code that they may run is read in now. What
-// libnbd links for TLS and URIs is ten times as much, and is not run after start-up.
+// libnbd links for TLS and URIs is ten times as much, and the little of it that runs does so at
+// start-up.
 bool is_needed(std::string_view object) {
-  constexpr std::array kLibraries = {"/ld-",     "/libc.",      "/libstdc++.", "/libgcc_s.",
-                                     "/libfmt.", "/libxxhash.", "/libnbd."};
+  constexpr std::array kLibraries = {"vdso",       "/ld-",     "/libc.",      "/libstdc++.",
+                                     "/libgcc_s.", "/libfmt.", "/libxxhash.", "/libnbd."};
   return object.empty() || std::ranges::any_of(kLibraries, [&](std::string_view name) {
            return object.find(name) != std::string_view::npos;
          });
@@ -33,6 +34,19 @@ int read_in(dl_phdr_info* object, size_t, void*) {
     if (segment.p_type != PT_LOAD) continue;
     // NOLINTNEXTLINE(performance-no-int-to-ptr)
     mlock(reinterpret_cast<void*>(object->dlpi_addr + segment.p_vaddr), segment.p_filesz);
+  }
+  return 0;
+}
+
+// Loading the others touched megabytes of them, which locking would keep for ever.
+int drop_unneeded(dl_phdr_info* object, size_t, void*) {
+  if (is_needed(object->dlpi_name)) return 0;
+  for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) != 0) continue;
+    const uintptr_t start = object->dlpi_addr + segment.p_vaddr;
+    const uintptr_t slack = start % getpagesize();
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    madvise(reinterpret_cast<void*>(start - slack), segment.p_filesz + slack, MADV_DONTNEED);
   }
   return 0;
 }
@@ -65,6 +79,7 @@ size_t heap_bytes() { return std::max<ptrdiff_t>(static_cast<char*>(sbrk(0)) - h
 std::vector<std::string> stay_resident() {
   // A huge page would pin 2 MiB for each stack, and finding one can stall.
   prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  dl_iterate_phdr(drop_unneeded, nullptr);
   std::vector<std::string> refused;
   locked = lock_memory();
   if (!locked) {

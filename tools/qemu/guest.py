@@ -107,7 +107,7 @@ class Guest:
         self.process.wait()
 
     def wait_until_up(self) -> None:
-        wait_for(f"{self.name} to boot", self._answers_ping)
+        wait_for(f"{self.name} to boot", self.answers)
         self.attempt("systemctl is-system-running --wait")
 
     def start(self, script: str) -> int:
@@ -134,7 +134,7 @@ class Guest:
             raise Failure(f"{self.name}: `{script}` exited with {ran.status}:\n{ran.output}")
         return ran.output
 
-    def _answers_ping(self) -> bool:
+    def answers(self) -> bool:
         try:
             self._ask("guest-ping", {}, patience=1)
         except TimeoutError:

@@ -1,0 +1,123 @@
+"""What a host must live through, or leave by, with no reset. Each returns its figures."""
+
+import re
+import time
+
+from qemu.cluster import DISKS, FENCE, I6300ESB, RENEW, Cluster, Host, expect, expect_text
+from qemu.fencing import signal
+from qemu.guest import wait_for
+
+MOST_RESIDENT_MIB = 16
+PRESSURE_SECONDS = 100
+LEASES = [f"vm-{number}" for number in range(149)]
+
+
+def pid_of(host: Host, unit: str) -> int:
+    return int(host.run(f"systemctl show --value -p MainPID {unit}"))
+
+
+def mib(host: Host, unit: str, field: str) -> float:
+    return int(host.run(f"grep ^{field}: /proc/{pid_of(host, unit)}/status").split()[1]) / 1024
+
+
+def longest_silence(host: Host, seconds: float) -> float:
+    """Watches the host's writes to disk 2, which only its daemon uses."""
+    longest, count, changed = 0.0, -1, time.monotonic()
+    end = changed + seconds
+    while (now := time.monotonic()) < end:
+        longest = max(longest, now - changed)
+        stats = next(s for s in host.monitor.call("query-blockstats") if s["device"] == "c")
+        if stats["stats"]["wr_operations"] != count:
+            count, changed = stats["stats"]["wr_operations"], now
+        time.sleep(0.1)
+    return longest
+
+
+def expect_still_held(cluster: Cluster) -> None:
+    holder, _ = cluster.hosts
+    count = len(cluster.writes)
+    wait_for("another write", lambda: len(cluster.writes) > count)
+    holder.expect_no_reset()
+    writers = {(write.host, write.generation) for write in cluster.writes}
+    expect(len(writers) == 1, f"the lease moved: {writers}")
+
+
+def pressure(cluster: Cluster) -> str:
+    """CPU, memory and I/O at once, with swap, and with the OOM killer at work."""
+    holder, _ = cluster.contest()
+    pids = [pid_of(holder, unit) for unit in ("tenured", "tenure-watchdog")]
+    resident = mib(holder, "tenured", "VmRSS")
+    expect(resident < MOST_RESIDENT_MIB, f"an idle daemon has {resident:.1f} MiB")
+    holder.run("fallocate -l 128M /swap; chmod 600 /swap; mkswap /swap; swapon /swap")
+    holder.run(f"systemd-run -u stress -p OOMPolicy=continue stress-ng -t {PRESSURE_SECONDS} "
+               f"--temp-path /var/tmp --cpu 32 --fork 2 --bigheap 4 --vm 2 --vm-bytes 70% "
+               f"--hdd 4 --hdd-bytes 800M --io 2\n"
+               f"for i in $(seq 8); do for disk in {DISKS[0]} {DISKS[1]}; do\n"
+               f"  timeout {PRESSURE_SECONDS} bash -c "
+               f"\"while :; do dd if=$disk of=/dev/null bs=1M iflag=direct; done\" &>/dev/null &\n"
+               f"done; done")
+    silence = longest_silence(holder, PRESSURE_SECONDS)
+    expect_still_held(cluster)
+    expect(silence < RENEW + 5, f"{silence:.1f} s passed between renewals")
+    holder.run("systemctl stop stress || true")
+    counts = dict(line.split() for line in holder.run("cat /proc/vmstat").splitlines())
+    expect(int(counts["oom_kill"]) > 0 and int(counts["pswpout"]) > 0, "memory never ran out")
+    expect(pids == [pid_of(holder, "tenured"), pid_of(holder, "tenure-watchdog")], "one has died")
+    for unit in ("tenured", "tenure-watchdog"):
+        expect(mib(holder, unit, "VmSwap") == 0, f"{unit} was swapped")
+    return (f"at most {silence:.1f} s between renewals, amid {counts['oom_kill']} OOM kills; "
+            f"idle daemon {resident:.1f} MiB, feeder {mib(holder, 'tenure-watchdog', 'VmRSS'):.1f}")
+
+
+def stall_local_disk(cluster: Cluster) -> str:
+    """With nothing cached, and while an outage of the shared disks gives both programs news."""
+    holder, _ = cluster.contest()
+    holder.run("sync; echo 3 > /proc/sys/vm/drop_caches")
+    holder.stall(["root"])
+    holder.stall(["a", "c"])
+    time.sleep(RENEW + 5)
+    holder.stall(["a", "c"], False)
+    silence = longest_silence(holder, FENCE + RENEW)
+    holder.stall(["root"], False)
+    expect_still_held(cluster)
+    expect(silence < RENEW + 5, f"{silence:.1f} s passed between renewals")
+    return f"at most {silence:.1f} s between renewals"
+
+
+def upgrade(cluster: Cluster) -> str:
+    """The package is installed again under 150 leases, and then the daemon is killed."""
+    holder, _ = cluster.contest(I6300ESB, *LEASES)
+    before = holder.status()
+    holder.run("dpkg -i /share/tenure.deb")
+    program = holder.run(f"readlink /proc/{pid_of(holder, 'tenured')}/exe")
+    expect("deleted" not in program, "the old program still runs")
+    time.sleep(RENEW)
+    signal(holder, "KILL", "tenured")
+    silence = longest_silence(holder, FENCE + RENEW)
+    expect_still_held(cluster)
+    after = holder.status()
+    expect(len(after["leases"]) == len(LEASES) + 1, "leases were lost")
+    expect([after[key] for key in ("host_id", "leases")] ==
+           [before[key] for key in ("host_id", "leases")], f"{before} became {after}")
+    return f"the same ID and 150 leases, and at most {silence:.1f} s between renewals"
+
+
+def shut_down(cluster: Cluster) -> str:
+    """The writer's unit is not ordered after the daemon's, so both are told to stop at once."""
+    holder, rival = cluster.contest()
+    holder.start("systemctl reboot")
+    taken = cluster.first_write(rival)
+    gap = taken.before - cluster.writes_of(holder)[-1].after
+    expect(gap < RENEW, f"the lease moved {gap:.1f} s after its last write")
+    wait_for("the reboot", lambda: holder.monitor.times_of("RESET", taken.after - RENEW))
+    holder.wait_until_up()
+    holder.wait_until_joined()
+    holder.expect_no_reset()
+    cluster.expect_no_interleaving()
+    expect_text("ok: none is on record", holder.findings("last-reset"))
+    report = holder.run("tenure doctor")
+    expect(re.findall(r"^warning +(\S+)", report, re.M) == ["clock"], report)
+    return f"the rival wrote {gap:.1f} s after the holder's last write"
+
+
+STORIES = [pressure, stall_local_disk, upgrade, shut_down]
