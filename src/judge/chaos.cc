@@ -88,6 +88,7 @@ class Chaos {
     acquire.hold = from_seconds(hold);
     acquire.write_every = from_seconds(script_.uniform(0.05, 0.5));
     acquire.together = acquire.leases.size() > 1 && script_.chance(0.5) && allows("together");
+    acquire.shared = options_.shared && script_.chance(0.5);
     if (script_.chance(0.1) && allows(Action::kRelease)) {
       script_.add(at + hold / 2, Action::kRelease, {host}).leases = acquire.leases;
     } else if (script_.chance(0.1) && allows(Action::kHandover)) {

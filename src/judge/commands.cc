@@ -184,6 +184,7 @@ void add_load_options(CLI::App& command, GeneratorOptions& options) {
   command.add_option("--hold", options.hold, "Seconds that each is held");
   command.add_option("--wait", options.wait, "Seconds that each request keeps trying");
   command.add_option("--skew", options.skew, "Zipf's exponent, for churn");
+  command.add_flag("--shared", options.shared, "Ask for shares half of the time, for chaos");
   command.add_option("--stall", options.stall, "Seconds that the disks stall, for stall");
   command.add_option("--pause-disk", options.pause_disk, "Stall only this disk");
   command.add_option("--slow-disk", options.slow_disk, "Slow this disk down");

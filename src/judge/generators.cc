@@ -260,13 +260,44 @@ double restart(Script& script) {
   return end + std::max(checks, script.fence());
 }
 
+// Most hosts share one lease while single requests are timed. Then a writer replaces the image.
+double base_image(Script& script) {
+  const GeneratorOptions& options = script.options();
+  const auto [newcomers, sharers] = split_hosts(script, (script.hosts() + 9) / 10);
+  const auto ask = [&](double at, Hosts hosts, bool shared, double wait,
+                       const char* tag) -> Event& {
+    Event& event = script.acquire(at, std::move(hosts), {"base"}, wait, tag);
+    event.shared = shared;
+    return event;
+  };
+  const auto any = [&](const Hosts& hosts) { return script.sample(hosts, 1); };
+  const double first = background(script);
+  ask(first, sharers, true, 60, "first");
+
+  const double start = first + 3;
+  const double end = start + options.length.value_or(30);
+  const double step = 1 / options.rate.value_or(5);
+  for (size_t i = 0; start + i * step < end; ++i) {
+    const double at = start + i * step;
+    ask(at, any(newcomers), true, 0, "reader").hold = 10ms;
+    ask(at + step / 4, any(sharers), true, 0, "second-reader").hold = 10ms;
+    ask(at + step / 2, any(newcomers), false, 0, "refused");
+    script.acquire(at + 3 * step / 4, any(sharers), {lease_name("new", i)}, 0, "lone").hold = 10ms;
+  }
+
+  ask(end + 1, {newcomers[0]}, false, 60, "writer").hold = 1s;
+  script.add(end + 2, Action::kRelease, sharers).leases = {"base"};
+  ask(end + 2.5, sharers, true, 60, "again");
+  return end + 10;
+}
+
 struct Generator {
   std::string_view name;
   double (*write)(Script&);
   uint32_t least_hosts;
 };
 
-constexpr std::array<Generator, 12> kGenerators = {{
+constexpr std::array<Generator, 13> kGenerators = {{
     {"stall", stall, 2},
     {"storm", storm, 2},
     {"boot", boot, 2},
@@ -278,6 +309,7 @@ constexpr std::array<Generator, 12> kGenerators = {{
     {"idle", idle, 1},
     {"election", election, 2},
     {"restart", restart, 2},
+    {"base-image", base_image, 2},
     {"chaos", write_chaos, 2},
 }};
 

@@ -39,11 +39,13 @@ struct GeneratorOptions {
   std::optional<uint32_t> victim_leases;  // In all.
   std::optional<uint32_t> racers;         // Hosts that ask for each victim's leases.
   std::optional<uint32_t> clones;
+  bool shared = false;               // Half of the requests of chaos are for shares.
   bool reacquire = false;            // Hosts that boot ask for their leases again.
   std::vector<std::string> without;  // Kinds of event, "together" or "restart", for chaos.
 };
 
-// stall, storm, boot, cold-start, churn, hot, lone, handover, idle, election, restart and chaos.
+// stall, storm, boot, cold-start, churn, hot, lone, handover, idle, election, restart, base-image
+// and chaos.
 std::vector<std::string> generator_names();
 
 // Events have the line numbers that write_workload gives them.

@@ -1,5 +1,7 @@
 #include "lab/client/holdings.h"
 
+#include <algorithm>
+
 #include "lab/os/clock.h"
 
 namespace tenure::lab {
@@ -20,9 +22,9 @@ void Holdings::begin(std::vector<Grant> grants, const Order& order) {
   const Duration granted = now();
   Batch batch;
   for (Grant& grant : grants) {
-    batch.push_back(
-        std::make_shared<Holding>(Holding{std::move(grant), order.hold, order.write_every}));
-    // A name is here twice only if the daemon granted it twice, which is the checker's to find.
+    batch.push_back(std::make_shared<Holding>(
+        Holding{std::move(grant), order.hold, order.write_every, order.shared}));
+    // A name may be here twice. Unless both are shares, that is the checker's to find.
     held_.emplace(batch.back()->grant.lease, batch.back());
   }
   if (order.write_every) keep_writing(batch, granted, *order.write_every);
@@ -52,7 +54,8 @@ void Holdings::write(const std::shared_ptr<Holding>& holding) {
 void Holdings::end(const std::vector<std::string>& leases) {
   Batch batch;
   for (const std::string& lease : leases) {
-    if (const auto found = held_.find(lease); found != held_.end()) batch.push_back(found->second);
+    for (auto [held, last] = held_.equal_range(lease); held != last; ++held)
+      batch.push_back(held->second);
   }
   for (const auto& holding : batch) holding->handover.reset();
   end(batch);
@@ -72,8 +75,10 @@ std::vector<std::string> Holdings::hand_over(Order order) {
   std::vector<std::string> not_held;
   Batch batch;
   for (const std::string& lease : leases) {
-    const auto found = held_.find(lease);
-    if (found == held_.end() || found->second->ending || found->second->handover) {
+    const auto [first, last] = held_.equal_range(lease);
+    const auto found = std::find_if(first, last, [](const auto& h) { return !h.second->ending; });
+    if (found == last ||
+        std::any_of(first, last, [](const auto& h) { return h.second->handover; })) {
       not_held.push_back(lease);
     } else {
       batch.emplace_back(found->second)->handover = handover;
@@ -115,10 +120,11 @@ void Holdings::let_go(const Batch& batch) {
 // Leases go in one order if they are held and written alike.
 void Holdings::add_offer(const Holding& holding, std::vector<Order>& offers) {
   if (offers.empty() || offers.back().hold != holding.hold ||
-      offers.back().write_every != holding.write_every) {
+      offers.back().write_every != holding.write_every || offers.back().shared != holding.shared) {
     offers.push_back(*holding.handover);
     offers.back().hold = holding.hold;
     offers.back().write_every = holding.write_every;
+    offers.back().shared = holding.shared;
   }
   offers.back().leases.push_back(holding.grant.lease);
   offers.back().generations.push_back(holding.grant.generation);

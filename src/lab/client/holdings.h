@@ -37,7 +37,7 @@ class Holdings {
   // Passes over those that are not held.
   void end(const std::vector<std::string>& leases);
   void end_all();
-  // Returns those that it does not hold.
+  // Returns those that it does not hold. Of several shares of a lease, one goes.
   std::vector<std::string> hand_over(Order order);
 
   bool empty() const { return held_.empty(); }
@@ -47,6 +47,7 @@ class Holdings {
     Grant grant;
     std::optional<Duration> hold;
     std::optional<Duration> write_every;
+    bool shared = false;
     std::shared_ptr<const Order> handover;
     size_t open_writes = 0;
     bool ending = false;

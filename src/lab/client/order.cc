@@ -28,7 +28,8 @@ Order order_for(const judge::Event& event, Duration due) {
               .hold = event.hold,
               .write_every = event.write_every,
               .giver = event.from,
-              .together = event.together};
+              .together = event.together,
+              .shared = event.shared};
   if (event.action == judge::Action::kHandover) order.kind = Order::Kind::kOffer;
   if (event.action == judge::Action::kRelease) order.kind = Order::Kind::kRelease;
   if (event.action == judge::Action::kCampaign) {
@@ -41,7 +42,7 @@ Order order_for(const judge::Event& event, Duration due) {
 std::string encode(const Order& order) {
   return json::array({order.kind, order.line, order.leases, order.due.count(), order.wait.count(),
                       from_length(order.hold), from_length(order.write_every), order.giver,
-                      order.generations, order.together})
+                      order.generations, order.together, order.shared})
       .dump();
 }
 
@@ -56,7 +57,8 @@ Order decode_order(std::string_view line) {
           .write_every = to_length(fields.at(6)),
           .giver = fields.at(7),
           .generations = fields.at(8),
-          .together = fields.at(9)};
+          .together = fields.at(9),
+          .shared = fields.at(10)};
 }
 
 judge::ResultRecord result_of(const Order& order, judge::HostNumber host, judge::Boot boot,
@@ -68,7 +70,8 @@ judge::ResultRecord result_of(const Order& order, judge::HostNumber host, judge:
           .host = host,
           .boot = boot,
           .outcome = outcome,
-          .election = order.kind == Order::Kind::kCampaign};
+          .election = order.kind == Order::Kind::kCampaign,
+          .shared = order.shared};
 }
 
 }  // namespace tenure::lab

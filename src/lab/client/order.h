@@ -36,6 +36,7 @@ struct Order {
   judge::HostNumber giver = 0;
   std::vector<uint64_t> generations;  // Those offered, one for each lease.
   bool together = false;
+  bool shared = false;
 
   bool operator==(const Order&) const = default;
 };

@@ -8,7 +8,8 @@ namespace tenure::lab {
 namespace {
 
 TEST(Order, AnyNameSurvivesOnOneLine) {
-  const Order order = order_for({.line = 7, .leases = {"a\nb", "\"{}\\", "é"}, .hold = 0s}, 5s);
+  const Order order =
+      order_for({.line = 7, .leases = {"a\nb", "\"{}\\", "é"}, .hold = 0s, .shared = true}, 5s);
   const std::string line = encode(order);
   EXPECT_EQ(line.find('\n'), std::string::npos);
   EXPECT_EQ(decode_order(line), order);

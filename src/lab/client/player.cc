@@ -117,6 +117,7 @@ std::optional<AsyncClient::RequestId> Player::call(const RequestPtr& request,
       image_disks.push_back(judge::image_disk(lease, options_.image_uris.size()));
     }
     wanted.push_back({lease, std::move(image_disks)});
+    wanted.back().shared = request->order.shared;
     if (request->order.kind == Order::Kind::kPresent)
       wanted.back().presents = request->order.generations.at(&lease - request->order.leases.data());
   }
@@ -143,6 +144,7 @@ void Player::on_results(const Request& request, std::span<LeaseResult> results) 
   judge::ResultRecord record = result_of(request.order, host, boot, judge::Outcome::kGranted);
   record.asked = request.asked;
   std::vector<Grant> grants;
+  std::vector<std::string> due;
   for (auto& [index, lease, generation] : results) {
     if (!generation && generation.error().code == ErrorCode::kCancelled) continue;
     record.lease = lease;
@@ -151,12 +153,15 @@ void Player::on_results(const Request& request, std::span<LeaseResult> results) 
     record.reason = generation ? "" : generation.error().message;
     records_.add(record);
     if (!generation) continue;
-    offers_.erase(lease);
+    if (!request.order.shared || request.order.kind == Order::Kind::kPresent ||
+        !offers_a_share(lease))
+      std::ranges::move(forget_offer(lease), std::back_inserter(due));
     grants.push_back({std::move(lease), *generation});
   }
   records_.flush();
   if (request.order.kind == Order::Kind::kPresent) report_taken(request.order, grants);
   if (!grants.empty()) holdings_.begin(std::move(grants), request.order);
+  if (!due.empty()) release(std::move(due));
   if (stopping_) holdings_.end_all();
   exit_if_stopped();
 }
@@ -170,7 +175,11 @@ void Player::fail(const Request& request, std::span<const std::string> leases, c
 }
 
 void Player::release(std::vector<std::string> leases) {
-  if (*daemon_) expect_done((*daemon_)->release(std::move(leases), Writes::kEnded, on_done()));
+  std::erase_if(leases, [this](const std::string& lease) {
+    return offers_a_share(lease) && ++offers_.at(lease).releases_due > 0;
+  });
+  if (*daemon_ && !leases.empty())
+    expect_done((*daemon_)->release(std::move(leases), Writes::kEnded, on_done()));
   exit_if_stopped();
 }
 

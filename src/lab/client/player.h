@@ -35,7 +35,10 @@ class Player {
   using RequestPtr = std::shared_ptr<Request>;
   struct Offer {
     uint64_t generation = 0;
+    bool shared = false;
     AsyncClient::RequestId take_back = 0;
+    // The library would close the offer if another share of the lease were released now.
+    size_t releases_due = 0;
   };
 
   void connect();
@@ -48,6 +51,8 @@ class Player {
   void on_results(const Request& request, std::span<LeaseResult> results);
   void fail(const Request& request, std::span<const std::string> leases, const Error& error);
   void release(std::vector<std::string> leases);
+  // Returns the releases that waited for it.
+  std::vector<std::string> forget_offer(const std::string& lease);
   void on_taken_back(const Request& request, LeaseResult& result);
   void report_taken(const Order& present, const std::vector<Grant>& grants);
   AsyncClient::OnDone on_done();
@@ -55,6 +60,7 @@ class Player {
   void begin_handover(Order order);
   void offer(const Order& present);
   void take_back(const Order& present);
+  bool offers_a_share(const std::string& lease) const;
   bool is_open(const std::string& lease, uint64_t generation) const;
   // With no generations in the order, whatever offers are open.
   void close_offers(const Order& order);

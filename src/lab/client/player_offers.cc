@@ -10,7 +10,11 @@ namespace tenure::lab {
 void Player::begin_handover(Order order) {
   Order not_held = order;
   not_held.kind = Order::Kind::kNotHeld;
-  not_held.leases = holdings_.hand_over(std::move(order));
+  // A client may offer one share of a lease at a time.
+  const auto on_offer = std::bind_front(&Player::offers_a_share, this);
+  std::erase_if(not_held.leases, std::not_fn(on_offer));
+  std::erase_if(order.leases, on_offer);
+  std::ranges::move(holdings_.hand_over(std::move(order)), std::back_inserter(not_held.leases));
   if (!not_held.leases.empty()) tell_lab_(not_held);
 }
 
@@ -19,7 +23,7 @@ void Player::offer(const Order& present) {
   if (*daemon_) expect_done((*daemon_)->offer(present.leases, on_done()));
   tell_lab_(present);
   for (size_t i = 0; i < present.leases.size(); ++i)
-    offers_[present.leases[i]] = {present.generations[i]};
+    offers_[present.leases[i]] = {present.generations[i], present.shared};
   run_at(io_, present.due + std::max<Duration>(present.wait, kOneAttempt),
          [this, present] { take_back(present); });
 }
@@ -63,6 +67,17 @@ void Player::report_taken(const Order& present, const std::vector<Grant>& grants
   tell_lab_(close);
 }
 
+bool Player::offers_a_share(const std::string& lease) const {
+  const auto offer = offers_.find(lease);
+  return offer != offers_.end() && offer->second.shared;
+}
+
+std::vector<std::string> Player::forget_offer(const std::string& lease) {
+  const auto offer = offers_.extract(lease);
+  std::vector due(offer ? offer.mapped().releases_due : 0, lease);
+  return due;
+}
+
 bool Player::is_open(const std::string& lease, uint64_t generation) const {
   const auto offer = offers_.find(lease);
   return offer != offers_.end() && offer->second.generation == generation;
@@ -75,7 +90,8 @@ void Player::close_offers(const Order& order) {
     if (offer == offers_.end()) continue;
     if (!order.generations.empty() && !is_open(order.leases[i], order.generations[i])) continue;
     if (*daemon_) (*daemon_)->cancel(offer->second.take_back);
-    closed.push_back(std::move(offers_.extract(offer).key()));
+    closed.push_back(order.leases[i]);
+    std::ranges::move(forget_offer(order.leases[i]), std::back_inserter(closed));
   }
   if (!closed.empty()) release(std::move(closed));
 }

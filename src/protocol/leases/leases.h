@@ -63,7 +63,8 @@ class Leases {
 
     std::set<RequestId> queue;
     std::set<RequestId> presenters;  // Those in the queue who present a generation. They go first.
-    std::optional<Outcome> refusal;  // What last stood in the way.
+    std::set<RequestId> waiting_writers;  // Those in the queue who wait, and not for a share.
+    std::optional<Outcome> refusal;       // What last stood in the way.
     bool refusal_stands = false;
     bool decided = false;  // The bid under way has ended, and its request is about to hear how.
     RequestId refusal_covers = 0;  // It may rest on reads older than any later request.

@@ -25,6 +25,7 @@ Leases::RequestId Leases::acquire(AcquireRequest request, std::function<void(Acq
   if (admitted) {
     const auto [lease, is_new] = leases_.try_emplace(request.lease, scheduler_);
     lease->second.queue.insert(id);
+    if (!request.shared && request.wait > 0s) lease->second.waiting_writers.insert(id);
     if (request.presents != 0) lease->second.add_presenter(id);
     lease->second.changed.notify();
     if (is_new) tasks_.spawn(serve(request.lease));
@@ -107,12 +108,9 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
 }
 
 bool Leases::is_behind_a_waiter(const Lease& lease, RequestId id) const {
-  const auto waits = [this](RequestId other) {
-    const AcquireRequest& asked = requests_.at(other).asked;
-    return asked.wait > 0s && (!asked.shared || asked.presents != 0);
-  };
-  return std::ranges::any_of(lease.presenters, waits) ||
-         std::any_of(lease.queue.begin(), lease.queue.find(id), waits);
+  const auto waits = [this](RequestId other) { return requests_.at(other).asked.wait > 0s; };
+  return (!lease.waiting_writers.empty() && *lease.waiting_writers.begin() < id) ||
+         std::ranges::any_of(lease.presenters, waits);
 }
 
 bool Leases::refusal_may_be_old(RequestId id) const {
@@ -136,6 +134,7 @@ std::function<void(AcquireResult)> Leases::withdraw(RequestId id) {
   if (const auto lease = leases_.find(request.asked.lease); lease != leases_.end()) {
     lease->second.queue.erase(id);
     lease->second.presenters.erase(id);
+    lease->second.waiting_writers.erase(id);
     lease->second.changed.notify();
   }
   return std::move(request.done);

@@ -14,13 +14,13 @@ bool Shares::has_reader(const std::string& lease) const { return find(lease).rea
 
 bool Shares::in_use(const std::string& lease) const {
   const Share& share = find(lease);
-  return share.readers + share.offers + share.draining > 0;
+  return share.readers + share.offers > 0 || !share.deaths.empty();
 }
 
 DiskSet Shares::undrained(const std::string& lease) const {
   const Share& share = find(lease);
-  if (share.draining == 0 || share.readers + share.offers > 0) return {};
-  return share.image_disks & ~disks_.drained_since(share.last_death);
+  if (share.deaths.empty() || share.readers + share.offers > 0) return {};
+  return share.image_disks & ~disks_.drained_since(share.deaths.back().first);
 }
 
 void Shares::add_reader(const std::string& lease, Generation generation, DiskSet image_disks) {
@@ -35,7 +35,7 @@ void Shares::note(const std::string& lease) {
   const Share& share = find(lease);
   if (share.generation == 0) return member_.notebook().erase(Notebook::Kind::kShare, lease);
   member_.notebook().put(Notebook::Kind::kShare, lease, share.generation, share.image_disks,
-                         share.readers, share.offers, share.draining > 0, share.closing > 0);
+                         share.readers, share.offers, !share.deaths.empty(), share.closing > 0);
 }
 
 std::vector<Kept> Shares::resume() {
@@ -47,7 +47,7 @@ std::vector<Kept> Shares::resume() {
     noted.get(share.generation, share.image_disks, share.readers, share.offers, draining, closing);
     kept.insert(kept.end(), share.readers, {lease, share.generation, false});
     kept.insert(kept.end(), share.offers, {lease, share.generation, true});
-    if (draining) tasks_.spawn(drain(lease, [] {}));
+    if (draining) drain_for_death(lease, [] {});
     if (!closing) continue;
     ++share.offers;
     tasks_.spawn(close(lease, [] {}));
@@ -59,19 +59,28 @@ std::vector<Kept> Shares::resume() {
 void Shares::release(const std::string& lease, ImageWrites writes, Done done) {
   --shares_.at(lease).readers;
   if (writes == ImageWrites::kEnded) return end_if_unused(lease, std::move(done));
-  tasks_.spawn(drain(lease, std::move(done)));
+  drain_for_death(lease, std::move(done));
+  note(lease);
 }
 
-Task<> Shares::drain(std::string lease, Done done) {
+void Shares::drain_for_death(const std::string& lease, Done done) {
+  Share& share = shares_.at(lease);
+  share.deaths.emplace_back(disks_.scheduler().now(), std::move(done));
+  if (share.deaths.size() == 1) tasks_.spawn(drain(lease));
+}
+
+Task<> Shares::drain(std::string lease) {
   disks_.scheduler().reached("shares: drained for a reader that died");
   Share& share = shares_.at(lease);
-  ++share.draining;
-  note(lease);
-  const Time gone = share.last_death = disks_.scheduler().now();
-  const DiskSet wanted = disks_.drain_since(gone, share.image_disks);
-  co_await disks_.changed().until([&] { return (wanted & ~disks_.drained_since(gone)).none(); });
-  --share.draining;
-  end_if_unused(lease, std::move(done));
+  for (bool more = true; more;) {
+    const Time gone = share.deaths.front().first;
+    const DiskSet wanted = disks_.drain_since(gone, share.image_disks);
+    co_await disks_.changed().until([&] { return (wanted & ~disks_.drained_since(gone)).none(); });
+    Done done = std::move(share.deaths.front().second);
+    share.deaths.pop_front();
+    more = !share.deaths.empty();
+    end_if_unused(lease, std::move(done));
+  }
 }
 
 void Shares::offer(const std::string& lease, Done done) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
 #include <string>
 
@@ -44,15 +45,15 @@ class Shares {
     DiskSet image_disks;  // Of every reader so far.
     size_t readers = 0;
     size_t offers = 0;
-    size_t draining = 0;  // Readers that died.
-    size_t closing = 0;   // Offers that a majority may still show.
-    Time last_death = kLongAgo;
+    size_t closing = 0;                       // Offers that a majority may still show.
+    std::list<std::pair<Time, Done>> deaths;  // Of the readers that are being drained for.
   };
 
   const Share& find(const std::string& lease) const;
   void note(const std::string& lease);
   void show_offers(const std::string& lease);
-  Task<> drain(std::string lease, Done done);
+  void drain_for_death(const std::string& lease, Done done);
+  Task<> drain(std::string lease);
   Task<> close(std::string lease, Done done);
   void end_if_unused(const std::string& lease, Done done);
   Task<> offered(Done done);

@@ -39,6 +39,8 @@ Task<bool> Sightings::read(HostId id, Sighting& sighting) {
 
   sighting.read_for = {area->as_of.epoch, area->changes};
   sighting.newest = area->newest;
+  // A claimant is polled quickly only until it has won.
+  if (holds && !sighting.status.holder) sighting.polled.reset();
   sighting.status = {status_.lease};
   sighting.published = value != nullptr ? value->ticket : 0;
   if (holds) {

@@ -8,6 +8,7 @@ namespace {
 // A client that polls comes back soon, and should not cost a write and a survey each time.
 constexpr Duration kLinger = 10s;
 constexpr Duration kRetryUnreadAfter = 200ms;
+constexpr Duration kRestPerWatch = 200us;
 
 // A lease that has just been freed is likely to be taken soon.
 constexpr Duration kQuickestListen = 10ms;
@@ -33,7 +34,7 @@ void Watches::open(Roster& roster, Areas& areas, Membership& member, Vigil& vigi
   tasks_.spawn(pass_on_news());
   tasks_.spawn(listen());
   tasks_.spawn(make_up_for_lost_rings());
-  note_news();
+  for (auto& [lease, subject] : subjects_) subject.note_news();
 }
 
 Result<Watches::Id> Watches::add(const std::string& lease, Callback changed) {
@@ -44,10 +45,12 @@ Result<Watches::Id> Watches::add(const std::string& lease, Callback changed) {
   }
   const Id id = ++watches_made_;
   leases_[id] = lease;
-  const auto [subject, is_new] = subjects_.try_emplace(lease, Bells::bell_of(LeaseKey::of(lease)));
+  const auto [subject, is_new] =
+      subjects_.try_emplace(lease, scheduler_, Bells::bell_of(LeaseKey::of(lease)));
   subject->second.watchers[id] = {std::move(changed)};
   if (is_new) tasks_.spawn(follow(lease));
-  note_news();
+  subject->second.note_news();
+  added_.notify();
   return id;
 }
 
@@ -57,7 +60,7 @@ void Watches::remove(Id id) {
   Subject& subject = subjects_.at(lease.mapped());
   subject.watchers.erase(id);
   subject.last_watched = scheduler_.now();
-  note_news();
+  subject.note_news();
 }
 
 void Watches::announce(const std::string& lease) {
@@ -68,23 +71,25 @@ void Watches::announce(const std::string& lease) {
     bells_->ring(Bells::bell_of(key));
 }
 
-void Watches::note_news() {
-  ++news_;
-  changed_.notify();
+void Watches::Subject::note_news() {
+  has_news = true;
+  changed.notify();
 }
 
+// Every watch looks at each piece of news, so with many it is passed on in batches.
 Task<> Watches::pass_on_news() {
   for (;;) {
-    co_await changed_.until([this] { return !subjects_.empty(); });
+    co_await added_.until([this] { return !subjects_.empty(); });
     co_await roster_->changed().wait();
-    note_news();
+    co_await scheduler_.sleep(kRestPerWatch * std::ssize(subjects_));
+    for (auto& [lease, subject] : subjects_) subject.note_news();
   }
 }
 
 // Lives for as long as the lease is watched.
 Task<> Watches::follow(std::string lease) {
   Subject& subject = subjects_.at(lease);
-  co_await changed_.until([&] { return member_ != nullptr || subject.watchers.empty(); });
+  co_await subject.changed.until([&] { return member_ != nullptr || subject.watchers.empty(); });
   if (member_ != nullptr) {
     member_->set_watching(lease, true);
     co_await surveys_.next();
@@ -93,7 +98,7 @@ Task<> Watches::follow(std::string lease) {
       return subject.watchers.empty() ? subject.last_watched + kLinger : kNever;
     };
     while (scheduler_.now() < ends()) {
-      const uint64_t seen = news_;
+      subject.has_news = false;
       const bool settled = co_await sightings.update();
       if (sightings.open_to_all() && !subject.open_to_all) {
         opened_at_ = scheduler_.now();
@@ -102,8 +107,8 @@ Task<> Watches::follow(std::string lease) {
       subject.open_to_all = sightings.open_to_all();
       // A host that could not be read may be the holder.
       if (settled || sightings.status().holder) tell(subject, sightings.status());
-      co_await changed_.until([&] { return news_ != seen; },
-                              settled ? ends() : scheduler_.now() + kRetryUnreadAfter);
+      co_await subject.changed.until([&] { return subject.has_news; },
+                                     settled ? ends() : scheduler_.now() + kRetryUnreadAfter);
     }
     member_->set_watching(lease, false);
   }

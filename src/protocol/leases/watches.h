@@ -37,7 +37,11 @@ class Watches {
     std::optional<LeaseStatus> told;
   };
   struct Subject {
+    void note_news();
+
+    Signal changed;
     size_t bell = 0;
+    bool has_news = false;
     std::map<Id, Watcher> watchers;
     Time last_watched = kLongAgo;
     bool open_to_all = false;
@@ -47,7 +51,6 @@ class Watches {
   static void tell(Subject& subject, const LeaseStatus& status);
   Task<bool> survey();
   Task<> pass_on_news();
-  void note_news();
 
   Bells::Set bells_wanted() const;
   Task<> listen();
@@ -64,8 +67,7 @@ class Watches {
   Id watches_made_ = 0;
   std::map<Id, std::string> leases_;
   std::map<std::string, Subject> subjects_;
-  uint64_t news_ = 0;
-  Signal changed_{scheduler_};
+  Signal added_{scheduler_};
   Time opened_at_ = kLongAgo;  // When a lease last became open to all.
   Bells::Set rung_;
   Signal opened_{scheduler_};  // Or rung.

@@ -116,6 +116,22 @@ TEST(Shares, AWaitingWriterKeepsNewReadersOutUntilItGivesUp) {
   }
 }
 
+TEST(Shares, ASlowReaderKeepsItsTurnAmongWriters) {
+  Library stage;
+  ASSERT_THAT(stage.write(kWriter), granted());
+  const auto& reader = stage.start_reading(kReader, 1min);
+  stage.wait(200ms);
+  // The refusal tells its host who waits.
+  ASSERT_THAT(stage.write(kOther), busy());
+  const auto& writer = stage.ask(kOther, stage.lease, 1min);
+  stage.wait(200ms);
+  stage.freeze(kReader, Part::kDaemon, 500ms);
+  ASSERT_TRUE(stage.release(kWriter, stage.lease));
+  stage.wait(5s);
+  EXPECT_TRUE(reader.granted());
+  EXPECT_FALSE(writer.result);
+}
+
 TEST(Shares, AWriterThatDiesInLineHoldsReadersUpOnlyUntilItsVerdict) {
   Library stage;
   ASSERT_THAT(stage.read(kReader), granted());
