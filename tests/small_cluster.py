@@ -196,8 +196,8 @@ class RawClient:
     """Speaks the client protocol without the library's care."""
 
     REQUESTS = ["hello", "acquire", "cancel", "confirm", "release", "status", "leave", "repair",
-                "abandon", "offer"]
-    REPLIES = ["goodbye", "decisions", "confirmed", "done", "status"]
+                "abandon", "offer", "for process"]
+    REPLIES = ["goodbye", "decisions", "confirmed", "done", "status", "holdings"]
 
     def __init__(self, path, version=1):
         self.socket = socket.socket(socket.AF_UNIX)

@@ -6,12 +6,11 @@ import signal
 import subprocess
 import sys
 import time
-from types import SimpleNamespace
 
 import pytest
-from lab import LiveCluster
 from sanlock_driver import SHARED, Guest, Refused, check, load, resource
-from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, Host, eventually, running
+from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, Host, RawClient, eventually, running
+from test_users import ALICE, User, join, needs_root
 
 
 @pytest.fixture
@@ -140,6 +139,8 @@ def test_hot_plug_touches_only_its_own_lease(hosts, start):
     data, spare = resource("data"), resource("spare")
     guest.attach(data)
     guest.attach(spare)
+    guest.pause()
+    guest.resume()
     guest.migration_state()
     guest.detach(data)
 
@@ -150,6 +151,35 @@ def test_hot_plug_touches_only_its_own_lease(hosts, start):
     assert beta.gets("guests/spare", wait=PATIENCE)
     assert situation(beta, "boot") == ("alpha", True)
     guest.resume()
+
+
+def test_unplugging_one_of_two_uses_frees_nothing(hosts, start):
+    alpha, beta = hosts
+    guest = start(alpha, resource("boot"), resource("twice"), resource("twice"))
+    guest.attach(resource("boot"))
+    guest.pause()
+    guest.resume()
+
+    for used_twice in guest.resources[:2]:
+        with pytest.raises(Refused, match="taken twice"):
+            guest.detach(used_twice)
+    assert situation(beta, "boot") == situation(beta, "twice") == ("alpha", False)
+    guest.destroy()
+    assert beta.gets("guests/boot", wait=PATIENCE)
+
+
+def test_shared_leases_stay_held_through_a_pause(hosts, launch, start):
+    alpha, beta = hosts
+    guests = [start(host, resource("quorum", flags=SHARED)) for host in (alpha, alpha, beta)]
+    guests[0].pause()
+    for guest in guests[1:]:
+        guest.destroy()
+
+    with pytest.raises(Refused, match="guests/quorum"):
+        launch(beta, resource("quorum")).resume()
+    guests[0].resume()
+    guests[0].destroy()
+    assert beta.gets("guests/quorum", wait=PATIENCE)
 
 
 def test_no_guest_resumes_while_the_daemon_is_down(hosts, launch, start):
@@ -164,13 +194,44 @@ def test_no_guest_resumes_while_the_daemon_is_down(hosts, launch, start):
             paused.resume()
 
 
-def test_a_paused_guest_is_killed_when_its_host_expires(bin_dir, tmp_path, launch):
-    with LiveCluster(bin_dir, tmp_path, hosts=1, timers="fast") as lab:
-        guest = launch(SimpleNamespace(socket=lab.host(0)["socket"]), resource("vm"))
-        resume_in_the_end(guest)
-        guest.pause()
-        lab.do("cut", hosts=[0], disks=[0, 1, 2], for_=600)
-        assert guest.process.wait(3 * PATIENCE) == -signal.SIGKILL
+def test_a_paused_guest_is_killed_when_its_host_expires(cluster, start):
+    cluster.format("--timers", "fast")
+    guest = start(*cluster.join("alpha"), resource("vm"))
+    guest.pause()
+    cluster.stop_disk(0)
+    cluster.stop_disk(1)
+    assert guest.process.wait(2 * PATIENCE) == -signal.SIGKILL
+
+
+HOLD, OFFER_ALL = 1, 2
+
+
+def test_requests_for_one_process_take_turns(cluster, hosts):
+    alpha, beta = hosts
+    holder = beta.hold("vm")
+    guest, client = cluster.start("sleep", "600"), RawClient(alpha.socket)
+    client.send("for process", 1, os.getpid(), guest.pid, HOLD, [["vm", [0]]], 60_000_000)
+    client.send("for process", 2, os.getpid(), guest.pid, OFFER_ALL, [], 0)
+    client.sync()
+    holder.stdin.close()
+
+    (_, first, [[_, generation, _, offered]]), second = client.receive(), client.receive()
+    assert (first, offered) == (1, False)
+    assert second == ["holdings", 2, [["vm", generation, False, True]]]
+
+
+def test_a_caller_that_numbers_processes_otherwise_is_refused(hosts):
+    client = RawClient(hosts[0].socket)
+    client.send("for process", 1, os.getpid() + 1, os.getpid(), HOLD, [["vm", [0]]], 0)
+    assert "PID namespace" in client.receive()[2][1]
+
+
+@needs_root
+def test_an_ordinary_user_cannot_act_for_a_process(cluster):
+    cluster.format()
+    user = User(join(cluster, "alpha"), ALICE)
+    reply = user(f"call('for process', 1, os.getpid(), {os.getpid()}, {OFFER_ALL}, [], 0)")
+    assert "only root and the user that runs tenured" in reply
 
 
 REGISTER_AND_EXEC = """

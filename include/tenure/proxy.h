@@ -32,10 +32,14 @@ class Proxy {
   // as kOutdated if somebody took it. After a failure it has taken nothing new, except that an
   // offer which it won is its own offer now.
   Holdings hold(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const;
+  // The same, for a new use. A lease that gets a second use, or is listed twice, is pinned: the end
+  // of one use does not show that the other has ended, so only the process's exit releases it.
+  Holdings add(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const;
   // Offers every exclusive lease that the process holds. Whoever presents one must first know that
   // the process's writes have ended.
   Holdings offer_all() const;
   // Returns once the image disks have drained. Leases that the process lacks are ignored.
+  // Refused as a whole if one is pinned.
   Holdings release(const std::vector<std::string>& leases) const;
 
  private:

@@ -17,6 +17,10 @@ using Clock = std::chrono::steady_clock;
 // Beyond the request's own wait.
 constexpr std::chrono::seconds kPatience{30};
 
+uint64_t on_wire(std::chrono::microseconds wait) {
+  return std::clamp<std::chrono::microseconds>(wait, kNoWait, Proxy::kLongestWait).count();
+}
+
 Proxy::Holdings call(const std::string& socket_path, wire::ForProcess request) {
   if (auto counted = check_count(request.leases.size(), 0); !counted)
     return tl::make_unexpected(counted.error());
@@ -48,11 +52,16 @@ Proxy::Holdings Proxy::list() const {
 
 Proxy::Holdings Proxy::hold(std::vector<LeaseRequest> leases,
                             std::chrono::microseconds wait) const {
-  wait = std::clamp<std::chrono::microseconds>(wait, kNoWait, kLongestWait);
   return call(socket_path_, {.pid = pid_,
                              .action = Action::kHold,
                              .leases = std::move(leases),
-                             .wait_us = static_cast<uint64_t>(wait.count())});
+                             .wait_us = on_wire(wait)});
+}
+
+Proxy::Holdings Proxy::add(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const {
+  return call(
+      socket_path_,
+      {.pid = pid_, .action = Action::kAdd, .leases = std::move(leases), .wait_us = on_wire(wait)});
 }
 
 Proxy::Holdings Proxy::offer_all() const {

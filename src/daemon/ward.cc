@@ -7,6 +7,8 @@
 namespace tenure {
 namespace {
 
+using Ending = monitor::LeaseLog::Ending;
+
 // A guest that migrates while paused presents them only as its source is killed.
 constexpr Duration kOffersOutliveWard = 2s;
 
@@ -24,6 +26,12 @@ Ward::Ward(EventLoop& loop, Host& host, std::unique_ptr<Peer> peer, std::functio
   peer_->on_all_gone([this] { on_gone(); });
 }
 
+tl::unexpected<Error> Ward::refuse(const std::string& lease, std::string why) {
+  return tl::make_unexpected(Error{.code = ErrorCode::kRefused,
+                                   .message = std::move(why),
+                                   .lease = lease.substr(0, kMaxLeaseNameBytes)});
+}
+
 std::vector<Holding> Ward::holdings() const {
   std::vector<Holding> holdings;
   holdings.reserve(leases_.size());
@@ -34,7 +42,10 @@ std::vector<Holding> Ward::holdings() const {
 }
 
 void Ward::note_grant(const AcquireRequest& request, Generation generation) {
-  leases_[request.lease] = {generation, request.image_disks, request.shared};
+  Lease& lease = leases_[request.lease];
+  lease = {generation, request.image_disks, request.shared, false, lease.pinned};
+  host_.monitor().leases().began(
+      {request.lease, generation, request.shared, peer_->pid(), peer_->uid()});
 }
 
 void Ward::offer_all(Answer answer) {
@@ -49,12 +60,16 @@ void Ward::offer_all(Answer answer) {
 void Ward::offer(const std::string& name, const std::function<void()>& done) {
   const Result<Generation> offered = host_.offer(name, done);
   leases_.at(name).offered = offered.has_value();
-  if (offered) return;
+  if (offered) return host_.monitor().leases().ended(name, peer_->pid(), Ending::kOffered);
   loop_.log(LogLevel::kError, offered.error());
   done();
 }
 
 void Ward::release(const std::vector<LeaseRequest>& leases, Answer answer) {
+  for (const LeaseRequest& lease : leases) {
+    if (const auto found = leases_.find(lease.name); found != leases_.end() && found->second.pinned)
+      return answer(refuse(lease.name, "it was taken twice, so it stays until the process exits"));
+  }
   const auto holdings = std::make_shared<std::vector<Holding>>();
   const auto step_done = after(leases.size() + 1, [answer, holdings] { answer(*holdings); });
   for (const LeaseRequest& lease : leases) give_up(lease.name, step_done);
@@ -89,6 +104,8 @@ void Ward::give_up(const std::string& name, const std::function<void()>& done) {
 
 void Ward::release_held(const std::string& name, ImageWrites writes,
                         const std::function<void()>& done) {
+  if (!leases_.at(name).offered)
+    host_.monitor().leases().ended(name, peer_->pid(), Ending::kReleased);
   const Result<> released = host_.release(name, writes, done);
   leases_.erase(name);
   if (released) return;

@@ -31,7 +31,7 @@ class Ward {
   // Runs `change` once no hold is open, in order. Returns false if too many are waiting.
   bool in_turn(std::function<void()> change);
   // Call these only from a change.
-  void hold(const std::vector<LeaseRequest>& leases, Duration wait, Answer answer);
+  void hold(const std::vector<LeaseRequest>& leases, bool new_use, Duration wait, Answer answer);
   void offer_all(Answer answer);
   void release(const std::vector<LeaseRequest>& leases, Answer answer);
 
@@ -44,15 +44,20 @@ class Ward {
     std::optional<DiskSet> image_disks;
     bool shared = false;
     bool offered = false;
+    bool pinned = false;
     bool closing = false;  // Its offer is being taken back, to be released.
   };
   struct OpenHold {
     std::vector<AcquireRequest> fresh;
     std::vector<AcquireRequest> presented;
+    std::vector<std::string> used_twice;
     Answer answer;
+    Time asked;
     size_t undecided = 0;
     std::optional<Error> error;
   };
+
+  static tl::unexpected<Error> refuse(const std::string& lease, std::string why);
 
   Expected<> plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) const;
   void take_fresh(Duration wait);

@@ -9,12 +9,6 @@ namespace {
 
 constexpr size_t kMostChanges = 64;
 
-tl::unexpected<Error> refuse(const std::string& lease, std::string why) {
-  return tl::make_unexpected(Error{.code = ErrorCode::kRefused,
-                                   .message = std::move(why),
-                                   .lease = lease.substr(0, kMaxLeaseNameBytes)});
-}
-
 }  // namespace
 
 bool Ward::in_turn(std::function<void()> change) {
@@ -32,13 +26,15 @@ void Ward::run_changes() {
   }
 }
 
-void Ward::hold(const std::vector<LeaseRequest>& leases, Duration wait, Answer answer) {
-  OpenHold hold;
+void Ward::hold(const std::vector<LeaseRequest>& leases, bool new_use, Duration wait,
+                Answer answer) {
+  OpenHold hold{.asked = loop_.now()};
   std::map<std::string_view, bool> shared;
   for (const LeaseRequest& lease : leases) {
     const auto [first, is_new] = shared.emplace(lease.name, lease.shared);
     if (first->second != lease.shared)
       return answer(refuse(lease.name, "it is listed as both shared and exclusive"));
+    if (!is_new || (new_use && leases_.contains(lease.name))) hold.used_twice.push_back(lease.name);
     const Expected<> planned = is_new ? plan(lease, wait, hold) : Expected<>();
     if (!planned) return answer(tl::make_unexpected(planned.error()));
   }
@@ -115,7 +111,12 @@ void Ward::end_hold() {
   if (!error && gone_) error = Error{ErrorCode::kCancelled, "the process has exited"};
   if (!error && host_.time_left() == Duration()) error = expired_error();
   if (error && !host_.expired()) undo_hold();
+  for (const std::string& name : hold_->used_twice) {
+    if (!error) leases_.at(name).pinned = true;
+  }
   const OpenHold ended = *std::exchange(hold_, std::nullopt);
+  host_.monitor().decided(ended.error ? std::optional(ended.error->code) : std::nullopt,
+                          loop_.now() - ended.asked, ended.fresh.size() + ended.presented.size());
   ended.error ? ended.answer(tl::make_unexpected(*ended.error)) : ended.answer(holdings());
   run_changes();
   if (gone_) return on_gone();

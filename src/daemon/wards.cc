@@ -16,7 +16,8 @@ void change(Ward& ward, const wire::ForProcess& request, const Ward::Answer& ans
   const Duration wait(std::min<uint64_t>(request.wait_us, Duration(Proxy::kLongestWait).count()));
   switch (request.action) {
     case Action::kHold:
-      return ward.hold(request.leases, wait, answer);
+    case Action::kAdd:
+      return ward.hold(request.leases, request.action == Action::kAdd, wait, answer);
     case Action::kOfferAll:
       return ward.offer_all(answer);
     case Action::kRelease:

@@ -32,11 +32,11 @@ namespace {
 // A guest that has just ended keeps its leases through a drain check, and its offers 2 s more.
 constexpr auto kWaitForStart = 6s;
 // Giving up costs a migration, so this rides out a stall of the disks.
-constexpr auto kWaitForOffer = 30s;
+constexpr auto kWaitForResume = 30s;
 
 // What this thread's last call left for its next.
 struct Earlier {
-  State parsed;
+  std::optional<State> parsed;
   pid_t inquired = 0;
 };
 thread_local Earlier earlier;
@@ -92,20 +92,20 @@ using namespace tenure::libvirt;
 
 int sanlock_acquire(int sock, int pid, uint32_t flags, int res_count, sanlk_resource* res_args[],
                     sanlk_options* /*opt_in*/) {
-  const State parsed = std::exchange(earlier, {}).parsed;
+  const std::optional<State> parsed = std::exchange(earlier, {}).parsed;
   if (flags != 0) return unsupported("sanlock_acquire with flags");
   auto leases = to_requests(res_count, res_args);
   if (!leases) return refuse(leases.error());
   if (leases->empty()) return 0;
 
-  bool presents = false;
+  const Proxy proxy(subject(sock, pid));
+  // If the hot-plug of a disk that the guest already has fails, libvirt releases the lease.
+  if (!parsed) return finish(proxy.add(std::move(*leases), kWaitForStart));
   for (LeaseRequest& lease : *leases) {
-    if (const auto found = parsed.find(lease.name); found != parsed.end())
+    if (const auto found = parsed->find(lease.name); found != parsed->end())
       lease.presents = found->second;
-    presents |= lease.presents != 0;
   }
-  const auto wait = presents ? kWaitForOffer : kWaitForStart;
-  return finish(Proxy(subject(sock, pid)).hold(std::move(*leases), wait));
+  return finish(proxy.hold(std::move(*leases), kWaitForResume));
 }
 
 int sanlock_release(int sock, int pid, uint32_t flags, int res_count, sanlk_resource* res_args[]) {
@@ -137,7 +137,7 @@ int sanlock_inquire(int sock, int pid, uint32_t flags, int* res_count, char** re
   for (const Holding& holding : *holdings) {
     if (!holding.shared) state[holding.name] = holding.generation;
   }
-  *res_state = strdup(format_state(state).c_str());
+  *res_state = strdup(holdings->empty() ? "" : format_state(state).c_str());
   if (*res_state == nullptr) return -ENOMEM;
   if (res_count != nullptr) *res_count = static_cast<int>(holdings->size());
   earlier.inquired = pid;

@@ -1,8 +1,11 @@
 #include "libvirt/resource.h"
 
+#include <unistd.h>
+
+#include <array>
 #include <charconv>
+#include <climits>
 #include <cstring>
-#include <filesystem>
 
 #include "base/in_quotes.h"
 
@@ -17,6 +20,8 @@ template <size_t Size>
 std::string text_of(const char (&field)[Size]) {
   return {field, strnlen(field, Size)};
 }
+
+std::string_view last_part(std::string_view path) { return path.substr(path.rfind('/') + 1); }
 
 std::optional<std::vector<uint32_t>> parse_numbers(std::string_view list) {
   std::vector<uint32_t> numbers;
@@ -48,12 +53,14 @@ bool set_lease_name(sanlk_resource& resource, std::string_view name) {
 }
 
 Result<std::optional<std::vector<uint32_t>>> image_disks_at(const std::string& path) {
-  std::string name = std::filesystem::path(path).filename();
-  std::error_code not_a_link;
-  if (!name.starts_with(kImageDisk))
-    name = std::filesystem::read_symlink(path, not_a_link).filename();
+  std::array<char, PATH_MAX> target;
+  std::string_view name = last_part(path);
+  if (!name.starts_with(kImageDisk)) {
+    const ssize_t size = readlink(path.c_str(), target.data(), target.size());
+    name = last_part({target.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))});
+  }
   if (!name.starts_with(kImageDisk)) return std::nullopt;
-  auto disks = parse_numbers(std::string_view(name).substr(kImageDisk.size()));
+  auto disks = parse_numbers(name.substr(kImageDisk.size()));
   if (disks) return disks;
   return failure("{} must list disk numbers, as in {}0 or {}0,2", in_quotes(name), kImageDisk,
                  kImageDisk);

@@ -49,7 +49,7 @@ std::string_view next_word(std::string_view& text) {
 }  // namespace
 
 std::string format_state(const State& state) {
-  std::string text(state.empty() ? "" : kVersion);
+  std::string text(kVersion);
   for (const auto& [name, generation] : state) {
     text += ' ';
     for (const char letter : name) {

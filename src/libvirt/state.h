@@ -17,7 +17,6 @@ namespace tenure::libvirt {
 // The generation of each exclusive lease.
 using State = std::map<std::string, uint64_t>;
 
-// Empty if there are no leases.
 std::string format_state(const State& state);
 Result<State> parse_state(std::string_view text);
 

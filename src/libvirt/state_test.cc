@@ -20,8 +20,8 @@ TEST(LockState, KeepsAnyNameInPlainCharacters) {
   EXPECT_EQ(parse_state(text), state);
 }
 
-TEST(LockState, IsEmptyWithNoLeases) {
-  EXPECT_EQ(format_state({}), "");
+TEST(LockState, MayHaveNoLeases) {
+  EXPECT_EQ(parse_state(format_state({})), State());
   EXPECT_EQ(parse_state(""), State());
 }
 

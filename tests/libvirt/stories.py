@@ -156,6 +156,20 @@ def test_a_paused_guest_keeps_its_lease_and_resumes(site):
     assert site.boot.writers() == ["alpha"]
 
 
+def test_a_guest_that_qemu_resumes_by_itself_is_still_guarded(site):
+    """QEMU does so when a migration breaks after the guest has stopped. libvirt takes no lease."""
+    alpha, beta, gamma = site.hosts
+    start(site, alpha)
+    alpha.virsh("suspend", "vm")
+    alpha.virsh("qemu-monitor-command", "vm", "cont")
+    with always_starting(site, gamma):
+        site.boot.await_writes(alpha)
+        assert alpha.lease("guests/vm")["offered"]
+        alpha.virsh(*migration(beta))
+        site.boot.await_writes(beta)
+    assert site.boot.writers() == ["alpha", "beta"]
+
+
 def test_a_paused_guest_whose_lease_has_moved_on_cannot_resume(site):
     alpha, beta, _ = site.hosts
     start(site, alpha)
@@ -278,6 +292,32 @@ def test_a_disk_can_be_plugged_in_and_out(automatic_site):
     beta.virsh("create", xml=rival)
     assert REFUSED in alpha.refusal("attach-device", "vm", xml=data)
     assert REFUSED in beta.refusal("create", xml=site.vm)
+
+
+def test_a_failed_plug_of_the_guests_own_disk_leaves_its_lease_held(automatic_site):
+    site = automatic_site
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    assert '"write" lock' in alpha.refusal("attach-device", "vm", xml=disk(site.boot, "vdb"))
+    assert REFUSED in beta.refusal("create", xml=site.vm)
+
+
+def test_a_shareable_disk_has_many_guests_or_one_owner(automatic_site):
+    site = automatic_site
+    alpha, beta, gamma = site.hosts
+    common = disk(site.data, "vdb", "<shareable/>"), disk(site.other, "vdc", "<readonly/>")
+    owner = guest("owner", disk(site.data))
+    start(site, alpha, guest("vm", disk(site.boot), *common))
+    beta.virsh("create", xml=guest("peer", *common))
+    alpha.virsh(*migration(beta))
+    beta.virsh("destroy", "peer")
+    beta.virsh("suspend", "vm")
+    assert REFUSED in gamma.refusal("create", xml=owner)
+
+    beta.virsh("resume", "vm")
+    beta.virsh("destroy", "vm")
+    gamma.virsh("create", xml=owner)
+    assert REFUSED in alpha.refusal("create", xml=guest("peer", *common))
 
 
 def test_a_link_names_an_automatic_leases_image_disk(automatic_site):
