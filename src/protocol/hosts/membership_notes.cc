@@ -88,6 +88,8 @@ void Membership::resume(Notebook& notebook) {
   disks_.drain_since(now, unended_ = progress.unended);
   if (unended_.any()) scheduler_.reached("resume: drained for a write in flight");
   mirror_.resume(progress, [this](Mirror::Version version) {
+    // Until it has had a version, the disk rightly shows the ID's last holder.
+    if (version == 0) return Extent();
     return ExtentBuilder(0, disks_.layout().record(id_)).begin_sector({epoch(), version}).finish();
   });
   keep_in(notebook);

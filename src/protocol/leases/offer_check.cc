@@ -6,6 +6,22 @@ namespace tenure {
 
 using Kind = Outcome::Kind;
 
+namespace {
+
+Generation taken_in_any_epoch(const Reading& area, std::string_view lease) {
+  std::vector<Entry> entries;
+  for (SectorNo sector = area.range().first; sector < area.range().end(); ++sector) {
+    if (const std::optional<SectorView> copy = area.newest(sector)) decode_entries(*copy, entries);
+  }
+  Generation taken = 0;
+  for (const Entry& entry : entries) {
+    if (entry.lease == lease) taken = std::max(taken, entry.taken);
+  }
+  return taken;
+}
+
+}  // namespace
+
 Task<> OfferCheck::account_for_dead(Bid& bid, HostId id) {
   if (!rivals_.may_have_taken(bid, id) || roster_.record(id).highest <= bid.presents) co_return;
   scheduler_.reached("ballots: a dead host may have taken the offer");
@@ -13,10 +29,12 @@ Task<> OfferCheck::account_for_dead(Bid& bid, HostId id) {
   const Entry* entry = area->find(bid.lease);
   if (entry != nullptr) bid.taken = std::max(bid.taken, entry->taken);
   // Its last write may be torn, but a win would be in an earlier one that we can see. Only before
-  // its first renewal can what it inherited be in a predecessor's sectors, which we do not decode.
-  const bool own_sectors = area->same_epoch || (roster_.record(id).renewal > 0 &&
-                                                area->newest.epoch == area->as_of.epoch);
-  if (!area->fully_seen || !own_sectors) bid.taken = bid.presents;
+  // its first renewal can what it inherited be in a predecessor's sectors.
+  if (!area->fully_seen || area->newest.epoch != area->as_of.epoch) {
+    bid.taken = bid.presents;
+  } else if (!area->same_epoch && roster_.record(id).renewal == 0) {
+    bid.taken = std::max(bid.taken, taken_in_any_epoch(*area->source, bid.lease));
+  }
 }
 
 // Is the generation presented still the newest, and on offer?

@@ -50,6 +50,31 @@ void Nemesis::plot_later() {
   });
 }
 
+// Most restarts come amid a request, and far enough apart for most hosts to go on renewing.
+void Nemesis::keep_restarting() {
+  const Duration pace = 2 * kDrain / world_.setup().hosts + world_.setup().timers.renew / 2;
+  world_.context().timeline.after(random_.up_to(2 * pace), [this] {
+    if (stopped_) return;
+    const HostNumber host = pick_victim();
+    const auto restart = [=, this](DiskNumber disk) {
+      if (world_.boot(host) != nullptr && world_.boot(host)->member())
+        strikes_.restart({host, disk});
+    };
+    const Moment anchor = random_.pick({Moment::kAcquire, Moment::kGrant, Moment::kRelease});
+    if (random_.chance(0.3)) {
+      restart(0);
+    } else {
+      world_.context().traps.set(host, anchor, 1, [=, this](DiskNumber) {
+        const Moment moment =
+            random_.pick({Moment::kWriteSent, Moment::kWriteLanded, Moment::kClockRead});
+        world_.context().traps.set(host, moment, random_.between(1, 2 * world_.setup().disks),
+                                   restart);
+      });
+    }
+    keep_restarting();
+  });
+}
+
 // Holders have the most to lose.
 HostNumber Nemesis::pick_victim() {
   Hosts holders = world_.hosts_up();

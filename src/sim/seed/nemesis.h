@@ -13,6 +13,7 @@ class Nemesis {
 
   // May lay a trap for the claim that the host is about to make.
   void host_is_starting(HostNumber host);
+  void keep_restarting();
   void stop();
 
  private:

@@ -15,8 +15,9 @@ struct Plan {
   bool drills = false;
   // Whether disks may come back old or empty, or with a corrupt sector.
   bool forgetting = false;
-  double sharing = 0;     // The chance that a request is for a share.
-  bool watching = false;  // Whether holders publish values, and hosts watch.
+  double sharing = 0;       // The chance that a request is for a share.
+  bool watching = false;    // Whether holders publish values, and hosts watch.
+  bool restarting = false;  // Daemons are restarted often, on top of the other faults.
 };
 
 Plan make_plan(uint64_t seed, Tracing tracing);

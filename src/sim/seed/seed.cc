@@ -14,6 +14,7 @@ void play(World& world, Story& story, const Plan& plan) {
   Strikes strikes(world, story, contents);
   std::optional<Nemesis> nemesis;
   if (!plan.drills) nemesis.emplace(world, strikes, plan.forgetting);
+  if (plan.restarting) nemesis->keep_restarting();
   Caretaker caretaker(world, !plan.drills, [&](HostNumber host) {
     if (nemesis) nemesis->host_is_starting(host);
   });

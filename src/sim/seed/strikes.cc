@@ -13,6 +13,8 @@ std::vector<Strikes::Kind> Strikes::kinds(bool forgetting) {
       {"nap", &Strikes::nap},
       {"oversleep", &Strikes::oversleep},
       {"kill daemon", &Strikes::kill_daemon},
+      {"restart", &Strikes::restart},
+      {"restart with writes queued", &Strikes::restart_with_writes_queued},
       {"kill feeder", &Strikes::kill_feeder},
       {"squeeze feeder", &Strikes::squeeze_feeder},
       {"cut", &Strikes::cut},
@@ -118,6 +120,25 @@ void Strikes::oversleep(Target target) {
 }
 
 void Strikes::kill_daemon(Target target) { faults_.kill_daemon(target.host, length_or_never()); }
+
+// Soon enough to keep its leases. It may well be killed again as it resumes.
+void Strikes::restart(Target target) {
+  faults_.kill_daemon(target.host, random_.any_scale(1ms, 2s));
+  if (!random_.chance(0.6)) return;
+  const Moment moment = random_.pick({Moment::kClockRead, Moment::kWriteSent, Moment::kWriteLanded,
+                                      Moment::kExtend, Moment::kGrant, Moment::kRelease});
+  later({}, [=, this] {
+    world_.context().traps.set(target.host, moment, random_.between(1, 6), [=, this](auto) {
+      if (!stopped_) restart(target);
+    });
+  });
+}
+
+void Strikes::restart_with_writes_queued(Target target) {
+  late_write(target);
+  world_.context().traps.set(target.host, Moment::kWriteSent, random_.between(1, 4),
+                             [=, this](auto) { later(1ms, [=, this] { restart(target); }); });
+}
 
 void Strikes::kill_feeder(Target target) {
   faults_.kill_feeder(target.host, length_or_never());

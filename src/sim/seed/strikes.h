@@ -28,6 +28,7 @@ class Strikes {
   static std::vector<Kind> kinds(bool forgetting);
   // Calls off the later steps of faults that have several.
   void stop() { stopped_ = true; }
+  void restart(Target target);
 
  private:
   void crash(Target target);
@@ -37,6 +38,7 @@ class Strikes {
   void nap(Target target);
   void oversleep(Target target);
   void kill_daemon(Target target);
+  void restart_with_writes_queued(Target target);
   void kill_feeder(Target target);
   void squeeze_feeder(Target target);
   void cut(Target target);

@@ -222,9 +222,12 @@ TEST(HostIds, AHostThatWaitsForAnIdIsNotArmed) {
 TEST(HostIds, ADaemonThatRestartsUnderAWriterFreesNothingBeforeTheReset) {
   Stage cluster({.hostility = kHostile});
   cluster.acquire(kHolder, "vm");
+  // With the feeder goes the proof that the next daemon is the same incarnation.
+  cluster.kill_feeder(kHolder, 500ms);
   cluster.kill_daemon(kHolder, 1s);
   cluster.wait(5s);
 
+  EXPECT_THAT(cluster.world.boot(kHolder)->daemon().fatal_error(), HasSubstr("cannot be armed"));
   EXPECT_EQ(cluster.acquire(kHolder, "vm").outcome, Outcome::kUnavailable);
   EXPECT_THAT(cluster.acquire(kRival, "vm", 1min), granted());
   EXPECT_TRUE(cluster.reset_at(kHolder));

@@ -31,6 +31,7 @@ bool ridden_out(const Trouble& trouble, const Timers& timers, const DeviceTraits
     case Trouble::Kind::kStall:
       return length <= stall_ridden_out(timers);
     case Trouble::Kind::kBlip:
+    case Trouble::Kind::kRestart:
       return length + kDrain + 1s <= stall_ridden_out(timers);
     case Trouble::Kind::kHang:
       return !watchdog.fixed && length <= hang_ridden_out(timers);

@@ -36,25 +36,18 @@ class Boot {
   bool member() { return daemon().member(); }
 
   Fence& fence() { return fence_; }
-  Daemon& daemon() { return sessions_.back().daemon; }
-  Clients& clients() { return sessions_.back().clients; }
+  Daemon& daemon() { return daemons_.back(); }
+  Clients& clients() { return *clients_; }
 
   void freeze_clients(Duration length);
   void sever(DiskNumber disk, Duration delay);
-  // The old daemon's clients go on writing.
   void restart_daemon();
   // Clients release, the daemon leaves, and the host goes down.
   void stop();
   void power_off(judge::Why why);
 
  private:
-  struct Session {
-    explicit Session(Boot& boot);
-
-    Daemon daemon;
-    Clients clients;
-  };
-
+  Daemon& add_daemon();
   void stop_holders();
   void leave(Daemon& daemon);
   void record_down(judge::Why why);
@@ -66,7 +59,9 @@ class Boot {
   const Instant started_;
   const Clock clock_;
   Fence fence_;
-  std::deque<Session> sessions_;
+  std::deque<Daemon> daemons_;
+  std::optional<Clients> clients_;
+  bool clients_ended_ = false;
   bool up_ = true;
   std::optional<Instant> reset_at_;
   bool down_recorded_ = false;

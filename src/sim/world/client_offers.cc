@@ -34,7 +34,7 @@ void Clients::send_offer(Holding holding) {
   ask.done = {};
   ask.only_grants = false;
   offers_.insert_or_assign(lease, Offer{ask});
-  process_.send(daemon_.process(), [this, lease] { daemon_.offer(lease); });
+  tell({.lease = lease, .held = -1, .offered = 1, .act = [this, lease] { daemon_->offer(lease); }});
   holding.on_offer(ask);
 }
 
@@ -61,9 +61,10 @@ void Clients::close_offer(const std::string& lease, std::optional<Generation> ge
     cancel(offers_.extract(found).mapped().take_back);
     context_.trace("host {} closes its offer of {}, generation {}", name_.host, lease, offered);
     releasing_.insert(lease);
-    process_.send(daemon_.process(), [this, lease, offered] {
-      daemon_.close_offer(lease, offered, [this, lease] { releasing_.extract(lease); });
-    });
+    const auto act = [this, lease, offered] {
+      daemon_->close_offer(lease, offered, [this, lease] { releasing_.extract(lease); });
+    };
+    tell({.lease = lease, .offered = -1, .act = act});
   });
 }
 

@@ -32,10 +32,10 @@ void Clients::send_acquire_all(Call first, const std::vector<AcquireRequest>& re
                         : outcome.error().result);
     }
   };
-  process_.send(daemon_.process(), [=, this] {
-    together_[first] = daemon_.together().acquire(requests, wait, [=, this](auto outcome) {
+  process_.send(daemon_->process(), [=, this] {
+    together_[first] = daemon_->together().acquire(requests, wait, [=, this](auto outcome) {
       together_.erase(first);
-      daemon_.process().send(process_, [=] { on_outcome(outcome); });
+      daemon_->process().send(process_, [=] { on_outcome(outcome); });
     });
   });
 }

@@ -36,7 +36,7 @@ Clients::Call Clients::acquire(Ask ask) {
     context_.trace("host {} asks for {}{}, waiting {} s{}", name_.host,
                    ask.shared ? "a share of " : "", ask.lease, to_seconds(ask.wait),
                    ask.presents != 0 ? fmt::format(", presenting {}", ask.presents) : "");
-    send_acquire(call, ask);
+    send_acquire(call, request_for(ask));
     pending_.emplace(call, Pending{std::move(ask), context_.now()});
   });
   return call;
@@ -56,11 +56,11 @@ AcquireRequest Clients::request_for(const Ask& ask) const {
   return request;
 }
 
-void Clients::send_acquire(Call call, const Ask& ask) {
-  process_.send(daemon_.process(), [this, call, request = request_for(ask)] {
-    requests_[call] = daemon_.acquire(request, [this, call, lease = request.lease](auto result) {
+void Clients::send_acquire(Call call, const AcquireRequest& request) {
+  process_.send(daemon_->process(), [this, call, request] {
+    requests_[call] = daemon_->acquire(request, [this, call, lease = request.lease](auto result) {
       requests_.erase(call);
-      daemon_.process().send(process_, [=, this] { on_result(call, lease, result); });
+      daemon_->process().send(process_, [=, this] { on_result(call, lease, result); });
     });
   });
 }
@@ -127,9 +127,9 @@ void Clients::cancel(Call call) {
     if (!pending) return;
     context_.trace("host {} cancels its request for {}", name_.host, pending.mapped().ask.lease);
     for (size_t i = 1; i <= pending.mapped().followers; ++i) pending_.erase(call + i);
-    process_.send(daemon_.process(), [this, call] {
-      if (const auto all = together_.extract(call)) daemon_.together().cancel(all.mapped());
-      if (const auto request = requests_.extract(call)) daemon_.node().cancel(request.mapped());
+    process_.send(daemon_->process(), [this, call] {
+      if (const auto all = together_.extract(call)) daemon_->together().cancel(all.mapped());
+      if (const auto request = requests_.extract(call)) daemon_->node().cancel(request.mapped());
     });
   });
 }
@@ -193,17 +193,18 @@ void Clients::end(uint64_t number, ImageWrites writes) {
 
 void Clients::send_release(const std::string& lease, ImageWrites writes) {
   releasing_.insert(lease);
-  process_.send(daemon_.process(), [this, lease, writes] {
-    daemon_.release(lease, writes, [this, lease] { releasing_.extract(lease); });
-  });
+  const auto act = [this, lease, writes] {
+    daemon_->release(lease, writes, [this, lease] { releasing_.extract(lease); });
+  };
+  tell({.lease = lease, .held = -1, .act = act});
 }
 
 void Clients::status(std::vector<std::string> leases,
                      std::function<void(const ClusterStatus&)> done) {
   ++status_calls_;
-  process_.send(daemon_.process(), [this, leases = std::move(leases), done = std::move(done)] {
-    daemon_.node().status(leases, [this, done](ClusterStatus status) {
-      daemon_.process().send(process_, [this, done, status = std::move(status)] {
+  ask([this, leases = std::move(leases), done = std::move(done)](Call call) {
+    daemon_->node().status(leases, [this, call, done](ClusterStatus status) {
+      answer(call, [this, done, status = std::move(status)] {
         --status_calls_;
         done(status);
       });
@@ -213,10 +214,9 @@ void Clients::status(std::vector<std::string> leases,
 
 void Clients::repair_disk(DiskNumber disk, std::function<void(Result<>)> done) {
   context_.trace("host {} is told to repair disk {}", name_.host, disk);
-  process_.send(daemon_.process(), [this, disk, done = std::move(done)] {
-    daemon_.node().repair_disk(disk, [this, done](Result<> repaired) {
-      daemon_.process().send(process_, [=] { done(repaired); });
-    });
+  ask([this, disk, done = std::move(done)](Call call) {
+    daemon_->node().repair_disk(
+        disk, [this, call, done](Result<> repaired) { answer(call, [=] { done(repaired); }); });
   });
 }
 

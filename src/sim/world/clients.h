@@ -26,7 +26,7 @@ struct Ask {
   std::function<void(const AcquireResult&)> done;  // Runs in the clients' process.
 };
 
-// All the programs that use one daemon. Call it from outside any process.
+// All the programs that use one host's daemon. Call it from outside any process.
 class Clients {
  public:
   using Call = uint64_t;
@@ -55,7 +55,7 @@ class Clients {
       : context_(context),
         name_(name),
         arrays_(arrays),
-        daemon_(daemon),
+        daemon_(&daemon),
         process_(context.timeline) {}
   Clients(const Clients&) = delete;
 
@@ -94,6 +94,8 @@ class Clients {
   void shut_down(Step ended);
   bool shutting_down() const { return shutting_down_; }
 
+  // Call it from the new daemon's process.
+  void reconnect(Daemon& successor);
   void sever(DiskNumber disk, Duration delay);
   void kill();
 
@@ -106,8 +108,27 @@ class Clients {
     size_t followers = 0;  // The next so many calls were made together with this one.
   };
 
+  // A request that takes effect exactly once, whichever daemon gets it.
+  struct Change {
+    std::string lease;
+    int held = 0;  // What it adds to the lease's holders here, and to its offers.
+    int offered = 0;
+    Step act;
+  };
+
+  void tell(Change change);
+  void send_change(Step act);
+  // For a request that each new daemon gets again, until one answers.
+  void ask(const std::function<void(Call)>& question);
+  void answer(Call call, Step done);
+  std::vector<Kept> unknown_among(const std::vector<Kept>& kept) const;
+  void take_up(const std::vector<Kept>& unknown);
+  void await_releases_again();
+  void acquire_again();
+  void start_watch(const std::string& lease, Watch& watch);
+
   AcquireRequest request_for(const Ask& ask) const;
-  void send_acquire(Call call, const Ask& ask);
+  void send_acquire(Call call, const AcquireRequest& request);
   void send_acquire_all(Call first, const std::vector<AcquireRequest>& requests, Duration wait);
   void on_result(Call call, const std::string& lease, const AcquireResult& result);
   void record(const Pending& pending, const AcquireResult& result);
@@ -123,13 +144,15 @@ class Clients {
   Context& context_;
   const BootName name_;
   std::deque<Array>& arrays_;
-  Daemon& daemon_;
+  Daemon* daemon_;
   Process process_;
 
   Call last_call_ = 0;
   std::map<Call, Pending> pending_;
   std::map<Call, Node::RequestId> requests_;  // The daemon's side of `pending_`.
   std::map<Call, Together::RequestId> together_;
+  std::deque<Change> unhandled_;
+  std::map<Call, Step> questions_;
   uint32_t status_calls_ = 0;
   uint64_t holdings_begun_ = 0;
   Holdings holdings_;

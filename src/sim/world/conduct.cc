@@ -18,20 +18,35 @@ void Conduct::joins(HostId id) {
     check_takeover(fmt::format("ID {}", id), predecessor_->deadline() + kQuickestDrain);
   }
   check_saved(deadline_);
-  check_expiry_later(runtime_.process().time_lost());
+  check_expiry_later(runtime_->process().time_lost());
+}
+
+void Conduct::resumes(Runtime& runtime, const std::vector<Kept>& kept, bool joined) {
+  for (size_t disk = 0; disk < runtime.connections().size(); ++disk)
+    runtime.connections()[disk].succeed(runtime_->connections()[disk]);
+  runtime_ = &runtime;
+  retired_ = false;
+  if (joined) check_expiry_later(runtime.process().time_lost());
+  for (auto& [name, lease] : context_.ledger.leases)
+    lease.presenter_died |= std::ranges::count(lease.presenters, this) > 0;
+  // The last daemon's last steps may have come to nothing. The clients check `kept` itself.
+  for (auto& [name, share] : shares_) {
+    share.readers = std::ranges::count(kept, Kept{name, share.generation, false});
+    share.offers = std::ranges::count(kept, Kept{name, share.generation, true});
+  }
 }
 
 // A step that began in time may be frozen after its last look at the clock, so the checks on the
 // expiry go by when the step began.
 void Conduct::extends(Time deadline) {
-  if (!runtime_.process().alive()) return;
+  if (!runtime_->process().alive()) return;
   if (context_.now() > expiry()) context_.fail("host {} renews after its expiry", host_);
   check_saved(deadline);
   deadline_ = deadline;
 }
 
 void Conduct::grants(const AcquireRequest& request, Generation generation, Instant asked) {
-  if (!runtime_.process().alive()) return;
+  if (!runtime_->process().alive()) return;
   if (context_.now() > expiry()) {
     context_.fail("host {} grants {} after its expiry", host_, request.lease);
   }
@@ -41,7 +56,7 @@ void Conduct::grants(const AcquireRequest& request, Generation generation, Insta
   }
   if (request.shared) return grants_share(request, generation);
   if (request.presents != 0) context_.ledger.leases[request.lease].taken = true;
-  runtime_.process().emit([this, request, generation] {
+  runtime_->process().emit([this, request, generation] {
     Ledger::Lease& lease = context_.ledger.leases[request.lease];
     check_offer(request, lease);
     const Conduct* holder = std::exchange(lease, {this, lease.aborted, generation}).holder;
@@ -66,14 +81,14 @@ void Conduct::releases(const std::string& name, ImageWrites writes) {
 
 std::vector<uint64_t> Conduct::requests_so_far() const {
   std::vector<uint64_t> ids;
-  for (const Connection& connection : runtime_.connections())
+  for (const Connection& connection : runtime_->connections())
     ids.push_back(connection.last_request());
   return ids;
 }
 
 void Conduct::disarms(const std::vector<uint64_t>& requests_before) {
   for (size_t disk = 0; disk < requests_before.size(); ++disk) {
-    if (runtime_.connections()[disk].may_still_send_writes(requests_before[disk])) {
+    if (runtime_->connections()[disk].may_still_send_writes(requests_before[disk])) {
       context_.fail("host {} disarms while it has writes in flight", host_);
     }
   }
@@ -81,14 +96,14 @@ void Conduct::disarms(const std::vector<uint64_t>& requests_before) {
 
 bool Conduct::has_drained_predecessors(size_t disk) const {
   for (const Conduct* old = predecessor_; old != nullptr; old = old->predecessor_) {
-    if (old->runtime_.connections()[disk].has_unended_writes()) return false;
+    if (old->runtime_->connections()[disk].has_unended_writes()) return false;
   }
   return true;
 }
 
 template <typename Predicate>
 bool Conduct::on_a_majority(Predicate holds_for) const {
-  const std::deque<Connection>& disks = runtime_.connections();
+  const std::deque<Connection>& disks = runtime_->connections();
   size_t counted = 0;
   for (size_t disk = 0; disk < disks.size(); ++disk) {
     if (holds_for(disks[disk]) && has_drained_predecessors(disk)) ++counted;
@@ -113,7 +128,7 @@ void Conduct::check_takeover(std::string_view what, Instant earliest) {
 // Blames the node only for a moment that it has had to itself, unfrozen.
 void Conduct::check_expiry_later(Duration time_lost) {
   constexpr Duration kMoment = 10ms;
-  Process& process = runtime_.process();
+  Process& process = runtime_->process();
   const Duration left = std::max<Duration>(expiry() - context_.now(), 0s);
   process.after(left + kMoment, [this, &process, time_lost, was_due = expiry()] {
     if (retired_) return;

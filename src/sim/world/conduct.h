@@ -12,11 +12,13 @@ namespace tenure::sim {
 class Conduct {
  public:
   Conduct(Context& context, HostNumber host, Clock clock, Runtime& runtime)
-      : context_(context), host_(host), clock_(clock), runtime_(runtime) {}
+      : context_(context), host_(host), clock_(clock), runtime_(&runtime) {}
   Conduct(const Conduct&) = delete;
 
   void arms(Time deadline, const Timers& timers);
   void joins(HostId id);
+  // The incarnation goes on in another process.
+  void resumes(Runtime& runtime, const std::vector<Kept>& kept, bool joined);
   void extends(Time deadline);
   void grants(const AcquireRequest& request, Generation generation, Instant asked);
   void releases(const std::string& lease, ImageWrites writes);
@@ -58,7 +60,7 @@ class Conduct {
   Context& context_;
   const HostNumber host_;
   const Clock clock_;
-  Runtime& runtime_;
+  Runtime* runtime_;
   Timers timers_{};
   Time deadline_{};
   const Conduct* predecessor_ = nullptr;  // The last to join with the same ID.

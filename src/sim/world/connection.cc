@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/layout/sector.h"
+
 namespace tenure::sim {
 
 void Connection::read(SectorNo first, uint32_t count, ReadDone done) {
@@ -34,7 +36,10 @@ void Connection::send(Request fields, Done done) {
   request->label = label_;
   if (request->writes()) {
     std::erase_if(writes_, [](const RequestPtr& write) { return write->ended; });
-    if (request->kind == Request::Kind::kWrite) check_for_overlap(*request);
+    if (request->kind == Request::Kind::kWrite) {
+      check_for_overlap(*request, writes_);
+      check_for_overlap(*request, inherited_writes_);
+    }
     writes_.push_back(request);
   }
   process_.emit([this, request = std::move(request)]() mutable {
@@ -53,8 +58,8 @@ bool Connection::fits(const Request& request) {
 }
 
 // Two copies of the same bytes may land in either order, so they do not count.
-void Connection::check_for_overlap(const Request& write) {
-  for (const RequestPtr& old : writes_) {
+void Connection::check_for_overlap(const Request& write, const std::vector<RequestPtr>& earlier) {
+  for (const RequestPtr& old : earlier) {
     if (old->first >= write.first + write.count || write.first >= old->first + old->count) continue;
     if (old->first == write.first && *old->data == *write.data) continue;
     // A frozen process has run ahead, and the old write may end before this one is sent.
@@ -66,8 +71,20 @@ void Connection::check_for_overlap(const Request& write) {
   }
 }
 
+// Sectors with no epoch are left out: any host may write those at any time.
+void Connection::succeed(const Connection& old) {
+  inherited_writes_ = old.inherited_writes_;
+  std::ranges::copy_if(old.writes_, std::back_inserter(inherited_writes_), [](const auto& write) {
+    return !write->ended && write->sent != Instant() &&
+           stamp_of(sector_at(*write->data, 0)).epoch != 0;
+  });
+  last_landing_ = old.last_landing_;
+  newest_landed_was_sent_ = old.newest_landed_was_sent_;
+}
+
 bool Connection::has_unended_writes() const {
-  return !std::ranges::all_of(writes_, &Request::ended);
+  return !std::ranges::all_of(writes_, &Request::ended) ||
+         !std::ranges::all_of(inherited_writes_, &Request::ended);
 }
 
 bool Connection::may_still_send_writes(uint64_t up_to) const {

@@ -34,6 +34,8 @@ class Connection final : public Disk {
 
   // Connects now if it can, and keeps trying if not.
   void open();
+  // Answers from now on for the writes of a dead daemon of the same incarnation.
+  void succeed(const Connection& old);
   // For good. No more callbacks run.
   void close();
   // Breaks the connection. The process notices after `delay`, and connects again.
@@ -57,7 +59,7 @@ class Connection final : public Disk {
 
   void send(Request request, Done done);
   bool fits(const Request& request);
-  void check_for_overlap(const Request& write);
+  void check_for_overlap(const Request& write, const std::vector<RequestPtr>& earlier);
   void complete(uint64_t id, Result<Buffer> result);
   void fail_later(uint64_t id, Duration delay, const char* why);
   void keep_steady(const Request& answered);
@@ -82,6 +84,8 @@ class Connection final : public Disk {
   uint64_t abandoned_ = 0;  // Writes up to this one are the array's to end.
   std::map<uint64_t, Done> waiting_;
   std::vector<RequestPtr> writes_;  // All that have not ended, and some that have.
+
+  std::vector<RequestPtr> inherited_writes_;
 
   Instant steady_since_{};
   Instant last_answer_ = -1h;

@@ -10,34 +10,79 @@ Daemon::Daemon(Context& context, BootName name, Clock clock, std::deque<Array>& 
       name_(name),
       fence_(fence),
       client_(context.random.next()),
+      config_(std::move(config)),
       on_expiry_(std::move(on_expiry)),
       runtime_(context, name.host, clock, arrays),
-      conduct_(context, name.host, clock, runtime_) {
-  // A trap may spring inside the constructor, and must find this daemon in its place.
-  process().after({}, [this, config = std::move(config)] {
-    Watchdog& watchdog = *this;
-    node_ =
-        std::make_unique<Node>(runtime_.scheduler(), runtime_.disks(), watchdog, config, events());
-    together_.emplace(runtime_.scheduler(), watched_calls());
+      own_conduct_(context, name.host, clock, runtime_) {}
+
+// A trap may spring as the node is made, and must find this daemon in its place.
+void Daemon::start() {
+  process().after({}, [this] { make_node(); });
+}
+
+void Daemon::start_after(const Daemon& predecessor, Step started) {
+  last_member_ = predecessor.last_member_;
+  fence_.resume(process(), client_, [this, started](Result<Fence::NotebookFile> file) {
+    if (!file) return events().failed(file.error());
+    config_.succeeds = *file != nullptr;
+    if (config_.succeeds) file_ = *file;
+    make_node();
+    if (node_->vitals().id != 0) carry_on_for(*last_member_);
+    last_member_ = this;
+    started();
   });
+}
+
+void Daemon::make_node() {
+  Notebook::Keeper& keeper = *this;
+  Watchdog& watchdog = *this;
+  config_.notebook = &notebook_.emplace(keeper, *file_);
+  node_ =
+      std::make_unique<Node>(runtime_.scheduler(), runtime_.disks(), watchdog, config_, events());
+  together_.emplace(runtime_.scheduler(), watched_calls());
+}
+
+void Daemon::carry_on_for(const Daemon& predecessor) {
+  const HostId id = node_->vitals().id;
+  context_.trace("host {} resumes with ID {}", name_.host, id);
+  conduct_ = predecessor.conduct_;
+  conduct_->resumes(runtime_, node_->kept(), predecessor.id_.has_value());
+  if (!predecessor.id_) return note_join(id);
+  if (predecessor.id_ != id) context_.fail("host {} resumes with another ID", name_.host);
+  id_ = id;
+  joined_at_ = predecessor.joined_at_;
+}
+
+void Daemon::keep(std::string_view log, size_t same) {
+  process().emit([this, same, rest = std::string(log.substr(same))] {
+    file_->resize(same);
+    *file_ += rest;
+  });
+}
+
+void Daemon::note_join(HostId id) {
+  context_.trace("host {} joins with ID {}", name_.host, id);
+  if (fence_.deadline() == kForever) context_.fail("host {} joined unarmed", name_.host);
+  conduct_->joins(id);
+  id_ = id;
+  joined_at_ = context_.now();
+  context_.history.add(judge::JoinedRecord{joined_at_, name_.host, name_.boot, id});
 }
 
 NodeEvents Daemon::events() {
   const auto joined = [this](HostId id) {
     context_.traps.pass(name_.host, Moment::kJoin);
-    process().emit([this, id] {
-      context_.trace("host {} joins with ID {}", name_.host, id);
-      if (fence_.deadline() == kForever) context_.fail("host {} joined unarmed", name_.host);
-      conduct_.joins(id);
-      id_ = id;
-      joined_at_ = context_.now();
-      context_.history.add(judge::JoinedRecord{joined_at_, name_.host, name_.boot, id});
+    process().emit([this, id] { note_join(id); });
+  };
+  const auto resumed = [this](HostId) {
+    process().emit([this] {
+      context_.history.add(judge::ResumedRecord{context_.now(), name_.host, name_.boot});
     });
   };
   const auto expired = [this] {
     context_.traps.pass(name_.host, Moment::kExpiry);
     member_ = false;
-    conduct_.retires();
+    conduct_->retires();
     process().emit([this] {
       context_.trace("host {} expires", name_.host);
       on_expiry_();
@@ -47,7 +92,7 @@ NodeEvents Daemon::events() {
     context_.trace("host {} gives up: {}", name_.host, reason);
     fatal_error_ = reason;
   };
-  return {joined, expired, failed};
+  return {.joined = joined, .expired = expired, .failed = failed, .resumed = resumed};
 }
 
 Together::NodeCalls Daemon::watched_calls() {
@@ -68,15 +113,16 @@ Instant Daemon::last_landing() {
 
 Node::RequestId Daemon::acquire(AcquireRequest request, std::function<void(AcquireResult)> done) {
   context_.traps.pass(name_.host, Moment::kAcquire);
-  if (request.presents != 0) conduct_.presents(request);
+  if (request.presents != 0) conduct_->presents(request);
   auto checked = [this, asked = context_.now(), request, done = std::move(done)](auto result) {
     if (result.outcome == AcquireResult::Outcome::kGranted) {
-      conduct_.grants(request, result.generation, asked);
+      commit();
+      conduct_->grants(request, result.generation, asked);
       context_.traps.pass(name_.host, Moment::kGrant);
     }
-    if (result.outcome == AcquireResult::Outcome::kOutdated) conduct_.calls_outdated(request);
+    if (result.outcome == AcquireResult::Outcome::kOutdated) conduct_->calls_outdated(request);
     if (request.presents != 0 && result.reason.starts_with("this host's ID has expired"))
-      conduct_.presents_too_late(request);
+      conduct_->presents_too_late(request);
     done(std::move(result));
   };
   return node_->acquire(std::move(request), std::move(checked));
@@ -84,7 +130,7 @@ Node::RequestId Daemon::acquire(AcquireRequest request, std::function<void(Acqui
 
 void Daemon::release(const std::string& lease, ImageWrites writes, Step done) {
   context_.traps.pass(name_.host, Moment::kRelease);
-  conduct_.releases(lease, writes);
+  conduct_->releases(lease, writes);
   const Result<> begun = node_->release(lease, writes, std::move(done));
   if (!begun && node_->live()) {
     context_.fail("host {} refused to release {}: {}", name_.host, lease, begun.error());
@@ -93,21 +139,21 @@ void Daemon::release(const std::string& lease, ImageWrites writes, Step done) {
 
 void Daemon::offer(const std::string& lease) {
   context_.traps.pass(name_.host, Moment::kRelease);
-  conduct_.offers(lease);
+  conduct_->offers(lease);
   const Result<Generation> begun = node_->offer(lease, [] {});
   if (!begun) context_.fail("host {} refused to offer {}: {}", name_.host, lease, begun.error());
 }
 
 void Daemon::close_offer(const std::string& lease, Generation generation, const Step& done) {
   context_.traps.pass(name_.host, Moment::kRelease);
-  conduct_.closes_offer(lease, generation);
+  conduct_->closes_offer(lease, generation);
   if (!node_->close_offer(lease, generation, done)) done();
 }
 
 Result<> Daemon::leave(Step done) {
   return node_->leave(std::move(done)).map([this] {
     member_ = false;
-    conduct_.retires();
+    conduct_->retires();
   });
 }
 
@@ -123,16 +169,16 @@ void Daemon::kill() {
 
 void Daemon::arm(Time deadline, const Timers& timers, std::function<void(Result<>)> done) {
   context_.traps.pass(name_.host, Moment::kArm);
-  conduct_.arms(deadline, timers);
+  conduct_->arms(deadline, timers);
   const Arming arming{deadline, timers.fence, timers.watchdog_least, timers.watchdog_most};
   process().emit([this, arming, done = std::move(done)] {
     context_.trace("host {} arms its watchdog", name_.host);
-    fence_.arm(process(), client_, arming, done);
+    fence_.arm(process(), client_, arming, file_, done);
   });
 }
 
 void Daemon::extend(Time deadline) {
-  conduct_.extends(deadline);
+  conduct_->extends(deadline);
   context_.traps.pass(name_.host, Moment::kExtend);
   fence_.extend(process(), client_, deadline);
 }
@@ -140,9 +186,9 @@ void Daemon::extend(Time deadline) {
 void Daemon::disarm(std::function<void()> done) {
   context_.traps.pass(name_.host, Moment::kDisarm);
   // A frozen process runs ahead, and may go on to post on the board before this takes effect.
-  process().emit([this, sent = conduct_.requests_so_far(), done = std::move(done)] {
+  process().emit([this, sent = conduct_->requests_so_far(), done = std::move(done)] {
     context_.trace("host {} disarms its watchdog", name_.host);
-    conduct_.disarms(sent);
+    conduct_->disarms(sent);
     fence_.disarm(process(), client_, done);
   });
 }

@@ -18,10 +18,16 @@ struct BootName {
 };
 
 // One start of tenured: the production Node, with its conduct watched.
-class Daemon final : private Watchdog {
+class Daemon final : private Watchdog, private Notebook::Keeper {
  public:
   Daemon(Context& context, BootName name, Clock clock, std::deque<Array>& arrays, Fence& fence,
          NodeConfig config, Step on_expiry);
+  // Call one of these, at once. `started` runs in the process when it has a node, if ever.
+  void start();
+  void start_after(const Daemon& predecessor, Step started);
+  bool started() const { return node_ != nullptr; }
+  // Whether it took over an armed watchdog.
+  bool succeeds() const { return config_.succeeds; }
 
   Process& process() { return runtime_.process(); }
   Connection& connection(DiskNumber disk) { return runtime_.connections().at(disk); }
@@ -44,6 +50,7 @@ class Daemon final : private Watchdog {
   void offer(const std::string& lease);
   void close_offer(const std::string& lease, Generation generation, const Step& done);
   Result<> leave(Step done);
+  void commit() { notebook_->commit(); }
 
   void kill();
 
@@ -52,6 +59,11 @@ class Daemon final : private Watchdog {
   void extend(Time deadline) override;
   void disarm(std::function<void()> done) override;
 
+  void keep(std::string_view log, size_t same) override;
+
+  void make_node();
+  void note_join(HostId id);
+  void carry_on_for(const Daemon& predecessor);
   NodeEvents events();
   Together::NodeCalls watched_calls();
 
@@ -59,9 +71,14 @@ class Daemon final : private Watchdog {
   const BootName name_;
   Fence& fence_;
   const Feeder::Client client_;
+  NodeConfig config_;
   Step on_expiry_;
   Runtime runtime_;
-  Conduct conduct_;
+  Conduct own_conduct_;
+  Conduct* conduct_ = &own_conduct_;  // That of the daemon that joined.
+  const Daemon* last_member_ = this;  // The newest of this boot that could have had the notebook.
+  Fence::NotebookFile file_ = std::make_shared<std::string>();
+  std::optional<Notebook> notebook_;
   std::unique_ptr<Node> node_;
   std::optional<Together> together_;
 

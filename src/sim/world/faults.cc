@@ -190,7 +190,8 @@ void Faults::kill_daemon(HostNumber host, std::optional<Duration> restart_after)
   Boot* boot = world_.boot(host);
   if (boot == nullptr) return;
   context_.trace("FAULT host {}'s daemon is killed", host);
-  note(Trouble::Kind::kOtherHostFault, {host}, {}, {});
+  note(restart_after ? Trouble::Kind::kRestart : Trouble::Kind::kOtherHostFault, {host}, {},
+       restart_after.value_or(0s));
   boot->daemon().kill();
   if (restart_after)
     impose(Action::kKillDaemon, {}, *restart_after, [boot] { boot->restart_daemon(); });

@@ -15,7 +15,8 @@ struct Trouble {
     kStall,
     kBlip,  // Connections broke, and could be made again at once.
     kOtherDiskFault,
-    kHang,  // Of a whole host.
+    kHang,     // Of a whole host.
+    kRestart,  // A daemon was killed, and another was started.
     kOtherHostFault,
   };
 

@@ -19,7 +19,8 @@ Fence::Fence(Context& context, HostNumber host, Clock clock, DeviceTraits traits
   runs_.emplace_back(context_.timeline, device_);
 }
 
-void Fence::arm(Process& daemon, Feeder::Client client, Arming arming, Answer answer) {
+void Fence::arm(Process& daemon, Feeder::Client client, Arming arming, NotebookFile notebook,
+                Answer answer) {
   Run& run = runs_.back();
   const Step lost = [&daemon, answer] {
     daemon.after(1ms, [answer] { answer(failure("the connection to the feeder is lost")); });
@@ -32,10 +33,28 @@ void Fence::arm(Process& daemon, Feeder::Client client, Arming arming, Answer an
         context_.fail("host {} arms anew while an earlier deadline stands", host_);
       }
       if (armed) promise(clock_.instant_of(arming.deadline));
+      if (armed) run.notebook = notebook;
       run.on_death.erase(client);
       run.process.send(daemon, [answer, armed] { answer(armed); });
     });
     pump(run);
+  });
+}
+
+void Fence::resume(Process& daemon, Feeder::Client client,
+                   const std::function<void(Result<NotebookFile>)>& answer) {
+  Run& run = runs_.back();
+  const Step lost = [&daemon, answer] {
+    daemon.after(1ms, [answer] { answer(failure("the connection to the feeder is lost")); });
+  };
+  if (!run.process.alive()) return lost();
+  run.on_death[client] = lost;
+  daemon.send(run.process, [=, this, &daemon, &run] {
+    run.on_death.erase(client);
+    if (!run.feeder.owner()) return run.process.send(daemon, [answer] { answer(nullptr); });
+    if (!run.feeder.pass_on(client))
+      return daemon.after(5ms, [=, this, &daemon] { resume(daemon, client, answer); });
+    run.process.send(daemon, [answer, notebook = run.notebook] { answer(notebook); });
   });
 }
 

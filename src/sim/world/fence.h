@@ -16,12 +16,17 @@ namespace tenure::sim {
 class Fence {
  public:
   using Answer = std::function<void(Result<>)>;
+  using NotebookFile = std::shared_ptr<std::string>;
 
   Fence(Context& context, HostNumber host, Clock clock, DeviceTraits traits, Step reset);
   Fence(const Fence&) = delete;
 
   // Requests from a daemon. `client` names its connection.
-  void arm(Process& daemon, Feeder::Client client, Arming arming, Answer answer);
+  void arm(Process& daemon, Feeder::Client client, Arming arming, NotebookFile notebook,
+           Answer answer);
+  // The last daemon must be dead. The file is null if the watchdog is not armed.
+  void resume(Process& daemon, Feeder::Client client,
+              const std::function<void(Result<NotebookFile>)>& answer);
   void extend(Process& daemon, Feeder::Client client, Time deadline);
   void disarm(Process& daemon, Feeder::Client client, Step done);
 
@@ -41,7 +46,8 @@ class Fence {
 
     Process process;
     Feeder feeder;
-    std::map<Feeder::Client, Step> on_death;  // Fails the requests to arm that are unanswered.
+    NotebookFile notebook;
+    std::map<Feeder::Client, Step> on_death;  // Fails the requests that are unanswered.
   };
 
   Time now() const { return clock_.read(context_.now()); }

@@ -22,6 +22,7 @@ struct Ledger {
     bool taken = false;              // By a daemon that may have frozen before it could say so.
     const Conduct* giver = nullptr;  // Null once its client has closed the offer.
     std::vector<const Conduct*> presenters;
+    bool presenter_died = false;  // Its daemon did, and has been restarted since.
   };
   struct Readers {
     std::vector<const Conduct*> hosts;  // Since the last writer.

@@ -42,15 +42,15 @@ void Conduct::presents_too_late(const AcquireRequest& request) {
 // Nobody can tell whether a presenter that has since died was granted the lease.
 bool Conduct::offer_stands(const Ledger::Lease& lease) const {
   const auto gone = [](const Conduct* host) {
-    return host->retired_ || !host->runtime_.process().alive();
+    return host->retired_ || !host->runtime_->process().alive();
   };
   return lease.giver != nullptr && context_.now() < lease.giver->deadline() &&
-         std::ranges::none_of(lease.presenters, gone);
+         !lease.presenter_died && std::ranges::none_of(lease.presenters, gone);
 }
 
 void Conduct::calls_outdated(const AcquireRequest& request) {
   const Ledger::Lease& lease = context_.ledger.leases[request.lease];
-  if (!runtime_.process().alive() || context_.ledger.doubts_disks) return;
+  if (!runtime_->process().alive() || context_.ledger.doubts_disks) return;
   if (request.shared) return calls_share_outdated(request);
   if (request.presents != lease.generation || lease.taken || !offer_stands(lease)) return;
   context_.fail("host {} calls generation {} of {} outdated, but it is on offer", host_,

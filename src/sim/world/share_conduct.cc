@@ -20,7 +20,7 @@ void Conduct::grants_share(const AcquireRequest& request, Generation generation)
   }
   shares_[request.lease].generation = generation;
   ++shares_[request.lease].readers;
-  runtime_.process().emit([this, request, generation] { check_share(request, generation); });
+  runtime_->process().emit([this, request, generation] { check_share(request, generation); });
 }
 
 void Conduct::check_share(const AcquireRequest& request, Generation generation) {
