@@ -19,7 +19,12 @@ void add_disk_and_leave(CLI::App& app, Invocation& invocation) {
   CLI::App& repair = *disk.add_subcommand("repair", "Adopt an empty disk in a lost one's place");
   const auto number = std::make_shared<uint32_t>();
   repair.add_option("N", *number, "The disk's place in the list, from 0")->required();
-  repair.footer("Example:\n  tenure disk repair 2");
+  repair.footer(
+      "It also takes back a disk that missed a maintenance.\n\n"
+      "Example:\n  tenure disk repair 2\n\n"
+      "Exit status: 0 done, 2 there is no such disk to adopt, 69 it failed or there is no "
+      "majority,\n"
+      "75 another repair is running.");
   with_daemon(repair, invocation, [&invocation, number](Client& client) {
     refuse_dashes(invocation);
     return conclude(

@@ -30,6 +30,7 @@ struct Invocation {
 
 // Each adds subcommands, whose callbacks set the exit code.
 void add_format(CLI::App& app, Invocation& invocation);
+void add_maintain(CLI::App& app, Invocation& invocation);
 void add_run_and_elect(CLI::App& app, Invocation& invocation);
 void add_status(CLI::App& app, Invocation& invocation);
 void add_doctor(CLI::App& app, Invocation& invocation);

@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "cli/command.h"
+#include "cli/timer_options.h"
 #include "daemon/disk_list.h"
 #include "protocol/storage/raw_disk.h"
 
@@ -12,19 +12,10 @@ namespace {
 struct Arguments {
   std::vector<std::string> disks;
   HostId hosts = 100;
-
-  std::string profile = "default";
-  std::optional<std::string> renew;
-  std::optional<std::string> fence;
+  TimerOptions timers;
   size_t sector_bytes = kSectorBytes;
   bool size_only = false;
 };
-
-Result<Timers> chosen_timers(const Arguments& arguments) {
-  if (!arguments.renew) return Timers::profile(arguments.profile);
-  return Timers::custom(parse_seconds("--renew", *arguments.renew),
-                        parse_seconds("--fence", *arguments.fence));
-}
 
 int print_size(const FormatOptions& options, size_t slot_bytes) {
   fmt::print("{}\n", sectors_needed(options) * slot_bytes);
@@ -45,7 +36,7 @@ int print_size_for(EventLoop& loop, const std::vector<Disk*>& disks, const Forma
 }
 
 int format(const Arguments& arguments) {
-  const Result<Timers> timers = chosen_timers(arguments);
+  const Result<Timers> timers = arguments.timers.timers();
   if (!timers) return report({ErrorCode::kRefused, timers.error()});
   const FormatOptions options{*timers, arguments.hosts};
   if (arguments.size_only && arguments.disks.empty())
@@ -76,13 +67,7 @@ void add_format(CLI::App& app, Invocation& invocation) {
   command.add_option("--hosts", arguments->hosts, "The most hosts that run at once")
       ->check(CLI::Range(HostId{1}, kMaxHosts))
       ->capture_default_str();
-
-  auto* profile = command.add_option("--timers", arguments->profile, "default, fast or patient");
-  auto* renew = command.add_option("--renew", arguments->renew, "Seconds between renewals");
-  auto* fence = command.add_option("--fence", arguments->fence,
-                                   "Seconds from a host's last renewal to its reset");
-  renew->needs(fence)->excludes(profile);
-  fence->needs(renew);
+  arguments->timers.add_to(command);
   command.add_option("--sector-size", arguments->sector_bytes, "The largest that any host sees")
       ->check(CLI::IsMember({512, 4096}))
       ->capture_default_str();

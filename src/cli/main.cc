@@ -19,6 +19,7 @@ int main(int argc, char** argv) {
   add_metrics(app, invocation);
   add_doctor(app, invocation);
   add_disk_and_leave(app, invocation);
+  add_maintain(app, invocation);
   app.footer(
       "Examples:\n"
       "  tenure format nbd://array-a nbd://array-b nbd://array-c --hosts 100\n"

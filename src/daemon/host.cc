@@ -97,9 +97,9 @@ const char* Host::state() const {
   return node_.live() ? "joined" : "joining";
 }
 
-Result<> Host::repair_disk(size_t disk, std::function<void(Result<>)> done) {
+Result<> Host::repair_disk(size_t disk, std::function<void(Chore<>)> done) {
   return open_report().map([&] {
-    node_.repair_disk(disk, [this, done = std::move(done)](Result<> repaired) {
+    node_.repair_disk(disk, [this, done = std::move(done)](Chore<> repaired) {
       --open_reports_;
       done(std::move(repaired));
     });

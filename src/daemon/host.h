@@ -56,7 +56,7 @@ class Host {
 
   Result<> leave(std::function<void()> done);
   Result<> status(std::vector<std::string> leases, std::function<void(Status)> done);
-  Result<> repair_disk(size_t disk, std::function<void(Result<>)> done);
+  Result<> repair_disk(size_t disk, std::function<void(Chore<>)> done);
 
  private:
   NodeEvents node_events();

@@ -1,6 +1,7 @@
 // What a session asks about the cluster, and its operator's requests.
 
 #include "daemon/session.h"
+#include "daemon/setback_error.h"
 #include "daemon/translate.h"
 
 namespace tenure {
@@ -32,8 +33,8 @@ void Session::handle(wire::Leave& request) {
 
 void Session::handle(wire::RepairDisk& request) {
   if (host_.expired()) return connection_.send(wire::Done{request.id, expired_error()});
-  const auto done = lifetime_.guard([this, id = request.id](const Result<>& repaired) {
-    repaired ? connection_.send(wire::Done{id}) : refuse_if_failed(id, repaired);
+  const auto done = lifetime_.guard([this, id = request.id](const Chore<>& repaired) {
+    connection_.send(repaired ? wire::Done{id} : wire::Done{id, to_error(repaired.error())});
   });
   refuse_if_failed(request.id, check_privileged().and_then(
                                    [&] { return host_.repair_disk(request.disk, done); }));

@@ -63,8 +63,9 @@ SectorNo sectors_needed(const FormatOptions& options) { return layout_for(option
 Task<Result<>> format_disks(Scheduler& scheduler, std::vector<Disk*> disks, FormatOptions options) {
   Result<> result = check_options(disks.size(), options);
   if (!result) co_return result;
-  const Cluster cluster{scheduler.random(), static_cast<uint8_t>(disks.size()), options.timers,
-                        layout_for(options)};
+  const ClusterId id = scheduler.random();
+  const Cluster cluster{id, static_cast<uint8_t>(disks.size()), options.timers, layout_for(options),
+                        id};
   std::vector<RawDisk> targets;
   for (Disk* disk : disks) {
     result = co_await check_blank(targets.emplace_back(scheduler, *disk, targets.size()),

@@ -1,5 +1,6 @@
 #include "protocol/node.h"
 
+#include "protocol/hosts/admission.h"
 #include "protocol/hosts/joiner.h"
 #include "protocol/hosts/lookout.h"
 #include "protocol/leases/directory.h"
@@ -12,6 +13,7 @@ namespace {
 constexpr Duration kLeavePatience = 2s;
 constexpr Duration kStatusPatience = 3s;
 constexpr Duration kRepairPatience = 10s;
+constexpr Duration kAdmissionPatience = 2s;
 constexpr Duration kPausePatience = 1s;
 constexpr Duration kOverdueRenewal = 2s;
 // Requests that outlive a daemon must not be refused because its successor is still connecting.
@@ -80,7 +82,7 @@ class Node::Impl {
     return roster_ ? roster_->hosts() : std::vector<HostStatus>();
   }
 
-  void repair_disk(size_t disk, std::function<void(Result<>)> done) {
+  void repair_disk(size_t disk, std::function<void(Chore<>)> done) {
     errands_.spawn(repair(disk, std::move(done)));
   }
 
@@ -229,20 +231,29 @@ class Node::Impl {
     co_return true;
   }
 
-  Task<> repair(size_t disk, std::function<void(Result<>)> done) {
+  Task<> repair(size_t disk, std::function<void(Chore<>)> done) {
     co_await scheduler_.yield();
     if (disk >= disks_.size())
-      co_return done(
-          failure("there is no disk {}: this cluster's run from 0 to {}", disk, disks_.size() - 1));
+      co_return done(setback(Setback::kRefused,
+                             fmt::format("there is no disk {}: this cluster's run from 0 to {}",
+                                         disk, disks_.size() - 1)));
     const std::string lease(kRepairLease);
     Answer<AcquireResult> answer(scheduler_);
     leases_.acquire({lease, kRepairPatience, DiskSet()},
                     [&](AcquireResult r) { answer.set(std::move(r)); });
     const AcquireResult turn = co_await answer.get();
-    if (turn.outcome != AcquireResult::Outcome::kGranted)
-      co_return done(failure("the repair cannot start: {}", turn.reason));
-    Result<> result = co_await adopt_blank_disk(disks_, *roster_, disk);
+    if (turn.outcome != AcquireResult::Outcome::kGranted) {
+      const bool busy = turn.outcome == AcquireResult::Outcome::kTimeout && !obstacle();
+      co_return done(setback(busy ? Setback::kBusy : Setback::kUnavailable,
+                             "the repair cannot start: " + turn.reason));
+    }
+    Chore<> result = co_await adopt_disk(disks_, *roster_, disk);
     leases_.release(lease, ImageWrites::kEnded, [] {});
+    if (result) {
+      errands_.spawn(admit_early(disks_, *roster_, disk));
+      const auto admitted = [&] { return disks_.usable()[disk] && disks_[disk].admitted(); };
+      co_await disks_.changed().until(admitted, scheduler_.now() + kAdmissionPatience);
+    }
     done(std::move(result));
   }
 
@@ -339,7 +350,7 @@ Vitals Node::vitals() const { return impl_->vitals(); }
 
 std::vector<HostStatus> Node::hosts() const { return impl_->hosts(); }
 
-void Node::repair_disk(size_t disk, std::function<void(Result<>)> done) {
+void Node::repair_disk(size_t disk, std::function<void(Chore<>)> done) {
   impl_->repair_disk(disk, std::move(done));
 }
 

@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "base/scheduler.h"
 #include "protocol/api.h"
+#include "protocol/chore.h"
 #include "protocol/disk.h"
 #include "protocol/notebook.h"
 #include "protocol/vitals.h"
@@ -105,8 +106,11 @@ class Node {
   Vitals vitals() const;
   std::vector<HostStatus> hosts() const;
 
-  // Adopts an empty disk in the place of a lost one.
-  void repair_disk(size_t disk, std::function<void(Result<>)> done);
+  // Adopts an empty disk in the place of a lost one, or a disk that has been left behind.
+  void repair_disk(size_t disk, std::function<void(Chore<>)> done);
+  void repair_disk(size_t disk, std::function<void(Result<>)> done) {
+    repair_disk(disk, [done](const Chore<>& chore) { done(chore.map_error(&Setback::reason)); });
+  }
 
  private:
   class Impl;

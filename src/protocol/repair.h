@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/chore.h"
 #include "protocol/hosts/roster.h"
 
 namespace tenure {
@@ -8,8 +9,9 @@ inline constexpr std::string_view kOwnLeasePrefix = "tenure: ";
 // Held for the length of a repair, so that two never overlap.
 inline constexpr std::string_view kRepairLease = "tenure: disk repair";
 
-// Formats a blank disk as the cluster's disk for that place, marked stale. From then on it catches
-// up like any disk that returned with old contents.
-Task<Result<>> adopt_blank_disk(Disks& disks, Roster& roster, size_t place);
+// Formats a disk as the cluster's for that place, marked stale. From then on it catches up like any
+// disk that returned with old contents. It must be blank, or have been left behind in that place
+// by maintenance or by a replacement.
+Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, size_t place);
 
 }  // namespace tenure

@@ -67,6 +67,9 @@ void Board::learn(const Marks& marks) {
   const Marks before = marks_;
   marks_.merge(marks);
   for (size_t place = 0; place < disks_.size(); ++place) {
+    uint32_t& newest = marks_.copies[place];
+    if (disks_[place].session() != 0) newest = std::max(newest, disks_[place].label().copy);
+    disks_[place].note_copies(newest, marks_.admitted[place]);
     // The loss may have broken no connection of ours.
     if (marks_seen_ && marks_.lost[place] > before.lost[place]) disks_[place].restart_session();
     disks_[place].set_stale(marks_.stale(place));

@@ -23,6 +23,7 @@ class Board {
 
   // Adds to what this host knows. Returns whether any of it was news.
   bool learn(HostId id, const Notice& notice);
+  void learn(const Marks& marks);
   void absorb(const Reading& reading);
 
   // Learns it, and tells the disks.
@@ -48,7 +49,6 @@ class Board {
   static size_t page_of(HostId id) { return (id - 1) / Layout::kNoticesPerPage; }
   void absorb_page(const Reading& reading, size_t index);
   void absorb_marks(const Reading& reading);
-  void learn(const Marks& marks);
   void make_due(Page& page);
   std::vector<Extent> take_due(size_t place);
   Task<> write_due(size_t place);

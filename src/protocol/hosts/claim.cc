@@ -59,7 +59,7 @@ class Claim {
       co_await write(disks_[place], disks_.layout().door(id_, door_.epoch), door_);
     }
     const bool won = drained && !half_closed_ && co_await split(disks_[place]);
-    (won ? won_ : lost_).set(place);
+    (won && disks_[place].admitted() ? won_ : lost_).set(place);
 
     progress_.notify();
   }

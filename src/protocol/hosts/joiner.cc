@@ -9,6 +9,7 @@ namespace tenure {
 namespace {
 
 constexpr Duration kBoardPoll = 250ms;
+constexpr Duration kLabelPoll = 1s;
 // Hosts that boot together, or wait for the same verdicts, start their claims this far apart.
 constexpr Duration kSpreadPerId = 250us;
 constexpr Duration kLongestBackOff = 2s;
@@ -29,6 +30,44 @@ Joiner::Joiner(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recov
 }
 
 Task<Result<std::unique_ptr<Membership>>> Joiner::join() {
+  std::optional<Result<std::unique_ptr<Membership>>> outcome;
+  Signal ended(scheduler_);
+  Tasks trying;
+  trying.spawn([](auto task, auto& outcome, Signal& ended) -> Task<> {
+    outcome.emplace(co_await task);
+    ended.notify();
+  }(keep_trying(), outcome, ended));
+
+  while (
+      !co_await ended.until([&] { return outcome.has_value(); }, scheduler_.now() + kLabelPoll)) {
+    for (size_t place = 0; place < disks_.size(); ++place) disks_[place].ping();
+    if (!disks_.is_majority(disks_.closed())) continue;
+    scheduler_.reached("join: gave way to maintenance");
+    trying.cancel();
+    co_await stand_down();
+    co_return failure("maintenance began before this host had joined: start tenured again");
+  }
+  co_return std::move(*outcome);
+}
+
+// Call it once armed. Maintenance closes the cluster and then waits a fence time, so it sees this
+// host write, or the host has been reset by then.
+Task<bool> Joiner::finds_cluster_open() {
+  const Time armed = scheduler_.now();
+  for (size_t place = 0; place < disks_.size(); ++place) disks_[place].ping();
+  co_return co_await disks_.changed().until([&] {
+    const DiskSet read = disks_.where([&](size_t d) { return disks_[d].label_read() >= armed; });
+    return disks_.is_majority(read & disks_.usable() & ~disks_.closed());
+  });
+}
+
+// A win on a disk that has been replaced counts for nothing.
+Task<bool> Joiner::finds_no_replacement_since(uint8_t replacements) {
+  co_await roster_.read({disks_.layout().marks()}, From::kMajority);
+  co_return roster_.board().marks().replacements() == replacements;
+}
+
+Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
   if (wanted_id_ && (*wanted_id_ < 1 || *wanted_id_ > roster_.size())) {
     co_return failure("there is no host ID {}: this cluster's run from 1 to {}", *wanted_id_,
                       roster_.size());
@@ -148,7 +187,11 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::try_for(HostId id) {
 
   // Giving up early leaves time to disarm, so a host that never joined is not reset.
   const Time give_up = start + timers.expiry / 2;
-  if (co_await claim(disks_, roster_, id, epoch, give_up) &&
+  const uint8_t replacements = roster_.board().marks().replacements();
+  if (co_await with_deadline(scheduler_, give_up, finds_cluster_open()) &&
+      co_await claim(disks_, roster_, id, epoch, give_up) &&
+      co_await with_deadline(scheduler_, give_up, finds_no_replacement_since(replacements)) ==
+          true &&
       co_await with_deadline(scheduler_, give_up, read_predecessor(id))) {
     auto member = std::make_unique<Membership>(disks_, roster_, watchdog_, recovery_, id, epoch,
                                                host_name_, start);

@@ -14,7 +14,8 @@ class Joiner {
   Joiner(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery,
          std::string host_name, std::optional<HostId> wanted_id);
 
-  // Fails only if the watchdog cannot be armed or the wanted ID does not exist.
+  // Fails only if the watchdog cannot be armed, the wanted ID does not exist, or maintenance
+  // begins, after which the timers and the layout may be others.
   Task<Result<std::unique_ptr<Membership>>> join();
   // Ends an attempt whose join() was cancelled.
   Task<> stand_down();
@@ -23,6 +24,9 @@ class Joiner {
   std::string obstacle() const;
 
  private:
+  Task<Result<std::unique_ptr<Membership>>> keep_trying();
+  Task<bool> finds_cluster_open();
+  Task<bool> finds_no_replacement_since(uint8_t replacements);
   bool claimable(HostId id, bool half_closed) const;
   std::optional<HostId> pick() const;
   Task<> survey();

@@ -31,6 +31,15 @@ Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recover
                       [&recovery](size_t place) { recovery.report_loss(place); },
                       [this] { commit_progress(); }}) {}
 
+// The new disk waits for this, so it does not wait for the next renewal.
+Task<> Membership::acknowledge_replacements() {
+  for (uint8_t said = record_.replacements;; mirror_.touch()) {
+    const auto heard = [this] { return roster_.board().marks().replacements(); };
+    co_await disks_.changed().until([&] { return heard() != said; });
+    said = heard();
+  }
+}
+
 bool Membership::may_write(size_t place) const {
   if (paused_ || (unended_[place] && !disks_[place].drained_since(resumed_))) return false;
   return !signed_off_ && live() && roster_.drained(id_)[place];
@@ -67,6 +76,8 @@ Task<bool> Membership::establish(Time deadline) {
 
 Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal) {
   const Timers& timers = disks_.timers();
+  Tasks acknowledging;
+  acknowledging.spawn(acknowledge_replacements());
   // The first interval is cut short at random, to spread out hosts that booted together.
   Time due = resumed() ? resumed_ : date_ + scheduler_.random_up_to(timers.renew);
   for (;;) {
@@ -105,6 +116,7 @@ std::vector<Extent> Membership::compose(Mirror::Version version) {
   record_.stamp.version = version;
   record_.inherited = !inherited_.empty();
   record_.filter = inherited_;
+  record_.replacements = roster_.board().marks().replacements();
   record_.highest = roster_.clock().next();
   record_.renewed = std::max(record_.renewed, roster_.clock().at(renewed_));
   ExtentBuilder record(disks_.cluster().id, disks_.layout().record(id_));

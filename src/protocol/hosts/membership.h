@@ -69,6 +69,7 @@ class Membership {
   void note_progress();
   void commit_progress();
   void restore_ledger(const Notebook& notebook);
+  Task<> acknowledge_replacements();
   bool may_write(size_t place) const;
   std::vector<Extent> compose(Mirror::Version version);
 

@@ -62,7 +62,8 @@ void Membership::note_progress() {
   notebook_->put(Kind::kProgress, "", date_, renewed_, record_.renewal, renewing_, record_.changes,
                  std::max(record_.highest, roster_.clock().at(now)), now, record_.renewed,
                  record_.vouched, progress.composed, progress.acknowledged, progress.unended,
-                 roster_.drained(id_), inherited);
+                 roster_.drained(id_), inherited, roster_.board().marks().copies,
+                 roster_.board().marks().admitted);
 }
 
 void Membership::resume(Notebook& notebook) {
@@ -70,11 +71,14 @@ void Membership::resume(Notebook& notebook) {
   Mirror::Progress progress;
   Time noted = now;
   DiskSet drained;
+  Marks marks;
   std::string_view inherited;
   notebook.inherited(Kind::kProgress)[""].get(
       date_, renewed_, record_.renewal, renewing_, record_.changes, record_.highest, noted,
       record_.renewed, record_.vouched, progress.composed, progress.acknowledged, progress.unended,
-      drained, inherited);
+      drained, inherited, marks.copies, marks.admitted);
+  // A disk that this host has said it knows to be replaced must not count for one more renewal.
+  roster_.board().learn(marks);
   inherited.copy(reinterpret_cast<char*>(&inherited_), sizeof inherited_);
   // An empty roster would take this ID for one that never had another holder.
   roster_.board().learn(id_, {.retired = epoch() - 1, .drained = drained});

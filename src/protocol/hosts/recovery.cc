@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/in_quotes.h"
+#include "protocol/hosts/admission.h"
+
 namespace tenure {
 namespace {
 
@@ -154,6 +157,7 @@ Task<> Recovery::keep_healing(size_t place) {
     scheduler_.log(LogLevel::kInfo, "disk {} has caught up", place);
     Marks marks = roster_.board().marks();
     marks.healed[place] = marks.lost[place];
+    marks.admitted[place] = link.label().copy;
     roster_.board().post(marks);
   }
 }
@@ -167,10 +171,22 @@ Task<bool> Recovery::has_caught_up(size_t place) {
   };
   if (!is_enough(disks_.answering())) co_return false;
   if (!is_enough((co_await compare_disks()).answered())) co_return false;
+  if (!disks_[place].admitted() && !co_await all_heard_of_replacement(place)) co_return false;
   co_await scheduler_.sleep(100ms + 4 * disks_[place].delay());
   const Reading board = co_await roster_.read(disks_.layout().board(), From::kAll);
   co_return board.answered()[place] && !roster_.board().lacking(place) &&
       disks_[place].session() == session;
+}
+
+// A claim that began before the replacement has by now left a record, or failed.
+Task<bool> Recovery::all_heard_of_replacement(size_t place) {
+  const std::optional<HostId> behind = unaware_host(roster_);
+  if (!behind) co_return true;
+  scheduler_.reached("recovery: a host has not heard of a replacement");
+  scheduler_.log(LogLevel::kWarning, "disk {} cannot vote until host {} has its new address", place,
+                 in_quotes(roster_.record(*behind).host_name));
+  co_await scheduler_.sleep(disks_.timers().renew + 10 * spread());
+  co_return false;
 }
 
 }  // namespace tenure

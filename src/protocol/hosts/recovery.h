@@ -30,6 +30,7 @@ class Recovery {
   Task<> mark_stale(size_t place);
   Task<> keep_healing(size_t place);
   Task<bool> has_caught_up(size_t place);
+  Task<bool> all_heard_of_replacement(size_t place);
   Duration spread() const;
 
   Disks& disks_;

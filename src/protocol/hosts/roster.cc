@@ -32,7 +32,8 @@ Roster::Roster(Disks& disks)
       scheduler_(disks.scheduler()),
       board_(disks, [this](HostId id) { note_news(id); }),
       hosts_(size() + 1),
-      filters_(size()) {
+      filters_(size()),
+      floor_(disks.cluster().floor) {
   tasks_.spawn(post_drains());
 }
 

@@ -12,7 +12,7 @@ bool is_sound(const Label& label) {
   const Cluster& cluster = label.cluster;
   return cluster.disks % 2 == 1 && cluster.disks <= kMaxDisks && label.place < cluster.disks &&
          cluster.timers.check() && cluster.layout.host_ids >= 1 &&
-         cluster.layout.host_ids <= kMaxHostIds;
+         cluster.layout.host_ids <= kMaxHostIds && label.state <= Label::State::kSealed;
 }
 
 Label decode_header(SectorView sector, SectorNo address) {
@@ -32,23 +32,40 @@ Label decode_header(SectorView sector, SectorNo address) {
   cluster.timers.watchdog_most = std::chrono::seconds(fields.get<uint16_t>());
   cluster.timers.watchdog_least = std::chrono::seconds(fields.get<uint16_t>());
   cluster.layout.host_ids = fields.get<HostId>();
-
+  cluster.origin = fields.get<ClusterId>();
+  cluster.revision = fields.get<uint32_t>();
+  cluster.floor = fields.get<Generation>();
+  label.copy = fields.get<uint32_t>();
+  label.state = static_cast<Label::State>(fields.get<uint8_t>());
+  label.keeper = fields.get<uint64_t>();
   return is_sound(label) ? label : Label{Label::Kind::kOtherData};
 }
 
 }  // namespace
 
+bool Label::predates(const Cluster& current) const {
+  return kind == Kind::kTenure && cluster.origin == current.origin &&
+         cluster.revision <= current.revision && (cluster != current || state == State::kSealed);
+}
+
 Extent encode_headers(const Cluster& cluster, size_t place) {
+  return encode_headers({Label::Kind::kTenure, cluster, static_cast<uint8_t>(place)});
+}
+
+Extent encode_headers(const Label& label) {
+  const Cluster& cluster = label.cluster;
   ExtentBuilder out(kAnyCluster, Layout::kHeaders.first);
   for (uint32_t copy = 0; copy < Layout::kHeaders.count; ++copy) {
     out.begin_sector().put_text(kMagic).put(kFormatVersion);
-    out.put(cluster.id).put(cluster.disks).put<uint8_t>(place);
+    out.put(cluster.id).put(cluster.disks).put(label.place);
     out.put<uint32_t>(cluster.timers.renew.count());
     out.put<uint32_t>(cluster.timers.expiry.count());
     out.put<uint32_t>(cluster.timers.fence.count());
     out.put<uint16_t>(cluster.timers.watchdog_most.count());
     out.put<uint16_t>(cluster.timers.watchdog_least.count());
     out.put(cluster.layout.host_ids);
+    out.put(cluster.origin).put(cluster.revision).put(cluster.floor);
+    out.put(label.copy).put(label.state).put(label.keeper);
   }
   return out.finish();
 }
@@ -57,6 +74,11 @@ Label decode_headers(const Bytes& sectors) {
   if (is_blank(sectors)) return {Label::Kind::kBlank};
   const Label first = decode_header(sector_at(sectors, 0), 0);
   return first.kind != Label::Kind::kOtherData ? first : decode_header(sector_at(sectors, 1), 1);
+}
+
+bool has_bad_header(const Bytes& sectors) {
+  return !is_intact(sector_at(sectors, 0), kAnyCluster, 0) ||
+         !is_intact(sector_at(sectors, 1), kAnyCluster, 1);
 }
 
 // Every kind of sector here starts life with all its fields zero.

@@ -9,12 +9,16 @@
 
 namespace tenure {
 
-// What is fixed at format time.
+// What is fixed at format time, and changes only in maintenance, while no host runs.
 struct Cluster {
+  // Every checksum depends on it. Maintenance picks a new one, so no older sector is believed.
   ClusterId id = 0;
   uint8_t disks = 0;
   Timers timers{};
   Layout layout;
+  ClusterId origin = 0;   // The first ID, which names the cluster for good.
+  uint32_t revision = 0;  // Counts the maintenances.
+  Generation floor = 0;   // At least every generation of an earlier revision.
 
   bool operator==(const Cluster&) const = default;
 };
@@ -22,17 +26,32 @@ struct Cluster {
 // What the first sectors of a disk say that it is.
 struct Label {
   enum class Kind { kUnread, kBlank, kOtherData, kOtherVersion, kTenure };
+  enum class State : uint8_t {
+    kOpen,
+    kClosed,  // For maintenance. No host may join, but one that has joined carries on.
+    kSealed,  // Only the header counts. Its floor covers this revision too.
+  };
+
+  // Whether it is a disk of that cluster that maintenance has left behind.
+  bool predates(const Cluster& current) const;
 
   Kind kind = Kind::kUnread;
-  Cluster cluster;    // For kTenure.
-  uint8_t place = 0;  // For kTenure: this disk's number in the cluster.
+  // The rest is for kTenure.
+  Cluster cluster;
+  uint8_t place = 0;  // This disk's number in the cluster.
+  uint32_t copy = 0;  // How many disks had that place before it, in this revision.
+  State state = State::kOpen;
+  uint64_t keeper = 0;  // Tells apart the runs of maintenance that close or seal it.
 
   bool operator==(const Label&) const = default;
 };
 
+Extent encode_headers(const Label& label);
+// For an open disk that is the first in its place.
 Extent encode_headers(const Cluster& cluster, size_t place);
 // Either copy of the header will do.
 Label decode_headers(const Bytes& sectors);
+bool has_bad_header(const Bytes& sectors);
 
 // The whole of a new disk but for its headers and areas.
 Extent encode_fresh_hosts(const Cluster& cluster);

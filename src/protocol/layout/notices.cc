@@ -1,6 +1,7 @@
 #include "protocol/layout/notices.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace tenure {
 
@@ -16,10 +17,14 @@ void Notice::merge(const Notice& other) {
   highest = std::max(highest, other.highest);
 }
 
+uint8_t Marks::replacements() const { return std::reduce(copies.begin(), copies.end()) % 32; }
+
 void Marks::merge(const Marks& other) {
   for (size_t place = 0; place < kMaxDisks; ++place) {
     lost[place] = std::max(lost[place], other.lost[place]);
     healed[place] = std::max(healed[place], other.healed[place]);
+    copies[place] = std::max(copies[place], other.copies[place]);
+    admitted[place] = std::max(admitted[place], other.admitted[place]);
   }
   for (size_t set = 0; set < compared.size(); ++set)
     compared[set] = std::max(compared[set], other.compared[set]);
@@ -30,6 +35,8 @@ void encode_marks(const Marks& marks, ExtentBuilder& out) {
   for (size_t place = 0; place < kMaxDisks; ++place)
     out.put(marks.lost[place]).put(marks.healed[place]);
   for (const uint32_t count : marks.compared) out.put(count);
+  for (size_t place = 0; place < kMaxDisks; ++place)
+    out.put(marks.copies[place]).put(marks.admitted[place]);
 }
 
 Marks decode_marks(SectorView sector) {
@@ -40,6 +47,10 @@ Marks decode_marks(SectorView sector) {
     marks.healed[place] = fields.get<uint32_t>();
   }
   for (uint32_t& count : marks.compared) count = fields.get<uint32_t>();
+  for (size_t place = 0; place < kMaxDisks; ++place) {
+    marks.copies[place] = fields.get<uint32_t>();
+    marks.admitted[place] = fields.get<uint32_t>();
+  }
   return marks;
 }
 

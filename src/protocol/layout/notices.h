@@ -24,15 +24,23 @@ struct Notice {
 
 using NoticePage = std::array<Notice, Layout::kNoticesPerPage>;
 
-// A disk is stale from when a loss is counted until that count is healed.
+// A disk is stale from when a loss is counted until that count is healed, and from when it takes
+// another's place until it is admitted.
 struct Marks {
   std::array<uint32_t, kMaxDisks> lost{};
   std::array<uint32_t, kMaxDisks> healed{};
+  // The newest Label::copy in each place, and the newest that every live host has heard of.
+  std::array<uint32_t, kMaxDisks> copies{};
+  std::array<uint32_t, kMaxDisks> admitted{};
 
   // For each set of disks, how often a host that reaches just those has compared them.
   std::array<uint32_t, 1 << kMaxDisks> compared{};
 
-  bool stale(size_t place) const { return lost[place] > healed[place]; }
+  bool stale(size_t place) const {
+    return lost[place] > healed[place] || copies[place] > admitted[place];
+  }
+  // How many disks have been replaced, modulo 32, as a record says it.
+  uint8_t replacements() const;
   void merge(const Marks& other);
   bool operator==(const Marks&) const = default;
 };

@@ -28,6 +28,14 @@ Task<Result<>> Disks::identify() {
   for (;;) {
     co_await changed_.until([&] { return is_majority(read()); });
     co_await changed_.until([&] { return read() == all(); }, scheduler_.now() + kLabelPatience);
+    if (awaits_maintenance()) {
+      scheduler_.reached("join: waited for maintenance");
+      scheduler_.log(LogLevel::kWarning, "waiting: {}", kClosedForMaintenance);
+      co_await changed_.until([this] { return !awaits_maintenance(); });
+      // The other disks' labels may be a second old.
+      co_await scheduler_.sleep(2 * kLabelPatience);
+      continue;
+    }
     if (auto checked = check_labels(); !checked) co_return checked;
     if (const auto cluster = majority_cluster()) {
       expect(*cluster);
@@ -41,15 +49,32 @@ void Disks::expect(const Cluster& cluster) {
   for (Link& link : links_) link.expect(cluster_);
 }
 
+bool Disks::awaits_maintenance() const {
+  return !identified() && closed().any() && !majority_cluster();
+}
+
 std::optional<Cluster> Disks::majority_cluster() const {
   for (const Link& link : links_) {
     const DiskSet agreeing = where([&](size_t d) {
       const Label& label = links_[d].label();
-      return label.kind == Label::Kind::kTenure && label.cluster == link.label().cluster;
+      return label.kind == Label::Kind::kTenure && label.state == Label::State::kOpen &&
+             label.cluster == link.label().cluster;
     });
     if (is_majority(agreeing)) return link.label().cluster;
   }
   return std::nullopt;
+}
+
+std::optional<Cluster> Disks::likeliest_cluster() const {
+  std::optional<Cluster> cluster = majority_cluster();
+  if (cluster) return cluster;
+  for (const Link& link : links_) {
+    const Label& label = link.label();
+    if (label.kind == Label::Kind::kTenure &&
+        (!cluster || label.cluster.revision > cluster->revision))
+      cluster = label.cluster;
+  }
+  return cluster;
 }
 
 std::optional<std::string> Disks::misfit(size_t place, const Cluster& cluster) const {
@@ -66,7 +91,13 @@ std::optional<std::string> Disks::misfit(size_t place, const Cluster& cluster) c
     case Label::Kind::kTenure:
       break;
   }
-  if (label.cluster != cluster) return "belongs to another cluster";
+  if (label.cluster.origin != cluster.origin) return "belongs to another cluster";
+  if (label.predates(cluster)) {
+    return fmt::format("is from before the last maintenance: run `tenure disk repair {}`", place);
+  }
+  if (label.cluster != cluster) {
+    return "has had maintenance that the others lack: run `tenure maintain` again";
+  }
   if (cluster.disks != size()) {
     return fmt::format("belongs to a cluster of {} disks, but {} are listed", cluster.disks,
                        size());
@@ -77,20 +108,22 @@ std::optional<std::string> Disks::misfit(size_t place, const Cluster& cluster) c
     return fmt::format("was formatted as disk {}: list each disk once, in that order", label.place);
   }
   if (links_[place].disk().size() < cluster.layout.sectors()) return "is smaller than its format";
+  if (links_[place].replaced()) return "has been replaced: give this host the new disk's address";
   return std::nullopt;
 }
 
-// A minority of blank or damaged disks is no mistake: they may be waiting for a repair.
+// A minority of blank, damaged or outdated disks is no mistake: they may be waiting for a repair.
 Result<> Disks::check_labels() const {
-  const DiskSet unlabelled = blank() | where([this](size_t d) {
-                               return links_[d].label().kind == Label::Kind::kOtherData;
-                             });
-  std::optional<Cluster> cluster = majority_cluster();
+  const Cluster cluster = likeliest_cluster().value_or(Cluster{});
+  const DiskSet unlabelled =
+      blank() | where([&](size_t d) {
+        const Label& label = links_[d].label();
+        return label.kind == Label::Kind::kOtherData || label.predates(cluster);
+      });
   for (size_t place = 0; place < size(); ++place) {
     const Link& link = links_[place];
     if (unlabelled[place] && !is_majority(unlabelled)) continue;
-    if (!cluster && link.label().kind == Label::Kind::kTenure) cluster = link.label().cluster;
-    if (const auto why = misfit(place, cluster.value_or(Cluster{}))) {
+    if (const auto why = misfit(place, cluster)) {
       return failure("disk {} ({}) {}", place, link.disk().address(), *why);
     }
   }
@@ -107,6 +140,15 @@ DiskSet Disks::answering() const {
 
 DiskSet Disks::trusted() const {
   return where([this](size_t d) { return links_[d].trusted(); });
+}
+
+DiskSet Disks::closed() const {
+  return where([this](size_t d) {
+    const Label& label = links_[d].label();
+    return label.state != Label::State::kOpen ||
+           (identified() && label.cluster.origin == cluster_.origin &&
+            label.cluster.revision > cluster_.revision);
+  });
 }
 
 DiskSet Disks::settled(Time time) const {
@@ -168,7 +210,9 @@ DiskStatus Disks::status(size_t place) const {
   if (link.label().kind == Label::Kind::kBlank) return {address, State::kEmpty, "not formatted"};
   if (link.trusted()) return {address, State::kOk, ""};
   if (link.session() != 0 && link.stale()) {
-    return {address, State::kStale, "it lost writes, and is catching up"};
+    return {address, State::kStale,
+            link.admitted() ? "it lost writes, and is catching up"
+                            : "it is new, and is catching up. Every host must have its address"};
   }
   if (const auto why = identified() ? misfit(place, cluster_) : std::nullopt) {
     return {address, State::kForeign, "it " + *why};
@@ -177,6 +221,7 @@ DiskStatus Disks::status(size_t place) const {
 }
 
 std::optional<std::string> Disks::trouble() const {
+  if (awaits_maintenance()) return std::string(kClosedForMaintenance);
   std::string faults;
   size_t working = 0;
   // While every disk answers, an audit takes only a moment.

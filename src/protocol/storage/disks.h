@@ -9,12 +9,16 @@
 
 namespace tenure {
 
+inline constexpr std::string_view kClosedForMaintenance =
+    "the cluster is closed for maintenance. If `tenure maintain` is not running, run it again";
+
 // The cluster's disks, as one host sees them.
 class Disks {
  public:
   Disks(Scheduler& scheduler, const std::vector<Disk*>& disks);
 
-  // Learns the cluster from a majority of labels. It fails if the disks are listed wrongly.
+  // Learns the cluster from a majority of labels. It fails if the disks are listed wrongly, and
+  // waits while the cluster is closed for maintenance.
   Task<Result<>> identify();
   // For a host that already knows its cluster.
   void expect(const Cluster& cluster);
@@ -38,6 +42,8 @@ class Disks {
   DiskSet usable() const;
   DiskSet answering() const;
   DiskSet trusted() const;
+  // Those last seen closed or sealed for maintenance, or with a later revision.
+  DiskSet closed() const;
   // Those connected for a fence time before `time`, by when every live host had rewritten its
   // sectors on a majority: a loss before the connection can no longer hide one.
   DiskSet settled(Time time) const;
@@ -65,7 +71,9 @@ class Disks {
 
  private:
   DiskSet blank() const;
+  bool awaits_maintenance() const;
   std::optional<Cluster> majority_cluster() const;
+  std::optional<Cluster> likeliest_cluster() const;
   std::optional<std::string> misfit(size_t place, const Cluster& cluster) const;
   Result<> check_labels() const;
 

@@ -51,6 +51,18 @@ void Link::set_stale(bool stale) {
   changed_.notify();
 }
 
+void Link::note_copies(uint32_t newest, uint32_t admitted) {
+  if (newest <= newest_copy_ && admitted <= admitted_copy_) return;
+  newest_copy_ = std::max(newest_copy_, newest);
+  admitted_copy_ = std::max(admitted_copy_, admitted);
+  if (session_ != 0 && replaced()) {
+    scheduler_.reached("link: dropped a disk that was replaced");
+    update_session();
+    activity_.notify();
+  }
+  changed_.notify();
+}
+
 void Link::ping() {
   if (answered_after(pinged_after_)) probe_sent_ = kLongAgo;
   pinged_after_ = requests_;
@@ -185,23 +197,25 @@ void Link::on_connection_change() {
 
 void Link::read_label(const Bytes& headers) {
   set_label(decode_headers(headers));
-  if (!writable() || writes_ > 0) return;
+  label_read_ = probe_answered_;
+  if (!writable() || writes_ > 0 || label_.state != Label::State::kOpen) return;
   // Any host may mend a bad copy, because all would write the same bytes.
-  const Extent sound = encode_headers(*cluster_, place_);
-  if (headers == *sound.data) return;
+  if (!has_bad_header(headers)) return;
   scheduler_.reached("link: mended a header");
-  send_write(sound, [](bool) {});
+  send_write(encode_headers(label_), [](bool) {});
 }
 
 void Link::set_label(const Label& label) {
-  if (label == label_) return;
-  label_ = label;
-  update_session();
+  const auto identity = [](const Label& l) {
+    return std::tuple(l.kind, l.cluster, l.place, l.copy, l.state == Label::State::kSealed);
+  };
+  if (identity(std::exchange(label_, label)) != identity(label)) update_session();
 }
 
 void Link::update_session() {
   const bool ours = label_.kind == Label::Kind::kTenure && label_.cluster == cluster_ &&
-                    label_.place == place_ && disk_.size() >= cluster_->layout.sectors();
+                    label_.place == place_ && disk_.size() >= cluster_->layout.sectors() &&
+                    label_.state != Label::State::kSealed && !replaced();
   session_ = ours ? ++sessions_ : 0;
   audited_ = false;
   session_began_ = ours ? scheduler_.now() : kNever;
@@ -218,7 +232,7 @@ Task<> Link::supervise() {
       scheduler_.reached("link: gave up on a request");
       abort();
     }
-    if (next_probe() <= now) probe();
+    if (const Time due = next_probe(); due <= scheduler_.now()) probe();
     supervisor_wakes_ = std::min(next_probe(), overdue > now ? overdue : kNever);
     co_await activity_.wait(supervisor_wakes_);
   }

@@ -25,6 +25,8 @@ class Link {
   // From now on the disk is used only while it is this cluster's disk for this place.
   void expect(const Cluster& cluster);
   const Label& label() const { return label_; }
+  // When the read that last showed the label was sent.
+  Time label_read() const { return label_read_; }
   Disk& disk() const { return disk_; }
 
   // 0 while the disk is not usable. It changes whenever the disk may have lost writes.
@@ -39,6 +41,12 @@ class Link {
   bool stale() const { return stale_; }
   void pass_audit();
   void set_stale(bool stale);
+
+  // A disk that has been replaced is never used again. Writes to its successor count only once no
+  // host can still be using it, or two majorities might not meet.
+  void note_copies(uint32_t newest, uint32_t admitted);
+  bool replaced() const { return label_.copy < newest_copy_; }
+  bool admitted() const { return label_.copy <= admitted_copy_; }
 
   // Requests are numbered, so that an answer can show the session alive after some moment.
   uint64_t requests_sent() const { return requests_; }
@@ -100,6 +108,9 @@ class Link {
 
   std::optional<Cluster> cluster_;
   Label label_;
+  Time label_read_ = kLongAgo;
+  uint32_t newest_copy_ = 0;
+  uint32_t admitted_copy_ = 0;
   uint64_t session_ = 0;
   uint64_t sessions_ = 0;
   Time session_began_ = kNever;

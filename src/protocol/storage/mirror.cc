@@ -43,10 +43,12 @@ Task<> Mirror::write_what_is_owed() {
   }
 }
 
+bool Mirror::has(size_t place, Version version) const {
+  return copies_[place].version >= version && copies_[place].session == disks_[place].session();
+}
+
 DiskSet Mirror::holders(Version version) const {
-  return disks_.where([&](size_t d) {
-    return copies_[d].version >= version && copies_[d].session == disks_[d].session();
-  });
+  return disks_.where([&](size_t d) { return has(d, version) && disks_[d].admitted(); });
 }
 
 Task<bool> Mirror::await_majority(Version version, Time deadline) {
@@ -76,7 +78,7 @@ Task<> Mirror::await_durable(Version version) {
 Task<> Mirror::keep_up(size_t place) {
   Link& link = disks_[place];
   const auto due = [&] {
-    return wanted_ > 0 && !holders(wanted_)[place] && link.writable() && source_.may_write(place);
+    return wanted_ > 0 && !has(place, wanted_) && link.writable() && source_.may_write(place);
   };
   uint64_t checked_session = 0;
   // This waits for no drain check, or a disk that forgot would be shown as sound meanwhile.

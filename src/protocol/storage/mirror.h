@@ -65,6 +65,7 @@ class Mirror {
     Extent first;
   };
 
+  bool has(size_t place, Version version) const;
   Task<> write_what_is_owed();
   Task<> keep_up(size_t place);
   Task<bool> check(size_t place);

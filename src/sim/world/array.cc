@@ -113,18 +113,20 @@ void Array::apply_next_piece(Request& request) {
     return std::span(bytes).subspan(piece.offset * kSectorBytes, piece.count * kSectorBytes);
   };
 
+  std::optional<Storage>& other = paths_[request.host].other;
+  Storage& storage = other ? *other : storage_;
   if (request.kind == Request::Kind::kWrite) {
-    storage_.write(request.first + piece.offset, part_of(*request.data));
+    storage.write(request.first + piece.offset, part_of(*request.data));
   } else if (request.kind == Request::Kind::kImageWrite) {
     context_.history.add(judge::WriteRecord{context_.now(), number_, ++image_writes_,
                                             request.tag->lease, request.tag->generation});
   } else if (torn) {
-    storage_.read_into(request.first + piece.offset, part_of(request.so_far));
+    storage.read_into(request.first + piece.offset, part_of(request.so_far));
     if (request.pieces.empty()) {
       request.data = std::make_shared<Bytes>(std::move(request.so_far));
     }
   } else {
-    request.data = storage_.read(request.first, request.count);
+    request.data = storage.read(request.first, request.count);
   }
 }
 

@@ -69,6 +69,8 @@ class Array {
   void mend(HostNumber host, Cut cut);
   // Other requests overtake it. Zero undoes this.
   void delay_next_write(HostNumber host, Duration delay) { paths_[host].next_write_delay = delay; }
+  // The host's address for this place leads to another disk, with these contents.
+  void divert(HostNumber host, Storage contents) { paths_[host].other = std::move(contents); }
   void stall() { ++stalls_; }
   void resume();
   Slowdown slow_down(Speed speed) { return speeds_.insert(speeds_.end(), speed); }
@@ -88,6 +90,7 @@ class Array {
 
     Cuts cuts{};
     Duration next_write_delay{};
+    std::optional<Storage> other;
     std::vector<RequestPtr> held_requests;
     std::vector<RequestPtr> held_replies;
   };

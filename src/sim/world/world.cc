@@ -3,6 +3,8 @@
 namespace tenure::sim {
 namespace {
 
+constexpr HostId kRoomToGrow = 10;  // In hosts.
+
 Task<> store_result(Task<Result<>> task, std::optional<Result<>>& result) {
   result = co_await std::move(task);
 }
@@ -13,7 +15,7 @@ World::World(const Setup& setup)
     : setup_(setup),
       context_(setup.seed, setup.hosts, setup.hostility, setup.tracing),
       hosts_(setup.hosts) {
-  const SectorNo size = sectors_needed(format_options());
+  const SectorNo size = sectors_needed({.hosts = setup.hosts + kRoomToGrow});
   for (DiskNumber disk = 0; disk < setup.disks; ++disk) {
     arrays_.emplace_back(context_, disk, setup.hosts, size, setup.speed);
   }
@@ -26,8 +28,12 @@ FormatOptions World::format_options() const {
   return {.timers = setup_.timers, .hosts = setup_.hosts};
 }
 
+Runtime& World::start_tool(HostNumber host) {
+  return tools_.emplace_back(context_, host, Clock(Time(1h), 1), arrays_);
+}
+
 void World::format() {
-  Runtime& formatter = formatters_.emplace_back(context_, 0, Clock(Time(1h), 1), arrays_);
+  Runtime& formatter = start_tool(0);
   run_for(5ms);
   std::optional<Result<>> result;
   Task<> task = store_result(

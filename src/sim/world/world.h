@@ -50,6 +50,9 @@ class World {
   // The host must be down.
   Boot& start(HostNumber host, BootOptions options = {});
 
+  // A process with the host's paths, which nothing fences.
+  Runtime& start_tool(HostNumber host);
+
   // The contents of another cluster's disk.
   const Storage& foreign_disk(DiskNumber disk) const { return foreign_.at(disk); }
   Storage blank_disk() { return Storage(++last_label_); }
@@ -69,7 +72,7 @@ class World {
   const Setup setup_;
   Context context_;
   std::deque<Array> arrays_;
-  std::deque<Runtime> formatters_;
+  std::deque<Runtime> tools_;
   std::vector<std::deque<Boot>> hosts_;
   std::vector<Storage> foreign_;
   uint32_t last_label_ = kMaxDisks;

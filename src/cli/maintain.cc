@@ -1,0 +1,82 @@
+#include "protocol/maintenance/maintain.h"
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "cli/timer_options.h"
+#include "config/option.h"
+#include "daemon/disk_list.h"
+#include "daemon/setback_error.h"
+
+namespace tenure::cli {
+namespace {
+
+struct Arguments {
+  Config config;
+  TimerOptions timers;
+  std::optional<HostId> hosts;
+  std::vector<size_t> without;
+};
+
+void describe(const Maintained& done, const std::vector<size_t>& without) {
+  const Cluster& cluster = done.cluster;
+  fmt::print("Revision {}: {} host IDs, renewals every {} s, fence time {} s. Hosts may join.\n",
+             cluster.revision, cluster.layout.host_ids, to_seconds(cluster.timers.renew),
+             to_seconds(cluster.timers.fence));
+  if (done.bad_sectors > 0) fmt::print("Bad sectors mended: {}.\n", done.bad_sectors);
+  for (const size_t disk : without)
+    fmt::print("Disk {0} votes no more. When it is back, run: tenure disk repair {0}\n", disk);
+}
+
+int maintain_disks(const Arguments& arguments) {
+  MaintenanceOptions options{.hosts = arguments.hosts, .on_step = say};
+  for (const size_t disk : arguments.without) options.without.set(disk);
+  if (arguments.timers.given()) {
+    const Result<Timers> timers = arguments.timers.timers();
+    if (!timers) return report({ErrorCode::kRefused, timers.error()});
+    options.timers = *timers;
+  }
+  // Dying of a closed terminal or pipe would leave the cluster closed.
+  std::signal(SIGHUP, SIG_IGN);
+  std::signal(SIGPIPE, SIG_IGN);
+
+  EventLoop loop("tenure", LogLevel::kWarning);
+  const Result<DiskList> disks = DiskList::open(loop, arguments.config.disks);
+  if (!disks) return report({ErrorCode::kRefused, disks.error()});
+  const Chore<Maintained> done =
+      loop.complete(maintain(loop.scheduler(), disks->pointers(), std::move(options)));
+  if (!done) return report(to_error(done.error()));
+  describe(*done, arguments.without);
+  return kOk;
+}
+
+}  // namespace
+
+void add_maintain(CLI::App& app, Invocation& invocation) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *app.add_subcommand(
+      "maintain", "Change the timers or the number of hosts, once every host has left");
+  add_config_option(command, arguments->config);
+  command.add_option("disk", arguments->config.disks,
+                     "Every disk, in order (default: those in the configuration file)");
+  command.add_option("--hosts", arguments->hosts, "The most hosts that run at once")
+      ->check(CLI::Range(HostId{1}, kMaxHosts));
+  arguments->timers.add_to(command);
+  command.add_option("--without", arguments->without, "A disk that is down, by number. Repeatable")
+      ->check(CLI::Range(size_t{0}, kMaxDisks - 1))
+      ->allow_extra_args(false);
+  command.footer(
+      "It takes a fence time, in which no host can join. What is not given stays as it is, and "
+      "bad\n"
+      "sectors are mended. If it is interrupted, run it again.\n\n"
+      "Examples:\n"
+      "  tenure maintain --timers patient\n"
+      "  tenure maintain --hosts 1200 /dev/mapper/array-{a,b,c}\n\n"
+      "Exit status: 0 done, 2 refused, 69 a disk is unavailable, 75 a host is running.");
+  command.callback([&invocation, arguments] {
+    refuse_dashes(invocation);
+    invocation.exit_code = maintain_disks(*arguments);
+  });
+}
+
+}  // namespace tenure::cli

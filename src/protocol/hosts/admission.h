@@ -1,0 +1,18 @@
+#pragma once
+
+// When writes to a disk that has replaced another start to count. A host that has not heard of it
+// may still reach the old disk, at another address, and make a second majority with that.
+
+#include <optional>
+
+#include "protocol/hosts/roster.h"
+
+namespace tenure {
+
+// A live host whose last known record does not say that it has heard.
+std::optional<HostId> unaware_host(const Roster& roster);
+
+// Admits the disk as soon as every host has heard, or leaves that to Recovery after a fence time.
+Task<> admit_early(Disks& disks, Roster& roster, size_t place);
+
+}  // namespace tenure

@@ -1,0 +1,208 @@
+#include "protocol/maintenance/maintain.h"
+
+#include <algorithm>
+
+#include "protocol/format.h"
+#include "protocol/maintenance/workbench.h"
+
+namespace tenure {
+namespace {
+
+using State = Label::State;
+
+constexpr Duration kLookEvery = 500ms;
+constexpr Duration kLateRenewal = 1s;
+
+// A disk that is left out may still hold an old holder's image writes. So ID 1 starts life as a
+// dead host that held every lease, and that only the other disks have drained.
+std::vector<Extent> encode_duty_to_drain(const Cluster& cluster, DiskSet drained) {
+  const Layout& layout = cluster.layout;
+  const Stamp stamp{1, 1};
+  ExtentBuilder door(cluster.id, layout.door(1, stamp.epoch));
+  door.begin_sector({stamp.epoch, 0});
+  ExtentBuilder notices(cluster.id, layout.notice_page(1));
+  encode_notices({Notice{.retired = stamp.epoch, .drained = drained}}, notices);
+  ExtentBuilder record(cluster.id, layout.record(1));
+  encode_record({.stamp = stamp,
+                 .left = true,
+                 .highest = cluster.floor,
+                 .renewed = cluster.floor,
+                 .filter = Filter::full(),
+                 .host_name = "(before maintenance)"},
+                record);
+  return {door.finish(), notices.finish(), record.finish()};
+}
+
+class Maintenance {
+ public:
+  Maintenance(Scheduler& scheduler, const std::vector<Disk*>& disks, MaintenanceOptions options)
+      : scheduler_(scheduler),
+        options_(std::move(options)),
+        bench_(scheduler, disks, options_.without) {}
+
+  Task<Chore<Maintained>> run() {
+    Chore<> done = co_await prepare();
+    if (done) done = co_await look_for_hosts();
+    if (done) done = co_await close();
+    if (done)
+      done = co_await watch(longest(&Timers::fence) + drift_allowance(longest(&Timers::fence)));
+    // Every old host has been reset, so this ends its writes, to its images too.
+    if (done) done = co_await bench_.drain();
+    if (done) done = co_await seal();
+    // Daemons that were waiting to join see the seal meanwhile, and post on the board no more.
+    if (done) done = co_await bench_.drain();
+    if (done) done = co_await rebuild();
+    if (done) done = co_await open();
+    co_return done.map([this] { return result_; });
+  }
+
+ private:
+  Task<Chore<>> prepare() {
+    Chore<> done = co_await bench_.connect();
+    if (done) done = co_await bench_.read_labels();
+    if (done) done = as(Setback::kRefused, plan());
+    // A run that was killed may have a label on its way.
+    if (done) done = co_await bench_.drain();
+    if (done) done = co_await bench_.read_labels();
+    co_return done ? as(Setback::kRefused, plan()) : done;
+  }
+
+  Result<> plan() {
+    Cluster& next = result_.cluster = bench_.newest();
+    next.id = scheduler_.random();
+    ++next.revision;
+    next.timers = options_.timers.value_or(next.timers);
+    if (options_.hosts) next.layout = {host_ids_for(*options_.hosts)};
+    return bench_.check_size(next.layout);
+  }
+
+  Duration longest(Duration Timers::* timer) const {
+    Duration longest{};
+    for (size_t index = 0; index < bench_.size(); ++index)
+      longest = std::max(longest, bench_.label(index).cluster.timers.*timer);
+    return longest;
+  }
+
+  // This spares a running cluster from being closed, even for a moment.
+  Task<Chore<>> look_for_hosts() {
+    if (Chore<> read = co_await read_disks(); !read) co_return read;
+    if (std::ranges::none_of(remains_, &Remains::may_have_hosts)) co_return {};
+    options_.on_step("checking that the hosts that did not leave are dead");
+    co_return co_await watch(longest(&Timers::renew) + kLateRenewal);
+  }
+
+  Task<Chore<>> read_disks() {
+    auto found = co_await bench_.read();
+    if (!found) co_return tl::make_unexpected(found.error());
+    remains_ = std::move(*found);
+    co_return as(Setback::kUnavailable, check_enough(remains_, bench_.newest()));
+  }
+
+  Task<Chore<>> close() {
+    const Chore<> closed = co_await relabel_each([this](Label& label) {
+      label.state = std::max(label.state, State::kClosed);
+      label.keeper = result_.cluster.id;
+    });
+    if (closed) {
+      options_.on_step(fmt::format("closed to hosts, and waiting the fence time of {} s",
+                                   to_seconds(longest(&Timers::fence))));
+    }
+    co_return closed;
+  }
+
+  // Any majority shows each renewal, so a host that no disk shows writing has expired.
+  Task<Chore<>> watch(Duration length) {
+    if (Chore<> read = co_await read_disks(); !read) co_return read;
+    const std::vector<Remains> before = remains_;
+    const Time end = scheduler_.now() + length;
+    for (bool last = false; !last;) {
+      co_await scheduler_.sleep_until(std::min(end, scheduler_.now() + kLookEvery));
+      last = scheduler_.now() >= end;
+      if (Chore<> read = co_await read_disks(); !read) co_return read;
+      for (size_t index = 0; index < bench_.size(); ++index) {
+        if (auto host = remains_[index].writer_since(before[index]))
+          co_return co_await give_way(*host, bench_.label(index).cluster);
+      }
+    }
+    co_return {};
+  }
+
+  Task<Chore<>> give_way(std::string host, Cluster running) {
+    scheduler_.reached("maintenance: found a live host");
+    const Chore<> reopened = co_await relabel_each([&](Label& label) {
+      if (label.cluster != running || label.state != State::kClosed) return;
+      label.state = State::kOpen;
+      label.keeper = 0;
+    });
+    if (!reopened) co_return reopened;
+    co_return setback(Setback::kBusy, host + " is running. Every host must leave first");
+  }
+
+  // The floor is on every disk before any record is overwritten.
+  Task<Chore<>> seal() {
+    result_.cluster.floor = floor_of(remains_, bench_.newest());
+    for (const Remains& disk : remains_) result_.bad_sectors += disk.bad_sectors();
+    options_.on_step("no host is running, so the disks are being rewritten");
+    return relabel_each([this](Label& label) {
+      label.state = State::kSealed;
+      label.cluster.floor = result_.cluster.floor;
+    });
+  }
+
+  Task<Chore<>> rebuild() {
+    const Cluster& cluster = result_.cluster;
+    std::vector<Extent> extents{encode_fresh_hosts(cluster)};
+    if (options_.without.any()) {
+      const DiskSet drained = DiskSet((1U << cluster.disks) - 1) & ~options_.without;
+      std::ranges::copy(encode_duty_to_drain(cluster, drained), std::back_inserter(extents));
+    }
+    for (size_t index = 0; index < bench_.size(); ++index) {
+      for (const Extent& extent : extents) {
+        if (Chore<> written = co_await bench_.write(index, extent); !written) co_return written;
+      }
+    }
+    co_return {};
+  }
+
+  Task<Chore<>> open() {
+    return relabel_each(
+        [this](Label& label) { label = {Label::Kind::kTenure, result_.cluster, label.place}; });
+  }
+
+  Task<Chore<>> relabel_each(std::function<void(Label&)> change) {
+    for (size_t index = 0; index < bench_.size(); ++index) {
+      Label label = bench_.label(index);
+      change(label);
+      if (label == bench_.label(index)) continue;
+      if (Chore<> written = co_await bench_.relabel(index, label); !written) co_return written;
+    }
+    co_return {};
+  }
+
+  Scheduler& scheduler_;
+  const MaintenanceOptions options_;
+  Workbench bench_;
+  std::vector<Remains> remains_;
+  Maintained result_;
+};
+
+Result<> check_options(size_t disks, const MaintenanceOptions& options) {
+  if (disks % 2 == 0 || disks > kMaxDisks) return failure("list 1, 3 or 5 disks");
+  if ((options.without >> disks).any() || options.without.count() > disks / 2)
+    return failure("only a minority of the {} disks that are listed can be left out", disks);
+  if (options.hosts && (*options.hosts < 1 || *options.hosts > kMaxHosts))
+    return failure("the number of hosts must be from 1 to {}", kMaxHosts);
+  return options.timers ? options.timers->check() : Result<>();
+}
+
+}  // namespace
+
+Task<Chore<Maintained>> maintain(Scheduler& scheduler, std::vector<Disk*> disks,
+                                 MaintenanceOptions options) {
+  if (const Result<> checked = check_options(disks.size(), options); !checked)
+    co_return setback(Setback::kRefused, checked.error());
+  Maintenance maintenance(scheduler, disks, std::move(options));
+  co_return co_await maintenance.run();
+}
+
+}  // namespace tenure

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/scheduler.h"
+#include "protocol/chore.h"
+#include "protocol/layout/header.h"
+
+namespace tenure {
+
+struct MaintenanceOptions {
+  // What is unset stays as it is.
+  std::optional<Timers> timers;
+  std::optional<HostId> hosts;
+  // Disks to leave out, which must be a minority. They need a repair afterwards.
+  DiskSet without;
+  std::function<void(const std::string&)> on_step = [](const std::string&) {};
+};
+
+struct Maintained {
+  Cluster cluster;
+  size_t bad_sectors = 0;  // Among the doors and records that it replaced.
+};
+
+// Gives a cluster that has no live host a new revision, in which every host ID is free and every
+// generation is higher. It takes a fence time, in which no host can join.
+//
+// It needs no watchdog, and may be killed or frozen at any point. Running it again starts afresh
+// from what each disk shows.
+Task<Chore<Maintained>> maintain(Scheduler& scheduler, std::vector<Disk*> disks,
+                                 MaintenanceOptions options);
+
+}  // namespace tenure

@@ -1,0 +1,110 @@
+#include "protocol/maintenance/remains.h"
+
+#include <algorithm>
+
+#include "base/in_quotes.h"
+
+namespace tenure {
+namespace {
+
+// Nine years of the generation clock, which is as far as a lost record can have been ahead.
+constexpr Generation kLeap = Generation{1} << 48;
+
+size_t majority_of(const Cluster& cluster) { return cluster.disks / 2 + 1; }
+
+}  // namespace
+
+SectorView Remains::bytes(SectorNo sector) const {
+  return sector_at(*survey_, sector - layout().survey().first);
+}
+
+bool Remains::intact(SectorNo sector) const {
+  return is_intact(bytes(sector), label_.cluster.id, sector);
+}
+
+Record Remains::record(HostId id) const {
+  return intact(layout().record(id)) ? decode_record(bytes(layout().record(id))) : Record();
+}
+
+Notice Remains::notice(HostId id) const {
+  const SectorNo page = layout().notice_page(id);
+  return intact(page) ? decode_notices(bytes(page))[(id - 1) % Layout::kNoticesPerPage] : Notice();
+}
+
+Marks Remains::marks() const {
+  return !sealed() && intact(layout().marks()) ? decode_marks(bytes(layout().marks())) : Marks();
+}
+
+bool Remains::may_have_hosts() const {
+  for (HostId id = 1; id <= ids(); ++id) {
+    const Record host = record(id);
+    if (!host.left && host.stamp.epoch > notice(id).retired) return true;
+  }
+  return false;
+}
+
+std::optional<std::string> Remains::writer_since(const Remains& earlier) const {
+  for (HostId id = 1; id <= ids(); ++id) {
+    const SectorNo sector = layout().record(id);
+    if (std::ranges::equal(bytes(sector), earlier.bytes(sector))) continue;
+    return fmt::format("host {} (ID {})", in_quotes(record(id).host_name), id);
+  }
+  return std::nullopt;
+}
+
+Generation Remains::highest() const {
+  Generation highest = label_.cluster.floor;
+  for (HostId id = 1; id <= ids(); ++id)
+    highest = std::max({highest, record(id).highest, notice(id).highest});
+  return highest;
+}
+
+bool Remains::hides_record(HostId id) const { return id <= ids() && !intact(layout().record(id)); }
+
+bool Remains::hides_every_record() const {
+  for (HostId id = 1; id <= ids(); ++id) {
+    if (!hides_record(id)) return false;
+  }
+  return !sealed();
+}
+
+size_t Remains::bad_sectors() const {
+  size_t bad = 0;
+  for (HostId id = 1; id <= ids(); ++id) {
+    bad += hides_record(id) + !intact(layout().door(id, 0)) + !intact(layout().door(id, 1));
+  }
+  return bad;
+}
+
+// A disk that is known to have forgotten cannot stand in for one that is left out.
+Result<> check_enough(std::span<const Remains> disks, const Cluster& newest) {
+  Marks marks;
+  for (const Remains& disk : disks) {
+    if (disk.label().cluster == newest) marks.merge(disk.marks());
+  }
+  size_t sound = 0;
+  for (const Remains& disk : disks) {
+    const Label& label = disk.label();
+    const bool current = label.cluster == newest;
+    if (current && label.copy < marks.copies[label.place])
+      return failure("disk {} has been replaced: list the new one", label.place);
+    sound += disk.sealed() || (current && !marks.stale(label.place) && !disk.hides_every_record());
+  }
+  if (sound >= (disks.size() == newest.disks ? 1 : majority_of(newest))) return {};
+  return failure(
+      "only {} of the {} disks can be relied on, as the rest are left out or have lost writes",
+      sound, newest.disks);
+}
+
+Generation floor_of(std::span<const Remains> disks, const Cluster& newest) {
+  Generation highest = 0;
+  for (const Remains& disk : disks) highest = std::max(highest, disk.highest());
+  for (HostId id = 1; id <= kMaxHostIds; ++id) {
+    const auto shows = [id](const Remains& disk) { return !disk.hides_record(id); };
+    if (static_cast<size_t>(std::ranges::count_if(disks, shows)) < majority_of(newest))
+      return highest + kLeap;
+  }
+  return highest;
+}
+
+}  // namespace tenure

@@ -1,0 +1,129 @@
+#include "protocol/maintenance/workbench.h"
+
+#include <algorithm>
+
+namespace tenure {
+
+Workbench::Workbench(Scheduler& scheduler, const std::vector<Disk*>& disks, DiskSet without)
+    : scheduler_(scheduler), listed_(disks.size()) {
+  for (size_t place = 0; place < disks.size(); ++place) {
+    if (without[place]) continue;
+    places_.push_back(place);
+    disks_.emplace_back(scheduler, *disks[place], place);
+  }
+  labels_.resize(size());
+}
+
+Task<Chore<>> Workbench::connect() {
+  for (size_t index = 0; index < size(); ++index) {
+    const Result<> connected = co_await disks_[index].connect();
+    if (connected) continue;
+    co_return setback(Setback::kUnavailable,
+                      fmt::format("{}. To go on without it, add --without {}", connected.error(),
+                                  places_[index]));
+  }
+  co_return {};
+}
+
+Task<Result<Label>> Workbench::read_label(size_t index) {
+  const Result<Buffer> headers = co_await disks_[index].read(Layout::kHeaders);
+  co_return headers.map([](const Buffer& sectors) { return decode_headers(*sectors); });
+}
+
+Task<Chore<>> Workbench::read_labels() {
+  for (size_t index = 0; index < size(); ++index) {
+    const Result<Label> label = co_await read_label(index);
+    if (!label) co_return setback(Setback::kUnavailable, label.error());
+    labels_[index] = *label;
+    if (Result<> fits = check_label(index); !fits) co_return as(Setback::kRefused, fits);
+  }
+  co_return {};
+}
+
+Result<> Workbench::check_label(size_t index) const {
+  const Label& label = labels_[index];
+  const RawDisk& disk = disks_[index];
+  if (label.kind == Label::Kind::kOtherVersion)
+    return disk.fault("has a disk format that this version of Tenure does not know");
+  if (label.kind != Label::Kind::kTenure) {
+    return disk.fault("is not a Tenure disk. To go on without it, add --without {}",
+                      places_[index]);
+  }
+  if (label.cluster.origin != labels_.front().cluster.origin)
+    return disk.fault("and disk {} belong to different clusters", places_.front());
+  if (label.cluster.disks != listed_) {
+    return disk.fault("belongs to a cluster of {} disks, but {} are listed", label.cluster.disks,
+                      listed_);
+  }
+  if (label.place != places_[index])
+    return disk.fault("was formatted as disk {}: list each disk once, in that order", label.place);
+  return disk.check_size(label.cluster.layout);
+}
+
+const Cluster& Workbench::newest() const {
+  const auto progress = [](const Label& label) {
+    return std::pair(label.cluster.revision, label.state != Label::State::kSealed);
+  };
+  return std::ranges::max_element(labels_, {}, progress)->cluster;
+}
+
+Result<> Workbench::check_size(const Layout& layout) const {
+  for (const RawDisk& disk : disks_) {
+    if (Result<> fits = disk.check_size(layout); !fits) return fits;
+  }
+  return {};
+}
+
+Task<Chore<>> Workbench::check_labels_unchanged() {
+  for (size_t index = 0; index < size(); ++index) {
+    const Result<Label> label = co_await read_label(index);
+    if (!label) co_return setback(Setback::kUnavailable, label.error());
+    if (*label == labels_[index]) continue;
+    scheduler_.reached("maintenance: gave way to another run");
+    co_return setback(Setback::kBusy, "another run of maintenance has taken over");
+  }
+  co_return {};
+}
+
+Task<Chore<std::vector<Remains>>> Workbench::read() {
+  std::vector<Remains> found;
+  for (size_t index = 0; index < size(); ++index) {
+    const Label& label = labels_[index];
+    Result<Buffer> survey;
+    if (label.state != Label::State::kSealed)
+      survey = co_await disks_[index].read(label.cluster.layout.survey());
+    if (!survey) co_return setback(Setback::kUnavailable, survey.error());
+    found.emplace_back(label, std::move(*survey));
+  }
+  const Chore<> unchanged = co_await check_labels_unchanged();
+  co_return unchanged.map([&] { return std::move(found); });
+}
+
+Task<Chore<>> Workbench::write(size_t index, Extent extent) {
+  if (Chore<> unchanged = co_await check_labels_unchanged(); !unchanged) co_return unchanged;
+  co_return as(Setback::kUnavailable, co_await disks_[index].write(std::move(extent)));
+}
+
+Task<Chore<>> Workbench::relabel(size_t index, Label label) {
+  const Chore<> written = co_await write(index, encode_headers(label));
+  if (written) labels_[index] = label;
+  co_return written;
+}
+
+Task<Chore<>> Workbench::drain() {
+  Result<> outcome;
+  size_t running = size();
+  Signal ended(scheduler_);
+  Tasks checks;
+  for (RawDisk& disk : disks_) {
+    checks.spawn([](RawDisk& disk, Result<>& outcome, size_t& running, Signal& ended) -> Task<> {
+      if (Result<> drained = co_await disk.drain(); !drained) outcome = std::move(drained);
+      --running;
+      ended.notify();
+    }(disk, outcome, running, ended));
+  }
+  co_await ended.until([&] { return running == 0; });
+  co_return as(Setback::kUnavailable, std::move(outcome));
+}
+
+}  // namespace tenure

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/chore.h"
+#include "protocol/maintenance/remains.h"
+#include "protocol/storage/raw_disk.h"
+
+namespace tenure {
+
+// The disks that one run of maintenance works on.
+//
+// Nothing fences that run, so it may freeze, and wake after another has finished. It therefore
+// writes one thing at a time, and only while every label is as it last left it. The one write that
+// can still be late has an old label or an old checksum, so hosts never believe it.
+class Workbench {
+ public:
+  Workbench(Scheduler& scheduler, const std::vector<Disk*>& disks, DiskSet without);
+
+  Task<Chore<>> connect();
+  // Fails unless they are one cluster's disks, in order.
+  Task<Chore<>> read_labels();
+
+  // These count only the disks that are not left out.
+  size_t size() const { return disks_.size(); }
+  const Label& label(size_t index) const { return labels_[index]; }
+  // The revision that is furthest on.
+  const Cluster& newest() const;
+  Result<> check_size(const Layout& layout) const;
+
+  Task<Chore<std::vector<Remains>>> read();
+  Task<Chore<>> write(size_t index, Extent extent);
+  Task<Chore<>> relabel(size_t index, Label label);
+  Task<Chore<>> drain();
+
+ private:
+  Task<Result<Label>> read_label(size_t index);
+  Task<Chore<>> check_labels_unchanged();
+  Result<> check_label(size_t index) const;
+
+  Scheduler& scheduler_;
+  size_t listed_;
+  std::vector<size_t> places_;
+  std::vector<RawDisk> disks_;
+  std::vector<Label> labels_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,281 @@
+// Changing the timers and the host IDs, and giving a disk a new address.
+
+#include "sim/stories/stage.h"
+#include "sim/world/maintainer.h"
+
+namespace tenure::sim {
+namespace {
+
+const Timers kFast = *Timers::profile("fast");
+const MaintenanceOptions kChange{.timers = kFast, .hosts = 9};
+
+MaintenanceOptions without(DiskNumber disk) {
+  MaintenanceOptions options = kChange;
+  options.without.set(disk);
+  return options;
+}
+
+class Workshop : public Stage {
+ public:
+  explicit Workshop(Setup setup = {.hostility = kHostile}) : Stage(setup) {
+    before = acquire(kHolder, image_on(kC)).generation;
+  }
+
+  void kill_all() {
+    for (const HostNumber host : world.all_hosts()) kill_host(host);
+  }
+  bool maintains(MaintenanceOptions options = kChange) {
+    return Maintainer(world, kWitness, std::move(options)).await();
+  }
+  Label label(DiskNumber disk) { return decode_headers(*contents(disk).read(0, 2)); }
+  bool reaches_state(DiskNumber disk, Label::State state) {
+    return world.run_until([&] { return label(disk).state == state; }, 5min, 100us);
+  }
+  bool heals(DiskNumber disk) {
+    return world.run_until([&] { return state_of(disk, kHolder) == DiskState::kOk; }, 5min, 1s);
+  }
+
+  void expect_changed() {
+    ASSERT_TRUE(start_all());
+    EXPECT_EQ(view(kRival).timers, kFast);
+    EXPECT_EQ(view(kRival).host_ids, 12);
+    EXPECT_GT(acquire(kRival, image_on(kC), 5min).generation, before);
+  }
+
+  Generation before = 0;
+};
+
+TEST(Maintenance, ChangesTheTimersAndAddsIdsAndGenerationsStillRise) {
+  Workshop shop;
+  shop.kill_all();
+  ASSERT_TRUE(shop.maintains());
+  shop.world.start(kHolder, {.host_id = 12});
+  shop.expect_changed();
+  EXPECT_EQ(shop.id_of(kHolder), 12);
+}
+
+TEST(Maintenance, IsRefusedWhileAHostLivesAndClosesNothing) {
+  Workshop shop;
+  shop.kill_host(kRival);
+  shop.kill_host(kWitness);
+  shop.when(kWitness, Moment::kWriteSent, [](DiskNumber) { ADD_FAILURE() << "it wrote"; });
+
+  Maintainer run(shop.world, kWitness, kChange);
+  ASSERT_FALSE(run.await());
+  EXPECT_EQ(run.result()->error().kind, Setback::kBusy);
+  EXPECT_THAT(run.result()->error().reason, HasSubstr("host-0.1"));
+}
+
+TEST(Maintenance, ReopensForAHostThatWasOnlyRidingOutAStall) {
+  Workshop shop;
+  shop.kill_host(kRival);
+  shop.kill_host(kWitness);
+  shop.wait_for_renewal(kHolder);
+  shop.cut({kHolder}, {kA, kB, kC}, Cut::kHoldRequests, 30s);
+
+  Maintainer run(shop.world, kWitness, kChange);
+  ASSERT_TRUE(shop.reaches_state(kC, Label::State::kClosed));
+  EXPECT_FALSE(run.await());
+
+  EXPECT_TRUE(shop.start_all(1min));
+  EXPECT_EQ(shop.resets(), 0);
+  EXPECT_THAT(shop.acquire(kRival, image_on(kC)), busy());
+}
+
+TEST(Maintenance, WaitsUntilAHostThatIsCutOffHasBeenReset) {
+  Workshop shop;
+  shop.kill_host(kRival);
+  shop.kill_host(kWitness);
+  shop.wait_for_renewal(kHolder);
+  shop.cut({kHolder}, {kA, kB, kC}, Cut::kHoldRequests, 1min);
+
+  ASSERT_TRUE(shop.maintains());
+  EXPECT_EQ(shop.resets(), 1);
+  shop.expect_changed();
+}
+
+TEST(Maintenance, KeepsAHostWaitingUnarmedAndThenItJoinsWithTheNewTimers) {
+  Workshop shop;
+  shop.kill_all();
+  Maintainer run(shop.world, kWitness, kChange);
+  ASSERT_TRUE(shop.reaches_state(kC, Label::State::kClosed));
+
+  Boot& early = shop.world.start(kRival);
+  EXPECT_THAT(shop.acquire(kRival, "vm", 5s).reason, HasSubstr("closed for maintenance"));
+  EXPECT_EQ(early.fence().deadline(), kForever);
+
+  EXPECT_TRUE(run.await());
+  shop.expect_changed();
+}
+
+class MaintenanceAtEveryStep : public testing::TestWithParam<Point> {};
+INSTANTIATE_TEST_SUITE_P(Steps, MaintenanceAtEveryStep, testing::ValuesIn(every_step(12)));
+
+// The host has read the old labels, and wakes when the watch is nearly over.
+TEST_P(MaintenanceAtEveryStep, AHostThatWasAboutToJoinNeverRunsWithTheOldTimers) {
+  Workshop shop;
+  shop.kill_all();
+  shop.world.start(kRival);
+  shop.freeze_at(kRival, GetParam(), 58s);
+
+  Maintainer run(shop.world, kWitness, kChange);
+  ASSERT_TRUE(run.await());
+  shop.wait(1min);
+  EXPECT_TRUE(!shop.id_of(kRival) || shop.view(kRival).timers == kFast);
+}
+
+TEST_P(MaintenanceAtEveryStep, CanBeKilledAndRunAgain) {
+  Workshop shop;
+  shop.kill_all();
+  Maintainer first(shop.world, kWitness, {.hosts = 2});
+  shop.upon(kWitness, GetParam(), [&] { first.kill(); });
+
+  // If it got far enough, a host joins, and its grant must count too.
+  shop.world.start(kHolder);
+  if (shop.joins(kHolder, 1min)) shop.before = shop.acquire(kHolder, image_on(kC), 5min).generation;
+  shop.kill_all();
+
+  ASSERT_TRUE(shop.maintains());
+  shop.expect_changed();
+}
+
+TEST_P(MaintenanceAtEveryStep, ARunThatWakesAfterAnotherCostsOneDiskAtMost) {
+  Workshop shop;
+  shop.kill_all();
+  Maintainer first(shop.world, kWitness, {.hosts = 2});
+  shop.upon(kWitness, GetParam(), [&] { first.process().freeze(5min); });
+  ASSERT_TRUE(shop.maintains());
+  shop.expect_changed();
+
+  shop.wait(6min);
+  EXPECT_EQ(shop.resets(), 0);
+  shop.reboot(kHolder);
+  EXPECT_THAT(shop.acquire(kHolder, image_on(kA), 5min), granted());
+  EXPECT_THAT(shop.acquire(kHolder, image_on(kC), 5s).holder, testing::Ne(std::nullopt));
+}
+
+TEST(Maintenance, ADiskThatIsLeftOutMustDrainAndBeRepairedBeforeItsImagesMove) {
+  Workshop shop;
+  shop.stall({kC}, 10min);
+  shop.wait(5s);
+  shop.kill_all();
+  EXPECT_FALSE(shop.maintains());
+  ASSERT_TRUE(shop.maintains(without(kC)));
+  // The duty outlasts a second maintenance, and a new holder of the ID that carries it.
+  ASSERT_TRUE(shop.maintains(without(kC)));
+  shop.world.start(kHolder, {.host_id = 1});
+  ASSERT_TRUE(shop.start_all());
+
+  EXPECT_THAT(shop.acquire(kRival, image_on(kA)), granted());
+  const Story::Call& waiting = shop.ask(kRival, image_on(kC), 1h);
+  shop.wait(10min);
+  EXPECT_FALSE(waiting.result);
+  EXPECT_THAT(shop.view(kRival).disks[kC].detail, HasSubstr("tenure disk repair 2"));
+
+  ASSERT_TRUE(shop.repair(kHolder, kC));
+  EXPECT_GT(shop.await(waiting).generation, shop.before);
+  EXPECT_TRUE(shop.heals(kC));
+}
+
+TEST(Maintenance, ADiskRestoredFromBeforeNeverVotesUntilItIsRepaired) {
+  Workshop shop;
+  const Storage copy = shop.contents(kB);
+  shop.kill_all();
+  ASSERT_TRUE(shop.maintains());
+  shop.expect_changed();
+
+  shop.swap_disk(kB, copy);
+  shop.reboot(kWitness);
+  ASSERT_TRUE(shop.joins(kWitness));
+  EXPECT_EQ(shop.view(kWitness).timers, kFast);
+  EXPECT_EQ(shop.state_of(kB, kWitness), DiskState::kForeign);
+  EXPECT_TRUE(shop.contents(kB).same_contents(copy));
+
+  ASSERT_TRUE(shop.repair(kWitness, kB));
+  EXPECT_TRUE(shop.heals(kB));
+}
+
+TEST(Maintenance, NoHostJoinsAnOldMajorityWhileItCanSeeTheNewDisk) {
+  Workshop shop;
+  const std::array copies{shop.contents(kA), shop.contents(kB)};
+  shop.kill_all();
+  ASSERT_TRUE(shop.maintains());
+  shop.expect_changed();
+  shop.before = shop.holder_of(image_on(kC), kRival)->generation;
+  shop.kill_all();
+  for (const DiskNumber disk : {kA, kB}) shop.swap_disk(disk, copies[disk]);
+  shop.wait(1s);
+
+  Boot& boot = shop.world.start(kHolder);
+  EXPECT_FALSE(shop.joins(kHolder));
+  EXPECT_THAT(boot.daemon().fatal_error(), HasSubstr("run `tenure maintain` again"));
+  shop.kill_all();
+  EXPECT_FALSE(shop.maintains(without(kA)));
+  ASSERT_TRUE(shop.maintains());
+  shop.expect_changed();
+}
+
+TEST(Maintenance, MendsABadDoorAndGetsPastALostRecord) {
+  Workshop shop({.disks = 1});
+  shop.before = shop.acquire(kHolder, "last").generation;
+  const SectorNo record = shop.layout().record(*shop.id_of(kHolder));
+  shop.kill_all();
+  shop.wait(5s);
+  shop.corrupt(kA, record);
+  for (HostId id = 1; id <= shop.layout().host_ids; ++id)
+    shop.corrupt(kA, shop.layout().door(id, 0));
+
+  Maintainer run(shop.world, kWitness, {});
+  ASSERT_TRUE(run.await());
+  EXPECT_EQ((*run.result())->bad_sectors, shop.layout().host_ids + 1);
+  EXPECT_GT((*run.result())->cluster.floor, shop.before);
+  EXPECT_TRUE(shop.start_all(10s));
+}
+
+TEST(Maintenance, ChangesNothingIfADiskIsTooSmall) {
+  Workshop shop;
+  shop.kill_all();
+  shop.wait(5s);
+  const Storage copy = shop.contents(kA);
+  EXPECT_FALSE(shop.maintains({.hosts = 500}));
+  EXPECT_TRUE(shop.contents(kA).same_contents(copy));
+}
+
+// The holder keeps the old disk C, and the others get a new one. Each then loses another disk.
+TEST(Replacement, AHostWithTheOldAddressNeverMakesASecondMajority) {
+  Workshop shop;
+  shop.world.array(kC).divert(kHolder, shop.contents(kC));
+  shop.swap_disk(kC, shop.world.blank_disk());
+  shop.wait(2min);
+  shop.hide(kHolder, {kB});
+  shop.wait(1s);
+  ASSERT_TRUE(shop.repair(kRival, kC));
+  shop.hide(kRival, {kA});
+  shop.hide(kWitness, {kA});
+
+  const Story::Call& rival = shop.ask(kRival, image_on(kA), 5s);
+  const Story::Call& holder = shop.ask(kHolder, image_on(kA), 5s);
+  shop.ask(kRival, image_on(kC), 5min);
+  shop.wait(6min);
+  EXPECT_FALSE(rival.granted() && holder.granted());
+}
+
+TEST(Replacement, TheNewDiskCountsOnlyOnceEveryHostHasHeardOfIt) {
+  Workshop shop({.hosts = 12});
+  const HostNumber forgotten = shop.world.all_hosts().back();
+  shop.world.array(kC).divert(forgotten, shop.contents(kC));
+  shop.swap_disk(kC, shop.world.blank_disk());
+  shop.wait(2min);
+  ASSERT_TRUE(shop.repair(kRival, kC));
+
+  // Its next ballot tells it.
+  EXPECT_THAT(shop.acquire(forgotten, "vm", 5s), granted());
+  EXPECT_THAT(shop.view(forgotten).disks[kC].detail, HasSubstr("has been replaced"));
+  EXPECT_TRUE(shop.heals(kC));
+  shop.reboot(forgotten);
+  ASSERT_TRUE(shop.joins(forgotten));
+  EXPECT_EQ(shop.state_of(kC, forgotten), DiskState::kForeign);
+}
+
+}  // namespace
+}  // namespace tenure::sim

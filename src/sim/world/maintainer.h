@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "protocol/maintenance/maintain.h"
+#include "sim/world/world.h"
+
+namespace tenure::sim {
+
+// One run of `tenure maintain`, over a host's paths. The run fails if it ends well while a host
+// that has joined is up.
+class Maintainer {
+ public:
+  Maintainer(World& world, HostNumber host, MaintenanceOptions options)
+      : world_(world), runtime_(world.start_tool(host)) {
+    world.context().trace("maintenance starts on host {}", host);
+    options.on_step = [this](const std::string& step) { note(step); };
+    process().run([&] { task_.emplace(run(std::move(options))).start(); });
+  }
+  Maintainer(const Maintainer&) = delete;
+  ~Maintainer() { kill(); }
+
+  Process& process() { return runtime_.process(); }
+  void kill() { runtime_.kill(); }
+
+  const std::optional<Chore<Maintained>>& result() const { return result_; }
+  bool succeeded() const { return result_ && *result_; }
+  bool await(Duration limit = 1h) {
+    world_.run_until([this] { return result_ || !process().alive(); }, limit);
+    return succeeded();
+  }
+
+ private:
+  void note(const std::string& step) {
+    world_.context().trace("maintenance: {}", step);
+    if (!step.starts_with("no host is running")) return;
+    for (const HostNumber host : world_.hosts_up()) {
+      if (world_.boot(host)->member() && process().running())
+        world_.context().fail("maintenance takes ID {}", *world_.boot(host)->daemon().id());
+    }
+  }
+
+  Task<> run(MaintenanceOptions options) {
+    result_ = co_await maintain(runtime_.scheduler(), runtime_.disks(), std::move(options));
+    note(*result_ ? "done" : result_->error().reason);
+    runtime_.process().emit([this] { kill(); });
+  }
+
+  World& world_;
+  Runtime& runtime_;
+  std::optional<Chore<Maintained>> result_;
+  std::optional<Task<>> task_;
+};
+
+}  // namespace tenure::sim

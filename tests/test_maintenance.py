@@ -1,0 +1,121 @@
+"""`tenure maintain`, and replacing an array, on real processes."""
+
+import signal
+import subprocess
+
+import pytest
+
+from small_cluster import PATIENCE, Host, eventually
+
+QUICK = ["--renew", "0.5", "--fence", "12"]
+
+
+@pytest.fixture
+def hosts(cluster):
+    cluster.format(*QUICK)
+    return cluster.join("alpha", "beta")
+
+
+def generation(host, *options):
+    done = host.tenure("run", "vm", "--wait", str(PATIENCE), *options, "--",
+                       "sh", "-c", "echo $TENURE_GENERATION")
+    assert done.returncode == 0, done.stderr
+    return int(done.stdout)
+
+
+def leave(*hosts):
+    for host in hosts:
+        assert host.tenure("leave").returncode == 0
+        host.daemon.wait(PATIENCE)
+
+
+def start_maintenance(cluster, *options):
+    """Returns once the cluster is closed."""
+    run = cluster.start(cluster.bin_dir / "tenure", "maintain", *cluster.disks, *options,
+                        stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    assert any("closed to hosts" in line for line in run.stderr)
+    return run
+
+
+def disk_state(host, number):
+    return host.status()["disks"][number]["state"]
+
+
+def test_it_is_refused_while_a_host_runs(cluster, hosts):
+    hosts[0].hold("vm")
+    leave(hosts[1])
+    done = cluster.tenure("maintain", *cluster.disks, "--timers", "fast")
+    assert done.returncode == 75 and 'host "alpha"' in done.stderr
+    [newcomer] = cluster.join("gamma")
+    assert not newcomer.gets("vm")
+
+
+def test_a_host_waits_for_it_and_joins_with_the_new_settings(cluster, hosts):
+    before = generation(hosts[0])
+    leave(*hosts)
+    run = start_maintenance(cluster, "--timers", "fast", "--hosts", "30")
+    run.send_signal(signal.SIGSTOP)
+    early = Host(cluster, "gamma")
+    early.start_daemon("--host-id", "40")
+    eventually(lambda: "closed for maintenance" in early.log())
+    assert early.device_state.read_text() == "inactive\n"
+
+    run.send_signal(signal.SIGCONT)
+    assert "40 host IDs, renewals every 2 s, fence time 24 s" in run.stdout.read()
+    assert run.wait() == 0
+    eventually(lambda: early.event("joined"))
+    assert generation(early) > before
+
+
+def test_it_can_be_killed_and_run_again_and_mends_a_door(cluster, hosts):
+    before = generation(hosts[0])
+    leave(*hosts)
+    with open(cluster.folder / "disk1", "r+b") as disk:
+        disk.seek((2 + 6) * 512 + 100)  # Past the headers and the nonces of 6 IDs.
+        disk.write(b"damage")
+    start_maintenance(cluster, "--hosts", "30").kill()
+
+    done = cluster.tenure("maintain", *cluster.disks)
+    assert "6 host IDs" in done.stdout and "Bad sectors mended: 1" in done.stdout
+    assert generation(cluster.join("gamma")[0]) > before
+
+
+def test_a_disk_that_missed_it_votes_only_after_a_repair(cluster, hosts):
+    before = generation(hosts[0])
+    leave(*hosts)
+    cluster.stop_disk(2)
+    done = cluster.tenure("maintain", *cluster.disks)
+    assert done.returncode == 69 and "--without 2" in done.stderr
+    assert cluster.tenure("maintain", "--without", "2", *cluster.disks).returncode == 0
+
+    cluster.serve(cluster.folder / "disk2")
+    [host] = cluster.join("gamma")
+    assert "tenure disk repair 2" in host.status()["disks"][2]["detail"]
+    assert generation(host, "--image-disk", "0") > before
+    assert host.tenure("run", "vm-2", "--image-disk", "2", "--", "true").returncode == 69
+    assert host.tenure("disk", "repair", "2").returncode == 0
+    assert generation(host, "--image-disk", "2") > before
+
+
+@pytest.mark.parametrize("order, options, why", [
+    ([1, 0, 2], [], "was formatted as disk 1"),
+    ([0], [], "a cluster of 3 disks"),
+    ([0, 1, 2], ["--hosts", "3000"], "bytes, and needs"),
+    ([0, 1, 2], ["--without", "0", "--without", "1"], "only a minority"),
+    ([0, 1, 2], ["--timers", "slow"], "unknown timer profile"),
+])
+def test_bad_arguments_change_nothing(cluster, order, options, why):
+    cluster.format()
+    before = cluster.start_of("disk0")
+    done = cluster.tenure("maintain", *options, *(cluster.disks[n] for n in order))
+    assert done.returncode == 2 and why in done.stderr
+    assert cluster.start_of("disk0") == before
+
+
+def test_a_repair_without_a_majority_exits_with_69(cluster):
+    cluster.format("--timers", "patient")
+    [host] = cluster.join("alpha")
+    cluster.swap_disk(2)
+    cluster.stop_disk(1)
+    done = host.tenure("disk", "repair", "2")
+    assert done.returncode == 69 and "no majority" in done.stderr
