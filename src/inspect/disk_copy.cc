@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "inspect/parts.h"
+#include "protocol/layout/record.h"
 
 namespace tenure::inspect {
 namespace {
@@ -45,11 +46,19 @@ std::set<SectorNo> DiskCopy::bad_sectors() const {
   std::set<SectorNo> bad = unreadable_;
   for (const auto& [number, kept] : sectors_) {
     const SectorView bytes = sector_at(*kept.data, kept.index);
-    // An area is blank until its host has written it to this disk.
-    const bool unwritten = number >= label_.cluster.layout.table().end() && is_blank(bytes);
-    if (!is_sound(bytes, label_.cluster.id, number) && !unwritten) bad.insert(number);
+    if (!is_sound(bytes, label_.cluster.id, number) && was_written(number)) bad.insert(number);
   }
   return bad;
+}
+
+// An area holds anything at all until its host has written it to this disk.
+bool DiskCopy::was_written(SectorNo number) const {
+  const Layout& layout = label_.cluster.layout;
+  const Part part = Part::at(layout, number);
+  if (part.kind != Part::Kind::kArea) return front_of(layout).contains(number);
+  const auto record = sector(layout.record(part.id));
+  return record && !is_blank(*sector(number)) &&
+         number < layout.area(part.id) + decode_record(*record).area_sectors;
 }
 
 Task<bool> DiskCopy::connect(Time deadline) {

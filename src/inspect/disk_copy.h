@@ -46,6 +46,7 @@ class DiskCopy {
   Task<> read_around_errors(Range range);
   void keep(SectorNo first, const Buffer& data);
   void identify();
+  bool was_written(SectorNo number) const;
 
   struct Kept {
     Buffer data;

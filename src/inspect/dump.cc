@@ -37,10 +37,12 @@ class Lister {
     const std::vector<HostId> ids = chosen_ids();
     co_await group_.read_areas(ids);
     co_await group_.settle(ids);
-    if (options_.hosts.empty() && options_.leases.empty()) {
+    const bool whole = options_.hosts.empty() && options_.leases.empty();
+    if (whole) {
       for (const SectorNo sector : {SectorNo{0}, SectorNo{1}, layout().marks()}) add(sector);
     }
     for (const HostId id : ids) add_host(id);
+    if (whole && !options_.only_disagreements) co_await add_bells();
     co_return std::move(sectors_);
   }
 
@@ -77,6 +79,15 @@ class Lister {
     add(layout().record(id));
     for (SectorNo sector = area.first; sector < area.end(); ++sector) {
       if (options_.leases.empty() || may_have_lease(sector)) add(sector);
+    }
+  }
+
+  // They are only hints, and a format leaves them as they were, so no state of one is damage.
+  Task<> add_bells() {
+    const Range bells = layout().bells();
+    co_await group_.read({bells});
+    for (SectorNo sector = bells.first; sector < bells.end(); ++sector) {
+      if (group_.newest(sector)) add(sector);
     }
   }
 
@@ -140,6 +151,7 @@ class Lister {
   Json as_json(Copy copy, const Part& part, SectorNo sector) const {
     // A nonce is no version, and the board's sectors have none.
     const bool behind = copy.state == "ok" && part.kind != Part::Kind::kNonce &&
+                        part.kind != Part::Kind::kBell &&
                         stamp_of(*copy.bytes) < stamp_of(*group_.newest(sector));
     if (!options_.leases.empty() && copy.fields.contains("entries")) {
       std::erase_if(copy.fields["entries"].get_ref<Json::array_t&>(), [this](const Json& entry) {

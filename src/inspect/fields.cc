@@ -74,10 +74,12 @@ Json record(const Record& record) {
 
 Json entry(const Entry& entry) {
   Json json{{"lease", entry.lease},
-            {"state", static_cast<int>(entry.state)},
+            {"state", name_of(entry.state)},
             {"generation", entry.generation},
             {"ticket", entry.ticket}};
   if (entry.taken != 0) json["taken"] = entry.taken;
+  if (entry.has_value) json["has_value"] = true;
+  if (entry.state == EntryState::kValue) json["value"] = entry.value;
   return json;
 }
 
@@ -114,6 +116,9 @@ Json fields_of(const Part& part, SectorNo address, SectorView sector) {
       return record(decode_record(sector));
     case Part::Kind::kArea:
       return area(sector);
+    case Part::Kind::kBell:
+      return {{"nonce", fmt::format("{:016x}", stamp.version)},
+              {"rung_by", FieldReader(sector).get<HostId>()}};
   }
 }
 

@@ -18,15 +18,16 @@ bool is_retired(const Group& group, HostId id, Epoch epoch) {
 // The IDs whose areas may say who holds those leases.
 std::vector<HostId> ids_to_read(const Group& group, const std::vector<HostStatus>& hosts,
                                 const std::vector<std::string>& leases) {
-  std::vector<LeaseKey> keys(leases.size());
-  std::ranges::transform(leases, keys.begin(), LeaseKey::of);
+  std::vector<Filter::Positions> keys;
+  for (const std::string& lease : leases) {
+    for (const EntryState state : kHoldingStates)
+      keys.push_back(Filter::positions(LeaseKey::of(lease), state));
+  }
   std::vector<HostId> ids;
   for (const HostStatus& host : hosts) {
     if (host.state != HostStatus::State::kLive) continue;
     const Filter filter = group.record(host.id)->filter;
-    const auto matches = [&](const LeaseKey& key) {
-      return filter.matches(Filter::positions(key, EntryState::kHeld));
-    };
+    const auto matches = [&](const Filter::Positions& key) { return filter.matches(key); };
     if (leases.empty() || std::ranges::any_of(keys, matches)) ids.push_back(host.id);
   }
   return ids;
@@ -34,7 +35,7 @@ std::vector<HostId> ids_to_read(const Group& group, const std::vector<HostStatus
 
 Result<std::vector<LeaseStatus>> list_leases(const Group& group, const std::vector<HostId>& ids,
                                              const std::vector<std::string>& leases) {
-  std::map<std::string, LeaseStatus> known;
+  Directory directory;
   for (const HostId id : ids) {
     const std::optional<Record> record = group.record(id);
     if (!record) return failure("no disk has a good copy of the record of ID {}", id);
@@ -48,24 +49,10 @@ Result<std::vector<LeaseStatus>> list_leases(const Group& group, const std::vect
       if (stamp < record->stamp) area.up_to_date = false;
       if (stamp.epoch == record->stamp.epoch) decode_entries(*copy, area.entries);
     }
-    for (const Entry& entry : area.entries) {
-      if (entry.state != EntryState::kHeld && entry.state != EntryState::kOffered) continue;
-      const auto held = Filter::positions(LeaseKey::of(entry.lease), EntryState::kHeld);
-      if (!area.up_to_date && !record->filter.matches(held)) continue;
-      LeaseStatus& status = known[std::string(entry.lease)];
-      if (status.holder && status.holder->generation > entry.generation) continue;
-      status = {std::string(entry.lease),
-                Holder{id, record->stamp.epoch, record->host_name, entry.generation},
-                entry.is_offer()};
-    }
+    directory.add({id, record->stamp.epoch, record->host_name},
+                  current_entries(area, record->filter));
   }
-  std::vector<LeaseStatus> found;
-  if (leases.empty()) {
-    for (auto& [lease, status] : known) found.push_back(std::move(status));
-  }
-  for (const std::string& lease : leases)
-    found.push_back(known.try_emplace(lease, lease).first->second);
-  return found;
+  return directory.report(leases);
 }
 
 }  // namespace

@@ -14,11 +14,13 @@ Part Part::at(const Layout& layout, SectorNo sector) {
   if (sector < layout.marks()) return {Kind::kNotices};
   if (sector == layout.marks()) return {Kind::kMarks};
   if (sector < layout.table().end()) return {Kind::kRecord, id(layout.record(1), 1)};
+  if (sector >= layout.bells().first) return {Kind::kBell};
   return {Kind::kArea, id(layout.area(1), Layout::kAreaSectors)};
 }
 
 std::string_view Part::name() const {
-  constexpr std::array kNames{"header", "nonce", "door", "notices", "marks", "record", "area"};
+  constexpr std::array kNames{"header", "nonce",  "door", "notices",
+                              "marks",  "record", "area", "bell"};
   return kNames.at(static_cast<size_t>(kind));
 }
 

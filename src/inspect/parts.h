@@ -11,7 +11,7 @@
 namespace tenure::inspect {
 
 struct Part {
-  enum class Kind { kHeader, kNonce, kDoor, kNotices, kMarks, kRecord, kArea };
+  enum class Kind { kHeader, kNonce, kDoor, kNotices, kMarks, kRecord, kArea, kBell };
 
   static Part at(const Layout& layout, SectorNo sector);
   // "door"

@@ -30,8 +30,9 @@ Task<> read_next(DiskCopy& copy, const std::vector<Range>& ranges, size_t& next)
   while (next < ranges.size()) co_await copy.read(ranges[next++]);
 }
 
-// No disk waits for another.
-Task<> read_everywhere(const std::vector<Group::Member>& members, std::vector<Range> ranges) {
+}  // namespace
+
+Task<> Group::read(std::vector<Range> ranges) const {
   std::vector<size_t> next(members.size());
   std::vector<Task<>> tasks;
   for (size_t i = 0; i < members.size() * kReadsAtOnce; ++i) {
@@ -40,20 +41,20 @@ Task<> read_everywhere(const std::vector<Group::Member>& members, std::vector<Ra
   co_await run_together(members.front().copy->scheduler(), std::move(tasks));
 }
 
-}  // namespace
-
 Task<> Group::read_areas(const std::vector<HostId>& ids) {
   std::vector<Range> ranges;
+  ranges.reserve(ids.size());
   for (const HostId id : ids) ranges.push_back(area(id));
-  return read_everywhere(members, std::move(ranges));
+  return read(std::move(ranges));
 }
 
 Task<> Group::settle(std::vector<HostId> ids) {
   for (int round = 0; round < kRoundsToSettle; ++round) {
     std::erase_if(ids, [this](HostId id) { return !copies_differ(id); });
     std::vector<Range> records;
+    records.reserve(ids.size());
     for (const HostId id : ids) records.push_back({cluster.layout.record(id)});
-    co_await read_everywhere(members, std::move(records));
+    co_await read(std::move(records));
     co_await read_areas(ids);
   }
 }
@@ -132,11 +133,12 @@ Epoch Group::door(HostId id) const {
 Task<> Snapshot::take(Scheduler& scheduler, const std::vector<Disk*>& listed, Time deadline,
                       HostId host_ids) {
   std::vector<Task<>> openings;
+  openings.reserve(listed.size());
   for (Disk* disk : listed) openings.push_back(disks.emplace_back(scheduler, *disk).open(deadline));
   co_await run_together(scheduler, std::move(openings));
   form_groups(host_ids);
   for (const Group& group : groups) {
-    co_await read_everywhere(group.members, {front_of(group.cluster.layout)});
+    co_await group.read({front_of(group.cluster.layout)});
   }
 }
 

@@ -17,7 +17,8 @@ class Group {
     DiskCopy* copy = nullptr;
   };
 
-  // Reads the areas of those IDs.
+  // From every disk, none of which waits for another.
+  Task<> read(std::vector<Range> ranges) const;
   Task<> read_areas(const std::vector<HostId>& ids);
   // Reads again what each of those IDs wrote, if its copies differ. One that was caught in
   // mid-write then agrees.

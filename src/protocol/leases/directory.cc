@@ -12,7 +12,7 @@ std::vector<HostId> hosts_to_read(const Roster& roster, const std::vector<std::s
   if (leases.empty()) return roster.live_ids();
   std::set<HostId> ids;
   for (const std::string& lease : leases) {
-    for (const EntryState state : {EntryState::kHeld, EntryState::kSharing}) {
+    for (const EntryState state : kHoldingStates) {
       for (const HostId id :
            roster.filters().matches(Filter::positions(LeaseKey::of(lease), state)))
         if (roster.in_use(id)) ids.insert(id);
@@ -27,7 +27,8 @@ bool lacks_a_value(const Area& area) {
   });
 }
 
-// A sector that is behind its record may be left over from when the area was last this large.
+}  // namespace
+
 std::vector<Entry> current_entries(const Area& area, const Filter& filter) {
   std::vector<Entry> entries = area.entries;
   std::erase_if(entries, [&](const Entry& entry) {
@@ -37,8 +38,6 @@ std::vector<Entry> current_entries(const Area& area, const Filter& filter) {
   });
   return entries;
 }
-
-}  // namespace
 
 // A value that has just moved can show in two sectors.
 const Entry* find_value(std::span<const Entry> entries, const Entry& holding) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <span>
 #include <string>
@@ -8,6 +9,13 @@
 #include "protocol/leases/areas.h"
 
 namespace tenure {
+
+// A host's filter shows every lease that it holds in one of these.
+inline constexpr std::array kHoldingStates{EntryState::kHeld, EntryState::kSharing};
+
+// Leaves out what its record's filter denies. A sector that is behind its record may be left over
+// from when the area was last this large.
+std::vector<Entry> current_entries(const Area& area, const Filter& filter);
 
 // The value that goes with a holder's entry, among its host's entries. Null if it has none, or if
 // the area was read in mid-write.

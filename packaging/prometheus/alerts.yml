@@ -1,0 +1,114 @@
+# Example alerts for Tenure. Scrape `tenure metrics --listen` on every host, as the job "tenure",
+# every 5 s: a host that cannot renew is reset in under a minute.
+#
+# With several clusters, give each one's targets a label of their own, and add it to every `by`.
+groups:
+  - name: tenure-hosts
+    interval: 5s
+    rules:
+      - alert: TenureHostAboutToExpire
+        expr: >
+          tenure_renewal_age_seconds
+          > (tenure_renew_interval_seconds + tenure_expiry_time_seconds) / 2
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot renew, and is about to kill its holders and be reset."
+          action: "Run `journalctl -u tenured -p warning` there. It says which disks it waits for."
+
+      - alert: TenureDaemonDown
+        expr: tenure_up == 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "tenured on {{ $labels.instance }} does not answer."
+          action: "Unless it left the cluster, start it before the fence time, or the host is reset."
+
+      - alert: TenureNotScraped
+        expr: up{job="tenure"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down, or does not serve Tenure's metrics."
+
+      - alert: TenureHostNotJoined
+        expr: tenure_host_state{state="joining"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no host ID, so it can take no lease."
+          action: "`tenure status` there says why."
+
+      - alert: TenureHostWasReset
+        expr: tenure_host_was_reset == 1 unless tenure_host_was_reset offset 1h == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Tenure had {{ $labels.instance }} reset."
+          action: "`tenure status` there says why."
+
+      - alert: TenureRenewalsLate
+        expr: increase(tenure_late_renewals_total[15m]) > 2.5
+        labels: {severity: warning}
+        annotations:
+          summary: "Renewals on {{ $labels.instance }} are often late."
+          action: "The log says whether they waited for the disks or for the daemon."
+
+      - alert: TenureLeaseRoomLow
+        expr: tenure_lease_entries / tenure_lease_entries_limit > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is near its limit of leases."
+
+      - alert: TenureAcquiresUnavailable
+        expr: increase(tenure_acquire_duration_seconds_count{outcome="unavailable"}[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Acquires on {{ $labels.instance }} fail for want of disks or of a host ID."
+
+      - alert: TenureNoDiskMajority
+        expr: avg without (disk, state) (tenure_disk_state{state="ok"}) < 0.5
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use a majority of the disks."
+
+  # One alert for the cluster, however many hosts see the trouble.
+  - name: tenure-cluster
+    rules:
+      - alert: TenureDiskNotOk
+        expr: count by (job, disk) (tenure_disk_state{state="ok"} == 0)
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "Disk {{ $labels.disk }} is not ok for {{ $value }} of the hosts."
+          action: "Take no other disk down. `tenure status` says what is wrong with it."
+
+      # A disk that takes over 0.4 s cannot pass a drain check, which blocks takeovers.
+      - alert: TenureDiskSlow
+        expr: quantile by (job, disk) (0.5, tenure_disk_latency_seconds) > 0.25
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Disk {{ $labels.disk }} is nearly too slow for a takeover."
+
+      - alert: TenureBadSectors
+        expr: max by (job, disk) (tenure_disk_bad_sectors) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Disk {{ $labels.disk }} has bad sectors."
+          action: "`tenure dump --disagree` lists them."
+
+      - alert: TenureHostDeclaredDead
+        expr: sum by (job) (increase(tenure_verdicts_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A host was found dead, and its leases may move."
+          action: "`tenure status` names it."
+
+      - alert: TenureHostIdsLow
+        expr: max by (job) (tenure_hosts{state="live"} / ignoring (state) tenure_host_ids) > 0.9
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Few host IDs are spare, so a host that reboots must wait for its old one."
