@@ -78,15 +78,15 @@ Vigil::~Vigil() {
   roster_.on_news([](HostId) {});
 }
 
-Task<> Vigil::poll(HostId id) {
+Task<Duration> Vigil::poll(HostId id) {
   const Time now = subjects_.at(id).polled = scheduler_.now();
-  if (!roster_.in_use(id)) co_return;
+  if (!roster_.in_use(id)) co_return 0us;
   const SectorNo sector = disks_.layout().record(id);
   const Reading reading = co_await roster_.read({sector}, From::kOne);
   // The quickest disk may be one that the host cannot write to.
   if (reading.at_least(sector, roster_.record(id).stamp).none())
     co_await roster_.read({sector}, From::kMajority);
-  co_await scheduler_.sleep(std::min(kRestPerPoll * (scheduler_.now() - now), kSlowPoll));
+  co_return std::min(kRestPerPoll * (scheduler_.now() - now), kSlowPoll);
 }
 
 Duration Vigil::Subject::interval() const {
@@ -95,7 +95,7 @@ Duration Vigil::Subject::interval() const {
 }
 
 Task<> Vigil::poll_hurried() {
-  for (;;) {
+  for (Time rested = kLongAgo;;) {
     const Time now = scheduler_.now();
     std::erase_if(hurried_,
                   [&](HostId id) { return subjects_.at(id).hurried_at < now - kHurriedFor; });
@@ -107,11 +107,12 @@ Task<> Vigil::poll_hurried() {
 
       next = std::min(next, {subject.polled + share * subject.interval(), id});
     }
-    if (next.first <= now) {
-      co_await poll(next.second);
-    } else {
-      co_await hurry_.wait(next.first);
+    if (const Time due = std::max(next.first, rested); due > now) {
+      co_await hurry_.wait(due);
+      continue;
     }
+    const Duration rest = co_await poll(next.second);
+    rested = scheduler_.now() + rest;
   }
 }
 
@@ -123,7 +124,7 @@ Task<> Vigil::poll_the_rest() {
     if (subjects_.empty()) continue;
     const auto next = subjects_.upper_bound(last);
     last = (next != subjects_.end() ? next : subjects_.begin())->first;
-    if (!hurried_.contains(last)) co_await poll(last);
+    if (!hurried_.contains(last)) co_await scheduler_.sleep(co_await poll(last));
   }
 }
 

@@ -58,7 +58,8 @@ class Vigil {
     Duration interval() const;
   };
 
-  Task<> poll(HostId id);
+  // Returns how long to rest before the next.
+  Task<Duration> poll(HostId id);
   Task<> poll_hurried();
   Task<> poll_the_rest();
   void check_if_due(HostId id, const Subject& subject);

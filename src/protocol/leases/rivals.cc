@@ -11,6 +11,7 @@ constexpr std::array kSuspectStates{EntryState::kHeld, EntryState::kClaiming, En
                                     EntryState::kSharing, EntryState::kClaimingShare};
 constexpr size_t kReadersStates = 2;  // The last so many.
 constexpr size_t kMostWaitersRead = 48;
+constexpr size_t kWaitersReadAtOnce = 8;
 
 std::span<const EntryState> suspect_states(const Bid& bid) {
   return std::span(kSuspectStates).first(kSuspectStates.size() - (bid.shared ? kReadersStates : 0));
@@ -132,9 +133,15 @@ Task<std::optional<Outcome>> Rivals::waiter_ahead(const Bid& bid) {
   std::ranges::sort(ids, std::greater(),
                     [this](HostId id) { return std::pair(roster_.record(id).highest, id); });
   ids.resize(std::min(ids.size(), kMostWaitersRead));
-  for (const HostId id : ids) areas_.prefetch(id);
   std::optional<Outcome> ahead;
-  for (const HostId id : ids) {
+  for (size_t next = 0; next < ids.size(); ++next) {
+    const HostId id = ids[next];
+    // A host has written since it asked, so the rest are all further ahead.
+    if (ahead && roster_.record(id).highest < ahead->ticket) break;
+    if (next % kWaitersReadAtOnce == 0) {
+      for (size_t i = next; i < std::min(ids.size(), next + kWaitersReadAtOnce); ++i)
+        areas_.prefetch(ids[i]);
+    }
     const std::shared_ptr<const Area> area = co_await areas_.read(id);
     const Entry* entry = area->find(bid.lease);
     if (entry == nullptr || entry->state == EntryState::kSpent || entry->is_offer()) continue;
