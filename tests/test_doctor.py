@@ -62,3 +62,15 @@ def test_the_text_gives_a_remedy_and_the_count(cluster):
     assert done.returncode == 1
     assert "cannot find the watchdog device" in done.stdout and "Remedy: " in done.stdout
     assert " problems and " in done.stdout.splitlines()[-1]
+
+
+def test_a_disk_from_before_the_last_maintenance_is_named(cluster):
+    cluster.format("--renew", "1", "--fence", "10")
+    old = cluster.start_of("disk0")
+    assert cluster.tenure("maintain", "--hosts", "5", *cluster.disks).returncode == 0
+    cluster.swap_disk(0, start=old)
+
+    first, *others = findings(cluster, "disk-identity", *cluster.disks)
+
+    assert "from before the last maintenance" in first
+    assert [f[:3] for f in others] == ["ok:", "ok:"]

@@ -1,4 +1,4 @@
-"""What a host says after a reset. Here a boot ends by renaming its notes; test-qemu has real ones."""
+"""What a host says after a reset. Here its notes are renamed; test-qemu really resets it."""
 
 import json
 import signal

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cstring>
 
 #include "daemon/disk_list.h"
 #include "doctor/doctor.h"
@@ -17,13 +18,33 @@ Task<Result<Label>> read_label(RawDisk disk) {
   co_return disk.check_size(label.cluster.layout).map([&] { return label; });
 }
 
-size_t disks_of(ClusterId cluster, const std::vector<Result<Label>>& labels) {
+size_t disks_of(ClusterId origin, const std::vector<Result<Label>>& labels) {
   return std::ranges::count_if(labels, [&](const Result<Label>& label) {
-    return label && label->kind == Label::Kind::kTenure && label->cluster.id == cluster;
+    return label && label->kind == Label::Kind::kTenure && label->cluster.origin == origin;
   });
 }
 
+// Whether maintenance has neither left the disk behind nor stopped halfway on it.
+bool is_current(Check& check, const std::string& name, const Label& label,
+                const std::vector<Result<Label>>& labels) {
+  const auto supersedes = [&](const Result<Label>& other) {
+    return other && other->kind == Label::Kind::kTenure && other->state == Label::State::kOpen &&
+           label.predates(other->cluster);
+  };
+  if (std::ranges::any_of(labels, supersedes)) {
+    check.fail(name + " is from before the last maintenance",
+               fmt::format("Run: tenure disk repair {}", label.place));
+    return false;
+  }
+  if (label.state == Label::State::kOpen) return true;
+  check.fail(name + " is closed for maintenance", "Let `tenure maintain` finish, or run it again");
+  return false;
+}
+
 void judge(Check& check, const Disk& disk, size_t place, const std::vector<Result<Label>>& labels) {
+  if (!labels[place] && labels[place].error().ends_with(std::strerror(EACCES))) {
+    return check.warn(labels[place].error(), "Run this as root");
+  }
   if (!labels[place])
     return check.fail(labels[place].error(), "Mend the disk, the path to it, or its address");
   const Label& label = *labels[place];
@@ -41,8 +62,9 @@ void judge(Check& check, const Disk& disk, size_t place, const std::vector<Resul
   }
   if (label.kind != Label::Kind::kTenure) return check.fail(name + " holds other data", replace);
   const auto outvotes = [&](const Result<Label>& other) {
-    return other && other->kind == Label::Kind::kTenure && other->cluster.id != label.cluster.id &&
-           disks_of(other->cluster.id, labels) >= disks_of(label.cluster.id, labels);
+    return other && other->kind == Label::Kind::kTenure &&
+           other->cluster.origin != label.cluster.origin &&
+           disks_of(other->cluster.origin, labels) >= disks_of(label.cluster.origin, labels);
   };
   if (std::ranges::any_of(labels, outvotes)) {
     return check.fail(name + " is not of the same cluster as the others", replace);
@@ -52,8 +74,9 @@ void judge(Check& check, const Disk& disk, size_t place, const std::vector<Resul
         fmt::format("{} was formatted as disk {} of {}", name, label.place, label.cluster.disks),
         "List each disk once, in the order given to `tenure format`");
   }
+  if (!is_current(check, name, label, labels)) return;
   check.ok(fmt::format("{} is in its place in cluster {:016x}, laid out for {}-byte sectors", name,
-                       label.cluster.id, disk.slot_bytes()));
+                       label.cluster.origin, disk.slot_bytes()));
 }
 
 }  // namespace

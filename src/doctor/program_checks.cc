@@ -21,7 +21,8 @@ tl::expected<pid_t, int> listener_of(const std::string& path) {
   const FileDescriptor connection(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   ucred peer{};
   socklen_t size = sizeof peer;
-  if (connect(connection.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
+  if (!connection ||
+      connect(connection.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
       getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) {
     return tl::make_unexpected(errno);
   }

@@ -21,8 +21,9 @@ namespace fs = std::filesystem;
 // waits for the file system's journal.
 constexpr size_t kNoteBytes = 512;
 constexpr std::time_t kYear9999 = 253'370'764'800;
-constexpr std::array<std::string_view, 8> kWords = {
-    "none", "armed", "no-renewal", "daemon-gone", "device-failed", "test", "disks", "feeder-gone"};
+constexpr std::array<std::string_view, 9> kWords = {"none",        "armed",         "no-renewal",
+                                                    "daemon-gone", "device-failed", "suspended",
+                                                    "test",        "disks",         "feeder-gone"};
 
 struct DatedNote : Note {
   std::time_t when = 0;
@@ -75,6 +76,10 @@ std::vector<Boot> read_boots(const fs::path& folder, const std::string& except) 
 // Either program may have hung, so what one saw of the other comes first.
 std::string explain(const Note& feeder, const Note& daemon) {
   if (feeder.cause == Cause::kTest) return "the watchdog was tested: " + feeder.detail;
+  if (feeder.cause == Cause::kSuspended) {
+    return "it woke from a suspend while joined, so its holders may have written without their "
+           "leases";
+  }
   if (feeder.cause == Cause::kDeviceFailed) return feeder.detail;
   if (daemon.cause == Cause::kFeederGone) return "tenure-watchdog died or was killed";
   if (feeder.cause == Cause::kDaemonGone) {
@@ -91,7 +96,8 @@ std::string explain(const Note& feeder, const Note& daemon) {
 }
 
 bool sync_folder(const fs::path& folder) {
-  return fsync(FileDescriptor(open(folder.c_str(), O_DIRECTORY | O_CLOEXEC)).get()) == 0;
+  const FileDescriptor file(open(folder.c_str(), O_DIRECTORY | O_CLOEXEC));
+  return file && fsync(file.get()) == 0;
 }
 
 }  // namespace

@@ -21,6 +21,7 @@ enum class Cause {
   kNoRenewal,
   kDaemonGone,
   kDeviceFailed,
+  kSuspended,
   kTest,
   // The daemon's:
   kDisks,

@@ -35,6 +35,7 @@ TEST_F(ResetNotes, TellEachCauseApart) {
   EXPECT_THAT(why({Cause::kDaemonGone}, {}), HasSubstr("tenured died"));
   EXPECT_THAT(why({Cause::kArmed}, {Cause::kFeederGone}), HasSubstr("tenure-watchdog died"));
   EXPECT_THAT(why({Cause::kDeviceFailed, "cannot feed"}, {}), EndsWith("cannot feed"));
+  EXPECT_THAT(why({Cause::kSuspended}, {Cause::kDisks}), HasSubstr("suspend"));
   EXPECT_THAT(why({Cause::kArmed}, {}), HasSubstr("lost power"));
 }
 

@@ -22,7 +22,7 @@ Result<bool> LinuxDevice::running() {
   const Result<DeviceFacts> facts = inspect();
   if (!facts) return tl::make_unexpected(facts.error());
   facts_ = *facts;
-  const Result<bool> running =
+  Result<bool> running =
       check_not_inert(facts_, allow_softdog_, facts_.is_softdog() ? read_kernel_log() : "")
           .and_then([&] { return state_.running(facts_.folder / "state"); });
   if (running != true) return running;

@@ -12,6 +12,7 @@
 #include "watchdog/linux_device.h"
 #include "watchdog/parking.h"
 #include "watchdog/stand_in_device.h"
+#include "watchdog/suspend_guard.h"
 #include "watchdog/test_fire.h"
 
 namespace tenure {
@@ -33,8 +34,9 @@ Note note_on(const FeederServer::Situation& now) {
 }
 
 // A feeder that has never armed leaves the note alone: an earlier one's reset may be pending.
-Witness::Observe observer_of(const FeederServer& server) {
-  return [&server, has_armed = false]() mutable -> std::optional<Note> {
+Witness::Observe observer_of(const FeederServer& server, const std::optional<SuspendGuard>& guard) {
+  return [&server, &guard, has_armed = false]() mutable -> std::optional<Note> {
+    if (guard && guard->tripped()) return Note{Cause::kSuspended};
     const FeederServer::Situation now = server.situation();
     has_armed |= now.armed;
     return has_armed ? std::optional(note_on(now)) : std::nullopt;
@@ -48,9 +50,11 @@ int serve(EventLoop& loop, const Options& options, Device& device) {
     return 1;
   }
   FeederServer server(loop, std::move(*acceptor), device);
+  std::optional<SuspendGuard> guard;
+  if (!options.stand_in) guard.emplace(loop, [&] { return server.situation().armed; });
   std::optional<Witness> witness;
   if (options.state_dir) {
-    witness.emplace(loop, Notes(*options.state_dir), Author::kFeeder, observer_of(server));
+    witness.emplace(loop, Notes(*options.state_dir), Author::kFeeder, observer_of(server, guard));
   }
   // The set goes on catching these after the first.
   asio::signal_set signals(loop.io(), SIGTERM, SIGINT, SIGHUP);

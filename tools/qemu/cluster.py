@@ -95,7 +95,7 @@ class Host(Guest):
         self.wait_until_joined()
 
     def wait_until_joined(self) -> None:
-        wait_for(f"{self.name} to join", lambda: self.status().get("state") == "joined")
+        wait_for(f"{self.name} to join", lambda: bool(self.status().get("state") == "joined"))
 
     def want_image(self, *more_leases: str) -> None:
         """Starts a service that waits for the image's lease, and then writes to it."""
@@ -110,7 +110,7 @@ class Host(Guest):
 
     def wait_for_reset(self, since: float) -> float:
         """Returns when QEMU had reset the machine, at its watchdog's bidding."""
-        fired = wait_for(f"{self.name}'s watchdog", lambda: self.monitor.times_of("WATCHDOG", since))
+        fired = wait_for("the watchdog", lambda: self.monitor.times_of("WATCHDOG", since))
         return wait_for("the reset", lambda: self.monitor.times_of("RESET", fired[0]))[0]
 
     def expect_no_reset(self) -> None:
@@ -156,7 +156,7 @@ class Cluster:
         holder.want_image(*leases)
         self.first_write(holder)
         rival.want_image()
-        wait_for("the rival to wait", lambda: holder.name in rival.run("journalctl -o cat -u writer"))
+        wait_for("the rival's wait", lambda: holder.name in rival.run("journalctl -u writer"))
         return holder, rival
 
     def writes_of(self, host: Host) -> list[Write]:

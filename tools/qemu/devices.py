@@ -4,7 +4,7 @@ import re
 import time
 
 from qemu.cluster import DISKS, FENCE, I6300ESB, ITCO, Cluster, Host, expect, expect_text
-from qemu.fencing import expect_fencing, signal
+from qemu.fencing import expect_fencing, expect_reason, signal
 from qemu.guest import wait_for
 
 DEVICE = "/sys/class/watchdog/watchdog0"
@@ -15,8 +15,7 @@ def expect_refusal(host: Host, reason: str) -> None:
     """Both the daemon and the doctor give it, and nothing is written to the disks."""
     checksum = f"dd if={DISKS[0]} bs=1M count=16 iflag=direct status=none | cksum"
     before = host.run(checksum)
-    host.run("systemctl restart tenure-watchdog; "
-             "until test -S /run/tenure/watchdog.sock && tenure doctor | grep -q 'tenure-watchdog runs'; do :; done")
+    host.run("systemctl restart tenure-watchdog")
     daemon = host.attempt("timeout 60 tenured")
     expect(daemon.status == 1, f"the daemon ended with {daemon}")
     expect_text(reason, daemon.output)
@@ -26,8 +25,8 @@ def expect_refusal(host: Host, reason: str) -> None:
 
 def refusals(cluster: Cluster) -> str:
     [host] = cluster.boot(I6300ESB)
-    host.run("systemd-run -u squatter bash -c "
-             "'exec 3>/dev/watchdog; trap \"printf V >&3\" EXIT; while :; do echo >&3; sleep 1 3>&-; done'\n"
+    host.run("systemd-run -u squatter bash -c 'exec 3>/dev/watchdog; trap \"printf V >&3\" EXIT; "
+             "while :; do echo >&3; sleep 1 3>&-; done'\n"
              f"until grep -qx active {DEVICE}/state; do sleep 0.1; done")
     expect_refusal(host, "Stop and disable bash")
     host.run("systemctl stop squatter; mkdir -p /run/systemd/system.conf.d\n"
@@ -64,7 +63,7 @@ def unsafe_set_ups(cluster: Cluster) -> str:
     expect_text("ok: ", host.findings("suspend"))
     host.run(f"sed -i 's|{DISKS[1]}|/dev/sda|' /etc/tenure/tenure.toml")
     expect_text("only one path of a multipath device", host.findings("disk-path"))
-    return "systemd's defaults, an unflushed cache, endless queueing and a bare path were each found"
+    return "systemd's defaults, an unflushed cache, endless queueing and a bare path were found"
 
 
 def nowayout(cluster: Cluster) -> str:
@@ -75,7 +74,7 @@ def nowayout(cluster: Cluster) -> str:
     holder.run("systemctl stop tenured; systemctl restart tenure-watchdog")
     rival.join()
     time.sleep(FENCE)
-    expect(holder.run(f"cat {DEVICE}/state {DEVICE}/timeout").split() == ["active", "600"], "not parked")
+    expect(holder.run(f"cat {DEVICE}/state {DEVICE}/timeout") == "active\n600\n", "not parked")
     expect_text("is fed by tenure-watchdog", holder.findings("watchdog"))
     holder.join()
     holder.want_image()
@@ -83,6 +82,28 @@ def nowayout(cluster: Cluster) -> str:
     rival.want_image()
     holder.expect_no_reset()
     return expect_fencing(cluster, lambda host: signal(host, "STOP", "tenured"), "frozen")
+
+
+def suspend(cluster: Cluster) -> str:
+    """Behind systemd's back. It does no harm before the host has joined."""
+    def sleep_and_wake() -> float:
+        began = time.time()
+        host.start("sync; echo mem > /sys/power/state")
+        wait_for("the suspend", lambda: host.monitor.times_of("SUSPEND", began))
+        time.sleep(3)
+        host.monitor.call("system_wakeup")
+        return wait_for("the wake", lambda: host.monitor.times_of("WAKEUP", began))[0]
+
+    [host] = cluster.boot(I6300ESB)
+    host.run("systemctl start tenure-watchdog")
+    woke = sleep_and_wake()
+    host.wait_until_up()
+    host.join()
+    expect(not host.monitor.times_of("RESET", woke), "an unarmed host was reset")
+    woke = sleep_and_wake()
+    reset = wait_for("the reset", lambda: host.monitor.times_of("RESET", woke))[0]
+    expect_reason(host, "woke from a suspend")
+    return f"reset {reset - woke:.1f} s after QEMU began to wake it"
 
 
 def fire(host: Host) -> str:
@@ -98,10 +119,10 @@ def fire(host: Host) -> str:
 
 def test_fire(cluster: Cluster) -> str:
     esb, tco = cluster.boot(I6300ESB, ITCO)
-    figures = f"with a timeout of 5 s, i6300esb still ran after {fire(esb)} and iTCO after {fire(tco)}"
+    figures = f"set to 5 s, i6300esb still ran after {fire(esb)} and iTCO after {fire(tco)}"
     esb.monitor.call("watchdog-set-action", action="none")
     expect_text("the watchdog device is inert", esb.attempt(TEST_FIRE).output)
     return figures
 
 
-STORIES = [refusals, unsafe_set_ups, nowayout, test_fire]
+STORIES = [refusals, unsafe_set_ups, nowayout, suspend, test_fire]

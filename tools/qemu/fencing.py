@@ -35,11 +35,11 @@ def expect_fencing(cluster: Cluster, fault: Callable[[Host], object], reason: st
     expect(reset + GRANT_TO_WRITE < taken.after, f"reset at {reset}, and taken over by {taken}")
     expect(reset < struck + FENCE, f"the reset took {reset - struck:.1f} s")
     if writes_to_the_end:
-        expect(cluster.writes_of(holder)[-1].before > reset - 3, "the writer ended before the reset")
+        expect(cluster.writes_of(holder)[-1].before > reset - 3, "the writer ended early")
     expect_reason(holder, reason)
     cluster.expect_no_interleaving()
     rival.expect_no_reset()
-    return f"reset after {reset - began:.1f} s, and the rival wrote {taken.after - reset:.1f} s later"
+    return f"reset after {reset - began:.1f} s, the rival wrote {taken.after - reset:.1f} s later"
 
 
 def cut_disks(cluster: Cluster) -> str:

@@ -123,7 +123,7 @@ class Guest:
             state = self._ask("guest-exec-status", {"pid": pid})
             return state if state["exited"] else None
 
-        state = wait_for(f"{self.name} to run: {script}", ended, patience)
+        state: Any = wait_for(f"{self.name} to run: {script}", ended, patience)
         return Ran(state.get("exitcode", 128 + state.get("signal", 0)),
                    base64.b64decode(state.get("out-data", "")).decode(errors="replace"))
 

@@ -70,16 +70,22 @@ def build_image(cache: Path, packages: Iterable[str] = (), hook: str = "") -> Im
     return image
 
 
+def _run_quietly(*command: str | Path) -> None:
+    ran = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
+                         stderr=subprocess.STDOUT, text=True, errors="replace", check=False)
+    if ran.returncode != 0:
+        raise RuntimeError(f"{command[0]} failed:\n{ran.stdout[-4000:]}")
+
+
 def _bootstrap(image: Image, options: list[str]) -> None:
     install_host_packages()
     tree = image.root.with_name("tree")
     partial = image.root.with_suffix(".partial")
     subprocess.run(["rm", "-rf", "--one-file-system", tree, partial], check=True)
-    subprocess.run(["mmdebstrap", "--quiet", "--variant=apt", "--dpkgopt=force-unsafe-io", *options,
-                    "bookworm", tree], check=True, stdin=subprocess.DEVNULL)
+    _run_quietly("mmdebstrap", "--variant=apt", "--dpkgopt=force-unsafe-io", *options, "bookworm",
+                 tree)
     shutil.copy(max(tree.glob("boot/vmlinuz-*")), image.kernel)
     shutil.copy(max(tree.glob("boot/initrd.img-*")), image.initrd)
-    subprocess.run(["mke2fs", "-q", "-t", "ext4", "-L", "root", "-d", tree, partial, "4G"],
-                   check=True)
+    _run_quietly("mke2fs", "-t", "ext4", "-L", "root", "-d", tree, partial, "4G")
     subprocess.run(["rm", "-rf", "--one-file-system", tree], check=True)
     partial.rename(image.root)
