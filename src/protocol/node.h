@@ -108,9 +108,6 @@ class Node {
 
   // Adopts an empty disk in the place of a lost one, or a disk that has been left behind.
   void repair_disk(size_t disk, std::function<void(Chore<>)> done);
-  void repair_disk(size_t disk, std::function<void(Result<>)> done) {
-    repair_disk(disk, [done](const Chore<>& chore) { done(chore.map_error(&Setback::reason)); });
-  }
 
  private:
   class Impl;

@@ -27,6 +27,7 @@ Caretaker::Caretaker(World& world, bool careless, std::function<void(HostNumber)
 void Caretaker::heal() { healed_ = world_.now(); }
 
 void Caretaker::make_round() {
+  if (stopped_) return;
   const bool healed = world_.now() >= healed_;
   for (const HostNumber host : world_.all_hosts()) {
     Boot* boot = world_.boot(host);

@@ -15,6 +15,7 @@ class Caretaker {
   // From now on, it starts hosts at once and without mistakes. It also reboots those that can
   // never join as they are.
   void heal();
+  void stop() { stopped_ = true; }
   // Whether it may start a host that asks for this ID, and so can use no other.
   bool may_demand(HostId id) const {
     return ids_ == Ids::kOwn ? id <= world_.setup().hosts : ids_ == Ids::kShared && id <= 2;
@@ -34,6 +35,7 @@ class Caretaker {
   const Ids ids_;
   const bool clones_;
   const double restarting_;  // The chance, in each round.
+  bool stopped_ = false;
   Instant healed_ = kForever;
 };
 

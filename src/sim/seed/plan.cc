@@ -62,18 +62,21 @@ Plan make_plan(uint64_t seed, Tracing tracing) {
   plan.sharing = random.chance(0.3) ? random.pick({0.3, 0.6, 0.9}) : 0;
   plan.watching = random.chance(0.15);
   plan.restarting = !plan.drills && random.chance(0.2);
+  plan.maintenance = random.chance(0.1);
   return plan;
 }
 
 std::string describe(const Plan& plan) {
   const Setup& setup = plan.setup;
   return fmt::format(
-      "{} hosts, {} disks, {} leases; renew {} s, expiry {} s, fence {} s; latency {} s{}{}{}{}{}",
+      "{} hosts, {} disks, {} leases; renew {} s, expiry {} s, fence {} s; latency {} "
+      "s{}{}{}{}{}{}",
       setup.hosts, setup.disks, plan.leases.size(), to_seconds(setup.timers.renew),
       to_seconds(setup.timers.expiry), to_seconds(setup.timers.fence),
       to_seconds(setup.speed.latency), plan.drills ? "; drills" : "",
       plan.forgetting ? "; forgetting" : "", plan.sharing > 0 ? "; sharing" : "",
-      plan.watching ? "; watching" : "", plan.restarting ? "; restarting" : "");
+      plan.watching ? "; watching" : "", plan.restarting ? "; restarting" : "",
+      plan.maintenance ? "; maintenance" : "");
 }
 
 bool is_election(std::string_view lease) { return lease.starts_with(kElection); }

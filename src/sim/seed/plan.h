@@ -15,6 +15,8 @@ struct Plan {
   bool drills = false;
   // Whether disks may come back old or empty, or with a corrupt sector.
   bool forgetting = false;
+  // Whether it ends with a change of the timers and the host IDs.
+  bool maintenance = false;
   double sharing = 0;       // The chance that a request is for a share.
   bool watching = false;    // Whether holders publish values, and hosts watch.
   bool restarting = false;  // Daemons are restarted often, on top of the other faults.

@@ -4,6 +4,7 @@
 
 #include "sim/seed/drills.h"
 #include "sim/seed/nemesis.h"
+#include "sim/seed/overhaul.h"
 #include "sim/seed/recovery.h"
 
 namespace tenure::sim {
@@ -32,6 +33,12 @@ void play(World& world, Story& story, const Plan& plan) {
   }
   load.stop();
   Recovery(world, story, plan).run(caretaker, contents);
+
+  const bool whole = std::ranges::all_of(world.all_disks(),
+                                         [&](DiskNumber disk) { return world.array(disk).up(); });
+  if (!plan.maintenance || world.halted() || contents.progress_waived() || !whole) return;
+  caretaker.stop();
+  Overhaul(world, story, plan).run();
 }
 
 }  // namespace

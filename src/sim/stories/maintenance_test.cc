@@ -232,6 +232,18 @@ TEST(Maintenance, MendsABadDoorAndGetsPastALostRecord) {
   EXPECT_TRUE(shop.start_all(10s));
 }
 
+TEST(Maintenance, BelievesNoSectorFromBefore) {
+  Workshop shop;
+  const SectorNo record = shop.layout().record(*shop.id_of(kHolder));
+  const Buffer late = shop.contents(kA).read(record, 1);
+  shop.kill_all();
+  ASSERT_TRUE(shop.maintains({}));
+  shop.contents(kA).write(record, *late);
+
+  ASSERT_TRUE(shop.start_all());
+  EXPECT_THAT(shop.acquire(kRival, image_on(kC)), granted());
+}
+
 TEST(Maintenance, ChangesNothingIfADiskIsTooSmall) {
   Workshop shop;
   shop.kill_all();
@@ -241,40 +253,48 @@ TEST(Maintenance, ChangesNothingIfADiskIsTooSmall) {
   EXPECT_TRUE(shop.contents(kA).same_contents(copy));
 }
 
-// The holder keeps the old disk C, and the others get a new one. Each then loses another disk.
-TEST(Replacement, AHostWithTheOldAddressNeverMakesASecondMajority) {
-  Workshop shop;
-  shop.world.array(kC).divert(kHolder, shop.contents(kC));
-  shop.swap_disk(kC, shop.world.blank_disk());
-  shop.wait(2min);
-  shop.hide(kHolder, {kB});
-  shop.wait(1s);
-  ASSERT_TRUE(shop.repair(kRival, kC));
-  shop.hide(kRival, {kA});
-  shop.hide(kWitness, {kA});
+// Disk C gets a new address, and one host keeps the old one.
+struct Replacement : testing::Test {
+  Replacement() {
+    shop.wait(2min);
+    shop.world.array(kC).divert(kForgotten, shop.contents(kC));
+    shop.swap_disk(kC, shop.world.blank_disk());
+    shop.wait(5s);
+  }
 
-  const Story::Call& rival = shop.ask(kRival, image_on(kA), 5s);
-  const Story::Call& holder = shop.ask(kHolder, image_on(kA), 5s);
-  shop.ask(kRival, image_on(kC), 5min);
-  shop.wait(6min);
-  EXPECT_FALSE(rival.granted() && holder.granted());
+  static constexpr HostNumber kForgotten = kWitness;
+  Workshop shop;
+};
+
+TEST_F(Replacement, WritesToTheNewDiskCountOnlyOnceEveryHostHasHeardOfIt) {
+  shop.freeze(kForgotten, Part::kWholeHost, 9s);
+  ASSERT_TRUE(shop.repair(kRival, kC));
+  shop.hide(kHolder, {kA}, 25s);
+
+  // The forgotten host could read disk A and the old disk, and find the lease still held.
+  EXPECT_FALSE(shop.release(kHolder, image_on(kC), 3s));
+  shop.wait(4s);
+  shop.view(kForgotten);
+  EXPECT_TRUE(shop.release(kHolder, image_on(kC), 5s));
 }
 
-TEST(Replacement, TheNewDiskCountsOnlyOnceEveryHostHasHeardOfIt) {
-  Workshop shop({.hosts = 12});
-  const HostNumber forgotten = shop.world.all_hosts().back();
-  shop.world.array(kC).divert(forgotten, shop.contents(kC));
-  shop.swap_disk(kC, shop.world.blank_disk());
-  shop.wait(2min);
+TEST_F(Replacement, TheOldDiskIsNeverUsedAgain) {
   ASSERT_TRUE(shop.repair(kRival, kC));
-
-  // Its next ballot tells it.
-  EXPECT_THAT(shop.acquire(forgotten, "vm", 5s), granted());
-  EXPECT_THAT(shop.view(forgotten).disks[kC].detail, HasSubstr("has been replaced"));
+  EXPECT_THAT(shop.view(kForgotten).disks[kC].detail, HasSubstr("has been replaced"));
   EXPECT_TRUE(shop.heals(kC));
-  shop.reboot(forgotten);
-  ASSERT_TRUE(shop.joins(forgotten));
-  EXPECT_EQ(shop.state_of(kC, forgotten), DiskState::kForeign);
+
+  shop.reboot(kForgotten);
+  ASSERT_TRUE(shop.joins(kForgotten));
+  shop.hide(kForgotten, {kB}, 10s);
+  EXPECT_THAT(shop.acquire(kForgotten, "other", 5s), testing::Not(granted()));
+}
+
+TEST_F(Replacement, AClaimThatBeganBeforeCannotWinOnTheOldDisk) {
+  shop.reboot(kForgotten);
+  shop.freeze_at(kForgotten, {Moment::kArm, 1}, 8s);
+  shop.hide(kForgotten, {kB});
+  ASSERT_TRUE(shop.repair(kRival, kC));
+  EXPECT_FALSE(shop.joins(kForgotten));
 }
 
 }  // namespace

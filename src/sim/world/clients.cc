@@ -215,8 +215,9 @@ void Clients::status(std::vector<std::string> leases,
 void Clients::repair_disk(DiskNumber disk, std::function<void(Result<>)> done) {
   context_.trace("host {} is told to repair disk {}", name_.host, disk);
   ask([this, disk, done = std::move(done)](Call call) {
-    daemon_->node().repair_disk(
-        disk, [this, call, done](Result<> repaired) { answer(call, [=] { done(repaired); }); });
+    daemon_->node().repair_disk(disk, [this, call, done](const Chore<>& repaired) {
+      answer(call, [=] { done(repaired.map_error(&Setback::reason)); });
+    });
   });
 }
 

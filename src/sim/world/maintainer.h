@@ -22,12 +22,13 @@ class Maintainer {
   ~Maintainer() { kill(); }
 
   Process& process() { return runtime_.process(); }
+  bool alive() const { return runtime_.process().alive(); }
   void kill() { runtime_.kill(); }
 
   const std::optional<Chore<Maintained>>& result() const { return result_; }
   bool succeeded() const { return result_ && *result_; }
   bool await(Duration limit = 1h) {
-    world_.run_until([this] { return result_ || !process().alive(); }, limit);
+    world_.run_until([this] { return result_ || !alive(); }, limit);
     return succeeded();
   }
 
