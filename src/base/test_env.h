@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <random>
+#include <string>
 #include <utility>
+#include <vector>
 
 #include "base/scheduler.h"
 
@@ -14,8 +16,10 @@ class TestEnv final : public Env {
   Time now() override { return now_; }
   uint64_t random() override { return random_(); }
   void wake_at(Time when) override { wake_ = when; }
-  bool logs(LogLevel /*level*/) const override { return false; }
-  void log(LogLevel /*level*/, std::string_view /*message*/) override {}
+  bool logs(LogLevel /*level*/) const override { return true; }
+  void log(LogLevel /*level*/, std::string_view message) override { logged_.emplace_back(message); }
+  // Since the last call.
+  std::vector<std::string> logged() { return std::exchange(logged_, {}); }
 
   Scheduler& scheduler() { return scheduler_; }
   Duration elapsed() const { return now_ - kStart; }
@@ -36,6 +40,7 @@ class TestEnv final : public Env {
 
   Time now_ = kStart;
   Time wake_ = kNever;
+  std::vector<std::string> logged_;
   std::mt19937_64 random_;
   Scheduler scheduler_{*this};
 };

@@ -33,9 +33,16 @@ Status::Disk as_member(const Group& group, const DiskCopy& copy, size_t listed_a
   if (copy.size() < group.cluster.layout.sectors()) {
     disk.state = "foreign";
     disk.detail = "it is smaller than its format";
+  } else if (copy.label().state == Label::State::kSealed) {
+    return {disk.address, "stale", "`tenure maintain` is rewriting it", disk.latency_s};
+  } else if (copy.label().copy < group.marks().copies[place]) {
+    disk.state = "foreign";
+    disk.detail = "it has been replaced";
   } else if (group.marks().stale(place)) {
     disk.state = "stale";
-    disk.detail = "it lost writes, and is catching up";
+    disk.detail = "it lost writes or is new, and is catching up";
+  } else if (copy.label().state == Label::State::kClosed) {
+    disk.detail = "it is closed for maintenance";
   } else if (const size_t behind = hosts_behind(group, copy); behind > 0) {
     disk.detail = fmt::format("it lacks the last renewals of {} of the live hosts", behind);
   } else if (listed_as != place) {
@@ -59,8 +66,13 @@ Identity identify(const DiskCopy& copy) {
   if (!copy.problem().empty()) return {"unreachable", copy.problem()};
   const Label& label = copy.label();
   if (label.kind == Label::Kind::kTenure) {
-    return {"tenure", fmt::format("it is disk {} of cluster {}", label.place,
-                                  cluster_name(label.cluster.id))};
+    const uint32_t revision = label.cluster.revision;
+    return {"tenure", fmt::format("it is disk {} of cluster {}{}{}", label.place,
+                                  cluster_name(label.cluster.origin),
+                                  revision > 0 ? fmt::format(", revision {}", revision) : "",
+                                  label.state != Label::State::kOpen
+                                      ? fmt::format(", {} for maintenance", name_of(label.state))
+                                      : "")};
   }
   if (copy.cluster_id()) {
     return {"headless",

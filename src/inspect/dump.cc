@@ -137,6 +137,10 @@ class Lister {
     if (copies.empty()) return;
     const bool unwritten = part.kind == Part::Kind::kArea && copies[0].state == "blank";
     const bool agreed = copies.size() == 1 && (copies[0].state == "ok" || unwritten);
+    // Claimants that raced leave different nonces, for good and to no harm.
+    const bool raced = part.kind == Part::Kind::kNonce &&
+                       std::ranges::count(copies, "ok", &Copy::state) == std::ssize(copies);
+    if (raced && options_.only_disagreements) return;
     if (agreed && (options_.only_disagreements || copies[0].fields.is_null())) return;
 
     Json json{{"sector", sector},
@@ -176,6 +180,7 @@ Json describe(const DiskCopy& copy) {
             {"detail", identity.sentence},
             {"cluster", copy.cluster_id() ? Json(cluster_name(*copy.cluster_id())) : Json()},
             {"place", labelled ? Json(copy.label().place) : Json()},
+            {"copy", labelled ? Json(copy.label().copy) : Json()},
             {"bytes", copy.size() * copy.slot_bytes()},
             {"sector_bytes", copy.slot_bytes()}};
   if (identity.kind == "other_data" && copy.sector(0))

@@ -51,8 +51,8 @@ std::string sector_text(const Json& sector) {
 }
 
 std::string cluster_text(const Json& cluster) {
-  std::string text =
-      fmt::format("\nCluster {}, on {}\n", text_of(cluster["cluster"]), disks_of(cluster["disks"]));
+  std::string text = fmt::format("\nSectors with the cluster ID {}, on {}\n",
+                                 text_of(cluster["cluster"]), disks_of(cluster["disks"]));
   size_t differing = 0;
   for (const Json& sector : cluster["sectors"]) {
     text += sector_text(sector);

@@ -19,67 +19,79 @@ Json numbers_of(DiskSet disks) {
   return numbers;
 }
 
-// It leaves out the disk's own number, in which the disks rightly differ.
+// These take their structures apart by position, so that a new field cannot be forgotten here.
+
+// It leaves out `place` and `copy`, in which the disks rightly differ.
 Json header(SectorView sector, SectorNo address) {
   Bytes alone(Layout::kHeaders.count * kSectorBytes);
   std::ranges::copy(sector, &alone[address * kSectorBytes]);
-  const Cluster cluster = decode_headers(alone).cluster;
-  return {{"disks", cluster.disks},
-          {"host_ids", cluster.layout.host_ids},
-          {"renew", to_seconds(cluster.timers.renew)},
-          {"expiry", to_seconds(cluster.timers.expiry)},
-          {"fence", to_seconds(cluster.timers.fence)},
-          {"watchdog_most", cluster.timers.watchdog_most.count()},
-          {"watchdog_least", cluster.timers.watchdog_least.count()}};
+  const auto [kind, cluster, place, copy, state, keeper] = decode_headers(alone);
+  const auto& [id, disks, timers, layout, origin, revision, floor] = cluster;
+  return {{"origin", cluster_name(origin)},
+          {"revision", revision},
+          {"state", name_of(state)},
+          {"disks", disks},
+          {"host_ids", layout.host_ids},
+          {"renew", to_seconds(timers.renew)},
+          {"expiry", to_seconds(timers.expiry)},
+          {"fence", to_seconds(timers.fence)},
+          {"watchdog_most", timers.watchdog_most.count()},
+          {"watchdog_least", timers.watchdog_least.count()},
+          {"floor", floor},
+          {"keeper", fmt::format("{:x}", keeper)}};
 }
 
 Json notice(const Notice& notice) {
-  return {{"retired", notice.retired},
-          {"drained", numbers_of(notice.drained)},
-          {"claimed", notice.claimed},
-          {"highest", notice.highest}};
+  const auto& [retired, drained, claimed, highest] = notice;
+  return {{"retired", retired},
+          {"drained", numbers_of(drained)},
+          {"claimed", claimed},
+          {"highest", highest}};
 }
 
 Json marks(const Marks& marks) {
+  const auto& [lost, healed, copies, admitted, compared] = marks;
   DiskSet stale;
   for (size_t place = 0; place < kMaxDisks; ++place) stale[place] = marks.stale(place);
-  Json compared = Json::array();
-  for (size_t set = 0; set < marks.compared.size(); ++set) {
-    if (marks.compared[set] > 0)
-      compared.push_back({{"disks", numbers_of(set)}, {"times", marks.compared[set]}});
+  Json comparisons = Json::array();
+  for (size_t set = 0; set < compared.size(); ++set) {
+    if (compared[set] > 0)
+      comparisons.push_back({{"disks", numbers_of(set)}, {"times", compared[set]}});
   }
-  return {{"stale", numbers_of(stale)},
-          {"lost", marks.lost},
-          {"healed", marks.healed},
-          {"compared", compared}};
+  return {{"stale", numbers_of(stale)}, {"lost", lost},         {"healed", healed},
+          {"copies", copies},           {"admitted", admitted}, {"compared", comparisons}};
 }
 
 Json record(const Record& record) {
+  const auto& [stamp, renewal, left, inherited, replacements, area_sectors, changes, floor, highest,
+               renewed, vouched, filter, host_name] = record;
   int filter_bits = 0;
-  for (const uint64_t word : record.filter.words) filter_bits += std::popcount(word);
-  return {{"host_name", record.host_name},
-          {"epoch", record.stamp.epoch},
-          {"version", record.stamp.version},
-          {"renewal", record.renewal},
-          {"left", record.left},
-          {"inherited", record.inherited},
-          {"area_sectors", record.area_sectors},
-          {"changes", record.changes},
-          {"floor", record.floor},
-          {"highest", record.highest},
-          {"renewed", record.renewed},
-          {"vouched", record.vouched},
+  for (const uint64_t word : filter.words) filter_bits += std::popcount(word);
+  return {{"host_name", host_name},
+          {"epoch", stamp.epoch},
+          {"version", stamp.version},
+          {"renewal", renewal},
+          {"left", left},
+          {"inherited", inherited},
+          {"replacements", replacements},
+          {"area_sectors", area_sectors},
+          {"changes", changes},
+          {"floor", floor},
+          {"highest", highest},
+          {"renewed", renewed},
+          {"vouched", vouched},
           {"filter_bits", filter_bits}};
 }
 
 Json entry(const Entry& entry) {
-  Json json{{"lease", entry.lease},
-            {"state", name_of(entry.state)},
-            {"generation", entry.generation},
-            {"ticket", entry.ticket}};
-  if (entry.taken != 0) json["taken"] = entry.taken;
-  if (entry.has_value) json["has_value"] = true;
-  if (entry.state == EntryState::kValue) json["value"] = entry.value;
+  const auto& [lease, state, generation, ticket, taken, has_value, value] = entry;
+  Json json{{"lease", lease},
+            {"state", tenure::name_of(state)},
+            {"generation", generation},
+            {"ticket", ticket}};
+  if (taken != 0) json["taken"] = taken;
+  if (has_value) json["has_value"] = true;
+  if (state == EntryState::kValue) json["value"] = value;
   return json;
 }
 

@@ -89,7 +89,7 @@ Task<Status> Observer::look(std::vector<std::string> leases) {
   Status status = to_client(std::move(found));
   status.state = "outside";
   status.disks = disks;
-  if (group != nullptr) status.cluster = cluster_name(group->cluster.id);
+  if (group != nullptr) status.cluster = cluster_name(group->cluster.origin);
   co_return status;
 }
 

@@ -41,6 +41,10 @@ void list_bad_sectors(const std::set<SectorNo>& bad, const Layout& layout, Statu
   }
 }
 
+const char* name_of(Label::State state) {
+  return std::array{"open", "closed", "sealed"}.at(static_cast<size_t>(state));
+}
+
 std::string cluster_name(ClusterId id) { return fmt::format("{:016x}", id); }
 
 }  // namespace tenure::inspect

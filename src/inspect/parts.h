@@ -32,7 +32,8 @@ bool is_sound(SectorView sector, ClusterId cluster, SectorNo address);
 // Counts them all, and lists the first few.
 void list_bad_sectors(const std::set<SectorNo>& bad, const Layout& layout, Status::Disk& disk);
 
-// As people see it.
+// As people see them.
+const char* name_of(Label::State state);
 std::string cluster_name(ClusterId id);
 
 }  // namespace tenure::inspect

@@ -6,3 +6,5 @@ target_link_libraries(exporter PUBLIC exposition PRIVATE asio PkgConfig::microht
 
 add_library(monitor STATIC health_log.cc lease_log.cc metrics.cc monitor.cc sector_check.cc)
 target_link_libraries(monitor PUBLIC protocol PRIVATE exposition sector_parts translate)
+
+tenure_test(monitor_test SOURCES lease_log_test.cc LIBRARIES monitor)

@@ -65,10 +65,12 @@ void HealthLog::log_overdue(const Vitals& vitals) {
                  conditions_of(vitals));
 }
 
-bool HealthLog::renewed(const Renewal& renewal, const Vitals& vitals) {
+Duration HealthLog::renewed(const Renewal& renewal, const Vitals& vitals) {
   warned_ = kLongAgo;
-  const Duration late = renewal.acknowledged - renewal.due;
-  if (late < kLate) return false;
+  // It is not blamed for the one before.
+  const Time due = std::max(renewal.due, std::exchange(acknowledged_, renewal.acknowledged));
+  const Duration late = renewal.acknowledged - due;
+  if (late < kLate) return late;
   const Timers& timers = vitals.cluster->timers;
   std::vector<size_t> disks;
   for (size_t place = 0; place < vitals.disks.size(); ++place) {
@@ -77,10 +79,11 @@ bool HealthLog::renewed(const Renewal& renewal, const Vitals& vitals) {
   scheduler_.log(LogLevel::kWarning,
                  "renewal {} was {:.1f} s late, with {:.1f} s to spare: it waited {:.1f} s to be "
                  "sent, and {:.1f} s for disks {}",
-                 renewal.number, to_seconds(late), to_seconds(timers.expiry - timers.renew - late),
-                 to_seconds(renewal.sent - renewal.due),
-                 to_seconds(renewal.acknowledged - renewal.sent), fmt::join(disks, " and "));
-  return true;
+                 renewal.number, to_seconds(late),
+                 to_seconds(timers.expiry - timers.renew - (renewal.acknowledged - renewal.due)),
+                 to_seconds(renewal.sent - due), to_seconds(renewal.acknowledged - renewal.sent),
+                 fmt::join(disks, " and "));
+  return late;
 }
 
 }  // namespace tenure::monitor

@@ -20,8 +20,8 @@ class HealthLog {
 
   // Call it every kLookEvery. `overslept` is how late this call is.
   void look(const Vitals& vitals, Duration overslept);
-  // Returns whether it was late.
-  bool renewed(const Renewal& renewal, const Vitals& vitals);
+  // Returns how long it took.
+  Duration renewed(const Renewal& renewal, const Vitals& vitals);
 
  private:
   void log_disks(const Vitals& vitals);
@@ -29,6 +29,7 @@ class HealthLog {
 
   Scheduler& scheduler_;
   std::vector<DiskStatus::State> logged_;
+  Time acknowledged_ = kLongAgo;
   Time warned_ = kLongAgo;
 };
 

@@ -42,12 +42,12 @@ void add_renewals(const Figures& figures, Exposition& out) {
 }
 
 void add_cluster(const Figures& figures, Exposition& out) {
-  out.counter("verdicts_total", "Hosts that this one was the first to find dead.")
+  out.counter("verdicts_total", "Hosts that this one found dead. Several may find the same one.")
       .add(figures.vitals.verdicts);
   const auto& cluster = figures.vitals.cluster;
   if (!cluster) return;
   out.gauge("cluster_info", "The cluster's ID.")
-      .add(1, {{"cluster_id", inspect::cluster_name(cluster->id)}});
+      .add(1, {{"cluster_id", inspect::cluster_name(cluster->origin)}});
   out.gauge("renew_interval_seconds", "The time between renewals.").add(cluster->timers.renew);
   out.gauge("expiry_time_seconds", "From a renewal to the expiry.").add(cluster->timers.expiry);
   out.gauge("fence_time_seconds", "From a renewal to the reset.").add(cluster->timers.fence);

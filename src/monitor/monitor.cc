@@ -38,8 +38,9 @@ Task<> Monitor::keep_looking() {
 }
 
 void Monitor::renewed(const Renewal& renewal) {
-  tallies_.renewals.add(renewal.acknowledged - renewal.due);
-  if (health_.renewed(renewal, node_.vitals())) ++tallies_.late_renewals;
+  const Duration took = health_.renewed(renewal, node_.vitals());
+  tallies_.renewals.add(took);
+  if (took >= HealthLog::kLate) ++tallies_.late_renewals;
 }
 
 void Monitor::decided(std::optional<ErrorCode> refusal, Duration waited, size_t leases) {
@@ -63,7 +64,7 @@ Task<> Monitor::complete_later(Status status, std::function<void(Status)> done) 
   for (SectorCheck& check : checks_) co_await check.await_end_within(kCheckPatience);
   const Vitals vitals = node_.vitals();
   if (!vitals.cluster) co_return done(std::move(status));
-  status.cluster = inspect::cluster_name(vitals.cluster->id);
+  status.cluster = inspect::cluster_name(vitals.cluster->origin);
   for (size_t place = 0; place < checks_.size(); ++place) {
     status.disks[place].latency_s = to_seconds(vitals.disks[place].delay);
     inspect::list_bad_sectors(checks_[place].bad(), vitals.cluster->layout, status.disks[place]);

@@ -35,7 +35,7 @@ struct Vitals {
   HostId id = 0;
   Epoch epoch = 0;
   size_t entries = 0;     // How much of its room for leases this host is using.
-  uint64_t verdicts = 0;  // Those that this host gave.
+  uint64_t verdicts = 0;  // How many hosts this one has found dead.
 };
 
 }  // namespace tenure

@@ -189,12 +189,12 @@ bool Roster::proves_silence(const Reading& reading, HostId id) {
 }
 
 void Roster::log_verdict(HostId id, Epoch epoch) {
-  ++verdicts_;
   const Record& last = record(id);
   if (epoch != last.stamp.epoch || last.left) {
     return scheduler_.log(LogLevel::kInfo, "verdict: host ID {}, epoch {}, is free again", id,
                           epoch);
   }
+  ++verdicts_;
   scheduler_.log(LogLevel::kWarning,
                  "verdict: host {} (ID {}, epoch {}) is dead, as it was silent for the fence time "
                  "after renewal {}",

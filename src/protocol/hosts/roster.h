@@ -71,7 +71,7 @@ class Roster {
   void on_news(std::function<void(HostId)> listener) { listener_ = std::move(listener); }
 
   std::vector<HostStatus> hosts() const;
-  // How many this host has given.
+  // How many hosts this one has found dead.
   uint64_t verdicts() const { return verdicts_; }
 
  private:

@@ -1,0 +1,152 @@
+"""`tenure dump` decodes whatever the disks hold, and shows where they differ."""
+
+import json
+import random
+import subprocess
+
+import pytest
+from onlooker import (IDS, SECTOR, area_sector, door_sector, holders, outside, overwrite,
+                      record_sector, take)
+from small_cluster import eventually
+
+NAME = 'vm "1"\n\x1b[0m'
+
+
+def dump(cluster, *arguments):
+    def attempt():
+        done = cluster.tenure("dump", "--json", *map(str, arguments))
+        assert done.returncode in (0, 69), done.stderr
+        return done.returncode == 0 and json.loads(done.stdout)
+    return eventually(attempt)
+
+
+def sectors(dumped, part=None):
+    return [sector for cluster in dumped["clusters"] for sector in cluster["sectors"]
+            if part in (None, sector["part"])]
+
+
+def states(sector):
+    return {disk: copy["state"] for copy in sector["copies"] for disk in copy["disks"]}
+
+
+def entries(dumped):
+    return [(entry["lease"], entry["state"]) for sector in sectors(dumped, "area")
+            for entry in sector["copies"][0]["fields"]["entries"]]
+
+
+@pytest.fixture
+def still(cluster, hosts):
+    """Three files that agree, on which alpha holds NAME and beta holds "db". `old` is earlier."""
+    alpha, beta = hosts
+    cluster.ids = {host.name: host.status()["host_id"] for host in hosts}
+    cluster.old = cluster.start_of("disk1")
+    clients = [take(alpha, NAME), take(beta, "db", value="here")]
+    eventually(lambda: holders(outside(cluster)) == {NAME: "alpha", "db": "beta"})
+    files = [cluster.folder / f"copy{number}" for number in range(3)]
+
+    def copy():
+        images = [cluster.start_of(f"disk{number}") for number in range(3)]
+        for file, image in zip(files, images):
+            # A host may have joined on a majority, and so missed a disk's nonce and door.
+            file.write_bytes(image[:2 * SECTOR] + images[0][2 * SECTOR:])
+        found = dump(cluster, *files)
+        return all(sector["agreed"] for sector in sectors(found)) and len(entries(found)) == 3
+
+    eventually(copy)
+    yield files
+    for client in clients:
+        client.close()
+
+
+def test_it_decodes_a_cluster_and_narrows_to_a_host_or_a_lease(cluster, still):
+    found = dump(cluster, *still)
+    assert [(disk["kind"], disk["place"]) for disk in found["disks"]] == [
+        ("tenure", number) for number in range(3)]
+    assert sectors(found, "header")[0]["copies"][0]["fields"].items() >= {
+        "disks": 3, "host_ids": IDS, "renew": 10, "fence": 44}.items()
+    assert {record["copies"][0]["fields"]["host_name"]: record["host_id"]
+            for record in sectors(found, "record")} == cluster.ids
+    assert sectors(dump(cluster, *still, "--disagree")) == []
+
+    for options in (["--host", "alpha"], ["--host", cluster.ids["alpha"]], ["--lease", NAME]):
+        narrowed = dump(cluster, still[2], *options)
+        assert {sector["host_id"] for sector in sectors(narrowed)} == {cluster.ids["alpha"]}
+        assert [lease for lease, _ in entries(narrowed)] == [NAME]
+    assert sectors(dump(cluster, *still, "--lease", "db", "--host", "alpha")) == []
+    text = cluster.tenure("dump", *still).stdout
+    assert r'lease="vm \"1\"\x0a\x1b[0m"' in text and 'value="here"' in text and "\x1b" not in text
+
+
+def test_it_shows_which_disk_is_stale_and_which_is_damaged(cluster, still):
+    alpha = cluster.ids["alpha"]
+    still[1].write_bytes(cluster.old)
+    overwrite(still[2], door_sector(alpha, 1))
+    differing = {sector["sector"]: states(sector)
+                 for sector in sectors(dump(cluster, *still, "--disagree", "--host", alpha))}
+    assert differing[door_sector(alpha, 1)][2] == "bad"
+    assert differing[record_sector(alpha)] == {0: "ok", 1: "behind", 2: "ok"}
+    assert differing[area_sector(alpha)] == {0: "ok", 1: "blank", 2: "ok"}
+    text = cluster.tenure("dump", *still, "--disagree").stdout
+    assert "!   disk 1: behind " in text and "!   disk 2: bad first_bytes=a5a5" in text
+
+
+def test_it_tells_foreign_blank_and_other_disks_apart(cluster, still):
+    other = [cluster.add_disk("other")]
+    cluster.format(disks=other)
+    found = dump(cluster, cluster.add_disk("blank"), still[0], *other,
+                 cluster.add_disk("data", start=b"\xebR\x90NTFS"), still[2])
+    assert [disk["kind"] for disk in found["disks"]] == [
+        "blank", "tenure", "tenure", "other_data", "tenure"]
+    assert found["disks"][3]["first_bytes"].startswith(b"\xebR\x90NTFS".hex())
+    assert [cluster["disks"] for cluster in found["clusters"]] == [[1, 4], [2]]
+
+
+@pytest.mark.parametrize("start", [bytes(2 * SECTOR), b"\xa5" * 2 * SECTOR], ids=["blank", "bad"])
+def test_a_disk_with_no_header_is_decoded_by_its_checksums(cluster, still, start):
+    """A format writes the headers last, so one that was cut short leaves them blank."""
+    whole = dump(cluster, still[1])
+    overwrite(still[1], 0, start)
+    alone = dump(cluster, still[1])
+    assert alone["disks"][0]["kind"] == "headless" and alone["clusters"] == []
+    assert alone["disks"][0]["cluster"] == whole["disks"][0]["cluster"]
+    assert "--host-ids" in cluster.tenure("dump", still[1]).stdout
+    assert entries(dump(cluster, still[1], "--host-ids", IDS)) == entries(whole)
+    assert [sector["part"] for sector in sectors(dump(cluster, *still, "--disagree"))] == [
+        "header", "header"]
+
+
+def test_it_reads_around_unreadable_sectors_and_past_a_short_disk(cluster, still):
+    sector = record_sector(cluster.ids["beta"])
+    readable = cluster.folder / "readable"
+    readable.write_text(f"0 +\n0x0 {sector * SECTOR:#x} +\n{sector * SECTOR:#x} 0x200 -\n"
+                        f"{(sector + 1) * SECTOR:#x} 0x1000000 +\n")
+    cluster.start("nbdkit", "-f", "-r", "-U", f"{still[0]}.sock", "--filter=ddrescue", "file",
+                  still[0], f"ddrescue-mapfile={readable}", stderr=subprocess.DEVNULL)
+    still[1].write_bytes(still[1].read_bytes()[:area_sector(1) * SECTOR])
+    disks = [f"nbd+unix:///?socket={still[0]}.sock", *still[1:]]
+    found = sectors(dump(cluster, *disks, "--disagree", "--host", "beta"))
+    assert [states(each) for each in found] == [
+        {0: "unreadable", 1: "ok", 2: "ok"}, {0: "ok", 1: "missing", 2: "ok"}]
+    assert outside(cluster, disks=disks)["disks"][0]["bad_sectors"][0]["sector"] == sector
+
+
+def test_a_disk_that_does_not_answer_leaves_the_others_shown(cluster, still):
+    def attempt():
+        done = cluster.tenure("dump", still[0], cluster.folder / "missing")
+        assert done.returncode == 69 and "No such file" in done.stdout
+        return 'host_name="alpha"' in done.stdout
+    eventually(attempt)
+
+
+def test_random_damage_is_reported_exactly(cluster, still):
+    noise = random.Random(1)
+    front = range(2, area_sector(1))
+    for _ in range(5):
+        saved = still[0].read_bytes()
+        damaged = set(noise.sample(front, 8))
+        for sector in damaged:
+            overwrite(still[0], sector, noise.randbytes(noise.randrange(8, SECTOR)))
+        assert {sector["sector"] for sector in sectors(dump(cluster, *still, "--disagree"))
+                if states(sector) == {0: "bad", 1: "ok", 2: "ok"}} == damaged
+        assert cluster.tenure("dump", still[0]).returncode in (0, 69)
+        still[0].write_bytes(saved)
