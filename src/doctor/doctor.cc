@@ -13,9 +13,9 @@ namespace {
 
 std::string shell_output(const std::string& command) {
   std::string output;
-  // NOLINTNEXTLINE(cert-env33-c): every command is a constant.
-  FILE* pipe =
-      popen(("PATH=$PATH:/usr/sbin:/sbin timeout 10 " + command + " 2>/dev/null").c_str(), "re");
+  const std::string line = "PATH=$PATH:/usr/sbin:/sbin timeout 10 " + command + " 2>/dev/null";
+  // NOLINTNEXTLINE(bugprone-command-processor): every command is a constant.
+  FILE* pipe = popen(line.c_str(), "re");
   if (pipe == nullptr) return output;
   for (int byte = 0; (byte = std::fgetc(pipe)) != EOF;) output += static_cast<char>(byte);
   pclose(pipe);

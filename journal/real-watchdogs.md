@@ -1,0 +1,43 @@
+# What real drivers changed
+
+The feeder had only met a stand-in device. It now runs on Debian's i6300esb, iTCO and softdog drivers,
+in QEMU guests.
+
+**A timeout is not a time.** Set to 5 s, the emulated iTCO left the guest running at 9.5 s, and the
+i6300esb at 5.0 s. The i6300esb's driver counts 1,024 ticks of 0.983 ms as a second. Halving the request
+for iTCO, as sanlock does, was weighed: the chip takes nothing under 3 s, and the rule would still
+believe the driver. Instead the device says how long a timeout may really take, and the rule uses only
+that. The extra 1% fits in the quarter second that the feeder's phase already left.
+
+That exposed a gap. The feeder accepted any device whose three timeouts fitted in the fence time, though
+one near that limit would stop being fed between two renewals. They must now fit after the renewal
+interval too.
+
+**nowayout.** A host that leaves cannot stop such a device, and a new feeder must tell "left running
+harmlessly" from "a reset is pending". A marker file would have to be removed durably before each arming.
+The timeout itself is the marker instead: two minutes or more, which no promise uses.
+
+**softdog** shows `soft_noboot` nowhere but in the kernel's log, so that is where the feeder looks.
+
+**A killed feeder still always resets its host.** Reopening when three timeouts fit is safe, but the daemon
+would have to prove its deadline to a feeder that has lost it, and the survey of timeouts would have to
+obey the rule. It was not built, so a new feeder program takes effect at the host's next leave or boot.
+
+**Locked memory.** `MCL_ONFAULT` keeps thread stacks small, but leaves rare code on the local disk, so the
+program and the libraries that it calls are read in whole. That made an idle daemon 11.1 MiB. 3 MiB of
+it was libnbd's dependencies, touched once as they loaded; dropping those pages first gave 8.4 MiB.
+`malloc_trim` cannot free locked pages, so the heap is unlocked around it. Under a finite
+`RLIMIT_MEMLOCK` nothing is locked, since a later allocation could fail and reset the host.
+
+**A bug that only a slow machine showed.** In a guest, one start of the daemon in 30 to 100 spun for 13 to
+28 s, nearly all of it system time. The first guess was that `mlockall` had met a kernel bug. A backtrace
+showed `clock_gettime`, a real system call there. A link's supervisor read the clock, asked when its
+next probe was due, got a second and later reading for "now", and found it not yet due. On the build
+machine two readings soon share a microsecond, and the simulator's clock never moves within a step. A
+host with an HPET would have stopped probing its disks. `link_test.cc` now has a clock that ticks at
+each reading.
+
+**Reasons for a reset.** Only 0.25 s separates the expiry from the reset, and iTCO resets before the
+expiry, so nothing can wait to be written then. Each program notes trouble as soon as it sees any, from
+a thread of its own, and the next boot combines the two notes: a frozen daemon is one that noted nothing
+while the feeder went hungry.
