@@ -1,6 +1,7 @@
 """Daemons that are paused, killed or restarted under their holders."""
 
 import signal
+import subprocess
 import time
 
 from small_cluster import PATIENCE, Host, eventually, running
@@ -22,14 +23,27 @@ def test_a_daemon_that_wakes_after_its_expiry_kills_at_once_and_renews_nothing(c
     assert host.status()["state"] == "expired"
 
 
-def test_deleting_the_runtime_files_and_restarting_frees_no_lease(hosts):
+def test_deleting_the_runtime_files_and_restarting_frees_no_lease(cluster, hosts):
     host, other = hosts
     holder = host.hold("vm")
-    host.daemon.kill()
-    host.daemon.wait()
-    for file in host.folder.glob("clients*"):
-        file.unlink()
 
+    def kill_and_tidy(*processes, files):
+        for process in processes:
+            process.kill()
+            process.wait()
+        for file in files:
+            file.unlink()
+
+    kill_and_tidy(host.daemon, files=host.folder.glob("clients*"))
+    host.start_daemon()
+    eventually(lambda: host.event("resumed"))
+    assert running(holder.command) and not other.gets("vm") and not host.gets("vm")
+
+    # With the feeder goes the proof that the next daemon is the same incarnation.
+    kill_and_tidy(host.daemon, host.feeder,
+                  files=[*host.folder.glob("clients*"), host.folder / "watchdog"])
+    feeder = cluster.start(*host.feeder.args, stdout=subprocess.PIPE)
+    assert feeder.stdout.readline() == "ready\n"
     assert host.start_daemon().wait(PATIENCE) == 1
     assert "the watchdog cannot be armed" in host.log()
     assert running(holder.command) and not other.gets("vm")

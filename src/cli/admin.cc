@@ -1,6 +1,8 @@
 #include <CLI/CLI.hpp>
 
+#include "cli/ask_daemon.h"
 #include "cli/command.h"
+#include "config/option.h"
 
 namespace tenure::cli {
 namespace {
@@ -9,6 +11,22 @@ int conclude(const Expected<>& done, std::string_view success) {
   if (!done) return report(done.error());
   fmt::print("{}\n", success);
   return kOk;
+}
+
+void add_restart(CLI::App& app, Invocation& invocation) {
+  const auto config = std::make_shared<Config>();
+  CLI::App& restart = *app.add_subcommand(
+      "restart", "Have the daemon load its program and settings anew, and keep its leases");
+  add_config_option(restart, *config);
+  add_socket_option(restart, *config, "The daemon's socket");
+  restart.footer(
+      "It returns once the new daemon has renewed this host's ID. Nothing changes if the new\n"
+      "program or settings could not take over, or the disks are in trouble.\n\n"
+      "Exit status: 0 done, 2 not permitted, 69 it did not restart.");
+  restart.callback([&invocation, config] {
+    refuse_dashes(invocation);
+    invocation.exit_code = conclude(ask_to_restart(config->socket), "The daemon has restarted.");
+  });
 }
 
 }  // namespace
@@ -38,6 +56,7 @@ void add_disk_and_leave(CLI::App& app, Invocation& invocation) {
     refuse_dashes(invocation);
     return conclude(client.leave(), "This host has left the cluster.");
   });
+  add_restart(app, invocation);
 }
 
 }  // namespace tenure::cli

@@ -11,13 +11,12 @@ namespace {
 constexpr int kStatusSeconds = 15;
 // Within Prometheus's default timeout.
 constexpr int kMetricsSeconds = 5;
+constexpr int kRestartSeconds = 60;
 
 // Counts polls, not the clock, so that time for which this process was frozen too is left out.
 Result<wire::Reply> converse(const std::string& socket, const wire::Request& request, int seconds) {
   Channel channel;
-  const Result<> sent = channel.open(socket)
-                            .and_then([&] { return channel.send(wire::Hello{wire::kVersion}); })
-                            .and_then([&] { return channel.send(request); });
+  const Result<> sent = channel.open(socket).and_then([&] { return channel.send(request); });
   if (!sent) return tl::make_unexpected(sent.error());
   for (int silent = 0; silent < seconds;) {
     pollfd ready{.fd = channel.fd(), .events = POLLIN};
@@ -33,9 +32,9 @@ template <typename Answer>
 Expected<Answer> ask(const std::string& socket, const wire::Request& request, int seconds) {
   Result<wire::Reply> reply = converse(socket, request, seconds);
   if (!reply) return tl::make_unexpected(Error{ErrorCode::kDisconnected, reply.error()});
-  if (auto* answer = std::get_if<Answer>(&*reply)) return std::move(*answer);
   if (auto* done = std::get_if<wire::Done>(&*reply); done != nullptr && done->error)
     return tl::make_unexpected(*done->error);
+  if (auto* answer = std::get_if<Answer>(&*reply)) return std::move(*answer);
   const auto* goodbye = std::get_if<wire::Goodbye>(&*reply);
   return tl::make_unexpected(
       Error{ErrorCode::kDisconnected, goodbye != nullptr ? "tenured refused: " + goodbye->reason
@@ -51,6 +50,10 @@ Expected<Status> ask_status(const std::string& socket, std::vector<std::string> 
   }
   return ask<wire::StatusReply>(socket, wire::AskStatus{1, std::move(leases)}, kStatusSeconds)
       .map([](wire::StatusReply&& reply) { return std::move(reply.status); });
+}
+
+Expected<> ask_to_restart(const std::string& socket) {
+  return ask<wire::Done>(socket, wire::Restart{1}, kRestartSeconds).map([](const wire::Done&) {});
 }
 
 Expected<std::string> ask_metrics(const std::string& socket) {

@@ -13,5 +13,7 @@ namespace tenure::cli {
 
 Expected<Status> ask_status(const std::string& socket, std::vector<std::string> leases);
 Expected<std::string> ask_metrics(const std::string& socket);
+// Returns once the successor has renewed.
+Expected<> ask_to_restart(const std::string& socket);
 
 }  // namespace tenure::cli

@@ -22,20 +22,26 @@ constexpr uint64_t kHour = 3'600'000'000;
 class AsyncClientTest : public testing::Test {
  protected:
   void SetUp() override {
-    const std::string path = fmt::format("{}tenure-{}.sock", testing::TempDir(), getpid());
+    accept_after([&] { client = std::move(AsyncClient::connect(path).value()); });
+    hello = expect<wire::Hello>();
+    ASSERT_EQ(hello.version, wire::kVersion);
+  }
+  void TearDown() override { close(daemon); }
+
+  void accept_after(const std::function<void()>& connect) {
     sockaddr_un address{.sun_family = AF_UNIX};
     path.copy(address.sun_path, sizeof address.sun_path - 1);
     const int listener = socket(AF_UNIX, SOCK_STREAM, 0);
     if (listener < 0) FAIL();
     ASSERT_EQ(bind(listener, reinterpret_cast<sockaddr*>(&address), sizeof address), 0);
     listen(listener, 1);
-    client = std::move(AsyncClient::connect(path).value());
-    daemon = accept(listener, nullptr, nullptr);
+    connect();
+    for (pollfd call{listener, POLLIN, 0}; poll(&call, 1, 5) == 0;) client->dispatch();
+    close(std::exchange(daemon, accept(listener, nullptr, nullptr)));
+    input = {};
     close(listener);
     unlink(path.c_str());
-    ASSERT_EQ(expect<wire::Hello>().version, wire::kVersion);
   }
-  void TearDown() override { close(daemon); }
 
   template <typename Message>
   Message expect() {
@@ -69,7 +75,9 @@ class AsyncClientTest : public testing::Test {
     return expect<wire::Acquire>().id;
   }
 
+  const std::string path = fmt::format("{}tenure-{}.sock", testing::TempDir(), getpid());
   std::optional<AsyncClient> client;
+  wire::Hello hello;
   int daemon = -1;
   wire::Decoder<wire::Request> input;
   std::vector<LeaseResult> results;
@@ -107,15 +115,44 @@ TEST_F(AsyncClientTest, ReleasesAnOfferApartFromAHoldingUntilItIsTakenBack) {
 
 TEST_F(AsyncClientTest, AClosedSocketIsNeverSuccess) {
   answer(wire::Decisions{ask({{"a"}, {"b"}}), kHour, {{0, 7}}});
-  Expected<> released;
+  std::optional<Expected<>> released;
   ASSERT_TRUE(client->release({"a"}, Writes::kEnded, [&](Expected<> done) { released = done; }));
+  std::optional<Expected<>> left;
+  ASSERT_TRUE(client->leave([&](Expected<> done) { left = done; }));
   shutdown(daemon, SHUT_RDWR);
-  EXPECT_FALSE(client->dispatch());
+  for (pollfd event{client->fd(), POLLIN, 0}; !left && poll(&event, 1, 60'000) == 1;)
+    ASSERT_TRUE(client->dispatch());
   ASSERT_EQ(results.size(), 2);
   EXPECT_EQ(results[1].generation.error().code, ErrorCode::kDisconnected);
-  ASSERT_FALSE(released);
-  EXPECT_EQ(released.error().code, ErrorCode::kDisconnected);
+  EXPECT_EQ(left.value().error().code, ErrorCode::kDisconnected);
+  EXPECT_FALSE(released.has_value());
+
+  // The daemon may have granted "b" as it died.
+  accept_after([] {});
+  expect<wire::Hello>();
+  EXPECT_THAT(expect<wire::Release>().leases, testing::ElementsAre("a"));
+  EXPECT_THAT(expect<wire::Abandon>().decided, testing::ElementsAre(0));
+  EXPECT_FALSE(answer(wire::Goodbye{"no"}));
+  EXPECT_EQ(released.value().error().code, ErrorCode::kDisconnected);
   EXPECT_EQ(client->leave({}).error().code, ErrorCode::kDisconnected);
+}
+
+TEST_F(AsyncClientTest, SendsTheNextDaemonWhatIsUnansweredInOrder) {
+  answer(wire::Decisions{ask({{"done"}}), kHour, {{0, 7}}});
+  const wire::Id id = ask({{"a"}, {"b"}});
+  answer(wire::Decisions{id, kHour, {{1, 7}}});
+  client->cancel(id);
+  ASSERT_TRUE(client->offer({"b"}, [](const Expected<>&) {}));
+  accept_after([&] { shutdown(daemon, SHUT_RDWR); });
+
+  const auto again = expect<wire::Hello>();
+  EXPECT_EQ(again.token, hello.token);
+  EXPECT_NE(again.socket, hello.socket);
+  EXPECT_THAT(expect<wire::Acquire>().decided, testing::ElementsAre(1));
+  EXPECT_EQ(expect<wire::Cancel>().id, id);
+  EXPECT_EQ(expect<wire::Offer>().id, again.resent);
+  answer(wire::Decisions{id, kHour, {{0, 8}}});
+  EXPECT_EQ(results.back().generation.value(), 8);
 }
 
 TEST_F(AsyncClientTest, AReplyWithNoGenerationIsNoGrant) {

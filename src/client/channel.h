@@ -1,36 +1,59 @@
 #pragma once
 
+#include <unistd.h>
+
+#include <functional>
 #include <optional>
 #include <string>
 
 #include "base/result.h"
+#include "client/unanswered.h"
 #include "platform/file_descriptor.h"
 #include "wire/codec.h"
 
 namespace tenure {
 
-// The client's end of the socket. It never blocks.
+// The client's end of the socket. It never blocks. If the daemon goes without a goodbye, it
+// connects to the next one and sends again what has not been answered.
 class Channel {
  public:
-  Result<> open(const std::string& path);
+  ~Channel();
+
+  // Says hello. `holds` tells whether the caller believes that it holds a lease.
+  Result<> open(const std::string& path, std::function<bool()> holds = [] { return false; });
 
   // Readable when receive() has work, which includes sending what did not fit earlier.
   int fd() const { return epoll_.get(); }
 
-  // Fails only if the request is too large. A broken socket shows in receive().
+  // Fails only if the request is too large.
   Result<> send(const wire::Request& request);
-  // Unset when nothing more has come.
+  // Unset when nothing more has come. While the daemon is away, a request whose time is up gets a
+  // Done with an error. A failure is final.
   Result<std::optional<wire::Reply>> receive();
 
  private:
+  Result<> connect();
   void flush();
+  Result<> lose_daemon();
+  std::optional<wire::Reply> await_daemon();
 
-  FileDescriptor socket_;
+  std::string path_;
+  std::function<bool()> holds_;
+  const pid_t owner_ = getpid();
+  wire::Hello hello_{wire::kVersion};
+  Unanswered unanswered_;
+
+  FileDescriptor socket_;  // None while the daemon is away.
   FileDescriptor epoll_;
   std::string output_;
   size_t sent_ = 0;
   bool watching_output_ = false;
   wire::Decoder<wire::Reply> input_;
+
+  bool ended_ = false;
+  FileDescriptor retry_timer_;
+  Unanswered::Time lost_{};
+  Unanswered::Time next_try_{};
 };
 
 }  // namespace tenure

@@ -4,13 +4,11 @@
 
 namespace tenure {
 
-Result<> Conversation::open(const std::string& path) {
-  return wire::mark_this_process().and_then([&] { return open_unmarked(path); });
+Result<> Conversation::open(const std::string& path, std::function<bool()> holds) {
+  return wire::mark_this_process().and_then([&] { return channel_.open(path, std::move(holds)); });
 }
 
-Result<> Conversation::open_unmarked(const std::string& path) {
-  return channel_.open(path).and_then([&] { return channel_.send(wire::Hello{wire::kVersion}); });
-}
+Result<> Conversation::open_unmarked(const std::string& path) { return channel_.open(path); }
 
 Expected<> Conversation::dispatch() {
   while (!broken_) {

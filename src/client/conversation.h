@@ -16,7 +16,8 @@ class Conversation {
   // the request. A handler that fails has found a reply malformed, which ends the conversation.
   using Handler = std::function<Result<>(wire::Reply&)>;
 
-  Result<> open(const std::string& path);
+  // `holds` tells whether the caller believes that it holds a lease.
+  Result<> open(const std::string& path, std::function<bool()> holds = [] { return false; });
   // For a process that will hold nothing itself.
   Result<> open_unmarked(const std::string& path);
   int fd() const { return channel_.fd(); }

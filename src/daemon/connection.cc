@@ -95,7 +95,7 @@ void Connection::write() {
   const ssize_t count = ::send(socket_.native_handle(), &output_[sent_], output_.size() - sent_,
                                MSG_DONTWAIT | MSG_NOSIGNAL);
   if (count > 0) sent_ += count;
-  if (sent_ == output_.size() || (count < 0 && errno == EPIPE)) {
+  if (sent_ == output_.size() || (count < 0 && errno == EPIPE) || !socket_.is_open()) {
     std::string().swap(output_);
     sent_ = 0;
     return count_bytes();
@@ -105,6 +105,7 @@ void Connection::write() {
 }
 
 bool Connection::hung_up() {
+  if (!socket_.is_open()) return true;
   pollfd event{socket_.native_handle(), 0, 0};
   return poll(&event, 1, 0) == 1 && (event.revents & POLLHUP) != 0;
 }

@@ -27,6 +27,7 @@ class Connection {
     std::function<void()> hung_up;
   };
 
+  // With a socket that is not open, it ends and hangs up at once.
   Connection(UnixSocket socket, Turns& turns, const User& user, Handlers handlers);
   Connection(const Connection&) = delete;
   ~Connection();

@@ -10,6 +10,7 @@ Host::Host(EventLoop& loop, const std::vector<Disk*>& disks, Watchdog& watchdog,
       events_(events),
       handlers_(std::move(handlers)),
       name_(config.host_name),
+      notebook_(*config.notebook),
       node_(loop.scheduler(), disks, watchdog, std::move(config), node_events()),
       monitor_(loop.scheduler(), node_, disks) {}
 
@@ -22,7 +23,20 @@ NodeEvents Host::node_events() {
   return {.joined = [this](HostId id) { events_.write("joined", id); },
           .expired = expire,
           .failed = [this](const std::string& why) { handlers_.ended(failure("{}", why)); },
-          .renewed = [this](const Renewal& renewal) { monitor_.renewed(renewal); }};
+          .renewed = [this](const Renewal& renewal) { monitor_.renewed(renewal); },
+          .resumed = [this](HostId id) { events_.write("resumed", id); }};
+}
+
+// No client was ever told of these grants, so nothing has been written under them.
+void Host::release_unclaimed() {
+  for (const auto& [lease, generation, offered] : std::exchange(unclaimed_, {})) {
+    if (offered) {
+      node_.close_offer(lease, generation, [] {});
+    } else if (const Result<> released = node_.release(lease, ImageWrites::kEnded, [] {});
+               !released) {
+      loop_.log(LogLevel::kError, released.error());
+    }
+  }
 }
 
 Result<> Host::check_room(size_t leases) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,16 +17,21 @@ namespace tenure {
 // This host's life in the cluster, from joining to leaving or expiry.
 class Host {
  public:
+  using Refused = std::function<void(const std::string& why)>;
+
   struct Handlers {
     std::function<void()> expired;
     // The host has left, or cannot join. Nothing is held.
     std::function<void(Result<>)> ended;
+    // Replaces the daemon, or says why not.
+    std::function<void(Refused)> restart;
   };
 
   // Each one reads the disks, which renewals need too.
   static constexpr size_t kMaxOpenReports = 64;
   static constexpr size_t kMaxOpenLeases = 65536;
 
+  // `config` must have a notebook.
   Host(EventLoop& loop, const std::vector<Disk*>& disks, Watchdog& watchdog, NodeConfig config,
        const EventFile& events, Handlers handlers);
 
@@ -44,6 +50,17 @@ class Host {
   bool close_offer(const std::string& lease, Generation generation, std::function<void()> done) {
     return node_.close_offer(lease, generation, std::move(done));
   }
+
+  Notebook& notebook() { return notebook_; }
+  // A holder that was restored has this grant or offer of the last daemon's.
+  void claim(const Kept& kept) { unclaimed_.extract(kept); }
+  void release_unclaimed();
+  void await_written(const std::string& lease, std::function<void()> done) {
+    node_.await_written(lease, std::move(done));
+  }
+  void restart(Refused refused) const { handlers_.restart(std::move(refused)); }
+  void pause(std::function<void(Result<>)> done) { node_.pause(std::move(done)); }
+  void unpause() { node_.unpause(); }
 
   monitor::Monitor& monitor() { return monitor_; }
   std::string metrics();
@@ -72,7 +89,9 @@ class Host {
   bool leaving_ = false;
   size_t open_reports_ = 0;
   size_t open_leases_ = 0;
+  Notebook& notebook_;
   Node node_;
+  std::multiset<Kept> unclaimed_{node_.kept().begin(), node_.kept().end()};
   monitor::Monitor monitor_;
   Together together_{loop_.scheduler(), node_};
 };

@@ -3,14 +3,17 @@
 
 #include <CLI/CLI.hpp>
 #include <asio/ip/host_name.hpp>
+#include <asio/post.hpp>
 #include <asio/signal_set.hpp>
 #include <csignal>
 #include <cstring>
 
 #include "config/option.h"
 #include "daemon/disk_list.h"
+#include "daemon/notebook_file.h"
 #include "daemon/reset_note.h"
 #include "daemon/server.h"
+#include "daemon/successor.h"
 #include "platform/ready.h"
 #include "platform/residence.h"
 #include "resets/option.h"
@@ -23,6 +26,7 @@ namespace {
 struct Options : Config {
   std::string events;
   std::optional<std::string> state_dir;
+  std::optional<std::string> vetting;
 };
 
 std::map<std::string, LogLevel> log_levels() {
@@ -45,12 +49,15 @@ void describe(CLI::App& app, Options& options) {
   app.add_option("--log-level", options.log_level, "The least that is logged to stderr")
       ->check(CLI::IsMember(log_levels()))
       ->capture_default_str();
-  app.add_option("--events", options.events, "Append listening, joined, expired and left as JSON");
+  app.add_option("--events", options.events,
+                 "Append listening, joined, resumed, expired and left as JSON");
+  app.add_option(std::string(Successor::kVetOption), options.vetting)->group("");
   add_state_dir_option(app, options.state_dir);
   app.footer(
       "Example:\n"
       "  tenured /dev/mapper/array-a /dev/mapper/array-b /dev/mapper/array-c\n\n"
-      "SIGTERM leaves the cluster, unless leases are held.\n"
+      "SIGTERM leaves the cluster, unless leases are held. SIGUSR2 is `tenure restart`.\n"
+      "Started soon after a crash, it resumes with the same host ID and leases.\n"
       "Exit status: 0 after leaving, 1 if it cannot start or join, 2 for bad options.");
   app.callback([&options] {
     if (options.disks.empty()) throw CLI::RequiredError("A list of disks, here or in tenure.toml,");
@@ -68,17 +75,23 @@ Result<> lock_socket(const std::string& socket) {
 
 class Daemon {
  public:
+  struct Restarting {
+    Successor& successor;
+    Heritage heritage;
+    const NotebookFile& notes;
+  };
+
   Daemon(EventLoop& loop, const DiskList& disks, Watchdog& watchdog, const NodeConfig& config,
-         const EventFile& events, UnixAcceptor acceptor)
+         const EventFile& events, UnixAcceptor acceptor, Restarting restarting)
       : loop_(loop),
+        events_(events),
+        restarting_(std::move(restarting)),
+        listener_(acceptor.native_handle()),
         host_(loop, disks.pointers(), watchdog, config, events,
               {.expired = [this] { server_.stop_holders(); },
-               .ended = [this](Result<> outcome) { end(std::move(outcome)); }}),
-        server_(loop, host_, std::move(acceptor)) {
-    await_signal();
-    events.write("listening");
-    notify_ready(loop.io());
-  }
+               .ended = [this](Result<> outcome) { end(std::move(outcome)); },
+               .restart = [this](Host::Refused refused) { restart(std::move(refused)); }}),
+        server_(loop, host_, std::move(acceptor)) {}
 
   void explain_resets(const std::string& state_dir, const FeederClient& feeder) {
     witness_.emplace(loop_, Notes(state_dir), Author::kDaemon, [this, &feeder] {
@@ -88,19 +101,57 @@ class Daemon {
   }
 
   Result<> run() {
+    if (Result<> restored = server_.restore(); !restored) return restored;
+    await_signal();
+    hold_back_signals(false);
+    events_.write("listening");
+    notify_ready(loop_.io());
     loop_.run();
     return outcome_;
   }
 
  private:
   void await_signal() {
-    signals_.async_wait([this](const asio::error_code& error, int) {
+    signals_.async_wait([this](const asio::error_code& error, int signal) {
       if (error) return;
-      if (const Result<> leaving = host_.leave([] {}); !leaving) {
+      if (signal == SIGUSR2) {
+        restart([](const std::string&) {});
+      } else if (const Result<> leaving = host_.leave([] {}); !leaving) {
         loop_.scheduler().log(LogLevel::kWarning, "refusing to stop: {}", leaving.error());
       }
       await_signal();
     });
+  }
+
+  // Those who ask during a restart share its outcome.
+  void restart(Host::Refused refused) {
+    restart_askers_.push_back(std::move(refused));
+    if (restart_askers_.size() > 1) return;
+    loop_.log(LogLevel::kInfo, "restarting, if the installed program can take over");
+    const std::optional<Cluster> cluster = host_.vitals().cluster;
+    restarting_.heritage.cluster = cluster ? cluster->id : 0;
+    restarting_.successor.vet(restarting_.heritage, [this](const Result<>& fit) {
+      if (!fit) return refuse_restart(fit.error());
+      host_.pause([this](const Result<>& paused) {
+        if (!paused) return refuse_restart(paused.error());
+        // Outside the scheduler, no lease is between its win and its grant.
+        asio::post(loop_.io(), [this] { exec(); });
+      });
+    });
+  }
+
+  void exec() {
+    host_.notebook().commit();
+    const Result<> replaced = restarting_.notes.sound()
+                                  ? restarting_.successor.exec(listener_)
+                                  : failure("there was no memory to keep the notebook");
+    host_.unpause();
+    refuse_restart(replaced.error());
+  }
+
+  void refuse_restart(const std::string& why) {
+    loop_.scheduler().log(LogLevel::kWarning, "refusing to restart: {}", why);
+    for (const Host::Refused& refused : std::exchange(restart_askers_, {})) refused(why);
   }
 
   void end(Result<> outcome) {
@@ -110,14 +161,29 @@ class Daemon {
   }
 
   EventLoop& loop_;
+  const EventFile& events_;
+  Restarting restarting_;
+  std::vector<Host::Refused> restart_askers_;
+  const int listener_;
   Host host_;
   Server server_;
   std::optional<Witness> witness_;
-  asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT};
+  asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT, SIGUSR2};
   Result<> outcome_;
 };
 
-Result<> serve(EventLoop& loop, const Options& options) {
+// The last daemon's, if the watchdog is armed, and otherwise a new one.
+Result<std::unique_ptr<NotebookFile>> open_notes(FeederClient& feeder, NodeConfig& node) {
+  Result<FileDescriptor> kept = feeder.resume();
+  if (kept && !*kept) return NotebookFile::create();
+  node.succeeds = true;
+  return std::move(kept).and_then(NotebookFile::open).map_error([](const std::string& why) {
+    return "cannot take over from the last daemon: " + why;
+  });
+}
+
+Result<> serve(EventLoop& loop, const Options& options, char** argv) {
+  for (const std::string& risk : stay_resident()) loop.log(LogLevel::kWarning, risk);
   NodeConfig node{.host_name = options.name.value_or(asio::ip::host_name())};
   node.host_id = options.host_id;
   if (Result<> named = check_host_name(node.host_name); !named) return named;
@@ -130,9 +196,18 @@ Result<> serve(EventLoop& loop, const Options& options) {
   if (!options.events.empty()) {
     if (Result<> opened = events.open(options.events); !opened) return opened;
   }
-  auto acceptor = listen_unix(loop.io(), options.socket, 0660);
+  const auto notes = open_notes(**watchdog, node);
+  if (!notes) return failure("{}", notes.error());
+  (*watchdog)->set_notebook((*notes)->fd());
+  Notebook notebook(**notes, std::string((*notes)->log()));
+  node.notebook = &notebook;
+  if (Result<> fits = Node::check_succession(notebook, options.disks.size()); !fits) return fits;
+
+  auto acceptor = Successor::listen(loop, options.socket);
   if (!acceptor) return failure("{}", acceptor.error());
-  Daemon daemon(loop, *disks, **watchdog, node, events, std::move(*acceptor));
+  Successor successor(loop, argv);
+  Daemon daemon(loop, *disks, **watchdog, node, events, std::move(*acceptor),
+                {successor, {options.socket, options.watchdog_socket}, **notes});
   if (options.state_dir) daemon.explain_resets(*options.state_dir, **watchdog);
   return daemon.run();
 }
@@ -155,8 +230,12 @@ int main(int argc, char** argv) {
   std::signal(SIGHUP, SIG_IGN);
 
   EventLoop loop("tenured", log_levels().at(options.log_level));
-  for (const std::string& risk : stay_resident()) loop.log(LogLevel::kWarning, risk);
-  const Result<> served = serve(loop, options);
+  if (options.vetting) {
+    const Heritage own{options.socket, options.watchdog_socket};
+    return Successor::answer_vetting(loop, *options.vetting, own, options.disks) ? 0 : 1;
+  }
+  hold_back_signals(true);
+  const Result<> served = serve(loop, options, argv);
   if (!served) loop.log(LogLevel::kError, served.error());
   return served ? 0 : 1;
 }

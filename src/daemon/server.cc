@@ -43,16 +43,35 @@ Server::Server(EventLoop& loop, Host& host, UnixAcceptor acceptor)
       }) {}
 
 Result<> Server::admit(UnixSocket& socket) {
-  if (sessions_.size() >= max_sessions_) {
+  if (sessions_.size() >= max_sessions_ + absentees_.size()) {
     return failure("{} clients are connected, which is the limit", max_sessions_);
   }
   auto peer = peers_.of_socket(socket.native_handle());
   if (!peer) return failure("{}", peer.error());
+  add(std::move(socket), std::move(*peer));
+  return {};
+}
+
+Session& Server::add(UnixSocket socket, std::unique_ptr<Peer> peer) {
   const uint64_t key = ++last_session_;
   const auto finished = [this, key] { turns_.add([this, key] { sessions_.erase(key); }); };
-  sessions_.try_emplace(key, loop_, host_, turns_, wards_, std::move(socket), std::move(*peer),
-                        finished);
-  return {};
+  return sessions_
+      .try_emplace(key, loop_, host_, turns_, wards_, absentees_, std::move(socket),
+                   std::move(peer), finished)
+      .first->second;
+}
+
+Result<> Server::restore() {
+  const Notebook& notebook = host_.notebook();
+  const Notebook::Notes grants = notebook.inherited(Notebook::Kind::kGrant);
+  const Notebook::Notes offers = notebook.inherited(Notebook::Kind::kOffer);
+  for (const auto& [key, client] : notebook.inherited(Notebook::Kind::kClient)) {
+    const std::optional<HolderId> id = Session::holder_in(client);
+    auto peer = id ? peers_.adopt(*id) : failure("the notebook names no process for a client");
+    if (!peer) return failure("{}", peer.error());
+    add(UnixSocket(loop_.io()), std::move(*peer)).restore(key, client, grants, offers);
+  }
+  return wards_.restore().map([this] { host_.release_unclaimed(); });
 }
 
 void Server::stop_holders() {

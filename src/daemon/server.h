@@ -15,11 +15,14 @@ class Server {
  public:
   Server(EventLoop& loop, Host& host, UnixAcceptor acceptor);
 
+  // Adopts the last daemon's holders, and releases what none of them had. Call it first.
+  Result<> restore();
   void stop_holders();
   void dismiss_all(const std::string& why);
 
  private:
   Result<> admit(UnixSocket& socket);
+  Session& add(UnixSocket socket, std::unique_ptr<Peer> peer);
 
   EventLoop& loop_;
   Host& host_;
@@ -28,6 +31,7 @@ class Server {
   Users users_;
   Peers peers_{loop_, turns_, users_};
   Wards wards_{loop_, host_, turns_, peers_};
+  Session::Absentees absentees_;
   uint64_t last_session_ = 0;
   std::map<uint64_t, Session> sessions_;
   Listener listener_;

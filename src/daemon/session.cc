@@ -4,20 +4,29 @@
 
 namespace tenure {
 
-Session::Session(EventLoop& loop, Host& host, Turns& turns, Wards& wards, UnixSocket socket,
-                 std::unique_ptr<Peer> peer, std::function<void()> finished)
+Session::Session(EventLoop& loop, Host& host, Turns& turns, Wards& wards, Absentees& absentees,
+                 UnixSocket socket, std::unique_ptr<Peer> peer, std::function<void()> finished)
     : loop_(loop),
       host_(host),
       turns_(turns),
       wards_(wards),
+      absentees_(absentees),
       peer_(std::move(peer)),
       finished_(std::move(finished)),
-      connection_(std::move(socket), turns, peer_->user(),
-                  {.request = [this](wire::Request& request) { on_request(request); },
-                   .may_release = [this] { return !held_.empty(); },
-                   .ended = [this](const std::string& fault) { on_ended(fault); },
-                   .hung_up = [this] { peer_->on_all_gone([this] { on_holder_gone(); }); }}) {
-  peer_->on_exit([this] { end_all_undecided(cancelled_error()); });
+      connection_(
+          std::move(socket), turns, peer_->user(),
+          {.request = [this](wire::Request& request) { on_request(request); },
+           .may_release = [this] { return !held_.empty() || (!greeted_ && !absentees_.empty()); },
+           .ended = [this](const std::string& fault) { on_ended(fault); },
+           .hung_up = [this] { on_hung_up(); }}) {
+  peer_->on_exit(lifetime_.guard([this] { on_exit(); }));
+}
+
+void Session::on_exit() { end_all_undecided(cancelled_error()); }
+
+void Session::on_hung_up() {
+  const auto gone = [this] { closing_.await_closed(old_sockets_, [this] { on_holder_gone(); }); };
+  peer_->on_all_gone(lifetime_.guard(gone));
 }
 
 void Session::stop_holder() {
@@ -45,12 +54,18 @@ void Session::on_request(wire::Request& request) {
                                    std::holds_alternative<wire::AskStatus>(request);
   if (only_for_its_answer && connection_.hung_up()) return;
   std::visit([this](auto& message) { handle(message); }, request);
+  // The client takes a later answer as proof that this request has been dealt with.
+  host_.notebook().commit();
 }
 
 void Session::on_ended(const std::string& fault) {
+  if (absent_) return;
   end_all_undecided(cancelled_error());
-  for (const auto& [lease, generation] : std::exchange(offered_, {}))
+  for (const auto& [lease, generation] : std::exchange(offered_, {})) {
     host_.close_offer(lease, generation, with_places(lease, [] {}));
+    note_offer(lease);
+  }
+  if (noted_) note_client();
   if (!fault.empty()) {
     loop_.scheduler().log(LogLevel::kWarning, "dismissed client {}, which keeps its {} leases: {}",
                           peer_->pid(), held_.size(), fault);
@@ -59,12 +74,18 @@ void Session::on_ended(const std::string& fault) {
 }
 
 void Session::on_holder_gone() {
+  if (absent_) {
+    end_absence();
+    on_ended("");
+  }
   if (held_.empty() || host_.expired()) return;
   loop_.scheduler().log(LogLevel::kWarning, "client {} ended without releasing {} leases",
                         peer_->pid(), held_.size());
   for (const auto& [lease, grant] : std::exchange(held_, {})) {
+    forget_grant(grant);
     release_unasked(lease, ImageWrites::kAborted);
   }
+  note_client();
   finished_();
 }
 
@@ -80,7 +101,7 @@ void Session::release_unasked(const std::string& lease, ImageWrites writes) {
 
 void Session::handle(wire::Hello& hello) {
   greeted_ = true;
-  if (hello.version == wire::kVersion) return;
+  if (hello.version == wire::kVersion) return carry_on(hello);
   connection_.dismiss(fmt::format("the client speaks protocol version {}, and tenured speaks {}",
                                   hello.version, wire::kVersion));
 }
@@ -89,6 +110,7 @@ void Session::handle(wire::ForProcess& request) {
   // Its sender has given up, and may since have asked for the opposite on another connection.
   if (connection_.hung_up()) return;
   const auto answer = [this, id = request.id](Expected<std::vector<Holding>> holdings) {
+    host_.notebook().commit();
     holdings ? connection_.send(wire::ProcessHoldings{id, std::move(*holdings)})
              : connection_.send(wire::Done{id, std::move(holdings.error())});
   };

@@ -10,6 +10,7 @@
 
 #include "daemon/connection.h"
 #include "daemon/host.h"
+#include "daemon/old_sockets.h"
 #include "daemon/peer.h"
 #include "daemon/wards.h"
 
@@ -25,9 +26,17 @@ class Session {
   static constexpr size_t kMaxGrants = 32768;
   static constexpr size_t kMaxWatches = 1024;
 
+  // The sessions of an earlier daemon whose clients may yet connect again, by token.
+  using Absentees = std::map<uint64_t, Session*>;
+
   // `finished` runs when nothing is held and no request can come. It must not destroy the session.
-  Session(EventLoop& loop, Host& host, Turns& turns, Wards& wards, UnixSocket socket,
-          std::unique_ptr<Peer> peer, std::function<void()> finished);
+  Session(EventLoop& loop, Host& host, Turns& turns, Wards& wards, Absentees& absentees,
+          UnixSocket socket, std::unique_ptr<Peer> peer, std::function<void()> finished);
+
+  // Makes this an earlier daemon's session. Its socket must be closed, and its peer that holder.
+  static std::optional<HolderId> holder_in(Notebook::Note client);
+  void restore(const std::string& key, Notebook::Note client, const Notebook::Notes& grants,
+               const Notebook::Notes& offers);
 
   // The host has expired.
   void stop_holder();
@@ -54,6 +63,7 @@ class Session {
     wire::Id request = 0;
     uint32_t index = 0;  // Its place in that request.
     bool shared = false;
+    uint64_t number = 0;  // Counts this client's grants.
   };
   struct OpenWatch {
     Node::WatchId watch = 0;
@@ -62,6 +72,8 @@ class Session {
 
   void on_request(wire::Request& request);
   void on_ended(const std::string& fault);
+  void on_exit();
+  void on_hung_up();
   void on_holder_gone();
 
   void handle(wire::Hello& hello);
@@ -78,8 +90,24 @@ class Session {
   void handle(wire::Publish& request);
   void handle(wire::Watch& request);
   void handle(wire::ForProcess& request);
+  void handle(wire::Restart& request);
 
-  void acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait);
+  static std::string new_key(EventLoop& loop);
+  void note_client();
+  void note_grant(const std::string& lease, const Grant& grant);
+  void forget_grant(const Grant& grant);
+  void note_offer(const std::string& lease);
+  void end_absence();
+  void carry_on(const wire::Hello& hello);
+  void take_over(Session& absent);
+  std::vector<bool> answer_again(const wire::Acquire& request);
+  bool is_new(wire::Id id, const std::vector<std::string>& leases,
+              const std::vector<std::string>& offers = {});
+
+  Result<> check_room(const std::vector<LeaseRequest>& leases,
+                      const std::vector<bool>& settled) const;
+  void acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait,
+                    const std::vector<bool>& settled);
   void acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait);
   void refuse_all(wire::Id id, const std::string& lease, Error error);
   Result<AcquireRequest> admit(const LeaseRequest& lease, Duration wait) const;
@@ -104,6 +132,7 @@ class Session {
   Host& host_;
   Turns& turns_;
   Wards& wards_;
+  Absentees& absentees_;
   std::unique_ptr<Peer> peer_;
   std::function<void()> finished_;
   bool greeted_ = false;
@@ -116,6 +145,19 @@ class Session {
   std::set<std::string> offered_shares_;  // Those of `offered_` that are shares.
   std::map<wire::Id, OpenWatch> watches_;
   std::unordered_map<std::string, Places> places_;
+
+  std::string key_ = new_key(loop_);  // Of its notes.
+  bool noted_ = false;
+  bool absent_ = false;
+  uint64_t token_ = 0;
+  uint64_t grants_made_ = 0;
+  wire::Id resent_ = 0;            // Requests up to this one were first sent to an earlier daemon.
+  wire::Id last_given_up_ = 0;     // The last Release or Offer.
+  wire::Id given_up_before_ = 0;   // The last that an earlier daemon did.
+  std::vector<uint64_t> sockets_;  // The client's ends, by inode.
+  std::vector<uint64_t> old_sockets_;  // Those that led to earlier daemons.
+  OldSockets closing_{loop_.io()};
+
   Connection connection_;
   Lifetime lifetime_;
 };

@@ -1,5 +1,6 @@
 // A session's acquires, from the request to the reply.
 
+#include <algorithm>
 #include <unordered_set>
 
 #include "daemon/session.h"
@@ -15,12 +16,6 @@ size_t places_for(const LeaseRequest& lease) {
   return (lease.name.size() <= kShortName ? 1 : 4) + (lease.value.empty() ? 0 : 4);
 }
 
-size_t places_for(const std::vector<LeaseRequest>& leases) {
-  size_t places = 0;
-  for (const LeaseRequest& lease : leases) places += places_for(lease);
-  return places;
-}
-
 }  // namespace
 
 void Session::handle(wire::Acquire& request) {
@@ -31,21 +26,37 @@ void Session::handle(wire::Acquire& request) {
   if (open_leases_ + request.leases.size() > kMaxOpenLeases) {
     return refuse_if_failed(id, failure("a client may wait for at most {} leases", kMaxOpenLeases));
   }
-  if (held_.size() + open_leases_ + request.leases.size() > kMaxGrants) {
-    return refuse_if_failed(id, failure("a client may hold and wait for {} grants", kMaxGrants));
+  const std::vector<bool> settled = answer_again(request);
+  if (const Result<> room = check_room(request.leases, settled); !room) {
+    if (!acquires_.contains(id)) return refuse_if_failed(id, room);
+    for (uint32_t index = 0; index < settled.size(); ++index) {
+      if (!settled[index]) queue(id, {index, 0, Error{ErrorCode::kRefused, room.error()}});
+    }
+    return;
   }
-  const Result<> room = host_.check_room(request.leases.size()).and_then([&] {
-    return peer_->user().check_room(Users::kLeases, places_for(request.leases));
-  });
-  if (!room) return refuse_if_failed(id, room);
 
   peer_->enclose();
   const Duration wait(std::min<uint64_t>(request.wait_us, kWaitForever.count()));
-  request.together ? acquire_all(id, request.leases, wait) : acquire_each(id, request.leases, wait);
+  if (!request.together) return acquire_each(id, request.leases, wait, settled);
+  if (!settled.front()) acquire_all(id, request.leases, wait);
 }
 
-void Session::acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait) {
+Result<> Session::check_room(const std::vector<LeaseRequest>& leases,
+                             const std::vector<bool>& settled) const {
+  const size_t count = std::ranges::count(settled, false);
+  if (held_.size() + open_leases_ + count > kMaxGrants)
+    return failure("a client may hold and wait for {} grants", kMaxGrants);
+  size_t places = 0;
+  for (size_t index = 0; index < leases.size(); ++index)
+    places += settled[index] ? 0 : places_for(leases[index]);
+  return host_.check_room(count).and_then(
+      [&] { return peer_->user().check_room(Users::kLeases, places); });
+}
+
+void Session::acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait,
+                           const std::vector<bool>& settled) {
   for (uint32_t index = 0; index < leases.size(); ++index) {
+    if (settled[index]) continue;
     auto asked = admit(leases[index], wait);
     if (!asked) {
       queue(id, {index, 0, Error{ErrorCode::kRefused, asked.error()}});
@@ -128,7 +139,10 @@ Result<> Session::widen_places(const LeaseRequest& lease) {
 void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
                     Generation generation) {
   const std::string& lease = asked.lease;
-  held_.emplace(lease, Grant{generation, id, index, asked.shared});
+  note_grant(
+      lease,
+      held_.emplace(lease, Grant{generation, id, index, asked.shared, ++grants_made_})->second);
+  const bool offered = offered_.contains(lease);
   // The offer of a share stands beside new shares, and only a take-back ends it.
   if (!offered_shares_.contains(lease)) {
     offered_.erase(lease);
@@ -136,6 +150,7 @@ void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
     offered_shares_.erase(lease);
     if (const auto offer = offered_.extract(lease)) host_.close_offer(lease, offer.mapped(), [] {});
   }
+  if (offered) note_offer(lease);
   host_.monitor().leases().began({lease, generation, asked.shared, peer_->pid(), peer_->uid()});
   queue(id, {index, generation});
 }
@@ -170,6 +185,7 @@ void Session::queue(wire::Id id, wire::Decision decision) {
 void Session::send_decisions(wire::Id id) {
   const auto open = acquires_.find(id);
   if (open == acquires_.end()) return;
+  host_.notebook().commit();
   // The daemon may have been frozen since the grant, so the clock is read again.
   const uint64_t valid_us = host_.time_left().count();
   wire::Decisions reply{id, valid_us, std::exchange(open->second.unsent, {})};
@@ -203,10 +219,13 @@ void Session::handle(wire::Abandon& request) {
     const bool seen = request.id == 0
                           ? !kept.extract(lease).empty()
                           : grant.request != request.id || decided.contains(grant.index);
-    if (!seen) unseen.push_back(lease);
-    return !seen;
+    if (seen) return false;
+    unseen.push_back(lease);
+    forget_grant(grant);
+    return true;
   });
   for (const std::string& lease : unseen) release_unasked(lease, ImageWrites::kEnded);
+  note_client();
 }
 
 }  // namespace tenure

@@ -11,6 +11,7 @@ namespace tenure {
 void Session::handle(wire::Release& request) {
   const wire::Id id = request.id;
   if (host_.expired()) return connection_.send(wire::Done{id, expired_error()});
+  if (!is_new(id, request.leases, request.offers)) return;
   if (const Result<> held = check_held(request.leases); !held) return refuse_if_failed(id, held);
 
   const auto reply = std::make_shared<wire::Done>(id);
@@ -31,15 +32,18 @@ void Session::handle(wire::Release& request) {
   for (const std::string& lease : request.offers) {
     offered_shares_.erase(lease);
     const auto offer = offered_.extract(lease);
+    if (offer) note_offer(lease);
     if (!offer || !host_.close_offer(lease, offer.mapped(), with_places(lease, step_done)))
       step_done();
   }
+  note_client();
   step_done();
 }
 
 void Session::handle(wire::Offer& request) {
   const wire::Id id = request.id;
   if (host_.expired()) return connection_.send(wire::Done{id, expired_error()});
+  if (!is_new(id, request.leases)) return;
   if (const Result<> held = check_held(request.leases); !held) return refuse_if_failed(id, held);
   const std::unordered_set<std::string> leases(request.leases.begin(), request.leases.end());
   if (offered_.size() + leases.size() > wire::kMaxOffers) {
@@ -57,17 +61,20 @@ void Session::handle(wire::Offer& request) {
     if (const Result<Generation> offered = host_.offer(lease, step_done)) {
       offered_[lease] = *offered;
       if (shared) offered_shares_.insert(lease);
+      note_offer(lease);
     } else {
       reply->error = Error{ErrorCode::kUnavailable, offered.error()};
       step_done();
     }
   }
+  note_client();
   step_done();
 }
 
 std::optional<Session::Grant> Session::give_up(const std::string& lease) {
   const auto [oldest, end] = held_.equal_range(lease);
   if (oldest == end) return std::nullopt;
+  forget_grant(oldest->second);
   return held_.extract(oldest).mapped();
 }
 

@@ -44,6 +44,7 @@ std::vector<Holding> Ward::holdings() const {
 void Ward::note_grant(const AcquireRequest& request, Generation generation) {
   Lease& lease = leases_[request.lease];
   lease = {generation, request.image_disks, request.shared, false, lease.pinned};
+  note(request.lease);
   host_.monitor().leases().began(
       {request.lease, generation, request.shared, peer_->pid(), peer_->uid()});
 }
@@ -60,6 +61,7 @@ void Ward::offer_all(Answer answer) {
 void Ward::offer(const std::string& name, const std::function<void()>& done) {
   const Result<Generation> offered = host_.offer(name, done);
   leases_.at(name).offered = offered.has_value();
+  note(name);
   if (offered) return host_.monitor().leases().ended(name, peer_->pid(), Ending::kOffered);
   loop_.log(LogLevel::kError, offered.error());
   done();
@@ -85,11 +87,13 @@ void Ward::give_up(const std::string& name, const std::function<void()>& done) {
   if (!lease.offered) return release_held(name, ImageWrites::kAborted, done);
 
   lease.closing = true;
+  note(name);
   const auto decided = [this, name, done, offer = lease.generation](const AcquireResult& result) {
     if (result.outcome == AcquireResult::Outcome::kGranted) {
       release_held(name, ImageWrites::kAborted, done);
     } else {
       leases_.erase(name);
+      note(name);
       const bool taken = result.outcome == AcquireResult::Outcome::kOutdated;
       if (!taken || !host_.close_offer(name, offer, done)) done();
     }
@@ -108,6 +112,7 @@ void Ward::release_held(const std::string& name, ImageWrites writes,
     host_.monitor().leases().ended(name, peer_->pid(), Ending::kReleased);
   const Result<> released = host_.release(name, writes, done);
   leases_.erase(name);
+  note(name);
   if (released) return;
   loop_.log(LogLevel::kError, released.error());
   done();

@@ -35,6 +35,8 @@ class Ward {
   void offer_all(Answer answer);
   void release(const std::vector<LeaseRequest>& leases, Answer answer);
 
+  // Takes up one of an earlier daemon's leases, from the rest of its note.
+  void restore(const std::string& name, Notebook::Note rest);
   // The host has expired.
   void stop();
 
@@ -67,6 +69,8 @@ class Ward {
   void end_hold();
   void run_changes();
 
+  // Call it after each change to one of `leases_`.
+  void note(const std::string& name);
   void note_grant(const AcquireRequest& request, Generation generation);
   void offer(const std::string& name, const std::function<void()>& done);
   void give_up(const std::string& name, const std::function<void()>& done);

@@ -112,7 +112,9 @@ void Ward::end_hold() {
   if (!error && host_.time_left() == Duration()) error = expired_error();
   if (error && !host_.expired()) undo_hold();
   for (const std::string& name : hold_->used_twice) {
-    if (!error) leases_.at(name).pinned = true;
+    if (error) break;
+    leases_.at(name).pinned = true;
+    note(name);
   }
   const OpenHold ended = *std::exchange(hold_, std::nullopt);
   host_.monitor().decided(ended.error ? std::optional(ended.error->code) : std::nullopt,

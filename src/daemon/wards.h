@@ -16,6 +16,8 @@ class Wards {
 
   // `asker` sent the request. `answer` may run at once.
   void serve(const Peer& asker, wire::ForProcess request, const Ward::Answer& answer);
+  // Adopts the last daemon's wards.
+  Result<> restore();
   // The host has expired.
   void stop_all();
 

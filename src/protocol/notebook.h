@@ -30,8 +30,9 @@ class Notebook {
     kHolding = 'h',   // By lease: a grant that has not ended.
     kShare = 's',     // By lease: how many readers and offers its entry stands for.
     kClient = 'c',    // By client: its processes.
-    kGrant = 'g',     // By client and lease: what it holds or offers.
-    kWard = 'w',      // By ward and lease: the same for a process that has a proxy.
+    kGrant = 'g',     // By client and number: a lease that it holds.
+    kOffer = 'f',     // By client and lease: one that it has offered.
+    kWard = 'w',      // By ward and lease: either, for a process that has a proxy.
   };
 
   class Keeper {
@@ -82,7 +83,8 @@ class Notebook {
   void before_each_commit(std::function<void()> last_notes) { last_notes_ = std::move(last_notes); }
 
   // The notes that it started with, by key.
-  std::map<std::string, Note> inherited(Kind kind) const;
+  using Notes = std::map<std::string, Note>;
+  Notes inherited(Kind kind) const;
 
  private:
   size_t begin_note(Kind kind, std::string_view key);

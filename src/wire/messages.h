@@ -66,6 +66,10 @@ struct AskMetrics {
 struct Leave {
   Id id = 0;
 };
+// Has the daemon exec the program that is installed now. Its successor answers.
+struct Restart {
+  Id id = 0;
+};
 struct RepairDisk {
   Id id = 0;
   uint32_t disk = 0;
@@ -145,7 +149,7 @@ struct Goodbye {
 
 // A message's place in its list is its type on the wire, so add only at the end.
 using Request = std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk,
-                             Abandon, Offer, ForProcess, AskMetrics>;
+                             Abandon, Offer, ForProcess, AskMetrics, Restart>;
 using Reply =
     std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply, ProcessHoldings, MetricsReply>;
 
