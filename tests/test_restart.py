@@ -244,13 +244,30 @@ def test_a_waiter_goes_on_waiting(hosts):
     assert waiter.communicate(timeout=PATIENCE)[0] == "ran\n" and waiter.returncode == 0
 
 
+def test_a_grant_is_kept_though_no_write_followed_it(hosts):
+    host, other = hosts
+    # A second reader changes nothing on the disks once it has won.
+    first, second = TokenClient(host, token=1), TokenClient(host, token=2)
+    for reader in first, second:
+        reader.send("acquire", 1, [["base", None, 0, True]], 0)
+        assert reader.receive()[3][0][2] is None
+    crash_and_resume(host)
+
+    first = TokenClient(host, token=1, resent=1, holds=True)
+    first.send("release", 2, ["base"], True)
+    assert first.receive() == ["done", 2, None]
+    assert not other.gets("base", wait=WRONG_RELEASE_SHOWS)
+
+
 def test_a_grant_that_was_never_heard_is_sent_again_or_given_up(hosts):
     host, other = hosts
     client = TokenClient(host)
     client.ask(1, ["heard", "unheard"])
     client.ask(2, ["abandoned"])
-    before = eventually(lambda: len(found := holders(host)) == 3 and found)
-    eventually(lambda: host.log().count("granted") >= 3)
+    decisions = []
+    while len(decisions) < 3:
+        decisions += client.receive()[3]
+    before = holders(host)
     crash_and_resume(host)
 
     client = TokenClient(host, resent=2, holds=True)
@@ -320,6 +337,20 @@ def test_a_second_daemon_cannot_take_over_from_one_that_is_only_frozen(hosts):
     first.send_signal(signal.SIGCONT)
     assert not other.gets("vm")
     assert holder.communicate(timeout=PATIENCE) == ("", "")
+
+
+def test_a_closed_connection_does_not_pass_the_incarnation_on(cluster):
+    cluster.format()
+    host = Host(cluster, "alpha")
+    deadline = round((time.clock_gettime(time.CLOCK_MONOTONIC_RAW) + 3000) * 1e6)
+    with socket.socket(socket.AF_UNIX) as feeder, open(__file__) as notebook:
+        feeder.connect(str(host.folder / "watchdog"))
+        socket.send_fds(feeder, [b"arm %d 3000000000 3 11 10000000\n" % deadline],
+                        [notebook.fileno()])
+        assert feeder.recv(99) == b"ok\n"
+
+    assert host.start_daemon().wait(PATIENCE) == 1
+    assert f"process {os.getpid()}, which armed the watchdog, has not ended" in host.log()
 
 
 def test_the_notebook_cannot_be_truncated_and_damage_fences(hosts):
