@@ -65,6 +65,7 @@ Duration Host::time_left() {
 Result<> Host::leave(std::function<void()> done) {
   if (leaving_) return failure("this host is already leaving");
   const Result<> started = node_.leave([this, done = std::move(done)] {
+    loop_.log(LogLevel::kInfo, "left the cluster");
     events_.write("left");
     done();
     handlers_.ended({});

@@ -20,6 +20,7 @@ Task<> DiskCopy::open(Time deadline) {
   if (!co_await connect(deadline)) co_return;
   size_ = disk_.size();
   slot_bytes_ = disk_.slot_bytes();
+  if (size_ < kStart.end()) problem_ = fmt::format("it has only {} sectors", size_);
   co_await read(kStart);
   if (!problem_.empty()) co_return;
   identify();

@@ -43,6 +43,7 @@ class EventLoop final : public Env {
   void wake_at(Time when) override { alarm_.set(when); }
   bool logs(LogLevel level) const override { return level >= least_; }
   void log(LogLevel level, std::string_view message) override;
+  void flush_log() { log_.flush(); }
   uint64_t dropped_log_lines() const { return log_.dropped(); }
 
  private:

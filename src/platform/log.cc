@@ -23,6 +23,7 @@ namespace {
 
 constexpr Duration kTellOfDropsEvery = 2s;
 constexpr Duration kPatienceAtExit = 3s;
+constexpr Duration kPatienceAtFlush = 100ms;
 
 struct Level {
   const char* name;
@@ -76,10 +77,13 @@ class Log::Writer {
       }
       if (!queue_.empty()) {
         const std::vector<LogQueue::Line> lines = take_some();
+        writing_ = true;
         lock.unlock();
         write(lines);
         lock.lock();
+        writing_ = false;
         ++writes_;
+        changed_.notify_all();
       } else if (ending_) {
         break;
       } else if (queue_.has_untold_drops()) {
@@ -90,6 +94,11 @@ class Log::Writer {
     }
     ended_ = true;
     changed_.notify_all();
+  }
+
+  void flush() {
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, kPatienceAtFlush, [this] { return queue_.empty() && !writing_; });
   }
 
   // Returns whether run() has ended.
@@ -136,6 +145,7 @@ class Log::Writer {
   std::condition_variable changed_;
   LogQueue queue_;
   uint64_t writes_ = 0;
+  bool writing_ = false;
   bool ending_ = false;
   bool ended_ = false;
 };
@@ -155,6 +165,8 @@ Log::~Log() { writer_->end() ? thread_.join() : thread_.detach(); }
 void Log::write(LogLevel level, std::string_view message) {
   writer_->add({level, printable(message)});
 }
+
+void Log::flush() { writer_->flush(); }
 
 uint64_t Log::dropped() const { return writer_->dropped(); }
 

@@ -23,6 +23,8 @@ class Log {
   ~Log();
 
   void write(LogLevel level, std::string_view message);
+  // For the moment before an exec. It blocks, but for a tenth of a second at most.
+  void flush();
   uint64_t dropped() const;
 
  private:
