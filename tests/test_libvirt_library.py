@@ -10,6 +10,7 @@ import time
 import pytest
 from sanlock_driver import SHARED, Guest, Refused, check, load, resource
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, Host, RawClient, eventually, running
+from test_restart import crash_and_resume, kill_daemon
 from test_users import ALICE, User, join, needs_root
 
 
@@ -54,35 +55,40 @@ def resume_in_the_end(guest):
     eventually(resumed)
 
 
-def situation(host, key):
-    """Who has the lease, and whether it is on offer."""
-    [lease] = host.status(f"guests/{key}")["leases"]
-    return lease["holder"] and (lease["holder"]["host_name"], lease["offered"])
+def expect(observer, holder, *keys, offered=False):
+    """A grant returns a little before status shows it."""
+    def situation():
+        leases = observer.status(*(f"guests/{key}" for key in keys))["leases"]
+        return [(lease["holder"] and lease["holder"]["host_name"], lease["offered"])
+                for lease in leases]
+    eventually(lambda: situation() == [(holder.name, offered)] * len(keys))
 
 
 def test_a_second_start_is_refused_until_the_first_guest_has_ended(hosts, launch, start):
     alpha, beta = hosts
     first = start(alpha, resource("vm"))
     second = launch(beta, resource("another"), resource("vm"))
+    expect(beta, alpha, "vm")
 
     with pytest.raises(Refused, match='Tenure: lease "guests/vm": held by host alpha'):
         second.resume()
     assert beta.gets("guests/another", wait=PATIENCE)
     first.destroy()
     resume_in_the_end(second)
-    assert situation(alpha, "vm") == ("beta", False)
+    expect(alpha, beta, "vm")
 
 
 def test_a_pause_keeps_the_lease_offered(hosts, start):
     alpha, beta = hosts
-    guest = start(alpha, resource("it's <a> 100% \"=\" é"))
+    key = "it's <a> 100% \"=\" é"
+    guest = start(alpha, resource(key))
     running_state = guest.migration_state()
     guest.pause()
     guest.pause()
 
     assert guest.state == running_state
-    assert situation(beta, "it's <a> 100% \"=\" é") == ("alpha", True)
-    assert not beta.gets("guests/it's <a> 100% \"=\" é")
+    expect(beta, alpha, key, offered=True)
+    assert not beta.gets(f"guests/{key}")
     guest.resume()
     assert guest.migration_state() not in (b"", running_state)
 
@@ -95,7 +101,7 @@ def test_a_migration_moves_every_lease_and_the_source_cannot_resume(hosts, launc
     source.pause()
     destination.resume()
 
-    assert {situation(alpha, f"disk{n}") for n in range(8)} == {("beta", False)}
+    expect(alpha, beta, *(f"disk{n}" for n in range(8)))
     destination.destroy()
     assert alpha.gets("guests/disk0", wait=PATIENCE)
     for source.state in (source.state, None):  # The daemon remembers, even if libvirt forgets.
@@ -113,7 +119,7 @@ def test_a_destination_that_lacks_one_lease_leaves_the_offer_open(hosts, launch,
     with pytest.raises(Refused, match="no such image disk"):
         destination.resume()
     source.resume()
-    assert situation(beta, "vm") == ("alpha", False)
+    expect(beta, alpha, "vm")
 
 
 def test_a_paused_guest_that_dies_is_drained_for_on_its_own_disk(cluster, hosts, start, tmp_path):
@@ -145,11 +151,11 @@ def test_hot_plug_touches_only_its_own_lease(hosts, start):
     guest.detach(data)
 
     assert beta.gets("guests/data", wait=PATIENCE)
-    assert situation(beta, "boot") == situation(beta, "spare") == ("alpha", False)
+    expect(beta, alpha, "boot", "spare")
     guest.pause()
     guest.detach(spare)
     assert beta.gets("guests/spare", wait=PATIENCE)
-    assert situation(beta, "boot") == ("alpha", True)
+    expect(beta, alpha, "boot", offered=True)
     guest.resume()
 
 
@@ -163,7 +169,7 @@ def test_unplugging_one_of_two_uses_frees_nothing(hosts, start):
     for used_twice in guest.resources[:2]:
         with pytest.raises(Refused, match="taken twice"):
             guest.detach(used_twice)
-    assert situation(beta, "boot") == situation(beta, "twice") == ("alpha", False)
+    expect(beta, alpha, "boot", "twice")
     guest.destroy()
     assert beta.gets("guests/boot", wait=PATIENCE)
 
@@ -186,12 +192,35 @@ def test_no_guest_resumes_while_the_daemon_is_down(hosts, launch, start):
     alpha, _ = hosts
     guest = start(alpha, resource("vm"))
     guest.pause()
-    alpha.daemon.kill()
-    alpha.daemon.wait()
+    kill_daemon(alpha)
 
     for paused in (guest, launch(alpha, resource("new"))):
         with pytest.raises(Refused, match="tenured"):
             paused.resume()
+
+
+@pytest.mark.parametrize("crash", [True, False])
+def test_guests_keep_their_leases_through_a_restart_of_the_daemon(hosts, launch, start, crash):
+    alpha, beta = hosts
+    running_guest, paused, leaving = (start(alpha, resource(key)) for key in ("a", "b", "c"))
+    paused.pause()
+    leaving.pause()
+    if crash:
+        crash_and_resume(alpha)
+    else:
+        eventually(lambda: alpha.tenure("restart").returncode == 0)
+    eventually(lambda: alpha.event("resumed"))
+
+    expect(beta, alpha, "a")
+    expect(beta, alpha, "b", offered=True)
+    paused.resume()
+    launch(beta, resource("c"), state=leaving.state).resume()
+    with pytest.raises(Refused, match="the lease has moved on"):
+        leaving.resume()
+    expect(beta, alpha, "b")
+    expect(beta, beta, "c")
+    running_guest.destroy()
+    assert beta.gets("guests/a", wait=PATIENCE)
 
 
 def test_a_paused_guest_is_killed_when_its_host_expires(cluster, start):
@@ -215,9 +244,8 @@ def test_requests_for_one_process_take_turns(cluster, hosts):
     client.sync()
     holder.stdin.close()
 
-    (_, first, [[_, generation, _, offered]]), second = client.receive(), client.receive()
-    assert (first, offered) == (1, False)
-    assert second == ["holdings", 2, [["vm", generation, False, True]]]
+    assert [client.receive(), client.receive()] == [["done", 1, None], ["done", 2, None]]
+    eventually(lambda: beta.status("vm")["leases"][0]["offered"])
 
 
 def test_a_caller_that_numbers_processes_otherwise_is_refused(hosts):
@@ -300,3 +328,18 @@ def test_calls_that_are_not_supported_say_so(library):
              "sanlock_convert is not supported")]:
         with pytest.raises(Refused, match=complaint):
             check(library, call())
+
+
+def test_the_hook_refuses_only_a_start_that_would_write_through_io_uring(bin_dir):
+    def hook(operation, io, extra=""):
+        disk = f"<disk><driver io='{io}'/><target dev='vdb'/>{extra}</disk>"
+        return subprocess.run([bin_dir / "tenure-libvirt-hook", "no such guest", operation, "begin",
+                               "-"], input=f"<domain><devices>{disk}</devices></domain>",
+                              text=True, capture_output=True)
+
+    refused = hook("prepare", "io_uring")
+    assert refused.returncode == 1 and 'disk "vdb"' in refused.stderr
+    for allowed in [hook("prepare", "native"), hook("prepare", "io_uring", "<readonly/>"),
+                    hook("reconnect", "io_uring"), hook("migrate", "native"),
+                    hook("started", "native")]:
+        assert (allowed.returncode, allowed.stdout) == (0, "")

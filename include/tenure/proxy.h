@@ -15,32 +15,32 @@ namespace tenure {
 // holder, and needs no connection. The caller must be root or the daemon's user, in the daemon's
 // PID namespace, and may exit at any time.
 //
-// Each call blocks on a connection of its own, and returns all that the process then has. Repeating
-// a call is harmless. The leases are released, after a drain, once the process and its descendants
+// Each call blocks on a connection of its own, and repeating
+// one is harmless. The leases are released, after a drain, once the process and its descendants
 // have exited. That goes for its offers too, which first stay open for 2 s: a process may still be
 // writing when they are made.
 class Proxy {
  public:
-  using Holdings = Expected<std::vector<Holding>>;
   static constexpr std::chrono::seconds kLongestWait{60};
 
   explicit Proxy(pid_t pid, std::string socket_path = default_socket_path())
       : pid_(pid), socket_path_(std::move(socket_path)) {}
 
-  Holdings list() const;
+  // In the order of their names.
+  Expected<std::vector<Holding>> list() const;
   // Succeeds once the process holds every lease. One that it has offered is taken back, and fails
   // as kOutdated if somebody took it. After a failure it has taken nothing new, except that an
   // offer which it won is its own offer now.
-  Holdings hold(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const;
+  Expected<> hold(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const;
   // The same, for a new use. A lease that gets a second use, or is listed twice, is pinned: the end
   // of one use does not show that the other has ended, so only the process's exit releases it.
-  Holdings add(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const;
+  Expected<> add(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const;
   // Offers every exclusive lease that the process holds. Whoever presents one must first know that
   // the process's writes have ended.
-  Holdings offer_all() const;
+  Expected<> offer_all() const;
   // Returns once the image disks have drained. Leases that the process lacks are ignored.
   // Refused as a whole if one is pinned.
-  Holdings release(const std::vector<std::string>& leases) const;
+  Expected<> release(std::vector<std::string> leases) const;
 
  private:
   pid_t pid_;

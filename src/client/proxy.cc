@@ -21,7 +21,8 @@ uint64_t on_wire(std::chrono::microseconds wait) {
   return std::clamp<std::chrono::microseconds>(wait, kNoWait, Proxy::kLongestWait).count();
 }
 
-Proxy::Holdings call(const std::string& socket_path, wire::ForProcess request) {
+template <typename Answer>
+Expected<Answer> call(const std::string& socket_path, wire::ForProcess request) {
   if (auto counted = check_count(request.leases.size(), 0); !counted)
     return tl::make_unexpected(counted.error());
   Conversation conversation;
@@ -29,10 +30,10 @@ Proxy::Holdings call(const std::string& socket_path, wire::ForProcess request) {
     return fail(ErrorCode::kDisconnected, "{}", opened.error());
 
   const auto deadline = Clock::now() + std::chrono::microseconds(request.wait_us) + kPatience;
-  std::optional<Expected<wire::ProcessHoldings>> answer;
+  std::optional<Expected<Answer>> answer;
   request.asker = getpid();
-  const auto asked = conversation.ask<wire::ProcessHoldings>(
-      std::move(request), [&](auto given) { answer = std::move(given); });
+  const auto asked =
+      conversation.ask<Answer>(std::move(request), [&](auto given) { answer = std::move(given); });
   if (!asked) return tl::make_unexpected(asked.error());
   while (!answer) {
     if (Clock::now() >= deadline)
@@ -41,37 +42,42 @@ Proxy::Holdings call(const std::string& socket_path, wire::ForProcess request) {
     poll(&readable, 1, 1000);
     conversation.dispatch();  // An error reaches the callback.
   }
-  return std::move(*answer).map([](auto&& reply) { return std::move(reply.holdings); });
+  return std::move(*answer);
+}
+
+Expected<> change(const std::string& socket_path, wire::ForProcess request) {
+  return call<wire::Done>(socket_path, std::move(request)).map([](auto&&) {});
 }
 
 }  // namespace
 
-Proxy::Holdings Proxy::list() const {
-  return call(socket_path_, {.pid = pid_, .action = Action::kList});
+Expected<std::vector<Holding>> Proxy::list() const {
+  return call<wire::ProcessHoldings>(socket_path_, {.pid = pid_, .action = Action::kList})
+      .map([](auto&& reply) { return std::move(reply.holdings); });
 }
 
-Proxy::Holdings Proxy::hold(std::vector<LeaseRequest> leases,
-                            std::chrono::microseconds wait) const {
-  return call(socket_path_, {.pid = pid_,
-                             .action = Action::kHold,
-                             .leases = std::move(leases),
-                             .wait_us = on_wire(wait)});
+Expected<> Proxy::hold(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const {
+  return change(socket_path_, {.pid = pid_,
+                               .action = Action::kHold,
+                               .leases = std::move(leases),
+                               .wait_us = on_wire(wait)});
 }
 
-Proxy::Holdings Proxy::add(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const {
-  return call(
+Expected<> Proxy::add(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const {
+  return change(
       socket_path_,
       {.pid = pid_, .action = Action::kAdd, .leases = std::move(leases), .wait_us = on_wire(wait)});
 }
 
-Proxy::Holdings Proxy::offer_all() const {
-  return call(socket_path_, {.pid = pid_, .action = Action::kOfferAll});
+Expected<> Proxy::offer_all() const {
+  return change(socket_path_, {.pid = pid_, .action = Action::kOfferAll});
 }
 
-Proxy::Holdings Proxy::release(const std::vector<std::string>& leases) const {
+Expected<> Proxy::release(std::vector<std::string> leases) const {
   wire::ForProcess request{.pid = pid_, .action = Action::kRelease};
-  for (const std::string& lease : leases) request.leases.push_back({lease});
-  return call(socket_path_, std::move(request));
+  request.leases.reserve(leases.size());
+  for (std::string& lease : leases) request.leases.push_back({std::move(lease)});
+  return change(socket_path_, std::move(request));
 }
 
 }  // namespace tenure

@@ -109,12 +109,11 @@ void Session::handle(wire::Hello& hello) {
 void Session::handle(wire::ForProcess& request) {
   // Its sender has given up, and may since have asked for the opposite on another connection.
   if (connection_.hung_up()) return;
-  const auto answer = [this, id = request.id](Expected<std::vector<Holding>> holdings) {
+  const auto send = [this](const wire::Reply& reply) {
     host_.notebook().commit();
-    holdings ? connection_.send(wire::ProcessHoldings{id, std::move(*holdings)})
-             : connection_.send(wire::Done{id, std::move(holdings.error())});
+    connection_.send(reply);
   };
-  wards_.serve(*peer_, request, lifetime_.guard(answer));
+  wards_.serve(*peer_, std::move(request), lifetime_.guard(send));
 }
 
 void Session::refuse_if_failed(wire::Id id, const Result<>& result) {

@@ -50,11 +50,9 @@ void Ward::note_grant(const AcquireRequest& request, Generation generation) {
 }
 
 void Ward::offer_all(Answer answer) {
-  const auto holdings = std::make_shared<std::vector<Holding>>();
-  const auto step_done = after(leases_.size() + 1, [answer, holdings] { answer(*holdings); });
+  const auto step_done = after(leases_.size() + 1, [answer] { answer({}); });
   for (const auto& [name, lease] : leases_)
     lease.shared || lease.offered ? step_done() : offer(name, step_done);
-  *holdings = this->holdings();
   step_done();
 }
 
@@ -72,10 +70,8 @@ void Ward::release(const std::vector<LeaseRequest>& leases, Answer answer) {
     if (const auto found = leases_.find(lease.name); found != leases_.end() && found->second.pinned)
       return answer(refuse(lease.name, "it was taken twice, so it stays until the process exits"));
   }
-  const auto holdings = std::make_shared<std::vector<Holding>>();
-  const auto step_done = after(leases.size() + 1, [answer, holdings] { answer(*holdings); });
+  const auto step_done = after(leases.size() + 1, [answer] { answer({}); });
   for (const LeaseRequest& lease : leases) give_up(lease.name, step_done);
-  *holdings = this->holdings();
   step_done();
 }
 

@@ -19,7 +19,7 @@ namespace tenure {
 // stopped before its writes have ended, and runs block jobs while paused.
 class Ward {
  public:
-  using Answer = std::function<void(Expected<std::vector<Holding>>)>;
+  using Answer = std::function<void(Expected<>)>;
 
   // `idle` runs whenever the ward has nothing and awaits nothing. It must not destroy the ward.
   Ward(EventLoop& loop, Host& host, std::unique_ptr<Peer> peer, std::function<void()> idle);

@@ -119,7 +119,7 @@ void Ward::end_hold() {
   const OpenHold ended = *std::exchange(hold_, std::nullopt);
   host_.monitor().decided(ended.error ? std::optional(ended.error->code) : std::nullopt,
                           loop_.now() - ended.asked, ended.fresh.size() + ended.presented.size());
-  ended.error ? ended.answer(tl::make_unexpected(*ended.error)) : ended.answer(holdings());
+  ended.error ? ended.answer(tl::make_unexpected(*ended.error)) : ended.answer({});
   run_changes();
   if (gone_) return on_gone();
   if (is_idle()) idle_();

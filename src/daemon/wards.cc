@@ -29,13 +29,18 @@ void change(Ward& ward, const wire::ForProcess& request, const Ward::Answer& ans
 
 }  // namespace
 
-void Wards::serve(const Peer& asker, wire::ForProcess request, const Ward::Answer& answer) {
+void Wards::serve(const Peer& asker, wire::ForProcess request,
+                  const std::function<void(const wire::Reply&)>& reply) {
+  const auto answer = [reply, id = request.id](const Expected<>& outcome) {
+    reply(outcome ? wire::Done{id} : wire::Done{id, outcome.error()});
+  };
   if (host_.expired()) return answer(tl::make_unexpected(expired_error()));
   const Result<Ward*> ward = admit(asker, request);
   if (!ward) return answer(refusal(ward.error()));
   sweep(request.pid);
 
-  if (request.action == Action::kList) return answer((*ward)->holdings());
+  if (request.action == Action::kList)
+    return reply(wire::ProcessHoldings{request.id, (*ward)->holdings()});
   const bool queued = (*ward)->in_turn([this, ward = *ward, request = std::move(request), answer] {
     host_.expired() ? answer(tl::make_unexpected(expired_error())) : change(*ward, request, answer);
   });

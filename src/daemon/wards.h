@@ -14,8 +14,9 @@ class Wards {
   Wards(EventLoop& loop, Host& host, Turns& turns, Peers& peers)
       : loop_(loop), host_(host), turns_(turns), peers_(peers) {}
 
-  // `asker` sent the request. `answer` may run at once.
-  void serve(const Peer& asker, wire::ForProcess request, const Ward::Answer& answer);
+  // `asker` sent the request. `reply` may run at once.
+  void serve(const Peer& asker, wire::ForProcess request,
+             const std::function<void(const wire::Reply&)>& reply);
   // Adopts the last daemon's wards.
   Result<> restore();
   // The host has expired.

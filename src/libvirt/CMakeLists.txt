@@ -9,8 +9,12 @@ set_target_properties(sanlock_client PROPERTIES
   SOVERSION 1 LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/libvirt)
 
 find_package(pugixml REQUIRED)
-add_executable(tenure-libvirt-hook hook_main.cc status_file.cc)
+add_executable(tenure-libvirt-hook hook_main.cc guest_xml.cc)
 target_link_libraries(tenure-libvirt-hook PRIVATE libtenure sanlock_text pugixml::pugixml)
 
 tenure_test(libvirt_test SOURCES state_test.cc LIBRARIES sanlock_text)
 tenure_fuzzer(state_fuzz SOURCES state_fuzz.cc LIBRARIES sanlock_text)
+
+add_executable(sanlock_bench sanlock_bench.cc)
+target_link_libraries(sanlock_bench PRIVATE libtenure sanlock_client sanlock_text)
+set_target_properties(sanlock_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)

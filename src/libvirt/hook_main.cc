@@ -1,20 +1,21 @@
-// libvirt's QEMU hook, for guests that arrive paused.
+// libvirt's QEMU hook, for what its lock driver never sees.
 //
-// libvirt takes such a guest's leases only at its next resume, and by then the source's offers have
-// closed. So this waits for each incoming migration to end, and presents the offers itself.
+// libvirt takes the leases of a guest that arrives paused only at its next resume, and by then the
+// source's offers have closed. So this waits for each incoming migration to end, and presents the
+// offers itself.
 
 #include <syslog.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <iostream>
-#include <limits>
+#include <iterator>
 #include <thread>
 
 #include "base/in_quotes.h"
 #include "base/time.h"
+#include "libvirt/guest_xml.h"
 #include "libvirt/state.h"
-#include "libvirt/status_file.h"
 #include "tenure/proxy.h"
 
 namespace tenure::libvirt {
@@ -22,7 +23,7 @@ namespace {
 
 constexpr std::string_view kUsage = R"(Usage: tenure-libvirt-hook GUEST OPERATION STEP EXTRA
 libvirtd runs this as /etc/libvirt/hooks/qemu.d/tenure. It takes the leases of a guest that is
-paused when its migration ends.
+paused when its migration ends, and refuses to start one that writes through io_uring.
 )";
 
 bool awaits_leases(const std::optional<GuestStatus>& guest) {
@@ -39,7 +40,7 @@ Result<> present_offers(const GuestStatus& guest) {
     std::vector<LeaseRequest> leases;
     for (const auto& [name, generation] : state)
       leases.push_back({.name = name, .presents = generation});
-    const Proxy::Holdings held = Proxy(guest.pid).hold(std::move(leases), Proxy::kLongestWait);
+    const Expected<> held = Proxy(guest.pid).hold(std::move(leases), Proxy::kLongestWait);
     if (held) return {};
     return failure("lease {}: {}", in_quotes(held.error().lease), held.error().message);
   });
@@ -65,16 +66,28 @@ void on_started(const std::string& name) {
          in_quotes(name).c_str(), followed.error().c_str());
 }
 
+int on_prepare(const std::string& definition) {
+  const std::optional<std::string> disk = io_uring_disk(definition);
+  if (!disk) return 0;
+  std::cerr
+      << "Tenure: disk " << in_quotes(*disk)
+      << " has io='io_uring', whose writes can outlive QEMU and its lease. Use io='native'.\n";
+  return 1;
+}
+
 }  // namespace
 }  // namespace tenure::libvirt
 
-// A failure would kill the guest, so none is reported to libvirtd.
+// A failure stops the guest.
 int main(int argc, char** argv) {
+  using namespace tenure::libvirt;
   if (argc != 5) {
-    std::cerr << tenure::libvirt::kUsage;
+    std::cerr << kUsage;
     return 2;
   }
-  std::cin.ignore(std::numeric_limits<std::streamsize>::max());
-  if (std::string_view(argv[2]) == "started") tenure::libvirt::on_started(argv[1]);
+  const std::string_view operation = argv[2];
+  const std::string definition(std::istreambuf_iterator<char>(std::cin), {});
+  if (operation == "prepare") return on_prepare(definition);
+  if (operation == "started") on_started(argv[1]);
   return 0;
 }

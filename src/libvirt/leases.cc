@@ -44,7 +44,7 @@ thread_local Earlier earlier;
 // With a registered descriptor, a process speaks for itself.
 pid_t subject(int sock, int pid) { return sock >= 0 ? getpid() : pid; }
 
-int finish(const Proxy::Holdings& holdings) { return holdings ? 0 : fail(holdings.error()); }
+int finish(const Expected<>& outcome) { return outcome ? 0 : fail(outcome.error()); }
 
 // The driver skips the acquire, and lets the guest run, unless this succeeds. So it never asks the
 // daemon, and fails only if there is no process that could run.
@@ -63,12 +63,12 @@ Result<std::vector<LeaseRequest>> to_requests(int count, sanlk_resource* resourc
   return requests;
 }
 
-Proxy::Holdings release_all(const Proxy& proxy) {
+Expected<> release_all(const Proxy& proxy) {
   return proxy.list().and_then([&](const std::vector<Holding>& holdings) {
     std::vector<std::string> names;
     names.reserve(holdings.size());
     for (const Holding& holding : holdings) names.push_back(holding.name);
-    return proxy.release(names);
+    return proxy.release(std::move(names));
   });
 }
 
@@ -102,8 +102,7 @@ int sanlock_acquire(int sock, int pid, uint32_t flags, int res_count, sanlk_reso
   // If the hot-plug of a disk that the guest already has fails, libvirt releases the lease.
   if (!parsed) return finish(proxy.add(std::move(*leases), kWaitForStart));
   for (LeaseRequest& lease : *leases) {
-    if (const auto found = parsed->find(lease.name); found != parsed->end())
-      lease.presents = found->second;
+    if (const uint64_t generation = generation_in(*parsed, lease.name)) lease.presents = generation;
   }
   return finish(proxy.hold(std::move(*leases), kWaitForResume));
 }
@@ -116,11 +115,12 @@ int sanlock_release(int sock, int pid, uint32_t flags, int res_count, sanlk_reso
   // In a pause the count is inquire's, and need not fit the resources.
   if (pausing) return finish(proxy.offer_all());
 
-  const auto leases = to_requests(res_count, res_args);
+  auto leases = to_requests(res_count, res_args);
   if (!leases) return refuse(leases.error());
   std::vector<std::string> names;
-  for (const LeaseRequest& lease : *leases) names.push_back(lease.name);
-  return names.empty() ? 0 : finish(proxy.release(names));
+  names.reserve(leases->size());
+  for (LeaseRequest& lease : *leases) names.push_back(std::move(lease.name));
+  return names.empty() ? 0 : finish(proxy.release(std::move(names)));
 }
 
 // Offered leases are listed too: libvirt pauses twice, and keeps only the second state.
@@ -131,11 +131,11 @@ int sanlock_inquire(int sock, int pid, uint32_t flags, int* res_count, char** re
   if (res_state == nullptr) return probe(pid);
   if (flags != 0) return unsupported("sanlock_inquire with flags");
 
-  const Proxy::Holdings holdings = Proxy(pid).list();
+  auto holdings = Proxy(pid).list();
   if (!holdings) return fail(holdings.error());
   State state;
-  for (const Holding& holding : *holdings) {
-    if (!holding.shared) state[holding.name] = holding.generation;
+  for (Holding& holding : *holdings) {
+    if (!holding.shared) state.emplace_back(std::move(holding.name), holding.generation);
   }
   *res_state = strdup(holdings->empty() ? "" : format_state(state).c_str());
   if (*res_state == nullptr) return -ENOMEM;
@@ -151,6 +151,7 @@ int sanlock_state_to_args(char* res_state, int* res_count, sanlk_resource*** res
   if (!state) return refuse(state.error());
 
   std::vector<sanlk_resource> resources;
+  resources.reserve(state->size());
   for (const auto& [name, generation] : *state) {
     resources.push_back({.lver = generation, .flags = SANLK_RES_LVER});
     if (!set_lease_name(resources.back(), name)) return refuse("a name in the state is too long");

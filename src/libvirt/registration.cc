@@ -19,8 +19,7 @@ using namespace tenure::libvirt;
 int sanlock_register() {
   if (const Result<> marked = wire::mark_this_process(); !marked) return refuse(marked.error());
   // A migration to a host with no daemon fails now, before the guest is stopped for it.
-  if (const Proxy::Holdings reached = Proxy(getpid()).list(); !reached)
-    return fail(reached.error());
+  if (const auto reached = Proxy(getpid()).list(); !reached) return fail(reached.error());
   const int token = eventfd(0, 0);
   return token >= 0 ? token : -errno;
 }

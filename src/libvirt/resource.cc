@@ -17,7 +17,7 @@ constexpr size_t kLongestPart = SANLK_NAME_LEN;
 
 // A field that is full has no terminator.
 template <size_t Size>
-std::string text_of(const char (&field)[Size]) {
+std::string_view text_of(const char (&field)[Size]) {
   return {field, strnlen(field, Size)};
 }
 
@@ -36,8 +36,12 @@ std::optional<std::vector<uint32_t>> parse_numbers(std::string_view list) {
 }  // namespace
 
 std::string lease_name(const sanlk_resource& resource) {
-  const std::string lockspace = text_of(resource.lockspace_name);
-  return (lockspace.empty() ? "" : lockspace + "/") + text_of(resource.name);
+  const std::string_view lockspace = text_of(resource.lockspace_name);
+  const std::string_view key = text_of(resource.name);
+  std::string name;
+  name.reserve(lockspace.size() + 1 + key.size());
+  name.append(lockspace).append(lockspace.empty() ? "" : "/").append(key);
+  return name;
 }
 
 // Either part may have slashes of its own.
@@ -52,11 +56,11 @@ bool set_lease_name(sanlk_resource& resource, std::string_view name) {
   return true;
 }
 
-Result<std::optional<std::vector<uint32_t>>> image_disks_at(const std::string& path) {
+Result<std::optional<std::vector<uint32_t>>> image_disks_at(std::string_view path) {
   std::array<char, PATH_MAX> target;
   std::string_view name = last_part(path);
   if (!name.starts_with(kImageDisk)) {
-    const ssize_t size = readlink(path.c_str(), target.data(), target.size());
+    const ssize_t size = readlink(std::string(path).c_str(), target.data(), target.size());
     name = last_part({target.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))});
   }
   if (!name.starts_with(kImageDisk)) return std::nullopt;
@@ -75,7 +79,7 @@ Result<LeaseRequest> to_request(const sanlk_resource& resource) {
     return failure("the resource flags {:#x} are not supported", others);
   if (resource.name[0] == '\0') return failure("a lease needs a key");
 
-  const std::string path = resource.num_disks == 1 ? text_of(resource.disks[0].path) : "";
+  const std::string_view path = resource.num_disks == 1 ? text_of(resource.disks[0].path) : "";
   return image_disks_at(path).map([&](auto&& disks) {
     return LeaseRequest{.name = lease_name(resource),
                         .image_disks = std::forward<decltype(disks)>(disks),

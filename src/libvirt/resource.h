@@ -18,7 +18,7 @@ bool set_lease_name(sanlk_resource& resource, std::string_view name);
 
 // A path that ends in "image-disk-0,2", or is a symbolic link to one that does, names those disks.
 // Any other names none, which means every disk.
-Result<std::optional<std::vector<uint32_t>>> image_disks_at(const std::string& path);
+Result<std::optional<std::vector<uint32_t>>> image_disks_at(std::string_view path);
 
 Result<LeaseRequest> to_request(const sanlk_resource& resource);
 

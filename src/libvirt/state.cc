@@ -1,5 +1,6 @@
 #include "libvirt/state.h"
 
+#include <algorithm>
 #include <charconv>
 #include <optional>
 
@@ -7,8 +8,22 @@ namespace tenure::libvirt {
 namespace {
 
 constexpr std::string_view kVersion = "tenure1";
-constexpr std::string_view kPlain =
-    "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_-./";
+
+bool is_plain(char letter) {
+  const auto in = [letter](char first, char last) { return letter >= first && letter <= last; };
+  // The first range is "-./" and the digits.
+  return in('-', '9') || in('a', 'z') || in('A', 'Z') || letter == '_';
+}
+
+void append_escaped(std::string_view name, std::string& text) {
+  for (;;) {
+    const size_t plain = std::ranges::find_if_not(name, is_plain) - name.begin();
+    text += name.substr(0, plain);
+    if (plain == name.size()) return;
+    text += fmt::format("%{:02X}", static_cast<uint8_t>(name[plain]));
+    name.remove_prefix(plain + 1);
+  }
+}
 
 template <typename Number>
 std::optional<Number> parse_number(std::string_view digits, int base) {
@@ -18,26 +33,25 @@ std::optional<Number> parse_number(std::string_view digits, int base) {
 }
 
 std::optional<std::string> unescape(std::string_view text) {
-  std::string name;
-  for (size_t i = 0; i < text.size(); ++i) {
-    if (text[i] != '%') {
-      name += text[i];
-      continue;
-    }
-    const auto byte = parse_number<uint8_t>(text.substr(i + 1, 2), 16);
-    if (!byte || i + 2 >= text.size()) return std::nullopt;
+  for (std::string name;;) {
+    const size_t percent = text.find('%');
+    name += text.substr(0, percent);
+    if (percent == std::string_view::npos) return name;
+    const auto byte = parse_number<uint8_t>(text.substr(percent + 1, 2), 16);
+    if (!byte || percent + 3 > text.size()) return std::nullopt;
     name += static_cast<char>(*byte);
-    i += 2;
+    text.remove_prefix(percent + 3);
   }
-  return name;
 }
 
 bool parse_lease(std::string_view word, State& state) {
   const size_t equals = word.find('=');
   if (equals == 0 || equals == std::string_view::npos) return false;
-  const auto name = unescape(word.substr(0, equals));
+  auto name = unescape(word.substr(0, equals));
   const auto generation = parse_number<uint64_t>(word.substr(equals + 1), 10);
-  return name && generation > 0 && state.emplace(*name, *generation).second;
+  if (!name || generation <= 0 || (!state.empty() && *name <= state.back().first)) return false;
+  state.emplace_back(std::move(*name), *generation);
+  return true;
 }
 
 std::string_view next_word(std::string_view& text) {
@@ -48,18 +62,16 @@ std::string_view next_word(std::string_view& text) {
 
 }  // namespace
 
+uint64_t generation_in(const State& state, const std::string& name) {
+  const auto found = std::ranges::lower_bound(state, name, {}, &State::value_type::first);
+  return found != state.end() && found->first == name ? found->second : 0;
+}
+
 std::string format_state(const State& state) {
   std::string text(kVersion);
   for (const auto& [name, generation] : state) {
-    text += ' ';
-    for (const char letter : name) {
-      if (kPlain.find(letter) != std::string_view::npos) {
-        text += letter;
-      } else {
-        text += fmt::format("%{:02X}", static_cast<uint8_t>(letter));
-      }
-    }
-    text += '=' + std::to_string(generation);
+    append_escaped(name, text += ' ');
+    (text += '=') += std::to_string(generation);
   }
   return text;
 }

@@ -2,20 +2,23 @@
 
 // The text that libvirt keeps for a paused guest, and sends to a migration's destination:
 //
-//     tenure1 guests/vm-1=1042 guests/my%20disk=1043
+//     tenure1 guests/my%20disk=1043 guests/vm-1=1042
 //
 // libvirt writes it into XML without escaping it, so it has only plain characters.
 
-#include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 
 namespace tenure::libvirt {
 
-// The generation of each exclusive lease.
-using State = std::map<std::string, uint64_t>;
+// The name and generation of each exclusive lease, in the order of their names.
+using State = std::vector<std::pair<std::string, uint64_t>>;
+
+// 0 if the state lacks that lease.
+uint64_t generation_in(const State& state, const std::string& name);
 
 std::string format_state(const State& state);
 Result<State> parse_state(std::string_view text);

@@ -13,11 +13,15 @@ using testing::HasSubstr;
 
 TEST(LockState, KeepsAnyNameInPlainCharacters) {
   State state{{"guests/vm-1", UINT64_MAX}};
-  for (int byte = 1; byte < 256; ++byte) state[std::string(2, static_cast<char>(byte))] = byte;
+  for (int byte = 1; byte < 256; ++byte)
+    state.emplace_back(std::string(2, static_cast<char>(byte)), byte);
+  std::ranges::sort(state);
 
   const std::string text = format_state(state);
   EXPECT_THAT(text, testing::MatchesRegex("[-A-Za-z0-9_./%= ]+"));
   EXPECT_EQ(parse_state(text), state);
+  EXPECT_EQ(generation_in(state, "aa"), 'a');
+  EXPECT_EQ(generation_in(state, "ab"), 0);
 }
 
 TEST(LockState, MayHaveNoLeases) {
@@ -31,7 +35,7 @@ TEST(LockState, RefusesSanlocksOwn) {
 
 TEST(LockState, RefusesDamage) {
   for (const std::string rest : {"a", "a=", "=1", "a=0", "a=-1", "a=1x", "a%4=1", "a%zz=1",
-                                 "a=1 a=2", "a=1  b=2", "a=18446744073709551616"}) {
+                                 "a=1 a=2", "b=1 a=2", "a=1  b=2", "a=18446744073709551616"}) {
     EXPECT_FALSE(parse_state("tenure1 " + rest)) << rest;
   }
 }

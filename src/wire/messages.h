@@ -95,7 +95,8 @@ struct Watch {
   std::string value;
 };
 
-// Acts on another process's leases: see tenure/proxy.h.
+// Acts on another process's leases: see tenure/proxy.h. ProcessHoldings answers kList, and Done the
+// rest.
 struct ForProcess {
   enum class Action : uint8_t { kList, kHold, kOfferAll, kRelease, kAdd };
 

@@ -247,6 +247,45 @@ def test_a_restart_of_libvirtd_loses_nothing(site):
     assert site.boot.writers() == ["alpha", "beta"]
 
 
+def test_a_restart_of_tenured_loses_nothing(site):
+    alpha, beta, gamma = site.hosts
+
+    def crash_daemon():
+        before = len(site.lab.history().all("resumed"))
+        site.lab.do("kill_daemon", hosts=[0], for_=0.5)
+        wait_until(lambda: len(site.lab.history().all("resumed")) > before, "the daemon to resume")
+
+    start(site, alpha)
+    with always_starting(site, gamma):
+        crash_daemon()
+        alpha.virsh("suspend", "vm")
+        crash_daemon()
+        alpha.virsh("resume", "vm")
+        site.boot.await_writes(alpha)
+        crash_daemon()
+        alpha.virsh(*migration(beta))
+        site.boot.await_writes(beta)
+    assert site.boot.writers() == ["alpha", "beta"]
+
+
+def test_a_pause_that_misses_the_daemon_keeps_the_lease_held(site):
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    site.lab.do("kill_daemon", hosts=[0], for_=8)
+    alpha.virsh("suspend", "vm")
+    assert REFUSED in alpha.refusal("resume", "vm")
+
+    site.lab.wait_for("resumed")
+    assert HELD_BY in beta.refusal("create", xml=site.vm)
+    alpha.virsh("resume", "vm")
+    site.boot.await_writes(alpha)
+
+
+def test_a_guest_that_writes_through_io_uring_does_not_start(site):
+    xml = site.vm.replace("cache='none'", "cache='none' io='io_uring'")
+    assert "Use io='native'" in site.hosts[0].refusal("create", xml=xml)
+
+
 def test_a_stalled_array_holds_up_only_the_images_on_it(site):
     alpha, beta, _ = site.hosts
     elsewhere = guest("elsewhere", disk(site.data), lease("elsewhere", image_disk=1))

@@ -1,4 +1,4 @@
-#include "libvirt/status_file.h"
+#include "libvirt/guest_xml.h"
 
 #include <pugixml.hpp>
 
@@ -12,6 +12,15 @@ std::optional<GuestStatus> read_guest_status(const std::string& path) {
                      .state = status.attribute("state").value(),
                      .reason = status.attribute("reason").value(),
                      .lock_state = status.child_value("lockstate")};
+}
+
+std::optional<std::string> io_uring_disk(const std::string& definition) {
+  pugi::xml_document document;
+  document.load_string(definition.c_str());
+  const pugi::xml_node disk =
+      document.select_node("/domain/devices/disk[driver/@io='io_uring' and not(readonly)]").node();
+  if (!disk) return std::nullopt;
+  return disk.child("target").attribute("dev").value();
 }
 
 }  // namespace tenure::libvirt

@@ -18,4 +18,7 @@ struct GuestStatus {
 // Unset if the guest has gone. libvirtd replaces the file whole.
 std::optional<GuestStatus> read_guest_status(const std::string& path);
 
+// The target of the first writable disk that uses io_uring, in a guest's definition.
+std::optional<std::string> io_uring_disk(const std::string& definition);
+
 }  // namespace tenure::libvirt
