@@ -397,6 +397,7 @@ def test_a_rolling_restart_under_churn_resets_nobody_and_loses_no_lease(bin_dir,
                            "--length", 4, "--rate", 50)
     restarts = run.report["restarts"]
     assert run.report["resets"] == [] and restarts["count"] == 4
+    assert 0.1 < restarts["p50"] < run.report["cluster"]["fence"]
     assert restarts["leases_held"] > 0 and restarts["leases_lost"] == 0
 
 
@@ -414,7 +415,7 @@ def test_daemons_killed_at_random_instants_leave_no_lease_stuck(bin_dir, tmp_pat
                    for time in (first, first + dice.uniform(0.005, 0.03))]
     events.append(at(16, "acquire", hosts=[2], leases=names, wait=60, tag="last"))
     run = replay(bin_dir, tmp_path, *sorted(events, key=lambda event: event["at"]),
-                 hosts=3, duration=30, timers={"renew": 1, "fence": 60})
+                 hosts=3, duration=45, timers={"renew": 1, "fence": 60})
 
     assert run.report["resets"] == [] and run.report["restarts"]["leases_lost"] == 0
     assert len(run.history.all("joined")) == 3

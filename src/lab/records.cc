@@ -11,9 +11,9 @@ void count_from(Duration time_zero, judge::History& history) {
   const auto shift = [&](auto& records) {
     for (auto& record : records) record.t -= time_zero;
   };
-  [&](auto&... kinds) { (shift(kinds), ...); }(history.starts, history.joins, history.downs,
-                                               history.results, history.endings, history.writes,
-                                               history.faults, history.skips, history.io);
+  [&](auto&... kinds) { (shift(kinds), ...); }(
+      history.starts, history.joins, history.resumptions, history.downs, history.results,
+      history.endings, history.writes, history.faults, history.skips, history.io);
   for (auto& result : history.results) result.asked -= time_zero;
 }
 

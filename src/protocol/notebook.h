@@ -57,8 +57,7 @@ class Notebook {
     template <typename T>
     void take(T& value) {
       if (rest_.size() < sizeof value) return;
-      std::memcpy(&value, rest_.data(), sizeof value);
-      rest_.remove_prefix(sizeof value);
+      rest_.remove_prefix(rest_.copy(reinterpret_cast<char*>(&value), sizeof value));
     }
 
     std::string_view rest_;

@@ -45,8 +45,8 @@ void count_from(Instant origin, judge::History& history) {
   const auto shift = [&](auto&... kinds) {
     (std::ranges::for_each(kinds, [&](auto& record) { record.t -= origin; }), ...);
   };
-  shift(history.starts, history.joins, history.downs, history.results, history.endings,
-        history.writes, history.faults, history.skips, history.io);
+  shift(history.starts, history.joins, history.resumptions, history.downs, history.results,
+        history.endings, history.writes, history.faults, history.skips, history.io);
   for (judge::ResultRecord& result : history.results) result.asked -= origin;
 }
 

@@ -91,6 +91,18 @@ TEST(Restart, ALateWriteOfTheDeadDaemonUndoesNothingHoweverOftenItsSuccessorsDie
   }
 }
 
+TEST(Restart, RidesOutTheLongestAbsenceAtTheWorstPhase) {
+  for (const auto& [profile, away] : {std::pair("default", 25s), {"fast", 15s}, {"patient", 70s}}) {
+    Restarts cluster({.timers = *Timers::profile(profile), .hostility = kHostile});
+    cluster.acquire(kHolder, "vm");
+    cluster.wait_for_renewal(kHolder);
+    cluster.wait(100ms);
+    cluster.upon(kHolder, {Moment::kWriteSent, 3}, [&] { cluster.kill_daemon(kHolder, away); });
+    EXPECT_THAT(cluster.acquire(kRival, "vm", 5min), has_outcome(Outcome::kTimeout)) << profile;
+    EXPECT_EQ(cluster.resets(), 0);
+  }
+}
+
 TEST(Restart, AnIdleDaemonNeedsNoDrainCheck) {
   Restarts cluster;
   cluster.wait_for_renewal(kHolder);

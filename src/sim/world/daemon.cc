@@ -47,7 +47,7 @@ void Daemon::carry_on_for(const Daemon& predecessor) {
   context_.trace("host {} resumes with ID {}", name_.host, id);
   conduct_ = predecessor.conduct_;
   conduct_->resumes(runtime_, node_->kept(), predecessor.id_.has_value());
-  if (!predecessor.id_) return note_join(id);
+  if (!predecessor.id_) return process().emit([this, id] { note_join(id); });
   if (predecessor.id_ != id) context_.fail("host {} resumes with another ID", name_.host);
   id_ = id;
   joined_at_ = predecessor.joined_at_;
