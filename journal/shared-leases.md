@@ -38,6 +38,28 @@ writer's host believe the disks overloaded, and its requests sat at the gate.
 Removing the rule that writers queue behind readers was caught only at seed 28,994, because a reader
 usually wins a race anyway. A story with a slow reader now catches it at once.
 
+## Many dead readers
+
+In the simulator, 300 of 799 readers lost power together while a writer waited. The guess was that it
+would follow them as it follows one holder, within 47 s. It took 79.8 s.
+
+| Change | Failover |
+| --- | --- |
+| None: the writer polled one page of the board, and took a turn of up to 1.6 s for each | 79.8 s |
+| It reads the whole board after each turn | 47.8 to 48.8 s |
+| It takes a turn only after the last reader, and drains for itself | 46.3 to 47.1 s |
+| The two fixes below | 46.2 to 46.4 s |
+
+A smaller cluster, over 25 seeds, still took up to 8.1 s more than the fence time. Neither cause was
+in shares. A waiter was not woken by a drain check that its own host had made for another reason. And
+hosts that boot together chose their phases for sampling while the cluster looked small, so 233 of 400
+sampled in the same second, with gaps of 4 s. A waiter for one holder hides that, as it judges for
+itself. Hosts now draw a new phase when their period grows, and the worst of 40 seeds is 2.5 s.
+
+Reading the board once for each lease made a storm on 150 shares take 51.3 s and 2.8 GiB of a disk.
+With one read for all of a host's bids it takes 46.3 s and 690 MiB, where 150 writers' leases take
+46.4 s and 480 MiB.
+
 ## Values and watches
 
 An entry never moves, and a value can outgrow its sector: the entry may already exist as an offer, or

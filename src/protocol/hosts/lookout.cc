@@ -30,7 +30,8 @@ Lookout::Duty Lookout::duty() const {
 }
 
 Task<> Lookout::run() {
-  Time next = scheduler_.now() + scheduler_.random_up_to(duty().period);
+  Duration spread_over = duty().period;
+  Time next = scheduler_.now() + scheduler_.random_up_to(spread_over);
   for (;;) {
     co_await scheduler_.sleep_until(next);
     const Time sampled = scheduler_.now();
@@ -39,6 +40,11 @@ Task<> Lookout::run() {
     if (looks) co_await sample();
     const Duration period = duty().period;
     next += period * ((scheduler_.now() - next) / period + 1);
+    // Hosts that boot together first see a small cluster, and their phases would stay bunched.
+    if (period > spread_over) {
+      spread_over = period;
+      next = scheduler_.now() + scheduler_.random_up_to(period);
+    }
     if (looks) co_await judge_due_before(next, sampled);
   }
 }

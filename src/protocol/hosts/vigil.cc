@@ -56,7 +56,9 @@ Task<> Vigil::Watch::await_news(Stamp seen, Time deadline) const {
 Task<> Vigil::Watch::await_drain(DiskSet wanted) const {
   subject_.drains |= wanted;
   vigil_.check_if_due(id_, subject_);
-  co_await subject_.changed.until([&] { return (wanted & ~vigil_.roster_.drained(id_)).none(); });
+  // A drain check that this host makes for another reason counts too, and brings no news.
+  while ((wanted & ~vigil_.roster_.drained(id_)).any())
+    co_await subject_.changed.wait(vigil_.scheduler_.now() + kBoardPoll);
 }
 
 Vigil::Vigil(Disks& disks, Roster& roster)

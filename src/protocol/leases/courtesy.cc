@@ -115,6 +115,7 @@ Task<> Courtesy::back_off(Bid& bid, Manner& manner, const Outcome& outcome) {
     co_await disks_.changed().wait(scheduler_.now() + 1s);
   } else if (outcome.kind == Kind::kUndrained) {
     co_await Vigil::Watch(vigil_, outcome.host.id, Pace::kQuick).await_drain(outcome.undrained);
+    if (bid.dead.size() > 1) co_await scout_.glance_at_board();
   } else if (bid.presents != 0 && bid.shared) {
     co_await await_exit(bid, outcome, Pace::kQuick, scheduler_.now() + kSeekShareAgainAfter);
   } else if (bid.presents != 0 || bid.stage == Stage::kClaiming || outcome.ticket == 0) {
@@ -138,6 +139,7 @@ Task<> Courtesy::await_rival(Bid& bid, Manner& manner, const Outcome& rival) {
   co_await await_exit(bid, rival, manner.outranked ? Pace::kSlow : Pace::kQuick, kNever);
   const bool died = roster_.retired(rival.host.id, rival.host.epoch);
   if (rival.kind == Kind::kContended && !died) co_return;
+  if (died && rival.host.shared && co_await has_more_readers(bid)) co_return;
 
   const bool crowd = co_await in_crowd();
   manner = {.next = Next::kLook, .takes_over = died};
@@ -152,6 +154,14 @@ Task<> Courtesy::await_rival(Bid& bid, Manner& manner, const Outcome& rival) {
   }
   // A bid that came in a crowd queues once it has seen the lease change hands.
   if (!died && !crowd) bid.queues = bid.waits;
+}
+
+// Readers die together in a power cut, and must not cost a turn each. So many posts then overwrite
+// each other on the board that this host had better drain for itself.
+Task<bool> Courtesy::has_more_readers(const Bid& bid) {
+  co_await scout_.glance_at_board();
+  disks_.drain_since(scheduler_.now(), bid.image_disks);
+  co_return !ballots_.rivals().showing(bid, {EntryState::kSharing}).empty();
 }
 
 // The host ahead may be hung or cut off, so no writer defers to it for long without trying the

@@ -51,6 +51,7 @@ class Courtesy {
   Task<bool> in_crowd();
 
   Task<> await_rival(Bid& bid, Manner& manner, const Outcome& rival);
+  Task<bool> has_more_readers(const Bid& bid);
   Task<> queue_behind(Bid& bid, Manner& manner, const Outcome& ahead);
   Task<> take_turn(const Bid& bid, Manner& manner, Duration last);
   Task<bool> await_exit(const Bid& bid, Outcome other, Vigil::Pace pace, Time deadline);

@@ -25,12 +25,14 @@ Scout::Scout(Disks& disks, Roster& roster, Areas& areas, Rivals& rivals, HostId 
       areas_(areas),
       rivals_(rivals),
       own_id_(own_id),
-      glances_(disks.scheduler(),
-               [this]() -> Task<bool> {
-                 co_await roster_.read(disks_.layout().table(), From::kOne);
-                 co_return true;
-               }),
+      glances_(disks.scheduler(), [this] { return read(disks_.layout().table()); }),
+      board_glances_(disks.scheduler(), [this] { return read(disks_.layout().board()); }),
       likely_holders_(disks.scheduler(), [this] { return weigh_matches(); }) {}
+
+Task<bool> Scout::read(Range range) {
+  co_await roster_.read(range, From::kOne);
+  co_return true;
+}
 
 Task<std::optional<Outcome>> Scout::confirmed_holder(Bid& bid) {
   std::vector<HostId> ids = rivals_.showing(bid, {EntryState::kHeld});

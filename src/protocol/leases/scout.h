@@ -14,6 +14,7 @@ class Scout {
 
   // Reads the table from one disk.
   Task<bool> glance() { return glances_.next(); }
+  Task<bool> glance_at_board() { return board_glances_.next(); }
 
   // A likely holder, if a majority read made after this call confirms it.
   Task<std::optional<Outcome>> confirmed_holder(Bid& bid);
@@ -26,6 +27,7 @@ class Scout {
  private:
   using Hosts = std::shared_ptr<const std::set<HostId>>;
 
+  Task<bool> read(Range range);
   Task<Hosts> weigh_matches();
   Task<> pace(HostId id);
 
@@ -35,6 +37,7 @@ class Scout {
   Rivals& rivals_;
   const HostId own_id_;
   Batcher<bool> glances_;
+  Batcher<bool> board_glances_;
   size_t askers_ = 0;
   std::map<HostId, size_t> matches_;
   Batcher<Hosts> likely_holders_;

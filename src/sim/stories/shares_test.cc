@@ -156,6 +156,16 @@ TEST(Shares, AWriterWaitsForADeadReadersDrainAndOtherReadersDoNot) {
   EXPECT_THAT(stage.write(kWriter, 2min), granted());
 }
 
+// Their verdicts are on many pages of the board, and the writer polls only one.
+TEST(Shares, AWriterFollowsManyDeadReadersAsSoonAsOne) {
+  Library stage({.hosts = 400});
+  for (HostNumber host = 2; host < 200; ++host)
+    stage.ask(host, {.lease = stage.lease, .shared = true});
+  stage.wait(1min);
+  for (HostNumber host = 2; host < 200; ++host) stage.kill_host(host);
+  EXPECT_THAT(stage.write(kWriter, stage.world.setup().timers.fence + 3s), granted());
+}
+
 // The first reader names no disk, and so proves nothing for the second.
 TEST(Shares, EachReaderWaitsForItsOwnDiskToDrainADeadWriter) {
   Library stage({.hostility = kHostile});

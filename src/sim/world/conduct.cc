@@ -73,10 +73,13 @@ void Conduct::releases(const std::string& name, ImageWrites writes) {
     if (writes == ImageWrites::kAborted) context_.ledger.readers[name].aborted = context_.now();
     return;
   }
-  Ledger::Lease& lease = context_.ledger.leases[name];
-  if (lease.holder != this) return;
-  lease.holder = nullptr;
-  if (writes == ImageWrites::kAborted) lease.aborted = context_.now();
+  // A frozen step may grant and release, and the two must take effect in that order.
+  runtime_->process().emit([this, name, writes] {
+    Ledger::Lease& lease = context_.ledger.leases[name];
+    if (lease.holder != this) return;
+    lease.holder = nullptr;
+    if (writes == ImageWrites::kAborted) lease.aborted = context_.now();
+  });
 }
 
 std::vector<uint64_t> Conduct::requests_so_far() const {
