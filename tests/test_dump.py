@@ -8,6 +8,7 @@ import pytest
 from onlooker import (IDS, SECTOR, area_sector, door_sector, holders, outside, overwrite,
                       record_sector, take)
 from small_cluster import eventually
+from test_paths import make_files, needs_loop_devices, size_needed
 
 NAME = 'vm "1"\n\x1b[0m'
 
@@ -128,6 +129,21 @@ def test_it_reads_around_unreadable_sectors_and_past_a_short_disk(cluster, still
     assert [states(each) for each in found] == [
         {0: "unreadable", 1: "ok", 2: "ok"}, {0: "ok", 1: "missing", 2: "ok"}]
     assert outside(cluster, disks=disks)["disks"][0]["bad_sectors"][0]["sector"] == sector
+
+
+@needs_loop_devices
+def test_it_reads_a_read_only_device_with_4_kib_sectors(cluster):
+    [file, *_] = make_files(cluster, size_needed(cluster, "--sector-size", "4096"))
+    cluster.format("--sector-size", "4096", disks=[file])
+    device = subprocess.check_output(
+        ["losetup", "--find", "--show", "--read-only", "--sector-size=4096", file], text=True)
+    try:
+        found = dump(cluster, device.strip())
+        assert outside(cluster, disks=[device.strip()])["health"] == "healthy"
+    finally:
+        subprocess.run(["losetup", "--detach", device.strip()], check=True)
+    assert (found["disks"][0]["kind"], found["disks"][0]["sector_bytes"]) == ("tenure", 4096)
+    assert [sector["part"] for sector in sectors(found)] == ["header", "header"]
 
 
 def test_a_disk_that_does_not_answer_leaves_the_others_shown(cluster, still):

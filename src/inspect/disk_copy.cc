@@ -65,7 +65,7 @@ bool DiskCopy::was_written(SectorNo number) const {
 Task<bool> DiskCopy::connect(Time deadline) {
   while (disk_.connection() == 0 && scheduler_.now() < deadline) co_await scheduler_.sleep(2ms);
   if (disk_.connection() == 0) problem_ = "not connected: " + disk_.connection_error();
-  co_return problem_.empty();
+  co_return disk_.connection() != 0;
 }
 
 Task<Buffer> DiskCopy::request(Range range) {

@@ -35,6 +35,7 @@ Task<> read_next(DiskCopy& copy, const std::vector<Range>& ranges, size_t& next)
 Task<> Group::read(std::vector<Range> ranges) const {
   std::vector<size_t> next(members.size());
   std::vector<Task<>> tasks;
+  tasks.reserve(members.size() * kReadsAtOnce);
   for (size_t i = 0; i < members.size() * kReadsAtOnce; ++i) {
     tasks.push_back(read_next(*members[i % members.size()].copy, ranges, next[i % members.size()]));
   }

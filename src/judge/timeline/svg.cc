@@ -45,7 +45,8 @@ std::string Svg::fitted(std::string_view text, double width) {
   std::string kept;
   width -= kLetterWidth;
   for (const char byte : printable(text)) {
-    if ((width -= width_at(byte)) < 0) break;
+    width -= width_at(byte);
+    if (width < 0) break;
     kept += byte;
   }
   return kept + "…";
