@@ -172,3 +172,40 @@ def test_a_holders_thread_that_outlives_its_leader_keeps_the_lease(hosts):
     holder, _ = start_raw_client(hosts[0], "client.acquire('vm')" + OUTLIVE_LEADER)
     eventually(lambda: not running(holder.pid))
     assert_held_until_killed(hosts[1], holder.pid)
+
+
+WRITE = """
+import mmap, os, sys
+os.closerange(3, 1000); print(os.getpid(), flush=True)
+os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_DIRECT), mmap.mmap(-1, 4096))
+"""
+
+
+@pytest.fixture
+def stalling_image(cluster):
+    """A file whose writes make `stalled` and then wait for `go-on`, and cannot be interrupted."""
+    folder = cluster.folder
+    (folder / "mount").mkdir()
+    stall = f"touch {folder}/stalled; until [ -e {folder}/go-on ]; do sleep 0.1; done; cat >/dev/null"
+    server = cluster.start("nbdfuse", folder / "mount/image", "--command", "nbdkit", "-s", "eval",
+                           "get_size=echo 1M", "pread=head -c $3 /dev/zero", f"pwrite={stall}")
+    eventually(lambda: (folder / "mount/image").exists() or server.poll() is not None)
+    if server.poll() is not None:
+        pytest.skip("needs the right to mount with FUSE")
+    yield folder / "mount/image"
+    (folder / "go-on").touch()
+    server.terminate()
+    server.wait(PATIENCE)
+
+
+def test_a_killed_writer_keeps_the_lease_while_it_is_stuck_in_its_write(cluster, hosts,
+                                                                         stalling_image):
+    run = hosts[0].start_tenure("run", "vm", "--image-disk", "0", "--",
+                                sys.executable, "-c", WRITE, stalling_image)
+    writer = cluster.adopt(run.stdout.readline())
+    eventually((cluster.folder / "stalled").exists)
+    run.kill()
+    os.kill(writer, signal.SIGKILL)
+    assert not hosts[1].gets("vm", wait=WRONG_RELEASE_SHOWS) and running(writer)
+    (cluster.folder / "go-on").touch()
+    assert hosts[1].gets("vm", wait=PATIENCE)

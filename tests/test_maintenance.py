@@ -1,5 +1,6 @@
 """`tenure maintain`, and replacing an array, on real processes."""
 
+import json
 import signal
 import subprocess
 
@@ -110,6 +111,36 @@ def test_bad_arguments_change_nothing(cluster, order, options, why):
     done = cluster.tenure("maintain", *options, *(cluster.disks[n] for n in order))
     assert done.returncode == 2 and why in done.stderr
     assert cluster.start_of("disk0") == before
+
+
+def test_an_array_is_replaced_at_a_new_address_under_a_running_holder(cluster):
+    cluster.format("--renew", "1", "--fence", "16")
+    hosts = [Host(cluster, name) for name in ("alpha", "beta")]
+
+    def configure(host, disks):
+        (host.folder / "tenure.toml").write_text(f"disks = {json.dumps(disks)}\n")
+
+    for host in hosts:
+        configure(host, cluster.disks)
+        host.start_daemon(disks=["--config", host.folder / "tenure.toml"])
+    eventually(lambda: all(host.event("joined") for host in hosts))
+    alpha, beta = hosts
+    alpha.hold("vm")
+    new_disks = [*cluster.disks[:2], cluster.add_disk("new")]
+
+    configure(beta, new_disks)
+    assert beta.tenure("restart").returncode == 0
+    assert beta.tenure("disk", "repair", "2").returncode == 0
+    # The old array still runs, and the other host still has its address.
+    eventually(lambda: "has been replaced" in alpha.status()["disks"][2]["detail"])
+    configure(alpha, new_disks)
+    assert alpha.tenure("restart").returncode == 0
+    for host in hosts:
+        eventually(lambda: disk_state(host, 2) == "ok")
+
+    cluster.stop_disk(0)
+    cluster.stop_disk(2)
+    assert beta.gets("other", wait=PATIENCE) and not beta.gets("vm")
 
 
 def test_a_repair_without_a_majority_exits_with_69(cluster):

@@ -1,6 +1,7 @@
 """What an unprivileged user can do to other users' leases, and to the host."""
 
 import contextlib
+import grp
 import os
 import signal
 import socket
@@ -15,14 +16,14 @@ from small_cluster import PATIENCE, Host, RawClient, eventually
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="acts as several users")
 
-GROUP = 61000
+GROUP = grp.getgrnam("users").gr_gid
 ALICE, BOB = 61001, 61002
 
 
 def join(cluster, name, under=()):
     """A host whose socket is open to GROUP."""
     host = Host(cluster, name)
-    host.start_daemon(under=["setpriv", f"--regid={GROUP}", "--clear-groups", *under])
+    host.start_daemon("--socket-group", "users", under=under)
     eventually(lambda: host.event("joined"))
     cluster.folder.chmod(0o755)
     host.folder.chmod(0o755)
@@ -39,12 +40,12 @@ class User:
     """A process of that user, which evaluates what it is sent."""
 
     PROGRAM = """
-import os, socket, sys; from small_cluster import RawClient
+import os, select, socket, sys; from small_cluster import RawClient
 path, uid, gid = sys.argv[1:]
 os.setgroups([]); os.setgid(int(gid)); os.setuid(int(uid))
 def connect(): return RawClient(path)
 def call(*request): client.send(*request); return client.receive()
-def present(lease, generation): return call("acquire", 9, [[lease, None, generation]], 0)
+def present(lease, generation): return call("acquire", 9, [[lease, None, generation]], 10**7)
 for line in sys.stdin:
     try: print(repr(eval(line)))
     except OSError as error: print(repr(str(error)))
@@ -92,11 +93,18 @@ def test_a_user_cannot_take_or_close_anothers_offer(cluster, host):
     alice = User(host, ALICE)
     generation = int(alice("client.acquire('vm')"))
     alice("call('offer', 2, ['vm'])")
-    for bob in User(host, BOB), User(join(cluster, "beta"), BOB):
-        assert "offer" in bob(f"present('vm', {generation})[3][0][2][1]")
+    other = join(cluster, "beta")
+    for bob in User(host, BOB), User(other, BOB):
+        assert "made an offer" in bob(f"present('vm', {generation})[3][0][2][1]")
         bob("call('release', 2, [], True, ['vm'])")
     assert not host.gets("vm")
-    assert int(alice(f"present('vm', {generation})[3][0][1]")) > generation
+    assert int(User(other, ALICE)(f"present('vm', {generation})[3][0][1]")) > generation
+
+
+def test_an_unknown_socket_group_is_refused(cluster):
+    host = Host(cluster, "alpha")
+    assert host.start_daemon("--socket-group", "no such").wait(PATIENCE) == 1
+    assert "there is no such group" in host.log()
 
 
 @needs_root
@@ -141,9 +149,11 @@ def test_a_user_cannot_fill_the_daemons_memory(host):
     alice = User(host, ALICE)
     # Each is a request of 2 MiB that lacks its last byte.
     alice("len(clients := [connect() for _ in range(100)])")
-    alice("[c.socket.sendall((2 << 20).to_bytes(4, 'little') + bytes((2 << 20) - 1))"
-          " for c in clients]")
-    assert "bytes of requests" in alice("clients[-1].receive()")
+    for n in range(100):  # The daemon may hang up before all of it has been sent.
+        alice(f"clients[{n}].socket.sendall((2 << 20).to_bytes(4, 'little') + bytes(2**21 - 1))")
+    answered = "select.select([c.socket for c in clients], [], [], 0)[0]"
+    eventually(lambda: int(alice(f"len({answered})")) >= 100 - 31)  # 32 would pass 64 MiB.
+    assert "bytes of requests" in alice(f"{answered}[0].recv(200)")
     assert host.gets("vm")
     alice("[c.close() for c in clients]")
     eventually(lambda: User(host, ALICE)("call('confirm', 1)[0]") == "'confirmed'\n")
@@ -182,3 +192,15 @@ def test_a_descriptor_that_is_slow_to_close_does_not_hold_up_the_daemon(hosts, h
             assert "may not send descriptors" in client.receive()[1]
             client.close()
         assert host.gets("vm", wait=PATIENCE) and host.gets("vm")
+
+
+def test_a_descriptor_that_is_slow_to_close_does_not_hold_up_a_restart(hosts):
+    host = hosts[0]
+    client = RawClient(host.socket)
+    client.acquire("own")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        with slow_to_close(listener) as slow:
+            socket.send_fds(client.socket, [b"x"], [slow.fileno()])
+            assert "may not send descriptors" in client.receive()[1]
+        assert host.tenure("restart").returncode == 0
+        assert host.gets("vm") and not host.gets("own")

@@ -70,6 +70,7 @@ constexpr std::array kKeys = {
     Key{"name", into<&Config::name>},
     Key{"host_id", read_host_id},
     Key{"socket", path_into<&Config::socket>},
+    Key{"socket_group", into<&Config::socket_group>},
     Key{"log_level", read_log_level},
     Key{"watchdog.device", path_into<&Config::watchdog_device>},
     Key{"watchdog.allow_softdog", into<&Config::allow_softdog>},

@@ -19,6 +19,7 @@ struct Config {
   std::optional<std::string> name;
   std::optional<uint32_t> host_id;
   std::string socket = "/run/tenure/tenured.sock";
+  std::optional<std::string> socket_group;
   std::string log_level = "info";
 
   std::optional<std::string> watchdog_device;

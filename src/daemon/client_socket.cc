@@ -1,14 +1,18 @@
 #include "daemon/client_socket.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <ctime>
+#include <filesystem>
 #include <fstream>
 #include <thread>
+#include <vector>
 
 namespace tenure {
 namespace {
@@ -41,6 +45,38 @@ void close_and_interrupt(int socket) {
   if (timed) timer_delete(timer);
 }
 
+void close_aside(int socket) {
+  shutdown(socket, SHUT_RD);  // Nothing more can arrive.
+  if (!may_hold_descriptors(socket)) return void(close(socket));
+  try {
+    std::thread(close_and_interrupt, socket).detach();
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+    // The machine is out of threads. Losing a descriptor is better than missing a renewal.
+  }
+}
+
+std::string address_of(int socket) {
+  sockaddr_un address{};
+  socklen_t size = sizeof address - 1;
+  const bool named = getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size) == 0;
+  return named && address.sun_family == AF_UNIX ? address.sun_path : "";
+}
+
+std::vector<int> accepted_by(int listener) {
+  const std::string address = address_of(listener);
+  std::vector<int> sockets;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end;
+       entry != end && !address.empty(); entry.increment(error)) {
+    const int fd = std::stoi(entry->path().filename());
+    int listens = 1;
+    socklen_t size = sizeof listens;
+    getsockopt(fd, SOL_SOCKET, SO_ACCEPTCONN, &listens, &size);
+    if (listens == 0 && address_of(fd) == address) sockets.push_back(fd);
+  }
+  return sockets;
+}
+
 }  // namespace
 
 void prepare_client_socket(UnixSocket& socket) {
@@ -62,15 +98,15 @@ ssize_t receive_plain(UnixSocket& socket, std::span<char> bytes) {
 }
 
 void close_client_socket(UnixSocket& socket) {
-  if (!socket.is_open()) return;
-  const int fd = socket.release();
-  shutdown(fd, SHUT_RD);  // Nothing more can arrive.
-  if (!may_hold_descriptors(fd)) return void(close(fd));
-  try {
-    std::thread(close_and_interrupt, fd).detach();
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
-    // The machine is out of threads. Losing a descriptor is better than missing a renewal.
-  }
+  if (socket.is_open()) close_aside(socket.release());
+}
+
+void pass_on_client_sockets(int listener, bool pass_on) {
+  for (const int socket : accepted_by(listener)) fcntl(socket, F_SETFD, pass_on ? 0 : FD_CLOEXEC);
+}
+
+void close_inherited_client_sockets(int listener) {
+  for (const int socket : accepted_by(listener)) close_aside(socket);
 }
 
 }  // namespace tenure

@@ -18,4 +18,9 @@ ssize_t receive_plain(UnixSocket& socket, std::span<char> bytes);
 
 void close_client_socket(UnixSocket& socket);
 
+// An exec would close the sockets that `listener` has accepted, so the next program does it
+// instead.
+void pass_on_client_sockets(int listener, bool pass_on);
+void close_inherited_client_sockets(int listener);
+
 }  // namespace tenure

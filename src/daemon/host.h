@@ -44,8 +44,9 @@ class Host {
   Result<> release(const std::string& lease, ImageWrites writes, std::function<void()> done) {
     return node_.release(lease, writes, std::move(done));
   }
-  Result<Generation> offer(const std::string& lease, std::function<void()> done) {
-    return node_.offer(lease, std::move(done));
+  Result<Generation> offer(const std::string& lease, std::function<void()> done,
+                           uint32_t user = 0) {
+    return node_.offer(lease, std::move(done), user);
   }
   bool close_offer(const std::string& lease, Generation generation, std::function<void()> done) {
     return node_.close_offer(lease, generation, std::move(done));

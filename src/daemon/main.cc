@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <grp.h>
 #include <sys/file.h>
 
 #include <CLI/CLI.hpp>
@@ -8,6 +9,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/in_quotes.h"
 #include "config/option.h"
 #include "daemon/disk_list.h"
 #include "daemon/notebook_file.h"
@@ -41,6 +43,8 @@ void describe(CLI::App& app, Options& options) {
   add_config_option(app, options);
   app.add_option("disk", options.disks, "Paths or NBD URIs, in the order given to tenure format");
   add_socket_option(app, options, "Where clients connect");
+  app.add_option("--socket-group", options.socket_group,
+                 "The group that may connect (default: the daemon's own)");
   app.add_option("--watchdog", options.watchdog_socket, "The socket of tenure-watchdog")
       ->capture_default_str();
   app.add_option("--name", options.name, "The name that other hosts see (default: the hostname)");
@@ -71,6 +75,13 @@ Result<> lock_socket(const std::string& socket) {
   if (file >= 0 && flock(file, LOCK_EX | LOCK_NB) == 0) return {};
   if (errno == EWOULDBLOCK) return failure("another tenured already serves {}", socket);
   return failure("cannot lock {}: {}", path, std::strerror(errno));
+}
+
+Result<> give_to_group(const std::string& socket, const std::string& name) {
+  const group* found = getgrnam(name.c_str());
+  if (found != nullptr && chown(socket.c_str(), -1, found->gr_gid) == 0) return {};
+  return failure("cannot give {} to the group {}: {}", socket, in_quotes(name),
+                 found != nullptr ? std::strerror(errno) : "there is no such group");
 }
 
 class Daemon {
@@ -205,6 +216,11 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
 
   auto acceptor = Successor::listen(loop, options.socket);
   if (!acceptor) return failure("{}", acceptor.error());
+  const auto given =
+      options.socket_group ? give_to_group(options.socket, *options.socket_group) : Result<>();
+  // A daemon that takes over has leases to keep, so it carries on.
+  if (!given && !node.succeeds) return given;
+  if (!given) loop.log(LogLevel::kError, given.error());
   Successor successor(loop, argv);
   Daemon daemon(loop, *disks, **watchdog, node, events, std::move(*acceptor),
                 {successor, {options.socket, options.watchdog_socket}, **notes});

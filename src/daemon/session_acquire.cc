@@ -116,11 +116,9 @@ Result<AcquireRequest> Session::admit(const LeaseRequest& lease, Duration wait) 
   if (lease.name.starts_with(kOwnLeasePrefix) && !peer_->privileged()) {
     return failure("names that start with \"{}\" are Tenure's own", kOwnLeasePrefix);
   }
-  // Anybody can read an offer's generation in the status.
-  if (lease.presents != 0 && !peer_->privileged() && !offered_.contains(lease.name)) {
-    return failure("only root and the user that runs tenured may take another client's offer");
-  }
-  return to_protocol(lease, wait);
+  Result<AcquireRequest> request = to_protocol(lease, wait);
+  if (request) request->user = peer_->user().for_offers();
+  return request;
 }
 
 Session::Places Session::take_places(const LeaseRequest& lease) const {

@@ -58,7 +58,8 @@ void Session::handle(wire::Offer& request) {
   for (const std::string& lease : leases) {
     const bool shared = give_up(lease)->shared;
     log_end(lease, Ending::kOffered);
-    if (const Result<Generation> offered = host_.offer(lease, step_done)) {
+    if (const Result<Generation> offered =
+            host_.offer(lease, step_done, peer_->user().for_offers())) {
       offered_[lease] = *offered;
       if (shared) offered_shares_.insert(lease);
       note_offer(lease);

@@ -11,6 +11,7 @@
 #include <fstream>
 #include <thread>
 
+#include "daemon/client_socket.h"
 #include "daemon/disk_list.h"
 #include "platform/file_descriptor.h"
 #include "protocol/notebook.h"
@@ -146,8 +147,10 @@ Result<> Successor::exec(int listener) {
   environment.push_back(nullptr);
 
   hold_back_signals(true);
+  pass_on_client_sockets(listener, true);
   execve(program_.c_str(), pointers_to(arguments_).data(), environment.data());
   const int error = errno;
+  pass_on_client_sockets(listener, false);
   hold_back_signals(false);
   return failure("cannot run {}: {}", program_, std::strerror(error));
 }
@@ -165,6 +168,7 @@ Result<UnixAcceptor> Successor::listen(EventLoop& loop, const std::string& path)
   FileDescriptor listener(number != nullptr ? static_cast<int>(std::strtol(number, nullptr, 10))
                                             : -1);
   unsetenv(kListenerVariable);
+  close_inherited_client_sockets(listener.get());
   // If its file has been deleted, nobody could reach it.
   if (fcntl(listener.get(), F_SETFD, FD_CLOEXEC) != 0 || access(path.c_str(), F_OK) != 0)
     return listen_unix(loop.io(), path, 0660);

@@ -36,6 +36,8 @@ class User {
 
   uid_t uid() const { return uid_; }
   bool privileged() const { return privileged_; }
+  // As in AcquireRequest::user.
+  uint32_t for_offers() const { return privileged_ ? 0 : uid_; }
   Result<> check_room(Users::Resource resource, size_t more) const;
 
  private:

@@ -84,12 +84,13 @@ Json record(const Record& record) {
 }
 
 Json entry(const Entry& entry) {
-  const auto& [lease, state, generation, ticket, taken, has_value, value] = entry;
+  const auto& [lease, state, generation, ticket, taken, has_value, value, offered_by] = entry;
   Json json{{"lease", lease},
             {"state", tenure::name_of(state)},
             {"generation", generation},
             {"ticket", ticket}};
   if (taken != 0) json["taken"] = taken;
+  if (offered_by != 0) json["offered_by"] = offered_by;
   if (has_value) json["has_value"] = true;
   if (state == EntryState::kValue) json["value"] = value;
   return json;

@@ -28,6 +28,8 @@ struct AcquireRequest {
   bool shared = false;
   // What observers are to read with this grant's generation. A share has none.
   std::string value;
+  // An unprivileged user can take only an offer that was made in its name. 0 can take any.
+  uint32_t user = 0;
 };
 
 struct Holder {

@@ -315,8 +315,9 @@ Result<> Node::release(const std::string& lease, ImageWrites writes, std::functi
   return impl_->leases().release(lease, writes, std::move(done));
 }
 
-Result<Generation> Node::offer(const std::string& lease, std::function<void()> done) {
-  return impl_->leases().offer(lease, std::move(done));
+Result<Generation> Node::offer(const std::string& lease, std::function<void()> done,
+                               uint32_t user) {
+  return impl_->leases().offer(lease, std::move(done), user);
 }
 
 bool Node::close_offer(const std::string& lease, Generation generation,

@@ -75,7 +75,8 @@ class Node {
   // Keeps a held lease for whoever presents its generation. The holder's writes must have ended.
   // Returns that generation. `done` runs once other hosts can see the offer.
   // An offered share keeps out only writers, and stays open however often it is presented.
-  Result<Generation> offer(const std::string& lease, std::function<void()> done);
+  // `user` is as in AcquireRequest.
+  Result<Generation> offer(const std::string& lease, std::function<void()> done, uint32_t user = 0);
   // Close an offer once it has been taken, or to free the lease: until then it keeps others out.
   // The node closes a taken offer by itself, but only after some seconds. `done` is as for release.
   // Returns false, and drops `done`, if that offer is not open.

@@ -21,6 +21,8 @@ struct Entry {
   Generation taken = 0;    // The offer that the host took, for as long as that may still be open.
   bool has_value = false;  // The area also has a kValue entry with this generation.
   std::string_view value;  // Only in a kValue entry.
+  // Only in a kOffered entry, where it is stored in place of the ticket, which is the generation.
+  uint32_t offered_by = 0;
 
   bool is_offer() const { return state == EntryState::kOffered || state == EntryState::kClosing; }
   // Whether the host holds the lease alone, or offers it.

@@ -18,6 +18,7 @@ struct Outcome {
     kQueued,     // `host` has waited longer.
     kUndrained,  // `host` (ID 0 if unknown) is dead, but its writes may still land on `undrained`.
     kOutdated,   // The generation presented is not on offer, and never will be.
+    kForbidden,  // It is on offer, in another user's name.
     kFull,
   };
 
@@ -33,6 +34,9 @@ struct Outcome {
   std::pair<Generation, HostId> seniority() const { return {ticket, host.id}; }
 };
 
+// Anybody can read an offer's generation in the status, so presenting it proves no right to it.
+inline bool may_take(uint32_t user, uint32_t offered_by) { return user == 0 || user == offered_by; }
+
 // One request's pursuit of a lease, from its first attempt until it is closed.
 struct Bid {
   enum class Stage { kIdle, kQueued, kClaiming, kWon };
@@ -46,6 +50,7 @@ struct Bid {
         presents(request.presents),
         shared(request.shared),
         value(request.value),
+        user(request.user),
         ticket(ticket) {}
 
   Filter::Positions as(EntryState state) const { return Filter::positions(key, state); }
@@ -65,6 +70,7 @@ struct Bid {
   const Generation presents;
   const bool shared;
   const std::string value;
+  const uint32_t user;
   const Generation ticket;
 
   // The generation with which this host already shares the lease. Such a bid leaves the entry

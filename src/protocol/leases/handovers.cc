@@ -40,15 +40,17 @@ void Handovers::note(const std::string& lease) {
   Notebook& notebook = member_.notebook();
   if (offer(lease) == 0 && taken(lease) == 0)
     return notebook.erase(Notebook::Kind::kHandover, lease);
-  notebook.put(Notebook::Kind::kHandover, lease, offer(lease), taken(lease));
+  notebook.put(Notebook::Kind::kHandover, lease, offer(lease), taken(lease), offered_by(lease));
 }
 
 void Handovers::resume() {
   for (auto [lease, noted] : member_.notebook().inherited(Notebook::Kind::kHandover)) {
     Generation offered = 0;
     Generation owed = 0;
-    noted.get(offered, owed);
+    uint32_t user = 0;
+    noted.get(offered, owed, user);
     if (offered != 0) offers_[lease] = offered;
+    if (user != 0) offered_by_[lease] = user;
     if (owed != 0) debts_[lease] = owed;
     scheduler_.reached(offered != 0 ? "resume: kept an offer" : "resume: kept a taken offer");
   }
@@ -75,7 +77,12 @@ bool Handovers::enter(const Bid& bid, Bid::Stage stage) {
 
 void Handovers::rest(const std::string& lease) {
   if (const Generation generation = offer(lease)) {
-    member_.write({lease, EntryState::kOffered, generation, generation, taken(lease)});
+    member_.write({.lease = lease,
+                   .state = EntryState::kOffered,
+                   .generation = generation,
+                   .ticket = generation,
+                   .taken = taken(lease),
+                   .offered_by = offered_by(lease)});
   } else if (debts_.contains(lease)) {
     member_.write({lease, EntryState::kSpent, 0, 0, taken(lease)});
   } else {
@@ -83,8 +90,9 @@ void Handovers::rest(const std::string& lease) {
   }
 }
 
-void Handovers::open_offer(const std::string& lease, Generation generation) {
+void Handovers::open_offer(const std::string& lease, Generation generation, uint32_t user) {
   offers_[lease] = generation;
+  if (user != 0) offered_by_[lease] = user;
   note(lease);
   changed_.notify();
 }
@@ -92,6 +100,7 @@ void Handovers::open_offer(const std::string& lease, Generation generation) {
 // Others act on one disk's word that the entry is gone. By then no majority may show the offer.
 Task<> Handovers::close_offer(const std::string& lease) {
   const Generation generation = offers_.extract(lease).mapped();
+  offered_by_.erase(lease);
   note(lease);
   member_.write({lease, EntryState::kClosing, generation, generation, taken(lease)});
   co_await member_.mirror().await_durable(member_.mirror().newest());
@@ -99,12 +108,18 @@ Task<> Handovers::close_offer(const std::string& lease) {
 
 Generation Handovers::offer(const std::string& lease) const { return find_or_zero(offers_, lease); }
 
+uint32_t Handovers::offered_by(const std::string& lease) const {
+  const auto found = offered_by_.find(lease);
+  return found != offered_by_.end() ? found->second : 0;
+}
+
 Generation Handovers::taken(const std::string& lease) const { return find_or_zero(debts_, lease); }
 
 // An offer of our own is safely closed: the claim that replaced it is durable.
 void Handovers::note_taken(const Bid& bid) {
   scheduler_.reached("handovers: a presenter won");
   offers_.erase(bid.lease);
+  offered_by_.erase(bid.lease);
   debts_[bid.lease] = bid.presents;
   note(bid.lease);
   changed_.notify();

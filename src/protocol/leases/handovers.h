@@ -27,11 +27,12 @@ class Handovers {
   // Leaves only what handovers still need of the lease's entry.
   void rest(const std::string& lease);
 
-  void open_offer(const std::string& lease, Generation generation);
+  void open_offer(const std::string& lease, Generation generation, uint32_t user);
   // No bid for the lease may run meanwhile.
   Task<> close_offer(const std::string& lease);
   // The generation that this host offers, or 0.
   Generation offer(const std::string& lease) const;
+  uint32_t offered_by(const std::string& lease) const;
 
   // The highest generation that this host took from an offer that may still be open, or 0.
   Generation taken(const std::string& lease) const;
@@ -58,6 +59,7 @@ class Handovers {
   Scheduler& scheduler_;
   OnTaken on_taken_;
   Generations offers_;
+  std::map<std::string, uint32_t> offered_by_;
   Generations debts_;  // See taken().
   Signal changed_{scheduler_};
   Tasks tasks_;

@@ -85,6 +85,9 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   // A lease is never shared and on offer to a writer at once.
   if (asked.shared ? offers(name) : shares(name) != 0)
     co_return withdraw(id)(explain({Kind::kOutdated}, asked));
+  if (asked.presents != 0 && asked.presents == handovers_->offer(name) &&
+      !may_take(asked.user, handovers_->offered_by(name)))
+    co_return withdraw(id)(explain({Kind::kForbidden}, asked));
   const DiskSet image_disks = image_disks_of(id);
   Generation& ticket = requests_.at(id).ticket;
   if (ticket == 0) ticket = clock_->next();
@@ -122,7 +125,7 @@ Task<> Leases::contend(Bid bid, Lease& lease, std::optional<Outcome>& end) {
     if (bid.stage <= Bid::Stage::kQueued) lease.claim_covers = requests_made_;
     const Outcome outcome = rival ? std::move(*rival) : co_await ballots_->attempt(bid);
     if (outcome.kind == Kind::kWon || outcome.kind == Kind::kFull ||
-        outcome.kind == Kind::kOutdated) {
+        outcome.kind == Kind::kOutdated || outcome.kind == Kind::kForbidden) {
       end = outcome;
       lease.decided = true;
       co_return lease.changed.notify();

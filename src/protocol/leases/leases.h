@@ -34,7 +34,7 @@ class Leases {
   void adopt(const std::string& name, Generation generation, bool shared, DiskSet image_disks);
   Result<> release(const std::string& name, ImageWrites writes, std::function<void()> done);
 
-  Result<Generation> offer(const std::string& name, std::function<void()> done);
+  Result<Generation> offer(const std::string& name, std::function<void()> done, uint32_t user);
   bool close_offer(const std::string& name, Generation generation, std::function<void()> done);
 
   // `done` runs once what has been done with the lease so far is on a majority.

@@ -76,7 +76,8 @@ Result<> Leases::release(const std::string& name, ImageWrites writes, std::funct
   return {};
 }
 
-Result<Generation> Leases::offer(const std::string& name, std::function<void()> done) {
+Result<Generation> Leases::offer(const std::string& name, std::function<void()> done,
+                                 uint32_t user) {
   if (shares_ && shares_->has_reader(name)) {
     shares_->offer(name, std::move(done));
     return shares(name);
@@ -84,7 +85,7 @@ Result<Generation> Leases::offer(const std::string& name, std::function<void()> 
   const auto found = leases_.find(name);
   const std::optional<Generation> held = found != leases_.end() ? found->second.held : std::nullopt;
   return release(name, ImageWrites::kEnded, std::move(done)).map([&] {
-    handovers_->open_offer(name, *held);
+    handovers_->open_offer(name, *held, user);
     return *held;
   });
 }

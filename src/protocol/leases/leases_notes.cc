@@ -38,7 +38,7 @@ std::vector<Kept> Leases::resume() {
     await_write(lease->second, [] {});
     if (entry.state != EntryState::kClosing) continue;
     scheduler_.reached("resume: went on closing an offer");
-    handovers_->open_offer(name, entry.generation);
+    handovers_->open_offer(name, entry.generation, 0);
     close_offer(name, entry.generation, [] {});
   }
   return kept;

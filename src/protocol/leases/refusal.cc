@@ -53,6 +53,8 @@ AcquireResult explain(const Outcome& refusal, const AcquireRequest& request) {
       return {taken, 0, std::nullopt,
               fmt::format("an earlier request on host {} (ID {}) is waiting for it", host.host_name,
                           host.id)};
+    case Kind::kForbidden:
+      return refused("only root and the user that made an offer may take it");
     case Kind::kFull:
       return refused(
           fmt::format("this host has no room for another lease: the limit is {}, and fewer if "

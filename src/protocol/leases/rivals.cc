@@ -119,6 +119,7 @@ Task<std::optional<Outcome>> Rivals::examine(Bid& bid, HostId id) {
   if (entry->generation > bid.presents || bid.shared || entry->is_share())
     rival.kind = Kind::kOutdated;
   if (rival.kind != Kind::kOffered) co_return rival;
+  if (!may_take(bid.user, entry->offered_by)) co_return Outcome{Kind::kForbidden};
   bid.giver = id;
   co_return std::nullopt;
 }

@@ -51,6 +51,22 @@ TEST(Handover, OnlyTheGenerationThatWasGrantedResumes) {
   EXPECT_GT(stage.present(kGiver, generation).generation, generation);
 }
 
+TEST(Handover, AnUnprivilegedUserCannotTakeAnothersOffer) {
+  Migration stage;
+  const Generation generation = stage.pause();
+  for (const HostNumber host : {kGiver, kThird}) {
+    Daemon& daemon = stage.world.boot(host)->daemon();
+    AcquireResult result;
+    daemon.process().run([&] {
+      daemon.node().acquire({.lease = "vm", .wait = 5s, .presents = generation, .user = 1000},
+                            [&](const AcquireResult& answer) { result = answer; });
+    });
+    stage.wait(10s);
+    EXPECT_THAT(result, has_outcome(Outcome::kRefused));
+  }
+  EXPECT_THAT(stage.present(kReceiver, generation), granted());
+}
+
 TEST(Handover, AGuestThatRanElsewhereDoesNotResume) {
   for (const Duration pause : {Duration(0s), Duration(1min)}) {
     Migration stage;
