@@ -11,6 +11,9 @@
 
 namespace tenure {
 
+// An area that could not be read may be half written, and then no new record need follow.
+inline constexpr Duration kRetryUnreadAfter = 200ms;
+
 // Another host's entries, as read from its area.
 struct Area {
   Stamp as_of;             // The record that it was read for.

@@ -24,7 +24,6 @@ constexpr Duration kLastReleaseTurn = 300ms;
 constexpr Duration kLongTenure = 5s;
 
 constexpr Duration kLongestDeference = 8s;
-constexpr Duration kRetryUnreadAfter = 200ms;
 // Two hosts may share with one generation, so the one that a presenter watches may be the wrong
 // one.
 constexpr Duration kSeekShareAgainAfter = 1s;
@@ -202,7 +201,6 @@ Task<> Courtesy::take_turn(const Bid& bid, Manner& manner, Duration last) {
 Task<bool> Courtesy::await_exit(const Bid& bid, Outcome other, Pace pace, Time deadline) {
   const HostId id = other.host.id;
   const Vigil::Watch watch(vigil_, id, pace);
-  // An entry that could not be read may be half written, and then no new record need follow.
   if (other.ticket == 0) {
     co_await watch.await_news(other.seen, scheduler_.now() + kRetryUnreadAfter);
     co_return true;

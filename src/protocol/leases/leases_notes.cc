@@ -45,6 +45,7 @@ std::vector<Kept> Leases::resume() {
 }
 
 void Leases::await_written(const std::string& name, std::function<void()> done) {
+  if (shares_ && shares_->await_drain(name, done)) return;
   const auto found = leases_.find(name);
   if (found != leases_.end() && !found->second.when_written.empty())
     return found->second.when_written.push_back(std::move(done));

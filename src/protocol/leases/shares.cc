@@ -69,6 +69,13 @@ void Shares::drain_for_death(const std::string& lease, Done done) {
   if (share.deaths.size() == 1) tasks_.spawn(drain(lease));
 }
 
+bool Shares::await_drain(const std::string& lease, const Done& done) {
+  if (find(lease).deaths.empty()) return false;
+  auto& deaths = shares_.at(lease).deaths;
+  deaths.emplace_back(deaths.back().first, done);
+  return true;
+}
+
 Task<> Shares::drain(std::string lease) {
   disks_.scheduler().reached("shares: drained for a reader that died");
   Share& share = shares_.at(lease);

@@ -38,6 +38,8 @@ class Shares {
 
   // Takes up what the last daemon had. Returns its readers and offers.
   std::vector<Kept> resume();
+  // Whether a dead reader is being drained for. If so, `done` runs as its release's would.
+  bool await_drain(const std::string& lease, const Done& done);
 
  private:
   struct Share {

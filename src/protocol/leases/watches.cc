@@ -7,7 +7,6 @@ namespace {
 
 // A client that polls comes back soon, and should not cost a write and a survey each time.
 constexpr Duration kLinger = 10s;
-constexpr Duration kRetryUnreadAfter = 200ms;
 constexpr Duration kRestPerWatch = 200us;
 
 // A lease that has just been freed is likely to be taken soon.

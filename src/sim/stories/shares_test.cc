@@ -193,6 +193,19 @@ TEST(Shares, AReaderThatDiesOnALiveHostIsDrainedFor) {
   EXPECT_THAT(stage.write(kWriter, 1min), granted());
 }
 
+TEST(Shares, ADeadReadersReleaseIsNotDoneBeforeItsDrainEvenAfterARestart) {
+  Library stage;
+  ASSERT_THAT(stage.read(kReader), granted());
+  stage.stall({kA}, 20s);
+  stage.clients(kReader).crash_holder(stage.lease);
+  stage.wait(1s);
+  stage.kill_daemon(kReader, 10ms);
+  stage.wait(10s);
+  EXPECT_THAT(stage.clients(kReader).releasing(), ElementsAre(stage.lease));
+  ASSERT_TRUE(stage.release(kReader, stage.lease));
+  EXPECT_THAT(stage.write(kWriter), granted());
+}
+
 TEST(Shares, AReaderAndAWriterNeverBothWinWhereverOneFreezes) {
   for (const bool reader_freezes : {false, true}) {
     for (const Point point : every_step(4)) {
