@@ -31,6 +31,14 @@ std::optional<Duration> last_kill_before(const Kills& kills, HostNumber host, Du
   return next != found->second.begin() ? std::optional(*std::prev(next)) : std::nullopt;
 }
 
+bool was_taken(const LeaseLog& log, size_t index) {
+  const Holding& holding = log.holdings[index];
+  while (++index < log.holdings.size() && log.holdings[index].grant->t < holding.end()) {
+    if (!holding.grant->shared || !log.holdings[index].grant->shared) return true;
+  }
+  return false;
+}
+
 // A client cannot tell that its daemon has forgotten a lease. Only another host's answer shows it.
 bool was_confirmed(const LeaseLog& log, const Holding& holding, Duration kill) {
   return std::ranges::any_of(log.refusals, [&](const ResultRecord* refusal) {
@@ -59,8 +67,7 @@ Json report_restarts(const Workload& workload, const History& history,
       if (!kill || *kill < holding.grant->t) continue;
       const bool reset = holding.down && holding.down->why == Why::kReset &&
                          holding.down->t - *kill <= workload.cluster.timers.fence;
-      const bool taken =
-          i + 1 < log.holdings.size() && log.holdings[i + 1].grant->t < holding.end();
+      const bool taken = was_taken(log, i);
       ++held;
       lost += reset || taken ? 1 : 0;
       confirmed += !reset && !taken && was_confirmed(log, holding, *kill) ? 1 : 0;

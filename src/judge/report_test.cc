@@ -55,6 +55,17 @@ TEST(Report, CountsTheLeasesThatRestartsKeptAndLost) {
   EXPECT_EQ(restarts["leases_confirmed"], 1);
 }
 
+TEST(Report, AShareIsLostToAWriterButNotToAnotherReader) {
+  for (const bool writer_comes : {false, true}) {
+    std::vector grants{grant(1, 0, 1), grant(6, 1, 2), grant(7, 2, 3)};
+    grants[0].shared = grants[1].shared = true;
+    grants[2].shared = !writer_comes;
+    const Json restarts = report_of(R"({"at": 5, "do": "kill_daemon", "hosts": [0], "for": 1})",
+                                    {grants[0], grants[1], grants[2], fault_on(5, 2)})["restarts"];
+    EXPECT_EQ(restarts["leases_lost"], writer_comes ? 1 : 0);
+  }
+}
+
 TEST(Report, TimesAFailoverFromItsCauseToTheLastLease) {
   Report report = report_of(
       R"({"at": 0, "do": "acquire", "hosts": [0], "leases": ["vm", "b", "c"]}
