@@ -160,6 +160,22 @@ def test_a_restart_goes_ahead_with_one_disk_down_and_can_change_its_address(clus
     assert other.gets("vm")
 
 
+def test_new_clients_are_served_throughout_restarts_on_direct_disks(cluster):
+    disks = [str(cluster.folder / f"file{number}") for number in range(3)]
+    for disk in disks:
+        with open(disk, "wb") as file:
+            file.truncate(256 << 20)
+    cluster.format(disks=disks)
+    host = Host(cluster, "alpha")
+    host.start_daemon(disks=disks)
+    eventually(lambda: host.event("joined"))
+    restarts = cluster.start("sh", "-ec", 'for _ in 1 2 3 4 5 6 7 8; do "$0" restart; done',
+                             cluster.bin_dir / "tenure", env=host.environment)
+    while restarts.poll() is None:
+        assert host.gets("vm", wait=PATIENCE)
+    assert restarts.returncode == 0 and resumptions(host) > 0
+
+
 def test_a_holder_that_died_meanwhile_is_drained_for_and_released(hosts):
     host, other = hosts
     holder = host.hold("vm")

@@ -24,7 +24,7 @@ constexpr const char* kListenerVariable = "TENURE_LISTENER";
 constexpr std::string_view kFit = "could succeed\n";
 constexpr Duration kPatienceWithDisks = 5s;
 constexpr Duration kPatienceWithProgram = 15s;
-constexpr Duration kPatienceWithThreads = 2s;
+constexpr Duration kPatienceWithThreads = 5s;
 
 std::string describe(const Heritage& heritage) {
   return fmt::format("notebook format {}, socket {}, watchdog socket {}, cluster {:016x}",
@@ -81,19 +81,24 @@ Result<> ask(const std::string& program, std::vector<std::string> arguments) {
                  said.empty() ? "it gave no answer" : said.substr(0, said.find('\n')));
 }
 
-bool is_uninterruptible(const std::filesystem::path& thread) {
-  std::string stat;
-  std::getline(std::ifstream(thread / "stat"), stat);
-  return stat.substr(stat.rfind(')') + 1).starts_with(" D");
+// Names the uninterruptible sleep that the thread is in, if any, by how often it has slept.
+std::optional<std::string> deep_sleep(const std::filesystem::path& thread) {
+  std::ifstream status(thread / "status");
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("State:") && !line.starts_with("State:\tD")) break;
+    if (line.starts_with("voluntary_ctxt_switches:")) return line;
+  }
+  return std::nullopt;
 }
 
 // An exec waits for every thread, and the kernel gives up no request to a device that hangs.
 Result<> check_threads() {
-  const Time limit = host_now() + kPatienceWithThreads;
   std::error_code error;
   for (std::filesystem::directory_iterator thread("/proc/self/task", error), end; thread != end;
        thread.increment(error)) {
-    for (; is_uninterruptible(*thread); std::this_thread::sleep_for(1ms)) {
+    const Time limit = host_now() + kPatienceWithThreads;
+    const std::optional<std::string> first = deep_sleep(*thread);
+    for (; first && deep_sleep(*thread) == first; std::this_thread::sleep_for(5ms)) {
       if (host_now() > limit) return failure("a request to a disk is stuck in the kernel");
     }
   }

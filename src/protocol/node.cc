@@ -14,7 +14,7 @@ constexpr Duration kLeavePatience = 2s;
 constexpr Duration kStatusPatience = 3s;
 constexpr Duration kRepairPatience = 10s;
 constexpr Duration kAdmissionPatience = 2s;
-constexpr Duration kPausePatience = 1s;
+constexpr Duration kPausePatience = 3s;
 constexpr Duration kOverdueRenewal = 2s;
 // Requests that outlive a daemon must not be refused because its successor is still connecting.
 constexpr Duration kTimeToReconnect = 3s;
@@ -167,8 +167,8 @@ class Node::Impl {
     if (!member_) co_return done({});
     const Timers& timers = disks_.timers();
     const Time overdue = member_->expiry() - timers.expiry + timers.renew + kOverdueRenewal;
-    const bool ready = co_await member_->pause(scheduler_.now() + kPausePatience);
-    if (ready && !ended_ && scheduler_.now() < overdue) co_return done({});
+    const Time limit = scheduler_.now() + std::min(kPausePatience, timers.expiry / 8);
+    if (scheduler_.now() < overdue && co_await member_->pause(limit) && !ended_) co_return done({});
     member_->unpause();
     done(failure("{}", disks_.trouble().value_or("the disks are slow to take this host's writes")));
   }

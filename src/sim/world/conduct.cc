@@ -26,7 +26,8 @@ void Conduct::resumes(Runtime& runtime, const std::vector<Kept>& kept, bool join
     runtime.connections()[disk].succeed(runtime_->connections()[disk]);
   runtime_ = &runtime;
   retired_ = false;
-  if (joined) check_expiry_later(runtime.process().time_lost());
+  // The new process may have been frozen already, as it made its node.
+  if (joined) check_expiry_later({});
   for (auto& [name, lease] : context_.ledger.leases)
     lease.presenter_died |= std::ranges::count(lease.presenters, this) > 0;
   // The last daemon's last steps may have come to nothing. The clients check `kept` itself.
