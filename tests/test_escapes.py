@@ -186,7 +186,7 @@ def stalling_image(cluster):
     """A file whose writes make `stalled` and then wait for `go-on`, and cannot be interrupted."""
     folder = cluster.folder
     (folder / "mount").mkdir()
-    stall = f"touch {folder}/stalled; until [ -e {folder}/go-on ]; do sleep 0.1; done; cat >/dev/null"
+    stall = f"touch {folder}/stalled; until [ -e {folder}/go-on ]; do sleep 0.1; done; wc -c"
     server = cluster.start("nbdfuse", folder / "mount/image", "--command", "nbdkit", "-s", "eval",
                            "get_size=echo 1M", "pread=head -c $3 /dev/zero", f"pwrite={stall}")
     eventually(lambda: (folder / "mount/image").exists() or server.poll() is not None)
@@ -198,8 +198,8 @@ def stalling_image(cluster):
     server.wait(PATIENCE)
 
 
-def test_a_killed_writer_keeps_the_lease_while_it_is_stuck_in_its_write(cluster, hosts,
-                                                                         stalling_image):
+def test_a_killed_writer_keeps_the_lease_while_it_is_stuck_in_its_write(
+        cluster, hosts, stalling_image):
     run = hosts[0].start_tenure("run", "vm", "--image-disk", "0", "--",
                                 sys.executable, "-c", WRITE, stalling_image)
     writer = cluster.adopt(run.stdout.readline())
