@@ -152,6 +152,7 @@ class Daemon {
   }
 
   void exec() {
+    loop_.flush_log();
     host_.notebook().commit();
     const Result<> replaced = restarting_.notes.sound()
                                   ? restarting_.successor.exec(listener_)

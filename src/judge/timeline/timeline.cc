@@ -158,6 +158,11 @@ Result<Chart> chart_of(const History& history, const Workload* workload, const V
   add_verdict(history, verdict, chart);
   chart.sections = {disks_section(run), hosts_section(run), leases_section(run),
                     requests_section(run)};
+  if (!chart.sections.back().rows.empty()) {
+    chart.notes.back() +=
+        fmt::format(" Heights and peaks are averages over {} s.",
+                    figure(to_seconds(window.to - window.from) / Level::kColumns));
+  }
   return chart;
 }
 
