@@ -100,10 +100,10 @@ Path find_hierarchy() {
 Result<Path> enclose(const Path& hierarchy, pid_t pid,
                      const std::optional<std::set<pid_t>>& older) {
   if (hierarchy.empty()) return failure("no cgroup v2 hierarchy is mounted");
-  const Path parent = cgroup_of(hierarchy, pid);
+  Path parent = cgroup_of(hierarchy, pid);
   if (parent.empty() || holder_of(parent) == pid) return parent;
 
-  const Path cgroup =
+  Path cgroup =
       parent / fmt::format("{}{}-{:0{}x}", kPrefix, pid, std::random_device()(), kRandomDigits);
   int error = create_around(cgroup, pid);
   // Another daemon's survey may have found it empty.

@@ -217,7 +217,7 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
 
   auto acceptor = Successor::listen(loop, options.socket);
   if (!acceptor) return failure("{}", acceptor.error());
-  const auto given =
+  auto given =
       options.socket_group ? give_to_group(options.socket, *options.socket_group) : Result<>();
   // A daemon that takes over has leases to keep, so it carries on.
   if (!given && !node.succeeds) return given;
