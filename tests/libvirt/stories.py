@@ -129,6 +129,33 @@ def test_live_migrations_succeed_while_a_third_host_keeps_starting_the_guest(eit
     assert site.boot.writers() == ["alpha"] + ["beta", "alpha"] * 3
 
 
+def test_a_guest_keeps_moving_under_load_while_the_disks_fail(site):
+    alpha, beta, gamma = site.hosts
+    start(site, alpha)
+    # The lab's own clients pass 300 leases from host to host, and the lab checks their history.
+    for _ in range(20):
+        site.lab.do("acquire", hosts=[0, 1, 2], leases=[f"load-{n}" for n in range(300)], wait=120,
+                    hold=0.7, write_every=0.2)
+    faults = [("slow", dict(disks=[0, 1, 2], latency_ms=50, jitter_ms=50)),
+              ("stall", dict(disks=[0])),
+              ("cut", dict(hosts=[0], disks=[1], mode="lose_replies")),
+              ("cut", dict(hosts=[1], disks=[2], mode="error")),
+              ("stall", dict(disks=[0, 1, 2])),
+              ("freeze_host", dict(hosts=[1], only="daemon"))]
+    source, destination = alpha, beta
+    with always_starting(site, gamma):
+        for fault, fields in faults:
+            line = site.lab.do(fault, for_=4, **fields)
+            source.virsh("suspend", "vm")
+            source.virsh("resume", "vm")
+            source.virsh(*migration(destination))
+            site.boot.await_writes(destination)
+            site.lab.wait_for("fault", line=line, state="off")
+            source, destination = destination, source
+    assert site.boot.writers() == ["alpha"] + ["beta", "alpha"] * 3
+    assert len(site.lab.history().grants()) > 1000
+
+
 @pytest.mark.parametrize("paused", [False, True])
 def test_the_guest_starts_elsewhere_only_after_its_host_is_reset(site, paused):
     alpha, beta, _ = site.hosts
