@@ -24,4 +24,5 @@ waited for ever on a stalled reader. A plain rate limit would have lost grants, 
 
 **Wrong guesses.** The first log of a cut blamed the host for the renewal after a late one: "it waited 3.6 s to
 be sent". It had waited for its predecessor. The count of verdicts also included IDs freed after a lost claim or
-a clean leave, which would have raised the alert for a dead host.
+a clean leave, which would have raised the alert for a dead host. `dump --disagree` printed 300 lines for a healthy
+cluster of 800 hosts, and none at 190. The guess was nonces, and the second run showed 94 doors. It now leaves out both.

@@ -36,9 +36,11 @@ def entries(dumped):
 
 
 @pytest.fixture
-def still(cluster, hosts):
+def still(cluster):
     """Three files that agree, on which alpha holds NAME and beta holds "db". `old` is earlier."""
-    alpha, beta = hosts
+    cluster.format()
+    cluster.fresh = cluster.start_of("disk1")
+    alpha, beta = hosts = cluster.join("alpha", "beta")
     cluster.ids = {host.name: host.status()["host_id"] for host in hosts}
     cluster.old = cluster.start_of("disk1")
     clients = [take(alpha, NAME), take(beta, "db", value="here")]
@@ -82,9 +84,12 @@ def test_it_shows_which_disk_is_stale_and_which_is_damaged(cluster, still):
     alpha = cluster.ids["alpha"]
     still[1].write_bytes(cluster.old)
     overwrite(still[2], door_sector(alpha, 1))
+    overwrite(still[1], 2, cluster.fresh[2 * SECTOR:door_sector(IDS + 1, 0) * SECTOR])
     differing = {sector["sector"]: states(sector)
                  for sector in sectors(dump(cluster, *still, "--disagree", "--host", alpha))}
     assert differing[door_sector(alpha, 1)][2] == "bad"
+    assert all("bad" in found.values() or sector >= record_sector(1) - 2
+               for sector, found in differing.items())
     assert differing[record_sector(alpha)] == {0: "ok", 1: "behind", 2: "ok"}
     assert differing[area_sector(alpha)] == {0: "ok", 1: "blank", 2: "ok"}
     text = cluster.tenure("dump", *still, "--disagree").stdout

@@ -137,10 +137,11 @@ class Lister {
     if (copies.empty()) return;
     const bool unwritten = part.kind == Part::Kind::kArea && copies[0].state == "blank";
     const bool agreed = copies.size() == 1 && (copies[0].state == "ok" || unwritten);
-    // Claimants that raced leave different nonces, for good and to no harm.
-    const bool raced = part.kind == Part::Kind::kNonce &&
-                       std::ranges::count(copies, "ok", &Copy::state) == std::ssize(copies);
-    if (raced && options_.only_disagreements) return;
+    // A claim need not reach every disk, so these can differ for good and to no harm.
+    const bool of_a_claim = part.kind == Part::Kind::kNonce || part.kind == Part::Kind::kDoor;
+    const bool harmless =
+        of_a_claim && std::ranges::count(copies, "ok", &Copy::state) == std::ssize(copies);
+    if (harmless && options_.only_disagreements) return;
     if (agreed && (options_.only_disagreements || copies[0].fields.is_null())) return;
 
     Json json{{"sector", sector},
