@@ -12,3 +12,5 @@ add_executable(tenured event_file.cc host.cc main.cc server.cc session.cc sessio
   session_notes.cc session_release.cc session_reports.cc successor.cc ward.cc ward_hold.cc
   ward_notes.cc wards.cc)
 target_link_libraries(tenured PRIVATE clients config disk_list libtenure monitor watchdog)
+
+tenure_test(clients_test SOURCES clients_test.cc LIBRARIES clients)
