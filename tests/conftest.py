@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-pytest_plugins = ["small_cluster"]
+pytest_plugins = ["interfaces", "small_cluster"]
 
 ROOT = Path(__file__).resolve().parent.parent
 

@@ -26,6 +26,7 @@ class AsyncClient {
   using RequestId = uint64_t;
   using OnResults = std::function<void(std::span<LeaseResult>)>;
   using OnDone = std::function<void(Expected<>)>;
+  using OnLeader = std::function<void(Expected<Leader>)>;
   using OnStatus = std::function<void(Expected<Status>)>;
 
   static Expected<AsyncClient> connect(const std::string& socket_path = default_socket_path());
@@ -41,27 +42,35 @@ class AsyncClient {
 
   // Asks for 1 to 4,096 leases, each on its own merits, and keeps trying for `wait`.
   // `on_results` runs as leases are decided, until each has had exactly one result.
-  Expected<RequestId> acquire(std::vector<LeaseRequest> leases, std::chrono::microseconds wait,
-                              OnResults on_results);
+  Expected<RequestId> acquire(const std::vector<LeaseRequest>& leases,
+                              std::chrono::microseconds wait, OnResults on_results);
   // Takes every lease or none, and cannot deadlock with another such call. `on_results` runs once,
   // with a grant for each lease or an error for each. It refuses `presents`, since a handover
   // cannot be undone.
-  Expected<RequestId> acquire_all(std::vector<LeaseRequest> leases, std::chrono::microseconds wait,
-                                  OnResults on_results);
-  // Undecided leases end as kCancelled. A grant that is already on its way still arrives.
+  Expected<RequestId> acquire_all(const std::vector<LeaseRequest>& leases,
+                                  std::chrono::microseconds wait, OnResults on_results);
+  // For an acquire or a watch. What is undecided ends as kCancelled. A grant that is already on its
+  // way still arrives.
   void cancel(RequestId request);
   // The request's callback runs no more, and the daemon releases any grant that is on its way.
   void abandon(RequestId request);
 
   // Refused as a whole unless this client holds or has offered every lease. `done` runs once other
   // hosts can take them, which waits for the disks.
-  Expected<> release(std::vector<std::string> leases, Writes writes, OnDone done);
+  Expected<> release(const std::vector<std::string>& leases, Writes writes, OnDone done);
 
   // Keeps the leases for whoever presents their generations, this client included. Every write
   // must have been acknowledged. Refused as a whole unless this client holds every lease. An offer
   // is open until it is taken or released, or this connection ends.
   // `done` runs once other hosts can see the offers.
   Expected<> offer(std::vector<std::string> leases, OnDone done);
+
+  // Replaces the value of a lease that this client holds alone, such as an election that it leads.
+  // `done` runs once other hosts can read it.
+  Expected<> publish(std::string lease, std::string value, OnDone done);
+  // `changed` runs once, when the leader's term or value is not the one `seen`. A dead leader
+  // counts until its host has been fenced. It works for any lease that is held alone.
+  Expected<RequestId> watch(std::string election, const Leader& seen, OnLeader changed);
 
   // The leases that this client holds and has not offered, in no order.
   std::vector<std::string> held() const;
@@ -80,6 +89,7 @@ class AsyncClient {
   Expected<> repair_disk(uint32_t disk, OnDone done);
 
  private:
+  friend class SharedConnection;
   class Impl;
   explicit AsyncClient(std::unique_ptr<Impl> impl);
   std::unique_ptr<Impl> impl_;

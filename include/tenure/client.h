@@ -31,20 +31,21 @@ class Client {
   ~Client();
 
   // Returns the grant's generation.
-  Expected<uint64_t> acquire(LeaseRequest lease, Wait wait = kNoWait,
+  Expected<uint64_t> acquire(const LeaseRequest& lease, Wait wait = kNoWait,
                              const Canceller* canceller = nullptr);
-  // Asks for each lease on its own merits. The results are in the order of `leases`.
-  std::vector<LeaseResult> acquire_each(std::vector<LeaseRequest> leases, Wait wait = kNoWait,
-                                        const Canceller* canceller = nullptr);
+  // Asks for each lease on its own merits.
+  Grants acquire_each(const std::vector<LeaseRequest>& leases, Wait wait = kNoWait,
+                      const Canceller* canceller = nullptr);
   // Takes every lease or none, and cannot deadlock with another such call. The generations are in
   // the order of `leases`. It refuses `presents`, since a handover cannot be undone.
-  Expected<std::vector<uint64_t>> acquire_all(std::vector<LeaseRequest> leases, Wait wait = kNoWait,
+  Expected<std::vector<uint64_t>> acquire_all(const std::vector<LeaseRequest>& leases,
+                                              Wait wait = kNoWait,
                                               const Canceller* canceller = nullptr);
 
   // Refused as a whole unless this client holds or has offered every lease. Returns once other
   // hosts can take them. After any other error they are no longer the caller's, and the daemon
   // finishes the release.
-  Expected<> release(std::vector<std::string> leases, Writes writes = Writes::kEnded,
+  Expected<> release(const std::vector<std::string>& leases, Writes writes = Writes::kEnded,
                      const Canceller* canceller = nullptr);
   // As in AsyncClient.
   Expected<> offer(std::vector<std::string> leases, const Canceller* canceller = nullptr);
@@ -64,8 +65,14 @@ class Client {
   // Waits to be leader, publishes `value`, and returns the term.
   Expected<uint64_t> campaign(std::string election, std::string value = {},
                               Wait wait = kWaitForever, const Canceller* canceller = nullptr);
+  // As in AsyncClient.
+  Expected<> publish(std::string election, std::string value, const Canceller* canceller = nullptr);
   Expected<> resign(std::string election, const Canceller* canceller = nullptr);
   Expected<Leader> leader(std::string election, const Canceller* canceller = nullptr);
+  // Returns the leader once its term or value is not the one `seen`. Pass each result to the next
+  // call. Terms only rise, and a short one may be passed over.
+  Expected<Leader> watch(std::string election, const Leader& seen, Wait wait = kWaitForever,
+                         const Canceller* canceller = nullptr);
 
   // As in AsyncClient.
   Expected<Status> status(std::vector<std::string> leases = {},
@@ -74,6 +81,7 @@ class Client {
   Expected<> repair_disk(uint32_t disk);
 
  private:
+  friend class SharedConnection;
   std::unique_ptr<SharedConnection> connection_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <tl/expected.hpp>
@@ -65,6 +66,17 @@ struct LeaseResult {
   uint32_t index = 0;  // The lease's place in the call.
   std::string name;
   Expected<uint64_t> generation;
+};
+
+// The results of a call that asks for each lease on its own merits.
+struct Grants {
+  std::vector<uint64_t> generations;  // In the order of the call, and 0 if not granted.
+  std::map<size_t, Error> errors;     // Why not, by place in the call.
+
+  Expected<uint64_t> at(size_t index) const {
+    if (generations.at(index) != 0) return generations[index];
+    return tl::make_unexpected(errors.at(index));
+  }
 };
 
 // Unset while an election has none. Its generation is the term.

@@ -14,7 +14,7 @@ class TenureLocks final : public Locks {
   void release(LockNos locks) override {
     std::vector<std::string> names;
     for (const LockNo lock : locks) names.push_back(name_of(lock));
-    const Expected<> released = client_.release(std::move(names));
+    const Expected<> released = client_.release(names);
     if (!released) fail("release: {}", released.error().message);
   }
 
@@ -22,9 +22,11 @@ class TenureLocks final : public Locks {
   bool ask(LockNos locks, std::chrono::microseconds wait) {
     std::vector<LeaseRequest> requests;
     for (const LockNo lock : locks) requests.push_back({name_of(lock)});
-    for (const auto& [index, name, generation] : client_.acquire_each(std::move(requests), wait)) {
+    const Grants grants = client_.acquire_each(requests, wait);
+    for (size_t index = 0; index < requests.size(); ++index) {
+      const Expected<uint64_t> generation = grants.at(index);
       if (!generation && generation.error().code == ErrorCode::kBusy) return false;
-      if (!generation) fail("acquire {}: {}", name, generation.error().message);
+      if (!generation) fail("acquire {}: {}", requests[index].name, generation.error().message);
       note_generation(locks[index], *generation);
     }
     return true;

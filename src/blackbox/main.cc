@@ -100,9 +100,8 @@ class Job {
         take_answer(i, asked, all.map([&](const auto& generations) { return generations[i]; }));
       }
     } else if (spec_["via"] == "each") {
-      for (const auto& result : client.acquire_each(requests_, wait)) {
-        take_answer(result.index, asked, result.generation);
-      }
+      const tenure::Grants each = client.acquire_each(requests_, wait);
+      for (size_t i = 0; i < requests_.size(); ++i) take_answer(i, asked, each.at(i));
     } else {
       take_answer(0, asked, client.acquire(requests_[0], wait));
     }

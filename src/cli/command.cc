@@ -5,7 +5,6 @@
 #include <cstdio>
 #include <cstring>
 
-#include "base/printable.h"
 #include "base/time.h"
 #include "config/option.h"
 #include "protocol/types.h"
@@ -20,6 +19,10 @@ void with_daemon(CLI::App& command, Invocation& invocation, std::function<int(Cl
     Expected<Client> client = Client::connect(config->socket);
     invocation.exit_code = client ? action(*client) : report(client.error());
   });
+}
+
+void add_json_flag(CLI::App& command, const std::string& description) {
+  command.add_flag_callback("--json", speak_json, description)->trigger_on_parse();
 }
 
 void refuse_dashes(const Invocation& invocation) {
@@ -69,27 +72,6 @@ bool print(std::string_view text) {
     return true;
   say(fmt::format("cannot write the output: {}", std::strerror(errno)));
   return false;
-}
-
-void say(std::string_view message) {
-  std::fputs(fmt::format("tenure: {}\n", printable(message)).c_str(), stderr);
-}
-
-int report(const Error& error) {
-  say(error.message);
-  switch (error.code) {
-    case ErrorCode::kBusy:
-    case ErrorCode::kTimeout:
-    case ErrorCode::kOutdated:
-      return kBusy;
-    case ErrorCode::kUnavailable:
-    case ErrorCode::kDisconnected:
-      return kUnavailable;
-    case ErrorCode::kRefused:
-      return kRefused;
-    default:
-      return kFailed;
-  }
 }
 
 }  // namespace tenure::cli

@@ -9,19 +9,10 @@
 #include <vector>
 
 #include "base/result.h"
+#include "cli/messages.h"
 #include "tenure/client.h"
 
 namespace tenure::cli {
-
-enum ExitCode {
-  kOk = 0,
-  kFailed = 1,
-  kRefused = 2,
-  kUnavailable = 69,
-  kBusy = 75,
-  kCannotExecute = 126,
-  kNotFound = 127,
-};
 
 struct Invocation {
   std::vector<std::string> after_dashes;  // The words after the first "--".
@@ -32,6 +23,7 @@ struct Invocation {
 void add_format(CLI::App& app, Invocation& invocation);
 void add_maintain(CLI::App& app, Invocation& invocation);
 void add_run_and_elect(CLI::App& app, Invocation& invocation);
+void add_who(CLI::App& app, Invocation& invocation);
 void add_status(CLI::App& app, Invocation& invocation);
 void add_doctor(CLI::App& app, Invocation& invocation);
 void add_dump(CLI::App& app, Invocation& invocation);
@@ -40,6 +32,8 @@ void add_disk_and_leave(CLI::App& app, Invocation& invocation);
 
 // Adds --socket, and makes the subcommand run `action` on a connection to it.
 void with_daemon(CLI::App& command, Invocation& invocation, std::function<int(Client&)> action);
+// It turns the messages on stderr into JSON too.
+void add_json_flag(CLI::App& command, const std::string& description);
 // For a subcommand that takes nothing after "--".
 void refuse_dashes(const Invocation& invocation);
 
@@ -54,9 +48,5 @@ std::chrono::microseconds parse_seconds(const std::string& option, const std::st
 
 // Writes to stdout at once. If it cannot, it says why and returns false.
 bool print(std::string_view text);
-// Writes a line to stderr.
-void say(std::string_view message);
-// Says what is wrong, and returns its exit code.
-int report(const Error& error);
 
 }  // namespace tenure::cli

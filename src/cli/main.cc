@@ -14,6 +14,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   add_format(app, invocation);
   add_run_and_elect(app, invocation);
+  add_who(app, invocation);
   add_status(app, invocation);
   add_dump(app, invocation);
   add_metrics(app, invocation);
@@ -26,7 +27,7 @@ int main(int argc, char** argv) {
       "  tenure run vm-1 --wait 60 --image-disk 0 -- ./start-vm vm-1\n"
       "  tenure status vm-1\n\n"
       "Exit status: 0 done, 1 failed, 2 refused or bad usage, 69 the daemon or the disks are\n"
-      "unavailable, 75 busy or timed out. run and elect pass on their command's.");
+      "unavailable, 75 busy or timed out, 76 not on offer. run and elect pass on their command's.");
   try {
     app.parse(static_cast<int>(dashes - argv), argv);
   } catch (const CLI::ParseError& error) {

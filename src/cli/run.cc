@@ -1,32 +1,43 @@
+// `tenure run` and `tenure elect`: their options.
+
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
-#include <cstdlib>
+#include <algorithm>
+#include <charconv>
+#include <sstream>
 
 #include "cli/command.h"
-#include "cli/status_view.h"
-#include "cli/supervise.h"
+#include "cli/job.h"
+#include "cli/observe.h"
+#include "protocol/types.h"
 
 namespace tenure::cli {
 namespace {
 
-using ImageDisks = std::optional<std::vector<uint32_t>>;
+using std::chrono::microseconds;
 
-constexpr std::string_view kEveryDisk =
-    "without --image-disk, a takeover waits until every disk has drained the old holder's writes";
-
-void add_wait(CLI::App& command, const std::string& fallback) {
+void add_job_options(CLI::App& command, const std::string& wait) {
+  allow_lease_names(command);
   command.add_option("-w,--wait", "How long to keep trying, or \"forever\"")
       ->type_name("SECONDS")
-      ->default_str(fallback);
+      ->default_str(wait);
+  command
+      .add_option("--offer", "If the command succeeds, await a --take this long, or \"forever\"")
+      ->type_name("SECONDS");
+  command.add_option("--take", "Take over an offer: its generations, one for each name")
+      ->type_name("N[,N...]");
+  command.add_option("--notice", "Send the command SIGTERM this long before the host expires")
+      ->type_name("SECONDS");
 }
 
-std::chrono::microseconds wait_of(const CLI::App& command) {
-  const auto text = command.get_option("--wait")->as<std::string>();
-  return text == "forever" ? kWaitForever : parse_seconds("--wait", text);
+std::optional<microseconds> time_of(const CLI::App& command, const std::string& option) {
+  const auto text = command.get_option(option)->as<std::string>();
+  if (command.count(option) == 0 && text.empty()) return std::nullopt;
+  return text == "forever" && option != "--notice" ? kWaitForever : parse_seconds(option, text);
 }
 
-ImageDisks image_disks_of(const CLI::App& command) {
+std::optional<std::vector<uint32_t>> image_disks_of(const CLI::App& command) {
   const auto& words = command.get_option("--image-disk")->results();
   if (words.empty()) return std::nullopt;
   std::vector<uint32_t> disks;
@@ -36,108 +47,131 @@ ImageDisks image_disks_of(const CLI::App& command) {
   return disks;
 }
 
-// The first attempt does not wait, so that the user can be told what the wait is for.
-Expected<std::vector<uint64_t>> acquire(Client& client, const std::vector<std::string>& names,
-                                        const ImageDisks& disks, std::chrono::microseconds wait) {
-  std::vector<LeaseRequest> leases;
-  leases.reserve(names.size());
-  for (const std::string& name : names) leases.push_back({name, disks});
-
-  const auto start = std::chrono::steady_clock::now();
-  auto generations = client.acquire_all(leases);
-  if (generations) return generations;
-  Error& error = generations.error();
-  if (error.code == ErrorCode::kRefused || error.code == ErrorCode::kDisconnected) {
-    return generations;
+// Spaces separate them too, as in TENURE_GENERATIONS.
+std::vector<uint64_t> parse_generations(std::string text) {
+  std::ranges::replace(text, ',', ' ');
+  std::istringstream words(text);
+  std::vector<uint64_t> generations;
+  for (std::string word; words >> word;) {
+    const char* const end = word.data() + word.size();
+    uint64_t& generation = generations.emplace_back();
+    if (std::from_chars(word.data(), end, generation).ptr != end || generation == 0)
+      throw CLI::ValidationError(fmt::format("--take takes generations, not \"{}\"", word));
   }
-  const auto left = std::chrono::ceil<std::chrono::microseconds>(
-      wait - (std::chrono::steady_clock::now() - start));
-  if (left <= kNoWait) {
-    if (!disks && error.code == ErrorCode::kUnavailable)
-      error.message += fmt::format(" ({})", kEveryDisk);
-    return generations;
-  }
-  say("waiting for " + error.message);
-  if (!disks) say(kEveryDisk);
-  return client.acquire_all(leases, left);
+  return generations;
 }
 
-int run_and_release(Client& client, std::vector<std::string> names, const Invocation& invocation) {
-  const Ending ending = supervise(invocation.after_dashes);
-  if (ending.left_running) {
-    say("tenured keeps the leases held until those processes end");
-  } else if (const Expected<> released = client.release(std::move(names), ending.writes);
-             !released) {
-    say("the release is not confirmed: " + released.error().message);
+// `leases` are those that it is to hold alone.
+Job job_for(const CLI::App& command, const Invocation& invocation,
+            std::vector<LeaseRequest> leases) {
+  Job job{.command = invocation.after_dashes,
+          .leases = std::move(leases),
+          .wait = *time_of(command, "--wait"),
+          .offer = time_of(command, "--offer"),
+          .notice = time_of(command, "--notice")};
+  if (job.offer && job.leases.empty())
+    throw CLI::ValidationError("--offer needs a lease that is not shared");
+  if (command.count("--take") == 0) return job;
+  const auto generations = parse_generations(command.get_option("--take")->as<std::string>());
+  if (generations.size() != job.leases.size() || generations.empty()) {
+    throw CLI::ValidationError(
+        fmt::format("--take needs a generation for each lease that is not shared: {}, not {}",
+                    job.leases.size(), generations.size()));
   }
-  return ending.exit_code;
+  for (size_t i = 0; i < generations.size(); ++i) job.leases[i].presents = generations[i];
+  return job;
 }
 
 int run(Client& client, const CLI::App& command, const Invocation& invocation) {
-  const std::vector<std::string> names = lease_names(command);
-  if (names.empty() || invocation.after_dashes.empty()) {
-    throw CLI::ValidationError("run takes LEASE... -- COMMAND");
+  const auto image_disks = image_disks_of(command);
+  std::vector<LeaseRequest> leases;
+  for (std::string& name : lease_names(command)) leases.push_back({std::move(name), image_disks});
+  Job job = job_for(command, invocation, std::move(leases));
+  for (const std::string& name : command.get_option("--shared")->results()) {
+    if (const Result<> named = check_lease_name(name); !named)
+      throw CLI::ValidationError(named.error());
+    job.leases.push_back({.name = name, .image_disks = image_disks, .shared = true});
   }
-  const auto generations = acquire(client, names, image_disks_of(command), wait_of(command));
-  if (!generations) return report(generations.error());
-  setenv("TENURE_GENERATION", std::to_string(generations->front()).c_str(), 1);
-  setenv("TENURE_GENERATIONS", fmt::to_string(fmt::join(*generations, " ")).c_str(), 1);
-  return run_and_release(client, names, invocation);
+  if (job.leases.empty() || job.command.empty())
+    throw CLI::ValidationError("run takes LEASE... -- COMMAND");
+  return carry_out(client, job);
 }
 
-int show_leader(Client& client, const std::string& election) {
-  const Expected<Status> status = client.status({election});
-  if (!status) return report(status.error());
-  if (!status->problem.empty() || status->leases.empty()) {
-    return report({ErrorCode::kUnavailable, status->problem});
+void refuse_any(const CLI::App& command, std::initializer_list<std::string> options,
+                std::string_view why) {
+  for (const std::string& option : options) {
+    if (command.count(option) > 0) throw CLI::ValidationError(fmt::format("{} {}", option, why));
   }
-  const auto& leader = status->leases.front().holder;
-  fmt::print("{}\n", leader ? describe(*leader, "term") : "no leader");
-  return leader ? kOk : kFailed;
 }
 
 int elect(Client& client, const CLI::App& command, const Invocation& invocation) {
   const std::vector<std::string> names = lease_names(command);
   if (names.size() != 1) throw CLI::ValidationError("elect takes one NAME, then -- COMMAND");
-  if (invocation.after_dashes.empty()) return show_leader(client, names.front());
-  const auto terms = acquire(client, names, std::vector<uint32_t>(), wait_of(command));
-  if (!terms) return report(terms.error());
-  setenv("TENURE_TERM", std::to_string(terms->front()).c_str(), 1);
-  return run_and_release(client, names, invocation);
+  if (invocation.after_dashes.empty()) {
+    refuse_any(command, {"--value", "--offer", "--take", "--notice"}, "needs -- COMMAND");
+    if (command.count("--watch") > 0) return watch_leader(client, names[0]);
+    return show_leader(client, names[0],
+                       command.count("--wait") > 0 ? *time_of(command, "--wait") : kNoWait);
+  }
+  refuse_any(command, {"--watch"}, "takes no command");
+  const auto& value = command.get_option("--value")->results();
+  Job job = job_for(command, invocation,
+                    {{.name = names[0],
+                      .image_disks = std::vector<uint32_t>(),
+                      .value = value.empty() ? "" : value.back()}});
+  job.is_election = true;
+  return carry_out(client, job);
+}
+
+void add_run(CLI::App& app, Invocation& invocation) {
+  CLI::App& command = *app.add_subcommand("run", "Hold leases while a command runs");
+  add_job_options(command, "0");
+  add_repeatable(command, "--shared", "NAME", "A lease to hold beside other readers");
+  command
+      .add_option("--image-disk", "A disk that the command writes to (default: all). Repeatable")
+      ->check(CLI::IsMember({"0", "1", "2", "3", "4", "none"}))
+      ->take_all();
+  add_json_flag(command, "Write Tenure's own messages on stderr as JSON lines");
+  command.footer(
+      "  tenure run LEASE... [OPTIONS] -- COMMAND [ARG...]\n\n"
+      "It takes every lease or none, and holds them until the command and all that it started\n"
+      "have ended. The command gets TENURE_GENERATION and TENURE_GENERATIONS, and our signals.\n\n"
+      "Examples:\n"
+      "  tenure run vm-1 --shared base-image --image-disk 0 -- ./start-vm vm-1\n"
+      "  tenure run backup db --wait 60 -- sh -c 'echo $TENURE_GENERATIONS'\n"
+      "  tenure run vm-1 --offer 30 -- ./start-vm vm-1           # gets generation 7\n"
+      "  tenure run vm-1 --take 7 --wait 60 -- ./resume-vm vm-1  # on any host\n\n"
+      "Exit status: the command's; or 75 if a lease is held or the offer was not taken, 76 if the\n"
+      "generation is not on offer, 69 if unavailable, 2 if refused.");
+  with_daemon(command, invocation,
+              [&](Client& client) { return run(client, command, invocation); });
+}
+
+void add_elect(CLI::App& app, Invocation& invocation) {
+  CLI::App& command = *app.add_subcommand("elect", "Run a command as leader, or show the leader");
+  add_job_options(command, "forever");
+  command.add_option("--value", "Up to 200 bytes for observers to read, such as an address")
+      ->type_name("TEXT");
+  command.add_flag("--watch")->description("Print the leader now and at each change");
+  add_json_flag(command, "Print JSON lines");
+  command.footer(
+      "  tenure elect NAME [OPTIONS] [-- COMMAND [ARG...]]\n\n"
+      "With a command it works like run, and sets TENURE_TERM. Without one it prints the leader,\n"
+      "and waits for there to be one only with --wait.\n\n"
+      "Examples:\n"
+      "  tenure elect scheduler --value 10.0.0.7:8080 -- ./scheduler\n"
+      "  tenure elect scheduler --wait 60 --json\n"
+      "  tenure elect scheduler --watch\n\n"
+      "Exit status: as for run; without a command, 1 if there is no leader.");
+  with_daemon(command, invocation,
+              [&](Client& client) { return elect(client, command, invocation); });
 }
 
 }  // namespace
 
 void add_run_and_elect(CLI::App& app, Invocation& invocation) {
-  CLI::App& running = *app.add_subcommand("run", "Hold leases while a command runs");
-  allow_lease_names(running);
-  add_wait(running, "0");
-  running
-      .add_option("--image-disk", "A disk that the command writes to (default: all). Repeatable")
-      ->check(CLI::IsMember({"0", "1", "2", "3", "4", "none"}))
-      ->take_all();
-  running.footer(
-      "  tenure run LEASE... [OPTIONS] -- COMMAND [ARG...]\n\n"
-      "It takes every lease or none, and holds them until the command and all that it started\n"
-      "have ended. The command gets TENURE_GENERATION and TENURE_GENERATIONS.\n\n"
-      "Examples:\n"
-      "  tenure run vm-1 --image-disk 0 -- ./start-vm vm-1\n"
-      "  tenure run backup db --wait 60 -- sh -c 'echo $TENURE_GENERATIONS'\n\n"
-      "Exit status: the command's; or 75 if a lease is held, 69 if unavailable, 2 if refused.");
-  with_daemon(running, invocation,
-              [&](Client& client) { return run(client, running, invocation); });
-
-  CLI::App& electing = *app.add_subcommand("elect", "Run a command as leader, or show the leader");
-  allow_lease_names(electing);
-  add_wait(electing, "forever");
-  electing.footer(
-      "  tenure elect NAME [OPTIONS] [-- COMMAND [ARG...]]\n\n"
-      "The command gets TENURE_TERM. Without one, it prints the leader, or exits with 1.\n\n"
-      "Examples:\n"
-      "  tenure elect scheduler -- ./scheduler\n"
-      "  tenure elect scheduler");
-  with_daemon(electing, invocation,
-              [&](Client& client) { return elect(client, electing, invocation); });
+  add_run(app, invocation);
+  add_elect(app, invocation);
 }
 
 }  // namespace tenure::cli

@@ -1,13 +1,12 @@
+#include "cli/status_json.h"
+
 #include <cmath>
-#include <nlohmann/json.hpp>
 
 #include "cli/status_facts.h"
 #include "cli/status_view.h"
 
 namespace tenure::cli {
 namespace {
-
-using Json = nlohmann::ordered_json;
 
 Json or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
 Json seconds(std::optional<double> value) {
@@ -19,26 +18,6 @@ Json each(const std::vector<T>& values, Convert convert) {
   Json list = Json::array();
   for (const T& value : values) list.push_back(convert(value));
   return list;
-}
-
-// Assigning fields is several times faster than a list in braces, which copies them.
-Json holder_as_json(const LeaseHolder& holder) {
-  Json json;
-  json["host_name"] = holder.host_name;
-  json["host_id"] = holder.host_id;
-  json["epoch"] = holder.epoch;
-  json["generation"] = holder.generation;
-  if (!holder.value.empty()) json["value"] = holder.value;
-  return json;
-}
-
-Json lease_as_json(const Status::Lease& lease) {
-  Json json;
-  json["name"] = lease.name;
-  json["offered"] = lease.offered;
-  json["readers"] = each(lease.readers, holder_as_json);
-  json["holder"] = lease.holder ? holder_as_json(*lease.holder) : Json();
-  return json;
 }
 
 Json disk_as_json(const Status::Disk& disk) {
@@ -65,6 +44,26 @@ Json host_as_json(const Status& status, const Status::Host& host) {
 }
 
 }  // namespace
+
+// Assigning fields is several times faster than a list in braces, which copies them.
+Json holder_as_json(const LeaseHolder& holder) {
+  Json json;
+  json["host_name"] = holder.host_name;
+  json["host_id"] = holder.host_id;
+  json["epoch"] = holder.epoch;
+  json["generation"] = holder.generation;
+  if (!holder.value.empty()) json["value"] = holder.value;
+  return json;
+}
+
+Json lease_as_json(const Status::Lease& lease) {
+  Json json;
+  json["name"] = lease.name;
+  json["offered"] = lease.offered;
+  json["readers"] = each(lease.readers, holder_as_json);
+  json["holder"] = lease.holder ? holder_as_json(*lease.holder) : Json();
+  return json;
+}
 
 std::string status_as_json(const Status& status, bool one_line) {
   const std::optional<double>& age = status.renewed_ago_s;

@@ -1,17 +1,32 @@
 #include "cli/supervise.h"
 
+#include <fmt/core.h>
 #include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <cstring>
+#include <utility>
 
-#include "cli/command.h"
+#include "cli/messages.h"
 
 namespace tenure::cli {
 namespace {
+
+constexpr std::array kPassedOn{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM};
+
+Canceller* signal_canceller = nullptr;
+volatile std::sig_atomic_t last_signal = 0;
+
+sigset_t signals_passed_on() {
+  sigset_t set;
+  sigemptyset(&set);
+  for (const int signal : kPassedOn) sigaddset(&set, signal);
+  return set;
+}
 
 // Returns 0 or an errno.
 int spawn(std::vector<std::string>& command, const sigset_t& mask, pid_t& child) {
@@ -51,16 +66,13 @@ bool from_keyboard(const siginfo_t& signal, pid_t command) {
 
 }  // namespace
 
-Ending supervise(std::vector<std::string> command) {
+Ending supervise(std::vector<std::string> command, const std::function<void()>& started) {
   // Orphans become our children, wherever they go.
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   std::signal(SIGCHLD, SIG_DFL);
-  sigset_t awaited;
+  sigset_t awaited = signals_passed_on();
+  sigaddset(&awaited, SIGCHLD);
   sigset_t before;
-  sigemptyset(&awaited);
-  for (const int signal : {SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM}) {
-    sigaddset(&awaited, signal);
-  }
   sigprocmask(SIG_BLOCK, &awaited, &before);
 
   std::optional<pid_t> child = 0;
@@ -69,6 +81,7 @@ Ending supervise(std::vector<std::string> command) {
     return {error == ENOENT ? kNotFound : kCannotExecute};
   }
   std::signal(SIGPIPE, SIG_IGN);
+  started();
 
   Ending ending;
   bool told = false;
@@ -86,5 +99,20 @@ Ending supervise(std::vector<std::string> command) {
   }
   return ending;
 }
+
+const Canceller* cancel_on_signals() {
+  signal_canceller = new Canceller();  // A handler may run until the process ends.
+  struct sigaction action{};
+  action.sa_handler = [](int signal) {
+    last_signal = signal;
+    signal_canceller->cancel();
+  };
+  for (const int signal : kPassedOn) sigaction(signal, &action, nullptr);
+  const sigset_t set = signals_passed_on();
+  sigprocmask(SIG_UNBLOCK, &set, nullptr);
+  return signal_canceller;
+}
+
+int cancelling_signal() { return last_signal; }
 
 }  // namespace tenure::cli

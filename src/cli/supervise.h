@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
+#include "tenure/canceller.h"
 #include "tenure/types.h"
 
 namespace tenure::cli {
@@ -14,7 +16,12 @@ struct Ending {
 };
 
 // Runs `command`, passes signals on to it, and waits for it and all its descendants.
-// Those signals stay blocked afterwards.
-Ending supervise(std::vector<std::string> command);
+// Those signals are blocked before `started` runs, and stay blocked afterwards.
+Ending supervise(std::vector<std::string> command, const std::function<void()>& started = [] {});
+
+// From now on, those signals use the canceller that this returns.
+const Canceller* cancel_on_signals();
+// The last of them that has come since, or 0.
+int cancelling_signal();
 
 }  // namespace tenure::cli

@@ -14,18 +14,21 @@ bool is_grant(const wire::Decision& decision) { return !decision.error; }
 
 }  // namespace
 
-Expected<wire::Id> Acquires::start(wire::Acquire request, AsyncClient::OnResults on_results) {
-  const wire::Id id = request.id = conversation_.next_id();
-  const size_t count = request.leases.size();
-  const microseconds asked = boot_time();
-  wire::Request message = std::move(request);
+Expected<wire::Id> Acquires::start(std::shared_ptr<const wire::Packed> leases, microseconds wait,
+                                   bool together, OnDecisions on_decisions) {
+  const wire::Id id = conversation_.next_id();
+  const size_t count = leases->size();
+  const auto open = std::make_shared<Open>(
+      Open{leases, std::vector<bool>(count), count, boot_time(), std::move(on_decisions)});
+  const wire::Acquire request{.id = id,
+                              .wait_us = static_cast<uint64_t>(std::max(wait, kNoWait).count()),
+                              .together = together,
+                              .packed = std::move(leases)};
   const auto handler = [this, id](wire::Reply& reply) { return on_reply(id, reply); };
   return check_count(count)
-      .and_then([&] { return conversation_.start(id, message, handler); })
+      .and_then([&] { return conversation_.start(id, request, handler); })
       .map([&] {
-        open_[id] = std::make_shared<Open>(Open{std::move(std::get<wire::Acquire>(message).leases),
-                                                std::vector<bool>(count), count, asked,
-                                                std::move(on_results)});
+        open_[id] = open;
         return id;
       });
 }
@@ -87,24 +90,23 @@ Result<> Acquires::deliver_if_fresh(wire::Decisions& reply, microseconds asked) 
 
 Result<> Acquires::deliver(wire::Decisions& reply) {
   const std::shared_ptr<Open> open = open_.at(reply.id);
-  std::vector<LeaseResult> results;
-  results.reserve(reply.decisions.size());
+  const wire::Packed& leases = *open->leases;
+  holdings_.reserve(reply.decisions.size());
+  size_t sound = 0;
   for (auto& [index, generation, error] : reply.decisions) {
-    if (index >= open->leases.size() || open->decided[index] || (!error && generation == 0)) break;
+    if (index >= leases.size() || open->decided[index] || (!error && generation == 0)) break;
     open->decided[index] = true;
-    std::string& name = open->leases[index].name;
-    if (!error) holdings_.add(open->leases[index]);
-    if (error && error->lease.empty()) error->lease = name;
-    results.push_back({index, std::move(name), generation});
-    if (error) results.back().generation = tl::make_unexpected(std::move(*error));
+    ++sound;
+    if (!error) holdings_.add(leases.name(index), leases.item(index));
+    if (error && error->lease.empty()) error->lease = leases.name(index);
   }
-  open->undecided -= results.size();
+  open->undecided -= sound;
   if (open->undecided == 0) {
     open_.erase(reply.id);
     conversation_.close(reply.id);
   }
-  if (!results.empty()) open->on_results(results);
-  if (results.size() < reply.decisions.size()) return failure("tenured sent a malformed result");
+  if (sound > 0) open->on_decisions({reply.decisions.data(), sound});
+  if (sound < reply.decisions.size()) return failure("tenured sent a malformed result");
   return {};
 }
 

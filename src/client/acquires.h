@@ -12,21 +12,25 @@ namespace tenure {
 // A client's open acquires. A grant reaches the caller only while it is sure to stand.
 class Acquires {
  public:
+  // Each decision is sound, and its lease has had no other.
+  using OnDecisions = std::function<void(std::span<wire::Decision>)>;
+
   Acquires(Conversation& conversation, Holdings& holdings)
       : conversation_(conversation), holdings_(holdings) {}
 
-  Expected<wire::Id> start(wire::Acquire request, AsyncClient::OnResults on_results);
+  Expected<wire::Id> start(std::shared_ptr<const wire::Packed> leases,
+                           std::chrono::microseconds wait, bool together, OnDecisions on_decisions);
   // Returns whether that was an open acquire.
   bool abandon(wire::Id id);
   void abandon_all();
 
  private:
   struct Open {
-    std::vector<LeaseRequest> leases;
+    std::shared_ptr<const wire::Packed> leases;
     std::vector<bool> decided;
     size_t undecided = 0;
     std::chrono::microseconds asked;
-    AsyncClient::OnResults on_results;
+    OnDecisions on_decisions;
   };
 
   Result<> on_reply(wire::Id id, wire::Reply& reply);

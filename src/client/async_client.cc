@@ -1,12 +1,9 @@
 #include "tenure/async_client.h"
 
-#include <unistd.h>
-
-#include <algorithm>
 #include <cstdlib>
 
-#include "client/acquires.h"
 #include "client/clock.h"
+#include "client/core.h"
 #include "client/errors.h"
 
 namespace tenure {
@@ -14,31 +11,25 @@ namespace {
 
 using std::chrono::microseconds;
 
-uint64_t on_wire(microseconds wait) { return std::max(wait, kNoWait).count(); }
+Expected<wire::Id> start(Acquires& acquires, const std::vector<LeaseRequest>& leases,
+                         microseconds wait, bool together, AsyncClient::OnResults on_results) {
+  const auto list = std::make_shared<const wire::Packed>(leases);
+  auto on_decisions = [list, on_results = std::move(on_results)](std::span<wire::Decision> some) {
+    std::vector<LeaseResult> results;
+    results.reserve(some.size());
+    for (auto& [index, generation, error] : some) {
+      LeaseResult& result = results.emplace_back();
+      result.index = index;
+      result.name = list->name(index);
+      result.generation = generation;
+      if (error) result.generation = tl::make_unexpected(std::move(*error));
+    }
+    on_results(results);
+  };
+  return acquires.start(list, wait, together, std::move(on_decisions));
+}
 
 }  // namespace
-
-class AsyncClient::Impl {
- public:
-  ~Impl() {
-    // A forked child's copy must not speak for its parent.
-    if (getpid() == opened_by) acquires.abandon_all();
-  }
-
-  // For requests that Done answers.
-  template <typename Message>
-  Expected<> call(Message message, OnDone done) {
-    const auto on_answer = [done = std::move(done)](const Expected<wire::Done>& answer) {
-      done(answer.map([](auto&) {}));
-    };
-    return conversation.ask<wire::Done>(std::move(message), on_answer).map([](auto) {});
-  }
-
-  pid_t opened_by = getpid();
-  Conversation conversation;
-  Holdings holdings;
-  Acquires acquires{conversation, holdings};
-};
 
 std::string default_socket_path() {
   const char* path = std::getenv("TENURE_SOCKET");
@@ -47,7 +38,8 @@ std::string default_socket_path() {
 
 Expected<AsyncClient> AsyncClient::connect(const std::string& socket_path) {
   auto impl = std::make_unique<Impl>();
-  const Result<> opened = impl->conversation.open(socket_path);
+  const Result<> opened = impl->conversation.open(
+      socket_path, [&holdings = impl->holdings] { return holdings.holds_any(); });
   if (!opened) return fail(ErrorCode::kDisconnected, "{}", opened.error());
   return AsyncClient(std::move(impl));
 }
@@ -69,28 +61,39 @@ void AsyncClient::abandon(RequestId request) {
   impl_->conversation.close(request);
 }
 
-Expected<AsyncClient::RequestId> AsyncClient::acquire(std::vector<LeaseRequest> leases,
+Expected<AsyncClient::RequestId> AsyncClient::acquire(const std::vector<LeaseRequest>& leases,
                                                       microseconds wait, OnResults on_results) {
-  return impl_->acquires.start({0, std::move(leases), on_wire(wait)}, std::move(on_results));
+  return start(impl_->acquires, leases, wait, false, std::move(on_results));
 }
 
-Expected<AsyncClient::RequestId> AsyncClient::acquire_all(std::vector<LeaseRequest> leases,
+Expected<AsyncClient::RequestId> AsyncClient::acquire_all(const std::vector<LeaseRequest>& leases,
                                                           microseconds wait, OnResults on_results) {
-  return impl_->acquires.start(
-      {.leases = std::move(leases), .wait_us = on_wire(wait), .together = true},
-      std::move(on_results));
+  return start(impl_->acquires, leases, wait, true, std::move(on_results));
 }
 
-Expected<> AsyncClient::release(std::vector<std::string> leases, Writes writes, OnDone done) {
-  return impl_->holdings.release(std::move(leases), writes).and_then([&](wire::Release&& request) {
-    return impl_->call(std::move(request), std::move(done));
-  });
+Expected<> AsyncClient::release(const std::vector<std::string>& leases, Writes writes,
+                                OnDone done) {
+  return impl_->release(views_of(leases), writes, std::move(done));
 }
 
 Expected<> AsyncClient::offer(std::vector<std::string> leases, OnDone done) {
   return impl_->holdings.offer(std::move(leases)).and_then([&](wire::Offer&& request) {
     return impl_->call(std::move(request), std::move(done));
   });
+}
+
+Expected<> AsyncClient::publish(std::string lease, std::string value, OnDone done) {
+  return impl_->call(wire::Publish{0, std::move(lease), std::move(value)}, std::move(done));
+}
+
+Expected<AsyncClient::RequestId> AsyncClient::watch(std::string election, const Leader& seen,
+                                                    OnLeader changed) {
+  const auto on_answer = [changed = std::move(changed)](Expected<wire::LeaderReply> answer) {
+    changed(
+        std::move(answer).map([](wire::LeaderReply&& reply) { return std::move(reply.leader); }));
+  };
+  wire::Watch request{0, std::move(election), seen ? seen->generation : 0, seen ? seen->value : ""};
+  return impl_->conversation.ask<wire::LeaderReply>(std::move(request), on_answer);
 }
 
 std::vector<std::string> AsyncClient::held() const { return impl_->holdings.held(); }

@@ -1,70 +1,124 @@
-// Times what the library, the wire and the socket add to an acquire, against a server that grants
-// every lease at once.
+// Times calls through the C++ or the C interface, for scripts/bench-interfaces.
+// Usage: client_bench c++|c LEASES ROUNDS. Prints a line for each call: its name, the time that it
+// took, and the time that this thread spent on the processor, in seconds.
 
 #include <fmt/core.h>
-#include <sys/socket.h>
-#include <sys/un.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <array>
-#include <filesystem>
-#include <thread>
+#include <stdexcept>
 
+#include "client/stopwatch.h"
 #include "tenure/client.h"
-#include "wire/codec.h"
+#include "tenure/tenure.h"
 
 namespace tenure {
 namespace {
 
-void grant_everything(int listener) {
-  const int client = accept(listener, nullptr, nullptr);
-  wire::Decoder<wire::Request> input;
-  std::array<char, 32 << 10> bytes;
-  for (ssize_t count = 0; (count = read(client, bytes.data(), bytes.size())) > 0;) {
-    input.feed({bytes.data(), static_cast<size_t>(count)});
-    while (const auto request = input.next().value()) {
-      const auto* acquire = std::get_if<wire::Acquire>(&*request);
-      if (acquire == nullptr) continue;
-      wire::Decisions reply{acquire->id, 30'000'000};
-      for (uint32_t i = 0; i < acquire->leases.size(); ++i) reply.decisions.push_back({i, 1});
-      std::string output;
-      wire::encode(std::move(reply), output);
-      send(client, output.data(), output.size(), 0);
-    }
-  }
+using Names = std::vector<std::string>;
+using Generations = std::vector<uint64_t>;
+
+void require(bool condition, const char* what) {
+  if (!condition) throw std::runtime_error(what);
 }
 
-void time_calls(Client& client, size_t count) {
-  std::vector<LeaseRequest> leases(count);
-  for (size_t i = 0; i < count; ++i) leases[i] = {fmt::format("vm-{}", i), {{0}}};
-  std::vector<double> ms(501);
-  for (double& elapsed : ms) {
-    auto copy = leases;
-    const auto start = std::chrono::steady_clock::now();
-    client.acquire_each(std::move(copy)).back().generation.value();
-    elapsed = std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count() * 1e3;
+template <typename T>
+T value_of(Expected<T> result) {
+  if (!result) throw std::runtime_error(result.error().message);
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+
+class Cxx {
+ public:
+  explicit Cxx(Names names) : names_(std::move(names)) {
+    for (const std::string& name : names_) requests_.push_back({name, {{0}}});
   }
-  std::ranges::sort(ms);
-  fmt::print("{:>5} leases: p50 {:.3f} ms, p99 {:.3f} ms\n", count, ms[250], ms[495]);
+
+  Generations acquire_all() {
+    return value_of(timed("acquire_all", [&] { return client_.acquire_all(requests_); }));
+  }
+  Generations acquire_each() {
+    return timed("acquire_each", [&] { return client_.acquire_each(requests_); }).generations;
+  }
+  void release() {
+    value_of(timed("release", [&] { return client_.release(names_); }));
+  }
+
+ private:
+  Names names_;
+  std::vector<LeaseRequest> requests_;
+  Client client_ = value_of(Client::connect());
+};
+
+class C {
+ public:
+  explicit C(const Names& names) {
+    for (const std::string& name : names) {
+      names_.push_back(name.c_str());
+      requests_.push_back({.name = name.c_str(), .image_disks = TENURE_DISK(0)});
+    }
+    check(tenure_connect(nullptr, &client_, nullptr));
+  }
+  C(const C&) = delete;
+  ~C() { tenure_close(client_); }
+
+  Generations acquire_all() { return acquire("acquire_all", tenure_acquire_all); }
+  Generations acquire_each() { return acquire("acquire_each", tenure_acquire_each); }
+  void release() {
+    check(timed("release", [&] {
+      return tenure_release(client_, names_.data(), names_.size(), 0, nullptr, nullptr);
+    }));
+  }
+
+ private:
+  static void check(int code) { require(code == TENURE_OK, tenure_code_name(code)); }
+
+  Generations acquire(std::string_view name, decltype(tenure_acquire_all) call) {
+    Generations generations(requests_.size());
+    check(timed(name, [&] {
+      return call(client_, requests_.data(), requests_.size(), TENURE_NO_WAIT, nullptr,
+                  generations.data(), nullptr);
+    }));
+    return generations;
+  }
+
+  std::vector<const char*> names_;
+  std::vector<tenure_request> requests_;
+  tenure_client* client_ = nullptr;
+};
+
+// Another connection reads each answer back from the disks.
+template <typename Interface>
+void measure(const Names& names, size_t rounds) {
+  Interface interface(names);
+  Client witness = value_of(Client::connect());
+  const auto on_disks = [&] {
+    Generations generations;
+    for (const Status::Lease& lease : value_of(witness.who_holds(names)))
+      generations.push_back(lease.holder ? lease.holder->generation : 0);
+    return generations;
+  };
+  Generations last(names.size());
+  for (size_t round = 0; round < 2 * rounds; ++round) {
+    const Generations granted = round % 2 == 0 ? interface.acquire_all() : interface.acquire_each();
+    require(std::ranges::equal(granted, last, std::greater()), "a generation did not rise");
+    require(on_disks() == granted, "the disks show other grants");
+    interface.release();
+    require(on_disks() == Generations(names.size()), "a released lease is still held");
+    last = granted;
+  }
 }
 
 }  // namespace
 }  // namespace tenure
 
-int main() {
-  const std::string path =
-      std::filesystem::temp_directory_path() / fmt::format("tenure-bench-{}", getpid());
-  sockaddr_un address{.sun_family = AF_UNIX};
-  path.copy(address.sun_path, sizeof address.sun_path - 1);
-  const int listener = socket(AF_UNIX, SOCK_STREAM, 0);
-  if (listener < 0 || bind(listener, reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
-      listen(listener, 1) != 0) {
-    perror(path.c_str());
-    return 1;
-  }
-  const std::jthread server(tenure::grant_everything, listener);
-  tenure::Client client = tenure::Client::connect(path).value();
-  unlink(path.c_str());
-  for (const size_t count : {1, 8, 150, 1000, 4000}) tenure::time_calls(client, count);
+int main(int argc, char** argv) try {
+  using namespace tenure;
+  require(argc == 4, "usage: client_bench c++|c LEASES ROUNDS");
+  Names names(std::stoul(argv[2]));
+  for (size_t i = 0; i < names.size(); ++i)
+    names[i] = fmt::format("{:08x}-0000-4000-8000-000000000000", i);
+  (argv[1] == std::string("c") ? measure<C> : measure<Cxx>)(names, std::stoul(argv[3]));
+} catch (const std::exception& error) {
+  fmt::print(stderr, "client_bench: {}\n", error.what());
+  return 1;
 }

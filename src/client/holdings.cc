@@ -8,56 +8,60 @@
 namespace tenure {
 
 // The daemon ends an offer by the same rule.
-void Holdings::add(const LeaseRequest& granted) {
-  Lease& lease = leases_[granted.name];
-  if (lease.offered && (granted.presents != 0 || !lease.shared)) {
+void Holdings::add(std::string_view name, const wire::Packed::Item& asked) {
+  Lease& lease = leases_.get(name);
+  if (lease.offered && (asked.presents || !lease.shared)) {
     lease.offered = false;
     --offers_;
   }
   ++lease.grants;
-  lease.shared = granted.shared;
+  ++grants_;
+  lease.shared = asked.shared;
 }
 
-// Applies `change` to each lease and its place, and undoes all if it returns false for one.
-template <typename Change>
-Expected<> Holdings::change_all(const std::vector<std::string>& names, Change change) {
+// Applies `change` to each lease and its name, and undoes all if it returns false for one.
+template <typename Names, typename Change>
+Expected<> Holdings::change_all(const Names& names, Change change) {
   if (auto counted = check_count(names.size()); !counted) return counted;
-  std::vector<std::pair<Leases::iterator, Lease>> before;
+  std::vector<std::pair<Lease*, Lease>> before;
   before.reserve(names.size());
-  for (const std::string& name : names) {
-    const auto found = leases_.find(name);
-    if (found != leases_.end()) before.emplace_back(found, found->second);
-    if (found != leases_.end() && change(found->second, before.size() - 1)) continue;
-    for (size_t i = before.size(); i-- > 0;) before[i].first->second = before[i].second;
-    auto refusal =
-        fail(ErrorCode::kRefused, "this client does not hold \"{}\"{}", name,
-             found != leases_.end() && found->second.offered ? ", or has offered it" : "");
+  for (const std::string_view name : names) {
+    Lease* const lease = leases_.find(name);
+    if (lease != nullptr) before.emplace_back(lease, *lease);
+    if (lease != nullptr && change(*lease, name)) continue;
+    for (size_t i = before.size(); i-- > 0;) *before[i].first = before[i].second;
+    auto refusal = fail(ErrorCode::kRefused, "this client does not hold \"{}\"{}", name,
+                        lease != nullptr && lease->offered ? ", or has offered it" : "");
     refusal.value().lease = name;
     return refusal;
-  }
-  // A share may be listed twice, so only the change that emptied it may drop it.
-  for (const auto& [lease, old] : before) {
-    if (old.grants + (old.offered ? 1 : 0) == 1 && lease->second.grants == 0 &&
-        !lease->second.offered)
-      leases_.erase(lease);
   }
   return {};
 }
 
-Expected<wire::Release> Holdings::release(std::vector<std::string> leases, Writes writes) {
-  std::vector<size_t> offers;
-  const auto give_up = [&](Lease& lease, size_t place) {
-    if (!std::exchange(lease.offered, false)) return lease.grants-- > 0;
-    offers.push_back(place);
-    return true;
+// Often enough to bound the table, and seldom enough to cost little for each grant.
+void Holdings::tidy() {
+  constexpr size_t kSlack = 256;
+  if (grants_ + offers_ == 0) return leases_.clear();
+  if (leases_.names_kept() > 4 * (grants_ + offers_) + kSlack)
+    leases_.sweep([](const Lease& lease) { return lease.grants > 0 || lease.offered; });
+}
+
+Expected<wire::Release> Holdings::release(std::span<const std::string_view> leases, Writes writes) {
+  const auto held = std::make_shared<wire::Packed>(leases.size());
+  wire::Release request{.writes_ended = writes == Writes::kEnded, .packed = held};
+  const auto give_up = [&](Lease& lease, std::string_view name) {
+    if (std::exchange(lease.offered, false)) {
+      request.offers.emplace_back(name);
+      return true;
+    }
+    held->add_name(name);
+    return lease.grants-- > 0;
   };
   return change_all(leases, give_up).map([&] {
-    wire::Release request{.writes_ended = writes == Writes::kEnded};
-    offers_ -= offers.size();
-    for (const size_t place : offers) request.offers.push_back(std::exchange(leases[place], {}));
-    if (!offers.empty()) std::erase(leases, "");
-    request.leases = std::move(leases);
-    return request;
+    offers_ -= request.offers.size();
+    grants_ -= held->size();
+    tidy();
+    return std::move(request);
   });
 }
 
@@ -66,18 +70,20 @@ Expected<wire::Offer> Holdings::offer(std::vector<std::string> leases) {
     return fail(ErrorCode::kRefused, "a client may have {} offers that it has not released",
                 wire::kMaxOffers);
   }
-  const auto open = [](Lease& lease, size_t) {
+  const auto open = [](Lease& lease, std::string_view) {
     return !std::exchange(lease.offered, true) && lease.grants-- > 0;
   };
   return change_all(leases, open).map([&] {
     offers_ += leases.size();
+    grants_ -= leases.size();
     return wire::Offer{0, std::move(leases)};
   });
 }
 
 std::vector<std::string> Holdings::held() const {
   std::vector<std::string> names;
-  for (const auto& [name, lease] : leases_) names.insert(names.end(), lease.grants, name);
+  for (const auto& [name, lease] : leases_.all())
+    names.insert(names.end(), lease.grants, std::string(name));
   return names;
 }
 

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <span>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
+#include "client/name_table.h"
 #include "tenure/types.h"
 #include "wire/messages.h"
 
@@ -13,11 +14,13 @@ namespace tenure {
 // still on their way, so the library checks releases and offers itself.
 class Holdings {
  public:
-  void add(const LeaseRequest& granted);
+  void reserve(size_t more) { leases_.reserve(more); }
+  void add(std::string_view name, const wire::Packed::Item& asked);
   // These make the request and forget the leases, or refuse and change nothing.
-  Expected<wire::Release> release(std::vector<std::string> leases, Writes writes);
+  Expected<wire::Release> release(std::span<const std::string_view> leases, Writes writes);
   Expected<wire::Offer> offer(std::vector<std::string> leases);
 
+  bool holds_any() const { return grants_ > 0; }
   // A name comes once for each grant.
   std::vector<std::string> held() const;
 
@@ -31,12 +34,13 @@ class Holdings {
     bool shared = false;
     bool offered = false;
   };
-  using Leases = std::unordered_map<std::string, Lease>;
 
-  template <typename Change>
-  Expected<> change_all(const std::vector<std::string>& names, Change change);
+  template <typename Names, typename Change>
+  Expected<> change_all(const Names& names, Change change);
+  void tidy();
 
-  Leases leases_;
+  NameTable<Lease> leases_;
+  size_t grants_ = 0;
   size_t offers_ = 0;
   std::chrono::microseconds sure_until_{};
 };

@@ -10,8 +10,7 @@
 #include "client/clock.h"
 #include "client/errors.h"
 #include "platform/file_descriptor.h"
-#include "tenure/async_client.h"
-#include "tenure/canceller.h"
+#include "tenure/client.h"
 
 namespace tenure {
 
@@ -28,6 +27,7 @@ class SharedConnection {
   class Turn {
    public:
     AsyncClient* operator->() { return &shared_->connection_; }
+    AsyncClient::Impl& core() { return *shared_->connection_.impl_; }
     void heed(const Canceller* canceller) { canceller_ = canceller; }
 
     // Lets other threads in until `done`. Fails as kTimeout or kCancelled.
@@ -57,6 +57,8 @@ class SharedConnection {
   };
 
   explicit SharedConnection(AsyncClient connection) : connection_(std::move(connection)) {}
+
+  static SharedConnection& of(Client& client) { return *client.connection_; }
 
   // Calls `action` with a Turn. It fails in a forked child, or if the canceller has been used.
   template <typename Action>

@@ -48,8 +48,7 @@ void Unanswered::add(const wire::Request& request, std::string_view encoded, Tim
   }
   place->id = last_id_ = id;
   place->wait = std::visit([](const auto& message) { return wait_of(message); }, request);
-  if (const auto* acquire = std::get_if<wire::Acquire>(&request))
-    place->leases = acquire->leases.size();
+  if (const auto* acquire = std::get_if<wire::Acquire>(&request)) place->leases = acquire->size();
   by_id_[id] = place;
 }
 

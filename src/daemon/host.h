@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "daemon/event_file.h"
+#include "daemon/lookups.h"
 #include "monitor/monitor.h"
 #include "platform/event_loop.h"
 #include "protocol/node.h"
@@ -65,6 +66,19 @@ class Host {
 
   monitor::Monitor& monitor() { return monitor_; }
   std::string metrics();
+  Result<> publish(const std::string& lease, const std::string& value, std::function<void()> done) {
+    return node_.publish(lease, value, std::move(done));
+  }
+  Result<Node::WatchId> watch(const std::string& lease,
+                              std::function<void(const LeaseStatus&)> changed) {
+    return node_.watch(lease, std::move(changed));
+  }
+  // Gives the lease's status from a fresh read, or nothing.
+  void look_up(const std::string& lease, std::function<void(std::optional<LeaseStatus>)> done) {
+    lookups_.add(lease, std::move(done));
+  }
+  void unwatch(Node::WatchId watch) { node_.unwatch(watch); }
+
   Vitals vitals() const { return node_.vitals(); }
   void set_last_reset(std::string sentence) { last_reset_ = std::move(sentence); }
 
@@ -94,6 +108,7 @@ class Host {
   Node node_;
   std::multiset<Kept> unclaimed_{node_.kept().begin(), node_.kept().end()};
   monitor::Monitor monitor_;
+  Lookups lookups_{loop_.scheduler(), node_};
   Together together_{loop_.scheduler(), node_};
 };
 

@@ -31,6 +31,7 @@ void Session::on_hung_up() {
 
 void Session::stop_holder() {
   end_all_undecided(expired_error());
+  end_watches(expired_error());
   if (held_.empty()) return;
   peer_->kill_all();
   loop_.scheduler().log(LogLevel::kError, "killing client {}, which holds {} leases", peer_->pid(),
@@ -53,6 +54,8 @@ void Session::on_request(wire::Request& request) {
   const bool only_for_its_answer = std::holds_alternative<wire::Acquire>(request) ||
                                    std::holds_alternative<wire::AskStatus>(request);
   if (only_for_its_answer && connection_.hung_up()) return;
+  if (const auto* cancel = std::get_if<wire::Cancel>(&request))
+    end_watch(cancel->id, wire::Done{cancel->id, cancelled_error()});
   std::visit([this](auto& message) { handle(message); }, request);
   // The client takes a later answer as proof that this request has been dealt with.
   host_.notebook().commit();
@@ -61,6 +64,7 @@ void Session::on_request(wire::Request& request) {
 void Session::on_ended(const std::string& fault) {
   if (absent_) return;
   end_all_undecided(cancelled_error());
+  end_watches(cancelled_error());
   for (const auto& [lease, generation] : std::exchange(offered_, {})) {
     host_.close_offer(lease, generation, with_places(lease, [] {}));
     note_offer(lease);

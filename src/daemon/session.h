@@ -68,6 +68,7 @@ class Session {
   struct OpenWatch {
     Node::WatchId watch = 0;
     Places places;
+    bool caught_up = false;  // With what the client has seen.
   };
 
   void on_request(wire::Request& request);
@@ -116,6 +117,9 @@ class Session {
   Result<> widen_places(const LeaseRequest& lease);
   void grant(wire::Id id, uint32_t index, const AcquireRequest& asked, Generation generation);
   std::optional<Grant> give_up(const std::string& lease);
+  void follow(const wire::Watch& seen);
+  void look_afresh(const wire::Watch& seen);
+  void end_watches(const Error& error);
   void end_watch(wire::Id id, const wire::Reply& reply);
   void end_undecided(wire::Id id, const Error& error);
   void end_all_undecided(const Error& error);

@@ -6,6 +6,8 @@
 #include <msgpack.hpp>
 #include <tuple>
 
+#include "wire/grants_reader.h"
+
 namespace tenure::wire {
 namespace {
 
@@ -89,7 +91,36 @@ template <tenure::wire::Record T>
 struct msgpack::adaptor::pack<T> {
   template <typename Stream>
   packer<Stream>& operator()(packer<Stream>& out, const T& value) const {
+    if constexpr (requires { value.packed; }) {
+      if (value.packed) {
+        return std::apply(
+            [&](const auto& id, const auto& /*leases*/, const auto&... rest) -> packer<Stream>& {
+              const std::string_view bytes = value.packed->bytes();
+              out.pack_array(2 + sizeof...(rest)).pack(id).pack_array(value.packed->size());
+              out.pack_bin_body(bytes.data(), bytes.size());
+              return (out.pack(rest), ...);
+            },
+            tenure::wire::fields(value));
+      }
+    }
     return out.pack(tenure::wire::fields(value));
+  }
+};
+
+template <typename T>
+struct msgpack::adaptor::pack<tenure::wire::Boxed<T>> {
+  template <typename Stream>
+  packer<Stream>& operator()(packer<Stream>& out, const tenure::wire::Boxed<T>& value) const {
+    return value ? out.pack(*value) : out.pack_nil();
+  }
+};
+
+template <typename T>
+struct msgpack::adaptor::convert<tenure::wire::Boxed<T>> {
+  const msgpack::object& operator()(const msgpack::object& in,
+                                    tenure::wire::Boxed<T>& value) const {
+    value = in.is_nil() ? tenure::wire::Boxed<T>() : in.as<T>();
+    return in;  // NOLINT(bugprone-return-const-ref-from-parameter): msgpack requires it.
   }
 };
 
@@ -143,6 +174,11 @@ Result<Message> convert(size_t type, const msgpack::object& body) {
 
 template <typename Message>
 Result<Message> parse(std::string_view frame) try {
+  if constexpr (std::same_as<Message, Reply>) {
+    if (static_cast<uint8_t>(frame[0]) == Reply(Decisions()).index()) {
+      if (auto grants = read_grants(frame.substr(1))) return std::move(*grants);
+    }
+  }
   // Room for a list is allocated as soon as its length is read.
   const size_t longest_list = std::same_as<Message, Request> ? kMaxLeasesPerCall : frame.size();
   const msgpack::unpack_limit limit(longest_list, 0, frame.size(), 0, 0, kMaxDepth);

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "wire/grants_reader.h"
+
 namespace tenure::wire {
 namespace {
 
@@ -23,7 +25,8 @@ Result<std::optional<Request>> decode(const std::string& bytes) {
 TEST(Codec, HelloKeepsItsBytes) {
   std::string bytes;
   encode(Hello{1}, bytes);
-  EXPECT_EQ(bytes, frame("\x00\x91\x01"s));
+  EXPECT_EQ(bytes, frame("\x00\x95\x01\x00\x00\x00\xc2"s));
+  EXPECT_EQ(std::get<Hello>(**decode(frame("\x00\x91\x01"s))).version, 1);
 }
 
 TEST(Codec, KeepsUnsetImageDisksApartFromNone) {
@@ -46,6 +49,52 @@ TEST(Codec, TheLargestCallFits) {
   EXPECT_EQ(std::get<Acquire>(**decode(bytes)).leases.size(), kMaxLeasesPerCall);
 }
 
+TEST(Codec, APackedListReadsBackAsItsLeases) {
+  const std::vector<LeaseRequest> leases{{"all"},
+                                         {"", std::vector<uint32_t>()},
+                                         {std::string(300, 'x'), {{0, 70000}}, UINT64_MAX},
+                                         {.name = "shared", .shared = true},
+                                         {.name = "value", .value = "a\0b"s}};
+  const auto packed = std::make_shared<Packed>(leases);
+  std::string direct;
+  encode(Acquire{.id = 7, .leases = leases, .wait_us = 9, .together = true}, direct);
+  std::string bytes;
+  encode(Acquire{.id = 7, .wait_us = 9, .together = true, .packed = packed}, bytes);
+  std::string again;
+  encode(**decode(bytes), again);
+  EXPECT_EQ(again, direct);
+  for (size_t i = 0; i < leases.size(); ++i) EXPECT_EQ(packed->name(i), leases[i].name);
+}
+
+// A field that a newer version might add sends a reply past the fast reader, to the general one.
+TEST(Codec, TheFastReaderOfGrantsAgreesWithTheGeneralOne) {
+  std::mt19937_64 random(1);
+  const auto number = [&] { return random() >> (random() % 64); };
+  size_t accepted = 0;
+  for (int round = 0; round < 5000; ++round) {
+    Decisions reply{number(), number()};
+    for (size_t left = random() % 4; left > 0; --left)
+      reply.decisions.push_back({static_cast<uint32_t>(number()), number()});
+    std::string bytes;
+    encode(reply, bytes);
+    const bool damaged = round % 2 == 1;
+    if (damaged) bytes[6 + random() % (bytes.size() - 6)] = static_cast<char>(random());
+    std::optional<Decisions> fast = read_grants(std::string_view(bytes).substr(5));
+    ASSERT_TRUE(fast || damaged);
+    if (!fast) continue;
+    ++accepted;
+
+    Decoder<Reply> general;
+    general.feed(frame(bytes.substr(4, 1) + "\x94" + bytes.substr(6) + "\xc0"));
+    std::string first;
+    std::string second;
+    encode(std::move(*fast), first);
+    encode(general.next().value().value(), second);
+    ASSERT_EQ(first, second);
+  }
+  EXPECT_LT(accepted, 5000);
+}
+
 TEST(Codec, FramesMayBeCutAnywhere) {
   std::string bytes;
   for (Id id = 0; id < 500; ++id) encode(Release{id, {std::string(id, 'x')}}, bytes);
@@ -63,7 +112,7 @@ TEST(Codec, FramesMayBeCutAnywhere) {
 }
 
 TEST(Codec, IgnoresFieldsThatANewerVersionAdded) {
-  EXPECT_EQ(std::get<Hello>(**decode(frame("\x00\x92\x01\xc3"s))).version, 1);
+  EXPECT_EQ(std::get<Hello>(**decode(frame("\x00\x96\x01\x00\x00\x00\xc2\xc3"s))).version, 1);
 }
 
 TEST(Codec, NamesWhatIsWrong) {

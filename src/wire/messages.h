@@ -4,12 +4,15 @@
 // request an ID that it is not already using. Replies carry that ID, and come in any order.
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <variant>
 #include <vector>
 
 #include "tenure/types.h"
+#include "wire/boxed.h"
+#include "wire/packed.h"
 
 namespace tenure::wire {
 
@@ -37,6 +40,9 @@ struct Acquire {
   uint64_t wait_us = 0;
   bool together = false;          // All or none: one Decisions grants every lease, or Done refuses.
   std::vector<uint32_t> decided;  // If it is sent again: the leases that have had their result.
+  std::shared_ptr<const Packed> packed;  // If set, it is sent in the place of `leases`.
+
+  size_t size() const { return packed ? packed->size() : leases.size(); }
 };
 struct Cancel {
   Id id = 0;  // Of an Acquire or a Watch.
@@ -51,6 +57,7 @@ struct Release {
   bool writes_ended = false;
   // Listed apart, so that closing an offer never releases a grant that is on its way.
   std::vector<std::string> offers;
+  std::shared_ptr<const Packed> packed;  // As in Acquire.
 };
 struct Offer {
   Id id = 0;
@@ -111,7 +118,7 @@ struct ForProcess {
 struct Decision {
   uint32_t index = 0;
   uint64_t generation = 0;  // A grant, if above 0 and there is no error.
-  std::optional<Error> error;
+  Boxed<Error> error;
 };
 struct Decisions {
   Id id = 0;
@@ -150,8 +157,8 @@ struct Goodbye {
 
 // A message's place in its list is its type on the wire, so add only at the end.
 using Request = std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk,
-                             Abandon, Offer, ForProcess, AskMetrics, Restart>;
-using Reply =
-    std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply, ProcessHoldings, MetricsReply>;
+                             Abandon, Offer, ForProcess, AskMetrics, Restart, Publish, Watch>;
+using Reply = std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply, ProcessHoldings,
+                           MetricsReply, LeaderReply>;
 
 }  // namespace tenure::wire

@@ -1,0 +1,188 @@
+/* libtenure's C interface: leases, fencing and elections through this host's tenured.
+ *
+ * A program built against this header runs with every later libtenure.so.1:
+ * - Functions, codes and flags are only added. Treat a code that you do not know as a failure.
+ * - The caller allocates tenure_request, whose size is fixed. Start from all zeros.
+ * - The library allocates every other struct, and may add fields at its end. Never copy one.
+ *
+ * A call returns TENURE_OK or the code of its failure. Unless `error` is NULL, it sets *error to
+ * NULL or to the details, which the caller frees. Outputs are zero or NULL after a failure.
+ * `canceller` may be NULL, and so may the argument of each function that frees.
+ *
+ * Any number of threads may use one client at once. A forked child may not. Calls block, but are
+ * not cancellation points, and a signal does not end them: use a canceller.
+ *
+ * A lease is held until it is released, or until this process and all that it starts after
+ * connecting have exited. Closing the client releases nothing.
+ */
+#ifndef TENURE_TENURE_H
+#define TENURE_TENURE_H
+
+/* NOLINTBEGIN(modernize-use-using, readability-identifier-naming): this is C. */
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+enum {
+  TENURE_OK = 0,
+  TENURE_BUSY = 1,         /* The lease is held, and the call did not wait. */
+  TENURE_TIMEOUT = 2,      /* The wait ended first. */
+  TENURE_UNAVAILABLE = 3,  /* Too few disks, a disk that has not drained, or this host has no ID. */
+  TENURE_REFUSED = 4,      /* A bad argument, a limit, or not the caller's to do. */
+  TENURE_CANCELLED = 5,    /* The canceller was used. */
+  TENURE_DISCONNECTED = 6, /* The daemon cannot be reached. This is never a release. */
+  TENURE_OUTDATED = 7,     /* The generation presented is not on offer, and never will be. */
+  TENURE_INTERNAL = 8      /* This process ran out of memory or descriptors. */
+};
+
+/* Waits are in microseconds. */
+#define TENURE_NO_WAIT UINT64_C(0)
+#define TENURE_FOREVER UINT64_MAX
+#define TENURE_SECONDS(n) ((uint64_t)((n) * 1e6))
+
+/* Sets of disks are bit masks. Disks are numbered from 0 in the order given at format time. */
+#define TENURE_DISK(n) (UINT32_C(1) << (n))
+
+/* Flags of a request. */
+#define TENURE_SHARED UINT32_C(1)   /* Any number of readers hold it, while no writer does. */
+#define TENURE_NO_IMAGE UINT32_C(2) /* The holder writes to none of the disks. */
+
+/* Flags of a release. */
+#define TENURE_WRITES_ABORTED UINT32_C(1) /* Some may still land, so the image's disks drain. */
+
+typedef struct tenure_client tenure_client;
+typedef struct tenure_canceller tenure_canceller;
+
+typedef struct tenure_request {
+  const char* name; /* UTF-8, 1 to 255 bytes. */
+  uint32_t flags;
+  /* The disks that the holder writes to, or 0 for every disk. A takeover waits until they have
+   * drained the old holder's writes. */
+  uint32_t image_disks;
+  /* For a handover: takes the lease only if this generation is on offer. */
+  uint64_t presents;
+  /* Up to 200 bytes that anybody can read with the generation while the lease is held. */
+  const void* value;
+  size_t value_size;
+  uint64_t reserved[3]; /* Must be zero. */
+} tenure_request;
+
+typedef struct tenure_holder {
+  const char* host_name;
+  uint32_t host_id;
+  uint32_t epoch;      /* Counts the claims of that host ID. */
+  uint64_t generation; /* A leader's term. */
+  const char* value;   /* Any bytes, with a NUL after them. */
+  size_t value_size;
+  int shared; /* It is one of the lease's readers. */
+} tenure_holder;
+
+typedef struct tenure_lease {
+  const char* name;
+  const tenure_holder* holder;         /* NULL if the lease is free or shared. */
+  const tenure_holder* const* readers; /* One for each host that shares it. */
+  size_t reader_count;
+  int offered; /* The holder keeps it for whoever presents its generation. */
+} tenure_lease;
+
+typedef struct tenure_loss {
+  const char* const* leases; /* All that the client holds. */
+  size_t lease_count;
+  uint64_t time_left_us; /* Until they may be gone. */
+} tenure_loss;
+
+typedef struct tenure_error {
+  int code;
+  uint32_t disks;              /* For TENURE_UNAVAILABLE: those that are missing or undrained. */
+  const char* message;         /* A sentence for people. */
+  const char* lease;           /* The lease that failed, or NULL. */
+  const tenure_holder* holder; /* Who is in the way, or NULL. */
+} tenure_error;
+
+/* These strings are static. */
+const char* tenure_version(void);
+const char* tenure_code_name(int code); /* "busy", "timeout" and so on. */
+
+void tenure_error_free(tenure_error* error);
+void tenure_holder_free(tenure_holder* holder);
+void tenure_lease_free(tenure_lease* lease);
+void tenure_loss_free(tenure_loss* loss);
+
+/* A NULL path means $TENURE_SOCKET, or else /run/tenure/tenured.sock. */
+int tenure_connect(const char* socket_path, tenure_client** client, tenure_error** error);
+/* No call may be under way. It closes the client's offers, and releases nothing. */
+void tenure_close(tenure_client* client);
+
+/* A canceller ends the calls that it is passed to. Such a call is granted nothing that it does not
+ * return. Unless `give_up` is NULL, a waiting thread calls it after each signal and every 100 ms,
+ * and a result other than 0 ends that call alone. */
+int tenure_canceller_new(int (*give_up)(void* context), void* context, tenure_canceller** canceller,
+                         tenure_error** error);
+/* Safe from any thread, and in a signal handler. It ends later calls too, for good. */
+void tenure_cancel(tenure_canceller* canceller);
+void tenure_canceller_free(tenure_canceller* canceller);
+
+/* Takes one lease, and keeps trying for `wait_us`. */
+int tenure_acquire(tenure_client* client, const tenure_request* lease, uint64_t wait_us,
+                   const tenure_canceller* canceller, uint64_t* generation, tenure_error** error);
+/* Takes 1 to 4,096 leases, all or none, and cannot deadlock with another such call. It refuses
+ * `presents`. `generations` has `count` elements. */
+int tenure_acquire_all(tenure_client* client, const tenure_request* leases, size_t count,
+                       uint64_t wait_us, const tenure_canceller* canceller, uint64_t* generations,
+                       tenure_error** error);
+/* Asks for each lease on its own merits, and returns the code of the first that failed. Each that
+ * has a generation above 0 is held, whatever the call returns. `errors` is NULL, or has `count`
+ * elements too. */
+int tenure_acquire_each(tenure_client* client, const tenure_request* leases, size_t count,
+                        uint64_t wait_us, const tenure_canceller* canceller, uint64_t* generations,
+                        tenure_error** errors);
+
+/* Frees leases, and closes offers. TENURE_REFUSED changes nothing. After any other failure they
+ * are no longer the caller's, and the daemon finishes the release. */
+int tenure_release(tenure_client* client, const char* const* leases, size_t count, uint32_t flags,
+                   const tenure_canceller* canceller, tenure_error** error);
+/* Keeps leases for whoever presents their generations. Every write must have been acknowledged. */
+int tenure_offer(tenure_client* client, const char* const* leases, size_t count,
+                 const tenure_canceller* canceller, tenure_error** error);
+
+/* Reads a majority of disks. `states` has `count` elements, each to be freed. */
+int tenure_who_holds(tenure_client* client, const char* const* leases, size_t count,
+                     const tenure_canceller* canceller, tenure_lease** states,
+                     tenure_error** error);
+
+/* How long this client's leases are sure to stand. Each renewal extends it. */
+int tenure_time_left(tenure_client* client, const tenure_canceller* canceller,
+                     uint64_t* time_left_us, tenure_error** error);
+/* Returns once this client holds leases that are sure to stand for `notice_us` or less, even if the
+ * daemon is dead or frozen. Stop writing and release them: at the expiry, holders are killed. */
+int tenure_await_loss(tenure_client* client, uint64_t notice_us, uint64_t wait_us,
+                      const tenure_canceller* canceller, tenure_loss** loss, tenure_error** error);
+
+/* An election is a lease with TENURE_NO_IMAGE, and its generation is the term. */
+int tenure_campaign(tenure_client* client, const char* election, const void* value,
+                    size_t value_size, uint64_t wait_us, const tenure_canceller* canceller,
+                    uint64_t* term, tenure_error** error);
+/* Replaces the value of an election that this client leads, or of a lease that it holds. */
+int tenure_publish(tenure_client* client, const char* election, const void* value,
+                   size_t value_size, const tenure_canceller* canceller, tenure_error** error);
+int tenure_resign(tenure_client* client, const char* election, const tenure_canceller* canceller,
+                  tenure_error** error);
+/* *leader is NULL if there is none. */
+int tenure_leader(tenure_client* client, const char* election, const tenure_canceller* canceller,
+                  tenure_holder** leader, tenure_error** error);
+/* Returns the leader once its term or value is not the one seen. Term 0 stands for no leader. */
+int tenure_watch(tenure_client* client, const char* election, uint64_t seen_term,
+                 const void* seen_value, size_t seen_value_size, uint64_t wait_us,
+                 const tenure_canceller* canceller, tenure_holder** leader, tenure_error** error);
+
+#ifdef __cplusplus
+}
+#endif
+
+/* NOLINTEND(modernize-use-using, readability-identifier-naming) */
+
+#endif

@@ -1,0 +1,260 @@
+// tenure._native: the calls of tenure.h, each without the GIL. tenure/_native.pyi lists them.
+
+#include "native.h"
+
+#include <unistd.h>
+
+static const char kClient[] = "tenure.client";
+static const char kCanceller[] = "tenure.canceller";
+
+// The last has been used, so a release that is given it does not wait.
+static tenure_canceller* on_signal;
+static tenure_canceller* at_once;
+
+// Declares `code`, `error` and `failed`. A signal handler's exception counts as a failure.
+#define CALL(function, ...)                          \
+  tenure_error* error = NULL;                        \
+  PyThreadState* const thread = PyEval_SaveThread(); \
+  const int code = function(__VA_ARGS__, &error);    \
+  PyEval_RestoreThread(thread);                      \
+  const bool failed = code != TENURE_OK || PyErr_Occurred() != NULL
+
+// Only the main thread runs Python's signal handlers. Another that took the GIL while the
+// interpreter exits would be ended inside libtenure.
+static int handler_raised(void* unused) {
+  if (gettid() != getpid()) return false;
+  const PyGILState_STATE gil = PyGILState_Ensure();
+  const bool raised = PyErr_Occurred() || PyErr_CheckSignals() < 0;
+  PyGILState_Release(gil);
+  return raised;
+}
+
+static int to_client(PyObject* capsule, tenure_client** client) {
+  *client = PyCapsule_GetPointer(capsule, kClient);
+  return *client != NULL;
+}
+
+static int to_canceller(PyObject* capsule, tenure_canceller** canceller) {
+  *canceller = capsule == Py_None ? on_signal : PyCapsule_GetPointer(capsule, kCanceller);
+  return *canceller != NULL;
+}
+
+// Each call keeps its capsules alive, so these never run under one.
+static void close_client(PyObject* capsule) {
+  tenure_close(PyCapsule_GetPointer(capsule, kClient));
+}
+static void free_canceller(PyObject* capsule) {
+  tenure_canceller_free(PyCapsule_GetPointer(capsule, kCanceller));
+}
+
+static PyObject* connect_to(PyObject* module, PyObject* args) {
+  PyObject* path = NULL;
+  if (!PyArg_ParseTuple(args, "|O&", PyUnicode_FSConverter, &path)) return NULL;
+  const char* bytes = path != NULL ? PyBytes_AsString(path) : NULL;
+  tenure_client* client = NULL;
+  CALL(tenure_connect, bytes, &client);
+  Py_XDECREF(path);
+  return failed ? raise_error(error) : PyCapsule_New(client, kClient, close_client);
+}
+
+static PyObject* new_canceller(PyObject* module, PyObject* unused) {
+  tenure_canceller* canceller = NULL;
+  CALL(tenure_canceller_new, handler_raised, NULL, &canceller);
+  return failed ? raise_error(error) : PyCapsule_New(canceller, kCanceller, free_canceller);
+}
+
+static PyObject* cancel(PyObject* module, PyObject* capsule) {
+  tenure_canceller* canceller = PyCapsule_GetPointer(capsule, kCanceller);
+  if (canceller == NULL) return NULL;
+  tenure_cancel(canceller);
+  Py_RETURN_NONE;
+}
+
+// Frees the errors. Returns the generations' bytes, and the errors by place.
+static PyObject* to_outcomes(const uint64_t* generations, tenure_error** errors, size_t count) {
+  PyObject* failures = PyDict_New();
+  for (size_t i = 0; i < count; ++i) {
+    if (errors[i] == NULL) continue;
+    PyObject* failure = from_error(errors[i]);
+    PyObject* place = failure != NULL ? PyLong_FromSize_t(i) : NULL;
+    if (place != NULL && failures != NULL) PyDict_SetItem(failures, place, failure);
+    Py_XDECREF(place);
+    Py_XDECREF(failure);
+  }
+  const Py_ssize_t size = (Py_ssize_t)(count * sizeof *generations);
+  PyObject* outcomes = PyErr_Occurred() ? NULL : Py_BuildValue("y#O", generations, size, failures);
+  Py_XDECREF(failures);
+  return outcomes;
+}
+
+// The caller gets an exception in place of these grants, and so could never release them.
+static void give_back(tenure_client* client, const tenure_request* requests,
+                      const uint64_t* generations, size_t count) {
+  for (size_t i = 0; i < count; ++i) {
+    if (generations[i] != 0) tenure_release(client, &requests[i].name, 1, 0, at_once, NULL);
+  }
+}
+
+static PyObject* acquire(PyObject* module, PyObject* args) {
+  tenure_client* client;
+  tenure_canceller* canceller;
+  PyObject *leases, *model;
+  int together;
+  unsigned long long wait;
+  if (!PyArg_ParseTuple(args, "O&O!OpKO&", to_client, &client, &PyTuple_Type, &leases, &model,
+                        &together, &wait, to_canceller, &canceller))
+    return NULL;
+  const size_t count = (size_t)PyTuple_Size(leases);
+  if (count == 0) return refuse("no lease was named");
+  tenure_request* requests = to_requests(leases, model);
+  uint64_t* generations = PyMem_Calloc(count, sizeof *generations);
+  tenure_error** errors = PyMem_Calloc(count, sizeof *errors);
+  PyObject* outcomes = NULL;
+  if (requests != NULL && generations != NULL && errors != NULL) {
+    PyThreadState* const thread = PyEval_SaveThread();
+    (together ? tenure_acquire_all : tenure_acquire_each)(client, requests, count, wait, canceller,
+                                                          generations, errors);
+    PyEval_RestoreThread(thread);
+    if (!PyErr_Occurred()) PyErr_CheckSignals();
+    outcomes = to_outcomes(generations, errors, count);
+    if (outcomes == NULL) give_back(client, requests, generations, count);
+  } else if (requests != NULL) {
+    PyErr_NoMemory();
+  }
+  PyMem_Free(requests);
+  PyMem_Free(generations);
+  PyMem_Free(errors);
+  return outcomes;
+}
+
+// For the calls that take a client, a tuple of names, a canceller, and perhaps flags.
+typedef struct {
+  tenure_client* client;
+  const char** names;
+  size_t count;
+  tenure_canceller* canceller;
+  unsigned int flags;
+} NamesCall;
+
+static bool parse_names_call(PyObject* args, NamesCall* call) {
+  PyObject* names;
+  if (!PyArg_ParseTuple(args, "O&O!O&|I", to_client, &call->client, &PyTuple_Type, &names,
+                        to_canceller, &call->canceller, &call->flags))
+    return false;
+  call->count = (size_t)PyTuple_Size(names);
+  call->names = to_names(names);
+  return call->names != NULL;
+}
+
+static PyObject* release(PyObject* module, PyObject* args) {
+  NamesCall c = {0};
+  if (!parse_names_call(args, &c)) return NULL;
+  CALL(tenure_release, c.client, c.names, c.count, c.flags, c.canceller);
+  PyMem_Free(c.names);
+  return failed ? raise_error(error) : Py_NewRef(Py_None);
+}
+
+static PyObject* offer(PyObject* module, PyObject* args) {
+  NamesCall c = {0};
+  if (!parse_names_call(args, &c)) return NULL;
+  CALL(tenure_offer, c.client, c.names, c.count, c.canceller);
+  PyMem_Free(c.names);
+  return failed ? raise_error(error) : Py_NewRef(Py_None);
+}
+
+static PyObject* who_holds(PyObject* module, PyObject* args) {
+  NamesCall c = {0};
+  if (!parse_names_call(args, &c)) return NULL;
+  tenure_lease** states = PyMem_Calloc(c.count, sizeof *states);
+  CALL(tenure_who_holds, c.client, c.names, c.count, c.canceller, states);
+  PyObject* list = failed ? raise_error(error) : PyList_New((Py_ssize_t)c.count);
+  for (size_t i = 0; code == TENURE_OK && i < c.count; ++i) {
+    if (list == NULL) {
+      tenure_lease_free(states[i]);
+      continue;
+    }
+    PyObject* state = from_lease(states[i]);
+    if (state == NULL || PyList_SetItem(list, (Py_ssize_t)i, state) < 0) Py_CLEAR(list);
+  }
+  PyMem_Free(states);
+  PyMem_Free(c.names);
+  return list;
+}
+
+static PyObject* time_left(PyObject* module, PyObject* args) {
+  tenure_client* client;
+  tenure_canceller* canceller;
+  if (!PyArg_ParseTuple(args, "O&O&", to_client, &client, to_canceller, &canceller)) return NULL;
+  uint64_t left = 0;
+  CALL(tenure_time_left, client, canceller, &left);
+  return failed ? raise_error(error) : PyFloat_FromDouble(left / 1e6);
+}
+
+static PyObject* await_loss(PyObject* module, PyObject* args) {
+  tenure_client* client;
+  tenure_canceller* canceller;
+  unsigned long long notice, wait;
+  if (!PyArg_ParseTuple(args, "O&KKO&", to_client, &client, &notice, &wait, to_canceller,
+                        &canceller))
+    return NULL;
+  tenure_loss* loss = NULL;
+  CALL(tenure_await_loss, client, notice, wait, canceller, &loss);
+  if (!failed) return from_loss(loss);
+  tenure_loss_free(loss);
+  return raise_error(error);
+}
+
+static PyObject* publish(PyObject* module, PyObject* args) {
+  tenure_client* client;
+  tenure_canceller* canceller;
+  const char *name, *value;
+  Py_ssize_t size;
+  if (!PyArg_ParseTuple(args, "O&O&y#O&", to_client, &client, to_name, &name, &value, &size,
+                        to_canceller, &canceller))
+    return NULL;
+  CALL(tenure_publish, client, name, value, (size_t)size, canceller);
+  return failed ? raise_error(error) : Py_NewRef(Py_None);
+}
+
+static PyObject* watch(PyObject* module, PyObject* args) {
+  tenure_client* client;
+  tenure_canceller* canceller;
+  const char *name, *value;
+  Py_ssize_t size;
+  unsigned long long term, wait;
+  if (!PyArg_ParseTuple(args, "O&O&Ky#KO&", to_client, &client, to_name, &name, &term, &value,
+                        &size, &wait, to_canceller, &canceller))
+    return NULL;
+  tenure_holder* leader = NULL;
+  CALL(tenure_watch, client, name, term, value, (size_t)size, wait, canceller, &leader);
+  if (!failed) return from_holder(leader);
+  tenure_holder_free(leader);
+  return raise_error(error);
+}
+
+static PyMethodDef methods[] = {
+    {"connect", connect_to, METH_VARARGS, NULL},
+    {"new_canceller", new_canceller, METH_NOARGS, NULL},
+    {"cancel", cancel, METH_O, NULL},
+    {"acquire", acquire, METH_VARARGS, NULL},
+    {"release", release, METH_VARARGS, NULL},
+    {"offer", offer, METH_VARARGS, NULL},
+    {"who_holds", who_holds, METH_VARARGS, NULL},
+    {"time_left", time_left, METH_VARARGS, NULL},
+    {"await_loss", await_loss, METH_VARARGS, NULL},
+    {"publish", publish, METH_VARARGS, NULL},
+    {"watch", watch, METH_VARARGS, NULL},
+    {0},
+};
+
+PyMODINIT_FUNC PyInit__native(void) {
+  static PyModuleDef module = {PyModuleDef_HEAD_INIT, .m_name = "tenure._native", .m_size = -1,
+                               .m_methods = methods};
+  if (!load_values()) return NULL;
+  tenure_error* error = NULL;
+  if (tenure_canceller_new(handler_raised, NULL, &on_signal, &error) != TENURE_OK ||
+      tenure_canceller_new(NULL, NULL, &at_once, &error) != TENURE_OK)
+    return raise_error(error);
+  tenure_cancel(at_once);
+  return PyModule_Create(&module);
+}

@@ -1,0 +1,79 @@
+#include "native.h"
+
+static PyObject* values;
+
+bool load_values(void) {
+  values = PyImport_ImportModule("tenure._values");
+  return values != NULL;
+}
+
+// Whoever wrote the disks chose a host's name, and a message may quote a bad lease name.
+static PyObject* from_text(const char* text) {
+  if (text == NULL) Py_RETURN_NONE;
+  return PyUnicode_DecodeUTF8(text, (Py_ssize_t)strlen(text), "replace");
+}
+
+static PyObject* view_holder(const tenure_holder* holder) {
+  if (holder == NULL) Py_RETURN_NONE;
+  return PyObject_CallMethod(values, "Holder", "NIIKNy#", from_text(holder->host_name),
+                             holder->host_id, holder->epoch, (unsigned long long)holder->generation,
+                             PyBool_FromLong(holder->shared), holder->value,
+                             (Py_ssize_t)holder->value_size);
+}
+
+// Takes over `item`, and drops the tuple if there is none.
+static void put(PyObject** tuple, size_t index, PyObject* item) {
+  if (item == NULL || PyTuple_SetItem(*tuple, (Py_ssize_t)index, item) < 0) Py_CLEAR(*tuple);
+}
+
+PyObject* from_holder(tenure_holder* holder) {
+  PyObject* result = view_holder(holder);
+  tenure_holder_free(holder);
+  return result;
+}
+
+PyObject* from_lease(tenure_lease* lease) {
+  PyObject* readers = PyTuple_New((Py_ssize_t)lease->reader_count);
+  for (size_t i = 0; readers != NULL && i < lease->reader_count; ++i)
+    put(&readers, i, view_holder(lease->readers[i]));
+  PyObject* result = NULL;
+  if (readers != NULL) {
+    result =
+        PyObject_CallMethod(values, "LeaseState", "NNNN", from_text(lease->name),
+                            view_holder(lease->holder), readers, PyBool_FromLong(lease->offered));
+  }
+  tenure_lease_free(lease);
+  return result;
+}
+
+PyObject* from_loss(tenure_loss* loss) {
+  PyObject* leases = PyTuple_New((Py_ssize_t)loss->lease_count);
+  for (size_t i = 0; leases != NULL && i < loss->lease_count; ++i)
+    put(&leases, i, from_text(loss->leases[i]));
+  PyObject* result = PyObject_CallMethod(values, "Loss", "Nd", leases, loss->time_left_us / 1e6);
+  tenure_loss_free(loss);
+  return result;
+}
+
+static PyObject* view_error(const tenure_error* error) {
+  return PyObject_CallMethod(values, "make_error", "iNNNI", error->code, from_text(error->message),
+                             from_text(error->lease), view_holder(error->holder), error->disks);
+}
+
+PyObject* from_error(tenure_error* error) {
+  PyObject* result = PyErr_Occurred() ? NULL : view_error(error);
+  tenure_error_free(error);
+  return result;
+}
+
+static PyObject* raise_value(PyObject* exception) {
+  if (exception != NULL) PyErr_SetObject((PyObject*)Py_TYPE(exception), exception);
+  Py_XDECREF(exception);
+  return NULL;
+}
+
+PyObject* raise_error(tenure_error* error) { return raise_value(from_error(error)); }
+
+PyObject* refuse(const char* message) {
+  return raise_value(view_error(&(tenure_error){.code = TENURE_REFUSED, .message = message}));
+}

@@ -1,0 +1,281 @@
+"""The client, and the context managers for what it is granted."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Iterable, Iterator, Sequence
+from functools import cached_property
+from os import PathLike
+from typing import TypeVar
+
+from . import _native
+from ._values import Disconnected, Error, Holder, LeaseState, Loss, Refused, Request
+
+FOREVER = math.inf
+
+T = TypeVar("T")
+SomeHolding = TypeVar("SomeHolding", bound="Holding")
+
+
+def microseconds(seconds: float) -> int:
+    if not seconds >= 0:
+        raise Refused(f"a time must be 0 or more seconds, not {seconds!r}")
+    return math.ceil(min(seconds, 1e10) * 1e6)
+
+
+def several(leases: Iterable[T]) -> tuple[T, ...]:
+    # Either would be taken apart, into letters or into fields.
+    if isinstance(leases, (str, Request)):
+        raise TypeError("pass a list of leases, not one lease")
+    return tuple(leases)
+
+
+class Canceller:
+    """Ends the calls that it is passed to with `Cancelled`, later ones too."""
+
+    def __init__(self) -> None:
+        self._signal = _native.new_canceller()
+
+    def cancel(self) -> None:
+        """Safe from any thread, and in a signal handler."""
+        _native.cancel(self._signal)
+
+
+def signal_of(canceller: Canceller | None) -> _native.Signal | None:
+    return None if canceller is None else canceller._signal
+
+
+class Client:
+    """A connection to this host's daemon. Times are in seconds.
+
+    Any number of threads may use it at once, and none holds the GIL while it waits. Ctrl-C ends a
+    wait, and leaves nothing held. A forked child may not use its parent's client.
+
+    A lease is held until it is released, or until this process and all that it starts after
+    connecting have exited. Closing the client releases nothing.
+    """
+
+    def __init__(self, socket: str | PathLike[str] | None = None) -> None:
+        """The default is $TENURE_SOCKET, or else /run/tenure/tenured.sock."""
+        self._open: _native.Connection | None = (
+            _native.connect() if socket is None else _native.connect(socket))
+
+    def close(self) -> None:
+        """Calls that are under way go on. The socket closes after the last."""
+        self._open = None
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    @property
+    def _connection(self) -> _native.Connection:
+        if (connection := self._open) is None:
+            raise Disconnected("the client is closed")
+        return connection
+
+    def _ask(self, leases: tuple[str | Request, ...], model: Request, together: bool, wait: float,
+             canceller: Canceller | None) -> tuple[Sequence[int], dict[int, Error]]:
+        generations, errors = _native.acquire(self._connection, leases, model, together,
+                                              microseconds(wait), signal_of(canceller))
+        numbers = memoryview(generations).cast("Q")
+        # A call that fails as a whole has one error, and no grant.
+        if errors and (together or len(errors) < numbers.tolist().count(0)):
+            raise errors.pop(0)
+        return numbers, errors
+
+    def _take(self, request: Request, wait: float, canceller: Canceller | None) -> int:
+        [generation], errors = self._ask((request,), request, False, wait, canceller)
+        if errors:
+            raise errors.pop(0)
+        return generation
+
+    def acquire(self, name: str, *, wait: float = 0, image_disks: Sequence[int] | None = None,
+                shared: bool = False, presents: int = 0, value: bytes = b"",
+                canceller: Canceller | None = None) -> Lease:
+        """Takes one lease, and keeps trying for `wait`.
+
+        A takeover waits until the `image_disks` (default: all) have drained the old holder's
+        writes. With `shared`, any number of readers can hold the lease while no writer does. With
+        `presents`, it takes the lease only if that generation is on offer. Anybody can read
+        `value`, of up to 200 bytes, while the lease is held.
+        """
+        request = Request(name, image_disks, shared, presents, value)
+        return Lease(self, request, self._take(request, wait, canceller))
+
+    def acquire_all(self, leases: Iterable[str | Request], *, wait: float = 0,
+                    image_disks: Sequence[int] | None = None, shared: bool = False,
+                    canceller: Canceller | None = None) -> Leases:
+        """Takes every lease or none, and cannot deadlock with another such call.
+
+        `image_disks` and `shared` apply to the leases that are given by name.
+        """
+        asked = several(leases)
+        model = Request("", image_disks, shared)
+        return Leases(self, asked, *self._ask(asked, model, True, wait, canceller))
+
+    def acquire_each(self, leases: Iterable[str | Request], *, wait: float = 0,
+                     image_disks: Sequence[int] | None = None, shared: bool = False,
+                     canceller: Canceller | None = None) -> Leases:
+        """Asks for each lease on its own merits. Those that fail are in the result's `errors`."""
+        asked = several(leases)
+        model = Request("", image_disks, shared)
+        return Leases(self, asked, *self._ask(asked, model, False, wait, canceller))
+
+    def release(self, names: Iterable[str | Request], *, aborted: bool = False,
+                canceller: Canceller | None = None) -> None:
+        """Frees leases, and closes offers. Pass `aborted` unless every write was acknowledged."""
+        _native.release(self._connection, several(names), signal_of(canceller), aborted)
+
+    def offer(self, names: Iterable[str | Request], *,
+              canceller: Canceller | None = None) -> None:
+        """Keeps leases for whoever presents their generations. Every write must have ended."""
+        _native.offer(self._connection, several(names), signal_of(canceller))
+
+    def who_holds(self, names: Iterable[str], *,
+                  canceller: Canceller | None = None) -> list[LeaseState]:
+        """Reads a majority of disks. The result is in the order of `names`."""
+        return _native.who_holds(self._connection, several(names), signal_of(canceller))
+
+    def time_left(self, *, canceller: Canceller | None = None) -> float:
+        """How long this client's leases are sure to stand. Each renewal extends it."""
+        return _native.time_left(self._connection, signal_of(canceller))
+
+    def await_loss(self, *, notice: float = 1, wait: float = FOREVER,
+                   canceller: Canceller | None = None) -> Loss:
+        """Returns once this client holds leases that are sure to stand for `notice` or less.
+
+        It does so even if the daemon is dead or frozen. Stop writing and release them: at the
+        expiry, holders are killed.
+        """
+        return _native.await_loss(self._connection, microseconds(notice), microseconds(wait),
+                                  signal_of(canceller))
+
+    def campaign(self, election: str, value: bytes = b"", *, wait: float = FOREVER,
+                 canceller: Canceller | None = None) -> Leadership:
+        """Waits to be leader, and publishes `value`, such as this host's address."""
+        request = Request(election, image_disks=(), value=value)
+        return Leadership(self, request, self._take(request, wait, canceller))
+
+    def leader(self, election: str, *, canceller: Canceller | None = None) -> Holder | None:
+        return self.who_holds([election], canceller=canceller)[0].holder
+
+    def next_leader(self, election: str, seen: Holder | None = None, *, wait: float = FOREVER,
+                    canceller: Canceller | None = None) -> Holder | None:
+        """Returns the leader, or None, once its term or value is not the one `seen`."""
+        term, value = (seen.generation, seen.value) if seen else (0, b"")
+        return _native.watch(self._connection, election, term, value, microseconds(wait),
+                             signal_of(canceller))
+
+    def watch(self, election: str, *,
+              canceller: Canceller | None = None) -> Iterator[Holder | None]:
+        """Yields the leader now, and at each change. A short term may be passed over."""
+        leader = self.leader(election, canceller=canceller)
+        while True:
+            yield leader
+            leader = self.next_leader(election, leader, canceller=canceller)
+
+
+class Holding:
+    """Releases at the end of a `with` block. After an exception, the image disks drain first."""
+
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self._released = False
+
+    def _names(self) -> tuple[str | Request, ...]:
+        raise NotImplementedError
+
+    def release(self, *, aborted: bool = False, canceller: Canceller | None = None) -> None:
+        """Frees the leases, or closes their offers. A second call does nothing."""
+        # The name may be granted to this client again, and that grant is not this one.
+        released, self._released = self._released, True
+        if not released and (names := self._names()):
+            self._client.release(names, aborted=aborted, canceller=canceller)
+
+    def _check(self) -> None:
+        if self._released:
+            raise Refused("this grant has been released")
+
+    def offer(self, *, canceller: Canceller | None = None) -> None:
+        """Keeps the leases for whoever presents their generations. Every write must have ended."""
+        self._check()
+        self._client.offer(self._names(), canceller=canceller)
+
+    def __enter__(self: SomeHolding) -> SomeHolding:
+        return self
+
+    def __exit__(self, kind: object, *exception: object) -> None:
+        self.release(aborted=kind is not None)
+
+
+class Lease(Holding):
+    """One grant. Tag writes with its `generation`."""
+
+    def __init__(self, client: Client, request: Request, generation: int) -> None:
+        super().__init__(client)
+        self._request = request
+        self.name = request.name
+        self.generation = generation
+
+    def _names(self) -> tuple[str | Request, ...]:
+        return (self.name,)
+
+    def take_back(self, *, wait: float = 0, canceller: Canceller | None = None) -> None:
+        """Resumes after `offer`, with a new generation. Raises `Outdated` if it was taken."""
+        self._check()
+        request = self._request._replace(presents=self.generation)
+        self.generation = self._client._take(request, wait, canceller)
+
+    def publish(self, value: bytes, *, canceller: Canceller | None = None) -> None:
+        """Replaces the value that others read."""
+        self._check()
+        _native.publish(self._client._connection, self.name, value, signal_of(canceller))
+        self._request = self._request._replace(value=value)
+
+    def __repr__(self) -> str:
+        return f"<{type(self).__name__} {self.name!r}, generation {self.generation}>"
+
+
+class Leadership(Lease):
+    """One term as leader. It resigns at the end of a `with` block."""
+
+    @property
+    def term(self) -> int:
+        return self.generation
+
+    def resign(self, *, canceller: Canceller | None = None) -> None:
+        self.release(canceller=canceller)
+
+
+class Leases(Holding):
+    """The grants of one call."""
+
+    def __init__(self, client: Client, asked: tuple[str | Request, ...],
+                 generations: Sequence[int], errors: dict[int, Error]) -> None:
+        super().__init__(client)
+        self._asked = asked
+        self._generations = generations
+        self._errors = errors
+
+    @cached_property
+    def _all_names(self) -> tuple[str, ...]:
+        return tuple([lease if isinstance(lease, str) else lease[0] for lease in self._asked])
+
+    @cached_property
+    def generations(self) -> dict[str, int]:
+        """Of the leases that were granted, by name, in the order of the call."""
+        return {name: number for name, number in zip(self._all_names, self._generations) if number}
+
+    @cached_property
+    def errors(self) -> dict[str, Error]:
+        """Why the others were not."""
+        return {self._all_names[place]: error for place, error in self._errors.items()}
+
+    def _names(self) -> tuple[str | Request, ...]:
+        return tuple(self.generations) if self._errors else self._asked
+
+    def __repr__(self) -> str:
+        return f"<Leases {self.generations}, failed {list(self.errors)}>"

@@ -1,0 +1,170 @@
+#include "cli/job.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdlib>
+#include <thread>
+
+#include "cli/messages.h"
+#include "cli/supervise.h"
+
+namespace tenure::cli {
+namespace {
+
+using std::chrono::microseconds;
+using Generations = std::vector<uint64_t>;
+
+constexpr std::string_view kEveryDisk =
+    "without --image-disk, a takeover waits until every disk has drained the old holder's writes";
+
+class Deadline {
+ public:
+  explicit Deadline(microseconds wait) : end_(Clock::now() + wait) {}
+  microseconds left() const {
+    return std::max(std::chrono::ceil<microseconds>(end_ - Clock::now()), kNoWait);
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  Clock::time_point end_;
+};
+
+std::vector<std::string> names_of(std::span<const LeaseRequest> leases) {
+  std::vector<std::string> names;
+  names.reserve(leases.size());
+  for (const LeaseRequest& lease : leases) names.push_back(lease.name);
+  return names;
+}
+
+std::span<const LeaseRequest> held_alone(const Job& job) {
+  return {job.leases.begin(), std::ranges::find_if(job.leases, &LeaseRequest::shared)};
+}
+
+void release(Client& client, const std::vector<std::string>& names,
+             Writes writes = Writes::kEnded) {
+  if (names.empty()) return;
+  if (const Expected<> released = client.release(names, writes); !released)
+    say("the release is not confirmed: " + released.error().message);
+}
+
+// The first attempt does not wait, so that the user can be told what the wait is for.
+Expected<Generations> acquire_all(Client& client, const std::vector<LeaseRequest>& leases,
+                                  const Deadline& deadline) {
+  auto generations = client.acquire_all(leases);
+  if (generations) return generations;
+  Error& error = generations.error();
+  if (error.code == ErrorCode::kRefused || error.code == ErrorCode::kDisconnected)
+    return generations;
+  const bool every_disk = !leases.front().image_disks;
+  if (deadline.left() == kNoWait) {
+    if (every_disk && error.code == ErrorCode::kUnavailable)
+      error.message += fmt::format(" ({})", kEveryDisk);
+    return generations;
+  }
+  say_waiting(error);
+  if (every_disk) say(kEveryDisk);
+  return client.acquire_all(leases, std::max(deadline.left(), microseconds(1)));
+}
+
+// The shares come first, since they can be given back and an offer that is taken cannot.
+Expected<Generations> take_over(Client& client, const Job& job, const Deadline& deadline) {
+  const std::span<const LeaseRequest> offered = held_alone(job);
+  const std::vector<LeaseRequest> shares(job.leases.begin() + offered.size(), job.leases.end());
+  auto shared = shares.empty() ? Generations() : acquire_all(client, shares, deadline);
+  if (!shared) return shared;
+
+  std::vector<std::string> held = names_of(shares);
+  auto [generations, errors] =
+      client.acquire_each({offered.begin(), offered.end()}, deadline.left());
+  if (!errors.empty()) {
+    for (size_t i = 0; i < offered.size(); ++i) {
+      if (generations[i] != 0) held.push_back(offered[i].name);
+    }
+    release(client, held);
+    Error& error = errors.begin()->second;
+    error.message = fmt::format("\"{}\": {}", error.lease, error.message);
+    return tl::make_unexpected(error);
+  }
+  generations.insert(generations.end(), shared->begin(), shared->end());
+  return generations;
+}
+
+void export_generations(const Job& job, const Generations& generations) {
+  const std::string first = std::to_string(generations.front());
+  setenv(job.is_election ? "TENURE_TERM" : "TENURE_GENERATION", first.c_str(), 1);
+  if (job.is_election) return;
+  setenv("TENURE_GENERATIONS", fmt::to_string(fmt::join(generations, " ")).c_str(), 1);
+}
+
+Ending run_command(Client& client, const Job& job) {
+  if (!job.notice) return supervise(job.command);
+  Canceller canceller;
+  std::jthread lookout;
+  const Ending ending = supervise(job.command, [&] {
+    lookout = std::jthread([&] {
+      const Expected<Loss> loss = client.await_loss(*job.notice, kWaitForever, &canceller);
+      if (!loss) return;
+      say_losing(*loss);
+      kill(getpid(), SIGTERM);  // It is passed on like any other.
+    });
+  });
+  canceller.cancel();
+  return ending;
+}
+
+// Returns once every offer has been taken.
+Expected<> hand_over(Client& client, const Job& job, const Generations& generations) {
+  const std::span<const LeaseRequest> leases = held_alone(job);
+  const Canceller* const on_signal = cancel_on_signals();
+  const Deadline deadline(*job.offer);
+  if (auto offered = client.offer(names_of(leases), on_signal); !offered) return offered;
+  say_offered(leases, generations);
+  for (size_t i = 0; i < leases.size(); ++i) {
+    // An offer has no value.
+    const LeaseHolder self{.generation = generations[i]};
+    Expected<Leader> holder = self;
+    while (holder && *holder && (*holder)->generation == self.generation)
+      holder = client.watch(leases[i].name, Leader(*holder), deadline.left(), on_signal);
+    if (holder) continue;
+    Error& error = holder.error();
+    error.lease = leases[i].name;
+    if (error.code == ErrorCode::kTimeout || error.code == ErrorCode::kCancelled)
+      error.message = fmt::format("\"{}\": the offer was not seen to be taken", error.lease);
+    return tl::make_unexpected(error);
+  }
+  return {};
+}
+
+}  // namespace
+
+int carry_out(Client& client, const Job& job) {
+  const Deadline deadline(job.wait);
+  const auto generations = job.leases.front().presents != 0
+                               ? take_over(client, job, deadline)
+                               : acquire_all(client, job.leases, deadline);
+  if (!generations) return report(generations.error());
+  say_granted(job.leases, *generations);
+  export_generations(job, *generations);
+
+  Ending ending = run_command(client, job);
+  if (ending.left_running) {
+    say("tenured keeps the leases held until those processes end");
+    return ending.exit_code;
+  }
+  if (job.offer && ending.exit_code == 0) {
+    const Expected<> taken =
+        ending.writes == Writes::kEnded
+            ? hand_over(client, job, *generations)
+            : tl::make_unexpected(Error{ErrorCode::kTimeout,
+                                        "no offer is made, since a background process failed"});
+    if (!taken) ending.exit_code = report(taken.error());
+    if (!taken && cancelling_signal() != 0) ending.exit_code = 128 + cancelling_signal();
+  }
+  release(client, names_of(job.leases), ending.writes);
+  return ending.exit_code;
+}
+
+}  // namespace tenure::cli

@@ -1,0 +1,88 @@
+// The commands that only look: `tenure who`, and `tenure elect` without a command.
+
+#include "cli/observe.h"
+
+#include <CLI/CLI.hpp>
+
+#include "base/in_quotes.h"
+#include "base/printable.h"
+#include "cli/command.h"
+#include "cli/status_view.h"
+
+namespace tenure::cli {
+namespace {
+
+std::string describe_with_value(const LeaseHolder& holder, std::string_view generation) {
+  return describe(holder, generation) +
+         (holder.value.empty() ? "" : ", value " + in_quotes(holder.value));
+}
+
+bool print_leader(const std::string& election, const Leader& leader) {
+  if (speaks_json()) return print(leader_as_json(election, leader));
+  return print((leader ? describe_with_value(*leader, "term") : "no leader") + "\n");
+}
+
+std::string lease_as_text(const Status::Lease& lease) {
+  const std::string name = printable(lease.name);
+  std::string text;
+  if (lease.holder) {
+    text = fmt::format("{}: {} by {}\n", name, lease.offered ? "offered" : "held",
+                       describe_with_value(*lease.holder, "generation"));
+  }
+  for (const LeaseHolder& reader : lease.readers)
+    text += fmt::format("{}: shared by {}\n", name, describe(reader));
+  return text.empty() ? name + ": free\n" : text;
+}
+
+int who(Client& client, const std::vector<std::string>& names) {
+  if (names.empty()) throw CLI::ValidationError("who takes LEASE...");
+  const auto leases = client.who_holds(names);
+  if (!leases) return report(leases.error());
+  std::string text;
+  bool all_held = true;
+  for (const Status::Lease& lease : *leases) {
+    text += speaks_json() ? lease_as_json_line(lease) : lease_as_text(lease);
+    all_held = all_held && (lease.holder || !lease.readers.empty());
+  }
+  return print(text) && all_held ? kOk : kFailed;
+}
+
+}  // namespace
+
+int show_leader(Client& client, const std::string& election, std::chrono::microseconds wait) {
+  Expected<Leader> leader = client.leader(election);
+  // A host that is still joining cannot read the disks yet, but it can watch.
+  const bool waits =
+      wait > kNoWait && (leader ? !*leader : leader.error().code == ErrorCode::kUnavailable);
+  if (waits) {
+    Expected<Leader> first = client.watch(election, std::nullopt, wait);
+    if (first || first.error().code != ErrorCode::kTimeout) leader = std::move(first);
+  }
+  if (!leader) return report(leader.error());
+  return print_leader(election, *leader) && *leader ? kOk : kFailed;
+}
+
+int watch_leader(Client& client, const std::string& election) {
+  Expected<Leader> leader = client.leader(election);
+  for (; leader; leader = client.watch(election, Leader(*leader))) {
+    if (!print_leader(election, *leader)) return kFailed;
+  }
+  return report(leader.error());
+}
+
+void add_who(CLI::App& app, Invocation& invocation) {
+  CLI::App& command = *app.add_subcommand("who", "Show who holds leases");
+  allow_lease_names(command);
+  add_json_flag(command, "Print a JSON line for each lease");
+  command.footer(
+      "  tenure who LEASE... [OPTIONS]\n\n"
+      "Examples:\n"
+      "  tenure who vm-1 base-image\n"
+      "  tenure who vm-1 --json | jq .holder.generation\n\n"
+      "Exit status: 0 if every lease is held, 1 if one is free, 69 if unavailable.");
+  with_daemon(command, invocation, [&](Client& client) {
+    return who(client, lease_names(command, invocation.after_dashes));
+  });
+}
+
+}  // namespace tenure::cli

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+#include "tenure/client.h"
+
+namespace tenure::cli {
+
+// These print, and return the exit code.
+int show_leader(Client& client, const std::string& election, std::chrono::microseconds wait);
+int watch_leader(Client& client, const std::string& election);
+
+}  // namespace tenure::cli

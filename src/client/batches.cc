@@ -1,0 +1,78 @@
+#include "client/batches.h"
+
+#include "client/core.h"
+#include "client/shared_connection.h"
+
+namespace tenure::batches {
+namespace {
+
+using Turn = SharedConnection::Turn;
+using SharedList = std::shared_ptr<const wire::Packed>;
+
+// Returns once each lease has had its decision. After an error, no more will come.
+Expected<> acquire(Client& client, const SharedList& leases, Client::Wait wait, bool together,
+                   const Canceller* canceller,
+                   const std::function<void(wire::Decision&)>& decided) {
+  size_t undecided = leases->size();
+  const auto on_decisions = [&](std::span<wire::Decision> decisions) {
+    undecided -= decisions.size();
+    for (wire::Decision& decision : decisions) decided(decision);
+  };
+  return SharedConnection::of(client).use(canceller, [&](Turn& turn) {
+    return turn.core()
+        .acquires.start(leases, wait, together, on_decisions)
+        .and_then([&](wire::Id id) {
+          // Also for an exception: the callback points into this frame.
+          const auto abandon = [&turn](const wire::Id* open) { turn->abandon(*open); };
+          const std::unique_ptr<const wire::Id, decltype(abandon)> open(&id, abandon);
+          return turn.wait([&] { return undecided == 0; }, SharedConnection::patience_for(wait));
+        });
+  });
+}
+
+}  // namespace
+
+Grants acquire_each(Client& client, wire::Packed leases, Client::Wait wait,
+                    const Canceller* canceller) {
+  const SharedList list = std::make_shared<wire::Packed>(std::move(leases));
+  Grants grants{std::vector<uint64_t>(list->size())};
+  const Expected<> ended = acquire(client, list, wait, false, canceller, [&](auto& decision) {
+    if (decision.error) {
+      grants.errors.emplace(decision.index, std::move(*decision.error));
+    } else {
+      grants.generations[decision.index] = decision.generation;
+    }
+  });
+  for (size_t index = 0; !ended && index < list->size(); ++index) {
+    if (grants.generations[index] != 0 || grants.errors.contains(index)) continue;
+    grants.errors.emplace(index, ended.error()).first->second.lease = list->name(index);
+  }
+  return grants;
+}
+
+Expected<std::vector<uint64_t>> acquire_all(Client& client, wire::Packed leases, Client::Wait wait,
+                                            const Canceller* canceller) {
+  Expected<std::vector<uint64_t>> all(tl::in_place, leases.size());
+  const auto decided = [&](wire::Decision& decision) {
+    if (!all) return;
+    if (!decision.error) return void((*all)[decision.index] = decision.generation);
+    Error& error = *decision.error;
+    error.message = fmt::format("\"{}\": {}", error.lease, error.message);
+    all = tl::make_unexpected(std::move(error));
+  };
+  const SharedList list = std::make_shared<wire::Packed>(std::move(leases));
+  return acquire(client, list, wait, true, canceller, decided).and_then([&] {
+    return std::move(all);
+  });
+}
+
+// A canceller that is already used must not keep leases held, so it only ends the wait.
+Expected<> release(Client& client, std::span<const std::string_view> leases, Writes writes,
+                   const Canceller* canceller) {
+  return SharedConnection::of(client).use(nullptr, [&](Turn& turn) {
+    turn.heed(canceller);
+    return turn.await<void>([&](auto done) { return turn.core().release(leases, writes, done); });
+  });
+}
+
+}  // namespace tenure::batches

@@ -1,0 +1,20 @@
+#pragma once
+
+// Client's calls on many leases, in the form that the C interface uses too.
+
+#include <span>
+#include <string_view>
+
+#include "tenure/client.h"
+#include "wire/packed.h"
+
+namespace tenure::batches {
+
+Grants acquire_each(Client& client, wire::Packed leases, Client::Wait wait,
+                    const Canceller* canceller);
+Expected<std::vector<uint64_t>> acquire_all(Client& client, wire::Packed leases, Client::Wait wait,
+                                            const Canceller* canceller);
+Expected<> release(Client& client, std::span<const std::string_view> leases, Writes writes,
+                   const Canceller* canceller);
+
+}  // namespace tenure::batches

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <unistd.h>
+
+#include <span>
+#include <string_view>
+
+#include "client/acquires.h"
+
+namespace tenure {
+
+// What is behind an AsyncClient. The blocking interfaces come here for their calls on many leases,
+// so as to copy no name.
+class AsyncClient::Impl {
+ public:
+  ~Impl() {
+    // A forked child's copy must not speak for its parent.
+    if (getpid() == opened_by_) acquires.abandon_all();
+  }
+
+  // For requests that Done answers.
+  template <typename Message>
+  Expected<> call(Message message, OnDone done) {
+    const auto on_answer = [done = std::move(done)](const Expected<wire::Done>& answer) {
+      done(answer.map([](auto&) {}));
+    };
+    return conversation.ask<wire::Done>(std::move(message), on_answer).map([](auto) {});
+  }
+
+  Expected<> release(std::span<const std::string_view> leases, Writes writes, OnDone done) {
+    return holdings.release(leases, writes).and_then([&](wire::Release&& request) {
+      return call(std::move(request), std::move(done));
+    });
+  }
+
+  Conversation conversation;
+  Holdings holdings;
+  Acquires acquires{conversation, holdings};
+
+ private:
+  pid_t opened_by_ = getpid();
+};
+
+inline std::vector<std::string_view> views_of(const std::vector<std::string>& names) {
+  return {names.begin(), names.end()};
+}
+
+}  // namespace tenure

@@ -1,0 +1,61 @@
+#include "wire/packed.h"
+
+#include <cstring>
+#include <msgpack.hpp>
+
+namespace tenure::wire {
+namespace {
+
+// The most that MessagePack spends on a number, or on the header of a string or an array.
+constexpr size_t kMostOverhead = 9;
+constexpr size_t kUsualItemBytes = 48;
+
+}  // namespace
+
+// Writes into room that has been made already.
+struct Packed::Writer {
+  void write(const char* bytes, size_t size) {
+    if (size > 0) std::memcpy(next, bytes, size);
+    next += size;
+  }
+  char* next;
+};
+
+Packed::Packed(size_t expected) : bytes_(expected * kUsualItemBytes, '\0') {
+  items_.reserve(expected);
+}
+
+Packed::Packed(const std::vector<LeaseRequest>& leases) : Packed(leases.size()) {
+  for (const auto& [name, image_disks, presents, shared, value] : leases)
+    add({name, image_disks, presents, shared, value});
+}
+
+Packed::Writer Packed::make_room(size_t bytes) {
+  if (used_ + bytes > bytes_.size()) bytes_.resize(used_ + bytes + bytes_.size() / 2);
+  return {bytes_.data() + used_};
+}
+
+void Packed::add_name(std::string_view name) {
+  Writer out = make_room(name.size() + kMostOverhead);
+  msgpack::packer(out).pack(name);
+  used_ = out.next - bytes_.data();
+  items_.push_back(
+      {static_cast<uint32_t>(used_ - name.size()), static_cast<uint32_t>(name.size())});
+}
+
+// The fields are a LeaseRequest's, as in codec.cc. The last three may be left out.
+void Packed::add(const LeaseView& lease) {
+  const size_t disks = lease.image_disks ? lease.image_disks->size() : 0;
+  Writer out = make_room(lease.name.size() + lease.value.size() + (6 + disks) * kMostOverhead);
+  msgpack::packer packer(out);
+  const bool plain = lease.presents == 0 && !lease.shared && lease.value.empty();
+  packer.pack_array(plain ? 2 : 5).pack(lease.name);
+  items_.push_back({static_cast<uint32_t>(out.next - bytes_.data() - lease.name.size()),
+                    static_cast<uint32_t>(lease.name.size()), lease.shared, lease.presents != 0});
+  lease.image_disks ? packer.pack_array(disks) : packer.pack_nil();
+  for (size_t i = 0; i < disks; ++i) packer.pack((*lease.image_disks)[i]);
+  if (!plain) packer.pack(lease.presents).pack(lease.shared).pack(lease.value);
+  used_ = out.next - bytes_.data();
+}
+
+}  // namespace tenure::wire
