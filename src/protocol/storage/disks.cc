@@ -194,7 +194,9 @@ void Disks::note_large_read(Duration took) {
   const auto quickest = std::ranges::min_element(links_, {}, &Link::delay);
   const Duration expected = kUnqueuedLargeRead + 2 * std::min(quickest->delay(), kMostOwnLatency);
   const Duration queued = std::min(took, std::exchange(last_large_read_, took)) - expected;
-  const Duration lingering = rest() > kUnqueuedLargeRead ? rest() * 2 / 3 : 0us;
+  // A read that met no queue at all says more than one that met a short one.
+  const Duration less = took < expected / 4 ? rest() / 16 : rest() * 2 / 3;
+  const Duration lingering = rest() > kUnqueuedLargeRead ? less : 0us;
   rest_ = std::clamp<Duration>(kRestPerQueueing * queued, lingering, kLongestRest);
   if (queued > 0us) rest_ends_ = scheduler_.now() + kRestsRemembered * rest_;
 }

@@ -40,7 +40,7 @@ class QuorumRead {
       shared_->waiting_on = asked() < wanted_ ? &disks_.changed() : &answered_;
       co_await shared_->waiting_on->wait(next_wake(now));
     }
-    if (reading().range().count >= kLargeRead && from_ != From::kAll)
+    if (is_large() && from_ != From::kAll)
       disks_.note_large_read(scheduler_.now() - reading().started());
     shared_->reading->rely_on(trusted_, settled_, disks_.is_everything(reading().answered()));
     co_return std::move(*shared_->reading);
@@ -57,6 +57,10 @@ class QuorumRead {
 
   const Reading& reading() const { return *shared_->reading; }
   size_t asked() const { return (reading().answered() | shared_->pending).count(); }
+  // A small cluster's table counts, or nothing would show that an overload has passed.
+  bool is_large() const {
+    return reading().range().count >= std::min(kLargeRead, disks_.layout().table().count);
+  }
   bool has_enough() const { return reading().answered().count() >= needed_; }
 
   bool satisfied() const {
