@@ -60,3 +60,6 @@ I found nothing that a daemon can watch for that, so it is a documented limit.
 - A client can send a TCP socket that lingers, and whoever drops it waits. With the defence removed, the
   test's daemon stops answering. Reading the message drops it, and so do closing the connection and `exec`,
   which I missed at first.
+- Taking turns by user was not enough. While one user flooded 1,800 connections, root's `tenure run` took up
+  to 10.4 s, because one connection was accepted in each turn of the loop. Accepting for a millisecond at
+  a time cut that to 0.7 s. The host, with a fence time of 10 s, never expired, and the daemon peaked at 135 MiB.

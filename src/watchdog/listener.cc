@@ -22,10 +22,15 @@ void Listener::wait() {
 
 // Asio's accept would leave the socket open across exec.
 void Listener::accept() {
-  const int fd = accept4(acceptor_.native_handle(), nullptr, nullptr, SOCK_CLOEXEC);
-  if (fd < 0) return retry_.set(host_now() + 10ms);  // Out of descriptors, most likely.
+  // With one in each turn of a busy loop, a flood would keep others in the backlog for seconds.
+  const Time end = host_now() + 1ms;
+  do {
+    const int fd = accept4(acceptor_.native_handle(), nullptr, nullptr, SOCK_CLOEXEC);
+    if (fd < 0 && errno == EAGAIN) break;
+    if (fd < 0) return retry_.set(host_now() + 10ms);  // Out of descriptors, most likely.
+    on_accept_(UnixSocket(acceptor_.get_executor(), asio::local::stream_protocol(), fd));
+  } while (host_now() < end);
   wait();
-  on_accept_(UnixSocket(acceptor_.get_executor(), asio::local::stream_protocol(), fd));
 }
 
 }  // namespace tenure
