@@ -46,3 +46,6 @@ after an `exec`.
 - The first check for overtaken writes also fired on the watchers' bells, which any host may write.
 - The first run at 800 hosts kept every lease, but reported that resuming took 13,400 s: the new
   record's times had not been shifted to the run's start.
+- The second ran at a load average of 300. It reset nobody and lost nothing, but daemons took up to 3.5 s
+  to resume, and 8 of 29,985 acquires failed because theirs was away for over 2 s. The third, on a
+  quieter machine, gave the published figures.
