@@ -1,4 +1,5 @@
 # What `cmake --install` installs. Each component is the Debian package of the same name.
+include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 find_package(Python3 REQUIRED)
 
@@ -30,14 +31,15 @@ endfunction()
 
 # A unit names its program by the prefix, which is known only while installing.
 function(install_unit name)
-  set(unit ${PROJECT_BINARY_DIR}/systemd/${name})
-  install(CODE "
-    set(bindir \"${CMAKE_INSTALL_BINDIR}\")
-    cmake_path(ABSOLUTE_PATH bindir BASE_DIRECTORY \"\${CMAKE_INSTALL_PREFIX}\")
-    cmake_path(ABSOLUTE_PATH bindir NORMALIZE)
-    configure_file(\"${PROJECT_SOURCE_DIR}/packaging/systemd/${name}.in\" \"${unit}\" @ONLY)"
-    COMPONENT tenure)
-  install(FILES ${unit} DESTINATION lib/systemd/system COMPONENT tenure)
+  string(CONFIGURE [[
+    cmake_path(ABSOLUTE_PATH CMAKE_INSTALL_PREFIX NORMALIZE OUTPUT_VARIABLE prefix)
+    cmake_path(APPEND prefix "@CMAKE_INSTALL_BINDIR@" OUTPUT_VARIABLE bindir)
+    set(unit "${prefix}/lib/systemd/system/@name@")
+    configure_file("@PROJECT_SOURCE_DIR@/packaging/systemd/@name@.in" "$ENV{DESTDIR}${unit}"
+      NO_SOURCE_PERMISSIONS @ONLY)
+    list(APPEND CMAKE_INSTALL_MANIFEST_FILES "${unit}")
+  ]] code @ONLY)
+  install(CODE "${code}")
 endfunction()
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME tenure)
@@ -45,6 +47,7 @@ install_programs(tenure tenure tenured tenure-watchdog
   SETTINGS ${PROJECT_SOURCE_DIR}/packaging/tenure.toml)
 install_unit(tenured.service)
 install_unit(tenure-watchdog.service)
+install_unit(tenure-metrics.service)
 install(FILES packaging/systemd/system.conf RENAME tenure.conf DESTINATION lib/systemd/system.conf.d)
 install(FILES packaging/systemd/sleep.conf RENAME tenure.conf DESTINATION lib/systemd/sleep.conf.d)
 install(FILES packaging/systemd/sysusers.conf RENAME tenure.conf DESTINATION lib/sysusers.d)
@@ -52,10 +55,34 @@ install(FILES packaging/systemd/sysusers.conf RENAME tenure.conf DESTINATION lib
 install(FILES packaging/tenure.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/tenure)
 install(FILES README.md ARCHITECTURE.md TYPE DOC)
 install(DIRECTORY docs TYPE DOC)
+install(FILES packaging/prometheus/alerts.yml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
+
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME libtenure-dev)
+install(TARGETS libtenure_shared LIBRARY COMPONENT libtenure1 NAMELINK_COMPONENT libtenure-dev)
+# Under its own name, the linker would take the C interface's libtenure.so for it.
+install(FILES $<TARGET_FILE:libtenure> RENAME libtenure++.a TYPE LIB)
+add_dependencies(product libtenure libtenure_shared)
+install(DIRECTORY include/tenure TYPE INCLUDE)
+
+set(generated ${PROJECT_BINARY_DIR}/packaging)
+cmake_path(RELATIVE_PATH CMAKE_INSTALL_PREFIX BASE_DIRECTORY ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig
+  OUTPUT_VARIABLE pkgconfig_to_prefix)
+foreach(file tenure.pc tenure++.pc)
+  configure_file(packaging/${file}.in ${generated}/${file} @ONLY)
+  install(FILES ${generated}/${file} DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+endforeach()
+configure_package_config_file(packaging/TenureConfig.cmake.in ${generated}/TenureConfig.cmake
+  INSTALL_DESTINATION ${CMAKE_INSTALL_LIBDIR}/cmake/Tenure
+  PATH_VARS CMAKE_INSTALL_INCLUDEDIR CMAKE_INSTALL_LIBDIR)
+write_basic_package_version_file(${generated}/TenureConfigVersion.cmake
+  COMPATIBILITY SameMajorVersion)
+install(FILES ${generated}/TenureConfig.cmake ${generated}/TenureConfigVersion.cmake
+  DESTINATION ${CMAKE_INSTALL_LIBDIR}/cmake/Tenure)
 
 # It would take the place of sanlock's own library, so only `--component tenure-libvirt` installs it.
 install(TARGETS sanlock_client LIBRARY COMPONENT tenure-libvirt NAMELINK_SKIP EXCLUDE_FROM_ALL)
-install(TARGETS tenure-libvirt-hook COMPONENT tenure-libvirt EXCLUDE_FROM_ALL)
+install(TARGETS tenure-libvirt-hook DESTINATION ${CMAKE_INSTALL_LIBEXECDIR}/tenure
+  COMPONENT tenure-libvirt EXCLUDE_FROM_ALL)
 add_dependencies(product sanlock_client tenure-libvirt-hook)
 
 install_programs(tenure-lab tenure-disk tenure-lab tenure-lab-client tenure-sim)

@@ -1,0 +1,66 @@
+"""The package under a real systemd, from its installation to its removal."""
+
+from qemu.cluster import I6300ESB, Cluster, Host, expect, expect_text
+from qemu.guest import wait_for
+
+SETTINGS = "/etc/tenure/tenure.toml"
+
+
+def state_of(host: Host, unit: str = "tenured") -> str:
+    return host.attempt(f"systemctl is-active {unit}").output.strip()
+
+
+def is_armed(host: Host) -> bool:
+    return host.run("cat /sys/class/watchdog/watchdog0/state").strip() == "active"
+
+
+def expect_idle_after_installing(host: Host) -> None:
+    expect([state_of(host), state_of(host, "tenure-watchdog")] == ["inactive"] * 2, "it started")
+    expect(host.attempt("systemctl is-enabled tenured").status != 0, "it is enabled")
+    host.run(f"cp {SETTINGS} /root/good.toml; sed -i s/^disks/discs/ {SETTINGS}")
+    expect(host.attempt("systemctl start tenured").status != 0, "it started despite a typo")
+    expect_text('unknown key "discs"', host.log())
+    expect(not is_armed(host), "the watchdog is armed")
+    host.run(f"cp /root/good.toml {SETTINGS}")
+
+
+def expect_access_by_group(host: Host) -> None:
+    host.run("useradd outsider; useradd --groups tenure member")
+    host.run("runuser -u member -- tenure run mine -- true")
+    expect_text("denied", host.attempt("runuser -u outsider -- tenure run mine -- true").output)
+    host.run("systemctl start tenure-metrics")
+    scrape = "exec 3<>/dev/tcp/127.0.0.1/9742; printf 'GET /metrics HTTP/1.0\\r\\n\\r\\n' >&3; cat <&3"
+    wait_for("the metrics", lambda: "\ntenure_up 1" in host.attempt(scrape).output)
+
+
+def expect_holders_to_come_first(host: Host) -> None:
+    holder = host.status()["leases"]
+    host.run(f"echo 'typo = 1' >> {SETTINGS}")
+    expect_text("The old tenured is still running", host.run("dpkg -i /share/tenure.deb"))
+    host.run(f"cp /root/good.toml {SETTINGS}; systemctl reload tenured")
+    expect_text("Tenure stays installed", host.attempt("dpkg --remove tenure").output)
+    host.run("systemctl stop --no-block tenured")
+    wait_for("the daemon to refuse", lambda: "refusing to stop" in host.log())
+    expect(state_of(host) == "deactivating" and state_of(host, "writer") == "active", "it stopped")
+    expect(host.status()["leases"] == holder, "the lease changed")
+    host.run("systemctl stop writer")
+    wait_for("the daemon to leave", lambda: state_of(host) == "inactive")
+    expect(not is_armed(host), "the watchdog is still armed")
+
+
+def life_of_the_package(cluster: Cluster) -> str:
+    [host] = cluster.boot(I6300ESB)
+    expect_idle_after_installing(host)
+    host.join()
+    expect_access_by_group(host)
+    host.want_image()
+    cluster.first_write(host)
+    expect_holders_to_come_first(host)
+    host.join()
+    host.run("dpkg --purge tenure")
+    expect(not is_armed(host) and not host.attempt("pgrep tenure").output, "it still runs")
+    host.expect_no_reset()
+    return "a typo, an upgrade, a removal and a stop each left the holder running"
+
+
+STORIES = [life_of_the_package]
