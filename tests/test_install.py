@@ -82,7 +82,7 @@ def test_programs_build_through_cmake(prefix, tmp_path):
     expect_each_takes_a_lease(prefix, tmp_path, [tmp_path / "hold_c"], [tmp_path / "hold_cc"])
 
 
-@pytest.mark.skipif(os.environ.get("TENURE_INSTALLED") != "/usr", reason="only the packages have it")
+@pytest.mark.skipif(os.environ.get("TENURE_INSTALLED") != "/usr", reason="only a .deb has it")
 def test_the_python_package_works(prefix, tmp_path):
     script = ("import tenure\n"
               "with tenure.Client() as client, client.acquire('hold', wait=60) as lease:\n"

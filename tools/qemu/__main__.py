@@ -11,7 +11,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from qemu import devices, endurance, fencing
+from qemu import devices, endurance, fencing, service
 from qemu.cluster import Cluster, image_for
 from qemu.guest import Failure
 from qemu.image import Image, install_host_packages
@@ -19,7 +19,8 @@ from qemu.image import Image, install_host_packages
 ROOT = Path(__file__).resolve().parents[2]
 Story = Callable[[Cluster], str]
 STORIES: dict[str, Story] = {story.__name__: story for story in
-                             [*fencing.STORIES, *endurance.STORIES, *devices.STORIES]}
+                             [*fencing.STORIES, *endurance.STORIES, *devices.STORIES,
+                              *service.STORIES]}
 
 
 def build_deb() -> Path:

@@ -29,7 +29,8 @@ def expect_access_by_group(host: Host) -> None:
     host.run("runuser -u member -- tenure run mine -- true")
     expect_text("denied", host.attempt("runuser -u outsider -- tenure run mine -- true").output)
     host.run("systemctl start tenure-metrics")
-    scrape = "exec 3<>/dev/tcp/127.0.0.1/9742; printf 'GET /metrics HTTP/1.0\\r\\n\\r\\n' >&3; cat <&3"
+    scrape = ("exec 3<>/dev/tcp/127.0.0.1/9742\n"
+              r"printf 'GET /metrics HTTP/1.0\r\n\r\n' >&3; cat <&3")
     wait_for("the metrics", lambda: "\ntenure_up 1" in host.attempt(scrape).output)
 
 
