@@ -1,5 +1,5 @@
 /* Drives the whole C interface. Usage: c_client SOCKET OTHER_HOSTS_SOCKET */
-#define _POSIX_C_SOURCE 200809L
+#define _POSIX_C_SOURCE 200809L /* NOLINT(bugprone-reserved-identifier) */
 
 #include <pthread.h>
 #include <signal.h>

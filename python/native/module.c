@@ -247,6 +247,7 @@ static PyMethodDef methods[] = {
     {0},
 };
 
+// NOLINTNEXTLINE(readability-identifier-naming): Python looks for this name.
 PyMODINIT_FUNC PyInit__native(void) {
   static PyModuleDef module = {PyModuleDef_HEAD_INIT, .m_name = "tenure._native", .m_size = -1,
                                .m_methods = methods};

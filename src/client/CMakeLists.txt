@@ -5,7 +5,8 @@ add_library(libtenure STATIC ${sources} $<TARGET_OBJECTS:wire>)
 set_target_properties(libtenure PROPERTIES OUTPUT_NAME tenure)
 target_link_libraries(libtenure PUBLIC tl::expected PRIVATE wire)
 
-tenure_test(client_test SOURCES async_client_test.cc LIBRARIES libtenure wire)
+tenure_test(client_test SOURCES async_client_test.cc client_test.cc holdings_test.cc
+  LIBRARIES libtenure wire)
 
 add_executable(client_bench client_bench.cc)
 target_link_libraries(client_bench PRIVATE libtenure libtenure_shared fmt::fmt)

@@ -68,8 +68,8 @@ class AsyncClientTest : public testing::Test {
     return poll(&event, 1, 0) == 1;
   }
 
-  wire::Id ask(std::vector<LeaseRequest> leases) {
-    EXPECT_TRUE(client->acquire(std::move(leases), kNoWait, [this](std::span<LeaseResult> some) {
+  wire::Id ask(const std::vector<LeaseRequest>& leases) {
+    EXPECT_TRUE(client->acquire(leases, kNoWait, [this](std::span<LeaseResult> some) {
       results.insert(results.end(), some.begin(), some.end());
     }));
     return expect<wire::Acquire>().id;
@@ -196,8 +196,8 @@ TEST_F(AsyncClientTest, SendsMoreThanTheSocketHolds) {
 }
 
 TEST_F(AsyncClientTest, RefusesACallOverTheLimitsAndStaysUsable) {
-  const auto refusal = [&](std::vector<LeaseRequest> leases) {
-    return client->acquire(std::move(leases), kNoWait, {}).error().message;
+  const auto refusal = [&](const std::vector<LeaseRequest>& leases) {
+    return client->acquire(leases, kNoWait, {}).error().message;
   };
   EXPECT_THAT(refusal({}), HasSubstr("1 to 4096"));
   EXPECT_THAT(refusal(std::vector<LeaseRequest>(4097)), HasSubstr("1 to 4096"));

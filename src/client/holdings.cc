@@ -41,8 +41,8 @@ Expected<> Holdings::change_all(const Names& names, Change change) {
 // Often enough to bound the table, and seldom enough to cost little for each grant.
 void Holdings::tidy() {
   constexpr size_t kSlack = 256;
-  if (grants_ + offers_ == 0) return leases_.clear();
-  if (leases_.names_kept() > 4 * (grants_ + offers_) + kSlack)
+  if (grants_ + offers_ == 0) leases_ = {};
+  if (leases_.size() > 4 * (grants_ + offers_) + kSlack)
     leases_.sweep([](const Lease& lease) { return lease.grants > 0 || lease.offered; });
 }
 
@@ -82,8 +82,9 @@ Expected<wire::Offer> Holdings::offer(std::vector<std::string> leases) {
 
 std::vector<std::string> Holdings::held() const {
   std::vector<std::string> names;
-  for (const auto& [name, lease] : leases_.all())
+  leases_.for_each([&](std::string_view name, const Lease& lease) {
     names.insert(names.end(), lease.grants, std::string(name));
+  });
   return names;
 }
 

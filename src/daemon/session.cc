@@ -54,8 +54,6 @@ void Session::on_request(wire::Request& request) {
   const bool only_for_its_answer = std::holds_alternative<wire::Acquire>(request) ||
                                    std::holds_alternative<wire::AskStatus>(request);
   if (only_for_its_answer && connection_.hung_up()) return;
-  if (const auto* cancel = std::get_if<wire::Cancel>(&request))
-    end_watch(cancel->id, wire::Done{cancel->id, cancelled_error()});
   std::visit([this](auto& message) { handle(message); }, request);
   // The client takes a later answer as proof that this request has been dealt with.
   host_.notebook().commit();

@@ -194,7 +194,10 @@ void Session::send_decisions(wire::Id id) {
   connection_.send(std::move(reply));
 }
 
-void Session::handle(wire::Cancel& request) { end_undecided(request.id, cancelled_error()); }
+void Session::handle(wire::Cancel& request) {
+  end_undecided(request.id, cancelled_error());
+  end_watch(request.id, wire::Done{request.id, cancelled_error()});
+}
 
 void Session::handle(wire::Confirm& request) {
   connection_.send(wire::Confirmed{request.id, static_cast<uint64_t>(host_.time_left().count())});

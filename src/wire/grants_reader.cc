@@ -6,6 +6,7 @@ namespace tenure::wire {
 namespace {
 
 // Accepts the tokens of [id, valid_us, [[index, generation, nil]...]], and stops at any other.
+// NOLINTBEGIN(bugprone-derived-method-shadowing-base-method): msgpack's visitors work that way.
 class GrantsVisitor : public msgpack::null_visitor {
  public:
   explicit GrantsVisitor(Decisions& reply) : reply_(reply) {}
@@ -63,6 +64,7 @@ class GrantsVisitor : public msgpack::null_visitor {
   Token next_ = kMessage;
   size_t expected_ = 0;
 };
+// NOLINTEND(bugprone-derived-method-shadowing-base-method)
 
 }  // namespace
 

@@ -37,7 +37,7 @@ Packed::Writer Packed::make_room(size_t bytes) {
 
 void Packed::add_name(std::string_view name) {
   Writer out = make_room(name.size() + kMostOverhead);
-  msgpack::packer(out).pack(name);
+  msgpack::packer(out).pack_str(name.size()).pack_str_body(name.data(), name.size());
   used_ = out.next - bytes_.data();
   items_.push_back(
       {static_cast<uint32_t>(used_ - name.size()), static_cast<uint32_t>(name.size())});
@@ -49,11 +49,12 @@ void Packed::add(const LeaseView& lease) {
   Writer out = make_room(lease.name.size() + lease.value.size() + (6 + disks) * kMostOverhead);
   msgpack::packer packer(out);
   const bool plain = lease.presents == 0 && !lease.shared && lease.value.empty();
-  packer.pack_array(plain ? 2 : 5).pack(lease.name);
+  packer.pack_array(plain ? 2 : 5).pack_str(lease.name.size());
+  packer.pack_str_body(lease.name.data(), lease.name.size());
   items_.push_back({static_cast<uint32_t>(out.next - bytes_.data() - lease.name.size()),
                     static_cast<uint32_t>(lease.name.size()), lease.shared, lease.presents != 0});
   lease.image_disks ? packer.pack_array(disks) : packer.pack_nil();
-  for (size_t i = 0; i < disks; ++i) packer.pack((*lease.image_disks)[i]);
+  for (size_t i = 0; i < disks; ++i) packer.pack_uint32((*lease.image_disks)[i]);
   if (!plain) packer.pack(lease.presents).pack(lease.shared).pack(lease.value);
   used_ = out.next - bytes_.data();
 }

@@ -128,9 +128,8 @@ std::optional<AsyncClient::RequestId> Player::call(const RequestPtr& request,
     request->order.line == 0 ? on_taken_back(*request, results[0]) : on_results(*request, results);
   };
   const Duration wait = wait_left(request->order);
-  const auto sent = request->order.together
-                        ? (*daemon_)->acquire_all(std::move(wanted), wait, on_some)
-                        : (*daemon_)->acquire(std::move(wanted), wait, on_some);
+  const auto sent = request->order.together ? (*daemon_)->acquire_all(wanted, wait, on_some)
+                                            : (*daemon_)->acquire(wanted, wait, on_some);
   if (!sent) {
     if (request->order.line != 0) fail(*request, leases, sent.error());
     return std::nullopt;
@@ -179,7 +178,7 @@ void Player::release(std::vector<std::string> leases) {
     return offers_a_share(lease) && ++offers_.at(lease).releases_due > 0;
   });
   if (*daemon_ && !leases.empty())
-    expect_done((*daemon_)->release(std::move(leases), Writes::kEnded, on_done()));
+    expect_done((*daemon_)->release(leases, Writes::kEnded, on_done()));
   exit_if_stopped();
 }
 

@@ -1,0 +1,25 @@
+# What a call for 1,000 leases costs its caller
+
+The target is 0.2 ms. The old benchmark timed elapsed time against a server that granted at once, and gave
+0.44 ms. That counted the fake server's work, and on a busy machine the scheduler's. The new one runs against a real
+daemon and takes the calling thread's processor time. It is harsher, as caches go cold during the 10 ms wait.
+
+| Medians, ms, on a shared machine | C++ `acquire_each` | C | Python | C `release` |
+| --- | --- | --- | --- | --- |
+| At first (load 14 to 43) | 0.60 | 0.65 | 0.78 | 0.22 |
+| After the changes below (load 17) | 0.17 | 0.17 | 0.24 | 0.12 |
+
+They were made together, so their shares are not known.
+
+- Each request was copied, with two allocations, and then encoded. The caller's list is now packed in place.
+- Each result had room for a whole error, about 200 bytes. Errors are now boxed, or kept apart in `Grants`.
+- MessagePack built a tree of the reply before converting it. Replies with only grants now go through a visitor.
+- The set of held names made two allocations for each.
+
+A profile then put a fifth of the time in hashing and `std::pmr::unordered_map`, so that became a flat table.
+
+We expected processor time to ignore the machine's load. It does not: at a load of 30 the same code took 0.28 ms
+in C++, presumably from shared cores and caches. So the benchmark prints the load and a 10th percentile.
+
+Python is a C extension and not `ctypes` or `cffi`, which were not tried: the budget is 200 ns a lease, too
+little for Python code that touches each one. For the same reason `Leases.generations` is built when first read.

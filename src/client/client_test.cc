@@ -1,0 +1,131 @@
+#include "tenure/client.h"
+
+#include <gmock/gmock.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <array>
+#include <future>
+#include <thread>
+
+#include "platform/file_descriptor.h"
+#include "wire/codec.h"
+
+namespace tenure {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr uint64_t kHour = 3'600'000'000;
+
+// The test plays the daemon, while other threads block in the client.
+class ClientTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    const std::string path = fmt::format("{}tenure-{}.sock", testing::TempDir(), getpid());
+    sockaddr_un address{.sun_family = AF_UNIX};
+    path.copy(address.sun_path, sizeof address.sun_path - 1);
+    const FileDescriptor listener(socket(AF_UNIX, SOCK_STREAM, 0));
+    if (!listener) FAIL();
+    ASSERT_EQ(bind(listener.get(), reinterpret_cast<sockaddr*>(&address), sizeof address), 0);
+    listen(listener.get(), 1);
+    client = std::move(Client::connect(path).value());
+    daemon.reset(accept(listener.get(), nullptr, nullptr));
+    unlink(path.c_str());
+    expect<wire::Hello>();
+  }
+
+  template <typename Message>
+  Message expect() {
+    for (;;) {
+      if (auto request = input.next().value()) return std::get<Message>(*request);
+      std::array<char, 4096> bytes;
+      const ssize_t count = read(daemon.get(), bytes.data(), bytes.size());
+      if (count <= 0) throw std::runtime_error("the client hung up");
+      input.feed({bytes.data(), static_cast<size_t>(count)});
+    }
+  }
+
+  void answer(const wire::Reply& reply) {
+    std::string bytes;
+    wire::encode(reply, bytes);
+    EXPECT_EQ(write(daemon.get(), bytes.data(), bytes.size()), bytes.size());
+  }
+
+  // Returns once the client has taken in all that was sent before.
+  void sync() {
+    auto left = std::async(std::launch::async, [&] { return client->time_left(); });
+    answer(wire::Confirmed{expect<wire::Confirm>().id, kHour});
+    EXPECT_TRUE(left.get());
+  }
+
+  FileDescriptor daemon;
+  std::optional<Client> client;
+  wire::Decoder<wire::Request> input;
+};
+
+TEST_F(ClientTest, EachThreadGetsItsOwnAnswerInAnyOrder) {
+  constexpr uint64_t kThreads = 8;
+  constexpr int kRounds = 100;
+  std::vector<std::jthread> threads;
+  for (uint64_t number = 1; number <= kThreads; ++number) {
+    threads.emplace_back([this, number] {
+      for (int round = 0; round < kRounds; ++round)
+        EXPECT_EQ(client->acquire({std::to_string(number)}).value_or(0), number);
+    });
+  }
+  for (int round = 0; round < kRounds; ++round) {
+    std::vector<wire::Acquire> open;
+    while (open.size() < kThreads) open.push_back(expect<wire::Acquire>());
+    for (; !open.empty(); open.pop_back())
+      answer(wire::Decisions{open.back().id, kHour, {{0, std::stoul(open.back().leases[0].name)}}});
+  }
+}
+
+TEST_F(ClientTest, ACancelledCallKeepsWhatItHeardOfAndDisownsTheRest) {
+  Canceller canceller;
+  auto call = std::async(std::launch::async, [&] {
+    return client->acquire_each({{"late"}, {"early"}}, kWaitForever, &canceller);
+  });
+  const wire::Id id = expect<wire::Acquire>().id;
+  answer(wire::Decisions{id, kHour, {{1, 7}}});
+  sync();
+  canceller.cancel();
+
+  const Grants grants = call.get();
+  EXPECT_THAT(grants.generations, ElementsAre(0, 7));
+  EXPECT_EQ(grants.at(0).error().code, ErrorCode::kCancelled);
+  const auto abandon = expect<wire::Abandon>();
+  EXPECT_EQ(abandon.id, id);
+  EXPECT_THAT(abandon.decided, ElementsAre(1));
+
+  answer(wire::Decisions{id, kHour, {{0, 8}}});
+  sync();
+  EXPECT_EQ(client->release({"late"}).error().code, ErrorCode::kRefused);
+}
+
+TEST_F(ClientTest, ASilentDaemonCannotKeepALossFromTheHolder) {
+  auto grant = std::async(std::launch::async, [&] { return client->acquire({"vm"}); });
+  answer(wire::Decisions{expect<wire::Acquire>().id, kHour, {{0, 7}}});
+  ASSERT_TRUE(grant.get());
+  EXPECT_EQ(client->await_loss(kDefaultNotice, kNoWait).error().code, ErrorCode::kTimeout);
+
+  const auto notice = std::chrono::microseconds(kHour) - std::chrono::seconds(2);
+  const Loss loss = client->await_loss(notice).value();
+  EXPECT_THAT(loss.leases, ElementsAre("vm"));
+  EXPECT_LE(loss.time_left, notice);
+}
+
+TEST_F(ClientTest, AGoodbyeWakesEveryWaiter) {
+  auto leader = std::async(std::launch::async, [&] { return client->watch("boss", {}); });
+  expect<wire::Watch>();
+  auto term = std::async(std::launch::async, [&] { return client->campaign("boss"); });
+  expect<wire::Acquire>();
+  answer(wire::Goodbye{"enough"});
+  EXPECT_EQ(leader.get().error().code, ErrorCode::kDisconnected);
+  EXPECT_EQ(term.get().error().code, ErrorCode::kDisconnected);
+}
+
+}  // namespace
+}  // namespace tenure
