@@ -119,6 +119,8 @@ Result<> NotebookFile::grow(size_t bytes) {
 Result<> NotebookFile::map(size_t bytes) {
   void* const start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0);
   if (start == MAP_FAILED) return failure("cannot map the notebook: {}", std::strerror(errno));
+  // Pages that nothing has touched could be swapped out. It fails if no memory may be locked.
+  mlock(start, bytes);
   if (!memory_.empty()) munmap(memory_.data(), memory_.size());
   memory_ = {static_cast<char*>(start), bytes};
   return {};

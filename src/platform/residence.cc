@@ -17,12 +17,13 @@ namespace {
 
 bool locked = false;
 
-// Rare paths must not wait for the local disk, so the code that they may run is read in now. What
-// libnbd links for TLS and URIs is ten times as much, and the little of it that runs does so at
-// start-up.
+// Rare paths must not wait for the local disk, so each library that we link is read in now: even a
+// symbol's lookup may touch it. What libnbd links for TLS and URIs is ten times as much, and the
+// little of it that runs does so at start-up.
 bool is_needed(std::string_view object) {
-  constexpr std::array kLibraries = {"vdso",       "/ld-",     "/libc.",      "/libstdc++.",
-                                     "/libgcc_s.", "/libfmt.", "/libxxhash.", "/libnbd."};
+  constexpr std::array kLibraries = {
+      "vdso",        "/ld-",       "/libc.",   "/libm.",      "/libtomlplusplus.",
+      "/libstdc++.", "/libgcc_s.", "/libfmt.", "/libxxhash.", "/libnbd."};
   return object.empty() || std::ranges::any_of(kLibraries, [&](std::string_view name) {
            return object.find(name) != std::string_view::npos;
          });

@@ -84,25 +84,25 @@ def nowayout(cluster: Cluster) -> str:
     return expect_fencing(cluster, lambda host: signal(host, "STOP", "tenured"), "frozen")
 
 
-def suspend(cluster: Cluster) -> str:
-    """Behind systemd's back. It does no harm before the host has joined."""
-    def sleep_and_wake() -> float:
-        began = time.time()
-        host.start("sync; echo mem > /sys/power/state")
-        wait_for("the suspend", lambda: host.monitor.times_of("SUSPEND", began))
-        time.sleep(3)
-        host.monitor.call("system_wakeup")
-        return wait_for("the wake", lambda: host.monitor.times_of("WAKEUP", began))[0]
+def sleep_and_wake(host: Host) -> float:
+    host.start("sync; echo mem > /sys/power/state")
+    wait_for("the suspend", lambda: host.monitor.times_of("SUSPEND"))
+    time.sleep(3)
+    host.monitor.call("system_wakeup")
+    return wait_for("the wake", lambda: host.monitor.times_of("WAKEUP"))[0]
 
-    [host] = cluster.boot(I6300ESB)
-    host.run("systemctl start tenure-watchdog")
-    woke = sleep_and_wake()
-    host.wait_until_up()
-    host.join()
-    expect(not host.monitor.times_of("RESET", woke), "an unarmed host was reset")
-    woke = sleep_and_wake()
-    reset = wait_for("the reset", lambda: host.monitor.times_of("RESET", woke))[0]
-    expect_reason(host, "woke from a suspend")
+
+def suspend(cluster: Cluster) -> str:
+    """Behind systemd's back. It does no harm to a host that has not joined."""
+    joined, idle = cluster.boot(I6300ESB, I6300ESB)
+    idle.run("systemctl start tenure-watchdog")
+    idle_woke = sleep_and_wake(idle)
+    joined.join()
+    woke = sleep_and_wake(joined)
+    reset = wait_for("the reset", lambda: joined.monitor.times_of("RESET", woke))[0]
+    expect_reason(joined, "woke from a suspend")
+    idle.run("systemctl is-active tenure-watchdog")
+    expect(not idle.monitor.times_of("RESET", idle_woke), "an unarmed host was reset")
     return f"reset {reset - woke:.1f} s after QEMU began to wake it"
 
 

@@ -9,6 +9,7 @@ from qemu.guest import wait_for
 
 MOST_RESIDENT_MIB = 16
 PRESSURE_SECONDS = 100
+ADD_SWAP = "fallocate -l 128M /swap; chmod 600 /swap; mkswap /swap; swapon /swap"
 LEASES = [f"vm-{number}" for number in range(149)]
 
 
@@ -48,7 +49,7 @@ def pressure(cluster: Cluster) -> str:
     pids = [pid_of(holder, unit) for unit in ("tenured", "tenure-watchdog")]
     resident = mib(holder, "tenured", "VmRSS")
     expect(resident < MOST_RESIDENT_MIB, f"an idle daemon has {resident:.1f} MiB")
-    holder.run("fallocate -l 128M /swap; chmod 600 /swap; mkswap /swap; swapon /swap")
+    holder.run(ADD_SWAP)
     holder.run(f"systemd-run -u stress -p OOMPolicy=continue stress-ng -t {PRESSURE_SECONDS} "
                f"--temp-path /var/tmp --cpu 32 --fork 2 --bigheap 4 --vm 2 --vm-bytes 70% "
                f"--hdd 4 --hdd-bytes 800M --io 2\n"
@@ -70,9 +71,10 @@ def pressure(cluster: Cluster) -> str:
 
 
 def stall_local_disk(cluster: Cluster) -> str:
-    """With nothing cached, and while an outage of the shared disks gives both programs news."""
+    """With all that can be paged out to it, and while an outage gives the daemon news to note."""
     holder, _ = cluster.contest()
-    holder.run("sync; echo 3 > /proc/sys/vm/drop_caches")
+    holder.run(f"{ADD_SWAP}; sync\n"
+               "for _ in 1 2 3; do echo 1G > /sys/fs/cgroup/memory.reclaim || true; done")
     holder.stall(["root"])
     holder.stall(["a", "c"])
     time.sleep(RENEW + 5)

@@ -16,7 +16,6 @@ def signal(host: Host, name: str, unit: str) -> None:
 
 def expect_reason(host: Host, reason: str) -> None:
     host.wait_until_up()
-    host.wait_until_joined()
     wait_for("the reason in the log", lambda: "this host was reset" in host.log())
     expect_text(reason, host.log())
     expect_text(reason, host.run("tenure status"))
@@ -24,19 +23,22 @@ def expect_reason(host: Host, reason: str) -> None:
 
 
 def expect_fencing(cluster: Cluster, fault: Callable[[Host], object], reason: str,
-                   writes_to_the_end: bool = True) -> str:
+                   mend: Callable[[Host], object] | None = None) -> str:
+    """`mend` is for a fault of the disks. After any other, only the reset stops the writer."""
     holder, rival = cluster.hosts
     began = time.time()
     fault(holder)
     struck = time.time()
     reset = holder.wait_for_reset(began)
-    holder.stall(list(DRIVES), False)
+    if mend:
+        mend(holder)
     taken = cluster.first_write(rival)
     expect(reset + GRANT_TO_WRITE < taken.after, f"reset at {reset}, and taken over by {taken}")
     expect(reset < struck + FENCE, f"the reset took {reset - struck:.1f} s")
-    if writes_to_the_end:
+    if not mend:
         expect(cluster.writes_of(holder)[-1].before > reset - 3, "the writer ended early")
     expect_reason(holder, reason)
+    holder.wait_until_joined()
     cluster.expect_no_interleaving()
     rival.expect_no_reset()
     return f"reset after {reset - began:.1f} s, the rival wrote {taken.after - reset:.1f} s later"
@@ -44,8 +46,19 @@ def expect_fencing(cluster: Cluster, fault: Callable[[Host], object], reason: st
 
 def cut_disks(cluster: Cluster) -> str:
     cluster.contest()
-    return expect_fencing(cluster, lambda host: host.stall(list(DRIVES)),
-                          "could not renew on a majority of the disks", writes_to_the_end=False)
+    return expect_fencing(cluster, lambda host: host.stall(list(DRIVES)), "disk 2: no answer for",
+                          mend=lambda host: host.stall(list(DRIVES), False))
+
+
+def fail_disks(cluster: Cluster) -> str:
+    """Disk 1 fails every request on both paths, so multipath queues, and disk 2 is unplugged."""
+    def fail(host: Host) -> None:
+        host.run("for path in /sys/block/sd?; do echo offline > $path/device/state; done\n"
+                 "cd -P /sys/block/vdc/device; basename $PWD > driver/unbind")
+
+    cluster.contest()
+    return expect_fencing(cluster, fail, "could not renew on a majority of the disks",
+                          mend=lambda host: None)
 
 
 def freeze_daemon(cluster: Cluster) -> str:
@@ -92,5 +105,5 @@ def freeze_daemon_on_itco(cluster: Cluster) -> str:
     return expect_fencing(cluster, lambda host: signal(host, "STOP", "tenured"), "frozen")
 
 
-STORIES = [cut_disks, freeze_daemon, kill_feeder, lose_daemon, kill_frozen_feeder,
+STORIES = [cut_disks, fail_disks, freeze_daemon, kill_feeder, lose_daemon, kill_frozen_feeder,
            freeze_daemon_on_itco]
