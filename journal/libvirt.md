@@ -37,6 +37,10 @@ lease. A count of uses would go wrong if a release were repeated, so such a leas
 mean hashing every candidate at each call. The lease's own path names the disk instead, directly or
 through one symbolic link.
 
+**Speed.** At 1,000 leases the calls first cost 0.29 to 0.83 ms. Not answering changes with every holding,
+and a sorted list for the state, brought that to 0.14 to 0.58. libtenure's own acquire cost 0.25 ms in the
+same conditions, and libvirt never passes more than 8, so we stopped short of the 0.2 ms target.
+
 **The test.** QEMU's own locks would refuse a second start on one machine, before Tenure was asked. Each
 host mounts the images through its own `nbdfuse`, and a control story shows writes interleaving.
 Post-copy was dropped from the stories: QEMU reported it as not supported there.

@@ -36,10 +36,11 @@ Expected<Answer> call(const std::string& socket_path, wire::ForProcess request) 
       conversation.ask<Answer>(std::move(request), [&](auto given) { answer = std::move(given); });
   if (!asked) return tl::make_unexpected(asked.error());
   while (!answer) {
-    if (Clock::now() >= deadline)
+    const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+    if (left.count() <= 0)
       return fail(ErrorCode::kTimeout, "tenured has not finished after {} s", kPatience.count());
     pollfd readable{conversation.fd(), POLLIN, 0};
-    poll(&readable, 1, 1000);
+    poll(&readable, 1, static_cast<int>(left.count()));
     conversation.dispatch();  // An error reaches the callback.
   }
   return std::move(*answer);

@@ -13,6 +13,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <csignal>
 #include <cstdlib>
@@ -50,12 +51,15 @@ int finish(const Expected<>& outcome) { return outcome ? 0 : fail(outcome.error(
 // daemon, and fails only if there is no process that could run.
 int probe(pid_t pid) { return pid <= 0 || (kill(pid, 0) != 0 && errno == ESRCH) ? -ESRCH : 0; }
 
-Result<std::vector<LeaseRequest>> to_requests(int count, sanlk_resource* resources[]) {
-  if (count < 0 || (count > 0 && resources == nullptr)) return failure("the resources are missing");
+bool all_there(int count, sanlk_resource* resources[]) {
+  return count == 0 || (count > 0 && resources != nullptr &&
+                        std::ranges::count(std::span(resources, count), nullptr) == 0);
+}
+
+Result<std::vector<LeaseRequest>> to_requests(std::span<sanlk_resource*> resources) {
   std::vector<LeaseRequest> requests;
-  requests.reserve(count);
-  for (const sanlk_resource* resource : std::span(resources, count)) {
-    if (resource == nullptr) return failure("a resource is missing");
+  requests.reserve(resources.size());
+  for (const sanlk_resource* resource : resources) {
     Result<LeaseRequest> request = to_request(*resource);
     if (!request) return failure("{}", request.error());
     requests.push_back(std::move(*request));
@@ -94,7 +98,8 @@ int sanlock_acquire(int sock, int pid, uint32_t flags, int res_count, sanlk_reso
                     sanlk_options* /*opt_in*/) {
   const std::optional<State> parsed = std::exchange(earlier, {}).parsed;
   if (flags != 0) return unsupported("sanlock_acquire with flags");
-  auto leases = to_requests(res_count, res_args);
+  if (!all_there(res_count, res_args)) return refuse("a resource is missing");
+  auto leases = to_requests(std::span(res_args, res_count));
   if (!leases) return refuse(leases.error());
   if (leases->empty()) return 0;
 
@@ -115,11 +120,11 @@ int sanlock_release(int sock, int pid, uint32_t flags, int res_count, sanlk_reso
   // In a pause the count is inquire's, and need not fit the resources.
   if (pausing) return finish(proxy.offer_all());
 
-  auto leases = to_requests(res_count, res_args);
-  if (!leases) return refuse(leases.error());
+  if (!all_there(res_count, res_args)) return refuse("a resource is missing");
   std::vector<std::string> names;
-  names.reserve(leases->size());
-  for (LeaseRequest& lease : *leases) names.push_back(std::move(lease.name));
+  names.reserve(res_count);
+  for (const sanlk_resource* resource : std::span(res_args, res_count))
+    names.push_back(lease_name(*resource));
   return names.empty() ? 0 : finish(proxy.release(std::move(names)));
 }
 
