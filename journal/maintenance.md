@@ -16,7 +16,9 @@ ballot, for a job that is done once in years. Neither was built. Maintenance nee
   so its late sectors are bad sectors, and a late header takes one disk out. The same ID spares it from
   clearing 536 MiB of areas.
 
-A second run has no notion of resuming. It reads each disk by that disk's header, and starts again.
+A second run has no notion of resuming. It reads each disk by that disk's header, and starts again. One seed in
+80,000 showed that a third run could then refuse for good: it took a late header, whose table was another
+run's, for the newest. A header now counts only with a table that matches it.
 
 Copying each ID's record into the new layout was dropped. After a drain check, all that matters of them
 is one generation, which fits in the header. A disk that is left out still owes a drain. A flag for

@@ -95,7 +95,7 @@ class Maintenance {
     auto found = co_await bench_.read();
     if (!found) co_return tl::make_unexpected(found.error());
     remains_ = std::move(*found);
-    co_return as(Setback::kUnavailable, check_enough(remains_, bench_.newest()));
+    co_return as(Setback::kUnavailable, check_enough(remains_));
   }
 
   Task<Chore<>> close() {
@@ -140,7 +140,7 @@ class Maintenance {
 
   // The floor is on every disk before any record is overwritten.
   Task<Chore<>> seal() {
-    result_.cluster.floor = floor_of(remains_, bench_.newest());
+    result_.cluster.floor = floor_of(remains_);
     for (const Remains& disk : remains_) result_.bad_sectors += disk.bad_sectors();
     options_.on_step("no host is running, so the disks are being rewritten");
     return relabel_each([this](Label& label) {

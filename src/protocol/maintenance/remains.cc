@@ -1,6 +1,7 @@
 #include "protocol/maintenance/remains.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/in_quotes.h"
 
@@ -76,33 +77,39 @@ size_t Remains::bad_sectors() const {
   return bad;
 }
 
-// A disk that is known to have forgotten cannot stand in for one that is left out.
-Result<> check_enough(std::span<const Remains> disks, const Cluster& newest) {
-  Marks marks;
+// A disk that is known to have forgotten cannot stand in for one that is left out. Nor can one
+// whose table does not match its header, which is what a run that wakes late can leave.
+Result<> check_enough(std::span<const Remains> disks) {
+  uint32_t revision = 0;
+  std::map<ClusterId, Marks> marks;
   for (const Remains& disk : disks) {
-    if (disk.label().cluster == newest) marks.merge(disk.marks());
+    const Cluster& cluster = disk.label().cluster;
+    if (!disk.hides_every_record()) revision = std::max(revision, cluster.revision);
+    marks[cluster.id].merge(disk.marks());
   }
   size_t sound = 0;
   for (const Remains& disk : disks) {
     const Label& label = disk.label();
-    const bool current = label.cluster == newest;
-    if (current && label.copy < marks.copies[label.place])
+    const Marks& own = marks[label.cluster.id];
+    const bool current = label.cluster.revision == revision && !disk.hides_every_record();
+    if (current && label.copy < own.copies[label.place])
       return failure("disk {} has been replaced: list the new one", label.place);
-    sound += disk.sealed() || (current && !marks.stale(label.place) && !disk.hides_every_record());
+    sound += disk.sealed() || (current && !own.stale(label.place));
   }
-  if (sound >= (disks.size() == newest.disks ? 1 : majority_of(newest))) return {};
+  const Cluster& any = disks.front().label().cluster;
+  if (sound >= (disks.size() == any.disks ? 1 : majority_of(any))) return {};
   return failure(
       "only {} of the {} disks can be relied on, as the rest are left out or have lost writes",
-      sound, newest.disks);
+      sound, any.disks);
 }
 
-Generation floor_of(std::span<const Remains> disks, const Cluster& newest) {
+Generation floor_of(std::span<const Remains> disks) {
+  const size_t majority = majority_of(disks.front().label().cluster);
   Generation highest = 0;
   for (const Remains& disk : disks) highest = std::max(highest, disk.highest());
   for (HostId id = 1; id <= kMaxHostIds; ++id) {
     const auto shows = [id](const Remains& disk) { return !disk.hides_record(id); };
-    if (static_cast<size_t>(std::ranges::count_if(disks, shows)) < majority_of(newest))
-      return highest + kLeap;
+    if (static_cast<size_t>(std::ranges::count_if(disks, shows)) < majority) return highest + kLeap;
   }
   return highest;
 }

@@ -45,7 +45,7 @@ class Remains {
 };
 
 // What all the disks that were read show together.
-Result<> check_enough(std::span<const Remains> disks, const Cluster& newest);
-Generation floor_of(std::span<const Remains> disks, const Cluster& newest);
+Result<> check_enough(std::span<const Remains> disks);
+Generation floor_of(std::span<const Remains> disks);
 
 }  // namespace tenure

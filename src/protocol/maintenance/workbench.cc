@@ -61,8 +61,9 @@ Result<> Workbench::check_label(size_t index) const {
 }
 
 const Cluster& Workbench::newest() const {
-  const auto progress = [](const Label& label) {
-    return std::pair(label.cluster.revision, label.state != Label::State::kSealed);
+  const auto progress = [this](const Label& label) {
+    return std::tuple(label.cluster.revision, label.state != Label::State::kSealed,
+                      std::ranges::count(labels_, label.cluster, &Label::cluster));
   };
   return std::ranges::max_element(labels_, {}, progress)->cluster;
 }

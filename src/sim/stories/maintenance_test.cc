@@ -151,7 +151,14 @@ TEST_P(MaintenanceAtEveryStep, ARunThatWakesAfterAnotherCostsOneDiskAtMost) {
   EXPECT_EQ(shop.resets(), 0);
   shop.reboot(kHolder);
   EXPECT_THAT(shop.acquire(kHolder, image_on(kA), 5min), granted());
-  EXPECT_THAT(shop.acquire(kHolder, image_on(kC), 5s).holder, testing::Ne(std::nullopt));
+  const std::optional<Holder> holder = shop.acquire(kHolder, image_on(kC), 5s).holder;
+  ASSERT_TRUE(holder);
+
+  // A third run mends whatever the first one's late write did.
+  shop.before = holder->generation;
+  shop.kill_all();
+  ASSERT_TRUE(shop.maintains({}));
+  shop.expect_changed();
 }
 
 TEST(Maintenance, ADiskThatIsLeftOutMustDrainAndBeRepairedBeforeItsImagesMove) {
