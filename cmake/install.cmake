@@ -63,6 +63,8 @@ install(TARGETS libtenure_shared LIBRARY COMPONENT libtenure1 NAMELINK_COMPONENT
 install(FILES $<TARGET_FILE:libtenure> RENAME libtenure++.a TYPE LIB)
 add_dependencies(product libtenure libtenure_shared)
 install(DIRECTORY include/tenure TYPE INCLUDE)
+install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/libtenure-dev
+  USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
 
 set(generated ${PROJECT_BINARY_DIR}/packaging)
 cmake_path(RELATIVE_PATH CMAKE_INSTALL_PREFIX BASE_DIRECTORY ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig

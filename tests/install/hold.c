@@ -10,7 +10,7 @@ int main(void) {
   if (tenure_connect(NULL, &client, &error) != TENURE_OK ||
       tenure_acquire(client, &lease, TENURE_SECONDS(60), NULL, &generation, &error) != TENURE_OK ||
       tenure_release(client, &lease.name, 1, 0, NULL, &error) != TENURE_OK) {
-    fprintf(stderr, "%s\n", error->message);
+    fputs(error->message, stderr);
     return 1;
   }
   printf("%" PRIu64 "\n", generation);
