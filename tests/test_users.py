@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from small_cluster import PATIENCE, Host, RawClient, eventually
+from test_holders import start_raw_client
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="acts as several users")
 
@@ -196,11 +197,14 @@ def test_a_descriptor_that_is_slow_to_close_does_not_hold_up_the_daemon(hosts, h
 
 def test_a_descriptor_that_is_slow_to_close_does_not_hold_up_a_restart(hosts):
     host = hosts[0]
-    client = RawClient(host.socket)
-    client.acquire("own")
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        with slow_to_close(listener) as slow:
-            socket.send_fds(client.socket, [b"x"], [slow.fileno()])
-            assert "may not send descriptors" in client.receive()[1]
-        assert host.tenure("restart").returncode == 0
-        assert host.gets("vm") and not host.gets("own")
+    _, goodbye = start_raw_client(host, """
+from test_users import slow_to_close
+client.acquire("own")
+listener = socket.create_server(("127.0.0.1", 0))
+with slow_to_close(listener) as slow:
+    socket.send_fds(client.socket, [b"x"], [slow.fileno()])
+    goodbye = client.receive()
+print(goodbye)""")
+    assert "may not send descriptors" in goodbye
+    assert host.tenure("restart").returncode == 0
+    assert host.gets("vm") and not host.gets("own")
