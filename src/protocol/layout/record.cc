@@ -36,7 +36,9 @@ Record decode_record(SectorView sector) {
                 .highest = fields.get<Generation>(),
                 .renewed = fields.get<Generation>(),
                 .vouched = fields.get<Generation>()};
-  for (uint64_t& word : record.filter.words) word = fields.get<uint64_t>();
+  // Every ballot decodes most of the table, so the filter is copied whole.
+  std::memcpy(record.filter.words.data(), fields.get_bytes(sizeof(Filter)).data(), sizeof(Filter));
+  for (uint64_t& word : record.filter.words) word = le64toh(word);
   record.host_name = fields.get_text();
   return record;
 }
