@@ -13,13 +13,17 @@ They were made together, so their shares are not known.
 
 - Each request was copied, with two allocations, and then encoded. The caller's list is now packed in place.
 - Each result had room for a whole error, about 200 bytes. Errors are now boxed, or kept apart in `Grants`.
-- MessagePack built a tree of the reply before converting it. Replies with only grants now go through a visitor.
+- MessagePack built a tree of the reply before converting it. Replies with only grants went through its visitor.
 - The set of held names made two allocations for each.
 
-A profile then put a fifth of the time in hashing and `std::pmr::unordered_map`, so that became a flat table.
+A profile then put a fifth of the time in hashing and `std::pmr::unordered_map`, so that became a flat table. Reading
+the grants directly, in place of the visitor, took the work after the reply from about 120 to 80 µs. A test checks that
+reader against the general one.
 
 We expected processor time to ignore the machine's load. It does not: at a load of 30 the same code took 0.28 ms
 in C++, presumably from shared cores and caches. So the benchmark prints the load and a 10th percentile.
+The system calls alone took 0.08 ms then, which any client pays. The target is about what a library *adds*, so the
+benchmark now times a bare socket too, and judges the difference. The figures above include those calls.
 
 Python is a C extension and not `ctypes` or `cffi`, which were not tried: the budget is 200 ns a lease, too
 little for Python code that touches each one. For the same reason `Leases.generations` is built when first read.

@@ -9,5 +9,5 @@ tenure_test(client_test SOURCES async_client_test.cc client_test.cc holdings_tes
   LIBRARIES libtenure wire)
 
 add_executable(client_bench client_bench.cc)
-target_link_libraries(client_bench PRIVATE libtenure libtenure_shared fmt::fmt)
+target_link_libraries(client_bench PRIVATE libtenure libtenure_shared wire)
 set_target_properties(client_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)

@@ -1,15 +1,20 @@
-// Times calls through the C++ or the C interface, for scripts/bench-interfaces.
-// Usage: client_bench c++|c LEASES ROUNDS. Prints a line for each call: its name, the time that it
-// took, and the time that this thread spent on the processor, in seconds.
+// Times calls through the C++ or the C interface, or a bare socket, for scripts/bench-interfaces.
+// Usage: client_bench c++|c|socket LEASES ROUNDS. Prints a line for each call: its name, the time
+// that it took, and the time that this thread spent on the processor, in seconds.
 
 #include <fmt/core.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 
 #include <algorithm>
+#include <array>
 #include <stdexcept>
 
 #include "client/stopwatch.h"
+#include "platform/file_descriptor.h"
 #include "tenure/client.h"
 #include "tenure/tenure.h"
+#include "wire/codec.h"
 
 namespace tenure {
 namespace {
@@ -86,6 +91,73 @@ class C {
   tenure_client* client_ = nullptr;
 };
 
+// What any client must pay: it times only one send and one receive, of bytes that are ready.
+class BareSocket {
+ public:
+  explicit BareSocket(Names names) : names_(std::move(names)) {
+    sockaddr_un address{.sun_family = AF_UNIX};
+    default_socket_path().copy(address.sun_path, sizeof address.sun_path - 1);
+    require(socket_ &&
+                connect(socket_.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0,
+            "cannot reach tenured");
+    wire::encode(wire::Hello{wire::kVersion}, output_);
+  }
+
+  Generations acquire_all() { return acquire("acquire_all", true); }
+  Generations acquire_each() { return acquire("acquire_each", false); }
+  void release() {
+    exchange("release", wire::Release{++last_id_, names_, true});
+    require(!std::get<wire::Done>(next_reply()).error, "a release failed");
+  }
+
+ private:
+  Generations acquire(std::string_view name, bool together) {
+    std::vector<LeaseRequest> leases;
+    leases.reserve(names_.size());
+    for (const std::string& lease : names_) leases.push_back({lease, {{0}}});
+    exchange(name, wire::Acquire{.id = ++last_id_,
+                                 .together = together,
+                                 .packed = std::make_shared<wire::Packed>(leases)});
+    Generations generations(names_.size());
+    for (size_t decided = 0; decided < names_.size();) {
+      const auto reply = std::get<wire::Decisions>(next_reply());
+      for (const auto& decision : reply.decisions)
+        generations.at(decision.index) = decision.generation;
+      decided += reply.decisions.size();
+    }
+    return generations;
+  }
+
+  void exchange(std::string_view name, const wire::Request& request) {
+    wire::encode(request, output_);
+    feed(timed(name, [&] {
+      return write(socket_.get(), output_.data(), output_.size()) == std::ssize(output_) ? receive()
+                                                                                         : -1;
+    }));
+    output_.clear();
+  }
+
+  wire::Reply next_reply() {
+    for (;;) {
+      if (auto reply = input_.next().value()) return std::move(*reply);
+      feed(receive());
+    }
+  }
+
+  ssize_t receive() { return read(socket_.get(), bytes_.data(), bytes_.size()); }
+  void feed(ssize_t count) {
+    require(count > 0, "the connection broke");
+    input_.feed({bytes_.data(), static_cast<size_t>(count)});
+  }
+
+  Names names_;
+  FileDescriptor socket_{socket(AF_UNIX, SOCK_STREAM, 0)};
+  wire::Id last_id_ = 0;
+  std::string output_;
+  std::array<char, 32 << 10> bytes_{};
+  wire::Decoder<wire::Reply> input_;
+};
+
 // Another connection reads each answer back from the disks.
 template <typename Interface>
 void measure(const Names& names, size_t rounds) {
@@ -113,11 +185,19 @@ void measure(const Names& names, size_t rounds) {
 
 int main(int argc, char** argv) try {
   using namespace tenure;
-  require(argc == 4, "usage: client_bench c++|c LEASES ROUNDS");
+  require(argc == 4, "usage: client_bench c++|c|socket LEASES ROUNDS");
   Names names(std::stoul(argv[2]));
   for (size_t i = 0; i < names.size(); ++i)
     names[i] = fmt::format("{:08x}-0000-4000-8000-000000000000", i);
-  (argv[1] == std::string("c") ? measure<C> : measure<Cxx>)(names, std::stoul(argv[3]));
+  const std::string_view interface = argv[1];
+  const size_t rounds = std::stoul(argv[3]);
+  if (interface == "c") {
+    measure<C>(names, rounds);
+  } else if (interface == "socket") {
+    measure<BareSocket>(names, rounds);
+  } else {
+    measure<Cxx>(names, rounds);
+  }
 } catch (const std::exception& error) {
   fmt::print(stderr, "client_bench: {}\n", error.what());
   return 1;

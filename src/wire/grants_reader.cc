@@ -1,79 +1,75 @@
 #include "wire/grants_reader.h"
 
-#include <msgpack.hpp>
-
 namespace tenure::wire {
 namespace {
 
-// Accepts the tokens of [id, valid_us, [[index, generation, nil]...]], and stops at any other.
-// NOLINTBEGIN(bugprone-derived-method-shadowing-base-method): msgpack's visitors work that way.
-class GrantsVisitor : public msgpack::null_visitor {
+// MessagePack's first bytes.
+constexpr uint8_t kShortArray = 0x90;  // Plus its size, up to 15.
+constexpr uint8_t kNil = 0xc0;
+constexpr uint8_t kUint8 = 0xcc;  // 16, 32 and 64 bits follow it.
+constexpr uint8_t kArray16 = 0xdc;
+
+// Once anything is not as expected, what it returns means nothing.
+class Reader {
  public:
-  explicit GrantsVisitor(Decisions& reply) : reply_(reply) {}
+  explicit Reader(std::string_view bytes) : rest_(bytes) {}
 
-  bool start_array(uint32_t size) {
-    if (next_ == kList && size <= kMaxLeasesPerCall) {
-      reply_.decisions.reserve(expected_ = size);
-      return step(kDecision);
-    }
-    if (size != 3) return false;
-    return next_ == kMessage ? step(kId) : next_ == kDecision && step(kIndex);
+  void expect(uint8_t wanted) { require(big_endian(1) == wanted); }
+  void require(bool condition) { sound_ &= condition; }
+
+  uint64_t number() {
+    const uint64_t first = big_endian(1);
+    if (first < 0x80) return first;
+    require(first - kUint8 < 4);
+    return big_endian(size_t{1} << ((first - kUint8) % 4));
   }
 
-  bool visit_positive_integer(uint64_t number) {
-    switch (next_) {
-      case kId:
-        reply_.id = number;
-        return step(kValid);
-      case kValid:
-        reply_.valid_us = number;
-        return step(kList);
-      case kIndex:
-        reply_.decisions.emplace_back().index = number;
-        return number <= UINT32_MAX && step(kGeneration);
-      case kGeneration:
-        reply_.decisions.back().generation = number;
-        return step(kError);
-      default:
-        return false;
-    }
+  size_t array_size() {
+    const uint64_t first = big_endian(1);
+    if (first == kArray16) return big_endian(2);
+    require(first - kShortArray < 16);
+    return first % 16;
   }
 
-  bool visit_nil() { return next_ == kError && step(kDecision); }
-
-  static bool visit_boolean(bool) { return false; }
-  static bool visit_negative_integer(int64_t) { return false; }
-  static bool visit_float32(float) { return false; }
-  static bool visit_float64(double) { return false; }
-  static bool visit_str(const char*, uint32_t) { return false; }
-  static bool visit_bin(const char*, uint32_t) { return false; }
-  static bool visit_ext(const char*, uint32_t) { return false; }
-  static bool start_map(uint32_t) { return false; }
-
-  bool complete() const { return next_ == kDecision && reply_.decisions.size() == expected_; }
+  bool sound() const { return sound_; }
+  bool at_end() const { return rest_.empty(); }
 
  private:
-  enum Token : uint8_t { kMessage, kId, kValid, kList, kDecision, kIndex, kGeneration, kError };
-
-  bool step(Token next) {
-    next_ = next;
-    return true;
+  uint64_t big_endian(size_t bytes) {
+    if (rest_.size() < bytes) {
+      sound_ = false;
+      return 0;
+    }
+    uint64_t value = 0;
+    for (size_t i = 0; i < bytes; ++i) value = value << 8 | static_cast<uint8_t>(rest_[i]);
+    rest_.remove_prefix(bytes);
+    return value;
   }
 
-  Decisions& reply_;
-  Token next_ = kMessage;
-  size_t expected_ = 0;
+  std::string_view rest_;
+  bool sound_ = true;
 };
-// NOLINTEND(bugprone-derived-method-shadowing-base-method)
 
 }  // namespace
 
+// [id, valid_us, [[index, generation, nil]...]]
 std::optional<Decisions> read_grants(std::string_view fields) {
-  Decisions reply;
-  GrantsVisitor visitor(reply);
-  size_t end = 0;
-  const bool parsed = msgpack::parse(fields.data(), fields.size(), end, visitor);
-  if (!parsed || end != fields.size() || !visitor.complete()) return std::nullopt;
+  Reader in(fields);
+  in.expect(kShortArray + 3);
+  Decisions reply{in.number(), in.number()};
+  const size_t count = in.array_size();
+  if (!in.sound() || count > kMaxLeasesPerCall) return std::nullopt;
+  reply.decisions.resize(count);
+  for (Decision& decision : reply.decisions) {
+    in.expect(kShortArray + 3);
+    const uint64_t index = in.number();
+    in.require(index <= UINT32_MAX);
+    decision.index = index;
+    decision.generation = in.number();
+    in.expect(kNil);
+    if (!in.sound()) return std::nullopt;
+  }
+  if (!in.at_end()) return std::nullopt;
   return reply;
 }
 
