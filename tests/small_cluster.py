@@ -36,6 +36,15 @@ def running(pid):
         return False
 
 
+def descriptors(pid):
+    """The target of each link in /proc/PID/fd, but for those that close meanwhile."""
+    targets = {}
+    for link in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            targets[link] = os.readlink(link)
+    return targets
+
+
 def serve_device(listener, state):
     while True:
         with listener.accept()[0] as feeder, contextlib.suppress(OSError):
@@ -166,7 +175,8 @@ class Host:
 
     def event(self, name):
         path = self.folder / "events"
-        events = map(json.loads, path.read_text().splitlines() if path.exists() else [])
+        # A line that has no end is still being written.
+        events = map(json.loads, path.read_text().split("\n")[:-1] if path.exists() else [])
         return next((event for event in events if event["ev"] == name), None)
 
     def tenure(self, *arguments):

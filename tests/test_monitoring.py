@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from onlooker import take
-from small_cluster import PATIENCE, Host, RawClient, eventually
+from small_cluster import PATIENCE, Host, RawClient, descriptors, eventually
 
 ROOT = Path(__file__).resolve().parent.parent
 ALERTS = ROOT / "packaging" / "prometheus"
@@ -97,11 +97,7 @@ def test_metrics_follow_leases_and_disks(cluster, hosts):
 
 
 def test_the_daemon_listens_on_no_tcp_port(hosts):
-    descriptors = Path(f"/proc/{hosts[0].daemon.pid}/fd")
-    inodes = set()
-    for path in descriptors.iterdir():
-        with contextlib.suppress(FileNotFoundError):
-            inodes.add(os.readlink(path))
+    inodes = set(descriptors(hosts[0].daemon.pid).values())
     tables = [table.read_text() for table in Path("/proc/net").glob("tcp*")]
     assert any(inode.startswith("socket:") for inode in inodes) and tables
     assert not inodes & {f"socket:[{row.split()[9]}]" for table in tables

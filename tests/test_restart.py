@@ -7,12 +7,12 @@ import shutil
 import signal
 import socket
 import time
-from pathlib import Path
 
 import pytest
 
 from lab import at, replay, replay_generated
-from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, Host, RawClient, eventually, running
+from small_cluster import (PATIENCE, WRONG_RELEASE_SHOWS, Host, RawClient, descriptors, eventually,
+                           running)
 from test_holders import ESCAPE, assert_held_until_killed, start_raw_client
 
 
@@ -46,8 +46,8 @@ def holders(host, count):
 
 
 def notebook_of(host):
-    [notebook] = [fd for fd in Path(f"/proc/{host.feeder.pid}/fd").iterdir()
-                  if "tenure-notebook" in os.readlink(fd)]
+    [notebook] = [fd for fd, target in descriptors(host.feeder.pid).items()
+                  if "tenure-notebook" in target]
     return notebook
 
 

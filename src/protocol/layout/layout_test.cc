@@ -105,7 +105,8 @@ TEST_F(LayoutTest, ARecordCannotPointPastItsArea) {
 
 TEST_F(LayoutTest, EntriesThatFillASectorComeBackAsWritten) {
   const auto fields = [](const Entry& e) {
-    return std::tie(e.lease, e.state, e.generation, e.ticket, e.taken, e.has_value, e.value);
+    return std::tie(e.lease, e.state, e.generation, e.ticket, e.taken, e.has_value, e.value,
+                    e.offered_by);
   };
   for (int round = 0; round < kRounds; ++round) {
     const std::string names = text(kMaxLeaseNameBytes);
@@ -118,6 +119,10 @@ TEST_F(LayoutTest, EntriesThatFillASectorComeBackAsWritten) {
       if (const size_t left = room - entries.back().bytes(); left > 0 && below(4) == 0) {
         entries.back().state = EntryState::kValue;
         entries.back().value = std::string_view(names).substr(0, below(left));
+      }
+      if (Entry& offer = entries.back(); offer.state == EntryState::kOffered) {
+        offer.ticket = offer.generation;
+        offer.offered_by = word();
       }
       room -= entries.back().bytes();
     }
