@@ -10,43 +10,46 @@ from conftest import ROOT
 sys.path.insert(0, str(ROOT / "tools"))
 from blackbox.checks.promises import PROMISES, judge, report  # noqa: E402
 
+OUTCOMES = ["no-orphans", "sharing", "writers-turn", "all-or-none", "python", "share-handover"]
+
 
 def faultless_record():
     """Returns events by label. Boots 1 and 2 fail at 20, and boot 3 takes the ID of boot 1."""
     events = {}
 
     def at(t, ev, label=None, **fields):
-        events[label or len(events)] = {"ev": ev, "t": t, **fields}
+        events[label or len(events)] = {"ev": ev, "t": t, "call": 1, **fields}
 
     def ask(label, t, boot, lease, outcome="ok", took=0.1, wait=0, ending="release", presents=0,
-            **fields):
+            job=(), **fields):
         disk = None if lease == "leader" else 0
-        at(t - took, "job", job=label, leases=[{"name": lease, "disk": disk}], wait=wait,
-           ending=ending, presents=presents)
+        at(t - took, "job", f"{label} job", job=label, leases=[{"name": lease, "disk": disk}],
+           wait=wait, ending=ending, presents=presents, **{"expects": "ok", **dict(job)})
         at(t, "answer", label, job=label, boot=boot, lease=lease, asked=t - took, outcome=outcome,
            presents=presents, **fields)
 
-    def hold(lease, generation, boot, t, end=None, **job):
-        label, grant = f"{lease} {generation}", {"lease": lease, "generation": generation}
-        ask(label, t, boot, lease, generation=generation, **job)
+    def hold(lease, generation, boot, t, end=None, label=None, **options):
+        label, grant = label or f"{lease} {generation}", {"lease": lease, "generation": generation}
+        ask(label, t, boot, lease, generation=generation, **options)
         at(t + 0.1, "write", f"{label} write", seq=int(t * 10), disk=0, **grant)
         if end:
             at(end, "ended", f"{label} end", job=label, acknowledged=1, **grant)
             at(end + 0.1, "released", f"{label} release", job=label, outcome="ok", **grant)
 
-    def status(label, t, boot, hosts, leases=(), named=("vm",)):
-        at(t, "status", label, boot=boot, asked=t - 0.1, problem=None, state="joined",
+    def status(label, t, boot, hosts, leases=(), named=("vm",), ev="status"):
+        at(t, ev, label, boot=boot, asked=t - 0.1, problem=None, state="joined", host_ids=8,
            host_id=boot, named=named, leases=list(leases), disks=[{"state": "empty"}],
-           hosts=[{"id": id, "epoch": 1, "state": state} for id, state in hosts.items()])
+           hosts=[{"id": id, "epoch": 1, "state": state}
+                  for id, state in ({boot: "live"} | hosts).items()])
 
-    at(0, "run", "run", hosts=1, disks=3, timers="short")
+    at(0, "run", "run", hosts=1, disks=3, timers="short", cgroups=True)
     for boot, (joined, host_id, down) in enumerate([(1, 0, 99), (1, 1, 27), (1, 2, 27),
-                                                    (35, 1, 99)]):
+                                                    (35, 1, 99), (115, 0, 130)]):
         at(0, "boot", boot=boot, host=boot, name=f"host-{boot}")
         at(joined, "joined", f"join {boot}", boot=boot, host_id=host_id)
         at(down, "down", f"down {boot}", boot=boot, why="reset" if down < 99 else "end",
            due=down, deadline=30)
-    for kind in ("stall", "hang"):
+    for kind in ("stall", "hang", "restart"):
         at(15, "ride_out", kind, kind=kind, lasted=2, boots=[0, 1])
 
     hold("vm", 1, 0, 2, end=3, ending="fork")
@@ -61,7 +64,7 @@ def faultless_record():
     hold("leader", 2, 1, 4, end=5)
 
     hold("guest", 1, 0, 2, end=3, ending="offer")
-    at(3.05, "offered", boot=0, lease="guest", generation=1)
+    at(3.05, "offered", boot=0, job="guest 1", lease="guest", generation=1)
     ask("third", 3.08, 2, "guest", "busy")
     hold("guest", 2, 1, 4, end=5, presents=1)
     status("taken", 5.5, 0, {}, [{"name": "guest", "holder": holder | {"generation": 1},
@@ -81,16 +84,52 @@ def faultless_record():
         at(40, "disk_fault", id=disk, disk=disk, kind="stall")
         at(43, "disk_fault_over", id=disk)
     ask("minority", 42, 0, "spare", "unavailable")
-    at(50, "forgot", disk=0)
+    at(50, "forgot", disk=0, empty=False)
     at(70, "caught_up", "caught up", disk=0)
     at(80, "load_stopped", "stop", stuck=0)
-    hold("vm", 4, 0, 90)
+    hold("vm", 4, 0, 90, job={"proves": "recovery"})
     status("last", 89.5, 0, {})
     status("sweep", 91, 0, {}, [{"name": "vm", "holder": holder | {"generation": 4}}])
-    at(99, "end")
+
+    for lease, sheds in (("unmarked", "mark"), ("moved", "cgroup")):
+        hold(lease, 1, 0, 2, end=3, ending="fork", job={"sheds": sheds})
+        at(2.5, "shed", job=f"{lease} 1")
+        hold(lease, 2, 1, 4, end=5)
+    for promise in OUTCOMES:
+        ask(promise, 7, 0, f"for {promise}", "busy", job={"proves": promise, "expects": "busy"})
+
+    # Boot 0 is upgraded under a leader, whom boot 1 watches.
+    hold("office", 1, 0, 10, end=15, job={"value_size": 14, "proves": "watches"})
+    leader = holder | {"generation": 1, "value": "office 1.1:1:-"}
+    at(9, "job", job="watcher", boot=1, via="watch", leases=[{"name": "office"}], presents=0)
+    for label, t, value in (("heard", 10.2, "office 1.1:0:-"), ("news", 11.2, leader["value"])):
+        at(t, "heard", label, job="watcher", boot=1, lease="office",
+           holder=leader | {"value": value})
+    at(11, "published", "published", job="office 1", number=1, outcome="ok")
+    at(11, "time_left", "time left", job="office 1", lease="office", asked=11, left=5)
+    at(12, "upgrade", "upgrade", boot=0, expected=0, status=0, runs="new")
+    for label, t, ev in (("before", 11.5, "status"), ("after", 13, "status"),
+                         ("outside", 13, "outside_status")):
+        status(label, t, 0, {0: "live"}, [{"name": "office", "holder": leader}], ["office"], ev)
+    hold("office", 2, 1, 15.5, end=16)
+
+    # The generations of readers on two hosts are in no order.
+    share = {"shared": True}
+    hold("base", 1, 0, 2, end=3)
+    hold("base", 3, 0, 4, end=7, job=share)
+    hold("base", 3, 0, 4.5, end=7, label="neighbour", job=share)
+    hold("base", 2, 1, 5, end=6, presents=3, job=share)
+    status("readers", 4.3, 2, {}, [{"name": "base", "readers": [holder]}], ["base"])
+    hold("base", 4, 1, 8, end=9)
+
+    at(112, "maintained", "maintained", began=99.5, status=0, hosts=6)
+    hold("vm", 5, 4, 116, job={"proves": "maintenance"})
+    status("maintained status", 117, 4, {}, named=["spare"])
+    at(130, "end")
     return events
 
 
+LEADER = {"host_id": 0, "host_name": "host-0", "generation": 1, "value": ""}
 # The promise, the event to doctor, and its false fields.
 BREACHES = [
     ("one-holder", "vm 1 end", {"t": 4.5}),
@@ -140,6 +179,44 @@ BREACHES = [
     ("own-releases", "stray", {"outcome": "ok"}),
     ("bad-requests", "bad", {"status": 0}),
     ("bad-requests", "expiry 1", {"ev": "left"}),
+    ("cgroup-holders", "unmarked 1 end", {"t": 4.5}),
+    ("marked-holders", "moved 1 end", {"t": 4.5}),
+    ("resume", "expiry 1", {"t": 14}),
+    ("watchdog", "upgrade", {"ev": "part_killed", "part": "daemon", "away": 6}),
+    ("watchdog", "upgrade", {"ev": "part_killed", "part": "feeder", "away": 0}),
+    ("host-ids", "upgrade", {"ev": "resumed", "host_id": 7}),
+    ("upgrade", "upgrade", {"runs": "old"}),
+    ("upgrade", "upgrade", {"status": 69}),
+    ("upgrade", "upgrade", {"expected": 69}),
+    ("same-identity", "after", {"hosts": [{"id": 0, "epoch": 2, "state": "live"}]}),
+    ("kept-leases", "office 1 release", {"outcome": "refused"}),
+    *((promise, promise, {"outcome": "timeout"}) for promise in OUTCOMES),
+    ("no-orphans", "no-orphans", {"ev": "lost"}),
+    ("readers-or-writer", "base 3 end", {"t": 8.5}),
+    ("readers-or-writer", "base 1 end", {"t": 4.2}),
+    ("share-generations", "base 2", {"generation": 4}),
+    ("share-generations", "base 2", {"generation": 1}),
+    ("share-generations", "neighbour", {"generation": 2}),
+    ("no-interleaving", "base 2 write", {"seq": 85}),
+    ("no-interleaving", "base 1 write", {"seq": 42}),
+    ("share-handover", "base 2", {"presents": 1}),
+    ("status-readers", "readers", {"leases": []}),
+    ("values", "news", {"holder": LEADER | {"value": "office 2.1:1:-"}}),
+    ("values", "news", {"holder": LEADER | {"value": "office 1.1:1:"}}),
+    ("fresh-values", "published", {"number": 2}),
+    ("fresh-values", "after", {"leases": [{"name": "office", "holder": LEADER}]}),
+    ("watch-order", "heard", {"t": 11.3}),
+    ("watch-order", "heard", {"holder": LEADER | {"generation": 2, "host_id": 1}}),
+    ("watches", "office 1", {"t": 6, "asked": 9.5}),
+    ("time-left", "expiry 1", {"boot": 0, "t": 15.9}),
+    ("time-left", "office 2", {"t": 14}),
+    ("status-from-disks", "outside", {"leases": []}),
+    ("maintenance", "maintained", {"status": 69}),
+    ("maintenance", "maintained status", {"host_ids": 4}),
+    ("maintenance", "vm 5", {"generation": 4}),
+    ("maintenance", "vm 5", {"outcome": "timeout"}),
+    ("maintenance", "down 3", {"t": 113}),
+    ("maintenance", "join 4", {"t": 105}),
     ("disk-keeps", "vm 1 end", {"acknowledged": 2}),
     ("disk-stalls", "vm 4 write", {"t": 41}),
 ]
@@ -161,6 +238,13 @@ def test_a_promise_with_no_evidence_fails_the_run(capsys):
     del events["minority"]
     assert not report(judge(events.values()))
     assert "UNTESTED majority" in capsys.readouterr().out
+
+
+def test_only_a_machine_without_cgroups_may_skip_them():
+    events = [event for event in faultless_record().values() if event["ev"] != "shed"]
+    assert not report(judge(events))
+    events[0]["cgroups"] = False
+    assert report(judge(events))
 
 
 def test_a_record_that_was_cut_short_is_not_judged():

@@ -15,6 +15,7 @@
 #include <thread>
 
 #include "blackbox/image_writer.h"
+#include "blackbox/shed.h"
 
 namespace blackbox {
 namespace {
@@ -31,9 +32,7 @@ std::chrono::milliseconds to_duration(double seconds) {
 
 template <typename T>
 const char* outcome(const tenure::Expected<T>& result) {
-  constexpr std::array kNames = {"",        "busy",      "timeout",      "unavailable",
-                                 "refused", "cancelled", "disconnected", "outdated"};
-  return result ? "ok" : kNames.at(static_cast<size_t>(result.error().code));
+  return result ? "ok" : tenure::name_of(result.error().code);
 }
 
 struct Grant {
@@ -49,6 +48,7 @@ class Job {
       tenure::LeaseRequest request{.name = lease["name"], .image_disks = std::vector<uint32_t>{}};
       if (!lease["disk"].is_null()) request.image_disks->push_back(lease["disk"]);
       request.presents = spec_["presents"];
+      request.shared = spec_["shared"];
       if (spec_["names_no_disk"]) request.image_disks.reset();
       requests_.push_back(std::move(request));
     }
@@ -59,7 +59,11 @@ class Job {
  private:
   // One append each, so that a kill tears no record.
   void note(const char* event, json fields) const {
-    fields.update({{"ev", event}, {"t", now()}, {"boot", spec_["boot"]}, {"job", spec_["job"]}});
+    fields.update({{"ev", event},
+                   {"t", now()},
+                   {"boot", spec_["boot"]},
+                   {"job", spec_["job"]},
+                   {"call", call_}});
     const std::string line = fields.dump() + "\n";
     const int file = open(spec_["record"].get<std::string>().c_str(), O_WRONLY | O_APPEND);
     if (::write(file, line.data(), line.size()) != std::ssize(line)) std::abort();
@@ -81,18 +85,30 @@ class Job {
       }
     } else {
       fields["message"] = answer.error().message;
-      // A failure of acquire_all does not say which lease its holder has.
-      if (const auto& holder = answer.error().holder; holder && spec_["via"] != "all") {
+      const auto& holder = answer.error().holder;
+      if (holder && (spec_["via"] != "all" || answer.error().lease == requests_[index].name)) {
         fields["holder"] = {{"host_name", holder->host_name},
                             {"host_id", holder->host_id},
-                            {"generation", holder->generation}};
+                            {"generation", holder->generation},
+                            {"shared", holder->shared},
+                            {"value", holder->value}};
       }
     }
     note("answer", std::move(fields));
+    // For the runner, which waits for the first answer and carries it to presenters.
+    if (spec_["announces"] && !std::exchange(announced_, true)) {
+      std::cout << answer.value_or(0) << '\n' << std::flush;
+    }
   }
 
   void acquire(tenure::Client& client) {
     const auto wait = to_duration(spec_["wait"]);
+    ++call_;
+    if (const size_t size = spec_["value_size"]; size > 0) {
+      std::string value = spec_["job"].dump() + "." + std::to_string(call_) + ":0:";
+      value.resize(size, '-');
+      for (auto& request : requests_) request.value = value;
+    }
     const double asked = now();
     if (spec_["via"] == "all") {
       const auto all = client.acquire_all(requests_, wait);
@@ -110,8 +126,11 @@ class Job {
   // Returns whether a write may still land. No connection to an image outlives it.
   bool hold() {
     if (spec_["ending"] == "fork") {
+      const std::string sheds = spec_["sheds"];
+      const auto cgroup = sheds.empty() ? std::nullopt : await_own_cgroup(spec_["cgroups"]);
       if (fork() != 0) _exit(0);
       closefrom(3);
+      if (cgroup && (sheds == "mark" ? shed_mark() : leave_cgroup(*cgroup))) note("shed", {});
     }
     const double until = now() + spec_["hold"].get<double>();
     while (true) {
@@ -148,25 +167,26 @@ class Job {
     return done.has_value();
   }
 
-  // Prints the generation, for the runner to carry to the presenters.
   int give(tenure::Client& client) {
     acquire(client);
     if (grants_.empty()) return 0;
     const std::string lease = grants_[0].lease;
     const uint64_t generation = grants_[0].generation;
-    std::cout << generation << '\n' << std::flush;
     if (hold()) return release(client, true) ? 0 : 1;
-    if (!client.offer({lease})) return 1;
+    const auto offered = client.offer({lease});
+    note("offer_answer", {{"outcome", outcome(offered)}});
+    if (!offered) return 1;
     note("offered", {{"lease", lease}, {"generation", generation}});
     std::this_thread::sleep_for(to_duration(spec_["linger"]));
     note("offer_ending", {{"lease", lease}, {"generation", generation}});
     if (spec_["ending"] == "offer_and_exit") return 0;
     if (spec_["ending"] == "offer_and_resume") {
-      std::vector<Grant> offered = std::exchange(grants_, {});
+      std::vector<Grant> kept = std::exchange(grants_, {});
       requests_[0].presents = generation;
       acquire(client);
       if (!grants_.empty()) return release(client, hold()) ? 0 : 1;
-      grants_ = std::move(offered);
+      grants_ = std::move(kept);
+      --call_;
     }
     return release(client, false) ? 0 : 1;
   }
@@ -185,6 +205,7 @@ class Job {
     for (int round = 0; round < spec_["rounds"]; ++round) {
       acquire(*client);
       if (grants_.empty()) {
+        std::this_thread::sleep_for(to_duration(spec_["linger"]));
         release_what_is_not_ours(*client);
         std::this_thread::sleep_for(to_duration(0.02));
         continue;
@@ -212,6 +233,8 @@ class Job {
   json spec_;
   std::vector<tenure::LeaseRequest> requests_;
   std::vector<Grant> grants_;
+  int call_ = 0;  // Counts acquires: two shares in a row may have one generation.
+  bool announced_ = false;
 };
 
 }  // namespace

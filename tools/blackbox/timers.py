@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 DRAIN = 2
+WATCH_DELAY = 4  # "About 0.25 s", with room for a busy machine.
 
 
 @dataclass(frozen=True)
@@ -12,18 +13,19 @@ class Timers:
     fence: float
     stall: float  # of every array, ridden out
     hang: float  # of the whole host, ridden out
+    away: float  # between a daemon's death and its successor's start
 
     def failover(self, unanswered: bool) -> float:
         return self.fence + DRAIN + 1 + (self.renew if unanswered else 0)
 
 
 PROFILES = {
-    "default": Timers(renew=10, expiry=38, fence=44, stall=25, hang=10),
-    "fast": Timers(renew=2, expiry=20, fence=24, stall=16, hang=6),
-    "patient": Timers(renew=10, expiry=84, fence=90, stall=70, hang=20),
+    "default": Timers(renew=10, expiry=38, fence=44, stall=25, hang=10, away=25),
+    "fast": Timers(renew=2, expiry=20, fence=24, stall=16, hang=6, away=15),
+    "patient": Timers(renew=10, expiry=84, fence=90, stall=70, hang=20, away=70),
 }
 # No document has a row for these, so the ride-outs keep the margins of `fast`.
-SHORT = Timers(renew=1, expiry=6, fence=10, stall=3, hang=2)
+SHORT = Timers(renew=1, expiry=6, fence=10, stall=3, hang=2, away=1)
 
 
 def timers_named(name: str) -> Timers:

@@ -3,10 +3,11 @@
 import bisect
 import itertools
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from ..record import Event
+from ..timers import DRAIN
 from .history import History, Hold, Verdict
 
 
@@ -38,31 +39,40 @@ class Sighting:
                 f"was told {self.holder}. The last grant: {self.last}")
 
 
-def _sighting(history: History, call: Event, lease: str, holder: Event | None,
-              may_be_an_offer: bool) -> Sighting:
+def sighting(history: History, call: Event, lease: str, holder: Event | None,
+             may_be_an_offer: bool) -> Sighting:
     named = _hold_of(history, lease, holder["generation"]) if holder else None
     return Sighting(call, holder, may_be_an_offer, named,
                     _last_granted(history, lease, call["asked"]))
 
 
-def _full_statuses(history: History) -> Iterator[Event]:
-    return (status for status in history["status"] if status["problem"] is None)
+def full_statuses(history: History, kind: str = "status") -> Iterator[Event]:
+    return (status for status in history[kind] if status["problem"] is None)
 
 
-def _in_statuses(history: History) -> Iterator[Sighting]:
-    for status in _full_statuses(history):
+def sound_outside_statuses(history: History) -> Iterator[Event]:
+    """From outside, an old disk cannot be told until a host has marked it."""
+    doubts = [(loss["t"], min((e["t"] for e in history["caught_up"] if e["t"] > loss["t"]),
+                              default=math.inf)) for loss in history["forgot"] if not loss["empty"]]
+    return (status for status in full_statuses(history, "outside_status")
+            if not any(start < status["t"] and status["asked"] < end for start, end in doubts))
+
+
+def in_statuses(history: History, statuses: Iterable[Event]) -> Iterator[Sighting]:
+    for status in statuses:
         shown = {lease["name"]: lease for lease in status["leases"]}
         for name in status["named"] or history.holds:
             lease = shown.get(name, {})
-            yield _sighting(history, status, name, lease.get("holder"), lease.get("offered", False))
+            yield sighting(history, status, name, lease.get("holder"), lease.get("offered", False))
 
 
-def _in_refusals(history: History) -> Iterator[Sighting]:
-    return (_sighting(history, answer, answer["lease"], answer["holder"], True)
-            for answer in history["answer"] if "holder" in answer)
+def in_refusals(history: History) -> Iterator[Sighting]:
+    return (sighting(history, answer, answer["lease"], answer["holder"], True)
+            for answer in history["answer"]
+            if "holder" in answer and not answer["holder"].get("shared"))
 
 
-def _check_holder(seen: Sighting, verdict: Verdict) -> None:
+def check_holder(seen: Sighting, verdict: Verdict) -> None:
     if not seen.holder:
         return
     verdict.forbid(seen.holder["generation"] == 0, seen)
@@ -73,11 +83,25 @@ def _check_holder(seen: Sighting, verdict: Verdict) -> None:
 
 
 def status_of_leases(history: History, verdict: Verdict) -> None:
-    for seen in _in_statuses(history):
-        _check_holder(seen, verdict)
+    _shows_holders(in_statuses(history, full_statuses(history)), verdict)
+
+
+def status_from_the_disks(history: History, verdict: Verdict) -> None:
+    _shows_holders(in_statuses(history, sound_outside_statuses(history)), verdict)
+
+
+def _shows_holders(sightings: Iterable[Sighting], verdict: Verdict) -> None:
+    for seen in sightings:
+        check_holder(seen, verdict)
         if seen.last and seen.last.until > seen.call["t"]:
             verdict.expect(seen.holder is not None
                            and seen.holder["generation"] >= seen.last.generation, seen)
+
+
+def _stopped_for(fault: Event) -> float:
+    if fault["ev"] == "freeze":
+        return float(fault["seconds"])
+    return math.inf if fault["part"] == "feeder" else float(fault["away"]) + DRAIN + 1
 
 
 def _may_be_releasing(history: History, host_id: int, since: float, asked: float) -> bool:
@@ -90,7 +114,7 @@ def _may_be_releasing(history: History, host_id: int, since: float, asked: float
         return False
     life = max(owners, key=lambda life: life.joined)
     stopped = any(event["boot"] == life.number and event["t"] < asked
-                  and since < event["t"] + event.get("seconds", math.inf)
+                  and since < event["t"] + _stopped_for(event)
                   for event in history["freeze"] + history["part_killed"])
     return stopped or min(life.expired, life.down) < asked or any(
         fault["t"] < asked and since < fault["over"]
@@ -98,7 +122,7 @@ def _may_be_releasing(history: History, host_id: int, since: float, asked: float
 
 
 def no_earlier_holder(history: History, verdict: Verdict) -> None:
-    for seen in itertools.chain(_in_statuses(history), _in_refusals(history)):
+    for seen in itertools.chain(in_statuses(history, full_statuses(history)), in_refusals(history)):
         if not seen.holder or not seen.last:
             continue
         if seen.holder["generation"] >= seen.last.generation:
@@ -112,11 +136,13 @@ def no_earlier_holder(history: History, verdict: Verdict) -> None:
 
 
 def status_of_hosts(history: History, verdict: Verdict) -> None:
+    # A maintenance starts the epochs again.
+    statuses = [status for status in full_statuses(history) if status["t"] < history.maintained]
     owners = {(host["id"], host["epoch"]): history.lives[status["boot"]]
-              for status in _full_statuses(history)
+              for status in statuses
               if history.lives[status["boot"]].joined < status["asked"]
               for host in status["hosts"] if host["id"] == status["host_id"]}
-    for status in _full_statuses(history):
+    for status in statuses:
         for host in status["hosts"]:
             if host["state"] == "dead" and (life := owners.get((host["id"], host["epoch"]))):
                 verdict.expect(min(life.down, life.left) <= status["t"],
@@ -124,8 +150,8 @@ def status_of_hosts(history: History, verdict: Verdict) -> None:
 
 
 def refusals_name_the_holder(history: History, verdict: Verdict) -> None:
-    for seen in _in_refusals(history):
-        _check_holder(seen, verdict)
+    for seen in in_refusals(history):
+        check_holder(seen, verdict)
 
 
 def waits(history: History, verdict: Verdict) -> None:

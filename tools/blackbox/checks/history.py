@@ -33,17 +33,23 @@ class Hold:
     asked: float
     granted: float
     presents: int
+    call: int
     ended: float = math.inf  # The holder stopped writing, or was killed by itself.
     released: float = math.inf
     acknowledged: int = 0
+
+    @property
+    def shared(self) -> bool:
+        return bool(self.job.get("shared"))
 
     @property
     def until(self) -> float:
         return min(self.ended, self.life.expired, self.life.down)
 
     def __str__(self) -> str:
-        return (f"{self.lease!r} generation {self.generation} (boot {self.life.number}, "
-                f"job {self.job['job']}, {self.granted:.3f} to {self.until:.3f})")
+        return (f"{'a share of ' * self.shared}{self.lease!r} generation {self.generation} "
+                f"(boot {self.life.number}, job {self.job['job']}, "
+                f"{self.granted:.3f} to {self.until:.3f})")
 
 
 @dataclass
@@ -51,6 +57,7 @@ class Verdict:
     evidence: int = 0
     breaches: list[str] = field(default_factory=list)
     remark: str = ""
+    skipped: bool = False  # This machine cannot put it to the test.
 
     def expect(self, holds: bool, *breach: object) -> None:
         """Counts one case that could have broken the promise."""
@@ -67,14 +74,18 @@ class History:
     def __init__(self, events: Iterable[Event]) -> None:
         self._by_kind: dict[str, list[Event]] = defaultdict(list)
         for event in sorted(events, key=lambda event: float(event["t"])):
-            self._by_kind[event["ev"]].append(event)
+            # A daemon may die between its join and saying so.
+            self._by_kind["joined" if event["ev"] == "resumed" else event["ev"]].append(event)
         if not self["run"] or not self["end"]:
             raise ValueError("the record is not that of a whole run")
         self.run = self["run"][0]
         self.timers = timers_named(self.run["timers"])
         self.jobs = {job["job"]: job for job in self["job"]}
         self.lives = self._find_lives()
-        self.holds = self._find_holds()
+        self.grants = self._find_holds()
+        self.holds = {lease: [hold for hold in holds if not hold.shared]
+                      for lease, holds in self.grants.items()}  # of writers
+        self.maintained = self["maintained"][0]["began"] if self["maintained"] else math.inf
         over = {event["id"]: event["t"] for event in self["disk_fault_over"]}
         self.disk_faults = [e | {"over": over.get(e["id"], math.inf)} for e in self["disk_fault"]]
 
@@ -82,11 +93,19 @@ class History:
         return self._by_kind[kind]
 
     def all_holds(self) -> Iterator[Hold]:
-        return itertools.chain.from_iterable(self.holds.values())
+        return itertools.chain.from_iterable(self.grants.values())
 
     def successions(self) -> Iterator[tuple[Hold, Hold]]:
-        for holds in self.holds.values():
-            yield from itertools.pairwise(holds)
+        """Each grant with the writer before it, and each writer with the readers since then."""
+        for holds in self.grants.values():
+            writer: list[Hold] = []
+            readers: list[Hold] = []
+            for new in holds:
+                yield from ((old, new) for old in (writer if new.shared else writer + readers))
+                if new.shared:
+                    readers.append(new)
+                else:
+                    writer, readers = [new], []
 
     def _find_lives(self) -> dict[int, Life]:
         lives = {e["boot"]: Life(e["boot"], e["host"], e["name"]) for e in self["boot"]}
@@ -98,8 +117,8 @@ class History:
         return lives
 
     def _find_holds(self) -> dict[str, list[Hold]]:
-        def by_grant(kind: str) -> dict[tuple[int, str, int], Event]:
-            return {(e["job"], e["lease"], e["generation"]): e for e in self[kind]}
+        def by_grant(kind: str) -> dict[tuple[int, int, str], Event]:
+            return {(e["job"], e["call"], e["lease"]): e for e in self[kind]}
 
         ends, releases = by_grant("ended"), by_grant("released")
         kills = {event["job"]: event["t"] for event in self["job_killed"]}
@@ -107,9 +126,9 @@ class History:
         for answer in self["answer"]:
             if answer["outcome"] != "ok":
                 continue
-            key = job, lease, generation = answer["job"], answer["lease"], answer["generation"]
-            hold = Hold(lease, generation, self.lives[answer["boot"]], self.jobs[job],
-                        answer["asked"], answer["t"], answer["presents"],
+            key = job, call, lease = answer["job"], answer["call"], answer["lease"]
+            hold = Hold(lease, answer["generation"], self.lives[answer["boot"]], self.jobs[job],
+                        answer["asked"], answer["t"], answer["presents"], call,
                         ended=kills.get(job, math.inf))
             if key in ends:
                 hold.ended, hold.acknowledged = ends[key]["t"], ends[key]["acknowledged"]

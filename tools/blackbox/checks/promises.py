@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable
 
 from ..record import Event
-from . import answers, handover, safety, stand_in, timing
+from . import answers, handover, leaders, outcomes, restarts, safety, shares, stand_in, timing
 from .history import History, Verdict
 
 PROMISES: dict[str, tuple[str, Callable[[History, Verdict], None]]] = {
@@ -22,6 +22,8 @@ PROMISES: dict[str, tuple[str, Callable[[History, Verdict], None]]] = {
     "watchdog": ("resets", timing.reset_by_the_deadline),
     "expiry": ("holders at an expiry", timing.expiry),
     "forked-holders": ("successors", safety.forked_holders),
+    "cgroup-holders": ("successors", safety.followed_by_cgroup),
+    "marked-holders": ("successors", safety.followed_by_mark),
     "dead-holders": ("successors", safety.dead_holders),
     "handover": ("generations presented", handover.presented_once),
     "offer-keeps": ("requests during an offer", handover.nobody_cuts_in),
@@ -37,6 +39,26 @@ PROMISES: dict[str, tuple[str, Callable[[History, Verdict], None]]] = {
     "waits": ("waits that ended", answers.waits),
     "own-releases": ("releases by others", answers.only_the_holder_releases),
     "bad-requests": ("bad requests", answers.bad_requests),
+    "resume": ("hosts whose daemons were restarted", timing.restarts),
+    "upgrade": ("upgrades", restarts.upgrades),
+    "same-identity": ("statuses after a restart", restarts.same_identity),
+    "kept-leases": ("releases after a restart", restarts.leases_are_kept),
+    "no-orphans": ("leases taken after restarts", outcomes.as_expected("no-orphans")),
+    "readers-or-writer": ("changes between the two", shares.readers_or_a_writer),
+    "share-generations": ("pairs of grants", shares.share_generations),
+    "sharing": ("requests beside a reader", outcomes.as_expected("sharing")),
+    "writers-turn": ("writers amid readers", outcomes.as_expected("writers-turn")),
+    "share-handover": ("shares presented", shares.share_handover),
+    "status-readers": ("readers shown", shares.readers_are_shown),
+    "all-or-none": ("leases in contests", outcomes.as_expected("all-or-none")),
+    "values": ("values read", leaders.values_match_terms),
+    "fresh-values": ("values shown", leaders.values_are_fresh),
+    "watch-order": ("changes heard", leaders.watches_keep_order),
+    "watches": ("watchers", leaders.watches_hear),
+    "time-left": ("leaders that asked", leaders.time_left_is_sure),
+    "python": ("campaigns", outcomes.as_expected("python")),
+    "status-from-disks": ("leases shown", answers.status_from_the_disks),
+    "maintenance": ("hosts and leases", outcomes.maintenance),
     "disk-keeps": ("writers", stand_in.acknowledged_writes),
     "disk-stalls": ("stalls and crashes", stand_in.stalls_hold_writes),
 }
@@ -53,11 +75,13 @@ def judge(events: Iterable[Event]) -> dict[str, Verdict]:
 def report(verdicts: dict[str, Verdict]) -> bool:
     """Prints a line for each promise. Returns whether all were put to the test, and held."""
     for name, verdict in verdicts.items():
-        word = "BROKEN" if verdict.breaches else "held" if verdict.evidence else "UNTESTED"
+        word = ("BROKEN" if verdict.breaches else "held" if verdict.evidence else
+                "skipped" if verdict.skipped else "UNTESTED")
         remark = f", {verdict.remark}" if verdict.remark else ""
         print(f"{word:9}{name:20}{verdict.evidence:8,} {PROMISES[name][0]}{remark}")
         for breach in verdict.breaches[:3]:
             print(f"           {breach}")
         if len(verdict.breaches) > 3:
             print(f"           and {len(verdict.breaches) - 3} more")
-    return all(verdict.evidence and not verdict.breaches for verdict in verdicts.values())
+    return all((verdict.evidence or verdict.skipped) and not verdict.breaches
+               for verdict in verdicts.values())

@@ -1,8 +1,10 @@
 """The six promises, and what holders and disks that forget add to them."""
 
+import bisect
 import itertools
 import math
 from collections import defaultdict
+from collections.abc import Callable
 
 from ..record import Event
 from .history import History, Hold, Life, Verdict
@@ -14,23 +16,32 @@ def _is_election(hold: Hold) -> bool:
 
 def one_holder(history: History, verdict: Verdict) -> None:
     for old, new in history.successions():
-        if not _is_election(old):
+        if not _is_election(old) and not old.shared and not new.shared:
             verdict.expect(old.until <= new.granted, old, "overlaps", new)
 
 
 def rising_generations(history: History, verdict: Verdict) -> None:
     for old, new in history.successions():
-        if not _is_election(old):
+        if not _is_election(old) and not old.shared and not new.shared:
             verdict.expect(old.generation < new.generation, old, "came before", new)
 
 
 def no_interleaving(history: History, verdict: Verdict) -> None:
-    latest: dict[str, Event] = {}
+    """Only readers' generations may fall, and never past a writer's."""
+    writers = {lease: sorted(hold.generation for hold in holds)
+               for lease, holds in history.holds.items()}
+    shares = {(hold.lease, hold.generation) for hold in history.all_holds() if hold.shared}
+    highest: dict[str, Event] = {}
     for write in sorted(history["write"], key=lambda write: int(write["seq"])):
-        last = latest.get(write["lease"], write)
-        if last["generation"] != write["generation"]:
-            verdict.expect(last["generation"] < write["generation"], write, "landed after", last)
-        latest[write["lease"]] = write
+        lease, low = write["lease"], write["generation"]
+        last = highest.setdefault(lease, write)
+        if low > last["generation"]:
+            verdict.evidence += 1
+            highest[lease] = write
+        elif low < last["generation"]:
+            between = (bisect.bisect_right(writers[lease], last["generation"])
+                       - bisect.bisect_left(writers[lease], low))
+            verdict.forbid(between > 0 or (lease, low) not in shares, write, "landed after", last)
 
 
 def reset_first(history: History, verdict: Verdict) -> None:
@@ -61,8 +72,9 @@ def distinct_ids(history: History, verdict: Verdict) -> None:
     owners: dict[int, list[Life]] = defaultdict(list)
     for join in history["joined"]:
         life = history.lives[join["boot"]]
-        verdict.forbid(life.joined != join["t"], "a restarted daemon joined:", join)
-        owners[join["host_id"]].append(life)
+        verdict.forbid(life.host_id != join["host_id"], "a restarted daemon joined afresh:", join)
+        if life not in owners[join["host_id"]]:
+            owners[join["host_id"]].append(life)
     for lives in owners.values():
         for old, new in itertools.pairwise(lives):
             verdict.expect(min(old.left, old.down) <= new.joined, old, "shares its ID with", new)
@@ -80,20 +92,34 @@ def late_writes(history: History, verdict: Verdict) -> None:
             verdict.expect(landed <= new.granted, old, f"wrote at {landed:.3f}, after", new)
 
 
-def _outlived(history: History, verdict: Verdict, ending: str) -> None:
+def _outlived(history: History, verdict: Verdict, is_one: Callable[[Event], object]) -> None:
     last_write = _last_writes(history)
     for old, new in history.successions():
-        if old.job["ending"] == ending and old.ended < math.inf:
+        if is_one(old.job) and old.ended < math.inf:
             quiet = max(old.ended, last_write.get((old.lease, old.generation), 0))
             verdict.expect(quiet <= new.granted, old, f"wrote until {quiet:.3f}, after", new)
 
 
 def forked_holders(history: History, verdict: Verdict) -> None:
-    _outlived(history, verdict, "fork")
+    _outlived(history, verdict, lambda job: job["ending"] == "fork")
+
+
+def _shed(history: History, verdict: Verdict, sign: str) -> None:
+    shed = {event["job"] for event in history["shed"]}
+    verdict.skipped = not history.run["cgroups"]
+    _outlived(history, verdict, lambda job: job["job"] in shed and job["sheds"] == sign)
+
+
+def followed_by_cgroup(history: History, verdict: Verdict) -> None:
+    _shed(history, verdict, "mark")
+
+
+def followed_by_mark(history: History, verdict: Verdict) -> None:
+    _shed(history, verdict, "cgroup")
 
 
 def dead_holders(history: History, verdict: Verdict) -> None:
-    _outlived(history, verdict, "die")
+    _outlived(history, verdict, lambda job: job["ending"] == "die")
 
 
 def forgotten_grants(history: History, verdict: Verdict) -> None:

@@ -21,11 +21,16 @@ def hangs(history: History, verdict: Verdict) -> None:
     _rides_out(history, verdict, "hang")
 
 
+def restarts(history: History, verdict: Verdict) -> None:
+    _rides_out(history, verdict, "restart")
+    verdict.remark = f"away for {history.timers.away:g} s"
+
+
 def _fails_over(history: History, verdict: Verdict, unanswered: bool) -> None:
     limit, worst = history.timers.failover(unanswered), 0.0
     for drill in history["failover"]:
         for lease in drill["leases"] if drill["unanswered"] == unanswered else []:
-            holds = history.holds[lease]
+            holds = history.holds.get(lease)
             if holds and holds[0].life.number == drill["boot"]:
                 took = holds[1].granted - drill["t"] if holds[1:] else math.inf
                 verdict.expect(took <= limit, lease, f"moved after {took:.2f} s")
@@ -45,9 +50,10 @@ def reset_by_the_deadline(history: History, verdict: Verdict) -> None:
     for down in history["down"]:
         if down["why"] == "reset":
             verdict.expect(down["due"] <= down["deadline"], "a late reset:", down)
-    # Neither a new daemon nor a new feeder may save the host, and nor may a minority of disks.
-    doomed = [(event["t"], history.lives[event["boot"]])
-              for event in history["part_killed"] + history["failover"]]
+    # Neither a late daemon nor a new feeder may save the host, and nor may a minority of disks.
+    fatal = [kill for kill in history["part_killed"]
+             if kill["part"] == "feeder" or kill["away"] >= history.timers.expiry]
+    doomed = [(event["t"], history.lives[event["boot"]]) for event in fatal + history["failover"]]
     fired = {down["boot"]: down.get("due", down["t"]) for down in history["down"]}
     for moment, life in doomed:
         if life.joined < moment and life.left == math.inf:
@@ -74,12 +80,12 @@ def catching_up(history: History, verdict: Verdict) -> None:
 
 
 def recovery(history: History, verdict: Verdict) -> None:
-    sweep = history["job"][-1]
+    sweep = next(job for job in history["job"] if job.get("proves") == "recovery")
     granted = {hold.lease for hold in history.all_holds() if hold.job is sweep}
     for lease in sweep["leases"]:
         verdict.expect(lease["name"] in granted, lease, "is stuck")
     views = {status["boot"]: status["state"] for status in history["status"]
-             if status["asked"] > sweep["t"]}
+             if sweep["t"] < status["asked"] and status["t"] < history.maintained}
     verdict.forbid(list(views.values()).count("joined") < history.run["hosts"],
                    "not every host joined again:", views)
     for stop in history["load_stopped"]:

@@ -13,6 +13,7 @@ from ..timers import format_options, timers_named
 from .boot import Boot
 from .disk import Disk
 from .processes import Group, Reaper
+from .programs import Programs
 
 
 async def wait_until(condition: Callable[[], object], seconds: float) -> bool:
@@ -23,14 +24,16 @@ async def wait_until(condition: Callable[[], object], seconds: float) -> bool:
 
 
 class Cluster:
-    def __init__(self, build: Path, folder: Path, record: Record, tasks: asyncio.TaskGroup,
+    def __init__(self, programs: Programs, folder: Path, record: Record, tasks: asyncio.TaskGroup,
                  seed: int, timers: str) -> None:
-        self.build = build
+        self.programs = programs
         self.record = record
         self.timers = timers_named(timers)
         self.disks: list[Disk] = []
         self.boots: dict[int, Boot] = {}  # the latest of each host
         self.calm = False  # Hosts restart at once, and take any ID.
+        self.mains = asyncio.Event()  # While it is clear, a host that goes down stays down.
+        self.mains.set()
         self._format_options = format_options(timers)
         self._folder = folder
         self._seed = seed
@@ -39,7 +42,8 @@ class Cluster:
         self._closing = False
         self._boot_numbers = itertools.count()
         self._reaper = Reaper(self._note_crash)
-        self._disk_group = Group(self._reaper, folder / "disks.log", {})
+        # The disks, and commands on a machine that is no host.
+        self.outside = Group(self._reaper, folder / "disks.log", {"TENURE_CONFIG": "/dev/null"})
 
     def dice(self, purpose: str) -> random.Random:
         return random.Random(f"{self._seed} {purpose}")
@@ -50,27 +54,30 @@ class Cluster:
     def joined(self) -> list[Boot]:
         return [b for b in self.boots.values() if b.group.alive and b.host_id is not None]
 
-    async def format(self, *options: object) -> tuple[int | None, str]:
-        return await self._disk_group.run(
-            [self.build / "bin/tenure", "format", *(d.address for d in self.disks), *options])
+    def command_on_disks(self, verb: str, *options: object) -> list[object]:
+        return [self.programs.tenure, verb, *(disk.address for disk in self.disks), *options]
+
+    async def on_disks(self, verb: str, *options: object) -> tuple[int | None, str]:
+        return await self.outside.run(self.command_on_disks(verb, *options))
 
     async def start(self, hosts: int, disks: int) -> None:
-        _, size = await self.format("--size", "--hosts", hosts)
-        self.disks = [Disk(n, self.build / "bin/tenure-disk", self._folder, int(size),
-                           self._disk_group, self.record) for n in range(disks)]
+        _, size = await self.on_disks("format", "--size", "--hosts", 2 * hosts)
+        self.disks = [Disk(n, self.programs.disk, self._folder, int(size),
+                           self.outside, self.record) for n in range(disks)]
         await asyncio.gather(*(disk.start() for disk in self.disks))
-        status, _ = await self.format("--hosts", hosts, *self._format_options)
+        status, _ = await self.on_disks("format", "--hosts", hosts, *self._format_options)
         if status != 0:
             raise RuntimeError("tenure format failed: see disks.log")
         self._hosts = [self.in_background(self._keep_up(host)) for host in range(hosts)]
 
     async def close(self) -> None:
         self._closing = True
+        self.mains.set()
         for boot in self.boots.values():
             boot.kill("end")
         await asyncio.gather(*self._hosts)
-        self._disk_group.kill()
-        await self._disk_group.gone()
+        self.outside.kill()
+        await self.outside.gone()
         for disk in self.disks:
             for event in read_events(disk.file.with_suffix(".jsonl")):
                 self.record.note(**event)
@@ -85,9 +92,10 @@ class Cluster:
         dice = self.dice(f"host {host}")
         wanted = None
         for life in itertools.count():
+            await self.mains.wait()
             if self._closing:
                 return
-            boot = Boot(next(self._boot_numbers), host, self.build / "bin", self._folder,
+            boot = Boot(next(self._boot_numbers), host, self.programs, self._folder,
                         self.disks, self._reaper, self.record)
             await boot.power_on(wanted)
             self.boots[host] = boot
@@ -103,7 +111,7 @@ class Cluster:
 
     def _is_stranded(self, boot: Boot, wanted: int | None) -> bool:
         """Whether it takes an operator: no watchdog will reset it, and it will never join."""
-        if boot.device.running:
+        if boot.device.running or boot.awaits_daemon:
             return False
         if boot.daemon.status is not None:
             return True

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import os
+import socket
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -65,21 +67,50 @@ class Device:
 class Tap:
     """Relays the daemon's connection to the feeder, and so learns of each renewal's deadline."""
 
-    def __init__(self, feeder: Path) -> None:
+    def __init__(self, path: Path, feeder: Path) -> None:
         self.deadline: float | None = None
         self.renewed = asyncio.Event()
         self._feeder = feeder
+        self._loop = asyncio.get_running_loop()
+        self._listener = socket.socket(socket.AF_UNIX)
+        self._listener.bind(str(path))
+        self._listener.listen()
+        self._loop.add_reader(self._listener, self._accept)
 
-    async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with contextlib.closing(writer), contextlib.suppress(OSError):
-            answers, requests = await asyncio.open_unix_connection(self._feeder)
-            await asyncio.gather(self._relay(reader, requests), self._relay(answers, writer))
+    def close(self) -> None:
+        self._hang_up(self._listener)
 
-    async def _relay(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with contextlib.closing(writer), contextlib.suppress(ConnectionError):
-            while line := await reader.readline():
-                writer.write(line)
-                if line.startswith((b"arm ", b"extend ")):
-                    raw = time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
-                    self.deadline = int(line.split()[1]) / 1e6 - raw + now()
-                    self.renewed.set()
+    def _hang_up(self, *ends: socket.socket) -> None:
+        for end in ends:
+            self._loop.remove_reader(end)
+            end.close()
+
+    def _accept(self) -> None:
+        daemon, feeder = self._listener.accept()[0], socket.socket(socket.AF_UNIX)
+        daemon.setblocking(False)
+        feeder.setblocking(False)
+        if feeder.connect_ex(str(self._feeder)) != 0:
+            self._hang_up(daemon, feeder)
+            return
+        self._loop.add_reader(daemon, self._relay, daemon, feeder)
+        self._loop.add_reader(feeder, self._relay, feeder, daemon)
+
+    def _relay(self, source: socket.socket, sink: socket.socket) -> None:
+        """With any file, since the daemon's notebook travels both ways."""
+        files: list[int] = []
+        try:
+            data, files, _, _ = socket.recv_fds(source, 1 << 16, 1)
+            if not data:
+                raise ConnectionResetError
+            socket.send_fds(sink, [data], files)
+        except OSError:
+            self._hang_up(source, sink)
+            return
+        finally:
+            for file in files:
+                os.close(file)
+        for line in data.splitlines():
+            if line.startswith((b"arm ", b"extend ")):
+                raw = time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
+                self.deadline = int(line.split()[1]) / 1e6 - raw + now()
+                self.renewed.set()

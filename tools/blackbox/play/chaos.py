@@ -6,7 +6,7 @@ import random
 from ..cluster.boot import Boot
 from ..cluster.cluster import Cluster
 from ..record import now
-from .faults import cut, forget, freeze, kill_and_restart, together
+from .faults import cut, forget, freeze, kill_and_restart, together, upgrade
 
 
 class Chaos:
@@ -19,10 +19,21 @@ class Chaos:
         """Returns once every fault has been lifted."""
         async with asyncio.TaskGroup() as faults:
             faults.create_task(self._break_disks())
+            faults.create_task(self._restart_daemons(faults))
             dice = self._cluster.dice("host faults")
             while now() < self._end:
                 faults.create_task(self._break_hosts(random.Random(dice.random())))
                 await asyncio.sleep(dice.expovariate(len(self._cluster.boots) / self._fence / 3))
+
+    async def _restart_daemons(self, faults: asyncio.TaskGroup) -> None:
+        """Each host's, about once in two fence times, whatever else is wrong."""
+        cluster, dice = self._cluster, self._cluster.dice("restarts")
+        while now() < self._end:
+            boot = cluster.boots[dice.randrange(len(cluster.boots))]
+            away = dice.choice([0, 0, dice.uniform(0, 0.5), self._length(dice)])
+            faults.create_task(upgrade(cluster, boot) if dice.random() < 0.4
+                               else kill_and_restart(cluster, boot, "daemon", away))
+            await asyncio.sleep(dice.expovariate(len(cluster.boots) / self._fence / 2))
 
     def _length(self, dice: random.Random) -> float:
         """Often close to the expiry, where a host's fate is a race."""

@@ -10,7 +10,8 @@ from .faults import cut, freeze, kill_and_restart, together
 from .jobs import Job, Lease
 
 # How a holder fails: the kind of cut, and whether its writes may land unanswered on a majority.
-FAILURES = {"power": False, "daemon": False, "silent": False, "lose_replies": True}
+FAILURES = {"power": False, "daemon": False, "silent": False, "lose_replies": True,
+            "crash_loop": False}
 
 
 async def try_what_must_be_refused(cluster: Cluster) -> None:
@@ -34,8 +35,9 @@ async def try_what_must_be_refused(cluster: Cluster) -> None:
         cluster.record.note("refusal", what=" ".join(words)[:40], expected=expected, status=status)
 
     await asyncio.gather(*(attempt(*each) for each in attempts))
-    status, _ = await cluster.format()
-    cluster.record.note("refusal", what="format", expected=1, status=status)
+    for verb, expected in (("format", 1), ("maintain", 75)):
+        status, _ = await cluster.on_disks(verb)
+        cluster.record.note("refusal", what=verb, expected=expected, status=status)
     second = boot.start_daemon()
     await second.exited.wait()
     cluster.record.note("refusal", what="a second daemon", expected=1, status=second.status)
@@ -49,7 +51,7 @@ async def stall_every_array(cluster: Cluster) -> None:
     boots, began = cluster.joined(), now()
     async with together(disk.fault("stall") for disk in cluster.disks):
         await asyncio.sleep(began + timers.stall - now())
-    await _see_who_survives(cluster, "stall", boots, began)
+    await see_who_survives(cluster, "stall", boots, began)
 
 
 async def hang_hosts(cluster: Cluster) -> None:
@@ -59,10 +61,10 @@ async def hang_hosts(cluster: Cluster) -> None:
     await asyncio.sleep(cluster.timers.renew - 0.1)
     began = now()
     await asyncio.gather(*(freeze(cluster, boot, "host", cluster.timers.hang) for boot in boots))
-    await _see_who_survives(cluster, "hang", boots, began)
+    await see_who_survives(cluster, "hang", boots, began)
 
 
-async def _see_who_survives(cluster: Cluster, kind: str, boots: list[Boot], began: float) -> None:
+async def see_who_survives(cluster: Cluster, kind: str, boots: list[Boot], began: float) -> None:
     lasted = now() - began
     await asyncio.sleep(began + cluster.timers.fence - now())
     cluster.record.note("ride_out", kind=kind, began=began, lasted=lasted,
@@ -90,7 +92,8 @@ async def pause_an_array_under_a_dying_holder(cluster: Cluster) -> None:
 
 async def fail_holders(cluster: Cluster) -> None:
     boots = cluster.dice("failover").sample(cluster.joined(), len(cluster.joined()))
-    victims, heirs = boots[:len(FAILURES)], boots[len(FAILURES):]
+    count = len(FAILURES) - (len(boots) < 7)
+    victims, heirs = boots[:count], boots[count:]
     await asyncio.gather(*(_fail_holder(cluster, how, victim, heirs)
                            for how, victim in zip(FAILURES, victims)))
 
@@ -108,9 +111,19 @@ async def _fail_holder(cluster: Cluster, how: str, victim: Boot, heirs: list[Boo
         if how == "power":
             victim.kill("power")
         elif how == "daemon":
-            await kill_and_restart(cluster, victim, "daemon", 0)
+            cluster.in_background(
+                kill_and_restart(cluster, victim, "daemon", cluster.timers.expiry))
         else:
             majority = cluster.disks[:len(cluster.disks) // 2 + 1]
-            await faults.enter_async_context(cut(majority, [victim.host], how))
+            mode = "silent" if how == "crash_loop" else how
+            await faults.enter_async_context(cut(majority, [victim.host], mode))
+            if how == "crash_loop":
+                cluster.in_background(_crash_again_and_again(cluster, victim))
         await asyncio.gather(*(Job([lease], wait=long).run(cluster, heir)
                                for lease in leases for heir in heirs[:3]))
+
+
+async def _crash_again_and_again(cluster: Cluster, boot: Boot) -> None:
+    while boot.group.alive:
+        await kill_and_restart(cluster, boot, "daemon", 0)
+        await asyncio.sleep(0.7)

@@ -37,14 +37,36 @@ async def freeze(cluster: Cluster, boot: Boot, part: str, seconds: float) -> Non
 
 async def kill_and_restart(cluster: Cluster, boot: Boot, part: str, seconds: float) -> None:
     process = boot.daemon if part == "daemon" else boot.feeder
+    if part == "daemon":
+        # One that is leaving would join afresh, and the record has one ID for each boot.
+        if boot.awaits_daemon or not boot.takes_jobs or process.status == 0:
+            return
+        boot.awaits_daemon = True
     process.signal(signal.SIGKILL)
     await process.exited.wait()
-    cluster.record.note("part_killed", boot=boot.number, part=part)
+    cluster.record.note("part_killed", boot=boot.number, part=part, away=seconds)
     await asyncio.sleep(seconds)
     if part == "daemon":
-        boot.daemon = boot.start_daemon()
+        boot.daemon, boot.awaits_daemon = boot.start_daemon(), False
     else:
         await boot.start_feeder()
+
+
+async def upgrade(cluster: Cluster, boot: Boot, expected: int | None = None) -> None:
+    """Puts the other copy of the program in place. 69 is expected of one that does not run."""
+    if not boot.group.alive:
+        return
+    old, new = sorted(cluster.programs.daemons, key=lambda copy: not copy.samefile(boot.program))
+    daemon, asked = boot.daemon, now()
+    boot.install(cluster.programs.broken_daemon if expected == 69 else new)
+    status, _ = await boot.tenure("restart")
+    runs = None
+    with contextlib.suppress(OSError):
+        runs = "new" if new.samefile(f"/proc/{daemon.pid}/exe") else "old"
+    if expected == 69 and boot.group.alive:
+        boot.install(old)
+    cluster.record.note("upgrade", boot=boot.number, asked=asked, status=status, expected=expected,
+                        runs=runs)
 
 
 async def forget(cluster: Cluster, disk: Disk, empty: bool, dice: random.Random) -> None:

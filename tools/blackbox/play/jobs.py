@@ -1,7 +1,8 @@
-"""What one client process does. src/blackbox/main.cc carries it out."""
+"""What one client process does. src/blackbox/main.cc or python_client.py carries it out."""
 
 import itertools
 import json
+import signal
 from collections.abc import Sequence
 from dataclasses import asdict, dataclass, field
 
@@ -22,29 +23,50 @@ class Lease:
 @dataclass
 class Job:
     leases: Sequence[Lease]
-    via: str = "one"  # or "each" or "all" in the library, or "command" under `tenure`
+    via: str = "one"  # "each" or "all" in C++, "command" under `tenure`, "python" or "watch"
     wait: float = 0
     hold: float = 0
     rounds: int = 1
     # Or "die" with a write in flight, "fork" and let the child write, or "offer" for `linger`
     # seconds and then release. "offer_and_exit" and "offer_and_resume" end the offer otherwise.
     ending: str = "release"
-    linger: float = 0
+    linger: float = 0  # also after a failed acquire
     presents: int = 0
     patience: float = 1  # for an image write, before it is aborted
     names_no_disk: bool = False
+    shared: bool = False
+    value_size: int = 0  # A value reads JOB.CALL:NUMBER: and then filler.
+    sheds: str = ""  # A forked child gives up its "mark" or its "cgroup".
+    cancel_after: float | None = None  # for "python"
+    announces: bool = False
+    proves: str = ""  # The promise that is broken unless each of its answers is `expects`.
+    expects: str = "ok"
     job: int = field(default_factory=lambda: next(_numbers))
 
     def start(self, cluster: Cluster, boot: Boot) -> Process:
         return boot.group.spawn(self.command(cluster, boot))
 
+    async def answered(self, cluster: Cluster, boot: Boot) -> tuple[Process, int]:
+        """Starts it, and returns once it has its first answer: a generation, or 0."""
+        self.announces = True
+        process, line = await boot.group.start(self.command(cluster, boot))
+        return process, int(line or 0)
+
+    def kill(self, cluster: Cluster, process: Process) -> None:
+        if self.via != "command":  # A command outlives `tenure run`, and still holds its leases.
+            cluster.record.note("job_killed", job=self.job)
+        process.signal(signal.SIGKILL)
+
     def command(self, cluster: Cluster, boot: Boot) -> Sequence[object]:
         spec = asdict(self) | {"boot": boot.number, "asked": now()}
         cluster.record.note("job", **spec)
-        spec |= {"record": str(cluster.record.path), "images": boot.exports("images")}
-        command = [cluster.build / "tests/blackbox-client", json.dumps(spec)]
+        spec |= {"record": str(cluster.record.path), "images": boot.exports("images"),
+                 "cgroups": cluster.programs.cgroups}
+        if self.via in ("python", "watch"):
+            return [*cluster.programs.python_client, json.dumps(spec)]
+        command = [cluster.programs.client, json.dumps(spec)]
         if self.via == "command":
-            command = [cluster.build / "bin/tenure", *self._tenure_words(), "--", *command]
+            command = [cluster.programs.tenure, *self._tenure_words(), "--", *command]
         return command
 
     async def run(self, cluster: Cluster, boot: Boot) -> None:
@@ -54,5 +76,6 @@ class Job:
         if self.leases[0].disk is None:
             return ["elect", self.leases[0].name, f"--wait={self.wait}"]
         named = set() if self.names_no_disk else {lease.disk for lease in self.leases}
-        return ["run", f"--wait={self.wait}", *(f"--lease={lease.name}" for lease in self.leases),
+        option = "--shared" if self.shared else "--lease"
+        return ["run", f"--wait={self.wait}", *(f"{option}={lease.name}" for lease in self.leases),
                 *(f"--image-disk={disk}" for disk in named)]

@@ -24,16 +24,28 @@ async def ask_status(cluster: Cluster, boot: Boot, names: Sequence[str] = ()) ->
         cluster.record.note("status", boot=boot.number, named=names, **view)
 
 
+async def ask_the_disks(cluster: Cluster, names: Sequence[str] = ()) -> None:
+    asked = now()
+    status, text = await cluster.outside.run(
+        [cluster.programs.tenure, "status", "--json", *(f"--lease={name}" for name in names),
+         *(f"--disk={disk.address}" for disk in cluster.disks)])
+    if status == 0:
+        cluster.record.note("outside_status", boot=None, named=names, asked=asked,
+                            **json.loads(text))
+
+
 class Load:
     def __init__(self, cluster: Cluster, hosts: int) -> None:
         names = [f"vm-{n}" for n in range(6 * hosts)] + ODD_NAMES
         self.images = [Lease(name, n % len(cluster.disks)) for n, name in enumerate(names)]
         self.elections = [Lease(f"leader-{n}", None) for n in range(max(3, hosts // 2))]
+        self.bases = self.images[2:8]  # These have readers too.
         self._cluster = cluster
         self._running = True
         self._clients = [cluster.in_background(self._be_a_client(host, n))
                          for host in range(hosts) for n in range(CLIENTS_PER_HOST)]
         self.watchers = [cluster.in_background(self._watch(host)) for host in range(hosts)]
+        self.watchers.append(cluster.in_background(self._watch_from_outside()))
 
     async def stop(self, seconds: float) -> None:
         """Lets the jobs end by themselves, and counts those that do not."""
@@ -44,8 +56,12 @@ class Load:
     def _pick_job(self, dice: random.Random) -> Job:
         fence = self._cluster.timers.fence
         via = dice.choice(["one", "one", "each", "all", "command"])
-        if dice.random() < 0.2:
+        kind = dice.choices(["election", "share", "image"], [2, 2, 7])[0]
+        if kind == "election":
             leases = [dice.choice(self.elections)]
+            via = dice.choice([via, "python"])
+        elif kind == "share":
+            leases = dice.sample(self.bases, 1 if via == "one" else dice.randint(1, 3))
         else:
             # A few leases are hot, and the rest keep the load going while those wait for a fence.
             pool = self.images[:dice.choice([4, 12, len(self.images), len(self.images)])]
@@ -55,7 +71,12 @@ class Load:
                    wait=dice.choices([0, 0.05, 0.3, fence / 2], [6, 3, 3, 1])[0],
                    ending=dice.choices(["release", "die", "fork"], [20, 1, 1])[0],
                    patience=dice.choice([0.3, fence / 2]),
-                   names_no_disk=leases[0].disk is not None and dice.random() < 0.1)
+                   names_no_disk=leases[0].disk is not None and dice.random() < 0.1,
+                   shared=kind == "share",
+                   sheds=dice.choice(["", "mark", "cgroup"]) * (via != "command"),
+                   value_size=0 if kind == "share" or via == "command" else
+                   dice.choice([20, 200] + [0] * 4 * (via != "python")),
+                   cancel_after=dice.choice([None, None, dice.uniform(0, 0.01)]))
 
     async def _be_a_client(self, host: int, number: int) -> None:
         dice = self._cluster.dice(f"client {host} {number}")
@@ -68,6 +89,8 @@ class Load:
                 await self._hand_over(dice, boot)
                 continue
             job = self._pick_job(dice)
+            if job.via == "python":
+                job.ending = "release"
             if job.wait > 0.1:
                 job.rounds = 1
             process = job.start(self._cluster, boot)
@@ -81,11 +104,13 @@ class Load:
         leases = [dice.choice(self.images[:dice.choice([12, len(self.images)])])]
         job = Job(leases, wait=0.3, hold=0.1, linger=dice.choice([0.02, 0.3, 1]),
                   ending=dice.choice(["offer", "offer_and_exit", "offer_and_resume"]))
-        process, generation = await giver.group.start(job.command(cluster, giver))
+        job.shared = leases[0] in self.bases and job.ending != "offer_and_resume"
+        process, generation = await job.answered(cluster, giver)
 
         async def present(delay: float, wait: float, host: int) -> None:
             await asyncio.sleep(delay)
-            await Job(leases, wait=wait, presents=int(generation)).run(cluster, cluster.boots[host])
+            presenter = Job(leases, wait=wait, presents=generation, shared=job.shared)
+            await presenter.run(cluster, cluster.boots[host])
 
         await asyncio.gather(process.exited.wait(), *(
             present(dice.choice([0, 0.11, 0.11, 0.5, 1.5]), dice.choice([0, 0.5]), host)
@@ -98,14 +123,25 @@ class Load:
             await asyncio.sleep(dice.uniform(0, self._cluster.timers.fence / 2))
             process.signal(signal.SIGCONT)
             return
-        if job.via != "command":  # A command outlives `tenure run`, and still holds its leases.
-            self._cluster.record.note("job_killed", job=job.job)
-        process.signal(signal.SIGKILL)
+        job.kill(self._cluster, process)
 
     async def _watch(self, host: int) -> None:
         dice = self._cluster.dice(f"status {host}")
+        watched = None
         while True:
             await asyncio.sleep(dice.uniform(0.5, 1.5))
             if boot := self._cluster.boots.get(host):
-                some = dice.sample(self.images + self.elections, dice.choice([0, 8]))
-                await ask_status(self._cluster, boot, [lease.name for lease in some])
+                if boot is not watched:
+                    watched = boot
+                    Job(self.elections[:2], "watch").start(self._cluster, boot)
+                await ask_status(self._cluster, boot, self._some_names(dice))
+
+    async def _watch_from_outside(self) -> None:
+        dice = self._cluster.dice("status from outside")
+        while True:
+            await asyncio.sleep(dice.uniform(0.2, 0.8))
+            await ask_the_disks(self._cluster, self._some_names(dice))
+
+    def _some_names(self, dice: random.Random) -> list[str]:
+        some = dice.sample(self.images + self.elections, dice.choice([0, 8]))
+        return [lease.name for lease in some]

@@ -1,23 +1,30 @@
-"""A whole run: drills, then chaos, then a calm in which everything must recover."""
+"""A whole run: drills, then chaos, a calm in which everything must recover, and a maintenance."""
 
 import asyncio
 import sys
 from pathlib import Path
 
 from ..cluster.cluster import Cluster, wait_until
+from ..cluster.programs import Programs
 from ..record import Record, now
+from ..timers import WATCH_DELAY
 from . import drills
 from .chaos import Chaos
+from .contests import hold_contests
 from .jobs import Job
-from .load import Load, ask_status
+from .load import Load, ask_status, ask_the_disks
+from .maintenance import maintain_after_a_blackout
+from .restarts import restart_every_daemon
 
 
 async def run(build: Path, out: Path, seed: int, hosts: int, disks: int, timers: str,
               length: float) -> None:
     record = Record(out / "record.jsonl")
-    record.note("run", seed=seed, hosts=hosts, disks=disks, timers=timers, length=length)
+    programs = Programs(build, out)
+    record.note("run", seed=seed, hosts=hosts, disks=disks, timers=timers, length=length,
+                cgroups=bool(programs.cgroups))
     async with asyncio.TaskGroup() as tasks:
-        cluster = Cluster(build, out, record, tasks, seed, timers)
+        cluster = Cluster(programs, out, record, tasks, seed, timers)
         lag = tasks.create_task(_note_lag(record))
         await cluster.start(hosts, disks)
         load = Load(cluster, hosts)
@@ -25,6 +32,7 @@ async def run(build: Path, out: Path, seed: int, hosts: int, disks: int, timers:
         for task in (lag, *load.watchers):
             task.cancel()
         await cluster.close()
+    programs.remove()
     record.note("end")
 
 
@@ -37,7 +45,8 @@ async def _play(cluster: Cluster, load: Load, hosts: int, length: float) -> None
     if not await wait_until(lambda: len(cluster.joined()) == hosts, 3 * fence):
         raise RuntimeError("the hosts did not all join a new cluster")
     phase("drills")
-    await drills.try_what_must_be_refused(cluster)
+    await asyncio.gather(drills.try_what_must_be_refused(cluster), hold_contests(cluster))
+    await restart_every_daemon(cluster, load, length / 6 - 1)
     await drills.stall_every_array(cluster)
     await asyncio.gather(drills.hang_hosts(cluster),
                          drills.pause_an_array_under_a_dying_holder(cluster))
@@ -49,8 +58,26 @@ async def _play(cluster: Cluster, load: Load, hosts: int, length: float) -> None
     await asyncio.gather(load.stop(4 * fence), asyncio.sleep(fence))
     await wait_until(lambda: len(cluster.joined()) == hosts, 5 * fence)
     phase("sweep")
-    await Job(load.images + load.elections, "each", wait=3 * fence).run(cluster, cluster.boots[0])
+    everything = load.images + load.elections
+    await Job(everything, "each", wait=3 * fence, proves="recovery").run(cluster, cluster.boots[0])
     await asyncio.gather(*(ask_status(cluster, boot) for boot in cluster.boots.values()))
+    await _show_and_tell(cluster, load)
+    phase("maintenance")
+    await maintain_after_a_blackout(cluster, everything)
+    await asyncio.sleep(2)  # for the daemons to remove the last holders' cgroups
+
+
+async def _show_and_tell(cluster: Cluster, load: Load) -> None:
+    """A leader and a reader stay until status, the disks and the watchers have had time to tell."""
+    boot, fence = cluster.boots[2], cluster.timers.fence
+    await asyncio.sleep(1)  # for the watchers to find the election free
+    jobs = [Job(load.elections[:1], wait=fence, hold=10 * fence, value_size=20, proves="watches"),
+            Job(load.bases[:1], wait=fence, hold=10 * fence, shared=True)]
+    processes = [(await job.answered(cluster, boot))[0] for job in jobs]
+    await asyncio.gather(ask_status(cluster, cluster.boots[1]), ask_the_disks(cluster),
+                         asyncio.sleep(WATCH_DELAY))
+    for job, process in zip(jobs, processes):
+        job.kill(cluster, process)
 
 
 async def _note_lag(record: Record) -> None:

@@ -1,0 +1,94 @@
+"""Does one job on the Python package, and so on the C interface: it leads or watches elections.
+
+play/jobs.py describes the job, its only argument.
+"""
+
+import importlib
+import json
+import os
+import sys
+import threading
+import time
+from collections.abc import Callable
+from typing import Any
+
+tenure = importlib.import_module("tenure")  # The runner installs it.
+job = json.loads(sys.argv[1])
+record = os.open(job["record"], os.O_WRONLY | os.O_APPEND)
+
+
+def note(ev: str, **fields: Any) -> None:
+    event = {"ev": ev, "t": time.monotonic(), "boot": job["boot"], "job": job["job"], "call": 1}
+    os.write(record, json.dumps(event | fields).encode() + b"\n")
+
+
+def attempt(call: Callable[[], Any]) -> tuple[str, Any]:
+    """Returns the outcome, and the result or the error."""
+    try:
+        return "ok", call()
+    except tenure.Error as error:
+        return type(error).__name__.lower(), error
+
+
+def described(holder: Any) -> dict[str, Any]:
+    return {"host_name": holder.host_name, "host_id": holder.host_id, "shared": holder.shared,
+            "generation": holder.generation, "value": holder.value.decode()}
+
+
+def value(number: int) -> bytes:
+    return f"{job['job']}.1:{number}:".ljust(job["value_size"], "-").encode()
+
+
+def lead(client: Any, election: str) -> None:
+    canceller = tenure.Canceller()
+    if job["cancel_after"] is not None:
+        threading.Timer(job["cancel_after"], canceller.cancel).start()
+    call = {"lease": election, "presents": 0, "asked": time.monotonic()}
+    outcome, result = attempt(
+        lambda: client.campaign(election, value(0), wait=job["wait"], canceller=canceller))
+    if outcome == "ok":
+        note("answer", outcome=outcome, generation=result.term, **call)
+        serve(client, result)
+        return
+    named = {"holder": described(result.holder)} if result.holder else {}
+    note("answer", outcome=outcome, message=str(result), **call, **named)
+    note("stray_release", lease=election, outcome=attempt(lambda: client.release([election]))[0])
+
+
+def serve(client: Any, leadership: Any) -> None:
+    grant = {"lease": leadership.name, "generation": leadership.term}
+    until, number = time.monotonic() + job["hold"], 0
+    while number == 0 or time.monotonic() < until:
+        number += 1
+        outcome, _ = attempt(lambda: leadership.publish(value(number)))
+        note("published", number=number, outcome=outcome, **grant)
+        asked = time.monotonic()
+        outcome, left = attempt(client.time_left)
+        if outcome == "ok":
+            note("time_left", asked=asked, left=left, **grant)
+        time.sleep(min(0.2, job["hold"]))
+    note("ended", acknowledged=0, **grant)
+    note("released", outcome=attempt(leadership.resign)[0], **grant)
+
+
+def watch(client: Any, election: str) -> None:
+    seen = None
+    while True:
+        outcome, leader = attempt(lambda: client.next_leader(election, seen))
+        if outcome == "ok":
+            seen = leader
+            note("heard", lease=election, holder=leader and described(leader))
+        else:
+            time.sleep(0.2)
+
+
+def main() -> None:
+    while (connection := attempt(tenure.Client))[0] != "ok":
+        time.sleep(0.2)
+    for lease in job["leases"]:
+        threading.Thread(target=watch if job["via"] == "watch" else lead,
+                         args=(connection[1], lease["name"])).start()
+
+
+threading.excepthook = lambda failure: note("crash", error=repr(failure.exc_value))
+main()
