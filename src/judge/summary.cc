@@ -70,7 +70,7 @@ std::string count_line(std::string_view title, const Json& json, const char* key
 }
 
 std::string restart_lines(const Json& restarts) {
-  const std::string resumed = spread_line("daemons that resumed", restarts);
+  std::string resumed = spread_line("daemons that resumed", restarts);
   if (count(restarts, "leases_held") == 0) return resumed;
   return resumed + fmt::format("leases held over a restart: {}, lost {}, confirmed by a rival {}\n",
                                count(restarts, "leases_held"), count(restarts, "leases_lost"),
