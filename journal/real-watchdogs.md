@@ -29,6 +29,16 @@ it was libnbd's dependencies, touched once as they loaded; dropping those pages 
 `malloc_trim` cannot free locked pages, so the heap is unlocked around it. Under a finite
 `RLIMIT_MEMLOCK` nothing is locked, since a later allocation could fail and reset the host.
 
+The first test of a stalled local disk passed with locking turned off too, because dropping caches
+evicts no mapped page. Once it paged out all that it could first, it failed both ways. The kernel's
+backtrace showed the daemon swapping in a page of its notebook, which it had allocated but never touched,
+and so never locked. The notebook is now locked whole. libm and the TOML library were added to those that
+are read in, by reasoning, for about 1 MiB.
+
+**Suspend** is forbidden by the package and by the doctor, but root can still do it, and the host's clock
+would hide that it had. The feeder compares two clocks ten times a second, and resets an armed host that has slept.
+It does not leave that to the chip: the emulated i6300esb came back from a suspend without its settings.
+
 **A bug that only a slow machine showed.** In a guest, one start of the daemon in 30 to 100 spun for 13 to
 28 s, nearly all of it system time. The first guess was that `mlockall` had met a kernel bug. A backtrace
 showed `clock_gettime`, a real system call there. A link's supervisor read the clock, asked when its
