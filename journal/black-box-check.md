@@ -18,10 +18,11 @@ that no other test looked for. The first three needed no fault at all.
 | A release that reached one disk let the lease move, and readers of the other two named the old holder. | A few times a run | Documented |
 | Status listed an entry from an area sector that had fallen out of use, 1.1 s after its release. | Once in 17 runs | Fixed |
 | A host with no trusted majority let a stale disk vote in status, and named a holder up to 24 s after its release. | 4 times in 36 runs | Fixed |
+| Another host's status shows a lease as free just after its grant, and for as long as the winner's daemon is then frozen. No run showed it, since `tenure status` takes too long to start. A probe in one process did. | 295 of 300, and 10 of 10 if frozen | Open |
 
 ## Broken builds
 
-Each is a mutation from `tests/mutations/`, run once on 6 or 8 hosts.
+Each has mutations from `tests/mutations/`, and was run once on 6 or 8 hosts.
 
 | Defence removed | Lines that broke |
 | --- | --- |
@@ -31,9 +32,15 @@ Each is a mutation from `tests/mutations/`, run once on 6 or 8 hosts.
 | `drain-before-takeover` | **None at first.** Random faults never paused the image's array across a whole failover. With a drill for that: `drain` and `no-interleaving`. |
 | `audit-after-reconnect` | **None**, even with a grant staged on the disk that forgets. |
 | The same, with `stale-disk-does-not-vote` and `rewrite-after-reconnect` | `status-leases`. No lease was granted twice. |
+| `restart-keeps-holdings` | `kept-leases`, `time-left`, `marked-holders`, `status-from-disks`, `one-holder` and nine more |
+| `restart-vets-the-program` | `upgrade`, `resume`, `no-orphans` |
+| `holder-includes-cgroup`, `watch-hears-the-bell` and `maintenance-waits-a-fence-time` | `cgroup-holders`, `status-readers` and seven more, all through the first. **Not `watches`,** which heard in 0.38 s. **Not `maintenance`:** with these timers, the other steps outlast the reset. |
+| `share-keeps-writers-out`, `share-raises-the-floor`, `together-refusal-keeps-nothing`, `maintenance-keeps-generations` and the bell | `readers-or-writer`, `share-generations`, `share-handover`, `all-or-none`, `maintenance` and nine more |
+| `share-does-not-starve-writers`, `share-puts-writers-in-line`, `watch-never-goes-back`, `restart-keeps-offers` and `restart-keeps-draining` | `writers-turn`. **Nothing** for the last three, whose faults must meet a state that lasts moments. |
 | `feeder-leaves-two-timeouts` | **None.** It takes a freeze between the feeder's check and its feed, which a random signal does not hit. |
 
-So a passing `forgetting` or `watchdog` line is weak evidence for any one defence. The simulator and
+`same-identity`, `sharing`, `values`, `fresh-values`, `watch-order`, `watches` and `python` have failed only
+on doctored records. So those, and a passing `forgetting` or `watchdog` line, are weak evidence for any one defence. The simulator and
 the feeder's own tests can place a fault at an exact step, and real processes cannot.
 
 ## Wrong guesses
@@ -44,4 +51,5 @@ The first fix for the stale disk, a majority read always, made status wait 3 s.
 
 Three failures were the check's own, and [test-changes.md](test-changes.md) lists them. It guessed the
 expiry for a 10 s fence time, which no document then gave. It took a taken offer for a closed one. And
-it read a host's epoch from a status that spanned its join.
+it read a host's epoch from a status that spanned its join. A fourth came with maintenance: it expected as
+many host IDs as `--hosts`, and forgot the spare ones.

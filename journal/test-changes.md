@@ -39,6 +39,23 @@ was never committed, the check rests on its author's account and on the test as 
 | Black box: an offer that was taken may still be named | Its author says yes: `docs/library.md` keeps the lease busy until the giver releases. | Yes. Status must mark it as offered, and it must go once the release has returned. |
 | Black box: a host's epoch comes from a status asked after its join | Its author says yes: one that spanned the join listed the ID's last owner, who was rightly dead. | Yes. Every later status still gives the epoch. |
 | Black box: a holder whose release is held up may be named late | No. The documents were changed to allow it. | It matches the documents, so it is looser than before. It is allowed only within 1 s of the next grant, or after a fault that touched the host. |
+| `test_chaos_with_handovers` adds 160 handovers | Yes. It demanded a handover from a workload that may skip them all, as a giver must hold a lease that many want. | Stricter. Every old request and fault is kept, and five must succeed, where one had to. 55 did. |
+| `test_garbage_on_the_socket_ends_only_that_connection` | Yes. Status now has ages and latencies, which differ in any two calls. | **No, and now restored.** It compared four fields, and so dropped the hosts, the disks and `problem`. It now compares everything but those times. |
+| `LoggingOutrunsAFullPipeAndKeepsNamesOnOneLine` | No. The log now ends by counting what it dropped. | Yes. The whole escaped line must still arrive, and now the count too. |
+| `ThePoolReusesOnlyFreeBuffersAndKeepsTwoWhenIdle` | No. The pool changed on purpose. | Stricter. Every old check stands, and the 2 MiB limit now has one. |
+| Simulator: a frozen daemon's release is booked after its grant | Yes. A step that granted and gave back left a holder that never existed. | Stricter. The release and its drain count from later, and never if the daemon dies frozen. A share's release is still booked at once. |
+| Simulator: seeds also share, watch, restart and end in maintenance | No. | Yes for each seed: no demand was dropped, and a short restart must now be ridden out. But each number now gives another schedule, and under half of the seeds have none of the four, so a given count tests plain leases less. |
+| The checker lets shares overlap | No. There were no shares. | Yes. A history with no shares is judged exactly as before, and a writer is compared with every reader. |
+| Simulator: a restarted presenter counts as gone | No. A killed daemon always did, and now it can come back. | As strict as before. It is wider than `docs/restart.md`, which excuses only a crash between the win and the grant. |
+| Simulator: a resumed daemon's first freeze excuses a late expiry | Yes. The time lost was noted after that freeze had begun. | Yes. The check is put off by 10 ms, and not dropped. |
+| `ADaemonThatRestartsUnderAWriterFreesNothingBeforeTheReset` kills the feeder too | No. A daemon now resumes on purpose. | Yes. The checks are the same, and the reason is demanded. `ComingTooLateFreesNothingBeforeTheReset` covers a feeder that lives. |
+| `test_deleting_the_runtime_files_and_restarting_frees_no_lease` | No, likewise. | Stricter. The old fault must now keep the lease from both hosts, and the old checks follow a second fault. |
+| `AClosedSocketIsNeverSuccess` | No. A release now waits for the next daemon. | Yes. It must stay unanswered, be sent again, and fail after a `Goodbye`. |
+| The lab and the simulator no longer refuse `together` and a daemon's restart | No. Both are built. | The refusals gave way to tests of both. |
+| `test_status_lists_every_holder_by_name` | No. Status gained `readers`. | Yes. The comparison is still exact. |
+| `RecordsComeBackAsWritten` has no `has_taken` | No. The field is gone. | Yes. |
+| `handover.pml` raises no floor as an offer closes | It raised one more than the code does. | Stricter. Fewer floors can only add breaches. |
+| 23 mutations point at moved code | No. | Yes. Each was run again, and all 23 are caught. Two now rest on a test that needs cgroups, and so on root. |
 
 **47 s or 57 s.** The 57 s are for a host whose renewal may be on a majority without its knowing. A
 host cut off from two arrays writes its next renewal to the third alone, and the other two prove that

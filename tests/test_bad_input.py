@@ -1,5 +1,6 @@
 """Bad input to tenure and tenured is refused by name, and changes nothing."""
 
+import json
 import random
 
 import pytest
@@ -128,8 +129,10 @@ def test_garbage_on_the_socket_ends_only_that_connection(cluster):
     host.hold("vm")
 
     def standing():
-        status = host.status()
-        return [status[field] for field in ("health", "state", "host_id", "leases")]
+        """All of the status but its times."""
+        times = {"renewed_ago", "expires_in", "latency"}
+        return json.loads(json.dumps(host.status()), object_hook=lambda fields: {
+            name: value for name, value in fields.items() if name not in times})
 
     before = standing()
     noise = random.Random(1)
