@@ -139,13 +139,10 @@ Task<> Ballots::win(Bid& bid) {
     roster_.clock().observe(std::max(bid.must_exceed, member_.ledger().floor()), scheduler_.now());
     bid.generation = roster_.clock().next();
   }
-  // A presenter that gives up before this is durable must leave the offer as it was.
-  handovers_.enter(bid, too_low && bid.takes_offer() ? Stage::kClaiming : Stage::kWon);
+  // A presenter that is never granted must leave the offer as it was: see Handovers::take.
+  if (too_low || !bid.takes_offer())
+    handovers_.enter(bid, bid.takes_offer() ? Stage::kClaiming : Stage::kWon);
   if (too_low) co_await member_.mirror().await_durable(member_.mirror().newest());
-  if (bid.takes_offer()) {
-    handovers_.note_taken(bid);
-    handovers_.enter(bid, Stage::kWon);
-  }
 }
 
 Outcome Ballots::await_drain(const Bid& bid) {

@@ -116,12 +116,15 @@ uint32_t Handovers::offered_by(const std::string& lease) const {
 Generation Handovers::taken(const std::string& lease) const { return find_or_zero(debts_, lease); }
 
 // An offer of our own is safely closed: the claim that replaced it is durable.
-void Handovers::note_taken(const Bid& bid) {
+void Handovers::take(const std::string& lease, Generation presented) {
   scheduler_.reached("handovers: a presenter won");
-  offers_.erase(bid.lease);
-  offered_by_.erase(bid.lease);
-  debts_[bid.lease] = bid.presents;
-  note(bid.lease);
+  offers_.erase(lease);
+  offered_by_.erase(lease);
+  debts_[lease] = presented;
+  note(lease);
+  Entry entry = *member_.ledger().find(lease);
+  entry.state = EntryState::kHeld;
+  member_.write(entry);
   changed_.notify();
 }
 

@@ -36,7 +36,9 @@ class Handovers {
 
   // The highest generation that this host took from an offer that may still be open, or 0.
   Generation taken(const std::string& lease) const;
-  void note_taken(const Bid& bid);
+  // Uses the offer up, for a claim that has won. Call it in the same step as the grant, so that
+  // neither a cancellation nor a crash can come between.
+  void take(const std::string& lease, Generation presented);
 
  private:
   using Generations = std::map<std::string, Generation>;

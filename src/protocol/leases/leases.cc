@@ -99,21 +99,20 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   co_await lease.changed.until(
       [&] { return end || next_in_line(name, lease) != id || !lease.when_written.empty(); });
   contender.cancel();
-  lease.decided = false;
   lease.refusal_stands = false;
-  // A take-back may have won just as its offer was to be closed.
-  if (lease.closing && !offers(name)) {
-    lease.closing = false;
-    for (const auto& done : std::exchange(lease.when_written, {})) done();
-  }
   if (!end || !requests_.contains(id)) co_return;
   if (end->kind != Kind::kWon) co_return withdraw(id)(explain(*end, asked));
   if (shut_ || !member_->live())
     co_return withdraw(id)(unavailable(shut_.value_or("this host's ID has expired")));
   if (asked.shared) co_return share(name, lease, id, end->host.generation);
+  if (asked.presents != 0) handovers_->take(name, asked.presents);
+  // A take-back may have won just as its offer was to be closed.
+  lease.closing = false;
+  const auto closers = std::exchange(lease.when_written, {});
   watches_.announce(name);
   adopt(name, end->host.generation, false, image_disks);
   withdraw(id)({AcquireResult::Outcome::kGranted, end->host.generation});
+  for (const auto& done : closers) done();
   co_await hold(lease);
 }
 
@@ -127,7 +126,6 @@ Task<> Leases::contend(Bid bid, Lease& lease, std::optional<Outcome>& end) {
     if (outcome.kind == Kind::kWon || outcome.kind == Kind::kFull ||
         outcome.kind == Kind::kOutdated || outcome.kind == Kind::kForbidden) {
       end = outcome;
-      lease.decided = true;
       co_return lease.changed.notify();
     }
     refuse(lease, outcome);

@@ -66,7 +66,6 @@ class Leases {
     std::set<RequestId> waiting_writers;  // Those in the queue who wait, and not for a share.
     std::optional<Outcome> refusal;       // What last stood in the way.
     bool refusal_stands = false;
-    bool decided = false;  // The bid under way has ended, and its request is about to hear how.
     RequestId refusal_covers = 0;  // It may rest on reads older than any later request.
     RequestId claim_covers = 0;    // The last request that came before the bid claimed.
     std::optional<Generation> held;

@@ -67,7 +67,6 @@ Task<> Leases::attend(RequestId id, Result<> admitted) {
     if (result && admitted && !shut_ && !obstacle_() && refusal_may_be_old(id)) {
       result = co_await refuse_afresh(request.asked);
       if (!requests_.contains(id)) co_return;
-      if (leases_.at(request.asked.lease).decided) result.reset();
     }
     if (result) co_return withdraw(id)(*result);
     const Time now = scheduler_.now();
@@ -85,8 +84,7 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   if (presents != 0 && lease.held > presents)
     return explain({Kind::kOutdated, member_->as_holder(*lease.held)}, request.asked);
   const Time now = scheduler_.now();
-  // A take-back that has won has used up the offer, so giving up now would lose the lease.
-  if (now < request.deadline || lease.decided) return std::nullopt;
+  if (now < request.deadline) return std::nullopt;
   if (auto obstacle = obstacle_()) {
     const DiskSet missing = disks_.all() & ~(disks_.answering() & disks_.trusted());
     return unavailable(std::move(*obstacle), missing);

@@ -245,6 +245,26 @@ TEST(Restart, ATakeBackThatIsCutShortLeavesTheOfferOpen) {
   EXPECT_THAT(cluster.present(kHolder, generation), granted());
 }
 
+// A paused guest may still be writing, so its offer must not end with no grant in its place.
+TEST(Restart, ATakeBackThatHasWonButIsNotYetGrantedLeavesTheOfferOpen) {
+  Restarts cluster;
+  std::vector<Ask> asks;
+  for (const char* lease : {"first", "second", "vm"}) {
+    cluster.acquire(kHolder, lease);
+    cluster.clients(kHolder).offer(lease, [&](const auto& ask) { asks.push_back(ask.value()); });
+  }
+  cluster.wait(1s);
+
+  // The last two win in one round, and the daemon dies as it grants the earlier of them.
+  const Story::Call* last = nullptr;
+  for (Ask& ask : asks) {
+    ask.wait = 10s;
+    last = &cluster.ask(kHolder, ask);
+  }
+  cluster.restart_at(kHolder, {Moment::kGrant, 2});
+  EXPECT_THAT(cluster.await(*last), granted());
+}
+
 TEST(Restart, AnOfferIsStillClosedInTwoSteps) {
   Restarts cluster;
   cluster.offer(kHolder);
