@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -121,6 +122,19 @@ def test_expiry_kills_an_unmarked_descendant_that_keeps_changing_its_pid(cluster
         cluster.servers[disk].send_signal(signal.SIGSTOP)
     run.communicate(timeout=PATIENCE)  # Its output ends with the last of them.
     assert run.returncode == -signal.SIGKILL
+
+
+@needs_cgroups
+def test_a_daemon_that_resumes_after_the_expiry_kills_an_unmarked_descendant(cluster):
+    cluster.format("--renew", "1", "--fence", "10")
+    [host] = cluster.join("alpha")
+    orphan = start_unmarked_orphan(cluster, host)
+    host.daemon.kill()
+    host.daemon.wait()
+    time.sleep(10)
+
+    host.start_daemon()
+    eventually(lambda: not running(orphan))
 
 
 @needs_cgroups

@@ -1,6 +1,7 @@
-"""Leases that are asked for all or none, through the lab."""
+"""Leases that are asked for all or none, through the lab and the daemon's socket."""
 
 from lab import at, replay
+from small_cluster import PATIENCE, RawClient
 
 
 def together(seconds, host, leases, **fields):
@@ -22,3 +23,21 @@ def test_a_call_gets_all_or_none_and_opposing_orders_do_not_deadlock(bin_dir, tm
         assert history.outcomes(line=line) == ["granted"] * len(order)
     assert history.outcomes(line=6) == ["busy"] * 3
     assert history.outcomes(line=7) == ["granted"] * 2
+
+
+def test_a_call_survives_the_reply_to_an_abandoned_one_with_its_id(hosts):
+    holder = hosts[1].hold("b")
+    client = RawClient(hosts[0].socket)
+    both = [["a", None], ["b", None]]
+    client.socket.sendall(
+        client.frame("acquire", 1, both, PATIENCE * 10**6) + client.frame("abandon", [], 1, []) +
+        client.frame("acquire", 1, both, PATIENCE * 10**6, True))
+    client.send("confirm", 0)
+    while client.receive()[0] != "confirmed":
+        pass
+
+    holder.communicate(timeout=PATIENCE)
+    while not (decisions := client.receive()[3]):
+        pass
+    assert [error for _, _, error in decisions] == [None, None]
+    assert hosts[0].daemon.poll() is None

@@ -122,6 +122,18 @@ def test_users_leave_root_room_for_leases(host):
 
 
 @needs_root
+def test_each_share_of_one_lease_takes_a_place(host):
+    alice = User(host, ALICE)
+    share = "call('acquire', 1, [['base', None, 0, True]], 0)"
+    assert alice.takes("map(str, range(2045))")
+    for _ in range(3):
+        assert alice(share).startswith("['decisions'")
+    assert "may have at most" in alice(share)
+    alice("call('release', 2, ['base'], True)")
+    assert alice(share).startswith("['decisions'")
+
+
+@needs_root
 def test_a_request_that_has_ended_counts_no_more(host):
     host.hold("vm")
     alice = User(host, ALICE)

@@ -34,6 +34,7 @@ void Cgroups::Enclosure::adopt(pid_t pid) {
     const auto [first, last] = owner_.inherited_.equal_range(pid);
     for (auto found = first; found != last; ++found) paths_.push_back(found->second);
     unknown_ = false;
+    if (killed_) kill();
     return IoThreads::Work();
   });
 }
@@ -43,6 +44,7 @@ bool Cgroups::Enclosure::empty() const {
 }
 
 void Cgroups::Enclosure::kill() {
+  killed_ = true;
   owner_.threads_.run(IoThreads::Turn::kFirst, [paths = paths_] {
     std::ranges::for_each(paths, cgroupfs::kill);
     return Then();

@@ -36,6 +36,7 @@ class Cgroups {
     Cgroups& owner_;
     std::vector<cgroupfs::Path> paths_;
     bool exited_ = false;
+    bool killed_ = false;   // A daemon that resumes too late kills before it has adopted.
     bool unknown_ = false;  // There may be a path that is not listed yet.
     Lifetime lifetime_;
   };

@@ -1,5 +1,9 @@
 #include <gtest/gtest.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
 #include <unistd.h>
+
+#include <csignal>
 
 #include "daemon/peer.h"
 #include "daemon/procfs.h"
@@ -40,6 +44,50 @@ TEST(Peers, DoNotTakeALaterProcessWithTheSameNumberForTheHolder) {
   loop.run_until([&] { return exited; });
   EXPECT_FALSE((*other)->same_process(**self));
   EXPECT_TRUE((*same)->same_process(**self));
+}
+
+// A session that takes over from an absent one asks again, at any point of the first search.
+TEST(Peers, ASecondSearchForSurvivorsDoesNotEndTheFirst) {
+  const pid_t survivor = fork();
+  if (survivor == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    _exit(wire::mark_this_process() ? raise(SIGSTOP) : 1);
+  }
+  ASSERT_EQ(waitpid(survivor, nullptr, WUNTRACED), survivor);
+  const wire::Mark mark = wire::read_mark(survivor).value().value();
+
+  EventLoop loop("test");
+  Turns turns(loop.io());
+  Users users({});
+  Peers peers(loop, turns, users);
+  constexpr pid_t kNobody = std::numeric_limits<pid_t>::max();
+  const auto holder = peers.adopt({kNobody, 0, 0, mark.low, mark.high});
+  const auto childless = peers.adopt({kNobody, 0, 0, mark.high + 1, mark.high + 2});
+  bool gone = false;
+  bool searched = false;
+  (*holder)->on_all_gone([&] { gone = true; });
+  (*childless)->on_all_gone([&] { searched = true; });
+  std::function<void()> ask_again = [&] {
+    (*holder)->on_all_gone([&] { gone = true; });
+    turns.add(ask_again);
+  };
+  turns.add(ask_again);
+  loop.run_until([&] { return searched; });
+
+  EXPECT_FALSE(gone);
+  kill(survivor, SIGKILL);
+  waitpid(survivor, nullptr, 0);
+}
+
+// A release or a status that is open at the daemon's end outlasts the server.
+TEST(Users, AreNotTouchedByAShareThatOutlivesThem) {
+  const Users::Amounts whole{8, 8, 8, 8};
+  const uid_t stranger = geteuid() + 1;
+  std::optional<Users> users(whole);
+  std::optional<Share> share(std::in_place, User(*users, stranger), Users::kLeases, 4);
+  users.emplace(whole);
+  share.reset();
+  EXPECT_FALSE(User(*users, stranger).check_room(Users::kLeases, 5));
 }
 
 }  // namespace

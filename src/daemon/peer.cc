@@ -98,15 +98,16 @@ void Peer::note_exit() {
   for (const auto& exited : std::exchange(exited_, {})) exited();
 }
 
+// Two searches at once would drop each other's survivor, so one that is under way serves.
 void Peer::on_all_gone(std::function<void()> gone) {
-  gone_ = std::move(gone);
+  if (std::exchange(gone_, std::move(gone))) return;
   on_exit([this] { await_empty_cgroup(); });
 }
 
 // The cgroup comes first, because a process can leave it and keep the mark, but not come back.
 void Peer::await_empty_cgroup() {
   if (!enclosure_.empty()) return look_again_.set(host_now() + 200ms);
-  mark_ ? look_for_survivors() : gone_();
+  mark_ ? look_for_survivors() : std::exchange(gone_, {})();
 }
 
 // Watching one survivor is enough: nothing can be released before it exits.
@@ -116,7 +117,7 @@ void Peer::look_for_survivors() {
     if (!survivor_) survivor_ = std::move(process);
   };
   const auto done = [this] {
-    if (!survivor_) return gone_();
+    if (!survivor_) return std::exchange(gone_, {})();
     peers_.loop_.scheduler().log(LogLevel::kInfo,
                                  "client {} is gone, and process {} keeps its leases held", pid(),
                                  survivor_->pid());

@@ -64,6 +64,7 @@ class Session {
     uint32_t index = 0;  // Its place in that request.
     bool shared = false;
     uint64_t number = 0;  // Counts this client's grants.
+    Places places;        // Each share counts, or a user could fill the daemon's memory with them.
   };
   struct OpenWatch {
     Node::WatchId watch = 0;

@@ -137,9 +137,8 @@ Result<> Session::widen_places(const LeaseRequest& lease) {
 void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
                     Generation generation) {
   const std::string& lease = asked.lease;
-  note_grant(
-      lease,
-      held_.emplace(lease, Grant{generation, id, index, asked.shared, ++grants_made_})->second);
+  const Grant made{generation, id, index, asked.shared, ++grants_made_, places_[lease]};
+  note_grant(lease, held_.emplace(lease, made)->second);
   const bool offered = offered_.contains(lease);
   // The offer of a share stands beside new shares, and only a take-back ends it.
   if (!offered_shares_.contains(lease)) {
@@ -190,7 +189,7 @@ void Session::send_decisions(wire::Id id) {
   for (wire::Decision& decision : reply.decisions) {
     if (valid_us == 0 && !decision.error) decision = {decision.index, 0, expired_error()};
   }
-  if (open->second.undecided.empty()) acquires_.erase(open);
+  if (open->second.undecided.empty() && !open->second.together) acquires_.erase(open);
   connection_.send(std::move(reply));
 }
 

@@ -87,7 +87,7 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
     host_.claim({lease, grant.generation});
     host_.monitor().leases().began(
         {lease, grant.generation, grant.shared, peer_->pid(), peer_->uid(), true});
-    places_[lease] = take_places({lease});
+    grant.places = places_[lease] = take_places({lease});
     held_.emplace(std::move(lease), grant);
   });
   for_each_under(offers, key, [this](Notebook::Note note) {

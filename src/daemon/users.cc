@@ -28,12 +28,12 @@ Result<> User::check_room(Users::Resource resource, size_t more) const {
 }
 
 Share::Share(const User& user, Users::Resource resource, size_t amount)
-    : user_(user), resource_(resource) {
+    : user_(user), users_alive_(user.users_->lifetime_.watch()), resource_(resource) {
   set(amount);
 }
 
 void Share::set(size_t amount) {
-  if (user_.privileged_ || amount == amount_) return;
+  if (user_.privileged_ || amount == amount_ || users_alive_.expired()) return;
   Users& users = *user_.users_;
   Users::Amounts& own = users.by_user_[user_.uid_];
   own[resource_] += amount - amount_;

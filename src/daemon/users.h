@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/result.h"
+#include "platform/lifetime.h"
 
 namespace tenure {
 
@@ -28,6 +29,7 @@ class Users {
   Amounts whole_;
   Amounts taken_{};
   std::map<uid_t, Amounts> by_user_;
+  Lifetime lifetime_;
 };
 
 class User {
@@ -48,7 +50,7 @@ class User {
   bool privileged_;
 };
 
-// Counts against a user for as long as it exists.
+// Counts against a user for as long as it exists. The node may keep one past the end of `Users`.
 class Share {
  public:
   Share(const User& user, Users::Resource resource, size_t amount = 1);
@@ -59,6 +61,7 @@ class Share {
 
  private:
   User user_;
+  std::weak_ptr<void> users_alive_;
   Users::Resource resource_;
   size_t amount_ = 0;
 };
