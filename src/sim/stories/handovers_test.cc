@@ -159,6 +159,25 @@ TEST(Handover, AReceiverThatDiesAfterItsClaimUsesTheOfferUp) {
   }
 }
 
+// Its record says that it may have taken an offer, and the area that says which never landed.
+TEST(Handover, AReceiverThatDiesWithItsClaimTornLeavesTheOfferOpen) {
+  for (const bool area_is_blank : {false, true}) {
+    Migration stage;
+    const Generation generation = stage.pause();
+    if (!area_is_blank) stage.acquire(kReceiver, "other");
+    stage.wait(100ms);
+    const SectorNo area = stage.layout().area(*stage.id_of(kReceiver));
+    const Buffer before = stage.contents(kA).read(area, 1);
+    stage.start_presenting(kReceiver, generation);
+    stage.upon(kReceiver, {Moment::kReadSent, 1}, [&] { stage.kill_host(kReceiver); });
+    stage.wait(10ms);
+    for (const DiskNumber disk : {kA, kB, kC}) stage.contents(disk).write(area, *before);
+
+    stage.wait(1min);
+    EXPECT_THAT(stage.present(kThird, generation, 10s), granted()) << area_is_blank;
+  }
+}
+
 // Late writes can wipe a verdict off the board, and a host that joins then thinks the giver alive.
 TEST(Handover, ADeadGiversOfferIsVoidEvenIfTheVerdictIsLost) {
   Migration stage;

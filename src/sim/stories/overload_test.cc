@@ -29,5 +29,26 @@ TEST(Overload, IsForgottenOnceTheDisksAreQuickAgain) {
   }
 }
 
+// Renewals share the connections, and would wait behind a read of every host's area.
+TEST(Overload, AHostReadsOnlyAFewAreasAtOnce) {
+  constexpr uint32_t kHosts = 100;
+  constexpr Duration kLatency = 20ms;
+  Stage cluster({.hosts = kHosts});
+  for (HostNumber host = 1; host < kHosts; ++host) cluster.acquire(host, std::to_string(host));
+  cluster.slow({kA, kB, kC}, {.latency = kLatency, .jitter = 0us}, 1min);
+
+  std::vector<Instant> sent;
+  for (uint32_t nth = 1; nth <= 3 * kHosts; ++nth)
+    cluster.when(kHolder, Moment::kReadSent, [&](auto) { sent.push_back(cluster.now()); }, nth);
+  for (HostNumber host = 1; host < kHosts; ++host) cluster.ask(kHolder, std::to_string(host));
+  cluster.wait(1min);
+
+  // Twelve turns, each of which may ask every disk, and the host's other business.
+  constexpr size_t kMostAtOnce = 40;
+  ASSERT_EQ(sent.size(), 3 * kHosts);
+  for (size_t i = kMostAtOnce; i < sent.size(); ++i)
+    ASSERT_GE(sent[i] - sent[i - kMostAtOnce], kLatency) << "read " << i;
+}
+
 }  // namespace
 }  // namespace tenure::sim

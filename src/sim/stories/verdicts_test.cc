@@ -18,6 +18,27 @@ TEST(Verdicts, RenewalsThatReachOneDiskKeepNoHostAlive) {
   }
 }
 
+// The observer waits for the holder's ID, and naps past the fence time of the renewal before the
+// last that it saw. Then A loses that last one unseen, and C never had it.
+TEST(Verdicts, ARenewalIsIgnoredOnlyIfADiskThatHasItIsHeard) {
+  Stage cluster({.hostility = kHostile});
+  cluster.acquire(kHolder, "vm");
+  cluster.reboot(kRival, {.host_id = cluster.id_of(kHolder)});
+  cluster.wait(2min);
+  const Storage old = cluster.contents(kA);
+  cluster.hide(kHolder, {kC}, 2min);
+  cluster.wait(31s);  // It looks every 10 s, and has just done so.
+
+  cluster.freeze(kRival, Part::kWholeHost, 34500ms);
+  cluster.hide(kRival, {kB}, 38s);
+  cluster.wait(34499ms);
+  cluster.begin_doubt(kA);
+  cluster.contents(kA) = old;
+
+  EXPECT_FALSE(cluster.joins(kRival, 1min));
+  EXPECT_THAT(cluster.acquire(kWitness, "vm"), busy());
+}
+
 TEST(Verdicts, ARenewalIsDatedFromItsSendingAndNotItsAnswer) {
   Stage cluster({.hostility = kHostile});
   cluster.acquire(kHolder, "vm");
