@@ -13,8 +13,6 @@
 namespace tenure {
 namespace {
 
-using Bytes = Bytes;
-
 void demand(bool condition) {
   if (!condition) std::abort();
 }
@@ -33,7 +31,7 @@ void check_header(const Bytes& sectors) {
   const Cluster& cluster = label.cluster;
   demand(label.place < cluster.disks && cluster.disks <= kMaxDisks);
   demand(cluster.layout.host_ids <= kMaxHostIds && cluster.timers.expiry < cluster.timers.fence);
-  demand(decode_headers(*encode_headers(cluster, label.place).data) == label);
+  demand(decode_headers(*encode_headers(label).data) == label);
 }
 
 template <typename Decode, typename Encode>
