@@ -19,6 +19,7 @@ Recovery::Recovery(Disks& disks, Roster& roster)
     : disks_(disks), roster_(roster), scheduler_(disks.scheduler()) {
   tasks_.spawn(keep_auditing());
   tasks_.spawn(keep_comparing());
+  tasks_.spawn(keep_listening());
   for (size_t place = 0; place < disks.size(); ++place) tasks_.spawn(keep_healing(place));
 }
 
@@ -139,6 +140,16 @@ Task<> Recovery::mark_stale(size_t place) {
   Marks marks = roster_.board().marks();
   if (!marks.stale(place)) marks.lost[place] = marks.healed[place] + 1;
   roster_.board().post(marks);
+}
+
+// A host with no majority must still hear of a new disk, which others may need before it has been
+// reset. Each of its other readers can be stuck in a read that needs a majority.
+Task<> Recovery::keep_listening() {
+  for (;;) {
+    co_await scheduler_.sleep(kPollMarksEvery);
+    if (!disks_.is_majority(disks_.answering()))
+      co_await roster_.read({disks_.layout().marks()}, From::kOne);
+  }
 }
 
 Task<> Recovery::keep_healing(size_t place) {

@@ -28,6 +28,7 @@ class Recovery {
   void post_what_a_majority_lacks(const Reading& reading, HostId id);
 
   Task<> mark_stale(size_t place);
+  Task<> keep_listening();
   Task<> keep_healing(size_t place);
   Task<bool> has_caught_up(size_t place);
   Task<bool> all_heard_of_replacement(size_t place);

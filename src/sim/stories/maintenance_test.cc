@@ -285,6 +285,22 @@ TEST_F(Replacement, WritesToTheNewDiskCountOnlyOnceEveryHostHasHeardOfIt) {
   EXPECT_TRUE(shop.release(kHolder, image_on(kC), 5s));
 }
 
+TEST(Admission, DoesNotWaitForTheResetOfAHostThatReachesOneDisk) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    Workshop shop({.seed = seed});
+    shop.wait(2min);
+    shop.wait_for_renewal(kRival);
+    shop.hide(kHolder, {kB, kC});
+    shop.hide(kRival, {kA});
+    shop.swap_disk(kB, shop.world.blank_disk());
+    shop.wait(15s);
+    ASSERT_TRUE(shop.repair(kWitness, kB));
+
+    // The rival can renew only once writes to the new disk count.
+    EXPECT_THAT(shop.acquire(kRival, image_on(kC), 5min), granted()) << seed;
+  }
+}
+
 TEST_F(Replacement, TheOldDiskIsNeverUsedAgain) {
   ASSERT_TRUE(shop.repair(kRival, kC));
   EXPECT_THAT(shop.view(kForgotten).disks[kC].detail, HasSubstr("has been replaced"));
