@@ -18,7 +18,10 @@ function(install_programs component)
     COMMAND ${CMAKE_COMMAND} -E touch ${pages}.stamp
     DEPENDS ${script} ${programs} ${arg_SETTINGS}
     VERBATIM)
-  add_custom_target(${component}-pages ALL DEPENDS ${pages}.stamp)
+  if(NOT TENURE_SANITIZE)
+    set(by_default ALL)
+  endif()
+  add_custom_target(${component}-pages ${by_default} DEPENDS ${pages}.stamp)
   add_dependencies(product ${component}-pages)
 
   install(TARGETS ${programs} COMPONENT ${component})
