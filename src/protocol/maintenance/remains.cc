@@ -13,6 +13,14 @@ constexpr Generation kLeap = Generation{1} << 48;
 
 size_t majority_of(const Cluster& cluster) { return cluster.disks / 2 + 1; }
 
+uint32_t newest_revision(std::span<const Remains> disks) {
+  uint32_t revision = 0;
+  for (const Remains& disk : disks) {
+    if (!disk.hides_every_record()) revision = std::max(revision, disk.label().cluster.revision);
+  }
+  return revision;
+}
+
 }  // namespace
 
 SectorView Remains::bytes(SectorNo sector) const {
@@ -80,13 +88,9 @@ size_t Remains::bad_sectors() const {
 // A disk that is known to have forgotten cannot stand in for one that is left out. Nor can one
 // whose table does not match its header, which is what a run that wakes late can leave.
 Result<> check_enough(std::span<const Remains> disks) {
-  uint32_t revision = 0;
+  const uint32_t revision = newest_revision(disks);
   std::map<ClusterId, Marks> marks;
-  for (const Remains& disk : disks) {
-    const Cluster& cluster = disk.label().cluster;
-    if (!disk.hides_every_record()) revision = std::max(revision, cluster.revision);
-    marks[cluster.id].merge(disk.marks());
-  }
+  for (const Remains& disk : disks) marks[disk.label().cluster.id].merge(disk.marks());
   size_t sound = 0;
   for (const Remains& disk : disks) {
     const Label& label = disk.label();
@@ -107,8 +111,12 @@ Generation floor_of(std::span<const Remains> disks) {
   const size_t majority = majority_of(disks.front().label().cluster);
   Generation highest = 0;
   for (const Remains& disk : disks) highest = std::max(highest, disk.highest());
+  const uint32_t revision = newest_revision(disks);
   for (HostId id = 1; id <= kMaxHostIds; ++id) {
-    const auto shows = [id](const Remains& disk) { return !disk.hides_record(id); };
+    // A disk from an earlier revision may have been restored, and have lost this one's records.
+    const auto shows = [&](const Remains& disk) {
+      return disk.label().cluster.revision == revision && !disk.hides_record(id);
+    };
     if (static_cast<size_t>(std::ranges::count_if(disks, shows)) < majority) return highest + kLeap;
   }
   return highest;

@@ -178,6 +178,32 @@ TEST(Handover, AReceiverThatDiesWithItsClaimTornLeavesTheOfferOpen) {
   }
 }
 
+// The ID's next holder dies too, with its first record on the disks but not its area. Only its
+// predecessor's sectors then say which offer was taken.
+TEST(Handover, ASuccessorThatDiesWithItsFirstWriteTornHidesNoTakenOfferAndInventsNone) {
+  for (const bool took_this_one : {false, true}) {
+    for (Duration phase = 0s; phase < 8s; phase += 2s) {
+      Migration stage;
+      const Generation generation = stage.pause();
+      const HostId id = *stage.id_of(kReceiver);
+      stage.wait(1min + phase);
+      stage.start_presenting(kReceiver, took_this_one ? generation : generation - 1);
+      stage.upon(kReceiver, {Moment::kReadSent, 1}, [&] { stage.kill_host(kReceiver); });
+      stage.wait(10ms);
+      const SectorNo area = stage.layout().area(id);
+      const Buffer before = stage.contents(kA).read(area, 1);
+      stage.world.start(kReceiver, {.host_id = id});
+      stage.upon(kReceiver, {Moment::kJoin, 1}, [&] { stage.kill_host(kReceiver); });
+      stage.wait(10ms);
+      for (const DiskNumber disk : {kA, kB, kC}) stage.contents(disk).write(area, *before);
+
+      stage.wait(1min);
+      EXPECT_THAT(stage.present(kThird, generation, 10s),
+                  has_outcome(took_this_one ? Outcome::kOutdated : Outcome::kGranted));
+    }
+  }
+}
+
 // Late writes can wipe a verdict off the board, and a host that joins then thinks the giver alive.
 TEST(Handover, ADeadGiversOfferIsVoidEvenIfTheVerdictIsLost) {
   Migration stage;

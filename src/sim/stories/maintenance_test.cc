@@ -222,6 +222,25 @@ TEST(Maintenance, NoHostJoinsAnOldMajorityWhileItCanSeeTheNewDisk) {
   shop.expect_changed();
 }
 
+TEST(Maintenance, ExceedsAGenerationThatOnlyDisksRestoredFromBeforeHad) {
+  Workshop shop;
+  const std::array copies{shop.contents(kA), shop.contents(kB)};
+  shop.kill_all();
+  ASSERT_TRUE(shop.maintains());
+  ASSERT_TRUE(shop.start_all());
+  shop.cut(shop.world.all_hosts(), {kC}, Cut::kLoseRequests, 11min);
+  shop.wait(10min);
+  shop.before = shop.acquire(kHolder, "last", 1min).generation;
+  shop.kill_all();
+  shop.wait(2min);
+  for (const DiskNumber disk : {kA, kB}) shop.swap_disk(disk, copies[disk]);
+  shop.wait(1s);
+
+  ASSERT_TRUE(shop.maintains());
+  ASSERT_TRUE(shop.start_all());
+  EXPECT_GT(shop.acquire(kRival, "last", 1min).generation, shop.before);
+}
+
 TEST(Maintenance, MendsABadDoorAndGetsPastALostRecord) {
   Workshop shop({.disks = 1});
   shop.before = shop.acquire(kHolder, "last").generation;
