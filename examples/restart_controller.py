@@ -83,7 +83,7 @@ def main() -> None:
 if __name__ == "__main__":
     try:
         main()
-    except tenure.Error as error:
+    except (tenure.Error, OSError) as error:
         sys.exit(f"restart_controller: {error}")
     except KeyboardInterrupt:
         sys.exit(130)

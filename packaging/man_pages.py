@@ -71,7 +71,7 @@ def write_command(folder: Path, program: Path, words: list[str]) -> None:
     """Writes the page of one command, and those of its subcommands."""
     head, *paragraphs = help_of(program, words)
     command = " ".join([program.name, *words])
-    usage = [re.sub(r"^Usage: .*?(?= \[OPTIONS\])", command, head[-1])]
+    usage = re.sub(r"^Usage: .*?(?= \[OPTIONS\])", command, head[-1])
     lists: list[str] = []
     notes: list[str] = []
     examples, related = [], []
@@ -87,11 +87,9 @@ def write_command(folder: Path, program: Path, words: list[str]) -> None:
             lists += [line for item in items(lines) for line in entry(*item)]
         elif title.startswith("Example"):
             examples += [".SH EXAMPLES", *prose(lines)]
-        elif title.startswith(f"  {command} ") and not notes:
-            usage = [line.strip() for line in (title, *lines)]
         else:
             notes += prose([title, *lines])
-    body = [".SH SYNOPSIS", "\n.br\n".join(map(escaped, usage)),
+    body = [".SH SYNOPSIS", escaped(usage),
             ".SH DESCRIPTION", *map(escaped, head[:-1]), *notes, *lists, *examples]
     write_page(folder, command.replace(" ", "-"), 1, head[0], body, related)
 

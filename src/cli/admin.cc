@@ -2,60 +2,74 @@
 
 #include "cli/ask_daemon.h"
 #include "cli/command.h"
-#include "config/option.h"
 
 namespace tenure::cli {
 namespace {
 
-int conclude(const Expected<>& done, std::string_view success) {
-  if (!done) return report(done.error());
-  fmt::print("{}\n", success);
-  return kOk;
+// Makes the subcommand carry out `chore`, which returns what to say if it succeeds.
+void with_chore(CLI::App& command, Invocation& invocation,
+                std::function<Expected<std::string>(const std::string&)> chore) {
+  add_json_flag(command);
+  with_socket(command, invocation,
+              [&invocation, chore = std::move(chore)](const std::string& socket) {
+                refuse_dashes(invocation);
+                const Expected<std::string> done = chore(socket);
+                return done ? conclude(*done) : report(done.error());
+              });
+}
+
+void add_repair(CLI::App& app, Invocation& invocation) {
+  CLI::App& disk = *app.add_subcommand("disk", "Look after the cluster's disks");
+  disk.require_subcommand(1);
+  CLI::App& command = *disk.add_subcommand("repair", "Adopt an empty disk in a lost one's place");
+  const auto number = std::make_shared<uint32_t>();
+  command.add_option("N", *number, "The disk's place in the list, from 0")->required();
+  command.footer(
+      "It also takes back a disk that missed a maintenance.\n\n"
+      "Example:\n  tenure disk repair 2\n\n"
+      "Exit status: 0 done, 2 there is no such disk to adopt, 69 it failed or there is no "
+      "majority,\n"
+      "75 another repair is running.");
+  with_chore(command, invocation, [number](const std::string& socket) {
+    return Client::connect(socket)
+        .and_then([&](Client&& client) { return client.repair_disk(*number); })
+        .map([&] {
+          return fmt::format("Disk {} is adopted. It votes once `tenure status` shows it as ok.",
+                             *number);
+        });
+  });
+}
+
+void add_leave(CLI::App& app, Invocation& invocation) {
+  CLI::App& command = *app.add_subcommand("leave", "Give up this host's ID and stop its daemon");
+  command.footer(
+      "Example:\n  tenure leave && poweroff\n\n"
+      "Exit status: 0 done, 2 this host holds leases or it is not permitted, 69 unavailable.");
+  with_chore(command, invocation, [](const std::string& socket) {
+    return Client::connect(socket).and_then([](Client&& client) { return client.leave(); }).map([] {
+      return std::string("This host has left the cluster.");
+    });
+  });
 }
 
 void add_restart(CLI::App& app, Invocation& invocation) {
-  const auto config = std::make_shared<Config>();
-  CLI::App& restart = *app.add_subcommand(
+  CLI::App& command = *app.add_subcommand(
       "restart", "Have the daemon load its program and settings anew, and keep its leases");
-  add_config_option(restart, *config);
-  add_socket_option(restart, *config, "The daemon's socket");
-  restart.footer(
+  command.footer(
       "It returns once the new daemon has renewed this host's ID. Nothing changes if the new\n"
       "program or settings could not take over, or the disks are in trouble.\n\n"
+      "Example:\n  editor /etc/tenure/tenure.toml && tenure restart\n\n"
       "Exit status: 0 done, 2 not permitted, 69 it did not restart.");
-  restart.callback([&invocation, config] {
-    refuse_dashes(invocation);
-    invocation.exit_code = conclude(ask_to_restart(config->socket), "The daemon has restarted.");
+  with_chore(command, invocation, [](const std::string& socket) {
+    return ask_to_restart(socket).map([] { return std::string("The daemon has restarted."); });
   });
 }
 
 }  // namespace
 
 void add_disk_and_leave(CLI::App& app, Invocation& invocation) {
-  CLI::App& disk = *app.add_subcommand("disk", "Look after the cluster's disks");
-  disk.require_subcommand(1);
-  CLI::App& repair = *disk.add_subcommand("repair", "Adopt an empty disk in a lost one's place");
-  const auto number = std::make_shared<uint32_t>();
-  repair.add_option("N", *number, "The disk's place in the list, from 0")->required();
-  repair.footer(
-      "It also takes back a disk that missed a maintenance.\n\n"
-      "Example:\n  tenure disk repair 2\n\n"
-      "Exit status: 0 done, 2 there is no such disk to adopt, 69 it failed or there is no "
-      "majority,\n"
-      "75 another repair is running.");
-  with_daemon(repair, invocation, [&invocation, number](Client& client) {
-    refuse_dashes(invocation);
-    return conclude(
-        client.repair_disk(*number),
-        fmt::format("Disk {} is adopted. It votes once `tenure status` shows it as ok.", *number));
-  });
-
-  CLI::App& leave = *app.add_subcommand("leave", "Give up this host's ID and stop its daemon");
-  leave.footer("It is refused while this host holds leases.");
-  with_daemon(leave, invocation, [&invocation](Client& client) {
-    refuse_dashes(invocation);
-    return conclude(client.leave(), "This host has left the cluster.");
-  });
+  add_repair(app, invocation);
+  add_leave(app, invocation);
   add_restart(app, invocation);
 }
 

@@ -10,14 +10,28 @@
 #include "protocol/types.h"
 
 namespace tenure::cli {
+namespace {
 
-void with_daemon(CLI::App& command, Invocation& invocation, std::function<int(Client&)> action) {
+class UsageWithOperands : public CLI::Formatter {
+ public:
+  explicit UsageWithOperands(std::string operands) : operands_(std::move(operands)) {}
+  std::string make_usage(const CLI::App* /*app*/, std::string name) const override {
+    return fmt::format("Usage: {} [OPTIONS] {}\n", name, operands_);
+  }
+
+ private:
+  std::string operands_;
+};
+
+}  // namespace
+
+void with_socket(CLI::App& command, Invocation& invocation,
+                 std::function<int(const std::string&)> action) {
   const auto config = std::make_shared<Config>();
   add_config_option(command, *config);
   add_socket_option(command, *config, "The daemon's socket");
   command.callback([&invocation, config, action = std::move(action)] {
-    Expected<Client> client = Client::connect(config->socket);
-    invocation.exit_code = client ? action(*client) : report(client.error());
+    invocation.exit_code = action(config->socket);
   });
 }
 
@@ -37,7 +51,8 @@ const CLI::Option* add_repeatable(CLI::App& command, const std::string& name,
       ->take_all();
 }
 
-void allow_lease_names(CLI::App& command) {
+void allow_lease_names(CLI::App& command, std::string operands) {
+  command.formatter(std::make_shared<UsageWithOperands>(std::move(operands)));
   command.allow_extras();
   add_repeatable(command, "--lease", "NAME", "A name that looks like an option, as in --lease=-a");
 }
@@ -72,6 +87,11 @@ bool print(std::string_view text) {
     return true;
   say(fmt::format("cannot write the output: {}", std::strerror(errno)));
   return false;
+}
+
+int conclude(std::string_view message) {
+  print(speaks_json() ? done_as_json(message) : fmt::format("{}\n", message));
+  return kOk;
 }
 
 }  // namespace tenure::cli

@@ -30,10 +30,12 @@ void add_dump(CLI::App& app, Invocation& invocation);
 void add_metrics(CLI::App& app, Invocation& invocation);
 void add_disk_and_leave(CLI::App& app, Invocation& invocation);
 
-// Adds --socket, and makes the subcommand run `action` on a connection to it.
-void with_daemon(CLI::App& command, Invocation& invocation, std::function<int(Client&)> action);
+// Adds --config and --socket, and makes the subcommand run `action` with the daemon's socket.
+// `action` checks its arguments before it connects, so that bad usage never looks like an outage.
+void with_socket(CLI::App& command, Invocation& invocation,
+                 std::function<int(const std::string&)> action);
 // It turns the messages on stderr into JSON too.
-void add_json_flag(CLI::App& command, const std::string& description);
+void add_json_flag(CLI::App& command, const std::string& description = "Print JSON lines");
 // For a subcommand that takes nothing after "--".
 void refuse_dashes(const Invocation& invocation);
 
@@ -41,12 +43,15 @@ void refuse_dashes(const Invocation& invocation);
 const CLI::Option* add_repeatable(CLI::App& command, const std::string& name,
                                   const std::string& type, const std::string& description);
 // Lets `command` take lease names. CLI11's own lists would split a name such as "[a,b]".
-void allow_lease_names(CLI::App& command);
+// `operands` end the usage line of its help.
+void allow_lease_names(CLI::App& command, std::string operands);
 // These throw CLI11's errors for a bad name or number.
 std::vector<std::string> lease_names(const CLI::App& command, std::vector<std::string> more = {});
 std::chrono::microseconds parse_seconds(const std::string& option, const std::string& text);
 
 // Writes to stdout at once. If it cannot, it says why and returns false.
 bool print(std::string_view text);
+// Prints what has been done, and returns the exit code.
+int conclude(std::string_view message);
 
 }  // namespace tenure::cli

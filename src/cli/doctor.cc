@@ -11,7 +11,6 @@ namespace {
 
 struct Arguments : Config {
   std::optional<std::string> state_dir;
-  bool json = false;
 };
 
 }  // namespace
@@ -29,7 +28,7 @@ void add_doctor(CLI::App& app, Invocation& invocation) {
   command.add_option("--device", arguments->watchdog_device, "The watchdog device")
       ->type_name("PATH");
   add_state_dir_option(command, arguments->state_dir);
-  command.add_flag("--json", arguments->json, "Print one JSON object");
+  add_json_flag(command, "Print one JSON object");
   command.footer(
       "It changes nothing, and works whether or not the daemon runs. Root sees the most.\n\n"
       "Example:\n"
@@ -39,7 +38,7 @@ void add_doctor(CLI::App& app, Invocation& invocation) {
     refuse_dashes(invocation);
     const doctor::Findings findings = doctor::examine(
         doctor::Machine::real(), *arguments, arguments->state_dir.value_or("/var/lib/tenure"));
-    fmt::print("{}", arguments->json ? doctor::as_json(findings) : doctor::as_text(findings));
+    fmt::print("{}", speaks_json() ? doctor::as_json(findings) : doctor::as_text(findings));
     invocation.exit_code = doctor::count(findings, doctor::Level::kProblem) == 0 ? kOk : kFailed;
   });
 }

@@ -12,7 +12,6 @@ namespace {
 struct Arguments {
   Config config;
   inspect::DumpOptions options;
-  bool json = false;
 };
 
 int dump(const Arguments& arguments) {
@@ -22,8 +21,8 @@ int dump(const Arguments& arguments) {
   const inspect::Json dump = disks.loop().complete(
       inspect::dump(disks.loop().scheduler(), disks.pointers(), arguments.options));
   constexpr auto kReplace = inspect::Json::error_handler_t::replace;
-  if (!print(arguments.json ? dump.dump(1, ' ', /*ensure_ascii=*/true, kReplace) + "\n"
-                            : inspect::dump_as_text(dump)))
+  if (!print(speaks_json() ? dump.dump(1, ' ', /*ensure_ascii=*/true, kReplace) + "\n"
+                           : inspect::dump_as_text(dump)))
     return kFailed;
   const auto is_away = [](const inspect::Json& disk) { return disk["kind"] == "unreachable"; };
   return std::any_of(dump["disks"].begin(), dump["disks"].end(), is_away) ? kUnavailable : kOk;
@@ -44,9 +43,10 @@ void add_dump(CLI::App& app, Invocation& invocation) {
       add_repeatable(command, "--lease", "NAME", "Only the entries for this lease");
   command.add_flag("--disagree", options.only_disagreements,
                    "Only sectors that are damaged, or not the same on every disk");
-  command.add_flag("--json", arguments->json, "Print one JSON object");
+  add_json_flag(command, "Print one JSON object");
   command.add_option("--host-ids", options.host_ids, "The number of IDs, if no header is left")
-      ->check(CLI::Range(HostId{1}, kMaxHostIds));
+      ->check(CLI::Range(HostId{1}, kMaxHostIds))
+      ->option_text("N");
   command.footer(
       "Examples:\n"
       "  tenure dump --lease vm-1\n"

@@ -52,9 +52,8 @@ int format(const Arguments& arguments) {
     say(done.error());
     return kFailed;
   }
-  fmt::print("Formatted for {} hosts: renewals every {} s, fence time {} s.\n", options.hosts,
-             to_seconds(timers->renew), to_seconds(timers->fence));
-  return kOk;
+  return conclude(fmt::format("Formatted for {} hosts: renewals every {} s, fence time {} s.",
+                              options.hosts, to_seconds(timers->renew), to_seconds(timers->fence)));
 }
 
 }  // namespace
@@ -66,16 +65,18 @@ void add_format(CLI::App& app, Invocation& invocation) {
                      "1, 3 or 5 paths or NBD URIs. Their order numbers them");
   command.add_option("--hosts", arguments->hosts, "The most hosts that run at once")
       ->check(CLI::Range(HostId{1}, kMaxHosts))
-      ->capture_default_str();
+      ->option_text(fmt::format("N={}", arguments->hosts));
   arguments->timers.add_to(command);
   command.add_option("--sector-size", arguments->sector_bytes, "The largest that any host sees")
       ->check(CLI::IsMember({512, 4096}))
-      ->capture_default_str();
+      ->option_text("{512,4096}=512");
   command.add_flag("--size", arguments->size_only, "Only print the bytes that each disk needs");
+  add_json_flag(command);
   command.footer(
       "Examples:\n"
       "  tenure format --size --hosts 800\n"
-      "  tenure format /dev/mapper/array-{a,b,c} --hosts 800");
+      "  tenure format /dev/mapper/array-{a,b,c} --hosts 800\n\n"
+      "Exit status: 0 done, 1 a disk is unreachable, too small or not blank, 2 bad usage.");
   command.callback([&invocation, arguments] {
     refuse_dashes(invocation);
     invocation.exit_code = format(*arguments);

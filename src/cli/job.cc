@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <thread>
 
+#include "cli/connect.h"
 #include "cli/messages.h"
 #include "cli/supervise.h"
 
@@ -19,18 +20,6 @@ using Generations = std::vector<uint64_t>;
 
 constexpr std::string_view kEveryDisk =
     "without --image-disk, a takeover waits until every disk has drained the old holder's writes";
-
-class Deadline {
- public:
-  explicit Deadline(microseconds wait) : end_(Clock::now() + wait) {}
-  microseconds left() const {
-    return std::max(std::chrono::ceil<microseconds>(end_ - Clock::now()), kNoWait);
-  }
-
- private:
-  using Clock = std::chrono::steady_clock;
-  Clock::time_point end_;
-};
 
 std::vector<std::string> names_of(std::span<const LeaseRequest> leases) {
   std::vector<std::string> names;
@@ -55,17 +44,12 @@ Expected<Generations> acquire_all(Client& client, const std::vector<LeaseRequest
                                   const Deadline& deadline) {
   auto generations = client.acquire_all(leases);
   if (generations) return generations;
-  Error& error = generations.error();
-  if (error.code == ErrorCode::kRefused || error.code == ErrorCode::kDisconnected)
+  const Error& error = generations.error();
+  if (error.code == ErrorCode::kRefused || error.code == ErrorCode::kDisconnected ||
+      deadline.left() == kNoWait)
     return generations;
-  const bool every_disk = !leases.front().image_disks;
-  if (deadline.left() == kNoWait) {
-    if (every_disk && error.code == ErrorCode::kUnavailable)
-      error.message += fmt::format(" ({})", kEveryDisk);
-    return generations;
-  }
   say_waiting(error);
-  if (every_disk) say(kEveryDisk);
+  if (error.code == ErrorCode::kBusy && !leases.front().image_disks) say(kEveryDisk);
   return client.acquire_all(leases, std::max(deadline.left(), microseconds(1)));
 }
 
@@ -140,8 +124,11 @@ Expected<> hand_over(Client& client, const Job& job, const Generations& generati
 
 }  // namespace
 
-int carry_out(Client& client, const Job& job) {
+int carry_out(const std::string& socket, const Job& job) {
   const Deadline deadline(job.wait);
+  Expected<Client> connected = connect_by(socket, deadline);
+  if (!connected) return report(connected.error());
+  Client& client = *connected;
   const auto generations = job.leases.front().presents != 0
                                ? take_over(client, job, deadline)
                                : acquire_all(client, job.leases, deadline);

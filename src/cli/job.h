@@ -19,6 +19,6 @@ struct Job {
 };
 
 // Takes the leases, runs the command, and gives them up. Returns the exit code.
-int carry_out(Client& client, const Job& job);
+int carry_out(const std::string& socket, const Job& job);
 
 }  // namespace tenure::cli

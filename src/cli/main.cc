@@ -1,13 +1,44 @@
+#include <fmt/format.h>
+
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
+#include "base/in_quotes.h"
 #include "cli/command.h"
+
+namespace {
+
+// CLI11 does not say what it found in a subcommand's place.
+std::optional<std::string> wrong_command(const CLI::App& app,
+                                         const std::vector<std::string>& words) {
+  const CLI::App* group = &app;
+  for (auto word = words.begin(); group->get_require_subcommand_min() > 0; ++word) {
+    const std::vector<const CLI::App*> commands = group->get_subcommands({});
+    std::vector<std::string> names;
+    for (const CLI::App* command : commands) names.push_back(command->get_name());
+    const std::string choice = fmt::format("one of {}", fmt::join(names, ", "));
+    if (word == words.end()) return "name a command, " + choice;
+    if (word->starts_with('-')) return "put options after the command, " + choice;
+    const auto found = std::ranges::find(names, *word);
+    if (found == names.end())
+      return fmt::format("{} is not a command: use {}", tenure::in_quotes(*word), choice);
+    group = commands[found - names.begin()];
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 int main(int argc, char** argv) {
   using namespace tenure::cli;
   char** const end = argv + argc;
-  char** const dashes = std::find(argv, end, std::string_view("--"));
+  char** const dashes = std::find(argv + 1, end, std::string_view("--"));
   Invocation invocation{.after_dashes = {std::min(dashes + 1, end), end}};
+  std::vector<std::string> words(argv + 1, dashes);
+  if (!words.empty() && words.front() == "help") {
+    words.erase(words.begin());
+    words.emplace_back("--help");
+  }
 
   CLI::App app("Leases, fencing and elections for hosts that share disks.", "tenure");
   app.set_version_flag("--version", TENURE_VERSION);
@@ -29,10 +60,10 @@ int main(int argc, char** argv) {
       "Exit status: 0 done, 1 failed, 2 refused or bad usage, 69 the daemon or the disks are\n"
       "unavailable, 75 busy or timed out, 76 not on offer. run and elect pass on their command's.");
   try {
-    app.parse(static_cast<int>(dashes - argv), argv);
+    app.parse(std::vector(words.rbegin(), words.rend()));  // It takes them last first.
   } catch (const CLI::ParseError& error) {
     if (error.get_exit_code() == 0) return app.exit(error);
-    say(fmt::format("{} (see --help)", error.what()));
+    say(fmt::format("{} (see --help)", wrong_command(app, words).value_or(error.what())));
     return kRefused;
   }
   return invocation.exit_code;

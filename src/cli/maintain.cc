@@ -18,19 +18,31 @@ struct Arguments {
   std::vector<size_t> without;
 };
 
-void describe(const Maintained& done, const std::vector<size_t>& without) {
+std::string describe(const Maintained& done, const std::vector<size_t>& without) {
   const Cluster& cluster = done.cluster;
-  fmt::print("Revision {}: {} host IDs, renewals every {} s, fence time {} s. Hosts may join.\n",
-             cluster.revision, cluster.layout.host_ids, to_seconds(cluster.timers.renew),
-             to_seconds(cluster.timers.fence));
-  if (done.bad_sectors > 0) fmt::print("Bad sectors mended: {}.\n", done.bad_sectors);
+  std::string text =
+      fmt::format("Revision {}: {} host IDs, renewals every {} s, fence time {} s. Hosts may join.",
+                  cluster.revision, cluster.layout.host_ids, to_seconds(cluster.timers.renew),
+                  to_seconds(cluster.timers.fence));
+  if (done.bad_sectors > 0) text += fmt::format("\nBad sectors mended: {}.", done.bad_sectors);
   for (const size_t disk : without)
-    fmt::print("Disk {0} votes no more. When it is back, run: tenure disk repair {0}\n", disk);
+    text +=
+        fmt::format("\nDisk {0} votes no more. When it is back, run: tenure disk repair {0}", disk);
+  return text;
 }
 
 int maintain_disks(const Arguments& arguments) {
+  const size_t listed = arguments.config.disks.size();
+  if (listed == 0) return report({ErrorCode::kRefused, std::string(kNameTheDisks)});
   MaintenanceOptions options{.hosts = arguments.hosts, .on_step = say};
-  for (const size_t disk : arguments.without) options.without.set(disk);
+  for (const size_t disk : arguments.without) {
+    if (disk >= listed) {
+      return report(
+          {ErrorCode::kRefused,
+           fmt::format("there is no disk {}: those listed run from 0 to {}", disk, listed - 1)});
+    }
+    options.without.set(disk);
+  }
   if (arguments.timers.given()) {
     const Result<Timers> timers = arguments.timers.timers();
     if (!timers) return report({ErrorCode::kRefused, timers.error()});
@@ -46,8 +58,7 @@ int maintain_disks(const Arguments& arguments) {
   const Chore<Maintained> done =
       loop.complete(maintain(loop.scheduler(), disks->pointers(), std::move(options)));
   if (!done) return report(to_error(done.error()));
-  describe(*done, arguments.without);
-  return kOk;
+  return conclude(describe(*done, arguments.without));
 }
 
 }  // namespace
@@ -60,11 +71,14 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
   command.add_option("disk", arguments->config.disks,
                      "Every disk, in order (default: those in the configuration file)");
   command.add_option("--hosts", arguments->hosts, "The most hosts that run at once")
-      ->check(CLI::Range(HostId{1}, kMaxHosts));
+      ->check(CLI::Range(HostId{1}, kMaxHosts))
+      ->option_text("N");
   arguments->timers.add_to(command);
   command.add_option("--without", arguments->without, "A disk that is down, by number. Repeatable")
       ->check(CLI::Range(size_t{0}, kMaxDisks - 1))
+      ->option_text("N")
       ->allow_extra_args(false);
+  add_json_flag(command);
   command.footer(
       "It takes a fence time, in which no host can join. What is not given stays as it is, and "
       "bad\n"

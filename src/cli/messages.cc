@@ -83,6 +83,10 @@ int report(const Error& error) {
   }
 }
 
+std::string done_as_json(std::string_view message) {
+  return as_line({{"event", "done"}, {"message", message}});
+}
+
 std::string leader_as_json(const std::string& election, const Leader& leader) {
   return as_line({{"election", election},
                   {"term", leader ? Json(leader->generation) : Json()},

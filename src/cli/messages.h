@@ -21,6 +21,8 @@ enum ExitCode {
   kNotFound = 127,
 };
 
+constexpr std::string_view kNameTheDisks = "name the disks, here or in the configuration file";
+
 void speak_json();
 bool speaks_json();
 
@@ -34,6 +36,7 @@ void say_losing(const Loss& loss);
 int report(const Error& error);
 
 // Each is one line.
+std::string done_as_json(std::string_view message);
 std::string leader_as_json(const std::string& election, const Leader& leader);
 std::string lease_as_json_line(const Status::Lease& lease);
 

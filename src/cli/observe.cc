@@ -7,6 +7,7 @@
 #include "base/in_quotes.h"
 #include "base/printable.h"
 #include "cli/command.h"
+#include "cli/connect.h"
 #include "cli/status_view.h"
 
 namespace tenure::cli {
@@ -34,9 +35,10 @@ std::string lease_as_text(const Status::Lease& lease) {
   return text.empty() ? name + ": free\n" : text;
 }
 
-int who(Client& client, const std::vector<std::string>& names) {
+int who(const std::string& socket, const std::vector<std::string>& names) {
   if (names.empty()) throw CLI::ValidationError("who takes LEASE...");
-  const auto leases = client.who_holds(names);
+  const auto leases =
+      Client::connect(socket).and_then([&](Client&& client) { return client.who_holds(names); });
   if (!leases) return report(leases.error());
   std::string text;
   bool all_held = true;
@@ -49,22 +51,28 @@ int who(Client& client, const std::vector<std::string>& names) {
 
 }  // namespace
 
-int show_leader(Client& client, const std::string& election, std::chrono::microseconds wait) {
-  Expected<Leader> leader = client.leader(election);
+int show_leader(const std::string& socket, const std::string& election,
+                std::chrono::microseconds wait) {
+  const Deadline deadline(wait);
+  Expected<Client> client = connect_by(socket, deadline);
+  if (!client) return report(client.error());
+  Expected<Leader> leader = client->leader(election);
   // A host that is still joining cannot read the disks yet, but it can watch.
   const bool waits =
       wait > kNoWait && (leader ? !*leader : leader.error().code == ErrorCode::kUnavailable);
   if (waits) {
-    Expected<Leader> first = client.watch(election, std::nullopt, wait);
+    Expected<Leader> first = client->watch(election, std::nullopt, deadline.left());
     if (first || first.error().code != ErrorCode::kTimeout) leader = std::move(first);
   }
   if (!leader) return report(leader.error());
   return print_leader(election, *leader) && *leader ? kOk : kFailed;
 }
 
-int watch_leader(Client& client, const std::string& election) {
-  Expected<Leader> leader = client.leader(election);
-  for (; leader; leader = client.watch(election, Leader(*leader))) {
+int watch_leader(const std::string& socket, const std::string& election) {
+  Expected<Client> client = Client::connect(socket);
+  if (!client) return report(client.error());
+  Expected<Leader> leader = client->leader(election);
+  for (; leader; leader = client->watch(election, Leader(*leader))) {
     if (!print_leader(election, *leader)) return kFailed;
   }
   return report(leader.error());
@@ -72,16 +80,15 @@ int watch_leader(Client& client, const std::string& election) {
 
 void add_who(CLI::App& app, Invocation& invocation) {
   CLI::App& command = *app.add_subcommand("who", "Show who holds leases");
-  allow_lease_names(command);
+  allow_lease_names(command, "LEASE...");
   add_json_flag(command, "Print a JSON line for each lease");
   command.footer(
-      "  tenure who LEASE... [OPTIONS]\n\n"
       "Examples:\n"
       "  tenure who vm-1 base-image\n"
       "  tenure who vm-1 --json | jq .holder.generation\n\n"
       "Exit status: 0 if every lease is held, 1 if one is free, 69 if unavailable.");
-  with_daemon(command, invocation, [&](Client& client) {
-    return who(client, lease_names(command, invocation.after_dashes));
+  with_socket(command, invocation, [&](const std::string& socket) {
+    return who(socket, lease_names(command, invocation.after_dashes));
   });
 }
 

@@ -7,7 +7,8 @@
 namespace tenure::cli {
 
 // These print, and return the exit code.
-int show_leader(Client& client, const std::string& election, std::chrono::microseconds wait);
-int watch_leader(Client& client, const std::string& election);
+int show_leader(const std::string& socket, const std::string& election,
+                std::chrono::microseconds wait);
+int watch_leader(const std::string& socket, const std::string& election);
 
 }  // namespace tenure::cli

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/messages.h"
 #include "platform/open_disk.h"
 
 namespace tenure::cli {
@@ -13,7 +14,7 @@ class ReadOnlyDisks {
  public:
   Result<> open(const std::vector<std::string>& addresses) {
     constexpr size_t kMost = 16;
-    if (addresses.empty()) return failure("name the disks, here or in the configuration file");
+    if (addresses.empty()) return failure("{}", kNameTheDisks);
     if (addresses.size() > kMost) return failure("name at most {} disks", kMost);
     for (const std::string& address : addresses) {
       auto disk = open_disk(loop_, address, {.read_only = true});

@@ -18,7 +18,6 @@ namespace {
 using std::chrono::microseconds;
 
 void add_job_options(CLI::App& command, const std::string& wait) {
-  allow_lease_names(command);
   command.add_option("-w,--wait", "How long to keep trying, or \"forever\"")
       ->type_name("SECONDS")
       ->default_str(wait);
@@ -82,7 +81,7 @@ Job job_for(const CLI::App& command, const Invocation& invocation,
   return job;
 }
 
-int run(Client& client, const CLI::App& command, const Invocation& invocation) {
+int run(const std::string& socket, const CLI::App& command, const Invocation& invocation) {
   const auto image_disks = image_disks_of(command);
   std::vector<LeaseRequest> leases;
   for (std::string& name : lease_names(command)) leases.push_back({std::move(name), image_disks});
@@ -94,7 +93,7 @@ int run(Client& client, const CLI::App& command, const Invocation& invocation) {
   }
   if (job.leases.empty() || job.command.empty())
     throw CLI::ValidationError("run takes LEASE... -- COMMAND");
-  return carry_out(client, job);
+  return carry_out(socket, job);
 }
 
 void refuse_any(const CLI::App& command, std::initializer_list<std::string> options,
@@ -104,13 +103,16 @@ void refuse_any(const CLI::App& command, std::initializer_list<std::string> opti
   }
 }
 
-int elect(Client& client, const CLI::App& command, const Invocation& invocation) {
+int elect(const std::string& socket, const CLI::App& command, const Invocation& invocation) {
   const std::vector<std::string> names = lease_names(command);
   if (names.size() != 1) throw CLI::ValidationError("elect takes one NAME, then -- COMMAND");
   if (invocation.after_dashes.empty()) {
     refuse_any(command, {"--value", "--offer", "--take", "--notice"}, "needs -- COMMAND");
-    if (command.count("--watch") > 0) return watch_leader(client, names[0]);
-    return show_leader(client, names[0],
+    if (command.count("--watch") > 0) {
+      refuse_any(command, {"--wait"}, "does not go with --watch");
+      return watch_leader(socket, names[0]);
+    }
+    return show_leader(socket, names[0],
                        command.count("--wait") > 0 ? *time_of(command, "--wait") : kNoWait);
   }
   refuse_any(command, {"--watch"}, "takes no command");
@@ -120,20 +122,22 @@ int elect(Client& client, const CLI::App& command, const Invocation& invocation)
                       .image_disks = std::vector<uint32_t>(),
                       .value = value.empty() ? "" : value.back()}});
   job.is_election = true;
-  return carry_out(client, job);
+  return carry_out(socket, job);
 }
 
 void add_run(CLI::App& app, Invocation& invocation) {
   CLI::App& command = *app.add_subcommand("run", "Hold leases while a command runs");
+  allow_lease_names(command, "LEASE... -- COMMAND [ARG...]");
   add_job_options(command, "0");
   add_repeatable(command, "--shared", "NAME", "A lease to hold beside other readers");
   command
       .add_option("--image-disk", "A disk that the command writes to (default: all). Repeatable")
       ->check(CLI::IsMember({"0", "1", "2", "3", "4", "none"}))
+      ->option_text("{0,1,2,3,4,none}")
+      ->delimiter(',')
       ->take_all();
   add_json_flag(command, "Write Tenure's own messages on stderr as JSON lines");
   command.footer(
-      "  tenure run LEASE... [OPTIONS] -- COMMAND [ARG...]\n\n"
       "It takes every lease or none, and holds them until the command and all that it started\n"
       "have ended. The command gets TENURE_GENERATION and TENURE_GENERATIONS, and our signals.\n\n"
       "Examples:\n"
@@ -143,19 +147,19 @@ void add_run(CLI::App& app, Invocation& invocation) {
       "  tenure run vm-1 --take 7 --wait 60 -- ./resume-vm vm-1  # on any host\n\n"
       "Exit status: the command's; or 75 if a lease is held or the offer was not taken, 76 if the\n"
       "generation is not on offer, 69 if unavailable, 2 if refused.");
-  with_daemon(command, invocation,
-              [&](Client& client) { return run(client, command, invocation); });
+  with_socket(command, invocation,
+              [&](const std::string& socket) { return run(socket, command, invocation); });
 }
 
 void add_elect(CLI::App& app, Invocation& invocation) {
   CLI::App& command = *app.add_subcommand("elect", "Run a command as leader, or show the leader");
+  allow_lease_names(command, "NAME [-- COMMAND [ARG...]]");
   add_job_options(command, "forever");
   command.add_option("--value", "Up to 200 bytes for observers to read, such as an address")
       ->type_name("TEXT");
   command.add_flag("--watch")->description("Print the leader now and at each change");
-  add_json_flag(command, "Print JSON lines");
+  add_json_flag(command);
   command.footer(
-      "  tenure elect NAME [OPTIONS] [-- COMMAND [ARG...]]\n\n"
       "With a command it works like run, and sets TENURE_TERM. Without one it prints the leader,\n"
       "and waits for there to be one only with --wait.\n\n"
       "Examples:\n"
@@ -163,8 +167,8 @@ void add_elect(CLI::App& app, Invocation& invocation) {
       "  tenure elect scheduler --wait 60 --json\n"
       "  tenure elect scheduler --watch\n\n"
       "Exit status: as for run; without a command, 1 if there is no leader.");
-  with_daemon(command, invocation,
-              [&](Client& client) { return elect(client, command, invocation); });
+  with_socket(command, invocation,
+              [&](const std::string& socket) { return elect(socket, command, invocation); });
 }
 
 }  // namespace

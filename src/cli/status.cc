@@ -24,7 +24,6 @@ struct Arguments {
   std::vector<std::string> leases;
   std::vector<std::string> hosts;
   bool from_disks = false;
-  bool json = false;
   bool all = false;
   bool watch = false;
   std::string interval = "2";
@@ -78,7 +77,7 @@ class Source {
 
 std::string render(Status status, const Arguments& arguments, size_t most_rows) {
   if (!arguments.hosts.empty()) narrow_to_hosts(status, arguments.hosts);
-  if (arguments.json) return status_as_json(status, arguments.watch);
+  if (speaks_json()) return status_as_json(status, arguments.watch);
   const bool all = arguments.all || !arguments.hosts.empty();
   return status_as_text(
       status, {all ? SIZE_MAX : most_rows, !arguments.leases.empty(), !arguments.hosts.empty()});
@@ -104,7 +103,7 @@ std::string fit_to_screen(std::string_view text, const winsize& screen) {
 }
 
 std::string frame_of(Look look, const Arguments& arguments) {
-  if (arguments.json) {
+  if (speaks_json()) {
     if (look.error) say(look.error->message);
     return look.status ? render(std::move(*look.status), arguments, 0) : "";
   }
@@ -128,6 +127,16 @@ int watch(const Arguments& arguments) {
   }
 }
 
+// In "--disk /dev/mapper/array-{a,b,c}", all but the first would be taken for leases.
+void refuse_stray_disks(const CLI::App& command) {
+  for (const std::string& word : command.remaining()) {
+    if (word.starts_with('/') || word.find("://") != std::string::npos) {
+      throw CLI::ValidationError(
+          fmt::format("put --disk before {}, or --lease if it is a lease", word));
+    }
+  }
+}
+
 }  // namespace
 
 void add_status(CLI::App& app, Invocation& invocation) {
@@ -135,11 +144,11 @@ void add_status(CLI::App& app, Invocation& invocation) {
   CLI::App& command = *app.add_subcommand("status", "Show the disks, hosts and holders");
   add_config_option(command, arguments->config);
   add_socket_option(command, arguments->config, "The daemon's socket");
-  allow_lease_names(command);
+  allow_lease_names(command, "[LEASE...]");
   const CLI::Option* hosts =
       add_repeatable(command, "--host", "NAME|ID", "Only this host and its leases");
   command.add_flag("--all", arguments->all, "List every host and lease, however many");
-  command.add_flag("--json", arguments->json, "Print one JSON object, with every host and lease");
+  add_json_flag(command, "Print one JSON object, with every host and lease");
   CLI::Option* watching = command.add_flag("--watch", arguments->watch, "Look again and again");
   command.add_option("--interval", arguments->interval, "Seconds between looks")
       ->type_name("S")
@@ -150,7 +159,6 @@ void add_status(CLI::App& app, Invocation& invocation) {
   const CLI::Option* disks =
       add_repeatable(command, "--disk", "ADDRESS", "The same, for this disk");
   command.footer(
-      "  tenure status [LEASE...] [OPTIONS]\n\n"
       "Examples:\n"
       "  tenure status --watch\n"
       "  tenure status vm-1 vm-2 --json\n"
@@ -161,7 +169,10 @@ void add_status(CLI::App& app, Invocation& invocation) {
   command.callback([&, arguments, hosts, disks] {
     arguments->leases = lease_names(command, invocation.after_dashes);
     arguments->hosts = hosts->results();
-    if (*disks) arguments->config.disks = disks->results();
+    if (*disks) {
+      refuse_stray_disks(command);
+      arguments->config.disks = disks->results();
+    }
     arguments->from_disks = arguments->from_disks || *disks;
     invocation.exit_code = arguments->watch ? watch(*arguments) : show_once(*arguments);
   });

@@ -13,10 +13,15 @@ namespace tenure::cli {
 class TimerOptions {
  public:
   void add_to(CLI::App& command) {
-    auto* profile = command.add_option("--timers", profile_, "default, fast or patient");
-    auto* renew = command.add_option("--renew", renew_, "Seconds between renewals");
+    auto* profile = command.add_option("--timers", profile_, "A profile of timers")
+                        ->option_text("{default,fast,patient}");
+    auto* renew = command
+                      .add_option("--renew", renew_,
+                                  "The time between renewals, with --fence in place of a profile")
+                      ->option_text("SECONDS");
     auto* fence =
-        command.add_option("--fence", fence_, "Seconds from a host's last renewal to its reset");
+        command.add_option("--fence", fence_, "The time from a host's last renewal to its reset")
+            ->option_text("SECONDS");
     renew->needs(fence)->excludes(profile);
     fence->needs(renew);
   }

@@ -6,6 +6,7 @@
 #include "inspect/disk_table.h"
 #include "inspect/parts.h"
 #include "protocol/leases/directory.h"
+#include "protocol/storage/disks.h"
 
 namespace tenure::inspect {
 namespace {
@@ -56,6 +57,14 @@ Result<std::vector<LeaseStatus>> list_leases(const Group& group, const std::vect
   return directory.report(leases);
 }
 
+// A host joins only through a majority of open headers.
+bool is_closed(const Group& group) {
+  const size_t closed = std::ranges::count_if(group.members, [](const Group::Member& member) {
+    return member.copy->label().state != Label::State::kOpen;
+  });
+  return 2 * closed > group.cluster.disks;
+}
+
 }  // namespace
 
 Task<Status> Observer::look(std::vector<std::string> leases) {
@@ -84,6 +93,7 @@ Task<Status> Observer::look(std::vector<std::string> leases) {
                    "no majority of disks, so what they show may be out of date. "
                    "`tenure dump` shows it"};
     }
+    if (is_closed(*group)) found = {.problem = std::string(kClosedForMaintenance)};
     found.timers = group->cluster.timers;
     found.host_ids = group->cluster.layout.host_ids;
   }

@@ -21,7 +21,7 @@ Result<std::vector<std::string>> resolve_nbd_uri(asio::io_context& io, const std
   std::smatch parts;
   if (!std::regex_match(uri, parts, remote)) {
     return failure(
-        "\"{}\" is not a disk address: use the path of a file or block device, "
+        "\"{}\" is not a disk address: use the path of a file or block device that exists, "
         "nbd://HOST[:PORT][/EXPORT] or "
         "nbd+unix:///[EXPORT]?socket=PATH",
         uri);

@@ -28,7 +28,7 @@ std::string advice_on_devices(const fs::path& root) {
   }
   if (!found.empty()) return "Set watchdog.device in tenure.toml to one of: " + found;
   return "Turn on the watchdog in the firmware and load its driver, such as iTCO_wdt, sp5100_tco "
-         "or wdat_wdt. Give a virtual machine an i6300esb device";
+         "or wdat_wdt, or give a virtual machine an i6300esb device";
 }
 
 }  // namespace
