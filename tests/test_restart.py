@@ -6,6 +6,7 @@ import random
 import shutil
 import signal
 import socket
+import subprocess
 import time
 
 import pytest
@@ -314,6 +315,26 @@ def test_a_release_that_is_sent_again_spares_a_later_grant(hosts):
     client.send("release", 4, ["vm"], True)
     assert client.receive() == ["done", 4, None]
     assert other.gets("vm")
+
+
+def test_a_daemon_that_could_not_take_over_does_not_call_a_release_done(cluster, hosts):
+    host, other = hosts
+    holder = TokenClient(host)
+    holder.acquire("vm")
+    kill_daemon(host)
+    host.feeder.kill()
+    host.feeder.wait()
+    feeder = cluster.start(*host.feeder.args, stdout=subprocess.PIPE)
+    assert feeder.stdout.readline() == "ready\n"
+    # With no disks it never tries to arm, and so does not exit.
+    host.start_daemon(disks=[f"nbd+unix:///?socket={host.folder}/gone{n}" for n in range(3)])
+    eventually(lambda: (host.folder / "events").read_text().count('"listening"') == 2)
+
+    client = TokenClient(host, resent=2)
+    client.send("release", 2, ["vm"], True)
+    kind, _, error = client.receive()
+    assert kind == "done" and "did not take over" in error[1]
+    assert not other.gets("vm")
 
 
 def test_only_its_own_client_takes_a_session_over(hosts):

@@ -10,6 +10,7 @@ Host::Host(EventLoop& loop, const std::vector<Disk*>& disks, Watchdog& watchdog,
       events_(events),
       handlers_(std::move(handlers)),
       name_(config.host_name),
+      succeeds_(config.succeeds),
       notebook_(*config.notebook),
       node_(loop.scheduler(), disks, watchdog, std::move(config), node_events()),
       monitor_(loop.scheduler(), node_, disks) {}

@@ -82,6 +82,8 @@ class Host {
   Vitals vitals() const { return node_.vitals(); }
   void set_last_reset(std::string sentence) { last_reset_ = std::move(sentence); }
 
+  // Whether it has the last daemon's notebook.
+  bool succeeds() const { return succeeds_; }
   bool expired() const { return expired_; }
   // How long a grant is sure to stand, from now. Zero without a live ID.
   Duration time_left();
@@ -99,6 +101,7 @@ class Host {
   const EventFile& events_;
   Handlers handlers_;
   std::string name_;
+  bool succeeds_;
   std::string last_reset_;
   bool expired_ = false;
   bool leaving_ = false;

@@ -165,8 +165,15 @@ bool Session::is_new(wire::Id id, const std::vector<std::string>& leases,
     last_given_up_ = id;
     return true;
   }
-  const auto step_done =
-      answer_after(leases.size() + offers.size() + 1, std::make_shared<wire::Done>(id));
+  const auto reply = std::make_shared<wire::Done>(id);
+  if (!host_.succeeds()) {
+    reply->error = Error{ErrorCode::kUnavailable,
+                         "this daemon did not take over from the last one, whose leases stay held "
+                         "until its host has been reset"};
+    connection_.send(*reply);
+    return false;
+  }
+  const auto step_done = answer_after(leases.size() + offers.size() + 1, reply);
   for (const std::string& lease : leases) host_.await_written(lease, step_done);
   for (const std::string& lease : offers) host_.await_written(lease, step_done);
   step_done();
