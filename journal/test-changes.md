@@ -56,6 +56,14 @@ was never committed, the check rests on its author's account and on the test as 
 | `RecordsComeBackAsWritten` has no `has_taken` | No. The field is gone. | Yes. |
 | `handover.pml` raises no floor as an offer closes | It raised one more than the code does. | Stricter. Fewer floors can only add breaches. |
 | 23 mutations point at moved code | No. | Yes. Each was run again, and all 23 are caught. Two now rest on a test that needs cgroups, and so on root. |
+| `test_restart.py` waits until status lists each lease | **No.** Status can show a lease as free after its grant has returned, which [the black-box check](black-box-check.md) found too. | **No, and now restored** where it matters. It also waited after the restart, and so would have missed a lease that vanished for a while. Now only the look before the fault waits. |
+| `test_new_clients_are_served_throughout_restarts_on_direct_disks` lets a restart fail | Yes. A restart is rightly refused while the machine's own disk is slow. | **Not quite.** It ignored every exit status, and now allows only 69. Seven of the eight may still be refused. The black-box check demands 0 of each, on stand-in disks. |
+| `test_a_rolling_restart_under_churn…` has no floor of 0.1 s on the gap | Yes. The gap counts from when the lab killed the daemon, so a late lab shortens it. | Yes for the product. The ceiling, and no reset and no loss, are unchanged. |
+| `test_a_descriptor_that_is_slow_to_close_does_not_hold_up_a_restart` holds its lease in a child | Yes. A failure had pytest killed at the expiry. | Yes. Its mutation is still caught. |
+| `notebook_of` and `Host.event` skip a descriptor that closes, and a line that has no end yet | Yes. Both raced with a running program. | Yes. Neither asserts anything. |
+| `EntriesThatFillASectorComeBackAsWritten` gives an offer the ticket that it would have | Yes. An offer's sector keeps its user there. | Stricter. It compares the user too. |
+| `sector_fuzz` encodes the whole label | Yes. It dropped three fields, and then compared them. | Yes. |
+| `ARunThatWakesAfterAnotherCostsOneDiskAtMost` | No. | Stricter. A third run must now mend the disk. |
 
 **47 s or 57 s.** The 57 s are for a host whose renewal may be on a majority without its knowing. A
 host cut off from two arrays writes its next renewal to the third alone, and the other two prove that

@@ -37,11 +37,11 @@ def crash_and_resume(host):
     resume(host)
 
 
-def holders(host, count):
-    """Each lease's host ID, epoch and generation, once the host lists that many."""
+def holders(host, count=None):
+    """Each lease's host ID, epoch and generation. With `count`, once the host lists that many."""
     def complete():
         status = host.status()
-        return not status.get("problem") and len(status["leases"]) == count and status
+        return not status.get("problem") and count in (None, len(status["leases"])) and status
 
     return {lease["name"]: lease["holder"] for lease in eventually(complete)["leases"]}
 
@@ -91,7 +91,7 @@ def test_a_killed_daemon_resumes_and_its_client_releases(hosts):
     crash_and_resume(host)
 
     assert not other.gets("vm") and not host.gets("vm")
-    assert holders(other, 1) == before
+    assert holders(other) == before
     assert holder.communicate(timeout=PATIENCE) == ("", "") and holder.returncode == 0
     assert other.gets("vm")
     assert host.tenure("leave").returncode == 0
@@ -108,7 +108,7 @@ def test_an_upgrade_under_150_guests_keeps_every_lease(cluster, installed):
     done = host.tenure("restart")
     assert done.returncode == 0, done.stderr
     assert os.readlink(f"/proc/{host.daemon.pid}/exe") == str(host.program)
-    assert holders(other, 150) == before
+    assert holders(other) == before
     assert host.tenure("leave").returncode != 0
 
     host.daemon.send_signal(signal.SIGUSR2)
@@ -116,7 +116,7 @@ def test_an_upgrade_under_150_guests_keeps_every_lease(cluster, installed):
     assert all(running(guest.command) for guest in guests)
     for guest in guests:
         assert guest.communicate(timeout=PATIENCE) == ("", "")
-    assert holders(other, 0) == {}
+    assert holders(other) == {}
 
 
 @pytest.mark.parametrize("fault, cause", [
@@ -174,11 +174,11 @@ def test_new_clients_are_served_throughout_restarts_on_direct_disks(cluster):
     host.start_daemon(disks=disks)
     eventually(lambda: host.event("joined"))
     # A restart is refused while the machine's own disk is slow.
-    restarts = cluster.start("sh", "-c", 'for _ in 1 2 3 4 5 6 7 8; do "$0" restart; done',
-                             cluster.bin_dir / "tenure", env=host.environment)
+    script = 'for _ in 1 2 3 4 5 6 7 8; do "$0" restart || test $? = 69; done'
+    restarts = cluster.start("sh", "-ec", script, cluster.bin_dir / "tenure", env=host.environment)
     while restarts.poll() is None:
         assert host.gets("vm", wait=PATIENCE)
-    assert resumptions(host) > 0
+    assert restarts.returncode == 0 and resumptions(host) > 0
 
 
 def test_a_holder_that_died_meanwhile_is_drained_for_and_released(hosts):
