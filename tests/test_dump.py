@@ -42,6 +42,8 @@ def still(cluster):
     cluster.fresh = cluster.start_of("disk1")
     alpha, beta = hosts = cluster.join("alpha", "beta")
     cluster.ids = {host.name: host.status()["host_id"] for host in hosts}
+    # A host has joined once a majority has its record, and this disk may be the last.
+    eventually(lambda: all(name in cluster.start_of("disk1") for name in [b"alpha", b"beta"]))
     cluster.old = cluster.start_of("disk1")
     clients = [take(alpha, NAME), take(beta, "db", value="here")]
     eventually(lambda: holders(outside(cluster)) == {NAME: "alpha", "db": "beta"})
