@@ -29,6 +29,19 @@ def state_of(lab, host, disk):
     return json.loads(lab.run(host, "tenure", "status", "--json").stdout)["disks"][disk]["state"]
 
 
+@contextlib.contextmanager
+def three_hosts(bin_dir, folder):
+    """Each has its own ID. A claim that every contender loses holds up a new disk for a fence
+    time, and the hosts that need that disk would not last so long."""
+    hosts = [HOLDER, RIVAL, WITNESS]
+    with LiveCluster(bin_dir, folder, hosts=3, down=hosts, timers=TIMERS) as lab:
+        for host in hosts:
+            lab.do("start_host", hosts=[host], host_id=host + 1)
+        for host in hosts:
+            lab.wait_for("joined", host=host)
+        yield lab
+
+
 def grant_on_a_and_b_only(lab):
     """Then B crashes. The rival has had no sight of the grant, and never sees A again."""
     lab.do("snapshot_disk", disks=[B])
@@ -51,7 +64,7 @@ def bring_back_b(lab, how):
 
 @pytest.mark.parametrize("how", ["old", "empty", "repaired"])
 def test_a_rival_that_sees_only_b_and_c_is_refused(bin_dir, tmp_path, how):
-    with LiveCluster(bin_dir, tmp_path, hosts=3, timers=TIMERS) as lab:
+    with three_hosts(bin_dir, tmp_path) as lab:
         grant_on_a_and_b_only(lab)
         # For a while the holder cannot put back what B forgot.
         lab.do("cut", hosts=[HOLDER], disks=[B], for_=5)
@@ -71,7 +84,7 @@ def test_a_rival_that_sees_only_b_and_c_is_refused(bin_dir, tmp_path, how):
 
 @pytest.mark.parametrize("how", ["old", "repaired"])
 def test_a_holder_that_never_sees_b_again_is_reset_before_the_rival_wins(bin_dir, tmp_path, how):
-    with LiveCluster(bin_dir, tmp_path, hosts=3, timers=TIMERS) as lab:
+    with three_hosts(bin_dir, tmp_path) as lab:
         first = grant_on_a_and_b_only(lab)
         lab.do("cut", hosts=[HOLDER], disks=[B], for_=FOR_GOOD)
         line = lab.do("acquire", hosts=[RIVAL], leases=[VM], wait=FOR_GOOD)
@@ -85,7 +98,7 @@ def test_a_holder_that_never_sees_b_again_is_reset_before_the_rival_wins(bin_dir
 @pytest.mark.parametrize("how", ["old", "repaired"])
 @pytest.mark.parametrize("death", ["before", "after"])
 def test_generations_rise_though_the_holder_died_around_bs_return(bin_dir, tmp_path, how, death):
-    with LiveCluster(bin_dir, tmp_path, hosts=3, timers=TIMERS) as lab:
+    with three_hosts(bin_dir, tmp_path) as lab:
         first = grant_on_a_and_b_only(lab)
         lab.do("kill_host", hosts=[RIVAL])
         if death == "before":
