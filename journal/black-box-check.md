@@ -18,8 +18,8 @@ that no other test looked for. The first three needed no fault at all.
 | A release that reached one disk let the lease move, and readers of the other two named the old holder. | A few times a run | Documented |
 | Status listed an entry from an area sector that had fallen out of use, 1.1 s after its release. | Once in 17 runs | Fixed |
 | A host with no trusted majority let a stale disk vote in status, and named a holder up to 24 s after its release. | 4 times in 36 runs | Fixed |
-| A release returned success, and the lease stayed held until the verdict. The daemon and the feeder had both been killed, and the next daemon, with no notes, took the resent request for done. | Once in 12 runs | Fixed |
-| Another host's status shows a lease as free just after its grant, and for as long as the winner's daemon is then frozen. No run showed it, since `tenure status` takes too long to start. A probe in one process did. | 295 of 300, and 10 of 10 if frozen | Open |
+| A release returned success, and the lease stayed held until the verdict. The daemon and the feeder had both been killed, and the next daemon, with no notes, took the resent request for done. | Once in 13 runs | Fixed |
+| Another host's status shows a lease as free just after its grant, and for as long as the winner's daemon is then frozen. The grant does not wait for the write that marks it held. | In 3 runs of 17. A probe that asks at once: 295 of 300, and 10 of 10 if frozen. | Documented |
 
 ## Broken builds
 

@@ -64,6 +64,9 @@ was never committed, the check rests on its author's account and on the test as 
 | `EntriesThatFillASectorComeBackAsWritten` gives an offer the ticket that it would have | Yes. An offer's sector keeps its user there. | Stricter. It compares the user too. |
 | `sector_fuzz` encodes the whole label | Yes. It dropped three fields, and then compared them. | Yes. |
 | `ARunThatWakesAfterAnotherCostsOneDiskAtMost` | No. | Stricter. A third run must now mend the disk. |
+| `test_disks_that_forget.py` gives three hosts fixed IDs | Partly. Two hosts that collide over an ID delay a repaired disk by a fence time, by design, which these stories did not allow for. | Yes for what they test: no limit or assertion changed. A repair just after such a collision is no longer among their cases. |
+| Black box: status may miss a grant for one write | **No.** It found a real limit, which `docs/library.md` and `docs/safety.md` now state. Its own author made this change. | **No.** It matches the documents. It excuses a miss within 0.1 s of the grant, or during a fault that met the grant. |
+| Black box: a killed daemon no longer dooms its host | No. A daemon now resumes on purpose. Its own author made this change. | A successor that comes after the expiry, or a dead feeder, still does. Every reset must still come by the last deadline. |
 
 **47 s or 57 s.** The 57 s are for a host whose renewal may be on a majority without its knowing. A
 host cut off from two arrays writes its next renewal to the third alone, and the other two prove that

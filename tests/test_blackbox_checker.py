@@ -107,7 +107,7 @@ def faultless_record():
            holder=leader | {"value": value})
     at(11, "published", "published", job="office 1", number=1, outcome="ok")
     at(11, "time_left", "time left", job="office 1", lease="office", asked=11, left=5)
-    at(12, "upgrade", "upgrade", boot=0, expected=0, status=0, runs="new")
+    at(12, "upgrade", "upgrade", boot=0, asked=11.9, expected=0, status=0, runs="new")
     for label, t, ev in (("before", 11.5, "status"), ("after", 13, "status"),
                          ("outside", 13, "outside_status")):
         status(label, t, 0, {0: "live"}, [{"name": "office", "holder": leader}], ["office"], ev)
@@ -238,6 +238,15 @@ def test_a_promise_with_no_evidence_fails_the_run(capsys):
     del events["minority"]
     assert not report(judge(events.values()))
     assert "UNTESTED majority" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("boot, start, seconds, excused", [
+    (0, 8.01, 2, True), (0, 8.6, 2, False), (1, 8.01, 2, False), (0, 6, 1, False)])
+def test_only_a_fault_that_meets_a_grant_may_hide_it(boot, start, seconds, excused):
+    events = faultless_record()
+    events["status"]["leases"] = []
+    events["nap"] = {"ev": "freeze", "t": start, "boot": boot, "part": "daemon", "seconds": seconds}
+    assert bool(judge(events.values())["status-leases"].breaches) != excused
 
 
 def test_only_a_machine_without_cgroups_may_skip_them():

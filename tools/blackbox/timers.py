@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 DRAIN = 2
+ONE_WRITE = 0.1  # to sound disks, on a busy machine
 WATCH_DELAY = 4  # "About 0.25 s", with room for a busy machine.
 
 

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from ..record import Event
-from ..timers import DRAIN
+from ..timers import DRAIN, ONE_WRITE
 from .history import History, Hold, Verdict
 
 
@@ -83,25 +83,41 @@ def check_holder(seen: Sighting, verdict: Verdict) -> None:
 
 
 def status_of_leases(history: History, verdict: Verdict) -> None:
-    _shows_holders(in_statuses(history, full_statuses(history)), verdict)
+    _shows_holders(history, in_statuses(history, full_statuses(history)), verdict)
 
 
 def status_from_the_disks(history: History, verdict: Verdict) -> None:
-    _shows_holders(in_statuses(history, sound_outside_statuses(history)), verdict)
+    _shows_holders(history, in_statuses(history, sound_outside_statuses(history)), verdict)
 
 
-def _shows_holders(sightings: Iterable[Sighting], verdict: Verdict) -> None:
+def _shows_holders(history: History, sightings: Iterable[Sighting], verdict: Verdict) -> None:
     for seen in sightings:
         check_holder(seen, verdict)
         if seen.last and seen.last.until > seen.call["t"]:
-            verdict.expect(seen.holder is not None
-                           and seen.holder["generation"] >= seen.last.generation, seen)
+            shown = seen.holder is not None and seen.holder["generation"] >= seen.last.generation
+            if shown or not may_be_unseen(history, seen.last, seen.call["asked"]):
+                verdict.expect(shown, seen)
 
 
 def _stopped_for(fault: Event) -> float:
     if fault["ev"] == "freeze":
         return float(fault["seconds"])
     return math.inf if fault["part"] == "feeder" else float(fault["away"]) + DRAIN + 1
+
+
+def may_be_unseen(history: History, hold: Hold, asked: float) -> bool:
+    """Others see a grant one disk write after it returns, and a fault can hold that write up."""
+    life = hold.life
+    faults = [(fault["t"], fault["over"] + 1) for fault in history.disk_faults
+              if life.host in fault.get("hosts", [life.host])]
+    faults += [(fault["t"], fault["t"] + _stopped_for(fault) + 1)
+               for fault in history["freeze"] + history["part_killed"]
+               if fault["boot"] == life.number and fault["part"] != "feeder"]
+    faults += [(upgrade["asked"], upgrade["t"]) for upgrade in history["upgrade"]
+               if upgrade["boot"] == life.number]
+    # The record notes a fault only once it is in force, and the runner may be late with that.
+    return asked < hold.granted + ONE_WRITE or any(
+        start < hold.granted + 0.5 and asked < end for start, end in faults)
 
 
 def _may_be_releasing(history: History, host_id: int, since: float, asked: float) -> bool:

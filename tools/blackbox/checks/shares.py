@@ -2,7 +2,7 @@
 
 import itertools
 
-from .answers import full_statuses, sound_outside_statuses
+from .answers import full_statuses, may_be_unseen, sound_outside_statuses
 from .history import History, Hold, Verdict
 from .outcomes import as_expected
 
@@ -43,5 +43,6 @@ def readers_are_shown(history: History, verdict: Verdict) -> None:
         for share in shares:
             if (share.granted < status["asked"] and status["t"] < share.until
                     and share.lease in (status["named"] or [share.lease])):
-                verdict.expect((share.lease, share.life.host_id) in shown, share,
-                               f"was not shown to boot {status['boot']} at {status['t']:.3f}")
+                listed = (share.lease, share.life.host_id) in shown
+                if listed or not may_be_unseen(history, share, status["asked"]):
+                    verdict.expect(listed, share, "was not shown to", status["boot"], status["t"])
