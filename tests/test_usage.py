@@ -5,8 +5,9 @@ import subprocess
 
 import pytest
 
+from lab import LiveCluster
 from onlooker import outside
-from small_cluster import PATIENCE, Host
+from small_cluster import PATIENCE, Host, eventually
 
 
 @pytest.fixture
@@ -83,3 +84,35 @@ def test_a_maintenance_that_was_cut_short_does_not_look_healthy(cluster):
     run.kill()
     status = outside(cluster)
     assert status["health"] == "unavailable" and "run it again" in status["problem"]
+
+
+def test_a_refusal_names_only_the_disk_that_has_not_drained(cluster):
+    cluster.format("--timers", "patient")
+    [host] = cluster.join("alpha")
+    holder = host.hold("vm")
+    cluster.stop_disk(2)
+    holder.terminate()
+
+    def awaited_disks():
+        done = host.tenure("run", "vm", "--json", "--", "true")
+        return json.loads(done.stderr)["disks"]
+    eventually(lambda: awaited_disks() == [2])
+
+    cluster.swap_disk(2)
+    eventually(lambda: host.tenure("disk", "repair", "2").returncode == 0)
+    assert host.gets("vm", wait=PATIENCE)
+
+
+def test_a_daemon_says_that_it_waits_for_its_id(cluster, hosts):
+    taken = hosts[0].event("joined")["host_id"]
+    late = Host(cluster, "gamma")
+    late.start_daemon("--host-id", str(taken))
+    eventually(lambda: f"waiting: host ID {taken} is in use" in late.log())
+
+
+def test_a_lab_host_that_is_told_to_leave_goes_down(bin_dir, tmp_path):
+    with LiveCluster(bin_dir, tmp_path, hosts=1, timers="patient") as lab:
+        assert lab.run(0, "tenure", "leave").returncode == 0
+        lab.wait_for("down", host=0, why="stopped")
+        lab.do("start_host", hosts=[0])
+        lab.wait_for("joined", host=0, boot=2)

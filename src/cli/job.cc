@@ -35,8 +35,11 @@ std::span<const LeaseRequest> held_alone(const Job& job) {
 void release(Client& client, const std::vector<std::string>& names,
              Writes writes = Writes::kEnded) {
   if (names.empty()) return;
-  if (const Expected<> released = client.release(names, writes); !released)
-    say("the release is not confirmed: " + released.error().message);
+  const Expected<> released = client.release(names, writes);
+  if (released) return;
+  say("the release is not confirmed: " + released.error().message);
+  if (writes == Writes::kAborted)
+    say("the leases stay held until their image disks have drained: see `tenure status`");
 }
 
 // The first attempt does not wait, so that the user can be told what the wait is for.

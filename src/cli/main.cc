@@ -15,6 +15,7 @@ std::optional<std::string> wrong_command(const CLI::App& app,
   for (auto word = words.begin(); group->get_require_subcommand_min() > 0; ++word) {
     const std::vector<const CLI::App*> commands = group->get_subcommands({});
     std::vector<std::string> names;
+    names.reserve(commands.size());
     for (const CLI::App* command : commands) names.push_back(command->get_name());
     const std::string choice = fmt::format("one of {}", fmt::join(names, ", "));
     if (word == words.end()) return "name a command, " + choice;

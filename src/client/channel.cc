@@ -69,7 +69,8 @@ Result<> Channel::connect() {
   if (!socket || fstat(socket.get(), &status) != 0 ||
       ::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
       epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket.get(), &event) != 0) {
-    return failure("cannot reach tenured at {}: {}", path_, std::strerror(errno));
+    return failure("cannot reach tenured at {}: {}{}", path_, std::strerror(errno),
+                   errno == EACCES ? ". Only root and the socket's group may connect" : "");
   }
   socket_ = std::move(socket);
   hello_.socket = status.st_ino;

@@ -194,6 +194,8 @@ void Host::on_feeder_exit(int code) { report_exit("tenure-watchdog", code); }
 
 void Host::on_daemon_exit(int code) {
   daemon_killed_ ? start_daemon() : report_exit("tenured", code);
+  // Somebody ran `tenure leave`. Its ID is free, so the history must not show it as running.
+  if (code == 0 && up()) stop_client();
 }
 
 void Host::on_client_exit(int code) {
@@ -289,9 +291,13 @@ void Host::watch_for_renewal(std::streamoff offset) {
   run_at(bench_.io, now() + 5ms, [this, offset] { watch_for_renewal(offset); });
 }
 
-void Host::stop() {
+void Host::stop_client() {
   phase_ = Phase::kStopping;
   if (orders_) orders_->send(encode({.kind = Order::Kind::kStop}));
+}
+
+void Host::stop() {
+  stop_client();
   for (const Guest& guest : guests_) kill(guest.keeper, SIGTERM);
 }
 

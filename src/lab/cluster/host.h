@@ -73,6 +73,7 @@ class Host {
 
   void power_on();
   void start_client();
+  void stop_client();
   void start_daemon();
   std::shared_ptr<Process> launch(Part part, Command command, Launcher::OnExit on_exit);
   void on_output(std::string_view line);

@@ -155,6 +155,11 @@ Task<bool> Joiner::inherit_taken_offers(Membership& member) {
 }
 
 Task<> Joiner::wait_for_an_id() {
+  if (std::ranges::all_of(candidates_, [this](HostId id) { return roster_.in_use(id); })) {
+    scheduler_.log(LogLevel::kWarning,
+                   "waiting: {} is in use, until a fence time after its host has left or died",
+                   wanted_id_ ? fmt::format("host ID {}", *wanted_id_) : "every host ID");
+  }
   while (!pick()) {
     // After a power loss nobody else is watching, so a joiner gives verdicts of its own.
     Time next_survey = surveyed_ + disks_.timers().renew;

@@ -28,11 +28,14 @@ Task<> Leases::hold(Lease& lease) {
     const Holder self = member_->as_holder(*lease.held);
     const DiskSet image_disks = lease.image_disks;
     const Time gone = scheduler_.now();
-    refuse(lease, {.kind = Kind::kUndrained,
-                   .host = self,
-                   .undrained = disks_.drain_since(gone, image_disks)});
-    co_await disks_.changed().until(
-        [&] { return (image_disks & ~disks_.drained_since(gone)).none(); });
+    const auto undrained = [&] { return image_disks & ~disks_.drained_since(gone); };
+    disks_.drain_since(gone, image_disks);
+    // A refusal names only the disks that are still awaited.
+    while (undrained().any()) {
+      const DiskSet awaited = undrained();
+      refuse(lease, {.kind = Kind::kUndrained, .host = self, .undrained = awaited});
+      co_await disks_.changed().until([&] { return undrained() != awaited; });
+    }
   }
   lease.held.reset();
   lease.must_drain = false;
