@@ -80,15 +80,18 @@ bool was_cut_in_on(const ResultRecord& refusal, const LeaseLog& log, const Workl
   if (grant.shared && given.grant->shared) return false;
   if (grant.line == 0 || by_handover(grant, workload) || grant.t > event.at + event.wait)
     return false;
-  // An offer ends with its giver or a release, and may be used up by a receiver that dies.
+  // An offer ends with its giver, a release or a shutdown, and may be used up by a receiver that
+  // dies.
   const auto ends_offer = [&](const DownRecord& down) {
     return (down.host == event.from || down.host == event.to) && down.t > event.at &&
            down.t < grant.t;
   };
   const auto releases = [&](const Event& other) {
-    return other.action == Action::kRelease && other.at <= grant.t &&
-           (other.all_hosts || std::ranges::count(other.hosts, event.from) > 0) &&
-           std::ranges::count(other.leases, log.name) > 0;
+    const bool covers =
+        other.action == Action::kStopHost ||
+        (other.action == Action::kRelease && std::ranges::count(other.leases, log.name) > 0);
+    return covers && other.at <= grant.t &&
+           (other.all_hosts || std::ranges::count(other.hosts, event.from) > 0);
   };
   return std::ranges::none_of(history.downs, ends_offer) &&
          std::none_of(&event, workload.events.data() + workload.events.size(), releases);

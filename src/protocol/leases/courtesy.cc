@@ -187,7 +187,7 @@ Task<> Courtesy::take_turn(const Bid& bid, Manner& manner, Duration last) {
   last += std::min(disks_.rest(), 2 * last);
   gate_.keep_shut_until(scheduler_.now() + last);
   const std::vector<HostId>& live = roster_.live_ids();
-  const size_t rank = rank_of(bid.key, member_.id(), live);
+  const auto [rank, first] = rank_of(bid.key, member_.id(), live);
   const auto step = [](uint64_t place) { return static_cast<int64_t>(std::bit_width(place)); };
   const int64_t steps = step(std::max<size_t>(live.size(), 64));
   manner.outranked = rank >= kFrontRanks;
@@ -195,6 +195,7 @@ Task<> Courtesy::take_turn(const Bid& bid, Manner& manner, Duration last) {
   // The first steps are the longest, because those who come later should find the lease taken.
   const double share = std::sqrt(static_cast<double>(step(rank)) / static_cast<double>(steps));
   co_await scheduler_.sleep(std::chrono::duration_cast<Duration>(last * share));
+  if (manner.takes_over && manner.outranked) co_await scout_.let_the_front_race(first);
 }
 
 // Returns true once the other host is dead, or no longer stands in the way as it did.

@@ -4,6 +4,7 @@
 // spreads a dead host's leases over the cluster.
 
 #include <algorithm>
+#include <tuple>
 #include <vector>
 
 #include "protocol/layout/filter.h"
@@ -17,9 +18,20 @@ inline constexpr size_t kFrontRanks = 4;
 // The lowest goes first.
 inline uint64_t draw(const LeaseKey& key, HostId id) { return scramble(key.low + id); }
 
-// How many of `hosts` go before that one.
-inline size_t rank_of(const LeaseKey& key, HostId id, const std::vector<HostId>& hosts) {
-  return std::ranges::count(hosts, true, [&](HostId h) { return draw(key, h) < draw(key, id); });
+struct Rank {
+  size_t ahead = 0;  // How many hosts go before this one.
+  HostId first = 0;
+};
+
+inline Rank rank_of(const LeaseKey& key, HostId id, const std::vector<HostId>& hosts) {
+  Rank rank{.first = id};
+  const uint64_t own = draw(key, id);
+  for (uint64_t lowest = own; const HostId other : hosts) {
+    const uint64_t drawn = draw(key, other);
+    rank.ahead += drawn < own ? 1 : 0;
+    if (drawn < lowest) std::tie(lowest, rank.first) = std::pair(drawn, other);
+  }
+  return rank;
 }
 
 inline std::vector<HostId> front_ranks(const LeaseKey& key, const std::vector<HostId>& hosts) {

@@ -100,7 +100,7 @@ Task<std::optional<Outcome>> Scout::rival_in_front(Bid& bid, bool paced) {
   if (paced && front_hits_ > 0) co_await pace(front[0]);
   for (const HostId id : front) {
     if (id == own_id_) co_return std::nullopt;
-    co_await roster_.read({disks_.layout().record(id)}, From::kOne);
+    co_await peek(id);
     if (auto rival = co_await known_rival(bid, paced)) {
       ++front_hits_;
       co_return rival;
@@ -108,6 +108,17 @@ Task<std::optional<Outcome>> Scout::rival_in_front(Bid& bid, bool paced) {
   }
   --front_hits_;
   co_return std::nullopt;
+}
+
+Task<> Scout::let_the_front_race(HostId first) {
+  if (front_hits_ > 0 && front_read_at_ >= disks_.scheduler().now() - kStormLasts)
+    co_await pace(first);
+}
+
+// In a storm, one host is in front for several of our bids.
+Task<bool> Scout::peek(HostId id) {
+  const auto read_record = [this, id] { return read({disks_.layout().record(id)}); };
+  return peeks_.try_emplace(id, disks_.scheduler(), read_record).first->second.next();
 }
 
 Task<> Scout::pace(HostId id) {

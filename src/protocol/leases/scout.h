@@ -23,12 +23,16 @@ class Scout {
   // The same after reading the records of the first hosts in rank, who are the likely winners of a
   // takeover. If a whole crowd glanced instead, claims and drain checks would starve.
   Task<std::optional<Outcome>> rival_in_front(Bid& bid, bool paced);
+  // Once the first hosts in rank are seen to race, the others' bids will nearly all lose. So they
+  // join the slow queue before they spend anything on looking.
+  Task<> let_the_front_race(HostId first);
 
  private:
   using Hosts = std::shared_ptr<const std::set<HostId>>;
 
   Task<bool> read(Range range);
   Task<Hosts> weigh_matches();
+  Task<bool> peek(HostId id);
   Task<> pace(HostId id);
 
   Disks& disks_;
@@ -38,6 +42,7 @@ class Scout {
   const HostId own_id_;
   Batcher<bool> glances_;
   Batcher<bool> board_glances_;
+  std::map<HostId, Batcher<bool>> peeks_;
   size_t askers_ = 0;
   std::map<HostId, size_t> matches_;
   Batcher<Hosts> likely_holders_;
