@@ -184,7 +184,9 @@ TEST(Feeder, OnlyTheClientThatArmedMayExtendOrDisarm) {
   Host host(profile("fast"));
   ASSERT_TRUE(host.arm());
   host.run_until(kStart + 10s);
-  EXPECT_THAT(host.arm(kStranger).error(), HasSubstr("still armed"));
+  const Result<> second = host.arm(kStranger);
+  ASSERT_FALSE(second);
+  EXPECT_THAT(second.error(), HasSubstr("still armed"));
   EXPECT_FALSE(host.feeder->extend(kStranger, host.now + 24s, host.now));
   EXPECT_FALSE(host.disarm(kStranger));
   EXPECT_LE(host.run_to_reset(), kStart + 24s);
