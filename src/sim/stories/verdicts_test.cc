@@ -186,6 +186,34 @@ TEST(HostIds, ACloneOfARunningHostGetsNeitherItsIdNorItsLeases) {
   EXPECT_THAT(cluster.acquire(kWitness, "vm"), busy());
 }
 
+// The rival's look finds B's door open, and waits for a second disk. Meanwhile the witness wins the
+// ID on A and B, and B forgets that.
+TEST(HostIds, AClaimDoesNotCountADiskThatReconnectedAfterItsLook) {
+  for (uint32_t nth = 1; nth <= 8; ++nth) {
+    SCOPED_TRACE(nth);
+    Stage cluster;
+    const std::optional<HostId> id = cluster.id_of(kRival);
+    cluster.kill_host(kRival);
+    cluster.kill_host(kWitness);
+    cluster.wait(2min);
+    cluster.world.start(kWitness, {.host_id = id});
+    cluster.freeze_at(kWitness, {Moment::kArm, 1}, 2s);
+    cluster.hide(kWitness, {kC});
+    const Storage old = cluster.contents(kB);
+    cluster.world.start(kRival, {.host_id = id});
+    cluster.upon(kRival, {Moment::kArm, 1}, [&] {
+      const auto hold = [&](DiskNumber) { cluster.cut({kRival}, {kA, kC}, Cut::kHoldReplies, 5s); };
+      cluster.when(kRival, Moment::kReadSent, hold, nth);
+    });
+    cluster.wait(3s);
+    cluster.hide(kWitness, {kB});
+    cluster.swap_disk(kB, old);
+    cluster.wait(15s);
+
+    EXPECT_FALSE(cluster.id_of(kRival) && cluster.id_of(kWitness));
+  }
+}
+
 TEST(HostIds, OfTwoClonesThatClaimOneIdOnlyOneJoinsWhereverTheOtherNaps) {
   for (const Point step : every_step(12)) {
     SCOPED_TRACE(step);
