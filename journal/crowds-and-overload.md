@@ -28,8 +28,63 @@ It began at a p50 of 4.1 ms, against a target of 2.5.
 That gave about 3.1 ms. The simulator, which charges nothing for the processor, gives 1.9 ms. The rest is
 receiving and checking 1.1 MiB, decoding 800 records, and sending the "held" write ahead of the reply.
 
-Delaying that write by 0.5 ms was built, and removed unmeasured. Two stories failed: one showed that the
-delayed write could cover up a disk's hidden rollback before any read-back saw it.
+Delaying that write by 0.5 ms was built, and removed unmeasured, because two stories failed: one showed
+that the delayed write could cover up a disk's hidden rollback before any read-back saw it. It was built
+again with 1 ms and only for a plain claim that wins, and every story passed unchanged. Any write can cover
+up such a rollback, so this adds a millisecond to a window that was always there. The p50 went from 2.47 to
+about 2.35 ms. The larger gain was elsewhere: a brief holding costs three writes a disk, not five or six,
+and the rate at 100 hosts went from about 3 times sanlock's to between 3.3 and 4.1.
 
-Not tried: keeping a host's first few entries in its record sector, which would halve the writes; and
-reading only the IDs in use, which would save a quarter of the bytes.
+Timestamps in the daemon, on an 8-core machine with a p50 of 2.6 ms, show where the rest goes:
+
+| Step | µs |
+| --- | --- |
+| The lab's timer, and the hops to the client, the daemon and back | 310 |
+| Waking, and sending six writes | 260 |
+| Waiting for two disks, which take 500 to 700 each | 760 |
+| Waiting for two reads of 0.53 MiB | 940 |
+| Checking and decoding them, with cold caches | 230 |
+| The grant | 100 |
+
+No step but the two round trips is over a quarter of a millisecond, so we stopped there.
+
+Two changes of format were weighed on paper, and not built:
+
+- **Entries in the record sector** would save one write in three, but the filter fills that sector. They
+  would fit only in its place, for a host with about six leases. A hypervisor has 75.
+- **Reading only the IDs in use** would save at most a quarter of the bytes. An ID rests for a fence time
+  after each use, so restarts soon spread the hosts over the whole range.
+
+## Hot leases
+
+Most of our first misses were the machine. On quiet ones, churn with an array paused or slow had a p99 of
+4.6 ms, where we had seen 27 and 167. `hot` stayed bad: 110 to 310 ms from release to grant, at p99.
+
+It reads about four tables a grant, which is 70% of the arrays' bytes, because a crowd's first ballots are
+all lost but one. And it feeds on itself, as longer queues mean more polls and more area reads.
+
+| Change | Result |
+| --- | --- |
+| A queued waiter polls every 10 ms, where it had backed off from 1 to 30 | p99 67 to 97 ms on 8 cores, with 4, 8 and 16 ms tried. On 32 cores, alternating with `c55e773`: 38, 775 and 84 ms against 47, 173 and 75, the second pair while the hypervisor withheld much of the processor. The p50 was 10, 86 and 13 against 17, 39 and 22. |
+| Stop reading waiters once the rest must be further ahead; one wake-up less for each poll | Within the noise on 8 cores |
+
+I took a collapse on 8 cores for a regression, until the older build collapsed in the same way. That row
+needs about 8 ms of processor a grant, so it saturates 8 cores, and then some waiters time out.
+
+Keeping every claim open, as in Lamport's bakery, would halve the bytes. But a late claimant must know
+whether each waiter has seen it, and we found no way to say so in an entry that was simple enough to trust.
+
+## Resting too long
+
+At 2,000 hosts, churn had a p99 of 2 s. Hosts were still resting from the cold start, because the rest
+shrank only with each large read, and they made few. It now also ends with time, and that p99 was 17 ms. A
+seed then found the same in a small cluster, whose table is too small to count as a large read.
+
+## Storms on one machine
+
+With 2,000 racers for 1,000 leases, or 760 for 3,500, the losers' bids take over 100 s of processor in
+all. A real host would spend a quarter of a second. On one machine it starves the disks' processes, so that
+no drain check passes: three runs on starved machines granted nothing at all, where the simulator gives 47.15 s.
+Outranked bids now join the slow queue before they look, and share their reads of the front. With 500 hosts,
+25 deaths and `fast` timers on 8 cores, three runs took 27.5 to 30.6 s, against 28.6 to over 34 s before.
+The code from before restarts and shares took 27.6 to 29.3 s, and left 3 leases unheld in one run.
