@@ -47,3 +47,11 @@ survived it. A verdict now hears every disk when they disagree.
 
 One limit remains. Only a claimant may write a door, since anybody else's write could land at any time.
 So a corrupt door stays until its ID is claimed again, and `status` does not show it.
+
+## A blind host's first grant
+
+One seed in a million starved a reader for 7 s. Five hosts had joined while a disk was lost, and each ran
+its own 2 s drain check for a hidden record at its first grant, one after another in the same queue. A host
+now starts that check as it goes blind. My first fix did so only if a record was hidden at that moment. The
+seed passed, but only because its schedule had changed: with the fix switched on late, so that the schedule
+stayed, it failed as before. The record came to light later.

@@ -1,5 +1,6 @@
 #include "protocol/leases/sightings.h"
 
+#include <limits>
 #include <set>
 
 #include "protocol/leases/directory.h"
@@ -72,9 +73,11 @@ void Sightings::conclude() {
     status_ = {status_.lease};
     return;
   }
-  // An offer has no value.
-  if (!newest->status.offered && newest->published < newest_.second) return;
-  newest_.second = std::max(newest_.second, newest->published);
+  // An offer has no value, and is the last news of its generation.
+  const Generation published =
+      newest->status.offered ? std::numeric_limits<Generation>::max() : newest->published;
+  if (published < newest_.second) return;
+  newest_.second = published;
   status_ = newest->status;
 }
 

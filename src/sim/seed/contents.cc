@@ -115,10 +115,14 @@ void ContentFaults::follow(DiskNumber disk, bool lost_writes) {
     watch_.emplace(world_, disk);
     faults_.begin_doubt(disk);
   }
-  if (lost_writes && !watch_->assumption_holds()) {
+  if ((lost_writes || wiped_) && !watch_->assumption_holds()) {
     context_.trace("the run ends here: the Minority assumption no longer holds");
     context_.reach("sim: cut short by the Minority assumption");
     return world_.halt();
+  }
+  if (returned_ && has_no_header(disk)) {
+    returned_ = false;
+    operate(disk);
   }
   if (returned_ && watch_->caught_up()) return finish(disk);
   context_.timeline.after(kWatchEvery, [=, this] { follow(disk, lost_writes); });
@@ -129,6 +133,7 @@ void ContentFaults::operate(DiskNumber disk) {
   context_.timeline.after(context_.random.between(500ms, 3s), [this, disk] {
     if (returned_ || !watch_) return;
     operate(disk);
+    if (has_no_header(disk)) return wipe(disk);
     const Hosts members = world_.members();
     if (members.empty()) return;
     Clients& clients = world_.boot(context_.random.pick(members))->clients();
@@ -145,6 +150,19 @@ void ContentFaults::operate(DiskNumber disk) {
   });
 }
 
+bool ContentFaults::has_no_header(DiskNumber disk) {
+  const Buffer headers = world_.array(disk).storage().read(0, Layout::kHeaders.count);
+  return decode_headers(*headers).kind == Label::Kind::kOtherData;
+}
+
+// With both headers bad a disk may be somebody else's, so the operator empties it for a repair.
+void ContentFaults::wipe(DiskNumber disk) {
+  if (context_.now() <= faults_.calm_at() || !watch_->assumption_holds()) return;
+  context_.trace("disk {} has no header left, and is wiped", disk);
+  wiped_ = true;
+  replace(disk, world_.blank_disk(), [] {});
+}
+
 void ContentFaults::waive_progress(DiskNumber disk, SectorNo sector) {
   context_.trace("disk {} may never be mended, so progress is no longer demanded", disk);
   progress_waived_ = true;
@@ -158,6 +176,7 @@ void ContentFaults::finish(DiskNumber disk) {
   faults_.end_doubt(disk);
   watch_.reset();
   returned_ = false;
+  wiped_ = false;
   busy_ = false;
 }
 

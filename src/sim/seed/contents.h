@@ -37,6 +37,8 @@ class ContentFaults {
   void replace(DiskNumber disk, Storage contents, Step returned);
   void follow(DiskNumber disk, bool lost_writes);
   void operate(DiskNumber disk);
+  bool has_no_header(DiskNumber disk);
+  void wipe(DiskNumber disk);
   void waive_progress(DiskNumber disk, SectorNo sector);
   void finish(DiskNumber disk);
 
@@ -44,6 +46,7 @@ class ContentFaults {
   Context& context_;
   Faults& faults_;
   std::vector<std::tuple<DiskNumber, SectorNo, Bytes>> bad_doors_;
+  bool wiped_ = false;  // By the operator, after corruption.
   bool busy_ = false;
   std::optional<MinorityWatch> watch_;
   bool returned_ = false;  // And repaired, if it was empty.
