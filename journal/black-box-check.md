@@ -19,6 +19,7 @@ that no other test looked for. The first three needed no fault at all.
 | Status listed an entry from an area sector that had fallen out of use, 1.1 s after its release. | Once in 17 runs | Fixed |
 | A host with no trusted majority let a stale disk vote in status, and named a holder up to 24 s after its release. | 4 times in 36 runs | Fixed |
 | A release returned success, and the lease stayed held until the verdict. The daemon and the feeder had both been killed, and the next daemon, with no notes, took the resent request for done. | Once in 13 runs | Fixed |
+| The release of a taken offer returned at once if the host had begun to close it by itself, and status still showed it. | In 1 run of 21 | Fixed |
 | Another host's status shows a lease as free just after its grant, and for as long as the winner's daemon is then frozen. The grant does not wait for the write that marks it held. | In 3 runs of 17. A probe that asks at once: 295 of 300, and 10 of 10 if frozen. | Documented |
 
 ## Broken builds

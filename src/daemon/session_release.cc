@@ -33,8 +33,9 @@ void Session::handle(wire::Release& request) {
     offered_shares_.erase(lease);
     const auto offer = offered_.extract(lease);
     if (offer) note_offer(lease);
+    // The host closes a taken offer by itself, and may be halfway through that.
     if (!offer || !host_.close_offer(lease, offer.mapped(), with_places(lease, step_done)))
-      step_done();
+      host_.await_written(lease, step_done);
   }
   note_client();
   step_done();

@@ -10,6 +10,8 @@ from .faults import kill_and_restart, upgrade
 from .jobs import Job, Lease
 from .load import Load
 
+LONGEST_ABSENCE = 20  # of its daemon, that an acquire waits out
+
 
 async def restart_every_daemon(cluster: Cluster, load: Load, storm: float) -> None:
     """No host is reset here, so a lease that a restart left stuck is still stuck for the sweep."""
@@ -33,14 +35,21 @@ async def _restart_under_holders(cluster: Cluster, boot: Boot, rival: Boot, stor
     orphan = Job(orphaned, wait=timers.fence, hold=long, patience=long)
     await keeper.answered(cluster, boot)
     process, _ = await orphan.answered(cluster, boot)
-    heirs = asyncio.gather(*(Job(leases, wait=long, proves="no-orphans").run(cluster, rival)
-                             for leases in (kept, orphaned)))
+    back = asyncio.Event()
+
+    async def inherit(leases: list[Lease]) -> None:
+        if timers.away >= LONGEST_ABSENCE:  # The rival's daemon crashes too.
+            await back.wait()
+        await Job(leases, wait=long, proves="no-orphans").run(cluster, rival)
+
+    heirs = asyncio.gather(inherit(kept), inherit(orphaned))
     await boot.next_renewal()
     await asyncio.sleep(timers.renew - 0.1)
     crash = asyncio.create_task(kill_and_restart(cluster, boot, "daemon", timers.away))
     await asyncio.sleep(timers.away / 2)
     orphan.kill(cluster, process)
     await crash
+    back.set()
     for expected in (69, 0):
         await _settled(boot)
         await upgrade(cluster, boot, expected)
