@@ -28,6 +28,8 @@ void Recovery::watch_a_leader_come_and_go() {
   const std::string lease = random_.pick(leases);
   for (const HostNumber host : random_.some(4, plan_.setup.hosts))
     world_.boot(host)->clients().watch(lease);
+  // Until the watches have begun, the next demand would have nothing to check.
+  story_.wait(1ms);
   if (!demand([&] { return false_watch(); }, round())) return;
 
   const HostNumber leader = random_.below(plan_.setup.hosts);
