@@ -67,9 +67,12 @@ was never committed, the check rests on its author's account and on the test as 
 | `test_disks_that_forget.py` gives three hosts fixed IDs | Partly. Two hosts that collide over an ID delay a repaired disk by a fence time, by design, which these stories did not allow for. | Yes for what they test: no limit or assertion changed. A repair just after such a collision is no longer among their cases. |
 | Black box: status may miss a grant for one write | **No.** It found a real limit, which `docs/library.md` and `docs/safety.md` now state. Its own author made this change. | **No.** It matches the documents. It excuses a miss within 0.1 s of the grant, or during a fault that met the grant. |
 | Black box: a killed daemon no longer dooms its host | No. A daemon now resumes on purpose. Its own author made this change. | A successor that comes after the expiry, or a dead feeder, still does. Every reset must still come by the last deadline. |
-| Black box: with long timers, a rival asks only once the daemon is back | Yes. Its own daemon was away for 25 s, and `docs/restart.md` ends an acquire after 20 s of that. Its own author made this change. | Yes. It still asks while the holder writes, and must be granted. With `short` and `fast` nothing changed. |
+| Black box: with long timers, a rival asks only once both daemons are back | Yes. Its own daemon was away for 25 s, and `docs/restart.md` ends an acquire after 20 s of that. A first mend had it connect while that daemon was still away. Its own author made this change. | For `no-orphans`, yes: it must still be granted. It may now ask after the holder has stopped. With `short` and `fast` nothing changed. |
 | The lab's report: a giver that was told to stop is not cut in on | Yes. Its clients close their offers before it is recorded as down. | Nearly. Only that giver's stop counts, between the handover and the grant, but an offer that it had not yet closed is excused too. |
 | `test_dump.py` waits for both records on disk 1 | Yes. A join needs only a majority. | Yes. It only delays the fault. |
+| Simulator: the operator wipes and repairs a disk with both headers bad | Yes. Such a disk is rightly `foreign`, and nobody mended it. | Yes. It must still end as `ok`. The wipe is a loss of writes, so the seed may now end early if the Minority assumption fails. |
+| Simulator: watches begin before their news is demanded | It was too weak: the first demand had nothing to check. | Stricter, with the same limit. |
+| `OnlyTheClientThatArmedMayExtendOrDisarm` | It was too weak: it read an error that might not be there. | Stricter. |
 
 **47 s or 57 s.** The 57 s are for a host whose renewal may be on a majority without its knowing. A
 host cut off from two arrays writes its next renewal to the third alone, and the other two prove that

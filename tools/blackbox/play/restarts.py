@@ -40,6 +40,7 @@ async def _restart_under_holders(cluster: Cluster, boot: Boot, rival: Boot, stor
     async def inherit(leases: list[Lease]) -> None:
         if timers.away >= LONGEST_ABSENCE:  # The rival's daemon crashes too.
             await back.wait()
+            await rival.next_renewal()
         await Job(leases, wait=long, proves="no-orphans").run(cluster, rival)
 
     heirs = asyncio.gather(inherit(kept), inherit(orphaned))
