@@ -73,6 +73,8 @@ was never committed, the check rests on its author's account and on the test as 
 | Simulator: the operator wipes and repairs a disk with both headers bad | Yes. Such a disk is rightly `foreign`, and nobody mended it. | Yes. It must still end as `ok`. The wipe is a loss of writes, so the seed may now end early if the Minority assumption fails. |
 | Simulator: watches begin before their news is demanded | It was too weak: the first demand had nothing to check. | Stricter, with the same limit. |
 | `OnlyTheClientThatArmedMayExtendOrDisarm` | It was too weak: it read an error that might not be there. | Stricter. |
+| Black box: `may_be_unseen` excuses a status that misses a new grant | **No.** It found a wrong answer: status takes a claim that has won for a free lease. The 1 ms before the "held" write widened it. | **No.** It is narrow, and matches `docs/safety.md`, but the system should be mended: status should show a live host's claim. The excuse can then go. |
+| Black box: the `no-orphans` rival waits for its own daemon | Yes. A client cannot connect to a daemon that is away, so it never asked. | Yes. The rival must still be granted every lease. |
 
 **47 s or 57 s.** The 57 s are for a host whose renewal may be on a majority without its knowing. A
 host cut off from two arrays writes its next renewal to the third alone, and the other two prove that
