@@ -64,15 +64,19 @@ TEST(Replay, TakesLeasesTogether) {
                                             "2 b granted"));
 }
 
+void expect_every_promise_kept(const Replayed& run, const judge::Workload& workload) {
+  const judge::Verdict verdict = judge::check(run.history, &workload);
+  EXPECT_TRUE(verdict.held()) << judge::describe(verdict);
+  EXPECT_THAT(run.failures, IsEmpty());
+}
+
 TEST(Replay, KeepsCallsAllOrNoneThroughChaos) {
   const auto workload = judge::generate("chaos", {.hosts = 6, .without = {"restart"}});
   ASSERT_TRUE(workload) << workload.error();
   const Result<Replayed> run = replay(*workload);
   ASSERT_TRUE(run) << run.error();
 
-  const judge::Verdict verdict = judge::check(run->history, &*workload);
-  EXPECT_TRUE(verdict.held()) << judge::describe(verdict);
-  EXPECT_THAT(run->failures, IsEmpty());
+  expect_every_promise_kept(*run, *workload);
   std::set<judge::Outcome> outcomes;
   for (const judge::ResultRecord& result : run->history.results) {
     if (result.line != 0 && workload->event_at(result.line)->together)
@@ -89,9 +93,7 @@ TEST_P(StandardWorkload, KeepsEveryPromise) {
   const Result<Replayed> run = replay(*workload);
   ASSERT_TRUE(run) << run.error();
 
-  const judge::Verdict verdict = judge::check(run->history, &*workload);
-  EXPECT_TRUE(verdict.held()) << judge::describe(verdict);
-  EXPECT_THAT(run->failures, IsEmpty());
+  expect_every_promise_kept(*run, *workload);
   EXPECT_GE(std::ranges::count(run->history.results, judge::Outcome::kGranted,
                                &judge::ResultRecord::outcome),
             120);
