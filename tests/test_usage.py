@@ -25,6 +25,8 @@ def test_bad_usage_names_its_cause_even_without_a_daemon(no_daemon):
             (["run", "vm"], "LEASE... -- COMMAND"),
             (["run", "vm", "--wait", "1m", "--", "true"], "takes seconds"),
             (["run", "vm", "--image-disk", "0,x", "--", "true"], "x not in"),
+            (["run", "vm", "--image-disk", "0", "1", "--", "true"], "commas between image disks"),
+            (["run", "vm", "--image-disk=0,", "1", "--", "true"], "write --lease=1"),
             (["who"], "LEASE..."),
             (["elect", "boss", "--watch", "--wait", "1"], "does not go with --watch"),
             (["leave", "--", "now"], "not expected"),

@@ -15,7 +15,8 @@
 namespace tenure::cli {
 
 struct Invocation {
-  std::vector<std::string> after_dashes;  // The words after the first "--".
+  std::vector<std::string> before_dashes;  // The words before the first "--".
+  std::vector<std::string> after_dashes;
   int exit_code = kOk;
 };
 

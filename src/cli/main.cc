@@ -34,8 +34,9 @@ int main(int argc, char** argv) {
   using namespace tenure::cli;
   char** const end = argv + argc;
   char** const dashes = std::find(argv + 1, end, std::string_view("--"));
-  Invocation invocation{.after_dashes = {std::min(dashes + 1, end), end}};
-  std::vector<std::string> words(argv + 1, dashes);
+  Invocation invocation{.before_dashes = {argv + 1, dashes},
+                        .after_dashes = {std::min(dashes + 1, end), end}};
+  std::vector<std::string> words = invocation.before_dashes;
   if (!words.empty() && words.front() == "help") {
     words.erase(words.begin());
     words.emplace_back("--help");

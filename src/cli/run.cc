@@ -46,6 +46,19 @@ std::optional<std::vector<uint32_t>> image_disks_of(const CLI::App& command) {
   return disks;
 }
 
+// `--image-disk 0 1` would take a lease called "1", and leave disk 1 undrained at a takeover.
+void refuse_spaced_disks(const std::vector<std::string>& words) {
+  for (size_t i = 0; i < words.size(); ++i) {
+    if (!words[i].starts_with("--image-disk")) continue;
+    const size_t next = i + (words[i] == "--image-disk" ? 2 : 1);
+    if (next >= words.size() || words[next].size() != 1) continue;
+    if (words[next] < "0" || words[next] > "4") continue;
+    throw CLI::ValidationError(fmt::format(
+        "put commas between image disks, and no spaces. If {0} is a lease, write --lease={0}",
+        words[next]));
+  }
+}
+
 // Spaces separate them too, as in TENURE_GENERATIONS.
 std::vector<uint64_t> parse_generations(std::string text) {
   std::ranges::replace(text, ',', ' ');
@@ -82,6 +95,7 @@ Job job_for(const CLI::App& command, const Invocation& invocation,
 }
 
 int run(const std::string& socket, const CLI::App& command, const Invocation& invocation) {
+  refuse_spaced_disks(invocation.before_dashes);
   const auto image_disks = image_disks_of(command);
   std::vector<LeaseRequest> leases;
   for (std::string& name : lease_names(command)) leases.push_back({std::move(name), image_disks});
