@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/in_quotes.h"
+#include "base/words.h"
 #include "cli/status_facts.h"
 
 namespace tenure::cli {
@@ -14,10 +15,6 @@ namespace {
 // Another host's age is an estimate, so it gets some slack.
 constexpr double kLateAfterSeconds = 3;
 constexpr size_t kMostNamed = 4;  // Of a lease's readers, or of a disk's bad sectors.
-
-std::string counted(size_t count, std::string_view thing) {
-  return fmt::format("{} {}{}", count, thing, count == 1 ? "" : "s");
-}
 
 std::string roughly(double seconds) {
   if (seconds < 120) return fmt::format("~{:.0f} s", seconds);

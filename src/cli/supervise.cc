@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "cli/messages.h"
+#include "platform/processes.h"
 
 namespace tenure::cli {
 namespace {
@@ -30,10 +31,7 @@ sigset_t signals_passed_on() {
 
 // Returns 0 or an errno.
 int spawn(std::vector<std::string>& command, const sigset_t& mask, pid_t& child) {
-  std::vector<char*> argv;
-  argv.reserve(command.size() + 1);
-  for (std::string& word : command) argv.push_back(word.data());
-  argv.push_back(nullptr);
+  const std::vector<char*> argv = pointers_to(command);
 
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
@@ -53,7 +51,7 @@ bool reap(std::optional<pid_t>& command, Ending& ending) {
     // Only a process that succeeded is taken to have waited for its writes.
     if (status != 0) ending.writes = Writes::kAborted;
     if (ended != command) continue;
-    ending.exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
+    ending.exit_code = exit_code_of(status);
     command.reset();
   }
 }

@@ -2,9 +2,9 @@
 
 #include <cstdlib>
 
-#include "client/clock.h"
 #include "client/core.h"
 #include "client/errors.h"
+#include "platform/clock.h"
 
 namespace tenure {
 namespace {

@@ -14,7 +14,7 @@
 #include <cstring>
 #include <filesystem>
 
-#include "client/clock.h"
+#include "platform/clock.h"
 
 namespace tenure {
 namespace {

@@ -1,8 +1,8 @@
 // How a client learns that its leases are about to be lost. It goes by its own clock, so that a
 // daemon which is dead or frozen cannot keep the news from it.
 
-#include "client/clock.h"
 #include "client/shared_connection.h"
+#include "platform/clock.h"
 #include "tenure/client.h"
 
 namespace tenure {

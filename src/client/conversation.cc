@@ -38,12 +38,7 @@ const Error* Conversation::error_in(const wire::Reply& reply) {
 Result<> Conversation::route(wire::Reply& reply) {
   if (const auto* goodbye = std::get_if<wire::Goodbye>(&reply))
     return failure("tenured ended the connection: {}", goodbye->reason);
-  const wire::Id id = std::visit(
-      [](const auto& message) -> wire::Id {
-        if constexpr (requires { message.id; }) return message.id;
-        return 0;
-      },
-      reply);
+  const wire::Id id = id_of(reply);
   if (id == 0 || id > last_id_) return failure("tenured answered a request that was never made");
   const auto open = open_.find(id);
   if (open == open_.end()) return {};

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "client/clock.h"
 #include "client/errors.h"
+#include "platform/clock.h"
 
 namespace tenure {
 

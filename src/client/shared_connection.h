@@ -7,8 +7,8 @@
 #include <list>
 #include <mutex>
 
-#include "client/clock.h"
 #include "client/errors.h"
+#include "platform/clock.h"
 #include "platform/file_descriptor.h"
 #include "tenure/client.h"
 

@@ -7,16 +7,6 @@ namespace {
 
 using std::chrono::microseconds;
 
-template <typename Variant>
-wire::Id id_of(const Variant& any) {
-  return std::visit(
-      [](const auto& message) -> wire::Id {
-        if constexpr (requires { message.id; }) return message.id;
-        return 0;
-      },
-      any);
-}
-
 // A lease that is not released stays held, so those wait for as long as it takes. So do watches.
 template <typename Message>
 std::optional<microseconds> wait_of(const Message& message) {

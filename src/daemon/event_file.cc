@@ -4,8 +4,9 @@
 #include <unistd.h>
 
 #include <cstring>
-#include <ctime>
 #include <tuple>
+
+#include "platform/clock.h"
 
 namespace tenure {
 
@@ -17,10 +18,9 @@ Result<> EventFile::open(const std::string& path) {
 
 void EventFile::write(std::string_view event, std::optional<HostId> host_id) const {
   if (!file_) return;
-  timespec now{};
-  clock_gettime(CLOCK_MONOTONIC, &now);
+  const Duration now = read_clock(CLOCK_MONOTONIC);
   const std::string line =
-      fmt::format("{{\"ev\":\"{}\",\"t\":{}.{:06}{}}}\n", event, now.tv_sec, now.tv_nsec / 1000,
+      fmt::format("{{\"ev\":\"{}\",\"t\":{}.{:06}{}}}\n", event, now / 1s, now % 1s / 1us,
                   host_id ? fmt::format(",\"host_id\":{}", *host_id) : "");
   std::ignore = ::write(file_.get(), line.data(), line.size());
 }

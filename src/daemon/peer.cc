@@ -1,10 +1,9 @@
 #include "daemon/peer.h"
 
-#include <sys/socket.h>
-
 #include <cstring>
 
 #include "daemon/procfs.h"
+#include "platform/unix_socket.h"
 
 namespace tenure {
 namespace {
@@ -15,11 +14,9 @@ constexpr int kKillRounds = 20;
 }  // namespace
 
 Result<std::unique_ptr<Peer>> Peers::of_socket(int socket) {
-  ucred credentials{};
-  socklen_t size = sizeof credentials;
-  if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0) {
-    return failure("cannot identify the client: {}", std::strerror(errno));
-  }
+  const std::optional<ucred> connected = peer_of(socket);
+  if (!connected) return failure("cannot identify the client: {}", std::strerror(errno));
+  const ucred& credentials = *connected;
   if (credentials.pid == 0) return failure("the client is outside tenured's PID namespace");
 
   const Result<> room = User(users_, credentials.uid).check_room(Users::kConnections, 1);

@@ -7,10 +7,12 @@
 #include <csignal>
 #include <cstring>
 
+#include "platform/processes.h"
+
 namespace tenure {
 
 Result<std::unique_ptr<Process>> Process::open(asio::io_context& io, pid_t pid) {
-  const int pidfd = static_cast<int>(syscall(SYS_pidfd_open, pid, 0));
+  const int pidfd = open_pidfd(pid);
   if (pidfd >= 0) return std::unique_ptr<Process>(new Process(io, pid, pidfd));
   // The other two mean that the number is now a thread's.
   if (errno == ESRCH || errno == EINVAL || errno == ENOENT) return nullptr;

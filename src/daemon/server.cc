@@ -1,9 +1,9 @@
 #include "daemon/server.h"
 
-#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include "daemon/client_socket.h"
+#include "platform/processes.h"
 
 namespace tenure {
 namespace {
@@ -16,11 +16,8 @@ size_t make_room_for_sessions() {
   constexpr size_t kMostSessions = 2 * kMaxLeasesPerHost;
   constexpr size_t kOwnDescriptors = 64;
   constexpr size_t kDescriptorsPerSession = 3;  // Its socket, its process and one survivor.
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
-  const size_t spare = std::max<size_t>(files.rlim_max, kOwnDescriptors) - kOwnDescriptors;
+
+  const size_t spare = std::max<size_t>(raise_file_limit(), kOwnDescriptors) - kOwnDescriptors;
   return std::min(spare / kDescriptorsPerSession, kMostSessions);
 }
 

@@ -6,7 +6,7 @@
 #include "daemon/host.h"
 #include "daemon/session.h"
 #include "daemon/turns.h"
-#include "watchdog/listener.h"
+#include "platform/listener.h"
 
 namespace tenure {
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <unordered_set>
 
+#include "base/countdown.h"
 #include "daemon/session.h"
 #include "daemon/translate.h"
 
@@ -103,9 +104,7 @@ Result<> Session::check_held(const std::vector<std::string>& leases) const {
 // The reply is sent when the result has been called that many times.
 std::function<void()> Session::answer_after(size_t steps,
                                             const std::shared_ptr<wire::Done>& reply) {
-  return lifetime_.guard([this, reply, left = std::make_shared<size_t>(steps)] {
-    if (--*left == 0) connection_.send(*reply);
-  });
+  return lifetime_.guard(after(steps, [this, reply] { connection_.send(*reply); }));
 }
 
 }  // namespace tenure

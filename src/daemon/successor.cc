@@ -14,6 +14,7 @@
 #include "daemon/client_socket.h"
 #include "daemon/disk_list.h"
 #include "platform/file_descriptor.h"
+#include "platform/processes.h"
 #include "protocol/notebook.h"
 #include "protocol/storage/disks.h"
 
@@ -30,14 +31,6 @@ std::string describe(const Heritage& heritage) {
   return fmt::format("notebook format {}, socket {}, watchdog socket {}, cluster {:016x}",
                      Notebook::kFormat, heritage.socket, heritage.watchdog_socket,
                      heritage.cluster);
-}
-
-std::vector<char*> pointers_to(std::vector<std::string>& words) {
-  std::vector<char*> pointers;
-  pointers.reserve(words.size() + 1);
-  for (std::string& word : words) pointers.push_back(word.data());
-  pointers.push_back(nullptr);
-  return pointers;
 }
 
 std::string read_until_closed(int pipe) {

@@ -2,6 +2,7 @@
 
 #include "daemon/ward.h"
 
+#include "base/countdown.h"
 #include "platform/clock.h"
 
 namespace tenure {
@@ -11,13 +12,6 @@ using Ending = monitor::LeaseLog::Ending;
 
 // A guest that migrates while paused presents them only as its source is killed.
 constexpr Duration kOffersOutliveWard = 2s;
-
-// Runs `done` once the result has been called that many times.
-std::function<void()> after(size_t steps, std::function<void()> done) {
-  return [left = std::make_shared<size_t>(steps), done = std::move(done)] {
-    if (--*left == 0) done();
-  };
-}
 
 }  // namespace
 

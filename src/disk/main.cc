@@ -1,5 +1,4 @@
 #include <malloc.h>
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <asio/signal_set.hpp>
@@ -10,6 +9,7 @@
 
 #include "disk/fatal.h"
 #include "disk/server.h"
+#include "platform/processes.h"
 
 namespace tenure::disk {
 namespace {
@@ -67,10 +67,7 @@ asio::ip::tcp::endpoint endpoint_of(const Arguments& arguments) {
 }
 
 void prepare_process() {
-  rlimit files{};
-  ::getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &files);
+  raise_file_limit();
   // Reuse the buffers of large requests: fresh pages cost more than the copy into them.
   ::mallopt(M_MMAP_THRESHOLD, kMaxRequestBytes / 2);
   ::mallopt(M_TRIM_THRESHOLD, 2 * kMaxRequestBytes);

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/printable.h"
+#include "base/words.h"
 
 namespace tenure::doctor {
 namespace {
@@ -25,10 +26,6 @@ std::string shell_output(const std::string& command) {
 std::string_view name_of(Level level) {
   constexpr std::array kNames = {"ok", "warning", "problem"};
   return kNames.at(static_cast<size_t>(level));
-}
-
-std::string counted(size_t number, std::string_view noun) {
-  return fmt::format("{} {}{}", number, noun, number == 1 ? "" : "s");
 }
 
 }  // namespace

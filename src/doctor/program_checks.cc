@@ -7,6 +7,7 @@
 #include "doctor/doctor.h"
 #include "platform/file_descriptor.h"
 #include "platform/small_files.h"
+#include "platform/unix_socket.h"
 
 namespace tenure::doctor {
 namespace {
@@ -19,14 +20,12 @@ tl::expected<pid_t, int> listener_of(const std::string& path) {
   if (path.size() >= sizeof address.sun_path) return tl::make_unexpected(ENAMETOOLONG);
   path.copy(address.sun_path, path.size());
   const FileDescriptor connection(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  ucred peer{};
-  socklen_t size = sizeof peer;
-  if (!connection ||
-      connect(connection.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
-      getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) {
-    return tl::make_unexpected(errno);
-  }
-  return peer.pid;
+  const bool connected =
+      connection &&
+      connect(connection.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0;
+  const std::optional<ucred> peer = connected ? peer_of(connection.get()) : std::nullopt;
+  if (!peer) return tl::make_unexpected(errno);
+  return peer->pid;
 }
 
 bool locks_memory(const fs::path& process) {

@@ -15,6 +15,7 @@
 #include "lab/os/process_tree.h"
 #include "lab/session.h"
 #include "lab/up.h"
+#include "platform/processes.h"
 #include "platform/unix_socket.h"
 
 namespace tenure::lab {
@@ -57,8 +58,7 @@ class Connection {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     std::vector<std::string> environment = lab.ask({{"attach", host}}).at("environment");
     for (std::string& entry : environment) putenv(entry.data());
-    std::vector<char*> arguments(command.size() + 1);
-    std::ranges::transform(command, arguments.begin(), [](auto& word) { return word.data(); });
+    const std::vector<char*> arguments = pointers_to(command);
     or_throw(execvp(arguments[0], arguments.data()), "run " + command[0]);
   } catch (const std::exception& error) {
     fmt::print(stderr, "tenure-lab: {}\n", error.what());

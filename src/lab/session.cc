@@ -8,6 +8,8 @@
 #include <csignal>
 #include <fstream>
 
+#include "platform/processes.h"
+
 namespace tenure::lab {
 namespace {
 
@@ -35,14 +37,10 @@ FileDescriptor claim_folder(const fs::path& out) {
 void prepare_process(const judge::Cluster& description) {
   constexpr rlim_t kFilesPerHost = 7;
   const rlim_t needed = kFilesPerHost * description.hosts + 100;
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  if (files.rlim_max < needed) {
+  if (const rlim_t limit = raise_file_limit(); limit < needed) {
     throw std::runtime_error(fmt::format("{} hosts need {} open files, and the limit is {}",
-                                         description.hosts, needed, files.rlim_max));
+                                         description.hosts, needed, limit));
   }
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
   // Hosts run at a lower priority than the lab and the disks. As root, that is the ordinary one.
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) - 10);
   // Unlike SIG_IGN, a handler is not passed on to children.

@@ -5,7 +5,7 @@
 
 #include "judge/commands.h"
 #include "lab/session.h"
-#include "watchdog/listener.h"
+#include "platform/listener.h"
 
 namespace tenure::lab {
 namespace {
@@ -75,9 +75,7 @@ class Console final : public Driver {
   }
 
   void serve(UnixSocket socket) {
-    ucred peer{};
-    socklen_t size = sizeof peer;
-    getsockopt(socket.native_handle(), SOL_SOCKET, SO_PEERCRED, &peer, &size);
+    const ucred peer = peer_of(socket.native_handle()).value();
     const auto caller = std::make_shared<Caller>(
         Caller{std::make_shared<Channel>(bench_.io, FileDescriptor(socket.release())), peer.pid});
     caller->line->listen(

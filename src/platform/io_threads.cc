@@ -3,11 +3,12 @@
 #include <semaphore.h>
 
 #include <asio/post.hpp>
-#include <csignal>
 #include <map>
 #include <mutex>
 #include <thread>
 #include <vector>
+
+#include "platform/processes.h"
 
 namespace tenure {
 namespace {
@@ -89,9 +90,7 @@ bool IoThreads::withdraw(Ticket ticket) {
 }
 
 void IoThreads::serve(const std::shared_ptr<Shared>& shared) {
-  sigset_t signals;
-  sigfillset(&signals);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  block_all_signals();
 
   const auto bell = std::make_shared<Bell>();
   std::unique_lock lock(shared->mutex);

@@ -9,7 +9,6 @@
 #include <array>
 #include <climits>
 #include <condition_variable>
-#include <csignal>
 #include <mutex>
 #include <utility>
 #include <vector>
@@ -17,6 +16,7 @@
 #include "base/printable.h"
 #include "platform/clock.h"
 #include "platform/log_queue.h"
+#include "platform/processes.h"
 
 namespace tenure {
 namespace {
@@ -153,9 +153,7 @@ class Log::Writer {
 Log::Log(const std::string& program) : writer_(std::make_shared<Writer>(program)) {
   thread_ = std::thread([writer = writer_] {
     // Keeps signals for the main thread, and survives the SIGPIPE of a reader that has gone.
-    sigset_t all;
-    sigfillset(&all);
-    pthread_sigmask(SIG_BLOCK, &all, nullptr);
+    block_all_signals();
     writer->run();
   });
 }

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "base/words.h"
+
 namespace tenure {
 namespace {
 
@@ -13,10 +15,8 @@ std::string first_word(std::string_view message) {
 }
 
 void shorten(std::string& message) {
-  size_t end = LogQueue::kLongestMessage;
-  if (message.size() <= end) return;
-  while (end > 0 && (message[end] & 0xc0) == 0x80) --end;  // Not within a UTF-8 character.
-  message.replace(end, std::string::npos, "...");
+  if (message.size() <= LogQueue::kLongestMessage) return;
+  message = fmt::format("{}...", cut_to(message, LogQueue::kLongestMessage));
 }
 
 }  // namespace

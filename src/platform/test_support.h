@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "platform/event_loop.h"
+#include "platform/processes.h"
 #include "platform/unix_socket.h"
 
 namespace tenure {
@@ -21,8 +22,7 @@ namespace tenure {
 class Child {
  public:
   explicit Child(std::vector<std::string> words) {
-    std::vector<char*> argv(words.size() + 1);
-    std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
+    const std::vector<char*> argv = pointers_to(words);
     pid_ = fork();
     if (pid_ < 0) std::abort();
     if (pid_ > 0) return;

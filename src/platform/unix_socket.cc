@@ -64,4 +64,11 @@ Result<UnixSocket> connect_unix(asio::io_context& io, const std::string& path) {
   return socket;
 }
 
+std::optional<ucred> peer_of(int socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return std::nullopt;
+  return peer;
+}
+
 }  // namespace tenure

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <sys/socket.h>
 #include <sys/types.h>
 
 #include <asio/io_context.hpp>
 #include <asio/local/stream_protocol.hpp>
+#include <optional>
 #include <string>
 
 #include "base/result.h"
@@ -19,5 +21,9 @@ Result<UnixAcceptor> listen_unix(asio::io_context& io, const std::string& path, 
 
 // Never waits: it fails if the listener's backlog is full. The socket is in blocking mode.
 Result<UnixSocket> connect_unix(asio::io_context& io, const std::string& path);
+
+// Who connected, or who listens. The process ID is 0 if it is outside our PID namespace. Unset,
+// with errno, if `socket` is none.
+std::optional<ucred> peer_of(int socket);
 
 }  // namespace tenure

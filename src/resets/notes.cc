@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "base/printable.h"
+#include "base/words.h"
 #include "platform/file_descriptor.h"
 #include "platform/small_files.h"
 
@@ -107,9 +108,7 @@ std::string Notes::this_boot() { return first_line("/proc/sys/kernel/random/boot
 Result<> Notes::write(Author author, const Note& note, std::time_t now) const {
   std::string line = fmt::format("{} {} {}", now, kWords.at(static_cast<size_t>(note.cause)),
                                  printable(note.detail));
-  size_t end = std::min(line.size(), kNoteBytes - 1);
-  while ((line[end] & 0xc0) == 0x80) --end;  // Not within a character.
-  line.resize(end);
+  line.resize(cut_to(line, kNoteBytes - 1).size());
   line.resize(kNoteBytes - 1, ' ');
   line += '\n';
 

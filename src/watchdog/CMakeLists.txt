@@ -4,7 +4,7 @@ target_link_libraries(feeder PUBLIC base)
 
 add_library(watchdog STATIC
   device_facts.cc feeder_client.cc feeder_server.cc incarnation.cc line_socket.cc linux_device.cc
-  listener.cc messages.cc parking.cc stand_in_device.cc stand_in_server.cc state_file.cc
+  messages.cc parking.cc stand_in_device.cc stand_in_server.cc state_file.cc
   suspend_guard.cc test_fire.cc)
 target_link_libraries(watchdog PUBLIC feeder platform resets)
 

@@ -5,10 +5,10 @@
 #include <string>
 
 #include "platform/event_loop.h"
+#include "platform/listener.h"
 #include "watchdog/feeder.h"
 #include "watchdog/incarnation.h"
 #include "watchdog/line_socket.h"
-#include "watchdog/listener.h"
 #include "watchdog/messages.h"
 
 namespace tenure {

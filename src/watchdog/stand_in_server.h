@@ -6,9 +6,9 @@
 #include <string>
 
 #include "platform/alarm.h"
+#include "platform/listener.h"
 #include "watchdog/device_model.h"
 #include "watchdog/line_socket.h"
-#include "watchdog/listener.h"
 #include "watchdog/messages.h"
 
 namespace tenure {

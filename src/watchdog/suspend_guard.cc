@@ -11,12 +11,6 @@ constexpr Duration kInterval = 100ms;
 constexpr Duration kTimeForANote = 300ms;
 constexpr Duration kRounding = 1ms;
 
-Duration read_clock(clockid_t clock) {
-  timespec now{};
-  clock_gettime(clock, &now);
-  return std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec / 1000);
-}
-
 // A chip can forget its settings in a suspend, and reboot() waits for devices while holders run.
 [[noreturn]] void reset_now() {
   std::ofstream("/proc/sysrq-trigger") << 'b';
@@ -34,7 +28,7 @@ SuspendGuard::SuspendGuard(EventLoop& loop, std::function<bool()> armed)
 void SuspendGuard::look() {
   if (tripped_) reset_now();
   const Duration before = read_clock(CLOCK_MONOTONIC);
-  const Duration since_boot = read_clock(CLOCK_BOOTTIME);
+  const Duration since_boot = boot_time();
   const Duration slept_at_least = since_boot - read_clock(CLOCK_MONOTONIC) - kRounding;
   tripped_ = slept_at_least > slept_at_most_ && armed_();
   slept_at_most_ = since_boot - before;

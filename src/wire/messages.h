@@ -161,4 +161,15 @@ using Request = std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus
 using Reply = std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply, ProcessHoldings,
                            MetricsReply, LeaderReply>;
 
+// 0 for a message that has none.
+template <typename... Messages>
+Id id_of(const std::variant<Messages...>& any) {
+  return std::visit(
+      [](const auto& message) -> Id {
+        if constexpr (requires { message.id; }) return message.id;
+        return 0;
+      },
+      any);
+}
+
 }  // namespace tenure::wire

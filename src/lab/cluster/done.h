@@ -1,7 +1,8 @@
 #pragma once
 
 #include <functional>
-#include <memory>
+
+#include "base/countdown.h"
 
 namespace tenure::lab {
 
@@ -10,10 +11,7 @@ using Done = std::function<void()>;
 // Calls start(item, done) for each item, and `all_done` once each has called its `done`.
 template <typename Items, typename Start>
 void for_all(const Items& items, Start start, Done all_done) {
-  const auto left = std::make_shared<size_t>(std::size(items) + 1);
-  const Done done = [left, all_done = std::move(all_done)] {
-    if (--*left == 0) all_done();
-  };
+  const Done done = after(std::size(items) + 1, std::move(all_done));
   for (const auto& item : items) start(item, done);
   done();
 }

@@ -4,7 +4,6 @@
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <asio/post.hpp>
@@ -12,6 +11,7 @@
 #include <exception>
 
 #include "lab/os/channel.h"
+#include "platform/processes.h"
 
 namespace tenure::lab {
 namespace {
@@ -57,14 +57,13 @@ pid_t spawn(Command& command) {
               .log = log.get(),
               .priority = getpriority(PRIO_PROCESS, 0) + command.niceness,
               .failure = failure.get()};
-  for (std::string& argument : command.arguments) birth.arguments.push_back(argument.data());
+  birth.arguments = pointers_to(command.arguments);
   for (char** entry = environ; *entry != nullptr; ++entry) birth.environment.push_back(*entry);
   for (std::string& entry : command.environment) {
     const std::string_view name(entry.data(), entry.find('=') + 1);
     std::erase_if(birth.environment, [&](std::string_view old) { return old.starts_with(name); });
     birth.environment.push_back(entry.data());
   }
-  birth.arguments.push_back(nullptr);
   birth.environment.push_back(nullptr);
 
   // NOLINTBEGIN(bugprone-unsafe-functions, clang-analyzer-*fork)
@@ -118,7 +117,7 @@ std::shared_ptr<Process> Launcher::start(Command command, OnExit on_exit) {
 
 void Launcher::watch(const std::shared_ptr<Process>& process, pid_t pid, OnExit on_exit) {
   process->pid_ = pid;
-  process->exit_.assign(or_throw(syscall(SYS_pidfd_open, pid, 0), "watch a process"));
+  process->exit_.assign(or_throw(open_pidfd(pid), "watch a process"));
   if (process->early_signal_ != 0) process->signal(process->early_signal_);
   await_exit(process, std::move(on_exit));
 }
@@ -139,10 +138,6 @@ void Launcher::await_exit(const std::shared_ptr<Process>& process, OnExit on_exi
 const std::filesystem::path& program_folder() {
   static const auto folder = std::filesystem::read_symlink("/proc/self/exe").parent_path();
   return folder;
-}
-
-int exit_code_of(int status) {
-  return WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
 }
 
 }  // namespace tenure::lab

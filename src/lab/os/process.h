@@ -67,7 +67,4 @@ class Launcher {
 // The folder of the running program, which holds the others too.
 const std::filesystem::path& program_folder();
 
-// From a status that waitpid gave, as a shell does it.
-int exit_code_of(int status);
-
 }  // namespace tenure::lab

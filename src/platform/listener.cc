@@ -1,4 +1,4 @@
-#include "watchdog/listener.h"
+#include "platform/listener.h"
 
 #include <sys/socket.h>
 
