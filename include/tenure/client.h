@@ -68,6 +68,7 @@ class Client {
   // As in AsyncClient.
   Expected<> publish(std::string election, std::string value, const Canceller* canceller = nullptr);
   Expected<> resign(std::string election, const Canceller* canceller = nullptr);
+  // While a claim is undecided it waits. After 3 s it fails as kUnavailable, naming the claimant.
   Expected<Leader> leader(std::string election, const Canceller* canceller = nullptr);
   // Returns the leader once its term or value is not the one `seen`. Pass each result to the next
   // call. Terms only rise, and a short one may be passed over.

@@ -83,10 +83,14 @@ typedef struct tenure_holder {
 
 typedef struct tenure_lease {
   const char* name;
-  const tenure_holder* holder;         /* NULL if the lease is free or shared. */
+  const tenure_holder* holder;         /* NULL unless a host holds it alone. */
   const tenure_holder* const* readers; /* One for each host that shares it. */
   size_t reader_count;
   int offered; /* The holder keeps it for whoever presents its generation. */
+  /* Hosts that are taking it. One may have its grant already, with the generation shown. A lease is
+   * free only if it has no holder, readers or claimants. */
+  const tenure_holder* const* claimants;
+  size_t claimant_count;
 } tenure_lease;
 
 typedef struct tenure_loss {

@@ -130,9 +130,13 @@ struct Status {
   };
   struct Lease {
     std::string name;
-    std::optional<LeaseHolder> holder;  // Unset if free or shared.
+    std::optional<LeaseHolder> holder;  // The host that holds it alone.
     bool offered = false;               // The holder keeps it for whoever presents its generation.
     std::vector<LeaseHolder> readers;   // One for each host that shares it.
+    // Hosts that are taking it. One may have its grant already, with the generation shown.
+    std::vector<LeaseHolder> claimants;
+
+    bool is_free() const { return !holder && readers.empty() && claimants.empty(); }
   };
   struct Timing {
     double renew_s = 0;

@@ -216,6 +216,20 @@ static PyObject* publish(PyObject* module, PyObject* args) {
   return failed ? raise_error(error) : Py_NewRef(Py_None);
 }
 
+static PyObject* current_leader(PyObject* module, PyObject* args) {
+  tenure_client* client;
+  tenure_canceller* canceller;
+  const char* name;
+  if (!PyArg_ParseTuple(args, "O&O&O&", to_client, &client, to_name, &name, to_canceller,
+                        &canceller))
+    return NULL;
+  tenure_holder* leader = NULL;
+  CALL(tenure_leader, client, name, canceller, &leader);
+  if (!failed) return from_holder(leader);
+  tenure_holder_free(leader);
+  return raise_error(error);
+}
+
 static PyObject* watch(PyObject* module, PyObject* args) {
   tenure_client* client;
   tenure_canceller* canceller;
@@ -243,6 +257,7 @@ static PyMethodDef methods[] = {
     {"time_left", time_left, METH_VARARGS, NULL},
     {"await_loss", await_loss, METH_VARARGS, NULL},
     {"publish", publish, METH_VARARGS, NULL},
+    {"leader", current_leader, METH_VARARGS, NULL},
     {"watch", watch, METH_VARARGS, NULL},
     {0},
 };

@@ -32,16 +32,17 @@ PyObject* from_holder(tenure_holder* holder) {
   return result;
 }
 
+static PyObject* view_holders(const tenure_holder* const* holders, size_t count) {
+  PyObject* tuple = PyTuple_New((Py_ssize_t)count);
+  for (size_t i = 0; tuple != NULL && i < count; ++i) put(&tuple, i, view_holder(holders[i]));
+  return tuple;
+}
+
 PyObject* from_lease(tenure_lease* lease) {
-  PyObject* readers = PyTuple_New((Py_ssize_t)lease->reader_count);
-  for (size_t i = 0; readers != NULL && i < lease->reader_count; ++i)
-    put(&readers, i, view_holder(lease->readers[i]));
-  PyObject* result = NULL;
-  if (readers != NULL) {
-    result =
-        PyObject_CallMethod(values, "LeaseState", "NNNN", from_text(lease->name),
-                            view_holder(lease->holder), readers, PyBool_FromLong(lease->offered));
-  }
+  PyObject* result = PyObject_CallMethod(
+      values, "LeaseState", "NNNNN", from_text(lease->name), view_holder(lease->holder),
+      view_holders(lease->readers, lease->reader_count), PyBool_FromLong(lease->offered),
+      view_holders(lease->claimants, lease->claimant_count));
   tenure_lease_free(lease);
   return result;
 }

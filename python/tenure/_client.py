@@ -160,7 +160,8 @@ class Client:
         return Leadership(self, request, self._take(request, wait, canceller))
 
     def leader(self, election: str, *, canceller: Canceller | None = None) -> Holder | None:
-        return self.who_holds([election], canceller=canceller)[0].holder
+        """While a claim is undecided it waits, and after 3 s it raises Unavailable."""
+        return _native.leader(self._connection, election, signal_of(canceller))
 
     def next_leader(self, election: str, seen: Holder | None = None, *, wait: float = FOREVER,
                     canceller: Canceller | None = None) -> Holder | None:

@@ -29,16 +29,20 @@ class Holder:
 
 @dataclass(frozen=True)
 class LeaseState:
-    """`holder` is None if the lease is free or shared. `readers` has each host that shares it."""
+    """`holder` holds the lease alone, `readers` share it, and `claimants` are taking it.
+
+    A claimant may have its grant already, with the generation shown.
+    """
 
     name: str
     holder: Holder | None
     readers: tuple[Holder, ...]
     offered: bool
+    claimants: tuple[Holder, ...]
 
     @property
     def free(self) -> bool:
-        return self.holder is None and not self.readers
+        return self.holder is None and not self.readers and not self.claimants
 
 
 @dataclass(frozen=True)

@@ -26,13 +26,16 @@ struct HolderBox : tenure_holder, Pinned {
 
 struct LeaseBox : tenure_lease, Pinned {
   explicit LeaseBox(Status::Lease lease) : tenure_lease{}, source(std::move(lease)) {
-    views.reserve(source.readers.size() + 1);
-    for (const LeaseHolder& reader : source.readers)
-      pointers.push_back(&views.emplace_back(view_of(reader)));
+    reader_count = source.readers.size();
+    claimant_count = source.claimants.size();
+    views.reserve(reader_count + claimant_count + 1);
+    for (const std::vector<LeaseHolder>* hosts : {&source.readers, &source.claimants}) {
+      for (const LeaseHolder& host : *hosts) pointers.push_back(&views.emplace_back(view_of(host)));
+    }
     if (source.holder) holder = &views.emplace_back(view_of(*source.holder));
     name = source.name.c_str();
     readers = pointers.data();
-    reader_count = pointers.size();
+    claimants = readers + reader_count;
     offered = source.offered;
   }
   Status::Lease source;

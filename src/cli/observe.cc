@@ -32,7 +32,9 @@ std::string lease_as_text(const Status::Lease& lease) {
   }
   for (const LeaseHolder& reader : lease.readers)
     text += fmt::format("{}: shared by {}\n", name, describe(reader));
-  return text.empty() ? name + ": free\n" : text;
+  for (const LeaseHolder& claimant : lease.claimants)
+    text += fmt::format("{}: claimed by {}\n", name, describe(claimant));
+  return lease.is_free() ? name + ": free\n" : text;
 }
 
 int who(const std::string& socket, const std::vector<std::string>& names) {
@@ -44,7 +46,7 @@ int who(const std::string& socket, const std::vector<std::string>& names) {
   bool all_held = true;
   for (const Status::Lease& lease : *leases) {
     text += speaks_json() ? lease_as_json_line(lease) : lease_as_text(lease);
-    all_held = all_held && (lease.holder || !lease.readers.empty());
+    all_held = all_held && !lease.is_free();
   }
   return print(text) && all_held ? kOk : kFailed;
 }
@@ -72,6 +74,8 @@ int watch_leader(const std::string& socket, const std::string& election) {
   Expected<Client> client = Client::connect(socket);
   if (!client) return report(client.error());
   Expected<Leader> leader = client->leader(election);
+  // An error that names a host is about its claim, which ends within a fence time.
+  while (!leader && leader.error().holder) leader = client->leader(election);
   for (; leader; leader = client->watch(election, Leader(*leader))) {
     if (!print_leader(election, *leader)) return kFailed;
   }
@@ -86,7 +90,7 @@ void add_who(CLI::App& app, Invocation& invocation) {
       "Examples:\n"
       "  tenure who vm-1 base-image\n"
       "  tenure who vm-1 --json | jq .holder.generation\n\n"
-      "Exit status: 0 if every lease is held, 1 if one is free, 69 if unavailable.");
+      "Exit status: 0 if every lease is held or claimed, 1 if one is free, 69 if unavailable.");
   with_socket(command, invocation, [&](const std::string& socket) {
     return who(socket, lease_names(command, invocation.after_dashes));
   });

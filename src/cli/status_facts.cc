@@ -12,6 +12,7 @@ std::vector<uint32_t> holders_of(const Status::Lease& lease) {
   std::vector<uint32_t> ids;
   if (lease.holder) ids.push_back(lease.holder->host_id);
   for (const LeaseHolder& reader : lease.readers) ids.push_back(reader.host_id);
+  for (const LeaseHolder& claimant : lease.claimants) ids.push_back(claimant.host_id);
   return ids;
 }
 

@@ -18,7 +18,7 @@ Health health_of(const Status& status);
 // The time left after a renewal that long ago. It is 0 once there is none.
 double expires_in(const Status& status, double renewed_ago_s);
 
-// How many leases each host ID holds, offers or shares, of those in the status.
+// How many leases each host ID holds, offers, shares or claims, of those in the status.
 std::map<uint32_t, size_t> leases_by_host(const Status& status);
 
 // Keeps the hosts with those names or IDs, and their leases.

@@ -61,6 +61,11 @@ Json lease_as_json(const Status::Lease& lease) {
   json["name"] = lease.name;
   json["offered"] = lease.offered;
   json["readers"] = each(lease.readers, holder_as_json);
+  json["claimants"] = each(lease.claimants, [](const LeaseHolder& claimant) {
+    Json host = holder_as_json(claimant);
+    host["shared"] = claimant.shared;
+    return host;
+  });
   json["holder"] = lease.holder ? holder_as_json(*lease.holder) : Json();
   return json;
 }

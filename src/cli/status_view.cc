@@ -57,9 +57,12 @@ std::string lease_counts(const Status& status) {
   const auto where = [&](auto test) { return std::ranges::count_if(status.leases, test); };
   const auto offered = where([](const Status::Lease& lease) { return lease.offered; });
   const auto shared = where([](const Status::Lease& lease) { return !lease.readers.empty(); });
-  return fmt::format("{} held{}{}", status.leases.size(),
+  const auto claimed =
+      where([](const Status::Lease& lease) { return !lease.holder && lease.readers.empty(); });
+  return fmt::format("{} held{}{}{}", std::ssize(status.leases) - claimed,
                      shared > 0 ? fmt::format(", {} of them shared", shared) : "",
-                     offered > 0 ? fmt::format(", {} on offer", offered) : "");
+                     offered > 0 ? fmt::format(", {} on offer", offered) : "",
+                     claimed > 0 ? fmt::format(", and {} claimed", claimed) : "");
 }
 
 std::string summary(const Status& status, const StatusStyle& style) {
@@ -176,18 +179,26 @@ std::string host_table(const Status& status, const StatusStyle& style) {
   return text + "~ is an estimate from the disks. A host keeps its leases until it is dead.\n";
 }
 
-std::string holding(const Status::Lease& lease, size_t most_readers) {
+std::string names_of(const std::vector<LeaseHolder>& hosts, const StatusStyle& style) {
+  const size_t most = hosts.size() <= style.most_rows ? hosts.size() : kMostNamed;
+  std::vector<std::string> names;
+  for (const LeaseHolder& host : hosts) {
+    if (names.size() < most)
+      names.push_back(fmt::format("{} (ID {})", printable(host.host_name), host.host_id));
+  }
+  return some_of(names, hosts.size());
+}
+
+std::string holding(const Status::Lease& lease, const StatusStyle& style) {
+  std::vector<std::string> parts;
   if (const auto& holder = lease.holder) {
-    return fmt::format("{}{}{}", describe(*holder), lease.offered ? ", on offer" : "",
-                       holder->value.empty() ? "" : ", value " + in_quotes(holder->value));
+    parts.push_back(
+        fmt::format("{}{}{}", describe(*holder), lease.offered ? ", on offer" : "",
+                    holder->value.empty() ? "" : ", value " + in_quotes(holder->value)));
   }
-  if (lease.readers.empty()) return "free";
-  std::vector<std::string> readers;
-  for (const LeaseHolder& reader : lease.readers) {
-    if (readers.size() < most_readers)
-      readers.push_back(fmt::format("{} (ID {})", printable(reader.host_name), reader.host_id));
-  }
-  return "shared by " + some_of(readers, lease.readers.size());
+  if (!lease.readers.empty()) parts.push_back("shared by " + names_of(lease.readers, style));
+  if (!lease.claimants.empty()) parts.push_back("claimed by " + names_of(lease.claimants, style));
+  return lease.is_free() ? "free" : fmt::to_string(fmt::join(parts, "; "));
 }
 
 std::string lease_table(const Status& status, const StatusStyle& style) {
@@ -197,11 +208,8 @@ std::string lease_table(const Status& status, const StatusStyle& style) {
                        counted(status.leases.size(), "lease"));
   }
   std::string text = fmt::format("\n{:<24}  HOLDER\n", "LEASE");
-  for (const Status::Lease& lease : status.leases) {
-    const bool all = lease.readers.size() <= style.most_rows;
-    text += fmt::format("{:<24}  {}\n", printable(lease.name),
-                        holding(lease, all ? lease.readers.size() : kMostNamed));
-  }
+  for (const Status::Lease& lease : status.leases)
+    text += fmt::format("{:<24}  {}\n", printable(lease.name), holding(lease, style));
   return text;
 }
 

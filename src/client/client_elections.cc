@@ -1,3 +1,6 @@
+#include <thread>
+
+#include "client/clock.h"
 #include "client/shared_connection.h"
 #include "tenure/client.h"
 
@@ -37,10 +40,23 @@ Expected<> Client::resign(std::string election, const Canceller* canceller) {
   return release({std::move(election)}, Writes::kEnded, canceller);
 }
 
+// A claimant may be leading already, and a claim nearly always ends within a few milliseconds.
 Expected<Leader> Client::leader(std::string election, const Canceller* canceller) {
-  return who_holds({std::move(election)}, canceller).map([](std::vector<Status::Lease>&& leases) {
-    return std::move(leases.at(0).holder);
-  });
+  constexpr Wait kPatience = std::chrono::seconds(3);
+  constexpr Wait kLongestRest = std::chrono::milliseconds(100);
+  Wait rest = std::chrono::milliseconds(1);
+  for (const Wait began = boot_time();; rest = std::min(2 * rest, kLongestRest)) {
+    Expected<std::vector<Status::Lease>> leases = who_holds({election}, canceller);
+    if (!leases) return tl::make_unexpected(std::move(leases.error()));
+    Status::Lease& lease = leases->at(0);
+    if (lease.holder || lease.claimants.empty()) return std::move(lease.holder);
+    if (boot_time() - began > kPatience) {
+      return tl::make_unexpected(Error{
+          ErrorCode::kUnavailable, "a host has claimed the election, and has not said if it won",
+          std::move(lease.claimants.front()), std::move(election)});
+    }
+    std::this_thread::sleep_for(rest);
+  }
 }
 
 }  // namespace tenure

@@ -127,5 +127,14 @@ TEST_F(ClientTest, AGoodbyeWakesEveryWaiter) {
   EXPECT_EQ(term.get().error().code, ErrorCode::kDisconnected);
 }
 
+TEST_F(ClientTest, AsksAgainForALeaderWhileAClaimIsUndecided) {
+  auto leader = std::async(std::launch::async, [&] { return client->leader("boss"); });
+  const LeaseHolder host{.host_name = "alpha", .generation = 7};
+  for (const Status::Lease& lease :
+       {Status::Lease{.name = "boss", .claimants = {host}}, Status::Lease{"boss", host}})
+    answer(wire::StatusReply{expect<wire::AskStatus>().id, Status{.leases = {lease}}});
+  EXPECT_EQ(leader.get().value().value().generation, 7);
+}
+
 }  // namespace
 }  // namespace tenure

@@ -69,8 +69,10 @@ void Session::look_afresh(const wire::Watch& seen) {
   const auto decide = [this, seen](std::optional<LeaseStatus> found) {
     const auto open = watches_.find(seen.id);
     if (open == watches_.end() || open->second.watch != 0) return;
-    Leader leader = found ? to_client(std::move(*found)).holder : Leader();
-    if (!found || !is_news(leader, seen)) return follow(seen);
+    // A claimant may be the leader that the client has seen.
+    if (!found || (!found->holder && !found->claimants.empty())) return follow(seen);
+    Leader leader = to_client(std::move(*found)).holder;
+    if (!is_news(leader, seen)) return follow(seen);
     end_watch(seen.id, wire::LeaderReply{seen.id, std::move(leader)});
   };
   host_.look_up(seen.lease, lifetime_.guard(decide));

@@ -87,6 +87,7 @@ Status::Lease to_client(LeaseStatus lease) {
   Status::Lease shown{std::move(lease.lease), to_client(std::move(lease.holder)), lease.offered};
   if (shown.holder) shown.holder->value = std::move(lease.value);
   for (Holder& reader : lease.readers) shown.readers.push_back(*to_client(std::move(reader)));
+  for (Holder& host : lease.claimants) shown.claimants.push_back(*to_client(std::move(host)));
   return shown;
 }
 

@@ -47,7 +47,7 @@ Result<std::vector<LeaseStatus>> list_leases(const Group& group, const std::vect
       const Stamp stamp = copy ? stamp_of(*copy) : Stamp();
       // The damaged copy may be the one that has a grant.
       if (stamp < record->stamp && group.is_damaged(sector))
-        return failure("no disk has a good copy of sector {}, in the area of ID {}", sector, id);
+        return failure("{}", describe_damage(sector, id));
       if (stamp < record->stamp) area.up_to_date = false;
       if (stamp.epoch == record->stamp.epoch) decode_entries(*copy, area.entries);
     }

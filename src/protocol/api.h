@@ -105,10 +105,12 @@ struct HostStatus {
 
 struct LeaseStatus {
   std::string lease;
-  std::optional<Holder> holder;  // Unset if free or shared.
+  std::optional<Holder> holder;
   bool offered = false;
   std::string value;            // What `holder` published with that very generation.
   std::vector<Holder> readers;  // One for each host that shares it, by ID.
+  // A grant returns before the write that marks it held, so any of these may have been granted it.
+  std::vector<Holder> claimants;
 
   bool operator==(const LeaseStatus&) const = default;
 };

@@ -227,7 +227,12 @@ class Node::Impl {
     // A disk that may have forgotten proves nothing, unless every other has answered too.
     if (from == From::kAll && !disks_.is_everything(reading.answered())) co_return false;
     status.hosts = roster_->hosts();
-    status.leases = co_await look_up_holders(*roster_, *areas_, leases);
+    Result<std::vector<LeaseStatus>> found = co_await look_up_holders(*roster_, *areas_, leases);
+    if (found) {
+      status.leases = std::move(*found);
+    } else {
+      status.problem = found.error();
+    }
     co_return true;
   }
 

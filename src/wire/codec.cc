@@ -32,7 +32,7 @@ auto fields(OneOf<Status::Host> auto& v) {
   return std::tie(v.id, v.epoch, v.name, v.state, v.renewed_ago_s);
 }
 auto fields(OneOf<Status::Lease> auto& v) {
-  return std::tie(v.name, v.holder, v.offered, v.readers);
+  return std::tie(v.name, v.holder, v.offered, v.readers, v.claimants);
 }
 auto fields(OneOf<Status::Timing> auto& v) { return std::tie(v.renew_s, v.expiry_s, v.fence_s); }
 auto fields(OneOf<Status> auto& v) {

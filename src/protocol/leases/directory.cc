@@ -27,14 +27,32 @@ bool lacks_a_value(const Area& area) {
   });
 }
 
+// A sector that is behind its record, and whose damaged copy may be the one that has a grant.
+std::optional<SectorNo> damaged_sector(const Area& area) {
+  if (area.complete) return std::nullopt;
+  const Reading& reading = *area.source;
+  for (SectorNo sector = reading.range().first; sector < reading.range().end(); ++sector) {
+    if (reading.at_least(sector, area.as_of).any() || reading.proves(sector)) continue;
+    if ((reading.intact(sector) | reading.blank(sector)) != reading.answered()) return sector;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
+
+std::string describe_damage(SectorNo sector, HostId id) {
+  return fmt::format("no disk has a good copy of sector {}, in the area of ID {}", sector, id);
+}
 
 std::vector<Entry> current_entries(const Area& area, const Filter& filter) {
   std::vector<Entry> entries = area.entries;
   std::erase_if(entries, [&](const Entry& entry) {
     if (area.up_to_date || entry.state == EntryState::kValue) return false;
-    const EntryState state = entry.is_share() ? EntryState::kSharing : EntryState::kHeld;
-    return !filter.matches(Filter::positions(LeaseKey::of(entry.lease), state));
+    const auto shows = [&](EntryState state) {
+      return filter.matches(Filter::positions(LeaseKey::of(entry.lease), state));
+    };
+    if (entry.is_claim() && shows(entry.state)) return false;
+    return !shows(entry.is_a_readers() ? EntryState::kSharing : EntryState::kHeld);
   });
   return entries;
 }
@@ -51,24 +69,33 @@ const Entry* find_value(std::span<const Entry> entries, const Entry& holding) {
   return newest;
 }
 
-// A lease that moved can show up in two areas, and then the higher generation counts.
 void Directory::add(const Holder& host, std::span<const Entry> entries) {
   for (const Entry& entry : entries) {
-    if (!entry.is_holding() && !entry.is_share()) continue;
+    if (!entry.is_holding() && !entry.is_share() && !entry.is_claim()) continue;
     const std::string lease(entry.lease);
     LeaseStatus& status = known_.try_emplace(lease, lease).first->second;
-    if (status.holder && status.holder->generation > entry.generation) continue;
-    const Holder holder{host.id, host.epoch, host.host_name, entry.generation, entry.is_share()};
-    if (holder.shared) {
-      if (status.holder) status = {lease};
-      status.readers.push_back(holder);
-      continue;
+    Holder holder{host.id, host.epoch, host.host_name, entry.generation, entry.is_a_readers()};
+    if (entry.is_claim()) {
+      status.claimants.push_back(std::move(holder));
+    } else {
+      add_holding(std::move(holder), entry, find_value(entries, entry), status);
     }
-    std::erase_if(status.readers, [&](const Holder& r) { return r.generation < entry.generation; });
-    if (!status.readers.empty()) continue;
-    const Entry* value = find_value(entries, entry);
-    status = {lease, holder, entry.is_offer(), std::string(value != nullptr ? value->value : "")};
   }
+}
+
+// A lease that moved can show up in two areas, and then the higher generation counts.
+void Directory::add_holding(Holder host, const Entry& entry, const Entry* value,
+                            LeaseStatus& status) {
+  if (status.holder && status.holder->generation > host.generation) return;
+  status.holder.reset();
+  status.offered = false;
+  status.value.clear();
+  if (host.shared) return status.readers.push_back(std::move(host));
+  std::erase_if(status.readers, [&](const Holder& r) { return r.generation < host.generation; });
+  if (!status.readers.empty()) return;
+  status.holder = std::move(host);
+  status.offered = entry.is_offer();
+  if (value != nullptr) status.value = value->value;
 }
 
 std::vector<LeaseStatus> Directory::report(const std::vector<std::string>& leases) const {
@@ -81,8 +108,8 @@ std::vector<LeaseStatus> Directory::report(const std::vector<std::string>& lease
   return found;
 }
 
-Task<std::vector<LeaseStatus>> look_up_holders(Roster& roster, Areas& areas,
-                                               const std::vector<std::string>& leases) {
+Task<Result<std::vector<LeaseStatus>>> look_up_holders(Roster& roster, Areas& areas,
+                                                       const std::vector<std::string>& leases) {
   const std::vector<HostId> ids = hosts_to_read(roster, leases);
   Directory directory;
   for (size_t i = 0; i < ids.size(); ++i) {
@@ -93,6 +120,8 @@ Task<std::vector<LeaseStatus>> look_up_holders(Roster& roster, Areas& areas,
       co_await areas.refresh(ids[i]);
       area = co_await areas.read(ids[i]);
     }
+    if (const std::optional<SectorNo> sector = damaged_sector(*area))
+      co_return failure("{}", describe_damage(*sector, ids[i]));
     const Record& record = roster.record(ids[i]);
     directory.add({ids[i], area->as_of.epoch, record.host_name},
                   current_entries(*area, record.filter));

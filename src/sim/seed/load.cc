@@ -108,15 +108,16 @@ void Load::release_and_reacquire(Boot& boot) {
 void Load::crash_holder(Boot& boot) { boot.clients().crash_holder(any_held(boot)); }
 
 void Load::status(Boot& boot) {
-  boot.clients().status(random_.chance(0.5) ? leases_ : std::vector<std::string>(),
-                        [this, asked = world_.now()](const ClusterStatus& status) {
-                          audit_status(world_, asked, status);
-                          for (const LeaseStatus& lease : status.leases) {
-                            if (lease.value.empty()) continue;
-                            check_value(world_.context(), lease.lease, lease.holder->generation,
-                                        lease.value);
-                          }
-                        });
+  boot.clients().status(
+      random_.chance(0.5) ? leases_ : std::vector<std::string>(),
+      [this, asked = world_.now(), held = held_now(world_)](const ClusterStatus& status) {
+        audit_status(world_, asked, status);
+        audit_holders(world_, held, status);
+        for (const LeaseStatus& lease : status.leases) {
+          if (lease.value.empty()) continue;
+          check_value(world_.context(), lease.lease, lease.holder->generation, lease.value);
+        }
+      });
 }
 
 // Several clients of one host ask within the time of a ballot.

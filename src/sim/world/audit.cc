@@ -51,6 +51,16 @@ bool reset_called_for(const Setup& setup, const Faults& faults, Boot& boot) {
   return troubles.size() > 1 || !ridden_out(troubles[0], setup.timers, boot.options().watchdog);
 }
 
+bool shows(const ClusterStatus& status, const Held& held) {
+  const auto lease = std::ranges::find(status.leases, held.lease, &LeaseStatus::lease);
+  if (lease == status.leases.end()) return false;
+  const auto is_it = [&](const Holder& host) {
+    return host.generation == held.generation && host.host_name == held.boot->options().name;
+  };
+  return (lease->holder && is_it(*lease->holder)) || std::ranges::any_of(lease->readers, is_it) ||
+         std::ranges::any_of(lease->claimants, is_it);
+}
+
 }  // namespace
 
 Duration stall_ridden_out(const Timers& timers) {
@@ -71,6 +81,25 @@ void audit_status(World& world, Instant asked, const ClusterStatus& status) {
       world.context().fail("status says that host {} is gone, but it runs with ID {}", host,
                            listed.id);
     }
+  }
+}
+
+std::vector<Held> held_now(World& world) {
+  std::vector<Held> held;
+  for (const HostNumber host : world.hosts_up()) {
+    Boot* boot = world.boot(host);
+    for (const auto& [lease, holding] : boot->clients().holdings())
+      held.push_back({boot, holding.number, lease, holding.generation});
+  }
+  return held;
+}
+
+void audit_holders(World& world, const std::vector<Held>& before, const ClusterStatus& status) {
+  if (!status.problem.empty()) return;
+  for (const Held& held : held_now(world)) {
+    if (std::ranges::count(before, held) == 0 || shows(status, held)) continue;
+    world.context().fail("status misses that host {} holds {}, generation {}", held.boot->host(),
+                         held.lease, held.generation);
   }
 }
 

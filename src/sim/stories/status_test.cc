@@ -1,0 +1,43 @@
+// Status never shows a held lease as free.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+
+TEST(Status, ShowsAWinnerThatIsCutOffBeforeItCanMarkItsLeaseHeld) {
+  Stage stage;
+  const Story::Call& call = stage.ask(kHolder, "vm");
+  ASSERT_TRUE(stage.world.run_until([&] { return call.granted(); }, 1s, 10us));
+  stage.hide(kHolder, {kA, kB, kC}, 10s);
+  stage.wait(1s);
+
+  for (const std::vector<std::string>& names : {std::vector<std::string>{"vm"}, {}}) {
+    const LeaseStatus lease = stage.view(kRival, names).leases.at(0);
+    EXPECT_FALSE(lease.holder);
+    EXPECT_THAT(lease.claimants, ElementsAre(Field(&Holder::generation, call.result->generation)));
+  }
+  stage.wait(20s);
+  EXPECT_THAT(stage.view(kRival).leases.at(0).claimants, IsEmpty());
+  EXPECT_EQ(stage.holder_of("vm", kRival).value().generation, call.result->generation);
+}
+
+TEST(Status, SaysThatItCannotTellWhenAHoldersAreaIsDamaged) {
+  Stage stage;
+  ASSERT_THAT(stage.acquire(kHolder, "vm"), granted());
+  stage.wait_for_renewal(kHolder);
+  stage.wait(100ms);
+  for (const DiskNumber disk : {kA, kB, kC})
+    stage.corrupt(disk, stage.layout().area(*stage.id_of(kHolder)));
+
+  EXPECT_THAT(stage.view(kRival, {"vm"}).problem, HasSubstr("no disk has a good copy"));
+  stage.wait(11s);
+  EXPECT_TRUE(stage.holder_of("vm", kRival));
+}
+
+}  // namespace
+}  // namespace tenure::sim
