@@ -1,7 +1,7 @@
 #include <thread>
 
-#include "client/clock.h"
 #include "client/shared_connection.h"
+#include "platform/clock.h"
 #include "tenure/client.h"
 
 namespace tenure {
