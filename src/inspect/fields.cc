@@ -84,13 +84,15 @@ Json record(const Record& record) {
 }
 
 Json entry(const Entry& entry) {
-  const auto& [lease, state, generation, ticket, taken, has_value, value, offered_by] = entry;
+  const auto& [lease, state, generation, ticket, taken, has_value, value, offered_by, drained] =
+      entry;
   Json json{{"lease", lease},
             {"state", tenure::name_of(state)},
             {"generation", generation},
             {"ticket", ticket}};
   if (taken != 0) json["taken"] = taken;
   if (offered_by != 0) json["offered_by"] = offered_by;
+  if (drained.any()) json["drained"] = numbers_of(drained);
   if (has_value) json["has_value"] = true;
   if (state == EntryState::kValue) json["value"] = value;
   return json;

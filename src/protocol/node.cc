@@ -240,7 +240,7 @@ class Node::Impl {
     co_await scheduler_.yield();
     if (disk >= disks_.size())
       co_return done(setback(Setback::kRefused,
-                             fmt::format("there is no disk {}: this cluster's run from 0 to {}",
+                             fmt::format("there is no disk {}: the disks are numbered 0 to {}",
                                          disk, disks_.size() - 1)));
     const std::string lease(kRepairLease);
     Answer<AcquireResult> answer(scheduler_);

@@ -69,8 +69,7 @@ Task<bool> Joiner::finds_no_replacement_since(uint8_t replacements) {
 
 Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
   if (wanted_id_ && (*wanted_id_ < 1 || *wanted_id_ > roster_.size())) {
-    co_return failure("there is no host ID {}: this cluster's run from 1 to {}", *wanted_id_,
-                      roster_.size());
+    co_return failure("there is no host ID {}: the IDs are 1 to {}", *wanted_id_, roster_.size());
   }
 
   // The audit that this waits for is also the first survey.

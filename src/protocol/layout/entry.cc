@@ -29,7 +29,8 @@ void begin_entry_sector(Stamp stamp, Generation floor, size_t count, ExtentBuild
 void encode_entry(const Entry& entry, ExtentBuilder& out) {
   out.put<uint8_t>(static_cast<uint8_t>(entry.state) | (entry.has_value ? kHasValue : 0))
       .put(entry.generation)
-      .put(entry.state == EntryState::kOffered ? entry.offered_by : entry.ticket)
+      .put<uint64_t>(entry.is_open_offer() ? entry.offered_by | entry.drained.to_ullong() << 32
+                                           : entry.ticket)
       .put(entry.taken)
       .put_text(entry.lease);
   if (entry.state == EntryState::kValue) out.put_text(entry.value);
@@ -48,8 +49,10 @@ Generation decode_entries(SectorView sector, std::vector<Entry>& entries) {
       entry.state = static_cast<EntryState>(state);
     entry.generation = fields.get<Generation>();
     entry.ticket = fields.get<Generation>();
-    if (entry.state == EntryState::kOffered)
-      entry.offered_by = std::exchange(entry.ticket, entry.generation);
+    if (entry.is_open_offer()) {
+      entry.drained = entry.ticket >> 32;
+      entry.offered_by = static_cast<uint32_t>(std::exchange(entry.ticket, entry.generation));
+    }
     entry.taken = fields.get<Generation>();
     entry.lease = fields.get_text();
     if (entry.state == EntryState::kValue) entry.value = fields.get_text();

@@ -21,9 +21,13 @@ struct Entry {
   Generation taken = 0;    // The offer that the host took, for as long as that may still be open.
   bool has_value = false;  // The area also has a kValue entry with this generation.
   std::string_view value;  // Only in a kValue entry.
-  // Only in a kOffered entry, where it is stored in place of the ticket, which is the generation.
+  // These two are stored in place of an open offer's ticket, which reads back as its generation.
   uint32_t offered_by = 0;
+  DiskSet drained;  // The giver's image disks, on which every earlier holder's writes have ended.
 
+  bool is_open_offer() const {
+    return state == EntryState::kOffered || state == EntryState::kOfferingShare;
+  }
   bool is_offer() const { return state == EntryState::kOffered || state == EntryState::kClosing; }
   // Whether the host holds the lease alone, or offers it.
   bool is_holding() const { return state == EntryState::kHeld || is_offer(); }

@@ -106,7 +106,7 @@ TEST_F(LayoutTest, ARecordCannotPointPastItsArea) {
 TEST_F(LayoutTest, EntriesThatFillASectorComeBackAsWritten) {
   const auto fields = [](const Entry& e) {
     return std::tie(e.lease, e.state, e.generation, e.ticket, e.taken, e.has_value, e.value,
-                    e.offered_by);
+                    e.offered_by, e.drained);
   };
   for (int round = 0; round < kRounds; ++round) {
     const std::string names = text(kMaxLeaseNameBytes);
@@ -120,9 +120,10 @@ TEST_F(LayoutTest, EntriesThatFillASectorComeBackAsWritten) {
         entries.back().state = EntryState::kValue;
         entries.back().value = std::string_view(names).substr(0, below(left));
       }
-      if (Entry& offer = entries.back(); offer.state == EntryState::kOffered) {
+      if (Entry& offer = entries.back(); offer.is_open_offer()) {
         offer.ticket = offer.generation;
         offer.offered_by = word();
+        offer.drained = word();
       }
       room -= entries.back().bytes();
     }

@@ -45,6 +45,9 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
   if (bid.stage == Stage::kClaiming) {
     std::optional<Outcome> obstacle = co_await clear_suspects(bid);
     if (!obstacle && bid.presents != 0) obstacle = co_await offer_check_.check(bid);
+    // A presenter does not keep its claim while it waits, or the giver could not take the lease
+    // back.
+    if (!obstacle && bid.presents != 0) obstacle = undrained(bid);
     // Readers could otherwise overlap for ever, and starve a writer.
     if (!obstacle && bid.presents == 0 && bid.shared) obstacle = co_await rivals_.waiter_ahead(bid);
     if (obstacle) {
@@ -54,7 +57,8 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
     if (bid.joins == 0) co_await win(bid);
     bid.stage = Stage::kWon;
   }
-  co_return await_drain(bid);
+  const std::optional<Outcome> obstacle = bid.presents == 0 ? undrained(bid) : std::nullopt;
+  co_return obstacle.value_or(Outcome{Kind::kWon, member_.as_holder(bid.generation)});
 }
 
 // One round serves every claim that this host has open.
@@ -145,25 +149,25 @@ Task<> Ballots::win(Bid& bid) {
   if (too_low) co_await member_.mirror().await_durable(member_.mirror().newest());
 }
 
-Outcome Ballots::await_drain(const Bid& bid) {
-  // The giver waited for every earlier holder, and there has been no later one.
-  if (bid.presents != 0) return {Kind::kWon, member_.as_holder(bid.generation)};
+// Says which disks may still get the writes of a dead holder, if any.
+std::optional<Outcome> Ballots::undrained(const Bid& bid) {
+  const DiskSet wanted = bid.image_disks & ~bid.drained;
   for (const HostId id : bid.dead) {
-    const DiskSet undrained = bid.image_disks & ~roster_.drained(id);
+    const DiskSet undrained = wanted & ~roster_.drained(id);
     if (undrained.none()) continue;
     scheduler_.reached(roster_.in_use(id) ? "ballots: waits for an inherited drain"
                                           : "ballots: waits for a drain");
     const Record& record = roster_.record(id);
     const std::string name = roster_.in_use(id) ? "" : record.host_name;
-    return {.kind = Kind::kUndrained,
-            .host = {id, roster_.board()[id].retired, name},
-            .undrained = undrained};
+    return Outcome{.kind = Kind::kUndrained,
+                   .host = {id, roster_.board()[id].retired, name},
+                   .undrained = undrained};
   }
-  if (const DiskSet undrained = roster_.drain_for_hidden(bid.image_disks); undrained.any()) {
+  if (const DiskSet undrained = roster_.drain_for_hidden(wanted); undrained.any()) {
     scheduler_.reached("ballots: waits for a hidden host's drain");
-    return {.kind = Kind::kUndrained, .undrained = undrained};
+    return Outcome{.kind = Kind::kUndrained, .undrained = undrained};
   }
-  return {Kind::kWon, member_.as_holder(bid.generation)};
+  return std::nullopt;
 }
 
 }  // namespace tenure

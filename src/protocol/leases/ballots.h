@@ -15,8 +15,8 @@ class Ballots {
  public:
   Ballots(Disks& disks, Roster& roster, Areas& areas, Handovers& handovers, Membership& member);
 
-  // Carries the bid as far as it can go now. Its claim stays open after kUndrained, and after a
-  // kContended in which it asked first. Handovers::rest ends it.
+  // Carries the bid as far as it can go now. Its claim stays open after kUndrained unless it
+  // presents, and after a kContended in which it asked first. Handovers::rest ends it.
   Task<Outcome> attempt(Bid& bid);
 
   // Shows other hosts that the bid waits, if there is room to.
@@ -32,7 +32,7 @@ class Ballots {
   Task<std::optional<Outcome>> clear(Bid& bid, HostId id);
   void withdraw(Bid& bid);
   Task<> win(Bid& bid);
-  Outcome await_drain(const Bid& bid);
+  std::optional<Outcome> undrained(const Bid& bid);
 
   Disks& disks_;
   Roster& roster_;

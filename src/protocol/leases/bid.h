@@ -83,6 +83,7 @@ struct Bid {
   std::vector<HostId> suspects;  // May have claimed or held it when our claim became durable.
   std::vector<HostId> dead;      // May have been writing to its image.
   HostId giver = 0;              // Was seen to offer the generation presented.
+  DiskSet drained;               // For the giver's grant. There has been no holder since.
   Generation taken = 0;          // Offers up to this generation have been taken.
   Generation must_exceed = 0;
 };

@@ -108,7 +108,7 @@ Task<> Courtesy::back_off(Bid& bid, Manner& manner, const Outcome& outcome) {
     bid.queues = true;
     ballots_.stand_in_line(bid);
   }
-  if (outcome.kind == Kind::kUndrained && bid.presents != 0) {
+  if (outcome.kind == Kind::kUndrained && outcome.host.id == 0 && bid.presents != 0) {
     co_await scheduler_.sleep(1s);
   } else if (outcome.kind == Kind::kUndrained && outcome.host.id == 0) {
     co_await disks_.changed().wait(scheduler_.now() + 1s);

@@ -9,9 +9,10 @@ namespace {
 constexpr Duration kFirstLookAfter = 1s;
 constexpr Duration kSlowestLook = 8s;
 
-Generation find_or_zero(const std::map<std::string, Generation>& map, const std::string& lease) {
+template <typename Value>
+Value find_or_zero(const std::map<std::string, Value>& map, const std::string& lease) {
   const auto found = map.find(lease);
-  return found != map.end() ? found->second : 0;
+  return found != map.end() ? found->second : Value();
 }
 
 }  // namespace
@@ -38,21 +39,22 @@ Handovers::Handovers(Disks& disks, Roster& roster, Areas& areas, Membership& mem
 // An entry does not show these while it is a claim.
 void Handovers::note(const std::string& lease) {
   Notebook& notebook = member_.notebook();
-  if (offer(lease) == 0 && taken(lease) == 0)
+  const Offer open = offer(lease);
+  if (open.generation == 0 && taken(lease) == 0)
     return notebook.erase(Notebook::Kind::kHandover, lease);
-  notebook.put(Notebook::Kind::kHandover, lease, offer(lease), taken(lease), offered_by(lease));
+  notebook.put(Notebook::Kind::kHandover, lease, open.generation, taken(lease), open.user,
+               open.drained);
 }
 
 void Handovers::resume() {
   for (auto [lease, noted] : member_.notebook().inherited(Notebook::Kind::kHandover)) {
-    Generation offered = 0;
+    Offer open;
     Generation owed = 0;
-    uint32_t user = 0;
-    noted.get(offered, owed, user);
-    if (offered != 0) offers_[lease] = offered;
-    if (user != 0) offered_by_[lease] = user;
+    noted.get(open.generation, owed, open.user, open.drained);
+    if (open.generation != 0) offers_[lease] = open;
     if (owed != 0) debts_[lease] = owed;
-    scheduler_.reached(offered != 0 ? "resume: kept an offer" : "resume: kept a taken offer");
+    scheduler_.reached(open.generation != 0 ? "resume: kept an offer"
+                                            : "resume: kept a taken offer");
   }
 }
 
@@ -76,13 +78,14 @@ bool Handovers::enter(const Bid& bid, Bid::Stage stage) {
 }
 
 void Handovers::rest(const std::string& lease) {
-  if (const Generation generation = offer(lease)) {
+  if (const auto [generation, user, drained] = offer(lease); generation != 0) {
     member_.write({.lease = lease,
                    .state = EntryState::kOffered,
                    .generation = generation,
                    .ticket = generation,
                    .taken = taken(lease),
-                   .offered_by = offered_by(lease)});
+                   .offered_by = user,
+                   .drained = drained});
   } else if (debts_.contains(lease)) {
     member_.write({lease, EntryState::kSpent, 0, 0, taken(lease)});
   } else {
@@ -90,27 +93,22 @@ void Handovers::rest(const std::string& lease) {
   }
 }
 
-void Handovers::open_offer(const std::string& lease, Generation generation, uint32_t user) {
-  offers_[lease] = generation;
-  if (user != 0) offered_by_[lease] = user;
+void Handovers::open_offer(const std::string& lease, Offer offer) {
+  offers_[lease] = offer;
   note(lease);
   changed_.notify();
 }
 
 // Others act on one disk's word that the entry is gone. By then no majority may show the offer.
 Task<> Handovers::close_offer(const std::string& lease) {
-  const Generation generation = offers_.extract(lease).mapped();
-  offered_by_.erase(lease);
+  const Generation generation = offers_.extract(lease).mapped().generation;
   note(lease);
   member_.write({lease, EntryState::kClosing, generation, generation, taken(lease)});
   co_await member_.mirror().await_durable(member_.mirror().newest());
 }
 
-Generation Handovers::offer(const std::string& lease) const { return find_or_zero(offers_, lease); }
-
-uint32_t Handovers::offered_by(const std::string& lease) const {
-  const auto found = offered_by_.find(lease);
-  return found != offered_by_.end() ? found->second : 0;
+Handovers::Offer Handovers::offer(const std::string& lease) const {
+  return find_or_zero(offers_, lease);
 }
 
 Generation Handovers::taken(const std::string& lease) const { return find_or_zero(debts_, lease); }
@@ -119,7 +117,6 @@ Generation Handovers::taken(const std::string& lease) const { return find_or_zer
 void Handovers::take(const std::string& lease, Generation presented) {
   scheduler_.reached("handovers: a presenter won");
   offers_.erase(lease);
-  offered_by_.erase(lease);
   debts_[lease] = presented;
   note(lease);
   Entry entry = *member_.ledger().find(lease);
@@ -131,15 +128,16 @@ void Handovers::take(const std::string& lease, Generation presented) {
 Task<> Handovers::watch_offers() {
   for (Duration rest = kFirstLookAfter;;) {
     co_await changed_.until([this] { return !offers_.empty(); });
-    Generations old = offers_;
+    std::map<std::string, Offer> old = offers_;
     co_await scheduler_.sleep(rest);
-    std::erase_if(old, [this](const auto& o) { return offer(o.first) != o.second; });
+    std::erase_if(
+        old, [this](const auto& o) { return offer(o.first).generation != o.second.generation; });
     rest = old.empty() ? kFirstLookAfter : std::min(2 * rest, kSlowestLook);
     if (!old.empty()) co_await roster_.read(disks_.layout().table(), From::kMajority);
-    for (const auto& [lease, generation] : old) {
-      if (!co_await is_taken(lease, generation)) continue;
+    for (const auto& [lease, open] : old) {
+      if (!co_await is_taken(lease, open.generation)) continue;
       scheduler_.reached("handovers: closed an offer that was taken");
-      on_taken_(lease, generation);
+      on_taken_(lease, open.generation);
     }
   }
 }

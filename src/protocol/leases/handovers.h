@@ -20,6 +20,12 @@ class Handovers {
   // Told of an offer of this host's that another host has taken.
   using OnTaken = std::function<void(const std::string& lease, Generation)>;
 
+  struct Offer {
+    Generation generation = 0;
+    uint32_t user = 0;
+    DiskSet drained;  // As in Entry.
+  };
+
   Handovers(Disks& disks, Roster& roster, Areas& areas, Membership& member, OnTaken on_taken);
 
   // Writes the bid's entry for that stage. Returns false if there is no room.
@@ -27,12 +33,11 @@ class Handovers {
   // Leaves only what handovers still need of the lease's entry.
   void rest(const std::string& lease);
 
-  void open_offer(const std::string& lease, Generation generation, uint32_t user);
+  void open_offer(const std::string& lease, Offer offer);
   // No bid for the lease may run meanwhile.
   Task<> close_offer(const std::string& lease);
-  // The generation that this host offers, or 0.
-  Generation offer(const std::string& lease) const;
-  uint32_t offered_by(const std::string& lease) const;
+  // Its generation is 0 if this host has no offer open.
+  Offer offer(const std::string& lease) const;
 
   // The highest generation that this host took from an offer that may still be open, or 0.
   Generation taken(const std::string& lease) const;
@@ -60,8 +65,7 @@ class Handovers {
   Membership& member_;
   Scheduler& scheduler_;
   OnTaken on_taken_;
-  Generations offers_;
-  std::map<std::string, uint32_t> offered_by_;
+  std::map<std::string, Offer> offers_;
   Generations debts_;  // See taken().
   Signal changed_{scheduler_};
   Tasks tasks_;

@@ -72,7 +72,7 @@ std::optional<Leases::RequestId> Leases::next_in_line(const std::string& name,
 
 // This host's offer or share, which is why nobody is next in line.
 Outcome Leases::own_obstacle(const std::string& name) const {
-  if (offers(name)) return {Kind::kOffered, member_->as_holder(handovers_->offer(name))};
+  if (offers(name)) return {Kind::kOffered, member_->as_holder(offered(name))};
   const DiskSet undrained = shares_->undrained(name);
   return {.kind = undrained.any() ? Kind::kUndrained : Kind::kHeld,
           .host = member_->as_holder(shares(name), true),
@@ -85,8 +85,8 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   // A lease is never shared and on offer to a writer at once.
   if (asked.shared ? offers(name) : shares(name) != 0)
     co_return withdraw(id)(explain({Kind::kOutdated}, asked));
-  if (asked.presents != 0 && asked.presents == handovers_->offer(name) &&
-      !may_take(asked.user, handovers_->offered_by(name)))
+  if (asked.presents != 0 && asked.presents == offered(name) &&
+      !may_take(asked.user, handovers_->offer(name).user))
     co_return withdraw(id)(explain({Kind::kForbidden}, asked));
   const DiskSet image_disks = image_disks_of(id);
   Generation& ticket = requests_.at(id).ticket;
@@ -118,6 +118,7 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
 
 Task<> Leases::contend(Bid bid, Lease& lease, std::optional<Outcome>& end) {
   bid.joins = shares(bid.lease);
+  if (bid.presents != 0 && bid.presents == bid.joins) bid.drained = shares_->image_disks(bid.lease);
   Courtesy::Manner manner;
   for (;;) {
     std::optional<Outcome> rival = co_await courtesy_->look(bid, manner);

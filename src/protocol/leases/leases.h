@@ -92,7 +92,10 @@ class Leases {
   std::optional<RequestId> next_in_line(const std::string& name, const Lease& lease) const;
   Outcome own_obstacle(const std::string& name) const;
   Task<> pursue(const std::string& name, Lease& lease, RequestId id);
-  bool offers(const std::string& name) const { return handovers_ && handovers_->offer(name) != 0; }
+  Generation offered(const std::string& name) const {
+    return handovers_ ? handovers_->offer(name).generation : 0;
+  }
+  bool offers(const std::string& name) const { return offered(name) != 0; }
   Generation shares(const std::string& name) const {
     return shares_ ? shares_->generation(name) : 0;
   }

@@ -88,7 +88,7 @@ Result<Generation> Leases::offer(const std::string& name, std::function<void()> 
   const auto found = leases_.find(name);
   const std::optional<Generation> held = found != leases_.end() ? found->second.held : std::nullopt;
   return release(name, ImageWrites::kEnded, std::move(done)).map([&] {
-    handovers_->open_offer(name, *held, user);
+    handovers_->open_offer(name, {*held, user, found->second.image_disks});
     return *held;
   });
 }
@@ -96,7 +96,7 @@ Result<Generation> Leases::offer(const std::string& name, std::function<void()> 
 bool Leases::close_offer(const std::string& name, Generation generation,
                          std::function<void()> done) {
   if (shares(name) != 0) return shares_->close_offer(name, generation, std::move(done));
-  if (!handovers_ || generation == 0 || handovers_->offer(name) != generation) return false;
+  if (generation == 0 || offered(name) != generation) return false;
   Lease& lease = leases_.at(name);
   lease.closing = true;
   await_write(lease, std::move(done));

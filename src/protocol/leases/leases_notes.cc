@@ -34,11 +34,11 @@ std::vector<Kept> Leases::resume() {
     tasks_.spawn(serve(name));
     if (shares(name) != 0) continue;
     if (entry.is_claim()) scheduler_.reached("resume: withdrew a claim");
-    if (offers(name)) kept.push_back({name, handovers_->offer(name), true});
+    if (offers(name)) kept.push_back({name, offered(name), true});
     await_write(lease->second, [] {});
     if (entry.state != EntryState::kClosing) continue;
     scheduler_.reached("resume: went on closing an offer");
-    handovers_->open_offer(name, entry.generation, 0);
+    handovers_->open_offer(name, {entry.generation});
     close_offer(name, entry.generation, [] {});
   }
   return kept;

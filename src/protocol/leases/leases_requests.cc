@@ -40,7 +40,7 @@ Result<> Leases::admit(const AcquireRequest& request) const {
   if (auto checked = check_value(request.value); !checked) return checked;
   if (request.shared && !request.value.empty()) return failure("a shared lease carries no value");
   if (request.image_disks && (*request.image_disks & ~disks_.all()).any()) {
-    return failure("no such image disk: this cluster's run from 0 to {}", disks_.size() - 1);
+    return failure("no such image disk: the disks are numbered 0 to {}", disks_.size() - 1);
   }
   if (leases_.size() >= kMostNamesInPlay && !leases_.contains(request.lease)) {
     return failure("this host already holds or waits for {} leases", kMostNamesInPlay);

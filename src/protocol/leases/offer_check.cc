@@ -41,7 +41,9 @@ Task<> OfferCheck::account_for_dead(Bid& bid, HostId id) {
 Task<std::optional<Outcome>> OfferCheck::check_offer(Bid& bid) {
   const Outcome outdated{Kind::kOutdated};
   if (std::max(bid.taken, handovers_.taken(bid.lease)) >= bid.presents) co_return outdated;
-  if (handovers_.offer(bid.lease) != bid.presents) {
+  if (const Handovers::Offer own = handovers_.offer(bid.lease); own.generation == bid.presents) {
+    bid.drained = own.drained;
+  } else {
     const HostId id = bid.giver;
     if (id == 0) co_return outdated;
     // A later holder leaves no trace once the offer is closed, so the offer is read last.
@@ -62,7 +64,7 @@ Task<std::optional<Outcome>> OfferCheck::check_offer(Bid& bid) {
 
 // While the share that is presented stands, no writer can have come since. A share that is not on
 // offer is no proof: it ends in one step, so a writer may have seen it gone on a single disk.
-Task<std::optional<Outcome>> OfferCheck::check_share(const Bid& bid) {
+Task<std::optional<Outcome>> OfferCheck::check_share(Bid& bid) {
   if (bid.joins == bid.presents) co_return std::nullopt;
   Outcome verdict{Kind::kOutdated};
   // A grant can return while a majority still shows only its claim.
@@ -84,13 +86,14 @@ Task<std::optional<Outcome>> OfferCheck::check_share(const Bid& bid) {
 }
 
 // The host, if it has the share that is presented or its area cannot be read.
-Task<std::optional<Outcome>> OfferCheck::presented_share(const Bid& bid, HostId id) {
+Task<std::optional<Outcome>> OfferCheck::presented_share(Bid& bid, HostId id) {
   const std::shared_ptr<const Area> area = co_await areas_.read(id);
   if (roster_.retired(id, area->as_of.epoch)) co_return std::nullopt;
   if (!area->complete || !area->up_to_date) co_return rivals_.describe(id, *area);
   const Entry* entry = area->find(bid.lease);
   if (entry == nullptr || !entry->is_a_readers() || entry->generation != bid.presents)
     co_return std::nullopt;
+  bid.drained = entry->drained;
   co_return rivals_.describe(id, *area, entry);
 }
 

@@ -20,8 +20,8 @@ class OfferCheck {
 
  private:
   Task<std::optional<Outcome>> check_offer(Bid& bid);
-  Task<std::optional<Outcome>> check_share(const Bid& bid);
-  Task<std::optional<Outcome>> presented_share(const Bid& bid, HostId id);
+  Task<std::optional<Outcome>> check_share(Bid& bid);
+  Task<std::optional<Outcome>> presented_share(Bid& bid, HostId id);
   std::optional<Outcome> doubt_about(const Bid& bid, HostId giver) const;
 
   Disks& disks_;

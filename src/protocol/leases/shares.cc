@@ -127,7 +127,11 @@ void Shares::show_offers(const std::string& lease) {
   Entry entry = *member_.ledger().find(lease);
   const EntryState state =
       shares_.at(lease).offers > 0 ? EntryState::kOfferingShare : EntryState::kSharing;
-  if (std::exchange(entry.state, state) != state) member_.write(entry);
+  const DiskSet drained = state == EntryState::kOfferingShare ? image_disks(lease) : DiskSet();
+  if (entry.state == state && entry.drained == drained) return;
+  entry.state = state;
+  entry.drained = drained;
+  member_.write(entry);
 }
 
 void Shares::end_if_unused(const std::string& lease, Done done) {

@@ -24,6 +24,7 @@ class Shares {
   Generation generation(const std::string& lease) const;
   // Whether it has readers that may still write, or open offers.
   bool in_use(const std::string& lease) const;
+  DiskSet image_disks(const std::string& lease) const { return find(lease).image_disks; }
   // The disks that it is kept for, if dead readers are all that is left of it.
   DiskSet undrained(const std::string& lease) const;
 

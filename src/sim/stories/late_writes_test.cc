@@ -134,6 +134,34 @@ TEST_F(PausedArray, MustStillDrainAfterTheDeadHostsIdIsReusedTwice) {
   EXPECT_GE(cluster.now(), wakes + kDrain);
 }
 
+// The giver only reserved the lease, so it did not wait for the image's disk.
+TEST(LateWrites, APresenterWaitsForAnArrayThatItsGiverDidNotName) {
+  Stage cluster;
+  Ask ask{.lease = image_on(kB), .wait = 1min};
+  ASSERT_THAT(cluster.await(cluster.ask(kHolder, ask)), granted());
+  const Instant wakes = cluster.now() + 5min;
+  cluster.stall({kB}, 5min);
+  cluster.kill_host(kHolder);
+  ask.election = true;
+  const Generation generation = cluster.await(cluster.ask(kRival, ask)).generation;
+  cluster.clients(kRival).offer(ask.lease, [](const auto& offer) { EXPECT_TRUE(offer); });
+
+  ask = {.lease = ask.lease, .wait = 6min, .write_every = 500ms, .presents = generation};
+  EXPECT_THAT(cluster.await(cluster.ask(kWitness, ask)), granted());
+  EXPECT_GE(cluster.now(), wakes + kDrain);
+}
+
+TEST_F(PausedArray, MustStillDrainForASharesPresenterThatNamesMoreArrays) {
+  Ask ask{.lease = image_on(kA), .wait = 1min, .shared = true};
+  ask.presents = cluster.await(cluster.ask(kRival, ask)).generation;
+  cluster.clients(kRival).offer(ask.lease, [](const auto& offer) { EXPECT_TRUE(offer); });
+
+  ask.names_disk = false;
+  EXPECT_THAT(cluster.await(cluster.ask(kWitness, ask)).reason, HasSubstr("land on disk 1"));
+  ask.names_disk = true;
+  EXPECT_THAT(cluster.await(cluster.ask(kWitness, ask)), granted());
+}
+
 TEST(LateWrites, AHolderThatDiesOnALiveHostIsDrainedBeforeItsLeaseMoves) {
   Stage cluster({.hostility = kHostile});
   cluster.acquire(kHolder, image_on(kB));
