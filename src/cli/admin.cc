@@ -67,7 +67,7 @@ void add_restart(CLI::App& app, Invocation& invocation) {
 
 }  // namespace
 
-void add_disk_and_leave(CLI::App& app, Invocation& invocation) {
+void add_chores(CLI::App& app, Invocation& invocation) {
   add_repair(app, invocation);
   add_leave(app, invocation);
   add_restart(app, invocation);

@@ -2,8 +2,6 @@
 
 #include <CLI/CLI.hpp>
 #include <charconv>
-#include <cstdio>
-#include <cstring>
 
 #include "base/time.h"
 #include "config/option.h"
@@ -80,18 +78,6 @@ std::chrono::microseconds parse_seconds(const std::string& option, const std::st
     throw CLI::ValidationError(fmt::format("{} takes seconds, not \"{}\"", option, text));
   }
   return from_seconds(std::min(seconds, to_seconds(kWaitForever)));
-}
-
-bool print(std::string_view text) {
-  if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0)
-    return true;
-  say(fmt::format("cannot write the output: {}", std::strerror(errno)));
-  return false;
-}
-
-int conclude(std::string_view message) {
-  print(speaks_json() ? done_as_json(message) : fmt::format("{}\n", message));
-  return kOk;
 }
 
 }  // namespace tenure::cli

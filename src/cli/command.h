@@ -29,7 +29,7 @@ void add_status(CLI::App& app, Invocation& invocation);
 void add_doctor(CLI::App& app, Invocation& invocation);
 void add_dump(CLI::App& app, Invocation& invocation);
 void add_metrics(CLI::App& app, Invocation& invocation);
-void add_disk_and_leave(CLI::App& app, Invocation& invocation);
+void add_chores(CLI::App& app, Invocation& invocation);  // disk repair, leave and restart
 
 // Adds --config and --socket, and makes the subcommand run `action` with the daemon's socket.
 // `action` checks its arguments before it connects, so that bad usage never looks like an outage.
@@ -49,10 +49,5 @@ void allow_lease_names(CLI::App& command, std::string operands);
 // These throw CLI11's errors for a bad name or number.
 std::vector<std::string> lease_names(const CLI::App& command, std::vector<std::string> more = {});
 std::chrono::microseconds parse_seconds(const std::string& option, const std::string& text);
-
-// Writes to stdout at once. If it cannot, it says why and returns false.
-bool print(std::string_view text);
-// Prints what has been done, and returns the exit code.
-int conclude(std::string_view message);
 
 }  // namespace tenure::cli

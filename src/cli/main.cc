@@ -52,7 +52,7 @@ int main(int argc, char** argv) {
   add_dump(app, invocation);
   add_metrics(app, invocation);
   add_doctor(app, invocation);
-  add_disk_and_leave(app, invocation);
+  add_chores(app, invocation);
   add_maintain(app, invocation);
   app.footer(
       "Examples:\n"

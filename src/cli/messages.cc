@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cstdio>
+#include <cstring>
 
 #include "base/printable.h"
 #include "cli/status_json.h"
@@ -83,17 +84,17 @@ int report(const Error& error) {
   }
 }
 
-std::string done_as_json(std::string_view message) {
-  return as_line({{"event", "done"}, {"message", message}});
+bool print(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0)
+    return true;
+  say(fmt::format("cannot write the output: {}", std::strerror(errno)));
+  return false;
 }
 
-std::string leader_as_json(const std::string& election, const Leader& leader) {
-  return as_line({{"election", election},
-                  {"term", leader ? Json(leader->generation) : Json()},
-                  {"value", leader ? Json(leader->value) : Json()},
-                  {"leader", leader ? holder_as_json(*leader) : Json()}});
+int conclude(std::string_view message) {
+  print(json_wanted ? as_line({{"event", "done"}, {"message", message}})
+                    : fmt::format("{}\n", message));
+  return kOk;
 }
-
-std::string lease_as_json_line(const Status::Lease& lease) { return as_line(lease_as_json(lease)); }
 
 }  // namespace tenure::cli

@@ -35,9 +35,9 @@ void say_losing(const Loss& loss);
 // Says what is wrong, and returns its exit code.
 int report(const Error& error);
 
-// Each is one line.
-std::string done_as_json(std::string_view message);
-std::string leader_as_json(const std::string& election, const Leader& leader);
-std::string lease_as_json_line(const Status::Lease& lease);
+// Writes to stdout at once. If it cannot, it says why and returns false.
+bool print(std::string_view text);
+// Prints what has been done, and returns the exit code.
+int conclude(std::string_view message);
 
 }  // namespace tenure::cli

@@ -2,7 +2,6 @@
 
 #include "cli/ask_daemon.h"
 #include "cli/command.h"
-#include "config/option.h"
 #include "monitor/exporter.h"
 #include "monitor/exposition.h"
 
@@ -38,11 +37,9 @@ int serve(const std::string& socket, const std::string& address) {
 }  // namespace
 
 void add_metrics(CLI::App& app, Invocation& invocation) {
-  const auto config = std::make_shared<Config>();
   CLI::App& command =
       *app.add_subcommand("metrics", "Print or serve this host's Prometheus metrics");
-  add_config_option(command, *config);
-  add_socket_option(command, *config, "The daemon's socket");
+
   const CLI::Option* listen =
       command.add_option("--listen", "Serve them over HTTP until killed")->type_name("IP:PORT");
   command.footer(
@@ -50,10 +47,9 @@ void add_metrics(CLI::App& app, Invocation& invocation) {
       "  tenure metrics\n"
       "  tenure metrics --listen 127.0.0.1:9742\n\n"
       "Without the daemon the only metric is tenure_up 0, and printing exits with 69.");
-  command.callback([&invocation, config, listen] {
+  with_socket(command, invocation, [&invocation, listen](const std::string& socket) {
     refuse_dashes(invocation);
-    invocation.exit_code =
-        *listen ? serve(config->socket, listen->as<std::string>()) : print_once(config->socket);
+    return *listen ? serve(socket, listen->as<std::string>()) : print_once(socket);
   });
 }
 

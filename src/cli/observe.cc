@@ -8,6 +8,7 @@
 #include "base/printable.h"
 #include "cli/command.h"
 #include "cli/connect.h"
+#include "cli/status_json.h"
 #include "cli/status_view.h"
 
 namespace tenure::cli {
@@ -18,8 +19,15 @@ std::string describe_with_value(const LeaseHolder& holder, std::string_view gene
          (holder.value.empty() ? "" : ", value " + in_quotes(holder.value));
 }
 
+Json leader_as_json(const std::string& election, const Leader& leader) {
+  return {{"election", election},
+          {"term", leader ? Json(leader->generation) : Json()},
+          {"value", leader ? Json(leader->value) : Json()},
+          {"leader", leader ? holder_as_json(*leader) : Json()}};
+}
+
 bool print_leader(const std::string& election, const Leader& leader) {
-  if (speaks_json()) return print(leader_as_json(election, leader));
+  if (speaks_json()) return print(as_line(leader_as_json(election, leader)));
   return print((leader ? describe_with_value(*leader, "term") : "no leader") + "\n");
 }
 
@@ -45,7 +53,7 @@ int who(const std::string& socket, const std::vector<std::string>& names) {
   std::string text;
   bool all_held = true;
   for (const Status::Lease& lease : *leases) {
-    text += speaks_json() ? lease_as_json_line(lease) : lease_as_text(lease);
+    text += speaks_json() ? as_line(lease_as_json(lease)) : lease_as_text(lease);
     all_held = all_held && !lease.is_free();
   }
   return print(text) && all_held ? kOk : kFailed;

@@ -57,12 +57,10 @@ class Source {
   // The disks reconnect only while their loop runs.
   void rest(Duration time) {
     if (!disks_) return std::this_thread::sleep_for(time);
-    disks_->loop().complete(sleep(disks_->loop().scheduler(), time));
+    disks_->loop().run_for(time);
   }
 
  private:
-  static Task<> sleep(Scheduler& scheduler, Duration time) { co_await scheduler.sleep(time); }
-
   Result<> open() {
     if (observer_) return {};
     return disks_.emplace().open(arguments_.config.disks).map([this] {

@@ -24,6 +24,13 @@ void EventLoop::run_until(const std::function<bool()>& condition) {
   }
 }
 
+void EventLoop::run_for(Duration time) {
+  const auto sleep = [](Scheduler& scheduler, Duration time) -> Task<> {
+    co_await scheduler.sleep(time);
+  };
+  complete(sleep(scheduler_, time));
+}
+
 // Every number comes straight from the kernel: a cloned VM would repeat any state that we kept.
 uint64_t EventLoop::random() {
   uint64_t value = 0;

@@ -35,6 +35,9 @@ class EventLoop final : public Env {
     return task.await_resume();
   }
 
+  // Runs the loop for that long.
+  void run_for(Duration time);
+
   // Checks `condition` after each handler. stop() does not end it.
   void run_until(const std::function<bool()>& condition);
 

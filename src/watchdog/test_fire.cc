@@ -42,8 +42,7 @@ std::string test_fire(EventLoop& loop, Device& device,
   }
   while (loop.now() < fed + 3 * allowed) {
     std::cout << progress() << '\n' << std::flush;
-    loop.complete(
-        [](Scheduler& scheduler) -> Task<> { co_await scheduler.sleep(500ms); }(loop.scheduler()));
+    loop.run_for(500ms);
   }
   over = true;
   const Result<> stopped = device.stop();
