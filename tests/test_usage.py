@@ -37,6 +37,20 @@ def test_bad_usage_names_its_cause_even_without_a_daemon(no_daemon):
         assert (done.returncode, done.stdout) == (2, "") and why in done.stderr, words
 
 
+def test_a_leading_zero_does_not_make_a_number_octal(no_daemon):
+    def size(hosts):
+        return int(no_daemon("format", "--size", "--hosts", hosts).stdout)
+    assert size("0100") == size("100") != size("64")
+
+
+def test_output_that_cannot_be_written_is_a_failure(bin_dir):
+    for words in (["format", "--size"], ["doctor"]):
+        with open("/dev/full", "w") as full:
+            done = subprocess.run([bin_dir / "tenure", *words], stdout=full, stderr=subprocess.PIPE,
+                                  text=True)
+        assert done.returncode == 1 and "cannot write the output" in done.stderr, words
+
+
 def test_help_is_a_command_too(no_daemon):
     assert no_daemon("help").stdout == no_daemon("--help").stdout != ""
     assert "Usage: tenure run [OPTIONS] LEASE... -- COMMAND" in no_daemon("help", "run").stdout

@@ -2,6 +2,7 @@
 
 #include "cli/ask_daemon.h"
 #include "cli/command.h"
+#include "config/option.h"
 
 namespace tenure::cli {
 namespace {
@@ -23,7 +24,9 @@ void add_repair(CLI::App& app, Invocation& invocation) {
   disk.require_subcommand(1);
   CLI::App& command = *disk.add_subcommand("repair", "Adopt an empty disk in a lost one's place");
   const auto number = std::make_shared<uint32_t>();
-  command.add_option("N", *number, "The disk's place in the list, from 0")->required();
+  command.add_option("N", *number, "The disk's place in the list, from 0")
+      ->transform(decimal())
+      ->required();
   command.footer(
       "It also takes back a disk that missed a maintenance.\n\n"
       "Example:\n  tenure disk repair 2\n\n"

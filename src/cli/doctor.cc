@@ -38,8 +38,10 @@ void add_doctor(CLI::App& app, Invocation& invocation) {
     refuse_dashes(invocation);
     const doctor::Findings findings = doctor::examine(
         doctor::Machine::real(), *arguments, arguments->state_dir.value_or("/var/lib/tenure"));
-    fmt::print("{}", speaks_json() ? doctor::as_json(findings) : doctor::as_text(findings));
-    invocation.exit_code = doctor::count(findings, doctor::Level::kProblem) == 0 ? kOk : kFailed;
+    const bool printed =
+        print(speaks_json() ? doctor::as_json(findings) : doctor::as_text(findings));
+    const bool sound = doctor::count(findings, doctor::Level::kProblem) == 0;
+    invocation.exit_code = printed && sound ? kOk : kFailed;
   });
 }
 

@@ -45,6 +45,7 @@ void add_dump(CLI::App& app, Invocation& invocation) {
                    "Only sectors that are damaged, or not the same on every disk");
   add_json_flag(command, "Print one JSON object");
   command.add_option("--host-ids", options.host_ids, "The number of IDs, if no header is left")
+      ->transform(decimal())
       ->check(CLI::Range(HostId{1}, kMaxHostIds))
       ->option_text("N");
   command.footer(

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/timer_options.h"
+#include "config/option.h"
 #include "daemon/disk_list.h"
 #include "protocol/storage/raw_disk.h"
 
@@ -18,8 +19,7 @@ struct Arguments {
 };
 
 int print_size(const FormatOptions& options, size_t slot_bytes) {
-  fmt::print("{}\n", sectors_needed(options) * slot_bytes);
-  return kOk;
+  return print(fmt::format("{}\n", sectors_needed(options) * slot_bytes)) ? kOk : kFailed;
 }
 
 int print_size_for(EventLoop& loop, const std::vector<Disk*>& disks, const FormatOptions& options) {
@@ -64,6 +64,7 @@ void add_format(CLI::App& app, Invocation& invocation) {
   command.add_option("disk", arguments->disks,
                      "1, 3 or 5 paths or NBD URIs. Their order numbers them");
   command.add_option("--hosts", arguments->hosts, "The most hosts that run at once")
+      ->transform(decimal())
       ->check(CLI::Range(HostId{1}, kMaxHosts))
       ->option_text(fmt::format("N={}", arguments->hosts));
   arguments->timers.add_to(command);

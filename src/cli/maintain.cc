@@ -71,10 +71,12 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
   command.add_option("disk", arguments->config.disks,
                      "Every disk, in order (default: those in the configuration file)");
   command.add_option("--hosts", arguments->hosts, "The most hosts that run at once")
+      ->transform(decimal())
       ->check(CLI::Range(HostId{1}, kMaxHosts))
       ->option_text("N");
   arguments->timers.add_to(command);
   command.add_option("--without", arguments->without, "A disk that is down, by number. Repeatable")
+      ->transform(decimal())
       ->check(CLI::Range(size_t{0}, kMaxDisks - 1))
       ->option_text("N")
       ->allow_extra_args(false);

@@ -27,6 +27,15 @@ inline void add_config_option(CLI::App& command, Config& config) {
       ->force_callback();
 }
 
+// A transform for whole numbers. CLI11 would read 010 as octal.
+inline CLI::Validator decimal() {
+  const auto drop_zeros = [](std::string& text) {
+    while (text.size() > 1 && text[0] == '0' && text[1] != 'x') text.erase(0, 1);
+    return std::string();
+  };
+  return {drop_zeros, ""};
+}
+
 // Adds --socket, for the daemon's socket.
 inline void add_socket_option(CLI::App& command, Config& config, const std::string& description) {
   command.add_option("--socket", config.socket, description)

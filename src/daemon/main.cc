@@ -49,6 +49,7 @@ void describe(CLI::App& app, Options& options) {
       ->capture_default_str();
   app.add_option("--name", options.name, "The name that other hosts see (default: the hostname)");
   app.add_option("--host-id", options.host_id, "The host ID to claim (default: any free one)")
+      ->transform(decimal())
       ->check(CLI::Range(HostId{1}, kMaxHostIds))
       ->option_text("N");
   app.add_option("--log-level", options.log_level, "The least that is logged to stderr")
