@@ -4,8 +4,8 @@ add_library(platform STATIC
   slots.cc unix_socket.cc)
 target_link_libraries(platform PUBLIC base asio PRIVATE PkgConfig::nbd)
 
-tenure_test(platform_test SOURCES direct_disk_test.cc event_loop_test.cc log_queue_test.cc
-  nbd_disk_test.cc LIBRARIES disk_client platform)
+tenure_test(platform_test SOURCES buffer_pool_test.cc direct_disk_test.cc event_loop_test.cc
+  log_queue_test.cc nbd_disk_test.cc LIBRARIES disk_client platform)
 target_compile_definitions(platform_test PRIVATE TENURE_DISK="$<TARGET_FILE:tenure-disk>")
 add_dependencies(platform_test tenure-disk)
 

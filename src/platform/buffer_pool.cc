@@ -11,9 +11,12 @@ namespace {
 constexpr size_t kLeastPooledBytes = 32 << 10;
 constexpr size_t kMostPoolBytes = 18 << 20;
 constexpr Duration kKeep = 1s;
-// A ballot reads the table from two disks. Anything larger than a table of 2,000 hosts is rare.
-constexpr size_t kMostIdleBuffers = 2;
-constexpr size_t kLargestIdleBuffer = 3 << 19;
+constexpr size_t kBuffersOfABallot = 2;  // It reads the table from two disks.
+
+// Larger than the table of 2,000 hosts, as when a host joins.
+bool is_outsize(size_t bytes) { return bytes > 3 << 19; }
+
+bool is_spare(const std::shared_ptr<Bytes>& buffer) { return buffer.use_count() == 1; }
 
 }  // namespace
 
@@ -21,16 +24,14 @@ std::shared_ptr<Bytes> BufferPool::take(size_t size) {
   if (size < kLeastPooledBytes) return std::make_shared<Bytes>(size);
   idle_.set(host_now() + kKeep);
   const auto spare = std::ranges::find_if(buffers_, [&](const auto& buffer) {
-    return buffer.use_count() == 1 && buffer->capacity() >= size && buffer->capacity() <= 2 * size;
+    return is_spare(buffer) && buffer->capacity() >= size && buffer->capacity() <= 2 * size;
   });
   if (spare != buffers_.end()) {
     buffers_.splice(buffers_.end(), buffers_, spare);
     (*spare)->resize(size);
     return *spare;
   }
-  // A rare large read takes the place of the spare buffers, and does not add to them.
-  if (size > kLargestIdleBuffer)
-    buffers_.remove_if([](const auto& b) { return b.use_count() == 1; });
+  if (is_outsize(size)) buffers_.remove_if(is_spare);
   auto buffer = buffers_.emplace_back(std::make_shared<Bytes>(size));
   while (bytes() > kMostPoolBytes) buffers_.pop_front();
   return buffer;
@@ -42,10 +43,10 @@ size_t BufferPool::bytes() const {
   return total;
 }
 
-void BufferPool::empty() {
+void BufferPool::shrink() {
   // Faulting in fresh pages for its reads would add a third to the wait of a lone acquire.
-  buffers_.remove_if([](const auto& buffer) { return buffer->capacity() > kLargestIdleBuffer; });
-  while (buffers_.size() > kMostIdleBuffers) buffers_.pop_front();
+  buffers_.remove_if([](const auto& buffer) { return is_outsize(buffer->capacity()); });
+  while (buffers_.size() > kBuffersOfABallot) buffers_.pop_front();
   release_free_memory();
 }
 
