@@ -1,4 +1,4 @@
-"""Both sides of a feeder, as docs/watchdog.md describes them."""
+"""Both sides of a feeder, as docs/feeder.md describes them."""
 
 import asyncio
 import contextlib
