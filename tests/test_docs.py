@@ -1,0 +1,105 @@
+"""What a machine can check of the manual: its links, its paths and its options."""
+
+import functools
+import re
+import subprocess
+
+import pytest
+
+from conftest import ROOT
+
+MANUAL = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md")])
+# The journal tells of the past, so it may name files and options that have gone.
+JOURNAL = sorted(ROOT.glob("journal/*.md"))
+
+FENCED = re.compile(r"^```.*?^```$", re.M | re.S)
+OPTION = re.compile(r"(?<![\w-])--[a-z][a-z0-9-]*")
+PATH = re.compile(r"(?<![\w/.-])(?:docs|examples|include|journal|model|packaging|scripts|src|tests"
+                  r"|tools)/[\w./*-]*[\w/*]")
+COMMAND = re.compile(r"(?:^|bin/|[\s(])(tenure(?:d|-watchdog|-lab|-sim|-disk)?) "
+                     r"(.*?)(?= -- | && | \| |[#;)]|$)")
+
+
+def prose(page):
+    return FENCED.sub("", page.read_text())
+
+
+def code(page):
+    """Each line of a sample, and each span in backticks."""
+    blocks = "\n".join(FENCED.findall(page.read_text())).splitlines()
+    text = prose(page)
+    return blocks + re.findall(r"^ {4,}(.*)", text, re.M) + re.findall(r"`([^`\n]+)`", text)
+
+
+def anchors(page):
+    titles = re.findall(r"^#+ (.*)", prose(page), re.M)
+    return {re.sub(r"[^\w -]", "", title.lower()).replace(" ", "-") for title in titles}
+
+
+def links(page):
+    """The file and anchor of each link that stays in the repository."""
+    for target in re.findall(r"\]\(([^):\s]+)\)", re.sub(r"`[^`\n]*`", "", prose(page))):
+        path, _, anchor = target.partition("#")
+        yield (page.parent / path).resolve() if path else page, anchor
+
+
+@pytest.fixture(scope="module")
+def help_of(bin_dir):
+    @functools.cache
+    def ask(program, *words):
+        return subprocess.check_output([bin_dir / program, *words, "--help"], text=True)
+    return ask
+
+
+def subcommands(text):
+    return re.findall(r"^  ([a-z-]+)", text.partition("Subcommands:\n")[2].split("\n\n")[0], re.M)
+
+
+def options(text):
+    listed = "\n".join(re.findall(r"^  (-\S+)", text, re.M))
+    return set(OPTION.findall(listed))
+
+
+def test_every_link_leads_somewhere():
+    broken = [f"{page.name}: {path.name}#{anchor}"
+              for page in MANUAL + JOURNAL for path, anchor in links(page)
+              if not path.exists() or (anchor and anchor not in anchors(path))]
+    assert not broken
+
+
+def test_every_page_can_be_reached_from_the_readme():
+    reached = [ROOT / "README.md"]
+    for page in reached:
+        reached += {path for path, _ in links(page) if path in MANUAL} - set(reached)
+    assert set(ROOT.glob("docs/**/*.md")) - set(reached) == set()
+
+
+def test_every_path_that_is_named_exists():
+    named = {(page.name, path) for page in MANUAL for line in code(page)
+             for path in PATH.findall(line)}
+    assert len(named) > 50
+    assert not sorted((page, path) for page, path in named if not any(ROOT.glob(path.rstrip("/"))))
+
+
+def test_every_sample_uses_options_that_exist(help_of):
+    used = []
+    for page in MANUAL:
+        for program, rest in (found for line in code(page) for found in COMMAND.findall(line)):
+            command = [program]
+            for word in rest.split():
+                if word in subcommands(help_of(*command)):
+                    command.append(word)
+            used += [(page.name, *command, option) for option in OPTION.findall(rest)]
+    assert len(used) > 50
+    assert not [use for use in used if use[-1] not in options(help_of(*use[1:-1]))]
+
+
+def test_the_page_of_commands_has_exactly_the_options_of_the_programs(help_of):
+    page = (ROOT / "docs/commands.md").read_text()
+    commands = [("tenured",), ("tenure",)]
+    for command in commands:
+        commands += [(*command, word) for word in subcommands(help_of(*command))]
+    assert ("tenure", "disk", "repair") in commands
+    real = {option for command in commands for option in options(help_of(*command))}
+    assert set(OPTION.findall(page)) == real
+    assert not [command for command in commands if " ".join(command) not in page]
