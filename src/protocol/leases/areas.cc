@@ -18,9 +18,6 @@ Area decode_area(Reading reading, Stamp record) {
     // Every write covers the whole area, so one copy that is as new as the record is enough.
     if (stamp < record) area.up_to_date = false;
     if (stamp < record && !reading.is_exhaustive(sector)) area.complete = false;
-    if (stamp < record && !reading.is_exhaustive(sector, reading.blank(sector)))
-      area.fully_seen = false;
-    if (stamp.epoch != record.epoch) area.same_epoch = false;
     if (stamp.epoch > record.epoch) area.complete = false;
     if (copy && stamp.epoch == record.epoch)
       area.floor = std::max(area.floor, decode_entries(*copy, area.entries));

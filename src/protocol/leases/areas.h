@@ -21,8 +21,6 @@ struct Area {
   Stamp newest;            // Of any sector.
   bool complete = false;   // No durable entry that the record covers is missing.
   bool up_to_date = true;  // No sector is older than the record.
-  bool fully_seen = true;  // Each sector is as new as the record, or no disk has a newer copy.
-  bool same_epoch = true;  // No sector is missing, or another holder's.
   Generation floor = 0;
   std::vector<Entry> entries;
   std::optional<Reading> source;  // The entries' names point into it.

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "protocol/leases/ranks.h"
-
 namespace tenure {
 namespace {
 
@@ -49,7 +47,7 @@ Courtesy::Courtesy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots,
       ballots_(ballots),
       member_(member),
       scheduler_(disks.scheduler()),
-      scout_(disks, roster, areas, ballots.rivals(), member.id()),
+      scout_(disks, roster, areas, ballots.rivals()),
       vigil_(disks, roster),
       gate_(disks, vigil_),
       company_counts_(scheduler_,
@@ -83,14 +81,16 @@ Task<std::optional<Outcome>> Courtesy::first_look(Bid& bid) {
 }
 
 Task<std::optional<Outcome>> Courtesy::look_again(Bid& bid, const Manner& manner) {
-  if (auto rival = co_await scout_.known_rival(bid, manner.outranked)) co_return rival;
+  const bool outranked = manner.rank.is_outranked();
+  if (manner.takes_over && outranked) co_await scout_.let_the_front_race(manner.rank);
+  if (auto rival = co_await scout_.known_rival(bid, outranked)) co_return rival;
   if (!manner.takes_over) {
     co_await gate_.pass();
-  } else if (auto rival = co_await scout_.rival_in_front(bid, manner.outranked)) {
+  } else if (auto rival = co_await scout_.rival_in_front(bid, manner.rank)) {
     co_return rival;
   }
   co_await scout_.glance();
-  if (auto rival = co_await scout_.known_rival(bid, manner.outranked)) co_return rival;
+  if (auto rival = co_await scout_.known_rival(bid, outranked)) co_return rival;
   if (!bid.queues || manner.next == Next::kLookPastWaiters) co_return std::nullopt;
   co_return co_await ballots_.rivals().waiter_ahead(bid);
 }
@@ -135,7 +135,7 @@ Task<> Courtesy::await_rival(Bid& bid, Manner& manner, const Outcome& rival) {
     ballots_.stand_in_line(bid);
   }
   const Time began = scheduler_.now();
-  co_await await_exit(bid, rival, manner.outranked ? Pace::kSlow : Pace::kQuick, kNever);
+  co_await await_exit(bid, rival, manner.rank.is_outranked() ? Pace::kSlow : Pace::kQuick, kNever);
   const bool died = roster_.retired(rival.host.id, rival.host.epoch);
   if (rival.kind == Kind::kContended && !died) co_return;
   if (died && rival.host.shared && co_await has_more_readers(bid)) co_return;
@@ -187,15 +187,14 @@ Task<> Courtesy::take_turn(const Bid& bid, Manner& manner, Duration last) {
   last += std::min(disks_.rest(), 2 * last);
   gate_.keep_shut_until(scheduler_.now() + last);
   const std::vector<HostId>& live = roster_.live_ids();
-  const auto [rank, first] = rank_of(bid.key, member_.id(), live);
+  manner.rank = rank_of(bid.key, member_.id(), live);
+  const size_t rank = manner.rank.ahead;
   const auto step = [](uint64_t place) { return static_cast<int64_t>(std::bit_width(place)); };
   const int64_t steps = step(std::max<size_t>(live.size(), 64));
-  manner.outranked = rank >= kFrontRanks;
   if (rank == 0) manner.next = Next::kClaim;
   // The first steps are the longest, because those who come later should find the lease taken.
   const double share = std::sqrt(static_cast<double>(step(rank)) / static_cast<double>(steps));
   co_await scheduler_.sleep(std::chrono::duration_cast<Duration>(last * share));
-  if (manner.takes_over && manner.outranked) co_await scout_.let_the_front_race(first);
 }
 
 // Returns true once the other host is dead, or no longer stands in the way as it did.

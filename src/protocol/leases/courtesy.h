@@ -29,7 +29,7 @@ class Courtesy {
 
     Next next = Next::kFirstLook;
     bool takes_over = false;  // Its last holder died.
-    bool outranked = false;   // Many hosts have a turn before this one.
+    Rank rank;                // In the last round of turns.
     Duration defers_for = 2s;
   };
 

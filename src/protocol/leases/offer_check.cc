@@ -8,6 +8,27 @@ using Kind = Outcome::Kind;
 
 namespace {
 
+// Whether each sector is as new as the record, or no disk has a newer copy.
+bool is_fully_seen(const Area& area) {
+  if (area.up_to_date) return true;
+  const Reading& reading = *area.source;
+  for (SectorNo sector = reading.range().first; sector < reading.range().end(); ++sector) {
+    const bool is_behind = reading.at_least(sector, area.as_of).none();
+    if (is_behind && !reading.is_exhaustive(sector, reading.blank(sector))) return false;
+  }
+  return true;
+}
+
+// Whether some sector is missing, or an earlier holder's.
+bool has_older_epochs(const Area& area) {
+  if (area.up_to_date) return false;
+  const Reading& reading = *area.source;
+  for (SectorNo sector = reading.range().first; sector < reading.range().end(); ++sector) {
+    if (reading.at_least(sector, {area.as_of.epoch, 0}).none()) return true;
+  }
+  return false;
+}
+
 Generation taken_in_any_epoch(const Reading& area, std::string_view lease) {
   std::vector<Entry> entries;
   for (SectorNo sector = area.range().first; sector < area.range().end(); ++sector) {
@@ -30,9 +51,9 @@ Task<> OfferCheck::account_for_dead(Bid& bid, HostId id) {
   if (entry != nullptr) bid.taken = std::max(bid.taken, entry->taken);
   // Its last write may be torn, but a win would be in an earlier one that we can see. Only before
   // its first renewal can what it inherited be in a predecessor's sectors.
-  if (!area->fully_seen || area->newest.epoch != area->as_of.epoch) {
+  if (!is_fully_seen(*area) || area->newest.epoch != area->as_of.epoch) {
     bid.taken = bid.presents;
-  } else if (!area->same_epoch && roster_.record(id).renewal == 0) {
+  } else if (has_older_epochs(*area) && roster_.record(id).renewal == 0) {
     bid.taken = std::max(bid.taken, taken_in_any_epoch(*area->source, bid.lease));
   }
 }

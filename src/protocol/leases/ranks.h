@@ -4,7 +4,6 @@
 // spreads a dead host's leases over the cluster.
 
 #include <algorithm>
-#include <tuple>
 #include <vector>
 
 #include "protocol/layout/filter.h"
@@ -19,26 +18,25 @@ inline constexpr size_t kFrontRanks = 4;
 inline uint64_t draw(const LeaseKey& key, HostId id) { return scramble(key.low + id); }
 
 struct Rank {
-  size_t ahead = 0;  // How many hosts go before this one.
-  HostId first = 0;
+  size_t ahead = 0;           // How many hosts go before this one.
+  std::vector<HostId> front;  // The first of those, in order.
+
+  bool is_outranked() const { return ahead >= kFrontRanks; }
 };
 
 inline Rank rank_of(const LeaseKey& key, HostId id, const std::vector<HostId>& hosts) {
-  Rank rank{.first = id};
-  const uint64_t own = draw(key, id);
-  for (uint64_t lowest = own; const HostId other : hosts) {
-    const uint64_t drawn = draw(key, other);
+  const auto by_draw = [&](HostId host) { return draw(key, host); };
+  Rank rank;
+  uint64_t to_beat = by_draw(id);  // For a place in front.
+  for (const uint64_t own = to_beat; const HostId other : hosts) {
+    const uint64_t drawn = by_draw(other);
     rank.ahead += drawn < own ? 1 : 0;
-    if (drawn < lowest) std::tie(lowest, rank.first) = std::pair(drawn, other);
+    if (drawn >= to_beat) continue;
+    if (rank.front.size() == kFrontRanks) rank.front.pop_back();
+    rank.front.insert(std::ranges::upper_bound(rank.front, drawn, {}, by_draw), other);
+    if (rank.front.size() == kFrontRanks) to_beat = by_draw(rank.front.back());
   }
   return rank;
-}
-
-inline std::vector<HostId> front_ranks(const LeaseKey& key, const std::vector<HostId>& hosts) {
-  std::vector<HostId> front(std::min(hosts.size(), kFrontRanks));
-  const auto by_draw = [&](HostId id) { return draw(key, id); };
-  std::ranges::partial_sort_copy(hosts, front, {}, by_draw, by_draw);
-  return front;
 }
 
 }  // namespace tenure

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "protocol/leases/ranks.h"
-
 namespace tenure {
 namespace {
 
@@ -19,12 +17,11 @@ constexpr size_t kMostReadersTried = 4;
 
 }  // namespace
 
-Scout::Scout(Disks& disks, Roster& roster, Areas& areas, Rivals& rivals, HostId own_id)
+Scout::Scout(Disks& disks, Roster& roster, Areas& areas, Rivals& rivals)
     : disks_(disks),
       roster_(roster),
       areas_(areas),
       rivals_(rivals),
-      own_id_(own_id),
       glances_(disks.scheduler(), [this] { return read(disks_.layout().table()); }),
       board_glances_(disks.scheduler(), [this] { return read(disks_.layout().board()); }),
       likely_holders_(disks.scheduler(), [this] { return weigh_matches(); }) {}
@@ -90,29 +87,30 @@ Task<std::optional<Outcome>> Scout::known_rival(Bid& bid, bool paced) {
   co_return std::nullopt;
 }
 
-Task<std::optional<Outcome>> Scout::rival_in_front(Bid& bid, bool paced) {
-  const std::vector<HostId> front = front_ranks(bid.key, roster_.live_ids());
-  const Time now = disks_.scheduler().now();
-  if (std::exchange(front_read_at_, now) < now - kStormLasts) front_hits_ = 0;
-  // If the front does not race then few hosts do, so a glance is cheap, and pacing would delay
-  // the winner.
-  if (front_hits_ < 0 || front.empty()) co_return std::nullopt;
-  if (paced && front_hits_ > 0) co_await pace(front[0]);
-  for (const HostId id : front) {
-    if (id == own_id_) co_return std::nullopt;
+// Above zero if the first hosts in rank race in this storm, and below if they do not.
+int Scout::front_hits() {
+  if (front_read_at_ < disks_.scheduler().now() - kStormLasts) front_hits_ = 0;
+  return front_hits_;
+}
+
+Task<> Scout::let_the_front_race(const Rank& rank) {
+  if (front_hits() > 0) co_await pace(rank.front[0]);
+}
+
+Task<std::optional<Outcome>> Scout::rival_in_front(Bid& bid, const Rank& rank) {
+  // If the front does not race then few hosts do, so a glance is cheap.
+  const bool is_quiet = front_hits() < 0;
+  front_read_at_ = disks_.scheduler().now();
+  if (is_quiet) co_return std::nullopt;
+  for (const HostId id : rank.front) {
     co_await peek(id);
-    if (auto rival = co_await known_rival(bid, paced)) {
+    if (auto rival = co_await known_rival(bid, rank.is_outranked())) {
       ++front_hits_;
       co_return rival;
     }
   }
-  --front_hits_;
+  if (rank.is_outranked()) --front_hits_;
   co_return std::nullopt;
-}
-
-Task<> Scout::let_the_front_race(HostId first) {
-  if (front_hits_ > 0 && front_read_at_ >= disks_.scheduler().now() - kStormLasts)
-    co_await pace(first);
 }
 
 // In a storm, one host is in front for several of our bids.

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "protocol/leases/ranks.h"
 #include "protocol/leases/rivals.h"
 
 namespace tenure {
@@ -10,7 +11,7 @@ namespace tenure {
 // roster already holds, so what it finds may be out of date, and what it misses proves nothing.
 class Scout {
  public:
-  Scout(Disks& disks, Roster& roster, Areas& areas, Rivals& rivals, HostId own_id);
+  Scout(Disks& disks, Roster& roster, Areas& areas, Rivals& rivals);
 
   // Reads the table from one disk.
   Task<bool> glance() { return glances_.next(); }
@@ -22,16 +23,17 @@ class Scout {
   Task<std::optional<Outcome>> known_rival(Bid& bid, bool paced);
   // The same after reading the records of the first hosts in rank, who are the likely winners of a
   // takeover. If a whole crowd glanced instead, claims and drain checks would starve.
-  Task<std::optional<Outcome>> rival_in_front(Bid& bid, bool paced);
+  Task<std::optional<Outcome>> rival_in_front(Bid& bid, const Rank& rank);
   // Once the first hosts in rank are seen to race, the others' bids will nearly all lose. So they
   // join the slow queue before they spend anything on looking.
-  Task<> let_the_front_race(HostId first);
+  Task<> let_the_front_race(const Rank& rank);
 
  private:
   using Hosts = std::shared_ptr<const std::set<HostId>>;
 
   Task<bool> read(Range range);
   Task<Hosts> weigh_matches();
+  int front_hits();
   Task<bool> peek(HostId id);
   Task<> pace(HostId id);
 
@@ -39,7 +41,6 @@ class Scout {
   Roster& roster_;
   Areas& areas_;
   Rivals& rivals_;
-  const HostId own_id_;
   Batcher<bool> glances_;
   Batcher<bool> board_glances_;
   std::map<HostId, Batcher<bool>> peeks_;
