@@ -117,11 +117,17 @@ const std::vector<HostId>& Roster::live_ids() const {
   return live_ids_;
 }
 
+std::vector<HostId> Roster::hidden_ids() const {
+  std::vector<HostId> ids;
+  for (HostId id = 1; blind_since_ != kNever && id <= size(); ++id) {
+    if (hidden(id)) ids.push_back(id);
+  }
+  return ids;
+}
+
 Generation Roster::highest_hidden() const {
   Generation highest = 0;
-  for (HostId id = 1; blind_since_ != kNever && id <= size(); ++id) {
-    if (hidden(id)) highest = std::max(highest, board_[id].highest);
-  }
+  for (const HostId id : hidden_ids()) highest = std::max(highest, board_[id].highest);
   return highest;
 }
 
@@ -129,8 +135,7 @@ Generation Roster::highest_hidden() const {
 // rewritten its record where we can read it.
 DiskSet Roster::drain_for_hidden(DiskSet wanted) {
   DiskSet undrained;
-  for (HostId id = 1; blind_since_ != kNever && id <= size(); ++id) {
-    if (!hidden(id)) continue;
+  for (const HostId id : hidden_ids()) {
     if (retired(id, newest_epoch(id))) {
       drain_for(id, wanted);
       undrained |= wanted & ~drained(id);

@@ -43,6 +43,7 @@ class Roster {
   bool hidden(HostId id) const {
     return blind_since_ != kNever && board_[id].highest > record(id).highest;
   }
+  std::vector<HostId> hidden_ids() const;
   // The highest generation that such a host may have written.
   Generation highest_hidden() const;
   // Starts drain checks on those of `wanted` where such a host's writes may land, and returns them.

@@ -39,6 +39,7 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
     bid.read_at = co_await rounds_.next();
     // Whoever claims from now on will see our claim, so the suspects can only get fewer.
     bid.suspects = rivals_.suspects_of(bid);
+    bid.hidden = roster_.hidden_ids();
   } else if (bid.stage == Stage::kClaiming && bid.suspects.size() > kFewSuspects) {
     bid.read_at = co_await rounds_.next();
   }
@@ -57,8 +58,22 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
     if (bid.joins == 0) co_await win(bid);
     bid.stage = Stage::kWon;
   }
+  if (reopen_for_hidden(bid)) co_return co_await attempt(bid);
   const std::optional<Outcome> obstacle = bid.presents == 0 ? undrained(bid) : std::nullopt;
   co_return obstacle.value_or(Outcome{Kind::kWon, member_.as_holder(bid.generation)});
+}
+
+// A hidden record may come to light, or its ID get a new holder. Only its filter then says whether
+// the bid must wait for it, so it becomes a suspect.
+bool Ballots::reopen_for_hidden(Bid& bid) {
+  std::erase_if(bid.hidden, [&](HostId id) {
+    if (!roster_.hidden(id)) bid.suspects.push_back(id);
+    return !roster_.hidden(id);
+  });
+  if (bid.suspects.empty()) return false;
+  scheduler_.reached("ballots: a hidden record came to light");
+  bid.stage = Stage::kClaiming;
+  return true;
 }
 
 // One round serves every claim that this host has open.

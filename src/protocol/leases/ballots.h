@@ -30,6 +30,7 @@ class Ballots {
   bool outlasts(const Bid& bid, const Outcome& rival) const;
   Task<std::optional<Outcome>> clear_suspects(Bid& bid);
   Task<std::optional<Outcome>> clear(Bid& bid, HostId id);
+  bool reopen_for_hidden(Bid& bid);
   void withdraw(Bid& bid);
   Task<> win(Bid& bid);
   std::optional<Outcome> undrained(const Bid& bid);

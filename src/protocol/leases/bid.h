@@ -81,6 +81,7 @@ struct Bid {
   Generation generation = 0;
   Time read_at;                  // When the read of the table that followed the claim started.
   std::vector<HostId> suspects;  // May have claimed or held it when our claim became durable.
+  std::vector<HostId> hidden;    // Their records could not be read then.
   std::vector<HostId> dead;      // May have been writing to its image.
   HostId giver = 0;              // Was seen to offer the generation presented.
   DiskSet drained;               // For the giver's grant. There has been no holder since.
