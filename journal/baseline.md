@@ -1,6 +1,6 @@
 # The baseline: textbook Disk Paxos at full size
 
-Later versions are timed against commit `2d8670db7c29702e77a87253aa9357fa04572228`, tagged `baseline`.
+Later versions are timed against commit `2d8670db7c29702e77a87253aa9357fa04572228`.
 
 **Set-up.** Real processes: 800 hosts, default timers, and three `tenure-disk` arrays at 0.5 ms (0.2 ms
 of jitter), 50,000 IOPS and 1,000 MiB/s, over loopback and without `--sync`. One VM with 32 Xeon cores
@@ -63,7 +63,7 @@ The first storm took 61.2 s, before all of these, and with its set-up still runn
 
 ## Commands
 
-In a checkout of the tag, after `scripts/build`, with `build/bin` on the `PATH`:
+In a checkout of that commit, after `scripts/build`, with `build/bin` on the `PATH`:
 
 ```sh
 g() { name=$1; shift; tenure-lab generate "$@" --out $name.jsonl; }

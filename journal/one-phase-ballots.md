@@ -2,7 +2,7 @@
 
 ## The problem
 
-Textbook Disk Paxos (tag `baseline`) keeps a sector for each host and lease. At 800 hosts that took
+Textbook Disk Paxos (commit `2d8670d`) keeps a sector for each host and lease. At 800 hosts that took
 61 GiB an array, a cold start took 72 s, and one storm read 83 GiB ([baseline.md](baseline.md)).
 
 What forced the change first was safety, not speed. A disk that comes back old must catch up, and under
