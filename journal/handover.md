@@ -23,3 +23,16 @@ The demand that a handover finish promptly also found faults in ordinary acquire
 patient demands had let through. A ballot whose read had waited minutes for the disks waited as long
 again for its roll call. A presenter in a cluster that had lost a disk waited for a drain that the giver
 had already waited for, so presenters now wait for none.
+
+## When a dead receiver's sectors cannot be read
+
+The next holder of an ID copies the entries that say which offers were taken. A gap had been admitted, for
+a torn write, a disk that forgot and another that was missing. A story showed that it needs no torn write:
+a hidden record is enough. The giver then took back a lease that had run elsewhere, and waited for no drain.
+
+| Option | Cost |
+| --- | --- |
+| Treat every older offer as taken. | Paused guests could never resume, though the missing disk returns. |
+| Never use an ID whose sectors are in doubt. | A host with a fixed ID could not join until that disk returns. |
+| Read every live host's area for offers. | 800 reads, and a take-back's claim hides its offer. |
+| Show offers in the filter, and use such an ID only while none is open. Chosen. | The same wait, but only while a guest is paused. 3 of 20,000 seeds meet it. |

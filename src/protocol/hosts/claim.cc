@@ -18,17 +18,17 @@ class Claim {
         door_{epoch, 0},
         nonce_{epoch, scheduler_.random()} {}
 
-  Task<bool> run(Time deadline) {
+  Task<bool> run() {
     const Time began = scheduler_.now();
     tasks_.spawn(contend());
-    co_await progress_.until([this] { return won() || !disks_.is_majority(~lost_ & disks_.all()); },
-                             deadline);
+    co_await progress_.until(
+        [this] { return won() || !disks_.is_majority(~lost_ & disks_.all()); });
     // A door that is closed on every disk stays closed when one disk is lost.
     const Time now = scheduler_.now();
     co_await progress_.until([this] { return (won_ | lost_) == disks_.all(); },
-                             std::min(deadline, now + (now - began) + 10ms));
+                             now + (now - began) + 10ms);
     // A win on a disk that then forgot must not combine with a later win on another.
-    co_return won() && co_await RollCall(disks_, won_, sessions_).hear_majority(deadline);
+    co_return won() && co_await RollCall(disks_, won_, sessions_).hear_majority(kNever);
   }
 
  private:
@@ -103,9 +103,9 @@ class Claim {
 
 }  // namespace
 
-Task<bool> claim(Disks& disks, Roster& roster, HostId id, Epoch epoch, Time deadline) {
+Task<bool> claim(Disks& disks, Roster& roster, HostId id, Epoch epoch) {
   Claim claim(disks, roster, id, epoch);
-  co_return co_await claim.run(deadline);
+  co_return co_await claim.run();
 }
 
 }  // namespace tenure

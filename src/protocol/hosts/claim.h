@@ -5,9 +5,10 @@
 namespace tenure {
 
 // Tries for `epoch` of a host ID, whose previous epoch is retired. At most one claimant ever wins.
+// It waits for the disks for as long as it takes.
 //
 // The watchdog must be armed from before the call until this host has joined, or has let go of its
 // writes: that bounds how late a claimant's write can land.
-Task<bool> claim(Disks& disks, Roster& roster, HostId id, Epoch epoch, Time deadline);
+Task<bool> claim(Disks& disks, Roster& roster, HostId id, Epoch epoch);
 
 }  // namespace tenure

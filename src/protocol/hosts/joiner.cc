@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "protocol/hosts/claim.h"
+#include "protocol/hosts/predecessor.h"
 
 namespace tenure {
 namespace {
@@ -48,23 +49,6 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::join() {
     co_return failure("maintenance began before this host had joined: start tenured again");
   }
   co_return std::move(*outcome);
-}
-
-// Call it once armed. Maintenance closes the cluster and then waits a fence time, so it sees this
-// host write, or the host has been reset by then.
-Task<bool> Joiner::finds_cluster_open() {
-  const Time armed = scheduler_.now();
-  for (size_t place = 0; place < disks_.size(); ++place) disks_[place].ping();
-  co_return co_await disks_.changed().until([&] {
-    const DiskSet read = disks_.where([&](size_t d) { return disks_[d].label_read() >= armed; });
-    return disks_.is_majority(read & disks_.usable() & ~disks_.closed());
-  });
-}
-
-// A win on a disk that has been replaced counts for nothing.
-Task<bool> Joiner::finds_no_replacement_since(uint8_t replacements) {
-  co_await roster_.read({disks_.layout().marks()}, From::kMajority);
-  co_return roster_.board().marks().replacements() == replacements;
 }
 
 Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
@@ -116,43 +100,6 @@ Task<> Joiner::survey() {
   roster_.judge(co_await roster_.read(disks_.layout().survey(), From::kSettled));
 }
 
-// The next record replaces this one, so it must take over its generations and its duty to drain.
-Task<bool> Joiner::read_predecessor(HostId id) {
-  const Reading reading = co_await roster_.read({disks_.layout().record(id)}, From::kMajority);
-  if (reading.proves(reading.range())) co_return true;
-  // The verdict on the board says how much a bad sector may be hiding.
-  scheduler_.reached("join: the predecessor's record is bad");
-  co_await roster_.read({disks_.layout().notice_page(id)}, From::kMajority);
-  roster_.note_bad_record();
-  co_return true;
-}
-
-// An offer that the predecessor took may still be open, and must not be taken again. Each such
-// entry stays in its sector, so that it survives a first write that is torn.
-Task<bool> Joiner::inherit_taken_offers(Membership& member) {
-  const Record& record = roster_.record(member.id());
-  if (!record.filter.may_have(EntryState::kSpent) || record.area_sectors == 0) co_return true;
-  const Range area{disks_.layout().area(member.id()), record.area_sectors};
-  const Reading reading = co_await read(disks_, area, From::kAll);
-  for (uint32_t i = 0; i < area.count; ++i) {
-    std::vector<Entry> entries;
-    const auto sector = reading.newest(area.first + i);
-    // The record may have landed without its area, whose sectors are then older or still blank.
-    const DiskSet legible = reading.intact(area.first + i) | reading.blank(area.first + i);
-    if (reading.at_least(area.first + i, record.stamp).none() &&
-        !disks_.is_everything(reading.answered()) &&
-        !disks_.is_majority(legible & disks_.trusted()))
-      co_return false;
-    if (sector) decode_entries(*sector, entries);
-    for (const Entry& entry : entries) {
-      if (entry.taken == 0) continue;
-      scheduler_.reached("join: inherited a taken offer");
-      member.write({entry.lease, EntryState::kSpent, 0, 0, entry.taken}, i);
-    }
-  }
-  co_return true;
-}
-
 Task<> Joiner::wait_for_an_id() {
   if (std::ranges::all_of(candidates_, [this](HostId id) { return roster_.in_use(id); })) {
     scheduler_.log(LogLevel::kWarning,
@@ -191,23 +138,42 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::try_for(HostId id) {
 
   // Giving up early leaves time to disarm, so a host that never joined is not reset.
   const Time give_up = start + timers.expiry / 2;
-  const uint8_t replacements = roster_.board().marks().replacements();
-  if (co_await with_deadline(scheduler_, give_up, finds_cluster_open()) &&
-      co_await claim(disks_, roster_, id, epoch, give_up) &&
-      co_await with_deadline(scheduler_, give_up, finds_no_replacement_since(replacements)) ==
-          true &&
-      co_await with_deadline(scheduler_, give_up, read_predecessor(id))) {
-    auto member = std::make_unique<Membership>(disks_, roster_, watchdog_, recovery_, id, epoch,
-                                               host_name_, start);
-    if (co_await with_deadline(scheduler_, give_up, inherit_taken_offers(*member)) == true &&
-        co_await member->establish(give_up)) {
-      armed_ = false;
-      co_return member;
-    }
-    scheduler_.reached("join: won, but the record came too late");
-  }
+  auto member = co_await with_deadline(scheduler_, give_up, take(id, epoch, start));
+  if (member && *member) co_return std::move(*member);
   co_await stand_down();
   co_return nullptr;
+}
+
+// Returns null if the ID was not won, or cannot be used.
+Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time armed) {
+  const uint8_t replacements = roster_.board().marks().replacements();
+  co_await await_open_cluster();
+  if (!co_await claim(disks_, roster_, id, epoch)) co_return nullptr;
+
+  // A win on a disk that has been replaced counts for nothing.
+  co_await roster_.read({disks_.layout().marks()}, From::kMajority);
+  if (roster_.board().marks().replacements() != replacements) co_return nullptr;
+
+  const std::optional<TakenOffers> taken = co_await read_predecessor(disks_, roster_, id);
+  if (!taken) co_return nullptr;
+  auto member = std::make_unique<Membership>(disks_, roster_, watchdog_, recovery_, id, epoch,
+                                             host_name_, armed);
+  for (const auto& [lease, offer] : *taken)
+    member->write({.lease = lease, .state = EntryState::kSpent, .taken = offer.generation},
+                  offer.sector);
+  if (!co_await member->establish()) co_return nullptr;
+  co_return member;
+}
+
+// Call it once armed. Maintenance closes the cluster and then waits a fence time, so it sees this
+// host write, or the host has been reset by then.
+Task<> Joiner::await_open_cluster() {
+  const Time armed = scheduler_.now();
+  for (size_t place = 0; place < disks_.size(); ++place) disks_[place].ping();
+  co_await disks_.changed().until([&] {
+    const DiskSet read = disks_.where([&](size_t d) { return disks_[d].label_read() >= armed; });
+    return disks_.is_majority(read & disks_.usable() & ~disks_.closed());
+  });
 }
 
 Task<> Joiner::stand_down() {

@@ -25,15 +25,13 @@ class Joiner {
 
  private:
   Task<Result<std::unique_ptr<Membership>>> keep_trying();
-  Task<bool> finds_cluster_open();
-  Task<bool> finds_no_replacement_since(uint8_t replacements);
   bool claimable(HostId id, bool half_closed) const;
   std::optional<HostId> pick() const;
   Task<> survey();
-  Task<bool> read_predecessor(HostId id);
-  Task<bool> inherit_taken_offers(Membership& member);
   Task<> wait_for_an_id();
   Task<Result<std::unique_ptr<Membership>>> try_for(HostId id);
+  Task<std::unique_ptr<Membership>> take(HostId id, Epoch epoch, Time armed);
+  Task<> await_open_cluster();
 
   Disks& disks_;
   Roster& roster_;

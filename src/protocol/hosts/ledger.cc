@@ -9,10 +9,12 @@ namespace tenure {
 bool Ledger::put(const Entry& entry, size_t sector) {
   if (entry.state == EntryState::kValue) return put_value(entry, sector);
   if (const auto found = slots_.find(entry.lease); found != slots_.end()) {
-    supersede(found->second.entry, entry);
-    found->second.entry = entry;
-    found->second.entry.lease = found->first;
-    note_change(found->second.sector);
+    Slot& slot = found->second;
+    supersede(slot.entry, entry);
+    slot.offers = entry.is_offer() || (slot.offers && entry.state == EntryState::kClaiming);
+    slot.entry = entry;
+    slot.entry.lease = found->first;
+    note_change(slot.sector);
   } else {
     const std::optional<size_t> room = find_room(entry.bytes(), sector);
     if (!room || slots_.size() == kMaxLeasesPerHost) return false;
@@ -64,6 +66,7 @@ void Ledger::add_slot(Slots& slots, const Entry& entry, size_t sector) {
       *slots.emplace(entry.lease, Slot{entry, sector, LeaseKey::of(entry.lease)}).first;
   slot.entry.lease = lease;
   slot.entry.value = slot.value = entry.value;
+  slot.offers = entry.is_offer();
   if (sectors_.size() <= sector) sectors_.resize(sector + 1);
   sectors_[sector].slots.push_back(&slot);
   sectors_[sector].free -= entry.bytes();
@@ -118,7 +121,10 @@ void Ledger::compose(Record& record, ExtentBuilder& area) const {
     record.filter.add(Filter::positions(key, EntryState::kWatching));
   for (size_t i = 0; i < record.area_sectors; ++i) {
     compose_sector(i, record.stamp, area);
-    for (const Slot* slot : sectors_[i].slots) add_to_filter(slot->entry, slot->key, record.filter);
+    for (const Slot* slot : sectors_[i].slots) {
+      add_to_filter(slot->entry, slot->key, record.filter);
+      if (slot->offers) record.filter.add(Filter::positions(slot->key, EntryState::kOffered));
+    }
   }
 }
 

@@ -46,6 +46,7 @@ class Ledger {
     size_t sector;
     LeaseKey key;
     std::string value;
+    bool offers = false;  // It is an offer, or a claim that stands in an offer's place.
   };
   using Slots = std::map<std::string, Slot, std::less<>>;
   struct Sector {

@@ -12,6 +12,13 @@ bool confirms_claim(const Entry* old, const Entry& entry) {
          entry.state == EntryState::kHeld && old->generation == entry.generation;
 }
 
+// A hidden record could cover any lease. A dead host's offers are void.
+Filter filter_to_inherit(const Roster& roster, HostId id) {
+  Filter filter = roster.hidden(id) ? Filter::full() : roster.record(id).filter;
+  filter.rule_out(EntryState::kOffered);
+  return filter;
+}
+
 }  // namespace
 
 Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery,
@@ -22,7 +29,7 @@ Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recover
       scheduler_(disks.scheduler()),
       id_(id),
       record_{.stamp = {epoch, 0}, .host_name = std::move(host_name)},
-      inherited_(roster.hidden(id) ? Filter::full() : roster.record(id).filter),
+      inherited_(filter_to_inherit(roster, id)),
       ledger_(std::max(roster.floor(), roster.record(id).highest)),
       date_(armed),
       renewed_(scheduler_.now()),
@@ -69,9 +76,9 @@ void Membership::vouch() {
   if (record_.vouched + kVouchedLag.count() < record_.renewed) mirror_.touch();
 }
 
-Task<bool> Membership::establish(Time deadline) {
+Task<bool> Membership::establish() {
   roster_.drain_for(id_, disks_.all());
-  co_return co_await mirror_.await_majority(mirror_.touch(), deadline) && live();
+  co_return co_await mirror_.await_majority(mirror_.touch(), expiry()) && live();
 }
 
 Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal) {
@@ -91,7 +98,7 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
     mirror_.read_back();
     const Mirror::Version version = mirror_.touch();
     // An answer that comes after the expiry revives nothing.
-    if (!co_await mirror_.await_majority(mirror_.touch(), expiry()) || !live()) break;
+    if (!co_await mirror_.await_majority(version, expiry()) || !live()) break;
     date_ = sent;
     renewing_ = false;
     watchdog_.extend(date_ + timers.fence);

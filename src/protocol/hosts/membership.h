@@ -37,8 +37,8 @@ class Membership {
   void vouch();
   Mirror& mirror() { return mirror_; }
 
-  // Returns whether the record reached a majority in time.
-  Task<bool> establish(Time deadline);
+  // Returns whether the record reached a majority before the expiry.
+  Task<bool> establish();
   // Returns at the expiry.
   Task<> keep_renewing(std::function<void(const Renewal&)> on_renewal);
 

@@ -60,6 +60,7 @@ struct Filter {
   }
   // Whether any entry may be in that state.
   bool may_have(EntryState state) const { return (words[0] >> static_cast<size_t>(state)) & 1; }
+  void rule_out(EntryState state) { words[0] &= ~(uint64_t{1} << static_cast<size_t>(state)); }
   // The share of absent entries that match.
   double false_match_rate() const;
   bool empty() const { return words == decltype(words){}; }

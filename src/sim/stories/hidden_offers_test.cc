@@ -1,0 +1,66 @@
+// A dead receiver's ID is used again while no disk that says what it took can be read.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+constexpr HostNumber kGiver = 0;
+constexpr HostNumber kReceiver = 1;
+
+enum class Loss { kRecordAndArea, kArea };
+
+// The offer is taken on A and B. The receiver dies, B forgets, and only the witness reaches A.
+struct HiddenReceiver : testing::TestWithParam<Loss> {
+  HiddenReceiver() {
+    stage.wait(2min);
+    generation = stage.acquire(kGiver, lease).generation;
+    stage.clients(kGiver).offer(lease, [](const std::optional<Ask>&) {});
+    stage.wait(1s);
+    stage.hide(kGiver, {kA});
+    stage.hide(kReceiver, {kC}, 1s);
+    Storage old_b = stage.contents(kB);
+    EXPECT_THAT(stage.await(present(kReceiver)), granted());
+    stage.kill_host(kReceiver);
+    stage.wait(10ms);
+    const SectorNo record = stage.layout().record(id);
+    if (GetParam() == Loss::kArea) old_b.write(record, *stage.contents(kA).read(record, 1));
+    stage.swap_disk(kB, old_b);
+    stage.wait(2min);
+    stage.hide(kReceiver, {kA});
+    stage.world.start(kReceiver, {.host_id = id});
+    stage.wait(2min);
+  }
+
+  const Story::Call& present(HostNumber host) {
+    return stage.ask(host, {.lease = lease, .wait = 10s, .presents = generation});
+  }
+
+  Stage stage;
+  const std::string lease = image_on(kC);
+  const HostId id = stage.id_of(kReceiver).value();
+  Generation generation = 0;
+};
+INSTANTIATE_TEST_SUITE_P(Losses, HiddenReceiver,
+                         testing::Values(Loss::kRecordAndArea, Loss::kArea));
+
+TEST_P(HiddenReceiver, KeepsItsIdUntilTheOfferIsClosed) {
+  EXPECT_THAT(stage.await(present(kGiver)), testing::Not(granted()));
+  stage.clients(kGiver).close_offer(lease);
+  EXPECT_TRUE(stage.joins(kReceiver));
+}
+
+// The claim of a take-back stands in the offer's place, and the offer returns if it fails.
+TEST_P(HiddenReceiver, KeepsItsIdWhileTheGiverTriesToTakeTheLeaseBack) {
+  stage.upon(kReceiver, {Moment::kArm, 1}, [&] {
+    stage.freeze(kReceiver, Part::kDaemon, 50ms);
+    present(kGiver);
+    stage.when(kGiver, Moment::kWriteLanded,
+               [&](DiskNumber) { stage.freeze(kGiver, Part::kDaemon, 5s); });
+  });
+  stage.wait(20s);
+  EXPECT_EQ(stage.id_of(kReceiver), std::nullopt);
+}
+
+}  // namespace
+}  // namespace tenure::sim
