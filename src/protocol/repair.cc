@@ -1,9 +1,12 @@
 #include "protocol/repair.h"
 
+#include "protocol/hosts/admission.h"
 #include "protocol/storage/raw_disk.h"
 
 namespace tenure {
 namespace {
+
+constexpr Duration kMarkPatience = 10s;
 
 // Sectors of ours are no obstacle: an interrupted repair or a late write leaves them.
 Result<> check_adoptable(const RawDisk& disk, const Bytes& start, const Label& wanted) {
@@ -30,32 +33,43 @@ Task<Chore<>> examine(RawDisk& disk, const Label& wanted) {
   co_return as(Setback::kRefused, check_adoptable(disk, **start, wanted));
 }
 
-}  // namespace
-
-Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, size_t place) {
-  const Cluster& cluster = disks.cluster();
-  const Label label{Label::Kind::kTenure, cluster, static_cast<uint8_t>(place),
-                    roster.board().marks().copies[place] + 1};
-  RawDisk disk(disks.scheduler(), disks[place].disk(), place);
-  Chore<> ready = as(Setback::kRefused, co_await disk.connect());
-  if (ready) ready = co_await examine(disk, label);
-  // An earlier repair may have writes on their way, its headers among them.
-  if (ready) ready = as(Setback::kUnavailable, co_await disk.drain());
-  if (ready) ready = co_await examine(disk, label);
-  if (!ready) co_return ready;
-
+// The copy number is taken before any disk bears it, or a later repair could give it to another.
+Task<Chore<>> post_marks(Disks& disks, Roster& roster, const Label& label) {
+  const size_t place = label.place;
   Marks marks = roster.board().marks();
   marks.lost[place] = std::max(marks.lost[place], marks.healed[place]) + 1;
   marks.copies[place] = label.copy;
   roster.board().post(marks);
-  ExtentBuilder marked(cluster.id, cluster.layout.marks());
-  encode_marks(marks, marked);
+  if (co_await with_deadline(disks.scheduler(), disks.scheduler().now() + kMarkPatience,
+                             await_mark(disks, roster, place, label.copy)))
+    co_return {};
+  co_return setback(Setback::kUnavailable, "the other disks did not take the news of the repair");
+}
 
-  Result<> result = co_await disk.write(encode_fresh_hosts(cluster));
+Task<Chore<>> write_fresh(RawDisk& disk, const Label& label, Marks marks) {
+  ExtentBuilder marked(label.cluster.id, label.cluster.layout.marks());
+  encode_marks(marks, marked);
+  Result<> result = co_await disk.write(encode_fresh_hosts(label.cluster));
   if (result) result = co_await disk.write(marked.finish());
   if (result) result = co_await disk.write(encode_headers(label));
-  disks[place].ping();
   co_return as(Setback::kUnavailable, std::move(result));
+}
+
+}  // namespace
+
+Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, size_t place) {
+  const Label label{Label::Kind::kTenure, disks.cluster(), static_cast<uint8_t>(place),
+                    roster.board().marks().copies[place] + 1};
+  RawDisk disk(disks.scheduler(), disks[place].disk(), place);
+  Chore<> done = as(Setback::kRefused, co_await disk.connect());
+  if (done) done = co_await examine(disk, label);
+  // An earlier repair may have writes on their way, its headers among them.
+  if (done) done = as(Setback::kUnavailable, co_await disk.drain());
+  if (done) done = co_await examine(disk, label);
+  if (done) done = co_await post_marks(disks, roster, label);
+  if (done) done = co_await write_fresh(disk, label, roster.board().marks());
+  disks[place].ping();
+  co_return done;
 }
 
 }  // namespace tenure

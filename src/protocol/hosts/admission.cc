@@ -36,6 +36,12 @@ std::optional<HostId> unaware_host(const Roster& roster) {
   return unaware != live.end() ? std::optional(*unaware) : std::nullopt;
 }
 
+Task<bool> await_mark(Disks& disks, Roster& roster, size_t place, uint32_t copy) {
+  while (!co_await others_show_the_mark(disks, roster, place, copy))
+    co_await disks.scheduler().sleep(kFirstRest);
+  co_return true;
+}
+
 // A claimant closes its door and then reads the marks. Here the order is the reverse, so either it
 // sees the mark or its door is seen.
 Task<> admit_early(Disks& disks, Roster& roster, size_t place) {

@@ -12,6 +12,9 @@ namespace tenure {
 // A live host whose last known record does not say that it has heard.
 std::optional<HostId> unaware_host(const Roster& roster);
 
+// Returns true once a majority of the other disks shows that copy number, which has been posted.
+Task<bool> await_mark(Disks& disks, Roster& roster, size_t place, uint32_t copy);
+
 // Admits the disk as soon as every host has heard, or leaves that to Recovery after a fence time.
 Task<> admit_early(Disks& disks, Roster& roster, size_t place);
 
