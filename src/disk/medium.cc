@@ -13,8 +13,11 @@ void Medium::serve_next_piece(Job& job) const {
   const uint64_t offset = request.offset + piece.begin;
   const bool writes = request.kind == Request::Kind::kWrite;
 
-  if (job.target.images) {
-    if (writes) return records.image_write(decode_image_sector(bytes).value());
+  if (job.target.images && writes) {
+    records.image_write(decode_image_sector(bytes).value());
+    job.relies_on = store.number_other_write();
+    commit.wake();
+  } else if (job.target.images) {
     std::ranges::fill(bytes, 0);
   } else if (writes) {
     job.relies_on = std::max(job.relies_on, store.write(offset, bytes));

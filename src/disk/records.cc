@@ -28,6 +28,15 @@ void Records::image_write(const ImageTag& tag) {
   seq_ = std::max(seq_ + 1, now);
   append("write", now,
          fmt::format(R"("seq":{},"lease":{},"generation":{})", seq_, lease, tag.generation));
+  unsynced_ = true;
+}
+
+void Records::sync() {
+  if (file_ && unsynced_.exchange(false)) file_->sync();
+}
+
+void Records::sync_folder() const {
+  if (file_) file_->sync_folder();
 }
 
 void Records::io() {

@@ -19,6 +19,10 @@ class Records {
   Records(const std::filesystem::path& path, uint32_t disk);
 
   void image_write(const ImageTag& tag);
+  // Makes the image writes so far durable.
+  void sync();
+  // Makes the file itself durable.
+  void sync_folder() const;
   void count_read(uint64_t bytes) { reads_.add(bytes); }
   void count_write(uint64_t bytes) { writes_.add(bytes); }
   // Appends the counts since the last call.
@@ -40,6 +44,7 @@ class Records {
   uint32_t disk_;
   Traffic reads_;
   Traffic writes_;
+  std::atomic<bool> unsynced_ = false;
   std::mutex mutex_;
   std::optional<File> file_;
   uint64_t file_bytes_ = 0;

@@ -63,10 +63,14 @@ void Server::open_files(const Options& options) {
   const File& file = store_.emplace(options.file, options.size).file();
   std::function<void()> sync;
   if (sync_) {
-    sync = [&file] { file.sync(); };
+    sync = [this, &file] {
+      file.sync();
+      records_->sync();
+    };
     // A crash may have left writes that are readable but not durable.
     file.sync();
     file.sync_folder();
+    records_->sync_folder();
   }
   commit_.emplace(*store_, sync, [this] {
     for (const auto& worker : workers_) asio::post(worker->io(), [&worker] { worker->run_due(); });

@@ -35,6 +35,8 @@ class Store {
   WriteNo read(uint64_t offset, std::span<uint8_t> into);
   WriteNo write(uint64_t offset, std::span<const uint8_t> from);
   WriteNo invert_sector(uint64_t sector);
+  // Numbers a write that was made to another file, which is synced along with this one.
+  WriteNo number_other_write() { return ++last_write_; }
 
   // Copies the contents as of one instant, while reads and writes go on. One call at a time.
   Result<> snapshot(const std::filesystem::path& path, bool durable);

@@ -8,6 +8,7 @@
 #include "judge/holdings.h"
 #include "judge/json_text.h"
 #include "judge/outages.h"
+#include "judge/skew.h"
 
 namespace tenure::judge {
 namespace {
@@ -55,7 +56,11 @@ class WriteOrder {
 class Checker {
  public:
   Checker(const History& history, const Workload* workload)
-      : history_(history), workload_(workload), downs_(history), outages_(history, workload) {}
+      : history_(history),
+        workload_(workload),
+        downs_(history),
+        outages_(history, workload),
+        skew_(history) {}
 
   Verdict run() && {
     for (const LeaseLog& log : logs_by_lease(history_, downs_)) {
@@ -81,11 +86,33 @@ class Checker {
       const ResultRecord& grant = *holding.grant;
       if (holding.end() < grant.t) ++grants_after_down_;
       const Holding* rival = grant.shared ? longest_alone : longest;
-      if (rival && grant.t < rival->end()) report_overlap(*rival, grant);
+      if (rival && overlap(*rival, holding)) report_overlap(*rival, grant);
       if (!longest || holding.end() > longest->end()) longest = &holding;
       if (!grant.shared && (!longest_alone || holding.end() > longest_alone->end()))
         longest_alone = &holding;
     }
+  }
+
+  // `later` was granted last, as far as the clocks show.
+  bool overlap(const Holding& earlier, const Holding& later) {
+    const Duration skew = skew_between(*earlier.grant, *later.grant);
+    const bool apparent = later.grant->t < earlier.end();
+    if (skew == 0s) return apparent;
+    const bool apart = later.grant->t - skew >= earlier.end();
+    const bool certain =
+        later.grant->t + skew < earlier.end() && earlier.grant->t + skew < later.end();
+    verdict_.close_calls += !apart && !certain ? 1 : 0;
+    return apparent && !excused(!certain);
+  }
+
+  // One host's records are on one clock.
+  Duration skew_between(const auto& earlier, const auto& later) const {
+    return earlier.host == later.host ? 0s : skew_.at(later.t);
+  }
+
+  bool excused(bool within_skew) {
+    verdict_.excused_by_skew += within_skew ? 1 : 0;
+    return within_skew;
   }
 
   void report_overlap(const Holding& old, const ResultRecord& grant) {
@@ -110,6 +137,9 @@ class Checker {
           highest_of_all = &grant;
         continue;
       }
+      if (excused(grant.generation < highest->generation &&
+                  grant.t - highest->t < skew_between(*highest, grant) && !repeats(log, grant)))
+        continue;
       const bool term = is_election(grant);
       breach(term ? Promise::kOneLeader : Promise::kGenerationsRise, evidence(highest, &grant),
              "{} was granted with {} {} after {}", subject(grant), term ? "term" : "generation",
@@ -117,14 +147,23 @@ class Checker {
     }
   }
 
-  // Promise 2.
+  // No skew explains one generation that is granted twice.
+  static bool repeats(const LeaseLog& log, const ResultRecord& grant) {
+    return std::ranges::any_of(log.holdings, [&](const Holding& other) {
+      return other.grant != &grant && other.grant->generation == grant.generation &&
+             !(other.grant->shared && grant.shared);
+    });
+  }
+
+  // Promise 2. A lease's writes are all on one disk, so their order needs no common clock.
   void check_write_order(const LeaseLog& log) {
     const WriteOrder order(log);
     const WriteRecord* highest = nullptr;
     uint64_t granted = 0;
     auto next = log.holdings.begin();
     for (const WriteRecord* write : log.writes) {
-      for (; next != log.holdings.end() && next->grant->t < write->t; ++next) {
+      const Duration earliest = write->t - skew_.at(write->t);
+      for (; next != log.holdings.end() && next->grant->t < earliest; ++next) {
         granted = std::max(granted, order(next->grant->generation));
       }
       if (!highest || write->generation > highest->generation) highest = write;
@@ -161,7 +200,8 @@ class Checker {
   void check_majorities(const LeaseLog& log) {
     for (const Holding& holding : log.holdings) {
       const ResultRecord& grant = *holding.grant;
-      auto isolation = outages_.isolation(grant.host, grant.asked, grant.t);
+      auto isolation = outages_.isolation(grant.host, grant.asked - skew_.at(grant.asked),
+                                          grant.t + skew_.at(grant.t));
       if (!isolation || shares_earlier_ballot(log, grant, isolation->since)) continue;
       auto records = evidence(&grant);
       for (const FaultRecord* fault : isolation->faults) records.emplace_back(*fault);
@@ -186,7 +226,11 @@ class Checker {
     const Membership* longest = nullptr;
     for (const Membership& member : all) {
       if (longest && longest->joined->host_id != member.joined->host_id) longest = nullptr;
-      if (longest && member.joined->t < longest->end) report_shared_id(*longest, *member.joined);
+      const JoinedRecord& joined = *member.joined;
+      if (longest && joined.t < longest->end &&
+          !excused(joined.t + skew_between(*longest->joined, joined) >= longest->end)) {
+        report_shared_id(*longest, joined);
+      }
       if (!longest || member.end > longest->end) longest = &member;
     }
   }
@@ -229,6 +273,15 @@ class Checker {
     note(verdict_.late_writes,
          "image writes that landed after a later grant, but before its writes");
     note(grants_after_down_, "grants recorded after their host was down");
+    for (const SkewRecord& skew : history_.skews)
+      verdict_.skew = std::max(verdict_.skew, skew.bound);
+    if (verdict_.skew > 0s) {
+      verdict_.notes.push_back(
+          fmt::format("times from different machines are out of place by at most {:.2f} ms",
+                      to_seconds(verdict_.skew) * 1000));
+    }
+    note(verdict_.close_calls, "changes of holder too close for the clocks to put in order");
+    note(verdict_.excused_by_skew, "apparent breaches that the skew could explain");
     note(history_.unknown_records, "records of unknown kinds, passed over");
   }
 
@@ -254,6 +307,7 @@ class Checker {
   const Workload* workload_;
   const Downs downs_;
   Outages outages_;
+  const Skew skew_;
   Verdict verdict_;
   size_t grants_after_down_ = 0;
 };

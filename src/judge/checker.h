@@ -37,6 +37,11 @@ struct Verdict {
   // Image writes that landed after a higher generation was granted, but before it wrote. They do
   // not interleave, yet a takeover that waits for the drain has none.
   size_t late_writes = 0;
+  // In a history from several machines: the largest bound on skew, the changes of holder that lie
+  // within the bound, and those of them that look like a breach.
+  Duration skew{};
+  size_t close_calls = 0;
+  size_t excused_by_skew = 0;
   std::vector<std::string> notes;  // Oddities that break no promise.
   // Calls for all or none that got some. Only the workload shows which calls those are.
   std::vector<std::string> partial_grants;

@@ -20,7 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 int could_not_run(const std::string& why) {
-  std::cerr << "tenure-lab: " << why << '\n';
+  std::cerr << program_invocation_short_name << ": " << why << '\n';
   return kExitCouldNotRun;
 }
 

@@ -120,13 +120,19 @@ struct IoRecord {
   uint64_t written_bytes = 0;
 };
 
+// From `t` until the next such record, two machines' times are out of place by at most `bound`.
+struct SkewRecord {
+  Duration t{};
+  Duration bound{};
+};
+
 struct EndRecord {
   Duration t{};
 };
 
 using Record =
     std::variant<StartedRecord, JoinedRecord, DownRecord, ResultRecord, EndedRecord, WriteRecord,
-                 FaultRecord, SkippedRecord, IoRecord, EndRecord, ResumedRecord>;
+                 FaultRecord, SkippedRecord, IoRecord, EndRecord, ResumedRecord, SkewRecord>;
 
 // Records by kind, each kind in any order.
 struct History {
@@ -140,6 +146,7 @@ struct History {
   std::vector<FaultRecord> faults;
   std::vector<SkippedRecord> skips;
   std::vector<IoRecord> io;
+  std::vector<SkewRecord> skews;
   std::optional<EndRecord> end;
   size_t unknown_records = 0;  // Read from a file, with an `ev` that is none of the above.
 

@@ -126,6 +126,8 @@ void own_fields(auto& io, IoRecord& record) {
   io.required("written_bytes", record.written_bytes);
 }
 
+void own_fields(auto& io, SkewRecord& record) { io.required("bound", record.bound); }
+
 void own_fields(auto& /*io*/, EndRecord& /*record*/) {}
 
 void all_fields(auto& io, Record& record) {
@@ -191,7 +193,7 @@ void write_history(const History& history, std::ostream& out) {
     (std::ranges::for_each(lists, [&](const auto& each) { out << to_json(each) << '\n'; }), ...);
   };
   write(history.starts, history.joins, history.resumptions, history.downs, history.results,
-        history.endings, history.writes, history.faults, history.skips, history.io);
+        history.endings, history.writes, history.faults, history.skips, history.io, history.skews);
   if (history.end) out << to_json(*history.end) << '\n';
 }
 

@@ -26,6 +26,9 @@ Json report_verdict(const Verdict& verdict) {
           {"breaches", breaches},
           {"partial_grants", verdict.partial_grants},
           {"late_writes", verdict.late_writes},
+          {"skew", to_seconds(verdict.skew)},
+          {"close_calls", verdict.close_calls},
+          {"excused_by_skew", verdict.excused_by_skew},
           {"notes", verdict.notes}};
 }
 

@@ -1,13 +1,14 @@
 # What the lab and its clients share.
-add_library(lab_common STATIC client/order.cc image_area.cc os/channel.cc os/process.cc
-  os/process_tree.cc records.cc)
+add_library(lab_common STATIC client/order.cc image_area.cc machines/far_clock.cc
+  machines/share.cc os/channel.cc os/process.cc os/process_tree.cc records.cc)
 target_link_libraries(lab_common PUBLIC asio disk_client judge nlohmann_json::nlohmann_json)
 
 add_executable(tenure-lab
   cluster/array.cc cluster/arrays.cc cluster/bench.cc cluster/cluster.cc cluster/host.cc
-  cluster/handovers.cc cluster/host_folder.cc cluster/stock_disk.cc main.cc remote.cc replay.cc
-  session.cc up.cc)
-target_link_libraries(tenure-lab PRIVATE CLI11::CLI11 lab_common platform watchdog)
+  cluster/handovers.cc cluster/host_folder.cc cluster/stock_disk.cc machines/admission.cc
+  machines/hub.cc machines/messages.cc machines/part.cc machines/seats.cc main.cc out_folder.cc
+  remote.cc replay.cc replayer.cc session.cc up.cc)
+target_link_libraries(tenure-lab PRIVATE CLI11::CLI11 disk_server lab_common platform watchdog ZLIB::ZLIB)
 
 add_executable(tenure-lab-client
   client/holdings.cc client/image_disk.cc client/image_writer.cc client/main.cc client/player.cc

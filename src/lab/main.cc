@@ -3,6 +3,8 @@
 #include <CLI/CLI.hpp>
 
 #include "judge/commands.h"
+#include "lab/machines/hub.h"
+#include "lab/machines/part.h"
 #include "lab/remote.h"
 #include "lab/replay.h"
 #include "lab/up.h"
@@ -13,6 +15,8 @@ namespace {
 struct Arguments {
   std::filesystem::path workload;
   UpOptions up;
+  PartOptions part;
+  std::string listen;
   std::string event;
   uint32_t host = 0;
   std::vector<std::string> command;
@@ -49,6 +53,42 @@ void add_cluster_commands(CLI::App& app, Arguments& given, int& exit_code) {
         ->check(CLI::IsMember(storages()));
     command->add_flag("--sync", options.sync, "Make the disks flush each write to their files");
   }
+}
+
+void add_hub(CLI::App& app, Arguments& given, int& exit_code) {
+  CLI::App* hub =
+      app.add_subcommand("hub", "Join the parts of a run on many machines, and judge it");
+  hub->add_option("workload", given.workload, "A workload file")->required();
+  hub->add_option("--listen", given.listen, "Where the parts find it. Port 0 picks a free one")
+      ->type_name("HOST:PORT")
+      ->required();
+  hub->add_option("--out", given.up.out, "The folder for the history and the report")->required();
+  hub->callback([&] { exit_code = be_hub(given.workload, given.listen, given.up.out); });
+}
+
+void add_part(CLI::App& app, PartOptions& options) {
+  CLI::App* part =
+      app.add_subcommand("part", "Play one disk or some hosts of a run on many machines");
+  part->add_option("workload", options.workload, "A copy of the hub's workload file")->required();
+  part->add_option("--hub", options.hub, "Its address")->type_name("HOST:PORT")->required();
+  part->add_option("--out", options.out, "The folder for the logs, and a disk's contents")
+      ->required();
+  CLI::Option_group* share = part->add_option_group("Share", "What this part plays");
+  share->require_option(1);
+  CLI::Option* disk = share->add_option("--disk", options.share.disk, "A disk's number, from 0");
+  const auto set_hosts = [&](const std::string& range) {
+    const Result<Share> hosts = parse_hosts(range);
+    if (!hosts) throw std::runtime_error(hosts.error());
+    options.share = *hosts;
+  };
+  share->add_option_function<std::string>("--hosts", set_hosts, "Hosts' numbers, as in 0-79");
+  part->add_option("--listen", options.listen,
+                   "Where the disk serves (default: port 10809, at the address that the hub sees)")
+      ->type_name("HOST:PORT")
+      ->needs(disk);
+  part->add_flag("!--no-sync", options.sync, "Let a power loss lose the disk's acknowledged writes")
+      ->needs(disk);
+  part->callback([&] { be_part(options); });
 }
 
 void add_remote_commands(CLI::App& app, Arguments& given, int& exit_code) {
@@ -96,6 +136,8 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", TENURE_VERSION);
   app.require_subcommand(1);
   lab::add_cluster_commands(app, given, exit_code);
+  lab::add_hub(app, given, exit_code);
+  lab::add_part(app, given.part);
   judge::add_commands(app, exit_code);
   lab::add_remote_commands(app, given, exit_code);
   try {

@@ -4,6 +4,7 @@
 // survives the death of its process. The history is those files, counted from time 0.
 
 #include <filesystem>
+#include <functional>
 #include <iosfwd>
 #include <span>
 #include <string>
@@ -13,6 +14,8 @@
 #include "platform/file_descriptor.h"
 
 namespace tenure::lab {
+
+inline constexpr const char* kRecordFolder = "records";
 
 class RecordFile {
  public:
@@ -30,7 +33,13 @@ class RecordFile {
   std::string unwritten_;
 };
 
-// Writes the records of every file in `folder`. A last line that a kill cut short is left out.
+// Leaves out a last line that a kill cut short.
+std::string whole_lines_of(const std::filesystem::directory_entry& file);
+Result<> for_each_record_file(const std::filesystem::path& folder,
+                              const std::function<void(judge::History&)>& visit);
+void retime(judge::History& history, const std::function<Duration(Duration)>& convert);
+
+// Writes the records of every file in `folder`, counted from time 0.
 Result<> merge_records(const std::filesystem::path& folder, Duration time_zero, std::ostream& out);
 
 }  // namespace tenure::lab

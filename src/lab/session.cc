@@ -1,51 +1,15 @@
 #include "lab/session.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
 #include <sys/resource.h>
 
 #include <asio/signal_set.hpp>
 #include <csignal>
-#include <fstream>
+#include <ostream>
 
 #include "platform/processes.h"
 
 namespace tenure::lab {
 namespace {
-
-namespace fs = std::filesystem;
-
-constexpr const char* kMarker = "made-by-tenure-lab";
-
-// Clears what an earlier run left, and nothing else. The result keeps other labs out.
-FileDescriptor claim_folder(const fs::path& out) {
-  create_directories(out);
-  FileDescriptor lock(or_throw(open(out.c_str(), O_RDONLY | O_CLOEXEC), "open " + out.string()));
-  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    throw std::runtime_error("another lab is using " + out.string());
-  }
-  const fs::path folder = out / kClusterFolder;
-  if (exists(folder) && !exists(folder / kMarker)) {
-    throw std::runtime_error(folder.string() + " is in the way, and is not the lab's to delete");
-  }
-  for (const char* old : {kClusterFolder, "history.jsonl", "report.json"}) remove_all(out / old);
-  create_directories(folder / kRecordFolder);
-  std::ofstream(folder / kMarker).flush();
-  return lock;
-}
-
-void prepare_process(const judge::Cluster& description) {
-  constexpr rlim_t kFilesPerHost = 7;
-  const rlim_t needed = kFilesPerHost * description.hosts + 100;
-  if (const rlim_t limit = raise_file_limit(); limit < needed) {
-    throw std::runtime_error(fmt::format("{} hosts need {} open files, and the limit is {}",
-                                         description.hosts, needed, limit));
-  }
-  // Hosts run at a lower priority than the lab and the disks. As root, that is the ordinary one.
-  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) - 10);
-  // Unlike SIG_IGN, a handler is not passed on to children.
-  std::signal(SIGPIPE, [](int) {});
-}
 
 struct Ending {
   std::optional<Duration> time_zero;
@@ -80,24 +44,34 @@ Ending run_cluster(const judge::Cluster& description, const Session& session) {
   return {bench.time_zero, error};
 }
 
-void write_history(const fs::path& file, const Ending& ending) {
-  std::ofstream out(file);
+void write_history(const Ending& ending, std::ostream& out) {
   const auto merged = merge_records(kRecordFolder, *ending.time_zero, out);
   if (!merged) throw std::runtime_error(merged.error());
   if (ending.error.empty()) out << to_json(judge::EndRecord{now() - *ending.time_zero}) << '\n';
-  if (!out.flush()) throw std::runtime_error("cannot write " + file.string());
-  fs::remove_all(kRecordFolder);
 }
 
 }  // namespace
 
+void prepare_process(uint32_t hosts) {
+  constexpr rlim_t kFilesPerHost = 7;
+  const rlim_t needed = kFilesPerHost * hosts + 100;
+  if (const rlim_t limit = raise_file_limit(); limit < needed) {
+    throw std::runtime_error(
+        fmt::format("{} hosts need {} open files, and the limit is {}", hosts, needed, limit));
+  }
+  // Hosts run at a lower priority than the lab and the disks. As root, that is the ordinary one.
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) - 10);
+  // Unlike SIG_IGN, a handler is not passed on to children.
+  std::signal(SIGPIPE, [](int) {});
+}
+
 void run_session(const judge::Cluster& description, Session session) {
-  prepare_process(description);
-  const FileDescriptor lock = claim_folder(session.out);
-  const fs::path history = absolute(session.out / "history.jsonl");
-  current_path(session.out / kClusterFolder);
+  prepare_process(description.hosts);
+  const OutFolder folder(session.out);
+  folder.clear();
+  folder.enter();
   const Ending ending = run_cluster(description, session);
-  if (ending.time_zero) write_history(history, ending);
+  if (ending.time_zero) folder.write_history(std::bind_front(write_history, ending));
   if (!ending.error.empty()) throw std::runtime_error(ending.error);
 }
 

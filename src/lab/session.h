@@ -4,11 +4,9 @@
 #include <functional>
 
 #include "lab/cluster/cluster.h"
+#include "lab/out_folder.h"
 
 namespace tenure::lab {
-
-// The lab's files under the output folder, apart from the history and the report.
-inline constexpr const char* kClusterFolder = "cluster";
 
 // What happens to a cluster between time 0 and its end.
 class Driver {
@@ -27,6 +25,9 @@ struct Session {
   bool ends_at_ctrl_c = false;  // Otherwise a signal leaves the history incomplete.
   std::function<std::unique_ptr<Driver>(Bench&, Cluster&)> make_driver;
 };
+
+// Sets the limits, priority and signals of a lab with so many hosts.
+void prepare_process(uint32_t hosts);
 
 // Starts a cluster, lets the driver use it, takes it down, and writes OUT/history.jsonl. It throws
 // if the history is not complete. Either way no process is left.

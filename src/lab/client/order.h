@@ -44,6 +44,11 @@ struct Order {
 // The order for an acquire, a campaign, a release or a handover.
 Order order_for(const judge::Event& event, Duration due);
 
+// Whether a step of a handover goes to the giver, rather than to the receiver.
+inline bool for_giver(const Order& order) {
+  return order.kind == Order::Kind::kOffer || order.kind == Order::Kind::kCloseOffer;
+}
+
 std::string encode(const Order& order);
 Order decode_order(std::string_view line);
 

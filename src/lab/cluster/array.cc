@@ -1,10 +1,9 @@
 #include "lab/cluster/array.h"
 
-#include <netinet/in.h>
+#include <fmt/ostream.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
-#include <asio/ip/tcp.hpp>
 #include <nlohmann/json.hpp>
 
 #include "disk/export_name.h"
@@ -12,30 +11,14 @@
 #include "platform/unix_socket.h"
 
 namespace tenure::lab {
-namespace {
 
-// Binds a free port and never listens. The disk can bind it too, but while the disk is down no
-// other lab and no outgoing connection is given that port.
-uint16_t keep_port(const FileDescriptor& keeper) {
-  const int yes = 1;
-  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  auto* generic = reinterpret_cast<sockaddr*>(&address);
-  socklen_t size = sizeof address;
-  or_throw(bind(keeper.get(), generic, size), "find a free port");
-  or_throw(setsockopt(keeper.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes), "share a port");
-  or_throw(getsockname(keeper.get(), generic, &size), "read a port");
-  return ntohs(address.sin_port);
-}
-
-}  // namespace
-
-Array::Array(Bench& bench, judge::DiskNumber number, std::vector<std::string> options, bool sync)
+Array::Array(Bench& bench, judge::DiskNumber number, Endpoint endpoint,
+             std::vector<std::string> options, bool sync)
     : bench_(bench),
       number_(number),
       options_(std::move(options)),
       sync_(sync),
-      port_keeper_(or_throw(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "make a socket")),
-      port_(keep_port(port_keeper_)) {}
+      endpoint_(std::move(endpoint)) {}
 
 Array::~Array() {
   for (const char* extension : {"img", "snapshot", "sock"}) unlink(file(extension).c_str());
@@ -46,12 +29,12 @@ std::string Array::file(std::string_view extension) const {
 }
 
 std::string Array::address(std::string_view export_name) const {
-  if (stock_) return stock_->address(port_);
-  return fmt::format("nbd://127.0.0.1:{}/{}", port_, export_name);
+  if (stock_) return stock_->address(endpoint_.port());
+  return fmt::format("nbd://{}/{}", fmt::streamed(endpoint_), export_name);
 }
 
 std::string Array::image_address(judge::HostNumber host) const {
-  return stock_ ? stock_->image_address(port_) : address(disk::image_export(host));
+  return stock_ ? stock_->image_address(endpoint_.port()) : address(disk::image_export(host));
 }
 
 nlohmann::ordered_json Array::describe() const {
@@ -62,15 +45,29 @@ nlohmann::ordered_json Array::describe() const {
           {"pid", process_ ? process_->pid() : 0}};
 }
 
+// Binds the port and never listens. The disk can bind it too, but while the disk is down no other
+// lab and no outgoing connection is given that port.
+void Array::keep_port() {
+  const int fd = socket(endpoint_.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
+  port_keeper_.assign(endpoint_.protocol(), or_throw(fd, "make a socket"));
+  port_keeper_.set_option(asio::socket_base::reuse_address(endpoint_.port() != 0));
+  or_throw(bind(fd, endpoint_.data(), endpoint_.size()),
+           fmt::format("serve a disk at {}", fmt::streamed(endpoint_)));
+  port_keeper_.set_option(asio::socket_base::reuse_address(true));
+  endpoint_ = port_keeper_.local_endpoint();
+}
+
 void Array::start(uint64_t bytes, judge::DiskState contents, Done serving) {
+  if (!port_keeper_.is_open()) keep_port();
   state_ = State::kStarting;
   once_serving_.push_back(std::move(serving));
   if (bench_.storage != Storage::kStandIn) return start_stock(bytes, contents);
 
   Command command{.arguments = {"tenure-disk", file("img"), fmt::format("--size={}", bytes),
-                                fmt::format("--port={}", port_), "--control=" + file("sock"),
-                                fmt::format("--disk={}", number_),
-                                fmt::format("--records={}/{}", kRecordFolder, file("jsonl"))},
+                                "--listen=" + endpoint_.address().to_string(),
+                                fmt::format("--port={}", endpoint_.port()),
+                                "--control=" + file("sock"), fmt::format("--disk={}", number_),
+                                "--records=" + (bench_.record_folder / file("jsonl")).string()},
                   .log = file("log")};
   auto& arguments = command.arguments;
   arguments.insert(arguments.end(), options_.begin(), options_.end());
@@ -90,15 +87,16 @@ void Array::start_stock(uint64_t bytes, judge::DiskState contents) {
   if (!stock_) stock_.emplace(bench_, number_, file("img"), bytes, sync_);
   if (contents == judge::DiskState::kEmpty) stock_->erase();
   if (is_loop(bench_.storage)) return on_serving();
-  process_ = bench_.launcher.start({.arguments = stock_->server(port_), .log = file("log")},
-                                   [this](int code) { on_exit(code); });
+  process_ =
+      bench_.launcher.start({.arguments = stock_->server(endpoint_.port()), .log = file("log")},
+                            [this](int code) { on_exit(code); });
   await_stock_server();
 }
 
 void Array::await_stock_server() {
   if (state_ != State::kStarting) return;
   asio::error_code refused;
-  asio::ip::tcp::socket(bench_.io).connect({asio::ip::address_v4::loopback(), port_}, refused);
+  asio::ip::tcp::socket(bench_.io).connect(endpoint_, refused);
   if (refused || process_->pid() == 0) {
     return run_at(bench_.io, now() + 10ms, [this] { await_stock_server(); });
   }

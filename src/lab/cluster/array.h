@@ -1,5 +1,6 @@
 #pragma once
 
+#include <asio/ip/tcp.hpp>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
@@ -16,11 +17,16 @@ namespace tenure::lab {
 // time.
 class Array {
  public:
-  // `options` go on tenure-disk's command line at every start.
-  Array(Bench& bench, judge::DiskNumber number, std::vector<std::string> options, bool sync);
+  using Endpoint = asio::ip::tcp::endpoint;
+
+  // `options` go on tenure-disk's command line at every start. Port 0 picks a free one. A disk that
+  // another machine plays is never started, and only gives its address.
+  Array(Bench& bench, judge::DiskNumber number, Endpoint endpoint, std::vector<std::string> options,
+        bool sync);
   // Deletes its contents.
   ~Array();
 
+  const Endpoint& endpoint() const { return endpoint_; }
   std::string address(std::string_view export_name = "") const;
   std::string image_address(judge::HostNumber host) const;
   bool up() const { return state_ != State::kDown; }
@@ -42,6 +48,7 @@ class Array {
   enum class State { kDown, kStarting, kServing };
 
   std::string file(std::string_view extension) const;
+  void keep_port();
   void start_stock(uint64_t bytes, judge::DiskState contents);
   void await_stock_server();
   void stall_stock_server();
@@ -55,8 +62,8 @@ class Array {
   std::vector<std::string> options_;
   bool sync_;
   std::optional<StockDisk> stock_;
-  FileDescriptor port_keeper_;
-  uint16_t port_ = 0;
+  Endpoint endpoint_;
+  asio::ip::tcp::socket port_keeper_{bench_.io};
 
   State state_ = State::kDown;
   std::shared_ptr<Process> process_;

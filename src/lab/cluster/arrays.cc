@@ -36,8 +36,17 @@ disk::Command fault_of(const Event& event, const std::string& id,
 
 }  // namespace
 
-Arrays::Arrays(Bench& bench, const judge::Cluster& cluster, bool sync)
-    : bench_(bench), cluster_(cluster) {
+Placement Placement::all_here(uint32_t disks) {
+  Placement placement;
+  for (DiskNumber number = 0; number < disks; ++number) {
+    placement.endpoints.emplace_back(asio::ip::address_v4::loopback(), 0);
+    placement.here.push_back(number);
+  }
+  return placement;
+}
+
+Arrays::Arrays(Bench& bench, const judge::Cluster& cluster, const Placement& placement, bool sync)
+    : bench_(bench), cluster_(cluster), here_(placement.here) {
   const disk::Speed speed = speed_of(cluster.disk);
   for (DiskNumber number = 0; number < cluster.disks; ++number) {
     std::vector<std::string> options{fmt::format("--latency-ms={}", speed.latency_ms),
@@ -45,8 +54,7 @@ Arrays::Arrays(Bench& bench, const judge::Cluster& cluster, bool sync)
                                      fmt::format("--iops={}", speed.iops),
                                      fmt::format("--mib-s={}", speed.mib_s),
                                      fmt::format("--seed={}", cluster.seed * kMaxDisks + number)};
-    arrays_.emplace_back(bench, number, std::move(options), sync);
-    all_.push_back(number);
+    arrays_.emplace_back(bench, number, placement.endpoints[number], std::move(options), sync);
   }
 }
 
@@ -55,7 +63,7 @@ Command Arrays::format_command() const {
           .log = kFormatLog};
 }
 
-void Arrays::set_up(Done done) {
+void Arrays::set_up(judge::DiskState contents, Done done) {
   Command ask_size = format_command();
   ask_size.arguments.emplace_back("--size");
   if (bench_.storage == Storage::kLoop4k) ask_size.arguments.emplace_back("--sector-size=4096");
@@ -63,10 +71,10 @@ void Arrays::set_up(Done done) {
     if (code != 0 || !(std::ifstream(kFormatLog) >> bytes_)) {
       throw exit_error("tenure format --size", code, kFormatLog);
     }
-    const auto start = [this](DiskNumber disk, Done serving) {
-      arrays_[disk].start(bytes_, judge::DiskState::kEmpty, std::move(serving));
+    const auto start = [&](DiskNumber disk, Done serving) {
+      arrays_[disk].start(bytes_, contents, std::move(serving));
     };
-    for_all(all_, start, [=, this] { format(done); });
+    for_all(here_, start, done);
   });
 }
 
@@ -89,7 +97,8 @@ void Arrays::format(Done done) {
 // A disk that exits cleanly writes its last `io` record.
 void Arrays::shut_down(Done done) {
   shut_down_ = true;
-  for_all(all_, [this](DiskNumber disk, Done gone) { arrays_[disk].kill(SIGTERM, gone); }, done);
+  for_all(
+      here_, [this](DiskNumber disk, Done gone) { arrays_[disk].kill(SIGTERM, gone); }, done);
 }
 
 judge::Outage Arrays::outage_of(std::vector<DiskNumber> disks) const {
@@ -143,7 +152,8 @@ void Arrays::change(const Event& event, Done done) {
     if (event.action == Action::kKillDisk) return kill(event, finish);
     if (event.action == Action::kStartDisk) return start(event, finish);
     if (event.action == Action::kCorrupt) return corrupt(event, finish);
-    for_all(event.disks, [this](DiskNumber disk, Done d) { arrays_[disk].snapshot(d); }, finish);
+    for_all(
+        event.disks, [this](DiskNumber disk, Done d) { arrays_[disk].snapshot(d); }, finish);
   });
 }
 
@@ -200,7 +210,8 @@ void Arrays::corrupt(const Event& event, Done done) {
 }
 
 void Arrays::abort_connections(judge::HostNumber host, Done done) {
-  for_all(all_, [&](DiskNumber disk, Done d) { arrays_[disk].abort_connections(host, d); }, done);
+  for_all(
+      here_, [&](DiskNumber disk, Done d) { arrays_[disk].abort_connections(host, d); }, done);
 }
 
 }  // namespace tenure::lab

@@ -7,14 +7,23 @@
 
 namespace tenure::lab {
 
+// Where a cluster's disks serve.
+struct Placement {
+  std::vector<Array::Endpoint> endpoints;  // Of each disk.
+  std::vector<judge::DiskNumber> here;     // Those that this lab plays.
+
+  static Placement all_here(uint32_t disks);
+};
+
 // The cluster's disks, and the events that act on them. Each `done` runs once its event is in
 // force.
 class Arrays {
  public:
-  Arrays(Bench& bench, const judge::Cluster& cluster, bool sync);
+  Arrays(Bench& bench, const judge::Cluster& cluster, const Placement& placement, bool sync);
 
-  // Starts and formats them, with room for so many lease names.
-  void set_up(Done done);
+  // Starts those that are here.
+  void set_up(judge::DiskState contents, Done done);
+  void format(Done done);
   void shut_down(Done done);
 
   const std::deque<Array>& each() const { return arrays_; }
@@ -32,7 +41,6 @@ class Arrays {
 
  private:
   Command format_command() const;
-  void format(Done done);
   void next_turn();
   void kill(const judge::Event& event, Done done);
   void start(const judge::Event& event, Done done);
@@ -44,7 +52,7 @@ class Arrays {
   Bench& bench_;
   const judge::Cluster& cluster_;
   std::deque<Array> arrays_;
-  std::vector<judge::DiskNumber> all_;
+  std::vector<judge::DiskNumber> here_;
   uint64_t bytes_ = 0;
   std::deque<std::function<void(Done)>> turns_;
   std::map<judge::DiskNumber, const judge::Event*> killed_by_;

@@ -9,19 +9,19 @@
 #include "lab/cluster/storage.h"
 #include "lab/os/clock.h"
 #include "lab/os/process.h"
+#include "lab/progress.h"
 #include "lab/records.h"
 
 namespace tenure::lab {
-
-inline constexpr const char* kRecordFolder = "records";
 
 // What all parts of a cluster share. Their paths are relative to the cluster's folder, which is
 // the current one: the path of a Unix socket has room for only 107 bytes.
 struct Bench {
   Storage storage = Storage::kStandIn;
+  std::filesystem::path record_folder = kRecordFolder;
   asio::io_context io;
   Launcher launcher{io};
-  RecordFile records{std::filesystem::path(kRecordFolder) / "lab.jsonl"};
+  RecordFile records{record_folder / "lab.jsonl"};
   std::optional<Duration> time_zero;
 
   void record_fault(const judge::Event& event, bool on, std::optional<judge::Outage> outage = {}) {
@@ -31,12 +31,9 @@ struct Bench {
     records.write(record);
   }
 
-  // Tells whoever watches the run.
   template <typename... Args>
   void say(fmt::format_string<Args...> format, Args&&... args) const {
-    const std::string when =
-        time_zero ? fmt::format("{:.1f} s", to_seconds(now() - *time_zero)) : "";
-    fmt::print(stderr, "{:>9}  {}\n", when, fmt::format(format, std::forward<Args>(args)...));
+    lab::say(time_zero, format, std::forward<Args>(args)...);
   }
 };
 

@@ -32,17 +32,25 @@ Cluster::Cluster(Bench& bench, const judge::Cluster& description, Options option
     : bench_(bench),
       description_(description),
       options_(std::move(options)),
-      arrays_(bench, description, options_.sync),
+      arrays_(bench, description,
+              options_.placement.value_or(Placement::all_here(description.disks)), options_.sync),
       boots_(description.hosts) {}
 
 void Cluster::start(Done joined) {
   bench_.say("starting {} disks and {} hosts", description_.disks, description_.hosts);
-  arrays_.set_up([this, joined] {
-    for (HostNumber number = 0; number < description_.hosts && !shut_down_; ++number) {
-      if (std::ranges::count(description_.down, number) == 0) boot({.number = number});
-    }
-    await_joins(0, now(), joined);
-  });
+  const Done begin = [this, joined] {
+    bench_.time_zero = now();
+    joined();
+  };
+  arrays_.set_up(judge::DiskState::kEmpty,
+                 [=, this] { arrays_.format([=, this] { boot_hosts(begin); }); });
+}
+
+void Cluster::boot_hosts(Done joined) {
+  for (HostNumber number = 0; number < description_.hosts && !shut_down_; ++number) {
+    if (std::ranges::count(description_.down, number) == 0) boot({.number = number});
+  }
+  await_joins(0, now(), std::move(joined));
 }
 
 void Cluster::await_joins(size_t seen, Duration seen_at, Done joined) {
@@ -57,7 +65,6 @@ void Cluster::await_joins(size_t seen, Duration seen_at, Done joined) {
   }
   const size_t count = hosts_joined();
   if (count == started) {
-    bench_.time_zero = now();
     bench_.say("{} hosts have joined", count);
     return joined();
   }
@@ -175,7 +182,8 @@ void Cluster::apply(const Event& event, Duration due, Done done) {
       return arrays_.change(event, done);
     case Action::kRepairDisk:
       return arrays_.in_turn([this, &event, done](Done next) {
-        for_all(event.disks, [&](auto disk, Done over) { repair(event, disk, over); }, done);
+        for_all(
+            event.disks, [&](auto disk, Done over) { repair(event, disk, over); }, done);
         next();
       });
     case Action::kHandover:
@@ -202,7 +210,7 @@ void Cluster::request(const Event& event, Duration due) {
 }
 
 void Cluster::hand_over(const Event& event, Duration due) {
-  if (host(event.from) != nullptr && host(event.to) != nullptr) return handovers_.start(event, due);
+  if (host(event.to) != nullptr) return handovers_.start(event, due);
   bench_.records.refuse(
       result_of(order_for(event, due), event.to, boots_[event.to].size(), judge::Outcome::kSkipped),
       event.leases);

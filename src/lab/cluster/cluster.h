@@ -16,17 +16,24 @@ class Cluster {
     bool sync = false;                    // Whether the disks flush their files.
     std::set<judge::HostNumber> watched;  // The hosts that may be killed after a renewal.
     bool watch_all = false;
+    // For a cluster of which this lab plays only a part.
+    std::optional<Placement> placement;
+    Handovers::SendAway send_away = [](const Order&) { return false; };
   };
 
   Cluster(Bench& bench, const judge::Cluster& description, Options options);
 
-  // `joined` runs at time 0.
+  // Starts and formats the disks, and boots the hosts. `joined` runs at time 0.
   void start(Done joined);
+  void boot_hosts(Done joined);
   // `due` is the event's time on the lab's clock. `done` runs once a fault is in force, or a
   // request is on its way. The event must outlive the cluster.
   void apply(const judge::Event& event, Duration due, Done done);
+  // Takes a step of a handover from another part of the cluster.
+  void relay(Order order) { handovers_.relay(std::move(order)); }
   void shut_down(Done done);
 
+  Arrays& arrays() { return arrays_; }
   // Null unless it is up.
   Host* host(judge::HostNumber number);
   size_t hosts_joined() const;
@@ -54,7 +61,8 @@ class Cluster {
   Options options_;
   Arrays arrays_;
   std::vector<std::deque<Host>> boots_;  // Of each host. Only the last can be up.
-  Handovers handovers_{bench_, [this](judge::HostNumber number) { return host(number); }};
+  Handovers handovers_{bench_, [this](judge::HostNumber number) { return host(number); },
+                       options_.send_away};
   std::chrono::seconds announced_second_{};
   size_t announced_ = 0;
   bool shut_down_ = false;

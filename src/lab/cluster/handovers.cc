@@ -6,7 +6,6 @@ namespace tenure::lab {
 
 void Handovers::start(const judge::Event& event, Duration due) {
   const Order order = order_for(event, due);
-  find_(event.from)->send(order, encode(order));
   open_[event.line] = {order, find_(event.to), {event.leases.begin(), event.leases.end()}};
   run_at(bench_.io, due + std::max(event.wait, kOneAttempt), [this, line = event.line] {
     const auto entry = open_.extract(line);
@@ -15,13 +14,21 @@ void Handovers::start(const judge::Event& event, Duration due) {
     fail(open, std::vector(open.untold.begin(), open.untold.end()), judge::Outcome::kTimeout,
          "the giver made no offer in time");
   });
+  tell_giver(order);
 }
 
 void Handovers::relay(Order order) {
-  if (order.kind == Order::Kind::kCloseOffer) {
-    if (Host* giver = find_(order.giver)) giver->send(order, encode(order));
-    return;
-  }
+  for_giver(order) ? tell_giver(std::move(order)) : tell_receiver(order);
+}
+
+void Handovers::tell_giver(Order order) {
+  if (send_away_(order)) return;
+  if (Host* giver = find_(order.giver)) return giver->send(order, encode(order));
+  if (std::exchange(order.kind, Order::Kind::kNotHeld) == Order::Kind::kOffer) tell_receiver(order);
+}
+
+void Handovers::tell_receiver(const Order& order) {
+  if (send_away_(order)) return;
   const auto entry = open_.find(order.line);
   if (entry == open_.end()) return;
   Open& open = entry->second;

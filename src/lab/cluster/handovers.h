@@ -11,13 +11,16 @@ namespace tenure::lab {
 // the news of each grant back.
 class Handovers {
  public:
-  // `find` gives null for a host that is down.
-  Handovers(Bench& bench, std::function<Host*(judge::HostNumber)> find)
-      : bench_(bench), find_(std::move(find)) {}
+  // Sends an order to the part of the cluster that has its host. False if that is this part.
+  using SendAway = std::function<bool(const Order&)>;
 
-  // Both hosts must be up.
+  // `find` gives null for a host that is down, or elsewhere.
+  Handovers(Bench& bench, std::function<Host*(judge::HostNumber)> find, SendAway send_away)
+      : bench_(bench), find_(std::move(find)), send_away_(std::move(send_away)) {}
+
+  // The receiver must be up.
   void start(const judge::Event& event, Duration due);
-  // Takes what a host's client sends.
+  // Takes what a host's client sends, and what other parts send.
   void relay(Order order);
 
  private:
@@ -27,11 +30,14 @@ class Handovers {
     std::set<std::string> untold;  // The leases that the receiver has not heard of.
   };
 
+  void tell_giver(Order order);
+  void tell_receiver(const Order& order);
   void fail(const Open& open, std::span<const std::string> leases, judge::Outcome outcome,
             std::string reason);
 
   Bench& bench_;
   std::function<Host*(judge::HostNumber)> find_;
+  SendAway send_away_;
   std::map<judge::Line, Open> open_;
 };
 

@@ -116,7 +116,8 @@ void Host::start_client() {
   Command command{
       .arguments = {"tenure-lab-client", fmt::format("--host={}", host),
                     fmt::format("--boot={}", options_.boot), "--socket", file("tenured.sock"),
-                    fmt::format("--records={}/host{}.{}.jsonl", kRecordFolder, host, boot())},
+                    fmt::format("--records={}/host{}.{}.jsonl", bench_.record_folder.string(), host,
+                                boot())},
       .channel = std::move(client_input_)};
   for (const Array& array : arrays_.each()) {
     command.arguments.push_back(array.image_address(host));
