@@ -20,10 +20,10 @@ template <typename Enum>
 inline constexpr auto kNames = nullptr;
 
 template <>
-inline constexpr auto kNames<Action> = words("acquire", "release", "handover", "campaign",
-                                             "kill_host", "start_host", "stop_host", "freeze_host",
-                                             "kill_daemon", "cut", "stall", "slow", "snapshot_disk",
-                                             "kill_disk", "start_disk", "repair_disk", "corrupt");
+inline constexpr auto kNames<Action> =
+    words("acquire", "release", "handover", "campaign", "kill_host", "start_host", "stop_host",
+          "freeze_host", "kill_daemon", "cut", "stall", "slow", "snapshot_disk", "kill_disk",
+          "start_disk", "repair_disk", "corrupt");
 // A clone is an object, and a whole host is the absence of `only`, so neither has a word.
 template <>
 inline constexpr auto kNames<HostState> = words("intact", "empty");
@@ -36,8 +36,8 @@ inline constexpr auto kNames<CutMode> = words("silent", "error", "lose_replies")
 template <>
 inline constexpr auto kNames<Why> = words("killed", "reset", "stopped");
 template <>
-inline constexpr auto kNames<Outcome> = words("granted", "busy", "timeout", "unavailable",
-                                              "skipped");
+inline constexpr auto kNames<Outcome> =
+    words("granted", "busy", "timeout", "unavailable", "skipped");
 
 // In the order of Record's alternatives.
 inline constexpr auto kRecordNames = words("started", "joined", "down", "result", "ended", "write",

@@ -123,7 +123,12 @@ void NbdDisk::open_carrier() {
     drop_carrier();
     retry_soon();
   };
-  carrier_ = dial({.ready = [this] { probe_carrier(); }, .broken = broken});
+  carrier_ = dial({.ready = [this] { probe_carrier(); },
+                   .broken = broken,
+                   .stuck =
+                       [this] {
+                         if (trusted_) abort();
+                       }});
 }
 
 void NbdDisk::drop_carrier() {

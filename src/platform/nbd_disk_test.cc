@@ -137,6 +137,42 @@ TEST_F(NbdDiskTest, ACutThatSwallowsHandshakesOrRefusesThemIsNoReconnection) {
   EXPECT_EQ(changes_, std::vector<uint64_t>{1});
 }
 
+// The old connection never recovers here, as if TCP's next try were minutes away.
+TEST_F(NbdDiskTest, AfterARealCutItDoesNotWaitForTcpsBackOff) {
+  connect();
+  network_.drop_new_connections(true);
+  TestNetwork::drop_packets(first_carrier().client, true);
+  start_write(0, sectors(1, 1));
+  run_for(5s);
+  EXPECT_TRUE(outcomes_.empty()) << "it gave up while the server could not hear of it";
+  network_.drop_new_connections(false);
+  ASSERT_TRUE(outcomes_become({false}));
+  EXPECT_EQ(*read(0).value(), *sectors(1, 0));
+  EXPECT_EQ(changes_, std::vector<uint64_t>{1});
+}
+
+TEST_F(NbdDiskTest, NorForTheServersBackOff) {
+  connect();
+  network_.drop_new_connections(true);
+  first_carrier().silent = true;
+  TestNetwork::drop_packets(first_carrier().client, true);
+  start_write(0, sectors(1, 1));
+  run_for(5s);
+  TestNetwork::drop_packets(first_carrier().client, false);
+  ASSERT_TRUE(eventually([&] { return first_carrier().lost_bytes > kSectorBytes; }));
+  run_for(1s);
+  network_.drop_new_connections(false);
+  ASSERT_TRUE(outcomes_become({false}));
+  EXPECT_TRUE(read(0));
+  EXPECT_EQ(changes_, std::vector<uint64_t>{1});
+}
+
+TEST_F(NbdDiskTest, AServerThatIsOnlySlowKeepsItsConnection) {
+  connect({"--filter=delay", "memory", "64M", "delay-write=5"});
+  EXPECT_TRUE(write(0, sectors(1, 1)));
+  EXPECT_EQ(network_.connections.size(), 2);
+}
+
 TEST_F(NbdDiskTest, RequestsWaitUntilTheIdleConnectionAnswers) {
   connect();
   anchor().silent = true;

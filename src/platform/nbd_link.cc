@@ -35,6 +35,7 @@ NbdLink::NbdLink(asio::io_context& io, BufferPool& pool, const std::string& uri,
       socket_(io),
       report_later_(io, [this] { report(); }) {
   if (const Result<> started = connect(uri); !started) broken_ = started.error();
+  if (!broken_ && events_.stuck) cut_watch_.emplace(io, socket_.native_handle(), events_.stuck);
   report_later_.set(kLongAgo);
 }
 
@@ -44,6 +45,7 @@ void NbdLink::send(NbdRequest request) {
   Sent& sent = sent_.emplace_back(Sent{.request = std::move(request), .link = this});
   sent.place = std::prev(sent_.end());
   if (broken_) return;
+  if (cut_watch_) cut_watch_->on_request();
 
   const nbd_completion_callback completion{.callback = on_completion, .user_data = &sent};
   const uint64_t offset = sent.request.first * kSectorBytes;
@@ -66,6 +68,7 @@ void NbdLink::send(NbdRequest request) {
 }
 
 std::list<NbdRequest> NbdLink::close() {
+  cut_watch_.reset();
   nbd_close(std::exchange(nbd_, nullptr));
   asio::error_code ignored;
   socket_.close(ignored);
@@ -84,6 +87,7 @@ int NbdLink::on_completion(void* user_data, int* error) {
   if (*error == ESHUTDOWN) link.broken_ = "the server is shutting down";
   if (*error != 0) sent.error = std::strerror(*error);
   link.finished_.splice(link.finished_.end(), link.sent_, sent.place);
+  if (link.cut_watch_) link.cut_watch_->on_answer(!link.sent_.empty());
   return 1;  // Retires the command.
 }
 

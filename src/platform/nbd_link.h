@@ -10,6 +10,7 @@
 #include "platform/alarm.h"
 #include "platform/buffer_pool.h"
 #include "platform/lifetime.h"
+#include "platform/nbd_cut_watch.h"
 #include "protocol/disk.h"
 
 struct nbd_handle;
@@ -31,6 +32,8 @@ class NbdLink {
   struct Events {
     std::function<void()> ready;  // The handshake is done, and the server is fit for use.
     std::function<void(const std::string& reason)> broken;
+    // If set: a network cut is over, but this connection would be slow to recover from it.
+    std::function<void()> stuck;
   };
 
   NbdLink(asio::io_context& io, BufferPool& pool, const std::string& uri, Events events,
@@ -71,6 +74,7 @@ class NbdLink {
   nbd_handle* nbd_ = nullptr;
   // A duplicate, because libnbd closes its own descriptor without telling us.
   asio::posix::stream_descriptor socket_;
+  std::optional<CutWatch> cut_watch_;
   std::list<Sent> sent_;
   std::list<Sent> finished_;
   std::optional<std::string> broken_;

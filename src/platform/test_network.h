@@ -1,5 +1,7 @@
 #pragma once
 
+#include <linux/filter.h>
+
 #include <array>
 #include <asio/ip/tcp.hpp>
 #include <asio/write.hpp>
@@ -42,6 +44,17 @@ class TestNetwork {
     cut_ = on;
     for (const auto& connection : connections) connection->silent = on;
   }
+
+  // As in a real cut, the server's kernel acknowledges nothing, and so the client's backs off.
+  static void drop_packets(auto& socket, bool on) {
+    sock_filter keep = BPF_STMT(BPF_RET | BPF_K, on ? 0 : UINT32_MAX);
+    const sock_fprog filter{1, &keep};
+    if (setsockopt(socket.native_handle(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) !=
+        0) {
+      throw std::system_error(errno, std::generic_category(), "cannot filter a socket");
+    }
+  }
+  void drop_new_connections(bool on) { drop_packets(acceptor_, on); }
 
   std::vector<std::shared_ptr<Connection>> connections;  // All that were made, in order.
   bool refusing = false;

@@ -97,8 +97,7 @@ void Arrays::format(Done done) {
 // A disk that exits cleanly writes its last `io` record.
 void Arrays::shut_down(Done done) {
   shut_down_ = true;
-  for_all(
-      here_, [this](DiskNumber disk, Done gone) { arrays_[disk].kill(SIGTERM, gone); }, done);
+  for_all(here_, [this](DiskNumber disk, Done gone) { arrays_[disk].kill(SIGTERM, gone); }, done);
 }
 
 judge::Outage Arrays::outage_of(std::vector<DiskNumber> disks) const {
@@ -152,8 +151,7 @@ void Arrays::change(const Event& event, Done done) {
     if (event.action == Action::kKillDisk) return kill(event, finish);
     if (event.action == Action::kStartDisk) return start(event, finish);
     if (event.action == Action::kCorrupt) return corrupt(event, finish);
-    for_all(
-        event.disks, [this](DiskNumber disk, Done d) { arrays_[disk].snapshot(d); }, finish);
+    for_all(event.disks, [this](DiskNumber disk, Done d) { arrays_[disk].snapshot(d); }, finish);
   });
 }
 
@@ -210,8 +208,7 @@ void Arrays::corrupt(const Event& event, Done done) {
 }
 
 void Arrays::abort_connections(judge::HostNumber host, Done done) {
-  for_all(
-      here_, [&](DiskNumber disk, Done d) { arrays_[disk].abort_connections(host, d); }, done);
+  for_all(here_, [&](DiskNumber disk, Done d) { arrays_[disk].abort_connections(host, d); }, done);
 }
 
 }  // namespace tenure::lab
