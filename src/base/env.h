@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string_view>
 
@@ -8,6 +9,7 @@
 namespace tenure {
 
 enum class LogLevel { kDebug, kInfo, kWarning, kError };
+inline constexpr std::array kLogLevelNames{"debug", "info", "warning", "error"};
 
 // Time, randomness and logging, as the daemon or the simulator provides them.
 class Env {

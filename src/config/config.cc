@@ -10,6 +10,7 @@
 #include <fstream>
 #include <locale>
 
+#include "base/env.h"
 #include "base/printable.h"
 #include "config/value.h"
 #include "protocol/types.h"
@@ -53,11 +54,10 @@ Result<> read_host_id(const toml::node& node, Config& config) {
 }
 
 Result<> read_log_level(const toml::node& node, Config& config) {
-  constexpr std::array kLevels = {"debug", "info", "warning", "error"};
   if (Result<> read = read_value(node, config.log_level); !read) return read;
   for (char& letter : config.log_level) letter = std::tolower(letter, std::locale::classic());
-  if (std::ranges::count(kLevels, config.log_level) > 0) return {};
-  return failure("must be one of {}", fmt::join(kLevels, ", "));
+  if (std::ranges::count(kLogLevelNames, config.log_level) > 0) return {};
+  return failure("must be one of {}", fmt::join(kLogLevelNames, ", "));
 }
 
 struct Key {

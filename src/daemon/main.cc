@@ -32,10 +32,10 @@ struct Options : Config {
 };
 
 std::map<std::string, LogLevel> log_levels() {
-  return {{"debug", LogLevel::kDebug},
-          {"info", LogLevel::kInfo},
-          {"warning", LogLevel::kWarning},
-          {"error", LogLevel::kError}};
+  std::map<std::string, LogLevel> levels;
+  for (size_t level = 0; level < kLogLevelNames.size(); ++level)
+    levels[kLogLevelNames[level]] = static_cast<LogLevel>(level);
+  return levels;
 }
 
 void describe(CLI::App& app, Options& options) {

@@ -4,8 +4,8 @@
 
 #include <thread>
 
+#include "base/test_folder.h"
 #include "disk/server.h"
-#include "disk/temp_folder.h"
 
 namespace tenure::disk {
 namespace {

@@ -6,7 +6,7 @@
 #include <semaphore>
 #include <vector>
 
-#include "disk/temp_folder.h"
+#include "base/test_folder.h"
 
 namespace tenure::disk {
 namespace {

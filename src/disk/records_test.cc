@@ -5,7 +5,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "disk/temp_folder.h"
+#include "base/test_folder.h"
 
 namespace tenure::disk {
 namespace {

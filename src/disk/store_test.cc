@@ -7,9 +7,9 @@
 #include <thread>
 #include <vector>
 
+#include "base/test_folder.h"
 #include "disk/big_endian.h"
 #include "disk/dice.h"
-#include "disk/temp_folder.h"
 #include "protocol/disk.h"
 
 namespace tenure::disk {

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "base/test_folder.h"
 #include "judge/json_text.h"
 #include "judge/test_records.h"
 
@@ -14,10 +15,7 @@ namespace {
 
 class Commands : public testing::Test {
  protected:
-  void SetUp() override { ASSERT_TRUE(mkdtemp(folder_.data())); }
-  void TearDown() override { std::filesystem::remove_all(folder_); }
-
-  std::string path(const char* name) const { return folder_ + "/" + name; }
+  std::string path(const char* name) const { return folder_ / name; }
 
   std::string save(const std::vector<Record>& records) const {
     std::ofstream out(path("history.jsonl"));
@@ -34,7 +32,7 @@ class Commands : public testing::Test {
   }
 
  private:
-  std::string folder_ = testing::TempDir() + "judge-XXXXXX";
+  TempFolder folder_;
 };
 
 TEST_F(Commands, CheckExitsWithTheVerdict) {

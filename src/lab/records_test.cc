@@ -5,24 +5,20 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/test_folder.h"
+
 namespace tenure::lab {
 namespace {
 
 class Records : public testing::Test {
  protected:
-  void SetUp() override {
-    std::string pattern = testing::TempDir() + "records-XXXXXX";
-    folder = mkdtemp(pattern.data());
-  }
-  void TearDown() override { remove_all(folder); }
-
   judge::History merged(Duration time_zero) {
     std::ostringstream out;
-    EXPECT_TRUE(merge_records(folder, time_zero, out));
+    EXPECT_TRUE(merge_records(folder.path(), time_zero, out));
     return judge::parse_history(out.str()).value();
   }
 
-  std::filesystem::path folder;
+  TempFolder folder;
 };
 
 TEST_F(Records, CountFromTimeZeroToTheMicrosecond) {
@@ -50,7 +46,7 @@ TEST_F(Records, ALineThatAKillCutShortIsLeftOut) {
 TEST_F(Records, AnyOtherDamageIsAnError) {
   std::ofstream(folder / "a") << "{\"ev\"\n";
   std::ostringstream out;
-  EXPECT_FALSE(merge_records(folder, 0s, out));
+  EXPECT_FALSE(merge_records(folder.path(), 0s, out));
 }
 
 }  // namespace

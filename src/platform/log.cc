@@ -25,12 +25,7 @@ constexpr Duration kTellOfDropsEvery = 2s;
 constexpr Duration kPatienceAtExit = 3s;
 constexpr Duration kPatienceAtFlush = 100ms;
 
-struct Level {
-  const char* name;
-  int priority;
-};
-constexpr std::array kLevels{Level{"debug", LOG_DEBUG}, Level{"info", LOG_INFO},
-                             Level{"warning", LOG_WARNING}, Level{"error", LOG_ERR}};
+constexpr std::array kPriorities{LOG_DEBUG, LOG_INFO, LOG_WARNING, LOG_ERR};  // By LogLevel.
 
 // As systemd.exec(5) says: the variable is inherited, even where stderr has been redirected.
 bool stderr_is_the_journal() {
@@ -131,12 +126,12 @@ class Log::Writer {
   }
 
   std::string render(const LogQueue::Line& line) const {
-    const Level& level = kLevels.at(static_cast<size_t>(line.level));
-    if (journal_) return fmt::format("<{}>{}\n", level.priority, line.message);
+    const auto level = static_cast<size_t>(line.level);
+    if (journal_) return fmt::format("<{}>{}\n", kPriorities.at(level), line.message);
     return fmt::format("{:%F %T}.{:03} {} {}: {}\n",
                        fmt::localtime(std::chrono::system_clock::to_time_t(line.made)),
-                       line.made.time_since_epoch() / 1ms % 1000, program_, level.name,
-                       line.message);
+                       line.made.time_since_epoch() / 1ms % 1000, program_,
+                       kLogLevelNames.at(level), line.message);
   }
 
   const std::string program_;

@@ -8,10 +8,10 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <filesystem>
 #include <string>
 #include <vector>
 
+#include "base/test_folder.h"
 #include "platform/event_loop.h"
 #include "platform/processes.h"
 #include "platform/unix_socket.h"
@@ -54,12 +54,7 @@ class Child {
 
 class LoopTest : public testing::Test {
  protected:
-  LoopTest() {
-    if (mkdtemp(folder_.data()) == nullptr) std::abort();
-  }
-  ~LoopTest() override { std::filesystem::remove_all(folder_); }
-
-  std::string path(const std::string& name) const { return folder_ + "/" + name; }
+  std::string path(const std::string& name) const { return folder_ / name; }
 
   // Runs the loop until `condition` holds, and returns whether it did in time.
   bool eventually(const std::function<bool()>& condition, Duration patience = 30s) {
@@ -90,10 +85,8 @@ class LoopTest : public testing::Test {
     return result->value_or(failure("no callback came"));
   }
 
+  TempFolder folder_;
   EventLoop loop_{"test"};
-
- private:
-  std::string folder_ = "/tmp/tenure-test-XXXXXX";
 };
 
 }  // namespace tenure
