@@ -36,6 +36,11 @@ def running(pid):
         return False
 
 
+def sees_kernel_threads():
+    name = Path("/proc/2/comm")
+    return name.exists() and name.read_text() == "kthreadd\n"
+
+
 def descriptors(pid):
     """The target of each link in /proc/PID/fd, but for those that close meanwhile."""
     targets = {}

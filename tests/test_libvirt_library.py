@@ -9,7 +9,8 @@ import time
 
 import pytest
 from sanlock_driver import SHARED, Guest, Refused, check, load, resource
-from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, Host, RawClient, eventually, running
+from small_cluster import (PATIENCE, WRONG_RELEASE_SHOWS, Host, RawClient, eventually, running,
+                           sees_kernel_threads)
 from test_restart import crash_and_resume, kill_daemon
 from test_users import ALICE, User, join, needs_root
 
@@ -330,11 +331,12 @@ def test_calls_that_are_not_supported_say_so(library):
             check(library, call())
 
 
-def test_the_hook_refuses_only_a_start_that_would_write_through_io_uring(bin_dir):
-    def hook(operation, io, extra=""):
+@needs_root
+def test_the_hook_refuses_only_a_start_whose_io_uring_writes_could_not_be_awaited(bin_dir):
+    def hook(operation, io, extra="", under=("unshare", "--pid", "--fork", "--mount-proc")):
         disk = f"<disk><driver io='{io}'/><target dev='vdb'/>{extra}</disk>"
-        return subprocess.run([bin_dir / "tenure-libvirt-hook", "no such guest", operation, "begin",
-                               "-"], input=f"<domain><devices>{disk}</devices></domain>",
+        return subprocess.run([*under, bin_dir / "tenure-libvirt-hook", "no such guest", operation,
+                               "begin", "-"], input=f"<domain><devices>{disk}</devices></domain>",
                               text=True, capture_output=True)
 
     refused = hook("prepare", "io_uring")
@@ -343,3 +345,4 @@ def test_the_hook_refuses_only_a_start_that_would_write_through_io_uring(bin_dir
                     hook("reconnect", "io_uring"), hook("migrate", "native"),
                     hook("started", "native")]:
         assert (allowed.returncode, allowed.stdout) == (0, "")
+    assert (hook("prepare", "io_uring", under=()).returncode == 0) == sees_kernel_threads()

@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <thread>
 
+#include "cli/ask_daemon.h"
 #include "cli/connect.h"
 #include "cli/messages.h"
 #include "cli/supervise.h"
@@ -102,6 +103,19 @@ Ending run_command(Client& client, const Job& job) {
   return ending;
 }
 
+// A command can end with its writes still in the page cache, or in an io_uring ring.
+Expected<> await_writes(const std::string& socket, const Job& job, const Ending& ending) {
+  const auto& image_disks = job.leases.front().image_disks;
+  if (image_disks && image_disks->empty()) return {};
+  if (ending.writes == Writes::kEnded && !children_wrote_to_storage()) return {};
+  constexpr int kQuietSeconds = 5;
+  return ask_to_flush(socket, [told = false](int silent) mutable {
+    if (silent < kQuietSeconds) return true;
+    if (!std::exchange(told, true)) say("the command has ended; waiting for this host's writes");
+    return !signal_pending();
+  });
+}
+
 // Returns once every offer has been taken.
 Expected<> hand_over(Client& client, const Job& job, const Generations& generations) {
   const std::span<const LeaseRequest> leases = held_alone(job);
@@ -143,6 +157,10 @@ int carry_out(const std::string& socket, const Job& job) {
   if (ending.left_running) {
     say("tenured keeps the leases held until those processes end");
     return ending.exit_code;
+  }
+  if (const Expected<> ended = await_writes(socket, job, ending); !ended) {
+    say("tenured keeps the leases held until the command's writes have ended");
+    return job.offer && ending.exit_code == 0 ? report(ended.error()) : ending.exit_code;
   }
   if (job.offer && ending.exit_code == 0) {
     const Expected<> taken =

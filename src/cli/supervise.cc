@@ -6,9 +6,11 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <fstream>
 #include <utility>
 
 #include "cli/messages.h"
@@ -96,6 +98,22 @@ Ending supervise(std::vector<std::string> command, const std::function<void()>& 
     if (!from_keyboard(signal, *child)) kill(*child, signal.si_signo);
   }
   return ending;
+}
+
+// The count takes in each process that has been waited for, and all that it waited for.
+bool children_wrote_to_storage() {
+  std::ifstream counts("/proc/self/io");
+  std::string name;
+  for (uint64_t count = 0; counts >> name >> count;) {
+    if (name == "write_bytes:") return count != 0;
+  }
+  return true;
+}
+
+bool signal_pending() {
+  sigset_t pending;
+  sigpending(&pending);
+  return std::ranges::any_of(kPassedOn, [&](int signal) { return sigismember(&pending, signal); });
 }
 
 const Canceller* cancel_on_signals() {

@@ -19,6 +19,11 @@ struct Ending {
 // Those signals are blocked before `started` runs, and stay blocked afterwards.
 Ending supervise(std::vector<std::string> command, const std::function<void()>& started = [] {});
 
+// Whether any of those processes dirtied a page or sent a direct write. True if that is unknown.
+bool children_wrote_to_storage();
+// Whether one of those signals has come since, and is still blocked.
+bool signal_pending();
+
 // From now on, those signals use the canceller that this returns.
 const Canceller* cancel_on_signals();
 // The last of them that has come since, or 0.

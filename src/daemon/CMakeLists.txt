@@ -5,7 +5,8 @@ add_library(translate STATIC translate.cc)
 target_link_libraries(translate PUBLIC protocol)
 
 add_library(clients STATIC census.cc cgroupfs.cc cgroups.cc client_socket.cc connection.cc
-  holder_id.cc notebook_file.cc old_sockets.cc peer.cc process.cc procfs.cc turns.cc users.cc)
+  holder_id.cc kernel_writes.cc notebook_file.cc old_sockets.cc peer.cc process.cc
+  procfs.cc turns.cc users.cc)
 target_link_libraries(clients PUBLIC platform protocol wire PRIVATE PkgConfig::xxhash)
 
 add_executable(tenured event_file.cc host.cc lookups.cc main.cc server.cc session.cc session_acquire.cc

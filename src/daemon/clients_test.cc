@@ -7,6 +7,7 @@
 
 #include "daemon/peer.h"
 #include "daemon/procfs.h"
+#include "platform/io_rings.h"
 
 namespace tenure {
 namespace {
@@ -19,6 +20,22 @@ TEST(Turns, AUserWithManyJobsDoesNotHoldUpAnother) {
   for (const char job : std::string("XY")) turns.add([&, job] { order += job; }, 2000);
   loop.run_until([&] { return order.size() == 6; });
   EXPECT_EQ(order, "aXbYcd");
+}
+
+TEST(IoRings, AWorkerIsAwaitedIfItHasARingOrMayBeAboutTo) {
+  using enum io_rings::Worker;
+  const auto of = [](const std::string& name_and_state, const char* release = "6.12.0-amd64") {
+    return io_rings::classify("323 " + name_and_state + " 2 0 0 0 -1", release);
+  };
+  EXPECT_EQ(of("(kworker/u8:4+iou_exit) S"), kTearingDown);
+  EXPECT_EQ(of("(kworker/u8:4+events_unbound) D", "6.1.0-9-amd64"), kTearingDown);
+  EXPECT_EQ(of("(kworker/u8:4+events_unbound) D"), kOther);
+  EXPECT_EQ(of("(kworker/u8:4+flush-7:0) D"), kOther);
+  EXPECT_EQ(of("(kworker/u8:4-iou_exit) I"), kOther);
+  EXPECT_EQ(of("(kworker/u8:4-kcryptd+x) R"), kTakingWork);
+  EXPECT_EQ(of("(kworker/u8:4) R"), kTakingWork);
+  EXPECT_EQ(of("(kworker/3:1-events) R"), kOther);
+  EXPECT_EQ(io_rings::classify("", "6.1"), kOther);
 }
 
 TEST(HolderId, IsReadBackAndNothingElseIs) {

@@ -15,6 +15,11 @@
 
 namespace tenure {
 
+// False for an election, and for a lease whose holder has said that it writes to no disk.
+inline bool has_image(const std::optional<DiskSet>& image_disks) {
+  return image_disks != DiskSet();
+}
+
 // This host's life in the cluster, from joining to leaving or expiry.
 class Host {
  public:

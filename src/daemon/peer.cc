@@ -123,6 +123,10 @@ void Peer::look_for_survivors() {
   peers_.census_.search({*mark_, lifetime_.guard(found), lifetime_.guard(done)});
 }
 
+void Peer::on_writes_ended(std::function<void()> ended) {
+  peers_.kernel_writes_.await(lifetime_.watch(), std::move(ended));
+}
+
 void Peer::kill_all() {
   if (process_) kill(*process_);
   enclosure_.kill();

@@ -8,6 +8,7 @@
 #include "daemon/census.h"
 #include "daemon/cgroups.h"
 #include "daemon/holder_id.h"
+#include "daemon/kernel_writes.h"
 #include "daemon/process.h"
 #include "daemon/users.h"
 
@@ -34,6 +35,9 @@ class Peer {
   void on_exit(std::function<void()> exited);
   // Runs when its descendants have exited too.
   void on_all_gone(std::function<void()> gone);
+  // Runs when the kernel has ended the writes that it now has from exited processes, or in its
+  // cache, but never from inside this call.
+  void on_writes_ended(std::function<void()> ended);
   void kill_all();
 
  private:
@@ -87,6 +91,7 @@ class Peers {
   Census census_{loop_, turns_};
   IoThreads threads_{loop_.io()};
   Cgroups cgroups_{loop_, threads_};
+  KernelWrites kernel_writes_{loop_, threads_};
 };
 
 }  // namespace tenure

@@ -1,5 +1,7 @@
 #include "daemon/session.h"
 
+#include <algorithm>
+
 #include "daemon/translate.h"
 
 namespace tenure {
@@ -83,6 +85,14 @@ void Session::on_holder_gone() {
   if (held_.empty() || host_.expired()) return;
   loop_.scheduler().log(LogLevel::kWarning, "client {} ended without releasing {} leases",
                         peer_->pid(), held_.size());
+  if (std::ranges::none_of(held_, [](const auto& held) { return held.second.has_image; }))
+    return release_abandoned();
+  // They stay held and noted meanwhile, so a successor waits too, and the host cannot leave.
+  peer_->on_writes_ended(lifetime_.guard([this] { release_abandoned(); }));
+}
+
+void Session::release_abandoned() {
+  if (held_.empty() || host_.expired()) return;
   for (const auto& [lease, grant] : std::exchange(held_, {})) {
     forget_grant(grant);
     release_unasked(lease, ImageWrites::kAborted);

@@ -65,6 +65,7 @@ class Session {
     bool shared = false;
     uint64_t number = 0;  // Counts this client's grants.
     Places places;        // Each share counts, or a user could fill the daemon's memory with them.
+    bool has_image = true;
   };
   struct OpenWatch {
     Node::WatchId watch = 0;
@@ -77,6 +78,7 @@ class Session {
   void on_exit();
   void on_hung_up();
   void on_holder_gone();
+  void release_abandoned();
 
   void handle(wire::Hello& hello);
   void handle(wire::Acquire& request);
@@ -93,6 +95,7 @@ class Session {
   void handle(wire::Watch& request);
   void handle(wire::ForProcess& request);
   void handle(wire::Restart& request);
+  void handle(wire::Flush& request);
 
   static std::string new_key(EventLoop& loop);
   void note_client();
@@ -141,6 +144,7 @@ class Session {
   std::unique_ptr<Peer> peer_;
   std::function<void()> finished_;
   bool greeted_ = false;
+  bool flushing_ = false;
   std::map<wire::Id, OpenAcquire> acquires_;
   size_t open_leases_ = 0;
   // Each share is a grant of its own, and the oldest comes first.

@@ -137,7 +137,8 @@ Result<> Session::widen_places(const LeaseRequest& lease) {
 void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
                     Generation generation) {
   const std::string& lease = asked.lease;
-  const Grant made{generation, id, index, asked.shared, ++grants_made_, places_[lease]};
+  Grant made{generation, id, index, asked.shared, ++grants_made_, places_[lease]};
+  made.has_image = has_image(asked.image_disks);
   note_grant(lease, held_.emplace(lease, made)->second);
   const bool offered = offered_.contains(lease);
   // The offer of a share stands beside new shares, and only a take-back ends it.

@@ -46,7 +46,7 @@ void Session::note_client() {
 
 void Session::note_grant(const std::string& lease, const Grant& grant) {
   host_.notebook().put(Kind::kGrant, numbered(key_, grant.number), lease, grant.generation,
-                       grant.request, grant.index, grant.shared, grant.number);
+                       grant.request, grant.index, grant.shared, grant.number, grant.has_image);
   if (!noted_) note_client();
 }
 
@@ -82,7 +82,8 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
   for_each_under(grants, key, [this](Notebook::Note note) {
     std::string lease;
     Grant grant;
-    note.get(lease, grant.generation, grant.request, grant.index, grant.shared, grant.number);
+    note.get(lease, grant.generation, grant.request, grant.index, grant.shared, grant.number,
+             grant.has_image);
     grants_made_ = grant.number;
     host_.claim({lease, grant.generation});
     host_.monitor().leases().began(

@@ -74,6 +74,16 @@ void Session::handle(wire::Offer& request) {
   step_done();
 }
 
+void Session::handle(wire::Flush& request) {
+  const wire::Id id = request.id;
+  if (std::exchange(flushing_, true))
+    return refuse_if_failed(id, failure("a client may have one flush open"));
+  peer_->on_writes_ended(lifetime_.guard([this, id] {
+    flushing_ = false;
+    connection_.send(wire::Done{id});
+  }));
+}
+
 std::optional<Session::Grant> Session::give_up(const std::string& lease) {
   const auto [oldest, end] = held_.equal_range(lease);
   if (oldest == end) return std::nullopt;

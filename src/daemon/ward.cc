@@ -46,7 +46,7 @@ void Ward::note_grant(const AcquireRequest& request, Generation generation) {
 void Ward::offer_all(Answer answer) {
   const auto step_done = after(leases_.size() + 1, [answer] { answer({}); });
   for (const auto& [name, lease] : leases_)
-    lease.shared || lease.offered ? step_done() : offer(name, step_done);
+    lease.shared || lease.offered || lease.closing ? step_done() : offer(name, step_done);
   step_done();
 }
 
@@ -69,15 +69,24 @@ void Ward::release(const std::vector<LeaseRequest>& leases, Answer answer) {
   step_done();
 }
 
-// Closing an offer would free the lease with no drain, so the offer is taken back and released.
 void Ward::give_up(const std::string& name, const std::function<void()>& done) {
   const auto found = leases_.find(name);
   if (found == leases_.end() || found->second.closing) return done();
-  Lease& lease = found->second;
+  found->second.closing = true;
+  note(name);
+  if (!has_image(found->second.image_disks)) return close(name, done);
+  peer_->on_writes_ended([this, name, done] {
+    if (host_.expired()) return;
+    close(name, done);
+    if (is_idle()) idle_();
+  });
+}
+
+// Closing an offer would free the lease with no drain, so the offer is taken back and released.
+void Ward::close(const std::string& name, const std::function<void()>& done) {
+  const Lease& lease = leases_.at(name);
   if (!lease.offered) return release_held(name, ImageWrites::kAborted, done);
 
-  lease.closing = true;
-  note(name);
   const auto decided = [this, name, done, offer = lease.generation](const AcquireResult& result) {
     if (result.outcome == AcquireResult::Outcome::kGranted) {
       release_held(name, ImageWrites::kAborted, done);

@@ -47,7 +47,7 @@ class Ward {
     bool shared = false;
     bool offered = false;
     bool pinned = false;
-    bool closing = false;  // Its offer is being taken back, to be released.
+    bool closing = false;  // It will be released, once its writes have ended and any offer is back.
   };
   struct OpenHold {
     std::vector<AcquireRequest> fresh;
@@ -74,6 +74,7 @@ class Ward {
   void note_grant(const AcquireRequest& request, Generation generation);
   void offer(const std::string& name, const std::function<void()>& done);
   void give_up(const std::string& name, const std::function<void()>& done);
+  void close(const std::string& name, const std::function<void()>& done);
   void release_held(const std::string& name, ImageWrites writes, const std::function<void()>& done);
   void on_gone();
   void give_up_all(bool offers_too);

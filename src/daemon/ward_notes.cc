@@ -24,10 +24,11 @@ void Ward::restore(const std::string& name, Notebook::Note rest) {
            closing);
   if (names_disks) lease.image_disks = image_disks;
   host_.claim({name, lease.generation, lease.offered});
-  if (closing) return give_up(name, [] {});
-  if (lease.offered) return;
-  host_.monitor().leases().began(
-      {name, lease.generation, lease.shared, peer_->pid(), peer_->uid(), true});
+  if (!lease.offered) {
+    host_.monitor().leases().began(
+        {name, lease.generation, lease.shared, peer_->pid(), peer_->uid(), true});
+  }
+  if (closing) give_up(name, [] {});
 }
 
 Result<> Wards::restore() {

@@ -10,7 +10,7 @@ set_target_properties(sanlock_client PROPERTIES
 
 find_package(pugixml REQUIRED)
 add_executable(tenure-libvirt-hook hook_main.cc guest_xml.cc)
-target_link_libraries(tenure-libvirt-hook PRIVATE libtenure sanlock_text pugixml::pugixml)
+target_link_libraries(tenure-libvirt-hook PRIVATE libtenure platform sanlock_text pugixml::pugixml)
 
 tenure_test(libvirt_test SOURCES state_test.cc LIBRARIES sanlock_text)
 tenure_fuzzer(state_fuzz SOURCES state_fuzz.cc LIBRARIES sanlock_text)

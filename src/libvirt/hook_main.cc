@@ -16,6 +16,7 @@
 #include "base/time.h"
 #include "libvirt/guest_xml.h"
 #include "libvirt/state.h"
+#include "platform/io_rings.h"
 #include "tenure/proxy.h"
 
 namespace tenure::libvirt {
@@ -23,7 +24,7 @@ namespace {
 
 constexpr std::string_view kUsage = R"(Usage: tenure-libvirt-hook GUEST OPERATION STEP EXTRA
 libvirtd runs this as /etc/libvirt/hooks/qemu.d/tenure. It takes the leases of a guest that is
-paused when its migration ends, and refuses to start one that writes through io_uring.
+paused when its migration ends. In a PID namespace, it refuses to start one that uses io_uring.
 )";
 
 bool awaits_leases(const std::optional<GuestStatus>& guest) {
@@ -66,12 +67,13 @@ void on_started(const std::string& name) {
          in_quotes(name).c_str(), followed.error().c_str());
 }
 
+// The daemon is in libvirtd's PID namespace, so it sees what we see.
 int on_prepare(const std::string& definition) {
   const std::optional<std::string> disk = io_uring_disk(definition);
-  if (!disk) return 0;
-  std::cerr
-      << "Tenure: disk " << in_quotes(*disk)
-      << " has io='io_uring', whose writes can outlive QEMU and its lease. Use io='native'.\n";
+  if (!disk || io_rings::visible()) return 0;
+  std::cerr << "Tenure: disk " << in_quotes(*disk)
+            << " has io='io_uring', whose writes can outlive QEMU, and cannot be awaited in a PID "
+               "namespace. Use io='native'.\n";
   return 1;
 }
 

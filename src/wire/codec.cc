@@ -45,7 +45,9 @@ auto fields(OneOf<Hello> auto& v) {
 auto fields(OneOf<Acquire> auto& v) {
   return std::tie(v.id, v.leases, v.wait_us, v.together, v.decided);
 }
-auto fields(OneOf<Cancel, Confirm, Leave, Restart, AskMetrics> auto& v) { return std::tie(v.id); }
+auto fields(OneOf<Cancel, Confirm, Leave, Restart, AskMetrics, Flush> auto& v) {
+  return std::tie(v.id);
+}
 auto fields(OneOf<Release> auto& v) { return std::tie(v.id, v.leases, v.writes_ended, v.offers); }
 auto fields(OneOf<AskStatus, Offer> auto& v) { return std::tie(v.id, v.leases); }
 auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk); }

@@ -77,6 +77,10 @@ struct Leave {
 struct Restart {
   Id id = 0;
 };
+// Done once the host has written back its page cache, and its closed io_uring rings have ended.
+struct Flush {
+  Id id = 0;
+};
 struct RepairDisk {
   Id id = 0;
   uint32_t disk = 0;
@@ -156,8 +160,9 @@ struct Goodbye {
 };
 
 // A message's place in its list is its type on the wire, so add only at the end.
-using Request = std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk,
-                             Abandon, Offer, ForProcess, AskMetrics, Restart, Publish, Watch>;
+using Request =
+    std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk, Abandon,
+                 Offer, ForProcess, AskMetrics, Restart, Publish, Watch, Flush>;
 using Reply = std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply, ProcessHoldings,
                            MetricsReply, LeaderReply>;
 

@@ -308,7 +308,7 @@ def test_a_pause_that_misses_the_daemon_keeps_the_lease_held(site):
     site.boot.await_writes(alpha)
 
 
-def test_a_guest_that_writes_through_io_uring_does_not_start(site):
+def test_in_a_pid_namespace_a_guest_that_writes_through_io_uring_does_not_start(site):
     xml = site.vm.replace("cache='none'", "cache='none' io='io_uring'")
     assert "Use io='native'" in site.hosts[0].refusal("create", xml=xml)
 

@@ -1,0 +1,166 @@
+"""Writes that outlive their holder: dirty pages, and the requests of an io_uring ring.
+
+A stalled write holds up every daemon on the machine, so no other test may run beside these.
+"""
+
+import ctypes
+import fcntl
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from sanlock_driver import Guest, resource
+from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually, running, sees_kernel_threads
+from test_libvirt_library import library, library_path  # noqa: F401
+from test_restart import crash_and_resume
+from test_users import needs_root
+
+pytestmark = needs_root
+
+WRITERS = {
+    "cache": ["sh", "-c", 'printf x | dd of="$0" status=none; echo $$; exec cat'],
+    "io_uring": [sys.executable, Path(__file__).with_name("ring_write.py")],
+}
+
+
+class Image:
+    """A loop device whose writes wait until `resume`."""
+
+    def __init__(self, cluster):
+        self.folder = folder = cluster.folder
+        (folder / "mount").mkdir()
+        stall = f"until [ -e {folder}/go-on ]; do sleep 0.1; done; cat >>{folder}/landed"
+        self.server = cluster.start(
+            "nbdfuse", folder / "mount/image", "--command", "nbdkit", "-s", "eval",
+            "get_size=echo 1M", "pread=head -c $3 /dev/zero", "flush=true", f"pwrite={stall}")
+        eventually(lambda: (folder / "mount/image").exists() or self.server.poll() is not None)
+        made = subprocess.run(["losetup", "--find", "--show", "--direct-io=on",
+                               folder / "mount/image"], capture_output=True, text=True)
+        if made.returncode != 0:
+            pytest.skip("needs the right to use FUSE and loop devices")
+        self.path = made.stdout.strip()
+        # The last close of a device would write its cache back. This one also detaches it.
+        self.keeper = os.open(self.path, os.O_RDONLY)
+        subprocess.run(["losetup", "--detach", self.path], check=True)
+
+    def resume(self):
+        (self.folder / "go-on").touch()
+
+    def written(self):
+        return (self.folder / "landed").exists()
+
+    def remove(self):
+        self.resume()
+        os.close(self.keeper)
+        self.server.terminate()
+        self.server.wait(PATIENCE)
+
+
+@pytest.fixture
+def image(cluster):
+    # scripts/mutate runs tests side by side, and one's stall would hide another's wrong release.
+    with open("/run/lock/tenure-late-writes", "w") as turn:
+        fcntl.flock(turn, fcntl.LOCK_EX)
+        image = Image(cluster)
+        yield image
+        image.remove()
+
+
+@pytest.fixture(params=WRITERS)
+def writer(request, image):
+    """A command that writes to the image, prints its PID, and ends with its input."""
+    if request.param == "io_uring":
+        ring = ctypes.CDLL(None).syscall(425, 1, ctypes.create_string_buffer(120))
+        if ring < 0 or not sees_kernel_threads():
+            pytest.skip("needs io_uring, and the host's PID namespace")
+        os.close(ring)
+    return [*WRITERS[request.param], image.path]
+
+
+def start_writing(host, writer, *options):
+    run = host.start_tenure("run", "vm", *options, "--", *writer)
+    return run, host.cluster.adopt(run.stdout.readline())
+
+
+def kill_writer(host, writer):
+    """Nobody reaps `tenure run`, so it stays a zombie."""
+    run, command = start_writing(host, writer)
+    os.kill(run.pid, signal.SIGKILL)
+    os.kill(command, signal.SIGKILL)
+    eventually(lambda: not running(command))
+
+
+def assert_held_until_written(other, image, lease="vm"):
+    assert not other.gets(lease, wait=WRONG_RELEASE_SHOWS) and not image.written()
+    image.resume()
+    assert other.gets(lease, wait=PATIENCE) and image.written()
+
+
+def test_a_killed_holder_keeps_its_lease_until_its_write_has_ended(hosts, image, writer):
+    kill_writer(hosts[0], writer)
+    assert_held_until_written(hosts[1], image)
+
+
+def test_a_command_that_succeeds_keeps_its_lease_until_its_write_has_ended(hosts, image, writer):
+    run, _ = start_writing(hosts[0], writer)
+    run.stdin.close()
+    assert_held_until_written(hosts[1], image)
+    assert run.wait(PATIENCE) == 0
+
+
+@pytest.mark.parametrize("writer", ["cache"], indirect=True)
+def test_no_offer_is_made_before_the_write_has_ended(hosts, image, writer):
+    run, _ = start_writing(hosts[0], writer, "--offer", "forever")
+    run.stdin.close()
+    assert "waiting for this host's writes" in run.stderr.readline()
+    assert not hosts[1].status("vm")["leases"][0]["offered"]
+    run.terminate()
+    assert run.wait(PATIENCE) != 0
+    assert_held_until_written(hosts[1], image)
+
+
+def test_the_wait_survives_restarts_and_forbids_a_leave(hosts, image, writer):
+    alpha, beta = hosts
+    kill_writer(alpha, writer)
+    eventually(lambda: "is a device stalled?" in alpha.log())
+    assert alpha.tenure("restart").returncode == 0
+    crash_and_resume(alpha)
+    assert not beta.gets("vm", wait=WRONG_RELEASE_SHOWS)
+    assert alpha.tenure("leave").returncode != 0
+    image.resume()
+    assert beta.gets("vm", wait=PATIENCE) and image.written()
+
+
+@pytest.mark.parametrize("writer, paused", [("io_uring", False), ("cache", True)],
+                         indirect=["writer"])
+def test_a_killed_guest_keeps_its_lease_until_its_write_has_ended(
+        cluster, hosts, library, image, writer, paused):  # noqa: F811
+    qemu = cluster.start("sh", "-c", 'read go; exec "$@"', "sh", *writer,
+                         stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    guest = Guest(library, hosts[0].socket, qemu, [resource("vm")], None)
+    guest.resume()
+    print(file=qemu.stdin, flush=True)
+    qemu.stdout.readline()
+    if paused:
+        guest.pause()
+    guest.destroy()
+    assert not hosts[1].gets("guests/vm", wait=2)  # An offer stays open for so long anyway.
+    assert_held_until_written(hosts[1], image, "guests/vm")
+
+
+@pytest.mark.parametrize("writer", ["cache"], indirect=True)
+def test_a_stalled_write_holds_up_no_holder_that_cannot_have_made_it(hosts, image, writer):
+    alpha, beta = hosts
+    kill_writer(alpha, writer)
+    assert alpha.gets("wrote-nothing") and beta.gets("wrote-nothing")
+
+    leader = alpha.start_tenure("elect", "leader", "--", "sh", "-c", "echo $$; exec cat")
+    command = alpha.cluster.adopt(leader.stdout.readline())
+    crash_and_resume(alpha)
+    leader.kill()
+    os.kill(command, signal.SIGKILL)
+    assert beta.tenure("elect", "leader", "--wait", str(PATIENCE), "--", "false").returncode == 1
+    assert not image.written()
