@@ -29,6 +29,8 @@ struct Options : Config {
   std::string events;
   std::optional<std::string> state_dir;
   std::optional<std::string> vetting;
+
+  std::string host_name() const { return name.value_or(asio::ip::host_name()); }
 };
 
 std::map<std::string, LogLevel> log_levels() {
@@ -198,9 +200,8 @@ Result<std::unique_ptr<NotebookFile>> open_notes(FeederClient& feeder, NodeConfi
 
 Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   for (const std::string& risk : stay_resident()) loop.log(LogLevel::kWarning, risk);
-  NodeConfig node{.host_name = options.name.value_or(asio::ip::host_name())};
+  NodeConfig node{.host_name = options.host_name()};
   node.host_id = options.host_id;
-  if (Result<> named = check_host_name(node.host_name); !named) return named;
   const auto disks = DiskList::open(loop, options.disks);
   if (!disks) return failure("{}", disks.error());
   const auto watchdog = FeederClient::connect(loop, options.watchdog_socket);
@@ -219,11 +220,13 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
 
   auto acceptor = Successor::listen(loop, options.socket);
   if (!acceptor) return failure("{}", acceptor.error());
-  auto given =
+  const Result<> given =
       options.socket_group ? give_to_group(options.socket, *options.socket_group) : Result<>();
-  // A daemon that takes over has leases to keep, so it carries on.
-  if (!given && !node.succeeds) return given;
-  if (!given) loop.log(LogLevel::kError, given.error());
+  for (const Result<>& setting : {given, check_host_name(node.host_name)}) {
+    // A daemon that takes over has leases to keep, so it carries on.
+    if (!setting && !node.succeeds) return setting;
+    if (!setting) loop.log(LogLevel::kError, setting.error());
+  }
   Successor successor(loop, argv);
   Daemon daemon(loop, *disks, **watchdog, node, events, std::move(*acceptor),
                 {successor, {options.socket, options.watchdog_socket}, **notes});
@@ -251,7 +254,9 @@ int main(int argc, char** argv) {
   EventLoop loop("tenured", log_levels().at(options.log_level));
   if (options.vetting) {
     const Heritage own{options.socket, options.watchdog_socket};
-    return Successor::answer_vetting(loop, *options.vetting, own, options.disks) ? 0 : 1;
+    const bool fit =
+        Successor::answer_vetting(loop, *options.vetting, own, options.host_name(), options.disks);
+    return fit ? 0 : 1;
   }
   hold_back_signals(true);
   const Result<> served = serve(loop, options, argv);

@@ -112,7 +112,8 @@ Result<> check_fit(EventLoop& loop, const std::string& asked, Heritage own,
     return failure("{}", feeder.error());
   // A daemon that has seen no cluster holds nothing, and may be waiting for better settings.
   if (asked == describe(own)) return {};
-  const auto list = DiskList::open(loop, disks, {.read_only = true});
+  // Opened as the daemon will open them, which shows an address that takes no durable writes.
+  const auto list = DiskList::open(loop, disks);
   const auto cluster = list.and_then([&](const DiskList& open) { return identify(loop, open); });
   if (!cluster) return failure("{}", cluster.error());
   own.cluster = *cluster;
@@ -154,8 +155,10 @@ Result<> Successor::exec(int listener) {
 }
 
 bool Successor::answer_vetting(EventLoop& loop, const std::string& asked, Heritage own,
+                               const std::string& host_name,
                                const std::vector<std::string>& disks) {
-  const Result<> fit = check_fit(loop, asked, std::move(own), disks);
+  const Result<> fit = check_host_name(host_name).and_then(
+      [&] { return check_fit(loop, asked, std::move(own), disks); });
   fmt::print("{}", fit ? std::string(kFit) : fit.error() + "\n");
   std::fflush(stdout);
   return fit.has_value();

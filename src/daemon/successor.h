@@ -35,7 +35,7 @@ class Successor {
   // The rest is for the successor.
   // `asked` is the value of kVetOption, and `own` what its settings say. It writes to no disk.
   static bool answer_vetting(EventLoop& loop, const std::string& asked, Heritage own,
-                             const std::vector<std::string>& disks);
+                             const std::string& host_name, const std::vector<std::string>& disks);
   // Takes the listener that exec() left, if there is one.
   static Result<UnixAcceptor> listen(EventLoop& loop, const std::string& path);
 

@@ -1,0 +1,68 @@
+"""What a restart must not turn into a reset, or into a lease that stays held."""
+
+import json
+
+import pytest
+
+from small_cluster import PATIENCE, Host, eventually
+from test_restart import kill_daemon, resume, resumptions
+
+
+@pytest.fixture
+def configured(cluster):
+    """A host whose name and disks are in its settings."""
+    cluster.format()
+    host = Host(cluster, "alpha")
+    settings = host.folder / "tenure.toml"
+
+    def configure(name="alpha", disks=cluster.disks):
+        settings.write_text(f"name = {json.dumps(name)}\ndisks = {json.dumps(disks)}\n")
+
+    def start_daemon():
+        with open(host.folder / "log", "a") as log:
+            host.daemon = cluster.start(
+                cluster.bin_dir / "tenured", "--config", settings, "--socket", host.socket,
+                "--watchdog", host.folder / "watchdog", "--events", host.folder / "events",
+                stderr=log)
+
+    host.configure, host.start_daemon = configure, start_daemon
+    configure()
+    start_daemon()
+    eventually(lambda: host.event("joined"))
+    return host
+
+
+def assert_restart_is_refused(host, cause):
+    holder = host.hold("vm")
+    done = host.tenure("restart")
+    assert done.returncode == 69 and cause in done.stderr, host.log()
+    assert resumptions(host) == 0
+    assert holder.communicate(timeout=PATIENCE) == ("", "")
+
+
+def test_a_restart_with_a_bad_name_is_refused(configured):
+    configured.configure(name="n" * 65)
+    assert_restart_is_refused(configured, "the host name is 65 bytes long")
+
+
+def test_a_bad_name_does_not_keep_a_crashed_daemon_from_resuming(configured):
+    holder = configured.hold("vm")
+    configured.configure(name="n" * 65)
+    kill_daemon(configured)
+    resume(configured)
+
+    assert "the host name is 65 bytes long" in configured.log()
+    assert holder.communicate(timeout=PATIENCE) == ("", "")
+
+
+@pytest.mark.parametrize("option, cause", [("--readonly", "read-only"), ("--filter=fua", "FUA")])
+def test_a_restart_onto_disks_that_take_no_writes_is_refused(cluster, configured, option, cause):
+    disks = []
+    for number in range(3):
+        address, started = cluster.folder / f"path{number}", cluster.folder / f"started{number}"
+        cluster.start("nbdkit", "-f", "--threads=1", "-U", address, "-P", started, option, "file",
+                      cluster.folder / f"disk{number}")
+        eventually(started.exists)
+        disks.append(f"nbd+unix:///?socket={address}")
+    configured.configure(disks=disks)
+    assert_restart_is_refused(configured, cause)
