@@ -1,0 +1,122 @@
+"""For each host, the faults that kept it from renewing, as the lab recorded them."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from blackbox.timers import DRAIN
+
+from .plan import Json
+from .record import Record
+
+STOP_THE_DAEMON = ("freeze_host", "freeze_host, only daemon", "kill_daemon")
+# Such a write has not ended until the disk has drained, and the next one waits for that.
+LOSE_WRITES = ("cut, error", "cut, lose_replies", "kill_disk")
+# A replacement counts "a little over a fence time" after its repair.
+FENCES_TO_ADMIT = 1.5
+
+
+@dataclass(frozen=True)
+class Span:
+    start: float
+    end: float
+
+
+@dataclass(frozen=True)
+class Fault(Span):
+    kind: str
+    line: int
+    disk: int | None = None  # None if it stops the daemon.
+
+    def __str__(self) -> str:
+        where = "" if self.disk is None else f", disk {self.disk}"
+        return f"{self.kind}{where} from {self.start:.2f} to {self.end:.2f}"
+
+
+def drain_after(kind: str) -> float:
+    return DRAIN if kind in LOSE_WRITES else 0
+
+
+def merged(spans: Iterable[Span], gap: float) -> list[Span]:
+    whole: list[Span] = []
+    for span in sorted(spans, key=lambda span: span.start):
+        if whole and span.start - whole[-1].end <= gap:
+            last = whole.pop()
+            span = Span(last.start, max(last.end, span.end))
+        whole.append(span)
+    return whole
+
+
+def _kind(event: Json) -> str:
+    if event["do"] == "cut":
+        return f"cut, {event.get('mode', 'silent')}"
+    return str(event["do"]) + (f", only {event['only']}" if "only" in event else "")
+
+
+class Troubles:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.of_disks: list[Fault] = []
+        self.of_host: dict[int, list[Fault]] = defaultdict(list)
+        self.skipped = {(skip["line"], skip.get("host")) for skip in record.history["skipped"]}
+        self.downs = self._times_by_host("down")
+        self.starts = self._times_by_host("started")
+        for on in (fault for fault in record.history["fault"] if fault["state"] == "on"):
+            event = record.faults[on["line"]]
+            if _kind(event) in STOP_THE_DAEMON:
+                self._add_stop(on, event)
+            for disk in on.get("disks", []):
+                self._add_outage(on, _kind(event), disk)
+
+    def faults(self, host: int) -> list[Fault]:
+        return self.of_disks + self.of_host[host]
+
+    def blocked(self, faults: list[Fault]) -> Iterator[Span]:
+        """When those faults stop the daemon, or leave it no majority."""
+        moments = sorted({moment for fault in faults for moment in (fault.start, fault.end)})
+        for start, end in zip(moments, moments[1:]):
+            out = {fault.disk for fault in faults if fault.start <= start < fault.end}
+            if None in out or len(out) > self.record.cluster["disks"] // 2:
+                yield Span(start, end)
+
+    def is_up(self, host: int, start: float, end: float) -> bool:
+        return (sum(t <= end for t in self.downs[host])
+                <= sum(t <= start for t in self.starts[host]))
+
+    def _times_by_host(self, kind: str) -> dict[int, list[float]]:
+        times = defaultdict(list)
+        for each in self.record.history[kind]:
+            times[each["host"]].append(each["t"])
+        return times
+
+    def _lifted(self, on: Json, disk: int | None = None) -> float:
+        return float(next((off["t"] for off in self.record.history["fault"]
+                           if off["line"] == on["line"] and off["state"] == "off"
+                           and disk in off.get("disks", [disk])), math.inf))
+
+    def _add_stop(self, on: Json, event: Json) -> None:
+        """Unlike a cut, it does not outlast the host's boot."""
+        lifted, everyone = self._lifted(on), range(self.record.cluster["hosts"])
+        for host in everyone if event["hosts"] == "all" else event["hosts"]:
+            if (on["line"], host) not in self.skipped:
+                end = min([lifted, *(t for t in self.starts[host] if t > on["t"])])
+                self.of_host[host].append(Fault(on["t"], end, _kind(event), on["line"]))
+
+    def _add_outage(self, on: Json, kind: str, disk: int) -> None:
+        end = self._lifted(on, disk) + drain_after(kind)
+        if kind == "kill_disk":
+            end = max(end, self._admitted(on["line"], disk))
+        for faults in [self.of_host[host] for host in on.get("hosts", [])] or [self.of_disks]:
+            faults.append(Fault(on["t"], end, kind, on["line"], disk))
+
+    def _admitted(self, killed_by: int, disk: int) -> float:
+        """When writes to the disk count again, if it came back empty."""
+        later = [event for line, event in self.record.faults.items()
+                 if line > killed_by and (event.get("disks") == "all"
+                                          or disk in event.get("disks", []))]
+        start: Json = next((event for event in later if event["do"] == "start_disk"), {})
+        if start.get("state") != "empty":
+            return 0
+        repaired = next((event["at"] for event in later if event["do"] == "repair_disk"), math.inf)
+        return float(repaired) + FENCES_TO_ADMIT * self.record.timers.fence
