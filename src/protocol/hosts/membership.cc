@@ -88,6 +88,7 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
   // The first interval is cut short at random, to spread out hosts that booted together.
   Time due = resumed() ? resumed_ : date_ + scheduler_.random_up_to(timers.renew);
   for (;;) {
+    for (size_t place = 0; place < disks_.size(); ++place) disks_[place].set_expiry(expiry());
     co_await scheduler_.sleep_until(due);
     // A retry keeps its number and its date, even in another daemon.
     if (!std::exchange(renewing_, true)) {

@@ -20,6 +20,9 @@ constexpr Duration kSilenceIsTrouble = 3s;
 constexpr Duration kProbeEvery = 200ms;
 constexpr Duration kProbeSlowDiskEvery = 100ms;
 constexpr Duration kProbeSilentDiskEvery = 1s;
+constexpr Duration kProbeLongSilentDiskEvery = 4s;
+// To find a write lost, drain for it, and write again.
+constexpr Duration kTimeToRecover = kProofOfLoss + kDrain + 1200ms;
 
 }  // namespace
 
@@ -143,11 +146,12 @@ std::optional<std::string> Link::trouble() const {
   if (disk_.connection() == 0) return "not connected: " + disk_.connection_error();
   if (!last_error_.empty()) return last_error_;
   if (in_flight_.empty()) return std::nullopt;
-  const Duration silence =
-      scheduler_.now() - std::max(last_answer_, in_flight_.begin()->second.sent);
+  const Duration silence = scheduler_.now() - silent_since();
   if (silence < kSilenceIsTrouble) return std::nullopt;
   return fmt::format("no answer for {:.0f} s", to_seconds(silence));
 }
+
+Time Link::silent_since() const { return std::max(last_answer_, in_flight_.begin()->second.sent); }
 
 uint64_t Link::begin_request(uint32_t sectors, bool write) {
   const Time now = scheduler_.now();
@@ -260,15 +264,25 @@ Time Link::next_probe() const {
   if (!answered_after(pinged_after_) && probe_answered_ == probe_sent_ && last_error_.empty())
     return now;
   const Duration delay = this->delay();
-  if (probe_answered_ < probe_sent_ && probe_answered_ + kDrainGap < now && delay > kDrainGap) {
-    return probe_sent_ + kProbeSilentDiskEvery;
-  }
+  if (probe_answered_ < probe_sent_ && probe_answered_ + kDrainGap < now && delay > kDrainGap)
+    return next_probe_in_silence();
   const Time regular = probe_sent_ + (latency_ > 100ms ? kProbeSlowDiskEvery : kProbeEvery);
   if (!draining) return regular;
   // Hitting both ends of the check exactly takes up to two probe intervals off every failover.
   const Time exact =
       probe_sent_ < drain_wanted_ ? drain_wanted_ : drain_.completes_at(drain_wanted_);
   return exact > probe_sent_ ? std::min(regular, exact) : regular;
+}
+
+// A stalled disk must serve every host's probes before their renewals, so probes thin out. Only a
+// new one finds a disk that lost answers to be back, so they close in again as the expiry nears.
+Time Link::next_probe_in_silence() const {
+  const Time soonest = probe_sent_ + kProbeSilentDiskEvery;
+  if (in_flight_.empty() || expiry_ < soonest) return soonest;
+  const Duration to_spare = expiry_ - kTimeToRecover - probe_sent_;
+  const Duration silence = probe_sent_ - silent_since();
+  return std::max(soonest,
+                  probe_sent_ + std::min({silence, to_spare / 2, kProbeLongSilentDiskEvery}));
 }
 
 void Link::probe() {

@@ -53,6 +53,8 @@ class Link {
   bool answered_after(uint64_t request) const { return newest_answered_ > request; }
   // Probes the disk until answered_after(requests_sent()).
   void ping();
+  // While the host's expiry is far off, a silent disk is probed less often.
+  void set_expiry(Time expiry) { expiry_ = expiry; }
 
   // A null buffer means that the read failed, or that the session ended first.
   void read(Range range, std::function<void(Buffer)> done);
@@ -89,6 +91,7 @@ class Link {
   Request end_request(uint64_t number, const std::string* error);
   void send_write(const Extent& extent, std::function<void(bool)> done);
   bool has_no_stray_writes() const;
+  Time silent_since() const;  // A request must be in flight.
 
   void on_connection_change();
   void read_label(const Bytes& headers);
@@ -98,6 +101,7 @@ class Link {
   Task<> supervise();
   Time first_overdue() const;
   Time next_probe() const;
+  Time next_probe_in_silence() const;
   void probe();
 
   Scheduler& scheduler_;
@@ -135,6 +139,7 @@ class Link {
   Time probe_sent_ = kLongAgo;
   Time probe_answered_ = kLongAgo;  // When the newest answered probe was sent.
   Time supervisor_wakes_ = kNever;
+  Time expiry_ = kLongAgo;
 
   Tasks tasks_;
 };

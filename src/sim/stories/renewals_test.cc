@@ -65,6 +65,29 @@ TEST(Renewals, CountHoweverLateEveryAnswerIs) {
   }
 }
 
+// Each host's share of a disk is that of 800 hosts on one of 5,000 IOPS.
+TEST(Renewals, DoNotQueueBehindTheProbesOfALongStall) {
+  Stage cluster({.hosts = 80, .speed = {.iops = 500}});
+  cluster.wait(1min);
+  cluster.stall({kA, kB, kC}, 25s);
+  cluster.wait(1min);
+  EXPECT_EQ(cluster.resets(), 0);
+}
+
+// Only a new probe shows that such a disk is back. A drain check must still fit after it.
+TEST(Renewals, AreInTimeAfterAnswersWereLostForLong) {
+  for (Duration early = 10ms; early < 5s; early += 250ms) {
+    SCOPED_TRACE(to_seconds(early));
+    Stage cluster;
+    cluster.wait_for_renewal(kHolder);
+    cluster.wait(10s - early);
+    cluster.cut({kHolder}, {kA, kB, kC}, Cut::kLoseReplies, early + 23500ms);
+    cluster.ask(kHolder, "vm");
+    cluster.wait(1min);
+    EXPECT_EQ(cluster.resets(), 0);
+  }
+}
+
 TEST(Renewals, GoOnForGoodWithoutOneArray) {
   Stage cluster;
   cluster.acquire(kHolder, image_on(kA));
