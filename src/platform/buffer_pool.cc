@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kLeastPooledBytes = 32 << 10;
 constexpr size_t kMostPoolBytes = 18 << 20;
 constexpr Duration kKeep = 1s;
+// A busy process never pauses, and would keep the memory of its worst overload for good.
+constexpr Duration kLongestKeep = 5s;
 constexpr size_t kBuffersOfABallot = 2;  // It reads the table from two disks.
 
 // Larger than the table of 2,000 hosts, as when a host joins.
@@ -22,7 +24,9 @@ bool is_spare(const std::shared_ptr<Bytes>& buffer) { return buffer.use_count() 
 
 std::shared_ptr<Bytes> BufferPool::take(size_t size) {
   if (size < kLeastPooledBytes) return std::make_shared<Bytes>(size);
-  idle_.set(host_now() + kKeep);
+  const Time now = host_now();
+  shrink_by_ = std::min(shrink_by_, now + kLongestKeep);
+  idle_.set(std::min(now + kKeep, shrink_by_));
   const auto spare = std::ranges::find_if(buffers_, [&](const auto& buffer) {
     return is_spare(buffer) && buffer->capacity() >= size && buffer->capacity() <= 2 * size;
   });
@@ -44,6 +48,7 @@ size_t BufferPool::bytes() const {
 }
 
 void BufferPool::shrink() {
+  shrink_by_ = kNever;
   // Faulting in fresh pages for its reads would add a third to the wait of a lone acquire.
   buffers_.remove_if([](const auto& buffer) { return is_outsize(buffer->capacity()); });
   while (buffers_.size() > kBuffersOfABallot) buffers_.pop_front();

@@ -24,6 +24,7 @@ class BufferPool {
 
   std::list<std::shared_ptr<Bytes>> buffers_;  // In use or not, the least recently taken first.
 
+  Time shrink_by_ = kNever;
   Alarm idle_;
 };
 

@@ -35,6 +35,15 @@ TEST_F(BufferPoolTest, KeepsTheLastTwoTablesThroughAPause) {
   EXPECT_TRUE(given[3].expired());
 }
 
+TEST_F(BufferPoolTest, LetsGoOfABurstThoughReadsNeverPause) {
+  const Given burst = std::vector{pool_.take(kTable), pool_.take(kTable), pool_.take(kTable)}[0];
+  const std::vector kept{pool_.take(kTable / 4), pool_.take(kTable / 4)};
+  EXPECT_TRUE(eventually([&] {
+    pool_.take(kTable / 4);
+    return burst.expired();
+  }));
+}
+
 TEST_F(BufferPoolTest, AnOutsizeBufferTakesThePlaceOfTheSpareOnes) {
   const Given spare = pool_.take(kTable);
   const Given outsize = pool_.take(kOutsize);
