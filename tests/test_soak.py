@@ -20,20 +20,21 @@ from soak.run import sample, write_workload  # noqa: E402
 
 PLAN = Plan(hosts=100, rounds=5)
 ALL = [0, 1, 2]
+WHY = {"kill_host": "killed", "stop_host": "stopped"}
 
 
 def record_of(*events, log=()):
     """The record that the lab would leave of these faults."""
     history = defaultdict(list)
     for line, event in enumerate(events, 2):
-        if event["do"] == "start_host":
-            history["started"].append({"t": event["at"], "host": event["hosts"][0]})
+        if event["do"] in WHY:
+            history["down"].append({"t": event["at"], "host": 7, "why": WHY[event["do"]]})
         if "for" in event:
             outage = ({"disks": event["disks"], "hosts": event.get("hosts", [])}
                       if event["do"] in ("cut", "stall", "kill_disk") else {})
             for state, t in ("on", event["at"]), ("off", event["at"] + event["for"]):
                 history["fault"].append({"t": t, "line": line, "state": state, **outage})
-    return Record({"hosts": PLAN.hosts, "disks": 3, "timers": "default"},
+    return Record({"hosts": PLAN.hosts, "disks": 3, "timers": "default", "duration": 999},
                   dict(enumerate(events, 2)), history, {"resets": []}, list(log))
 
 
@@ -78,13 +79,23 @@ def emptied_disk():
     (107, False, [cut(100, 60), freeze(102, 6)]),
     (130, True, [at(100, "kill_daemon", hosts=[7], for_=60)]),
     (128.2, False, [at(100, "kill_daemon", hosts=[7], for_=24.9)]),
-    (150, False, [at(100, "kill_daemon", hosts=[7], for_=60), at(110, "start_host", hosts=[7])]),
+    (150, False, [at(100, "kill_daemon", hosts=[7], for_=60), at(110, "kill_host", hosts=[7])]),
+    (130, True, [at(100, "kill_daemon", hosts=[7], for_=60), at(110, "stop_host", hosts=[7])]),
 ])
 def test_which_resets_the_timers_call_for(reset, called_for, faults):
     log = [f"  {reset} s  host 7 is reset by its watchdog"]
     figures, failures = judge_resets(record_of(*faults, log=log))
     assert figures[0].startswith("1 resets")
     assert len(failures) == (0 if called_for else 1)
+
+
+@pytest.mark.parametrize("length, missing", [(30, 0), (45, 1)])
+def test_a_host_must_not_outlive_a_fence_time_with_no_renewal(length, missing):
+    record = record_of(cut(100, length))
+    record.history["joined"].append({"t": 0, "host": 7})
+    figures, failures = judge_resets(record)
+    assert figures[1].startswith("ridden out: cut, silent: 1 faults, 1 times")
+    assert len(failures) == missing
 
 
 def test_a_reset_that_the_log_lacks_is_not_passed_over():

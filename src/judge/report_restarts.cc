@@ -59,6 +59,7 @@ Json report_restarts(const Workload& workload, const History& history,
   }
   size_t held = 0;
   size_t lost = 0;
+  size_t in_resets = 0;
   size_t confirmed = 0;
   for (const LeaseLog& log : logs) {
     for (size_t i = 0; i < log.holdings.size(); ++i) {
@@ -70,12 +71,14 @@ Json report_restarts(const Workload& workload, const History& history,
       const bool taken = was_taken(log, i);
       ++held;
       lost += reset || taken ? 1 : 0;
+      in_resets += reset && !taken ? 1 : 0;
       confirmed += !reset && !taken && was_confirmed(log, holding, *kill) ? 1 : 0;
     }
   }
   Json json = spread(std::move(gaps));
   json["leases_held"] = held;
   json["leases_lost"] = lost;
+  json["leases_lost_in_resets"] = in_resets;
   json["leases_confirmed"] = confirmed;
   return json;
 }

@@ -52,6 +52,7 @@ TEST(Report, CountsTheLeasesThatRestartsKeptAndLost) {
   EXPECT_EQ(restarts["worst"], 2);
   EXPECT_EQ(restarts["leases_held"], 4);
   EXPECT_EQ(restarts["leases_lost"], 2);
+  EXPECT_EQ(restarts["leases_lost_in_resets"], 1);
   EXPECT_EQ(restarts["leases_confirmed"], 1);
 }
 

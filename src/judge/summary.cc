@@ -72,9 +72,11 @@ std::string count_line(std::string_view title, const Json& json, const char* key
 std::string restart_lines(const Json& restarts) {
   std::string resumed = spread_line("daemons that resumed", restarts);
   if (count(restarts, "leases_held") == 0) return resumed;
-  return resumed + fmt::format("leases held over a restart: {}, lost {}, confirmed by a rival {}\n",
-                               count(restarts, "leases_held"), count(restarts, "leases_lost"),
-                               count(restarts, "leases_confirmed"));
+  return resumed +
+         fmt::format(
+             "leases held over a restart: {}, lost {} ({} in resets), confirmed by a rival {}\n",
+             count(restarts, "leases_held"), count(restarts, "leases_lost"),
+             count(restarts, "leases_lost_in_resets"), count(restarts, "leases_confirmed"));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 """Which resets the timers call for. docs/soak.md derives the rule."""
 
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 
 from blackbox.timers import Timers
 
@@ -37,26 +38,43 @@ def cause_of(troubles: Troubles, host: int, reset: float) -> str | None:
     return None
 
 
-def ridden_out(troubles: Troubles) -> list[str]:
-    """The faults that by themselves stopped a host's renewals, and left it up."""
-    found: dict[str, list[tuple[float, int]]] = defaultdict(list)
-    grace = time_to_renew(troubles.record.timers) + 1
+def _lone_outages(troubles: Troubles) -> Iterator[tuple[int, Fault]]:
+    """Each fault that by itself stopped a host's renewals, with that host."""
     for host in range(troubles.record.cluster["hosts"]):
-        by_line: dict[tuple[str, int], list[Fault]] = defaultdict(list)
+        by_line: dict[int, list[Fault]] = defaultdict(list)
         for fault in troubles.faults(host):
-            by_line[fault.kind, fault.line].append(fault)
-        for (kind, line), faults in by_line.items():
+            by_line[fault.line].append(fault)
+        for line, faults in by_line.items():
             for span in merged(troubles.blocked(faults), gap=0):
-                if troubles.is_up(host, span.start, span.end + grace):
-                    found[kind].append((span.end - span.start - drain_after(kind), line))
-    return [f"ridden out: {kind}: {len({line for _, line in each})} faults, {len(each)} times a "
-            f"host, for up to {max(each)[0]:.1f} s" for kind, each in sorted(found.items())]
+                yield host, Fault(span.start, span.end, faults[0].kind, line)
+
+
+def ridden_out(troubles: Troubles) -> list[str]:
+    found: dict[str, list[Fault]] = defaultdict(list)
+    grace = time_to_renew(troubles.record.timers) + 1
+    for host, fault in _lone_outages(troubles):
+        if troubles.is_joined(host, fault.start, fault.end + grace):
+            found[fault.kind].append(fault)
+    figures = []
+    for kind, faults in sorted(found.items()):
+        longest = max(fault.end - fault.start for fault in faults) - drain_after(kind)
+        figures.append(f"ridden out: {kind}: {len({fault.line for fault in faults})} faults, "
+                       f"{len(faults)} times a host, for up to {longest:.1f} s")
+    return figures
+
+
+def missing_resets(troubles: Troubles) -> Iterator[str]:
+    for host, fault in _lone_outages(troubles):
+        deadline = fault.start + troubles.record.timers.fence
+        if (deadline < min(fault.end, troubles.record.cluster["duration"])
+                and troubles.is_joined(host, fault.start, deadline)):
+            yield f"host {host} outlived a fence time of {fault}"
 
 
 def judge_resets(record: Record) -> Verdict:
     troubles = Troubles(record)
     causes: Counter[str | None] = Counter()
-    failures = []
+    failures = list(missing_resets(troubles))
     for host, reset in record.resets():
         cause = cause_of(troubles, host, reset)
         causes[cause] += 1

@@ -60,8 +60,10 @@ class Troubles:
         self.of_disks: list[Fault] = []
         self.of_host: dict[int, list[Fault]] = defaultdict(list)
         self.skipped = {(skip["line"], skip.get("host")) for skip in record.history["skipped"]}
-        self.downs = self._times_by_host("down")
-        self.starts = self._times_by_host("started")
+        self.lives: dict[int, list[Json]] = defaultdict(list)
+        for change in sorted(record.history["joined"] + record.history["down"],
+                             key=lambda change: float(change["t"])):
+            self.lives[change["host"]].append(change)
         for on in (fault for fault in record.history["fault"] if fault["state"] == "on"):
             event = record.faults[on["line"]]
             if _kind(event) in STOP_THE_DAEMON:
@@ -80,15 +82,10 @@ class Troubles:
             if None in out or len(out) > self.record.cluster["disks"] // 2:
                 yield Span(start, end)
 
-    def is_up(self, host: int, start: float, end: float) -> bool:
-        return (sum(t <= end for t in self.downs[host])
-                <= sum(t <= start for t in self.starts[host]))
-
-    def _times_by_host(self, kind: str) -> dict[int, list[float]]:
-        times = defaultdict(list)
-        for each in self.record.history[kind]:
-            times[each["host"]].append(each["t"])
-        return times
+    def is_joined(self, host: int, start: float, end: float) -> bool:
+        """Throughout that time."""
+        so_far = [change for change in self.lives[host] if change["t"] <= end]
+        return bool(so_far) and "why" not in so_far[-1] and so_far[-1]["t"] <= start
 
     def _lifted(self, on: Json, disk: int | None = None) -> float:
         return float(next((off["t"] for off in self.record.history["fault"]
@@ -96,11 +93,12 @@ class Troubles:
                            and disk in off.get("disks", [disk])), math.inf))
 
     def _add_stop(self, on: Json, event: Json) -> None:
-        """Unlike a cut, it does not outlast the host's boot."""
+        """Unlike a cut, it does not outlast the boot. A host that has `stopped` still runs."""
         lifted, everyone = self._lifted(on), range(self.record.cluster["hosts"])
         for host in everyone if event["hosts"] == "all" else event["hosts"]:
             if (on["line"], host) not in self.skipped:
-                end = min([lifted, *(t for t in self.starts[host] if t > on["t"])])
+                end = min([lifted, *(change["t"] for change in self.lives[host]
+                                     if change["t"] > on["t"] and change.get("why") != "stopped")])
                 self.of_host[host].append(Fault(on["t"], end, _kind(event), on["line"]))
 
     def _add_outage(self, on: Json, kind: str, disk: int) -> None:
