@@ -206,7 +206,8 @@ class Node::Impl {
     const Time deadline = scheduler_.now() + kStatusPatience;
     if (!roster_ ||
         co_await with_deadline(scheduler_, deadline, read_status(leases, status)) != true) {
-      status.problem = disks_.trouble().value_or("the disks did not answer in time");
+      status.problem = disks_.trouble().value_or(
+          "the disks did not answer in time, or a host's record is damaged");
     }
     if (expiry() != kLongAgo) status.own_id = member_->id();
     if (member_) status.own_entries = member_->ledger().size();
@@ -227,6 +228,8 @@ class Node::Impl {
     // A disk that may have forgotten proves nothing, unless every other has answered too.
     if (from == From::kAll && !disks_.is_everything(reading.answered())) co_return false;
     status.hosts = roster_->hosts();
+    if (from == From::kMajority && !reading.proves(reading.range()))
+      co_await prove_records(disks_, *roster_, reading.range());
     Result<std::vector<LeaseStatus>> found = co_await look_up_holders(*roster_, *areas_, leases);
     if (found) {
       status.leases = std::move(*found);

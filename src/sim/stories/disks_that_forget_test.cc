@@ -94,6 +94,15 @@ TEST_F(GrantOnAAndB, SurvivesABadRecordOnB) {
   EXPECT_EQ(cluster.acquire(kRival, "vm", 15s).outcome, Outcome::kTimeout);
 }
 
+TEST_F(GrantOnAAndB, IsNotShownAsFreeBecauseOfABadRecordOnB) {
+  zero_on_b(cluster.layout().record(cluster.id_of(kHolder).value()));
+  const ClusterStatus status = cluster.view(kRival, {"vm"});
+  EXPECT_THAT(status.leases, testing::IsEmpty());
+  EXPECT_THAT(status.problem, HasSubstr("record"));
+  cluster.wait_for_renewal(kHolder);
+  EXPECT_EQ(cluster.holder_of("vm", kRival).value().generation, generation);
+}
+
 TEST_F(GrantOnAAndB, SurvivesABadAreaOnB) {
   zero_on_b(cluster.layout().area(cluster.id_of(kHolder).value()));
   EXPECT_EQ(cluster.acquire(kRival, "vm", 15s).outcome, Outcome::kTimeout);
