@@ -37,3 +37,9 @@ after its claim.
 
 I also considered taking a host's write to the new disk as its word. One host that is cut off from that
 array would then have kept it out for everybody.
+
+Reading the code later found three double grants here, each now a story. No seed had found them, because seeds
+never give hosts different disks for one place. A repair that was cut off left its copy number on the new disk alone, so
+a second disk got the same one. And a host with no ID, which nobody waits for, used the old disk in the very read
+that told it of the new one: once for a verdict, and once to complete an audit. Ballots already read again after a
+new stale mark. That rule now covers replacements, and every read of the roster.

@@ -37,11 +37,21 @@ Roster::Roster(Disks& disks)
   tasks_.spawn(post_drains());
 }
 
+// A disk that this very reading shows to be stale or replaced had no right to take part in it.
+Task<Reading> Roster::read_past_new_marks(Range range, From from, DiskSet preferred) {
+  for (;;) {
+    const auto before = std::pair(board_.marks().lost, board_.marks().copies);
+    Reading reading = co_await tenure::read(disks_, range, from, preferred);
+    board_.absorb(reading);
+    if (std::pair(board_.marks().lost, board_.marks().copies) == before) co_return reading;
+    scheduler_.reached("roster: read again after a new mark");
+  }
+}
+
 Task<Reading> Roster::read(Range range, From from, DiskSet preferred) {
-  Reading reading = co_await tenure::read(disks_, range, from, preferred);
+  Reading reading = co_await read_past_new_marks(range, from, preferred);
   const Layout& layout = disks_.layout();
   const Time now = scheduler_.now();
-  board_.absorb(reading);
   for_each_id(reading, layout.record(1), size(),
               [&](HostId id) { absorb_record(reading, id, now); });
   for (SectorNo door = range.first; door < range.end() && door < layout.board().first; door += 2) {

@@ -84,6 +84,7 @@ class Roster {
     Time previous_since = kNever;
   };
 
+  Task<Reading> read_past_new_marks(Range range, From from, DiskSet preferred);
   void absorb_record(const Reading& reading, HostId id, Time now);
   void absorb_doors(const Reading& reading, HostId id, Time now);
   DiskSet lacking_newest_renewal(const Reading& reading, HostId id) const;

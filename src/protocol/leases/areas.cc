@@ -131,10 +131,7 @@ Task<> Areas::empty_idle_cache() {
 Task<Time> prove_records(Disks& disks, Roster& roster, Range range, DiskSet preferred) {
   const SectorNo first = disks.layout().record(1);
   for (;;) {
-    const Marks marks = roster.board().marks();
     const Reading reading = co_await roster.read(range, From::kMajority, preferred);
-    // A disk that this very reading shows to be stale had no right to vote in it.
-    if (roster.board().marks().lost != marks.lost) continue;
     bool proved = true;
     for (SectorNo sector = std::max(first, range.first); proved && sector < range.end(); ++sector) {
       if (!reading.proves(sector)) proved = co_await is_harmless(disks, roster, sector - first + 1);

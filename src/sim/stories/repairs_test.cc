@@ -1,4 +1,4 @@
-// Repairs that are cut short, and made again on another disk.
+// Hosts that have different disks in one place.
 
 #include "sim/stories/stage.h"
 
@@ -28,6 +28,48 @@ TEST(Repair, TwoNewDisksForOnePlaceAreNeverBothUsed) {
   EXPECT_THAT(cluster.acquire(kRival, "vm"), granted());
   EXPECT_THAT(cluster.acquire(kHolder, "vm"), testing::Not(granted()));
   EXPECT_EQ(cluster.state_of(kC, kHolder), DiskState::kEmpty);
+}
+
+// Nobody waits for a host with no ID to hear of a new disk. This one sleeps through the repair, and
+// then reads the old disk and the one that the holder cannot write to.
+TEST(Repair, AHostThatWaitsForAnIdProvesNoDeathWithTheOldDisk) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Stage cluster({.seed = seed});
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(kB)), granted());
+    cluster.world.array(kC).divert(kWitness, cluster.contents(kC));
+    cluster.swap_disk(kC, cluster.world.blank_disk());
+    cluster.reboot(kWitness, {.host_id = cluster.id_of(kHolder)});
+    cluster.wait(2min);
+    cluster.wait_for_renewal(kHolder);
+    cluster.hide(kHolder, {kA});
+    cluster.hide(kWitness, {kB});
+    cluster.wait(15s);
+    cluster.freeze(kWitness, Part::kWholeHost, 1min);
+    ASSERT_TRUE(cluster.repair(kRival, kC));
+    EXPECT_EQ(cluster.acquire(kRival, image_on(kB), 2min).outcome, Outcome::kTimeout) << seed;
+    EXPECT_EQ(cluster.resets(), 0);
+  }
+}
+
+// The lease is on A and the new disk, and A forgets. The old disk is no witness to that.
+TEST(Repair, TheOldDiskCompletesNoAudit) {
+  Stage cluster;
+  cluster.kill_host(kWitness);
+  cluster.world.array(kC).divert(kWitness, cluster.contents(kC));
+  cluster.swap_disk(kC, cluster.world.blank_disk());
+  cluster.wait(5s);
+  ASSERT_TRUE(cluster.repair(kRival, kC));
+  cluster.kill_host(kRival);
+  cluster.wait(3min);
+  cluster.end_doubt(kC);
+  const Storage old_a = cluster.contents(kA);
+  cluster.hide(kHolder, {kB}, 10s);
+  ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+  cluster.hide(kHolder, {kA}, 10s);
+  cluster.swap_disk(kA, old_a);
+  cluster.wait(1s);
+  cluster.world.start(kWitness);
+  EXPECT_EQ(cluster.acquire(kWitness, "vm", 2min).outcome, Outcome::kTimeout);
 }
 
 }  // namespace
