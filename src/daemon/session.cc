@@ -33,7 +33,7 @@ void Session::on_hung_up() {
 
 void Session::stop_holder() {
   end_all_undecided(expired_error());
-  end_watches(expired_error());
+  watches_.end_all(expired_error());
   if (held_.empty()) return;
   peer_->kill_all();
   loop_.scheduler().log(LogLevel::kError, "killing client {}, which holds {} leases", peer_->pid(),
@@ -64,9 +64,9 @@ void Session::on_request(wire::Request& request) {
 void Session::on_ended(const std::string& fault) {
   if (absent_) return;
   end_all_undecided(cancelled_error());
-  end_watches(cancelled_error());
-  for (const auto& [lease, generation] : std::exchange(offered_, {})) {
-    host_.close_offer(lease, generation, with_places(lease, [] {}));
+  watches_.end_all(cancelled_error());
+  for (const auto& [lease, offer] : std::exchange(offered_, {})) {
+    host_.close_offer(lease, offer.generation, with_places(lease, [] {}));
     note_offer(lease);
   }
   if (noted_) note_client();
@@ -126,6 +126,11 @@ void Session::handle(wire::ForProcess& request) {
     connection_.send(reply);
   };
   wards_.serve(*peer_, std::move(request), lifetime_.guard(send));
+}
+
+bool Session::refuse_if_expired(wire::Id id) {
+  if (host_.expired()) connection_.send(wire::Done{id, expired_error()});
+  return host_.expired();
 }
 
 void Session::refuse_if_failed(wire::Id id, const Result<>& result) {

@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <set>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -13,6 +12,7 @@
 #include "daemon/old_sockets.h"
 #include "daemon/peer.h"
 #include "daemon/wards.h"
+#include "daemon/watching.h"
 
 namespace tenure {
 
@@ -24,7 +24,6 @@ class Session {
   static constexpr size_t kMaxOpenLeases = 16384;
   // Shares take no room on the disks beyond the first, so they need a limit of their own.
   static constexpr size_t kMaxGrants = 32768;
-  static constexpr size_t kMaxWatches = 1024;
 
   // The sessions of an earlier daemon whose clients may yet connect again, by token.
   using Absentees = std::map<uint64_t, Session*>;
@@ -67,10 +66,9 @@ class Session {
     Places places;        // Each share counts, or a user could fill the daemon's memory with them.
     bool has_image = true;
   };
-  struct OpenWatch {
-    Node::WatchId watch = 0;
-    Places places;
-    bool caught_up = false;  // With what the client has seen.
+  struct OpenOffer {
+    Generation generation = 0;
+    bool shared = false;
   };
 
   void on_request(wire::Request& request);
@@ -121,10 +119,6 @@ class Session {
   Result<> widen_places(const LeaseRequest& lease);
   void grant(wire::Id id, uint32_t index, const AcquireRequest& asked, Generation generation);
   std::optional<Grant> give_up(const std::string& lease);
-  void follow(const wire::Watch& seen);
-  void look_afresh(const wire::Watch& seen);
-  void end_watches(const Error& error);
-  void end_watch(wire::Id id, const wire::Reply& reply);
   void end_undecided(wire::Id id, const Error& error);
   void end_all_undecided(const Error& error);
   void queue(wire::Id id, wire::Decision decision);
@@ -134,6 +128,8 @@ class Session {
   void log_end(const std::string& lease, Ending ending);
   void release_unasked(const std::string& lease, ImageWrites writes);
   void refuse_if_failed(wire::Id id, const Result<>& result);
+  // Returns whether it did.
+  bool refuse_if_expired(wire::Id id);
   Result<> check_privileged() const;
 
   EventLoop& loop_;
@@ -150,9 +146,8 @@ class Session {
   // Each share is a grant of its own, and the oldest comes first.
   std::multimap<std::string, Grant> held_;
   // Not released yet, but perhaps taken. The client no longer writes for these.
-  std::map<std::string, Generation> offered_;
-  std::set<std::string> offered_shares_;  // Those of `offered_` that are shares.
-  std::map<wire::Id, OpenWatch> watches_;
+  std::map<std::string, OpenOffer> offered_;
+  Watching watches_{host_, [this](const wire::Reply& reply) { connection_.send(reply); }};
   std::unordered_map<std::string, Places> places_;
 
   std::string key_ = new_key(loop_);  // Of its notes.

@@ -21,7 +21,7 @@ size_t places_for(const LeaseRequest& lease) {
 void Session::handle(wire::Acquire& request) {
   const wire::Id id = request.id;
   if (acquires_.contains(id)) return connection_.dismiss("a request reused an open request's ID");
-  if (host_.expired()) return connection_.send(wire::Done{id, expired_error()});
+  if (refuse_if_expired(id)) return;
   if (request.leases.empty()) return refuse_if_failed(id, failure("no lease was named"));
   if (open_leases_ + request.leases.size() > kMaxOpenLeases) {
     return refuse_if_failed(id, failure("a client may wait for at most {} leases", kMaxOpenLeases));
@@ -140,15 +140,13 @@ void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
   Grant made{generation, id, index, asked.shared, ++grants_made_, places_[lease]};
   made.has_image = has_image(asked.image_disks);
   note_grant(lease, held_.emplace(lease, made)->second);
-  const bool offered = offered_.contains(lease);
   // The offer of a share stands beside new shares, and only a take-back ends it.
-  if (!offered_shares_.contains(lease)) {
-    offered_.erase(lease);
-  } else if (asked.presents != 0) {
-    offered_shares_.erase(lease);
-    if (const auto offer = offered_.extract(lease)) host_.close_offer(lease, offer.mapped(), [] {});
+  if (const auto open = offered_.find(lease);
+      open != offered_.end() && (!open->second.shared || asked.presents != 0)) {
+    const OpenOffer offer = offered_.extract(open).mapped();
+    if (offer.shared) host_.close_offer(lease, offer.generation, [] {});
+    note_offer(lease);
   }
-  if (offered) note_offer(lease);
   host_.monitor().leases().began({lease, generation, asked.shared, peer_->pid(), peer_->uid()});
   queue(id, {index, generation});
 }
@@ -196,7 +194,7 @@ void Session::send_decisions(wire::Id id) {
 
 void Session::handle(wire::Cancel& request) {
   end_undecided(request.id, cancelled_error());
-  end_watch(request.id, wire::Done{request.id, cancelled_error()});
+  watches_.end(request.id, wire::Done{request.id, cancelled_error()});
 }
 
 void Session::handle(wire::Confirm& request) {

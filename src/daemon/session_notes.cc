@@ -57,8 +57,8 @@ void Session::forget_grant(const Grant& grant) {
 void Session::note_offer(const std::string& lease) {
   const auto offer = offered_.find(lease);
   if (offer == offered_.end()) return host_.notebook().erase(Kind::kOffer, key_ + lease);
-  host_.notebook().put(Kind::kOffer, key_ + lease, lease, offer->second,
-                       offered_shares_.contains(lease));
+  host_.notebook().put(Kind::kOffer, key_ + lease, lease, offer->second.generation,
+                       offer->second.shared);
 }
 
 std::optional<HolderId> Session::holder_in(Notebook::Note client) {
@@ -98,8 +98,7 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
     note.get(lease, generation, shared);
     host_.claim({lease, generation, true});
     places_[lease] = take_places({lease});
-    offered_[lease] = generation;
-    if (shared) offered_shares_.insert(lease);
+    offered_[lease] = {generation, shared};
   });
 }
 
@@ -132,7 +131,6 @@ void Session::take_over(Session& absent) {
   peer_->on_exit(lifetime_.guard([this] { on_exit(); }));
   held_.swap(absent.held_);
   offered_.swap(absent.offered_);
-  offered_shares_.swap(absent.offered_shares_);
   places_.swap(absent.places_);
   key_.swap(absent.key_);
   old_sockets_ = sockets_ = absent.sockets_;

@@ -5,13 +5,12 @@
 
 #include "base/countdown.h"
 #include "daemon/session.h"
-#include "daemon/translate.h"
 
 namespace tenure {
 
 void Session::handle(wire::Release& request) {
   const wire::Id id = request.id;
-  if (host_.expired()) return connection_.send(wire::Done{id, expired_error()});
+  if (refuse_if_expired(id)) return;
   if (!is_new(id, request.leases, request.offers)) return;
   if (const Result<> held = check_held(request.leases); !held) return refuse_if_failed(id, held);
 
@@ -31,11 +30,11 @@ void Session::handle(wire::Release& request) {
     }
   }
   for (const std::string& lease : request.offers) {
-    offered_shares_.erase(lease);
     const auto offer = offered_.extract(lease);
     if (offer) note_offer(lease);
     // The host closes a taken offer by itself, and may be halfway through that.
-    if (!offer || !host_.close_offer(lease, offer.mapped(), with_places(lease, step_done)))
+    if (!offer ||
+        !host_.close_offer(lease, offer.mapped().generation, with_places(lease, step_done)))
       host_.await_written(lease, step_done);
   }
   note_client();
@@ -44,7 +43,7 @@ void Session::handle(wire::Release& request) {
 
 void Session::handle(wire::Offer& request) {
   const wire::Id id = request.id;
-  if (host_.expired()) return connection_.send(wire::Done{id, expired_error()});
+  if (refuse_if_expired(id)) return;
   if (!is_new(id, request.leases)) return;
   if (const Result<> held = check_held(request.leases); !held) return refuse_if_failed(id, held);
   const std::unordered_set<std::string> leases(request.leases.begin(), request.leases.end());
@@ -62,8 +61,7 @@ void Session::handle(wire::Offer& request) {
     log_end(lease, Ending::kOffered);
     if (const Result<Generation> offered =
             host_.offer(lease, step_done, peer_->user().for_offers())) {
-      offered_[lease] = *offered;
-      if (shared) offered_shares_.insert(lease);
+      offered_[lease] = {*offered, shared};
       note_offer(lease);
     } else {
       reply->error = Error{ErrorCode::kUnavailable, offered.error()};

@@ -2,7 +2,6 @@
 
 #include "daemon/session.h"
 #include "daemon/setback_error.h"
-#include "daemon/translate.h"
 
 namespace tenure {
 
@@ -26,13 +25,13 @@ void Session::handle(wire::AskMetrics& request) {
 }
 
 void Session::handle(wire::Leave& request) {
-  if (host_.expired()) return connection_.send(wire::Done{request.id, expired_error()});
+  if (refuse_if_expired(request.id)) return;
   const auto done = lifetime_.guard([this, id = request.id] { connection_.send(wire::Done{id}); });
   refuse_if_failed(request.id, check_privileged().and_then([&] { return host_.leave(done); }));
 }
 
 void Session::handle(wire::RepairDisk& request) {
-  if (host_.expired()) return connection_.send(wire::Done{request.id, expired_error()});
+  if (refuse_if_expired(request.id)) return;
   const auto done = lifetime_.guard([this, id = request.id](const Chore<>& repaired) {
     connection_.send(repaired ? wire::Done{id} : wire::Done{id, to_error(repaired.error())});
   });
