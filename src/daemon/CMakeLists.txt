@@ -9,7 +9,7 @@ add_library(clients STATIC census.cc cgroupfs.cc cgroups.cc client_socket.cc con
   procfs.cc turns.cc users.cc)
 target_link_libraries(clients PUBLIC platform protocol wire PRIVATE PkgConfig::xxhash)
 
-add_executable(tenured event_file.cc host.cc lookups.cc main.cc server.cc session.cc
+add_executable(tenured daemon.cc event_file.cc host.cc lookups.cc main.cc server.cc session.cc
   session_acquire.cc session_elections.cc session_notes.cc session_release.cc session_reports.cc
   successor.cc ward.cc ward_hold.cc ward_notes.cc wards.cc watching.cc)
 target_link_libraries(tenured PRIVATE clients config disk_list libtenure monitor watchdog)

@@ -4,23 +4,14 @@
 
 #include <CLI/CLI.hpp>
 #include <asio/ip/host_name.hpp>
-#include <asio/post.hpp>
-#include <asio/signal_set.hpp>
 #include <csignal>
 #include <cstring>
 
 #include "base/in_quotes.h"
 #include "config/option.h"
-#include "daemon/disk_list.h"
-#include "daemon/notebook_file.h"
-#include "daemon/reset_note.h"
-#include "daemon/server.h"
-#include "daemon/successor.h"
-#include "platform/ready.h"
+#include "daemon/daemon.h"
 #include "platform/residence.h"
 #include "resets/option.h"
-#include "resets/witness.h"
-#include "watchdog/feeder_client.h"
 
 namespace tenure {
 namespace {
@@ -87,106 +78,6 @@ Result<> give_to_group(const std::string& socket, const std::string& name) {
   return failure("cannot give {} to the group {}: {}", socket, in_quotes(name),
                  found != nullptr ? std::strerror(errno) : "there is no such group");
 }
-
-class Daemon {
- public:
-  struct Restarting {
-    Successor& successor;
-    Heritage heritage;
-    const NotebookFile& notes;
-  };
-
-  Daemon(EventLoop& loop, const DiskList& disks, Watchdog& watchdog, const NodeConfig& config,
-         const EventFile& events, UnixAcceptor acceptor, Restarting restarting)
-      : loop_(loop),
-        events_(events),
-        restarting_(std::move(restarting)),
-        listener_(acceptor.native_handle()),
-        host_(loop, disks.pointers(), watchdog, config, events,
-              {.expired = [this] { server_.stop_holders(); },
-               .ended = [this](Result<> outcome) { end(std::move(outcome)); },
-               .restart = [this](Host::Refused refused) { restart(std::move(refused)); }}),
-        server_(loop, host_, std::move(acceptor)) {}
-
-  void explain_resets(const std::string& state_dir, const FeederClient& feeder) {
-    witness_.emplace(loop_, Notes(state_dir), Author::kDaemon, [this, &feeder] {
-      return reset_note(host_.vitals(), feeder.lost(), loop_.now());
-    });
-    witness_->recall([this](std::string sentence) { host_.set_last_reset(std::move(sentence)); });
-  }
-
-  Result<> run() {
-    if (Result<> restored = server_.restore(); !restored) return restored;
-    await_signal();
-    hold_back_signals(false);
-    events_.write("listening");
-    notify_ready(loop_.io());
-    loop_.run();
-    return outcome_;
-  }
-
- private:
-  void await_signal() {
-    signals_.async_wait([this](const asio::error_code& error, int signal) {
-      if (error) return;
-      if (signal == SIGUSR2) {
-        restart([](const std::string&) {});
-      } else if (const Result<> leaving = host_.leave([] {}); !leaving) {
-        loop_.scheduler().log(LogLevel::kWarning, "refusing to stop: {}", leaving.error());
-      }
-      await_signal();
-    });
-  }
-
-  // Those who ask during a restart share its outcome.
-  void restart(Host::Refused refused) {
-    restart_askers_.push_back(std::move(refused));
-    if (restart_askers_.size() > 1) return;
-    loop_.log(LogLevel::kInfo, "restarting, if the installed program can take over");
-    const std::optional<Cluster> cluster = host_.vitals().cluster;
-    restarting_.heritage.cluster = cluster ? cluster->id : 0;
-    restarting_.successor.vet(restarting_.heritage, [this](const Result<>& fit) {
-      if (!fit) return refuse_restart(fit.error());
-      host_.pause([this](const Result<>& paused) {
-        if (!paused) return refuse_restart(paused.error());
-        // Outside the scheduler, no lease is between its win and its grant.
-        asio::post(loop_.io(), [this] { exec(); });
-      });
-    });
-  }
-
-  void exec() {
-    loop_.flush_log();
-    host_.notebook().commit();
-    const Result<> replaced = restarting_.notes.sound()
-                                  ? restarting_.successor.exec(listener_)
-                                  : failure("there was no memory to keep the notebook");
-    host_.unpause();
-    refuse_restart(replaced.error());
-  }
-
-  void refuse_restart(const std::string& why) {
-    loop_.scheduler().log(LogLevel::kWarning, "refusing to restart: {}", why);
-    for (const Host::Refused& refused : std::exchange(restart_askers_, {})) refused(why);
-  }
-
-  void end(Result<> outcome) {
-    server_.dismiss_all(outcome ? "this host has left the cluster" : outcome.error());
-    outcome_ = std::move(outcome);
-    loop_.stop();
-  }
-
-  EventLoop& loop_;
-  const EventFile& events_;
-  Restarting restarting_;
-  std::vector<Host::Refused> restart_askers_;
-  const int listener_;
-  Host host_;
-  Server server_;
-  std::optional<Witness> witness_;
-  asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT, SIGUSR2};
-  Result<> outcome_;
-};
 
 // The last daemon's, if the watchdog is armed, and otherwise a new one.
 Result<std::unique_ptr<NotebookFile>> open_notes(FeederClient& feeder, NodeConfig& node) {

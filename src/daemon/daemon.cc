@@ -1,0 +1,89 @@
+#include "daemon/daemon.h"
+
+#include <asio/post.hpp>
+
+#include "daemon/reset_note.h"
+#include "platform/ready.h"
+
+namespace tenure {
+
+Daemon::Daemon(EventLoop& loop, const DiskList& disks, Watchdog& watchdog, const NodeConfig& config,
+               const EventFile& events, UnixAcceptor acceptor, Restarting restarting)
+    : loop_(loop),
+      events_(events),
+      restarting_(std::move(restarting)),
+      listener_(acceptor.native_handle()),
+      host_(loop, disks.pointers(), watchdog, config, events,
+            {.expired = [this] { server_.stop_holders(); },
+             .ended = [this](Result<> outcome) { end(std::move(outcome)); },
+             .restart = [this](Host::Refused refused) { restart(std::move(refused)); }}),
+      server_(loop, host_, std::move(acceptor)) {}
+
+void Daemon::explain_resets(const std::string& state_dir, const FeederClient& feeder) {
+  witness_.emplace(loop_, Notes(state_dir), Author::kDaemon, [this, &feeder] {
+    return reset_note(host_.vitals(), feeder.lost(), loop_.now());
+  });
+  witness_->recall([this](std::string sentence) { host_.set_last_reset(std::move(sentence)); });
+}
+
+Result<> Daemon::run() {
+  if (Result<> restored = server_.restore(); !restored) return restored;
+  await_signal();
+  hold_back_signals(false);
+  events_.write("listening");
+  notify_ready(loop_.io());
+  loop_.run();
+  return outcome_;
+}
+
+void Daemon::await_signal() {
+  signals_.async_wait([this](const asio::error_code& error, int signal) {
+    if (error) return;
+    if (signal == SIGUSR2) {
+      restart([](const std::string&) {});
+    } else if (const Result<> leaving = host_.leave([] {}); !leaving) {
+      loop_.scheduler().log(LogLevel::kWarning, "refusing to stop: {}", leaving.error());
+    }
+    await_signal();
+  });
+}
+
+// Those who ask during a restart share its outcome.
+void Daemon::restart(Host::Refused refused) {
+  restart_askers_.push_back(std::move(refused));
+  if (restart_askers_.size() > 1) return;
+  loop_.log(LogLevel::kInfo, "restarting, if the installed program can take over");
+  const std::optional<Cluster> cluster = host_.vitals().cluster;
+  restarting_.heritage.cluster = cluster ? cluster->id : 0;
+  restarting_.successor.vet(restarting_.heritage, [this](const Result<>& fit) {
+    if (!fit) return refuse_restart(fit.error());
+    host_.pause([this](const Result<>& paused) {
+      if (!paused) return refuse_restart(paused.error());
+      // Outside the scheduler, no lease is between its win and its grant.
+      asio::post(loop_.io(), [this] { exec(); });
+    });
+  });
+}
+
+void Daemon::exec() {
+  loop_.flush_log();
+  host_.notebook().commit();
+  const Result<> replaced = restarting_.notes.sound()
+                                ? restarting_.successor.exec(listener_)
+                                : failure("there was no memory to keep the notebook");
+  host_.unpause();
+  refuse_restart(replaced.error());
+}
+
+void Daemon::refuse_restart(const std::string& why) {
+  loop_.scheduler().log(LogLevel::kWarning, "refusing to restart: {}", why);
+  for (const Host::Refused& refused : std::exchange(restart_askers_, {})) refused(why);
+}
+
+void Daemon::end(Result<> outcome) {
+  server_.dismiss_all(outcome ? "this host has left the cluster" : outcome.error());
+  outcome_ = std::move(outcome);
+  loop_.stop();
+}
+
+}  // namespace tenure

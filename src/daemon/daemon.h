@@ -1,0 +1,53 @@
+#pragma once
+
+#include <asio/signal_set.hpp>
+#include <csignal>
+#include <optional>
+#include <vector>
+
+#include "daemon/disk_list.h"
+#include "daemon/notebook_file.h"
+#include "daemon/server.h"
+#include "daemon/successor.h"
+#include "resets/witness.h"
+#include "watchdog/feeder_client.h"
+
+namespace tenure {
+
+// The running process: its host, its clients, and the signals that make it leave or restart.
+class Daemon {
+ public:
+  struct Restarting {
+    Successor& successor;
+    Heritage heritage;
+    const NotebookFile& notes;
+  };
+
+  Daemon(EventLoop& loop, const DiskList& disks, Watchdog& watchdog, const NodeConfig& config,
+         const EventFile& events, UnixAcceptor acceptor, Restarting restarting);
+
+  // Keeps a note of what would explain a reset, and reads those of earlier boots.
+  void explain_resets(const std::string& state_dir, const FeederClient& feeder);
+  // Returns once the host has left, or cannot join.
+  Result<> run();
+
+ private:
+  void await_signal();
+  void restart(Host::Refused refused);
+  void exec();
+  void refuse_restart(const std::string& why);
+  void end(Result<> outcome);
+
+  EventLoop& loop_;
+  const EventFile& events_;
+  Restarting restarting_;
+  std::vector<Host::Refused> restart_askers_;
+  const int listener_;
+  Host host_;
+  Server server_;
+  std::optional<Witness> witness_;
+  asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT, SIGUSR2};
+  Result<> outcome_;
+};
+
+}  // namespace tenure
