@@ -22,7 +22,9 @@ Our first answer was to document that and excuse it in the check. That was wrong
 
 The seeds had only compared status with the truth after the faults had healed, which is why a million of
 them missed this. They now compare every status call. Looking for other ways to say "free" found one more:
-the daemon took an area with no good copy for an empty one.
+the daemon took an area with no good copy for an empty one. The black-box check then found a third. With a
+holder's record bad on one disk and a second disk out of reach, status went by the last disk's older copy. Ballots
+had always refused to, so status now uses their test.
 
 ## A presenter's disks
 

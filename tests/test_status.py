@@ -109,6 +109,16 @@ def test_damage_on_every_disk_is_a_problem_and_not_a_free_lease(cluster, hosts):
     holder.close()
 
 
+def test_one_good_copy_of_a_record_is_too_few_to_go_by(cluster, hosts):
+    host_id = hosts[0].status()["host_id"]
+    stop(hosts)
+    overwrite(cluster.folder / "disk0", record_sector(host_id))
+    assert outside(cluster, "vm")["problem"] is None
+    overwrite(cluster.folder / "disk1", record_sector(host_id))
+    status = outside(cluster, "vm")
+    assert f"record of ID {host_id}" in status["problem"] and status["leases"] == []
+
+
 def test_a_bad_door_shows_with_a_daemon_and_without(cluster, hosts):
     host_id = hosts[1].status()["host_id"]
     sector = door_sector(host_id, 1)

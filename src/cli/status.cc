@@ -51,6 +51,7 @@ class Source {
     if (const Result<> opened = open(); !opened)
       return {.error = look.error.value_or(Error{ErrorCode::kRefused, opened.error()})};
     look.status = disks_->loop().complete(observer_->look(arguments_.leases));
+    if (look.error && is_shut_out(*look.status)) look.status.reset();
     return look;
   }
 
@@ -61,6 +62,13 @@ class Source {
   }
 
  private:
+  // A user who may use neither the socket nor the disks has learned nothing about the cluster.
+  bool is_shut_out(const Status& status) const {
+    const auto is_unread = [](const Status::Disk& disk) { return disk.state == "unreachable"; };
+    return std::ranges::all_of(status.disks, is_unread) &&
+           access(arguments_.config.socket.c_str(), W_OK) != 0 && errno == EACCES;
+  }
+
   Result<> open() {
     if (observer_) return {};
     return disks_.emplace().open(arguments_.config.disks).map([this] {

@@ -118,6 +118,8 @@ std::string disk_table(const Status& status) {
                         disk.detail.empty() ? "" : "  " + printable(disk.detail));
     footer += advice(disk, number);
   }
+  if (std::ranges::count(status.disks, "empty", &Status::Disk::state) == std::ssize(status.disks))
+    footer = "No disk is formatted. For a new cluster, run: tenure format\n";
   return text + footer;
 }
 

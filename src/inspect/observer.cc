@@ -16,6 +16,18 @@ bool is_retired(const Group& group, HostId id, Epoch epoch) {
   return epoch <= group.notice(id).retired || epoch < group.door(id);
 }
 
+// Any fewer copies could all be older than a grant.
+bool is_proved(const Group& group, HostId id) {
+  const SectorNo sector = group.cluster.layout.record(id);
+  if (!group.is_damaged(sector)) return group.record(id).has_value();
+  const size_t sound = std::ranges::count_if(group.members, [&](const Group::Member& member) {
+    const auto copy = member.copy->sector(sector);
+    return copy && is_sound(*copy, group.cluster.id, sector) &&
+           !group.marks().stale(member.copy->label().place);
+  });
+  return 2 * sound > group.cluster.disks;
+}
+
 // The IDs whose areas may say who holds those leases.
 std::vector<HostId> ids_to_read(const Group& group, const std::vector<HostStatus>& hosts,
                                 const std::vector<std::string>& leases) {
@@ -39,7 +51,7 @@ Result<std::vector<LeaseStatus>> list_leases(const Group& group, const std::vect
   Directory directory;
   for (const HostId id : ids) {
     const std::optional<Record> record = group.record(id);
-    if (!record) return failure("no disk has a good copy of the record of ID {}", id);
+    if (!record) return failure("{}", describe_unknown_record(id));
     Area area{.as_of = record->stamp};
     const Range range{group.cluster.layout.area(id), record->area_sectors};
     for (SectorNo sector = range.first; sector < range.end(); ++sector) {
@@ -112,8 +124,8 @@ Result<std::vector<HostStatus>> Observer::list_hosts(const Group& group) {
   std::map<HostId, Record> records;
   for (HostId id = 1; id <= group.cluster.layout.host_ids; ++id) {
     std::optional<Record> record = group.record(id);
-    if (!record && !is_retired(group, id, group.door(id)))
-      return failure("no disk has a good copy of the record of ID {}", id);
+    if (!is_proved(group, id) && !is_retired(group, id, group.door(id)))
+      return failure("{}", describe_unknown_record(id));
     if (!record || record->stamp.epoch == 0) continue;
     clock_->observe(record->highest, scheduler_.now());
     records.emplace(id, std::move(*record));

@@ -193,11 +193,13 @@ class Node::Impl {
     done();
   }
 
-  std::optional<std::string> obstacle() const {
+  std::optional<std::string> obstacle() {
     if (scheduler_.now() < reconnects_until_) return std::nullopt;
     if (auto trouble = disks_.trouble()) return trouble;
-    if (member_) return std::nullopt;
-    return "this host has no ID: " + (joiner_ ? joiner_->obstacle() : "it is still joining");
+    if (!member_)
+      return "this host has no ID: " + (joiner_ ? joiner_->obstacle() : "it is still joining");
+    if (const auto id = roster_->awaited_record().lock()) return describe_unknown_record(*id);
+    return std::nullopt;
   }
 
   Task<> report(std::vector<std::string> leases, std::function<void(ClusterStatus)> done) {
@@ -228,8 +230,10 @@ class Node::Impl {
     // A disk that may have forgotten proves nothing, unless every other has answered too.
     if (from == From::kAll && !disks_.is_everything(reading.answered())) co_return false;
     status.hosts = roster_->hosts();
-    if (from == From::kMajority && !reading.proves(reading.range()))
-      co_await prove_records(disks_, *roster_, reading.range());
+    if (const std::optional<HostId> id = co_await find_unknown_record(disks_, *roster_, reading)) {
+      status.problem = describe_unknown_record(*id);
+      co_return true;
+    }
     Result<std::vector<LeaseStatus>> found = co_await look_up_holders(*roster_, *areas_, leases);
     if (found) {
       status.leases = std::move(*found);

@@ -64,6 +64,9 @@ class Roster {
   // Starts this host's own drain checks on those of `wanted` that have not, and posts the results.
   void drain_for(HostId id, DiskSet wanted);
 
+  // The ID whose bad record holds up a read, for as long as it does.
+  std::weak_ptr<const HostId>& awaited_record() { return awaited_record_; }
+
   Board& board() { return board_; }
   const Board& board() const { return board_; }
   // Notified on each new record, verdict or drain check.
@@ -104,6 +107,7 @@ class Roster {
   uint64_t verdicts_ = 0;
   GenerationClock clock_{scheduler_};
   Time blind_since_ = kNever;
+  std::weak_ptr<const HostId> awaited_record_;
   mutable std::vector<HostId> live_ids_;
   mutable bool live_ids_outdated_ = true;
   std::function<void(HostId)> listener_ = [](HostId) {};

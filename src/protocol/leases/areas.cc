@@ -7,7 +7,6 @@ namespace {
 
 constexpr size_t kMostCachedSectors = 2048;
 static_assert(kMostCachedSectors > Layout::kAreaSectors);
-constexpr Duration kRetryBadSectorAfter = 500ms;
 
 Area decode_area(Reading reading, Stamp record) {
   Area area{.as_of = record, .newest = record, .complete = true};
@@ -25,17 +24,6 @@ Area decode_area(Reading reading, Stamp record) {
   area.entries.shrink_to_fit();
   area.source = std::move(reading);
   return area;
-}
-
-// A bad record is unknown, but the doors can show that nobody has the ID. Its verdict then says
-// how much the record may be hiding.
-Task<bool> is_harmless(Disks& disks, Roster& roster, HostId id) {
-  const Range doors = disks.layout().doors(id);
-  const Reading reading = co_await roster.read(doors, From::kMajority);
-  if (!reading.proves(doors) || !roster.retired(id, roster.newest_epoch(id))) co_return false;
-  disks.scheduler().reached("areas: went on past a bad record");
-  roster.note_bad_record();
-  co_return true;
 }
 
 }  // namespace
@@ -125,20 +113,6 @@ Task<> Areas::empty_idle_cache() {
     co_await remembered_.until([this] { return cached_sectors_ > 0; });
     co_await scheduler.sleep_until(remembered_at_ + useful_for);
     if (scheduler.now() >= remembered_at_ + useful_for) shrink_cache_to(0);
-  }
-}
-
-Task<Time> prove_records(Disks& disks, Roster& roster, Range range, DiskSet preferred) {
-  const SectorNo first = disks.layout().record(1);
-  for (;;) {
-    const Reading reading = co_await roster.read(range, From::kMajority, preferred);
-    bool proved = true;
-    for (SectorNo sector = std::max(first, range.first); proved && sector < range.end(); ++sector) {
-      if (!reading.proves(sector)) proved = co_await is_harmless(disks, roster, sector - first + 1);
-    }
-    if (proved) co_return reading.started();
-    disks.scheduler().reached("areas: waited for a bad record to be rewritten");
-    co_await disks.scheduler().sleep(kRetryBadSectorAfter);
   }
 }
 

@@ -6,7 +6,7 @@
 
 #include "base/batcher.h"
 #include "base/elevator.h"
-#include "protocol/hosts/roster.h"
+#include "protocol/hosts/record_proof.h"
 #include "protocol/layout/entry.h"
 
 namespace tenure {
@@ -73,9 +73,5 @@ class Areas {
   Time remembered_at_ = kLongAgo;
   Tasks tasks_;
 };
-
-// Reads `range` of the table from a majority, until each record in it is proved or known not to
-// matter. Returns when the reading that did so started.
-Task<Time> prove_records(Disks& disks, Roster& roster, Range range, DiskSet preferred = {});
 
 }  // namespace tenure

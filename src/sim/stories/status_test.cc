@@ -39,5 +39,31 @@ TEST(Status, SaysThatItCannotTellWhenAHoldersAreaIsDamaged) {
   EXPECT_TRUE(stage.holder_of("vm", kRival));
 }
 
+// The grant is on A and B. Its record is bad on A, and the rival cannot reach B.
+struct DamagedRecord : testing::Test {
+  DamagedRecord() {
+    stage.wait(2min);
+    stage.wait_for_renewal(kHolder);
+    stage.hide(kHolder, {kC}, 8s);
+    stage.hide(kRival, {kB}, 8s);
+    EXPECT_THAT(stage.acquire(kHolder, "vm"), granted());
+    stage.wait(100ms);
+    stage.corrupt(kA, stage.layout().record(*stage.id_of(kHolder)));
+  }
+
+  Stage stage;
+};
+
+TEST_F(DamagedRecord, MakesStatusSayThatItCannotTell) {
+  EXPECT_THAT(stage.view(kRival, {"vm"}).problem, HasSubstr("a good copy of the record"));
+}
+
+TEST_F(DamagedRecord, DoesNotKeepARequestLongPastItsWait) {
+  const Instant asked = stage.now();
+  EXPECT_THAT(stage.acquire(kRival, "other", 500ms).reason, HasSubstr("a good copy of the record"));
+  EXPECT_LT(stage.now() - asked, 4s);
+  EXPECT_THAT(stage.acquire(kRival, "other", 20s), granted());
+}
+
 }  // namespace
 }  // namespace tenure::sim
