@@ -245,6 +245,7 @@ class FaultyDeviceTest : public DirectDiskTest {
     fuse_.emplace(std::vector<std::string>{"nbdfuse", "-P", path("pid"), make_file("mount"),
                                            "--unix", path("nbd")});
     ASSERT_TRUE(eventually([&] { return fs::exists(path("pid")); }));
+    ASSERT_EQ(fs::file_size(path("mount")), kBytes);  // Linux 6.1 learns the size only now.
     connect(device_.emplace(path("mount"), 512).path());
   }
   void TearDown() override {
@@ -321,6 +322,26 @@ TEST_F(FaultyDeviceTest, AnErrorIsAReconnection) {
   fs::remove(path("fail"));
   ASSERT_TRUE(connects_as(2));
   EXPECT_TRUE(write(8, sectors(1, 1)));
+}
+
+// Before Linux 6.5, a store to a page after a fork moves it from under a read that is in flight.
+TEST_F(FaultyDeviceTest, AForkDuringAReadLosesNoSector) {
+  ASSERT_TRUE(write(8, sectors(1, 7)));
+  stall();
+  std::vector neighbours(1000, Bytes(kSectorBytes));
+  // The read's buffer will take the place of one that starts a page.
+  for (Bytes& neighbour : neighbours) {
+    if (reinterpret_cast<uintptr_t>(neighbour.data()) % 4096 == 0) neighbour = Bytes();
+  }
+  Buffer found;
+  disk_->read(8, 1, [&](Result<Buffer> read) { found = read.value(); });
+  run_for(200ms);
+  const Child child({"true"});
+  for (Bytes& neighbour : neighbours) std::ranges::fill(neighbour, 1);
+  server_->signal(SIGCONT);
+
+  ASSERT_TRUE(eventually([&] { return found != nullptr; }));
+  EXPECT_EQ(std::ranges::count(*found, 7), kSectorBytes);
 }
 
 }  // namespace

@@ -96,8 +96,9 @@ size_t Slots::slot_bytes_of(std::span<const uint8_t> start) const {
   return all_zero(start) ? blank_slot_bytes_ : kSectorBytes;
 }
 
+// A small buffer that starts a page by chance shares that page with others.
 bool Slots::needs_no_copy(std::span<const uint8_t> sectors) const {
-  return slot_bytes_ == kSectorBytes &&
+  return slot_bytes_ == kSectorBytes && sectors.size() >= Bytes::allocator_type::kLeastAligned &&
          reinterpret_cast<uintptr_t>(sectors.data()) % DirectFile::kAlignment == 0;
 }
 
