@@ -51,7 +51,7 @@ Measured on Linux 6.18 at 250 Hz, on 32 virtual cores, 30 tries each:
 
 A writer was killed with one direct write stuck on a stalled loop device. With `pwrite` or native AIO,
 its pidfd stayed silent until the write ended. With `io_uring` it fired, and the write was still in flight.
-I found nothing that a daemon can watch for that, so it is a documented limit.
+[The daemon now waits for that too](late-writes.md).
 
 ## What a client can do to the event loop
 
