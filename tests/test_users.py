@@ -220,3 +220,17 @@ print(goodbye)""")
     assert "may not send descriptors" in goodbye
     assert host.tenure("restart").returncode == 0
     assert host.gets("vm") and not host.gets("own")
+
+
+@needs_root
+def test_brief_watches_on_many_names_leave_room_for_other_users(host):
+    def watches(user, names):
+        """The answer to each, when it is cancelled at once."""
+        return user(f"[(client.send('watch', 1, name, 0, ''), call('cancel', 1))[1][2][1] "
+                    f"for name in {names}]")
+
+    alice, bob = User(host, ALICE), User(host, BOB)
+    assert "at most" not in watches(alice, "['polled'] * 600")
+    assert "may have at most 512 names" in watches(alice, "map(str, range(1100))")
+    assert "cancelled" in watches(bob, "['new']")
+    eventually(lambda: "cancelled" in watches(alice, "['later']"))

@@ -11,7 +11,7 @@ target_link_libraries(clients PUBLIC platform protocol wire PRIVATE PkgConfig::x
 
 add_executable(tenured daemon.cc event_file.cc host.cc lookups.cc main.cc server.cc session.cc
   session_acquire.cc session_elections.cc session_notes.cc session_release.cc session_reports.cc
-  successor.cc ward.cc ward_hold.cc ward_notes.cc wards.cc watching.cc)
+  successor.cc ward.cc ward_hold.cc ward_notes.cc wards.cc watched_names.cc watching.cc)
 target_link_libraries(tenured PRIVATE clients config disk_list libtenure monitor watchdog)
 
 tenure_test(clients_test SOURCES clients_test.cc LIBRARIES clients)

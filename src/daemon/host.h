@@ -7,6 +7,7 @@
 
 #include "daemon/event_file.h"
 #include "daemon/lookups.h"
+#include "daemon/watched_names.h"
 #include "monitor/monitor.h"
 #include "platform/event_loop.h"
 #include "protocol/node.h"
@@ -83,6 +84,7 @@ class Host {
     lookups_.add(lease, std::move(done));
   }
   void unwatch(Node::WatchId watch) { node_.unwatch(watch); }
+  WatchedNames& watched_names() { return watched_names_; }
 
   Vitals vitals() const { return node_.vitals(); }
   void set_last_reset(std::string sentence) { last_reset_ = std::move(sentence); }
@@ -117,6 +119,7 @@ class Host {
   std::multiset<Kept> unclaimed_{node_.kept().begin(), node_.kept().end()};
   monitor::Monitor monitor_;
   Lookups lookups_{loop_.scheduler(), node_};
+  WatchedNames watched_names_;
   Together together_{loop_.scheduler(), node_};
 };
 

@@ -34,7 +34,8 @@ Server::Server(EventLoop& loop, Host& host, UnixAcceptor acceptor)
     : loop_(loop),
       host_(host),
       max_sessions_(make_room_for_sessions()),
-      users_({max_sessions_, kMaxLeasesPerHost, Host::kMaxOpenReports, kBufferedBytes}),
+      users_({max_sessions_, kMaxLeasesPerHost, Host::kMaxOpenReports, kBufferedBytes,
+              kMaxWatchedLeases}),
       listener_(loop.io(), std::move(acceptor), [this](UnixSocket socket) {
         if (const Result<> admitted = admit(socket); !admitted) turn_away(socket, admitted.error());
       }) {}

@@ -11,7 +11,8 @@ bool is_privileged(uid_t uid) {
 
 Result<> User::check_room(Users::Resource resource, size_t more) const {
   constexpr std::array kNames{"connections", "places for leases", "open status requests",
-                              "bytes of requests and unread replies"};
+                              "bytes of requests and unread replies",
+                              "names watched now or lately"};
   static_assert(kNames.size() == Users::kResources);
   if (privileged_) return {};
 

@@ -17,7 +17,7 @@ bool is_privileged(uid_t uid);
 // them together three quarters, so none can shut out root or exhaust the daemon.
 class Users {
  public:
-  enum Resource : uint8_t { kConnections, kLeases, kReports, kBytes, kResources };
+  enum Resource : uint8_t { kConnections, kLeases, kReports, kBytes, kWatchedNames, kResources };
   using Amounts = std::array<size_t, kResources>;
 
   explicit Users(const Amounts& whole) : whole_(whole) {}

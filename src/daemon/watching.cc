@@ -6,7 +6,7 @@ namespace tenure {
 namespace {
 
 // Of the host's room for leases, for an unprivileged user. A value, or a watch on a long name, may
-// need a sector. So all such users together watch three quarters of kMaxWatchedLeases at most.
+// need a sector.
 constexpr size_t kPlacesInSector = 4;
 
 // The client may have seen a later term by other means than this host's watch.
@@ -20,10 +20,13 @@ bool is_news(const Leader& leader, const wire::Watch& seen) {
 
 Result<> Watching::add(const wire::Watch& seen, const User& user) {
   if (open_.size() >= kMost) return failure("a client may have {} watches open", kMost);
-  return user.check_room(Users::kLeases, kPlacesInSector).map([&] {
-    open_[seen.id].places = std::make_shared<Share>(user, Users::kLeases, kPlacesInSector);
-    follow(seen);
-  });
+  return user.check_room(Users::kLeases, kPlacesInSector)
+      .and_then([&] { return host_.watched_names().charge(user, seen.lease); })
+      .map([&](std::shared_ptr<void> name) {
+        open_[seen.id] = {.places = std::make_shared<Share>(user, Users::kLeases, kPlacesInSector),
+                          .name = std::move(name)};
+        follow(seen);
+      });
 }
 
 // The node's watch may lag behind what the client has seen, such as its own grant. Until it has

@@ -30,6 +30,7 @@ class Watching {
   struct Open {
     Node::WatchId watch = 0;
     std::shared_ptr<Share> places;
+    std::shared_ptr<void> name;
     bool caught_up = false;  // With what the client has seen.
   };
 

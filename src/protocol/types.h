@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "base/time.h"
 
 namespace tenure {
 
@@ -20,6 +21,8 @@ inline constexpr size_t kMaxHostNameBytes = 64;
 inline constexpr size_t kMaxLeasesPerHost = 4096;
 inline constexpr size_t kMaxValueBytes = 200;
 inline constexpr size_t kMaxWatchedLeases = 1024;
+// A client that polls comes back soon, and should not cost a write and a survey each time.
+inline constexpr Duration kWatchLinger = 10s;
 
 // Disks by their place in the list given at format time, from 0.
 using DiskSet = std::bitset<kMaxDisks>;

@@ -5,8 +5,6 @@
 namespace tenure {
 namespace {
 
-// A client that polls comes back soon, and should not cost a write and a survey each time.
-constexpr Duration kLinger = 10s;
 constexpr Duration kRestPerWatch = 200us;
 
 // A lease that has just been freed is likely to be taken soon.
@@ -40,7 +38,7 @@ Result<Watches::Id> Watches::add(const std::string& lease, Callback changed) {
   if (auto named = check_lease_name(lease); !named) return tl::make_unexpected(named.error());
   if (subjects_.size() >= kMaxWatchedLeases && !subjects_.contains(lease)) {
     return failure("this host watches {} leases, or did in the last {} s, which is the limit",
-                   kMaxWatchedLeases, kLinger / 1s);
+                   kMaxWatchedLeases, kWatchLinger / 1s);
   }
   const Id id = ++watches_made_;
   leases_[id] = lease;
@@ -94,7 +92,7 @@ Task<> Watches::follow(std::string lease) {
     co_await surveys_.next();
     Sightings sightings(*roster_, *areas_, *vigil_, lease);
     const auto ends = [&] {
-      return subject.watchers.empty() ? subject.last_watched + kLinger : kNever;
+      return subject.watchers.empty() ? subject.last_watched + kWatchLinger : kNever;
     };
     while (scheduler_.now() < ends()) {
       subject.has_news = false;
