@@ -294,3 +294,39 @@ def test_the_installed_package_has_types(python_path, tmp_path):
                           env={**os.environ, "PYTHONPATH": str(python_path)}, text=True,
                           stdout=subprocess.PIPE)
     assert 'expression has type "int"' in done.stdout and "Found 1 error" in done.stdout
+
+
+def test_a_grant_that_was_offered_never_ends_a_later_one(python, hosts):
+    check(python, hosts, """
+        with client.acquire("vm") as left:
+            left.offer()
+            with other.acquire("vm", presents=left.generation) as away:
+                away.offer()
+                back = client.acquire("vm", presents=away.generation, wait=30)
+            for stale in (left.offer, lambda: left.publish(b"old")):
+                with raises(tenure.Refused):
+                    stale()
+        with raises(tenure.Busy):
+            other.acquire("vm")
+        back.release()
+
+        with client.acquire_all(["a", "b"]) as paused:
+            paused.offer()
+            client.acquire("a", presents=paused.generations["a"])
+        assert not free("a") and free("b", "vm")
+        """)
+
+
+def test_each_share_ends_its_own_grant_or_offer(python, hosts):
+    check(python, hosts, """
+        moving, staying = (client.acquire("base", shared=True) for _ in range(2))
+        moving.offer()
+        staying.release()
+        other.acquire("base", shared=True, presents=moving.generation).release()
+        moving.release()
+        assert free("base")
+
+        with other.acquire("busy"):
+            client.acquire_each(["base", "base", "busy"], shared=True).release()
+        assert free("base")
+        """)

@@ -47,6 +47,9 @@ class Client {
   // finishes the release.
   Expected<> release(const std::vector<std::string>& leases, Writes writes = Writes::kEnded,
                      const Canceller* canceller = nullptr);
+  // As release, but it passes over each lease that is not on offer, so it never frees a grant.
+  Expected<> close_offers(const std::vector<std::string>& leases,
+                          const Canceller* canceller = nullptr);
   // As in AsyncClient.
   Expected<> offer(std::vector<std::string> leases, const Canceller* canceller = nullptr);
 

@@ -53,6 +53,8 @@ enum {
 
 /* Flags of a release. */
 #define TENURE_WRITES_ABORTED UINT32_C(1) /* Some may still land, so the image's disks drain. */
+#define TENURE_OFFERS_ONLY UINT32_C(2)    /* Passes over each lease that is not on offer. */
+#define TENURE_GRANTS_FIRST UINT32_C(4)   /* Ends a share, and not the offer of another. */
 
 typedef struct tenure_client tenure_client;
 typedef struct tenure_canceller tenure_canceller;

@@ -91,7 +91,8 @@ static PyObject* to_outcomes(const uint64_t* generations, tenure_error** errors,
 static void give_back(tenure_client* client, const tenure_request* requests,
                       const uint64_t* generations, size_t count) {
   for (size_t i = 0; i < count; ++i) {
-    if (generations[i] != 0) tenure_release(client, &requests[i].name, 1, 0, at_once, NULL);
+    if (generations[i] != 0)
+      tenure_release(client, &requests[i].name, 1, TENURE_GRANTS_FIRST, at_once, NULL);
   }
 }
 

@@ -13,6 +13,9 @@ from ._values import Disconnected, Error, Holder, LeaseState, Loss, Refused, Req
 
 FOREVER = math.inf
 
+# The flags of a release, as in tenure.h.
+WRITES_ABORTED, OFFERS_ONLY, GRANTS_FIRST = 1, 2, 4
+
 T = TypeVar("T")
 SomeHolding = TypeVar("SomeHolding", bound="Holding")
 
@@ -127,7 +130,12 @@ class Client:
     def release(self, names: Iterable[str | Request], *, aborted: bool = False,
                 canceller: Canceller | None = None) -> None:
         """Frees leases, and closes offers. Pass `aborted` unless every write was acknowledged."""
-        _native.release(self._connection, several(names), signal_of(canceller), aborted)
+        self._release(several(names), 0, aborted, canceller)
+
+    def _release(self, names: tuple[str | Request, ...], flags: int, aborted: bool,
+                 canceller: Canceller | None) -> None:
+        _native.release(self._connection, names, signal_of(canceller),
+                        flags | (WRITES_ABORTED if aborted else 0))
 
     def offer(self, names: Iterable[str | Request], *,
               canceller: Canceller | None = None) -> None:
@@ -185,6 +193,7 @@ class Holding:
     def __init__(self, client: Client) -> None:
         self._client = client
         self._released = False
+        self._offered = False
 
     def _names(self) -> tuple[str | Request, ...]:
         raise NotImplementedError
@@ -194,16 +203,24 @@ class Holding:
         # The name may be granted to this client again, and that grant is not this one.
         released, self._released = self._released, True
         if not released and (names := self._names()):
-            self._client.release(names, aborted=aborted, canceller=canceller)
+            ends = OFFERS_ONLY if self._offered else GRANTS_FIRST
+            self._client._release(names, ends, aborted, canceller)
 
-    def _check(self) -> None:
+    def _check(self, *, may_be_offered: bool = False) -> None:
         if self._released:
             raise Refused("this grant has been released")
+        if self._offered and not may_be_offered:
+            raise Refused("this grant has been offered")
 
     def offer(self, *, canceller: Canceller | None = None) -> None:
         """Keeps the leases for whoever presents their generations. Every write must have ended."""
         self._check()
-        self._client.offer(self._names(), canceller=canceller)
+        self._offered = True  # An offer that is interrupted still takes effect.
+        try:
+            self._client.offer(self._names(), canceller=canceller)
+        except Refused:
+            self._offered = False
+            raise
 
     def __enter__(self: SomeHolding) -> SomeHolding:
         return self
@@ -226,9 +243,10 @@ class Lease(Holding):
 
     def take_back(self, *, wait: float = 0, canceller: Canceller | None = None) -> None:
         """Resumes after `offer`, with a new generation. Raises `Outdated` if it was taken."""
-        self._check()
+        self._check(may_be_offered=True)
         request = self._request._replace(presents=self.generation)
         self.generation = self._client._take(request, wait, canceller)
+        self._offered = False
 
     def publish(self, value: bytes, *, canceller: Canceller | None = None) -> None:
         """Replaces the value that others read."""
@@ -276,7 +294,9 @@ class Leases(Holding):
         return {self._all_names[place]: error for place, error in self._errors.items()}
 
     def _names(self) -> tuple[str | Request, ...]:
-        return tuple(self.generations) if self._errors else self._asked
+        if not self._errors:
+            return self._asked
+        return tuple(lease for lease, number in zip(self._asked, self._generations) if number)
 
     def __repr__(self) -> str:
         return f"<Leases {self.generations}, failed {list(self.errors)}>"

@@ -45,9 +45,14 @@ std::string to_value(const void* value, size_t size) {
 }
 
 Writes to_writes(uint32_t flags) {
-  if ((flags & ~TENURE_WRITES_ABORTED) != 0)
+  if ((flags & ~(TENURE_WRITES_ABORTED | TENURE_OFFERS_ONLY | TENURE_GRANTS_FIRST)) != 0)
     throw BadArgument("a release has a flag that this libtenure does not know");
-  return flags != 0 ? Writes::kAborted : Writes::kEnded;
+  return (flags & TENURE_WRITES_ABORTED) != 0 ? Writes::kAborted : Writes::kEnded;
+}
+
+Ends to_ends(uint32_t flags) {
+  if ((flags & TENURE_OFFERS_ONLY) != 0) return Ends::kOfferOnly;
+  return (flags & TENURE_GRANTS_FIRST) != 0 ? Ends::kGrantFirst : Ends::kOfferFirst;
 }
 
 std::vector<std::string_view> to_views(const char* const* names, size_t count) {

@@ -4,6 +4,7 @@
 
 #include <stdexcept>
 
+#include "client/holdings.h"
 #include "tenure/tenure.h"
 #include "tenure/types.h"
 #include "wire/packed.h"
@@ -24,6 +25,7 @@ std::chrono::microseconds to_wait(uint64_t wait_us);
 std::string to_name(const char* name);
 std::string to_value(const void* value, size_t size);
 Writes to_writes(uint32_t flags);
+Ends to_ends(uint32_t flags);
 std::vector<std::string> to_names(const char* const* names, size_t count);
 std::vector<std::string_view> to_views(const char* const* names, size_t count);
 wire::Packed to_requests(const tenure_request* requests, size_t count);

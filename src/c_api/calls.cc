@@ -182,7 +182,8 @@ int tenure_acquire_each(tenure_client* client, const tenure_request* leases, siz
 int tenure_release(tenure_client* client, const char* const* leases, size_t count, uint32_t flags,
                    const tenure_canceller* canceller, tenure_error** error) {
   return run(error, [&] {
-    return batches::release(use(client), to_views(leases, count), to_writes(flags), canceller);
+    return batches::release(use(client), to_views(leases, count), to_writes(flags), to_ends(flags),
+                            canceller);
   });
 }
 

@@ -68,10 +68,11 @@ Expected<std::vector<uint64_t>> acquire_all(Client& client, wire::Packed leases,
 
 // A canceller that is already used must not keep leases held, so it only ends the wait.
 Expected<> release(Client& client, std::span<const std::string_view> leases, Writes writes,
-                   const Canceller* canceller) {
+                   Ends ends, const Canceller* canceller) {
   return SharedConnection::of(client).use(nullptr, [&](Turn& turn) {
     turn.heed(canceller);
-    return turn.await<void>([&](auto done) { return turn.core().release(leases, writes, done); });
+    return turn.await<void>(
+        [&](auto done) { return turn.core().release(leases, writes, done, ends); });
   });
 }
 

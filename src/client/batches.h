@@ -5,6 +5,7 @@
 #include <span>
 #include <string_view>
 
+#include "client/holdings.h"
 #include "tenure/client.h"
 #include "wire/packed.h"
 
@@ -15,6 +16,6 @@ Grants acquire_each(Client& client, wire::Packed leases, Client::Wait wait,
 Expected<std::vector<uint64_t>> acquire_all(Client& client, wire::Packed leases, Client::Wait wait,
                                             const Canceller* canceller);
 Expected<> release(Client& client, std::span<const std::string_view> leases, Writes writes,
-                   const Canceller* canceller);
+                   Ends ends, const Canceller* canceller);
 
 }  // namespace tenure::batches

@@ -37,7 +37,12 @@ Expected<std::vector<uint64_t>> Client::acquire_all(const std::vector<LeaseReque
 
 Expected<> Client::release(const std::vector<std::string>& leases, Writes writes,
                            const Canceller* canceller) {
-  return batches::release(*this, views_of(leases), writes, canceller);
+  return batches::release(*this, views_of(leases), writes, Ends::kOfferFirst, canceller);
+}
+
+Expected<> Client::close_offers(const std::vector<std::string>& leases,
+                                const Canceller* canceller) {
+  return batches::release(*this, views_of(leases), Writes::kEnded, Ends::kOfferOnly, canceller);
 }
 
 Expected<> Client::offer(std::vector<std::string> leases, const Canceller* canceller) {

@@ -27,8 +27,9 @@ class AsyncClient::Impl {
     return conversation.ask<wire::Done>(std::move(message), on_answer).map([](auto) {});
   }
 
-  Expected<> release(std::span<const std::string_view> leases, Writes writes, OnDone done) {
-    return holdings.release(leases, writes).and_then([&](wire::Release&& request) {
+  Expected<> release(std::span<const std::string_view> leases, Writes writes, OnDone done,
+                     Ends ends = Ends::kOfferFirst) {
+    return holdings.release(leases, writes, ends).and_then([&](wire::Release&& request) {
       return call(std::move(request), std::move(done));
     });
   }

@@ -26,9 +26,10 @@ Expected<> Holdings::change_all(const Names& names, Change change) {
   std::vector<std::pair<Lease*, Lease>> before;
   before.reserve(names.size());
   for (const std::string_view name : names) {
+    Lease unknown;
     Lease* const lease = leases_.find(name);
     if (lease != nullptr) before.emplace_back(lease, *lease);
-    if (lease != nullptr && change(*lease, name)) continue;
+    if (change(lease != nullptr ? *lease : unknown, name)) continue;
     for (size_t i = before.size(); i-- > 0;) *before[i].first = before[i].second;
     auto refusal = fail(ErrorCode::kRefused, "this client does not hold \"{}\"{}", name,
                         lease != nullptr && lease->offered ? ", or has offered it" : "");
@@ -46,14 +47,17 @@ void Holdings::tidy() {
     leases_.sweep([](const Lease& lease) { return lease.grants > 0 || lease.offered; });
 }
 
-Expected<wire::Release> Holdings::release(std::span<const std::string_view> leases, Writes writes) {
+Expected<wire::Release> Holdings::release(std::span<const std::string_view> leases, Writes writes,
+                                          Ends ends) {
   const auto held = std::make_shared<wire::Packed>(leases.size());
   wire::Release request{.writes_ended = writes == Writes::kEnded, .packed = held};
   const auto give_up = [&](Lease& lease, std::string_view name) {
-    if (std::exchange(lease.offered, false)) {
+    if (lease.offered && (ends != Ends::kGrantFirst || lease.grants == 0)) {
+      lease.offered = false;
       request.offers.emplace_back(name);
       return true;
     }
+    if (ends == Ends::kOfferOnly) return true;
     held->add_name(name);
     return lease.grants-- > 0;
   };

@@ -10,6 +10,9 @@
 
 namespace tenure {
 
+// What a release ends. One name can stand for an offer and a grant, at once or in turn.
+enum class Ends : uint8_t { kOfferFirst, kGrantFirst, kOfferOnly };
+
 // The leases that the caller has been told of. The daemon cannot tell these from grants that are
 // still on their way, so the library checks releases and offers itself.
 class Holdings {
@@ -17,7 +20,8 @@ class Holdings {
   void reserve(size_t more) { leases_.reserve(more); }
   void add(std::string_view name, const wire::Packed::Item& asked);
   // These make the request and forget the leases, or refuse and change nothing.
-  Expected<wire::Release> release(std::span<const std::string_view> leases, Writes writes);
+  Expected<wire::Release> release(std::span<const std::string_view> leases, Writes writes,
+                                  Ends ends = Ends::kOfferFirst);
   Expected<wire::Offer> offer(std::vector<std::string> leases);
 
   bool holds_any() const { return grants_ > 0; }

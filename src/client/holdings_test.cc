@@ -64,5 +64,19 @@ TEST(Holdings, CountsSharesAndOffersLikeAPlainMap) {
   EXPECT_GT(refusals, 0);
 }
 
+TEST(Holdings, ClosingAnOfferSparesALaterGrant) {
+  Holdings holdings;
+  holdings.add("back", {});
+  holdings.add("away", {});
+  ASSERT_TRUE(holdings.offer({"back", "away"}));
+  holdings.add("back", {.presents = true});
+
+  const std::vector<std::string_view> names{"back", "away", "unknown"};
+  const wire::Release request = holdings.release(names, Writes::kEnded, Ends::kOfferOnly).value();
+  EXPECT_THAT(request.offers, testing::ElementsAre("away"));
+  EXPECT_EQ(request.packed->size(), 0);
+  EXPECT_THAT(holdings.held(), testing::ElementsAre("back"));
+}
+
 }  // namespace
 }  // namespace tenure
