@@ -181,6 +181,17 @@ void Array::end_now(Request& write) {
   write.deliverable = false;
 }
 
+std::optional<Generation> Array::straggler_before(const ImageTag& holder) const {
+  for (const Abandoned& abandoned : abandoned_) {
+    const Request& write = *abandoned.write;
+    if (write.tag == nullptr || write.ended || !write.deliverable) continue;
+    if (write.label != storage_.label() || write.tag->lease != holder.lease) continue;
+    if (write.tag->generation < holder.generation && !(write.tag->shared && holder.shared))
+      return write.tag->generation;
+  }
+  return std::nullopt;
+}
+
 void Array::cut(HostNumber host, Cut cut) { ++paths_[host].count(cut); }
 
 void Array::mend(HostNumber host, Cut cut) {

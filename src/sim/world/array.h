@@ -64,6 +64,9 @@ class Array {
   // abandoned writes must land before it can.
   void note_steady_answers(Instant since);
 
+  // The generation of an abandoned write that could still land among those of a new holder.
+  std::optional<Generation> straggler_before(const ImageTag& holder) const;
+
   // Faults. Those of one kind may overlap.
   void cut(HostNumber host, Cut cut);
   void mend(HostNumber host, Cut cut);

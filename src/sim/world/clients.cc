@@ -103,8 +103,15 @@ void Clients::hold(const Ask& ask, Generation generation) {
   const uint64_t number = holding->second.number = ++holdings_begun_;
   if (ask.write_every) {
     Array& array = arrays_[judge::image_disk(ask.lease, arrays_.size())];
-    holding->second.writer = &writers_.emplace_back(
-        context_, process_, name_.host, array, ImageTag{ask.lease, generation}, *ask.write_every);
+    const ImageTag tag{ask.lease, generation, ask.shared};
+    if (const std::optional<Generation> old = array.straggler_before(tag)) {
+      context_.fail(
+          "host {} takes {} before its last holder's writes must have ended: one of "
+          "generation {} may still land",
+          name_.host, ask.lease, *old);
+    }
+    holding->second.writer =
+        &writers_.emplace_back(context_, process_, name_.host, array, tag, *ask.write_every);
   }
   if (ask.hold) process_.after(*ask.hold, [this, number] { finish(number); });
 }

@@ -17,6 +17,7 @@ class Connection;
 struct ImageTag {
   std::string lease;
   Generation generation = 0;
+  bool shared = false;
 };
 
 // A read or a write, on its way from a connection through an array and back.
