@@ -53,7 +53,8 @@ void Leases::share(const std::string& name, const Lease& lease, RequestId winner
     if (id != winner && (image_disks_of(id) & ~drained).none()) readers.push_back(id);
   }
   for (const RequestId id : readers) {
-    if (!requests_.contains(id)) continue;
+    // An earlier reader's callback may have cancelled this one, or told the host to leave.
+    if (shut_ || !requests_.contains(id)) continue;
     adopt(name, generation, true, image_disks_of(id));
     withdraw(id)({AcquireResult::Outcome::kGranted, generation});
   }
