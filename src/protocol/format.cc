@@ -46,10 +46,8 @@ Task<Result<>> check_distinct(std::vector<RawDisk>& targets, ClusterId cluster) 
 }
 
 Result<> check_options(size_t disks, const FormatOptions& options) {
-  if (disks % 2 == 0 || disks > kMaxDisks) return failure("list 1, 3 or 5 disks");
-  if (options.hosts < 1 || options.hosts > kMaxHosts) {
-    return failure("the number of hosts must be from 1 to {}", kMaxHosts);
-  }
+  if (auto counted = check_disk_count(disks); !counted) return counted;
+  if (auto counted = check_host_count(options.hosts); !counted) return counted;
 
   return options.timers.check();
 }

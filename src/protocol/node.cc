@@ -138,8 +138,7 @@ class Node::Impl {
     if (auto fits = check_succession(notebook_, disks_.size()); !fits) co_return fits;
     co_await disarm_if_idle();
     if (auto named = check_host_name(config_.host_name); !named) co_return named;
-    if (disks_.size() % 2 == 0 || disks_.size() > kMaxDisks)
-      co_return failure("list 1, 3 or 5 disks");
+    if (auto counted = check_disk_count(disks_.size()); !counted) co_return counted;
     if (auto identified = co_await disks_.identify(); !identified) co_return identified;
     make_parts();
     joiner_.emplace(disks_, *roster_, watchdog_, *recovery_, config_.host_name, config_.host_id);

@@ -17,6 +17,16 @@ Result<> check_name(std::string_view kind, std::string_view name, size_t most) {
 
 }  // namespace
 
+Result<> check_disk_count(size_t disks) {
+  if (disks % 2 == 1 && disks <= kMaxDisks) return {};
+  return failure("list 1, 3 or 5 disks");
+}
+
+Result<> check_host_count(HostId hosts) {
+  if (hosts >= 1 && hosts <= kMaxHosts) return {};
+  return failure("the number of hosts must be from 1 to {}", kMaxHosts);
+}
+
 Result<> check_lease_name(std::string_view name) {
   return check_name("lease", name, kMaxLeaseNameBytes);
 }

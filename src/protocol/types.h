@@ -27,6 +27,10 @@ inline constexpr Duration kWatchLinger = 10s;
 // Disks by their place in the list given at format time, from 0.
 using DiskSet = std::bitset<kMaxDisks>;
 
+constexpr size_t majority_of(size_t disks) { return disks / 2 + 1; }
+
+Result<> check_disk_count(size_t disks);
+Result<> check_host_count(HostId hosts);
 // Names are UTF-8 with no NUL, and not empty.
 Result<> check_lease_name(std::string_view name);
 Result<> check_host_name(std::string_view name);

@@ -10,9 +10,9 @@ constexpr ClusterId kAnyCluster = 0;
 
 bool is_sound(const Label& label) {
   const Cluster& cluster = label.cluster;
-  return cluster.disks % 2 == 1 && cluster.disks <= kMaxDisks && label.place < cluster.disks &&
-         cluster.timers.check() && cluster.layout.host_ids >= 1 &&
-         cluster.layout.host_ids <= kMaxHostIds && label.state <= Label::State::kSealed;
+  return check_disk_count(cluster.disks) && label.place < cluster.disks && cluster.timers.check() &&
+         cluster.layout.host_ids >= 1 && cluster.layout.host_ids <= kMaxHostIds &&
+         label.state <= Label::State::kSealed;
 }
 
 Label decode_header(SectorView sector, SectorNo address) {

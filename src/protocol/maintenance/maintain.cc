@@ -187,11 +187,10 @@ class Maintenance {
 };
 
 Result<> check_options(size_t disks, const MaintenanceOptions& options) {
-  if (disks % 2 == 0 || disks > kMaxDisks) return failure("list 1, 3 or 5 disks");
+  if (auto counted = check_disk_count(disks); !counted) return counted;
   if ((options.without >> disks).any() || options.without.count() > disks / 2)
     return failure("only a minority of the {} disks that are listed can be left out", disks);
-  if (options.hosts && (*options.hosts < 1 || *options.hosts > kMaxHosts))
-    return failure("the number of hosts must be from 1 to {}", kMaxHosts);
+  if (auto counted = check_host_count(options.hosts.value_or(1)); !counted) return counted;
   return options.timers ? options.timers->check() : Result<>();
 }
 

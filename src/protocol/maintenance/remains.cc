@@ -11,8 +11,6 @@ namespace {
 // Nine years of the generation clock, which is as far as a lost record can have been ahead.
 constexpr Generation kLeap = Generation{1} << 48;
 
-size_t majority_of(const Cluster& cluster) { return cluster.disks / 2 + 1; }
-
 uint32_t newest_revision(std::span<const Remains> disks) {
   uint32_t revision = 0;
   for (const Remains& disk : disks) {
@@ -101,14 +99,14 @@ Result<> check_enough(std::span<const Remains> disks) {
     sound += disk.sealed() || (current && !own.stale(label.place));
   }
   const Cluster& any = disks.front().label().cluster;
-  if (sound >= (disks.size() == any.disks ? 1 : majority_of(any))) return {};
+  if (sound >= (disks.size() == any.disks ? 1 : majority_of(any.disks))) return {};
   return failure(
       "only {} of the {} disks can be relied on, as the rest are left out or have lost writes",
       sound, any.disks);
 }
 
 Generation floor_of(std::span<const Remains> disks) {
-  const size_t majority = majority_of(disks.front().label().cluster);
+  const size_t majority = majority_of(disks.front().label().cluster.disks);
   Generation highest = 0;
   for (const Remains& disk : disks) highest = std::max(highest, disk.highest());
   const uint32_t revision = newest_revision(disks);

@@ -28,7 +28,7 @@ class Disks {
   const Timers& timers() const { return cluster_.timers; }
 
   size_t size() const { return links_.size(); }
-  size_t majority() const { return size() / 2 + 1; }
+  size_t majority() const { return majority_of(size()); }
   Link& operator[](size_t place) { return links_[place]; }
   const Link& operator[](size_t place) const { return links_[place]; }
 

@@ -6,7 +6,7 @@ namespace tenure {
 
 Reading::Reading(const Cluster& cluster, Range range, Time started)
     : cluster_(cluster.id),
-      majority_(cluster.disks / 2 + 1),
+      majority_(majority_of(cluster.disks)),
       range_(range),
 
       started_(started),
