@@ -1,11 +1,15 @@
 """What a restart must not turn into a reset, or into a lease that stays held."""
 
+import contextlib
 import json
+import socket
+from pathlib import Path
 
 import pytest
 
 from small_cluster import PATIENCE, Host, eventually
-from test_restart import kill_daemon, resume, resumptions
+from test_holders import start_raw_client
+from test_restart import crash_and_resume, kill_daemon, resume, resumptions
 
 
 @pytest.fixture
@@ -66,3 +70,30 @@ def test_a_restart_onto_disks_that_take_no_writes_is_refused(cluster, configured
         disks.append(f"nbd+unix:///?socket={address}")
     configured.configure(disks=disks)
     assert_restart_is_refused(configured, cause)
+
+
+def bytes_read_by(pid):
+    return int(Path(f"/proc/{pid}/io").read_text().split()[1])
+
+
+def test_holders_that_die_together_share_each_reading_of_the_hosts_sockets(hosts):
+    """Thousands of readings, each of thousands of sockets, would hold up the renewals."""
+    host, other = hosts
+    holder, _ = start_raw_client(host, """
+clients = [RawClient(sys.argv[1], version=None) for _ in range(400)]
+for client in clients:
+    client.send('hello', 1, 0, os.fstat(client.socket.fileno()).st_ino)
+    client.send('acquire', 1, [['base', [], 0, True]], 30_000_000)
+assert all(client.receive()[3][0][1] for client in clients)
+print()""")
+    crash_and_resume(host)
+    with contextlib.ExitStack() as stack:
+        for _ in range(400):
+            stack.enter_context(socket.socket(socket.AF_UNIX))
+        listed = len(Path("/proc/net/unix").read_bytes())
+        before = bytes_read_by(host.daemon.pid)
+        holder.kill()
+
+        assert other.gets("base", wait=PATIENCE)
+        listed = max(listed, len(Path("/proc/net/unix").read_bytes()))  # Other tests add theirs.
+        assert bytes_read_by(host.daemon.pid) - before < 100 * listed

@@ -4,6 +4,8 @@
 #include <charconv>
 #include <fstream>
 #include <string>
+#include <unordered_set>
+#include <utility>
 
 #include "platform/clock.h"
 
@@ -11,6 +13,7 @@ namespace tenure {
 namespace {
 
 constexpr Duration kLookEvery = 1s;
+constexpr Duration kLeastRest = 100ms;
 
 // The inode is the seventh word of a line.
 uint64_t inode_in(std::string_view line) {
@@ -21,28 +24,36 @@ uint64_t inode_in(std::string_view line) {
   return inode;
 }
 
-bool any_may_be_open(const std::vector<uint64_t>& inodes) {
+// Returns false if it could not read them all.
+bool list_sockets(std::unordered_set<uint64_t>& inodes) {
   std::ifstream sockets("/proc/net/unix");
-  for (std::string line; std::getline(sockets, line);) {
-    if (std::ranges::count(inodes, inode_in(line)) > 0) return true;
-  }
-  return !sockets.eof();
+  for (std::string line; std::getline(sockets, line);) inodes.insert(inode_in(line));
+  return sockets.eof();
 }
 
 }  // namespace
 
 void OldSockets::await_closed(std::vector<uint64_t> inodes, std::function<void()> closed) {
-  inodes_ = std::move(inodes);
-  closed_ = std::move(closed);
-  look();
+  if (inodes.empty()) return closed();
+  waiting_.push_back({std::move(inodes), std::move(closed)});
+  next_look_.set(looked_ + kLeastRest);
 }
 
-// The list can skip a socket if another closes while it is read, so it is read twice.
 void OldSockets::look() {
-  for (int reading = 0; reading < 2 && !inodes_.empty(); ++reading) {
-    if (any_may_be_open(inodes_)) return look_again_.set(host_now() + kLookEvery);
+  std::unordered_set<uint64_t> open;
+  // The list can skip a socket if another closes while it is read, so it is read twice.
+  bool listed = true;
+  for (int reading = 0; reading < 2; ++reading) listed &= list_sockets(open);
+  const auto is_open = [&](uint64_t inode) { return open.contains(inode); };
+  for (Waiter& waiter : std::exchange(waiting_, {})) {
+    if (!listed || std::ranges::any_of(waiter.inodes, is_open)) {
+      waiting_.push_back(std::move(waiter));
+    } else {
+      turns_.add(std::move(waiter.closed));
+    }
   }
-  closed_();
+  looked_ = host_now();
+  if (!waiting_.empty()) next_look_.set(looked_ + kLookEvery);
 }
 
 }  // namespace tenure

@@ -127,6 +127,10 @@ void Peer::on_writes_ended(std::function<void()> ended) {
   peers_.kernel_writes_.await(lifetime_.watch(), std::move(ended));
 }
 
+void Peer::on_sockets_closed(std::vector<uint64_t> inodes, std::function<void()> closed) {
+  peers_.old_sockets_.await_closed(std::move(inodes), std::move(closed));
+}
+
 void Peer::kill_all() {
   if (process_) kill(*process_);
   enclosure_.kill();

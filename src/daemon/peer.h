@@ -9,6 +9,7 @@
 #include "daemon/cgroups.h"
 #include "daemon/holder_id.h"
 #include "daemon/kernel_writes.h"
+#include "daemon/old_sockets.h"
 #include "daemon/process.h"
 #include "daemon/users.h"
 
@@ -38,6 +39,8 @@ class Peer {
   // Runs when the kernel has ended the writes that it now has from exited processes, or in its
   // cache, but never from inside this call.
   void on_writes_ended(std::function<void()> ended);
+  // As in OldSockets.
+  void on_sockets_closed(std::vector<uint64_t> inodes, std::function<void()> closed);
   void kill_all();
 
  private:
@@ -89,6 +92,7 @@ class Peers {
   Turns& turns_;
   Users& users_;
   Census census_{loop_, turns_};
+  OldSockets old_sockets_{loop_.io(), turns_};
   IoThreads threads_{loop_.io()};
   Cgroups cgroups_{loop_, threads_};
   KernelWrites kernel_writes_{loop_, threads_};

@@ -27,7 +27,9 @@ Session::Session(EventLoop& loop, Host& host, Turns& turns, Wards& wards, Absent
 void Session::on_exit() { end_all_undecided(cancelled_error()); }
 
 void Session::on_hung_up() {
-  const auto gone = [this] { closing_.await_closed(old_sockets_, [this] { on_holder_gone(); }); };
+  const auto gone = [this] {
+    peer_->on_sockets_closed(old_sockets_, lifetime_.guard([this] { on_holder_gone(); }));
+  };
   peer_->on_all_gone(lifetime_.guard(gone));
 }
 

@@ -9,7 +9,6 @@
 
 #include "daemon/connection.h"
 #include "daemon/host.h"
-#include "daemon/old_sockets.h"
 #include "daemon/peer.h"
 #include "daemon/wards.h"
 #include "daemon/watching.h"
@@ -160,7 +159,6 @@ class Session {
   wire::Id given_up_before_ = 0;   // The last that an earlier daemon did.
   std::vector<uint64_t> sockets_;  // The client's ends, by inode.
   std::vector<uint64_t> old_sockets_;  // Those that led to earlier daemons.
-  OldSockets closing_{loop_.io()};
 
   Connection connection_;
   Lifetime lifetime_;
