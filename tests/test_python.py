@@ -330,3 +330,13 @@ def test_each_share_ends_its_own_grant_or_offer(python, hosts):
             client.acquire_each(["base", "base", "busy"], shared=True).release()
         assert free("base")
         """)
+
+
+def test_a_watch_cannot_fill_the_daemons_memory_with_a_value(python, hosts):
+    check(python, hosts, """
+        from dataclasses import replace
+        with client.campaign("boss"):
+            seen = replace(client.leader("boss"), generation=2**62, value=bytes(1 << 20))
+            with raises(tenure.Refused, match="the limit is 200"):
+                client.next_leader("boss", seen, wait=1)
+        """)

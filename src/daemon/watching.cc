@@ -20,7 +20,8 @@ bool is_news(const Leader& leader, const wire::Watch& seen) {
 
 Result<> Watching::add(const wire::Watch& seen, const User& user) {
   if (open_.size() >= kMost) return failure("a client may have {} watches open", kMost);
-  return user.check_room(Users::kLeases, kPlacesInSector)
+  return check_value(seen.value)
+      .and_then([&] { return user.check_room(Users::kLeases, kPlacesInSector); })
       .and_then([&] { return host_.watched_names().charge(user, seen.lease); })
       .map([&](std::shared_ptr<void> name) {
         open_[seen.id] = {.places = std::make_shared<Share>(user, Users::kLeases, kPlacesInSector),
