@@ -2,14 +2,18 @@
 
 import contextlib
 import json
+import signal
 import socket
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 
-from small_cluster import PATIENCE, Host, eventually
+from small_cluster import PATIENCE, Host, descriptors, eventually
 from test_holders import start_raw_client
-from test_restart import crash_and_resume, kill_daemon, resume, resumptions
+from test_restart import (crash_and_resume, install, installed, kill_daemon, resume,  # noqa: F401
+                          resumptions)
 
 
 @pytest.fixture
@@ -97,3 +101,29 @@ print()""")
         assert other.gets("base", wait=PATIENCE)
         listed = max(listed, len(Path("/proc/net/unix").read_bytes()))  # Other tests add theirs.
         assert bytes_read_by(host.daemon.pid) - before < 100 * listed
+
+
+def test_a_program_that_is_slow_to_start_keeps_no_connection_of_the_daemon_open(
+        cluster, installed):  # noqa: F811
+    """A copy of a disk's connection would go on sending a write that the daemon had aborted."""
+    host, _ = installed
+    install(host, cluster.bin_dir / "tenured")
+    # A lease on the file holds up its exec, as a stalled local disk would.
+    blocker = cluster.start(sys.executable, "-uc", f"""
+import fcntl, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+program = open({str(host.program)!r})
+fcntl.fcntl(program, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+print()
+signal.sigwait([signal.SIGIO])
+print()
+signal.pause()""", stdout=subprocess.PIPE)
+    blocker.stdout.readline()
+    host.daemon.send_signal(signal.SIGUSR2)
+    blocker.stdout.readline()
+
+    [child] = " ".join(path.read_text()
+                       for path in Path(f"/proc/{host.daemon.pid}/task").glob("*/children")).split()
+    assert {link.name for link in descriptors(child)} == {"0", "1", "2"}
+    blocker.kill()
+    eventually(lambda: resumptions(host) == 1)

@@ -56,6 +56,8 @@ Result<> ask(const std::string& program, std::vector<std::string> arguments) {
   posix_spawn_file_actions_init(&actions);
   for (const int output : {STDOUT_FILENO, STDERR_FILENO})
     posix_spawn_file_actions_adddup2(&actions, theirs.get(), output);
+  // If its exec were slow, a copy of a disk's connection would stay open after an abort.
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   pid_t child = 0;
   if (error == 0) {
     error = posix_spawn(&child, program.c_str(), &actions, nullptr, pointers_to(arguments).data(),
