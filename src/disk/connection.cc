@@ -29,6 +29,8 @@ void Connection::start() {
   std::error_code error;
   socket_.non_blocking(true, error);
   if (!error) socket_.set_option(asio::ip::tcp::no_delay(true), error);
+  // Otherwise a host whose reset was lost in the network would keep its connection for good.
+  if (!error) socket_.set_option(asio::socket_base::keep_alive(true), error);
   if (error) return close();
   outbox_.push_back({NbdParser::greeting()});
   flush_soon();

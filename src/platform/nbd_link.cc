@@ -108,10 +108,12 @@ Result<> NbdLink::connect(const std::string& uri) {
     return failure("cannot set SO_LINGER: {}", std::strerror(errno));
   }
   // The kernel's first guess is smaller than one large reply, which then sometimes waits 200 ms
-  // for a window update.
-  const int room = 2 << 20;
-  if (setsockopt(fd, SOL_SOCKET, SO_RCVBUF, &room, sizeof room) != 0) {
-    return failure("cannot set SO_RCVBUF: {}", std::strerror(errno));
+  // for a window update. Asking to be woken only for so much makes it enlarge the buffer. SO_RCVBUF
+  // would pin it instead, and at no more than net.core.rmem_max, which is often 208 KiB.
+  for (const int wake_at : {2 << 20, 1}) {
+    if (setsockopt(fd, SOL_SOCKET, SO_RCVLOWAT, &wake_at, sizeof wake_at) != 0) {
+      return failure("cannot set SO_RCVLOWAT: {}", std::strerror(errno));
+    }
   }
   return {};
 }
