@@ -9,8 +9,8 @@
 
 namespace tenure::disk {
 
-// Sends one command to a tenure-disk's control socket, on a connection of its own, and blocks until
-// it is in force. That takes well under a millisecond, except for a Snapshot. Any thread may call.
+// For tests: sends one command to a tenure-disk's control socket, and blocks until it is in force.
+// The lab, which must never block, has a client of its own.
 Result<> send_command(const std::string& socket_path, const Command& command);
 
 }  // namespace tenure::disk

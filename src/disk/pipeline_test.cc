@@ -94,6 +94,23 @@ TEST(Pipeline, NeitherAWriteNorAReadOfItIsAnsweredBeforeASyncThatBeganAfterIt) {
   EXPECT_THAT(rig.answered, testing::ElementsAre(first, second, read));
 }
 
+TEST(Pipeline, AnImageWriteIsNotAnsweredBeforeItsRecordIsSynced) {
+  std::binary_semaphore may_end(0);
+  Rig rig(1, [&] { may_end.acquire(); });
+  const auto write = std::make_shared<Job>(Job{.target = {.images = true}, .sender = &rig});
+  write->request = {Kind::kWrite, 0, 0, kSectorBytes};
+  write->request.allocate();
+  std::ranges::copy(encode_image_sector("vm", 1).value(), write->request.bytes().begin());
+  rig.workers[0].submit(write, rig.now);
+  rig.run_for(1s);
+  const bool waited = rig.answered.empty();
+  may_end.release();
+  ASSERT_TRUE(waited);
+  rig.synced.acquire();
+  rig.run_for(5ms);
+  EXPECT_THAT(rig.answered, testing::ElementsAre(write));
+}
+
 TEST(Pipeline, AStallHoldsWhatWasAlreadyUnderWay) {
   Rig rig(1);
   rig.set({.speed = {.latency_ms = 500}});

@@ -11,6 +11,6 @@ target_link_libraries(judge
 
 tenure_test(judge_test
   SOURCES checker_test.cc commands_test.cc generators_test.cc history_test.cc report_test.cc
-    all_or_none_test.cc workload_test.cc
+    all_or_none_test.cc skew_test.cc workload_test.cc
   LIBRARIES judge)
 tenure_fuzzer(judge_files_fuzz SOURCES files_fuzz.cc LIBRARIES judge)

@@ -24,5 +24,6 @@ set_target_properties(tenure-lab-clock
 
 add_dependencies(tenure-lab tenure-lab-client tenure-lab-clock)
 
-tenure_test(lab_test SOURCES client/order_test.cc image_area_test.cc os/process_test.cc records_test.cc
+tenure_test(lab_test SOURCES client/order_test.cc image_area_test.cc machines/far_clock_test.cc
+  os/process_test.cc records_test.cc
   LIBRARIES lab_common)

@@ -43,6 +43,13 @@ TEST_F(Records, ALineThatAKillCutShortIsLeftOut) {
   EXPECT_EQ(merged(0s).downs.size(), 1);
 }
 
+TEST_F(Records, WhatFollowsAHoleThatAPowerLossLeftIsLeftOut) {
+  RecordFile(folder / "a").write(judge::DownRecord{.boot = 1});
+  std::ofstream(folder / "a", std::ios::app) << R"({"ev)" << std::string(4096, '\0') << "1}\n";
+
+  EXPECT_EQ(merged(0s).downs.size(), 1);
+}
+
 TEST_F(Records, AnyOtherDamageIsAnError) {
   std::ofstream(folder / "a") << "{\"ev\"\n";
   std::ostringstream out;
