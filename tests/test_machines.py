@@ -129,7 +129,8 @@ def test_a_wrong_part_is_refused_and_the_run_goes_on(parts):
             (["--hosts=1-2"], None, "the workload has 1 disks and 2 hosts"),
             (["--hosts=1-0"], None, "a range such as"),
             (["--disk=0", "--listen=here"], None, "use HOST:PORT"),
-            (["--disk=0", "--hosts=0"], None, "Exactly 1 option")]:
+            ([], None, "give --disk or --hosts"),
+            (["--disk=0", "--hosts=0"], None, "--disk excludes --hosts")]:
         assert parts.part("wrong", *arguments, workload=workload).wait(timeout=60) == 2
         assert complaint in parts.log("wrong")
     host, port = parts.address.split(":")

@@ -73,22 +73,25 @@ void add_part(CLI::App& app, PartOptions& options) {
   part->add_option("--hub", options.hub, "Its address")->type_name("HOST:PORT")->required();
   part->add_option("--out", options.out, "The folder for the logs, and a disk's contents")
       ->required();
-  CLI::Option_group* share = part->add_option_group("Share", "What this part plays");
-  share->require_option(1);
-  CLI::Option* disk = share->add_option("--disk", options.share.disk, "A disk's number, from 0");
+  CLI::Option* disk = part->add_option("--disk", options.share.disk, "Play this disk, from 0");
   const auto set_hosts = [&](const std::string& range) {
     const Result<Share> hosts = parse_hosts(range);
     if (!hosts) throw std::runtime_error(hosts.error());
     options.share = *hosts;
   };
-  share->add_option_function<std::string>("--hosts", set_hosts, "Hosts' numbers, as in 0-79");
+  part->add_option_function<std::string>("--hosts", set_hosts, "Or these hosts, as in 0-79")
+      ->excludes(disk);
   part->add_option("--listen", options.listen,
                    "Where the disk serves (default: port 10809, at the address that the hub sees)")
       ->type_name("HOST:PORT")
       ->needs(disk);
   part->add_flag("!--no-sync", options.sync, "Let a power loss lose the disk's acknowledged writes")
       ->needs(disk);
-  part->callback([&] { be_part(options); });
+  part->callback([&] {
+    if (!options.share.disk && options.share.hosts == 0)
+      throw std::runtime_error("give --disk or --hosts");
+    be_part(options);
+  });
 }
 
 void add_remote_commands(CLI::App& app, Arguments& given, int& exit_code) {
