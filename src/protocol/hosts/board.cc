@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace tenure {
+namespace {
+
+constexpr Duration kBacklog = 2s;
+
+}  // namespace
 
 Board::Board(Disks& disks, std::function<void(HostId)> on_news)
     : disks_(disks),
@@ -126,6 +131,9 @@ Task<> Board::write_due(size_t place) {
   Link& link = disks_[place];
   for (;;) {
     co_await posted_.until([&] { return due_[place]; });
+    // As a stall ends, verdicts are due on many pages at once. A renewal must get in first.
+    co_await disks_.changed().until([&] { return link.delay() < kBacklog; },
+                                    disks_.scheduler().now() + kBacklog);
     co_await disks_.changed().until([&] { return link.writable(); });
     co_await link.write(take_due(place));
   }

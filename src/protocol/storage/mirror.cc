@@ -96,6 +96,8 @@ Task<> Mirror::keep_up(size_t place) {
     progress_.unended.set(place);
     source_.on_progress();
     if (!co_await link.write(extents_)) continue;
+    // It has covered up any loss. After a stall, a renewal has no time for a needless read.
+    unchecked_.reset(place);
     progress_.acknowledged[place] = copy.version;
     progress_.unended.reset(place);
     source_.on_progress();
