@@ -74,17 +74,33 @@ TEST(Renewals, DoNotQueueBehindTheProbesOfALongStall) {
   EXPECT_EQ(cluster.resets(), 0);
 }
 
+// There is time for that write's answer and for the renewal, but not for a read between them.
+TEST(Renewals, FollowAWriteThatWasCaughtInAStallAtOnce) {
+  Stage cluster;
+  cluster.wait_for_renewal(kHolder);
+  cluster.wait(9900ms);
+  cluster.stall({kA, kB, kC}, 25s);
+  cluster.ask(kHolder, "vm");
+  cluster.wait(20s);
+  cluster.slow({kA, kB, kC}, {.latency = 1500ms}, 9s);
+  cluster.wait(1min);
+  EXPECT_FALSE(cluster.reset_at(kHolder));
+}
+
 // Only a new probe shows that such a disk is back. A drain check must still fit after it.
 TEST(Renewals, AreInTimeAfterAnswersWereLostForLong) {
-  for (Duration early = 10ms; early < 5s; early += 250ms) {
-    SCOPED_TRACE(to_seconds(early));
-    Stage cluster;
-    cluster.wait_for_renewal(kHolder);
-    cluster.wait(10s - early);
-    cluster.cut({kHolder}, {kA, kB, kC}, Cut::kLoseReplies, early + 23500ms);
-    cluster.ask(kHolder, "vm");
-    cluster.wait(1min);
-    EXPECT_EQ(cluster.resets(), 0);
+  for (const auto& [profile, length] : {std::pair("default", 23500ms), {"fast", 14000ms}}) {
+    const Timers timers = *Timers::profile(profile);
+    for (Duration early = 10ms; early < timers.renew; early += timers.renew / 40) {
+      SCOPED_TRACE(fmt::format("{}, {} s early", profile, to_seconds(early)));
+      Stage cluster({.timers = timers});
+      cluster.wait_for_renewal(kHolder);
+      cluster.wait(timers.renew - early);
+      cluster.cut({kHolder}, {kA, kB, kC}, Cut::kLoseReplies, early + length);
+      cluster.ask(kHolder, "vm");
+      cluster.wait(1min);
+      EXPECT_EQ(cluster.resets(), 0);
+    }
   }
 }
 
