@@ -26,6 +26,7 @@ void FilterIndex::track(HostId id, const Filter& filter) {
   Block& block = blocks_[id / 64];
   block.filters[id % 64] = &filter;
   block.lookups = 0;
+  block.by_bit = std::vector<uint64_t>();
 }
 
 bool FilterIndex::matches(HostId id, const Filter::Positions& positions) const {

@@ -36,7 +36,7 @@ const Entry* Area::find(std::string_view lease) const {
 }
 
 Areas::Areas(Disks& disks, Roster& roster) : disks_(disks), roster_(roster) {
-  tasks_.spawn(empty_idle_cache());
+  tasks_.spawn(keep_forgetting());
 }
 
 Areas::Host::Host(Areas& areas, HostId id)
@@ -58,7 +58,7 @@ void Areas::prefetch(HostId id) {
   if (!reads_.is_full() && !at_hand(id) && !host(id).reads.busy()) host(id).reads.start();
 }
 
-Task<Time> Areas::refresh(HostId id) { return host(id).refreshes.next(); }
+Task<Time> Areas::refresh(HostId id) { co_return co_await host(id).refreshes.next(); }
 
 Task<std::shared_ptr<const Area>> Areas::fetch(HostId id) {
   Elevator::Ticket ticket(reads_, order(id));
@@ -94,8 +94,6 @@ void Areas::remember(HostId id, std::shared_ptr<const Area> area) {
   host(id).cached = std::move(area);
   cache_order_.emplace_back(id, sectors);
   cached_sectors_ += sectors;
-  remembered_at_ = disks_.scheduler().now();
-  remembered_.notify();
 }
 
 void Areas::shrink_cache_to(size_t sectors) {
@@ -106,13 +104,13 @@ void Areas::shrink_cache_to(size_t sectors) {
 }
 
 // Each renewal outdates its host's copy anyway.
-Task<> Areas::empty_idle_cache() {
-  Scheduler& scheduler = disks_.scheduler();
-  const Duration useful_for = disks_.timers().renew;
+Task<> Areas::keep_forgetting() {
   for (;;) {
-    co_await remembered_.until([this] { return cached_sectors_ > 0; });
-    co_await scheduler.sleep_until(remembered_at_ + useful_for);
-    if (scheduler.now() >= remembered_at_ + useful_for) shrink_cache_to(0);
+    co_await disks_.scheduler().sleep(disks_.timers().renew);
+    shrink_cache_to(0);
+    std::erase_if(hosts_, [](const auto& host) {
+      return !host.second.reads.busy() && !host.second.refreshes.busy();
+    });
   }
 }
 

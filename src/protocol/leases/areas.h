@@ -58,7 +58,7 @@ class Areas {
   Task<Time> fetch_record(HostId id);
   void remember(HostId id, std::shared_ptr<const Area> area);
   void shrink_cache_to(size_t sectors);
-  Task<> empty_idle_cache();
+  Task<> keep_forgetting();
 
   Disks& disks_;
   Roster& roster_;
@@ -69,8 +69,6 @@ class Areas {
   std::map<HostId, Host> hosts_;
   std::deque<std::pair<HostId, size_t>> cache_order_;
   size_t cached_sectors_ = 0;
-  Signal remembered_{disks_.scheduler()};
-  Time remembered_at_ = kLongAgo;
   Tasks tasks_;
 };
 

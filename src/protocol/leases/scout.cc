@@ -116,16 +116,19 @@ Task<std::optional<Outcome>> Scout::rival_in_front(Bid& bid, const Rank& rank) {
 // In a storm, one host is in front for several of our bids.
 Task<bool> Scout::peek(HostId id) {
   const auto read_record = [this, id] { return read({disks_.layout().record(id)}); };
-  return peeks_.try_emplace(id, disks_.scheduler(), read_record).first->second.next();
+  std::erase_if(peeks_, [](const auto& peek) { return !peek.second.busy(); });
+  co_return co_await peeks_.try_emplace(id, disks_.scheduler(), read_record).first->second.next();
 }
 
 Task<> Scout::pace(HostId id) {
   Scheduler& scheduler = disks_.scheduler();
   const Time now = scheduler.now();
-  Time& due = paced_reads_.try_emplace(id, kLongAgo).first->second;
-  if (due < now - kPacedBurst)
-    due = last_paced_read_ = std::max(last_paced_read_, now - kPacedBurst) + kPacedReadEvery;
-  co_await scheduler.sleep_until(due);
+  std::erase_if(paced_reads_, [&](const auto& read) { return read.second < now - kPacedBurst; });
+  if (!paced_reads_.contains(id)) {
+    last_paced_read_ = std::max(last_paced_read_, now - kPacedBurst) + kPacedReadEvery;
+    paced_reads_[id] = last_paced_read_;
+  }
+  co_await scheduler.sleep_until(paced_reads_[id]);
 }
 
 }  // namespace tenure
