@@ -14,7 +14,7 @@ def test_every_promise_holds_under_load_and_faults(bin_dir):
     out = tempfile.mkdtemp(prefix="blackbox-")
     done = subprocess.run(
         [sys.executable, "-m", "blackbox", "--build", bin_dir.parent, "--out", f"{out}/run",
-         "--seed", "1", "--hosts", "6", "--length", "5"],
+         "--seed", "1", "--hosts", "6", "--length", "5", "--no-traps"],
         env=os.environ | {"PYTHONPATH": str(ROOT / "tools")},
         capture_output=True, text=True, timeout=600)
     assert done.returncode == 0, done.stdout + done.stderr

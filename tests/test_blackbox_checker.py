@@ -10,7 +10,8 @@ from conftest import ROOT
 sys.path.insert(0, str(ROOT / "tools"))
 from blackbox.checks.promises import PROMISES, judge, report  # noqa: E402
 
-OUTCOMES = ["no-orphans", "sharing", "writers-turn", "all-or-none", "python", "share-handover"]
+OUTCOMES = ["no-orphans", "sharing", "writers-turn", "all-or-none", "python", "share-handover",
+            "kept-offers", "lone-survivor", "bad-sectors"]
 
 
 def faultless_record():
@@ -23,7 +24,8 @@ def faultless_record():
     def ask(label, t, boot, lease, outcome="ok", took=0.1, wait=0, ending="release", presents=0,
             job=(), **fields):
         disk = None if lease == "leader" else 0
-        at(t - took, "job", f"{label} job", job=label, leases=[{"name": lease, "disk": disk}],
+        at(t - took, "job", f"{label} job", job=label, boot=boot,
+           leases=[{"name": lease, "disk": disk}],
            wait=wait, ending=ending, presents=presents, **{"expects": "ok", **dict(job)})
         at(t, "answer", label, job=label, boot=boot, lease=lease, asked=t - took, outcome=outcome,
            presents=presents, **fields)
@@ -33,31 +35,33 @@ def faultless_record():
         ask(label, t, boot, lease, generation=generation, **options)
         at(t + 0.1, "write", f"{label} write", seq=int(t * 10), disk=0, **grant)
         if end:
-            at(end, "ended", f"{label} end", job=label, acknowledged=1, **grant)
+            at(end, "ended", f"{label} end", job=label, acknowledged=1, unended=False, **grant)
             at(end + 0.1, "released", f"{label} release", job=label, outcome="ok", **grant)
 
     def status(label, t, boot, hosts, leases=(), named=("vm",), ev="status"):
-        at(t, ev, label, boot=boot, asked=t - 0.1, problem=None, state="joined", host_ids=8,
+        at(t, ev, label, boot=boot, asked=t - 0.1, problem=None, state="joined", host_ids=8, status=0,
            host_id=boot, named=named, leases=list(leases), disks=[{"state": "empty"}],
            hosts=[{"id": id, "epoch": 1, "state": state}
                   for id, state in ({boot: "live"} | hosts).items()])
 
-    at(0, "run", "run", hosts=1, disks=3, timers="short", cgroups=True)
+    at(0, "run", "run", hosts=1, disks=3, timers="short", cgroups=True, traps=True, devices=True)
     for boot, (joined, host_id, down) in enumerate([(1, 0, 99), (1, 1, 27), (1, 2, 27),
                                                     (35, 1, 99), (115, 0, 130)]):
         at(0, "boot", boot=boot, host=boot, name=f"host-{boot}")
         at(joined, "joined", f"join {boot}", boot=boot, host_id=host_id)
         at(down, "down", f"down {boot}", boot=boot, why="reset" if down < 99 else "end",
-           due=down, deadline=30)
-    for kind in ("stall", "hang", "restart"):
+           due=down, deadline=30 if down < 99 else down + 5)
+    for kind in ("stall", "cut", "hang", "restart"):
         at(15, "ride_out", kind, kind=kind, lasted=2, boots=[0, 1])
 
-    hold("vm", 1, 0, 2, end=3, ending="fork")
+    hold("vm", 1, 0, 1.5, end=2, ending="fork")
     hold("vm", 2, 1, 4, end=5, ending="die")
-    hold("vm", 3, 0, 8, end=10)
+    events["vm 2 end"]["unended"] = True
+    hold("vm", 3, 0, 8, end=10, job={"freezes": 1})
     holder = {"host_id": 0, "host_name": "host-0", "generation": 3}
     ask("refusal", 9, 1, "vm", "timeout", took=0.5, wait=0.5, holder=holder)
     status("status", 9, 1, {1: "live"}, [{"name": "vm", "holder": dict(holder)}])
+    status("who", 9, 1, {}, [{"name": "vm", "holder": holder, "readers": []}], ev="who")
     at(9, "stray_release", "stray", outcome="refused")
     at(9, "refusal", "bad", expected=2, status=2)
     hold("leader", 1, 0, 2, end=3)
@@ -66,18 +70,26 @@ def faultless_record():
     hold("guest", 1, 0, 2, end=3, ending="offer")
     at(3.05, "offered", boot=0, job="guest 1", lease="guest", generation=1)
     ask("third", 3.08, 2, "guest", "busy")
+    offer = {"name": "guest", "holder": holder | {"generation": 1}, "offered": True}
+    status("on offer", 3.5, 1, {}, [offer], ["guest"])
     hold("guest", 2, 1, 4, end=5, presents=1)
-    status("taken", 5.5, 0, {}, [{"name": "guest", "holder": holder | {"generation": 1},
-                                  "offered": True}], named=["guest"])
+    status("taken", 5.5, 0, {}, [offer], ["guest"])
     events["guest 1 release"]["t"] = 5.8
     ask("late", 6, 2, "guest", "outdated", presents=1)
 
     for boot in (1, 2):
         hold(f"lost-{boot}", 1, boot, 18)
         at(20, "failover", boot=boot, unanswered=boot == 2, leases=[f"lost-{boot}"])
+        at(20, "freeze", f"cause {boot}", boot=boot, part="daemon", seconds=6)
         at(26, "expired", f"expiry {boot}", boot=boot)
         hold(f"lost-{boot}", 2, 0, 32)
     events["lost-1 1 write"]["t"] = 29
+    events["lost-2 1 job"]["notice"] = 2
+    at(24, "warned", "warning", job="lost-2 1", outcome="ok")
+    at(26, "beat", "beat", job="lost-2 1")
+    events["down 2"]["t"] = 28
+    lost = {"name": "lost-1", "holder": {"host_id": 1, "host_name": "host-1", "generation": 1}}
+    status("not yet dead", 29, 0, {}, [lost], ["lost-1"])
     status("obituary", 33, 0, {1: "dead"})
 
     for disk in (0, 1):
@@ -86,15 +98,20 @@ def faultless_record():
     ask("minority", 42, 0, "spare", "unavailable")
     at(50, "forgot", disk=0, empty=False)
     at(70, "caught_up", "caught up", disk=0)
+    at(72, "mended", "mended", bad=[])
+    at(75, "twin", "twin", untouched=True)
     at(80, "load_stopped", "stop", stuck=0)
     hold("vm", 4, 0, 90, job={"proves": "recovery"})
     status("last", 89.5, 0, {})
     status("sweep", 91, 0, {}, [{"name": "vm", "holder": holder | {"generation": 4}}])
 
     for lease, sheds in (("unmarked", "mark"), ("moved", "cgroup")):
-        hold(lease, 1, 0, 2, end=3, ending="fork", job={"sheds": sheds})
-        at(2.5, "shed", job=f"{lease} 1")
+        hold(lease, 1, 0, 1.5, end=2, ending="fork", job={"sheds": sheds})
+        at(1.7, "shed", job=f"{lease} 1")
         hold(lease, 2, 1, 4, end=5)
+    hold("cached", 1, 0, 2, end=3, job={"leaves_in": "cache"})
+    events["cached 1 write"]["t"] = 7
+    hold("cached", 2, 1, 8, end=9)
     for promise in OUTCOMES:
         ask(promise, 7, 0, f"for {promise}", "busy", job={"proves": promise, "expects": "busy"})
 
@@ -105,6 +122,7 @@ def faultless_record():
     for label, t, value in (("heard", 10.2, "office 1.1:0:-"), ("news", 11.2, leader["value"])):
         at(t, "heard", label, job="watcher", boot=1, lease="office",
            holder=leader | {"value": value})
+    at(15.3, "heard", "vacancy", job="watcher", boot=1, lease="office", holder=None)
     at(11, "published", "published", job="office 1", number=1, outcome="ok")
     at(11, "time_left", "time left", job="office 1", lease="office", asked=11, left=5)
     at(12, "upgrade", "upgrade", boot=0, asked=11.9, expected=0, status=0, runs="new")
@@ -122,7 +140,7 @@ def faultless_record():
     status("readers", 4.3, 2, {}, [{"name": "base", "readers": [holder]}], ["base"])
     hold("base", 4, 1, 8, end=9)
 
-    at(112, "maintained", "maintained", began=99.5, status=0, hosts=6)
+    at(112, "maintained", "maintained", began=99.5, took=12, status=0, hosts=6)
     hold("vm", 5, 4, 116, job={"proves": "maintenance"})
     status("maintained status", 117, 4, {}, named=["spare"])
     at(130, "end")
@@ -143,6 +161,7 @@ BREACHES = [
     ("host-ids", "join 3", {"t": 26.9}),
     ("host-ids", "join 3", {"boot": 2, "host_id": 7}),
     ("stall", "expiry 1", {"t": 14}),
+    ("cut", "expiry 1", {"t": 14}),
     ("hang", "down 0", {"t": 14}),
     ("failover", "lost-1 2", {"t": 33.1}),
     ("failover", "lost-1 2", {"outcome": "timeout"}),
@@ -208,6 +227,7 @@ BREACHES = [
     ("watch-order", "heard", {"t": 11.3}),
     ("watch-order", "heard", {"holder": LEADER | {"generation": 2, "host_id": 1}}),
     ("watches", "office 1", {"t": 6, "asked": 9.5}),
+    ("watches", "vacancy", {"t": 19.2}),
     ("time-left", "expiry 1", {"boot": 0, "t": 15.9}),
     ("time-left", "office 2", {"t": 14}),
     ("status-from-disks", "outside", {"leases": []}),
@@ -217,6 +237,37 @@ BREACHES = [
     ("maintenance", "vm 5", {"outcome": "timeout"}),
     ("maintenance", "down 3", {"t": 113}),
     ("maintenance", "join 4", {"t": 105}),
+    ("maintenance", "maintained", {"took": 11}),
+    ("maintenance", "maintained status", {"host_ids": 6}),
+    ("maintenance", "down 3", {"deadline": 111}),
+    ("maintenance", "join 4", {"t": 111.9}),
+    ("fence-time", "lost-1 2", {"t": 29.9}),
+    ("fence-time", "join 3", {"t": 29.9}),
+    ("drain-time", "lost-1 2", {"t": 31.9}),
+    ("drain-time", "vm 3", {"t": 6.9}),
+    ("drain-time", "vm 2", {"t": 3.9}),
+    ("needless-resets", "cause 1", {"boot": 2}),
+    ("needless-resets", "cause 1", {"t": 13}),
+    ("killed-at-expiry", "beat", {"t": 26.6}),
+    ("killed-at-expiry", "beat", {"t": 25.4}),
+    ("loss-notice", "warning", {"t": 24.6}),
+    ("loss-notice", "warning", {"t": 22}),
+    ("loss-notice", "warning", {"outcome": "disconnected"}),
+    ("bad-sectors", "mended", {"bad": [{"sector": 0}]}),
+    ("foreign-disks", "twin", {"untouched": False}),
+    ("who", "who", {"leases": [], "status": 0}),
+    ("who", "who", {"status": 1}),
+    ("frozen-winners", "status", {"leases": []}),
+    ("status-leases", "not yet dead", {"leases": []}),
+    ("status-leases", "on offer", {"leases": []}),
+    ("status-leases", "status", {"leases": [{"name": "vm", "holder": LEADER | {"generation": 9}}]}),
+    ("status-leases", "status", {"leases": [
+        {"name": "vm", "holder": LEADER | {"generation": 3}, "offered": True}]}),
+    ("status-hosts", "obituary", {"t": 29.9}),
+    ("named-holder", "refusal", {"holder": {"host_id": 2, "host_name": "host-2", "generation": 9}}),
+    ("outdated", "guest 2", {"outcome": "outdated"}),
+    ("watch-order", "news", {"holder": None}),
+    ("kernel-writes", "cached 1 write", {"t": 8.05}),
     ("disk-keeps", "vm 1 end", {"acknowledged": 2}),
     ("disk-stalls", "vm 4 write", {"t": 41}),
 ]
@@ -240,13 +291,19 @@ def test_a_promise_with_no_evidence_fails_the_run(capsys):
     assert "UNTESTED majority" in capsys.readouterr().out
 
 
-@pytest.mark.parametrize("boot, start, seconds, excused", [
-    (0, 8.01, 2, True), (0, 8.6, 2, False), (1, 8.01, 2, False), (0, 6, 1, False)])
-def test_only_a_fault_that_meets_a_grant_may_hide_it(boot, start, seconds, excused):
+@pytest.mark.parametrize("host_id, generation, shown", [(0, 3, True), (0, 2, False), (1, 3, False)])
+def test_a_holder_may_be_shown_as_a_claimant(host_id, generation, shown):
     events = faultless_record()
-    events["status"]["leases"] = []
-    events["nap"] = {"ev": "freeze", "t": start, "boot": boot, "part": "daemon", "seconds": seconds}
-    assert bool(judge(events.values())["status-leases"].breaches) != excused
+    events["status"]["leases"] = [{"name": "vm", "holder": None, "claimants": [
+        {"host_id": host_id, "host_name": f"host-{host_id}", "generation": generation}]}]
+    assert bool(judge(events.values())["status-leases"].breaches) != shown
+
+
+def test_only_a_run_without_traps_may_skip_them():
+    events = [event for event in faultless_record().values() if event["ev"] != "beat"]
+    assert not report(judge(events))
+    events[0]["traps"] = False
+    assert report(judge(events))
 
 
 def test_only_a_machine_without_cgroups_may_skip_them():

@@ -10,6 +10,8 @@
 
 namespace blackbox {
 
+using Sector = std::array<char, 512>;
+
 // Writes a lease's tagged sector to a stand-in disk's image space, as a guest would.
 class ImageWriter {
  public:
@@ -21,6 +23,7 @@ class ImageWriter {
   // Sends one write and leaves it in flight. Returns its cookie, or -1.
   int64_t send();
 
+  const Sector& sector() const { return sector_; }
   int acknowledged() const { return acknowledged_; }
   bool may_still_land() const { return sent_ > acknowledged_; }
 
@@ -31,7 +34,7 @@ class ImageWriter {
 
   std::string uri_;
   std::chrono::milliseconds patience_;
-  std::array<char, 512> sector_{};
+  Sector sector_{};
   std::unique_ptr<nbd_handle, decltype(&nbd_close)> connection_{nullptr, nbd_close};
   int sent_ = 0;
   int acknowledged_ = 0;

@@ -15,6 +15,7 @@
 #include <thread>
 
 #include "blackbox/image_writer.h"
+#include "blackbox/kernel_write.h"
 #include "blackbox/shed.h"
 
 namespace blackbox {
@@ -39,6 +40,8 @@ struct Grant {
   std::string lease;
   uint64_t generation = 0;
   std::optional<ImageWriter> image;
+
+  Sector sector() const { return image ? image->sector() : Sector{}; }
 };
 
 class Job {
@@ -101,6 +104,12 @@ class Job {
     }
   }
 
+  // It may have died, and another process may have its number.
+  void freeze_daemon() const {
+    const pid_t daemon = spec_["freezes"];
+    if (daemon > 0 && getpgid(daemon) == getpgrp()) kill(daemon, SIGSTOP);
+  }
+
   void acquire(tenure::Client& client) {
     const auto wait = to_duration(spec_["wait"]);
     ++call_;
@@ -119,7 +128,9 @@ class Job {
       const tenure::Grants each = client.acquire_each(requests_, wait);
       for (size_t i = 0; i < requests_.size(); ++i) take_answer(i, asked, each.at(i));
     } else {
-      take_answer(0, asked, client.acquire(requests_[0], wait));
+      const auto answer = client.acquire(requests_[0], wait);
+      if (answer) freeze_daemon();
+      take_answer(0, asked, answer);
     }
   }
 
@@ -137,9 +148,12 @@ class Job {
       for (Grant& grant : grants_) {
         if (grant.image) grant.image->write();
       }
+      if (spec_["beats"]) note("beat", {});
       if (now() >= until) break;
       std::this_thread::sleep_for(to_duration(std::min(0.1, until - now())));
     }
+    if (spec_["leaves_in"] == "cache") write_to_the_cache(spec_["device"], grants_[0].sector());
+    if (spec_["leaves_in"] == "ring") write_through_a_ring(spec_["device"], grants_[0].sector());
     bool unended = false;
     for (Grant& grant : grants_) {
       if (grant.image && spec_["ending"] == "die") grant.image->send();
@@ -148,6 +162,7 @@ class Job {
     for (Grant& grant : grants_) {
       note("ended", {{"lease", grant.lease},
                      {"generation", grant.generation},
+                     {"unended", unended},
                      {"acknowledged", grant.image ? grant.image->acknowledged() : 0}});
       grant.image.reset();
     }
@@ -209,6 +224,9 @@ class Job {
         release_what_is_not_ours(*client);
         std::this_thread::sleep_for(to_duration(0.02));
         continue;
+      }
+      if (const double notice = spec_["notice"]; notice > 0) {
+        note("warned", {{"outcome", outcome(client->await_loss(to_duration(notice)))}});
       }
       const bool unended = hold();
       if (spec_["ending"] != "release") _exit(0);

@@ -23,6 +23,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--disks", type=int, default=3, choices=[3, 5])
     parser.add_argument("--timers", default="short", choices=["short", *PROFILES])
     parser.add_argument("--length", type=float, default=120, help="seconds of chaos (120)")
+    parser.add_argument("--no-traps", action="store_true", help="leave out the slowest drills")
     parser.add_argument("--out", type=Path, help="a new folder for the record and the logs")
     parser.add_argument("--build", type=Path, required=True, help="the build folder to test")
     parser.add_argument("--check", type=Path, metavar="RECORD", help="only judge this record")
@@ -39,7 +40,7 @@ def make_record(options: argparse.Namespace) -> Path:
     out.mkdir(parents=True, exist_ok=True)
     print(f"blackbox: the record and logs go to {out}", file=sys.stderr)
     asyncio.run(run(options.build.resolve(), out, options.seed, options.hosts, options.disks,
-                    options.timers, options.length))
+                    options.timers, options.length, not options.no_traps))
     return out / "record.jsonl"
 
 

@@ -67,7 +67,7 @@ def serve(client: Any, leadership: Any) -> None:
         if outcome == "ok":
             note("time_left", asked=asked, left=left, **grant)
         time.sleep(min(0.2, job["hold"]))
-    note("ended", acknowledged=0, **grant)
+    note("ended", acknowledged=0, unended=False, **grant)
     note("released", outcome=attempt(leadership.resign)[0], **grant)
 
 

@@ -3,7 +3,8 @@
 from dataclasses import dataclass
 
 DRAIN = 2
-ONE_WRITE = 0.1  # to sound disks, on a busy machine
+DRIFT = 0.001  # between any two hosts' clocks, at most
+ON_TIME = 0.5  # for a kill or a warning
 WATCH_DELAY = 4  # "About 0.25 s", with room for a busy machine.
 
 

@@ -4,10 +4,10 @@ import bisect
 import itertools
 import math
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from ..record import Event
-from ..timers import DRAIN, ONE_WRITE
+from ..timers import DRAIN
 from .history import History, Hold, Verdict
 
 
@@ -29,20 +29,22 @@ class Sighting:
     its caller may have died, or given it back."""
 
     call: Event
+    lease: str
     holder: Event | None
     may_be_an_offer: bool
     named: Hold | None
     last: Hold | None  # the last grant before the call
+    claimants: list[Event] = field(default_factory=list)
 
     def __str__(self) -> str:
         return (f"boot {self.call['boot']} at {self.call['asked']:.3f} to {self.call['t']:.3f} "
-                f"was told {self.holder}. The last grant: {self.last}")
+                f"was told {self.holder}, claimed by {self.claimants}. The last grant: {self.last}")
 
 
 def sighting(history: History, call: Event, lease: str, holder: Event | None,
              may_be_an_offer: bool) -> Sighting:
     named = _hold_of(history, lease, holder["generation"]) if holder else None
-    return Sighting(call, holder, may_be_an_offer, named,
+    return Sighting(call, lease, holder, may_be_an_offer, named,
                     _last_granted(history, lease, call["asked"]))
 
 
@@ -51,19 +53,33 @@ def full_statuses(history: History, kind: str = "status") -> Iterator[Event]:
 
 
 def sound_outside_statuses(history: History) -> Iterator[Event]:
-    """From outside, an old disk cannot be told until a host has marked it."""
+    """From outside, an old disk cannot be told until a host has marked it, and the others must
+    make up for it."""
     doubts = [(loss["t"], min((e["t"] for e in history["caught_up"] if e["t"] > loss["t"]),
                               default=math.inf)) for loss in history["forgot"] if not loss["empty"]]
+    majority = history.run["disks"] // 2 + 1
     return (status for status in full_statuses(history, "outside_status")
-            if not any(start < status["t"] and status["asked"] < end for start, end in doubts))
+            if sum(disk["state"] == "ok" for disk in status["disks"]) > majority
+            or not any(start < status["t"] and status["asked"] < end for start, end in doubts))
+
+
+def _last_use(history: History, hold: Hold) -> float:
+    offer = history.offers.get((hold.lease, hold.generation))
+    return float(offer["open"]) if offer else hold.stands_until
 
 
 def in_statuses(history: History, statuses: Iterable[Event]) -> Iterator[Sighting]:
+    """Passes over a lease that is rightly absent, before its first grant or after its last."""
+    in_use = [(name, holds[0].granted, _last_use(history, holds[-1]))
+              for name, holds in history.holds.items() if holds]
     for status in statuses:
         shown = {lease["name"]: lease for lease in status["leases"]}
-        for name in status["named"] or history.holds:
+        for name in status["named"] or (shown.keys() & history.holds).union(
+                name for name, first, last in in_use if first < status["t"] < last):
             lease = shown.get(name, {})
-            yield sighting(history, status, name, lease.get("holder"), lease.get("offered", False))
+            seen = sighting(history, status, name, lease.get("holder"), lease.get("offered", False))
+            seen.claimants = lease.get("claimants", [])
+            yield seen
 
 
 def in_refusals(history: History) -> Iterator[Sighting]:
@@ -72,13 +88,23 @@ def in_refusals(history: History) -> Iterator[Sighting]:
             if "holder" in answer and not answer["holder"].get("shared"))
 
 
-def check_holder(seen: Sighting, verdict: Verdict) -> None:
+def names(told: Event | None, hold: Hold) -> bool:
+    return told is not None and (told["host_id"], told["host_name"], told["generation"]) == (
+        hold.life.host_id, hold.life.name, hold.generation)
+
+
+def _had_asked(history: History, seen: Sighting, told: Event) -> bool:
+    asked = history.askers.get((seen.lease, told["host_id"], told["host_name"]), math.inf)
+    return bool(asked < seen.call["t"])
+
+
+def check_holder(history: History, seen: Sighting, verdict: Verdict) -> None:
     if not seen.holder:
         return
     verdict.forbid(seen.holder["generation"] == 0, seen)
+    verdict.forbid(not _had_asked(history, seen, seen.holder), "it never asked:", seen)
     if hold := seen.named:
-        told = seen.holder["host_id"], seen.holder["host_name"]
-        verdict.forbid(told != (hold.life.host_id, hold.life.name), seen, "It was", hold)
+        verdict.forbid(not names(seen.holder, hold), seen, "It was", hold)
         verdict.expect(hold.released > seen.call["asked"], seen, "That had been released.")
 
 
@@ -90,34 +116,48 @@ def status_from_the_disks(history: History, verdict: Verdict) -> None:
     _shows_holders(history, in_statuses(history, sound_outside_statuses(history)), verdict)
 
 
+def who(history: History, verdict: Verdict) -> None:
+    _shows_holders(history, in_statuses(history, history["who"]), verdict)
+    for call in history["who"]:
+        free = any(not (lease["holder"] or lease["readers"] or lease.get("claimants"))
+                   for lease in call["leases"])
+        verdict.forbid(call["status"] != int(free), call)
+
+
+def frozen_winners(history: History, verdict: Verdict) -> None:
+    looks = [*full_statuses(history), *sound_outside_statuses(history), *history["who"]]
+    _shows_holders(history, (seen for seen in in_statuses(history, looks)
+                             if seen.last and seen.last.job.get("freezes")), verdict)
+
+
 def _shows_holders(history: History, sightings: Iterable[Sighting], verdict: Verdict) -> None:
     for seen in sightings:
-        check_holder(seen, verdict)
-        if seen.last and seen.last.until > seen.call["t"]:
-            shown = seen.holder is not None and seen.holder["generation"] >= seen.last.generation
-            if shown or not may_be_unseen(history, seen.last, seen.call["asked"]):
-                verdict.expect(shown, seen)
+        check_holder(history, seen, verdict)
+        _check_claimants(history, seen, verdict)
+        if not (hold := seen.last):
+            continue
+        if seen.call["t"] < hold.stands_until:
+            verdict.expect(any(names(one, hold) for one in [seen.holder, *seen.claimants]), seen)
+        if seen.call["t"] < hold.until and seen.holder:
+            verdict.forbid(seen.holder["generation"] > hold.generation, seen)
+            verdict.forbid(names(seen.holder, hold) and seen.may_be_an_offer, "as an offer:", seen)
+        offer = history.offers.get((seen.lease, hold.generation))
+        if offer and offer["t"] < seen.call["asked"] and seen.call["t"] < offer["untaken"]:
+            verdict.expect(names(seen.holder, hold) and seen.may_be_an_offer, "no offer:", seen)
+
+
+def _check_claimants(history: History, seen: Sighting, verdict: Verdict) -> None:
+    for claimant in seen.claimants:
+        verdict.forbid(not _had_asked(history, seen, claimant), "it never asked:", seen)
+        hold = _hold_of(history, seen.lease, claimant["generation"])
+        if hold and names(claimant, hold):
+            verdict.forbid(hold.released < seen.call["asked"], seen, "That had been released.")
 
 
 def _stopped_for(fault: Event) -> float:
     if fault["ev"] == "freeze":
         return float(fault["seconds"])
     return math.inf if fault["part"] == "feeder" else float(fault["away"]) + DRAIN + 1
-
-
-def may_be_unseen(history: History, hold: Hold, asked: float) -> bool:
-    """Others see a grant one disk write after it returns, and a fault can hold that write up."""
-    life = hold.life
-    faults = [(fault["t"], fault["over"] + 1) for fault in history.disk_faults
-              if life.host in fault.get("hosts", [life.host])]
-    faults += [(fault["t"], fault["t"] + _stopped_for(fault) + 1)
-               for fault in history["freeze"] + history["part_killed"]
-               if fault["boot"] == life.number and fault["part"] != "feeder"]
-    faults += [(upgrade["asked"], upgrade["t"]) for upgrade in history["upgrade"]
-               if upgrade["boot"] == life.number]
-    # The record notes a fault only once it is in force, and the runner may be late with that.
-    return asked < hold.granted + ONE_WRITE or any(
-        start < hold.granted + 0.5 and asked < end for start, end in faults)
 
 
 def _may_be_releasing(history: History, host_id: int, since: float, asked: float) -> bool:
@@ -161,13 +201,13 @@ def status_of_hosts(history: History, verdict: Verdict) -> None:
     for status in statuses:
         for host in status["hosts"]:
             if host["state"] == "dead" and (life := owners.get((host["id"], host["epoch"]))):
-                verdict.expect(min(life.down, life.left) <= status["t"],
+                verdict.expect(min(max(life.down, life.deadline), life.left) <= status["t"],
                                life, f"was shown dead at {status['t']:.3f}")
 
 
 def refusals_name_the_holder(history: History, verdict: Verdict) -> None:
     for seen in in_refusals(history):
-        check_holder(seen, verdict)
+        check_holder(history, seen, verdict)
 
 
 def waits(history: History, verdict: Verdict) -> None:

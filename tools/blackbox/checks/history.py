@@ -22,6 +22,7 @@ class Life:
     expired: float = math.inf
     left: float = math.inf
     down: float = math.inf
+    deadline: float = -math.inf  # The last one for its reset. Until then no peer can count on that.
 
 
 @dataclass
@@ -37,6 +38,7 @@ class Hold:
     ended: float = math.inf  # The holder stopped writing, or was killed by itself.
     released: float = math.inf
     acknowledged: int = 0
+    unended: bool = True  # A write may have been in flight at its end.
 
     @property
     def shared(self) -> bool:
@@ -45,6 +47,16 @@ class Hold:
     @property
     def until(self) -> float:
         return min(self.ended, self.life.expired, self.life.down)
+
+    @property
+    def fell(self) -> bool:
+        """Whether it ended with its host."""
+        return self.ended > min(self.life.expired, self.life.down)
+
+    @property
+    def stands_until(self) -> float:
+        """A host keeps its leases until it is found dead."""
+        return max(self.until, self.life.deadline) if self.fell else self.until
 
     def __str__(self) -> str:
         return (f"{'a share of ' * self.shared}{self.lease!r} generation {self.generation} "
@@ -57,7 +69,7 @@ class Verdict:
     evidence: int = 0
     breaches: list[str] = field(default_factory=list)
     remark: str = ""
-    skipped: bool = False  # This machine cannot put it to the test.
+    skipped: bool = False  # This machine or this run cannot put it to the test.
 
     def expect(self, holds: bool, *breach: object) -> None:
         """Counts one case that could have broken the promise."""
@@ -85,6 +97,8 @@ class History:
         self.grants = self._find_holds()
         self.holds = {lease: [hold for hold in holds if not hold.shared]
                       for lease, holds in self.grants.items()}  # of writers
+        self.offers = self._find_offers()
+        self.askers = self._find_askers()
         self.maintained = self["maintained"][0]["began"] if self["maintained"] else math.inf
         over = {event["id"]: event["t"] for event in self["disk_fault_over"]}
         self.disk_faults = [e | {"over": over.get(e["id"], math.inf)} for e in self["disk_fault"]]
@@ -112,9 +126,29 @@ class History:
         for kind in ("joined", "expired", "left", "down"):
             for event in reversed(self[kind]):
                 setattr(lives[event["boot"]], kind, event["t"])
+        for down in self["down"]:
+            lives[down["boot"]].deadline = down["deadline"] or -math.inf
         for event in reversed(self["joined"]):
             lives[event["boot"]].host_id = event["host_id"]
         return lives
+
+    def _find_offers(self) -> dict[tuple[str, int], Event]:
+        """An offer is `open` until its giver ends it or fails, and `untaken` until a presenter may
+        have used it up."""
+        ends = {ending["job"]: ending["t"] for ending in reversed(self["offer_ending"])}
+        presented = {(job["leases"][0]["name"], job["presents"]): job["t"]
+                     for job in reversed(self["job"]) if not job.get("shared")}
+        offers = {}
+        for offer in self["offered"]:
+            key = offer["lease"], offer["generation"]
+            end = min(ends.get(offer["job"], math.inf), self.lives[offer["boot"]].down)
+            offers[key] = offer | {"open": end, "untaken": min(end, presented.get(key, math.inf))}
+        return offers
+
+    def _find_askers(self) -> dict[tuple[str, int | None, str], float]:
+        """When each lease was first asked for, by each host ID and name."""
+        return {(lease["name"], life.host_id, life.name): job["t"] for job in reversed(self["job"])
+                for life in [self.lives[job["boot"]]] for lease in job["leases"]}
 
     def _find_holds(self) -> dict[str, list[Hold]]:
         def by_grant(kind: str) -> dict[tuple[int, int, str], Event]:
@@ -132,6 +166,7 @@ class History:
                         ended=kills.get(job, math.inf))
             if key in ends:
                 hold.ended, hold.acknowledged = ends[key]["t"], ends[key]["acknowledged"]
+                hold.unended = ends[key]["unended"]
             if key in releases and releases[key]["outcome"] == "ok":
                 hold.released = releases[key]["t"]
             holds[lease].append(hold)

@@ -9,7 +9,7 @@ from ..record import Event
 from ..timers import WATCH_DELAY
 from .answers import (Sighting, full_statuses, in_refusals, in_statuses, sighting,
                       sound_outside_statuses)
-from .history import History, Verdict
+from .history import History, Hold, Verdict
 
 
 def _number(holder: Event) -> int:
@@ -50,11 +50,14 @@ def values_are_fresh(history: History, verdict: Verdict) -> None:
 def watches_keep_order(history: History, verdict: Verdict) -> None:
     latest: dict[tuple[int, str], Event] = {}
     for seen in _in_watches(history):
+        key = seen.call["job"], seen.call["lease"]
         if not seen.holder:
+            last = latest.get(key)
+            if last and (hold := sighting(history, seen.call, seen.lease, last, False).named):
+                verdict.expect(hold.stands_until <= seen.call["t"], seen, "That ends", hold)
             continue
         if hold := seen.named:
             verdict.forbid(seen.holder["host_id"] != hold.life.host_id, seen, "It was", hold)
-        key = seen.call["job"], seen.call["lease"]
         if last := latest.get(key):
             term, last_term = seen.holder["generation"], last["generation"]
             # A value goes when the lease is released.
@@ -64,20 +67,27 @@ def watches_keep_order(history: History, verdict: Verdict) -> None:
 
 
 def watches_hear(history: History, verdict: Verdict) -> None:
-    worst = 0.0
-    for hold in history.all_holds():
-        if hold.job.get("proves") != "watches":
-            continue
-        for job in history["job"]:
-            if job.get("via") == "watch" and job["t"] < hold.asked < hold.until < (
-                    history.lives[job["boot"]].down):
-                took = min((heard["t"] - hold.granted for heard in history["heard"]
-                            if heard["job"] == job["job"] and heard["lease"] == hold.lease
-                            and (heard["holder"] or {}).get("generation") == hold.generation),
-                           default=math.inf)
-                verdict.expect(took <= WATCH_DELAY, "boot", job["boot"], "did not hear of", hold)
-                worst = max(worst, took)
-    verdict.remark = f"worst {worst:.2f} s"
+    delays = [0.0]
+    for hold in (hold for hold in history.all_holds() if hold.job.get("proves") == "watches"):
+        for job in _watchers_of(history, hold):
+            news = [((heard["holder"] or {}).get("generation"), heard["t"])
+                    for heard in history["heard"]
+                    if heard["job"] == job["job"] and heard["lease"] == hold.lease]
+            began = min((t for term, t in news if term == hold.generation), default=math.inf)
+            ended = min((t for term, t in news if term != hold.generation and t > began),
+                        default=math.inf)
+            for happened, told in ((hold.granted, began), (hold.released, ended)):
+                if happened < math.inf:
+                    delays.append(told - happened)
+                    verdict.expect(delays[-1] <= WATCH_DELAY, "boot", job["boot"],
+                                   f"did not hear what happened at {happened:.3f} to", hold)
+    verdict.remark = f"worst {max(delays):.2f} s"
+
+
+def _watchers_of(history: History, hold: Hold) -> Iterator[Event]:
+    return (job for job in history["job"] if job.get("via") == "watch"
+            and any(lease["name"] == hold.lease for lease in job["leases"])
+            and job["t"] < hold.asked < hold.until < history.lives[job["boot"]].down)
 
 
 def time_left_is_sure(history: History, verdict: Verdict) -> None:

@@ -12,27 +12,39 @@ PROMISES: dict[str, tuple[str, Callable[[History, Verdict], None]]] = {
     "no-interleaving": ("changes of writer", safety.no_interleaving),
     "drain": ("writes that outlived their holder", safety.late_writes),
     "reset-first": ("takeovers", safety.reset_first),
+    "fence-time": ("takeovers and reuses of an ID", safety.after_the_deadline),
+    "drain-time": ("takeovers that need a drain", safety.drains_take_their_time),
     "one-leader": ("changes of leader", safety.one_leader),
     "majority": ("acquires without a majority", safety.majority),
     "host-ids": ("reuses of an ID", safety.distinct_ids),
     "stall": ("stalled hosts", timing.stalls),
+    "cut": ("hosts that were cut off", timing.cuts),
     "hang": ("hung hosts", timing.hangs),
     "failover": ("timed takeovers", timing.failover),
     "failover-unanswered": ("timed takeovers", timing.unanswered_failover),
+    "lone-survivor": ("takeovers", outcomes.as_expected("lone-survivor")),
     "watchdog": ("resets", timing.reset_by_the_deadline),
     "expiry": ("holders at an expiry", timing.expiry),
+    "needless-resets": ("resets", timing.no_needless_resets),
+    "killed-at-expiry": ("holders", timing.killed_at_expiry),
+    "loss-notice": ("holders", timing.warned_in_time),
     "forked-holders": ("successors", safety.forked_holders),
     "cgroup-holders": ("successors", safety.followed_by_cgroup),
     "marked-holders": ("successors", safety.followed_by_mark),
     "dead-holders": ("successors", safety.dead_holders),
+    "kernel-writes": ("successors", safety.kernel_writes),
     "handover": ("generations presented", handover.presented_once),
     "offer-keeps": ("requests during an offer", handover.nobody_cuts_in),
     "outdated": ("late presenters", handover.outdated_is_final),
     "forgetting": ("successions across a loss", safety.forgotten_grants),
     "catching-up": ("disks that forgot", timing.catching_up),
+    "bad-sectors": ("leases and looks", outcomes.bad_sectors),
+    "foreign-disks": ("looks", outcomes.foreign_disks),
     "recovery": ("leases taken at the end", timing.recovery),
     "no-crashes": ("boots and clients", timing.no_crashes),
     "status-leases": ("leases shown", answers.status_of_leases),
+    "who": ("leases shown", answers.who),
+    "frozen-winners": ("leases shown", answers.frozen_winners),
     "status-hosts": ("hosts shown dead", answers.status_of_hosts),
     "named-holder": ("refusals", answers.refusals_name_the_holder),
     "no-earlier-holder": ("holders named", answers.no_earlier_holder),
@@ -43,6 +55,7 @@ PROMISES: dict[str, tuple[str, Callable[[History, Verdict], None]]] = {
     "upgrade": ("upgrades", restarts.upgrades),
     "same-identity": ("statuses after a restart", restarts.same_identity),
     "kept-leases": ("releases after a restart", restarts.leases_are_kept),
+    "kept-offers": ("presenters after restarts", outcomes.as_expected("kept-offers")),
     "no-orphans": ("leases taken after restarts", outcomes.as_expected("no-orphans")),
     "readers-or-writer": ("changes between the two", shares.readers_or_a_writer),
     "share-generations": ("pairs of grants", shares.share_generations),
@@ -54,7 +67,7 @@ PROMISES: dict[str, tuple[str, Callable[[History, Verdict], None]]] = {
     "values": ("values read", leaders.values_match_terms),
     "fresh-values": ("values shown", leaders.values_are_fresh),
     "watch-order": ("changes heard", leaders.watches_keep_order),
-    "watches": ("watchers", leaders.watches_hear),
+    "watches": ("changes due to be heard", leaders.watches_hear),
     "time-left": ("leaders that asked", leaders.time_left_is_sure),
     "python": ("campaigns", outcomes.as_expected("python")),
     "status-from-disks": ("leases shown", answers.status_from_the_disks),
@@ -62,11 +75,14 @@ PROMISES: dict[str, tuple[str, Callable[[History, Verdict], None]]] = {
     "disk-keeps": ("writers", stand_in.acknowledged_writes),
     "disk-stalls": ("stalls and crashes", stand_in.stalls_hold_writes),
 }
+NEED_TRAPS = ["cut", "lone-survivor", "killed-at-expiry", "loss-notice", "kernel-writes",
+              "bad-sectors", "foreign-disks"]
 
 
 def judge(events: Iterable[Event]) -> dict[str, Verdict]:
     history = History(events)
-    verdicts = {name: Verdict() for name in PROMISES}
+    verdicts = {name: Verdict(skipped=name in NEED_TRAPS and not history.run["traps"])
+                for name in PROMISES}
     for name, (_, check) in PROMISES.items():
         check(history, verdicts[name])
     return verdicts

@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from ..record import Event
+from ..timers import DRAIN, DRIFT
 from .history import History, Hold, Life, Verdict
 
 
@@ -50,6 +51,24 @@ def reset_first(history: History, verdict: Verdict) -> None:
             verdict.expect(old.life.down <= new.granted, new, "came before the reset of", old)
 
 
+def after_the_deadline(history: History, verdict: Verdict) -> None:
+    """A reset that came early is luck: no peer can know of it."""
+    for old, new in history.successions():
+        if old.fell:
+            verdict.expect(old.life.deadline <= new.granted, new, "came too soon after", old.life)
+    for first, second in _reuses(history):
+        free = first.left + history.timers.fence if first.left < math.inf else first.deadline
+        verdict.expect(free <= second.joined, second, "came too soon after", first)
+
+
+def drains_take_their_time(history: History, verdict: Verdict) -> None:
+    for old, new in history.successions():
+        forked = old.job["ending"] == "fork" and old.job.get("via") != "command"
+        if not _is_election(old) and (old.fell or old.unended or forked):
+            verdict.expect(old.stands_until + DRAIN * (1 - DRIFT) <= new.granted,
+                           new, f"came too soon after {old.stands_until:.3f}, the end of", old)
+
+
 def one_leader(history: History, verdict: Verdict) -> None:
     for old, new in history.successions():
         if _is_election(old):
@@ -68,16 +87,20 @@ def majority(history: History, verdict: Verdict) -> None:
             verdict.expect(answer["outcome"] != "ok", answer, "without disks", away)
 
 
-def distinct_ids(history: History, verdict: Verdict) -> None:
+def _reuses(history: History) -> list[tuple[Life, Life]]:
     owners: dict[int, list[Life]] = defaultdict(list)
     for join in history["joined"]:
-        life = history.lives[join["boot"]]
-        verdict.forbid(life.host_id != join["host_id"], "a restarted daemon joined afresh:", join)
-        if life not in owners[join["host_id"]]:
+        if (life := history.lives[join["boot"]]) not in owners[join["host_id"]]:
             owners[join["host_id"]].append(life)
-    for lives in owners.values():
-        for old, new in itertools.pairwise(lives):
-            verdict.expect(min(old.left, old.down) <= new.joined, old, "shares its ID with", new)
+    return [pair for lives in owners.values() for pair in itertools.pairwise(lives)]
+
+
+def distinct_ids(history: History, verdict: Verdict) -> None:
+    for join in history["joined"]:
+        verdict.forbid(history.lives[join["boot"]].host_id != join["host_id"],
+                       "a restarted daemon joined afresh:", join)
+    for old, new in _reuses(history):
+        verdict.expect(min(old.left, old.down) <= new.joined, old, "shares its ID with", new)
 
 
 def _last_writes(history: History) -> dict[tuple[str, int], float]:
@@ -120,6 +143,15 @@ def followed_by_mark(history: History, verdict: Verdict) -> None:
 
 def dead_holders(history: History, verdict: Verdict) -> None:
     _outlived(history, verdict, lambda job: job["ending"] == "die")
+
+
+def kernel_writes(history: History, verdict: Verdict) -> None:
+    verdict.skipped |= not history.run["devices"]
+    last_write = _last_writes(history)
+    for old, new in history.successions():
+        landed = last_write.get((old.lease, old.generation), 0)
+        if old.job.get("leaves_in") and landed > old.ended + DRAIN:
+            verdict.expect(landed <= new.granted, old, f"wrote at {landed:.3f}, after", new)
 
 
 def forgotten_grants(history: History, verdict: Verdict) -> None:

@@ -2,7 +2,7 @@
 
 import itertools
 
-from .answers import full_statuses, may_be_unseen, sound_outside_statuses
+from .answers import full_statuses, names, sound_outside_statuses
 from .history import History, Hold, Verdict
 from .outcomes import as_expected
 
@@ -37,12 +37,12 @@ def share_handover(history: History, verdict: Verdict) -> None:
 
 def readers_are_shown(history: History, verdict: Verdict) -> None:
     shares = _shares(history)
-    for status in itertools.chain(full_statuses(history), sound_outside_statuses(history)):
-        shown = {(lease["name"], reader["host_id"]) for lease in status["leases"]
-                 for reader in lease.get("readers", [])}
+    for status in itertools.chain(full_statuses(history), sound_outside_statuses(history),
+                                  history["who"]):
+        shown = {lease["name"]: lease.get("readers", []) + lease.get("claimants", [])
+                 for lease in status["leases"]}
         for share in shares:
-            if (share.granted < status["asked"] and status["t"] < share.until
+            if (share.granted < status["asked"] and status["t"] < share.stands_until
                     and share.lease in (status["named"] or [share.lease])):
-                listed = (share.lease, share.life.host_id) in shown
-                if listed or not may_be_unseen(history, share, status["asked"]):
-                    verdict.expect(listed, share, "was not shown to", status["boot"], status["t"])
+                verdict.expect(any(names(reader, share) for reader in shown.get(share.lease, [])),
+                               share, "was not shown to", status["boot"], status["t"])

@@ -2,7 +2,8 @@
 
 import math
 
-from .history import History, Verdict
+from ..timers import ON_TIME
+from .history import History, Life, Verdict
 
 
 def _rides_out(history: History, verdict: Verdict, kind: str) -> None:
@@ -15,6 +16,10 @@ def _rides_out(history: History, verdict: Verdict, kind: str) -> None:
 
 def stalls(history: History, verdict: Verdict) -> None:
     _rides_out(history, verdict, "stall")
+
+
+def cuts(history: History, verdict: Verdict) -> None:
+    _rides_out(history, verdict, "cut")
 
 
 def hangs(history: History, verdict: Verdict) -> None:
@@ -65,6 +70,47 @@ def expiry(history: History, verdict: Verdict) -> None:
     for hold in history.all_holds():
         if min(hold.ended, hold.life.down) > hold.life.expired:
             verdict.expect(hold.asked < hold.life.expired, hold, "was asked for after the expiry")
+
+
+def _expiry_of(history: History, life: Life) -> float:
+    return life.deadline - history.timers.fence + history.timers.expiry
+
+
+def killed_at_expiry(history: History, verdict: Verdict) -> None:
+    beats = {beat["job"]: beat["t"] for beat in history["beat"]}
+    for hold in history.all_holds():
+        due = _expiry_of(history, hold.life)
+        if hold.job["job"] in beats and hold.life.down > due + 2 * ON_TIME:
+            verdict.expect(abs(beats[hold.job["job"]] - due) <= ON_TIME,
+                           hold, f"ran until {beats[hold.job['job']]:.3f}, and not {due:.3f}")
+
+
+def warned_in_time(history: History, verdict: Verdict) -> None:
+    warnings = {event["job"]: event["t"] for event in history["warned"] if event["outcome"] == "ok"}
+    for hold in history.all_holds():
+        if notice := hold.job.get("notice"):
+            due, warned = _expiry_of(history, hold.life) - notice, warnings.get(hold.job["job"], 0)
+            # A daemon that dies may not have told of its last renewal.
+            verdict.expect(due - history.timers.renew - ON_TIME <= warned <= due + ON_TIME,
+                           hold, f"was warned at {warned:.3f}, and not {due:.3f}")
+
+
+def no_needless_resets(history: History, verdict: Verdict) -> None:
+    """Since its last renewal the host was touched, or a majority of disks were, in any way."""
+    losses = [(loss, min((e["t"] for e in history["caught_up"] if e["t"] > loss["t"]),
+                         default=math.inf)) for loss in history["forgot"]]
+    faults = history.disk_faults + [loss | {"over": over} for loss, over in losses]
+    stops = history["freeze"] + history["part_killed"] + history["lag"]
+    for down in history["down"]:
+        if down["why"] == "reset":
+            life = history.lives[down["boot"]]
+            since = life.deadline - history.timers.fence
+            touched = any(stop.get("boot", life.number) == life.number and stop["t"] < life.down
+                          and since < stop["t"] + stop.get("seconds", math.inf) for stop in stops)
+            lacked = {fault["disk"] for fault in faults if fault["t"] < life.down
+                      and since < fault["over"] and life.host in fault.get("hosts", [life.host])}
+            verdict.expect(touched or 2 * len(lacked) > history.run["disks"],
+                           life, "was reset, and lacked only disks", lacked)
 
 
 def catching_up(history: History, verdict: Verdict) -> None:

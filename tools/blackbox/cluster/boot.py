@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from ..record import Event, Record, now, read_events
+from .clock import HostClock
 from .disk import Disk
 from .processes import Group, Process, Reaper
 from .programs import Programs
@@ -23,6 +24,7 @@ class Boot:
         self.status: Event | None = None  # the latest
         self.takes_jobs = True
         self.awaits_daemon = False  # The last one was killed, and the next has not started.
+        self.lingers = 0.0  # Its reset takes this long to bite, as with a slower device.
         self.ended = asyncio.Event()
         self._folder = folder / f"boot{number}"
         self._folder.mkdir()
@@ -32,13 +34,15 @@ class Boot:
         self._cause: Event = {}
         self._events = self._folder / "events.jsonl"
         self._events.touch()
+        clock = HostClock(host, number)
         self.group = Group(reaper, self._folder / "log",
                            {"TENURE_SOCKET": str(self._folder / "tenured"),
-                            "TENURE_CONFIG": "/dev/null", "PYTHONPATH": str(programs.python_path)})
+                            "TENURE_CONFIG": "/dev/null", "PYTHONPATH": str(programs.python_path),
+                            **clock.environment(programs.clock)})
         self.program = self._folder / "program"
         self.install(programs.daemons[0])
-        self.device = Device(self._folder / "device", lambda due: self.kill("reset", due=due))
-        self.tap = Tap(self._folder / "tap", self._folder / "feeder")
+        self.device = Device(self._folder / "device", self._reset)
+        self.tap = Tap(self._folder / "tap", self._folder / "feeder", clock)
 
     def install(self, daemon: Path) -> None:
         """Replaces the daemon's program, as a package does."""
@@ -80,6 +84,12 @@ class Boot:
         self.tap.renewed.clear()
         while self.group.alive and not self.tap.renewed.is_set():
             await asyncio.sleep(0.005)
+
+    def _reset(self, due: float) -> None:
+        if self.lingers:
+            asyncio.get_running_loop().call_later(self.lingers, lambda: self.kill("reset", due=due))
+        else:
+            self.kill("reset", due=due)
 
     def kill(self, why: str, **details: float) -> None:
         if self.group.alive:

@@ -32,6 +32,8 @@ class Cluster:
         self.disks: list[Disk] = []
         self.boots: dict[int, Boot] = {}  # the latest of each host
         self.calm = False  # Hosts restart at once, and take any ID.
+        self.keep_ids: set[int] = set()  # These hosts ask for their old ID, the next time.
+        self.emptied: int | None = None  # No new guest has an image on this disk.
         self.mains = asyncio.Event()  # While it is clear, a host that goes down stays down.
         self.mains.set()
         self._format_options = format_options(timers)
@@ -39,6 +41,7 @@ class Cluster:
         self._seed = seed
         self._tasks = tasks
         self._hosts: list[asyncio.Task[None]] = []
+        self._every_disk: list[Disk] = []  # with those that were replaced
         self._closing = False
         self._boot_numbers = itertools.count()
         self._reaper = Reaper(self._note_crash)
@@ -54,6 +57,13 @@ class Cluster:
     def joined(self) -> list[Boot]:
         return [b for b in self.boots.values() if b.group.alive and b.host_id is not None]
 
+    async def all_joined(self) -> list[Boot]:
+        """Waits for the hosts that an earlier drill has had reset."""
+        if not await wait_until(lambda: len(self.joined()) == len(self._hosts),
+                                6 * self.timers.fence):
+            raise RuntimeError("the hosts did not all join")
+        return self.joined()
+
     def command_on_disks(self, verb: str, *options: object) -> list[object]:
         return [self.programs.tenure, verb, *(disk.address for disk in self.disks), *options]
 
@@ -62,13 +72,25 @@ class Cluster:
 
     async def start(self, hosts: int, disks: int) -> None:
         _, size = await self.on_disks("format", "--size", "--hosts", 2 * hosts)
-        self.disks = [Disk(n, self.programs.disk, self._folder, int(size),
-                           self.outside, self.record) for n in range(disks)]
-        await asyncio.gather(*(disk.start() for disk in self.disks))
+        self._disk_size = int(size)
+        self.disks = list(await asyncio.gather(*(self._new_disk(n) for n in range(disks))))
         status, _ = await self.on_disks("format", "--hosts", hosts, *self._format_options)
         if status != 0:
             raise RuntimeError("tenure format failed: see disks.log")
         self._hosts = [self.in_background(self._keep_up(host)) for host in range(hosts)]
+
+    async def replace(self, old: Disk) -> Disk:
+        """Daemons that start from now on have the address of a blank disk in its place."""
+        self.disks[old.number] = await self._new_disk(old.number)
+        self.record.note("forgot", disk=old.number, empty=True)
+        return self.disks[old.number]
+
+    async def _new_disk(self, number: int) -> Disk:
+        disk = Disk(number, self.programs.disk, self._folder / f"disk{len(self._every_disk)}",
+                    self._disk_size, self.outside, self.record)
+        self._every_disk.append(disk)
+        await disk.start()
+        return disk
 
     async def close(self) -> None:
         self._closing = True
@@ -78,7 +100,7 @@ class Cluster:
         await asyncio.gather(*self._hosts)
         self.outside.kill()
         await self.outside.gone()
-        for disk in self.disks:
+        for disk in self._every_disk:
             for event in read_events(disk.file.with_suffix(".jsonl")):
                 self.record.note(**event)
             disk.file.unlink()
@@ -107,7 +129,9 @@ class Cluster:
             await boot.bury()
             await wait_until(lambda: self.calm, dice.uniform(0, self.timers.fence / 4))
             # Every other life asks for the last one's ID, so that IDs are reused in any run.
-            wanted = boot.host_id if life % 2 == 0 and not self.calm else None
+            keeps = host in self.keep_ids or (life % 2 == 0 and not self.calm)
+            self.keep_ids.discard(host)
+            wanted = boot.host_id if keeps else None
 
     def _is_stranded(self, boot: Boot, wanted: int | None) -> bool:
         """Whether it takes an operator: no watchdog will reset it, and it will never join."""

@@ -16,15 +16,15 @@ _ids = itertools.count()
 
 
 class Disk:
-    def __init__(self, number: int, program: Path, folder: Path, size: int, group: Group,
+    def __init__(self, number: int, program: Path, stem: Path, size: int, group: Group,
                  record: Record) -> None:
         self.number = number
-        self.file = folder / f"disk{number}.img"
-        self.snapshot = folder / f"disk{number}.old"
+        self.file = stem.with_suffix(".img")
+        self.snapshot = stem.with_suffix(".old")
         self.address = "nbd://127.0.0.1:0"
-        self._control = folder / f"disk{number}.sock"
+        self._control = stem.with_suffix(".sock")
         self._command = [program, self.file, "--size", size, "--control", self._control,
-                         "--records", folder / f"disk{number}.jsonl", "--disk", number,
+                         "--records", stem.with_suffix(".jsonl"), "--disk", number,
                          "--no-sync", "--threads", 2, "--latency-ms", 0.5, "--jitter-ms", 1]
         self._group = group
         self._record = record

@@ -27,6 +27,7 @@ class Programs:
         self.feeder = build / "bin/tenure-watchdog"
         self.disk = build / "bin/tenure-disk"
         self.client = build / "tests/blackbox-client"
+        self.clock = build / "tests/libblackbox-clock.so"
         self.python_client = [sys.executable, "-S", ROOT / "tools/blackbox/python_client.py"]
         self.python_path = self._folder / "site"
         self.daemons = [Path(shutil.copy(build / "bin/tenured", self._folder / name))

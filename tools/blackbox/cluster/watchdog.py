@@ -4,11 +4,11 @@ import asyncio
 import contextlib
 import os
 import socket
-import time
 from collections.abc import Callable
 from pathlib import Path
 
 from ..record import now
+from .clock import HostClock
 
 
 class Device:
@@ -67,10 +67,11 @@ class Device:
 class Tap:
     """Relays the daemon's connection to the feeder, and so learns of each renewal's deadline."""
 
-    def __init__(self, path: Path, feeder: Path) -> None:
+    def __init__(self, path: Path, feeder: Path, clock: HostClock) -> None:
         self.deadline: float | None = None
         self.renewed = asyncio.Event()
         self._feeder = feeder
+        self._clock = clock
         self._loop = asyncio.get_running_loop()
         self._listener = socket.socket(socket.AF_UNIX)
         self._listener.bind(str(path))
@@ -111,6 +112,5 @@ class Tap:
                 os.close(file)
         for line in data.splitlines():
             if line.startswith((b"arm ", b"extend ")):
-                raw = time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
-                self.deadline = int(line.split()[1]) / 1e6 - raw + now()
+                self.deadline = self._clock.in_the_record(int(line.split()[1]) / 1e6)
                 self.renewed.set()

@@ -6,7 +6,9 @@ import random
 from ..cluster.boot import Boot
 from ..cluster.cluster import Cluster
 from ..record import now
-from .faults import cut, forget, freeze, kill_and_restart, together, upgrade
+from .faults import (corrupt, cut, forget, freeze, freeze_a_winner, kill_and_restart, sectors,
+                     together, upgrade)
+from .jobs import Job, Lease
 
 
 class Chaos:
@@ -43,8 +45,8 @@ class Chaos:
     async def _break_hosts(self, dice: random.Random) -> None:
         cluster, seconds = self._cluster, self._length(dice)
         boot = cluster.boots[dice.randrange(len(cluster.boots))]
-        kind = dice.choices(["power", "blackout", "freeze", "kill", "cut", "leave"],
-                            [3, 0.3, 5, 3, 8, 2])[0]
+        kind = dice.choices(["power", "blackout", "freeze", "kill", "cut", "leave", "winner"],
+                            [3, 0.3, 5, 3, 8, 2, 3])[0]
         if kind == "power":
             boot.kill("power")
         elif kind == "blackout":
@@ -54,6 +56,9 @@ class Chaos:
                     victim.kill("power")
         elif kind == "freeze":
             await freeze(cluster, boot, dice.choice(["host", "daemon", "feeder"]), seconds)
+        elif kind == "winner":
+            job = Job([Lease(f"just-won-{dice.randrange(9)}-in-chaos", 0)], hold=seconds + 1)
+            await freeze_a_winner(cluster, boot, job, seconds)
         elif kind == "kill":
             await kill_and_restart(cluster, boot, dice.choice(["daemon", "feeder"]), seconds / 4)
         elif kind == "cut":
@@ -78,13 +83,21 @@ class Chaos:
         while now() < self._end:
             if not kinds:
                 kinds = dice.sample(["old", "old", "empty", "stall", "stall", "crash", "crash",
-                                     "freeze", "slow"], 9)
+                                     "freeze", "slow", "rot"], 10)
             kind = kinds.pop()
             if kind in ("old", "empty"):
                 await forget(cluster, dice.choice(cluster.disks), kind == "empty", dice)
+            elif kind == "rot":
+                await self._rot(dice)
             else:
                 await self._take_disks_away(kind, dice)
             await asyncio.sleep(dice.uniform(0, self._fence / 3))
+
+    async def _rot(self, dice: random.Random) -> None:
+        """Always on one disk, since some sectors stay bad. Its first header is spared."""
+        used = (await sectors(self._cluster))[1:]
+        for sector in dice.sample(used, min(5, len(used))):
+            await corrupt(self._cluster, self._cluster.disks[0], sector)
 
     async def _take_disks_away(self, kind: str, dice: random.Random) -> None:
         minority = len(self._cluster.disks) // 2

@@ -3,13 +3,14 @@
 import asyncio
 
 from ..cluster.cluster import Cluster
+from .faults import freeze_a_winner
 from .jobs import Job, Lease
 
 
 async def hold_contests(cluster: Cluster) -> None:
     await asyncio.gather(_readers_let_a_writer_in(cluster), _hand_a_share_over(cluster),
                          _ask_in_opposite_orders(cluster), _fail_halfway(cluster),
-                         _lead_in_turn(cluster))
+                         _lead_in_turn(cluster), _freeze_winners(cluster))
 
 
 async def _readers_let_a_writer_in(cluster: Cluster) -> None:
@@ -71,3 +72,12 @@ async def _lead_in_turn(cluster: Cluster) -> None:
     await asyncio.gather(*(
         Job(office, "python", wait=2 * cluster.timers.fence, hold=1.5, value_size=200,
             proves="python").run(cluster, boot) for boot in cluster.joined()[:2]))
+
+
+async def _freeze_winners(cluster: Cluster) -> None:
+    """A writer, a leader and a reader, each on a host of its own."""
+    fence = cluster.timers.fence
+    jobs = [Job([Lease(f"just-won-{n}", disk)], wait=fence, hold=fence / 2, shared=shared)
+            for n, (disk, shared) in enumerate([(0, False), (None, False), (0, True)])]
+    await asyncio.gather(*(freeze_a_winner(cluster, boot, job, 1)
+                           for boot, job in zip(cluster.joined()[3:], jobs)))

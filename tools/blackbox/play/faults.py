@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import random
 import signal
 from collections.abc import AsyncIterator, Iterable, Sequence
@@ -10,9 +11,9 @@ from typing import AsyncContextManager
 from ..cluster.boot import Boot
 from ..cluster.cluster import Cluster, wait_until
 from ..cluster.disk import Disk
-from ..record import now
+from ..record import Event, now
 from .jobs import Job, Lease
-from .load import ask_status
+from .load import ask_status, look_from_everywhere
 
 
 @contextlib.asynccontextmanager
@@ -33,6 +34,21 @@ async def freeze(cluster: Cluster, boot: Boot, part: str, seconds: float) -> Non
     send[part](signal.SIGSTOP)
     await asyncio.sleep(seconds)
     send[part](signal.SIGCONT)
+
+
+async def freeze_a_winner(cluster: Cluster, boot: Boot, job: Job, seconds: float) -> None:
+    """The client stops its daemon as the grant returns, and everybody else is asked who has it."""
+    daemon = boot.daemon
+    if daemon.status is not None:
+        return
+    job.freezes = daemon.pid
+    _, generation = await job.answered(cluster, boot)
+    cluster.record.note("freeze", boot=boot.number, part="daemon", seconds=seconds)
+    if generation:
+        others = [other for other in cluster.joined() if other is not boot]
+        look_from_everywhere(cluster, job.leases[0], others[:3])
+    await asyncio.sleep(seconds)
+    daemon.signal(signal.SIGCONT)
 
 
 async def kill_and_restart(cluster: Cluster, boot: Boot, part: str, seconds: float) -> None:
@@ -85,7 +101,7 @@ async def forget(cluster: Cluster, disk: Disk, empty: bool, dice: random.Random)
         Job(bait, wait=1, hold=fence).start(cluster, holder)
         await asyncio.sleep(dice.uniform(1, fence / 3))
         async with cut([disk], [holder.host], "silent"):
-            await _lose_contents(cluster, disk, empty, dice.choice([0, 0, fence / 4]))
+            await lose_contents(cluster, disk, empty, dice.choice([0, 0, fence / 4]))
             Job(bait, wait=2 * fence).start(cluster, rival)
             with disk.noted("blank") if empty else contextlib.nullcontext():
                 await asyncio.sleep(dice.uniform(2, fence / 2))
@@ -93,13 +109,28 @@ async def forget(cluster: Cluster, disk: Disk, empty: bool, dice: random.Random)
                 await asyncio.sleep(0.5)
         await asyncio.sleep(dice.choice([0, 0.3, 0.3, 1.3]) * fence)
     if empty:
-        await _repair(cluster, disk, dice)
-    since = now() + fence
-    if await wait_until(lambda: _is_ok_for_all(cluster, disk, since), 10 * fence):
+        await repair(cluster, disk, dice)
+    await catch_up(cluster, disk)
+
+
+async def catch_up(cluster: Cluster, disk: Disk) -> None:
+    since = now() + cluster.timers.fence
+    if await wait_until(lambda: _is_ok_for_all(cluster, disk, since), 10 * cluster.timers.fence):
         cluster.record.note("caught_up", disk=disk.number)
 
 
-async def _lose_contents(cluster: Cluster, disk: Disk, empty: bool, down_for: float) -> None:
+async def sectors(cluster: Cluster, *options: str) -> list[Event]:
+    """What `tenure dump` finds on the disks."""
+    status, text = await cluster.on_disks("dump", "--json", *options)
+    return list(json.loads(text)["clusters"][0]["sectors"]) if status == 0 else []
+
+
+async def corrupt(cluster: Cluster, disk: Disk, sector: Event) -> None:
+    cluster.record.note("corrupted", disk=disk.number, sector=sector["sector"], part=sector["part"])
+    await disk.send(do="corrupt", sector=sector["sector"])
+
+
+async def lose_contents(cluster: Cluster, disk: Disk, empty: bool, down_for: float) -> None:
     async with disk.crashed(*([] if empty else ["--restore", disk.snapshot])):
         await asyncio.sleep(down_for)
         if empty:
@@ -107,7 +138,7 @@ async def _lose_contents(cluster: Cluster, disk: Disk, empty: bool, down_for: fl
         cluster.record.note("forgot", disk=disk.number, empty=empty)
 
 
-async def _repair(cluster: Cluster, disk: Disk, dice: random.Random) -> None:
+async def repair(cluster: Cluster, disk: Disk, dice: random.Random) -> None:
     """The host that runs the command may be dying or cut off, so an operator tries others."""
     deadline = now() + 10 * cluster.timers.fence
     while now() < deadline:

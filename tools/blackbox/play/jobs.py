@@ -38,6 +38,11 @@ class Job:
     value_size: int = 0  # A value reads JOB.CALL:NUMBER: and then filler.
     sheds: str = ""  # A forked child gives up its "mark" or its "cgroup".
     cancel_after: float | None = None  # for "python"
+    freezes: int = 0  # It stops this process as soon as it is granted.
+    beats: bool = False  # It notes ten times a second that it runs.
+    notice: float = 0  # Before it writes, it waits to be told that only this long is left.
+    leaves_in: str = ""  # Its last write stays in the kernel's "cache" or in a "ring",
+    device: str = ""  # on its way to this block device.
     announces: bool = False
     proves: str = ""  # The promise that is broken unless each of its answers is `expects`.
     expects: str = "ok"

@@ -1,6 +1,7 @@
 """Clients on every host that contend for a few leases, and that ask for the status."""
 
 import asyncio
+import itertools
 import json
 import random
 import signal
@@ -8,11 +9,13 @@ from collections.abc import Sequence
 
 from ..cluster.boot import Boot
 from ..cluster.cluster import Cluster
+from ..cluster.disk import Disk
 from ..cluster.processes import Process
 from ..record import now
 from .jobs import Job, Lease
 
 CLIENTS_PER_HOST = 3
+FULL_PACE = 16  # With more hosts than this, each one pauses longer, and the load is the same.
 ODD_NAMES = ['-dash', 'a "quoted" {name}', "two\nlines", "größe-日本", "x" * 255]
 
 
@@ -24,14 +27,49 @@ async def ask_status(cluster: Cluster, boot: Boot, names: Sequence[str] = ()) ->
         cluster.record.note("status", boot=boot.number, named=names, **view)
 
 
-async def ask_the_disks(cluster: Cluster, names: Sequence[str] = ()) -> None:
+async def ask_who(cluster: Cluster, boot: Boot, names: Sequence[str]) -> None:
+    asked = now()
+    status, text = await boot.tenure("who", "--json", *(f"--lease={name}" for name in names))
+    if status in (0, 1):
+        cluster.record.note("who", boot=boot.number, named=names, asked=asked, status=status,
+                            leases=[json.loads(line) for line in text.split("\n") if line])
+
+
+async def ask_the_leader(cluster: Cluster, boot: Boot, election: str) -> None:
+    asked = now()
+    status, text = await boot.tenure("elect", election, "--json")
+    if status in (0, 1):
+        lease = {"name": election, "holder": json.loads(text)["leader"], "readers": []}
+        cluster.record.note("who", boot=boot.number, named=[election], asked=asked, status=status,
+                            leases=[lease])
+
+
+async def ask_the_disks(cluster: Cluster, names: Sequence[str] = (),
+                        disks: Sequence[Disk] = ()) -> None:
     asked = now()
     status, text = await cluster.outside.run(
         [cluster.programs.tenure, "status", "--json", *(f"--lease={name}" for name in names),
-         *(f"--disk={disk.address}" for disk in cluster.disks)])
+         *(f"--disk={disk.address}" for disk in disks or cluster.disks)])
     if status == 0:
         cluster.record.note("outside_status", boot=None, named=names, asked=asked,
                             **json.loads(text))
+
+
+def look_from_everywhere(cluster: Cluster, lease: Lease, boots: Sequence[Boot]) -> None:
+    """Asks those hosts in each way, and each majority of disks. It waits for no answer."""
+    for boot in boots:
+        cluster.in_background(ask_status(cluster, boot))
+        cluster.in_background(ask_who(cluster, boot, [lease.name]))
+        if lease.disk is None:
+            cluster.in_background(ask_the_leader(cluster, boot, lease.name))
+    for disks in itertools.combinations(cluster.disks, len(cluster.disks) // 2 + 1):
+        cluster.in_background(ask_the_disks(cluster, [lease.name], disks))
+
+
+async def look_for(cluster: Cluster, lease: Lease, boot: Boot, seconds: float) -> None:
+    for _ in range(round(seconds / 0.5)):
+        look_from_everywhere(cluster, lease, [boot])
+        await asyncio.sleep(0.5)
 
 
 class Load:
@@ -42,6 +80,7 @@ class Load:
         self.bases = self.images[2:8]  # These have readers too.
         self._cluster = cluster
         self._running = True
+        self._pause = max(1, hosts / FULL_PACE)
         self._clients = [cluster.in_background(self._be_a_client(host, n))
                          for host in range(hosts) for n in range(CLIENTS_PER_HOST)]
         self.watchers = [cluster.in_background(self._watch(host)) for host in range(hosts)]
@@ -52,6 +91,9 @@ class Load:
         self._running = False
         _, stuck = await asyncio.wait(self._clients, timeout=seconds)
         self._cluster.record.note("load_stopped", stuck=len(stuck))
+
+    def _has_images(self, leases: Sequence[Lease]) -> bool:
+        return all(lease.disk is None or lease.disk != self._cluster.emptied for lease in leases)
 
     def _pick_job(self, dice: random.Random) -> Job:
         fence = self._cluster.timers.fence
@@ -81,7 +123,7 @@ class Load:
     async def _be_a_client(self, host: int, number: int) -> None:
         dice = self._cluster.dice(f"client {host} {number}")
         while self._running:
-            await asyncio.sleep(dice.uniform(0.05, 0.4))
+            await asyncio.sleep(dice.uniform(0.05, 0.4) * self._pause)
             boot = self._cluster.boots.get(host)
             if not boot or not boot.group.alive or not boot.takes_jobs:
                 continue
@@ -89,6 +131,8 @@ class Load:
                 await self._hand_over(dice, boot)
                 continue
             job = self._pick_job(dice)
+            if not self._has_images(job.leases):
+                continue
             if job.via == "python":
                 job.ending = "release"
             if job.wait > 0.1:
@@ -102,6 +146,8 @@ class Load:
         """Presenters come early, on time and late, and other clients want the lease too."""
         cluster = self._cluster
         leases = [dice.choice(self.images[:dice.choice([12, len(self.images)])])]
+        if not self._has_images(leases):
+            return
         job = Job(leases, wait=0.3, hold=0.1, linger=dice.choice([0.02, 0.3, 1]),
                   ending=dice.choice(["offer", "offer_and_exit", "offer_and_resume"]))
         job.shared = leases[0] in self.bases and job.ending != "offer_and_resume"
@@ -129,18 +175,23 @@ class Load:
         dice = self._cluster.dice(f"status {host}")
         watched = None
         while True:
-            await asyncio.sleep(dice.uniform(0.5, 1.5))
+            await asyncio.sleep(dice.uniform(0.5, 1.5) * self._pause)
             if boot := self._cluster.boots.get(host):
                 if boot is not watched:
                     watched = boot
                     Job(self.elections[:2], "watch").start(self._cluster, boot)
                 await ask_status(self._cluster, boot, self._some_names(dice))
+                if dice.random() < 0.25:
+                    await ask_who(self._cluster, boot, [lease.name for lease in self.images[:12]])
+                    await ask_the_leader(self._cluster, boot, dice.choice(self.elections).name)
 
     async def _watch_from_outside(self) -> None:
         dice = self._cluster.dice("status from outside")
         while True:
             await asyncio.sleep(dice.uniform(0.2, 0.8))
-            await ask_the_disks(self._cluster, self._some_names(dice))
+            disks = self._cluster.disks
+            some = dice.sample(disks, dice.choice([len(disks), len(disks) // 2 + 1]))
+            await ask_the_disks(self._cluster, self._some_names(dice), some)
 
     def _some_names(self, dice: random.Random) -> list[str]:
         some = dice.sample(self.images + self.elections, dice.choice([0, 8]))

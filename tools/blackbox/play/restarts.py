@@ -10,18 +10,39 @@ from .faults import kill_and_restart, upgrade
 from .jobs import Job, Lease
 from .load import Load
 
+FOR_EVER = 1e6
 LONGEST_ABSENCE = 20  # of its daemon, that an acquire waits out
 
 
 async def restart_every_daemon(cluster: Cluster, load: Load, storm: float) -> None:
     """No host is reset here, so a lease that a restart left stuck is still stuck for the sweep."""
     boots, began = cluster.joined(), now()
+    pairs, stormed = list(zip(boots, boots[1:] + boots[:1])), asyncio.Event()
+    offers = asyncio.gather(*(_offer_until(cluster, boot, rival, stormed) for boot, rival in pairs))
     await asyncio.gather(*(_restart_under_holders(cluster, boot, rival, storm)
-                           for boot, rival in zip(boots, boots[1:] + boots[:1])))
+                           for boot, rival in pairs))
+    stormed.set()
     sweep = Job(load.images + load.elections, "each", wait=3 * cluster.timers.fence,
                 proves="no-orphans")
-    await asyncio.gather(sweep.run(cluster, boots[0]),
+    await asyncio.gather(sweep.run(cluster, boots[0]), offers,
                          see_who_survives(cluster, "restart", boots, max(began, now() - 3)))
+
+
+async def _offer_until(cluster: Cluster, giver: Boot, taker: Boot, stormed: asyncio.Event) -> None:
+    """The offer must outlast its giver's restarts, and its having been taken the taker's."""
+    leases, patience = [Lease(f"moving-{giver.host}", 0)], cluster.timers.fence
+    job = Job(leases, wait=patience, ending="offer", linger=FOR_EVER, patience=patience)
+    process, generation = await job.answered(cluster, giver)
+    await stormed.wait()
+    await _settled(taker)
+    await Job(leases).run(cluster, taker)
+    for expects in ("ok", "outdated"):
+        await Job(leases, wait=patience, presents=generation, proves="kept-offers",
+                  expects=expects).run(cluster, taker)
+        if expects == "ok":
+            await upgrade(cluster, taker)
+    cluster.record.note("offer_ending", job=job.job)
+    job.kill(cluster, process)
 
 
 async def _restart_under_holders(cluster: Cluster, boot: Boot, rival: Boot, storm: float) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import sys
 from pathlib import Path
 
+from ..cluster.block_device import can_make_devices
 from ..cluster.cluster import Cluster, wait_until
 from ..cluster.programs import Programs
 from ..record import Record, now
@@ -13,22 +14,23 @@ from .chaos import Chaos
 from .contests import hold_contests
 from .jobs import Job
 from .load import Load, ask_status, ask_the_disks
-from .maintenance import maintain_after_a_blackout
+from .maintenance import maintain_after_a_blackout, maintain_without_an_array
 from .restarts import restart_every_daemon
+from .traps import spring_traps
 
 
 async def run(build: Path, out: Path, seed: int, hosts: int, disks: int, timers: str,
-              length: float) -> None:
+              length: float, traps: bool) -> None:
     record = Record(out / "record.jsonl")
     programs = Programs(build, out)
     record.note("run", seed=seed, hosts=hosts, disks=disks, timers=timers, length=length,
-                cgroups=bool(programs.cgroups))
+                traps=traps, cgroups=bool(programs.cgroups), devices=can_make_devices())
     async with asyncio.TaskGroup() as tasks:
         cluster = Cluster(programs, out, record, tasks, seed, timers)
         lag = tasks.create_task(_note_lag(record))
         await cluster.start(hosts, disks)
         load = Load(cluster, hosts)
-        await _play(cluster, load, hosts, length)
+        await _play(cluster, load, hosts, length, traps)
         for task in (lag, *load.watchers):
             task.cancel()
         await cluster.close()
@@ -36,7 +38,7 @@ async def run(build: Path, out: Path, seed: int, hosts: int, disks: int, timers:
     record.note("end")
 
 
-async def _play(cluster: Cluster, load: Load, hosts: int, length: float) -> None:
+async def _play(cluster: Cluster, load: Load, hosts: int, length: float, traps: bool) -> None:
     def phase(name: str) -> None:
         cluster.record.note("phase", name=name)
         print(f"blackbox: {name}", file=sys.stderr)
@@ -51,6 +53,9 @@ async def _play(cluster: Cluster, load: Load, hosts: int, length: float) -> None
     await asyncio.gather(drills.hang_hosts(cluster),
                          drills.pause_an_array_under_a_dying_holder(cluster))
     await drills.fail_holders(cluster)
+    if traps:
+        phase("traps")
+        await spring_traps(cluster)
     phase("chaos")
     await Chaos(cluster, length).run()
     phase("calm")
@@ -64,6 +69,8 @@ async def _play(cluster: Cluster, load: Load, hosts: int, length: float) -> None
     await _show_and_tell(cluster, load)
     phase("maintenance")
     await maintain_after_a_blackout(cluster, everything)
+    if traps:
+        await maintain_without_an_array(cluster)
     await asyncio.sleep(2)  # for the daemons to remove the last holders' cgroups
 
 

@@ -1,0 +1,31 @@
+"""Faults that must meet in one order, which chaos would hardly ever find. Each starts on a healthy
+cluster, under load, and may have hosts reset."""
+
+import asyncio
+
+from ...cluster.cluster import Cluster
+from . import disks, holders, hosts
+
+TRAPS = [
+    hosts.cut_hosts_briefly,
+    disks.hide_a_grant_in_a_bad_sector,
+    hosts.let_hosts_expire,
+    holders.release_to_a_minority,
+    holders.outlive_a_giver,
+    disks.hide_a_grant_in_an_old_copy,
+    holders.pass_a_drain_on,
+    hosts.flood,
+    disks.put_a_twin_in_a_disks_place,
+    holders.leave_writes_in_the_kernel,
+    hosts.leave_one_survivor,
+    disks.replace_a_running_array,
+]
+
+
+async def spring_traps(cluster: Cluster) -> None:
+    for trap in TRAPS:
+        await cluster.all_joined()
+        await asyncio.sleep(2 * cluster.timers.renew + 2)
+        boots = await cluster.all_joined()
+        cluster.record.note("phase", name=trap.__name__)
+        await trap(cluster, cluster.dice(trap.__name__).sample(boots, len(boots)))

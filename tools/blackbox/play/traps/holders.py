@@ -1,0 +1,105 @@
+"""Holders that end, and leave something behind."""
+
+import asyncio
+import contextlib
+import signal
+from collections.abc import Sequence
+
+from ...cluster.block_device import block_device, can_make_devices
+from ...cluster.boot import Boot
+from ...cluster.cluster import Cluster
+from ...timers import WATCH_DELAY
+from ..faults import cut, kill_and_restart
+from ..jobs import Job, Lease
+from ..load import look_for
+
+
+async def release_to_a_minority(cluster: Cluster, boots: Sequence[Boot]) -> None:
+    """The next leader sees the release. The watcher sees only that leader come and go."""
+    first, second, watcher = boots[:3]
+    office, fence = [Lease("half-resigned", None)], cluster.timers.fence
+    half = len(cluster.disks) // 2
+    watch = Job(office, "watch").start(cluster, watcher)
+    await asyncio.sleep(1)
+    await Job(office, wait=fence, hold=1).answered(cluster, first)
+    await asyncio.sleep(0.8)
+    async with (cut(cluster.disks[half:], [first.host], "silent"),
+                cut(cluster.disks[-half:], [second.host], "silent"),
+                cut(cluster.disks[:half], [watcher.host], "silent")):
+        leader = Job(office, wait=fence, hold=1).start(cluster, second)
+        await look_for(cluster, office[0], watcher, 2.5)
+    await leader.exited.wait()
+    watch.signal(signal.SIGKILL)
+
+
+async def outlive_a_giver(cluster: Cluster, boots: Sequence[Boot]) -> None:
+    """A dead host's offer is still on the disks when its taker has come and gone."""
+    giver, taker, watcher = boots[:3]
+    office, fence = [Lease("left-on-offer", None)], cluster.timers.fence
+    watch = Job(office, "watch").start(cluster, watcher)
+    job = Job(office, wait=fence, hold=1, ending="offer", linger=fence)
+    _, generation = await job.answered(cluster, giver)
+    await asyncio.sleep(2)
+    giver.kill("power")
+    await Job(office, wait=1, hold=2, presents=generation, proves="watches").run(cluster, taker)
+    await asyncio.sleep(WATCH_DELAY)
+    watch.signal(signal.SIGKILL)
+
+
+async def pass_a_drain_on(cluster: Cluster, boots: Sequence[Boot]) -> None:
+    """Dead holders' writes are queued on a paused array. The duty to drain it must outlast the
+    restart of a daemon, the reuse of a dead host's ID, and a restart of that ID's next holder."""
+    heir, survivor, victim = boots[:3]
+    fence = cluster.timers.fence
+    long = 8 * fence
+    jobs = [(boot, Job([Lease(f"queued-{n}", 1)], wait=fence, hold=long, patience=long,
+                       shared=n == 1)) for n, boot in enumerate([survivor] * 2 + [victim] * 3)]
+    processes = [(await job.answered(cluster, boot))[0] for boot, job in jobs]
+    await asyncio.sleep(0.5)
+    async with cluster.disks[1].fault("stall"):
+        await asyncio.sleep(0.3)
+        for (_, job), process in zip(jobs[:2], processes):
+            job.kill(cluster, process)
+        cluster.keep_ids.add(victim.host)
+        victim.kill("power")
+        # The last two are first asked for at later steps, and so do not queue behind these.
+        takeovers = [Job(job.leases, wait=long, patience=long) for _, job in jobs]
+        asking = [takeover.start(cluster, heir) for takeover in takeovers[:3]]
+        await asyncio.sleep(1)
+        await kill_and_restart(cluster, survivor, "daemon", 0)
+        await cluster.all_joined()
+        await asyncio.sleep(2 * cluster.timers.renew)
+        asking.append(takeovers[3].start(cluster, boots[3]))
+        await asyncio.sleep(1)
+        await kill_and_restart(cluster, cluster.boots[victim.host], "daemon", 0)
+        await asyncio.sleep(2 * cluster.timers.renew + 2)
+        asking.append(takeovers[4].start(cluster, boots[4]))
+        await asyncio.sleep(1)
+    await asyncio.gather(*(process.exited.wait() for process in asking))
+
+
+async def leave_writes_in_the_kernel(cluster: Cluster, boots: Sequence[Boot]) -> None:
+    """One kind at a time, since a daemon that waits for one is held up by the other too."""
+    for where in ("cache", "ring") if can_make_devices() else ():
+        await _leave_writes(cluster, boots, where)
+
+
+async def _leave_writes(cluster: Cluster, boots: Sequence[Boot], where: str) -> None:
+    """The path to the images is cut, and the hosts' own paths are not, so drain checks pass."""
+    disk, fence, path = cluster.disks[0], cluster.timers.fence, len(boots)
+    jobs = [Job([Lease(f"left-in-a-{where}-{n}", 0)], via, wait=fence, ending=ending,
+                leaves_in=where)
+            for n, (via, ending) in enumerate([("one", "die")] * 2 + [("command", "release")])]
+    async with contextlib.AsyncExitStack() as devices:
+        for job in jobs:
+            job.device = await devices.enter_async_context(
+                block_device(cluster, f"{disk.address}/images-{path}"))
+        async with cut([disk], [path], "silent"):
+            for job, boot in zip(jobs, boots):
+                await job.answered(cluster, boot)
+            heirs = asyncio.gather(*(Job(job.leases, wait=3 * fence).run(cluster, boots[-1])
+                                     for job in jobs))
+            await asyncio.sleep(1)
+            await kill_and_restart(cluster, boots[0], "daemon", 0)
+            await asyncio.sleep(5)
+        await heirs
