@@ -30,7 +30,9 @@ need no code.
 - `sync()` runs in a child. On a thread, a stalled device would block the daemon's `exec` and its exit, and a
   restart would reset the host.
 - The first child was forked with the daemon's descriptors, and then closed them. For that moment it would have
-  kept open a disk's connection that the daemon had aborted. It is now forked from a thread that has none.
+  kept open a disk's connection that the daemon had aborted. It is now started from a thread that has none.
+- Forking was a worse mistake. On 6.1, a store after the fork moved a page from under a direct read, which then
+  returned zeros. The child is now `/bin/sync`, spawned with no copy of the daemon's memory.
 - `tenure run` asks the daemon, because in a container it could not see the workers itself.
 
 | `tenure run x --` | Before | After |

@@ -1,5 +1,6 @@
 #include "daemon/kernel_writes.h"
 
+#include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -14,13 +15,18 @@ namespace tenure {
 namespace {
 
 // The thread first leaves the daemon's table of descriptors. A child with a copy of a disk's
-// connection would keep it open after the daemon had aborted it.
+// connection would keep it open after the daemon had aborted it. A fork would not do either: it
+// can move a page from under a direct read.
 Result<pid_t> start_sync() {
-  const pid_t child = close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0 ? fork() : -1;
-  if (child < 0) return failure("cannot fork: {}", std::strerror(errno));
-  if (child > 0) return child;
-  sync();
-  _exit(0);
+  std::string program = "/bin/sync";
+  const std::array<char*, 2> words{program.data()};
+  const std::array<char*, 1> environment{};
+  pid_t child = 0;
+  int error = close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0 ? 0 : errno;
+  if (error == 0)
+    error = posix_spawn(&child, words[0], nullptr, nullptr, words.data(), environment.data());
+  if (error != 0) return failure("cannot run {}: {}", program, std::strerror(error));
+  return child;
 }
 
 // In a process of its own. A thread that is stuck in sync() would hold up the daemon's exec or
@@ -35,7 +41,7 @@ Result<> write_back() {
   if (!child) return failure("{}", child.error());
   int status = -1;
   TEMP_FAILURE_RETRY(waitpid(*child, &status, 0));
-  if (status != 0) return failure("process {} was killed in sync()", *child);
+  if (status != 0) return failure("sync failed, with wait status {}", status);
   return {};
 }
 
