@@ -39,8 +39,8 @@ def faultless_record():
             at(end + 0.1, "released", f"{label} release", job=label, outcome="ok", **grant)
 
     def status(label, t, boot, hosts, leases=(), named=("vm",), ev="status"):
-        at(t, ev, label, boot=boot, asked=t - 0.1, problem=None, state="joined", host_ids=8, status=0,
-           host_id=boot, named=named, leases=list(leases), disks=[{"state": "empty"}],
+        at(t, ev, label, boot=boot, asked=t - 0.1, problem=None, state="joined", host_ids=8,
+           status=0, host_id=boot, named=named, leases=list(leases), disks=[{"state": "empty"}],
            hosts=[{"id": id, "epoch": 1, "state": state}
                   for id, state in ({boot: "live"} | hosts).items()])
 
