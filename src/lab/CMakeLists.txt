@@ -5,7 +5,8 @@ target_link_libraries(lab_common PUBLIC asio disk_client judge nlohmann_json::nl
 
 add_executable(tenure-lab
   cluster/array.cc cluster/arrays.cc cluster/bench.cc cluster/cluster.cc cluster/host.cc
-  cluster/handovers.cc cluster/host_folder.cc cluster/stock_disk.cc machines/admission.cc
+  cluster/handovers.cc cluster/host_folder.cc cluster/stand_in_disk.cc cluster/stock_disk.cc
+  cluster/stock_server.cc machines/admission.cc
   machines/hub.cc machines/messages.cc machines/part.cc machines/seats.cc main.cc out_folder.cc
   remote.cc replay.cc replayer.cc session.cc up.cc)
 target_link_libraries(tenure-lab PRIVATE CLI11::CLI11 disk_server lab_common platform watchdog ZLIB::ZLIB)

@@ -1,19 +1,12 @@
 #pragma once
 
-#include <asio/ip/tcp.hpp>
 #include <nlohmann/json_fwd.hpp>
-#include <string>
-#include <vector>
 
-#include "disk/command.h"
-#include "judge/workload.h"
-#include "lab/cluster/bench.h"
-#include "lab/cluster/done.h"
-#include "lab/cluster/stock_disk.h"
+#include "lab/cluster/disk_server.h"
 
 namespace tenure::lab {
 
-// One tenure-disk or stock disk, through all its crashes. Call start, kill and snapshot one at a
+// One tenure-disk or stock disk, through all its crashes. Call start, crash and snapshot one at a
 // time.
 class Array {
  public:
@@ -21,20 +14,22 @@ class Array {
 
   // `options` go on tenure-disk's command line at every start. Port 0 picks a free one. A disk that
   // another machine plays is never started, and only gives its address.
-  Array(Bench& bench, judge::DiskNumber number, Endpoint endpoint, std::vector<std::string> options,
-        bool sync);
+  Array(Bench& bench, DiskSite site, std::vector<std::string> options);
   // Deletes its contents.
   ~Array();
 
-  const Endpoint& endpoint() const { return endpoint_; }
-  std::string address(std::string_view export_name = "") const;
-  std::string image_address(judge::HostNumber host) const;
+  const Endpoint& endpoint() const { return site_.endpoint; }
+  std::string address(std::string_view export_name = "") const {
+    return server_->address(export_name);
+  }
+  std::string image_address(judge::HostNumber host) const { return server_->image_address(host); }
   bool up() const { return state_ != State::kDown; }
   bool has_snapshot() const { return has_snapshot_; }
   nlohmann::ordered_json describe() const;
 
   void start(uint64_t bytes, judge::DiskState contents, Done serving);
-  void kill(int signal, Done gone);
+  void crash(Done gone);
+  void stop(Done gone) { kill(server_->stop_signal(), std::move(gone)); }
   void snapshot(Done done);
   void corrupt(uint64_t sector, Done done);
 
@@ -47,22 +42,17 @@ class Array {
  private:
   enum class State { kDown, kStarting, kServing };
 
-  std::string file(std::string_view extension) const;
   void keep_port();
-  void start_stock(uint64_t bytes, judge::DiskState contents);
-  void await_stock_server();
-  void stall_stock_server();
+  void kill(int signal, Done gone);
   void on_serving();
   void on_exit(int code);
   void send(const disk::Command& command, Done done);
   void send_aborts();
 
   Bench& bench_;
-  judge::DiskNumber number_;
-  std::vector<std::string> options_;
-  bool sync_;
-  std::optional<StockDisk> stock_;
-  Endpoint endpoint_;
+  DiskSite site_;
+  StandingFaults faults_;
+  std::unique_ptr<DiskServer> server_;
   asio::ip::tcp::socket port_keeper_{bench_.io};
 
   State state_ = State::kDown;
@@ -70,7 +60,6 @@ class Array {
   std::vector<Done> once_serving_;
   Done once_gone_;
   bool has_snapshot_ = false;
-  std::vector<std::pair<std::string, disk::Command>> faults_;  // Oldest first.
 
   // Hosts that die together share one command.
   disk::Abort next_abort_;

@@ -1,7 +1,6 @@
 #include "lab/cluster/arrays.h"
 
 #include <asio/post.hpp>
-#include <csignal>
 #include <fstream>
 
 #include "protocol/disk.h"
@@ -54,7 +53,8 @@ Arrays::Arrays(Bench& bench, const judge::Cluster& cluster, const Placement& pla
                                      fmt::format("--iops={}", speed.iops),
                                      fmt::format("--mib-s={}", speed.mib_s),
                                      fmt::format("--seed={}", cluster.seed * kMaxDisks + number)};
-    arrays_.emplace_back(bench, number, placement.endpoints[number], std::move(options), sync);
+    arrays_.emplace_back(bench, DiskSite{number, placement.endpoints[number], sync},
+                         std::move(options));
   }
 }
 
@@ -94,10 +94,9 @@ void Arrays::format(Done done) {
   });
 }
 
-// A disk that exits cleanly writes its last `io` record.
 void Arrays::shut_down(Done done) {
   shut_down_ = true;
-  for_all(here_, [this](DiskNumber disk, Done gone) { arrays_[disk].kill(SIGTERM, gone); }, done);
+  for_all(here_, [this](DiskNumber disk, Done gone) { arrays_[disk].stop(gone); }, done);
 }
 
 judge::Outage Arrays::outage_of(std::vector<DiskNumber> disks) const {
@@ -175,7 +174,7 @@ void Arrays::kill(const Event& event, Done done) {
   if (disks.empty()) return done();
   for (const DiskNumber disk : disks) killed_by_[disk] = &event;
   for_all(
-      disks, [this](DiskNumber disk, Done gone) { arrays_[disk].kill(SIGKILL, gone); },
+      disks, [this](DiskNumber disk, Done gone) { arrays_[disk].crash(gone); },
       [=, this, &event] {
         bench_.record_fault(event, true, outage_of(disks));
         done();
