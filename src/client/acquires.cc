@@ -36,12 +36,17 @@ Expected<wire::Id> Acquires::start(std::shared_ptr<const wire::Packed> leases, m
 bool Acquires::abandon(wire::Id id) {
   const auto open = open_.extract(id);
   if (!open) return false;
+  disown(id, *open.mapped());
+  return true;
+}
+
+// Has the daemon release each grant of that request that the caller has not been given.
+void Acquires::disown(wire::Id id, const Open& open) {
   wire::Abandon request{.id = id};
-  for (uint32_t index = 0; index < open.mapped()->decided.size(); ++index) {
-    if (open.mapped()->decided[index]) request.decided.push_back(index);
+  for (uint32_t index = 0; index < open.decided.size(); ++index) {
+    if (open.decided[index]) request.decided.push_back(index);
   }
   conversation_.tell(request);
-  return true;
 }
 
 void Acquires::abandon_all() {
@@ -56,6 +61,7 @@ Result<> Acquires::on_reply(wire::Id id, wire::Reply& reply) {
     return deliver_if_fresh(*decisions, open.asked);
   const Error* error = Conversation::error_in(reply);
   if (error == nullptr) return Conversation::wrong_kind();
+  if (open.confirms) disown(id, open);
   wire::Decisions rest{id};
   for (uint32_t index = 0; index < open.decided.size(); ++index) {
     if (!open.decided[index]) rest.decisions.push_back({index, 0, *error});
@@ -70,6 +76,7 @@ Result<> Acquires::deliver_if_fresh(wire::Decisions& reply, microseconds asked) 
   const microseconds now = boot_time();
   const bool fresh = static_cast<uint64_t>((now - asked).count()) < reply.valid_us;
   if (fresh || std::ranges::none_of(reply.decisions, is_grant)) return deliver(reply);
+  open_.at(reply.id)->confirms = true;
   const wire::Id id = conversation_.next_id();
   auto on_answer = [this, id, asked, now, reply = std::move(reply)](wire::Reply& answer) mutable {
     conversation_.close(id);

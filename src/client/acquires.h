@@ -31,8 +31,10 @@ class Acquires {
     size_t undecided = 0;
     std::chrono::microseconds asked;
     OnDecisions on_decisions;
+    bool confirms = false;  // A grant has been held back, to be confirmed.
   };
 
+  void disown(wire::Id id, const Open& open);
   Result<> on_reply(wire::Id id, wire::Reply& reply);
   Result<> deliver_if_fresh(wire::Decisions& reply, std::chrono::microseconds asked);
   Result<> deliver(wire::Decisions& reply);

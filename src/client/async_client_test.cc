@@ -205,5 +205,16 @@ TEST_F(AsyncClientTest, RefusesACallOverTheLimitsAndStaysUsable) {
   EXPECT_GT(ask({{"a"}}), 0);
 }
 
+TEST_F(AsyncClientTest, DisownsAGrantThatWasBeingConfirmedWhenItsRequestFailed) {
+  const wire::Id id = ask({{"heard"}, {"stale"}, {"undecided"}});
+  answer(wire::Decisions{id, kHour, {{0, 7}}});
+  answer(wire::Decisions{id, 1, {{1, 8}}});
+  expect<wire::Confirm>();
+  answer(wire::Done{id, Error{ErrorCode::kDisconnected, "gone"}});
+
+  EXPECT_THAT(client->held(), testing::ElementsAre("heard"));
+  EXPECT_THAT(expect<wire::Abandon>().decided, testing::ElementsAre(0));
+}
+
 }  // namespace
 }  // namespace tenure
