@@ -8,10 +8,9 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 enable_testing()
-file(GLOB components CONFIGURE_DEPENDS src/*/CMakeLists.txt)
-foreach(component IN LISTS components)
-  cmake_path(GET component PARENT_PATH folder)
-  add_subdirectory(${folder})
-endforeach()
+add_components(src)
+# From here on only, so that the product cannot include what tests it.
+include_directories(tools)
+add_components(tools)
 
 include(cmake/install.cmake)

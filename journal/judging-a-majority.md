@@ -5,7 +5,7 @@ can only be judged by its consequence: a host that reaches no majority is grante
 had to raise no false alarm, since the simulator applies it to every seed.
 
 **Rules considered.** These were rejected by reasoning, not by a failed run. Each counter-example is
-now a test in `src/judge/checker_test.cc`.
+now a test in `tools/judge/checks/checker_test.cc`.
 
 | Rule | Why it accuses a correct run |
 | --- | --- |

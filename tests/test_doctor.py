@@ -1,4 +1,4 @@
-"""`tenure doctor` on real disks and programs. src/doctor/doctor_test.cc has the rest."""
+"""`tenure doctor` on real disks and programs. src/cli/doctor/doctor_test.cc has the rest."""
 
 import json
 

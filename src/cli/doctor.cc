@@ -1,10 +1,10 @@
-#include "doctor/doctor.h"
+#include "cli/doctor/doctor.h"
 
 #include <CLI/CLI.hpp>
 
 #include "cli/command.h"
 #include "config/option.h"
-#include "resets/option.h"
+#include "watchdog/resets/option.h"
 
 namespace tenure::cli {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "cli/timer_options.h"
 #include "config/option.h"
-#include "daemon/disk_list.h"
+#include "platform/disks/disk_list.h"
 #include "protocol/storage/raw_disk.h"
 
 namespace tenure::cli {

@@ -5,8 +5,8 @@
 
 #include "cli/timer_options.h"
 #include "config/option.h"
-#include "daemon/disk_list.h"
-#include "daemon/setback_error.h"
+#include "platform/disks/disk_list.h"
+#include "wire/setback_error.h"
 
 namespace tenure::cli {
 namespace {

@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "base/printable.h"
-#include "cli/status_json.h"
+#include "cli/status/status_json.h"
 
 namespace tenure::cli {
 namespace {

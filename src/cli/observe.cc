@@ -8,8 +8,8 @@
 #include "base/printable.h"
 #include "cli/command.h"
 #include "cli/connect.h"
-#include "cli/status_json.h"
-#include "cli/status_view.h"
+#include "cli/status/status_json.h"
+#include "cli/status/status_view.h"
 
 namespace tenure::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cli/messages.h"
-#include "platform/open_disk.h"
+#include "platform/disks/open_disk.h"
 
 namespace tenure::cli {
 

@@ -1,5 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
-list(FILTER sources EXCLUDE REGEX "_(test|bench)\\.cc$")
+list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
 # It is installed alone, so it holds the wire too.
 add_library(libtenure STATIC ${sources} $<TARGET_OBJECTS:wire>)
 set_target_properties(libtenure PROPERTIES OUTPUT_NAME tenure)
@@ -7,7 +7,3 @@ target_link_libraries(libtenure PUBLIC tl::expected PRIVATE wire)
 
 tenure_test(client_test SOURCES async_client_test.cc client_test.cc holdings_test.cc
   LIBRARIES libtenure wire)
-
-add_executable(client_bench client_bench.cc)
-target_link_libraries(client_bench PRIVATE libtenure libtenure_shared wire)
-set_target_properties(client_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)

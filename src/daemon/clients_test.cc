@@ -5,8 +5,8 @@
 
 #include <csignal>
 
-#include "daemon/peer.h"
-#include "daemon/procfs.h"
+#include "daemon/holders/peer.h"
+#include "daemon/holders/procfs.h"
 #include "platform/io_rings.h"
 
 namespace tenure {

@@ -5,12 +5,12 @@
 #include <optional>
 #include <vector>
 
-#include "daemon/disk_list.h"
-#include "daemon/notebook_file.h"
-#include "daemon/server.h"
-#include "daemon/successor.h"
-#include "resets/witness.h"
-#include "watchdog/feeder_client.h"
+#include "daemon/restart/notebook_file.h"
+#include "daemon/restart/successor.h"
+#include "daemon/sessions/server.h"
+#include "platform/disks/disk_list.h"
+#include "watchdog/feeder/feeder_client.h"
+#include "watchdog/resets/witness.h"
 
 namespace tenure {
 

@@ -1,6 +1,6 @@
 #include "daemon/host.h"
 
-#include "daemon/translate.h"
+#include "wire/translate.h"
 
 namespace tenure {
 

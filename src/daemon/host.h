@@ -7,7 +7,7 @@
 
 #include "daemon/event_file.h"
 #include "daemon/lookups.h"
-#include "daemon/watched_names.h"
+#include "daemon/sessions/watched_names.h"
 #include "monitor/monitor.h"
 #include "platform/event_loop.h"
 #include "protocol/node.h"

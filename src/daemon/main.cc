@@ -11,7 +11,7 @@
 #include "config/option.h"
 #include "daemon/daemon.h"
 #include "platform/residence.h"
-#include "resets/option.h"
+#include "watchdog/resets/option.h"
 
 namespace tenure {
 namespace {

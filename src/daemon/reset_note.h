@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "protocol/vitals.h"
-#include "resets/notes.h"
+#include "watchdog/resets/notes.h"
 
 namespace tenure {
 

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "daemon/translate.h"
 #include "inspect/disk_table.h"
 #include "inspect/parts.h"
 #include "protocol/leases/directory.h"
 #include "protocol/storage/disks.h"
+#include "wire/translate.h"
 
 namespace tenure::inspect {
 namespace {

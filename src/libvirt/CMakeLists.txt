@@ -14,7 +14,3 @@ target_link_libraries(tenure-libvirt-hook PRIVATE libtenure platform sanlock_tex
 
 tenure_test(libvirt_test SOURCES state_test.cc LIBRARIES sanlock_text)
 tenure_fuzzer(state_fuzz SOURCES state_fuzz.cc LIBRARIES sanlock_text)
-
-add_executable(sanlock_bench sanlock_bench.cc)
-target_link_libraries(sanlock_bench PRIVATE libtenure sanlock_client sanlock_text)
-set_target_properties(sanlock_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)

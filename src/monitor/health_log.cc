@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "daemon/translate.h"
+#include "wire/translate.h"
 
 namespace tenure::monitor {
 namespace {

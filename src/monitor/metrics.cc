@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "daemon/translate.h"
 #include "inspect/parts.h"
 #include "monitor/exposition.h"
+#include "wire/translate.h"
 
 namespace tenure::monitor {
 namespace {

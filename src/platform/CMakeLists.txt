@@ -1,14 +1,13 @@
-add_library(platform STATIC
-  alarm.cc buffer_pool.cc direct_disk.cc direct_file.cc event_loop.cc io_rings.cc io_threads.cc
-  listener.cc log.cc log_queue.cc nbd_address.cc nbd_cut_watch.cc nbd_disk.cc nbd_link.cc
-  open_disk.cc residence.cc slots.cc unix_socket.cc)
+add_library(platform STATIC alarm.cc buffer_pool.cc disks/direct_disk.cc disks/direct_file.cc
+  disks/nbd_address.cc disks/nbd_cut_watch.cc disks/nbd_disk.cc disks/nbd_link.cc disks/open_disk.cc
+  disks/slots.cc event_loop.cc io_rings.cc io_threads.cc listener.cc log.cc log_queue.cc
+  residence.cc unix_socket.cc)
 target_link_libraries(platform PUBLIC base asio PRIVATE PkgConfig::nbd)
 
-tenure_test(platform_test SOURCES buffer_pool_test.cc direct_disk_test.cc event_loop_test.cc
-  log_queue_test.cc nbd_disk_test.cc LIBRARIES disk_client platform)
+tenure_test(platform_test SOURCES buffer_pool_test.cc disks/direct_disk_test.cc
+  disks/nbd_disk_test.cc event_loop_test.cc log_queue_test.cc LIBRARIES disk_client platform)
 target_compile_definitions(platform_test PRIVATE TENURE_DISK="$<TARGET_FILE:tenure-disk>")
 add_dependencies(platform_test tenure-disk)
 
-add_executable(read_bench read_bench.cc)
-target_link_libraries(read_bench PRIVATE platform CLI11::CLI11)
-set_target_properties(read_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+add_library(disk_list STATIC disks/disk_list.cc)
+target_link_libraries(disk_list PUBLIC platform protocol)

@@ -8,8 +8,8 @@
 #include <random>
 
 #include "platform/test_support.h"
-#include "watchdog/feeder_client.h"
-#include "watchdog/stand_in_server.h"
+#include "watchdog/devices/stand_in_server.h"
+#include "watchdog/feeder/feeder_client.h"
 
 namespace tenure {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <iostream>
 
-#include "resets/witness.h"
+#include "watchdog/resets/witness.h"
 
 namespace tenure {
 namespace {

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "platform/event_loop.h"
-#include "watchdog/device.h"
+#include "watchdog/devices/device.h"
 
 namespace tenure {
 

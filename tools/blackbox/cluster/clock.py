@@ -1,4 +1,4 @@
-"""A host's own clocks, which src/blackbox/host_clock.cc gives to its processes."""
+"""A host's own clocks, which tools/blackbox/client/host_clock.cc gives to its processes."""
 
 import time
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""What one client process does. src/blackbox/main.cc or python_client.py carries it out."""
+"""What one client process does. client/main.cc or python_client.py carries it out."""
 
 import itertools
 import json

@@ -1,0 +1,77 @@
+#include "cli/doctor/doctor.h"
+
+#include <unistd.h>
+
+#include <array>
+#include <cstdio>
+#include <nlohmann/json.hpp>
+
+#include "base/printable.h"
+#include "base/words.h"
+
+namespace tenure::doctor {
+namespace {
+
+std::string shell_output(const std::string& command) {
+  std::string output;
+  const std::string line = "PATH=$PATH:/usr/sbin:/sbin timeout 10 " + command + " 2>/dev/null";
+  // NOLINTNEXTLINE(bugprone-command-processor): every command is a constant.
+  FILE* pipe = popen(line.c_str(), "re");
+  if (pipe == nullptr) return output;
+  for (int byte = 0; (byte = std::fgetc(pipe)) != EOF;) output += static_cast<char>(byte);
+  pclose(pipe);
+  return output;
+}
+
+std::string_view name_of(Level level) {
+  constexpr std::array kNames = {"ok", "warning", "problem"};
+  return kNames.at(static_cast<size_t>(level));
+}
+
+}  // namespace
+
+Machine Machine::real() { return {"/", shell_output, geteuid() == 0}; }
+
+Findings examine(const Machine& machine, const Config& config, const std::string& state_dir) {
+  Findings findings;
+  check_last_reset(state_dir, findings);
+  check_watchdog(machine, config, findings);
+  check_system(machine, findings);
+  check_programs(machine, config, findings);
+  check_labels(config.disks, findings);
+  check_paths(machine, config.disks, devices_of(machine, config.disks), findings);
+  return findings;
+}
+
+size_t count(const Findings& findings, Level level) {
+  return std::ranges::count(findings, level, &Finding::level);
+}
+
+std::string as_text(const Findings& findings) {
+  std::string text;
+  for (const Finding& finding : findings) {
+    text += fmt::format("{:<8} {:<17} {}\n", name_of(finding.level), finding.check,
+                        printable(finding.summary));
+    if (finding.remedy.empty()) continue;
+    text += fmt::format("{:<26} Remedy: {}\n", "", printable(finding.remedy));
+  }
+  return text + fmt::format("\n{} and {}.\n", counted(count(findings, Level::kProblem), "problem"),
+                            counted(count(findings, Level::kWarning), "warning"));
+}
+
+std::string as_json(const Findings& findings) {
+  using Json = nlohmann::ordered_json;
+  Json json{{"problems", count(findings, Level::kProblem)},
+            {"warnings", count(findings, Level::kWarning)},
+            {"findings", Json::array()}};
+  for (const Finding& finding : findings) {
+    json["findings"].push_back(
+        {{"check", finding.check},
+         {"level", name_of(finding.level)},
+         {"summary", finding.summary},
+         {"remedy", finding.remedy.empty() ? Json() : Json(finding.remedy)}});
+  }
+  return json.dump(2, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace tenure::doctor

@@ -1,0 +1,99 @@
+#include <algorithm>
+#include <cstring>
+
+#include "cli/doctor/doctor.h"
+#include "platform/disks/disk_list.h"
+#include "protocol/storage/raw_disk.h"
+
+namespace tenure::doctor {
+namespace {
+
+Task<Result<Label>> read_label(RawDisk disk) {
+  if (auto connected = co_await disk.connect(); !connected)
+    co_return tl::make_unexpected(connected.error());
+  const Result<Buffer> headers = co_await disk.read(Layout::kHeaders);
+  if (!headers) co_return tl::make_unexpected(headers.error());
+  const Label label = decode_headers(**headers);
+  if (label.kind != Label::Kind::kTenure) co_return label;
+  co_return disk.check_size(label.cluster.layout).map([&] { return label; });
+}
+
+size_t disks_of(ClusterId origin, const std::vector<Result<Label>>& labels) {
+  return std::ranges::count_if(labels, [&](const Result<Label>& label) {
+    return label && label->kind == Label::Kind::kTenure && label->cluster.origin == origin;
+  });
+}
+
+// Whether maintenance has neither left the disk behind nor stopped halfway on it.
+bool is_current(Check& check, const std::string& name, const Label& label,
+                const std::vector<Result<Label>>& labels) {
+  const auto supersedes = [&](const Result<Label>& other) {
+    return other && other->kind == Label::Kind::kTenure && other->state == Label::State::kOpen &&
+           label.predates(other->cluster);
+  };
+  if (std::ranges::any_of(labels, supersedes)) {
+    check.fail(name + " is from before the last maintenance",
+               fmt::format("Run: tenure disk repair {}", label.place));
+    return false;
+  }
+  if (label.state == Label::State::kOpen) return true;
+  check.fail(name + " is closed for maintenance", "Let `tenure maintain` finish, or run it again");
+  return false;
+}
+
+void judge(Check& check, const Disk& disk, size_t place, const std::vector<Result<Label>>& labels) {
+  if (!labels[place] && labels[place].error().ends_with(std::strerror(EACCES))) {
+    return check.warn(labels[place].error(), "Run this as root");
+  }
+  if (!labels[place])
+    return check.fail(labels[place].error(), "Mend the disk, the path to it, or its address");
+  const Label& label = *labels[place];
+  const std::string name = fmt::format("disk {} ({})", place, disk.address());
+  const std::string replace = "Put the right disk at that address, or a blank one";
+  if (label.kind == Label::Kind::kBlank) {
+    return check.fail(name + " is blank",
+                      fmt::format("For a new cluster run `tenure format`, and to replace a lost "
+                                  "disk `tenure disk repair {}`",
+                                  place));
+  }
+  if (label.kind == Label::Kind::kOtherVersion) {
+    return check.fail(name + " has a format that this version does not know",
+                      "Upgrade Tenure on this host");
+  }
+  if (label.kind != Label::Kind::kTenure) return check.fail(name + " holds other data", replace);
+  const auto outvotes = [&](const Result<Label>& other) {
+    return other && other->kind == Label::Kind::kTenure &&
+           other->cluster.origin != label.cluster.origin &&
+           disks_of(other->cluster.origin, labels) >= disks_of(label.cluster.origin, labels);
+  };
+  if (std::ranges::any_of(labels, outvotes)) {
+    return check.fail(name + " is not of the same cluster as the others", replace);
+  }
+  if (label.place != place || label.cluster.disks != labels.size()) {
+    return check.fail(
+        fmt::format("{} was formatted as disk {} of {}", name, label.place, label.cluster.disks),
+        "List each disk once, in the order given to `tenure format`");
+  }
+  if (!is_current(check, name, label, labels)) return;
+  check.ok(fmt::format("{} is in its place in cluster {:016x}, laid out for {}-byte sectors", name,
+                       label.cluster.origin, disk.slot_bytes()));
+}
+
+}  // namespace
+
+void check_labels(const std::vector<std::string>& disks, Findings& findings) {
+  Check check(findings, "disk-identity");
+  EventLoop loop("tenure", LogLevel::kError);
+  const Result<DiskList> list = DiskList::open(loop, disks, {.read_only = true});
+  if (!list) return check.fail(list.error(), "Set disks in tenure.toml");
+  const std::vector<Disk*> opened = list->pointers();
+  std::vector<Result<Label>> labels;
+  labels.reserve(opened.size());
+  for (Disk* disk : opened) {
+    labels.push_back(loop.complete(read_label({loop.scheduler(), *disk, labels.size()})));
+  }
+  for (size_t place = 0; place < opened.size(); ++place)
+    judge(check, *opened[place], place, labels);
+}
+
+}  // namespace tenure::doctor

@@ -1,0 +1,176 @@
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <map>
+#include <regex>
+#include <sstream>
+
+#include "cli/doctor/doctor.h"
+#include "platform/small_files.h"
+
+namespace tenure::doctor {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool has(const fs::path& path) {
+  std::error_code ignored;
+  return exists(path, ignored);
+}
+
+fs::path whole_device(const fs::path& folder) {
+  std::error_code ignored;
+  const fs::path device = canonical(folder, ignored);
+  return has(device / "partition") ? device.parent_path() : device;
+}
+
+// The device, and all that it is built on.
+std::vector<fs::path> stack_of(const fs::path& folder) {
+  std::vector<fs::path> stack{whole_device(folder)};
+  for (size_t i = 0; i < stack.size(); ++i) {
+    for (const fs::path& below : entries_of(stack[i] / "slaves"))
+      stack.push_back(whole_device(below));
+  }
+  return stack;
+}
+
+bool is_multipath(const fs::path& device) {
+  return first_line(device / "dm/uuid").starts_with("mpath-");
+}
+
+// One disk of the cluster, as this host reaches it.
+struct Path {
+  std::string name;
+  std::string address;
+  std::vector<fs::path> stack;
+};
+
+// What a layer keeps on this host, out of the others' sight.
+std::string private_state(const Machine& machine, const fs::path& device) {
+  if (has(device / "md")) return "software RAID";
+  if (device.filename().string().starts_with("bcache")) return "bcache";
+  if (first_line(device / "loop/dio") == "0") return "a loop device without direct I/O";
+  const std::string name = first_line(device / "dm/name");
+  if (name.empty() || is_multipath(device)) return "";
+  std::istringstream table(machine.output_of("dmsetup table"));
+  const std::regex target(
+      R"(^\d+ \d+ (cache|writecache|mirror|raid|thin|snapshot|integrity|vdo) )");
+  for (std::string line; std::getline(table, line);) {
+    if (!line.starts_with(name + ": ")) continue;
+    line.erase(0, name.size() + 2);
+    if (std::smatch found; std::regex_search(line, found, target)) return "dm-" + found.str(1);
+  }
+  return "";
+}
+
+void check_layers(const Machine& machine, const Path& path, Check check) {
+  for (const fs::path& device : path.stack) {
+    const std::string layer = private_state(machine, device);
+    if (layer.empty()) continue;
+    return check.fail(fmt::format("{} rests on {}, which keeps state that other hosts cannot see",
+                                  path.name, layer),
+                      "Use the shared disk itself, or its multipath device");
+  }
+  for (const fs::path& above : entries_of(path.stack.front() / "holders")) {
+    if (!is_multipath(above)) continue;
+    return check.fail(path.name + " is only one path of a multipath device",
+                      "Use /dev/mapper/" + first_line(above / "dm/name"));
+  }
+  if (std::regex_match(path.address, std::regex(R"(/dev/(sd|vd|xvd|nvme|dm-)\w+)"))) {
+    return check.warn(path.name + " has a name that can change at the next boot",
+                      "Use its name in /dev/disk/by-id or /dev/mapper");
+  }
+  const fs::path queue = path.stack.front() / "queue";
+  check.ok(fmt::format(
+      "{} has {}-byte logical and {}-byte physical sectors, and no layer that hides writes",
+      path.name, first_line(queue / "logical_block_size"),
+      first_line(queue / "physical_block_size")));
+}
+
+// The kernel sends neither FUA nor a flush to a device that it takes to have no cache.
+void check_cache(const Path& path, Check check) {
+  const auto flushes = [](const fs::path& device) {
+    return first_line(device / "queue/write_cache") != "write through";
+  };
+  const auto caches = [](const fs::path& device) {
+    const std::vector<fs::path> scsi = entries_of(device / "device/scsi_disk");
+    return first_line((scsi.empty() ? device : scsi.front()) / "cache_type")
+        .starts_with("write back");
+  };
+  const auto unflushed = std::ranges::find_if_not(path.stack, flushes);
+  if (unflushed == path.stack.end())
+    return check.ok(path.name + " has a write cache, which each write goes through");
+  if (std::ranges::none_of(path.stack, caches))
+    return check.ok(path.name + " reports no volatile write cache");
+  check.fail(path.name + " has a write cache that the kernel was told not to flush",
+             fmt::format("Run: echo 'write back' > /sys/block/{}/queue/write_cache",
+                         unflushed->filename().string()));
+}
+
+void check_queueing(const Machine& machine, const Path& path, Check check) {
+  const auto map = std::ranges::find_if(path.stack, is_multipath);
+  if (map == path.stack.end()) return;
+  std::istringstream maps(machine.output_of(R"(multipathd show maps raw format "%d %Q")"));
+  std::string queueing;
+  for (std::string device, rest; maps >> device >> std::ws && std::getline(maps, rest);) {
+    if (device == map->filename()) queueing = rest;
+  }
+  if (queueing.empty()) {
+    return check.warn(
+        "multipathd does not say how long it queues for " + path.name,
+        machine.privileged ? "Run: systemctl enable --now multipathd" : "Run this as root");
+  }
+  if (!queueing.starts_with("on"))
+    return check.ok(path.name + " does not queue for ever when it has no path");
+  check.warn(
+      path.name +
+          " queues for ever when it has no path, so stuck writes can hold up a release or a "
+          "shutdown",
+      "Set no_path_retry in multipath.conf to the expiry divided by polling_interval, such as 8");
+}
+
+// Only a shared device can be seen from here. Two LUNs of one array cannot.
+void check_independence(const std::vector<Path>& paths, Check check) {
+  std::map<fs::path, const Path*> users;
+  for (const Path& path : paths) {
+    for (const fs::path& device : path.stack) {
+      const Path* first = users.emplace(device, &path).first->second;
+      if (first == &path) continue;
+      return check.warn(fmt::format("{} and {} are both on {}, and would fail together",
+                                    first->name, path.name, device.filename().string()),
+                        "Put each disk on an array of its own");
+    }
+  }
+  if (paths.size() > 1) check.ok("no two disks share a device");
+}
+
+}  // namespace
+
+Devices devices_of(const Machine& machine, const std::vector<std::string>& disks) {
+  Devices devices(disks.size());
+  for (size_t place = 0; place < disks.size(); ++place) {
+    struct stat status{};
+    if (stat(disks[place].c_str(), &status) != 0) continue;
+    const dev_t number = S_ISBLK(status.st_mode) ? status.st_rdev : status.st_dev;
+    const fs::path folder =
+        machine.root / fmt::format("sys/dev/block/{}:{}", major(number), minor(number));
+    if (has(folder)) devices[place] = folder;
+  }
+  return devices;
+}
+
+void check_paths(const Machine& machine, const std::vector<std::string>& disks,
+                 const Devices& devices, Findings& findings) {
+  std::vector<Path> paths;
+  for (size_t place = 0; place < disks.size(); ++place) {
+    if (!devices[place]) continue;
+    const Path& path = paths.emplace_back(
+        Path{fmt::format("disk {}", place), disks[place], stack_of(*devices[place])});
+    check_layers(machine, path, {findings, "disk-path"});
+    check_cache(path, {findings, "write-cache"});
+    check_queueing(machine, path, {findings, "multipath"});
+  }
+  check_independence(paths, {findings, "disk-path"});
+}
+
+}  // namespace tenure::doctor

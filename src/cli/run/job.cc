@@ -1,0 +1,178 @@
+#include "cli/run/job.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdlib>
+#include <thread>
+
+#include "cli/ask_daemon.h"
+#include "cli/connect.h"
+#include "cli/messages.h"
+#include "cli/run/supervise.h"
+
+namespace tenure::cli {
+namespace {
+
+using std::chrono::microseconds;
+using Generations = std::vector<uint64_t>;
+
+constexpr std::string_view kEveryDisk =
+    "without --image-disk, a takeover waits until every disk has drained the old holder's writes";
+
+std::vector<std::string> names_of(std::span<const LeaseRequest> leases) {
+  std::vector<std::string> names;
+  names.reserve(leases.size());
+  for (const LeaseRequest& lease : leases) names.push_back(lease.name);
+  return names;
+}
+
+std::span<const LeaseRequest> held_alone(const Job& job) {
+  return {job.leases.begin(), std::ranges::find_if(job.leases, &LeaseRequest::shared)};
+}
+
+void release(Client& client, const std::vector<std::string>& names,
+             Writes writes = Writes::kEnded) {
+  if (names.empty()) return;
+  const Expected<> released = client.release(names, writes);
+  if (released) return;
+  say("the release is not confirmed: " + released.error().message);
+  if (writes == Writes::kAborted)
+    say("the leases stay held until their image disks have drained: see `tenure status`");
+}
+
+// The first attempt does not wait, so that the user can be told what the wait is for.
+Expected<Generations> acquire_all(Client& client, const std::vector<LeaseRequest>& leases,
+                                  const Deadline& deadline) {
+  auto generations = client.acquire_all(leases);
+  if (generations) return generations;
+  const Error& error = generations.error();
+  if (error.code == ErrorCode::kRefused || error.code == ErrorCode::kDisconnected ||
+      deadline.left() == kNoWait)
+    return generations;
+  say_waiting(error);
+  if (error.code == ErrorCode::kBusy && !leases.front().image_disks) say(kEveryDisk);
+  return client.acquire_all(leases, std::max(deadline.left(), microseconds(1)));
+}
+
+// The shares come first, since they can be given back and an offer that is taken cannot.
+Expected<Generations> take_over(Client& client, const Job& job, const Deadline& deadline) {
+  const std::span<const LeaseRequest> offered = held_alone(job);
+  const std::vector<LeaseRequest> shares(job.leases.begin() + offered.size(), job.leases.end());
+  auto shared = shares.empty() ? Generations() : acquire_all(client, shares, deadline);
+  if (!shared) return shared;
+
+  std::vector<std::string> held = names_of(shares);
+  auto [generations, errors] =
+      client.acquire_each({offered.begin(), offered.end()}, deadline.left());
+  if (!errors.empty()) {
+    for (size_t i = 0; i < offered.size(); ++i) {
+      if (generations[i] != 0) held.push_back(offered[i].name);
+    }
+    release(client, held);
+    Error& error = errors.begin()->second;
+    error.message = fmt::format("\"{}\": {}", error.lease, error.message);
+    return tl::make_unexpected(error);
+  }
+  generations.insert(generations.end(), shared->begin(), shared->end());
+  return generations;
+}
+
+void export_generations(const Job& job, const Generations& generations) {
+  const std::string first = std::to_string(generations.front());
+  setenv(job.is_election ? "TENURE_TERM" : "TENURE_GENERATION", first.c_str(), 1);
+  if (job.is_election) return;
+  setenv("TENURE_GENERATIONS", fmt::to_string(fmt::join(generations, " ")).c_str(), 1);
+}
+
+Ending run_command(Client& client, const Job& job) {
+  if (!job.notice) return supervise(job.command);
+  Canceller canceller;
+  std::jthread lookout;
+  const Ending ending = supervise(job.command, [&] {
+    lookout = std::jthread([&] {
+      const Expected<Loss> loss = client.await_loss(*job.notice, kWaitForever, &canceller);
+      if (!loss) return;
+      say_losing(*loss);
+      kill(getpid(), SIGTERM);  // It is passed on like any other.
+    });
+  });
+  canceller.cancel();
+  return ending;
+}
+
+// A command can end with its writes still in the page cache, or in an io_uring ring.
+Expected<> await_writes(const std::string& socket, const Job& job, const Ending& ending) {
+  const auto& image_disks = job.leases.front().image_disks;
+  if (image_disks && image_disks->empty()) return {};
+  if (ending.writes == Writes::kEnded && !children_wrote_to_storage()) return {};
+  constexpr int kQuietSeconds = 5;
+  return ask_to_flush(socket, [told = false](int silent) mutable {
+    if (silent < kQuietSeconds) return true;
+    if (!std::exchange(told, true)) say("the command has ended; waiting for this host's writes");
+    return !signal_pending();
+  });
+}
+
+// Returns once every offer has been taken.
+Expected<> hand_over(Client& client, const Job& job, const Generations& generations) {
+  const std::span<const LeaseRequest> leases = held_alone(job);
+  const Canceller* const on_signal = cancel_on_signals();
+  const Deadline deadline(*job.offer);
+  if (auto offered = client.offer(names_of(leases), on_signal); !offered) return offered;
+  say_offered(leases, generations);
+  for (size_t i = 0; i < leases.size(); ++i) {
+    // An offer has no value.
+    const LeaseHolder self{.generation = generations[i]};
+    Expected<Leader> holder = self;
+    while (holder && *holder && (*holder)->generation == self.generation)
+      holder = client.watch(leases[i].name, Leader(*holder), deadline.left(), on_signal);
+    if (holder) continue;
+    Error& error = holder.error();
+    error.lease = leases[i].name;
+    if (error.code == ErrorCode::kTimeout || error.code == ErrorCode::kCancelled)
+      error.message = fmt::format("\"{}\": the offer was not seen to be taken", error.lease);
+    return tl::make_unexpected(error);
+  }
+  return {};
+}
+
+}  // namespace
+
+int carry_out(const std::string& socket, const Job& job) {
+  const Deadline deadline(job.wait);
+  Expected<Client> connected = connect_by(socket, deadline);
+  if (!connected) return report(connected.error());
+  Client& client = *connected;
+  const auto generations = job.leases.front().presents != 0
+                               ? take_over(client, job, deadline)
+                               : acquire_all(client, job.leases, deadline);
+  if (!generations) return report(generations.error());
+  say_granted(job.leases, *generations);
+  export_generations(job, *generations);
+
+  Ending ending = run_command(client, job);
+  if (ending.left_running) {
+    say("tenured keeps the leases held until those processes end");
+    return ending.exit_code;
+  }
+  if (const Expected<> ended = await_writes(socket, job, ending); !ended) {
+    say("tenured keeps the leases held until the command's writes have ended");
+    return job.offer && ending.exit_code == 0 ? report(ended.error()) : ending.exit_code;
+  }
+  if (job.offer && ending.exit_code == 0) {
+    const Expected<> taken =
+        ending.writes == Writes::kEnded
+            ? hand_over(client, job, *generations)
+            : tl::make_unexpected(Error{ErrorCode::kTimeout,
+                                        "no offer is made, since a background process failed"});
+    if (!taken) ending.exit_code = report(taken.error());
+    if (!taken && cancelling_signal() != 0) ending.exit_code = 128 + cancelling_signal();
+  }
+  release(client, names_of(job.leases), ending.writes);
+  return ending.exit_code;
+}
+
+}  // namespace tenure::cli

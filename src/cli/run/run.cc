@@ -1,0 +1,195 @@
+// `tenure run` and `tenure elect`: their options.
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <charconv>
+#include <sstream>
+
+#include "cli/command.h"
+#include "cli/observe.h"
+#include "cli/run/job.h"
+#include "protocol/types.h"
+
+namespace tenure::cli {
+namespace {
+
+using std::chrono::microseconds;
+
+void add_job_options(CLI::App& command, const std::string& wait) {
+  command.add_option("-w,--wait", "How long to keep trying, or \"forever\"")
+      ->type_name("SECONDS")
+      ->default_str(wait);
+  command
+      .add_option("--offer", "If the command succeeds, await a --take this long, or \"forever\"")
+      ->type_name("SECONDS");
+  command.add_option("--take", "Take over an offer: its generations, one for each name")
+      ->type_name("N[,N...]");
+  command.add_option("--notice", "Send the command SIGTERM this long before the host expires")
+      ->type_name("SECONDS");
+}
+
+std::optional<microseconds> time_of(const CLI::App& command, const std::string& option) {
+  const auto text = command.get_option(option)->as<std::string>();
+  if (command.count(option) == 0 && text.empty()) return std::nullopt;
+  return text == "forever" && option != "--notice" ? kWaitForever : parse_seconds(option, text);
+}
+
+std::optional<std::vector<uint32_t>> image_disks_of(const CLI::App& command) {
+  const auto& words = command.get_option("--image-disk")->results();
+  if (words.empty()) return std::nullopt;
+  std::vector<uint32_t> disks;
+  for (const std::string& word : words) {
+    if (word != "none") disks.push_back(std::stoul(word));
+  }
+  return disks;
+}
+
+// `--image-disk 0 1` would take a lease called "1", and leave disk 1 undrained at a takeover.
+void refuse_spaced_disks(const std::vector<std::string>& words) {
+  for (size_t i = 0; i < words.size(); ++i) {
+    if (!words[i].starts_with("--image-disk")) continue;
+    const size_t next = i + (words[i] == "--image-disk" ? 2 : 1);
+    if (next >= words.size() || words[next].size() != 1) continue;
+    if (words[next] < "0" || words[next] > "4") continue;
+    throw CLI::ValidationError(fmt::format(
+        "put commas between image disks, and no spaces. If {0} is a lease, write --lease={0}",
+        words[next]));
+  }
+}
+
+// Spaces separate them too, as in TENURE_GENERATIONS.
+std::vector<uint64_t> parse_generations(std::string text) {
+  std::ranges::replace(text, ',', ' ');
+  std::istringstream words(text);
+  std::vector<uint64_t> generations;
+  for (std::string word; words >> word;) {
+    const char* const end = word.data() + word.size();
+    uint64_t& generation = generations.emplace_back();
+    if (std::from_chars(word.data(), end, generation).ptr != end || generation == 0)
+      throw CLI::ValidationError(fmt::format("--take takes generations, not \"{}\"", word));
+  }
+  return generations;
+}
+
+// `leases` are those that it is to hold alone.
+Job job_for(const CLI::App& command, const Invocation& invocation,
+            std::vector<LeaseRequest> leases) {
+  Job job{.command = invocation.after_dashes,
+          .leases = std::move(leases),
+          .wait = *time_of(command, "--wait"),
+          .offer = time_of(command, "--offer"),
+          .notice = time_of(command, "--notice")};
+  if (job.offer && job.leases.empty())
+    throw CLI::ValidationError("--offer needs a lease that is not shared");
+  if (command.count("--take") == 0) return job;
+  const auto generations = parse_generations(command.get_option("--take")->as<std::string>());
+  if (generations.size() != job.leases.size() || generations.empty()) {
+    throw CLI::ValidationError(
+        fmt::format("--take needs a generation for each lease that is not shared: {}, not {}",
+                    job.leases.size(), generations.size()));
+  }
+  for (size_t i = 0; i < generations.size(); ++i) job.leases[i].presents = generations[i];
+  return job;
+}
+
+int run(const std::string& socket, const CLI::App& command, const Invocation& invocation) {
+  refuse_spaced_disks(invocation.before_dashes);
+  const auto image_disks = image_disks_of(command);
+  std::vector<LeaseRequest> leases;
+  for (std::string& name : lease_names(command)) leases.push_back({std::move(name), image_disks});
+  Job job = job_for(command, invocation, std::move(leases));
+  for (const std::string& name : command.get_option("--shared")->results()) {
+    if (const Result<> named = check_lease_name(name); !named)
+      throw CLI::ValidationError(named.error());
+    job.leases.push_back({.name = name, .image_disks = image_disks, .shared = true});
+  }
+  if (job.leases.empty() || job.command.empty())
+    throw CLI::ValidationError("run takes LEASE... -- COMMAND");
+  return carry_out(socket, job);
+}
+
+void refuse_any(const CLI::App& command, std::initializer_list<std::string> options,
+                std::string_view why) {
+  for (const std::string& option : options) {
+    if (command.count(option) > 0) throw CLI::ValidationError(fmt::format("{} {}", option, why));
+  }
+}
+
+int elect(const std::string& socket, const CLI::App& command, const Invocation& invocation) {
+  const std::vector<std::string> names = lease_names(command);
+  if (names.size() != 1) throw CLI::ValidationError("elect takes one NAME, then -- COMMAND");
+  if (invocation.after_dashes.empty()) {
+    refuse_any(command, {"--value", "--offer", "--take", "--notice"}, "needs -- COMMAND");
+    if (command.count("--watch") > 0) {
+      refuse_any(command, {"--wait"}, "does not go with --watch");
+      return watch_leader(socket, names[0]);
+    }
+    return show_leader(socket, names[0],
+                       command.count("--wait") > 0 ? *time_of(command, "--wait") : kNoWait);
+  }
+  refuse_any(command, {"--watch"}, "takes no command");
+  const auto& value = command.get_option("--value")->results();
+  Job job = job_for(command, invocation,
+                    {{.name = names[0],
+                      .image_disks = std::vector<uint32_t>(),
+                      .value = value.empty() ? "" : value.back()}});
+  job.is_election = true;
+  return carry_out(socket, job);
+}
+
+void add_run(CLI::App& app, Invocation& invocation) {
+  CLI::App& command = *app.add_subcommand("run", "Hold leases while a command runs");
+  allow_lease_names(command, "LEASE... -- COMMAND [ARG...]");
+  add_job_options(command, "0");
+  add_repeatable(command, "--shared", "NAME", "A lease to hold beside other readers");
+  command
+      .add_option("--image-disk", "A disk that the command writes to (default: all). Repeatable")
+      ->check(CLI::IsMember({"0", "1", "2", "3", "4", "none"}))
+      ->option_text("{0,1,2,3,4,none}")
+      ->delimiter(',')
+      ->take_all();
+  add_json_flag(command, "Write Tenure's own messages on stderr as JSON lines");
+  command.footer(
+      "It takes every lease or none, and holds them until the command and all that it started\n"
+      "have ended. The command gets TENURE_GENERATION and TENURE_GENERATIONS, and our signals.\n\n"
+      "Examples:\n"
+      "  tenure run vm-1 --shared base-image --image-disk 0 -- ./start-vm vm-1\n"
+      "  tenure run backup db --wait 60 -- sh -c 'echo $TENURE_GENERATIONS'\n"
+      "  tenure run vm-1 --offer 30 -- ./start-vm vm-1           # gets generation 7\n"
+      "  tenure run vm-1 --take 7 --wait 60 -- ./resume-vm vm-1  # on any host\n\n"
+      "Exit status: the command's; or 75 if a lease is held or the offer was not taken, 76 if the\n"
+      "generation is not on offer, 69 if unavailable, 2 if refused.");
+  with_socket(command, invocation,
+              [&](const std::string& socket) { return run(socket, command, invocation); });
+}
+
+void add_elect(CLI::App& app, Invocation& invocation) {
+  CLI::App& command = *app.add_subcommand("elect", "Run a command as leader, or show the leader");
+  allow_lease_names(command, "NAME [-- COMMAND [ARG...]]");
+  add_job_options(command, "forever");
+  command.add_option("--value", "Up to 200 bytes for observers to read, such as an address")
+      ->type_name("TEXT");
+  command.add_flag("--watch")->description("Print the leader now and at each change");
+  add_json_flag(command);
+  command.footer(
+      "With a command it works like run, and sets TENURE_TERM. Without one it prints the leader,\n"
+      "and waits for there to be one only with --wait.\n\n"
+      "Examples:\n"
+      "  tenure elect scheduler --value 10.0.0.7:8080 -- ./scheduler\n"
+      "  tenure elect scheduler --wait 60 --json\n"
+      "  tenure elect scheduler --watch\n\n"
+      "Exit status: as for run; without a command, 1 if there is no leader.");
+  with_socket(command, invocation,
+              [&](const std::string& socket) { return elect(socket, command, invocation); });
+}
+
+}  // namespace
+
+void add_run_and_elect(CLI::App& app, Invocation& invocation) {
+  add_run(app, invocation);
+  add_elect(app, invocation);
+}
+
+}  // namespace tenure::cli

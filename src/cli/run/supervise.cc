@@ -1,0 +1,134 @@
+#include "cli/run/supervise.h"
+
+#include <fmt/core.h>
+#include <spawn.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <utility>
+
+#include "cli/messages.h"
+#include "platform/processes.h"
+
+namespace tenure::cli {
+namespace {
+
+constexpr std::array kPassedOn{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM};
+
+Canceller* signal_canceller = nullptr;
+volatile std::sig_atomic_t last_signal = 0;
+
+sigset_t signals_passed_on() {
+  sigset_t set;
+  sigemptyset(&set);
+  for (const int signal : kPassedOn) sigaddset(&set, signal);
+  return set;
+}
+
+// Returns 0 or an errno.
+int spawn(std::vector<std::string>& command, const sigset_t& mask, pid_t& child) {
+  const std::vector<char*> argv = pointers_to(command);
+
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setsigmask(&attributes, &mask);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
+  const int error = posix_spawnp(&child, argv[0], nullptr, &attributes, argv.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  return error;
+}
+
+// Collects the processes that have ended, and returns whether any is left.
+bool reap(std::optional<pid_t>& command, Ending& ending) {
+  for (;;) {
+    int status = 0;
+    const pid_t ended = waitpid(-1, &status, WNOHANG | __WALL);
+    if (ended <= 0) return ended == 0;
+    // Only a process that succeeded is taken to have waited for its writes.
+    if (status != 0) ending.writes = Writes::kAborted;
+    if (ended != command) continue;
+    ending.exit_code = exit_code_of(status);
+    command.reset();
+  }
+}
+
+// The terminal sends these to the whole process group, so the command has them already.
+bool from_keyboard(const siginfo_t& signal, pid_t command) {
+  return signal.si_code == SI_KERNEL && (signal.si_signo == SIGINT || signal.si_signo == SIGQUIT) &&
+         getpgid(command) == getpgrp();
+}
+
+}  // namespace
+
+Ending supervise(std::vector<std::string> command, const std::function<void()>& started) {
+  // Orphans become our children, wherever they go.
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+  std::signal(SIGCHLD, SIG_DFL);
+  sigset_t awaited = signals_passed_on();
+  sigaddset(&awaited, SIGCHLD);
+  sigset_t before;
+  sigprocmask(SIG_BLOCK, &awaited, &before);
+
+  std::optional<pid_t> child = 0;
+  if (const int error = spawn(command, before, *child); error != 0) {
+    say(fmt::format("cannot run {}: {}", command[0], std::strerror(error)));
+    return {error == ENOENT ? kNotFound : kCannotExecute};
+  }
+  std::signal(SIGPIPE, SIG_IGN);
+  started();
+
+  Ending ending;
+  bool told = false;
+  while (reap(child, ending)) {
+    if (!child && !std::exchange(told, true)) {
+      say("the command has ended; waiting for the processes that it left running");
+    }
+    siginfo_t signal{};
+    if (sigwaitinfo(&awaited, &signal) < 0 || signal.si_signo == SIGCHLD) continue;
+    if (!child) {
+      ending.left_running = true;
+      break;
+    }
+    if (!from_keyboard(signal, *child)) kill(*child, signal.si_signo);
+  }
+  return ending;
+}
+
+// The count takes in each process that has been waited for, and all that it waited for.
+bool children_wrote_to_storage() {
+  std::ifstream counts("/proc/self/io");
+  std::string name;
+  for (uint64_t count = 0; counts >> name >> count;) {
+    if (name == "write_bytes:") return count != 0;
+  }
+  return true;
+}
+
+bool signal_pending() {
+  sigset_t pending;
+  sigpending(&pending);
+  return std::ranges::any_of(kPassedOn, [&](int signal) { return sigismember(&pending, signal); });
+}
+
+const Canceller* cancel_on_signals() {
+  signal_canceller = new Canceller();  // A handler may run until the process ends.
+  struct sigaction action{};
+  action.sa_handler = [](int signal) {
+    last_signal = signal;
+    signal_canceller->cancel();
+  };
+  for (const int signal : kPassedOn) sigaction(signal, &action, nullptr);
+  const sigset_t set = signals_passed_on();
+  sigprocmask(SIG_UNBLOCK, &set, nullptr);
+  return signal_canceller;
+}
+
+int cancelling_signal() { return last_signal; }
+
+}  // namespace tenure::cli

@@ -1,0 +1,97 @@
+#include "cli/status/status_json.h"
+
+#include <cmath>
+
+#include "cli/status/status_facts.h"
+#include "cli/status/status_view.h"
+
+namespace tenure::cli {
+namespace {
+
+Json or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
+Json seconds(std::optional<double> value) {
+  return value ? Json(std::round(*value * 1e6) / 1e6) : Json();
+}
+
+template <typename T, typename Convert>
+Json each(const std::vector<T>& values, Convert convert) {
+  Json list = Json::array();
+  for (const T& value : values) list.push_back(convert(value));
+  return list;
+}
+
+Json disk_as_json(const Status::Disk& disk) {
+  const auto bad_sector = [](const Status::BadSector& bad) {
+    return Json{{"sector", bad.sector}, {"part", bad.part}};
+  };
+  return {{"address", disk.address},
+          {"state", disk.state},
+          {"detail", disk.detail},
+          {"latency", disk.state == "unreachable" ? Json() : seconds(disk.latency_s)},
+          {"bad_sector_count", disk.bad_sector_count},
+          {"bad_sectors", each(disk.bad_sectors, bad_sector)}};
+}
+
+Json host_as_json(const Status& status, const Status::Host& host) {
+  const bool live = host.state == "live";
+  return {{"id", host.id},
+          {"epoch", host.epoch},
+          {"name", host.name},
+          {"state", host.state},
+          {"renewed_ago", seconds(host.renewed_ago_s)},
+          {"expires_in", live ? seconds(expires_in(status, host.renewed_ago_s)) : Json()},
+          {"estimated", host.id != status.host_id}};
+}
+
+}  // namespace
+
+// Assigning fields is several times faster than a list in braces, which copies them.
+Json holder_as_json(const LeaseHolder& holder) {
+  Json json;
+  json["host_name"] = holder.host_name;
+  json["host_id"] = holder.host_id;
+  json["epoch"] = holder.epoch;
+  json["generation"] = holder.generation;
+  if (!holder.value.empty()) json["value"] = holder.value;
+  return json;
+}
+
+Json lease_as_json(const Status::Lease& lease) {
+  Json json;
+  json["name"] = lease.name;
+  json["offered"] = lease.offered;
+  json["readers"] = each(lease.readers, holder_as_json);
+  json["claimants"] = each(lease.claimants, [](const LeaseHolder& claimant) {
+    Json host = holder_as_json(claimant);
+    host["shared"] = claimant.shared;
+    return host;
+  });
+  json["holder"] = lease.holder ? holder_as_json(*lease.holder) : Json();
+  return json;
+}
+
+std::string status_as_json(const Status& status, bool one_line) {
+  const std::optional<double>& age = status.renewed_ago_s;
+  Json json{{"health", health_of(status).word},
+            {"problem", or_null(status.problem)},
+            {"cluster", or_null(status.cluster)},
+            {"host_name", or_null(status.host_name)},
+            {"state", status.state},
+            {"host_id", status.host_id ? Json(*status.host_id) : Json()},
+            {"renewed_ago", seconds(age)},
+            {"expires_in", age ? seconds(expires_in(status, *age)) : Json()},
+            {"last_reset", or_null(status.last_reset)},
+            {"host_ids", status.host_ids},
+            {"timers", nullptr}};
+  if (const auto& timers = status.timers) {
+    json["timers"] = {
+        {"renew", timers->renew_s}, {"expiry", timers->expiry_s}, {"fence", timers->fence_s}};
+  }
+  json["disks"] = each(status.disks, disk_as_json);
+  json["hosts"] = each(status.hosts, [&](const auto& host) { return host_as_json(status, host); });
+  json["leases"] = each(status.leases, lease_as_json);
+  return json.dump(one_line ? -1 : 2, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace) +
+         "\n";
+}
+
+}  // namespace tenure::cli

@@ -1,0 +1,230 @@
+#include "cli/status/status_view.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/in_quotes.h"
+#include "base/words.h"
+#include "cli/status/status_facts.h"
+
+namespace tenure::cli {
+namespace {
+
+// Another host's age is an estimate, so it gets some slack.
+constexpr double kLateAfterSeconds = 3;
+constexpr size_t kMostNamed = 4;  // Of a lease's readers, or of a disk's bad sectors.
+
+std::string roughly(double seconds) {
+  if (seconds < 120) return fmt::format("~{:.0f} s", seconds);
+  if (seconds < 2 * 3600) return fmt::format("~{:.0f} min", seconds / 60);
+  if (seconds < 48 * 3600) return fmt::format("~{:.0f} h", seconds / 3600);
+  return fmt::format("~{:.0f} d", seconds / (24 * 3600));
+}
+
+// "a, b and 3 more"
+std::string some_of(const std::vector<std::string>& names, size_t all) {
+  const std::string more = fmt::format(" and {} more", all - names.size());
+  return fmt::format("{}{}", fmt::join(names, ", "), all > names.size() ? more : "");
+}
+
+bool is_late(const Status& status, const Status::Host& host) {
+  return host.state == "live" && status.timers &&
+         host.renewed_ago_s > status.timers->renew_s + kLateAfterSeconds;
+}
+
+std::string this_host(const Status& status) {
+  if (status.state == "outside") return "has not joined, and reads the disks itself";
+  std::string text = fmt::format("{}, {}", printable(status.host_name), status.state);
+  if (status.host_id) text += fmt::format(", ID {}", *status.host_id);
+  if (!status.host_id || !status.renewed_ago_s) return text;
+  return text + fmt::format(", renewed {:.1f} s ago, expires in {:.1f} s", *status.renewed_ago_s,
+                            expires_in(status, *status.renewed_ago_s));
+}
+
+std::string host_counts(const Status& status) {
+  const auto in = [&](const char* state) {
+    return std::ranges::count(status.hosts, state, &Status::Host::state);
+  };
+  const auto late = std::ranges::count_if(
+      status.hosts, [&](const Status::Host& host) { return is_late(status, host); });
+  return fmt::format("{} live{}, {} dead, {} left", in("live"),
+                     late > 0 ? fmt::format(" ({} late)", late) : "", in("dead"), in("left"));
+}
+
+std::string lease_counts(const Status& status) {
+  const auto where = [&](auto test) { return std::ranges::count_if(status.leases, test); };
+  const auto offered = where([](const Status::Lease& lease) { return lease.offered; });
+  const auto shared = where([](const Status::Lease& lease) { return !lease.readers.empty(); });
+  const auto claimed =
+      where([](const Status::Lease& lease) { return !lease.holder && lease.readers.empty(); });
+  return fmt::format("{} held{}{}{}", std::ssize(status.leases) - claimed,
+                     shared > 0 ? fmt::format(", {} of them shared", shared) : "",
+                     offered > 0 ? fmt::format(", {} on offer", offered) : "",
+                     claimed > 0 ? fmt::format(", and {} claimed", claimed) : "");
+}
+
+std::string summary(const Status& status, const StatusStyle& style) {
+  const Health health = health_of(status);
+  std::string text = fmt::format("Cluster:   {}: {}", health.word, printable(health.why));
+  size_t bad = 0;
+  for (const Status::Disk& disk : status.disks) bad += disk.bad_sector_count;
+  text += bad > 0 ? fmt::format(", with {}\n", counted(bad, "bad sector")) : "\n";
+  if (!status.problem.empty() && status.problem != health.why) {
+    text += fmt::format("Problem:   {}\n", printable(status.problem));
+  }
+  text += fmt::format("This host: {}\n", this_host(status));
+  if (!status.last_reset.empty())
+    text += fmt::format("Last reset: {}\n", printable(status.last_reset));
+  if (const auto& timers = status.timers) {
+    text += fmt::format("Timers:    renew {} s, expiry {} s, fence {} s\n", timers->renew_s,
+                        timers->expiry_s, timers->fence_s);
+  }
+  if (!status.problem.empty() || style.named_hosts) return text;
+  text += fmt::format("Hosts:     {}, of {} IDs\n", host_counts(status), status.host_ids);
+  return style.named_leases ? text : text + fmt::format("Leases:    {}\n", lease_counts(status));
+}
+
+// What the operator can do about a disk in that state.
+std::string advice(const Status::Disk& disk, size_t number) {
+  if (disk.state == "empty") {
+    return fmt::format("If disk {0} is this cluster's to use, run: tenure disk repair {0}\n",
+                       number);
+  }
+  if (disk.state == "foreign") {
+    return fmt::format("Put the right disk, or a blank one, at the address of disk {}.\n", number);
+  }
+  if (disk.bad_sector_count == 0) return "";
+  std::vector<std::string> sectors;
+  for (const Status::BadSector& bad : disk.bad_sectors) {
+    if (sectors.size() < kMostNamed)
+      sectors.push_back(fmt::format("{} ({})", bad.sector, bad.part));
+  }
+  return fmt::format("Disk {} has {}: {}. See: tenure dump --disagree\n", number,
+                     counted(disk.bad_sector_count, "bad sector"),
+                     some_of(sectors, disk.bad_sector_count));
+}
+
+std::string disk_table(const Status& status) {
+  std::string text = "\nDISK  STATE          LATENCY  ADDRESS\n";
+  std::string footer;
+  for (size_t number = 0; number < status.disks.size(); ++number) {
+    const Status::Disk& disk = status.disks[number];
+    const bool timed = disk.latency_s && disk.state != "unreachable";
+    text += fmt::format("{:<4}  {:<11}  {:>9}  {}{}\n", number, disk.state,
+                        timed ? fmt::format("{:.1f} ms", *disk.latency_s * 1000) : "-",
+                        printable(disk.address),
+                        disk.detail.empty() ? "" : "  " + printable(disk.detail));
+    footer += advice(disk, number);
+  }
+  if (std::ranges::count(status.disks, "empty", &Status::Disk::state) == std::ssize(status.disks))
+    footer = "No disk is formatted. For a new cluster, run: tenure format\n";
+  return text + footer;
+}
+
+// All of them by name, if they fit. Otherwise those that are not just one more live host.
+std::vector<const Status::Host*> hosts_to_show(const Status& status, const StatusStyle& style,
+                                               const std::map<uint32_t, size_t>& leases) {
+  std::vector<const Status::Host*> hosts(status.hosts.size());
+  std::ranges::transform(status.hosts, hosts.begin(), [](const auto& host) { return &host; });
+  if (hosts.size() <= style.most_rows) {
+    std::ranges::sort(hosts, {}, [](const auto* host) { return std::tie(host->name, host->id); });
+    return hosts;
+  }
+  enum Rank { kThis, kHolder, kLate, kDead, kOrdinary };
+  const auto rank = [&](const Status::Host* host) {
+    if (host->id == status.host_id) return kThis;
+    if (style.named_leases && leases.contains(host->id)) return kHolder;
+    return is_late(status, *host) ? kLate : host->state == "dead" ? kDead : kOrdinary;
+  };
+  std::erase_if(hosts, [&](const Status::Host* host) { return rank(host) == kOrdinary; });
+  // The latest of the late, and those that died last.
+  std::ranges::sort(hosts, {}, [&](const Status::Host* host) {
+    return std::pair(rank(host), host->renewed_ago_s * (rank(host) == kLate ? -1 : 1));
+  });
+  hosts.resize(std::min(hosts.size(), style.most_rows));
+  return hosts;
+}
+
+std::string host_row(const Status& status, const Status::Host& host, const std::string& leases) {
+  const bool exact = host.id == status.host_id;
+  const auto span = [&](double seconds) {
+    return exact ? fmt::format("{:.1f} s", seconds) : roughly(seconds);
+  };
+  const double left = expires_in(status, host.renewed_ago_s);
+  const std::string expires = host.state != "live" ? "-" : left > 0 ? span(left) : "passed";
+  return fmt::format("{:<4}  {:<5}  {:>12}  {:>10}  {:>6}  {}\n", host.id,
+                     is_late(status, host) ? "late" : host.state, span(host.renewed_ago_s) + " ago",
+                     expires, leases, printable(host.name));
+}
+
+std::string host_table(const Status& status, const StatusStyle& style) {
+  if (status.hosts.empty())
+    return style.named_hosts && status.problem.empty() ? "\nNo such host.\n" : "";
+  std::map<uint32_t, size_t> leases = leases_by_host(status);
+  const std::vector<const Status::Host*> hosts = hosts_to_show(status, style, leases);
+  std::string text = "\n";
+  if (!hosts.empty()) text += "ID    STATE       RENEWED  EXPIRES IN  LEASES  HOST\n";
+  for (const Status::Host* host : hosts) {
+    text += host_row(status, *host, style.named_leases ? "-" : std::to_string(leases[host->id]));
+  }
+  if (const size_t hidden = status.hosts.size() - hosts.size(); hidden > 0)
+    text += fmt::format("Not shown: {}. See --all and --host.\n", counted(hidden, "host"));
+  if (status.state == "outside") {
+    return text +
+           "~ is an estimate, counted back from the newest write. If every host has died, only\n"
+           "--watch shows it.\n";
+  }
+  const auto is_other = [&](const Status::Host* host) { return host->id != status.host_id; };
+  if (std::ranges::none_of(hosts, is_other)) return text;
+  return text + "~ is an estimate from the disks. A host keeps its leases until it is dead.\n";
+}
+
+std::string names_of(const std::vector<LeaseHolder>& hosts, const StatusStyle& style) {
+  const size_t most = hosts.size() <= style.most_rows ? hosts.size() : kMostNamed;
+  std::vector<std::string> names;
+  for (const LeaseHolder& host : hosts) {
+    if (names.size() < most)
+      names.push_back(fmt::format("{} (ID {})", printable(host.host_name), host.host_id));
+  }
+  return some_of(names, hosts.size());
+}
+
+std::string holding(const Status::Lease& lease, const StatusStyle& style) {
+  std::vector<std::string> parts;
+  if (const auto& holder = lease.holder) {
+    parts.push_back(
+        fmt::format("{}{}{}", describe(*holder), lease.offered ? ", on offer" : "",
+                    holder->value.empty() ? "" : ", value " + in_quotes(holder->value)));
+  }
+  if (!lease.readers.empty()) parts.push_back("shared by " + names_of(lease.readers, style));
+  if (!lease.claimants.empty()) parts.push_back("claimed by " + names_of(lease.claimants, style));
+  return lease.is_free() ? "free" : fmt::to_string(fmt::join(parts, "; "));
+}
+
+std::string lease_table(const Status& status, const StatusStyle& style) {
+  if (status.leases.empty()) return "";
+  if (!style.named_leases && status.leases.size() > style.most_rows) {
+    return fmt::format("\nNot shown: {}. Name some, or see --all and --host.\n",
+                       counted(status.leases.size(), "lease"));
+  }
+  std::string text = fmt::format("\n{:<24}  HOLDER\n", "LEASE");
+  for (const Status::Lease& lease : status.leases)
+    text += fmt::format("{:<24}  {}\n", printable(lease.name), holding(lease, style));
+  return text;
+}
+
+}  // namespace
+
+std::string describe(const LeaseHolder& holder, std::string_view generation) {
+  return fmt::format("{} (ID {}), {} {}", printable(holder.host_name), holder.host_id, generation,
+                     holder.generation);
+}
+
+std::string status_as_text(const Status& status, const StatusStyle& style) {
+  return summary(status, style) + disk_table(status) + host_table(status, style) +
+         lease_table(status, style);
+}
+
+}  // namespace tenure::cli

@@ -1,0 +1,83 @@
+#include "cli/status/status_view.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+namespace tenure::cli {
+namespace {
+
+using testing::HasSubstr;
+
+Status with_disks(const std::vector<std::string>& states) {
+  Status status{.host_name = "a", .state = "joined"};
+  for (const std::string& state : states) status.disks.push_back({"nbd://x", state});
+  return status;
+}
+
+TEST(StatusView, TheFirstLineSaysHowTheClusterIs) {
+  EXPECT_THAT(status_as_text(with_disks({"ok", "ok", "ok"})), HasSubstr("healthy"));
+  EXPECT_THAT(status_as_text(with_disks({"ok", "stale", "ok"})), HasSubstr("degraded: 2 of 3"));
+  EXPECT_THAT(status_as_text(with_disks({"ok", "empty", "unreachable"})),
+              HasSubstr("unavailable: 1 of 3"));
+}
+
+TEST(StatusView, NamesStayText) {
+  const std::string name = "a\n\x1b[2J\u009b{}\"é";
+  Status status = with_disks({"ok"});
+  status.leases = {{name, {{name}}}};
+  EXPECT_THAT(status_as_text(status), HasSubstr(R"(a\x0a\x1b[2J\u009b{}"é)"));
+  EXPECT_THAT(status_as_text(status), testing::Not(HasSubstr("\x1b")));
+  EXPECT_EQ(nlohmann::json::parse(status_as_json(status))["leases"][0]["name"], name);
+}
+
+// Every host renewed 4 s ago, and holds `each` leases.
+Status crowd(uint32_t hosts, uint32_t each) {
+  Status status = with_disks({"ok", "ok", "ok"});
+  status.host_id = 1;
+  status.timers = {10, 38, 44};
+  for (uint32_t id = 1; id <= hosts; ++id) {
+    const std::string name = fmt::format("hv-{}", id);
+    status.hosts.push_back({id, 1, name, "live", 4});
+    for (uint32_t n = 0; n < each; ++n)
+      status.leases.push_back({fmt::format("vm-{}-{}", id, n), {{name, id, 1, 7}}});
+  }
+  return status;
+}
+
+size_t lines_of(const std::string& text) { return std::ranges::count(text, '\n'); }
+
+TEST(StatusView, ALargeClusterShowsOnlyTheHostsThatMatter) {
+  Status status = crowd(800, 75);
+  status.hosts[500].renewed_ago_s = 20;
+  status.hosts[600].renewed_ago_s = 40;
+  status.hosts[700] = {701, 1, "gone", "dead", 600};
+  const std::string text = status_as_text(status);
+  EXPECT_LT(lines_of(text), 24);
+  EXPECT_THAT(text, HasSubstr("799 live (2 late), 1 dead"));
+  EXPECT_THAT(text, HasSubstr(R"(
+1     live      4.0 s ago      34.0 s      75  hv-1
+601   late      ~40 s ago      passed      75  hv-601
+501   late      ~20 s ago       ~18 s      75  hv-501
+701   dead    ~10 min ago           -      75  gone
+Not shown: 796 hosts.)"));
+  EXPECT_THAT(text, HasSubstr("Not shown: 60000 leases."));
+  EXPECT_GT(lines_of(status_as_text(status, {SIZE_MAX})), 60'800);
+
+  for (Status::Host& host : status.hosts) host.renewed_ago_s = 30;
+  EXPECT_LT(lines_of(status_as_text(status)), 50);
+}
+
+TEST(StatusView, ANamedLeaseShowsItsHolderAmongMany) {
+  Status status = crowd(800, 1);
+  status.leases = {status.leases[412], {"base"}};
+  for (const Status::Host& host : status.hosts)
+    status.leases[1].readers.push_back({host.name, host.id});
+  EXPECT_THAT(status_as_text(status, {.named_leases = true}), HasSubstr("(ID 4) and 796 more\n"));
+  status.leases.pop_back();
+  EXPECT_THAT(status_as_text(status, {.named_leases = true}), HasSubstr("~34 s       -  hv-413\n"));
+}
+
+}  // namespace
+}  // namespace tenure::cli

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <unordered_set>
+#include <vector>
+
+#include "daemon/holders/process.h"
+#include "daemon/sessions/turns.h"
+#include "platform/event_loop.h"
+#include "wire/mark.h"
+
+namespace tenure {
+
+// Searches /proc for the running processes that bear a mark. Searches that are asked for together
+// share one walk.
+class Census {
+ public:
+  struct Search {
+    wire::Mark mark;
+    std::function<void(std::unique_ptr<Process>)> found;
+    // If nothing was found, no process bears the mark, and none ever will.
+    std::function<void()> done;
+  };
+
+  Census(EventLoop& loop, Turns& turns) : loop_(loop), turns_(turns) {}
+
+  void search(Search search);
+
+ private:
+  void start_pass();
+  void step();
+  Result<> inspect(pid_t pid);
+  void end_pass();
+  void retry(const std::string& why);
+
+  EventLoop& loop_;
+  Turns& turns_;
+  std::vector<Search> waiting_;
+  std::vector<Search> running_;
+  std::filesystem::directory_iterator next_;
+  std::unordered_set<pid_t> inspected_;
+  bool pass_again_ = false;
+  Alarm pause_{loop_.io(), [this] { start_pass(); }};
+};
+
+}  // namespace tenure

@@ -1,0 +1,157 @@
+#include "daemon/holders/cgroupfs.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <unistd.h>
+
+#include <array>
+#include <charconv>
+#include <cstring>
+#include <fstream>
+#include <random>
+#include <vector>
+
+#include "daemon/holders/procfs.h"
+#include "platform/file_descriptor.h"
+
+namespace tenure::cgroupfs {
+namespace {
+
+constexpr std::string_view kPrefix = "tenure-";
+constexpr size_t kRandomDigits = 8;
+
+// 0 if it is not a holder's cgroup.
+pid_t holder_of(const Path& cgroup) {
+  const std::string name = cgroup.filename();
+  pid_t pid = 0;
+  if (!name.starts_with(kPrefix)) return 0;
+  const std::string_view rest(
+      std::from_chars(&name[kPrefix.size()], name.data() + name.size(), pid).ptr);
+  return rest.size() == 1 + kRandomDigits && rest.front() == '-' ? pid : 0;
+}
+
+// Empty if the process has gone, or is outside our cgroup namespace.
+Path cgroup_of(const Path& hierarchy, pid_t pid) {
+  constexpr std::string_view kV2 = "0::/";
+  std::ifstream lines(fmt::format("/proc/{}/cgroup", pid));
+  for (std::string line; std::getline(lines, line);) {
+    if (line == kV2) return hierarchy;
+    if (!line.starts_with(kV2)) continue;
+    const Path below = line.substr(kV2.size());
+    return *below.begin() == ".." ? Path() : hierarchy / below;
+  }
+  return {};
+}
+
+// These return an errno, or 0.
+int write_number(const Path& file, int number) {
+  const FileDescriptor control(open(file.c_str(), O_WRONLY | O_CLOEXEC));
+  const std::string text = std::to_string(number);
+  return control && write(control.get(), text.data(), text.size()) >= 0 ? 0 : errno;
+}
+
+int create_around(const Path& cgroup, pid_t pid) {
+  if (mkdir(cgroup.c_str(), 0755) != 0) return errno;
+  const int error = write_number(cgroup / "cgroup.procs", pid);
+  if (error != 0) rmdir(cgroup.c_str());
+  return error;
+}
+
+std::vector<Path> cgroups_in(const Path& parent) {
+  std::vector<Path> found;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(parent, error), end; entry != end;
+       entry.increment(error)) {
+    if (entry->is_directory(error)) found.push_back(entry->path());
+  }
+  return found;
+}
+
+// A process that has been moved forks only inside, so its children are listed after its move. One
+// that somebody has put elsewhere stays there. Returns whether it moved any.
+bool round_up(const Path& hierarchy, const Path& cgroup, const std::set<pid_t>& older) {
+  constexpr size_t kMostProcesses = 4096;
+  bool moved = false;
+  std::vector<pid_t> tree{holder_of(cgroup)};
+  for (size_t next = 0; next < tree.size(); ++next) {
+    for (const pid_t child : procfs::children(tree[next]).value_or(std::set<pid_t>())) {
+      if (older.contains(child) || tree.size() == kMostProcesses) continue;
+      tree.push_back(child);
+      if (cgroup_of(hierarchy, child) != cgroup.parent_path()) continue;
+      moved |= write_number(cgroup / "cgroup.procs", child) == 0;
+    }
+  }
+  return moved;
+}
+
+}  // namespace
+
+Path find_hierarchy() {
+  // Alone, or beside the v1 controllers.
+  for (const char* mount : {"/sys/fs/cgroup", "/sys/fs/cgroup/unified"}) {
+    struct statfs found{};
+    if (statfs(mount, &found) == 0 && found.f_type == CGROUP2_SUPER_MAGIC) return mount;
+  }
+  return {};
+}
+
+Result<Path> enclose(const Path& hierarchy, pid_t pid,
+                     const std::optional<std::set<pid_t>>& older) {
+  if (hierarchy.empty()) return failure("no cgroup v2 hierarchy is mounted");
+  Path parent = cgroup_of(hierarchy, pid);
+  if (parent.empty() || holder_of(parent) == pid) return parent;
+
+  Path cgroup =
+      parent / fmt::format("{}{}-{:0{}x}", kPrefix, pid, std::random_device()(), kRandomDigits);
+  int error = create_around(cgroup, pid);
+  // Another daemon's survey may have found it empty.
+  if (error == ENOENT || error == ENODEV) error = create_around(cgroup, pid);
+  if (error == ESRCH) return Path();
+  if (error != 0) return failure("cannot use {}: {}", cgroup.string(), std::strerror(error));
+
+  // A parent that exits hands its children to one that was listed before, so this repeats.
+  constexpr int kMostRounds = 8;
+  for (int round = 0; older && round < kMostRounds; ++round) {
+    if (!round_up(hierarchy, cgroup, *older) && round > 0) break;
+  }
+  return cgroup;
+}
+
+bool populated(const Path& cgroup) {
+  const FileDescriptor events(open((cgroup / "cgroup.events").c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 256> text{};
+  if (!events || read(events.get(), text.data(), text.size() - 1) < 0) {
+    return errno != ENOENT && errno != ENODEV;  // Only an empty one can have been removed.
+  }
+  return std::strstr(text.data(), "populated 0") == nullptr;
+}
+
+void kill(const Path& cgroup) { write_number(cgroup / "cgroup.kill", 1); }
+
+bool remove(const Path& cgroup) {
+  if (populated(cgroup)) return false;
+  std::vector<Path> tree{cgroup};
+  for (size_t next = 0; next < tree.size(); ++next) {
+    for (Path& inner : cgroups_in(tree[next])) tree.push_back(std::move(inner));
+  }
+  for (; tree.size() > 1; tree.pop_back()) rmdir(tree.back().c_str());
+  return rmdir(cgroup.c_str()) == 0 || errno != EBUSY;
+}
+
+std::multimap<pid_t, Path> survey(const Path& hierarchy) {
+  std::multimap<pid_t, Path> found;
+  for (std::vector<Path> unvisited = cgroups_in(hierarchy); !unvisited.empty();) {
+    const Path cgroup = std::move(unvisited.back());
+    unvisited.pop_back();
+    if (const pid_t holder = holder_of(cgroup)) {
+      if (cgroupfs::remove(cgroup)) continue;
+      found.emplace(holder, cgroup);
+    }
+    for (Path& inner : cgroups_in(cgroup)) unvisited.push_back(std::move(inner));
+  }
+  return found;
+}
+
+}  // namespace tenure::cgroupfs

@@ -1,0 +1,108 @@
+#include "daemon/holders/cgroups.h"
+
+#include <algorithm>
+
+#include "daemon/holders/procfs.h"
+
+namespace tenure {
+
+using cgroupfs::Path;
+using Then = std::function<void()>;
+
+Cgroups::Enclosure::~Enclosure() { owner_.discard(paths_); }
+
+void Cgroups::Enclosure::surround(pid_t pid) {
+  const auto record = [this, &owner = owner_, alive = lifetime_.watch()](const Result<Path>& made) {
+    if (!alive.expired()) unknown_ = false;
+    if (!made) return owner.complain(made.error());
+    if (made->empty()) return;
+    alive.expired() ? owner.discard({*made}) : paths_.push_back(*made);
+  };
+  owner_.add([this, pid, record, older = procfs::children(pid), alive = lifetime_.watch()] {
+    if (alive.expired() || exited_) return IoThreads::Work();
+    unknown_ = true;
+    return IoThreads::Work([pid, record, older, hierarchy = owner_.hierarchy_]() -> Then {
+      return [record, made = cgroupfs::enclose(hierarchy, pid, older)] { record(made); };
+    });
+  });
+}
+
+void Cgroups::Enclosure::adopt(pid_t pid) {
+  unknown_ = true;
+  owner_.add([this, pid, alive = lifetime_.watch()] {
+    if (alive.expired()) return IoThreads::Work();
+    const auto [first, last] = owner_.inherited_.equal_range(pid);
+    for (auto found = first; found != last; ++found) paths_.push_back(found->second);
+    unknown_ = false;
+    if (killed_) kill();
+    return IoThreads::Work();
+  });
+}
+
+bool Cgroups::Enclosure::empty() const {
+  return !unknown_ && std::ranges::none_of(paths_, cgroupfs::populated);
+}
+
+void Cgroups::Enclosure::kill() {
+  killed_ = true;
+  owner_.threads_.run(IoThreads::Turn::kFirst, [paths = paths_] {
+    std::ranges::for_each(paths, cgroupfs::kill);
+    return Then();
+  });
+}
+
+Cgroups::Cgroups(EventLoop& loop, IoThreads& threads) : loop_(loop), threads_(threads) {
+  add([this] {
+    return [this, hierarchy = hierarchy_]() -> Then {
+      return [this, found = cgroupfs::survey(hierarchy)] { inherited_ = found; };
+    };
+  });
+}
+
+void Cgroups::add(Job job) {
+  jobs_.push_back(std::move(job));
+  run_next();
+}
+
+void Cgroups::run_next() {
+  while (!running_ && !jobs_.empty()) {
+    IoThreads::Work work = jobs_.front()();
+    jobs_.pop_front();
+    if (!work) continue;
+    running_ = true;
+    threads_.run(IoThreads::Turn::kLater, [this, work = std::move(work)]() -> Then {
+      return [this, then = work()] {
+        then();
+        running_ = false;
+        run_next();
+      };
+    });
+  }
+}
+
+void Cgroups::discard(const std::vector<Path>& paths) {
+  discarded_.insert(paths.begin(), paths.end());
+  if (!discarded_.empty() && !std::exchange(sweeping_, true)) sweeper_.set(host_now() + 1s);
+}
+
+void Cgroups::sweep() {
+  add([this] {
+    return [this, paths = std::exchange(discarded_, {})]() -> Then {
+      std::vector<Path> in_use;
+      std::ranges::remove_copy_if(paths, std::back_inserter(in_use), cgroupfs::remove);
+      return [this, in_use] {
+        sweeping_ = false;
+        discard(in_use);
+      };
+    };
+  });
+}
+
+void Cgroups::complain(const std::string& why) {
+  loop_.scheduler().log(std::exchange(complained_, true) ? LogLevel::kDebug : LogLevel::kWarning,
+                        "a holder gets no cgroup, so a descendant that resets its limit on file "
+                        "locks would be lost: {}",
+                        why);
+}
+
+}  // namespace tenure

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "daemon/holders/cgroupfs.h"
+#include "platform/event_loop.h"
+#include "platform/io_threads.h"
+
+namespace tenure {
+
+// Makes, finds and removes holders' cgroups, off the event loop. No grant waits for it.
+class Cgroups {
+ public:
+  // The cgroups of one holder. Those that it leaves behind are removed once they are empty.
+  class Enclosure {
+   public:
+    explicit Enclosure(Cgroups& owner) : owner_(owner) {}
+    Enclosure(const Enclosure&) = delete;
+    ~Enclosure();
+
+    // Encloses this process, and all that it starts from now on.
+    void surround(pid_t pid);
+    // The process has exited, so its number must not be used any more.
+    void stop_surrounding() { exited_ = true; }
+    // Takes over what an earlier daemon made for it.
+    void adopt(pid_t pid);
+
+    // Ask only once the holder has exited.
+    bool empty() const;
+    void kill();
+
+   private:
+    Cgroups& owner_;
+    std::vector<cgroupfs::Path> paths_;
+    bool exited_ = false;
+    bool killed_ = false;   // A daemon that resumes too late kills before it has adopted.
+    bool unknown_ = false;  // There may be a path that is not listed yet.
+    Lifetime lifetime_;
+  };
+
+  Cgroups(EventLoop& loop, IoThreads& threads);
+
+ private:
+  // Runs on the loop when its turn comes, and gives the work for the thread, if any is still due.
+  using Job = std::function<IoThreads::Work()>;
+
+  void add(Job job);
+  void run_next();
+  void discard(const std::vector<cgroupfs::Path>& paths);
+  void sweep();
+  void complain(const std::string& why);
+
+  EventLoop& loop_;
+  IoThreads& threads_;
+  cgroupfs::Path hierarchy_ = cgroupfs::find_hierarchy();
+  // In order, so that a holder is enclosed before one that it starts.
+  std::deque<Job> jobs_;
+  bool running_ = false;
+  bool complained_ = false;
+  bool sweeping_ = false;
+  std::multimap<pid_t, cgroupfs::Path> inherited_;
+  std::set<cgroupfs::Path> discarded_;
+  Alarm sweeper_{loop_.io(), [this] { sweep(); }};
+};
+
+}  // namespace tenure

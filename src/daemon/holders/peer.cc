@@ -1,0 +1,158 @@
+#include "daemon/holders/peer.h"
+
+#include <cstring>
+
+#include "daemon/holders/procfs.h"
+#include "platform/unix_socket.h"
+
+namespace tenure {
+namespace {
+
+// The watchdog deals with whatever outlasts these.
+constexpr int kKillRounds = 20;
+
+}  // namespace
+
+Result<std::unique_ptr<Peer>> Peers::of_socket(int socket) {
+  const std::optional<ucred> connected = peer_of(socket);
+  if (!connected) return failure("cannot identify the client: {}", std::strerror(errno));
+  const ucred& credentials = *connected;
+  if (credentials.pid == 0) return failure("the client is outside tenured's PID namespace");
+
+  const Result<> room = User(users_, credentials.uid).check_room(Users::kConnections, 1);
+  if (!room) return failure("{}", room.error());
+  auto peer = open(credentials.pid, credentials.uid);
+  // The number may have passed to somebody else's process while the connection waited.
+  if (peer && !(*peer)->privileged() &&
+      procfs::effective_user(credentials.pid) != credentials.uid) {
+    return failure("process {} no longer belongs to the user that connected", credentials.pid);
+  }
+  return peer;
+}
+
+Result<std::unique_ptr<Peer>> Peers::open(pid_t pid, uid_t uid) {
+  // The mark comes first: a process that can still be opened was there to be read.
+  const auto mark = wire::read_mark(pid);
+  if (!mark) return failure("{}", mark.error());
+  auto process = Process::open(loop_.io(), pid);
+  if (!process) return failure("{}", process.error());
+  if (!*process) return failure("process {} has exited", pid);
+
+  const auto [low, high] = mark->value_or(wire::Mark());
+  const HolderId id{pid, procfs::ticks_since_boot(), uid, low, high};
+  return std::unique_ptr<Peer>(new Peer(*this, id, std::move(*process)));
+}
+
+Result<std::unique_ptr<Peer>> Peers::adopt(const HolderId& id) {
+  return Process::open(loop_.io(), id.pid).map([&](std::unique_ptr<Process> process) {
+    std::unique_ptr<Peer> peer(new Peer(*this, id, std::move(process)));
+    peer->enclosure_.adopt(id.pid);
+    peer->check_start_time();
+    return peer;
+  });
+}
+
+Peer::Peer(Peers& peers, const HolderId& id, std::unique_ptr<Process> process)
+    : peers_(peers),
+      id_(id),
+      user_(peers.users_, id.uid),
+      process_(std::move(process)),
+      enclosure_(peers.cgroups_),
+      look_again_(peers.loop_.io(), [this] {
+        peers_.turns_.add(lifetime_.guard([this] { await_empty_cgroup(); }));
+      }) {
+  if (id.mark_high != 0) mark_ = {id.mark_low, id.mark_high};
+  if (process_) process_->on_exit([this] { note_exit(); });
+}
+
+bool Peer::same_process(Peer& other) {
+  const auto runs = [](Peer& peer) { return peer.process_ && !peer.process_->exited(); };
+  return pid() == other.pid() && runs(*this) && runs(other);
+}
+
+// Until this has an answer, whoever has the number is taken for the holder.
+void Peer::check_start_time() {
+  const auto judge = lifetime_.guard([this](std::optional<uint64_t> started) {
+    if (started > id_.seen) note_exit();
+  });
+  peers_.threads_.run(IoThreads::Turn::kFirst, [judge, pid = pid()] {
+    return [judge = judge, started = procfs::started(pid)]() mutable { judge(started); };
+  });
+}
+
+void Peer::enclose() {
+  if (process_ && !std::exchange(enclosed_, true)) enclosure_.surround(pid());
+}
+
+void Peer::on_exit(std::function<void()> exited) {
+  process_ ? exited_.push_back(std::move(exited))
+           : peers_.turns_.add(lifetime_.guard(std::move(exited)));
+}
+
+void Peer::note_exit() {
+  process_.reset();
+  enclosure_.stop_surrounding();
+  for (const auto& exited : std::exchange(exited_, {})) exited();
+}
+
+// Two searches at once would drop each other's survivor, so one that is under way serves.
+void Peer::on_all_gone(std::function<void()> gone) {
+  if (std::exchange(gone_, std::move(gone))) return;
+  on_exit([this] { await_empty_cgroup(); });
+}
+
+// The cgroup comes first, because a process can leave it and keep the mark, but not come back.
+void Peer::await_empty_cgroup() {
+  if (!enclosure_.empty()) return look_again_.set(host_now() + 200ms);
+  mark_ ? look_for_survivors() : std::exchange(gone_, {})();
+}
+
+// Watching one survivor is enough: nothing can be released before it exits.
+void Peer::look_for_survivors() {
+  survivor_.reset();
+  const auto found = [this](std::unique_ptr<Process> process) {
+    if (!survivor_) survivor_ = std::move(process);
+  };
+  const auto done = [this] {
+    if (!survivor_) return std::exchange(gone_, {})();
+    peers_.loop_.scheduler().log(LogLevel::kInfo,
+                                 "client {} is gone, and process {} keeps its leases held", pid(),
+                                 survivor_->pid());
+    survivor_->on_exit([this] { look_for_survivors(); });
+  };
+  peers_.census_.search({*mark_, lifetime_.guard(found), lifetime_.guard(done)});
+}
+
+void Peer::on_writes_ended(std::function<void()> ended) {
+  peers_.kernel_writes_.await(lifetime_.watch(), std::move(ended));
+}
+
+void Peer::on_sockets_closed(std::vector<uint64_t> inodes, std::function<void()> closed) {
+  peers_.old_sockets_.await_closed(std::move(inodes), std::move(closed));
+}
+
+void Peer::kill_all() {
+  if (process_) kill(*process_);
+  enclosure_.kill();
+  if (mark_) kill_descendants(kKillRounds);
+}
+
+// A process may fork just before it is killed, so this repeats until it finds none.
+void Peer::kill_descendants(int rounds) {
+  const auto any = std::make_shared<bool>(false);
+  const auto found = [this, any](std::unique_ptr<Process> process) {
+    *any = true;
+    kill(*process);
+  };
+  const auto done = [this, any, rounds] {
+    if (*any && rounds > 1) kill_descendants(rounds - 1);
+  };
+  peers_.census_.search({*mark_, lifetime_.guard(found), lifetime_.guard(done)});
+}
+
+void Peer::kill(Process& process) {
+  const Result<> killed = process.kill();
+  if (!killed) peers_.loop_.log(LogLevel::kError, killed.error());
+}
+
+}  // namespace tenure

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "daemon/holders/census.h"
+#include "daemon/holders/cgroups.h"
+#include "daemon/holders/holder_id.h"
+#include "daemon/holders/kernel_writes.h"
+#include "daemon/holders/process.h"
+#include "daemon/holders/users.h"
+#include "daemon/sessions/old_sockets.h"
+
+namespace tenure {
+
+class Peers;
+
+// A process that may hold leases, and its descendants. A descendant is one that is in the process's
+// cgroup or bears its mark: service managers change the first, and logins reset the second.
+class Peer {
+ public:
+  const HolderId& id() const { return id_; }
+  pid_t pid() const { return id_.pid; }
+  uid_t uid() const { return id_.uid; }
+  const User& user() const { return user_; }
+  bool privileged() const { return user_.privileged(); }
+  // Whether both stand for one process, which has not exited.
+  bool same_process(Peer& other);
+
+  // Call it before the process is first granted a lease, unless it must stay in its cgroup.
+  void enclose();
+
+  // Runs when the process has exited, but never from inside this call.
+  void on_exit(std::function<void()> exited);
+  // Runs when its descendants have exited too.
+  void on_all_gone(std::function<void()> gone);
+  // Runs when the kernel has ended the writes that it now has from exited processes, or in its
+  // cache, but never from inside this call.
+  void on_writes_ended(std::function<void()> ended);
+  // As in OldSockets.
+  void on_sockets_closed(std::vector<uint64_t> inodes, std::function<void()> closed);
+  void kill_all();
+
+ private:
+  friend class Peers;
+
+  // `process` is null if it has exited.
+  Peer(Peers& peers, const HolderId& id, std::unique_ptr<Process> process);
+
+  void check_start_time();
+  void note_exit();
+  void await_empty_cgroup();
+  void look_for_survivors();
+  void kill_descendants(int rounds);
+  void kill(Process& process);
+
+  Peers& peers_;
+  HolderId id_;
+  User user_;
+  Share connection_{user_, Users::kConnections};
+  std::unique_ptr<Process> process_;
+  std::optional<wire::Mark> mark_;
+  Cgroups::Enclosure enclosure_;
+  bool enclosed_ = false;
+  std::vector<std::function<void()>> exited_;
+  std::unique_ptr<Process> survivor_;
+  std::function<void()> gone_;
+  Alarm look_again_;
+  Lifetime lifetime_;
+};
+
+// Makes peers, and outlives them.
+class Peers {
+ public:
+  Peers(EventLoop& loop, Turns& turns, Users& users) : loop_(loop), turns_(turns), users_(users) {}
+
+  // The process at the other end of a connection.
+  Result<std::unique_ptr<Peer>> of_socket(int socket);
+  // Any process. It counts as root's, so only a privileged client may name one.
+  Result<std::unique_ptr<Peer>> of_process(pid_t pid) { return open(pid, 0); }
+  // A holder of an earlier daemon in this boot, even one that has exited since.
+  Result<std::unique_ptr<Peer>> adopt(const HolderId& id);
+
+ private:
+  friend class Peer;
+
+  Result<std::unique_ptr<Peer>> open(pid_t pid, uid_t uid);
+
+  EventLoop& loop_;
+  Turns& turns_;
+  Users& users_;
+  Census census_{loop_, turns_};
+  OldSockets old_sockets_{loop_.io(), turns_};
+  IoThreads threads_{loop_.io()};
+  Cgroups cgroups_{loop_, threads_};
+  KernelWrites kernel_writes_{loop_, threads_};
+};
+
+}  // namespace tenure

@@ -1,0 +1,40 @@
+#include "daemon/holders/process.h"
+
+#include <poll.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "platform/processes.h"
+
+namespace tenure {
+
+Result<std::unique_ptr<Process>> Process::open(asio::io_context& io, pid_t pid) {
+  const int pidfd = open_pidfd(pid);
+  if (pidfd >= 0) return std::unique_ptr<Process>(new Process(io, pid, pidfd));
+  // The other two mean that the number is now a thread's.
+  if (errno == ESRCH || errno == EINVAL || errno == ENOENT) return nullptr;
+  return failure("cannot watch process {}: {}", pid, std::strerror(errno));
+}
+
+bool Process::exited() {
+  pollfd event{pidfd_.native_handle(), POLLIN, 0};
+  return poll(&event, 1, 0) == 1;
+}
+
+void Process::on_exit(std::function<void()> exited) {
+  pidfd_.async_wait(asio::posix::stream_descriptor::wait_read,
+                    lifetime_.guard([this, exited = std::move(exited)](const asio::error_code&) {
+                      this->exited() ? exited() : on_exit(exited);
+                    }));
+}
+
+Result<> Process::kill() {
+  const bool sent = syscall(SYS_pidfd_send_signal, pidfd_.native_handle(), SIGKILL, 0, 0) == 0;
+  if (sent || errno == ESRCH) return {};
+  return failure("cannot kill process {}: {}", pid_, std::strerror(errno));
+}
+
+}  // namespace tenure

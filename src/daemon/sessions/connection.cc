@@ -1,0 +1,122 @@
+#include "daemon/sessions/connection.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <array>
+
+#include "daemon/sessions/client_socket.h"
+#include "platform/clock.h"
+
+namespace tenure {
+
+Connection::Connection(UnixSocket socket, Turns& turns, const User& user, Handlers handlers)
+    : socket_(std::move(socket)), turns_(turns), user_(user), handlers_(std::move(handlers)) {
+  prepare_client_socket(socket_);
+  later([this] { read(); });
+}
+
+Connection::~Connection() { close_client_socket(socket_); }
+
+void Connection::later(std::function<void()> job) {
+  turns_.add(lifetime_.guard(std::move(job)), user_.uid());
+}
+
+void Connection::count_bytes() { bytes_.set(input_.buffered() + output_.size()); }
+
+void Connection::send(const wire::Reply& reply) {
+  if (dismissed_) return;
+  if (output_.size() > kMaxUnreadBytes) {
+    return dismiss(fmt::format("the client fell over {} bytes behind in reading", kMaxUnreadBytes));
+  }
+  std::string frame;
+  wire::encode(reply, frame);
+  if (const Result<> room = user_.check_room(Users::kBytes, frame.size()); !room) {
+    return dismiss(room.error());
+  }
+  const bool idle = output_.empty();
+  output_ += frame;
+  if (idle) write();
+  count_bytes();
+}
+
+void Connection::dismiss(const std::string& why) {
+  if (std::exchange(dismissed_, true)) return;
+  const bool idle = output_.empty();
+  wire::encode(wire::Goodbye{why}, output_);
+  if (idle) write();
+  end(why);
+}
+
+void Connection::end(const std::string& fault) {
+  if (std::exchange(ended_, true)) return;
+  later([this, fault] { handlers_.ended(fault); });
+}
+
+// Clients take turns by time, so that small requests do not crawl behind large ones.
+void Connection::step() {
+  if (!handlers_.may_release() && hung_up()) {
+    end("");
+    return await_hang_up();
+  }
+  const Time turn_ends = host_now() + 250us;
+  while (!ended_ && host_now() < turn_ends) {
+    auto request = input_.next();
+    if (request && !*request) return read();
+    request ? handlers_.request(**request) : dismiss(request.error());
+  }
+  if (ended_) {
+    std::exchange(input_, {});  // An assignment would keep the memory.
+    return read();
+  }
+  later([this] { step(); });
+}
+
+void Connection::read() {
+  count_bytes();
+  std::array<char, 32 << 10> bytes;
+  const ssize_t count = receive_plain(socket_, bytes);
+  const auto take_turn = [this](auto...) { later([this] { step(); }); };
+  if (count > 0) {
+    const Result<> room = user_.check_room(Users::kBytes, count);
+    room ? input_.feed({bytes.data(), static_cast<size_t>(count)}) : dismiss(room.error());
+    count_bytes();
+    take_turn();
+  } else if (count < 0 && errno == EAGAIN) {
+    socket_.async_wait(UnixSocket::wait_read, lifetime_.guard(take_turn));
+  } else {
+    if (count < 0 && errno == EPROTO) dismiss("a client may not send descriptors");
+    end("");
+    await_hang_up();
+  }
+}
+
+void Connection::write() {
+  const ssize_t count = ::send(socket_.native_handle(), &output_[sent_], output_.size() - sent_,
+                               MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (count > 0) sent_ += count;
+  if (sent_ == output_.size() || (count < 0 && errno == EPIPE) || !socket_.is_open()) {
+    std::string().swap(output_);
+    sent_ = 0;
+    return count_bytes();
+  }
+  if (sent_ > output_.size() / 2) output_.erase(0, std::exchange(sent_, 0));
+  socket_.async_wait(UnixSocket::wait_write, lifetime_.guard([this](auto) { write(); }));
+}
+
+bool Connection::hung_up() {
+  if (!socket_.is_open()) return true;
+  pollfd event{socket_.native_handle(), 0, 0};
+  return poll(&event, 1, 0) == 1 && (event.revents & POLLHUP) != 0;
+}
+
+// The end of input is not enough: one process can shut down a socket that others still have.
+void Connection::await_hang_up() {
+  if (hung_up()) {
+    later([this] { handlers_.hung_up(); });
+  } else {
+    socket_.async_wait(UnixSocket::wait_error, lifetime_.guard([this](auto) { await_hang_up(); }));
+  }
+}
+
+}  // namespace tenure

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "daemon/holders/users.h"
+#include "daemon/sessions/turns.h"
+#include "platform/lifetime.h"
+#include "platform/unix_socket.h"
+#include "wire/codec.h"
+
+namespace tenure {
+
+// The daemon's end of a client's socket. Its handlers must not destroy it.
+class Connection {
+ public:
+  // A client that leaves more than this unread is dismissed.
+  static constexpr size_t kMaxUnreadBytes = 8 << 20;
+
+  struct Handlers {
+    std::function<void(wire::Request&)> request;
+    // If not, requests that a client left behind when it hung up are dropped unread.
+    std::function<bool()> may_release;
+    // No more requests will come. `fault` is empty if the client simply closed.
+    std::function<void(const std::string& fault)> ended;
+    // After `ended`: no process has the other end of the socket any more.
+    std::function<void()> hung_up;
+  };
+
+  // With a socket that is not open, it ends and hangs up at once.
+  Connection(UnixSocket socket, Turns& turns, const User& user, Handlers handlers);
+  Connection(const Connection&) = delete;
+  ~Connection();
+
+  // Never runs a handler.
+  void send(const wire::Reply& reply);
+  // Says goodbye, and ignores the client from now on. The socket stays open, so that it still
+  // shows when the client has hung up.
+  void dismiss(const std::string& why);
+  // True even while requests that the client sent before are still unread.
+  bool hung_up();
+
+ private:
+  void later(std::function<void()> job);
+  void count_bytes();
+  void step();
+  void read();
+  void write();
+  void end(const std::string& fault);
+  void await_hang_up();
+
+  UnixSocket socket_;
+  Turns& turns_;
+  User user_;
+  Share bytes_{user_, Users::kBytes, 0};
+  Handlers handlers_;
+  wire::Decoder<wire::Request> input_;
+  std::string output_;
+  size_t sent_ = 0;
+  bool ended_ = false;
+  bool dismissed_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "daemon/host.h"
+#include "daemon/sessions/session.h"
+#include "daemon/sessions/turns.h"
+#include "platform/listener.h"
+
+namespace tenure {
+
+// Accepts clients, and keeps a session for each.
+class Server {
+ public:
+  Server(EventLoop& loop, Host& host, UnixAcceptor acceptor);
+
+  // Adopts the last daemon's holders, and releases what none of them had. Call it first.
+  Result<> restore();
+  void stop_holders();
+  void dismiss_all(const std::string& why);
+
+ private:
+  Result<> admit(UnixSocket& socket);
+  Session& add(UnixSocket socket, std::unique_ptr<Peer> peer);
+
+  EventLoop& loop_;
+  Host& host_;
+  size_t max_sessions_;
+  Turns turns_{loop_.io()};
+  Users users_;
+  Peers peers_{loop_, turns_, users_};
+  Wards wards_{loop_, host_, turns_, peers_};
+  Session::Absentees absentees_;
+  uint64_t last_session_ = 0;
+  std::map<uint64_t, Session> sessions_;
+  Listener listener_;
+};
+
+}  // namespace tenure

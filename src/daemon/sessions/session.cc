@@ -1,0 +1,142 @@
+#include "daemon/sessions/session.h"
+
+#include <algorithm>
+
+#include "wire/translate.h"
+
+namespace tenure {
+
+Session::Session(EventLoop& loop, Host& host, Turns& turns, Wards& wards, Absentees& absentees,
+                 UnixSocket socket, std::unique_ptr<Peer> peer, std::function<void()> finished)
+    : loop_(loop),
+      host_(host),
+      turns_(turns),
+      wards_(wards),
+      absentees_(absentees),
+      peer_(std::move(peer)),
+      finished_(std::move(finished)),
+      connection_(
+          std::move(socket), turns, peer_->user(),
+          {.request = [this](wire::Request& request) { on_request(request); },
+           .may_release = [this] { return !held_.empty() || (!greeted_ && !absentees_.empty()); },
+           .ended = [this](const std::string& fault) { on_ended(fault); },
+           .hung_up = [this] { on_hung_up(); }}) {
+  peer_->on_exit(lifetime_.guard([this] { on_exit(); }));
+}
+
+void Session::on_exit() { end_all_undecided(cancelled_error()); }
+
+void Session::on_hung_up() {
+  const auto gone = [this] {
+    peer_->on_sockets_closed(old_sockets_, lifetime_.guard([this] { on_holder_gone(); }));
+  };
+  peer_->on_all_gone(lifetime_.guard(gone));
+}
+
+void Session::stop_holder() {
+  end_all_undecided(expired_error());
+  watches_.end_all(expired_error());
+  if (held_.empty()) return;
+  peer_->kill_all();
+  loop_.scheduler().log(LogLevel::kError, "killing client {}, which holds {} leases", peer_->pid(),
+                        held_.size());
+}
+
+void Session::dismiss(const std::string& why) {
+  while (!acquires_.empty()) {
+    const wire::Id id = acquires_.begin()->first;
+    end_undecided(id, {ErrorCode::kUnavailable, why});
+    send_decisions(id);
+  }
+  connection_.dismiss(why);
+}
+
+void Session::on_request(wire::Request& request) {
+  if (greeted_ == std::holds_alternative<wire::Hello>(request)) {
+    return connection_.dismiss("a client must say hello first, and only once");
+  }
+  const bool only_for_its_answer = std::holds_alternative<wire::Acquire>(request) ||
+                                   std::holds_alternative<wire::AskStatus>(request);
+  if (only_for_its_answer && connection_.hung_up()) return;
+  std::visit([this](auto& message) { handle(message); }, request);
+  // The client takes a later answer as proof that this request has been dealt with.
+  host_.notebook().commit();
+}
+
+void Session::on_ended(const std::string& fault) {
+  if (absent_) return;
+  end_all_undecided(cancelled_error());
+  watches_.end_all(cancelled_error());
+  for (const auto& [lease, offer] : std::exchange(offered_, {})) {
+    host_.close_offer(lease, offer.generation, with_places(lease, [] {}));
+    note_offer(lease);
+  }
+  if (noted_) note_client();
+  if (!fault.empty()) {
+    loop_.scheduler().log(LogLevel::kWarning, "dismissed client {}, which keeps its {} leases: {}",
+                          peer_->pid(), held_.size(), fault);
+  }
+  if (held_.empty()) finished_();
+}
+
+void Session::on_holder_gone() {
+  if (absent_) {
+    end_absence();
+    on_ended("");
+  }
+  if (held_.empty() || host_.expired()) return;
+  loop_.scheduler().log(LogLevel::kWarning, "client {} ended without releasing {} leases",
+                        peer_->pid(), held_.size());
+  if (std::ranges::none_of(held_, [](const auto& held) { return held.second.has_image; }))
+    return release_abandoned();
+  // They stay held and noted meanwhile, so a successor waits too, and the host cannot leave.
+  peer_->on_writes_ended(lifetime_.guard([this] { release_abandoned(); }));
+}
+
+void Session::release_abandoned() {
+  if (held_.empty() || host_.expired()) return;
+  for (const auto& [lease, grant] : std::exchange(held_, {})) {
+    forget_grant(grant);
+    release_unasked(lease, ImageWrites::kAborted);
+  }
+  note_client();
+  finished_();
+}
+
+void Session::log_end(const std::string& lease, Ending ending) {
+  host_.monitor().leases().ended(lease, peer_->pid(), ending);
+}
+
+void Session::release_unasked(const std::string& lease, ImageWrites writes) {
+  log_end(lease, Ending::kAbandoned);
+  const Result<> released = host_.release(lease, writes, with_places(lease, [] {}));
+  if (!released) loop_.log(LogLevel::kError, released.error());
+}
+
+void Session::handle(wire::Hello& hello) {
+  greeted_ = true;
+  if (hello.version == wire::kVersion) return carry_on(hello);
+  connection_.dismiss(fmt::format("the client speaks protocol version {}, and tenured speaks {}",
+                                  hello.version, wire::kVersion));
+}
+
+void Session::handle(wire::ForProcess& request) {
+  // Its sender has given up, and may since have asked for the opposite on another connection.
+  if (connection_.hung_up()) return;
+  const auto send = [this](const wire::Reply& reply) {
+    host_.notebook().commit();
+    connection_.send(reply);
+  };
+  wards_.serve(*peer_, std::move(request), lifetime_.guard(send));
+}
+
+bool Session::refuse_if_expired(wire::Id id) {
+  if (host_.expired()) connection_.send(wire::Done{id, expired_error()});
+  return host_.expired();
+}
+
+void Session::refuse_if_failed(wire::Id id, const Result<>& result) {
+  if (!result) connection_.send(wire::Done{id, Error{ErrorCode::kRefused, result.error()}});
+}
+
+}  // namespace tenure

@@ -1,0 +1,167 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "daemon/holders/peer.h"
+#include "daemon/host.h"
+#include "daemon/sessions/connection.h"
+#include "daemon/sessions/watching.h"
+#include "daemon/wards/wards.h"
+
+namespace tenure {
+
+// One client's requests and leases. It outlives the client's use of the socket for as long as any
+// of the client's processes could write.
+class Session {
+ public:
+  // Leases that are asked for and not yet decided.
+  static constexpr size_t kMaxOpenLeases = 16384;
+  // Shares take no room on the disks beyond the first, so they need a limit of their own.
+  static constexpr size_t kMaxGrants = 32768;
+
+  // The sessions of an earlier daemon whose clients may yet connect again, by token.
+  using Absentees = std::map<uint64_t, Session*>;
+
+  // `finished` runs when nothing is held and no request can come. It must not destroy the session.
+  Session(EventLoop& loop, Host& host, Turns& turns, Wards& wards, Absentees& absentees,
+          UnixSocket socket, std::unique_ptr<Peer> peer, std::function<void()> finished);
+
+  // Makes this an earlier daemon's session. Its socket must be closed, and its peer that holder.
+  static std::optional<HolderId> holder_in(Notebook::Note client);
+  void restore(const std::string& key, Notebook::Note client, const Notebook::Notes& grants,
+               const Notebook::Notes& offers);
+
+  // The host has expired.
+  void stop_holder();
+  void dismiss(const std::string& why);
+
+ private:
+  // What a lease counts against its user. Null for a privileged one.
+  using Places = std::shared_ptr<Share>;
+  using Ending = monitor::LeaseLog::Ending;
+
+  struct OpenTogether {
+    Together::RequestId request = 0;
+    size_t leases = 0;
+    std::vector<Places> places;
+  };
+  struct OpenAcquire {
+    std::map<uint32_t, Node::RequestId> undecided;  // By place in the call.
+    std::optional<OpenTogether> together;
+    std::vector<wire::Decision> unsent;
+    Time asked = host_now();
+  };
+  struct Grant {
+    Generation generation = 0;
+    wire::Id request = 0;
+    uint32_t index = 0;  // Its place in that request.
+    bool shared = false;
+    uint64_t number = 0;  // Counts this client's grants.
+    Places places;        // Each share counts, or a user could fill the daemon's memory with them.
+    bool has_image = true;
+  };
+  struct OpenOffer {
+    Generation generation = 0;
+    bool shared = false;
+  };
+
+  void on_request(wire::Request& request);
+  void on_ended(const std::string& fault);
+  void on_exit();
+  void on_hung_up();
+  void on_holder_gone();
+  void release_abandoned();
+
+  void handle(wire::Hello& hello);
+  void handle(wire::Acquire& request);
+  void handle(wire::Cancel& request);
+  void handle(wire::Confirm& request);
+  void handle(wire::Release& request);
+  void handle(wire::Offer& request);
+  void handle(wire::AskStatus& request);
+  void handle(wire::AskMetrics& request);
+  void handle(wire::Leave& request);
+  void handle(wire::RepairDisk& request);
+  void handle(wire::Abandon& request);
+  void handle(wire::Publish& request);
+  void handle(wire::Watch& request);
+  void handle(wire::ForProcess& request);
+  void handle(wire::Restart& request);
+  void handle(wire::Flush& request);
+
+  static std::string new_key(EventLoop& loop);
+  void note_client();
+  void note_grant(const std::string& lease, const Grant& grant);
+  void forget_grant(const Grant& grant);
+  void note_offer(const std::string& lease);
+  void end_absence();
+  void carry_on(const wire::Hello& hello);
+  void take_over(Session& absent);
+  std::vector<bool> answer_again(const wire::Acquire& request);
+  bool is_new(wire::Id id, const std::vector<std::string>& leases,
+              const std::vector<std::string>& offers = {});
+
+  Result<> check_room(const std::vector<LeaseRequest>& leases,
+                      const std::vector<bool>& settled) const;
+  void acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait,
+                    const std::vector<bool>& settled);
+  void acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait);
+  void refuse_all(wire::Id id, const std::string& lease, Error error);
+  Result<AcquireRequest> admit(const LeaseRequest& lease, Duration wait) const;
+  Places take_places(const LeaseRequest& lease) const;
+  std::function<void()> with_places(const std::string& lease, std::function<void()> done);
+  Result<> widen_places(const LeaseRequest& lease);
+  void grant(wire::Id id, uint32_t index, const AcquireRequest& asked, Generation generation);
+  std::optional<Grant> give_up(const std::string& lease);
+  void end_undecided(wire::Id id, const Error& error);
+  void end_all_undecided(const Error& error);
+  void queue(wire::Id id, wire::Decision decision);
+  void send_decisions(wire::Id id);
+  Result<> check_held(const std::vector<std::string>& leases) const;
+  std::function<void()> answer_after(size_t steps, const std::shared_ptr<wire::Done>& reply);
+  void log_end(const std::string& lease, Ending ending);
+  void release_unasked(const std::string& lease, ImageWrites writes);
+  void refuse_if_failed(wire::Id id, const Result<>& result);
+  // Returns whether it did.
+  bool refuse_if_expired(wire::Id id);
+  Result<> check_privileged() const;
+
+  EventLoop& loop_;
+  Host& host_;
+  Turns& turns_;
+  Wards& wards_;
+  Absentees& absentees_;
+  std::unique_ptr<Peer> peer_;
+  std::function<void()> finished_;
+  bool greeted_ = false;
+  bool flushing_ = false;
+  std::map<wire::Id, OpenAcquire> acquires_;
+  size_t open_leases_ = 0;
+  // Each share is a grant of its own, and the oldest comes first.
+  std::multimap<std::string, Grant> held_;
+  // Not released yet, but perhaps taken. The client no longer writes for these.
+  std::map<std::string, OpenOffer> offered_;
+  Watching watches_{host_, [this](const wire::Reply& reply) { connection_.send(reply); }};
+  std::unordered_map<std::string, Places> places_;
+
+  std::string key_ = new_key(loop_);  // Of its notes.
+  bool noted_ = false;
+  bool absent_ = false;
+  uint64_t token_ = 0;
+  uint64_t grants_made_ = 0;
+  wire::Id resent_ = 0;            // Requests up to this one were first sent to an earlier daemon.
+  wire::Id last_given_up_ = 0;     // The last Release or Offer.
+  wire::Id given_up_before_ = 0;   // The last that an earlier daemon did.
+  std::vector<uint64_t> sockets_;  // The client's ends, by inode.
+  std::vector<uint64_t> old_sockets_;  // Those that led to earlier daemons.
+
+  Connection connection_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,230 @@
+// A session's acquires, from the request to the reply.
+
+#include <algorithm>
+#include <unordered_set>
+
+#include "daemon/sessions/session.h"
+#include "protocol/repair.h"
+#include "wire/translate.h"
+
+namespace tenure {
+namespace {
+
+// Of the host's kMaxLeasesPerHost. A long name or a value may need a sector, which holds four.
+size_t places_for(const LeaseRequest& lease) {
+  constexpr size_t kShortName = 94;
+  return (lease.name.size() <= kShortName ? 1 : 4) + (lease.value.empty() ? 0 : 4);
+}
+
+}  // namespace
+
+void Session::handle(wire::Acquire& request) {
+  const wire::Id id = request.id;
+  if (acquires_.contains(id)) return connection_.dismiss("a request reused an open request's ID");
+  if (refuse_if_expired(id)) return;
+  if (request.leases.empty()) return refuse_if_failed(id, failure("no lease was named"));
+  if (open_leases_ + request.leases.size() > kMaxOpenLeases) {
+    return refuse_if_failed(id, failure("a client may wait for at most {} leases", kMaxOpenLeases));
+  }
+  const std::vector<bool> settled = answer_again(request);
+  if (const Result<> room = check_room(request.leases, settled); !room) {
+    if (!acquires_.contains(id)) return refuse_if_failed(id, room);
+    for (uint32_t index = 0; index < settled.size(); ++index) {
+      if (!settled[index]) queue(id, {index, 0, Error{ErrorCode::kRefused, room.error()}});
+    }
+    return;
+  }
+
+  peer_->enclose();
+  const Duration wait(std::min<uint64_t>(request.wait_us, kWaitForever.count()));
+  if (!request.together) return acquire_each(id, request.leases, wait, settled);
+  if (!settled.front()) acquire_all(id, request.leases, wait);
+}
+
+Result<> Session::check_room(const std::vector<LeaseRequest>& leases,
+                             const std::vector<bool>& settled) const {
+  const size_t count = std::ranges::count(settled, false);
+  if (held_.size() + open_leases_ + count > kMaxGrants)
+    return failure("a client may hold and wait for {} grants", kMaxGrants);
+  size_t places = 0;
+  for (size_t index = 0; index < leases.size(); ++index)
+    places += settled[index] ? 0 : places_for(leases[index]);
+  return host_.check_room(count).and_then(
+      [&] { return peer_->user().check_room(Users::kLeases, places); });
+}
+
+void Session::acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait,
+                           const std::vector<bool>& settled) {
+  for (uint32_t index = 0; index < leases.size(); ++index) {
+    if (settled[index]) continue;
+    auto asked = admit(leases[index], wait);
+    if (!asked) {
+      queue(id, {index, 0, Error{ErrorCode::kRefused, asked.error()}});
+      continue;
+    }
+    // No guard is needed: a session cancels these before it finishes.
+    auto done = [this, id, index, asked = *asked,
+                 places = take_places(leases[index])](AcquireResult result) {
+      acquires_[id].undecided.erase(index);
+      --open_leases_;
+      if (result.outcome != AcquireResult::Outcome::kGranted) {
+        return queue(id, {index, 0, to_error(std::move(result))});
+      }
+      places_[asked.lease] = places;
+      grant(id, index, asked, result.generation);
+    };
+    acquires_[id].undecided[index] = host_.acquire(std::move(*asked), std::move(done));
+    ++open_leases_;
+  }
+}
+
+void Session::acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait) {
+  std::vector<AcquireRequest> all;
+  std::vector<Places> places;
+  for (const LeaseRequest& lease : leases) {
+    auto asked = admit(lease, wait);
+    if (!asked) return refuse_all(id, lease.name, {ErrorCode::kRefused, asked.error()});
+    all.push_back(std::move(*asked));
+    places.push_back(take_places(lease));
+  }
+  auto done = [this, id, all](Together::Outcome outcome) {
+    open_leases_ -= all.size();
+    const auto places = std::exchange(acquires_[id].together, {})->places;
+    if (!outcome) {
+      auto& [index, result] = outcome.error();
+      Error error = to_error(std::move(result));
+      host_.monitor().decided(error.code, loop_.now() - acquires_[id].asked, all.size());
+      acquires_.erase(id);
+      return refuse_all(id, all[index].lease, std::move(error));
+    }
+    for (uint32_t index = 0; index < all.size(); ++index) {
+      places_[all[index].lease] = places[index];
+      grant(id, index, all[index], (*outcome)[index]);
+    }
+  };
+  acquires_[id].together = {host_.together().acquire(std::move(all), wait, std::move(done)),
+                            leases.size(), std::move(places)};
+  open_leases_ += leases.size();
+}
+
+void Session::refuse_all(wire::Id id, const std::string& lease, Error error) {
+  error.lease = lease.substr(0, kMaxLeaseNameBytes);
+  connection_.send(wire::Done{id, std::move(error)});
+}
+
+Result<AcquireRequest> Session::admit(const LeaseRequest& lease, Duration wait) const {
+  if (lease.name.starts_with(kOwnLeasePrefix) && !peer_->privileged()) {
+    return failure("names that start with \"{}\" are Tenure's own", kOwnLeasePrefix);
+  }
+  Result<AcquireRequest> request = to_protocol(lease, wait);
+  if (request) request->user = peer_->user().for_offers();
+  return request;
+}
+
+Session::Places Session::take_places(const LeaseRequest& lease) const {
+  if (peer_->privileged()) return nullptr;
+  return std::make_shared<Share>(peer_->user(), Users::kLeases, places_for(lease));
+}
+
+Result<> Session::widen_places(const LeaseRequest& lease) {
+  const auto places = places_.find(lease.name);
+  if (places == places_.end() || !places->second || lease.value.empty()) return {};
+  return peer_->user().check_room(Users::kLeases, places_for(lease)).map([&] {
+    places->second->set(places_for(lease));
+  });
+}
+
+void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
+                    Generation generation) {
+  const std::string& lease = asked.lease;
+  Grant made{generation, id, index, asked.shared, ++grants_made_, places_[lease]};
+  made.has_image = has_image(asked.image_disks);
+  note_grant(lease, held_.emplace(lease, made)->second);
+  // The offer of a share stands beside new shares, and only a take-back ends it.
+  if (const auto open = offered_.find(lease);
+      open != offered_.end() && (!open->second.shared || asked.presents != 0)) {
+    const OpenOffer offer = offered_.extract(open).mapped();
+    if (offer.shared) host_.close_offer(lease, offer.generation, [] {});
+    note_offer(lease);
+  }
+  host_.monitor().leases().began({lease, generation, asked.shared, peer_->pid(), peer_->uid()});
+  queue(id, {index, generation});
+}
+
+void Session::end_undecided(wire::Id id, const Error& error) {
+  const auto open = acquires_.find(id);
+  if (open == acquires_.end()) return;
+  for (const auto& [index, request] : std::exchange(open->second.undecided, {})) {
+    host_.cancel(request);
+    --open_leases_;
+    queue(id, {index, 0, error});
+  }
+  if (const auto together = std::exchange(open->second.together, {})) {
+    host_.together().cancel(together->request);
+    open_leases_ -= together->leases;
+    for (uint32_t index = 0; index < together->leases; ++index) queue(id, {index, 0, error});
+  }
+}
+
+void Session::end_all_undecided(const Error& error) {
+  for (const auto& open : acquires_) end_undecided(open.first, error);
+}
+
+void Session::queue(wire::Id id, wire::Decision decision) {
+  auto& unsent = acquires_[id].unsent;
+  host_.monitor().decided(decision.error ? std::optional(decision.error->code) : std::nullopt,
+                          loop_.now() - acquires_[id].asked);
+  if (unsent.empty()) turns_.add(lifetime_.guard([this, id] { send_decisions(id); }));
+  unsent.push_back(std::move(decision));
+}
+
+void Session::send_decisions(wire::Id id) {
+  const auto open = acquires_.find(id);
+  if (open == acquires_.end()) return;
+  host_.notebook().commit();
+  // The daemon may have been frozen since the grant, so the clock is read again.
+  const uint64_t valid_us = host_.time_left().count();
+  wire::Decisions reply{id, valid_us, std::exchange(open->second.unsent, {})};
+  for (wire::Decision& decision : reply.decisions) {
+    if (valid_us == 0 && !decision.error) decision = {decision.index, 0, expired_error()};
+  }
+  if (open->second.undecided.empty() && !open->second.together) acquires_.erase(open);
+  connection_.send(std::move(reply));
+}
+
+void Session::handle(wire::Cancel& request) {
+  end_undecided(request.id, cancelled_error());
+  watches_.end(request.id, wire::Done{request.id, cancelled_error()});
+}
+
+void Session::handle(wire::Confirm& request) {
+  connection_.send(wire::Confirmed{request.id, static_cast<uint64_t>(host_.time_left().count())});
+}
+
+void Session::handle(wire::Abandon& request) {
+  if (request.id == 0) {
+    end_all_undecided(cancelled_error());
+    acquires_.clear();
+  } else {
+    end_undecided(request.id, cancelled_error());
+    acquires_.erase(request.id);
+  }
+  if (host_.expired()) return;
+  std::unordered_multiset<std::string> kept(request.kept.begin(), request.kept.end());
+  const std::unordered_set<uint32_t> decided(request.decided.begin(), request.decided.end());
+  std::vector<std::string> unseen;
+  std::erase_if(held_, [&](const auto& holding) {
+    const auto& [lease, grant] = holding;
+    const bool seen = request.id == 0
+                          ? !kept.extract(lease).empty()
+                          : grant.request != request.id || decided.contains(grant.index);
+    if (seen) return false;
+    unseen.push_back(lease);
+    forget_grant(grant);
+    return true;
+  });
+  for (const std::string& lease : unseen) release_unasked(lease, ImageWrites::kEnded);
+  note_client();
+}
+
+}  // namespace tenure

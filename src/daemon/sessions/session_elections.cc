@@ -1,0 +1,25 @@
+// What a leader publishes, and a session's watches for it.
+
+#include "daemon/sessions/session.h"
+
+namespace tenure {
+
+void Session::handle(wire::Publish& request) {
+  const wire::Id id = request.id;
+  if (refuse_if_expired(id)) return;
+  const auto done = lifetime_.guard([this, id] { connection_.send(wire::Done{id}); });
+  const LeaseRequest lease{.name = request.lease, .value = request.value};
+  refuse_if_failed(
+      id, check_held({lease.name}).and_then([&] { return widen_places(lease); }).and_then([&] {
+        return host_.publish(lease.name, lease.value, done);
+      }));
+}
+
+void Session::handle(wire::Watch& request) {
+  const wire::Id id = request.id;
+  if (watches_.is_open(id)) return connection_.dismiss("a request reused an open request's ID");
+  if (refuse_if_expired(id)) return;
+  refuse_if_failed(id, watches_.add(request, peer_->user()));
+}
+
+}  // namespace tenure

@@ -1,0 +1,194 @@
+// What a session keeps in the notebook, and how it carries on after a restart.
+//
+// A new daemon makes an absent session for each client that held anything. It has no connection,
+// and ends with the client's processes, unless the client connects again and takes it over.
+
+#include <algorithm>
+
+#include "daemon/sessions/session.h"
+
+namespace tenure {
+namespace {
+
+using Kind = Notebook::Kind;
+
+// Children that outlive many restarts may each have a different one, but notes must be bounded.
+constexpr size_t kMostSockets = 1024;
+
+// In order of their numbers.
+std::string numbered(const std::string& key, uint64_t number) {
+  std::string text = key;
+  for (int shift = 56; shift >= 0; shift -= 8) text += static_cast<char>(number >> shift);
+  return text;
+}
+
+// Calls `visit` with each note whose key starts with `prefix`.
+template <typename Visit>
+void for_each_under(const Notebook::Notes& notes, const std::string& prefix, Visit visit) {
+  for (auto next = notes.lower_bound(prefix);
+       next != notes.end() && next->first.starts_with(prefix); ++next) {
+    visit(Notebook::Note(next->second));
+  }
+}
+
+}  // namespace
+
+std::string Session::new_key(EventLoop& loop) { return numbered("", loop.random()); }
+
+void Session::note_client() {
+  noted_ = !held_.empty() || !offered_.empty();
+  if (!noted_) return host_.notebook().erase(Kind::kClient, key_);
+  const std::string_view sockets(reinterpret_cast<const char*>(sockets_.data()),
+                                 sockets_.size() * sizeof(uint64_t));
+  host_.notebook().put(Kind::kClient, key_, peer_->id().to_string(), token_, last_given_up_,
+                       sockets);
+}
+
+void Session::note_grant(const std::string& lease, const Grant& grant) {
+  host_.notebook().put(Kind::kGrant, numbered(key_, grant.number), lease, grant.generation,
+                       grant.request, grant.index, grant.shared, grant.number, grant.has_image);
+  if (!noted_) note_client();
+}
+
+void Session::forget_grant(const Grant& grant) {
+  host_.notebook().erase(Kind::kGrant, numbered(key_, grant.number));
+}
+
+void Session::note_offer(const std::string& lease) {
+  const auto offer = offered_.find(lease);
+  if (offer == offered_.end()) return host_.notebook().erase(Kind::kOffer, key_ + lease);
+  host_.notebook().put(Kind::kOffer, key_ + lease, lease, offer->second.generation,
+                       offer->second.shared);
+}
+
+std::optional<HolderId> Session::holder_in(Notebook::Note client) {
+  std::string_view holder;
+  client.get(holder);
+  return HolderId::parse(holder);
+}
+
+void Session::restore(const std::string& key, Notebook::Note client, const Notebook::Notes& grants,
+                      const Notebook::Notes& offers) {
+  std::string_view holder;
+  std::string_view sockets;
+  client.get(holder, token_, last_given_up_, sockets);
+  sockets_.resize(sockets.size() / sizeof(uint64_t));
+  sockets.copy(reinterpret_cast<char*>(sockets_.data()), sockets_.size() * sizeof(uint64_t));
+  old_sockets_ = sockets_;
+  key_ = key;
+  noted_ = absent_ = true;
+  if (token_ != 0) absentees_[token_] = this;
+
+  for_each_under(grants, key, [this](Notebook::Note note) {
+    std::string lease;
+    Grant grant;
+    note.get(lease, grant.generation, grant.request, grant.index, grant.shared, grant.number,
+             grant.has_image);
+    grants_made_ = grant.number;
+    host_.claim({lease, grant.generation});
+    host_.monitor().leases().began(
+        {lease, grant.generation, grant.shared, peer_->pid(), peer_->uid(), true});
+    grant.places = places_[lease] = take_places({lease});
+    held_.emplace(std::move(lease), grant);
+  });
+  for_each_under(offers, key, [this](Notebook::Note note) {
+    std::string lease;
+    Generation generation = 0;
+    bool shared = false;
+    note.get(lease, generation, shared);
+    host_.claim({lease, generation, true});
+    places_[lease] = take_places({lease});
+    offered_[lease] = {generation, shared};
+  });
+}
+
+void Session::end_absence() {
+  if (const auto listed = absentees_.find(token_);
+      std::exchange(absent_, false) && listed != absentees_.end() && listed->second == this) {
+    absentees_.erase(listed);
+  }
+}
+
+void Session::carry_on(const wire::Hello& hello) {
+  token_ = hello.token;
+  // With no notes it holds nothing, so whatever it sends again has been done.
+  last_given_up_ = resent_ = hello.resent;
+  if (const auto absent = absentees_.find(token_); absent != absentees_.end()) {
+    take_over(*absent->second);
+  } else if (hello.holds) {
+    return connection_.dismiss("this daemon knows nothing of the client's leases");
+  }
+  given_up_before_ = std::min(last_given_up_, resent_);
+  if (sockets_.size() == kMostSockets) sockets_.erase(sockets_.begin() + 1);
+  if (hello.socket != 0) sockets_.push_back(hello.socket);
+  if (noted_) note_client();
+}
+
+// The first peer stays, because it is the ancestor of all that may write.
+void Session::take_over(Session& absent) {
+  absent.end_absence();
+  std::swap(peer_, absent.peer_);
+  peer_->on_exit(lifetime_.guard([this] { on_exit(); }));
+  held_.swap(absent.held_);
+  offered_.swap(absent.offered_);
+  places_.swap(absent.places_);
+  key_.swap(absent.key_);
+  old_sockets_ = sockets_ = absent.sockets_;
+  grants_made_ = absent.grants_made_;
+  last_given_up_ = absent.last_given_up_;
+  noted_ = true;
+  absent.finished_();
+}
+
+// The leases of a request that was sent again and need no new attempt. Sends the unheard grants.
+std::vector<bool> Session::answer_again(const wire::Acquire& request) {
+  std::vector<bool> settled(request.leases.size());
+  if (request.id > resent_) return settled;
+  for (const uint32_t index : request.decided) {
+    if (index < settled.size()) settled[index] = true;
+  }
+  for (const auto& [lease, grant] : held_) {
+    if (grant.request != request.id || grant.index >= settled.size() || settled[grant.index] ||
+        request.leases[grant.index].name != lease)
+      continue;
+    settled[grant.index] = true;
+    queue(request.id, {grant.index, grant.generation});
+  }
+  return settled;
+}
+
+// Returns false if an earlier daemon has done it, and then only waits for the disks.
+bool Session::is_new(wire::Id id, const std::vector<std::string>& leases,
+                     const std::vector<std::string>& offers) {
+  if (id == 0 || id > given_up_before_) {
+    last_given_up_ = id;
+    return true;
+  }
+  const auto reply = std::make_shared<wire::Done>(id);
+  if (!host_.succeeds()) {
+    reply->error = Error{ErrorCode::kUnavailable,
+                         "this daemon did not take over from the last one, whose leases stay held "
+                         "until its host has been reset"};
+    connection_.send(*reply);
+    return false;
+  }
+  const auto step_done = answer_after(leases.size() + offers.size() + 1, reply);
+  for (const std::string& lease : leases) host_.await_written(lease, step_done);
+  for (const std::string& lease : offers) host_.await_written(lease, step_done);
+  step_done();
+  return false;
+}
+
+// The client sends it again to the successor, whose answer is the success.
+void Session::handle(wire::Restart& request) {
+  const wire::Id id = request.id;
+  if (const Result<> allowed = check_privileged(); !allowed) return refuse_if_failed(id, allowed);
+  if (id <= resent_)
+    return host_.await_written("",
+                               lifetime_.guard([this, id] { connection_.send(wire::Done{id}); }));
+  host_.restart(lifetime_.guard([this, id](const std::string& why) {
+    connection_.send(wire::Done{id, Error{ErrorCode::kUnavailable, why}});
+  }));
+}
+
+}  // namespace tenure

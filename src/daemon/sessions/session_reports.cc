@@ -1,0 +1,47 @@
+// What a session asks about the cluster, and its operator's requests.
+
+#include "daemon/sessions/session.h"
+#include "wire/setback_error.h"
+
+namespace tenure {
+
+void Session::handle(wire::AskStatus& request) {
+  if (const Result<> room = peer_->user().check_room(Users::kReports, 1); !room) {
+    return refuse_if_failed(request.id, room);
+  }
+  auto answer = lifetime_.guard([this, id = request.id](Status status) {
+    connection_.send(wire::StatusReply{id, std::move(status)});
+  });
+  const auto report = std::make_shared<Share>(peer_->user(), Users::kReports);
+  auto done = [report, answer](Status status) mutable {
+    report->set(0);
+    answer(std::move(status));
+  };
+  refuse_if_failed(request.id, host_.status(std::move(request.leases), done));
+}
+
+void Session::handle(wire::AskMetrics& request) {
+  connection_.send(wire::MetricsReply{request.id, host_.metrics()});
+}
+
+void Session::handle(wire::Leave& request) {
+  if (refuse_if_expired(request.id)) return;
+  const auto done = lifetime_.guard([this, id = request.id] { connection_.send(wire::Done{id}); });
+  refuse_if_failed(request.id, check_privileged().and_then([&] { return host_.leave(done); }));
+}
+
+void Session::handle(wire::RepairDisk& request) {
+  if (refuse_if_expired(request.id)) return;
+  const auto done = lifetime_.guard([this, id = request.id](const Chore<>& repaired) {
+    connection_.send(repaired ? wire::Done{id} : wire::Done{id, to_error(repaired.error())});
+  });
+  refuse_if_failed(request.id, check_privileged().and_then(
+                                   [&] { return host_.repair_disk(request.disk, done); }));
+}
+
+Result<> Session::check_privileged() const {
+  if (peer_->privileged()) return {};
+  return failure("only root and the user that runs tenured may do that");
+}
+
+}  // namespace tenure

@@ -1,0 +1,82 @@
+#include "daemon/sessions/watching.h"
+
+#include "wire/translate.h"
+
+namespace tenure {
+namespace {
+
+// Of the host's room for leases, for an unprivileged user. A value, or a watch on a long name, may
+// need a sector.
+constexpr size_t kPlacesInSector = 4;
+
+// The client may have seen a later term by other means than this host's watch.
+bool is_news(const Leader& leader, const wire::Watch& seen) {
+  if (!leader) return seen.generation != 0;
+  return leader->generation > seen.generation ||
+         (leader->generation == seen.generation && leader->value != seen.value);
+}
+
+}  // namespace
+
+Result<> Watching::add(const wire::Watch& seen, const User& user) {
+  if (open_.size() >= kMost) return failure("a client may have {} watches open", kMost);
+  return check_value(seen.value)
+      .and_then([&] { return user.check_room(Users::kLeases, kPlacesInSector); })
+      .and_then([&] { return host_.watched_names().charge(user, seen.lease); })
+      .map([&](std::shared_ptr<void> name) {
+        open_[seen.id] = {.places = std::make_shared<Share>(user, Users::kLeases, kPlacesInSector),
+                          .name = std::move(name)};
+        follow(seen);
+      });
+}
+
+// The node's watch may lag behind what the client has seen, such as its own grant. Until it has
+// caught up, only a later term is surely news.
+void Watching::follow(const wire::Watch& seen) {
+  // No guard is needed: a session ends these before it finishes.
+  const auto changed = [this, seen](const LeaseStatus& status) {
+    Leader leader = to_client(status).holder;
+    const uint64_t term = leader ? leader->generation : 0;
+    bool& caught_up = open_.at(seen.id).caught_up;
+    if (!is_news(leader, seen)) {
+      caught_up = caught_up || term == seen.generation;
+    } else if (caught_up || term > seen.generation) {
+      end(seen.id, wire::LeaderReply{seen.id, std::move(leader)});
+    } else {
+      look_afresh(seen);
+    }
+  };
+  const Result<Node::WatchId> watch = host_.watch(seen.lease, changed);
+  if (!watch) return end(seen.id, wire::Done{seen.id, Error{ErrorCode::kRefused, watch.error()}});
+  open_.at(seen.id).watch = *watch;
+}
+
+void Watching::look_afresh(const wire::Watch& seen) {
+  host_.unwatch(std::exchange(open_.at(seen.id).watch, 0));
+  const auto decide = [this, seen](std::optional<LeaseStatus> found) {
+    const auto open = open_.find(seen.id);
+    if (open == open_.end() || open->second.watch != 0) return;
+    // A claimant may be the leader that the client has seen.
+    if (!found || (!found->holder && !found->claimants.empty())) return follow(seen);
+    Leader leader = to_client(std::move(*found)).holder;
+    if (!is_news(leader, seen)) return follow(seen);
+    end(seen.id, wire::LeaderReply{seen.id, std::move(leader)});
+  };
+  host_.look_up(seen.lease, lifetime_.guard(decide));
+}
+
+void Watching::end_all(const Error& error) {
+  while (!open_.empty()) {
+    const wire::Id id = open_.begin()->first;
+    end(id, wire::Done{id, error});
+  }
+}
+
+void Watching::end(wire::Id id, const wire::Reply& reply) {
+  const auto open = open_.extract(id);
+  if (!open) return;
+  host_.unwatch(open.mapped().watch);
+  send_(reply);
+}
+
+}  // namespace tenure

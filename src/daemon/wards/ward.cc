@@ -1,0 +1,142 @@
+// A ward's offers, releases and end.
+
+#include "daemon/wards/ward.h"
+
+#include "base/countdown.h"
+#include "platform/clock.h"
+
+namespace tenure {
+namespace {
+
+using Ending = monitor::LeaseLog::Ending;
+
+// A guest that migrates while paused presents them only as its source is killed.
+constexpr Duration kOffersOutliveWard = 2s;
+
+}  // namespace
+
+Ward::Ward(EventLoop& loop, Host& host, std::unique_ptr<Peer> peer, std::function<void()> idle)
+    : loop_(loop), host_(host), peer_(std::move(peer)), idle_(std::move(idle)) {
+  peer_->on_all_gone([this] { on_gone(); });
+}
+
+tl::unexpected<Error> Ward::refuse(const std::string& lease, std::string why) {
+  return tl::make_unexpected(Error{.code = ErrorCode::kRefused,
+                                   .message = std::move(why),
+                                   .lease = lease.substr(0, kMaxLeaseNameBytes)});
+}
+
+std::vector<Holding> Ward::holdings() const {
+  std::vector<Holding> holdings;
+  holdings.reserve(leases_.size());
+  for (const auto& [name, lease] : leases_) {
+    if (!lease.closing) holdings.push_back({name, lease.generation, lease.shared, lease.offered});
+  }
+  return holdings;
+}
+
+void Ward::note_grant(const AcquireRequest& request, Generation generation) {
+  Lease& lease = leases_[request.lease];
+  lease = {generation, request.image_disks, request.shared, false, lease.pinned};
+  note(request.lease);
+  host_.monitor().leases().began(
+      {request.lease, generation, request.shared, peer_->pid(), peer_->uid()});
+}
+
+void Ward::offer_all(Answer answer) {
+  const auto step_done = after(leases_.size() + 1, [answer] { answer({}); });
+  for (const auto& [name, lease] : leases_)
+    lease.shared || lease.offered || lease.closing ? step_done() : offer(name, step_done);
+  step_done();
+}
+
+void Ward::offer(const std::string& name, const std::function<void()>& done) {
+  const Result<Generation> offered = host_.offer(name, done);
+  leases_.at(name).offered = offered.has_value();
+  note(name);
+  if (offered) return host_.monitor().leases().ended(name, peer_->pid(), Ending::kOffered);
+  loop_.log(LogLevel::kError, offered.error());
+  done();
+}
+
+void Ward::release(const std::vector<LeaseRequest>& leases, Answer answer) {
+  for (const LeaseRequest& lease : leases) {
+    if (const auto found = leases_.find(lease.name); found != leases_.end() && found->second.pinned)
+      return answer(refuse(lease.name, "it was taken twice, so it stays until the process exits"));
+  }
+  const auto step_done = after(leases.size() + 1, [answer] { answer({}); });
+  for (const LeaseRequest& lease : leases) give_up(lease.name, step_done);
+  step_done();
+}
+
+void Ward::give_up(const std::string& name, const std::function<void()>& done) {
+  const auto found = leases_.find(name);
+  if (found == leases_.end() || found->second.closing) return done();
+  found->second.closing = true;
+  note(name);
+  if (!has_image(found->second.image_disks)) return close(name, done);
+  peer_->on_writes_ended([this, name, done] {
+    if (host_.expired()) return;
+    close(name, done);
+    if (is_idle()) idle_();
+  });
+}
+
+// Closing an offer would free the lease with no drain, so the offer is taken back and released.
+void Ward::close(const std::string& name, const std::function<void()>& done) {
+  const Lease& lease = leases_.at(name);
+  if (!lease.offered) return release_held(name, ImageWrites::kAborted, done);
+
+  const auto decided = [this, name, done, offer = lease.generation](const AcquireResult& result) {
+    if (result.outcome == AcquireResult::Outcome::kGranted) {
+      release_held(name, ImageWrites::kAborted, done);
+    } else {
+      leases_.erase(name);
+      note(name);
+      const bool taken = result.outcome == AcquireResult::Outcome::kOutdated;
+      if (!taken || !host_.close_offer(name, offer, done)) done();
+    }
+    if (is_idle()) idle_();
+  };
+  host_.acquire({.lease = name,
+                 .wait = kWaitForever,
+                 .image_disks = lease.image_disks,
+                 .presents = lease.generation},
+                decided);
+}
+
+void Ward::release_held(const std::string& name, ImageWrites writes,
+                        const std::function<void()>& done) {
+  if (!leases_.at(name).offered)
+    host_.monitor().leases().ended(name, peer_->pid(), Ending::kReleased);
+  const Result<> released = host_.release(name, writes, done);
+  leases_.erase(name);
+  note(name);
+  if (released) return;
+  loop_.log(LogLevel::kError, released.error());
+  done();
+}
+
+void Ward::on_gone() {
+  gone_ = true;
+  give_up_all(false);
+  close_offers_.set(host_now() + kOffersOutliveWard);
+}
+
+// An open hold ends with another call.
+void Ward::give_up_all(bool offers_too) {
+  if (hold_ || host_.expired()) return;
+  for (const Holding& holding : holdings()) {
+    if (offers_too || !holding.offered) give_up(holding.name, [] {});
+  }
+  if (is_idle()) idle_();
+}
+
+void Ward::stop() {
+  if (leases_.empty()) return;
+  peer_->kill_all();
+  loop_.scheduler().log(LogLevel::kError, "killing process {}, which has {} leases", peer_->pid(),
+                        leases_.size());
+}
+
+}  // namespace tenure

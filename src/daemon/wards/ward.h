@@ -1,0 +1,93 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "daemon/holders/peer.h"
+#include "daemon/host.h"
+
+namespace tenure {
+
+// A process whose leases another process manages, as libvirtd does for QEMU. See tenure/proxy.h.
+//
+// Unlike a client, it counts as a writer of the leases that it has offered: QEMU says that it has
+// stopped before its writes have ended, and runs block jobs while paused.
+class Ward {
+ public:
+  using Answer = std::function<void(Expected<>)>;
+
+  // `idle` runs whenever the ward has nothing and awaits nothing. It must not destroy the ward.
+  Ward(EventLoop& loop, Host& host, std::unique_ptr<Peer> peer, std::function<void()> idle);
+
+  Peer& peer() { return *peer_; }
+  bool is_idle() const { return leases_.empty() && !hold_; }
+  std::vector<Holding> holdings() const;
+
+  // Runs `change` once no hold is open, in order. Returns false if too many are waiting.
+  bool in_turn(std::function<void()> change);
+  // Call these only from a change.
+  void hold(const std::vector<LeaseRequest>& leases, bool new_use, Duration wait, Answer answer);
+  void offer_all(Answer answer);
+  void release(const std::vector<LeaseRequest>& leases, Answer answer);
+
+  // Takes up one of an earlier daemon's leases, from the rest of its note.
+  void restore(const std::string& name, Notebook::Note rest);
+  // The host has expired.
+  void stop();
+
+ private:
+  struct Lease {
+    Generation generation = 0;
+    std::optional<DiskSet> image_disks;
+    bool shared = false;
+    bool offered = false;
+    bool pinned = false;
+    bool closing = false;  // It will be released, once its writes have ended and any offer is back.
+  };
+  struct OpenHold {
+    std::vector<AcquireRequest> fresh;
+    std::vector<AcquireRequest> presented;
+    std::vector<std::string> used_twice;
+    Answer answer;
+    Time asked;
+    size_t undecided = 0;
+    std::optional<Error> error;
+  };
+
+  static tl::unexpected<Error> refuse(const std::string& lease, std::string why);
+
+  Expected<> plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) const;
+  void take_fresh(Duration wait);
+  void take_presented();
+  void fail_hold(const std::string& lease, AcquireResult refusal);
+  void undo_hold();
+  void end_hold();
+  void run_changes();
+
+  // Call it after each change to one of `leases_`.
+  void note(const std::string& name);
+  void note_grant(const AcquireRequest& request, Generation generation);
+  void offer(const std::string& name, const std::function<void()>& done);
+  void give_up(const std::string& name, const std::function<void()>& done);
+  void close(const std::string& name, const std::function<void()>& done);
+  void release_held(const std::string& name, ImageWrites writes, const std::function<void()>& done);
+  void on_gone();
+  void give_up_all(bool offers_too);
+
+  EventLoop& loop_;
+  Host& host_;
+  std::unique_ptr<Peer> peer_;
+  std::function<void()> idle_;
+  std::map<std::string, Lease> leases_;
+  std::optional<OpenHold> hold_;
+  std::deque<std::function<void()>> changes_;
+  bool gone_ = false;
+  Alarm close_offers_{loop_.io(), [this] { give_up_all(true); }};
+};
+
+}  // namespace tenure

@@ -1,0 +1,128 @@
+// How a ward takes leases. Winning an offer cannot be undone, so offers are presented only once
+// every other lease is held.
+
+#include "daemon/wards/ward.h"
+#include "wire/translate.h"
+
+namespace tenure {
+namespace {
+
+constexpr size_t kMostChanges = 64;
+
+}  // namespace
+
+bool Ward::in_turn(std::function<void()> change) {
+  if (changes_.size() == kMostChanges) return false;
+  changes_.push_back(std::move(change));
+  run_changes();
+  return true;
+}
+
+void Ward::run_changes() {
+  while (!hold_ && !changes_.empty()) {
+    const std::function<void()> change = std::move(changes_.front());
+    changes_.pop_front();
+    change();
+  }
+}
+
+void Ward::hold(const std::vector<LeaseRequest>& leases, bool new_use, Duration wait,
+                Answer answer) {
+  OpenHold hold{.asked = loop_.now()};
+  std::map<std::string_view, bool> shared;
+  for (const LeaseRequest& lease : leases) {
+    const auto [first, is_new] = shared.emplace(lease.name, lease.shared);
+    if (first->second != lease.shared)
+      return answer(refuse(lease.name, "it is listed as both shared and exclusive"));
+    if (!is_new || (new_use && leases_.contains(lease.name))) hold.used_twice.push_back(lease.name);
+    const Expected<> planned = is_new ? plan(lease, wait, hold) : Expected<>();
+    if (!planned) return answer(tl::make_unexpected(planned.error()));
+  }
+  const size_t wanted = hold.fresh.size() + hold.presented.size();
+  if (const Result<> room = host_.check_room(wanted); !room)
+    return answer(refuse("", room.error()));
+
+  hold.answer = std::move(answer);
+  hold_ = std::move(hold);
+  hold_->fresh.empty() ? take_presented() : take_fresh(wait);
+}
+
+Expected<> Ward::plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) const {
+  Result<AcquireRequest> request = to_protocol(lease, wait);
+  if (!request) return refuse(lease.name, request.error());
+  if (lease.shared && lease.presents != 0)
+    return refuse(lease.name, "a process's shared leases are never offered");
+  if (const auto found = leases_.find(lease.name); found != leases_.end()) {
+    const Lease& own = found->second;
+    if (own.closing) return refuse(lease.name, "its release has not finished");
+    if (own.shared != lease.shared)
+      return refuse(lease.name, own.shared ? "it is held shared" : "it is held exclusively");
+    if (!own.offered) return {};
+    request->presents = own.generation;
+  }
+  (request->presents != 0 ? hold.presented : hold.fresh).push_back(std::move(*request));
+  return {};
+}
+
+void Ward::take_fresh(Duration wait) {
+  host_.together().acquire(hold_->fresh, wait, [this](Together::Outcome outcome) {
+    if (!outcome) {
+      fail_hold(hold_->fresh[outcome.error().index].lease, std::move(outcome.error().result));
+      return end_hold();
+    }
+    for (size_t i = 0; i < outcome->size(); ++i) note_grant(hold_->fresh[i], (*outcome)[i]);
+    take_presented();
+  });
+}
+
+void Ward::take_presented() {
+  hold_->undecided = hold_->presented.size();
+  if (hold_->undecided == 0 || gone_) return end_hold();
+  for (const AcquireRequest& request : hold_->presented) {
+    host_.acquire(request, [this, &request](AcquireResult result) {
+      if (result.outcome == AcquireResult::Outcome::kGranted) {
+        note_grant(request, result.generation);
+      } else {
+        fail_hold(request.lease, std::move(result));
+      }
+      if (--hold_->undecided == 0) end_hold();
+    });
+  }
+}
+
+void Ward::fail_hold(const std::string& lease, AcquireResult refusal) {
+  if (hold_->error) return;
+  hold_->error = to_error(std::move(refusal));
+  hold_->error->lease = lease.substr(0, kMaxLeaseNameBytes);
+}
+
+void Ward::undo_hold() {
+  for (const AcquireRequest& request : hold_->fresh) {
+    if (leases_.contains(request.lease)) release_held(request.lease, ImageWrites::kEnded, [] {});
+  }
+  for (const AcquireRequest& request : hold_->presented) {
+    const auto lease = leases_.find(request.lease);
+    if (lease != leases_.end() && !lease->second.offered) offer(request.lease, [] {});
+  }
+}
+
+void Ward::end_hold() {
+  std::optional<Error>& error = hold_->error;
+  if (!error && gone_) error = Error{ErrorCode::kCancelled, "the process has exited"};
+  if (!error && host_.time_left() == Duration()) error = expired_error();
+  if (error && !host_.expired()) undo_hold();
+  for (const std::string& name : hold_->used_twice) {
+    if (error) break;
+    leases_.at(name).pinned = true;
+    note(name);
+  }
+  const OpenHold ended = *std::exchange(hold_, std::nullopt);
+  host_.monitor().decided(ended.error ? std::optional(ended.error->code) : std::nullopt,
+                          loop_.now() - ended.asked, ended.fresh.size() + ended.presented.size());
+  ended.error ? ended.answer(tl::make_unexpected(*ended.error)) : ended.answer({});
+  run_changes();
+  if (gone_) return on_gone();
+  if (is_idle()) idle_();
+}
+
+}  // namespace tenure

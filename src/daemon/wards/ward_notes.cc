@@ -1,0 +1,52 @@
+// What wards keep in the notebook, and how a new daemon restores them.
+
+#include "daemon/wards/wards.h"
+
+namespace tenure {
+
+void Ward::note(const std::string& name) {
+  const std::string holder = peer_->id().to_string();
+  const std::string key = holder + '\n' + name;
+  const auto found = leases_.find(name);
+  if (found == leases_.end()) return host_.notebook().erase(Notebook::Kind::kWard, key);
+  const Lease& lease = found->second;
+  host_.notebook().put(Notebook::Kind::kWard, key, holder, name, lease.generation,
+                       lease.image_disks.has_value(), lease.image_disks.value_or(DiskSet()),
+                       lease.shared, lease.offered, lease.pinned, lease.closing);
+}
+
+void Ward::restore(const std::string& name, Notebook::Note rest) {
+  Lease& lease = leases_[name];
+  bool names_disks = false;
+  DiskSet image_disks;
+  bool closing = false;
+  rest.get(lease.generation, names_disks, image_disks, lease.shared, lease.offered, lease.pinned,
+           closing);
+  if (names_disks) lease.image_disks = image_disks;
+  host_.claim({name, lease.generation, lease.offered});
+  if (!lease.offered) {
+    host_.monitor().leases().began(
+        {name, lease.generation, lease.shared, peer_->pid(), peer_->uid(), true});
+  }
+  if (closing) give_up(name, [] {});
+}
+
+Result<> Wards::restore() {
+  std::map<std::string, Ward*> restored;
+  for (auto [key, note] : host_.notebook().inherited(Notebook::Kind::kWard)) {
+    std::string holder;
+    std::string name;
+    note.get(holder, name);
+    Ward*& ward = restored[holder];
+    if (ward == nullptr) {
+      const std::optional<HolderId> id = HolderId::parse(holder);
+      auto peer = id ? peers_.adopt(*id) : failure("the notebook's \"{}\" is no process", holder);
+      if (!peer) return failure("{}", peer.error());
+      ward = &add(std::move(*peer));
+    }
+    ward->restore(name, note);
+  }
+  return {};
+}
+
+}  // namespace tenure

@@ -1,0 +1,85 @@
+#include "daemon/wards/wards.h"
+
+#include "tenure/proxy.h"
+#include "wire/translate.h"
+
+namespace tenure {
+namespace {
+
+using Action = wire::ForProcess::Action;
+
+tl::unexpected<Error> refusal(std::string why) {
+  return tl::make_unexpected(Error{ErrorCode::kRefused, std::move(why)});
+}
+
+void change(Ward& ward, const wire::ForProcess& request, const Ward::Answer& answer) {
+  const Duration wait(std::min<uint64_t>(request.wait_us, Duration(Proxy::kLongestWait).count()));
+  switch (request.action) {
+    case Action::kHold:
+    case Action::kAdd:
+      return ward.hold(request.leases, request.action == Action::kAdd, wait, answer);
+    case Action::kOfferAll:
+      return ward.offer_all(answer);
+    case Action::kRelease:
+      return ward.release(request.leases, answer);
+    default:
+      return answer(refusal("the action is unknown"));
+  }
+}
+
+}  // namespace
+
+void Wards::serve(const Peer& asker, wire::ForProcess request,
+                  const std::function<void(const wire::Reply&)>& reply) {
+  const auto answer = [reply, id = request.id](const Expected<>& outcome) {
+    reply(outcome ? wire::Done{id} : wire::Done{id, outcome.error()});
+  };
+  if (host_.expired()) return answer(tl::make_unexpected(expired_error()));
+  const Result<Ward*> ward = admit(asker, request);
+  if (!ward) return answer(refusal(ward.error()));
+  sweep(request.pid);
+
+  if (request.action == Action::kList)
+    return reply(wire::ProcessHoldings{request.id, (*ward)->holdings()});
+  const bool queued = (*ward)->in_turn([this, ward = *ward, request = std::move(request), answer] {
+    host_.expired() ? answer(tl::make_unexpected(expired_error())) : change(*ward, request, answer);
+  });
+  if (!queued) answer(refusal("too many requests for that process are open"));
+}
+
+Result<Ward*> Wards::admit(const Peer& asker, const wire::ForProcess& request) {
+  if (!asker.privileged())
+    return failure("only root and the user that runs tenured may act for a process");
+  if (request.asker != asker.pid())
+    return failure("the caller is not in tenured's PID namespace, so it cannot name a process");
+  if (request.pid <= 0) return failure("{} is not a process ID", request.pid);
+  return peers_.of_process(request.pid).map([&](std::unique_ptr<Peer> peer) {
+    for (auto [next, end] = wards_.equal_range(request.pid); next != end; ++next) {
+      if (next->second.peer().same_process(*peer)) return &next->second;
+    }
+    return &add(std::move(peer));
+  });
+}
+
+Ward& Wards::add(std::unique_ptr<Peer> peer) {
+  const pid_t pid = peer->pid();
+  const auto idle = [this, pid] { sweep(pid); };
+  return wards_
+      .emplace(std::piecewise_construct, std::tuple(pid),
+               std::forward_as_tuple(loop_, host_, std::move(peer), idle))
+      ->second;
+}
+
+// Forgets that process in a later turn, if it then has nothing.
+void Wards::sweep(pid_t pid) {
+  turns_.add([this, pid] {
+    for (auto [next, end] = wards_.equal_range(pid); next != end;)
+      next = next->second.is_idle() ? wards_.erase(next) : std::next(next);
+  });
+}
+
+void Wards::stop_all() {
+  for (auto& [pid, ward] : wards_) ward.stop();
+}
+
+}  // namespace tenure

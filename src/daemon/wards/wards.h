@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "daemon/sessions/turns.h"
+#include "daemon/wards/ward.h"
+#include "wire/messages.h"
+
+namespace tenure {
+
+// Every process that has leases through a proxy.
+class Wards {
+ public:
+  Wards(EventLoop& loop, Host& host, Turns& turns, Peers& peers)
+      : loop_(loop), host_(host), turns_(turns), peers_(peers) {}
+
+  // `asker` sent the request. `reply` may run at once.
+  void serve(const Peer& asker, wire::ForProcess request,
+             const std::function<void(const wire::Reply&)>& reply);
+  // Adopts the last daemon's wards.
+  Result<> restore();
+  // The host has expired.
+  void stop_all();
+
+ private:
+  Result<Ward*> admit(const Peer& asker, const wire::ForProcess& request);
+  Ward& add(std::unique_ptr<Peer> peer);
+  void sweep(pid_t pid);
+
+  EventLoop& loop_;
+  Host& host_;
+  Turns& turns_;
+  Peers& peers_;
+  // A number can be reused while its last process's leases are still being released.
+  std::multimap<pid_t, Ward> wards_;
+};
+
+}  // namespace tenure

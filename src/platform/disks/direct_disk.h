@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "platform/disks/open_disk.h"
+#include "platform/disks/slots.h"
+#include "platform/event_loop.h"
+#include "platform/io_threads.h"
+#include "protocol/disk.h"
+
+namespace tenure {
+
+// A disk on a file or block device. A connection is one opening of the path. It ends at any error
+// that the device itself did not report, since that is all we see of a broken path to it.
+class DirectDisk final : public Disk {
+ public:
+  DirectDisk(EventLoop& loop, std::string path, const DiskOptions& options);
+
+  void read(SectorNo first, uint32_t count, std::function<void(Result<Buffer>)> done) override;
+  void write(SectorNo first, Buffer data, std::function<void(Result<>)> done) override;
+  void abort() override { let_go("aborted"); }
+
+  uint64_t connection() const override { return slots_ ? connections_ : 0; }
+  void on_connection_change(std::function<void()> listener) override {
+    listener_ = std::move(listener);
+  }
+
+  SectorNo size() const override { return slots_ ? slots_->size() : 0; }
+  size_t slot_bytes() const override { return slots_ ? slots_->slot_bytes() : kSectorBytes; }
+  std::string address() const override { return path_; }
+  std::string connection_error() const override { return error_; }
+
+ private:
+  using Done = std::function<void(Result<>)>;
+  struct Request {
+    bool write = false;
+    Done done;
+    IoThreads::Ticket ticket;
+    std::string doom;  // Why it will fail, once the kernel gives it back.
+  };
+
+  Result<> check(SectorNo first, size_t bytes) const;
+  void submit(Request request, std::function<IoResult(const Slots&)> transfer);
+  void finish(uint64_t number, const IoResult& result);
+  void fail_later(Done done, const std::string& reason);
+  void let_go(const std::string& reason);
+
+  void open();
+  void on_open(Result<std::shared_ptr<const Slots>> opened);
+  void disconnect(const std::string& reason);
+
+  EventLoop& loop_;
+  const std::string path_;
+  const DiskOptions options_;
+  std::shared_ptr<const Slots> slots_;  // Null while there is no connection.
+  std::map<uint64_t, Request> requests_;
+  uint64_t last_request_ = 0;
+
+  uint64_t connections_ = 0;
+  uint64_t opened_after_ = 0;  // The last request of the connection before.
+  std::function<void()> listener_;
+  std::string error_ = "not opened yet";
+  Alarm reopen_;
+  IoThreads threads_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,116 @@
+#include "platform/disks/direct_file.h"
+
+#include <fcntl.h>
+#include <linux/fs.h>
+#include <linux/magic.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/sysmacros.h>
+
+#include <system_error>
+
+namespace tenure {
+namespace {
+
+std::string last_error() { return std::generic_category().message(errno); }
+
+Result<size_t> sector_of_device(int file, bool only_to_read) {
+  int bytes = 0;
+  int read_only = 0;
+  if (ioctl(file, BLKSSZGET, &bytes) != 0 || ioctl(file, BLKROGET, &read_only) != 0) {
+    return failure("{}", last_error());
+  }
+  if (read_only != 0 && !only_to_read) return failure("it is read-only");
+  return bytes;
+}
+
+// Many file systems accept O_DIRECT and use their cache all the same.
+Result<size_t> sector_of_file(int file) {
+  struct statfs system{};
+  struct statx facts{};
+  if (fstatfs(file, &system) != 0 || statx(file, "", AT_EMPTY_PATH, STATX_DIOALIGN, &facts) != 0) {
+    return failure("{}", last_error());
+  }
+  if (system.f_type == NFS_SUPER_MAGIC) return 512;
+  if ((facts.stx_mask & STATX_DIOALIGN) == 0 || facts.stx_dio_offset_align == 0) {
+    return failure(
+        "its file system does not promise direct I/O: use a block device, or a file on NFS, "
+        "ext4 or XFS");
+  }
+  return facts.stx_dio_offset_align;
+}
+
+}  // namespace
+
+Result<DirectFile> DirectFile::open(const std::string& path, bool claim, bool only_to_read) {
+  // Opening some other kinds of file has effects: it would arm a watchdog.
+  struct stat facts{};
+  if (stat(path.c_str(), &facts) != 0) return failure("{}", last_error());
+  const bool device = S_ISBLK(facts.st_mode);
+  if (!device && !S_ISREG(facts.st_mode)) return failure("it is neither a file nor a block device");
+
+  const int access = only_to_read ? O_RDONLY : O_RDWR | O_DSYNC;
+  const int flags = access | O_DIRECT | O_CLOEXEC | (claim && device ? O_EXCL : 0);
+  const int descriptor = ::open(path.c_str(), flags);
+  if (descriptor < 0 && errno == EINVAL) return failure("its file system has no direct I/O");
+  if (descriptor < 0 && errno == EBUSY) {
+    return failure("it is mounted, part of another device, or listed twice");
+  }
+  if (descriptor < 0) return failure("{}", last_error());
+  DirectFile file(path, FileDescriptor(descriptor));
+
+  const Result<size_t> sector =
+      device ? sector_of_device(descriptor, only_to_read) : sector_of_file(descriptor);
+  if (!sector) return failure("{}", sector.error());
+  if (*sector > kAlignment) return failure("its sectors are over {} bytes", kAlignment);
+  file.sector_bytes_ = *sector;
+  return file.identify("").map([&](const Identity& identity) {
+    file.identity_ = identity;
+    return std::move(file);
+  });
+}
+
+IoResult DirectFile::read(uint64_t offset, std::span<uint8_t> into) const {
+  return conclude(pread(file_.get(), into.data(), into.size(), offset), into.size());
+}
+
+IoResult DirectFile::write(uint64_t offset, std::span<const uint8_t> data) const {
+  return conclude(pwrite(file_.get(), data.data(), data.size(), offset), data.size());
+}
+
+Result<DirectFile::Identity> DirectFile::identify(const std::string& path) const {
+  struct statx facts{};
+  if (statx(path.empty() ? file_.get() : AT_FDCWD, path.c_str(), AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
+            STATX_TYPE | STATX_INO | STATX_SIZE, &facts) != 0) {
+    return failure("{}", last_error());
+  }
+  if (!S_ISBLK(facts.stx_mode)) {
+    return Identity{makedev(facts.stx_dev_major, facts.stx_dev_minor), facts.stx_ino,
+                    facts.stx_size};
+  }
+  Identity identity{makedev(facts.stx_rdev_major, facts.stx_rdev_minor)};
+  if (ioctl(file_.get(), BLKGETDISKSEQ, &identity.instance) != 0 ||
+      ioctl(file_.get(), BLKGETSIZE64, &identity.bytes) != 0) {
+    return failure("{}", last_error());
+  }
+  return identity;
+}
+
+// A file that was replaced still works through our descriptor, but hosts that open the path now
+// get the new one. Looking after each request shows that it was served by the one they share.
+IoResult DirectFile::conclude(ssize_t moved, size_t wanted) const {
+  if (moved < 0) {
+    const bool answered = errno == ENODATA || errno == EILSEQ || errno == ENOSPC || errno == EDQUOT;
+    return tl::make_unexpected(IoError{last_error(), answered});
+  }
+  if (identify(path_) != identity_) {
+    return tl::make_unexpected(IoError{"it was removed, replaced or resized"});
+  }
+  if (static_cast<size_t>(moved) != wanted) {
+    return tl::make_unexpected(IoError{"it served only part of a request"});
+  }
+  return {};
+}
+
+}  // namespace tenure

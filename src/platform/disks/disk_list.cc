@@ -1,0 +1,32 @@
+#include "platform/disks/disk_list.h"
+
+#include <algorithm>
+
+#include "protocol/types.h"
+
+namespace tenure {
+
+Result<DiskList> DiskList::open(EventLoop& loop, const std::vector<std::string>& addresses,
+                                const DiskOptions& options) {
+  if (addresses.size() % 2 == 0 || addresses.size() > kMaxDisks) {
+    return failure("a cluster has 1, 3 or 5 disks, not {}", addresses.size());
+  }
+  DiskList list;
+  for (const std::string& address : addresses) {
+    // The protocol finds the same disk under two spellings, from what is written on it.
+    if (std::ranges::count(addresses, address) > 1) return failure("{} is listed twice", address);
+    auto disk = open_disk(loop, address, options);
+    if (!disk) return failure("{}", disk.error());
+    list.disks_.push_back(std::move(*disk));
+  }
+  return list;
+}
+
+std::vector<Disk*> DiskList::pointers() const {
+  std::vector<Disk*> pointers;
+  pointers.reserve(disks_.size());
+  for (const auto& disk : disks_) pointers.push_back(disk.get());
+  return pointers;
+}
+
+}  // namespace tenure

@@ -1,0 +1,172 @@
+#include "platform/disks/nbd_disk.h"
+
+#include <algorithm>
+#include <asio/post.hpp>
+
+#include "platform/disks/request_limits.h"
+
+namespace tenure {
+namespace {
+
+constexpr Duration kLeastBackOff = 16ms;
+constexpr Duration kMostBackOff = 500ms;
+constexpr Duration kProbeInterval = 500ms;
+// libnbd remembers an unanswered read until its connection closes.
+constexpr size_t kMostCarrierProbes = 16;
+constexpr size_t kMostAnchorProbes = 256;
+
+// Short, to recover soon after a cut, but sometimes long, so that a slow server is reached too.
+Duration handshake_patience(unsigned failures) { return failures % 8 == 7 ? 4s : 1s; }
+
+}  // namespace
+
+NbdDisk::NbdDisk(EventLoop& loop, std::string address, std::vector<std::string> uris,
+                 bool read_only)
+    : loop_(loop),
+      address_(std::move(address)),
+      uris_(std::move(uris)),
+      read_only_(read_only),
+      alarm_(loop.io(), [this] { on_alarm(); }) {
+  open_anchor();
+}
+
+void NbdDisk::read(SectorNo first, uint32_t count, std::function<void(Result<Buffer>)> done) {
+  submit({.first = first, .read_sectors = count, .done = std::move(done)}, count * kSectorBytes);
+}
+
+void NbdDisk::write(SectorNo first, Buffer data, std::function<void(Result<>)> done) {
+  const size_t bytes = data ? data->size() : 0;
+  auto written = [done = std::move(done)](Result<Buffer> result) {
+    done(result.map([](const Buffer&) {}));
+  };
+  submit({.first = first, .data = std::move(data), .done = std::move(written)}, bytes);
+}
+
+void NbdDisk::abort() {
+  fail_later(std::exchange(waiting_, {}), "aborted");
+  if (!trusted_) return;  // This carrier has carried no request, so it can stay.
+  fail_later(carrier_->close(), "aborted");
+  drop_carrier();
+  open_carrier();
+}
+
+void NbdDisk::submit(NbdRequest request, size_t bytes) {
+  if (connection_ == 0) return fail_later({std::move(request)}, error_);
+  if (read_only_ && request.data)
+    return fail_later({std::move(request)}, "it is open only to read");
+  if (const Result<> allowed = check_request(request.first, bytes, size_); !allowed) {
+    return fail_later({std::move(request)}, allowed.error());
+  }
+  if (trusted_) return carrier_->send(std::move(request));
+  waiting_.push_back(std::move(request));
+}
+
+void NbdDisk::fail_later(std::list<NbdRequest> requests, const std::string& reason) {
+  for (NbdRequest& request : requests) {
+    asio::post(loop_.io(), lifetime_.guard([done = std::move(request.done), reason] {
+      done(tl::make_unexpected(reason));
+    }));
+  }
+}
+
+void NbdDisk::on_alarm() {
+  if (!anchor_) return open_anchor();
+  if (!anchor_->ready()) return disconnect("the server does not answer");
+  if (!carrier_) return open_carrier();
+  if (carrier_->ready() && carrier_->unanswered() < kMostCarrierProbes) return probe_carrier();
+  drop_carrier();
+  retry_soon();
+}
+
+std::unique_ptr<NbdLink> NbdDisk::dial(NbdLink::Events events) {
+  alarm_.set(loop_.now() + handshake_patience(failures_));
+  return std::make_unique<NbdLink>(loop_.io(), loop_.buffers(), uris_.front(), std::move(events),
+                                   read_only_);
+}
+
+void NbdDisk::retry_soon() {
+  const Duration most = std::min(kMostBackOff, kLeastBackOff * (1 << std::min(failures_++, 5U)));
+  alarm_.set(loop_.now() + loop_.scheduler().random_up_to(most));
+}
+
+void NbdDisk::open_anchor() {
+  anchor_ = dial({.ready = [this] { on_anchor_ready(); },
+                  .broken = [this](const std::string& reason) { disconnect(reason); }});
+}
+
+void NbdDisk::on_anchor_ready() {
+  connection_ = ++last_connection_;
+  size_ = anchor_->size();
+  error_.clear();
+  open_carrier();
+  if (listener_) listener_();
+}
+
+void NbdDisk::disconnect(const std::string& reason) {
+  error_ = reason;
+  anchor_.reset();
+  if (carrier_) fail_later(carrier_->close(), reason);
+  drop_carrier();
+  fail_later(std::exchange(waiting_, {}), reason);
+  retry_soon();
+  if (std::exchange(connection_, 0) == 0) {
+    std::ranges::rotate(uris_, uris_.begin() + 1);
+  } else if (listener_) {
+    listener_();
+  }
+}
+
+void NbdDisk::open_carrier() {
+  const auto broken = [this](const std::string& reason) {
+    if (trusted_) return disconnect(reason);
+    // A cut can refuse new connections too. If the server has gone, the anchor will show it.
+    drop_carrier();
+    retry_soon();
+  };
+  carrier_ = dial({.ready = [this] { probe_carrier(); },
+                   .broken = broken,
+                   .stuck =
+                       [this] {
+                         if (trusted_) abort();
+                       }});
+}
+
+void NbdDisk::drop_carrier() {
+  carrier_.reset();
+  ++carrier_number_;
+  trusted_ = false;
+}
+
+// The anchor is probed only over a path that has just answered. A probe sent into a cut would be
+// lost for good, or TCP would retry it ever more slowly and at last break the connection.
+void NbdDisk::probe_carrier() {
+  may_probe_anchor_ = true;
+  alarm_.set(loop_.now() + kProbeInterval);
+  probe(*carrier_, [this] { probe_anchor(); });
+}
+
+void NbdDisk::probe_anchor() {
+  if (!std::exchange(may_probe_anchor_, false)) return;
+  if (anchor_->unanswered() >= kMostAnchorProbes) {
+    return disconnect("the server answers new connections, but not the old one");
+  }
+  probe(*anchor_, [this] { trust_carrier(); });
+}
+
+// Any sector will do, and always reading the same one would let a bad sector shut us out.
+void NbdDisk::probe(NbdLink& link, std::function<void()> answered) {
+  auto done = [this, carrier = carrier_number_,
+               answered = std::move(answered)](Result<Buffer> read) {
+    if (read && carrier == carrier_number_ && !trusted_) answered();
+  };
+  link.send({.first = loop_.random() % size_, .read_sectors = 1, .done = std::move(done)});
+}
+
+void NbdDisk::trust_carrier() {
+  trusted_ = true;
+  failures_ = 0;
+  alarm_.set(kNever);
+  for (NbdRequest& request : std::exchange(waiting_, {})) carrier_->send(std::move(request));
+}
+
+}  // namespace tenure

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "platform/disks/nbd_link.h"
+#include "platform/event_loop.h"
+#include "protocol/disk.h"
+
+namespace tenure {
+
+// A disk on two NBD connections. The anchor carries no requests and is never aborted, so while it
+// stands, the server is the process that we first met. The carrier takes the requests, and abort()
+// replaces it. A new carrier is trusted once the anchor answers a probe sent after it connected.
+class NbdDisk final : public Disk {
+ public:
+  // `uris` lead to one server, with no name to resolve.
+  NbdDisk(EventLoop& loop, std::string address, std::vector<std::string> uris, bool read_only);
+
+  void read(SectorNo first, uint32_t count, std::function<void(Result<Buffer>)> done) override;
+  void write(SectorNo first, Buffer data, std::function<void(Result<>)> done) override;
+  void abort() override;
+
+  uint64_t connection() const override { return connection_; }
+  void on_connection_change(std::function<void()> listener) override {
+    listener_ = std::move(listener);
+  }
+
+  SectorNo size() const override { return size_; }
+  std::string address() const override { return address_; }
+  std::string connection_error() const override { return error_; }
+
+ private:
+  void submit(NbdRequest request, size_t bytes);
+  void fail_later(std::list<NbdRequest> requests, const std::string& reason);
+
+  void on_alarm();
+  std::unique_ptr<NbdLink> dial(NbdLink::Events events);
+  void retry_soon();
+  void open_anchor();
+  void on_anchor_ready();
+  void disconnect(const std::string& reason);
+
+  void open_carrier();
+  void drop_carrier();
+  void probe_carrier();
+  void probe_anchor();
+  void probe(NbdLink& link, std::function<void()> answered);
+  void trust_carrier();
+
+  EventLoop& loop_;
+  std::string address_;
+  std::vector<std::string> uris_;  // The one in use comes first.
+  const bool read_only_;
+  std::unique_ptr<NbdLink> anchor_;
+  std::unique_ptr<NbdLink> carrier_;
+  std::list<NbdRequest> waiting_;  // For a trusted carrier.
+
+  uint64_t connection_ = 0;
+  uint64_t last_connection_ = 0;
+  std::function<void()> listener_;
+  SectorNo size_ = 0;
+  std::string error_ = "not connected yet";
+
+  uint64_t carrier_number_ = 0;
+  bool trusted_ = false;
+  bool may_probe_anchor_ = false;
+  unsigned failures_ = 0;  // Since a carrier was last trusted.
+  Alarm alarm_;            // For the next step towards a trusted carrier.
+  Lifetime lifetime_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,48 @@
+#pragma once
+
+// What can be learnt of a Linux watchdog device without opening it, which would start or feed it.
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "watchdog/devices/device.h"
+
+namespace tenure {
+
+struct DeviceFacts {
+  std::filesystem::path folder;  // In sysfs.
+  std::string identity;
+  Seconds timeout{};
+  bool running = false;
+  bool nowayout = false;
+  bool caused_last_boot = false;  // Many drivers never say so.
+
+  bool is_softdog() const { return identity == "Software Watchdog"; }
+  // As in Device.
+  Duration resets_within(Seconds set) const;
+};
+
+// Errors give the remedy. /sys and /proc are looked for under `root`.
+Result<DeviceFacts> inspect_device(const std::string& path,
+                                   const std::filesystem::path& root = "/");
+
+// Fails, with the remedy, if the device may never reset the host.
+Result<> check_not_inert(const DeviceFacts& facts, bool allow_softdog, std::string_view kernel_log);
+// Empty if this process may not read it.
+std::string read_kernel_log();
+
+struct DeviceUser {
+  pid_t pid = 0;
+  std::string name;
+
+  // How to make it let go.
+  std::string remedy() const;
+};
+
+// Another process that has the device open, among those that this one may look into.
+std::optional<DeviceUser> find_device_user(const std::string& path,
+                                           const std::filesystem::path& root = "/");
+
+}  // namespace tenure

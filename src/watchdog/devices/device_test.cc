@@ -1,0 +1,161 @@
+// Real devices are tested by scripts/test-qemu. Here /dev/null is described as one, and never
+// opened.
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "platform/test_support.h"
+#include "watchdog/devices/device_model.h"
+#include "watchdog/devices/parking.h"
+#include "watchdog/feeder/feeder.h"
+
+namespace tenure {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class DeviceFactsTest : public LoopTest {
+ protected:
+  void describe(const std::map<std::string, std::string>& files) {
+    fs::create_directories(folder_);
+    fs::create_directories(path("sys/dev/char"));
+    fs::create_symlink(folder_, path("sys/dev/char/1:3"));
+    fs::create_symlink("../../watchdog", folder_ / "subsystem");
+    for (const auto& [name, text] : files) std::ofstream(folder_ / name) << text << '\n';
+  }
+  Result<DeviceFacts> inspect(const std::string& device = "/dev/null") {
+    return inspect_device(device, path(""));
+  }
+
+  fs::path folder_ = path("sys/class/watchdog/watchdog1");
+};
+
+TEST_F(DeviceFactsTest, ComeFromSysfs) {
+  describe({{"identity", "iTCO_wdt"},
+            {"state", "active"},
+            {"timeout", "30"},
+            {"nowayout", "1"},
+            {"bootstatus", "32"}});
+  const DeviceFacts facts = inspect().value();
+  EXPECT_TRUE(facts.running && facts.nowayout && facts.caused_last_boot);
+  EXPECT_EQ(facts.timeout, 30s);
+  EXPECT_GE(facts.resets_within(5s), 10600ms);
+}
+
+TEST_F(DeviceFactsTest, AWrongDeviceIsRefusedWithTheRemedy) {
+  EXPECT_THAT(inspect(path("none")).error(), HasSubstr("load its driver"));
+  EXPECT_THAT(inspect().error(), HasSubstr("is not a watchdog device"));
+  describe({{"identity", "i6300ESB timer"}});
+  EXPECT_THAT(inspect(path("none")).error(), HasSubstr("one of: /dev/watchdog1 (i6300ESB timer)"));
+  EXPECT_THAT(inspect().error(), HasSubstr("CONFIG_WATCHDOG_SYSFS"));
+}
+
+TEST_F(DeviceFactsTest, NameWhoHasTheDeviceOpenByEitherName) {
+  fs::create_directories(path("proc/1/fd"));
+  std::ofstream(path("proc/1/comm")) << "systemd\n";
+  fs::create_symlink("/dev/watchdog", path("proc/1/fd/9"));
+  EXPECT_FALSE(find_device_user("/dev/watchdog1", path("")));
+  const DeviceUser user = find_device_user("/dev/watchdog0", path("")).value();
+  EXPECT_EQ(user.name, "systemd");
+  EXPECT_THAT(user.remedy(), HasSubstr("RuntimeWatchdogSec=off"));
+}
+
+TEST(DeviceFacts, SoftdogNeedsBothConsentAndProofThatItResets) {
+  const DeviceFacts softdog{.identity = "Software Watchdog"};
+  const std::string live = "<6>softdog: initialized. soft_noboot=0 soft_margin=60 sec\n";
+  const std::string inert = "<6>softdog: initialized. soft_noboot=1 soft_margin=60 sec\n";
+  EXPECT_TRUE(check_not_inert({.identity = "i6300ESB timer"}, false, inert));
+  EXPECT_THAT(check_not_inert(softdog, false, live).error(), HasSubstr("allow_softdog"));
+  EXPECT_TRUE(check_not_inert(softdog, true, inert + live));
+  EXPECT_THAT(check_not_inert(softdog, true, live + inert).error(), HasSubstr("inert"));
+  EXPECT_THAT(check_not_inert(softdog, true, "").error(), HasSubstr("does not show"));
+}
+
+// A chip with nowayout, and feeders that come and go.
+class ParkingTest : public testing::Test {
+ protected:
+  void start_feeder(bool nowayout = true) {
+    chip_.close();
+    parking_.emplace(chip_, [this, nowayout] {
+      DeviceModel probe = chip_;
+      probe.close();
+      const Seconds timeout = probe.open().value();
+      return DeviceFacts{.timeout = timeout, .running = *chip_.running(), .nowayout = nowayout};
+    });
+    ASSERT_TRUE(parking_->adopt());
+    feeder_.emplace(*parking_);
+  }
+  void run_for(Duration duration) {
+    for (const Time end = now_ + duration; now_ <= end && !chip_.fired(); now_ += 250ms) {
+      while (feeder_->due() <= now_) feeder_->step(now_);
+      parking_->tend();
+    }
+  }
+  Result<> arm(Duration fence = 44s) {
+    Result<> armed;
+    deadline_ = now_ + fence;
+    feeder_->arm(1, {deadline_, fence, 3s, 11s}, now_, [&](Result<> result) { armed = result; });
+    run_for(0s);
+    return armed;
+  }
+  void disarm() {
+    feeder_->disarm(1, [](Result<> result) { EXPECT_TRUE(result); });
+    run_for(0s);
+  }
+
+  Time now_{1000s};
+  Time deadline_;
+  DeviceModel chip_{[this] { return now_; }};
+  std::optional<Parking> parking_;
+  std::optional<Feeder> feeder_;
+};
+
+TEST_F(ParkingTest, ADeviceThatCanStopIsStopped) {
+  start_feeder(/*nowayout=*/false);
+  ASSERT_TRUE(arm());
+  disarm();
+  EXPECT_EQ(chip_.fires_at(), kNever);
+}
+
+TEST_F(ParkingTest, AHostThatLeftLivesOnAndIsFencedOnceItJoinsAgain) {
+  start_feeder();
+  EXPECT_EQ(chip_.fires_at(), kNever);
+  ASSERT_TRUE(arm());
+  disarm();
+  run_for(1h);
+  EXPECT_EQ(parking_->parked_for(), 600s);
+  ASSERT_TRUE(arm());
+  run_for(1h);
+  EXPECT_LE(chip_.fires_at(), deadline_);
+}
+
+TEST_F(ParkingTest, TheNextFeederTakesOverAParkedDevice) {
+  start_feeder();
+  ASSERT_TRUE(arm());
+  disarm();
+  start_feeder();
+  run_for(1h);
+  EXPECT_FALSE(chip_.fired());
+  EXPECT_TRUE(arm());
+}
+
+TEST_F(ParkingTest, TheNextFeederLeavesAPendingResetAlone) {
+  start_feeder();
+  ASSERT_TRUE(arm());
+  const Time promised = deadline_;
+  start_feeder();
+  EXPECT_THAT(arm().error(), HasSubstr("already running"));
+  run_for(1h);
+  EXPECT_LE(chip_.fires_at(), promised);
+}
+
+TEST_F(ParkingTest, NoPromiseLooksLikeParking) {
+  chip_ = DeviceModel([this] { return now_; }, {.step = Parking::kLeastParked});
+  start_feeder();
+  EXPECT_THAT(arm(1h).error(), HasSubstr("too long"));
+}
+
+}  // namespace
+}  // namespace tenure

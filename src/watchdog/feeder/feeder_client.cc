@@ -1,0 +1,104 @@
+#include "watchdog/feeder/feeder_client.h"
+
+#include <asio/post.hpp>
+#include <thread>
+
+#include "watchdog/messages.h"
+
+namespace tenure {
+namespace {
+
+// A daemon that has been killed, or has begun to exec, takes a moment to close its connection.
+constexpr Duration kPatienceWithPredecessor = 2s;
+constexpr Duration kAskAgainAfter = 5ms;
+
+}  // namespace
+
+Result<std::unique_ptr<FeederClient>> FeederClient::connect(EventLoop& loop,
+                                                            const std::string& path) {
+  std::unique_ptr<FeederClient> client(new FeederClient(loop, path));
+  return client->reconnect().map([&] { return std::move(client); });
+}
+
+Result<FileDescriptor> FeederClient::resume() {
+  for (const Time limit = loop_.now() + kPatienceWithPredecessor;;) {
+    std::optional<Result<>> answer;
+    ask("resume", [&](Result<> resumed) { answer = std::move(resumed); });
+    loop_.run_until([&] { return answer.has_value(); });
+    if (*answer && socket_) {
+      FileDescriptor notebook = socket_->take_file();
+      armed_ = static_cast<bool>(notebook);
+      return notebook;
+    }
+    if (!socket_) return failure("tenure-watchdog has gone from {}", path_);
+    if (loop_.now() >= limit) return failure("{}", answer->error());
+    std::this_thread::sleep_for(kAskAgainAfter);
+  }
+}
+
+void FeederClient::arm(Time deadline, const Timers& timers, std::function<void(Result<>)> done) {
+  if (!socket_) std::ignore = reconnect();  // ask() reports a failure.
+  ask(
+      fmt::format("arm {} {} {} {} {}", deadline.time_since_epoch().count(), timers.fence.count(),
+                  timers.watchdog_least.count(), timers.watchdog_most.count(),
+                  timers.renew.count()),
+      [this, done = std::move(done)](Result<> armed) {
+        armed_ |= armed.has_value();
+        done(std::move(armed));
+      },
+      notebook_);
+}
+
+void FeederClient::extend(Time deadline) {
+  ask(fmt::format("extend {}", deadline.time_since_epoch().count()), [this](Result<> extended) {
+    if (extended) return;
+    loop_.log(LogLevel::kError, "cannot extend the fence deadline: " + extended.error());
+  });
+}
+
+void FeederClient::disarm(std::function<void()> done) {
+  ask("disarm", [this, done = std::move(done)](Result<> disarmed) {
+    if (armed_ && !disarmed) {
+      return loop_.log(LogLevel::kError, "cannot disarm the watchdog: " + disarmed.error());
+    }
+    armed_ = false;
+    done();
+  });
+}
+
+Result<> FeederClient::reconnect() {
+  auto socket = connect_unix(loop_.io(), path_);
+  if (!socket) return failure("{}. Is tenure-watchdog running?", socket.error());
+  socket_ = std::make_unique<LineSocket>(
+      std::move(*socket), [this](std::string_view line) { on_answer(line); },
+      [this] { on_lost(); });
+  return {};
+}
+
+void FeederClient::ask(const std::string& request, const Answered& answered, int file) {
+  // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): it loses track of std::function.
+  if (!socket_) return fail_later(answered);
+  asked_.push_back(answered);
+  socket_->send(request, file);
+}
+
+void FeederClient::fail_later(Answered answered) {
+  asio::post(loop_.io(), lifetime_.guard([this, answered = std::move(answered)] {
+    answered(failure("tenure-watchdog has gone from {}", path_));
+  }));
+}
+
+void FeederClient::on_answer(std::string_view line) {
+  if (asked_.empty()) return on_lost();
+  const Answered answered = std::move(asked_.front());
+  asked_.pop_front();
+  answered(parse_answer(line).map([](int64_t) {}));
+}
+
+void FeederClient::on_lost() {
+  socket_.reset();
+  if (armed_) loop_.log(LogLevel::kError, "lost tenure-watchdog, so this host will be reset");
+  for (const Answered& answered : std::exchange(asked_, {})) fail_later(answered);
+}
+
+}  // namespace tenure

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "platform/event_loop.h"
+#include "platform/listener.h"
+#include "watchdog/feeder/feeder.h"
+#include "watchdog/feeder/incarnation.h"
+#include "watchdog/line_socket.h"
+#include "watchdog/messages.h"
+
+namespace tenure {
+
+// Runs a Feeder on the host's clock, and serves it on a socket.
+class FeederServer {
+ public:
+  static constexpr size_t kMostConnections = 16;
+
+  FeederServer(EventLoop& loop, UnixAcceptor acceptor, Device& device);
+
+  // Stops the loop as soon as the watchdog is not armed.
+  void stop_when_unarmed();
+
+  // What would explain a reset, if one came now.
+  struct Situation {
+    bool armed = false;
+    bool daemon_gone = false;
+    std::string trouble;  // As in Feeder.
+  };
+  Situation situation() const;
+
+ private:
+  using Client = Feeder::Client;
+
+  void on_accept(UnixSocket socket);
+  void on_end(Client client);
+  void answer(Client client, const Command& command);
+  Result<> serve(Client client, const Command& command);
+  Result<> pass_on(Client successor);
+  Result<> complete(std::string_view outcome, const std::function<void(Feeder::Done)>& start);
+  void run_steps();
+
+  EventLoop& loop_;
+  Feeder feeder_;
+  std::map<Client, std::unique_ptr<LineSocket>> clients_;
+  Client next_client_ = 1;
+  Incarnation incarnation_;  // While armed.
+  std::string logged_trouble_;
+  bool stopping_ = false;
+  Listener listener_;
+  Alarm alarm_;
+};
+
+}  // namespace tenure

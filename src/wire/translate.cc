@@ -1,0 +1,112 @@
+#include "wire/translate.h"
+
+namespace tenure {
+namespace {
+
+std::optional<LeaseHolder> to_client(std::optional<Holder> holder) {
+  if (!holder) return std::nullopt;
+  return LeaseHolder{std::move(holder->host_name), holder->id, holder->epoch, holder->generation,
+                     holder->shared};
+}
+
+ErrorCode code_of(AcquireResult::Outcome outcome) {
+  switch (outcome) {
+    case AcquireResult::Outcome::kBusy:
+      return ErrorCode::kBusy;
+    case AcquireResult::Outcome::kTimeout:
+      return ErrorCode::kTimeout;
+    case AcquireResult::Outcome::kOutdated:
+      return ErrorCode::kOutdated;
+    case AcquireResult::Outcome::kRefused:
+      return ErrorCode::kRefused;
+    default:
+      return ErrorCode::kUnavailable;
+  }
+}
+
+}  // namespace
+
+const char* name_of(DiskStatus::State state) {
+  switch (state) {
+    case DiskStatus::State::kOk:
+      return "ok";
+    case DiskStatus::State::kUnreachable:
+      return "unreachable";
+    case DiskStatus::State::kUnverified:
+      return "unverified";
+    case DiskStatus::State::kStale:
+      return "stale";
+    case DiskStatus::State::kEmpty:
+      return "empty";
+    case DiskStatus::State::kForeign:
+      return "foreign";
+  }
+}
+
+const char* name_of(HostStatus::State state) {
+  switch (state) {
+    case HostStatus::State::kLive:
+      return "live";
+    case HostStatus::State::kLeft:
+      return "left";
+    case HostStatus::State::kDead:
+      return "dead";
+  }
+}
+
+Result<AcquireRequest> to_protocol(const LeaseRequest& lease, Duration wait) {
+  AcquireRequest request{.lease = lease.name,
+                         .wait = wait,
+                         .presents = lease.presents,
+                         .shared = lease.shared,
+                         .value = lease.value};
+  if (!lease.image_disks) return request;
+  request.image_disks.emplace();
+  for (const uint32_t disk : *lease.image_disks) {
+    if (disk >= kMaxDisks) return failure("there is no disk {}", disk);
+    request.image_disks->set(disk);
+  }
+  return request;
+}
+
+Error expired_error() {
+  return {ErrorCode::kUnavailable, "this host has expired, and will be reset"};
+}
+Error cancelled_error() { return {ErrorCode::kCancelled, "the request was cancelled"}; }
+
+Error to_error(AcquireResult result) {
+  Error error{code_of(result.outcome), std::move(result.reason),
+              to_client(std::move(result.holder))};
+  for (uint32_t disk = 0; disk < kMaxDisks; ++disk) {
+    if (result.disks[disk]) error.disks.push_back(disk);
+  }
+  return error;
+}
+
+Status::Lease to_client(LeaseStatus lease) {
+  Status::Lease shown{std::move(lease.lease), to_client(std::move(lease.holder)), lease.offered};
+  if (shown.holder) shown.holder->value = std::move(lease.value);
+  for (Holder& reader : lease.readers) shown.readers.push_back(*to_client(std::move(reader)));
+  for (Holder& host : lease.claimants) shown.claimants.push_back(*to_client(std::move(host)));
+  return shown;
+}
+
+Status to_client(ClusterStatus cluster) {
+  Status status{.host_id = cluster.own_id, .host_ids = cluster.host_ids};
+  if (const auto& timers = cluster.timers) {
+    status.timers = {to_seconds(timers->renew), to_seconds(timers->expiry),
+                     to_seconds(timers->fence)};
+  }
+  for (DiskStatus& disk : cluster.disks) {
+    status.disks.push_back({std::move(disk.address), name_of(disk.state), std::move(disk.detail)});
+  }
+  for (HostStatus& host : cluster.hosts) {
+    status.hosts.push_back(
+        {host.id, host.epoch, std::move(host.name), name_of(host.state), to_seconds(host.silence)});
+  }
+  for (LeaseStatus& lease : cluster.leases) status.leases.push_back(to_client(std::move(lease)));
+  status.problem = std::move(cluster.problem);
+  return status;
+}
+
+}  // namespace tenure

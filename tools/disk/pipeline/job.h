@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "disk/clock.h"
+#include "disk/medium/store.h"
+#include "disk/nbd/export_name.h"
+#include "disk/nbd/request.h"
+#include "disk/pipeline/budget.h"
+
+namespace tenure::disk {
+
+struct Job;
+
+// Whoever sent a request.
+class Sender {
+ public:
+  virtual ~Sender() = default;
+  // The job is over. Unless its answer is lost, send it.
+  virtual void finish(const std::shared_ptr<Job>& job, bool answer_lost) = 0;
+};
+
+// A request on its way through the disk. Its sender owns it until it is finished or abandoned.
+struct Job {
+  enum class Stage { kSent, kTaken, kServing, kServed };
+  // Some of the request's sectors, in bytes from its start, and when to serve them.
+  struct Piece {
+    uint32_t begin = 0;
+    uint32_t end = 0;
+    Instant at;
+  };
+
+  Request request;
+  Export target;
+  Sender* sender = nullptr;
+  Budget::Flow flow = 0;
+
+  Stage stage = Stage::kSent;
+  bool was_stalled = false;
+  std::vector<Piece> pieces;  // Those not yet served, the next one last.
+  Instant answer_at;
+  WriteNo relies_on = 0;  // The answer waits until this write is durable.
+};
+
+}  // namespace tenure::disk

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <iosfwd>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "judge/files/history.h"
+#include "sim/world/ledger.h"
+#include "sim/world/random.h"
+#include "sim/world/timeline.h"
+#include "sim/world/traps.h"
+
+namespace tenure::sim {
+
+struct Tracing {
+  std::ostream* out = nullptr;  // Null for no trace.
+  bool io = false;              // Add each disk request, and the nodes' debug logs.
+};
+
+// How the world uses the freedom that the assumptions leave it.
+struct Hostility {
+  // The chance that a write whose sender gave up on it lands at the last moment allowed.
+  double lingering = 0;
+  // Holders write on after the host's expiry, as if they could not be killed.
+  bool stubborn_holders = false;
+  // How long a holder waits for its writes before it aborts them and releases.
+  Duration holder_patience = 5min;
+};
+
+// What every part of the world shares.
+struct Context {
+  Context(uint64_t seed, size_t hosts, Hostility hostility, Tracing tracing)
+      : random(seed), traps(hosts), hostility(hostility), tracing(tracing) {}
+
+  Instant now() const { return timeline.now(); }
+
+  template <typename... Args>
+  void trace(fmt::format_string<Args...> format, Args&&... args) {
+    if (tracing.out != nullptr) print(fmt::format(format, std::forward<Args>(args)...));
+  }
+  // Fails the run, which stops after this step.
+  template <typename... Args>
+  void fail(fmt::format_string<Args...> format, Args&&... args) {
+    add_failure(fmt::format(format, std::forward<Args>(args)...));
+  }
+  // Notes that a rare branch ran.
+  void reach(std::string_view branch);
+
+  Timeline timeline;
+  Random random;
+  Traps traps;
+  const Hostility hostility;
+  const Tracing tracing;
+  judge::History history;
+  Ledger ledger;
+  std::vector<std::string> failures;
+  std::set<std::string, std::less<>> reached;
+
+ private:
+  void print(std::string_view line) const;
+  void add_failure(std::string_view what);
+};
+
+}  // namespace tenure::sim
