@@ -1,0 +1,48 @@
+"""ARCHITECTURE.md is true of the code: the order of its folders, and the names in its steps."""
+
+import re
+
+from conftest import ROOT
+
+PAGE = (ROOT / "ARCHITECTURE.md").read_text()
+FOLDERS = re.findall(r"^\| `((?:src|tools)/[\w/]+)` \|", PAGE, re.M)
+
+
+def folder_of(path):
+    return max((folder for folder in FOLDERS if path.startswith(folder + "/")), key=len)
+
+
+def product_includes():
+    for source in ROOT.glob("src/**/*"):
+        if source.suffix in (".cc", ".h") and not re.search(r"_(test|fuzz)$", source.stem):
+            for header in re.findall(r'^#include "(?!tenure/)(.*)"', source.read_text(), re.M):
+                yield str(source.relative_to(ROOT)), f"src/{header}"
+
+
+def test_every_folder_is_listed():
+    real = {str(path.relative_to(ROOT)) for parent in ("src", "src/protocol", "tools")
+            for path in (ROOT / parent).iterdir() if path.is_dir() and path.name != "__pycache__"}
+    assert set(FOLDERS) == real
+
+
+def test_each_folder_of_the_product_includes_only_those_above_it():
+    def allowed(source, header):
+        if source.startswith("src/protocol/") and folder_of(header) == "src/protocol":
+            return header != "src/protocol/node.h" or folder_of(source) == "src/protocol"
+        return FOLDERS.index(folder_of(header)) <= FOLDERS.index(folder_of(source))
+
+    includes = list(product_includes())
+    assert len(includes) > 300
+    assert not [pair for pair in includes if not allowed(*pair)]
+
+
+def test_each_name_is_defined_in_the_file_that_it_links_to():
+    def defines(path, name):
+        text = (ROOT / path).read_text()
+        if name.startswith("Node::Impl::"):  # Its methods are defined inside the class.
+            name = name.removeprefix("Node::Impl::")
+        return re.search(rf"^(class|struct) {name}\b(?!;)|^ *\w\S* {name}\([^;]*\{{", text, re.M)
+
+    links = re.findall(r"\[`([\w:]+)`\]\(([^)]+)\)", PAGE)
+    assert len(links) > 50
+    assert not [(name, path) for name, path in links if not defines(path, name)]
