@@ -146,6 +146,7 @@ void Ballots::withdraw(Bid& bid) {
   if (bid.stage == Stage::kIdle && bid.joins == 0) handovers_.rest(bid.lease);
   bid.dead.clear();
   bid.giver = 0;
+  bid.may_be_taken = false;
 }
 
 // No rival can win while our entry stands, so a guess that was too low needs no second ballot.

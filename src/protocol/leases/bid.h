@@ -86,6 +86,7 @@ struct Bid {
   HostId giver = 0;              // Was seen to offer the generation presented.
   DiskSet drained;               // For the giver's grant. There has been no holder since.
   Generation taken = 0;          // Offers up to this generation have been taken.
+  bool may_be_taken = false;     // By a dead host whose area could not be read.
   Generation must_exceed = 0;
 };
 

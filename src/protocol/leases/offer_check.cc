@@ -52,7 +52,7 @@ Task<> OfferCheck::account_for_dead(Bid& bid, HostId id) {
   // Its last write may be torn, but a win would be in an earlier one that we can see. Only before
   // its first renewal can what it inherited be in a predecessor's sectors.
   if (!is_fully_seen(*area) || area->newest.epoch != area->as_of.epoch) {
-    bid.taken = bid.presents;
+    bid.may_be_taken = true;
   } else if (has_older_epochs(*area) && roster_.record(id).renewal == 0) {
     bid.taken = std::max(bid.taken, taken_in_any_epoch(*area->source, bid.lease));
   }
@@ -78,8 +78,9 @@ Task<std::optional<Outcome>> OfferCheck::check_offer(Bid& bid) {
       co_return rival;
     }
   }
-  // A host whose record we cannot read may have taken it.
-  if (roster_.highest_hidden() > bid.presents) co_return Outcome{Kind::kUndrained};
+  // A host whose area or record we cannot read may have taken it.
+  if (bid.may_be_taken || roster_.highest_hidden() > bid.presents)
+    co_return Outcome{Kind::kUndrained};
   co_return std::nullopt;
 }
 

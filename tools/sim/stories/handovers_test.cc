@@ -178,6 +178,30 @@ TEST(Handover, AReceiverThatDiesWithItsClaimTornLeavesTheOfferOpen) {
   }
 }
 
+// Its area may have landed on the disk that the giver cannot reach, and "outdated" is final.
+TEST(Handover, AnOfferIsNotOutdatedWhileOnlyAnUnreadDiskCanSayWhoTookIt) {
+  for (const bool landed : {false, true}) {
+    Migration stage;
+    const Generation generation = stage.pause();
+    stage.acquire(kReceiver, "other");
+    stage.wait(100ms);
+    const SectorNo area = stage.layout().area(*stage.id_of(kReceiver));
+    const Buffer before = stage.contents(kA).read(area, 1);
+    stage.start_presenting(kReceiver, generation);
+    stage.upon(kReceiver, {Moment::kReadSent, 1}, [&] { stage.kill_host(kReceiver); });
+    stage.wait(10ms);
+    for (const DiskNumber disk : {kA, kB}) stage.contents(disk).write(area, *before);
+    if (!landed) stage.contents(kC).write(area, *before);
+    stage.cut({kGiver}, {kC}, Cut::kLoseRequests, 2min);
+
+    stage.wait(1min);
+    EXPECT_THAT(stage.present(kGiver, generation, 10s), has_outcome(Outcome::kUnavailable));
+    stage.wait(1min);
+    EXPECT_THAT(stage.present(kGiver, generation, 10s),
+                has_outcome(landed ? Outcome::kOutdated : Outcome::kGranted));
+  }
+}
+
 // The ID's next holder dies too, with its first record on the disks but not its area. Only its
 // predecessor's sectors then say which offer was taken.
 TEST(Handover, ASuccessorThatDiesWithItsFirstWriteTornHidesNoTakenOfferAndInventsNone) {
