@@ -55,6 +55,7 @@ void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
   if (!demand([&] { return open_offer(); }, 3 * round())) return;
   if (!demand([&] { return unfinished_call(); }, 3 * round())) return;
   if (!demand([&] { return false_status(); }, 3 * round(), round() / 10)) return;
+  if (!demand([&] { return distrusted_disk(); }, round())) return;
   for (const std::string& lease : usable_leases()) {
     if (!demand([&] { return false_busy(lease); }, round(), 1s)) return;
   }
@@ -86,6 +87,18 @@ std::string Recovery::unsettled_host(Instant healed) {
     const bool renewed = boot->fence().deadline() > healed + plan_.setup.timers.fence_with_drift();
     if (!renewed || !boot->fence().feeder().alive()) {
       return fmt::format("host {} has neither renewed nor been reset", host);
+    }
+  }
+  return "";
+}
+
+// A host that had just reconnected when a disk was lost waits a fence time, though others need not.
+std::string Recovery::distrusted_disk() {
+  for (const HostNumber host : world_.members()) {
+    const Vitals vitals = world_.boot(host)->daemon().node().vitals();
+    for (DiskNumber disk = 0; disk < vitals.disks.size(); ++disk) {
+      if (!lost_[disk] && vitals.disks[disk].status.state != DiskStatus::State::kOk)
+        return fmt::format("host {} does not let disk {} vote", host, disk);
     }
   }
   return "";

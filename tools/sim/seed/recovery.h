@@ -24,6 +24,7 @@ class Recovery {
 
   void lose_a_minority();
   std::string unsettled_host(Instant healed);
+  std::string distrusted_disk();
   std::string unfinished_call();
   std::string false_status();
   std::string false_lease(const LeaseStatus& lease);
