@@ -2,16 +2,23 @@
 
 #include <pugixml.hpp>
 
+#include "libvirt/resource.h"
+
 namespace tenure::libvirt {
 
 std::optional<GuestStatus> read_guest_status(const std::string& path) {
   pugi::xml_document document;
   if (!document.load_file(path.c_str())) return std::nullopt;
   const pugi::xml_node status = document.child("domstatus");
-  return GuestStatus{.pid = status.attribute("pid").as_int(),
-                     .state = status.attribute("state").value(),
-                     .reason = status.attribute("reason").value(),
-                     .lock_state = status.child_value("lockstate")};
+  GuestStatus guest{.pid = status.attribute("pid").as_int(),
+                    .state = status.attribute("state").value(),
+                    .reason = status.attribute("reason").value(),
+                    .lock_state = status.child_value("lockstate")};
+  for (const pugi::xml_node lease : status.child("domain").child("devices").children("lease")) {
+    guest.lease_paths[lease_name(lease.child_value("lockspace"), lease.child_value("key"))] =
+        lease.child("target").attribute("path").value();
+  }
+  return guest;
 }
 
 std::optional<std::string> io_uring_disk(const std::string& definition) {

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -10,9 +11,10 @@ namespace tenure::libvirt {
 // What libvirtd has saved about a guest that has a QEMU.
 struct GuestStatus {
   pid_t pid = 0;
-  std::string state;       // running, paused, ...
-  std::string reason;      // For that state: user, migration, ...
-  std::string lock_state;  // What its next resume will present.
+  std::string state;                               // running, paused, ...
+  std::string reason;                              // For that state: user, migration, ...
+  std::string lock_state;                          // What its next resume will present.
+  std::map<std::string, std::string> lease_paths;  // Of each <lease>, by Tenure's name for it.
 };
 
 // Unset if the guest has gone. libvirtd replaces the file whole.

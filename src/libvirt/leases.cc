@@ -139,9 +139,8 @@ int sanlock_inquire(int sock, int pid, uint32_t flags, int* res_count, char** re
   auto holdings = Proxy(pid).list();
   if (!holdings) return fail(holdings.error());
   State state;
-  for (Holding& holding : *holdings) {
-    if (!holding.shared) state.emplace_back(std::move(holding.name), holding.generation);
-  }
+  for (Holding& holding : *holdings)
+    state.emplace_back(std::move(holding.name), holding.shared ? kShared : holding.generation);
   *res_state = strdup(holdings->empty() ? "" : format_state(state).c_str());
   if (*res_state == nullptr) return -ENOMEM;
   if (res_count != nullptr) *res_count = static_cast<int>(holdings->size());
@@ -158,7 +157,8 @@ int sanlock_state_to_args(char* res_state, int* res_count, sanlk_resource*** res
   std::vector<sanlk_resource> resources;
   resources.reserve(state->size());
   for (const auto& [name, generation] : *state) {
-    resources.push_back({.lver = generation, .flags = SANLK_RES_LVER});
+    const uint32_t flags = generation == kShared ? SANLK_RES_SHARED : SANLK_RES_LVER;
+    resources.push_back({.lver = generation, .flags = flags});
     if (!set_lease_name(resources.back(), name)) return refuse("a name in the state is too long");
   }
   *res_args = copy_out(resources);

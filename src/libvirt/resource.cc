@@ -35,13 +35,15 @@ std::optional<std::vector<uint32_t>> parse_numbers(std::string_view list) {
 
 }  // namespace
 
-std::string lease_name(const sanlk_resource& resource) {
-  const std::string_view lockspace = text_of(resource.lockspace_name);
-  const std::string_view key = text_of(resource.name);
+std::string lease_name(std::string_view lockspace, std::string_view key) {
   std::string name;
   name.reserve(lockspace.size() + 1 + key.size());
   name.append(lockspace).append(lockspace.empty() ? "" : "/").append(key);
   return name;
+}
+
+std::string lease_name(const sanlk_resource& resource) {
+  return lease_name(text_of(resource.lockspace_name), text_of(resource.name));
 }
 
 // Either part may have slashes of its own.

@@ -12,6 +12,7 @@
 namespace tenure::libvirt {
 
 // "LOCKSPACE/KEY", or "KEY" if there is no lockspace.
+std::string lease_name(std::string_view lockspace, std::string_view key);
 std::string lease_name(const sanlk_resource& resource);
 // Fills in a lockspace and a key that give this name, if any do.
 bool set_lease_name(sanlk_resource& resource, std::string_view name);

@@ -8,6 +8,7 @@ namespace tenure::libvirt {
 namespace {
 
 constexpr std::string_view kVersion = "tenure1";
+constexpr std::string_view kSharedWord = "shared";
 
 bool is_plain(char letter) {
   const auto in = [letter](char first, char last) { return letter >= first && letter <= last; };
@@ -49,8 +50,9 @@ bool parse_lease(std::string_view word, State& state) {
   if (equals == 0 || equals == std::string_view::npos) return false;
   auto name = unescape(word.substr(0, equals));
   const auto generation = parse_number<uint64_t>(word.substr(equals + 1), 10);
-  if (!name || generation <= 0 || (!state.empty() && *name <= state.back().first)) return false;
-  state.emplace_back(std::move(*name), *generation);
+  if (generation <= 0 && word.substr(equals + 1) != kSharedWord) return false;
+  if (!name || (!state.empty() && *name <= state.back().first)) return false;
+  state.emplace_back(std::move(*name), generation.value_or(kShared));
   return true;
 }
 
@@ -71,7 +73,7 @@ std::string format_state(const State& state) {
   std::string text(kVersion);
   for (const auto& [name, generation] : state) {
     append_escaped(name, text += ' ');
-    (text += '=') += std::to_string(generation);
+    (text += '=') += generation == kShared ? std::string(kSharedWord) : std::to_string(generation);
   }
   return text;
 }

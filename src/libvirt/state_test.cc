@@ -12,7 +12,7 @@ namespace {
 using testing::HasSubstr;
 
 TEST(LockState, KeepsAnyNameInPlainCharacters) {
-  State state{{"guests/vm-1", UINT64_MAX}};
+  State state{{"guests/vm-1", UINT64_MAX}, {"guests/quorum", kShared}};
   for (int byte = 1; byte < 256; ++byte)
     state.emplace_back(std::string(2, static_cast<char>(byte)), byte);
   std::ranges::sort(state);

@@ -76,6 +76,12 @@ def migration(destination, *options):
             f"tcp://127.0.0.1:{port}", *(options or ["--live"])]
 
 
+def await_holder(site, host, name="guests/vm"):
+    host_id = site.lab.host(host.number)["host_id"]
+    wait_until(lambda: (host.lease(name)["holder"] or {}).get("host_id") == host_id,
+               f"{host.name} to take the lease")
+
+
 @contextlib.contextmanager
 def always_starting(site, host):
     """The host tries to start the guest throughout the block, and Tenure must refuse each try."""
@@ -426,6 +432,60 @@ def test_a_guest_that_arrives_paused_keeps_its_lease(site, paused_before):
     beta.virsh("resume", "vm")
     site.boot.await_writes(beta)
     assert site.boot.writers() == ["alpha", "beta"]
+
+
+def test_a_guest_that_arrived_paused_is_drained_for_on_its_own_disk_alone(either_site):
+    site = either_site
+    alpha, beta, gamma = site.hosts
+    key = automatic_key(site.boot.path)
+    for host in site.hosts:
+        folder = host.file("/var/lib/libvirt/sanlock")
+        (folder / "image-disk-0").touch()
+        (folder / key).symlink_to("image-disk-0")
+    start(site, alpha)
+    alpha.virsh("suspend", "vm")
+    alpha.virsh(*migration(beta))
+    await_holder(site, beta, "guests/vm" if "<lease>" in site.vm else f"__LIBVIRT__DISKS__/{key}")
+    beta.virsh("resume", "vm")
+    site.boot.await_writes(beta)
+
+    site.lab.do("stall", disks=[1], for_=600)
+    beta.virsh("destroy", "vm")
+    wait_until(lambda: gamma.attempt("create", xml=site.vm).returncode == 0, "disk 0 to drain")
+
+
+def test_a_guest_that_arrives_paused_keeps_its_share_of_a_disk(automatic_site):
+    site = automatic_site
+    alpha, beta, gamma = site.hosts
+    start(site, alpha, guest("vm", disk(site.boot), disk(site.data, "vdb", "<shareable/>")))
+    alpha.virsh("suspend", "vm")
+    alpha.virsh(*migration(beta))
+    shared = f"__LIBVIRT__DISKS__/{automatic_key(site.data.path)}"
+    wait_until(lambda: [reader["host_id"] for reader in gamma.lease(shared)["readers"]]
+               == [site.lab.host(1)["host_id"]], "the share to move")
+    assert REFUSED in gamma.refusal("create", xml=guest("owner", disk(site.data)))
+    beta.virsh("resume", "vm")
+    site.boot.await_writes(beta)
+
+
+def test_a_guest_that_arrived_paused_migrates_again_only_after_a_resume(site):
+    alpha, beta, gamma = site.hosts
+    start(site, alpha)
+    alpha.virsh("suspend", "vm")
+    alpha.virsh(*migration(beta))
+    await_holder(site, beta)
+    assert "Resume the guest before it migrates again" in beta.refusal(*migration(gamma))
+    assert beta.state("vm") == "paused"
+    assert HELD_BY in alpha.refusal("create", xml=site.vm)
+
+    beta.virsh("resume", "vm")
+    site.boot.await_writes(beta)
+    beta.virsh("suspend", "vm")
+    beta.virsh(*migration(gamma))
+    await_holder(site, gamma)
+    gamma.virsh("resume", "vm")
+    site.boot.await_writes(gamma)
+    assert site.boot.writers() == ["alpha", "beta", "gamma"]
 
 
 def test_with_no_hook_it_resumes_only_once_its_lease_is_plugged_in_again(site):
