@@ -11,7 +11,7 @@ import pytest
 from sanlock_driver import SHARED, Guest, Refused, check, load, resource
 from small_cluster import (PATIENCE, WRONG_RELEASE_SHOWS, Host, RawClient, eventually, running,
                            sees_kernel_threads)
-from test_restart import crash_and_resume, kill_daemon
+from test_restart import TokenClient, crash_and_resume, kill_daemon
 from test_users import ALICE, User, join, needs_root
 
 
@@ -233,7 +233,32 @@ def test_a_paused_guest_is_killed_when_its_host_expires(cluster, start):
     assert guest.process.wait(2 * PATIENCE) == -signal.SIGKILL
 
 
-HOLD, OFFER_ALL = 1, 2
+def test_a_lease_that_is_held_cannot_be_used_for_another_image_disk(hosts, start):
+    """Nothing would drain that disk when the guest died."""
+    guest = start(hosts[0], resource("vm", "/image-disk-0,1"))
+    for wider in "/image-disk-2", "/dev/leases":
+        with pytest.raises(Refused, match="held for other image disks"):
+            guest.attach(resource("vm", wider))
+    guest.attach(resource("vm", "/image-disk-1"))
+
+
+HOLD, OFFER_ALL, RELEASE, ADD = 1, 2, 3, 4
+
+
+def test_a_plug_that_is_sent_again_after_a_crash_is_no_second_use(cluster, hosts):
+    alpha, beta = hosts
+    guest = cluster.start("sleep", "600")
+
+    def ask(action, **hello):
+        client = TokenClient(alpha, **hello)
+        client.send("for process", 1, os.getpid(), guest.pid, action, [["vm", [0]]], 30_000_000)
+        return client.receive()[2]
+
+    assert ask(ADD) is None
+    crash_and_resume(alpha)
+    assert ask(ADD, resent=1) is None
+    assert ask(RELEASE, token=8) is None
+    assert beta.gets("vm", wait=PATIENCE)
 
 
 def test_requests_for_one_process_take_turns(cluster, hosts):

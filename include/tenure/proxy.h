@@ -15,10 +15,9 @@ namespace tenure {
 // holder, and needs no connection. The caller must be root or the daemon's user, in the daemon's
 // PID namespace, and may exit at any time.
 //
-// Each call blocks on a connection of its own, and repeating
-// one is harmless. The leases are released, after a drain, once the process and its descendants
-// have exited. That goes for its offers too, which first stay open for 2 s: a process may still be
-// writing when they are made.
+// Each call blocks on a connection of its own, and repeating any but add() is harmless. The leases
+// are released, after a drain, once the process and its descendants have exited. That goes for its
+// offers too, which first stay open for 2 s: a process may still be writing when they are made.
 class Proxy {
  public:
   static constexpr std::chrono::seconds kLongestWait{60};
@@ -30,7 +29,7 @@ class Proxy {
   Expected<std::vector<Holding>> list() const;
   // Succeeds once the process holds every lease. One that it has offered is taken back, and fails
   // as kOutdated if somebody took it. After a failure it has taken nothing new, except that an
-  // offer which it won is its own offer now.
+  // offer which it won is its own offer now. A lease that it holds cannot gain image disks.
   Expected<> hold(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const;
   // The same, for a new use. A lease that gets a second use, or is listed twice, is pinned: the end
   // of one use does not show that the other has ended, so only the process's exit releases it.

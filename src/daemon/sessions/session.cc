@@ -127,7 +127,7 @@ void Session::handle(wire::ForProcess& request) {
     host_.notebook().commit();
     connection_.send(reply);
   };
-  wards_.serve(*peer_, std::move(request), lifetime_.guard(send));
+  wards_.serve(*peer_, token_, std::move(request), lifetime_.guard(send));
 }
 
 bool Session::refuse_if_expired(wire::Id id) {

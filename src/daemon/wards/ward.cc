@@ -36,8 +36,11 @@ std::vector<Holding> Ward::holdings() const {
 }
 
 void Ward::note_grant(const AcquireRequest& request, Generation generation) {
-  Lease& lease = leases_[request.lease];
-  lease = {generation, request.image_disks, request.shared, false, lease.pinned};
+  Lease& lease = leases_.try_emplace(request.lease, Lease{.first_use = hold_->token}).first->second;
+  lease.generation = generation;
+  lease.image_disks = request.image_disks;
+  lease.shared = request.shared;
+  lease.offered = false;
   note(request.lease);
   host_.monitor().leases().began(
       {request.lease, generation, request.shared, peer_->pid(), peer_->uid()});

@@ -20,6 +20,11 @@ namespace tenure {
 class Ward {
  public:
   using Answer = std::function<void(Expected<>)>;
+  struct Use {
+    bool is_new = false;
+    uint64_t token =
+        0;  // Names the call, which is sent again if the daemon restarts. 0 if unknown.
+  };
 
   // `idle` runs whenever the ward has nothing and awaits nothing. It must not destroy the ward.
   Ward(EventLoop& loop, Host& host, std::unique_ptr<Peer> peer, std::function<void()> idle);
@@ -31,7 +36,7 @@ class Ward {
   // Runs `change` once no hold is open, in order. Returns false if too many are waiting.
   bool in_turn(std::function<void()> change);
   // Call these only from a change.
-  void hold(const std::vector<LeaseRequest>& leases, bool new_use, Duration wait, Answer answer);
+  void hold(const std::vector<LeaseRequest>& leases, Use use, Duration wait, Answer answer);
   void offer_all(Answer answer);
   void release(const std::vector<LeaseRequest>& leases, Answer answer);
 
@@ -48,12 +53,14 @@ class Ward {
     bool offered = false;
     bool pinned = false;
     bool closing = false;  // It will be released, once its writes have ended and any offer is back.
+    uint64_t first_use = 0;  // The token of the call that took it.
   };
   struct OpenHold {
     std::vector<AcquireRequest> fresh;
     std::vector<AcquireRequest> presented;
     std::vector<std::string> used_twice;
     Answer answer;
+    uint64_t token = 0;
     Time asked;
     size_t undecided = 0;
     std::optional<Error> error;
@@ -61,6 +68,7 @@ class Ward {
 
   static tl::unexpected<Error> refuse(const std::string& lease, std::string why);
 
+  bool has_other_use(const std::string& name, Use use) const;
   Expected<> plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) const;
   void take_fresh(Duration wait);
   void take_presented();

@@ -9,6 +9,11 @@ namespace {
 
 constexpr size_t kMostChanges = 64;
 
+// Unset stands for every disk.
+bool covers(const std::optional<DiskSet>& held, const std::optional<DiskSet>& asked) {
+  return !held || (asked && (*asked & ~*held).none());
+}
+
 }  // namespace
 
 bool Ward::in_turn(std::function<void()> change) {
@@ -26,15 +31,20 @@ void Ward::run_changes() {
   }
 }
 
-void Ward::hold(const std::vector<LeaseRequest>& leases, bool new_use, Duration wait,
-                Answer answer) {
-  OpenHold hold{.asked = loop_.now()};
+bool Ward::has_other_use(const std::string& name, Use use) const {
+  const auto found = leases_.find(name);
+  return found != leases_.end() && (use.token == 0 || found->second.first_use != use.token);
+}
+
+void Ward::hold(const std::vector<LeaseRequest>& leases, Use use, Duration wait, Answer answer) {
+  OpenHold hold{.token = use.token, .asked = loop_.now()};
   std::map<std::string_view, bool> shared;
   for (const LeaseRequest& lease : leases) {
     const auto [first, is_new] = shared.emplace(lease.name, lease.shared);
     if (first->second != lease.shared)
       return answer(refuse(lease.name, "it is listed as both shared and exclusive"));
-    if (!is_new || (new_use && leases_.contains(lease.name))) hold.used_twice.push_back(lease.name);
+    if (!is_new || (use.is_new && has_other_use(lease.name, use)))
+      hold.used_twice.push_back(lease.name);
     const Expected<> planned = is_new ? plan(lease, wait, hold) : Expected<>();
     if (!planned) return answer(tl::make_unexpected(planned.error()));
   }
@@ -57,6 +67,9 @@ Expected<> Ward::plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) 
     if (own.closing) return refuse(lease.name, "its release has not finished");
     if (own.shared != lease.shared)
       return refuse(lease.name, own.shared ? "it is held shared" : "it is held exclusively");
+    // The others were not drained for its grant, and would not be at its end.
+    if (!own.offered && !covers(own.image_disks, request->image_disks))
+      return refuse(lease.name, "it is held for other image disks");
     if (!own.offered) return {};
     request->presents = own.generation;
   }

@@ -12,7 +12,7 @@ void Ward::note(const std::string& name) {
   const Lease& lease = found->second;
   host_.notebook().put(Notebook::Kind::kWard, key, holder, name, lease.generation,
                        lease.image_disks.has_value(), lease.image_disks.value_or(DiskSet()),
-                       lease.shared, lease.offered, lease.pinned, lease.closing);
+                       lease.shared, lease.offered, lease.pinned, lease.closing, lease.first_use);
 }
 
 void Ward::restore(const std::string& name, Notebook::Note rest) {
@@ -21,7 +21,7 @@ void Ward::restore(const std::string& name, Notebook::Note rest) {
   DiskSet image_disks;
   bool closing = false;
   rest.get(lease.generation, names_disks, image_disks, lease.shared, lease.offered, lease.pinned,
-           closing);
+           closing, lease.first_use);
   if (names_disks) lease.image_disks = image_disks;
   host_.claim({name, lease.generation, lease.offered});
   if (!lease.offered) {

@@ -12,12 +12,13 @@ tl::unexpected<Error> refusal(std::string why) {
   return tl::make_unexpected(Error{ErrorCode::kRefused, std::move(why)});
 }
 
-void change(Ward& ward, const wire::ForProcess& request, const Ward::Answer& answer) {
+void change(Ward& ward, const wire::ForProcess& request, uint64_t token,
+            const Ward::Answer& answer) {
   const Duration wait(std::min<uint64_t>(request.wait_us, Duration(Proxy::kLongestWait).count()));
   switch (request.action) {
     case Action::kHold:
     case Action::kAdd:
-      return ward.hold(request.leases, request.action == Action::kAdd, wait, answer);
+      return ward.hold(request.leases, {request.action == Action::kAdd, token}, wait, answer);
     case Action::kOfferAll:
       return ward.offer_all(answer);
     case Action::kRelease:
@@ -29,7 +30,7 @@ void change(Ward& ward, const wire::ForProcess& request, const Ward::Answer& ans
 
 }  // namespace
 
-void Wards::serve(const Peer& asker, wire::ForProcess request,
+void Wards::serve(const Peer& asker, uint64_t token, wire::ForProcess request,
                   const std::function<void(const wire::Reply&)>& reply) {
   const auto answer = [reply, id = request.id](const Expected<>& outcome) {
     reply(outcome ? wire::Done{id} : wire::Done{id, outcome.error()});
@@ -41,9 +42,11 @@ void Wards::serve(const Peer& asker, wire::ForProcess request,
 
   if (request.action == Action::kList)
     return reply(wire::ProcessHoldings{request.id, (*ward)->holdings()});
-  const bool queued = (*ward)->in_turn([this, ward = *ward, request = std::move(request), answer] {
-    host_.expired() ? answer(tl::make_unexpected(expired_error())) : change(*ward, request, answer);
-  });
+  const bool queued =
+      (*ward)->in_turn([this, ward = *ward, token, request = std::move(request), answer] {
+        host_.expired() ? answer(tl::make_unexpected(expired_error()))
+                        : change(*ward, request, token, answer);
+      });
   if (!queued) answer(refusal("too many requests for that process are open"));
 }
 
