@@ -3,6 +3,8 @@
 import json
 import signal
 
+import pytest
+
 from small_cluster import PATIENCE
 
 SHOW = ["--", "sh", "-c", "echo $TENURE_GENERATIONS$TENURE_TERM; exec cat"]
@@ -105,6 +107,14 @@ def test_a_command_gets_notice_of_a_loss_though_the_daemon_is_dead(cluster):
     host.daemon.kill()
     assert holder.stdout.readline() == "stopping\n"
     assert [event(holder)["event"] for _ in range(2)] == ["granted", "losing"]
+
+
+@pytest.mark.parametrize("notice", ["18", "60"])
+def test_a_notice_that_a_healthy_host_would_give_is_refused(cluster, notice):
+    cluster.format("--timers", "fast")
+    [host] = cluster.join("alpha")
+    done = host.tenure("run", "vm", "--notice", notice, "--", "echo", "ran")
+    assert (done.returncode, done.stdout) == (2, "") and "under 18 s" in done.stderr
 
 
 BAD_USAGE = [

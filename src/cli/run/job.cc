@@ -43,6 +43,23 @@ void release(Client& client, const std::vector<std::string>& names,
     say("the leases stay held until their image disks have drained: see `tenure status`");
 }
 
+// Just before each renewal, a healthy host has only its expiry less one interval left.
+Expected<> check_notice(Client& client, const Job& job, const Deadline& deadline) {
+  if (!job.notice) return {};
+  Expected<Status> status;
+  while ((status = client.status({job.leases.front().name})) && !status->timers &&
+         deadline.left() != kNoWait)
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  if (!status || !status->timers) return {};  // The acquire says what is wrong.
+  const double longest = status->timers->expiry_s - status->timers->renew_s;
+  if (std::chrono::duration<double>(*job.notice).count() < longest) return {};
+  return tl::make_unexpected(Error{
+      ErrorCode::kRefused,
+      fmt::format("--notice must be under {:g} s, the expiry less the time between renewals, or it "
+                  "would stop the command on a healthy host",
+                  longest)});
+}
+
 // The first attempt does not wait, so that the user can be told what the wait is for.
 Expected<Generations> acquire_all(Client& client, const std::vector<LeaseRequest>& leases,
                                   const Deadline& deadline) {
@@ -146,6 +163,8 @@ int carry_out(const std::string& socket, const Job& job) {
   Expected<Client> connected = connect_by(socket, deadline);
   if (!connected) return report(connected.error());
   Client& client = *connected;
+  if (const Expected<> fits = check_notice(client, job, deadline); !fits)
+    return report(fits.error());
   const auto generations = job.leases.front().presents != 0
                                ? take_over(client, job, deadline)
                                : acquire_all(client, job.leases, deadline);
