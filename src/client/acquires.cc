@@ -55,13 +55,17 @@ void Acquires::abandon_all() {
   conversation_.tell(wire::Abandon{holdings_.held()});
 }
 
+bool Acquires::confirming() const {
+  return std::ranges::any_of(open_, [](const auto& open) { return open.second->confirming > 0; });
+}
+
 Result<> Acquires::on_reply(wire::Id id, wire::Reply& reply) {
   const Open& open = *open_.at(id);
   if (auto* decisions = std::get_if<wire::Decisions>(&reply))
     return deliver_if_fresh(*decisions, open.asked);
   const Error* error = Conversation::error_in(reply);
   if (error == nullptr) return Conversation::wrong_kind();
-  if (open.confirms) disown(id, open);
+  if (open.confirming > 0) disown(id, open);
   wire::Decisions rest{id};
   for (uint32_t index = 0; index < open.decided.size(); ++index) {
     if (!open.decided[index]) rest.decisions.push_back({index, 0, *error});
@@ -76,11 +80,12 @@ Result<> Acquires::deliver_if_fresh(wire::Decisions& reply, microseconds asked) 
   const microseconds now = boot_time();
   const bool fresh = static_cast<uint64_t>((now - asked).count()) < reply.valid_us;
   if (fresh || std::ranges::none_of(reply.decisions, is_grant)) return deliver(reply);
-  open_.at(reply.id)->confirms = true;
+  ++open_.at(reply.id)->confirming;
   const wire::Id id = conversation_.next_id();
   auto on_answer = [this, id, asked, now, reply = std::move(reply)](wire::Reply& answer) mutable {
     conversation_.close(id);
     if (!open_.contains(reply.id)) return Result<>();
+    --open_.at(reply.id)->confirming;
     if (Conversation::error_in(answer) != nullptr) return deliver_if_fresh(reply, asked);
     const auto* confirmed = std::get_if<wire::Confirmed>(&answer);
     if (confirmed == nullptr) return Conversation::wrong_kind();

@@ -23,6 +23,8 @@ class Acquires {
   // Returns whether that was an open acquire.
   bool abandon(wire::Id id);
   void abandon_all();
+  // Whether a grant is held back. Only the daemon that made it, or its heir, may confirm it.
+  bool confirming() const;
 
  private:
   struct Open {
@@ -31,7 +33,7 @@ class Acquires {
     size_t undecided = 0;
     std::chrono::microseconds asked;
     OnDecisions on_decisions;
-    bool confirms = false;  // A grant has been held back, to be confirmed.
+    size_t confirming = 0;  // Replies whose grants are held back until they are confirmed.
   };
 
   void disown(wire::Id id, const Open& open);

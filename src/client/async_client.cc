@@ -38,8 +38,9 @@ std::string default_socket_path() {
 
 Expected<AsyncClient> AsyncClient::connect(const std::string& socket_path) {
   auto impl = std::make_unique<Impl>();
-  const Result<> opened = impl->conversation.open(
-      socket_path, [&holdings = impl->holdings] { return holdings.holds_any(); });
+  const Result<> opened = impl->conversation.open(socket_path, [&core = *impl] {
+    return core.holdings.holds_any() || core.acquires.confirming();
+  });
   if (!opened) return fail(ErrorCode::kDisconnected, "{}", opened.error());
   return AsyncClient(std::move(impl));
 }

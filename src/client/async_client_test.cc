@@ -216,5 +216,13 @@ TEST_F(AsyncClientTest, DisownsAGrantThatWasBeingConfirmedWhenItsRequestFailed) 
   EXPECT_THAT(expect<wire::Abandon>().decided, testing::ElementsAre(0));
 }
 
+// A daemon that did not take over would confirm it by the expiry of another incarnation.
+TEST_F(AsyncClientTest, TellsTheNextDaemonOfAGrantThatIsBeingConfirmed) {
+  answer(wire::Decisions{ask({{"stale"}}), 1, {{0, 7}}});
+  expect<wire::Confirm>();
+  accept_after([&] { shutdown(daemon, SHUT_RDWR); });
+  EXPECT_TRUE(expect<wire::Hello>().holds);
+}
+
 }  // namespace
 }  // namespace tenure
