@@ -317,6 +317,19 @@ def test_a_grant_that_was_offered_never_ends_a_later_one(python, hosts):
         """)
 
 
+def test_a_grant_that_was_offered_never_closes_a_later_offer(python, hosts):
+    check(python, hosts, """
+        with client.acquire("vm") as first:
+            first.offer()
+            second = client.acquire("vm", presents=first.generation)
+            second.offer()
+        with raises(tenure.Busy):
+            other.acquire("vm")
+        second.release()
+        assert free("vm")
+        """)
+
+
 def test_each_share_ends_its_own_grant_or_offer(python, hosts):
     check(python, hosts, """
         moving, staying = (client.acquire("base", shared=True) for _ in range(2))

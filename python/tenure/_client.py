@@ -33,6 +33,10 @@ def several(leases: Iterable[T]) -> tuple[T, ...]:
     return tuple(leases)
 
 
+def name_of(lease: str | Request) -> str:
+    return lease if isinstance(lease, str) else lease[0]
+
+
 class Canceller:
     """Ends the calls that it is passed to with `Cancelled`, later ones too."""
 
@@ -62,6 +66,7 @@ class Client:
         """The default is $TENURE_SOCKET, or else /run/tenure/tenured.sock."""
         self._open: _native.Connection | None = (
             _native.connect() if socket is None else _native.connect(socket))
+        self._offers: dict[str, object] = {}  # The mark of the grant that last offered each name.
 
     def close(self) -> None:
         """Calls that are under way go on. The socket closes after the last."""
@@ -130,7 +135,10 @@ class Client:
     def release(self, names: Iterable[str | Request], *, aborted: bool = False,
                 canceller: Canceller | None = None) -> None:
         """Frees leases, and closes offers. Pass `aborted` unless every write was acknowledged."""
-        self._release(several(names), 0, aborted, canceller)
+        leases = several(names)
+        self._release(leases, 0, aborted, canceller)
+        for lease in leases if self._offers else ():
+            self._offers.pop(name_of(lease), None)
 
     def _release(self, names: tuple[str | Request, ...], flags: int, aborted: bool,
                  canceller: Canceller | None) -> None:
@@ -194,6 +202,7 @@ class Holding:
         self._client = client
         self._released = False
         self._offered = False
+        self._mark = object()  # Stands for it in the client, which must not keep it alive.
 
     def _names(self) -> tuple[str | Request, ...]:
         raise NotImplementedError
@@ -202,9 +211,17 @@ class Holding:
         """Frees the leases, or closes their offers. A second call does nothing."""
         # The name may be granted to this client again, and that grant is not this one.
         released, self._released = self._released, True
-        if not released and (names := self._names()):
+        if not released and (names := self._end_offers() if self._offered else self._names()):
             ends = OFFERS_ONLY if self._offered else GRANTS_FIRST
             self._client._release(names, ends, aborted, canceller)
+
+    def _end_offers(self) -> tuple[str | Request, ...]:
+        """Forgets and returns those that no later grant of this client has offered again."""
+        offers = self._client._offers
+        own = tuple(name for name in map(name_of, self._names()) if offers.get(name) is self._mark)
+        for name in own:
+            offers.pop(name, None)
+        return own
 
     def _check(self, *, may_be_offered: bool = False) -> None:
         if self._released:
@@ -221,6 +238,9 @@ class Holding:
         except Refused:
             self._offered = False
             raise
+        finally:
+            if self._offered:
+                self._client._offers.update(dict.fromkeys(map(name_of, self._names()), self._mark))
 
     def __enter__(self: SomeHolding) -> SomeHolding:
         return self
@@ -246,6 +266,7 @@ class Lease(Holding):
         self._check(may_be_offered=True)
         request = self._request._replace(presents=self.generation)
         self.generation = self._client._take(request, wait, canceller)
+        self._end_offers()
         self._offered = False
 
     def publish(self, value: bytes, *, canceller: Canceller | None = None) -> None:
