@@ -26,9 +26,9 @@ def kill_daemon(host):
     host.daemon.wait()
 
 
-def resume(host, **options):
+def resume(host, *arguments, **options):
     before = resumptions(host)
-    host.start_daemon(**options)
+    host.start_daemon(*arguments, **options)
     eventually(lambda: resumptions(host) > before)
 
 

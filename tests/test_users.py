@@ -14,6 +14,7 @@ import pytest
 
 from small_cluster import PATIENCE, Host, RawClient, eventually
 from test_holders import start_raw_client
+from test_restart import kill_daemon, resume
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="acts as several users")
 
@@ -155,6 +156,30 @@ def test_users_leave_root_room_for_connections(cluster):
         user(f"len(clients := [connect() for _ in range({more})])")
         assert refusal in user("RawClient(path, version=None).receive()")
     assert host.gets("vm")
+
+
+@needs_root
+def test_a_user_at_its_limit_can_connect_again_after_a_restart(cluster):
+    cluster.format()
+    few_files = ["prlimit", "--nofile=88"]  # A user may have 4 connections.
+    host = join(cluster, "alpha", under=few_files)
+    holder, newcomer = User(host, ALICE), User(host, ALICE)
+    for user in holder, newcomer:
+        user("client.sync(), client.close()")
+    hello = "(client := RawClient(path, None)).send('hello', 1, {}, 0, {}, {})"
+    for token in 1, 2, 3:
+        holder(hello.format(token, 0, False))
+        holder(f"client.acquire('vm{token}')")
+    kill_daemon(host)
+    resume(host, "--socket-group", "users", under=few_files)
+
+    # Holders that are not back take no room, and find some though others have taken it all.
+    newcomer("len(clients := [connect() for _ in range(4)])")
+    assert newcomer("[c.sync() for c in clients]") == "[None, None, None, None]\n"
+    for token in 1, 2, 3:
+        holder(hello.format(token, 1, True))
+        assert holder(f"call('release', 2, ['vm{token}'], True)") == "['done', 2, None]\n"
+    assert "at most 4" in holder("RawClient(path, version=None).receive()")
 
 
 @needs_root

@@ -1,9 +1,6 @@
 #include "daemon/holders/peer.h"
 
-#include <cstring>
-
 #include "daemon/holders/procfs.h"
-#include "platform/unix_socket.h"
 
 namespace tenure {
 namespace {
@@ -13,14 +10,9 @@ constexpr int kKillRounds = 20;
 
 }  // namespace
 
-Result<std::unique_ptr<Peer>> Peers::of_socket(int socket) {
-  const std::optional<ucred> connected = peer_of(socket);
-  if (!connected) return failure("cannot identify the client: {}", std::strerror(errno));
-  const ucred& credentials = *connected;
+Result<std::unique_ptr<Peer>> Peers::of_client(const ucred& credentials) {
   if (credentials.pid == 0) return failure("the client is outside tenured's PID namespace");
 
-  const Result<> room = User(users_, credentials.uid).check_room(Users::kConnections, 1);
-  if (!room) return failure("{}", room.error());
   auto peer = open(credentials.pid, credentials.uid);
   // The number may have passed to somebody else's process while the connection waited.
   if (peer && !(*peer)->privileged() &&
@@ -46,6 +38,7 @@ Result<std::unique_ptr<Peer>> Peers::open(pid_t pid, uid_t uid) {
 Result<std::unique_ptr<Peer>> Peers::adopt(const HolderId& id) {
   return Process::open(loop_.io(), id.pid).map([&](std::unique_ptr<Process> process) {
     std::unique_ptr<Peer> peer(new Peer(*this, id, std::move(process)));
+    peer->connection_.set(0);
     peer->enclosure_.adopt(id.pid);
     peer->check_start_time();
     return peer;

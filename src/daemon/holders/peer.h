@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/socket.h>
+
 #include <functional>
 #include <memory>
 #include <optional>
@@ -29,6 +31,8 @@ class Peer {
   // Whether both stand for one process, which has not exited.
   bool same_process(Peer& other);
 
+  // An adopted holder counts among its user's connections only from this call.
+  void count_connection() { connection_.set(1); }
   // Call it before the process is first granted a lease, unless it must stay in its cgroup.
   void enclose();
 
@@ -77,7 +81,7 @@ class Peers {
   Peers(EventLoop& loop, Turns& turns, Users& users) : loop_(loop), turns_(turns), users_(users) {}
 
   // The process at the other end of a connection.
-  Result<std::unique_ptr<Peer>> of_socket(int socket);
+  Result<std::unique_ptr<Peer>> of_client(const ucred& credentials);
   // Any process. It counts as root's, so only a privileged client may name one.
   Result<std::unique_ptr<Peer>> of_process(pid_t pid) { return open(pid, 0); }
   // A holder of an earlier daemon in this boot, even one that has exited since.

@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include <cstring>
+
 #include "daemon/sessions/client_socket.h"
 #include "platform/processes.h"
 
@@ -40,11 +42,19 @@ Server::Server(EventLoop& loop, Host& host, UnixAcceptor acceptor)
         if (const Result<> admitted = admit(socket); !admitted) turn_away(socket, admitted.error());
       }) {}
 
-Result<> Server::admit(UnixSocket& socket) {
-  if (sessions_.size() >= max_sessions_ + absentees_.size()) {
+Result<> Server::check_room(uid_t uid) {
+  if (sessions_.size() >= max_sessions_ + absentees_.size())
     return failure("{} clients are connected, which is the limit", max_sessions_);
-  }
-  auto peer = peers_.of_socket(socket.native_handle());
+  return User(users_, uid).check_room(Users::kConnections, 1);
+}
+
+Result<> Server::admit(UnixSocket& socket) {
+  const std::optional<ucred> client = peer_of(socket.native_handle());
+  if (!client) return failure("cannot identify the client: {}", std::strerror(errno));
+  // A holder that is turned away could never release.
+  if (Result<> room = check_room(client->uid); !room && !may_return_.extract(client->pid))
+    return room;
+  auto peer = peers_.of_client(*client);
   if (!peer) return failure("{}", peer.error());
   add(std::move(socket), std::move(*peer));
   return {};
@@ -67,6 +77,7 @@ Result<> Server::restore() {
     const std::optional<HolderId> id = Session::holder_in(client);
     auto peer = id ? peers_.adopt(*id) : failure("the notebook names no process for a client");
     if (!peer) return failure("{}", peer.error());
+    may_return_.insert(id->pid);
     add(UnixSocket(loop_.io()), std::move(*peer)).restore(key, client, grants, offers);
   }
   return wards_.restore().map([this] { host_.release_unclaimed(); });

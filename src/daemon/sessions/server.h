@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "daemon/host.h"
 #include "daemon/sessions/session.h"
@@ -21,6 +22,7 @@ class Server {
   void dismiss_all(const std::string& why);
 
  private:
+  Result<> check_room(uid_t uid);
   Result<> admit(UnixSocket& socket);
   Session& add(UnixSocket socket, std::unique_ptr<Peer> peer);
 
@@ -32,6 +34,8 @@ class Server {
   Peers peers_{loop_, turns_, users_};
   Wards wards_{loop_, host_, turns_, peers_};
   Session::Absentees absentees_;
+  // Each holder of the last daemon's may connect once beyond the limits.
+  std::multiset<pid_t> may_return_;
   uint64_t last_session_ = 0;
   std::map<uint64_t, Session> sessions_;
   Listener listener_;

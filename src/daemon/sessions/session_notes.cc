@@ -128,6 +128,7 @@ void Session::carry_on(const wire::Hello& hello) {
 void Session::take_over(Session& absent) {
   absent.end_absence();
   std::swap(peer_, absent.peer_);
+  peer_->count_connection();
   peer_->on_exit(lifetime_.guard([this] { on_exit(); }));
   held_.swap(absent.held_);
   offered_.swap(absent.offered_);
