@@ -8,6 +8,7 @@ pytest_plugins = ["interfaces", "scheduling", "small_cluster"]
 ROOT = Path(__file__).resolve().parent.parent
 
 os.environ.pop("TENURE_CONFIG", None)
+os.environ.pop("RUNTIME_DIRECTORY", None)
 
 
 @pytest.fixture(scope="session")

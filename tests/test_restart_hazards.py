@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import signal
 import socket
 import subprocess
@@ -12,8 +13,8 @@ import pytest
 
 from small_cluster import PATIENCE, Host, descriptors, eventually
 from test_holders import start_raw_client
-from test_restart import (crash_and_resume, install, installed, kill_daemon, resume,  # noqa: F401
-                          resumptions)
+from test_restart import (TokenClient, crash_and_resume, install, installed,  # noqa: F401
+                          kill_daemon, resume, resumptions)
 
 
 @pytest.fixture
@@ -63,6 +64,64 @@ def test_a_bad_name_does_not_keep_a_crashed_daemon_from_resuming(configured):
     assert holder.communicate(timeout=PATIENCE) == ("", "")
 
 
+@pytest.fixture
+def runtime_directory(cluster, monkeypatch):
+    """As under systemd. List it before `configured`."""
+    monkeypatch.setenv("RUNTIME_DIRECTORY", str(cluster.folder))
+
+
+@pytest.mark.parametrize("edit", ['disks = ["/half', "", 'disks = ["/a", "/b", "/c"]'])
+def test_a_crashed_daemon_resumes_whatever_has_become_of_its_settings(
+        runtime_directory, configured, edit):
+    holder = configured.hold("vm")
+    (configured.folder / "tenure.toml").write_text(edit)
+    for _ in range(2):
+        crash_and_resume(configured)
+
+    assert "keeping the last daemon's" in configured.log()
+    assert configured.tenure("restart").returncode == 69
+    assert holder.communicate(timeout=PATIENCE) == ("", "")
+
+
+def test_settings_that_were_reloaded_outlast_a_crash(runtime_directory, cluster, configured):
+    moved = cluster.folder / "moved"
+    moved.symlink_to(cluster.folder / "disk0.sock")
+    disks = [f"nbd+unix:///?socket={moved}", *cluster.disks[1:]]
+    configured.configure(disks=disks)
+    assert configured.tenure("restart").returncode == 0
+    (configured.folder / "tenure.toml").write_text("[")
+    crash_and_resume(configured)
+
+    assert [disk["address"] for disk in configured.status()["disks"]] == disks
+
+
+def test_a_daemon_with_nothing_to_resume_goes_by_its_settings(runtime_directory, configured):
+    assert configured.tenure("leave").returncode == 0
+    configured.daemon.wait(PATIENCE)
+    (configured.folder / "tenure.toml").write_text("[")
+    configured.start_daemon()
+    assert configured.daemon.wait(PATIENCE) == 2
+
+
+def test_the_machines_own_settings_are_kept_too(runtime_directory, cluster):
+    cluster.format()
+    host = Host(cluster, "alpha")
+    program = shutil.copy(cluster.bin_dir / "tenured", host.folder)
+    settings = host.folder / "tenure.toml"
+    settings.write_text(f"disks = {json.dumps(cluster.disks)}\nsocket = '{host.socket}'\n"
+                        f"watchdog.socket = '{host.folder}/watchdog'\n")
+
+    def start_daemon():
+        host.daemon = cluster.start(program, "--events", host.folder / "events")
+
+    host.start_daemon = start_daemon
+    start_daemon()
+    eventually(lambda: host.event("joined"))
+    settings.write_text("[")
+    crash_and_resume(host)
+    assert host.gets("vm")
+
+
 @pytest.mark.parametrize("option, cause", [("--readonly", "read-only"), ("--filter=fua", "FUA")])
 def test_a_restart_onto_disks_that_take_no_writes_is_refused(cluster, configured, option, cause):
     disks = []
@@ -74,6 +133,21 @@ def test_a_restart_onto_disks_that_take_no_writes_is_refused(cluster, configured
         disks.append(f"nbd+unix:///?socket={address}")
     configured.configure(disks=disks)
     assert_restart_is_refused(configured, cause)
+
+
+def test_an_unheard_grant_arrives_though_its_client_is_at_its_limit(hosts):
+    host, other = hosts
+    other.hold("busy")
+    client = TokenClient(host)
+    client.ask(5, ["unheard"])
+    [granted] = client.receive()[3]
+    crash_and_resume(host)
+
+    client = TokenClient(host, resent=5)
+    for request in range(1, 5):
+        client.ask(request, ["busy"] * 4096, wait=600)
+    client.ask(5, ["unheard"])
+    assert client.receive()[3:] == [[granted]]
 
 
 def bytes_read_by(pid):

@@ -110,15 +110,15 @@ Result<> read_table(const toml::table& table, const std::string& prefix, Config&
   return {};
 }
 
+}  // namespace
+
 // A build folder has an empty file beside its programs, which hides the machine's from tests.
-std::string machine_file() {
+std::string machine_config_file() {
   std::error_code ignored;
   const auto beside =
       std::filesystem::read_symlink("/proc/self/exe", ignored).replace_filename("tenure.toml");
   return beside.is_absolute() && exists(beside, ignored) ? beside.string() : TENURE_CONFIG_FILE;
 }
-
-}  // namespace
 
 Result<Config> parse_config(std::string_view text, std::string_view path) {
   Config config;
@@ -133,7 +133,7 @@ Result<Config> parse_config(std::string_view text, std::string_view path) {
 }
 
 Result<Config> load_config(const std::optional<std::string>& path) {
-  const std::string chosen = path ? *path : machine_file();
+  const std::string chosen = path ? *path : machine_config_file();
   std::ifstream file(chosen, std::ios::binary);
   if (!file && !path && errno == ENOENT) return Config{};
   std::string text(kMaxFileBytes + 1, '\0');

@@ -32,6 +32,9 @@ struct Config {
 // Errors start with `path` and the line.
 Result<Config> parse_config(std::string_view text, std::string_view path);
 
+// The file that is read if none is named.
+std::string machine_config_file();
+
 // Reads `path`. With none, it reads the machine's file, which need not exist.
 Result<Config> load_config(const std::optional<std::string>& path);
 

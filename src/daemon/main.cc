@@ -10,6 +10,7 @@
 #include "base/in_quotes.h"
 #include "config/option.h"
 #include "daemon/daemon.h"
+#include "daemon/restart/kept_settings.h"
 #include "platform/residence.h"
 #include "watchdog/resets/option.h"
 
@@ -17,6 +18,7 @@ namespace tenure {
 namespace {
 
 struct Options : Config {
+  std::string file;  // Of the settings. If it is set before parsing, it overrides --config.
   std::string events;
   std::optional<std::string> state_dir;
   std::optional<std::string> vetting;
@@ -34,6 +36,11 @@ std::map<std::string, LogLevel> log_levels() {
 void describe(CLI::App& app, Options& options) {
   app.set_version_flag("--version", TENURE_VERSION);
   add_config_option(app, options);
+  app.get_option("--config")->transform([&options](const std::string& named) {
+    if (!options.file.empty()) return options.file;
+    options.file = named.empty() ? machine_config_file() : named;
+    return named;
+  });
   app.add_option("disk", options.disks, "Paths or NBD URIs, in the order given to tenure format");
   add_socket_option(app, options, "Where clients connect");
   app.add_option("--socket-group", options.socket_group,
@@ -61,6 +68,33 @@ void describe(CLI::App& app, Options& options) {
   app.callback([&options] {
     if (options.disks.empty()) throw CLI::RequiredError("A list of disks, here or in tenure.toml,");
   });
+}
+
+// Also true if its daemon has not finished dying.
+bool watchdog_is_armed(const std::string& socket) {
+  EventLoop loop("tenured");
+  const auto feeder = FeederClient::connect(loop, socket);
+  if (!feeder) return false;
+  const Result<FileDescriptor> notebook = (*feeder)->resume();
+  return !notebook || *notebook;
+}
+
+// The last daemon's, if this one must take over and `given` differ. Only a reload vets an edit.
+std::optional<Options> inherited_options(int argc, char** argv, const Config* given) {
+  const std::optional<std::string> copy = kept_settings();
+  if (!copy || (given != nullptr && Successor::was_vetted())) return std::nullopt;
+  Options kept;
+  kept.file = *copy;
+  CLI::App app;
+  describe(app, kept);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError&) {
+    return std::nullopt;
+  }
+  const bool same = given != nullptr && *given == static_cast<const Config&>(kept);
+  if (kept.vetting || same || !watchdog_is_armed(kept.watchdog_socket)) return std::nullopt;
+  return kept;
 }
 
 // The lock lasts until the process ends. Unlinking its file would let two daemons each lock one.
@@ -118,6 +152,8 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
     if (!setting && !node.succeeds) return setting;
     if (!setting) loop.log(LogLevel::kError, setting.error());
   }
+  if (const Result<> kept = keep_settings(options.file); !kept)
+    loop.log(LogLevel::kWarning, kept.error());
   Successor successor(loop, argv);
   Daemon daemon(loop, *disks, **watchdog, node, events, std::move(*acceptor),
                 {successor, {options.socket, options.watchdog_socket}, **notes});
@@ -133,23 +169,32 @@ int main(int argc, char** argv) {
   Options options;
   CLI::App app("Holds this host's ID and leases, and serves its clients.", "tenured");
   describe(app, options);
+  bool parsed = true;
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : 2;
+    if (app.exit(error) == 0) return 0;
+    parsed = false;
   }
   // Dying of either would reset the host.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGHUP, SIG_IGN);
+  if (!options.vetting) hold_back_signals(true);
+  const auto inherited = inherited_options(argc, argv, parsed ? &options : nullptr);
+  if (!parsed && !inherited) return 2;
+  if (inherited) options = *inherited;
 
   EventLoop loop("tenured", log_levels().at(options.log_level));
+  if (inherited) {
+    loop.log(LogLevel::kWarning,
+             "the settings have been edited: keeping the last daemon's until a reload");
+  }
   if (options.vetting) {
     const Heritage own{options.socket, options.watchdog_socket};
     const bool fit =
         Successor::answer_vetting(loop, *options.vetting, own, options.host_name(), options.disks);
     return fit ? 0 : 1;
   }
-  hold_back_signals(true);
   const Result<> served = serve(loop, options, argv);
   if (!served) loop.log(LogLevel::kError, served.error());
   return served ? 0 : 1;

@@ -166,6 +166,8 @@ bool Successor::answer_vetting(EventLoop& loop, const std::string& asked, Herita
   return fit.has_value();
 }
 
+bool Successor::was_vetted() { return std::getenv(kListenerVariable) != nullptr; }
+
 Result<UnixAcceptor> Successor::listen(EventLoop& loop, const std::string& path) {
   const char* const number = std::getenv(kListenerVariable);
   FileDescriptor listener(number != nullptr ? static_cast<int>(std::strtol(number, nullptr, 10))

@@ -36,6 +36,8 @@ class Successor {
   // `asked` is the value of kVetOption, and `own` what its settings say. It writes to no disk.
   static bool answer_vetting(EventLoop& loop, const std::string& asked, Heritage own,
                              const std::string& host_name, const std::vector<std::string>& disks);
+  // Whether a daemon executed this process. Ask before listen().
+  static bool was_vetted();
   // Takes the listener that exec() left, if there is one.
   static Result<UnixAcceptor> listen(EventLoop& loop, const std::string& path);
 

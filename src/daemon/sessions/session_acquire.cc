@@ -23,9 +23,6 @@ void Session::handle(wire::Acquire& request) {
   if (acquires_.contains(id)) return connection_.dismiss("a request reused an open request's ID");
   if (refuse_if_expired(id)) return;
   if (request.leases.empty()) return refuse_if_failed(id, failure("no lease was named"));
-  if (open_leases_ + request.leases.size() > kMaxOpenLeases) {
-    return refuse_if_failed(id, failure("a client may wait for at most {} leases", kMaxOpenLeases));
-  }
   const std::vector<bool> settled = answer_again(request);
   if (const Result<> room = check_room(request.leases, settled); !room) {
     if (!acquires_.contains(id)) return refuse_if_failed(id, room);
@@ -44,6 +41,8 @@ void Session::handle(wire::Acquire& request) {
 Result<> Session::check_room(const std::vector<LeaseRequest>& leases,
                              const std::vector<bool>& settled) const {
   const size_t count = std::ranges::count(settled, false);
+  if (open_leases_ + count > kMaxOpenLeases)
+    return failure("a client may wait for at most {} leases", kMaxOpenLeases);
   if (held_.size() + open_leases_ + count > kMaxGrants)
     return failure("a client may hold and wait for {} grants", kMaxGrants);
   size_t places = 0;

@@ -1,0 +1,53 @@
+#include "daemon/restart/kept_settings.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+#include "platform/file_descriptor.h"
+
+namespace tenure {
+namespace {
+
+std::optional<std::string> path_of_copy() {
+  const char* const folder = std::getenv("RUNTIME_DIRECTORY");
+  if (folder == nullptr || *folder == '\0') return std::nullopt;
+  return std::string(folder) + "/settings-in-use.toml";
+}
+
+// A pipe cannot be read a second time.
+std::string text_of(const std::string& file) {
+  std::ostringstream text;
+  std::error_code ignored;
+  if (std::filesystem::is_regular_file(file, ignored)) text << std::ifstream(file).rdbuf();
+  return text.str();
+}
+
+bool replace(const std::string& path, const std::string& text) {
+  const std::string draft = path + ".new";
+  const FileDescriptor file(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  return file && write(file.get(), text.data(), text.size()) == std::ssize(text) &&
+         rename(draft.c_str(), path.c_str()) == 0;
+}
+
+}  // namespace
+
+std::optional<std::string> kept_settings() {
+  const std::optional<std::string> copy = path_of_copy();
+  return copy && access(copy->c_str(), F_OK) == 0 ? copy : std::nullopt;
+}
+
+Result<> keep_settings(const std::string& file) {
+  const std::optional<std::string> copy = path_of_copy();
+  if (!copy || file == *copy || replace(*copy, text_of(file))) return {};
+  const int error = errno;
+  unlink(copy->c_str());
+  return failure("cannot copy the settings to {}: {}", *copy, std::strerror(error));
+}
+
+}  // namespace tenure
