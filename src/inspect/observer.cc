@@ -5,7 +5,7 @@
 #include "inspect/disk_table.h"
 #include "inspect/parts.h"
 #include "protocol/leases/directory.h"
-#include "protocol/storage/disks.h"
+#include "protocol/storage/identify.h"
 #include "wire/translate.h"
 
 namespace tenure::inspect {

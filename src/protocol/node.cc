@@ -6,6 +6,8 @@
 #include "protocol/leases/directory.h"
 #include "protocol/leases/leases.h"
 #include "protocol/repair.h"
+#include "protocol/storage/disk_status.h"
+#include "protocol/storage/identify.h"
 
 namespace tenure {
 namespace {
@@ -67,8 +69,8 @@ class Node::Impl {
     Vitals vitals{.verdicts = roster_ ? roster_->verdicts() : 0};
     if (disks_.identified()) vitals.cluster = disks_.cluster();
     for (size_t place = 0; place < disks_.size(); ++place) {
-      vitals.disks.push_back({disks_.status(place), disks_[place].delay(), disks_[place].writable(),
-                              disks_[place].traffic()});
+      vitals.disks.push_back({status_of(disks_, place), disks_[place].delay(),
+                              disks_[place].writable(), disks_[place].traffic()});
     }
     if (!member_) return vitals;
     vitals.renewed = member_->expiry() - disks_.timers().expiry;
@@ -127,7 +129,7 @@ class Node::Impl {
       if (std::exchange(resuming, false)) events_.resumed(member_->id());
       events_.renewed(renewal);
     });
-    const std::string why = disks_.trouble().value_or("this host was too slow to renew it");
+    const std::string why = trouble_with(disks_).value_or("this host was too slow to renew it");
     scheduler_.log(LogLevel::kError, "the host ID has expired, so the host will be reset: {}", why);
     end("this host's ID has expired, so it will be reset");
     lookout_.reset();
@@ -139,7 +141,7 @@ class Node::Impl {
     co_await disarm_if_idle();
     if (auto named = check_host_name(config_.host_name); !named) co_return named;
     if (auto counted = check_disk_count(disks_.size()); !counted) co_return counted;
-    if (auto identified = co_await disks_.identify(); !identified) co_return identified;
+    if (auto identified = co_await identify(disks_); !identified) co_return identified;
     make_parts();
     joiner_.emplace(disks_, *roster_, watchdog_, *recovery_, config_.host_name, config_.host_id);
     auto member = co_await joiner_->join();
@@ -169,7 +171,8 @@ class Node::Impl {
     const Time limit = scheduler_.now() + std::min(kPausePatience, timers.expiry / 8);
     if (scheduler_.now() < overdue && co_await member_->pause(limit) && !ended_) co_return done({});
     member_->unpause();
-    done(failure("{}", disks_.trouble().value_or("the disks are slow to take this host's writes")));
+    done(failure("{}",
+                 trouble_with(disks_).value_or("the disks are slow to take this host's writes")));
   }
 
   void end(std::string reason) {
@@ -194,7 +197,7 @@ class Node::Impl {
 
   std::optional<std::string> obstacle() {
     if (scheduler_.now() < reconnects_until_) return std::nullopt;
-    if (auto trouble = disks_.trouble()) return trouble;
+    if (auto trouble = trouble_with(disks_)) return trouble;
     if (!member_)
       return "this host has no ID: " + (joiner_ ? joiner_->obstacle() : "it is still joining");
     if (const auto id = roster_->awaited_record().lock()) return describe_unknown_record(*id);
@@ -207,7 +210,7 @@ class Node::Impl {
     const Time deadline = scheduler_.now() + kStatusPatience;
     if (!roster_ ||
         co_await with_deadline(scheduler_, deadline, read_status(leases, status)) != true) {
-      status.problem = disks_.trouble().value_or(
+      status.problem = trouble_with(disks_).value_or(
           "the disks did not answer in time, or a host's record is damaged");
     }
     if (expiry() != kLongAgo) status.own_id = member_->id();
@@ -215,7 +218,7 @@ class Node::Impl {
     if (disks_.identified()) status.timers = disks_.timers();
     status.host_ids = disks_.layout().host_ids;
     for (size_t place = 0; place < disks_.size(); ++place)
-      status.disks.push_back(disks_.status(place));
+      status.disks.push_back(status_of(disks_, place));
     done(std::move(status));
   }
 

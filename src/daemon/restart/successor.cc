@@ -16,7 +16,8 @@
 #include "platform/file_descriptor.h"
 #include "platform/processes.h"
 #include "protocol/notebook.h"
-#include "protocol/storage/disks.h"
+#include "protocol/storage/disk_status.h"
+#include "protocol/storage/identify.h"
 
 namespace tenure {
 namespace {
@@ -103,8 +104,8 @@ Result<> check_threads() {
 Result<ClusterId> identify(EventLoop& loop, const DiskList& list) {
   Disks disks(loop.scheduler(), list.pointers());
   const auto identified = loop.complete(
-      with_deadline(loop.scheduler(), loop.now() + kPatienceWithDisks, disks.identify()));
-  if (!identified) return failure("{}", disks.trouble().value_or("the disks did not answer"));
+      with_deadline(loop.scheduler(), loop.now() + kPatienceWithDisks, tenure::identify(disks)));
+  if (!identified) return failure("{}", trouble_with(disks).value_or("the disks did not answer"));
   return identified->map([&] { return disks.cluster().id; });
 }
 

@@ -41,7 +41,7 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::join() {
 
   while (
       !co_await ended.until([&] { return outcome.has_value(); }, scheduler_.now() + kLabelPoll)) {
-    for (size_t place = 0; place < disks_.size(); ++place) disks_[place].ping();
+    disks_.ping_all();
     if (!disks_.is_majority(disks_.closed())) continue;
     scheduler_.reached("join: gave way to maintenance");
     trying.cancel();
@@ -169,7 +169,7 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
 // host write, or the host has been reset by then.
 Task<> Joiner::await_open_cluster() {
   const Time armed = scheduler_.now();
-  for (size_t place = 0; place < disks_.size(); ++place) disks_[place].ping();
+  disks_.ping_all();
   co_await disks_.changed().until([&] {
     const DiskSet read = disks_.where([&](size_t d) { return disks_[d].label_read() >= armed; });
     return disks_.is_majority(read & disks_.usable() & ~disks_.closed());

@@ -184,7 +184,7 @@ Task<> Courtesy::queue_behind(Bid& bid, Manner& manner, const Outcome& ahead) {
 // few of the hosts are waiting or all of them. Later turns fall together, and share a glance.
 Task<> Courtesy::take_turn(const Bid& bid, Manner& manner, Duration last) {
   // Ballots take longer on overloaded disks, so the turns do too.
-  last += std::min(disks_.rest(), 2 * last);
+  last += std::min(disks_.congestion().rest(), 2 * last);
   gate_.keep_shut_until(scheduler_.now() + last);
   const std::vector<HostId>& live = roster_.live_ids();
   manner.rank = rank_of(bid.key, member_.id(), live);

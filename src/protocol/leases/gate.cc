@@ -8,7 +8,7 @@ Gate::Gate(Disks& disks, const Vigil& vigil)
 }
 
 Task<> Gate::pass() {
-  if (disks_.rest() == 0us) co_return;
+  if (disks_.congestion().rest() == 0us) co_return;
   scheduler_.reached("courtesy: held back from overloaded disks");
   has_queue_ = true;
   arrived_.notify();
@@ -20,7 +20,7 @@ Task<> Gate::keep() {
   for (Time opened = scheduler_.now();; opened = scheduler_.now()) {
     co_await arrived_.until([this] { return has_queue_; });
     // Hosts that were held up together should not all come back together.
-    const Duration rest = disks_.rest();
+    const Duration rest = disks_.congestion().rest();
     co_await scheduler_.sleep_until(opened + rest / 2 + scheduler_.random_up_to(rest));
     const Time limit = scheduler_.now() + rest;
     while (scheduler_.now() < limit &&

@@ -1,26 +1,19 @@
 #pragma once
 
 #include <deque>
-#include <string>
 #include <vector>
 
-#include "protocol/api.h"
+#include "protocol/storage/congestion.h"
 #include "protocol/storage/link.h"
 
 namespace tenure {
 
-inline constexpr std::string_view kClosedForMaintenance =
-    "the cluster is closed for maintenance. If `tenure maintain` is not running, run it again";
-
-// The cluster's disks, as one host sees them.
+// The cluster's disks, as one host sees them: a link to each, and which of them may count.
 class Disks {
  public:
   Disks(Scheduler& scheduler, const std::vector<Disk*>& disks);
 
-  // Learns the cluster from a majority of labels. It fails if the disks are listed wrongly, and
-  // waits while the cluster is closed for maintenance.
-  Task<Result<>> identify();
-  // For a host that already knows its cluster.
+  // Sets the cluster that the disks must belong to. A host that joins learns it by `identify`.
   void expect(const Cluster& cluster);
   bool identified() const { return cluster_.disks != 0; }
   const Cluster& cluster() const { return cluster_; }
@@ -42,6 +35,7 @@ class Disks {
   DiskSet usable() const;
   DiskSet answering() const;
   DiskSet trusted() const;
+  DiskSet blank() const;
   // Those last seen closed or sealed for maintenance, or with a later revision.
   DiskSet closed() const;
   // Those connected for a fence time before `time`, by when every live host had rewritten its
@@ -57,33 +51,20 @@ class Disks {
   // Returns once this host can send nothing more of any write made so far.
   Task<> let_go_of_writes();
 
-  // Large reads that take far longer than small ones are queueing at the disks. Work that can wait
-  // should then wait on this host, where urgent work can pass it, and go out this far apart.
-  void note_large_read(Duration took);
-  Duration rest() const;
-
-  DiskStatus status(size_t place) const;
-  // Why a majority cannot be used now, or nothing if it can.
-  std::optional<std::string> trouble() const;
+  void ping_all();
+  // How long a small request to the quickest disk may be expected to take.
+  Duration least_delay() const;
+  Congestion& congestion() { return congestion_; }
 
   Scheduler& scheduler() const { return scheduler_; }
   Signal& changed() { return changed_; }
 
  private:
-  DiskSet blank() const;
-  bool awaits_maintenance() const;
-  std::optional<Cluster> majority_cluster() const;
-  std::optional<Cluster> likeliest_cluster() const;
-  std::optional<std::string> misfit(size_t place, const Cluster& cluster) const;
-  Result<> check_labels() const;
-
   Scheduler& scheduler_;
   Signal changed_{scheduler_};
   std::deque<Link> links_;
   Cluster cluster_;
-  Duration last_large_read_{};
-  Duration rest_{};
-  Time rest_ends_ = kLongAgo;
+  Congestion congestion_{scheduler_};
 };
 
 }  // namespace tenure

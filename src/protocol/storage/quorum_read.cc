@@ -40,8 +40,10 @@ class QuorumRead {
       shared_->waiting_on = asked() < wanted_ ? &disks_.changed() : &answered_;
       co_await shared_->waiting_on->wait(next_wake(now));
     }
-    if (is_large() && from_ != From::kAll)
-      disks_.note_large_read(scheduler_.now() - reading().started());
+    if (is_large() && from_ != From::kAll) {
+      const Duration took = scheduler_.now() - reading().started();
+      disks_.congestion().note_large_read(took, disks_.least_delay());
+    }
     shared_->reading->rely_on(trusted_, settled_, disks_.is_everything(reading().answered()));
     co_return std::move(*shared_->reading);
   }
@@ -81,7 +83,7 @@ class QuorumRead {
     const Duration elapsed = now - reading().started();
     if (reading().answered().count() > answers_) {
       answers_ = reading().answered().count();
-      hedge_at_ = now + elapsed + kLeastHedge + disks_.rest() / 2;
+      hedge_at_ = now + elapsed + kLeastHedge + disks_.congestion().rest() / 2;
     }
     if (has_enough() && settle_at_ == kNever) {
       settle_at_ = now + elapsed + kWaitForTheRest;

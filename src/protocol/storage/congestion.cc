@@ -1,0 +1,32 @@
+#include "protocol/storage/congestion.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tenure {
+namespace {
+
+constexpr Duration kUnqueuedLargeRead = 50ms;
+constexpr Duration kMostOwnLatency = 100ms;
+constexpr int kRestPerQueueing = 40;
+constexpr Duration kLongestRest = 12s;
+constexpr int kRestsRemembered = 3;
+
+}  // namespace
+
+// When every host rests several times as long as it queued, the queues stay short, and the disks
+// are as busy as before. One slow read may have been a stall, so it takes two.
+void Congestion::note_large_read(Duration took, Duration small_read) {
+  const Duration expected = kUnqueuedLargeRead + 2 * std::min(small_read, kMostOwnLatency);
+  const Duration queued = std::min(took, std::exchange(last_large_read_, took)) - expected;
+  // A read that met no queue at all says more than one that met a short one.
+  const Duration less = took < expected / 4 ? rest() / 16 : rest() * 2 / 3;
+  const Duration lingering = rest() > kUnqueuedLargeRead ? less : 0us;
+  rest_ = std::clamp<Duration>(kRestPerQueueing * queued, lingering, kLongestRest);
+  if (queued > 0us) rest_ends_ = scheduler_.now() + kRestsRemembered * rest_;
+}
+
+// A host that reads seldom must not still be resting from an overload that ended long ago.
+Duration Congestion::rest() const { return scheduler_.now() < rest_ends_ ? rest_ : 0us; }
+
+}  // namespace tenure

@@ -1,0 +1,44 @@
+#include "protocol/storage/disk_status.h"
+
+#include "protocol/storage/identify.h"
+
+namespace tenure {
+
+using State = DiskStatus::State;
+
+DiskStatus status_of(const Disks& disks, size_t place) {
+  const Link& link = disks[place];
+  const std::string address = link.disk().address();
+  if (auto trouble = link.trouble()) return {address, State::kUnreachable, *trouble};
+  if (link.label().kind == Label::Kind::kBlank) return {address, State::kEmpty, "not formatted"};
+  if (link.trusted()) return {address, State::kOk, ""};
+  if (link.session() != 0 && link.stale()) {
+    return {address, State::kStale,
+            link.admitted() ? "it lost writes, and is catching up"
+                            : "it is new, and is catching up. Every host must have its address"};
+  }
+  if (const auto why = disks.identified() ? misfit(disks, place, disks.cluster()) : std::nullopt) {
+    return {address, State::kForeign, "it " + *why};
+  }
+  return {address, State::kUnverified, "newly connected, and not yet compared with the others"};
+}
+
+std::optional<std::string> trouble_with(const Disks& disks) {
+  if (awaits_maintenance(disks)) return std::string(kClosedForMaintenance);
+  std::string faults;
+  size_t working = 0;
+  // While every disk answers, an audit takes only a moment.
+  const bool auditing = disks.identified() && disks.is_everything(disks.answering());
+  for (size_t place = 0; place < disks.size(); ++place) {
+    const DiskStatus disk = status_of(disks, place);
+    if (disk.state == State::kOk || (auditing && disk.state == State::kUnverified)) {
+      ++working;
+    } else {
+      faults += fmt::format("; disk {} ({}): {}", place, disk.address, disk.detail);
+    }
+  }
+  if (working >= disks.majority()) return std::nullopt;
+  return fmt::format("no majority of disks: {} of {} can be used{}", working, disks.size(), faults);
+}
+
+}  // namespace tenure

@@ -1,0 +1,17 @@
+#pragma once
+
+// Puts the state of the disks into words, for the status and for refusals.
+
+#include <optional>
+#include <string>
+
+#include "protocol/api.h"
+#include "protocol/storage/disks.h"
+
+namespace tenure {
+
+DiskStatus status_of(const Disks& disks, size_t place);
+// Why a majority cannot be used now, or nothing if it can.
+std::optional<std::string> trouble_with(const Disks& disks);
+
+}  // namespace tenure
