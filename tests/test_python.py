@@ -330,6 +330,14 @@ def test_a_grant_that_was_offered_never_closes_a_later_offer(python, hosts):
         """)
 
 
+def test_image_disks_that_could_be_read_only_once_are_refused(python, hosts):
+    check(python, hosts, """
+        with raises(TypeError, match="not an iterator"):
+            client.acquire("vm", image_disks=map(int, "0,1".split(",")))
+        assert free("vm")
+        """)
+
+
 def test_each_share_ends_its_own_grant_or_offer(python, hosts):
     check(python, hosts, """
         moving, staying = (client.acquire("base", shared=True) for _ in range(2))

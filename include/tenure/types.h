@@ -51,6 +51,7 @@ struct LeaseRequest {
   std::string name;  // UTF-8, 1 to 255 bytes, with no NUL.
   // The disks that the holder writes to, numbered from 0 in format order. A takeover waits until
   // they have drained the old holder's writes. Empty for an election; unset means every disk.
+  // Write `.image_disks = {{1}}`: as with any optional vector, `.image_disks{1}` gives a length.
   std::optional<std::vector<uint32_t>> image_disks;
   // For a handover: takes the lease only if this generation is on offer, and nobody has been
   // granted the lease since. The request waits while that generation is still held.

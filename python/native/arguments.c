@@ -35,6 +35,11 @@ const char** to_names(PyObject* tuple) {
 
 static bool set_image_disks(PyObject* disks, tenure_request* request) {
   if (disks == Py_None) return true;
+  // A request is read more than once, and an iterator that is used up would name no disk.
+  if (PyIter_Check(disks)) {
+    PyErr_SetString(PyExc_TypeError, "image_disks must be a list, not an iterator");
+    return false;
+  }
   PyObject* tuple = PySequence_Tuple(disks);
   if (tuple == NULL) return false;
   bool ok = true;
