@@ -2,10 +2,13 @@
 
 import ctypes
 import os
+import random
 import signal
 import subprocess
 import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from sanlock_driver import SHARED, Guest, Refused, check, load, resource
@@ -224,6 +227,50 @@ def test_guests_keep_their_leases_through_a_restart_of_the_daemon(hosts, launch,
     assert beta.gets("guests/a", wait=PATIENCE)
 
 
+def test_guests_move_and_plug_while_both_daemons_crash_at_random(hosts, launch, start):
+    """A call may fail while its daemon is away. None may lose a lease, pin one or strand one."""
+    over, dice = threading.Event(), random.Random(1)
+
+    def crash_often():
+        # Each daemon starts a drain check afresh, so some must live long enough to pass one.
+        while not over.is_set():
+            for _ in range(8):
+                time.sleep(dice.uniform(0.05, 0.6))
+                crash_and_resume(dice.choice(hosts))
+            over.wait(3)
+
+    def insist(call, *arguments):
+        def succeeds():
+            try:
+                return call(*arguments) or True
+            except Refused as refusal:
+                assert "moved on" not in str(refusal) and "twice" not in str(refusal)
+        eventually(succeeds)
+
+    leases = [resource(f"disk-{n}") for n in range(7)]
+    guest, source, destination = start(hosts[0], *leases), *hosts
+    with ThreadPoolExecutor() as pool:
+        crashes = pool.submit(crash_often)
+        try:
+            for _ in range(6):
+                guest.attach(extra := resource("extra"))
+                insist(guest.detach, extra)
+                for step in [guest.pause, guest.resume] * 20 + [guest.pause]:
+                    insist(step)
+                arrived = launch(destination, *leases, state=guest.state)
+                insist(arrived.resume)
+                with pytest.raises(Refused):
+                    guest.resume()
+                guest.destroy()
+                guest, source, destination = arrived, destination, source
+        finally:
+            over.set()
+        crashes.result()
+    expect(destination, source, *(f"disk-{n}" for n in range(7)))
+    guest.destroy()
+    eventually(lambda: destination.status()["leases"] == [])
+
+
 def test_a_paused_guest_is_killed_when_its_host_expires(cluster, start):
     cluster.format("--timers", "fast")
     guest = start(*cluster.join("alpha"), resource("vm"))
@@ -259,6 +306,24 @@ def test_a_plug_that_is_sent_again_after_a_crash_is_no_second_use(cluster, hosts
     assert ask(ADD, resent=1) is None
     assert ask(RELEASE, token=8) is None
     assert beta.gets("vm", wait=PATIENCE)
+
+
+@pytest.mark.parametrize("crash", [False, True])
+def test_an_unplug_that_is_sent_again_still_waits_for_the_drain(cluster, hosts, crash):
+    alpha, beta = hosts
+    guest, client = cluster.start("sleep", "600"), TokenClient(alpha)
+    client.send("for process", 1, os.getpid(), guest.pid, ADD, [["vm", [0]]], 30_000_000)
+    assert client.receive() == ["done", 1, None]
+    release = ("for process", 2, os.getpid(), guest.pid, RELEASE, [["vm", None]], 0)
+    client.send(*release)
+    client.sync()
+    if crash:
+        crash_and_resume(alpha)
+
+    client = TokenClient(alpha, resent=2)
+    client.send(*release)
+    assert client.receive() == ["done", 2, None]
+    assert beta.gets("vm")
 
 
 def test_requests_for_one_process_take_turns(cluster, hosts):

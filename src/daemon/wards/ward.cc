@@ -74,7 +74,9 @@ void Ward::release(const std::vector<LeaseRequest>& leases, Answer answer) {
 
 void Ward::give_up(const std::string& name, const std::function<void()>& done) {
   const auto found = leases_.find(name);
-  if (found == leases_.end() || found->second.closing) return done();
+  // A release that is sent again after a restart must not be answered sooner than the first.
+  if (found == leases_.end()) return host_.await_written(name, done);
+  if (found->second.closing) return found->second.repeats.push_back(done);
   found->second.closing = true;
   note(name);
   if (!has_image(found->second.image_disks)) return close(name, done);
@@ -94,8 +96,7 @@ void Ward::close(const std::string& name, const std::function<void()>& done) {
     if (result.outcome == AcquireResult::Outcome::kGranted) {
       release_held(name, ImageWrites::kAborted, done);
     } else {
-      leases_.erase(name);
-      note(name);
+      forget(name);
       const bool taken = result.outcome == AcquireResult::Outcome::kOutdated;
       if (!taken || !host_.close_offer(name, offer, done)) done();
     }
@@ -113,11 +114,16 @@ void Ward::release_held(const std::string& name, ImageWrites writes,
   if (!leases_.at(name).offered)
     host_.monitor().leases().ended(name, peer_->pid(), Ending::kReleased);
   const Result<> released = host_.release(name, writes, done);
-  leases_.erase(name);
-  note(name);
+  forget(name);
   if (released) return;
   loop_.log(LogLevel::kError, released.error());
   done();
+}
+
+void Ward::forget(const std::string& name) {
+  const Lease lease = std::move(leases_.extract(name).mapped());
+  note(name);
+  for (const auto& done : lease.repeats) host_.await_written(name, done);
 }
 
 void Ward::on_gone() {

@@ -53,7 +53,8 @@ class Ward {
     bool offered = false;
     bool pinned = false;
     bool closing = false;  // It will be released, once its writes have ended and any offer is back.
-    uint64_t first_use = 0;  // The token of the call that took it.
+    uint64_t first_use = 0;                      // The token of the call that took it.
+    std::vector<std::function<void()>> repeats;  // Of its release, while it is closing.
   };
   struct OpenHold {
     std::vector<AcquireRequest> fresh;
@@ -84,6 +85,7 @@ class Ward {
   void give_up(const std::string& name, const std::function<void()>& done);
   void close(const std::string& name, const std::function<void()>& done);
   void release_held(const std::string& name, ImageWrites writes, const std::function<void()>& done);
+  void forget(const std::string& name);
   void on_gone();
   void give_up_all(bool offers_too);
 
