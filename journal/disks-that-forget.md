@@ -55,3 +55,18 @@ its own 2 s drain check for a hidden record at its first grant, one after anothe
 now starts that check as it goes blind. My first fix did so only if a record was hidden at that moment. The
 seed passed, but only because its schedule had changed: with the fix switched on late, so that the schedule
 stayed, it failed as before. The record came to light later.
+
+## Hosts that do not see the same disks
+
+A second reading before the release found three more wrong answers. No seed could reach the first two,
+because every host had the same disk in each place.
+
+1. A blank disk counted as having answered an audit, which spared a fence time while one awaited repair. But
+   the blank disk may be one host's wrong path, and the real one hold the only copy of a grant. Double grant.
+   The safety page had covered this with a fifth assumption. A blank disk now counts as unreachable.
+2. The copy number of a replacement was only in the marks, which any host may overwrite late. A host with no
+   ID and the old address undid it on one disk, and made a majority of that and the old one. Two owners of an
+   ID, and a double grant. Such a host now believes the records too, which cost a read of the table in each
+   join. A sector that only a repair writes would be simpler, but still could not be mended safely.
+3. A hidden record was drained for only by a blind host. If its disks forgot in turn, a complete audit found
+   nothing hidden, and the grant came before the drain.

@@ -122,6 +122,7 @@ class Node::Impl {
     }
     scheduler_.log(LogLevel::kInfo, "{} as host ID {}, epoch {}", resuming ? "resuming" : "joined",
                    member_->id(), member_->epoch());
+    roster_->note_joined();
     lookout_.emplace(disks_, *roster_, member_->id());
     if (!resuming) events_.joined(member_->id());
 
@@ -245,6 +246,13 @@ class Node::Impl {
     co_return true;
   }
 
+  // A host that has just connected to a blank disk trusts the others only after a fence time.
+  Duration repair_patience() const {
+    if (disks_.is_majority(disks_.trusted()) || !disks_.is_majority(disks_.answering()))
+      return kRepairPatience;
+    return disks_.timers().fence_with_drift() + kDrain + kRepairPatience;
+  }
+
   Task<> repair(size_t disk, std::function<void(Chore<>)> done) {
     co_await scheduler_.yield();
     if (disk >= disks_.size())
@@ -253,7 +261,7 @@ class Node::Impl {
                                          disk, disks_.size() - 1)));
     const std::string lease(kRepairLease);
     Answer<AcquireResult> answer(scheduler_);
-    leases_.acquire({lease, kRepairPatience, DiskSet()},
+    leases_.acquire({lease, repair_patience(), DiskSet()},
                     [&](AcquireResult r) { answer.set(std::move(r)); });
     const AcquireResult turn = co_await answer.get();
     if (turn.outcome != AcquireResult::Outcome::kGranted) {

@@ -86,6 +86,7 @@ bool Joiner::claimable(HostId id, bool half_closed) const {
 
 // A door that is closed on only a minority may be a rival's claim under way, so it comes last.
 std::optional<HostId> Joiner::pick() const {
+  if (roster_.missed_a_replacement()) return std::nullopt;
   for (const bool half_closed : {false, true}) {
     std::vector<HostId> ids;
     std::ranges::copy_if(candidates_, std::back_inserter(ids),
@@ -97,7 +98,8 @@ std::optional<HostId> Joiner::pick() const {
 
 Task<> Joiner::survey() {
   surveyed_ = scheduler_.now();
-  roster_.judge(co_await roster_.read(disks_.layout().survey(), From::kSettled));
+  const From from = roster_.missed_a_replacement() ? From::kAll : From::kSettled;
+  roster_.judge(co_await roster_.read(disks_.layout().survey(), from));
 }
 
 Task<> Joiner::wait_for_an_id() {
@@ -151,8 +153,9 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   if (!co_await claim(disks_, roster_, id, epoch)) co_return nullptr;
 
   // A win on a disk that has been replaced counts for nothing.
-  co_await roster_.read({disks_.layout().marks()}, From::kMajority);
-  if (roster_.board().marks().replacements() != replacements) co_return nullptr;
+  co_await roster_.read(disks_.layout().table(), From::kMajority);
+  if (roster_.board().marks().replacements() != replacements || roster_.missed_a_replacement())
+    co_return nullptr;
 
   const std::optional<TakenOffers> taken = co_await read_predecessor(disks_, roster_, id);
   if (!taken) co_return nullptr;
@@ -185,6 +188,8 @@ Task<> Joiner::stand_down() {
 
 std::string Joiner::obstacle() const {
   if (surveyed_ == kLongAgo || pick()) return "it is still joining";
+  if (roster_.missed_a_replacement())
+    return "a disk has been replaced: check this host's addresses";
   if (wanted_id_) return fmt::format("host ID {} is in use, or was until lately", *wanted_id_);
   return fmt::format("all {} host IDs are in use, or were until lately", roster_.size());
 }

@@ -127,9 +127,34 @@ const std::vector<HostId>& Roster::live_ids() const {
   return live_ids_;
 }
 
+bool Roster::missed_a_replacement() const {
+  for (HostId id = 1; !joined_ && id <= size(); ++id) {
+    if (in_use(id) && board_.marks().is_behind(record(id).replacements)) return true;
+  }
+  return false;
+}
+
+void Roster::note_audit(bool complete) {
+  audited_ = scheduler_.now();
+  blind_since_ = complete ? kNever : audited_;
+  lost_.clear();
+  for (HostId id = 1; complete && id <= size(); ++id) {
+    const bool ended = retired(id, newest_epoch(id)) && drained(id) == disks_.all();
+    if (board_[id].highest > record(id).highest && !ended) lost_.insert(id);
+  }
+  if (!lost_.empty()) disks_.drain_since(audited_, disks_.all());
+}
+
+bool Roster::hidden(HostId id) const {
+  if (board_[id].highest <= record(id).highest) return false;
+  return blind_since_ != kNever ||
+         (lost_.contains(id) && disks_.drained_since(audited_) != disks_.all());
+}
+
 std::vector<HostId> Roster::hidden_ids() const {
   std::vector<HostId> ids;
-  for (HostId id = 1; blind_since_ != kNever && id <= size(); ++id) {
+  if (blind_since_ == kNever && lost_.empty()) return ids;
+  for (HostId id = 1; id <= size(); ++id) {
     if (hidden(id)) ids.push_back(id);
   }
   return ids;
@@ -150,7 +175,7 @@ DiskSet Roster::drain_for_hidden(DiskSet wanted) {
       drain_for(id, wanted);
       undrained |= wanted & ~drained(id);
     } else {
-      undrained |= disks_.drain_since(blind_since_, wanted);
+      undrained |= disks_.drain_since(blind_since_ != kNever ? blind_since_ : audited_, wanted);
     }
   }
   return undrained;
@@ -217,6 +242,8 @@ void Roster::log_verdict(HostId id, Epoch epoch) {
 }
 
 void Roster::judge(const Reading& reading) {
+  // The mark may be on no disk at all. Wrong disks are a minority, so hearing every place will do.
+  if (missed_a_replacement() && (reading.answered() | disks_.blank()) != disks_.all()) return;
   for_each_id(reading, disks_.layout().record(1), size(), [&](HostId id) {
     if (!proves_silence(reading, id)) return;
     const Epoch epoch = hosts_[id].watched;
@@ -234,7 +261,7 @@ DiskSet Roster::drained(HostId id) const {
 
 void Roster::drain_for(HostId id, DiskSet wanted) {
   const DiskSet undrained = wanted & disks_.all() & ~board_[id].drained;
-  if (undrained.none() || board_[id].retired == 0) return;
+  if (undrained.none() || board_[id].retired == 0 || missed_a_replacement()) return;
   disks_.drain_since(board_.retired_at(id), undrained);
   draining_[id] |= undrained;
   drain_started_.notify();

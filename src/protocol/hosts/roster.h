@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "protocol/api.h"
@@ -38,16 +39,20 @@ class Roster {
 
   // A host is blind when it relies on disks that it could not compare with all the others. The
   // board may then tell of a record that it cannot read, whose filter could cover any lease.
-  void note_audit(bool complete) { blind_since_ = complete ? kNever : scheduler_.now(); }
+  // So may a record that every disk has lost, which counts as hidden until they have drained.
+  void note_audit(bool complete);
   void note_bad_record() { blind_since_ = std::min(blind_since_, scheduler_.now()); }
-  bool hidden(HostId id) const {
-    return blind_since_ != kNever && board_[id].highest > record(id).highest;
-  }
+  bool hidden(HostId id) const;
   std::vector<HostId> hidden_ids() const;
   // The highest generation that such a host may have written.
   Generation highest_hidden() const;
   // Starts drain checks on those of `wanted` where such a host's writes may land, and returns them.
   DiskSet drain_for_hidden(DiskSet wanted);
+
+  // A late write can take a replacement off the marks, but not off the records. Nobody waits for a
+  // host with no ID to hear of it, so that host may be using the old disk, and must decide nothing.
+  bool missed_a_replacement() const;
+  void note_joined() { joined_ = true; }
 
   // When this host first saw the ID's newest renewal or claim, or the renewal before it while the
   // newest may have reached too few disks to count. kNever if nobody has the ID.
@@ -107,6 +112,9 @@ class Roster {
   uint64_t verdicts_ = 0;
   GenerationClock clock_{scheduler_};
   Time blind_since_ = kNever;
+  std::set<HostId> lost_;  // The last audit found their records on no disk.
+  Time audited_ = kNever;
+  bool joined_ = false;
   std::weak_ptr<const HostId> awaited_record_;
   mutable std::vector<HostId> live_ids_;
   mutable bool live_ids_outdated_ = true;

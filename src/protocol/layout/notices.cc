@@ -19,6 +19,11 @@ void Notice::merge(const Notice& other) {
 
 uint8_t Marks::replacements() const { return std::reduce(copies.begin(), copies.end()) % 32; }
 
+bool Marks::is_behind(uint8_t heard) const {
+  const int lead = (heard + 32 - replacements()) % 32;
+  return lead > 0 && lead < 16;
+}
+
 void Marks::merge(const Marks& other) {
   for (size_t place = 0; place < kMaxDisks; ++place) {
     lost[place] = std::max(lost[place], other.lost[place]);

@@ -41,6 +41,8 @@ struct Marks {
   }
   // How many disks have been replaced, modulo 32, as a record says it.
   uint8_t replacements() const;
+  // Whether a record that says so has heard of more.
+  bool is_behind(uint8_t heard) const;
   void merge(const Marks& other);
   bool operator==(const Marks&) const = default;
 };

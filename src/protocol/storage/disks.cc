@@ -45,10 +45,6 @@ DiskSet Disks::settled(Time time) const {
       [&](size_t d) { return links_[d].session_began() <= long_ago && !links_[d].stale(); });
 }
 
-bool Disks::is_everything(DiskSet set) const {
-  return is_majority(set) && (set | blank()) == all();
-}
-
 DiskSet Disks::blank() const {
   return where([this](size_t d) { return links_[d].label().kind == Label::Kind::kBlank; });
 }

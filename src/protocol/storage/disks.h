@@ -41,8 +41,8 @@ class Disks {
   // Those connected for a fence time before `time`, by when every live host had rewritten its
   // sectors on a majority: a loss before the connection can no longer hide one.
   DiskSet settled(Time time) const;
-  // Whether nothing more could be learned than from these. A blank disk has nothing to tell.
-  bool is_everything(DiskSet set) const;
+  // A blank disk is not excused: the path may be wrong, and the real disk have more to tell.
+  bool is_everything(DiskSet set) const { return set == all(); }
   bool is_majority(DiskSet set) const { return set.count() >= majority(); }
 
   // Starts drain checks on those of `wanted` that have not drained since `time`, and returns them.

@@ -46,5 +46,36 @@ TEST_F(HiddenHolder, IsStillDrainedForWhenItsIdIsUsedAgain) {
   expect_grant_after_drain();
 }
 
+// The holder's record is on three of five disks, which forget in turn, each after the last has
+// caught up. Its image is on a fourth, which is too slow to pass a drain check until the end.
+TEST(LostRecord, IsStillDrainedFor) {
+  Stage cluster({.disks = 5, .hostility = kHostile});
+  const DiskNumber image = judge::image_disk("vm", 5);
+  const Disks witnesses{(image + 1) % 5, (image + 2) % 5, (image + 3) % 5};
+  cluster.kill_host(kRival);
+  cluster.wait(2min);
+  std::vector<Storage> copies;
+  for (const DiskNumber disk : witnesses) copies.push_back(cluster.contents(disk));
+  cluster.hide(kHolder, {(image + 4) % 5}, 10s);
+  cluster.stall({image}, 20min);
+  const Instant stall_ends = cluster.now() + 20min;
+  cluster.hide(kHolder, {image}, 1s);
+  ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+  cluster.wait(1100ms);
+  cluster.kill_host(kHolder);
+  for (size_t i = 0; i < witnesses.size(); ++i) {
+    cluster.swap_disk(witnesses[i], copies[i]);
+    cluster.wait(5min);
+    ASSERT_EQ(cluster.state_of(witnesses[i], kWitness), DiskState::kOk);
+    cluster.end_doubt(witnesses[i]);
+  }
+
+  cluster.world.run_until(stall_ends);
+  cluster.world.start(kRival);
+  const Story::Call& call = cluster.ask(kRival, "vm", 1min);
+  EXPECT_THAT(cluster.await(call), granted());
+  EXPECT_GE(call.returned, stall_ends + kQuickestDrain);
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -72,5 +72,79 @@ TEST(Repair, TheOldDiskCompletesNoAudit) {
   EXPECT_EQ(cluster.acquire(kWitness, "vm", 2min).outcome, Outcome::kTimeout);
 }
 
+// The lease is on B and C, and B forgets. C is sound, but the rival's path leads to a blank disk.
+TEST(WrongPath, ABlankDiskCompletesNoAudit) {
+  Stage cluster;
+  cluster.kill_host(kRival);
+  cluster.world.array(kC).divert(kRival, cluster.world.blank_disk());
+  cluster.wait(2min);
+  const Storage old_b = cluster.contents(kB);
+  cluster.hide(kHolder, {kA}, 10s);
+  ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+  cluster.hide(kHolder, {kB}, 10s);
+  cluster.hide(kWitness, {kA, kB}, 5s);
+  cluster.swap_disk(kB, old_b);
+  cluster.wait(1s);
+  cluster.world.start(kRival);
+  EXPECT_EQ(cluster.acquire(kRival, "vm", 2min).outcome, Outcome::kTimeout);
+}
+
+// A host with no ID and the old address sleeps through the repair, in the midst of a post. Its late
+// write takes the marks off A, which the others can no longer reach.
+void sleep_through_a_repair(Stage& cluster, HostId wanted) {
+  cluster.kill_host(kWitness);
+  cluster.world.array(kC).divert(kWitness, cluster.contents(kC));
+  cluster.swap_disk(kC, cluster.world.blank_disk());
+  cluster.hide(kWitness, {kB});
+  cluster.world.start(kWitness, {.host_id = wanted});
+  cluster.wait(30s);
+  cluster.freeze_at(kWitness, {Moment::kWriteSent, 1}, 2min);
+  ASSERT_TRUE(cluster.repair(kRival, kC));
+  cluster.wait(100s);
+  ASSERT_EQ(cluster.state_of(kC, kRival), DiskState::kOk);
+  cluster.cut({kHolder, kRival}, {kA}, Cut::kLoseRequests, 10min);
+}
+
+TEST(HiddenReplacement, ProvesNoDeath) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Stage cluster({.seed = seed});
+    sleep_through_a_repair(cluster, cluster.id_of(kHolder).value());
+    EXPECT_FALSE(cluster.joins(kWitness)) << seed;
+  }
+}
+
+TEST(HiddenReplacement, GivesNoHostAnId) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Stage cluster({.seed = seed});
+    sleep_through_a_repair(cluster, cluster.unused_id());
+    ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+    EXPECT_THAT(cluster.acquire(kWitness, "vm", 3min), testing::Not(granted())) << seed;
+    EXPECT_EQ(cluster.id_of(kWitness), std::nullopt) << seed;
+  }
+}
+
+// The power fails as a repair begins. The repairer's record has landed, but not its marks.
+TEST(HiddenReplacement, KeepsNoHostOutIfOnlyADeadHostsRecordTellsOfIt) {
+  Stage cluster;
+  cluster.swap_disk(kC, cluster.world.blank_disk());
+  cluster.wait(5s);
+  const SectorNo marks = cluster.layout().marks();
+  const Buffer before = cluster.contents(kA).read(marks, 1);
+  ASSERT_TRUE(cluster.repair(kRival, kC));
+  for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
+  cluster.wait(5s);
+  for (const DiskNumber disk : {kA, kB}) cluster.contents(disk).write(marks, *before);
+  cluster.swap_disk(kC, cluster.world.blank_disk());
+  EXPECT_TRUE(cluster.start_all(3min));
+}
+
+TEST(Repair, WaitsUntilAHostThatHasJustReconnectedTrustsTheOtherDisks) {
+  Stage cluster;
+  cluster.swap_disk(kC, cluster.world.blank_disk());
+  cluster.kill_daemon(kRival, 100ms);
+  cluster.wait(1s);
+  EXPECT_TRUE(cluster.repair(kRival, kC));
+}
+
 }  // namespace
 }  // namespace tenure::sim
