@@ -11,6 +11,9 @@ constexpr Duration kRetryAfter = 200ms;
 constexpr Duration kHedgeHintAfter = 250ms;
 constexpr Duration kHedgeMajorityAfter = 3s;
 constexpr Duration kLeastHedge = 2ms;
+// A far disk's answer takes longer to cross its link, and asking a third would only fill the links.
+// This is the pace of two answers that share a gigabit.
+constexpr Duration kLeastHedgePerSector = 8us;
 constexpr Duration kWaitForTheRest = 1s;
 
 // Asks disks for one range until enough have answered.
@@ -81,9 +84,10 @@ class QuorumRead {
   // A disk is late relative to those that have answered, and in an overload only when very late.
   void note_progress(Time now) {
     const Duration elapsed = now - reading().started();
+    const Duration least = kLeastHedge + reading().range().count * kLeastHedgePerSector;
     if (reading().answered().count() > answers_) {
       answers_ = reading().answered().count();
-      hedge_at_ = now + elapsed + kLeastHedge + disks_.congestion().rest() / 2;
+      hedge_at_ = now + elapsed + least + disks_.congestion().rest() / 2;
     }
     if (has_enough() && settle_at_ == kNever) {
       settle_at_ = now + elapsed + kWaitForTheRest;
@@ -91,7 +95,7 @@ class QuorumRead {
     }
     if (now >= hedge_at_) {
       wanted_ = std::min(wanted_ + 1, disks_.size());
-      hedge_at_ = now + elapsed + kLeastHedge;
+      hedge_at_ = now + elapsed + least;
     }
   }
 

@@ -29,6 +29,24 @@ TEST(Overload, IsForgottenOnceTheDisksAreQuickAgain) {
   }
 }
 
+// As in a cluster that is stretched over sites. The third disk would answer no sooner.
+TEST(Overload, ABallotReadsTwoTablesThoughOneDiskIsFarQuicker) {
+  constexpr int kAcquires = 20;
+  Stage cluster({.hosts = 800});
+  cluster.wait(5s);
+  cluster.slow({kB, kC}, {.mib_s = 60}, 1min);
+
+  int reads = 0;
+  for (uint32_t nth = 1; nth <= 3 * kAcquires; ++nth)
+    cluster.when(kHolder, Moment::kReadSent, [&](auto) { ++reads; }, nth);
+  for (int lease = 0; lease < kAcquires; ++lease) {
+    time_to_acquire(cluster, std::to_string(lease));
+    cluster.wait(20ms);
+  }
+  // Other hosts' samples of the table sometimes do make a disk late.
+  EXPECT_LT(reads, 2.5 * kAcquires);
+}
+
 // Renewals share the connections, and would wait behind a read of every host's area.
 TEST(Overload, AHostReadsOnlyAFewAreasAtOnce) {
   constexpr uint32_t kHosts = 100;
