@@ -1,7 +1,7 @@
 add_library(clients STATIC holders/census.cc holders/cgroupfs.cc holders/cgroups.cc
-  holders/holder_id.cc holders/kernel_writes.cc holders/peer.cc holders/process.cc holders/procfs.cc
-  holders/users.cc restart/notebook_file.cc sessions/client_socket.cc sessions/connection.cc
-  sessions/old_sockets.cc sessions/turns.cc)
+  holders/holder_id.cc holders/kernel_writes.cc holders/old_sockets.cc holders/peer.cc
+  holders/process.cc holders/procfs.cc holders/users.cc restart/notebook_file.cc
+  sessions/client_socket.cc sessions/connection.cc turns.cc)
 target_link_libraries(clients PUBLIC platform protocol wire PRIVATE PkgConfig::xxhash)
 
 add_executable(tenured daemon.cc event_file.cc host.cc lookups.cc main.cc restart/kept_settings.cc

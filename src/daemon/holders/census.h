@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "daemon/holders/process.h"
-#include "daemon/sessions/turns.h"
+#include "daemon/turns.h"
 #include "platform/event_loop.h"
 #include "wire/mark.h"
 

@@ -11,9 +11,9 @@
 #include "daemon/holders/cgroups.h"
 #include "daemon/holders/holder_id.h"
 #include "daemon/holders/kernel_writes.h"
+#include "daemon/holders/old_sockets.h"
 #include "daemon/holders/process.h"
 #include "daemon/holders/users.h"
-#include "daemon/sessions/old_sockets.h"
 
 namespace tenure {
 

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "daemon/holders/users.h"
-#include "daemon/sessions/turns.h"
+#include "daemon/turns.h"
 #include "platform/lifetime.h"
 #include "platform/unix_socket.h"
 #include "wire/codec.h"

@@ -6,7 +6,7 @@
 
 #include "daemon/host.h"
 #include "daemon/sessions/session.h"
-#include "daemon/sessions/turns.h"
+#include "daemon/turns.h"
 #include "platform/listener.h"
 
 namespace tenure {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "daemon/sessions/turns.h"
+#include "daemon/turns.h"
 #include "daemon/wards/ward.h"
 #include "wire/messages.h"
 

@@ -4,7 +4,7 @@
 #include <functional>
 #include <vector>
 
-#include "daemon/sessions/turns.h"
+#include "daemon/turns.h"
 #include "platform/alarm.h"
 
 namespace tenure {

@@ -1,4 +1,4 @@
-#include "daemon/sessions/old_sockets.h"
+#include "daemon/holders/old_sockets.h"
 
 #include <algorithm>
 #include <charconv>

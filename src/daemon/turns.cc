@@ -1,4 +1,4 @@
-#include "daemon/sessions/turns.h"
+#include "daemon/turns.h"
 
 #include "platform/clock.h"
 
