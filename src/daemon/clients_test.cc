@@ -101,9 +101,9 @@ TEST(Users, AreNotTouchedByAShareThatOutlivesThem) {
   const Users::Amounts whole{8, 8, 8, 8};
   const uid_t stranger = geteuid() + 1;
   std::optional<Users> users(whole);
-  std::optional<Share> share(std::in_place, User(*users, stranger), Users::kLeases, 4);
+  std::optional<Charge> charge(std::in_place, User(*users, stranger), Users::kLeases, 4);
   users.emplace(whole);
-  share.reset();
+  charge.reset();
   EXPECT_FALSE(User(*users, stranger).check_room(Users::kLeases, 5));
 }
 

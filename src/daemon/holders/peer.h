@@ -63,7 +63,7 @@ class Peer {
   Peers& peers_;
   HolderId id_;
   User user_;
-  Share connection_{user_, Users::kConnections};
+  Charge connection_{user_, Users::kConnections};
   std::unique_ptr<Process> process_;
   std::optional<wire::Mark> mark_;
   Cgroups::Enclosure enclosure_;

@@ -28,12 +28,12 @@ Result<> User::check_room(Users::Resource resource, size_t more) const {
   return {};
 }
 
-Share::Share(const User& user, Users::Resource resource, size_t amount)
+Charge::Charge(const User& user, Users::Resource resource, size_t amount)
     : user_(user), users_alive_(user.users_->lifetime_.watch()), resource_(resource) {
   set(amount);
 }
 
-void Share::set(size_t amount) {
+void Charge::set(size_t amount) {
   if (user_.privileged_ || amount == amount_ || users_alive_.expired()) return;
   Users& users = *user_.users_;
   Users::Amounts& own = users.by_user_[user_.uid_];

@@ -24,7 +24,7 @@ class Users {
 
  private:
   friend class User;
-  friend class Share;
+  friend class Charge;
 
   Amounts whole_;
   Amounts taken_{};
@@ -43,7 +43,7 @@ class User {
   Result<> check_room(Users::Resource resource, size_t more) const;
 
  private:
-  friend class Share;
+  friend class Charge;
 
   Users* users_;
   uid_t uid_;
@@ -51,11 +51,11 @@ class User {
 };
 
 // Counts against a user for as long as it exists. The node may keep one past the end of `Users`.
-class Share {
+class Charge {
  public:
-  Share(const User& user, Users::Resource resource, size_t amount = 1);
-  Share(const Share&) = delete;
-  ~Share() { set(0); }
+  Charge(const User& user, Users::Resource resource, size_t amount = 1);
+  Charge(const Charge&) = delete;
+  ~Charge() { set(0); }
 
   void set(size_t amount);
 

@@ -52,7 +52,7 @@ class Connection {
   UnixSocket socket_;
   Turns& turns_;
   User user_;
-  Share bytes_{user_, Users::kBytes, 0};
+  Charge bytes_{user_, Users::kBytes, 0};
   Handlers handlers_;
   wire::Decoder<wire::Request> input_;
   std::string output_;

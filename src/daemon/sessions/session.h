@@ -42,7 +42,7 @@ class Session {
 
  private:
   // What a lease counts against its user. Null for a privileged one.
-  using Places = std::shared_ptr<Share>;
+  using Places = std::shared_ptr<Charge>;
   using Ending = monitor::LeaseLog::Ending;
 
   struct OpenTogether {

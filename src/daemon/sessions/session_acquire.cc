@@ -122,7 +122,7 @@ Result<AcquireRequest> Session::admit(const LeaseRequest& lease, Duration wait) 
 
 Session::Places Session::take_places(const LeaseRequest& lease) const {
   if (peer_->privileged()) return nullptr;
-  return std::make_shared<Share>(peer_->user(), Users::kLeases, places_for(lease));
+  return std::make_shared<Charge>(peer_->user(), Users::kLeases, places_for(lease));
 }
 
 Result<> Session::widen_places(const LeaseRequest& lease) {

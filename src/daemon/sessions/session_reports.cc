@@ -12,7 +12,7 @@ void Session::handle(wire::AskStatus& request) {
   auto answer = lifetime_.guard([this, id = request.id](Status status) {
     connection_.send(wire::StatusReply{id, std::move(status)});
   });
-  const auto report = std::make_shared<Share>(peer_->user(), Users::kReports);
+  const auto report = std::make_shared<Charge>(peer_->user(), Users::kReports);
   auto done = [report, answer](Status status) mutable {
     report->set(0);
     answer(std::move(status));

@@ -18,9 +18,9 @@ class WatchedNames {
 
  private:
   struct Name {
-    explicit Name(const User& user) : share(user, Users::kWatchedNames) {}
+    explicit Name(const User& user) : charge(user, Users::kWatchedNames) {}
 
-    Share share;
+    Charge charge;
     Time last_watched = kLongAgo;
   };
 

@@ -24,7 +24,7 @@ Result<> Watching::add(const wire::Watch& seen, const User& user) {
       .and_then([&] { return user.check_room(Users::kLeases, kPlacesInSector); })
       .and_then([&] { return host_.watched_names().charge(user, seen.lease); })
       .map([&](std::shared_ptr<void> name) {
-        open_[seen.id] = {.places = std::make_shared<Share>(user, Users::kLeases, kPlacesInSector),
+        open_[seen.id] = {.places = std::make_shared<Charge>(user, Users::kLeases, kPlacesInSector),
                           .name = std::move(name)};
         follow(seen);
       });

@@ -29,7 +29,7 @@ class Watching {
  private:
   struct Open {
     Node::WatchId watch = 0;
-    std::shared_ptr<Share> places;
+    std::shared_ptr<Charge> places;
     std::shared_ptr<void> name;
     bool caught_up = false;  // With what the client has seen.
   };
