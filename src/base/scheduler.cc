@@ -3,6 +3,15 @@
 #include <utility>
 
 namespace tenure {
+namespace {
+
+Task<> run_and_count(Task<> task, size_t& left, Signal& ended) {
+  co_await task;
+  --left;
+  ended.notify();
+}
+
+}  // namespace
 
 void Wait::await_suspend(std::coroutine_handle<> coroutine) {
   coroutine_ = coroutine;
@@ -68,6 +77,14 @@ void Signal::notify() {
   }
   ready.splice(ready.end(), waiters_);
   scheduler_.request_wake(kLongAgo);
+}
+
+Task<> run_together(Scheduler& scheduler, std::vector<Task<>> tasks) {
+  size_t left = tasks.size();
+  Signal ended(scheduler);
+  Tasks running;
+  for (Task<>& task : tasks) running.spawn(run_and_count(std::move(task), left, ended));
+  co_await ended.until([&] { return left == 0; });
 }
 
 void Tasks::spawn(Task<> task) {

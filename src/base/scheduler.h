@@ -6,6 +6,7 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "base/env.h"
@@ -137,6 +138,17 @@ class Answer {
   std::optional<T> value_;
   Signal arrived_;
 };
+
+// Calls `start` with a callback, and returns what that callback gets.
+template <typename T, typename Start>
+Task<T> await_callback(Scheduler& scheduler, Start start) {
+  const auto answer = std::make_shared<Answer<T>>(scheduler);
+  start([answer](T value) { answer->set(std::move(value)); });
+  co_return co_await answer->get();
+}
+
+// Runs the tasks side by side, and returns once all have ended.
+Task<> run_together(Scheduler& scheduler, std::vector<Task<>> tasks);
 
 // Runs `task`, and cancels it if it has not ended by the deadline.
 template <typename T>

@@ -13,9 +13,8 @@ Task<> Lookups::serve() {
     std::vector<std::string> names;
     names.reserve(asked.size());
     for (const auto& [name, callbacks] : asked) names.push_back(name);
-    const auto answer = std::make_shared<Answer<ClusterStatus>>(scheduler_);
-    node_.status(names, [answer](ClusterStatus status) { answer->set(std::move(status)); });
-    const ClusterStatus status = co_await answer->get();
+    const ClusterStatus status = co_await await_callback<ClusterStatus>(
+        scheduler_, [&](auto done) { node_.status(names, done); });
     for (size_t i = 0; i < names.size(); ++i) {
       for (const Done& done : asked.at(names[i]))
         done(status.problem.empty() ? std::optional(status.leases.at(i)) : std::nullopt);

@@ -12,20 +12,6 @@ constexpr int kRoundsToSettle = 2;
 // How much of an area is read when no copy of its record can say.
 constexpr uint32_t kGuessedAreaSectors = 64;
 
-Task<> run_and_count(Task<> task, size_t& left, Signal& ended) {
-  co_await task;
-  --left;
-  ended.notify();
-}
-
-Task<> run_together(Scheduler& scheduler, std::vector<Task<>> tasks) {
-  size_t left = tasks.size();
-  Signal ended(scheduler);
-  Tasks running;
-  for (Task<>& task : tasks) running.spawn(run_and_count(std::move(task), left, ended));
-  co_await ended.until([&] { return left == 0; });
-}
-
 Task<> read_next(DiskCopy& copy, const std::vector<Range>& ranges, size_t& next) {
   while (next < ranges.size()) co_await copy.read(ranges[next++]);
 }

@@ -47,10 +47,8 @@ Task<std::optional<std::set<SectorNo>>> SectorCheck::find_bad(const Cluster& clu
   std::set<SectorNo> bad;
   for (SectorNo first = 0; first < end; first += kSectorsAtOnce) {
     const Range range = Range::between(first, std::min(end, first + kSectorsAtOnce));
-    const auto answer = std::make_shared<Answer<Result<Buffer>>>(scheduler_);
-    disk_.read(range.first, range.count,
-               [answer](Result<Buffer> data) { answer->set(std::move(data)); });
-    const Result<Buffer> data = co_await answer->get();
+    const auto send = [&](auto done) { disk_.read(range.first, range.count, done); };
+    const Result<Buffer> data = co_await await_callback<Result<Buffer>>(scheduler_, send);
     if (!data || disk_.connection() != connection) co_return std::nullopt;
     for (uint32_t i = 0; i < range.count; ++i) {
       if (!inspect::is_sound(sector_at(**data, i), cluster.id, first + i)) bad.insert(first + i);

@@ -260,10 +260,9 @@ class Node::Impl {
                              fmt::format("there is no disk {}: the disks are numbered 0 to {}",
                                          disk, disks_.size() - 1)));
     const std::string lease(kRepairLease);
-    Answer<AcquireResult> answer(scheduler_);
-    leases_.acquire({lease, repair_patience(), DiskSet()},
-                    [&](AcquireResult r) { answer.set(std::move(r)); });
-    const AcquireResult turn = co_await answer.get();
+    const AcquireResult turn = co_await await_callback<AcquireResult>(scheduler_, [&](auto done) {
+      leases_.acquire({lease, repair_patience(), DiskSet()}, done);
+    });
     if (turn.outcome != AcquireResult::Outcome::kGranted) {
       const bool busy = turn.outcome == AcquireResult::Outcome::kTimeout && !obstacle();
       co_return done(setback(busy ? Setback::kBusy : Setback::kUnavailable,

@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace tenure {
+namespace {
+
+Task<> drain_one(RawDisk& disk, Result<>& outcome) {
+  if (Result<> drained = co_await disk.drain(); !drained) outcome = std::move(drained);
+}
+
+}  // namespace
 
 Workbench::Workbench(Scheduler& scheduler, const std::vector<Disk*>& disks, DiskSet without)
     : scheduler_(scheduler), listed_(disks.size()) {
@@ -113,17 +120,10 @@ Task<Chore<>> Workbench::relabel(size_t index, Label label) {
 
 Task<Chore<>> Workbench::drain() {
   Result<> outcome;
-  size_t running = size();
-  Signal ended(scheduler_);
-  Tasks checks;
-  for (RawDisk& disk : disks_) {
-    checks.spawn([](RawDisk& disk, Result<>& outcome, size_t& running, Signal& ended) -> Task<> {
-      if (Result<> drained = co_await disk.drain(); !drained) outcome = std::move(drained);
-      --running;
-      ended.notify();
-    }(disk, outcome, running, ended));
-  }
-  co_await ended.until([&] { return running == 0; });
+  std::vector<Task<>> checks;
+  checks.reserve(size());
+  for (RawDisk& disk : disks_) checks.push_back(drain_one(disk, outcome));
+  co_await run_together(scheduler_, std::move(checks));
   co_return as(Setback::kUnavailable, std::move(outcome));
 }
 

@@ -82,9 +82,7 @@ void Link::read(Range range, std::function<void(Buffer)> done) {
 }
 
 Task<Buffer> Link::read(Range range) {
-  const auto answer = std::make_shared<Answer<Buffer>>(scheduler_);
-  read(range, [answer](Buffer data) { answer->set(std::move(data)); });
-  co_return co_await answer->get();
+  return await_callback<Buffer>(scheduler_, [this, range](auto done) { read(range, done); });
 }
 
 bool Link::has_room_for(Range range) const {
