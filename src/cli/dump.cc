@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/command.h"
+#include "cli/json.h"
 #include "cli/read_only_disks.h"
 #include "config/option.h"
 
@@ -20,10 +21,7 @@ int dump(const Arguments& arguments) {
     return report({ErrorCode::kRefused, opened.error()});
   const inspect::Json dump = disks.loop().complete(
       inspect::dump(disks.loop().scheduler(), disks.pointers(), arguments.options));
-  constexpr auto kReplace = inspect::Json::error_handler_t::replace;
-  if (!print(speaks_json() ? dump.dump(1, ' ', /*ensure_ascii=*/true, kReplace) + "\n"
-                           : inspect::dump_as_text(dump)))
-    return kFailed;
+  if (!print(speaks_json() ? as_page(dump, 1) : inspect::dump_as_text(dump))) return kFailed;
   const auto is_away = [](const inspect::Json& disk) { return disk["kind"] == "unreachable"; };
   return std::any_of(dump["disks"].begin(), dump["disks"].end(), is_away) ? kUnavailable : kOk;
 }

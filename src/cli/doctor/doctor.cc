@@ -4,10 +4,10 @@
 
 #include <array>
 #include <cstdio>
-#include <nlohmann/json.hpp>
 
 #include "base/printable.h"
 #include "base/words.h"
+#include "cli/json.h"
 
 namespace tenure::doctor {
 namespace {
@@ -60,7 +60,7 @@ std::string as_text(const Findings& findings) {
 }
 
 std::string as_json(const Findings& findings) {
-  using Json = nlohmann::ordered_json;
+  using cli::Json;
   Json json{{"problems", count(findings, Level::kProblem)},
             {"warnings", count(findings, Level::kWarning)},
             {"findings", Json::array()}};
@@ -71,7 +71,7 @@ std::string as_json(const Findings& findings) {
          {"summary", finding.summary},
          {"remedy", finding.remedy.empty() ? Json() : Json(finding.remedy)}});
   }
-  return json.dump(2, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace) + "\n";
+  return cli::as_page(json);
 }
 
 }  // namespace tenure::doctor

@@ -10,6 +10,7 @@
 #include "cli/command.h"
 #include "cli/read_only_disks.h"
 #include "cli/status/status_facts.h"
+#include "cli/status/status_json.h"
 #include "cli/status/status_view.h"
 #include "config/option.h"
 #include "inspect/observer.h"
@@ -83,7 +84,10 @@ class Source {
 
 std::string render(Status status, const Arguments& arguments, size_t most_rows) {
   if (!arguments.hosts.empty()) narrow_to_hosts(status, arguments.hosts);
-  if (speaks_json()) return status_as_json(status, arguments.watch);
+  if (speaks_json()) {
+    const Json json = status_as_json(status);
+    return arguments.watch ? as_line(json) : as_page(json);
+  }
   const bool all = arguments.all || !arguments.hosts.empty();
   return status_as_text(
       status, {all ? SIZE_MAX : most_rows, !arguments.leases.empty(), !arguments.hosts.empty()});

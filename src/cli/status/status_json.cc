@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "cli/status/status_facts.h"
-#include "cli/status/status_view.h"
 
 namespace tenure::cli {
 namespace {
@@ -70,7 +69,7 @@ Json lease_as_json(const Status::Lease& lease) {
   return json;
 }
 
-std::string status_as_json(const Status& status, bool one_line) {
+Json status_as_json(const Status& status) {
   const std::optional<double>& age = status.renewed_ago_s;
   Json json{{"health", health_of(status).word},
             {"problem", or_null(status.problem)},
@@ -90,8 +89,7 @@ std::string status_as_json(const Status& status, bool one_line) {
   json["disks"] = each(status.disks, disk_as_json);
   json["hosts"] = each(status.hosts, [&](const auto& host) { return host_as_json(status, host); });
   json["leases"] = each(status.leases, lease_as_json);
-  return json.dump(one_line ? -1 : 2, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace) +
-         "\n";
+  return json;
 }
 
 }  // namespace tenure::cli

@@ -20,7 +20,4 @@ struct StatusStyle {
 };
 
 std::string status_as_text(const Status& status, const StatusStyle& style = {});
-// It ends with a newline, and has no other if `one_line`.
-std::string status_as_json(const Status& status, bool one_line = false);
-
 }  // namespace tenure::cli

@@ -5,6 +5,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/status/status_json.h"
+
 namespace tenure::cli {
 namespace {
 
@@ -29,7 +31,7 @@ TEST(StatusView, NamesStayText) {
   status.leases = {{name, {{name}}}};
   EXPECT_THAT(status_as_text(status), HasSubstr(R"(a\x0a\x1b[2J\u009b{}"é)"));
   EXPECT_THAT(status_as_text(status), testing::Not(HasSubstr("\x1b")));
-  EXPECT_EQ(nlohmann::json::parse(status_as_json(status))["leases"][0]["name"], name);
+  EXPECT_EQ(nlohmann::json::parse(as_page(status_as_json(status)))["leases"][0]["name"], name);
 }
 
 // Every host renewed 4 s ago, and holds `each` leases.
