@@ -11,14 +11,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-Json numbers_of(DiskSet disks) {
-  Json numbers = Json::array();
-  for (size_t place = 0; place < kMaxDisks; ++place) {
-    if (disks[place]) numbers.push_back(place);
-  }
-  return numbers;
-}
-
 // These take their structures apart by position, so that a new field cannot be forgotten here.
 
 // It leaves out `place` and `copy`, in which the disks rightly differ.
@@ -44,7 +36,7 @@ Json header(SectorView sector, SectorNo address) {
 Json notice(const Notice& notice) {
   const auto& [retired, drained, claimed, highest] = notice;
   return {{"retired", retired},
-          {"drained", numbers_of(drained)},
+          {"drained", places_in(drained)},
           {"claimed", claimed},
           {"highest", highest}};
 }
@@ -56,10 +48,10 @@ Json marks(const Marks& marks) {
   Json comparisons = Json::array();
   for (size_t set = 0; set < compared.size(); ++set) {
     if (compared[set] > 0)
-      comparisons.push_back({{"disks", numbers_of(set)}, {"times", compared[set]}});
+      comparisons.push_back({{"disks", places_in(set)}, {"times", compared[set]}});
   }
-  return {{"stale", numbers_of(stale)}, {"lost", lost},         {"healed", healed},
-          {"copies", copies},           {"admitted", admitted}, {"compared", comparisons}};
+  return {{"stale", places_in(stale)}, {"lost", lost},         {"healed", healed},
+          {"copies", copies},          {"admitted", admitted}, {"compared", comparisons}};
 }
 
 Json record(const Record& record) {
@@ -92,7 +84,7 @@ Json entry(const Entry& entry) {
             {"ticket", ticket}};
   if (taken != 0) json["taken"] = taken;
   if (offered_by != 0) json["offered_by"] = offered_by;
-  if (drained.any()) json["drained"] = numbers_of(drained);
+  if (drained.any()) json["drained"] = places_in(drained);
   if (has_value) json["has_value"] = true;
   if (state == EntryState::kValue) json["value"] = value;
   return json;
@@ -122,7 +114,7 @@ Json fields_of(const Part& part, SectorNo address, SectorView sector) {
     case Part::Kind::kDoor:
       return {{"epoch", stamp.epoch}};
     case Part::Kind::kNotices: {
-      const Notice one = decode_notices(sector)[(part.id - 1) % Layout::kNoticesPerPage];
+      const Notice one = decode_notices(sector)[Layout::place_in_notice_page(part.id)];
       return one == Notice() ? Json() : notice(one);
     }
     case Part::Kind::kMarks:

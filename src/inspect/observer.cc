@@ -25,7 +25,7 @@ bool is_proved(const Group& group, HostId id) {
     return copy && is_sound(*copy, group.cluster.id, sector) &&
            !group.marks().stale(member.copy->label().place);
   });
-  return 2 * sound > group.cluster.disks;
+  return sound >= majority_of(group.cluster.disks);
 }
 
 // The IDs whose areas may say who holds those leases.
@@ -74,7 +74,7 @@ bool is_closed(const Group& group) {
   const size_t closed = std::ranges::count_if(group.members, [](const Group::Member& member) {
     return member.copy->label().state != Label::State::kOpen;
   });
-  return 2 * closed > group.cluster.disks;
+  return closed >= majority_of(group.cluster.disks);
 }
 
 }  // namespace
@@ -100,7 +100,7 @@ Task<Status> Observer::look(std::vector<std::string> leases) {
   const std::vector<Status::Disk> disks = disk_table(snapshot);
   if (group != nullptr) {
     const size_t ok = std::ranges::count(disks, "ok", &Status::Disk::state);
-    if (2 * ok <= group->cluster.disks) {
+    if (ok < majority_of(group->cluster.disks)) {
       found = {.problem =
                    "no majority of disks, so what they show may be out of date. "
                    "`tenure dump` shows it"};

@@ -97,7 +97,7 @@ Range Group::area(HostId id) const {
 Notice Group::notice(HostId id) const {
   Notice merged;
   for (const SectorView copy : intact(cluster.layout.notice_page(id))) {
-    merged.merge(decode_notices(copy)[(id - 1) % Layout::kNoticesPerPage]);
+    merged.merge(decode_notices(copy)[Layout::place_in_notice_page(id)]);
   }
   return merged;
 }

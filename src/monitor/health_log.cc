@@ -72,17 +72,13 @@ Duration HealthLog::renewed(const Renewal& renewal, const Vitals& vitals) {
   const Duration late = renewal.acknowledged - due;
   if (late < kLate) return late;
   const Timers& timers = vitals.cluster->timers;
-  std::vector<size_t> disks;
-  for (size_t place = 0; place < vitals.disks.size(); ++place) {
-    if (renewal.disks[place]) disks.push_back(place);
-  }
   scheduler_.log(LogLevel::kWarning,
                  "renewal {} was {:.1f} s late, with {:.1f} s to spare: it waited {:.1f} s to be "
                  "sent, and {:.1f} s for disks {}",
                  renewal.number, to_seconds(late),
                  to_seconds(timers.expiry - timers.renew - (renewal.acknowledged - renewal.due)),
                  to_seconds(renewal.sent - due), to_seconds(renewal.acknowledged - renewal.sent),
-                 fmt::join(disks, " and "));
+                 fmt::join(places_in(renewal.disks), " and "));
   return late;
 }
 

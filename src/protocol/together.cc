@@ -11,7 +11,6 @@ using Ending = AcquireResult::Outcome;
 
 // How long a refusal waits for other hosts to see that nothing was kept.
 constexpr Duration kReleasePatience = 3s;
-constexpr Duration kLongestWait = std::chrono::years(10);
 
 }  // namespace
 

@@ -17,6 +17,14 @@ Result<> check_name(std::string_view kind, std::string_view name, size_t most) {
 
 }  // namespace
 
+std::vector<uint32_t> places_in(DiskSet disks) {
+  std::vector<uint32_t> places;
+  for (uint32_t place = 0; place < kMaxDisks; ++place) {
+    if (disks[place]) places.push_back(place);
+  }
+  return places;
+}
+
 Result<> check_disk_count(size_t disks) {
   if (disks % 2 == 1 && disks <= kMaxDisks) return {};
   return failure("list 1, 3 or 5 disks");

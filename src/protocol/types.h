@@ -3,6 +3,7 @@
 #include <bitset>
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "base/time.h"
@@ -21,12 +22,15 @@ inline constexpr size_t kMaxHostNameBytes = 64;
 inline constexpr size_t kMaxLeasesPerHost = 4096;
 inline constexpr size_t kMaxValueBytes = 200;
 inline constexpr size_t kMaxWatchedLeases = 1024;
+// Longer ones are cut to this, so that no deadline overflows.
+inline constexpr Duration kLongestWait = std::chrono::years(10);
 // A client that polls comes back soon, and should not cost a write and a survey each time.
 inline constexpr Duration kWatchLinger = 10s;
 
 // Disks by their place in the list given at format time, from 0.
 using DiskSet = std::bitset<kMaxDisks>;
 
+std::vector<uint32_t> places_in(DiskSet disks);
 constexpr size_t majority_of(size_t disks) { return disks / 2 + 1; }
 
 Result<> check_disk_count(size_t disks);

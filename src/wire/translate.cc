@@ -77,9 +77,7 @@ Error cancelled_error() { return {ErrorCode::kCancelled, "the request was cancel
 Error to_error(AcquireResult result) {
   Error error{code_of(result.outcome), std::move(result.reason),
               to_client(std::move(result.holder))};
-  for (uint32_t disk = 0; disk < kMaxDisks; ++disk) {
-    if (result.disks[disk]) error.disks.push_back(disk);
-  }
+  error.disks = places_in(result.disks);
   return error;
 }
 

@@ -4,16 +4,17 @@
 #include <unordered_set>
 
 #include "daemon/sessions/session.h"
+#include "protocol/layout/entry.h"
 #include "protocol/repair.h"
 #include "wire/translate.h"
 
 namespace tenure {
 namespace {
 
-// Of the host's kMaxLeasesPerHost. A long name or a value may need a sector, which holds four.
+// Of the host's kMaxLeasesPerHost. A long name or a value may need a whole sector.
 size_t places_for(const LeaseRequest& lease) {
-  constexpr size_t kShortName = 94;
-  return (lease.name.size() <= kShortName ? 1 : 4) + (lease.value.empty() ? 0 : 4);
+  return (lease.name.size() <= kShortNameBytes ? 1 : kLeasesPerSector) +
+         (lease.value.empty() ? 0 : kLeasesPerSector);
 }
 
 }  // namespace

@@ -1,13 +1,10 @@
 #include "daemon/sessions/watching.h"
 
+#include "protocol/layout/entry.h"
 #include "wire/translate.h"
 
 namespace tenure {
 namespace {
-
-// Of the host's room for leases, for an unprivileged user. A value, or a watch on a long name, may
-// need a sector.
-constexpr size_t kPlacesInSector = 4;
 
 // The client may have seen a later term by other means than this host's watch.
 bool is_news(const Leader& leader, const wire::Watch& seen) {
@@ -18,14 +15,16 @@ bool is_news(const Leader& leader, const wire::Watch& seen) {
 
 }  // namespace
 
+// A watch counts as a sector of the host's room for leases, as a long name or a value does.
 Result<> Watching::add(const wire::Watch& seen, const User& user) {
   if (open_.size() >= kMost) return failure("a client may have {} watches open", kMost);
   return check_value(seen.value)
-      .and_then([&] { return user.check_room(Users::kLeases, kPlacesInSector); })
+      .and_then([&] { return user.check_room(Users::kLeases, kLeasesPerSector); })
       .and_then([&] { return host_.watched_names().charge(user, seen.lease); })
       .map([&](std::shared_ptr<void> name) {
-        open_[seen.id] = {.places = std::make_shared<Charge>(user, Users::kLeases, kPlacesInSector),
-                          .name = std::move(name)};
+        open_[seen.id] = {
+            .places = std::make_shared<Charge>(user, Users::kLeases, kLeasesPerSector),
+            .name = std::move(name)};
         follow(seen);
       });
 }

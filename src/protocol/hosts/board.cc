@@ -18,7 +18,7 @@ Board::Board(Disks& disks, std::function<void(HostId)> on_news)
 }
 
 bool Board::learn(HostId id, const Notice& notice) {
-  Notice& known = pages_[page_of(id)].notices[(id - 1) % Layout::kNoticesPerPage];
+  Notice& known = pages_[page_of(id)].notices[Layout::place_in_notice_page(id)];
   const Notice before = known;
   known.merge(notice);
   if (known.retired > before.retired) retired_at_[id] = disks_.scheduler().now();

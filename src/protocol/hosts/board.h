@@ -16,7 +16,7 @@ class Board {
   Board(Disks& disks, std::function<void(HostId)> on_news);
 
   const Notice& operator[](HostId id) const {
-    return pages_[page_of(id)].notices[(id - 1) % Layout::kNoticesPerPage];
+    return pages_[page_of(id)].notices[Layout::place_in_notice_page(id)];
   }
   // When this host learned that the ID's retired epoch had ended.
   Time retired_at(HostId id) const { return retired_at_[id]; }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/layout/filter.h"
+#include "protocol/layout/layout.h"
 #include "protocol/layout/sector.h"
 
 namespace tenure {
@@ -52,6 +53,11 @@ struct Entry {
 inline constexpr size_t kEntryBytesPerSector = kPayloadBytes - 8 - 1;
 static_assert(Entry{.state = EntryState::kValue}.bytes() + kMaxLeaseNameBytes + kMaxValueBytes <=
               kEntryBytesPerSector);
+
+// A host has room for kMaxLeasesPerHost leases whose names are no longer than kShortNameBytes.
+inline constexpr size_t kLeasesPerSector = kMaxLeasesPerHost / Layout::kAreaSectors;
+inline constexpr size_t kShortNameBytes = kEntryBytesPerSector / kLeasesPerSector - Entry{}.bytes();
+static_assert(kShortNameBytes == 94, "the manual gives this number");
 
 // A word for people.
 std::string_view name_of(EntryState state);

@@ -36,6 +36,7 @@ struct Layout {
   SectorNo notice_page(HostId id) const {
     return doors(host_ids).end() + (id - 1) / kNoticesPerPage;
   }
+  static size_t place_in_notice_page(HostId id) { return (id - 1) % kNoticesPerPage; }
   SectorNo marks() const { return notice_page(host_ids) + 1; }
   SectorNo record(HostId id) const { return marks() + id; }
   SectorNo area(HostId id) const { return table().end() + SectorNo{id - 1} * kAreaSectors; }

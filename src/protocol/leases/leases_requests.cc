@@ -11,7 +11,6 @@ namespace {
 using Kind = Outcome::Kind;
 
 constexpr size_t kMostNamesInPlay = 4 * kMaxLeasesPerHost;
-constexpr Duration kLongestWait = std::chrono::years(10);
 // Ballots that only collide show no holder, so even a request that does not wait tries this long.
 constexpr Duration kPatienceWithRivals = 3s;
 constexpr Duration kCheckObstaclesEvery = 250ms;

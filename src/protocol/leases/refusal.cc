@@ -1,18 +1,12 @@
 #include "protocol/leases/refusal.h"
 
+#include <fmt/format.h>
+
 namespace tenure {
 namespace {
 
 using Kind = Outcome::Kind;
 using Answer = AcquireResult::Outcome;
-
-std::string describe(DiskSet disks) {
-  std::string list;
-  for (size_t place = 0; place < kMaxDisks; ++place) {
-    if (disks[place]) list += fmt::format("{}disk {}", list.empty() ? "" : " and ", place);
-  }
-  return list;
-}
 
 }  // namespace
 
@@ -45,8 +39,8 @@ AcquireResult explain(const Outcome& refusal, const AcquireRequest& request) {
         return unavailable("only a disk that cannot be read can say whether the offer was taken");
       return {
           Answer::kUnavailable, 0, host.generation != 0 ? std::optional(host) : std::nullopt,
-          fmt::format("its last holder is gone, but its writes may still land on {}{}",
-                      describe(refusal.undrained),
+          fmt::format("its last holder is gone, but its writes may still land on disk {}{}",
+                      fmt::join(places_in(refusal.undrained), " and disk "),
                       request.image_disks ? "" : "; no image disk was named, so all must drain"),
           refusal.undrained};
     case Kind::kQueued:
@@ -58,8 +52,8 @@ AcquireResult explain(const Outcome& refusal, const AcquireRequest& request) {
     case Kind::kFull:
       return refused(
           fmt::format("this host has no room for another lease: the limit is {}, and fewer if "
-                      "names pass 94 bytes or there are many values",
-                      kMaxLeasesPerHost));
+                      "names pass {} bytes or there are many values",
+                      kMaxLeasesPerHost, kShortNameBytes));
     default:
       return {taken, 0, std::nullopt,
               fmt::format("host {} (ID {}) is taking it", host.host_name, host.id)};

@@ -35,7 +35,7 @@ Record Remains::record(HostId id) const {
 
 Notice Remains::notice(HostId id) const {
   const SectorNo page = layout().notice_page(id);
-  return intact(page) ? decode_notices(bytes(page))[(id - 1) % Layout::kNoticesPerPage] : Notice();
+  return intact(page) ? decode_notices(bytes(page))[Layout::place_in_notice_page(id)] : Notice();
 }
 
 Marks Remains::marks() const {
