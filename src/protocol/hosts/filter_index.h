@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <set>
+#include <span>
 #include <vector>
 
 #include "protocol/layout/filter.h"
@@ -22,6 +24,8 @@ class FilterIndex {
   bool matches(HostId id, const Filter::Positions& positions) const;
   // In rising order.
   std::vector<HostId> matches(const Filter::Positions& positions) const;
+  // Those that show the lease in any of the states.
+  std::set<HostId> showing(const LeaseKey& key, std::span<const EntryState> states) const;
 
  private:
   struct Block {

@@ -25,6 +25,9 @@ enum class EntryState : uint8_t {
   kWatching = 12,  // Only ever in a filter.
 };
 
+// A host that holds a lease alone, or offers it, shows it in one of these.
+inline constexpr std::array kExclusiveStates{EntryState::kHeld, EntryState::kClaiming};
+
 // A hash of a lease's name. Names that share one only cost each other an extra read.
 struct LeaseKey {
   uint64_t low = 0;

@@ -11,13 +11,9 @@ constexpr int kMostRereads = 3;
 std::vector<HostId> hosts_to_read(const Roster& roster, const std::vector<std::string>& leases) {
   if (leases.empty()) return roster.live_ids();
   std::set<HostId> ids;
-  for (const std::string& lease : leases) {
-    for (const EntryState state : kHoldingStates) {
-      for (const HostId id :
-           roster.filters().matches(Filter::positions(LeaseKey::of(lease), state)))
-        if (roster.in_use(id)) ids.insert(id);
-    }
-  }
+  for (const std::string& lease : leases)
+    ids.merge(roster.filters().showing(LeaseKey::of(lease), kHoldingStates));
+  std::erase_if(ids, [&](HostId id) { return !roster.in_use(id); });
   return {ids.begin(), ids.end()};
 }
 

@@ -180,11 +180,7 @@ Task<> Handovers::settle_debts() {
 }
 
 std::set<HostId> Handovers::givers_of(const std::string& lease) const {
-  std::set<HostId> givers;
-  for (const EntryState state : {EntryState::kHeld, EntryState::kClaiming}) {
-    for (const HostId id : roster_.filters().matches(Filter::positions(LeaseKey::of(lease), state)))
-      givers.insert(id);
-  }
+  std::set<HostId> givers = roster_.filters().showing(LeaseKey::of(lease), kExclusiveStates);
   givers.erase(member_.id());
   return givers;
 }

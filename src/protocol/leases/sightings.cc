@@ -8,12 +8,8 @@
 namespace tenure {
 
 Task<bool> Sightings::update() {
-  std::set<HostId> ids;
-  for (const EntryState state : {EntryState::kHeld, EntryState::kClaiming}) {
-    for (const HostId id : roster_.filters().matches(Filter::positions(key_, state))) {
-      if (roster_.in_use(id)) ids.insert(id);
-    }
-  }
+  std::set<HostId> ids = roster_.filters().showing(key_, kExclusiveStates);
+  std::erase_if(ids, [this](HostId id) { return !roster_.in_use(id); });
   std::erase_if(hosts_, [&](const auto& host) { return !ids.contains(host.first); });
   bool settled = true;
   for (const HostId id : ids) {
