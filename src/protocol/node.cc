@@ -3,9 +3,9 @@
 #include "protocol/hosts/admission.h"
 #include "protocol/hosts/joiner.h"
 #include "protocol/hosts/lookout.h"
-#include "protocol/leases/directory.h"
 #include "protocol/leases/leases.h"
 #include "protocol/repair.h"
+#include "protocol/status.h"
 #include "protocol/storage/disk_status.h"
 #include "protocol/storage/identify.h"
 
@@ -228,22 +228,7 @@ class Node::Impl {
     if (member_ && !ended_)
       co_await member_->mirror().await_majority(member_->mirror().touch(),
                                                 scheduler_.now() + kStatusPatience / 3);
-    const From from = disks_.is_majority(disks_.trusted()) ? From::kMajority : From::kAll;
-    const Reading reading = co_await roster_->read(disks_.layout().table(), from);
-    // A disk that may have forgotten proves nothing, unless every other has answered too.
-    if (from == From::kAll && !disks_.is_everything(reading.answered())) co_return false;
-    status.hosts = roster_->hosts();
-    if (const std::optional<HostId> id = co_await find_unknown_record(disks_, *roster_, reading)) {
-      status.problem = describe_unknown_record(*id);
-      co_return true;
-    }
-    Result<std::vector<LeaseStatus>> found = co_await look_up_holders(*roster_, *areas_, leases);
-    if (found) {
-      status.leases = std::move(*found);
-    } else {
-      status.problem = found.error();
-    }
-    co_return true;
+    co_return co_await read_hosts_and_leases(disks_, *roster_, *areas_, leases, status);
   }
 
   // A host that has just connected to a blank disk trusts the others only after a fence time.

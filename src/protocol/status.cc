@@ -1,0 +1,27 @@
+#include "protocol/status.h"
+
+#include "protocol/leases/directory.h"
+
+namespace tenure {
+
+Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
+                                 const std::vector<std::string>& leases, ClusterStatus& status) {
+  const From from = disks.is_majority(disks.trusted()) ? From::kMajority : From::kAll;
+  const Reading reading = co_await roster.read(disks.layout().table(), from);
+  // A disk that may have forgotten proves nothing, unless every other has answered too.
+  if (from == From::kAll && !disks.is_everything(reading.answered())) co_return false;
+  status.hosts = roster.hosts();
+  if (const std::optional<HostId> id = co_await find_unknown_record(disks, roster, reading)) {
+    status.problem = describe_unknown_record(*id);
+    co_return true;
+  }
+  Result<std::vector<LeaseStatus>> found = co_await look_up_holders(roster, areas, leases);
+  if (found) {
+    status.leases = std::move(*found);
+  } else {
+    status.problem = found.error();
+  }
+  co_return true;
+}
+
+}  // namespace tenure
