@@ -6,7 +6,8 @@
 
 namespace tenure {
 
-// Lets a few coroutines through at a time, in rising order of floor and then round again.
+// Lets a few coroutines through at a time, in rising order of the number that each gives (its
+// floor, as in a building), and then round again.
 class Elevator {
  public:
   // A place in line, and then one of the slots, for as long as it lives.

@@ -8,8 +8,8 @@
 
 namespace tenure {
 
-// Threads for one disk's blocking calls. They start on demand, and all but one end when idle.
-// Nothing here waits for them, not even the destructor: a stalled disk may never let them go.
+// Threads for blocking calls, such as one disk's. They start on demand, and all but one end when
+// idle. Nothing here waits for them, not even the destructor: a stalled disk may never let them go.
 class IoThreads {
  public:
   // 800 daemons on three disks then stay within one machine's 32,768 process IDs.

@@ -18,6 +18,7 @@ struct Setback {
   std::string reason;
 };
 
+// The result of an operator's command, such as a repair.
 template <typename T = void>
 using Chore = tl::expected<T, Setback>;
 
@@ -25,6 +26,7 @@ inline tl::unexpected<Setback> setback(Setback::Kind kind, std::string reason) {
   return tl::make_unexpected(Setback{kind, std::move(reason)});
 }
 
+// Gives a failure its kind.
 inline Chore<> as(Setback::Kind kind, Result<> result) {
   return result ? Chore<>() : setback(kind, std::move(result.error()));
 }

@@ -83,7 +83,7 @@ class Membership {
   Ledger ledger_;
   Time date_;              // When the last renewal that a majority acknowledged was first sent.
   Time renewed_;           // When the newest renewal was, acknowledged or not.
-  bool renewing_ = false;  // It is not.
+  bool renewing_ = false;  // The newest is not acknowledged yet.
   bool signed_off_ = false;
   bool paused_ = false;
   Notebook* notebook_ = nullptr;

@@ -7,8 +7,8 @@ namespace {
 
 constexpr Duration kRetryBadSectorAfter = 500ms;
 
-// The doors can show that nobody has the ID. Its verdict then says
-// how much the record may be hiding.
+// The doors can show that nobody has the ID. Its verdict then says how much the record may be
+// hiding.
 Task<bool> is_harmless(Disks& disks, Roster& roster, HostId id) {
   const Range doors = disks.layout().doors(id);
   const Reading reading = co_await roster.read(doors, From::kMajority);

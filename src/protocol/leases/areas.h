@@ -62,8 +62,8 @@ class Areas {
 
   Disks& disks_;
   Roster& roster_;
-  // Renewals share the connections, and must never queue behind many of these reads.
   const uint64_t salt_ = disks_.scheduler().random();
+  // Renewals share the connections, and must never queue behind many of these reads.
   Elevator reads_{disks_.scheduler(), 12};
 
   std::map<HostId, Host> hosts_;

@@ -87,7 +87,7 @@ struct Bid {
   DiskSet drained;               // For the giver's grant. There has been no holder since.
   Generation taken = 0;          // Offers up to this generation have been taken.
   bool may_be_taken = false;     // By a dead host whose area could not be read.
-  Generation must_exceed = 0;
+  Generation must_exceed = 0;    // The highest floor or generation that a suspect has shown.
 };
 
 }  // namespace tenure

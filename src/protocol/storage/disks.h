@@ -32,8 +32,11 @@ class Disks {
     return set;
   }
   DiskSet all() const { return (1U << size()) - 1; }
+  // Connected, and labelled as this cluster's disk for their place.
   DiskSet usable() const;
+  // Usable, and neither failing nor silent.
   DiskSet answering() const;
+  // Those that may vote in reads: see Link::trusted.
   DiskSet trusted() const;
   DiskSet blank() const;
   // Those last seen closed or sealed for maintenance, or with a later revision.
