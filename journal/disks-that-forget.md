@@ -70,3 +70,6 @@ because every host had the same disk in each place.
    join. A sector that only a repair writes would be simpler, but still could not be mended safely.
 3. A hidden record was drained for only by a blind host. If its disks forgot in turn, a complete audit found
    nothing hidden, and the grant came before the drain.
+
+Seeds now give some hosts a wrong disk, or leave them the old one during a repair. They found one fault, in 2 seeds
+of 30,000: a host that got the new address late missed its own record there, and marked a sound disk stale for a fence time.

@@ -99,6 +99,7 @@ Task<> Mirror::keep_up(size_t place) {
     // It has covered up any loss. After a stall, a renewal has no time for a needless read.
     unchecked_.reset(place);
     progress_.acknowledged[place] = copy.version;
+    progress_.acknowledged_by[place] = link.label().copy;
     progress_.unended.reset(place);
     source_.on_progress();
     copies_[place] = std::move(copy);
@@ -109,7 +110,8 @@ Task<> Mirror::keep_up(size_t place) {
 // Returns whether the disk answered.
 Task<bool> Mirror::check(size_t place) {
   const Extent acknowledged = copies_[place].first;
-  if (acknowledged.data) {
+  // A new disk has not lost what the one that it replaced acknowledged.
+  if (acknowledged.data && disks_[place].label().copy <= progress_.acknowledged_by[place]) {
     const Buffer found = co_await disks_[place].read({acknowledged.first});
     if (!found) {
       co_await disks_.scheduler().sleep(kRetryAfter);

@@ -32,6 +32,7 @@ class Mirror {
   struct Progress {
     Version composed = 0;
     std::array<Version, kMaxDisks> acknowledged{};
+    std::array<uint32_t, kMaxDisks> acknowledged_by{};  // Each disk's Label::copy then.
     DiskSet unended;  // The last write to these was not acknowledged, so it may still land.
   };
 

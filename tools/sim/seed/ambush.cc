@@ -77,7 +77,9 @@ void Ambush::forget_before_an_old_answer() {
 // The disk loses the victim's win, or just its last renewal.
 void Ambush::forget_after_the_win() {
   const auto hide = [this] {
-    story_.cut({rival_}, victims_disks_, Cut::kLoseRequests, 3 * fence());
+    if (random_.chance(0.75))
+      return story_.cut({rival_}, victims_disks_, Cut::kLoseRequests, 3 * fence());
+    for (const DiskNumber disk : victims_disks_) contents_.wrong_path({rival_}, disk, 3 * fence());
   };
   const bool hidden_early = random_.chance(0.7);
   if (hidden_early) hide();

@@ -41,6 +41,29 @@ void ContentFaults::wrong_disk(DiskNumber disk, Duration length) {
   });
 }
 
+void ContentFaults::wrong_path(const Hosts& hosts, DiskNumber disk, Duration length) {
+  // The operator may be about to repair whatever a host has in that place.
+  if (watch_ && watch_->disk() == disk) return;
+  context_.reach("sim: some hosts have the wrong disk");
+  // Not another cluster's disk: a host that had a majority of those would rightly join that
+  // cluster.
+  const DiskNumber twin = (disk + 1) % world_.setup().disks;
+  const bool blank = twin == disk || busy_ || context_.random.chance(0.7);
+  const Storage wrong = blank ? world_.blank_disk() : world_.array(twin).storage();
+  const std::shared_ptr<const Storage> used = faults_.divert(hosts, disk, wrong, length);
+  context_.timeline.after(length, [=, this] {
+    if (!used->same_contents(wrong))
+      context_.fail("a host wrote to the wrong disk in place {}", disk);
+  });
+}
+
+void ContentFaults::replace_disk(DiskNumber disk, const Hosts& laggards, Duration length) {
+  if (!may_forget(disk)) return;
+  context_.reach("sim: some hosts keep a disk that is replaced");
+  faults_.divert(laggards, disk, world_.array(disk).storage(), length);
+  empty_disk(disk);
+}
+
 bool ContentFaults::may_forget(DiskNumber disk) {
   return !busy_ && MinorityWatch(world_, disk).assumption_holds();
 }
@@ -134,7 +157,7 @@ void ContentFaults::operate(DiskNumber disk) {
     if (returned_ || !watch_) return;
     operate(disk);
     if (has_no_header(disk)) return wipe(disk);
-    const Hosts members = world_.members();
+    const Hosts members = members_with_the_right(disk);
     if (members.empty()) return;
     Clients& clients = world_.boot(context_.random.pick(members))->clients();
     const uint32_t label = world_.array(disk).storage().label();
@@ -148,6 +171,15 @@ void ContentFaults::operate(DiskNumber disk) {
       }
     });
   });
+}
+
+Hosts ContentFaults::members_with_the_right(DiskNumber disk) {
+  Hosts hosts = world_.members();
+  std::erase_if(hosts, [&](HostNumber host) {
+    return world_.array(disk).diversion(host) ||
+           world_.boot(host)->daemon().connection(disk).diverted();
+  });
+  return hosts;
 }
 
 bool ContentFaults::has_no_header(DiskNumber disk) {

@@ -16,11 +16,15 @@ class ContentFaults {
 
   // Another cluster's disk, or a copy of another of ours, takes its place for a while.
   void wrong_disk(DiskNumber disk, Duration length);
+  // Only these hosts have a blank or a wrong disk in its place. It may overlap any other fault.
+  void wrong_path(const Hosts& hosts, DiskNumber disk, Duration length);
   // The disk comes back, after `age`, as it is now.
   void old_disk(DiskNumber disk, Duration age);
   void restore(DiskNumber disk, const Storage& copy, const Faults::Notice& notice);
   // An operator repairs it.
   void empty_disk(DiskNumber disk);
+  // The same at a new address, while the `laggards` go on using the old disk for a while.
+  void replace_disk(DiskNumber disk, const Hosts& laggards, Duration length);
   void corrupt_sector(DiskNumber disk);
 
   bool idle() const { return !busy_; }
@@ -37,6 +41,7 @@ class ContentFaults {
   void replace(DiskNumber disk, Storage contents, Step returned);
   void follow(DiskNumber disk, bool lost_writes);
   void operate(DiskNumber disk);
+  Hosts members_with_the_right(DiskNumber disk);
   bool has_no_header(DiskNumber disk);
   void wipe(DiskNumber disk);
   void waive_progress(DiskNumber disk, SectorNo sector);

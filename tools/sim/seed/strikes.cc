@@ -28,11 +28,13 @@ std::vector<Strikes::Kind> Strikes::kinds(bool forgetting) {
       {"blip", &Strikes::blip},
       {"crash disk", &Strikes::crash_disk},
       {"wrong disk", &Strikes::wrong_disk},
+      {"wrong path", &Strikes::wrong_path},
   };
   if (!forgetting) return kinds;
   kinds.insert(kinds.end(), {{"old disk", &Strikes::old_disk},
                              {"forget a grant", &Strikes::forget_a_grant},
                              {"empty disk", &Strikes::empty_disk},
+                             {"replace disk", &Strikes::replace_disk},
                              {"corrupt sector", &Strikes::corrupt_sector}});
   return kinds;
 }
@@ -68,6 +70,12 @@ Disks Strikes::disks_around(DiskNumber disk) {
   if (choice == 2) std::erase(disks, disk);
   if (choice == 3) disks = random_.some(random_.between(1, disks.size()), disks.size());
   return disks;
+}
+
+// That host, or any but not all.
+Hosts Strikes::hosts_around(HostNumber host) {
+  const uint32_t hosts = world_.setup().hosts;
+  return random_.chance(0.5) ? Hosts{host} : random_.some(random_.between(1, hosts - 1), hosts);
 }
 
 Cut Strikes::any_cut() {
@@ -260,6 +268,10 @@ void Strikes::wrong_disk(Target target) {
   later({}, [=, this] { contents_.wrong_disk(target.disk, length()); });
 }
 
+void Strikes::wrong_path(Target target) {
+  later({}, [=, this] { contents_.wrong_path(hosts_around(target.host), target.disk, length()); });
+}
+
 void Strikes::old_disk(Target target) {
   later({}, [=, this] { contents_.old_disk(target.disk, length()); });
 }
@@ -282,6 +294,15 @@ void Strikes::forget_a_grant(Target target) {
 
 void Strikes::empty_disk(Target target) {
   later({}, [=, this] { contents_.empty_disk(target.disk); });
+}
+
+// A split may leave the two sides majorities that meet only in that place.
+void Strikes::replace_disk(Target target) {
+  later({}, [=, this] {
+    const Duration fence = world_.setup().timers.fence;
+    contents_.replace_disk(target.disk, hosts_around(target.host), random_.between(1s, 4 * fence));
+    if (random_.chance(0.5)) later(random_.up_to(fence), [=, this] { split(target); });
+  });
 }
 
 void Strikes::corrupt_sector(Target target) {

@@ -52,14 +52,17 @@ class Strikes {
   void blip(Target target);
   void crash_disk(Target target);
   void wrong_disk(Target target);
+  void wrong_path(Target target);
   void old_disk(Target target);
   void forget_a_grant(Target target);
   void empty_disk(Target target);
+  void replace_disk(Target target);
   void corrupt_sector(Target target);
 
   Duration length();
   std::optional<Duration> length_or_never();
   Disks disks_around(DiskNumber disk);
+  Hosts hosts_around(HostNumber host);
   Cut any_cut();
   void freeze_feeder_to_the_brink(HostNumber host, uint32_t times);
   void later(Duration delay, Step step);

@@ -146,5 +146,20 @@ TEST(Repair, WaitsUntilAHostThatHasJustReconnectedTrustsTheOtherDisks) {
   EXPECT_TRUE(cluster.repair(kRival, kC));
 }
 
+TEST(Repair, AHostThatGetsTheNewAddressLateDoesNotMarkTheNewDiskStale) {
+  for (const bool reloads : {false, true}) {
+    Stage cluster;
+    cluster.divert({kWitness}, kC, cluster.contents(kC), 2min);
+    cluster.swap_disk(kC, cluster.world.blank_disk());
+    cluster.wait(5s);
+    ASSERT_TRUE(cluster.repair(kRival, kC));
+    cluster.wait(100s);
+    ASSERT_EQ(cluster.state_of(kC, kRival), DiskState::kOk);
+    if (reloads) cluster.kill_daemon(kWitness, 100ms);
+    cluster.wait(30s);
+    EXPECT_EQ(cluster.state_of(kC, kWitness), DiskState::kOk);
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim

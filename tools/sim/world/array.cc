@@ -113,8 +113,7 @@ void Array::apply_next_piece(Request& request) {
     return std::span(bytes).subspan(piece.offset * kSectorBytes, piece.count * kSectorBytes);
   };
 
-  std::optional<Storage>& other = paths_[request.host].other;
-  Storage& storage = other ? *other : storage_;
+  Storage& storage = request.diversion ? *request.diversion : storage_;
   if (request.kind == Request::Kind::kWrite) {
     storage.write(request.first + piece.offset, part_of(*request.data));
   } else if (request.kind == Request::Kind::kImageWrite) {
@@ -172,7 +171,7 @@ void Array::note_steady_answers(Instant since) {
 void Array::end_now(Request& write) {
   write.ended = true;
   const bool arrives = write.lingering || !paths_[write.host].has(Cut::kHoldRequests);
-  if (write.deliverable && arrives && write.label == storage_.label()) {
+  if (write.deliverable && arrives && (write.diversion || write.label == storage_.label())) {
     context_.reach("sim: an abandoned write lands at the last moment");
     do apply_next_piece(write);
     while (!write.pieces.empty());

@@ -54,7 +54,7 @@ class Array {
   // Changes whenever the array breaks its connections.
   uint32_t session() const { return session_; }
   bool accepts(HostNumber host) const { return up_ && paths_[host].cuts == Path::Cuts{}; }
-  bool serves(HostNumber host) const { return accepts(host) && stalls_ == 0; }
+  bool serves(HostNumber host) const { return accepts(host) && stalls_ == 0 && !diversion(host); }
   bool serves_well(HostNumber host) const { return serves(host) && speeds_.size() == 1; }
 
   void submit(RequestPtr request);
@@ -72,8 +72,11 @@ class Array {
   void mend(HostNumber host, Cut cut);
   // Other requests overtake it. Zero undoes this.
   void delay_next_write(HostNumber host, Duration delay) { paths_[host].next_write_delay = delay; }
-  // The host's address for this place leads to another disk, with these contents.
-  void divert(HostNumber host, Storage contents) { paths_[host].other = std::move(contents); }
+  // From its next connection, the host's address for this place leads to another disk, or to this
+  // one again if that is null.
+  void divert(HostNumber host, std::shared_ptr<Storage> to) { paths_[host].other = std::move(to); }
+  void divert(HostNumber host, const Storage& to) { divert(host, std::make_shared<Storage>(to)); }
+  const std::shared_ptr<Storage>& diversion(HostNumber host) const { return paths_[host].other; }
   void stall() { ++stalls_; }
   void resume();
   Slowdown slow_down(Speed speed) { return speeds_.insert(speeds_.end(), speed); }
@@ -93,7 +96,7 @@ class Array {
 
     Cuts cuts{};
     Duration next_write_delay{};
-    std::optional<Storage> other;
+    std::shared_ptr<Storage> other;
     std::vector<RequestPtr> held_requests;
     std::vector<RequestPtr> held_replies;
   };

@@ -34,6 +34,7 @@ void Connection::send(Request fields, Done done) {
   request->host = host_;
   request->session = session_;
   request->label = label_;
+  if (request->kind != Request::Kind::kImageWrite) request->diversion = diversion_;
   if (request->writes()) {
     std::erase_if(writes_, [](const RequestPtr& write) { return write->ended; });
     if (request->kind == Request::Kind::kWrite) {
@@ -173,6 +174,7 @@ void Connection::open() {
   ++connections_;
   session_ = array_.session();
   label_ = array_.storage().label();
+  diversion_ = array_.diversion(host_);
   listener_();
 }
 

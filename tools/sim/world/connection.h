@@ -41,6 +41,8 @@ class Connection final : public Disk {
   // Breaks the connection. The process notices after `delay`, and connects again.
   void sever(Duration delay);
 
+  bool diverted() const { return diversion_ != nullptr; }
+
   // For the array.
   void answer(RequestPtr request, Duration delay);
   void refuse(RequestPtr request, Duration delay);
@@ -78,6 +80,7 @@ class Connection final : public Disk {
   uint64_t connections_ = 0;
   uint32_t session_ = 0;
   uint32_t label_ = 0;
+  std::shared_ptr<Storage> diversion_;
 
   uint64_t last_id_ = 0;
   uint64_t given_up_ = 0;   // Requests up to this one get no answer.

@@ -110,6 +110,24 @@ void Faults::blip(const Hosts& hosts, const Disks& disks) {
   }
 }
 
+std::shared_ptr<const Storage> Faults::divert(Hosts hosts, DiskNumber disk, const Storage& other,
+                                              Duration length) {
+  auto shared = std::make_shared<Storage>(other);
+  std::erase_if(hosts,
+                [&](HostNumber host) { return world_.array(disk).diversion(host) != nullptr; });
+  if (hosts.empty()) return shared;
+  context_.trace("FAULT hosts {} have another disk in place {} for {} s", hosts, disk,
+                 to_seconds(length));
+  note(Trouble::Kind::kOtherDiskFault, hosts, {disk}, length);
+  const auto lead_to = [this, hosts, disk](const std::shared_ptr<Storage>& storage) {
+    for (const HostNumber host : hosts) world_.array(disk).divert(host, storage);
+    blip(hosts, {disk});
+  };
+  lead_to(shared);
+  impose(Action::kCut, {}, length, [lead_to] { lead_to(nullptr); });
+  return shared;
+}
+
 void Faults::kill_disk(DiskNumber disk, Duration notice) {
   if (killed_[disk]) return;
   context_.trace("FAULT disk {} crashes", disk);

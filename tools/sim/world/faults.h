@@ -44,6 +44,10 @@ class Faults {
   // Holds up only the host's next write to each disk, if it is sent soon.
   void delay_write(HostNumber host, const Disks& disks, Duration length);
   void blip(const Hosts& hosts, const Disks& disks);
+  // For a while, the hosts' address for that place leads to another disk, which they share. It is
+  // returned. A host that is diverted already stays as it is.
+  std::shared_ptr<const Storage> divert(Hosts hosts, DiskNumber disk, const Storage& other,
+                                        Duration length);
   // Each host notices at its own time, within `notice`.
   void kill_disk(DiskNumber disk, Duration notice = 1ms);
   void start_disk(DiskNumber disk);

@@ -12,6 +12,7 @@
 namespace tenure::sim {
 
 class Connection;
+class Storage;
 
 // What a holder writes to its image.
 struct ImageTag {
@@ -38,8 +39,9 @@ struct Request {
   Connection* connection = nullptr;
   uint64_t id = 0;  // Within the connection.
   HostNumber host = 0;
-  uint32_t session = 0;  // The array's, when the connection was made.
-  uint32_t label = 0;    // Of the storage that it had then.
+  uint32_t session = 0;                // The array's, when the connection was made.
+  uint32_t label = 0;                  // Of the storage that it had then.
+  std::shared_ptr<Storage> diversion;  // Where the connection leads, if not to that storage.
   Instant sent{};
 
   bool deliverable = false;   // It has left the host, has not been lost, and is yet to be served.
