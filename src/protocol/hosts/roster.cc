@@ -31,11 +31,10 @@ Roster::Roster(Disks& disks)
     : disks_(disks),
       scheduler_(disks.scheduler()),
       board_(disks, [this](HostId id) { note_news(id); }),
+      drains_(disks, board_, [this](HostId id) { note_news(id); }),
       hosts_(size() + 1),
       filters_(size()),
-      floor_(disks.cluster().floor) {
-  tasks_.spawn(post_drains());
-}
+      floor_(disks.cluster().floor) {}
 
 // A disk that this very reading shows to be stale or replaced had no right to take part in it.
 Task<Reading> Roster::read_past_new_marks(Range range, From from, DiskSet preferred) {
@@ -255,36 +254,10 @@ void Roster::judge(const Reading& reading) {
   });
 }
 
-DiskSet Roster::drained(HostId id) const {
-  return board_[id].drained | disks_.drained_since(board_.retired_at(id));
-}
-
 void Roster::drain_for(HostId id, DiskSet wanted) {
   const DiskSet undrained = wanted & disks_.all() & ~board_[id].drained;
   if (undrained.none() || board_[id].retired == 0 || missed_a_replacement()) return;
-  disks_.drain_since(board_.retired_at(id), undrained);
-  draining_[id] |= undrained;
-  drain_started_.notify();
-}
-
-bool Roster::post_finished_drains() {
-  for (auto& [id, disks] : draining_) {
-    // The ID may have been retired again since the check began.
-    disks_.drain_since(board_.retired_at(id), disks);
-    if ((disks & drained(id)).none()) continue;
-    if (drained(id) != board_[id].drained) board_.post(id, {board_[id].retired, drained(id)});
-    disks &= ~drained(id);
-    note_news(id);
-  }
-  std::erase_if(draining_, [](const auto& entry) { return entry.second.none(); });
-  return draining_.empty();
-}
-
-Task<> Roster::post_drains() {
-  for (;;) {
-    co_await drain_started_.until([this] { return !draining_.empty(); });
-    co_await disks_.changed().until([this] { return post_finished_drains(); });
-  }
+  drains_.start(id, undrained);
 }
 
 std::vector<HostStatus> Roster::hosts() const {

@@ -5,6 +5,7 @@
 
 #include "protocol/api.h"
 #include "protocol/hosts/board.h"
+#include "protocol/hosts/drains.h"
 #include "protocol/hosts/filter_index.h"
 #include "protocol/hosts/generation_clock.h"
 #include "protocol/layout/record.h"
@@ -65,7 +66,7 @@ class Roster {
   bool needs_more_disks(const Reading& reading, HostId id) const;
 
   // The disks on which no write of the ID's retired epochs can land any more.
-  DiskSet drained(HostId id) const;
+  DiskSet drained(HostId id) const { return drains_.drained(id); }
   // Starts this host's own drain checks on those of `wanted` that have not, and posts the results.
   void drain_for(HostId id, DiskSet wanted);
 
@@ -100,12 +101,11 @@ class Roster {
   void log_verdict(HostId id, Epoch epoch);
   void note_news(HostId id);
   void note_epoch(HostId id, Epoch epoch);
-  bool post_finished_drains();
-  Task<> post_drains();
 
   Disks& disks_;
   Scheduler& scheduler_;
   Board board_;
+  Drains drains_;
   std::vector<Host> hosts_;
   FilterIndex filters_;
   Generation floor_ = 0;
@@ -119,10 +119,7 @@ class Roster {
   mutable std::vector<HostId> live_ids_;
   mutable bool live_ids_outdated_ = true;
   std::function<void(HostId)> listener_ = [](HostId) {};
-  std::map<HostId, DiskSet> draining_;
   Signal changed_{scheduler_};
-  Signal drain_started_{scheduler_};
-  Tasks tasks_;
 };
 
 }  // namespace tenure

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "protocol/hosts/board.h"
+
+namespace tenure {
+
+// Where the writes of dead hosts have ended. Any host's drain check counts, so this host believes
+// the board, and posts the checks that it makes itself.
+class Drains {
+ public:
+  // `on_news` is told of each ID for which one of this host's checks passes.
+  Drains(Disks& disks, Board& board, std::function<void(HostId)> on_news);
+
+  // The disks on which no write of the ID's retired epochs can land any more.
+  DiskSet drained(HostId id) const;
+  // Checks those disks for an ID that has a verdict, and posts each that passes.
+  void start(HostId id, DiskSet undrained);
+
+ private:
+  bool post_finished();
+  Task<> keep_posting();
+
+  Disks& disks_;
+  Board& board_;
+  std::function<void(HostId)> on_news_;
+  std::map<HostId, DiskSet> draining_;
+  Signal started_{disks_.scheduler()};
+  Tasks tasks_;
+};
+
+}  // namespace tenure
