@@ -14,12 +14,12 @@ Task<> read_record(Disks& disks, Roster& roster, HostId id) {
   // The verdict on the board says how much a bad sector may be hiding.
   disks.scheduler().reached("join: the predecessor's record is bad");
   co_await roster.read({disks.layout().notice_page(id)}, From::kMajority);
-  roster.note_bad_record();
+  roster.hidden().note_bad_record();
 }
 
 // Returns nothing if a disk that cannot be read may tell of more.
 Task<std::optional<TakenOffers>> read_taken_offers(Disks& disks, const Roster& roster, HostId id) {
-  if (roster.hidden(id)) co_return std::nullopt;
+  if (roster.hidden().contains(id)) co_return std::nullopt;
   const Record& record = roster.record(id);
   TakenOffers offers;
   if (!record.filter.may_have(EntryState::kSpent) || record.area_sectors == 0) co_return offers;

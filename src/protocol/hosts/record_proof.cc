@@ -14,7 +14,7 @@ Task<bool> is_harmless(Disks& disks, Roster& roster, HostId id) {
   const Reading reading = co_await roster.read(doors, From::kMajority);
   if (!reading.proves(doors) || !roster.retired(id, roster.newest_epoch(id))) co_return false;
   disks.scheduler().reached("records: went on past a bad record");
-  roster.note_bad_record();
+  roster.hidden().note_bad_record();
   co_return true;
 }
 

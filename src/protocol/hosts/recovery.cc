@@ -63,7 +63,7 @@ Task<> Recovery::audit() {
     }
     scheduler_.reached(complete ? "recovery: compared every disk"
                                 : "recovery: trusted a disk blind");
-    roster_.note_audit(complete);
+    roster_.hidden().note_audit(complete);
     disks_[place].pass_audit();
     // A hidden record may come to light later. The first grant would then wait for this check.
     if (!complete) disks_.drain_since(scheduler_.now(), read);

@@ -133,53 +133,6 @@ bool Roster::missed_a_replacement() const {
   return false;
 }
 
-void Roster::note_audit(bool complete) {
-  audited_ = scheduler_.now();
-  blind_since_ = complete ? kNever : audited_;
-  lost_.clear();
-  for (HostId id = 1; complete && id <= size(); ++id) {
-    const bool ended = retired(id, newest_epoch(id)) && drained(id) == disks_.all();
-    if (board_[id].highest > record(id).highest && !ended) lost_.insert(id);
-  }
-  if (!lost_.empty()) disks_.drain_since(audited_, disks_.all());
-}
-
-bool Roster::hidden(HostId id) const {
-  if (board_[id].highest <= record(id).highest) return false;
-  return blind_since_ != kNever ||
-         (lost_.contains(id) && disks_.drained_since(audited_) != disks_.all());
-}
-
-std::vector<HostId> Roster::hidden_ids() const {
-  std::vector<HostId> ids;
-  if (blind_since_ == kNever && lost_.empty()) return ids;
-  for (HostId id = 1; id <= size(); ++id) {
-    if (hidden(id)) ids.push_back(id);
-  }
-  return ids;
-}
-
-Generation Roster::highest_hidden() const {
-  Generation highest = 0;
-  for (const HostId id : hidden_ids()) highest = std::max(highest, board_[id].highest);
-  return highest;
-}
-
-// A host that is hidden but has no verdict was reset before we went blind, or it would have
-// rewritten its record where we can read it.
-DiskSet Roster::drain_for_hidden(DiskSet wanted) {
-  DiskSet undrained;
-  for (const HostId id : hidden_ids()) {
-    if (retired(id, newest_epoch(id))) {
-      drain_for(id, wanted);
-      undrained |= wanted & ~drained(id);
-    } else {
-      undrained |= disks_.drain_since(blind_since_ != kNever ? blind_since_ : audited_, wanted);
-    }
-  }
-  return undrained;
-}
-
 Epoch Roster::newest_epoch(HostId id) const {
   return std::max(
       {hosts_[id].door, record(id).stamp.epoch, board_[id].retired, board_[id].claimed});

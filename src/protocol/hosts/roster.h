@@ -1,6 +1,5 @@
 #pragma once
 
-#include <set>
 #include <vector>
 
 #include "protocol/api.h"
@@ -8,6 +7,7 @@
 #include "protocol/hosts/drains.h"
 #include "protocol/hosts/filter_index.h"
 #include "protocol/hosts/generation_clock.h"
+#include "protocol/hosts/hidden_records.h"
 #include "protocol/layout/record.h"
 #include "protocol/storage/quorum_read.h"
 
@@ -37,18 +37,8 @@ class Roster {
   // At least every generation of a lease that no record's filter covers.
   Generation floor() const { return std::max(floor_, board_.highest()); }
   GenerationClock& clock() { return clock_; }
-
-  // A host is blind when it relies on disks that it could not compare with all the others. The
-  // board may then tell of a record that it cannot read, whose filter could cover any lease.
-  // So may a record that every disk has lost, which counts as hidden until they have drained.
-  void note_audit(bool complete);
-  void note_bad_record() { blind_since_ = std::min(blind_since_, scheduler_.now()); }
-  bool hidden(HostId id) const;
-  std::vector<HostId> hidden_ids() const;
-  // The highest generation that such a host may have written.
-  Generation highest_hidden() const;
-  // Starts drain checks on those of `wanted` where such a host's writes may land, and returns them.
-  DiskSet drain_for_hidden(DiskSet wanted);
+  HiddenRecords& hidden() { return hidden_; }
+  const HiddenRecords& hidden() const { return hidden_; }
 
   // A late write can take a replacement off the marks, but not off the records. Nobody waits for a
   // host with no ID to hear of it, so that host may be using the old disk, and must decide nothing.
@@ -111,9 +101,7 @@ class Roster {
   Generation floor_ = 0;
   uint64_t verdicts_ = 0;
   GenerationClock clock_{scheduler_};
-  Time blind_since_ = kNever;
-  std::set<HostId> lost_;  // The last audit found their records on no disk.
-  Time audited_ = kNever;
+  HiddenRecords hidden_{disks_, *this};
   bool joined_ = false;
   std::weak_ptr<const HostId> awaited_record_;
   mutable std::vector<HostId> live_ids_;

@@ -39,7 +39,7 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
     bid.read_at = co_await rounds_.next();
     // Whoever claims from now on will see our claim, so the suspects can only get fewer.
     bid.suspects = rivals_.suspects_of(bid);
-    bid.hidden = roster_.hidden_ids();
+    bid.hidden = roster_.hidden().ids();
   } else if (bid.stage == Stage::kClaiming && bid.suspects.size() > kFewSuspects) {
     bid.read_at = co_await rounds_.next();
   }
@@ -67,8 +67,8 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
 // the bid must wait for it, so it becomes a suspect.
 bool Ballots::reopen_for_hidden(Bid& bid) {
   std::erase_if(bid.hidden, [&](HostId id) {
-    if (!roster_.hidden(id)) bid.suspects.push_back(id);
-    return !roster_.hidden(id);
+    if (!roster_.hidden().contains(id)) bid.suspects.push_back(id);
+    return !roster_.hidden().contains(id);
   });
   if (bid.suspects.empty()) return false;
   scheduler_.reached("ballots: a hidden record came to light");
@@ -179,7 +179,7 @@ std::optional<Outcome> Ballots::undrained(const Bid& bid) {
                    .host = {id, roster_.board()[id].retired, name},
                    .undrained = undrained};
   }
-  if (const DiskSet undrained = roster_.drain_for_hidden(wanted); undrained.any()) {
+  if (const DiskSet undrained = roster_.hidden().drain(wanted); undrained.any()) {
     scheduler_.reached("ballots: waits for a hidden host's drain");
     return Outcome{.kind = Kind::kUndrained, .undrained = undrained};
   }

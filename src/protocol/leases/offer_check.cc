@@ -79,7 +79,7 @@ Task<std::optional<Outcome>> OfferCheck::check_offer(Bid& bid) {
     }
   }
   // A host whose area or record we cannot read may have taken it.
-  if (bid.may_be_taken || roster_.highest_hidden() > bid.presents)
+  if (bid.may_be_taken || roster_.hidden().highest() > bid.presents)
     co_return Outcome{Kind::kUndrained};
   co_return std::nullopt;
 }
