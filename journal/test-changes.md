@@ -80,5 +80,5 @@ was never committed, the check rests on its author's account and on the test as 
 host cut off from two arrays writes its next renewal to the third alone, and the other two prove that
 it has no majority. The watcher restarted its wait on one disk's word all the same. The
 failover took 56.1 to 56.4 s in each of three kinds of cut, and 46.1 s with all three arrays cut.
-`Roster::proves_silence` now keeps the earlier renewal's deadline, and gives the verdict then if a
+`proves_silence` now keeps the earlier renewal's deadline, and gives the verdict then if a
 settled majority shows nothing newer.

@@ -180,7 +180,7 @@ proctype backlog(byte d; byte e) {
   od
 }
 
-/* Roster::absorb_doors and Roster::judge, for the host that is first to see each door closed.
+/* Roster::absorb_doors and judge, for the host that is first to see each door closed.
  * A verdict comes a fence time later, so all who were armed by then have stopped. */
 proctype roster() {
   do

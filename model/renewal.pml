@@ -169,7 +169,7 @@ proctype roster() {
        raise(seen, found);
        retired = (with(read_after_deadline) -> began_late : watching && due == 0) &&
                  (proved || !with(read_majority));
-       /* Roster::proves_silence */
+       /* proves_silence */
        reach(ignored_a_renewal, !retired && began_after_previous && shown_lacking);
        when(began_after_previous && shown_lacking, retired = true);
        reach(retired_after_renewals, retired && seen > 1);

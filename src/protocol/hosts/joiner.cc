@@ -5,6 +5,7 @@
 
 #include "protocol/hosts/claim.h"
 #include "protocol/hosts/predecessor.h"
+#include "protocol/hosts/verdicts.h"
 
 namespace tenure {
 namespace {
@@ -99,7 +100,7 @@ std::optional<HostId> Joiner::pick() const {
 Task<> Joiner::survey() {
   surveyed_ = scheduler_.now();
   const From from = roster_.missed_a_replacement() ? From::kAll : From::kSettled;
-  roster_.judge(co_await roster_.read(disks_.layout().survey(), from));
+  judge(disks_, roster_, co_await roster_.read(disks_.layout().survey(), from));
 }
 
 Task<> Joiner::wait_for_an_id() {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/hosts/verdicts.h"
+
 namespace tenure {
 namespace {
 
@@ -51,7 +53,7 @@ Task<> Lookout::run() {
 
 Task<> Lookout::sample() {
   if (scheduler_.random() % kSurveyOneIn == 0) {
-    roster_.judge(co_await roster_.read(disks_.layout().survey(), From::kSettled));
+    judge(disks_, roster_, co_await roster_.read(disks_.layout().survey(), From::kSettled));
   } else {
     co_await roster_.read(disks_.layout().table(), From::kOne);
   }
@@ -85,26 +87,6 @@ void Lookout::adopt_stalled_drains() {
   for (HostId id = 1; id <= roster_.size(); ++id) {
     if (roster_.board().retired_at(id) < long_enough) roster_.drain_for(id, disks_.all());
   }
-}
-
-Task<> judge_due(Disks& disks, Roster& roster, const std::vector<HostId>& ids) {
-  const Time now = disks.scheduler().now();
-  HostId first = kMaxHostIds;
-  HostId last = 0;
-  for (const HostId id : ids) {
-    if (roster.verdict_due(id) > now) continue;
-    first = std::min(first, id);
-    last = std::max(last, id);
-  }
-  if (last == 0) co_return;
-  const Range records =
-      Range::between(disks.layout().record(first), disks.layout().record(last) + 1);
-  Reading reading = co_await roster.read(records, From::kSettled);
-  const auto is_open = [&](HostId id) {
-    return id >= first && id <= last && roster.needs_more_disks(reading, id);
-  };
-  if (std::ranges::any_of(ids, is_open)) reading = co_await roster.read(records, From::kAll);
-  roster.judge(reading);
 }
 
 }  // namespace tenure

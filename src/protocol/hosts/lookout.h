@@ -36,7 +36,4 @@ class Lookout {
   Tasks tasks_;
 };
 
-// Proves the silence of those of `ids` whose verdict is due, if they are silent.
-Task<> judge_due(Disks& disks, Roster& roster, const std::vector<HostId>& ids);
-
 }  // namespace tenure

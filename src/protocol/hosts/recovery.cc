@@ -4,6 +4,7 @@
 
 #include "base/in_quotes.h"
 #include "protocol/hosts/admission.h"
+#include "protocol/hosts/verdicts.h"
 
 namespace tenure {
 namespace {
@@ -107,7 +108,7 @@ Task<Reading> Recovery::compare_disks() {
   Reading reading = co_await roster_.read(disks_.layout().survey(), From::kAll);
   for (HostId id = 1; id <= roster_.size(); ++id) post_what_a_majority_lacks(reading, id);
   roster_.board().mend();
-  roster_.judge(reading);
+  judge(disks_, roster_, reading);
   co_return reading;
 }
 

@@ -148,38 +148,6 @@ Time Roster::verdict_due(HostId id) const {
   return since == kNever ? kNever : since + disks_.timers().fence_with_drift();
 }
 
-DiskSet Roster::lacking_newest_renewal(const Reading& reading, HostId id) const {
-  const SectorNo sector = disks_.layout().record(id);
-  return disks_.where([&](size_t d) {
-    if (!reading.intact(sector)[d]) return false;
-    const Record copy = decode_record(reading.copy(d, sector));
-    return std::pair(copy.stamp.epoch, copy.renewal) <
-           std::pair(record(id).stamp.epoch, record(id).renewal);
-  });
-}
-
-bool Roster::needs_more_disks(const Reading& reading, HostId id) const {
-  return reading.started() >= verdict_due(id) && lacking_newest_renewal(reading, id).any() &&
-         !disks_.is_everything(reading.answered());
-}
-
-// Silence counts only if a majority shows it, in a read that started after the deadline.
-bool Roster::proves_silence(const Reading& reading, HostId id) {
-  if (reading.started() < verdict_due(id)) return false;
-  if (hosts_[id].previous_since != kNever) {
-    // A renewal that a majority still lacks came too late for its host. A disk that has it must be
-    // in the reading too: if one of the others lost it unseen, that disk shows a later one.
-    const DiskSet lacking = lacking_newest_renewal(reading, id);
-    if (disks_.is_majority(lacking & reading.settled()) &&
-        lacking != reading.intact(disks_.layout().record(id))) {
-      scheduler_.reached("roster: ignored a renewal on a minority");
-      return true;
-    }
-    hosts_[id].previous_since = kNever;
-  }
-  return reading.started() >= verdict_due(id) && reading.proves_alone(disks_.layout().record(id));
-}
-
 void Roster::log_verdict(HostId id, Epoch epoch) {
   const Record& last = record(id);
   if (epoch != last.stamp.epoch || last.left) {
@@ -193,18 +161,13 @@ void Roster::log_verdict(HostId id, Epoch epoch) {
                  in_quotes(last.host_name), id, epoch, last.renewal);
 }
 
-void Roster::judge(const Reading& reading) {
-  // The mark may be on no disk at all. Wrong disks are a minority, so hearing every place will do.
-  if (missed_a_replacement() && (reading.answered() | disks_.blank()) != disks_.all()) return;
-  for_each_id(reading, disks_.layout().record(1), size(), [&](HostId id) {
-    if (!proves_silence(reading, id)) return;
-    const Epoch epoch = hosts_[id].watched;
-    scheduler_.reached(epoch == record(id).stamp.epoch ? "roster: retired a silent host"
-                                                       : "roster: retired a claim with no record");
-    log_verdict(id, epoch);
-    board_.post(id, {.retired = epoch, .highest = record(id).highest});
-    drain_for(id, disks_.all());
-  });
+void Roster::retire(HostId id) {
+  const Epoch epoch = hosts_[id].watched;
+  scheduler_.reached(epoch == record(id).stamp.epoch ? "roster: retired a silent host"
+                                                     : "roster: retired a claim with no record");
+  log_verdict(id, epoch);
+  board_.post(id, {.retired = epoch, .highest = record(id).highest});
+  drain_for(id, disks_.all());
 }
 
 void Roster::drain_for(HostId id, DiskSet wanted) {

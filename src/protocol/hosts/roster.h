@@ -13,7 +13,7 @@
 
 namespace tenure {
 
-// All that this host has seen of each host ID, and the verdicts that follow from it.
+// All that this host has seen of each host ID, and since when.
 class Roster {
  public:
   explicit Roster(Disks& disks);
@@ -50,10 +50,11 @@ class Roster {
   Time silent_since(HostId id) const;
   // From then on, a read that proves the ID still silent retires it.
   Time verdict_due(HostId id) const;
-  // Retires the IDs whose silence the reading proves, posts the verdicts, and drains for them.
-  void judge(const Reading& reading);
-  // Whether a verdict is due, and the disks disagree so that the others should be heard first.
-  bool needs_more_disks(const Reading& reading, HostId id) const;
+  // Whether those two count from the renewal before the newest.
+  bool doubts_newest_renewal(HostId id) const { return hosts_[id].previous_since != kNever; }
+  void accept_newest_renewal(HostId id) { hosts_[id].previous_since = kNever; }
+  // For an ID whose silence is proved: posts the verdict, and drains for it.
+  void retire(HostId id);
 
   // The disks on which no write of the ID's retired epochs can land any more.
   DiskSet drained(HostId id) const { return drains_.drained(id); }
@@ -86,8 +87,6 @@ class Roster {
   Task<Reading> read_past_new_marks(Range range, From from, DiskSet preferred);
   void absorb_record(const Reading& reading, HostId id, Time now);
   void absorb_doors(const Reading& reading, HostId id, Time now);
-  DiskSet lacking_newest_renewal(const Reading& reading, HostId id) const;
-  bool proves_silence(const Reading& reading, HostId id);
   void log_verdict(HostId id, Epoch epoch);
   void note_news(HostId id);
   void note_epoch(HostId id, Epoch epoch);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/hosts/lookout.h"
+#include "protocol/hosts/verdicts.h"
 
 namespace tenure {
 namespace {
