@@ -51,3 +51,15 @@ each reading.
 expiry, so nothing can wait to be written then. Each program notes trouble as soon as it sees any, from
 a thread of its own, and the next boot combines the two notes: a frozen daemon is one that noted nothing
 while the feeder went hungry.
+
+**`pressure` failed on a busy machine,** once, and that log was lost. With six copies on four cores it
+failed 10 times in 12, as often on the commit of that run as on a later one, and always with "memory
+never ran out". A starved guest could not fill its memory in the story's 100 s, so nothing met the OOM
+killer. No host was reset, no renewal was 5 s late, and nothing of Tenure's was swapped. Four copies on
+six cores all passed, with only 2 to 6 kills. The load now goes on until the first kill.
+
+**The heap was swapped while it was unlocked.** That search found a real gap, which `pressure` could not:
+with four hosts no read is large enough for the heap to be trimmed afterwards. With 40, and reclaim aimed
+at the daemon's cgroup, 50 to 100 KiB went to swap, and locking on fault does not bring a page back.
+Touching it later would wait for the local disk. Faulting such pages in after each trim would still wait
+for that disk, so the unit sets `MemorySwapMax=0`. `page_out` fails without it.

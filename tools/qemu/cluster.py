@@ -133,7 +133,7 @@ class Cluster:
         self._stopped = threading.Event()
         threading.Thread(target=self._watch_image, daemon=True).start()
 
-    def boot(self, *watchdogs: Sequence[str]) -> list[Host]:
+    def boot(self, *watchdogs: Sequence[str], most_hosts: int = 4) -> list[Host]:
         """Boots a host for each, installs the package, and formats the disks."""
         options = ["-device", "virtio-scsi-pci"]
         for name, (number, device) in DRIVES.items():
@@ -145,7 +145,7 @@ class Cluster:
                                    [*watchdog, *options]))
         with ThreadPoolExecutor() as pool:
             list(pool.map(Host.install, self.hosts))
-        self.hosts[0].run("tenure format --hosts 4 " + " ".join(DISKS))
+        self.hosts[0].run(f"tenure format --hosts {most_hosts} " + " ".join(DISKS))
         return self.hosts
 
     def contest(self, watchdog: Sequence[str] = tuple(I6300ESB), *leases: str) -> tuple[Host, Host]:

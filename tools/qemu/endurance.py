@@ -1,7 +1,9 @@
 """What a host must live through, or leave by, with no reset. Each returns its figures."""
 
 import re
+import shlex
 import time
+from collections.abc import Callable
 
 from qemu.cluster import DISKS, FENCE, I6300ESB, RENEW, Cluster, Host, expect, expect_text
 from qemu.fencing import signal
@@ -9,7 +11,18 @@ from qemu.guest import wait_for
 
 MOST_RESIDENT_MIB = 16
 PRESSURE_SECONDS = 100
+MOST_PRESSURE_SECONDS = 900
 ADD_SWAP = "fallocate -l 128M /swap; chmod 600 /swap; mkswap /swap; swapon /swap"
+# Without the unit's limit, only the daemon's own locking keeps it in memory.
+ALLOW_SWAP = "systemctl set-property --runtime tenured MemorySwapMax=infinity"
+# A guest on a busy machine takes longer to fill its memory, and its agent hardly runs under load.
+END_LOAD = f"""
+renice -n -20 $$
+sleep {PRESSURE_SECONDS}
+while grep -qx 'oom_kill 0' /proc/vmstat; do sleep 1; done
+touch /run/enough; systemctl stop stress
+echo 'the load has ended' > /dev/console
+"""
 LEASES = [f"vm-{number}" for number in range(149)]
 
 
@@ -21,11 +34,12 @@ def mib(host: Host, unit: str, field: str) -> float:
     return int(host.run(f"grep ^{field}: /proc/{pid_of(host, unit)}/status").split()[1]) / 1024
 
 
-def longest_silence(host: Host, seconds: float) -> float:
-    """Watches the host's writes to disk 2, which only its daemon uses."""
+def longest_silence(host: Host, seconds: float,
+                    longer: Callable[[], bool] = lambda: False) -> float:
+    """Watches the host's writes to disk 2, which only its daemon uses, and goes on if `longer`."""
     longest, count, changed = 0.0, -1, time.monotonic()
     end = changed + seconds
-    while (now := time.monotonic()) < end:
+    while (now := time.monotonic()) < end or longer():
         longest = max(longest, now - changed)
         stats = next(s for s in host.monitor.call("query-blockstats") if s["device"] == "c")
         if stats["stats"]["wr_operations"] != count:
@@ -43,24 +57,35 @@ def expect_still_held(cluster: Cluster) -> None:
     expect(len(writers) == 1, f"the lease moved: {writers}")
 
 
+def start_load(host: Host) -> None:
+    host.run(f"{ADD_SWAP}; {ALLOW_SWAP}")
+    host.run(f"systemd-run -u stress -p OOMPolicy=continue stress-ng -t {MOST_PRESSURE_SECONDS} "
+             f"--temp-path /var/tmp --cpu 32 --fork 2 --bigheap 4 --vm 2 --vm-bytes 70% "
+             f"--hdd 4 --hdd-bytes 800M --io 2\n"
+             f"for i in $(seq 8); do for disk in {DISKS[0]} {DISKS[1]}; do\n"
+             f"  bash -c \"until [ -e /run/enough ]; do\n"
+             f"    dd if=$disk of=/dev/null bs=1M iflag=direct; done\" &>/dev/null &\n"
+             f"done; done\n"
+             f"bash -c {shlex.quote(END_LOAD)} &>/dev/null &")
+
+
 def pressure(cluster: Cluster) -> str:
     """CPU, memory and I/O at once, with swap, and with the OOM killer at work."""
     holder, _ = cluster.contest()
     pids = [pid_of(holder, unit) for unit in ("tenured", "tenure-watchdog")]
     resident = mib(holder, "tenured", "VmRSS")
     expect(resident < MOST_RESIDENT_MIB, f"an idle daemon has {resident:.1f} MiB")
-    holder.run(ADD_SWAP)
-    holder.run(f"systemd-run -u stress -p OOMPolicy=continue stress-ng -t {PRESSURE_SECONDS} "
-               f"--temp-path /var/tmp --cpu 32 --fork 2 --bigheap 4 --vm 2 --vm-bytes 70% "
-               f"--hdd 4 --hdd-bytes 800M --io 2\n"
-               f"for i in $(seq 8); do for disk in {DISKS[0]} {DISKS[1]}; do\n"
-               f"  timeout {PRESSURE_SECONDS} bash -c "
-               f"\"while :; do dd if=$disk of=/dev/null bs=1M iflag=direct; done\" &>/dev/null &\n"
-               f"done; done")
-    silence = longest_silence(holder, PRESSURE_SECONDS)
+    start_load(holder)
+    give_up = time.monotonic() + MOST_PRESSURE_SECONDS
+
+    def is_loaded() -> bool:
+        holder.expect_no_reset()
+        expect(time.monotonic() < give_up, "memory never ran out, or the load would not stop")
+        return b"the load has ended" not in holder.console.read_bytes()
+
+    silence = longest_silence(holder, PRESSURE_SECONDS, is_loaded)
     expect_still_held(cluster)
     expect(silence < RENEW + 5, f"{silence:.1f} s passed between renewals")
-    holder.run("systemctl stop stress || true")
     counts = dict(line.split() for line in holder.run("cat /proc/vmstat").splitlines())
     expect(int(counts["oom_kill"]) > 0 and int(counts["pswpout"]) > 0, "memory never ran out")
     expect(pids == [pid_of(holder, "tenured"), pid_of(holder, "tenure-watchdog")], "one has died")
@@ -73,7 +98,7 @@ def pressure(cluster: Cluster) -> str:
 def stall_local_disk(cluster: Cluster) -> str:
     """With all that can be paged out to it, and while an outage gives the daemon news to note."""
     holder, _ = cluster.contest()
-    holder.run(f"{ADD_SWAP}; sync\n"
+    holder.run(f"{ADD_SWAP}; {ALLOW_SWAP}; sync\n"
                "for _ in 1 2 3; do echo 1G > /sys/fs/cgroup/memory.reclaim || true; done")
     holder.stall(["root"])
     holder.stall(["a", "c"])
@@ -84,6 +109,19 @@ def stall_local_disk(cluster: Cluster) -> str:
     expect_still_held(cluster)
     expect(silence < RENEW + 5, f"{silence:.1f} s passed between renewals")
     return f"at most {silence:.1f} s between renewals"
+
+
+def page_out(cluster: Cluster) -> str:
+    """The daemon unlocks its heap to give back the memory of a large read, such as a status."""
+    [host] = cluster.boot(I6300ESB, most_hosts=40)
+    host.join()
+    host.run(f"{ADD_SWAP}\n"
+             "cd /sys/fs/cgroup/system.slice/tenured.service\n"
+             "while :; do echo 1G > memory.reclaim || true; done &>/dev/null &\n"
+             "for _ in $(seq 20); do tenure status; sleep 1.5; done; kill $!")
+    swapped = mib(host, "tenured", "VmSwap")
+    expect(swapped == 0, f"{swapped:.2f} MiB of the daemon was swapped")
+    return "nothing of the daemon was swapped"
 
 
 def upgrade(cluster: Cluster) -> str:
@@ -122,4 +160,4 @@ def shut_down(cluster: Cluster) -> str:
     return f"the rival wrote {gap:.1f} s after the holder's last write"
 
 
-STORIES = [pressure, stall_local_disk, upgrade, shut_down]
+STORIES = [pressure, stall_local_disk, page_out, upgrade, shut_down]
