@@ -1,4 +1,4 @@
-"""What a machine can check of the manual: its links, its paths and its options."""
+"""What a machine can check of the manual: its links, paths, tests and options."""
 
 import functools
 import re
@@ -16,6 +16,8 @@ FENCED = re.compile(r"^```.*?^```$", re.M | re.S)
 OPTION = re.compile(r"(?<![\w-])--[a-z][a-z0-9-]*")
 PATH = re.compile(r"(?<![\w/.-])(?:docs|examples|include|journal|model|packaging|scripts|src|tests"
                   r"|tools)/[\w./*-]*[\w/*]")
+SOURCE = re.compile(r"[\w./]+\.(h|cc|py)")
+TEST = re.compile(r"test_\w+|[A-Z]\w+\.[A-Z]\w+")
 COMMAND = re.compile(r"(?:^|bin/|[\s(])(tenure(?:d|-watchdog|-lab|-sim|-disk)?) "
                      r"(.*?)(?= -- | && | \| |[#;)]|$)")
 
@@ -79,6 +81,20 @@ def test_every_path_that_is_named_exists():
              for path in PATH.findall(line)}
     assert len(named) > 50
     assert not sorted((page, path) for page, path in named if not any(ROOT.glob(path.rstrip("/"))))
+
+
+def test_every_source_file_and_test_that_is_named_exists():
+    sources = [path for folder in ("src", "tests", "tools", "include", "examples")
+               for path in (ROOT / folder).rglob("*") if path.suffix in (".h", ".cc", ".py")]
+    text = "\n".join(path.read_text() for path in sources)
+    tests = {*re.findall(r"^def (test_\w+)", text, re.M),
+             *map(".".join, re.findall(r"^TEST\w*\(\s*(\w+),\s*(\w+)", text, re.M))}
+    spans = {span for page in MANUAL for span in code(page)}
+    named = {span for span in spans if TEST.fullmatch(span)}
+    files = {span.lstrip("./") for span in spans if SOURCE.fullmatch(span)}
+    assert len(named) > 50 and len(files) > 20
+    assert not named - tests
+    assert not [name for name in files if not any(path.match(name) for path in sources)]
 
 
 def test_every_sample_uses_options_that_exist(help_of):
