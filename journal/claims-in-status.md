@@ -35,3 +35,16 @@ disks and hands it to a hypervisor breaks that rule quite naturally.
 Making presenters wait like anybody was simplest. But with one array down and no disk named, any dead host
 whose filter matched by chance would then stop a paused guest from resuming. So the offer carries the giver's
 disks, in spare bits of its ticket, and a presenter waits only for others.
+
+## An offer that is on one disk
+
+The black-box check saw status name a plain holder, not an offer, after a presenter had won and released. The
+giver was cut off, so its offer had reached one disk and its call had not returned. The manual allowed that
+lag for a release, and had forgotten the offer.
+
+| Option | Outcome |
+| --- | --- |
+| Show the holder as offering if another host says that it took that generation | Not built. A presenter that dies in mid-claim passes that mark to its ID's next holder, even if no offer was made. A running holder would then show as offering, with no value, for as long as it ran. |
+| Let a presenter win only if a majority shows the offer | Not built. A giver and a taker that each miss a different disk could never hand over. |
+| Open an offer in two steps | Not built. It is exact, but adds a write to every pause and migration, and a release would still lag. |
+| State the lag, and bound it by the call | Chosen. The answer names the same host either way, and the lease is indeed busy until that host closes its offer. |
