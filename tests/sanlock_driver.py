@@ -88,10 +88,11 @@ class Guest:
         self._acquire([added])
         self.resources.append(added)
 
-    def detach(self, removed):
+    def detach(self, *removed):
         assert self._registered()
-        self._call("release", -1, self.process.pid, 0, 1, self._list([removed]))
-        self.resources.remove(removed)
+        self._call("release", -1, self.process.pid, 0, len(removed), self._list(removed))
+        for each in removed:
+            self.resources.remove(each)
 
     def destroy(self):
         self.process.kill()

@@ -1,6 +1,8 @@
 """The replacement for sanlock's client library. scripts/test-libvirt tests it under libvirt."""
 
+import contextlib
 import ctypes
+import math
 import os
 import random
 import signal
@@ -227,45 +229,82 @@ def test_guests_keep_their_leases_through_a_restart_of_the_daemon(hosts, launch,
     assert beta.gets("guests/a", wait=PATIENCE)
 
 
+class Crasher:
+    """Kills and resumes every host's daemon, at random instants."""
+
+    def __init__(self, hosts):
+        self.hosts = hosts
+        self.crashes = 0
+        self.spare_after = math.inf
+        self.over = threading.Event()
+
+    def run(self):
+        dice = random.Random(1)
+        while not self.over.wait(dice.uniform(0.05, 0.6)):
+            if self.crashes < self.spare_after:
+                for host in dice.sample(self.hosts, len(self.hosts)):
+                    crash_and_resume(host)
+                self.crashes += 1
+
+    def repeat(self, step, crashes):
+        """Until that many have come while it ran."""
+        enough, deadline = self.crashes + crashes, time.monotonic() + PATIENCE
+        while self.crashes < enough:
+            assert time.monotonic() < deadline
+            step()
+
+    @contextlib.contextmanager
+    def only(self, crashes):
+        """Each daemon starts a drain check afresh, so one must live long enough to pass it."""
+        self.spare_after = self.crashes + crashes
+        yield
+        self.spare_after = math.inf
+
+
+def insist(call, *arguments):
+    def succeeds():
+        try:
+            return call(*arguments) or True
+        except Refused as refusal:
+            assert "moved on" not in str(refusal) and "twice" not in str(refusal)
+    eventually(succeeds)
+
+
 def test_guests_move_and_plug_while_both_daemons_crash_at_random(hosts, launch, start):
     """A call may fail while its daemon is away. None may lose a lease, pin one or strand one."""
-    over, dice = threading.Event(), random.Random(1)
-
-    def crash_often():
-        # Each daemon starts a drain check afresh, so some must live long enough to pass one.
-        while not over.is_set():
-            for _ in range(8):
-                time.sleep(dice.uniform(0.05, 0.6))
-                crash_and_resume(dice.choice(hosts))
-            over.wait(3)
-
-    def insist(call, *arguments):
-        def succeeds():
-            try:
-                return call(*arguments) or True
-            except Refused as refusal:
-                assert "moved on" not in str(refusal) and "twice" not in str(refusal)
-        eventually(succeeds)
-
     leases = [resource(f"disk-{n}") for n in range(7)]
     guest, source, destination = start(hosts[0], *leases), *hosts
+
+    def plug():
+        insist(guest.attach, resource(f"extra-{len(guest.resources)}"))
+
+    def pause_and_resume():
+        insist(guest.pause)
+        insist(guest.resume)
+
+    def move():
+        nonlocal guest, source, destination
+        insist(guest.pause)
+        arrived = launch(destination, *leases, state=guest.state)
+        insist(arrived.resume)
+        with pytest.raises(Refused):
+            guest.resume()
+        guest.destroy()
+        guest, source, destination = arrived, destination, source
+
+    crasher = Crasher(hosts)
     with ThreadPoolExecutor() as pool:
-        crashes = pool.submit(crash_often)
+        crashing = pool.submit(crasher.run)
         try:
             for _ in range(6):
-                guest.attach(extra := resource("extra"))
-                insist(guest.detach, extra)
-                for step in [guest.pause, guest.resume] * 20 + [guest.pause]:
-                    insist(step)
-                arrived = launch(destination, *leases, state=guest.state)
-                insist(arrived.resume)
-                with pytest.raises(Refused):
-                    guest.resume()
-                guest.destroy()
-                guest, source, destination = arrived, destination, source
+                crasher.repeat(plug, crashes=1)
+                with crasher.only(crashes=2):
+                    insist(guest.detach, *guest.resources[len(leases):])
+                crasher.repeat(pause_and_resume, crashes=3)
+                crasher.repeat(move, crashes=3)
         finally:
-            over.set()
-        crashes.result()
+            crasher.over.set()
+        crashing.result()
     expect(destination, source, *(f"disk-{n}" for n in range(7)))
     guest.destroy()
     eventually(lambda: destination.status()["leases"] == [])
