@@ -58,7 +58,7 @@ stayed, it failed as before. The record came to light later.
 
 ## Hosts that do not see the same disks
 
-A second reading before the release found three more wrong answers. No seed could reach the first two,
+A second reading before the release found four more wrong answers. No seed could reach the first two,
 because every host had the same disk in each place.
 
 1. A blank disk counted as having answered an audit, which spared a fence time while one awaited repair. But
@@ -70,6 +70,8 @@ because every host had the same disk in each place.
    join. A sector that only a repair writes would be simpler, but still could not be mended safely.
 3. A hidden record was drained for only by a blind host. If its disks forgot in turn, a complete audit found
    nothing hidden, and the grant came before the drain.
+4. An audit gave the last disk a second to answer. One that was always slower was never compared, and the disk
+   that forgot was trusted blind. Again the grant came before the drain.
 
 Seeds now give some hosts a wrong disk, or leave them the old one during a repair. They found one fault, in 2 seeds
 of 30,000: a host that got the new address late missed its own record there, and marked a sound disk stale for a fence time.

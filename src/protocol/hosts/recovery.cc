@@ -105,7 +105,7 @@ Task<> Recovery::keep_comparing() {
 }
 
 Task<Reading> Recovery::compare_disks() {
-  Reading reading = co_await roster_.read(disks_.layout().survey(), From::kAll);
+  Reading reading = co_await roster_.read(disks_.layout().survey(), From::kEvery);
   for (HostId id = 1; id <= roster_.size(); ++id) post_what_a_majority_lacks(reading, id);
   roster_.board().mend();
   judge(disks_, roster_, reading);

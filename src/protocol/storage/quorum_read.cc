@@ -15,6 +15,7 @@ constexpr Duration kLeastHedge = 2ms;
 // This is the pace of two answers that share a gigabit.
 constexpr Duration kLeastHedgePerSector = 8us;
 constexpr Duration kWaitForTheRest = 1s;
+constexpr Duration kLookForSilenceEvery = 250ms;
 
 // Asks disks for one range until enough have answered.
 class QuorumRead {
@@ -25,7 +26,7 @@ class QuorumRead {
         from_(from),
         preferred_(preferred),
         needed_(from == From::kOne ? 1 : disks.majority()),
-        wanted_(from == From::kAll ? disks.size() : needed_),
+        wanted_(asks_all() ? disks.size() : needed_),
         shared_(std::make_shared<Shared>(Reading(disks.cluster(), range, scheduler_.now()))),
         hedge_at_(reading().started() + (needed_ == 1 && range.count < kLargeRead
                                              ? kHedgeHintAfter
@@ -43,7 +44,7 @@ class QuorumRead {
       shared_->waiting_on = asked() < wanted_ ? &disks_.changed() : &answered_;
       co_await shared_->waiting_on->wait(next_wake(now));
     }
-    if (is_large() && from_ != From::kAll) {
+    if (is_large() && !asks_all()) {
       const Duration took = scheduler_.now() - reading().started();
       disks_.congestion().note_large_read(took, disks_.least_delay());
     }
@@ -61,6 +62,7 @@ class QuorumRead {
   };
 
   const Reading& reading() const { return *shared_->reading; }
+  bool asks_all() const { return from_ == From::kAll || from_ == From::kEvery; }
   size_t asked() const { return (reading().answered() | shared_->pending).count(); }
   // A small cluster's table counts, or nothing would show that an overload has passed.
   bool is_large() const {
@@ -69,7 +71,7 @@ class QuorumRead {
   bool has_enough() const { return reading().answered().count() >= needed_; }
 
   bool satisfied() const {
-    if (from_ == From::kAll) {
+    if (asks_all()) {
       // A disk that has long been silent is asked, but not waited for.
       const DiskSet awaited = disks_.answering() & ~reading().answered();
       return disks_.is_everything(reading().answered()) || (has_enough() && awaited.none());
@@ -81,6 +83,11 @@ class QuorumRead {
     return true;
   }
 
+  // Two comparisons and the rest between them must fit in a fence time: see Recovery.
+  Duration patience() const {
+    return from_ == From::kEvery ? disks_.timers().fence / 3 : kWaitForTheRest;
+  }
+
   // A disk is late relative to those that have answered, and in an overload only when very late.
   void note_progress(Time now) {
     const Duration elapsed = now - reading().started();
@@ -90,7 +97,7 @@ class QuorumRead {
       hedge_at_ = now + elapsed + least + disks_.congestion().rest() / 2;
     }
     if (has_enough() && settle_at_ == kNever) {
-      settle_at_ = now + elapsed + kWaitForTheRest;
+      settle_at_ = now + elapsed + patience();
       wanted_ = disks_.size();
     }
     if (now >= hedge_at_) {
@@ -150,6 +157,7 @@ class QuorumRead {
 
   Time next_wake(Time now) const {
     Time wake = std::min(settle_at_, wanted_ < disks_.size() ? hedge_at_ : kNever);
+    if (from_ == From::kEvery && has_enough()) wake = std::min(wake, now + kLookForSilenceEvery);
     for (const Time retry : shared_->retry_at) {
       if (retry > now) wake = std::min(wake, retry);
     }

@@ -10,6 +10,7 @@ enum class From {
   kMajority,  // The quickest trusted disks first, and more if one is late or has a bad sector.
   kSettled,   // The same with settled disks, or kAll if they are too few.
   kAll,       // Every disk that answers in good time, and at least a majority.
+  kEvery,     // The same, but a slow disk is waited for unless it falls silent.
 };
 
 // Waits for as long as it takes: a slow answer is still an answer. Bad sectors can leave parts of

@@ -77,5 +77,28 @@ TEST(LostRecord, IsStillDrainedFor) {
   EXPECT_GE(call.returned, stall_ends + kQuickestDrain);
 }
 
+// The holder's record is on B, which forgets, and on C, which is slow but is down for nobody.
+TEST(LostRecord, IsFoundOnASlowDisk) {
+  for (const Duration latency : {1500ms, 2500ms}) {
+    Stage cluster({.hostility = kHostile});
+    cluster.wait(2min);
+    const Storage old_b = cluster.contents(kB);
+    const Instant quick_again = cluster.now() + 10min;
+    cluster.slow({kC}, {.latency = latency}, 10min);
+    for (const HostNumber host : {kRival, kWitness}) cluster.kill_host(host);
+    cluster.wait(30s);
+    cluster.hide(kHolder, {kA});
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(kC), 1min), granted());
+    cluster.kill_host(kHolder);
+    cluster.swap_disk(kB, old_b);
+    cluster.wait(1s);
+
+    cluster.world.start(kRival);
+    const Story::Call& call = cluster.ask(kRival, image_on(kC), 1h);
+    EXPECT_THAT(cluster.await(call), granted());
+    EXPECT_GE(call.returned, quick_again);
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim
