@@ -57,7 +57,7 @@ void describe(CLI::App& app, Options& options) {
       ->capture_default_str();
   app.add_option("--events", options.events,
                  "Append listening, joined, resumed, expired and left as JSON");
-  app.add_option(std::string(Successor::kVetOption), options.vetting)->group("");
+  app.add_option(std::string(kVetOption), options.vetting)->group("");
   add_state_dir_option(app, options.state_dir);
   app.footer(
       "Example:\n"
@@ -192,7 +192,7 @@ int main(int argc, char** argv) {
   if (options.vetting) {
     const Heritage own{options.socket, options.watchdog_socket};
     const bool fit =
-        Successor::answer_vetting(loop, *options.vetting, own, options.host_name(), options.disks);
+        answer_vetting(loop, *options.vetting, own, options.host_name(), options.disks);
     return fit ? 0 : 1;
   }
   const Result<> served = serve(loop, options, argv);

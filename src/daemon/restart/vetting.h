@@ -1,0 +1,31 @@
+#pragma once
+
+// Before a restart, the daemon runs the installed program and asks whether it could take over.
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "platform/event_loop.h"
+#include "protocol/layout/sector.h"
+
+namespace tenure {
+
+// The hidden option that asks a program that, and for nothing else.
+inline constexpr std::string_view kVetOption = "--could-succeed";
+
+// What a successor must share with this daemon to carry on for it.
+struct Heritage {
+  std::string socket;
+  std::string watchdog_socket;
+  ClusterId cluster = 0;  // 0 until the disks have shown it.
+};
+
+// It blocks. `arguments` start with the program's name.
+Result<> ask_if_fit(const std::string& program, std::vector<std::string> arguments,
+                    const Heritage& heritage);
+// `asked` is the value of kVetOption, and `own` what the settings say. It writes to no disk.
+bool answer_vetting(EventLoop& loop, const std::string& asked, Heritage own,
+                    const std::string& host_name, const std::vector<std::string>& disks);
+
+}  // namespace tenure
