@@ -5,7 +5,7 @@ add_library(clients STATIC holders/census.cc holders/cgroupfs.cc holders/cgroups
 target_link_libraries(clients PUBLIC platform protocol wire PRIVATE PkgConfig::xxhash)
 
 add_executable(tenured daemon.cc event_file.cc host.cc lookups.cc main.cc restart/kept_settings.cc
-  restart/successor.cc restart/vetting.cc sessions/server.cc sessions/session.cc
+  restart/successor.cc restart/vetting.cc sessions/places.cc sessions/server.cc sessions/session.cc
   sessions/session_acquire.cc sessions/session_elections.cc sessions/session_notes.cc
   sessions/session_release.cc sessions/session_reports.cc sessions/watched_names.cc
   sessions/watching.cc wards/ward.cc wards/ward_hold.cc wards/ward_notes.cc wards/wards.cc)

@@ -4,12 +4,12 @@
 #include <map>
 #include <memory>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "daemon/holders/peer.h"
 #include "daemon/host.h"
 #include "daemon/sessions/connection.h"
+#include "daemon/sessions/places.h"
 #include "daemon/sessions/watching.h"
 #include "daemon/wards/wards.h"
 
@@ -41,14 +41,12 @@ class Session {
   void dismiss(const std::string& why);
 
  private:
-  // What a lease counts against its user. Null for a privileged one.
-  using Places = std::shared_ptr<Charge>;
   using Ending = monitor::LeaseLog::Ending;
 
   struct OpenTogether {
     Together::RequestId request = 0;
     size_t leases = 0;
-    std::vector<Places> places;
+    std::vector<Places::Taken> places;
   };
   struct OpenAcquire {
     std::map<uint32_t, Node::RequestId> undecided;  // By place in the call.
@@ -61,8 +59,8 @@ class Session {
     wire::Id request = 0;
     uint32_t index = 0;  // Its place in that request.
     bool shared = false;
-    uint64_t number = 0;  // Counts this client's grants.
-    Places places;        // Each share counts, or a user could fill the daemon's memory with them.
+    uint64_t number = 0;   // Counts this client's grants.
+    Places::Taken places;  // Each share counts, or a user could fill the daemon's memory with them.
     bool has_image = true;
   };
   struct OpenOffer {
@@ -113,9 +111,7 @@ class Session {
   void acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait);
   void refuse_all(wire::Id id, const std::string& lease, Error error);
   Result<AcquireRequest> admit(const LeaseRequest& lease, Duration wait) const;
-  Places take_places(const LeaseRequest& lease) const;
   std::function<void()> with_places(const std::string& lease, std::function<void()> done);
-  Result<> widen_places(const LeaseRequest& lease);
   void grant(wire::Id id, uint32_t index, const AcquireRequest& asked, Generation generation);
   std::optional<Grant> give_up(const std::string& lease);
   void end_undecided(wire::Id id, const Error& error);
@@ -147,7 +143,7 @@ class Session {
   // Not released yet, but perhaps taken. The client no longer writes for these.
   std::map<std::string, OpenOffer> offered_;
   Watching watches_{host_, [this](const wire::Reply& reply) { connection_.send(reply); }};
-  std::unordered_map<std::string, Places> places_;
+  Places places_;
 
   std::string key_ = new_key(loop_);  // Of its notes.
   bool noted_ = false;

@@ -4,20 +4,10 @@
 #include <unordered_set>
 
 #include "daemon/sessions/session.h"
-#include "protocol/layout/entry.h"
 #include "protocol/repair.h"
 #include "wire/translate.h"
 
 namespace tenure {
-namespace {
-
-// Of the host's kMaxLeasesPerHost. A long name or a value may need a whole sector.
-size_t places_for(const LeaseRequest& lease) {
-  return (lease.name.size() <= kShortNameBytes ? 1 : kLeasesPerSector) +
-         (lease.value.empty() ? 0 : kLeasesPerSector);
-}
-
-}  // namespace
 
 void Session::handle(wire::Acquire& request) {
   const wire::Id id = request.id;
@@ -48,7 +38,7 @@ Result<> Session::check_room(const std::vector<LeaseRequest>& leases,
     return failure("a client may hold and wait for {} grants", kMaxGrants);
   size_t places = 0;
   for (size_t index = 0; index < leases.size(); ++index)
-    places += settled[index] ? 0 : places_for(leases[index]);
+    places += settled[index] ? 0 : Places::needed_for(leases[index]);
   return host_.check_room(count).and_then(
       [&] { return peer_->user().check_room(Users::kLeases, places); });
 }
@@ -64,7 +54,7 @@ void Session::acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases,
     }
     // No guard is needed: a session cancels these before it finishes.
     auto done = [this, id, index, asked = *asked,
-                 places = take_places(leases[index])](AcquireResult result) {
+                 places = Places::take(peer_->user(), leases[index])](AcquireResult result) {
       acquires_[id].undecided.erase(index);
       --open_leases_;
       if (result.outcome != AcquireResult::Outcome::kGranted) {
@@ -80,12 +70,12 @@ void Session::acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases,
 
 void Session::acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait) {
   std::vector<AcquireRequest> all;
-  std::vector<Places> places;
+  std::vector<Places::Taken> places;
   for (const LeaseRequest& lease : leases) {
     auto asked = admit(lease, wait);
     if (!asked) return refuse_all(id, lease.name, {ErrorCode::kRefused, asked.error()});
     all.push_back(std::move(*asked));
-    places.push_back(take_places(lease));
+    places.push_back(Places::take(peer_->user(), lease));
   }
   auto done = [this, id, all](Together::Outcome outcome) {
     open_leases_ -= all.size();
@@ -119,19 +109,6 @@ Result<AcquireRequest> Session::admit(const LeaseRequest& lease, Duration wait) 
   Result<AcquireRequest> request = to_protocol(lease, wait);
   if (request) request->user = peer_->user().for_offers();
   return request;
-}
-
-Session::Places Session::take_places(const LeaseRequest& lease) const {
-  if (peer_->privileged()) return nullptr;
-  return std::make_shared<Charge>(peer_->user(), Users::kLeases, places_for(lease));
-}
-
-Result<> Session::widen_places(const LeaseRequest& lease) {
-  const auto places = places_.find(lease.name);
-  if (places == places_.end() || !places->second || lease.value.empty()) return {};
-  return peer_->user().check_room(Users::kLeases, places_for(lease)).map([&] {
-    places->second->set(places_for(lease));
-  });
 }
 
 void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,

@@ -9,10 +9,9 @@ void Session::handle(wire::Publish& request) {
   if (refuse_if_expired(id)) return;
   const auto done = lifetime_.guard([this, id] { connection_.send(wire::Done{id}); });
   const LeaseRequest lease{.name = request.lease, .value = request.value};
-  refuse_if_failed(
-      id, check_held({lease.name}).and_then([&] { return widen_places(lease); }).and_then([&] {
-        return host_.publish(lease.name, lease.value, done);
-      }));
+  refuse_if_failed(id, check_held({lease.name})
+                           .and_then([&] { return places_.widen(peer_->user(), lease); })
+                           .and_then([&] { return host_.publish(lease.name, lease.value, done); }));
 }
 
 void Session::handle(wire::Watch& request) {

@@ -88,7 +88,7 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
     host_.claim({lease, grant.generation});
     host_.monitor().leases().began(
         {lease, grant.generation, grant.shared, peer_->pid(), peer_->uid(), true});
-    grant.places = places_[lease] = take_places({lease});
+    grant.places = places_[lease] = Places::take(peer_->user(), {lease});
     held_.emplace(std::move(lease), grant);
   });
   for_each_under(offers, key, [this](Notebook::Note note) {
@@ -97,7 +97,7 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
     bool shared = false;
     note.get(lease, generation, shared);
     host_.claim({lease, generation, true});
-    places_[lease] = take_places({lease});
+    places_[lease] = Places::take(peer_->user(), {lease});
     offered_[lease] = {generation, shared};
   });
 }
@@ -132,7 +132,7 @@ void Session::take_over(Session& absent) {
   peer_->on_exit(lifetime_.guard([this] { on_exit(); }));
   held_.swap(absent.held_);
   offered_.swap(absent.offered_);
-  places_.swap(absent.places_);
+  std::swap(places_, absent.places_);
   key_.swap(absent.key_);
   old_sockets_ = sockets_ = absent.sockets_;
   grants_made_ = absent.grants_made_;

@@ -89,15 +89,10 @@ std::optional<Session::Grant> Session::give_up(const std::string& lease) {
   return held_.extract(oldest).mapped();
 }
 
-// A lease takes up room until its release is done, which may wait for a disk.
+// The lease's room is given back with `done`, unless the client has another grant or offer of it.
 std::function<void()> Session::with_places(const std::string& lease, std::function<void()> done) {
   if (held_.contains(lease) || offered_.contains(lease)) return done;
-  auto taken = places_.extract(lease);
-  if (!taken || !taken.mapped()) return done;
-  return [places = std::move(taken.mapped()), done = std::move(done)] {
-    places->set(0);
-    done();
-  };
+  return places_.give_back_after(lease, std::move(done));
 }
 
 Result<> Session::check_held(const std::vector<std::string>& leases) const {
