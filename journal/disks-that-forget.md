@@ -75,3 +75,17 @@ because every host had the same disk in each place.
 
 Seeds now give some hosts a wrong disk, or leave them the old one during a repair. They found one fault, in 2 seeds
 of 30,000: a host that got the new address late missed its own record there, and marked a sound disk stale for a fence time.
+
+## Left open: a late write that hides a notice
+
+"A late write can hide a fact, but never forge one" is enough for verdicts, and not for the notices that stand in
+for a record which a minority holds. A story with the late write put in by hand got a grant before the drain:
+B forgets a dead holder whose image is on a slow C, B catches up, C stalls, the last host dies, an old page
+lands on A and B, and a new host trusts them blind. The missed epoch and generation follow by reading only.
+
+- **Let only hosts with an ID write the board.** It bounds how late a write can be, but a member's can still
+  be the last. After a power loss no verdict would be shared.
+- **Have every blind host drain every disk.** While one array is down, no host that starts could grant a
+  lease that names no image disk. It does nothing for epochs.
+- **Say in each record that its host knows of such a notice.** Records have one writer, and flag 4 is spare. This
+  is the one to try.
