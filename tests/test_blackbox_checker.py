@@ -11,7 +11,8 @@ sys.path.insert(0, str(ROOT / "tools"))
 from blackbox.checks.promises import PROMISES, judge, report  # noqa: E402
 
 OUTCOMES = ["no-orphans", "sharing", "writers-turn", "all-or-none", "python", "share-handover",
-            "kept-offers", "lone-survivor", "bad-sectors"]
+            "kept-offers", "lone-survivor", "bad-sectors", "minority", "taken-once", "offers-end",
+            "no-starvation"]
 
 
 def faultless_record():
@@ -23,7 +24,7 @@ def faultless_record():
 
     def ask(label, t, boot, lease, outcome="ok", took=0.1, wait=0, ending="release", presents=0,
             job=(), **fields):
-        disk = None if lease == "leader" else 0
+        disk = None if lease == "leader" or label == "reserved" else 0
         at(t - took, "job", f"{label} job", job=label, boot=boot,
            leases=[{"name": lease, "disk": disk}],
            wait=wait, ending=ending, presents=presents, **{"expects": "ok", **dict(job)})
@@ -51,7 +52,7 @@ def faultless_record():
         at(joined, "joined", f"join {boot}", boot=boot, host_id=host_id)
         at(down, "down", f"down {boot}", boot=boot, why="reset" if down < 99 else "end",
            due=down, deadline=30 if down < 99 else down + 5)
-    for kind in ("stall", "cut", "hang", "restart"):
+    for kind in ("stall", "cut", "lost-answers", "hang", "restart"):
         at(15, "ride_out", kind, kind=kind, lasted=2, boots=[0, 1])
 
     hold("vm", 1, 0, 1.5, end=2, ending="fork")
@@ -92,11 +93,21 @@ def faultless_record():
     status("not yet dead", 29, 0, {}, [lost], ["lost-1"])
     status("obituary", 33, 0, {1: "dead"})
 
+    hold("spoken for", 1, 1, 18)
+    events["spoken for 1 write"]["t"] = 34
+    ask("reserved", 30.5, 0, "spoken for", generation=2)
+    at(31, "ended", job="reserved", lease="spoken for", acknowledged=0, unended=False)
+    hold("spoken for", 3, 0, 36, end=37, job={"proves": "reservations"})
+    hold("again", 1, 0, 2, end=3)
+    hold("again", 2, 0, 4, end=5, presents=1, job={"via": "python"})
+    hold("again", 3, 1, 6, end=7)
+
     for disk in (0, 1):
         at(40, "disk_fault", id=disk, disk=disk, kind="stall")
         at(43, "disk_fault_over", id=disk)
-    ask("minority", 42, 0, "spare", "unavailable")
+    ask("no majority", 42, 0, "spare", "unavailable")
     at(50, "forgot", disk=0, empty=False)
+    at(60, "blank", "blank", disk=0, blocks=0)
     at(70, "caught_up", "caught up", disk=0)
     at(72, "mended", "mended", bad=[])
     at(75, "twin", "twin", untouched=True)
@@ -157,7 +168,7 @@ BREACHES = [
     ("reset-first", "down 1", {"t": 32.5}),
     ("one-leader", "leader 2", {"generation": 1}),
     ("one-leader", "leader 1 end", {"t": 4.5}),
-    ("majority", "minority", {"outcome": "ok", "generation": 1}),
+    ("majority", "no majority", {"outcome": "ok", "generation": 1}),
     ("host-ids", "join 3", {"t": 26.9}),
     ("host-ids", "join 3", {"boot": 2, "host_id": 7}),
     ("stall", "expiry 1", {"t": 14}),
@@ -268,6 +279,13 @@ BREACHES = [
     ("outdated", "guest 2", {"outcome": "outdated"}),
     ("watch-order", "news", {"holder": None}),
     ("kernel-writes", "cached 1 write", {"t": 8.05}),
+    ("reservations", "spoken for 1 write", {"t": 36.05}),
+    ("drain", "spoken for 1 write", {"t": 36.05}),
+    ("drain-time", "spoken for 3", {"t": 31.9}),
+    ("lost-answers", "expiry 1", {"t": 14}),
+    ("later-grants", "again 3", {"t": 4.9}),
+    ("later-grants", "again 2 release", {"outcome": "refused"}),
+    ("blank-disks", "blank", {"blocks": 8}),
     ("disk-keeps", "vm 1 end", {"acknowledged": 2}),
     ("disk-stalls", "vm 4 write", {"t": 41}),
 ]
@@ -286,7 +304,7 @@ def test_a_doctored_record_breaks_the_promise(promise, label, lies):
 
 def test_a_promise_with_no_evidence_fails_the_run(capsys):
     events = faultless_record()
-    del events["minority"]
+    del events["no majority"]
     assert not report(judge(events.values()))
     assert "UNTESTED majority" in capsys.readouterr().out
 

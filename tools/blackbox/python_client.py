@@ -13,12 +13,12 @@ from collections.abc import Callable
 from typing import Any
 
 tenure = importlib.import_module("tenure")  # The runner installs it.
-job = json.loads(sys.argv[1])
+job = json.loads(sys.argv[1]) | {"call": 1}
 record = os.open(job["record"], os.O_WRONLY | os.O_APPEND)
 
 
 def note(ev: str, **fields: Any) -> None:
-    event = {"ev": ev, "t": time.monotonic(), "boot": job["boot"], "job": job["job"], "call": 1}
+    event = {"ev": ev, "t": time.monotonic()} | {key: job[key] for key in ("boot", "job", "call")}
     os.write(record, json.dumps(event | fields).encode() + b"\n")
 
 
@@ -36,7 +36,7 @@ def described(holder: Any) -> dict[str, Any]:
 
 
 def value(number: int) -> bytes:
-    return f"{job['job']}.1:{number}:".ljust(job["value_size"], "-").encode()
+    return f"{job['job']}.{job['call']}:{number}:".ljust(job["value_size"], "-").encode()
 
 
 def lead(client: Any, election: str) -> None:
@@ -48,15 +48,33 @@ def lead(client: Any, election: str) -> None:
         lambda: client.campaign(election, value(0), wait=job["wait"], canceller=canceller))
     if outcome == "ok":
         note("answer", outcome=outcome, generation=result.term, **call)
-        serve(client, result)
+        if job["announces"]:
+            print(result.term, flush=True)
+        if job["ending"] == "offer_and_resume":
+            serve(client, again := take_again(client, result), again.release)
+        else:
+            serve(client, result, result.resign)
         return
     named = {"holder": described(result.holder)} if result.holder else {}
     note("answer", outcome=outcome, message=str(result), **call, **named)
     note("stray_release", lease=election, outcome=attempt(lambda: client.release([election]))[0])
 
 
-def serve(client: Any, leadership: Any) -> None:
-    grant = {"lease": leadership.name, "generation": leadership.term}
+def take_again(client: Any, first: Any) -> Any:
+    """The first grant's block ends under the second grant, which it must leave alone."""
+    with first:
+        note("ended", lease=first.name, generation=first.term, acknowledged=0, unended=False)
+        first.offer()
+        job["call"], asked = 2, time.monotonic()
+        second = client.acquire(first.name, image_disks=[], presents=first.term, value=value(0),
+                                wait=job["wait"])
+        note("answer", outcome="ok", lease=first.name, generation=second.generation,
+             presents=first.term, asked=asked)
+    return second
+
+
+def serve(client: Any, leadership: Any, resign: Callable[[], None]) -> None:
+    grant = {"lease": leadership.name, "generation": leadership.generation}
     until, number = time.monotonic() + job["hold"], 0
     while number == 0 or time.monotonic() < until:
         number += 1
@@ -68,7 +86,7 @@ def serve(client: Any, leadership: Any) -> None:
             note("time_left", asked=asked, left=left, **grant)
         time.sleep(min(0.2, job["hold"]))
     note("ended", acknowledged=0, unended=False, **grant)
-    note("released", outcome=attempt(leadership.resign)[0], **grant)
+    note("released", outcome=attempt(resign)[0], **grant)
 
 
 def watch(client: Any, election: str) -> None:

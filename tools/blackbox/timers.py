@@ -5,6 +5,7 @@ from dataclasses import dataclass
 DRAIN = 2
 DRIFT = 0.001  # between any two hosts' clocks, at most
 ON_TIME = 0.5  # for a kill or a warning
+TAKEN_OFFER_CLOSES = 25  # "Within about 20 s".
 WATCH_DELAY = 4  # "About 0.25 s", with room for a busy machine.
 
 

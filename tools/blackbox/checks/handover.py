@@ -1,5 +1,6 @@
 """Offers, and the generations that are presented for them."""
 
+import math
 from collections import defaultdict
 
 from ..record import Event
@@ -39,3 +40,10 @@ def outdated_is_final(history: History, verdict: Verdict) -> None:
                 rivals = [job for job in presenters[answer["lease"], answer["presents"]]
                           if job["t"] < answer["t"] and job["job"] != answer["job"]]
                 verdict.forbid(not rivals, answer, "though nobody else had presented", offer)
+
+
+def later_grants_stand(history: History, verdict: Verdict) -> None:
+    for old, new in history.successions():
+        if old.presents and old.job.get("via") == "python":
+            verdict.expect(old.ended <= new.granted and old.released < math.inf,
+                           old, "was freed for", new)

@@ -45,6 +45,10 @@ class Hold:
         return bool(self.job.get("shared"))
 
     @property
+    def is_election(self) -> bool:
+        return {"name": self.lease, "disk": None} in self.job["leases"]
+
+    @property
     def until(self) -> float:
         return min(self.ended, self.life.expired, self.life.down)
 
@@ -109,12 +113,13 @@ class History:
     def all_holds(self) -> Iterator[Hold]:
         return itertools.chain.from_iterable(self.grants.values())
 
-    def successions(self) -> Iterator[tuple[Hold, Hold]]:
-        """Each grant with the writer before it, and each writer with the readers since then."""
+    def successions(self, of_images: bool = False) -> Iterator[tuple[Hold, Hold]]:
+        """Each grant with the writer before it, and each writer with the readers since then.
+        `of_images` passes over grants that name no image disk, and so are owed no drain."""
         for holds in self.grants.values():
             writer: list[Hold] = []
             readers: list[Hold] = []
-            for new in holds:
+            for new in (hold for hold in holds if not (of_images and hold.is_election)):
                 yield from ((old, new) for old in (writer if new.shared else writer + readers))
                 if new.shared:
                     readers.append(new)

@@ -43,6 +43,11 @@ def foreign_disks(history: History, verdict: Verdict) -> None:
                 verdict.expect(state == "foreign", fault, "was shown as", state)
 
 
+def blank_disks(history: History, verdict: Verdict) -> None:
+    for look in history["blank"]:
+        verdict.expect(look["blocks"] == 0, "a host wrote to it before the repair:", look)
+
+
 def maintenance(history: History, verdict: Verdict) -> None:
     as_expected("maintenance")(history, verdict)
     for run in history["maintained"]:

@@ -14,11 +14,14 @@ PROMISES: dict[str, tuple[str, Callable[[History, Verdict], None]]] = {
     "reset-first": ("takeovers", safety.reset_first),
     "fence-time": ("takeovers and reuses of an ID", safety.after_the_deadline),
     "drain-time": ("takeovers that need a drain", safety.drains_take_their_time),
+    "reservations": ("heirs", safety.reservations),
     "one-leader": ("changes of leader", safety.one_leader),
     "majority": ("acquires without a majority", safety.majority),
+    "minority": ("acquires with disks down", outcomes.as_expected("minority")),
     "host-ids": ("reuses of an ID", safety.distinct_ids),
     "stall": ("stalled hosts", timing.stalls),
     "cut": ("hosts that were cut off", timing.cuts),
+    "lost-answers": ("hosts that were cut off", timing.lost_answers),
     "hang": ("hung hosts", timing.hangs),
     "failover": ("timed takeovers", timing.failover),
     "failover-unanswered": ("timed takeovers", timing.unanswered_failover),
@@ -36,8 +39,12 @@ PROMISES: dict[str, tuple[str, Callable[[History, Verdict], None]]] = {
     "handover": ("generations presented", handover.presented_once),
     "offer-keeps": ("requests during an offer", handover.nobody_cuts_in),
     "outdated": ("late presenters", handover.outdated_is_final),
+    "taken-once": ("presenters after a dead one", outcomes.as_expected("taken-once")),
+    "offers-end": ("requests", outcomes.as_expected("offers-end")),
+    "later-grants": ("successors", handover.later_grants_stand),
     "forgetting": ("successions across a loss", safety.forgotten_grants),
     "catching-up": ("disks that forgot", timing.catching_up),
+    "blank-disks": ("looks", outcomes.blank_disks),
     "bad-sectors": ("leases and looks", outcomes.bad_sectors),
     "foreign-disks": ("looks", outcomes.foreign_disks),
     "recovery": ("leases taken at the end", timing.recovery),
@@ -49,6 +56,7 @@ PROMISES: dict[str, tuple[str, Callable[[History, Verdict], None]]] = {
     "named-holder": ("refusals", answers.refusals_name_the_holder),
     "no-earlier-holder": ("holders named", answers.no_earlier_holder),
     "waits": ("waits that ended", answers.waits),
+    "no-starvation": ("waiters amid hogs", outcomes.as_expected("no-starvation")),
     "own-releases": ("releases by others", answers.only_the_holder_releases),
     "bad-requests": ("bad requests", answers.bad_requests),
     "resume": ("hosts whose daemons were restarted", timing.restarts),
@@ -75,8 +83,9 @@ PROMISES: dict[str, tuple[str, Callable[[History, Verdict], None]]] = {
     "disk-keeps": ("writers", stand_in.acknowledged_writes),
     "disk-stalls": ("stalls and crashes", stand_in.stalls_hold_writes),
 }
-NEED_TRAPS = ["cut", "lone-survivor", "killed-at-expiry", "loss-notice", "kernel-writes",
-              "bad-sectors", "foreign-disks"]
+NEED_TRAPS = ["reservations", "minority", "cut", "lost-answers", "lone-survivor",
+              "killed-at-expiry", "loss-notice", "kernel-writes", "taken-once", "offers-end",
+              "later-grants", "bad-sectors", "foreign-disks", "no-starvation"]
 
 
 def judge(events: Iterable[Event]) -> dict[str, Verdict]:

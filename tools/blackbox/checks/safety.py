@@ -8,22 +8,18 @@ from collections.abc import Callable
 
 from ..record import Event
 from ..timers import DRAIN, DRIFT
-from .history import History, Hold, Life, Verdict
-
-
-def _is_election(hold: Hold) -> bool:
-    return any(lease == {"name": hold.lease, "disk": None} for lease in hold.job["leases"])
+from .history import History, Life, Verdict
 
 
 def one_holder(history: History, verdict: Verdict) -> None:
     for old, new in history.successions():
-        if not _is_election(old) and not old.shared and not new.shared:
+        if not old.is_election and not old.shared and not new.shared:
             verdict.expect(old.until <= new.granted, old, "overlaps", new)
 
 
 def rising_generations(history: History, verdict: Verdict) -> None:
     for old, new in history.successions():
-        if not _is_election(old) and not old.shared and not new.shared:
+        if not old.is_election and not old.shared and not new.shared:
             verdict.expect(old.generation < new.generation, old, "came before", new)
 
 
@@ -62,16 +58,16 @@ def after_the_deadline(history: History, verdict: Verdict) -> None:
 
 
 def drains_take_their_time(history: History, verdict: Verdict) -> None:
-    for old, new in history.successions():
+    for old, new in history.successions(of_images=True):
         forked = old.job["ending"] == "fork" and old.job.get("via") != "command"
-        if not _is_election(old) and (old.fell or old.unended or forked):
+        if old.fell or old.unended or forked:
             verdict.expect(old.stands_until + DRAIN * (1 - DRIFT) <= new.granted,
                            new, f"came too soon after {old.stands_until:.3f}, the end of", old)
 
 
 def one_leader(history: History, verdict: Verdict) -> None:
     for old, new in history.successions():
-        if _is_election(old):
+        if old.is_election:
             verdict.expect(old.generation < new.generation and old.until <= new.granted,
                            old, "was followed by", new)
 
@@ -107,12 +103,20 @@ def _last_writes(history: History) -> dict[tuple[str, int], float]:
     return {(write["lease"], write["generation"]): write["t"] for write in history["write"]}
 
 
-def late_writes(history: History, verdict: Verdict) -> None:
+def _drained(history: History, verdict: Verdict, is_heir: Callable[[Event], bool]) -> None:
     last_write = _last_writes(history)
-    for old, new in history.successions():
+    for old, new in history.successions(of_images=True):
         landed = last_write.get((old.lease, old.generation), 0)
-        if landed > old.until:
+        if landed > old.until and is_heir(new.job):
             verdict.expect(landed <= new.granted, old, f"wrote at {landed:.3f}, after", new)
+
+
+def late_writes(history: History, verdict: Verdict) -> None:
+    _drained(history, verdict, lambda job: True)
+
+
+def reservations(history: History, verdict: Verdict) -> None:
+    _drained(history, verdict, lambda job: job.get("proves") == "reservations")
 
 
 def _outlived(history: History, verdict: Verdict, is_one: Callable[[Event], object]) -> None:

@@ -22,6 +22,10 @@ def cuts(history: History, verdict: Verdict) -> None:
     _rides_out(history, verdict, "cut")
 
 
+def lost_answers(history: History, verdict: Verdict) -> None:
+    _rides_out(history, verdict, "lost-answers")
+
+
 def hangs(history: History, verdict: Verdict) -> None:
     _rides_out(history, verdict, "hang")
 

@@ -109,8 +109,14 @@ async def forget(cluster: Cluster, disk: Disk, empty: bool, dice: random.Random)
                 await asyncio.sleep(0.5)
         await asyncio.sleep(dice.choice([0, 0.3, 0.3, 1.3]) * fence)
     if empty:
+        look_at_a_blank(cluster, disk)
         await repair(cluster, disk, dice)
     await catch_up(cluster, disk)
+
+
+def look_at_a_blank(cluster: Cluster, disk: Disk) -> None:
+    """Its file is one hole until somebody writes to it."""
+    cluster.record.note("blank", disk=disk.number, blocks=disk.file.stat().st_blocks)
 
 
 async def catch_up(cluster: Cluster, disk: Disk) -> None:

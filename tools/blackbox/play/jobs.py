@@ -11,6 +11,7 @@ from ..cluster.cluster import Cluster
 from ..cluster.processes import Process
 from ..record import now
 
+FOR_EVER = 1e6
 _numbers = itertools.count()
 
 

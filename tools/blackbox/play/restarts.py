@@ -7,10 +7,9 @@ from ..cluster.cluster import Cluster
 from ..record import now
 from .drills import see_who_survives
 from .faults import kill_and_restart, upgrade
-from .jobs import Job, Lease
+from .jobs import FOR_EVER, Job, Lease
 from .load import Load
 
-FOR_EVER = 1e6
 LONGEST_ABSENCE = 20  # of its daemon, that an acquire waits out
 
 

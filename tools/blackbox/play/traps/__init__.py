@@ -4,14 +4,19 @@ cluster, under load, and may have hosts reset."""
 import asyncio
 
 from ...cluster.cluster import Cluster
-from . import disks, holders, hosts
+from . import disks, holders, hosts, offers
 
 TRAPS = [
+    disks.lose_a_minority,
+    hosts.hog_a_lease,
     hosts.cut_hosts_briefly,
+    hosts.lose_answers_briefly,
     disks.hide_a_grant_in_a_bad_sector,
     hosts.let_hosts_expire,
     holders.release_to_a_minority,
     holders.outlive_a_giver,
+    offers.abandon_offers,
+    offers.reserve_a_dead_holders_leases,
     disks.hide_a_grant_in_an_old_copy,
     holders.pass_a_drain_on,
     hosts.flood,

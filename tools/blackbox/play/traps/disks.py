@@ -9,9 +9,21 @@ from ...cluster.boot import Boot
 from ...cluster.cluster import Cluster
 from ...cluster.disk import Disk
 from ...record import now
-from ..faults import catch_up, corrupt, cut, kill_and_restart, lose_contents, repair, sectors
+from ..faults import (catch_up, corrupt, cut, kill_and_restart, look_at_a_blank, lose_contents,
+                      repair, sectors, together)
 from ..jobs import Job, Lease
 from ..load import ask_status, look_for
+
+
+async def lose_a_minority(cluster: Cluster, boots: Sequence[Boot]) -> None:
+    """One attempt each, from the instant of the fault, before any host can have noticed."""
+    minority = cluster.disks[:len(cluster.disks) // 2]
+    for kind in ("stall", "crash"):
+        async with together(disk.fault("stall") if kind == "stall" else disk.crashed()
+                            for disk in minority):
+            await asyncio.gather(*(
+                Job([Lease(f"despite-a-{kind}-{boot.host}", len(minority))], hold=0.1, rounds=3,
+                    proves="minority").run(cluster, boot) for boot in boots))
 
 
 @contextlib.asynccontextmanager
@@ -102,6 +114,7 @@ async def replace_a_running_array(cluster: Cluster, boots: Sequence[Boot]) -> No
     new = await cluster.replace(old)
     await asyncio.gather(*(kill_and_restart(cluster, boot, "daemon", 0) for boot in early))
     await asyncio.sleep(fence + 3)
+    look_at_a_blank(cluster, new)
     bait = [Lease("on-two-arrays", None)]
     async with (cut(cluster.disks[:half], [early[0].host], "silent"),
                 cut(cluster.disks[half:-1], [late[0].host], "silent")):

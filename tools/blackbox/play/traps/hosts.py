@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from ...cluster.boot import Boot
 from ...cluster.cluster import Cluster, wait_until
 from ...record import now
+from ...timers import DRAIN
 from ..drills import see_who_survives
 from ..faults import cut, kill_and_restart
 from ..jobs import Job, Lease
@@ -52,6 +53,31 @@ async def cut_hosts_briefly(cluster: Cluster, boots: Sequence[Boot]) -> None:
     async with cut(cluster.disks, [boot.host for boot in victims], "silent"):
         await asyncio.sleep(began + timers.expiry - timers.renew - 3 - now())
     await see_who_survives(cluster, "cut", victims, began)
+
+
+async def lose_answers_briefly(cluster: Cluster, boots: Sequence[Boot]) -> None:
+    """The same, but their renewals are lost or refused, and so must be drained and sent again."""
+    timers, victims = cluster.timers, list(boots[:4])
+    await victims[0].next_renewal()
+    await asyncio.sleep(timers.renew - 0.1)
+    began, hosts = now(), [boot.host for boot in victims]
+    async with (cut(cluster.disks, hosts[::2], "lose_replies"),
+                cut(cluster.disks, hosts[1::2], "error")):
+        await asyncio.sleep(began + timers.stall - DRAIN - now())
+    await see_who_survives(cluster, "lost-answers", victims, began)
+
+
+async def hog_a_lease(cluster: Cluster, boots: Sequence[Boot]) -> None:
+    """The hogs ask again as they release, for longer than anybody will wait."""
+    hot, fence = [Lease("hogged", 0)], cluster.timers.fence
+    hogs = [(boot, Job(hot, wait=fence, hold=0.01, rounds=10**6)) for boot in boots[:4]]
+    processes = [(await job.answered(cluster, boot))[0] for boot, job in hogs]
+    for shared in (False, True):
+        await asyncio.gather(*(
+            Job(hot, wait=fence, shared=shared, proves="no-starvation").run(cluster, boot)
+            for boot in boots))
+    for (_, job), process in zip(hogs, processes):
+        job.kill(cluster, process)
 
 
 async def flood(cluster: Cluster, boots: Sequence[Boot]) -> None:
