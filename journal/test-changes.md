@@ -75,6 +75,21 @@ was never committed, the check rests on its author's account and on the test as 
 | `OnlyTheClientThatArmedMayExtendOrDisarm` | It was too weak: it read an error that might not be there. | Stricter. |
 | Black box: `may_be_unseen` excuses a status that misses a new grant | **No.** It found a wrong answer: status takes a claim that has won for a free lease. The 1 ms before the "held" write widened it. | **No.** It is narrow, and matches `docs/safety.md`, but the system should be mended: status should show a live host's claim. The excuse can then go. |
 | Black box: the `no-orphans` rival waits for its own daemon | Yes. A client cannot connect to a daemon that is away, so it never asked. | Yes. The rival must still be granted every lease. |
+| Black box: `may_be_unseen` is gone | It excused a wrong answer, which is now mended. | Stricter. Every holding must be shown, by its own host and generation, as a holder or a claimant. The same commit only tightened the other lines. |
+| `test_blackbox.py` passes `--no-traps` | No. The traps are new, and stall the machine's page cache. | Yes. It keeps every drill that it had. |
+| Simulator: a grant fails while an older image write can still land | It was too weak: it saw only writes that did interleave. | Stricter. It only adds a failure, and exempts only a reader after a reader. With `drain-before-takeover` removed, it fails 24 of 2,000 seeds. |
+| Simulator: every status is compared with the true holders | It was too weak. | Stricter. The old checks and the random draws are the same. |
+| Simulator: every host must trust the working disks before fairness is timed | Yes. In seed 149289 a disk restarts 0.3 s before another is lost, so a host rightly waits a fence time. Only one random host had been awaited. | **Not at first.** It allowed three rounds, where the documents promise a fence time. It now allows one, and seeds 130,000 to 159,999 pass. |
+| The checker allows for skew between machines | No. It had only met histories from one machine. | Yes for those, where the bound is zero. Across machines the bound is measured, and excuses nothing on one host, in one disk's order, or for a repeated generation. An apparent breach within it is counted but fails no run, so quote `excused_by_skew` with any result. |
+| The lab drops the records after a hole in a file | No. Power losses are new. | Yes. Each life of a part has its own files, so only what was never synced goes. Other damage is still an error. |
+| Soak: a freeze ends when its host goes down or joins, not at `started` | Yes. The lab writes `started` while the old boot still runs. | Yes. The reset must still come at the time that the outage explains. |
+| Soak: only one fault by itself makes a reset due | Yes, by its author's account: a renewal can reach a majority one disk at a time. | It is weaker, and no promise is lost: the checker still demands each reset before a takeover. |
+| Soak: the rule for resets | It is new. | Yes, against `docs/safety.md`, to 0.1 s. It is wider in two ways: it joins outages up to 3 s apart, and counts an empty disk as down for 1.5 fence times after its repair. It excuses no single stall of 25 s or less. |
+| `AreInTimeAfterAnswersWereLostForLong` tries both profiles | No. | Stricter. Its 20 cases are among the 80. The 3 s for a disk's backlog, which the same commit adds to `docs/safety.md`, narrows a promise of time after a failure: see [the soak](soak.md). |
+| The hook's tests refuse `io_uring` only in a PID namespace | No. The daemon now waits for rings. | Yes. The refusal is still demanded where it applies, but the test now needs root. |
+| `status-proves-each-record` gives way to `status-admits-an-unknown-record` | No. The code that it removed is gone. | Yes. Its story remains, beside the new one. |
+| `c_client.c` passes flag 8, `test_status_lists_every_holder_by_name` has `claimants`, and `test_machines.py` has other words | No. Flag 2 gained a meaning, status a field, and the lab a message. | Yes. Each is as exact as before. |
+| `EntriesThatFillASectorComeBackAsWritten` has `drained`, and `ProbesOnAClockThatMovesBetweenReadings` a fixture | No. | Yes. They assert all that they did. |
 
 **47 s or 57 s.** The 57 s are for a host whose renewal may be on a majority without its knowing. A
 host cut off from two arrays writes its next renewal to the third alone, and the other two prove that
