@@ -90,6 +90,8 @@ was never committed, the check rests on its author's account and on the test as 
 | `status-proves-each-record` gives way to `status-admits-an-unknown-record` | No. The code that it removed is gone. | Yes. Its story remains, beside the new one. |
 | `c_client.c` passes flag 8, `test_status_lists_every_holder_by_name` has `claimants`, and `test_machines.py` has other words | No. Flag 2 gained a meaning, status a field, and the lab a message. | Yes. Each is as exact as before. |
 | `EntriesThatFillASectorComeBackAsWritten` has `drained`, and `ProbesOnAClockThatMovesBetweenReadings` a fixture | No. | Yes. They assert all that they did. |
+| Black box: `drain` and `drain-time` pass over a grant that names no image disk | No. No job had mixed the two kinds on one name. | As strict. Such a grant is owed no drain, and the next that names the disk is still compared with the old writer. |
+| Simulator: some hosts have a wrong disk, or one that was replaced | No. | Yes. No check or limit changed. Each number now gives another schedule, and the Minority assumption cuts short 161 of the first 4,000 seeds, not 110. |
 
 **47 s or 57 s.** The 57 s are for a host whose renewal may be on a majority without its knowing. A
 host cut off from two arrays writes its next renewal to the third alone, and the other two prove that

@@ -69,7 +69,7 @@ def faultless_record():
     hold("leader", 2, 1, 4, end=5)
 
     hold("guest", 1, 0, 2, end=3, ending="offer")
-    at(3.05, "offered", boot=0, job="guest 1", lease="guest", generation=1)
+    at(3.05, "offered", "offered", boot=0, job="guest 1", lease="guest", generation=1)
     ask("third", 3.08, 2, "guest", "busy")
     offer = {"name": "guest", "holder": holder | {"generation": 1}, "offered": True}
     status("on offer", 3.5, 1, {}, [offer], ["guest"])
@@ -315,6 +315,15 @@ def test_a_holder_may_be_shown_as_a_claimant(host_id, generation, shown):
     events["status"]["leases"] = [{"name": "vm", "holder": None, "claimants": [
         {"host_id": host_id, "host_name": f"host-{host_id}", "generation": generation}]}]
     assert bool(judge(events.values())["status-leases"].breaches) != shown
+
+
+@pytest.mark.parametrize("returned, asked, excused", [(5.6, 4.9, True), (4.8, 4.9, False),
+                                                      (5.6, 5.4, False)])
+def test_a_giver_is_shown_as_holder_only_while_its_offer_may_be_held_up(returned, asked, excused):
+    events = faultless_record()
+    events["offered"]["t"] = returned
+    events["taken"] |= {"asked": asked, "leases": [{"name": "guest", "holder": LEADER}]}
+    assert bool(judge(events.values())["no-earlier-holder"].breaches) != excused
 
 
 def test_only_a_run_without_traps_may_skip_them():

@@ -63,8 +63,11 @@ def lead(client: Any, election: str) -> None:
 def take_again(client: Any, first: Any) -> Any:
     """The first grant's block ends under the second grant, which it must leave alone."""
     with first:
-        note("ended", lease=first.name, generation=first.term, acknowledged=0, unended=False)
+        grant = {"lease": first.name, "generation": first.term}
+        note("ended", acknowledged=0, unended=False, **grant)
         first.offer()
+        note("offered", **grant)
+        note("offer_ending", **grant)
         job["call"], asked = 2, time.monotonic()
         second = client.acquire(first.name, image_disks=[], presents=first.term, value=value(0),
                                 wait=job["wait"])

@@ -161,7 +161,7 @@ def _stopped_for(fault: Event) -> float:
 
 
 def _may_be_releasing(history: History, host_id: int, since: float, asked: float) -> bool:
-    """Whether a release that began before `since` could still be short of a majority."""
+    """Whether a release or an offer from before `since` could still be short of a majority."""
     if asked < since + 1:
         return True
     owners = [life for life in history.lives.values()
@@ -181,11 +181,13 @@ def no_earlier_holder(history: History, verdict: Verdict) -> None:
     for seen in itertools.chain(in_statuses(history, full_statuses(history)), in_refusals(history)):
         if not seen.holder or not seen.last:
             continue
-        if seen.holder["generation"] >= seen.last.generation:
+        offer = history.offers.get((seen.lease, seen.holder["generation"]))
+        if offer and offer["t"] < seen.call["asked"]:
+            verdict.forbid(not seen.may_be_an_offer, "its offer had returned:", seen)
+        # An offer that has been taken keeps the lease busy until its giver releases it.
+        is_taken_offer = seen.may_be_an_offer and seen.last.presents == seen.holder["generation"]
+        if seen.holder["generation"] >= seen.last.generation or (seen.named and is_taken_offer):
             verdict.evidence += 1
-        elif seen.named and seen.last.presents == seen.named.generation:
-            # An offer that has been taken keeps the lease busy until its giver releases it.
-            verdict.expect(seen.may_be_an_offer, seen)
         else:
             verdict.expect(_may_be_releasing(history, seen.holder["host_id"],
                                              seen.last.granted, seen.call["asked"]), seen)

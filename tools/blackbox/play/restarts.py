@@ -21,6 +21,9 @@ async def restart_every_daemon(cluster: Cluster, load: Load, storm: float) -> No
     await asyncio.gather(*(_restart_under_holders(cluster, boot, rival, storm)
                            for boot, rival in pairs))
     stormed.set()
+    # A client cannot connect until the last daemon of the storm listens.
+    while boots[0].group.alive and (await boots[0].tenure("status"))[0] != 0:
+        await asyncio.sleep(0.01)
     sweep = Job(load.images + load.elections, "each", wait=3 * cluster.timers.fence,
                 proves="no-orphans")
     await asyncio.gather(sweep.run(cluster, boots[0]), offers,

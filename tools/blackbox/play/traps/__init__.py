@@ -14,6 +14,7 @@ TRAPS = [
     disks.hide_a_grant_in_a_bad_sector,
     hosts.let_hosts_expire,
     holders.release_to_a_minority,
+    offers.offer_to_a_minority,
     holders.outlive_a_giver,
     offers.abandon_offers,
     offers.reserve_a_dead_holders_leases,

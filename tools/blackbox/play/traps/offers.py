@@ -7,7 +7,9 @@ from ...cluster.boot import Boot
 from ...cluster.cluster import Cluster
 from ...cluster.processes import Process
 from ...timers import TAKEN_OFFER_CLOSES
+from ..faults import cut
 from ..jobs import FOR_EVER, Job, Lease
+from ..load import look_for
 
 
 async def abandon_offers(cluster: Cluster, boots: Sequence[Boot]) -> None:
@@ -93,3 +95,19 @@ async def reserve_a_dead_holders_leases(cluster: Cluster, boots: Sequence[Boot])
         await asyncio.sleep(3)
     await heirs
     _end(cluster, job, process)
+
+
+async def offer_to_a_minority(cluster: Cluster, boots: Sequence[Boot]) -> None:
+    """The taker sees the offer, and comes and goes. The onlooker's disks show only a holding."""
+    giver, taker, onlooker = boots[:3]
+    leases, fence = [Lease("half-offered", None)], cluster.timers.fence
+    half = len(cluster.disks) // 2
+    job = Job(leases, wait=fence, hold=1, ending="offer", linger=1)
+    process, generation = await job.answered(cluster, giver)
+    await asyncio.sleep(0.8)
+    async with (cut(cluster.disks[half:], [giver.host], "silent"),
+                cut(cluster.disks[-half:], [taker.host], "silent"),
+                cut(cluster.disks[:half], [onlooker.host], "silent")):
+        presenter = Job(leases, wait=fence, presents=generation).start(cluster, taker)
+        await look_for(cluster, leases[0], onlooker, 2.5)
+    await asyncio.gather(process.exited.wait(), presenter.exited.wait())
