@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "cli/timer_options.h"
+#include "cli/cluster_options.h"
 #include "config/option.h"
 #include "platform/disks/disk_list.h"
 #include "protocol/storage/raw_disk.h"
@@ -63,10 +63,7 @@ void add_format(CLI::App& app, Invocation& invocation) {
   CLI::App& command = *app.add_subcommand("format", "Make a new cluster on blank disks");
   command.add_option("disk", arguments->disks,
                      "1, 3 or 5 paths or NBD URIs. Their order numbers them");
-  command.add_option("--hosts", arguments->hosts, "The most hosts that run at once")
-      ->transform(decimal())
-      ->check(CLI::Range(HostId{1}, kMaxHosts))
-      ->option_text(fmt::format("N={}", arguments->hosts));
+  add_hosts_option(command, arguments->hosts, fmt::format("N={}", arguments->hosts));
   arguments->timers.add_to(command);
   command.add_option("--sector-size", arguments->sector_bytes, "The largest that any host sees")
       ->check(CLI::IsMember({512, 4096}))

@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
-#include "cli/timer_options.h"
+#include "cli/cluster_options.h"
 #include "config/option.h"
 #include "platform/disks/disk_list.h"
 #include "wire/setback_error.h"
@@ -70,10 +70,7 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
   add_config_option(command, arguments->config);
   command.add_option("disk", arguments->config.disks,
                      "Every disk, in order (default: those in the configuration file)");
-  command.add_option("--hosts", arguments->hosts, "The most hosts that run at once")
-      ->transform(decimal())
-      ->check(CLI::Range(HostId{1}, kMaxHosts))
-      ->option_text("N");
+  add_hosts_option(command, arguments->hosts, "N");
   arguments->timers.add_to(command);
   command.add_option("--without", arguments->without, "A disk that is down, by number. Repeatable")
       ->transform(decimal())

@@ -1,6 +1,5 @@
 #include "daemon/lookups.h"
 
-#include <memory>
 #include <utility>
 
 namespace tenure {

@@ -7,7 +7,6 @@
 #include "client/batches.h"
 #include "client/c_api/arguments.h"
 #include "client/c_api/results.h"
-#include "client/errors.h"
 #include "tenure/client.h"
 
 using namespace tenure;

@@ -1,13 +1,26 @@
 #pragma once
 
+// The options that `tenure format` and `tenure maintain` share.
+
 #include <CLI/App.hpp>
 #include <optional>
 #include <string>
 
 #include "cli/command.h"
+#include "config/option.h"
 #include "protocol/timers.h"
+#include "protocol/types.h"
 
 namespace tenure::cli {
+
+// `shown` stands for its value in the help.
+template <typename Hosts>
+void add_hosts_option(CLI::App& command, Hosts& hosts, const std::string& shown) {
+  command.add_option("--hosts", hosts, "The most hosts that run at once")
+      ->transform(decimal())
+      ->check(CLI::Range(HostId{1}, kMaxHosts))
+      ->option_text(shown);
+}
 
 // --timers, or --renew and --fence.
 class TimerOptions {
