@@ -20,7 +20,8 @@ that no other test looked for. The first three needed no fault at all.
 | A host with no trusted majority let a stale disk vote in status, and named a holder up to 24 s after its release. | 4 times in 36 runs | Fixed |
 | A release returned success, and the lease stayed held until the verdict. The daemon and the feeder had both been killed, and the next daemon, with no notes, took the resent request for done. | Once in 13 runs | Fixed |
 | The release of a taken offer returned at once if the host had begun to close it by itself, and status still showed it. | In 1 run of 21 | Fixed |
-| Another host's status shows a lease as free just after its grant, and for as long as the winner's daemon is then frozen. The grant does not wait for the write that marks it held. | In 3 runs of 17. A probe that asks at once: 295 of 300, and 10 of 10 if frozen. | Documented |
+| Another host's status shows a lease as free just after its grant, and for as long as the winner's daemon is then frozen. The grant does not wait for the write that marks it held. | In 3 runs of 17. A probe that asks at once: 295 of 300, and 10 of 10 if frozen. | Fixed: status lists [claims](claims-in-status.md) |
+| An offer that reached one disk was taken, and readers of the other two showed its giver as the holder. | Once by chance, and now staged in each run | Documented |
 
 ## Broken builds
 
@@ -39,9 +40,12 @@ Each has mutations from `tests/mutations/`, and was run once on 6 or 8 hosts.
 | `holder-includes-cgroup`, `watch-hears-the-bell` and `maintenance-waits-a-fence-time` | `cgroup-holders`, `status-readers` and seven more, all through the first. **Not `watches`,** which heard in 0.38 s. **Not `maintenance`:** with these timers, the other steps outlast the reset. |
 | `share-keeps-writers-out`, `share-raises-the-floor`, `together-refusal-keeps-nothing`, `maintenance-keeps-generations` and the bell | `readers-or-writer`, `share-generations`, `share-handover`, `all-or-none`, `maintenance` and nine more |
 | `share-does-not-starve-writers`, `share-puts-writers-in-line`, `watch-never-goes-back`, `restart-keeps-offers` and `restart-keeps-draining` | `writers-turn`. **Nothing** for the last three, whose faults must meet a state that lasts moments. |
+| `drain-for-a-presenters-other-disks`, `closing-an-offer-spares-a-later-grant`, `offer-closed-by-the-daemon`, `offer-debt-is-inherited` and `share-does-not-starve-readers` | `reservations`, `later-grants`, `offers-end`, `taken-once` and nine more. **Not `no-starvation`.** |
+| `offer-is-taken-once`, `offer-dies-with-its-giver` and `read-hedges` | `handover`, `outdated`, `offers-end`. **Not `minority`,** which sets no time. |
 | `feeder-leaves-two-timeouts` | **None.** It takes a freeze between the feeder's check and its feed, which a random signal does not hit. |
 
-`same-identity`, `sharing`, `values`, `fresh-values`, `watch-order`, `watches` and `python` have failed only
+`same-identity`, `sharing`, `values`, `fresh-values`, `watch-order`, `watches`, `python`, `minority`, `no-starvation`, `lost-answers` and
+`blank-disks` have failed only
 on doctored records. So those, and a passing `forgetting` or `watchdog` line, are weak evidence for any one defence. The simulator and
 the feeder's own tests can place a fault at an exact step, and real processes cannot.
 
@@ -54,4 +58,4 @@ The first fix for the stale disk, a majority read always, made status wait 3 s.
 Three failures were the check's own, and [test-changes.md](test-changes.md) lists them. It guessed the
 expiry for a 10 s fence time, which no document then gave. It took a taken offer for a closed one. And
 it read a host's epoch from a status that spanned its join. A fourth came with maintenance: it expected as
-many host IDs as `--hosts`, and forgot the spare ones.
+many host IDs as `--hosts`, and forgot the spare ones. A fifth was a client that started before its daemon listened.

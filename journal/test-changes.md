@@ -92,6 +92,10 @@ was never committed, the check rests on its author's account and on the test as 
 | `EntriesThatFillASectorComeBackAsWritten` has `drained`, and `ProbesOnAClockThatMovesBetweenReadings` a fixture | No. | Yes. They assert all that they did. |
 | Black box: `drain` and `drain-time` pass over a grant that names no image disk | No. No job had mixed the two kinds on one name. | As strict. Such a grant is owed no drain, and the next that names the disk is still compared with the old writer. |
 | Simulator: some hosts have a wrong disk, or one that was replaced | No. | Yes. No check or limit changed. Each number now gives another schedule, and the Minority assumption cuts short 161 of the first 4,000 seeds, not 110. |
+| Black box: a giver whose offer is held up may be shown as the holder | Yes. Seed 221 broke no documented promise: the giver was cut off, and its release had not returned. [A fix](claims-in-status.md) would have made a lasting wrong answer. | Looser in that one case, which needs a fault on the giver or the first second, and an offer that has not returned. Stricter in that every offer which has returned must be shown as one. |
+| Black box: the sweep after the storm waits until its daemon answers | Yes. In seed 214 it connected 0.5 ms after the runner had killed that daemon, and so asked for nothing. | Yes. The leases and the wait are the same. |
+| `test_guests_move_and_plug_while_both_daemons_crash_at_random` spares an unplug | Yes. Its draft demanded a drain check from daemons that never lived for 2 s. | **Not at first.** With a lull after every eighth kill, 120 of 120 kills fell in the unplug. Now each step repeats until crashes have met it. A plug is retried like the other calls, since one that finds no daemon is rightly refused. |
+| QEMU: `pressure` lasts until the first OOM kill | Yes. On a busy machine the guest did not fill its memory in 100 s, so the story failed on its own load. | Stricter. It lasts at least as long, with the same limits. It lifts the unit's new ban on swap, so that it still tests the daemon's locking. |
 
 **47 s or 57 s.** The 57 s are for a host whose renewal may be on a majority without its knowing. A
 host cut off from two arrays writes its next renewal to the third alone, and the other two prove that
