@@ -14,7 +14,7 @@ Result<std::vector<std::string>> resolve_nbd_uri(asio::io_context& io, const std
   if (uri.size() > kMostBytes) return failure("a disk address is over {} bytes long", kMostBytes);
   // libnbd parses the rest, but only as it connects.
   const std::string text = R"((?:[\w.~!$'()*+,=:@/-]|%[0-9a-fA-F]{2}))";
-  const std::regex local(R"(nbd\+unix:///)" + text + R"(*\?socket=)" + text + "+");
+  const std::regex local(R"(nbd\+unix://(?:/)" + text + R"(*)?\?socket=)" + text + "+");
   const std::regex remote(R"(nbd://(?:([\w.-]+)|\[([0-9a-fA-F:.]+)\])(?::(\d{1,5}))?(/)" + text +
                           "*)?");
   if (std::regex_match(uri, local)) return std::vector{uri};

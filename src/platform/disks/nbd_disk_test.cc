@@ -60,6 +60,12 @@ TEST_F(NbdDiskTest, ReadsBackManyWritesOfAnySizeMadeAtOnce) {
   EXPECT_TRUE(*read(kSectors - 4096, 4096).value() == *sectors(4096, 0)) << "a reused buffer";
 }
 
+TEST_F(NbdDiskTest, TakesASocketsAddressAsNbdkitPrintsIt) {
+  start_server({"memory", "64M"});
+  open("nbd+unix://?socket=" + path("nbd"));
+  EXPECT_TRUE(connects_as(1));
+}
+
 TEST_F(NbdDiskTest, WritesWithFuaOverAUnixSocket) {
   start_server({"--filter=log", "memory", "64M", "logfile=" + path("log")});
   open("nbd+unix:///?socket=" + path("nbd"));
