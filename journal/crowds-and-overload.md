@@ -80,6 +80,12 @@ At 2,000 hosts, churn had a p99 of 2 s. Hosts were still resting from the cold s
 shrank only with each large read, and they made few. It now also ends with time, and that p99 was 17 ms. A
 seed then found the same in a small cluster, whose table is too small to count as a large read.
 
+On 32 cores, five cold starts of six took 7 s or more, where 8 cores took 0.8 s. The quicker machine starts its
+hosts so closely that their joins queue at the arrays. Two slow reads in half a second then earned a host a rest
+of many seconds, which its first acquires waited out on idle disks. A rest is now no longer than the overload has
+lasted, so it doubles up to its full length if the overload goes on. The price is a little more collision in
+`tenth`: about 8,300 refusals where there were 6,300, and a p50 of 4.6 s against 4.1.
+
 ## Storms on one machine
 
 With 2,000 racers for 1,000 leases, or 760 for 3,500, the losers' bids take over 100 s of processor in

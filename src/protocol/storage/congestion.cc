@@ -15,15 +15,19 @@ constexpr int kRestsRemembered = 3;
 }  // namespace
 
 // When every host rests several times as long as it queued, the queues stay short, and the disks
-// are as busy as before. One slow read may have been a stall, so it takes two.
+// are as busy as before. One slow read may have been a stall, so it takes two. A burst may be
+// over already, so no rest is longer than the overload has lasted.
 void Congestion::note_large_read(Duration took, Duration small_read) {
+  const Time now = scheduler_.now();
+  if (rest() == 0us) overloaded_since_ = now - took - last_large_read_;
   const Duration expected = kUnqueuedLargeRead + 2 * std::min(small_read, kMostOwnLatency);
   const Duration queued = std::min(took, std::exchange(last_large_read_, took)) - expected;
   // A read that met no queue at all says more than one that met a short one.
   const Duration less = took < expected / 4 ? rest() / 16 : rest() * 2 / 3;
   const Duration lingering = rest() > kUnqueuedLargeRead ? less : 0us;
-  rest_ = std::clamp<Duration>(kRestPerQueueing * queued, lingering, kLongestRest);
-  if (queued > 0us) rest_ends_ = scheduler_.now() + kRestsRemembered * rest_;
+  const Duration wanted = std::min<Duration>(kRestPerQueueing * queued, now - overloaded_since_);
+  rest_ = std::clamp(wanted, lingering, kLongestRest);
+  if (queued > 0us) rest_ends_ = now + kRestsRemembered * rest_;
 }
 
 // A host that reads seldom must not still be resting from an overload that ended long ago.

@@ -19,6 +19,7 @@ class Congestion {
   Scheduler& scheduler_;
   Duration last_large_read_{};
   Duration rest_{};
+  Time overloaded_since_ = kLongAgo;
   Time rest_ends_ = kLongAgo;
 };
 

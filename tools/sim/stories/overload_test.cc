@@ -29,6 +29,19 @@ TEST(Overload, IsForgottenOnceTheDisksAreQuickAgain) {
   }
 }
 
+// Such as a crowd of hosts that join, and then ask for their leases.
+TEST(Overload, ABriefOneCostsOnlyABriefRest) {
+  Stage cluster({.hosts = 100});
+  cluster.slow({kA, kB, kC}, {.latency = 400ms}, 2s);
+  for (const char* lease : {"a", "b"}) time_to_acquire(cluster, lease);
+  cluster.wait(500ms);
+
+  Duration waited{};
+  for (int lease = 0; lease < 10; ++lease)
+    waited += time_to_acquire(cluster, std::to_string(lease));
+  EXPECT_LT(waited, 2s);
+}
+
 // As in a cluster that is stretched over sites. The third disk would answer no sooner.
 TEST(Overload, ABallotReadsTwoTablesThoughOneDiskIsFarQuicker) {
   constexpr int kAcquires = 20;
