@@ -76,16 +76,20 @@ because every host had the same disk in each place.
 Seeds now give some hosts a wrong disk, or leave them the old one during a repair. They found one fault, in 2 seeds
 of 30,000: a host that got the new address late missed its own record there, and marked a sound disk stale for a fence time.
 
-## Left open: a late write that hides a notice
+## A late write that hides a notice
 
 "A late write can hide a fact, but never forge one" is enough for verdicts, and not for the notices that stand in
-for a record which a minority holds. A story with the late write put in by hand got a grant before the drain:
-B forgets a dead holder whose image is on a slow C, B catches up, C stalls, the last host dies, an old page
-lands on A and B, and a new host trusts them blind. The missed epoch and generation follow by reading only.
+for a record which a minority holds. B forgets a dead holder whose image is on a slow C, and catches up. C stalls,
+and the last host dies. A host that was frozen as it waited for an ID wakes, and writes its old page to A and B.
+A new host trusts them blind, and was granted the lease 550 s before the drain. We first wrote this up as a known gap.
 
-- **Let only hosts with an ID write the board.** It bounds how late a write can be, but a member's can still
-  be the last. After a power loss no verdict would be shared.
-- **Have every blind host drain every disk.** While one array is down, no host that starts could grant a
-  lease that names no image disk. It does nothing for epochs.
-- **Say in each record that its host knows of such a notice.** Records have one writer, and flag 4 is spare. This
-  is the one to try.
+| Option | Outcome |
+| --- | --- |
+| Have every blind host drain every disk | Not built. While one array is down, no host that starts could grant a lease that names no image disk. It does nothing for epochs. |
+| Say in each record that its host knows of such a notice | Not built. A flag cannot show that the board still has all of them, so after any restore a blind host could never join. |
+| Copy the dead host's door and record back | Not built. Records would no longer have one writer. |
+| Let only joined hosts write notices | Chosen. Their writes are late by a bounded time, which the catching up covers. |
+
+We feared that no verdict would then be shared after a power loss. But a quarter of the IDs are spare, so some hosts join at
+once, and the others judge for themselves anyway. The price is that a host which waits for its configured ID no longer
+passes on what only it can read. The Minority assumption therefore speaks of joined hosts, as the simulator always has.

@@ -122,7 +122,7 @@ class Node::Impl {
     }
     scheduler_.log(LogLevel::kInfo, "{} as host ID {}, epoch {}", resuming ? "resuming" : "joined",
                    member_->id(), member_->epoch());
-    roster_->note_joined();
+    roster_->board().note_joined();
     lookout_.emplace(disks_, *roster_, member_->id());
     if (!resuming) events_.joined(member_->id());
 

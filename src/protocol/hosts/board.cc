@@ -81,18 +81,28 @@ void Board::learn(const Marks& marks) {
   }
 }
 
+void Board::note_joined() {
+  joined_ = true;
+  mend();
+}
+
 void Board::post(HostId id, const Notice& notice) {
   learn(id, notice);
-  make_due(pages_[page_of(id)]);
+  make_due(pages_[page_of(id)], disks_.all());
 }
 
 void Board::post(const Marks& marks) {
   learn(marks);
-  make_due(pages_.back());
+  make_due(pages_.back(), disks_.all());
 }
 
-void Board::make_due(Page& page) {
-  page.due = due_ = disks_.all();
+void Board::make_due(Page& page, DiskSet places) {
+  if (!joined_ && &page != &pages_.back()) {
+    page.lacking |= places;
+    return;
+  }
+  page.due |= places;
+  due_ |= places;
   posted_.notify();
 }
 
@@ -102,10 +112,8 @@ bool Board::lacking(size_t place) const {
 
 void Board::mend() {
   for (Page& page : pages_) {
-    page.due |= page.lacking;
-    due_ |= page.lacking;
+    if (page.lacking.any()) make_due(page, page.lacking);
   }
-  if (due_.any()) posted_.notify();
 }
 
 std::vector<Extent> Board::take_due(size_t place) {

@@ -26,6 +26,11 @@ class Board {
   void learn(const Marks& marks);
   void absorb(const Reading& reading);
 
+  // Until then notices are only kept in memory. Nothing resets a host that has no ID, so its write
+  // of an old page could land at any time, and wipe out the last word of a lost record.
+  void note_joined();
+  bool has_joined() const { return joined_; }
+
   // Learns it, and tells the disks.
   void post(HostId id, const Notice& notice);
   const Marks& marks() const { return marks_; }
@@ -49,7 +54,7 @@ class Board {
   static size_t page_of(HostId id) { return (id - 1) / Layout::kNoticesPerPage; }
   void absorb_page(const Reading& reading, size_t index);
   void absorb_marks(const Reading& reading);
-  void make_due(Page& page);
+  void make_due(Page& page, DiskSet places);
   std::vector<Extent> take_due(size_t place);
   Task<> write_due(size_t place);
 
@@ -59,6 +64,7 @@ class Board {
   std::vector<Time> retired_at_;
   Marks marks_;
   bool marks_seen_ = false;
+  bool joined_ = false;
   Generation highest_ = 0;
   DiskSet due_;
   Signal posted_{disks_.scheduler()};

@@ -91,6 +91,7 @@ Task<> Recovery::keep_comparing() {
   co_await scheduler_.sleep(scheduler_.random_up_to(period));
   for (Marks before;; before = roster_.board().marks()) {
     co_await scheduler_.sleep(period);
+    if (!roster_.board().has_joined()) continue;
     const DiskSet reached = disks_.answering();
     if (disks_.is_everything(reached) || !disks_.is_majority(reached)) continue;
     // It is enough that one of the hosts that reach the same disks has just done it.
@@ -179,13 +180,18 @@ Task<> Recovery::keep_healing(size_t place) {
 // Each write that the disk forgot is also on one of any majority of the sound disks.
 Task<bool> Recovery::has_caught_up(size_t place) {
   const uint64_t session = disks_[place].session();
-  const auto is_enough = [this](DiskSet disks) {
-    const DiskSet sound = disks_.where([this](size_t d) { return !disks_[d].stale(); });
-    return disks_.is_majority(disks & sound) || disks_.is_everything(disks);
+  const auto sound = [this] {
+    return disks_.where([this](size_t d) { return !disks_[d].stale(); });
+  };
+  const auto is_enough = [&](DiskSet disks) {
+    return disks_.is_majority(disks & sound()) || disks_.is_everything(disks);
   };
   if (!is_enough(disks_.answering())) co_return false;
   if (!is_enough((co_await compare_disks()).answered())) co_return false;
   if (!disks_[place].admitted() && !co_await all_heard_of_replacement(place)) co_return false;
+  // A host that cannot join without this disk posts its notices once it has.
+  if (!roster_.board().has_joined() && !disks_.is_majority(sound()))
+    co_return disks_[place].session() == session;
   co_await scheduler_.sleep(100ms + 4 * disks_[place].delay());
   const Reading board = co_await roster_.read(disks_.layout().board(), From::kAll);
   co_return board.answered()[place] && !roster_.board().lacking(place) &&

@@ -127,7 +127,7 @@ const std::vector<HostId>& Roster::live_ids() const {
 }
 
 bool Roster::missed_a_replacement() const {
-  for (HostId id = 1; !joined_ && id <= size(); ++id) {
+  for (HostId id = 1; !board_.has_joined() && id <= size(); ++id) {
     if (in_use(id) && board_.marks().is_behind(record(id).replacements)) return true;
   }
   return false;

@@ -43,7 +43,6 @@ class Roster {
   // A late write can take a replacement off the marks, but not off the records. Nobody waits for a
   // host with no ID to hear of it, so that host may be using the old disk, and must decide nothing.
   bool missed_a_replacement() const;
-  void note_joined() { joined_ = true; }
 
   // When this host first saw the ID's newest renewal or claim, or the renewal before it while the
   // newest may have reached too few disks to count. kNever if nobody has the ID.
@@ -101,7 +100,6 @@ class Roster {
   uint64_t verdicts_ = 0;
   GenerationClock clock_{scheduler_};
   HiddenRecords hidden_{disks_, *this};
-  bool joined_ = false;
   std::weak_ptr<const HostId> awaited_record_;
   mutable std::vector<HostId> live_ids_;
   mutable bool live_ids_outdated_ = true;

@@ -100,5 +100,55 @@ TEST(LostRecord, IsFoundOnASlowDisk) {
   }
 }
 
+// Nothing resets a host that waits for an ID, so it can sleep with an old page of the board in hand
+// until B has forgotten the holder and caught up, C is down, and all who knew of it have died.
+TEST(LostRecord, StaysOnTheBoardThoughAHostWithNoIdWakesLate) {
+  Stage cluster({.hostility = kHostile});
+  cluster.wait(2min);
+  const Instant wakes = cluster.now() + 10min;
+  for (const DiskNumber disk : {kA, kB, kC}) cluster.corrupt(disk, cluster.layout().notice_page(1));
+  cluster.reboot(kRival, {.host_id = cluster.id_of(kWitness)});
+  cluster.when(kRival, Moment::kWriteSent, [&](DiskNumber) {
+    cluster.freeze(kRival, Part::kWholeHost, wakes - cluster.now());
+  });
+  cluster.wait(1min);
+
+  const Storage old_b = cluster.contents(kB);
+  cluster.slow({kC}, {.latency = 1500ms}, 10min);
+  cluster.hide(kHolder, {kA});
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kC), 1min), granted());
+  cluster.kill_host(kHolder);
+  cluster.swap_disk(kB, old_b);
+  cluster.world.run_until(wakes - 1s);
+  ASSERT_EQ(cluster.state_of(kB, kWitness), DiskState::kOk);
+  cluster.end_doubt(kB);
+
+  cluster.stall({kC}, kStall);
+  const Instant stall_ends = cluster.now() + kStall;
+  cluster.kill_host(kWitness);
+  cluster.wait(5s);
+  cluster.reboot(kRival);
+  const Story::Call& call = cluster.ask(kRival, image_on(kC), 1h);
+  EXPECT_THAT(cluster.await(call), granted());
+  EXPECT_GE(call.returned, stall_ends + kQuickestDrain);
+}
+
+// Two restores at once break an assumption, but must not leave a cluster that nobody can join.
+TEST(LostRecord, AHostWithNoIdLiftsTheMarksThatKeepItOut) {
+  Stage cluster;
+  const Storage old_a = cluster.contents(kA);
+  const Storage old_b = cluster.contents(kB);
+  cluster.wait(1min);
+  cluster.swap_disk(kA, old_a);
+  cluster.swap_disk(kB, old_b);
+  cluster.wait(5s);
+  for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.kill_host(host);
+  for (const DiskNumber disk : {kA, kB}) cluster.corrupt(disk, cluster.layout().notice_page(1));
+  cluster.wait(1min);
+
+  cluster.world.start(kRival);
+  EXPECT_TRUE(cluster.joins(kRival));
+}
+
 }  // namespace
 }  // namespace tenure::sim
