@@ -19,9 +19,12 @@ constexpr int kRestsRemembered = 3;
 // over already, so no rest is longer than the overload has lasted.
 void Congestion::note_large_read(Duration took, Duration small_read) {
   const Time now = scheduler_.now();
-  if (rest() == 0us) overloaded_since_ = now - took - last_large_read_;
+  const Duration quicker = std::min(took, std::exchange(last_large_read_, took));
+  // Two reads that end together may have waited out one stall.
+  const Duration apart = now - std::exchange(last_ended_, now);
+  if (rest() == 0us) overloaded_since_ = now - 2 * std::min(quicker, apart);
   const Duration expected = kUnqueuedLargeRead + 2 * std::min(small_read, kMostOwnLatency);
-  const Duration queued = std::min(took, std::exchange(last_large_read_, took)) - expected;
+  const Duration queued = quicker - expected;
   // A read that met no queue at all says more than one that met a short one.
   const Duration less = took < expected / 4 ? rest() / 16 : rest() * 2 / 3;
   const Duration lingering = rest() > kUnqueuedLargeRead ? less : 0us;

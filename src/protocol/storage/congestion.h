@@ -18,6 +18,7 @@ class Congestion {
  private:
   Scheduler& scheduler_;
   Duration last_large_read_{};
+  Time last_ended_ = scheduler_.now();
   Duration rest_{};
   Time overloaded_since_ = kLongAgo;
   Time rest_ends_ = kLongAgo;

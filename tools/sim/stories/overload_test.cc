@@ -42,6 +42,22 @@ TEST(Overload, ABriefOneCostsOnlyABriefRest) {
   EXPECT_LT(waited, 2s);
 }
 
+// Every stall ends in a burst, as the hosts catch up.
+TEST(Overload, AStallBeforeABriefOneDoesNotLengthenTheRest) {
+  Stage cluster({.hosts = 100});
+  cluster.wait(5s);
+  cluster.when(kHolder, Moment::kReadSent, [&](auto) { cluster.stall({kA, kB, kC}, 20s); });
+  ASSERT_GE(time_to_acquire(cluster, "a"), 20s);
+  cluster.slow({kA, kB, kC}, {.latency = 400ms}, 1s);
+  time_to_acquire(cluster, "b");
+  cluster.wait(500ms);
+
+  Duration waited{};
+  for (int lease = 0; lease < 10; ++lease)
+    waited += time_to_acquire(cluster, std::to_string(lease));
+  EXPECT_LT(waited, 2s);
+}
+
 // As in a cluster that is stretched over sites. The third disk would answer no sooner.
 TEST(Overload, ABallotReadsTwoTablesThoughOneDiskIsFarQuicker) {
   constexpr int kAcquires = 20;
