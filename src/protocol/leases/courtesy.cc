@@ -22,6 +22,10 @@ constexpr Duration kLastReleaseTurn = 300ms;
 constexpr Duration kLongTenure = 5s;
 
 constexpr Duration kLongestDeference = 8s;
+// A crowd's members overtake each other all the time, and a strict order costs a glance a turn.
+constexpr Duration kOvertakenFor = 1s;
+// Enough for a poll and a claim. A waiter that has died costs this at every turn until its verdict.
+constexpr Duration kHeadStart = 100ms;
 // Two hosts may share with one generation, so the one that a presenter watches may be the wrong
 // one.
 constexpr Duration kSeekShareAgainAfter = 1s;
@@ -171,12 +175,27 @@ Task<> Courtesy::queue_behind(Bid& bid, Manner& manner, const Outcome& ahead) {
   if (bid.shared) {
     scheduler_.reached("courtesy: a reader yields to a writer in line");
     co_await await_exit(bid, ahead, Pace::kSteady, kNever);
-  } else if (co_await await_exit(bid, ahead, Pace::kSteady, scheduler_.now() + manner.defers_for)) {
+    co_return;
+  }
+  // Asked now, so that the reads do not delay the claim.
+  const auto long_ahead = co_await ballots_.rivals().waiter_ahead(bid, kOvertakenFor);
+  if (co_await await_exit(bid, ahead, Pace::kSteady, scheduler_.now() + manner.defers_for)) {
+    if (long_ahead) co_await let_the_overtaken_go(bid);
     manner.next = Next::kClaim;
   } else {
     scheduler_.reached("courtesy: stopped deferring");
     manner.next = Next::kLookPastWaiters;
     manner.defers_for = std::min(2 * manner.defers_for, kLongestDeference);
+  }
+}
+
+// Two hosts can queue behind the same one. Later hosts then follow whichever wins, so the other
+// has to race at every turn, and its polls may be just too late each time.
+Task<> Courtesy::let_the_overtaken_go(const Bid& bid) {
+  co_await scout_.glance();
+  if (const auto overtaken = co_await ballots_.rivals().waiter_ahead(bid, kOvertakenFor)) {
+    scheduler_.reached("courtesy: let an overtaken waiter go first");
+    co_await await_exit(bid, *overtaken, Pace::kQuick, scheduler_.now() + kHeadStart);
   }
 }
 

@@ -13,7 +13,7 @@ namespace tenure {
 // - A claim is not written for a lease that is known to be taken.
 // - A dead host's waiters take turns by rank, which also spreads its leases over the cluster.
 // - The waiters for a lease that keeps changing hands form a queue, in which each watches only the
-//   host ahead of it.
+//   host ahead of it. One that later hosts keep overtaking gets a head start.
 // - A writer that meets a reader stands in line at once, and later readers wait behind it.
 // - While the disks are overloaded, only takeovers and handovers go at once.
 class Courtesy {
@@ -53,6 +53,7 @@ class Courtesy {
   Task<> await_rival(Bid& bid, Manner& manner, const Outcome& rival);
   Task<bool> has_more_readers(const Bid& bid);
   Task<> queue_behind(Bid& bid, Manner& manner, const Outcome& ahead);
+  Task<> let_the_overtaken_go(const Bid& bid);
   Task<> take_turn(const Bid& bid, Manner& manner, Duration last);
   Task<bool> await_exit(const Bid& bid, Outcome other, Vigil::Pace pace, Time deadline);
 

@@ -125,7 +125,7 @@ Task<std::optional<Outcome>> Rivals::examine(Bid& bid, HostId id) {
   co_return std::nullopt;
 }
 
-Task<std::optional<Outcome>> Rivals::waiter_ahead(const Bid& bid) {
+Task<std::optional<Outcome>> Rivals::waiter_ahead(const Bid& bid, Duration lead) {
   std::vector<HostId> ids = showing(bid, {EntryState::kWaiting, EntryState::kClaiming});
   if (!bid.shared) {
     std::ranges::copy(showing(bid, {EntryState::kAwaitingShare, EntryState::kClaimingShare}),
@@ -151,7 +151,7 @@ Task<std::optional<Outcome>> Rivals::waiter_ahead(const Bid& bid) {
     if (bid.shared && (entry->is_a_readers() || !area->up_to_date)) continue;
     Outcome waiter = describe(id, *area, entry);
     waiter.kind = Kind::kQueued;
-    if (waiter.seniority() < std::pair(bid.ticket, own_id_) &&
+    if (std::pair(waiter.ticket + lead.count(), id) < std::pair(bid.ticket, own_id_) &&
         (!ahead || ahead->seniority() < waiter.seniority()))
       ahead = std::move(waiter);
   }

@@ -28,8 +28,9 @@ class Rivals {
   void read_ahead(std::span<const HostId> ids, size_t seen);
   // What the live host's entry for the lease means for the bid, if anything.
   Task<std::optional<Outcome>> examine(Bid& bid, HostId id);
-  // Of the rivals that wait or claim, the one that asked last before the bid did.
-  Task<std::optional<Outcome>> waiter_ahead(const Bid& bid);
+  // Of the rivals that wait or claim, the one that asked last before the bid did, by at least
+  // `lead`.
+  Task<std::optional<Outcome>> waiter_ahead(const Bid& bid, Duration lead = {});
 
   // The host as a rival. With no entry, it is one whose entry could not be read.
   Outcome describe(HostId id, const Area& area, const Entry* entry = nullptr) const;

@@ -1,0 +1,64 @@
+// Waiters take turns at a lease that keeps changing hands.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+constexpr Duration kHold = 200ms;
+constexpr HostNumber kLatecomer = 2;
+
+// Hosts 0 and 1 ask again as soon as they are granted, so each queues as it releases.
+struct Queues : testing::Test {
+  void start(uint64_t seed) {
+    stage.emplace(sim::Setup{.seed = seed});
+    calls = {};
+    flow_for(2 * kHold);
+  }
+
+  // Returns the number of grants to those two hosts.
+  int flow_for(Duration length, const Story::Call* until = nullptr) {
+    int grants = 0;
+    const auto flow = [&] {
+      for (const HostNumber host : {0, 1}) {
+        if (calls[host] != nullptr && !calls[host]->granted()) continue;
+        grants += calls[host] != nullptr ? 1 : 0;
+        calls[host] = &ask(host);
+      }
+      return until != nullptr && until->granted();
+    };
+    stage->world.run_until(flow, length, 1ms);
+    return grants;
+  }
+
+  const Story::Call& ask(HostNumber host) {
+    return stage->ask(host, {.lease = "vm", .wait = 1min, .hold = kHold});
+  }
+
+  std::optional<Stage> stage;
+  std::array<const Story::Call*, 2> calls{};
+};
+
+// The host that releases may not have seen the latecomer, and then both queue behind the third.
+TEST_F(Queues, AWaiterIsNotOvertakenForLong) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    SCOPED_TRACE(seed);
+    start(seed);
+    flow_for(seed * kHold / 100);
+    const Story::Call& latecomer = ask(kLatecomer);
+    // Those who ask within a second after it may go first. Two had asked before it.
+    EXPECT_LE(flow_for(1min, &latecomer), 1s / kHold + 2);
+  }
+}
+
+TEST_F(Queues, AWaiterThatHasDiedHoldsUpEachTurnOnlyBriefly) {
+  start(1);
+  ask(kLatecomer);
+  flow_for(20ms);
+  stage->kill_host(kLatecomer);
+  flow_for(5s);
+  EXPECT_GE(flow_for(20 * kHold), 10);
+}
+
+}  // namespace
+}  // namespace tenure::sim
