@@ -62,5 +62,27 @@ TEST_P(HiddenReceiver, KeepsItsIdWhileTheGiverTriesToTakeTheLeaseBack) {
   EXPECT_EQ(stage.id_of(kReceiver), std::nullopt);
 }
 
+TEST(Handover, ALostDiskBarsNoIdIfTheOthersSayWhatItsLastHolderTook) {
+  for (const bool took_an_offer : {false, true}) {
+    SCOPED_TRACE(took_an_offer);
+    Stage stage;
+    const std::string lease = image_on(kA);
+    const HostId id = stage.id_of(kReceiver).value();
+    const Generation generation = stage.acquire(kGiver, lease).generation;
+    stage.acquire(kGiver, "paused");
+    for (const std::string& name : {lease, std::string("paused")})
+      stage.clients(kGiver).offer(name, [](const std::optional<Ask>&) {});
+    stage.wait(1s);
+    if (took_an_offer)
+      ASSERT_THAT(stage.await(stage.ask(kReceiver, {.lease = lease, .presents = generation})),
+                  granted());
+    stage.kill_disk(kC);
+    stage.reboot(kReceiver, {.host_id = id});
+
+    EXPECT_TRUE(stage.joins(kReceiver));
+    EXPECT_TRUE(stage.clients(kGiver).offers().contains("paused"));
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim
