@@ -75,6 +75,10 @@ void Recovery::lose_a_minority() {
 }
 
 std::string Recovery::unsettled_host(Instant healed) {
+  // An ID is kept unused while an offer is open and only a lost disk can say what it took.
+  if (lost_.any() &&
+      world_.context().reached.contains("join: the predecessor may have taken an open offer"))
+    open_offer();
   for (const HostNumber host : world_.all_hosts()) {
     Boot* boot = world_.boot(host);
     if (boot != nullptr && !boot->daemon().fatal_error().empty()) {
