@@ -74,6 +74,17 @@ needs about 8 ms of processor a grant, so it saturates 8 cores, and then some wa
 Keeping every claim open, as in Lamport's bakery, would halve the bytes. But a late claimant must know
 whether each waiter has seen it, and we found no way to say so in an entry that was simple enough to trust.
 
+## A queue that forks
+
+One seed in a million starved a writer for 25 turns. A host that had not yet seen it queued behind the same
+waiter, and won the race that followed. Every later host queued behind the winner. The writer raced at each
+turn, and regular holdings kept its polls a few milliseconds late.
+
+A waiter whose turn has come now glances at the table, and gives 100 ms to one that has waited longer. Doing so at
+every turn read 19% more bytes in a simulated `hot --length 8 --rate 600 --leases 0`, and took the p99 from release
+to grant from 40 to 61 ms. So it glances only if it knows of a waiter that asked a second before it did, which costs
+2% and gives 43 ms. A waiter that has died costs each turn those 100 ms, until its verdict.
+
 ## Resting too long
 
 At 2,000 hosts, churn had a p99 of 2 s. Hosts were still resting from the cold start, because the rest

@@ -22,7 +22,7 @@ struct Queues : testing::Test {
     const auto flow = [&] {
       for (const HostNumber host : {0, 1}) {
         if (calls[host] != nullptr && !calls[host]->granted()) continue;
-        grants += calls[host] != nullptr ? 1 : 0;
+        if (calls[host] != nullptr) ++grants, releases_at = calls[host]->returned + kHold;
         calls[host] = &ask(host);
       }
       return until != nullptr && until->granted();
@@ -37,17 +37,26 @@ struct Queues : testing::Test {
 
   std::optional<Stage> stage;
   std::array<const Story::Call*, 2> calls{};
+  Instant releases_at{};
 };
 
 // The host that releases may not have seen the latecomer, and then both queue behind the third.
+// The latecomer naps at each release, so it loses every race.
 TEST_F(Queues, AWaiterIsNotOvertakenForLong) {
-  for (uint64_t seed = 1; seed <= 100; ++seed) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
     start(seed);
-    flow_for(seed * kHold / 100);
+    flow_for(seed * kHold / 20);
     const Story::Call& latecomer = ask(kLatecomer);
-    // Those who ask within a second after it may go first. Two had asked before it.
-    EXPECT_LE(flow_for(1min, &latecomer), 1s / kHold + 2);
+    int grants = 0;
+    while (!latecomer.result) {
+      grants += flow_for(releases_at - stage->now(), &latecomer);
+      stage->freeze(kLatecomer, Part::kDaemon, 30ms);
+      grants += flow_for(kHold / 2, &latecomer);
+    }
+    EXPECT_TRUE(latecomer.granted());
+    // Those who ask within a second after it may go first, and two had asked before it.
+    EXPECT_LE(grants, 1s / kHold + 2);
   }
 }
 
