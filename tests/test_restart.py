@@ -317,6 +317,19 @@ def test_a_release_that_is_sent_again_spares_a_later_grant(hosts):
     assert other.gets("vm")
 
 
+def test_a_restart_is_refused_once_the_feeder_has_died(cluster, hosts):
+    host, other = hosts
+    holder = host.hold("vm")
+    host.feeder.kill()
+    host.feeder.wait()
+    feeder = cluster.start(*host.feeder.args, stdout=subprocess.PIPE)
+    assert feeder.stdout.readline() == "ready\n"
+
+    done = host.tenure("restart")
+    assert done.returncode == 69 and "tenure-watchdog has died" in done.stderr
+    assert running(holder.command) and not other.gets("vm")
+
+
 def test_a_daemon_that_could_not_take_over_does_not_call_a_release_done(cluster, hosts):
     host, other = hosts
     holder = TokenClient(host)
@@ -331,9 +344,11 @@ def test_a_daemon_that_could_not_take_over_does_not_call_a_release_done(cluster,
     eventually(lambda: (host.folder / "events").read_text().count('"listening"') == 2)
 
     client = TokenClient(host, resent=2)
-    client.send("release", 2, ["vm"], True)
-    kind, _, error = client.receive()
-    assert kind == "done" and "did not take over" in error[1]
+    # One that is sent again, and then the first releases of a lease and of an offer.
+    for request in ([2, ["vm"], True], [3, ["vm"], True], [4, [], True, ["vm"]]):
+        client.send("release", *request)
+        kind, _, error = client.receive()
+        assert kind == "done" and "did not take over" in error[1]
     assert not other.gets("vm")
 
 

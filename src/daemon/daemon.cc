@@ -19,9 +19,9 @@ Daemon::Daemon(EventLoop& loop, const DiskList& disks, Watchdog& watchdog, const
              .restart = [this](Host::Refused refused) { restart(std::move(refused)); }}),
       server_(loop, host_, std::move(acceptor)) {}
 
-void Daemon::explain_resets(const std::string& state_dir, const FeederClient& feeder) {
-  witness_.emplace(loop_, Notes(state_dir), Author::kDaemon, [this, &feeder] {
-    return reset_note(host_.vitals(), feeder.lost(), loop_.now());
+void Daemon::explain_resets(const std::string& state_dir) {
+  witness_.emplace(loop_, Notes(state_dir), Author::kDaemon, [this] {
+    return reset_note(host_.vitals(), restarting_.feeder.lost(), loop_.now());
   });
   witness_->recall([this](std::string sentence) { host_.set_last_reset(std::move(sentence)); });
 }
@@ -65,12 +65,19 @@ void Daemon::restart(Host::Refused refused) {
   });
 }
 
+// Without it, the next daemon would not even know which holders to stop at the expiry.
+Result<> Daemon::check_notebook() const {
+  if (!restarting_.notes.sound()) return failure("there was no memory to keep the notebook");
+  if (restarting_.feeder.lost())
+    return failure("tenure-watchdog has died with the notebook, so this host will be reset");
+  return {};
+}
+
 void Daemon::exec() {
   loop_.flush_log();
   host_.notebook().commit();
-  const Result<> replaced = restarting_.notes.sound()
-                                ? restarting_.successor.exec(listener_)
-                                : failure("there was no memory to keep the notebook");
+  const Result<> replaced =
+      check_notebook().and_then([this] { return restarting_.successor.exec(listener_); });
   host_.unpause();
   refuse_restart(replaced.error());
 }

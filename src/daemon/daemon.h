@@ -21,19 +21,21 @@ class Daemon {
     Successor& successor;
     Heritage heritage;
     const NotebookFile& notes;
+    const FeederClient& feeder;
   };
 
   Daemon(EventLoop& loop, const DiskList& disks, Watchdog& watchdog, const NodeConfig& config,
          const EventFile& events, UnixAcceptor acceptor, Restarting restarting);
 
   // Keeps a note of what would explain a reset, and reads those of earlier boots.
-  void explain_resets(const std::string& state_dir, const FeederClient& feeder);
+  void explain_resets(const std::string& state_dir);
   // Returns once the host has left, or cannot join.
   Result<> run();
 
  private:
   void await_signal();
   void restart(Host::Refused refused);
+  Result<> check_notebook() const;
   void exec();
   void refuse_restart(const std::string& why);
   void end(Result<> outcome);

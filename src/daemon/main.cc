@@ -156,8 +156,8 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
     loop.log(LogLevel::kWarning, kept.error());
   Successor successor(loop, argv);
   Daemon daemon(loop, *disks, **watchdog, node, events, std::move(*acceptor),
-                {successor, {options.socket, options.watchdog_socket}, **notes});
-  if (options.state_dir) daemon.explain_resets(*options.state_dir, **watchdog);
+                {successor, {options.socket, options.watchdog_socket}, **notes, **watchdog});
+  if (options.state_dir) daemon.explain_resets(*options.state_dir);
   return daemon.run();
 }
 

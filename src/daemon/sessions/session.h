@@ -101,6 +101,8 @@ class Session {
   void carry_on(const wire::Hello& hello);
   void take_over(Session& absent);
   std::vector<bool> answer_again(const wire::Acquire& request);
+  bool names_the_forgotten(const std::vector<std::string>& leases,
+                           const std::vector<std::string>& offers) const;
   bool is_new(wire::Id id, const std::vector<std::string>& leases,
               const std::vector<std::string>& offers = {});
 

@@ -158,21 +158,30 @@ std::vector<bool> Session::answer_again(const wire::Acquire& request) {
   return settled;
 }
 
-// Returns false if an earlier daemon has done it, and then only waits for the disks.
+// Whether those name something that the client had from a daemon whose notes are lost.
+bool Session::names_the_forgotten(const std::vector<std::string>& leases,
+                                  const std::vector<std::string>& offers) const {
+  if (resent_ == 0 || host_.succeeds()) return false;
+  return !std::ranges::all_of(leases, [this](const auto& l) { return held_.contains(l); }) ||
+         !std::ranges::all_of(offers, [this](const auto& l) { return offered_.contains(l); });
+}
+
+// Returns false if it is an earlier daemon's business. If that one has done it, this only waits for
+// the disks.
 bool Session::is_new(wire::Id id, const std::vector<std::string>& leases,
                      const std::vector<std::string>& offers) {
+  if (names_the_forgotten(leases, offers)) {
+    connection_.send(wire::Done{
+        id, Error{ErrorCode::kUnavailable,
+                  "this daemon did not take over from the last one, whose leases stay held "
+                  "until its host has been reset"}});
+    return false;
+  }
   if (id == 0 || id > given_up_before_) {
     last_given_up_ = id;
     return true;
   }
   const auto reply = std::make_shared<wire::Done>(id);
-  if (!host_.succeeds()) {
-    reply->error = Error{ErrorCode::kUnavailable,
-                         "this daemon did not take over from the last one, whose leases stay held "
-                         "until its host has been reset"};
-    connection_.send(*reply);
-    return false;
-  }
   const auto step_done = answer_after(leases.size() + offers.size() + 1, reply);
   for (const std::string& lease : leases) host_.await_written(lease, step_done);
   for (const std::string& lease : offers) host_.await_written(lease, step_done);
