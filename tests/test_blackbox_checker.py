@@ -136,6 +136,7 @@ def faultless_record():
     at(15.3, "heard", "vacancy", job="watcher", boot=1, lease="office", holder=None)
     at(11, "published", "published", job="office 1", number=1, outcome="ok")
     at(11, "time_left", "time left", job="office 1", lease="office", asked=11, left=5)
+    at(11.95, "resumed", "resumed", boot=0, host_id=0)
     at(12, "upgrade", "upgrade", boot=0, asked=11.9, expected=0, status=0, runs="new")
     for label, t, ev in (("before", 11.5, "status"), ("after", 13, "status"),
                          ("outside", 13, "outside_status")):
@@ -217,6 +218,7 @@ BREACHES = [
     ("host-ids", "upgrade", {"ev": "resumed", "host_id": 7}),
     ("upgrade", "upgrade", {"runs": "old"}),
     ("upgrade", "upgrade", {"status": 69}),
+    ("upgrade", "resumed", {"t": 11}),
     ("upgrade", "upgrade", {"expected": 69}),
     ("same-identity", "after", {"hosts": [{"id": 0, "epoch": 2, "state": "live"}]}),
     ("kept-leases", "office 1 release", {"outcome": "refused"}),

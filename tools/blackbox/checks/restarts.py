@@ -19,6 +19,10 @@ def upgrades(history: History, verdict: Verdict) -> None:
         if upgrade["expected"] is not None:
             wanted = upgrade["expected"], "new" if upgrade["expected"] == 0 else "old"
             verdict.expect((upgrade["status"], upgrade["runs"]) == wanted, upgrade)
+        if upgrade["status"] == 0 and history.lives[upgrade["boot"]].joined < upgrade["asked"]:
+            resumed = any(join["boot"] == upgrade["boot"] and join["t"] > upgrade["asked"]
+                          for join in history["joined"])
+            verdict.forbid(not resumed, "no daemon resumed after", upgrade)
 
 
 def same_identity(history: History, verdict: Verdict) -> None:

@@ -42,7 +42,7 @@ class Boot:
         self.program = self._folder / "program"
         self.install(programs.daemons[0])
         self.device = Device(self._folder / "device", self._reset)
-        self.tap = Tap(self._folder / "tap", self._folder / "feeder", clock)
+        self.tap = Tap(self._folder / "tap", self._folder / "feeder", clock, self.device)
 
     def install(self, daemon: Path) -> None:
         """Replaces the daemon's program, as a package does."""

@@ -67,8 +67,10 @@ class Device:
 class Tap:
     """Relays the daemon's connection to the feeder, and so learns of each renewal's deadline."""
 
-    def __init__(self, path: Path, feeder: Path, clock: HostClock) -> None:
+    def __init__(self, path: Path, feeder: Path, clock: HostClock, device: Device) -> None:
         self.deadline: float | None = None
+        self._standing: float | None = None  # the last deadline, while an `arm` is unanswered
+        self._device = device
         self.renewed = asyncio.Event()
         self._feeder = feeder
         self._clock = clock
@@ -111,6 +113,14 @@ class Tap:
             for file in files:
                 os.close(file)
         for line in data.splitlines():
-            if line.startswith((b"arm ", b"extend ")):
-                self.deadline = self._clock.in_the_record(int(line.split()[1]) / 1e6)
-                self.renewed.set()
+            self._overhear(line)
+
+    def _overhear(self, line: bytes) -> None:
+        """A daemon that cannot resume tries to arm a running device. That moves no deadline."""
+        if line.startswith(b"error") and self._standing is not None:
+            self.deadline = self._standing
+        arms_again = line.startswith(b"arm ") and self._device.running
+        self._standing = self.deadline if arms_again else None
+        if line.startswith((b"arm ", b"extend ")):
+            self.deadline = self._clock.in_the_record(int(line.split()[1]) / 1e6)
+            self.renewed.set()

@@ -17,6 +17,7 @@ TRAPS = [
     offers.offer_to_a_minority,
     holders.outlive_a_giver,
     offers.abandon_offers,
+    offers.lose_a_givers_notebook,
     offers.reserve_a_dead_holders_leases,
     disks.hide_a_grant_in_an_old_copy,
     holders.pass_a_drain_on,

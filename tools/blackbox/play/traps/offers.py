@@ -7,7 +7,7 @@ from ...cluster.boot import Boot
 from ...cluster.cluster import Cluster
 from ...cluster.processes import Process
 from ...timers import TAKEN_OFFER_CLOSES
-from ..faults import cut
+from ..faults import cut, kill_and_restart, upgrade
 from ..jobs import FOR_EVER, Job, Lease
 from ..load import look_for
 
@@ -111,3 +111,19 @@ async def offer_to_a_minority(cluster: Cluster, boots: Sequence[Boot]) -> None:
         presenter = Job(leases, wait=fence, presents=generation).start(cluster, taker)
         await look_for(cluster, leases[0], onlooker, 2.5)
     await asyncio.gather(process.exited.wait(), presenter.exited.wait())
+
+
+async def lose_a_givers_notebook(cluster: Cluster, boots: Sequence[Boot]) -> None:
+    """The feeder takes it along. The next daemon runs for a moment, and can close no offer."""
+    async def lose(giver: Boot, crashes: bool) -> None:
+        lease = Lease(f"unnoted-{giver.host}", 0)
+        # Its open take-back has it connect as soon as that daemon listens.
+        await Job([lease], wait=0.1, ending="offer_and_resume", linger=0.5).answered(cluster, giver)
+        await asyncio.sleep(0.2)
+        await kill_and_restart(cluster, giver, "feeder", 0)
+        await (kill_and_restart(cluster, giver, "daemon", 0.6) if crashes
+               else upgrade(cluster, giver))
+        await look_for(cluster, lease, boots[-1], 2)
+
+    await asyncio.gather(*(lose(giver, n > 0) for n, giver in enumerate(boots[:3])))
+    await asyncio.gather(*(giver.ended.wait() for giver in boots[:3]))
