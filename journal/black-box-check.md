@@ -21,6 +21,7 @@ that no other test looked for. The first three needed no fault at all.
 | A release returned success, and the lease stayed held until the verdict. The daemon and the feeder had both been killed, and the next daemon, with no notes, took the resent request for done. | Once in 13 runs | Fixed |
 | The release of a taken offer returned at once if the host had begun to close it by itself, and status still showed it. | In 1 run of 21 | Fixed |
 | Another host's status shows a lease as free just after its grant, and for as long as the winner's daemon is then frozen. The grant does not wait for the write that marks it held. | In 3 runs of 17. A probe that asks at once: 295 of 300, and 10 of 10 if frozen. | Fixed: status lists [claims](claims-in-status.md) |
+| A daemon that could not resume said that it had closed an offer, which stayed for 9 s, and that `tenure restart` had succeeded. | Once by chance, and now staged in each run | Fixed |
 | An offer that reached one disk was taken, and readers of the other two showed its giver as the holder. | Once by chance, and now staged in each run | Documented |
 
 ## Broken builds
@@ -55,7 +56,8 @@ The last two findings looked alike, and at first both were blamed on the unused 
 that fix, which logged each entry that it dropped, dropped nine in six runs and still failed once.
 The first fix for the stale disk, a majority read always, made status wait 3 s.
 
-Three failures were the check's own, and [test-changes.md](test-changes.md) lists them. It guessed the
+Three early failures were the check's own, and [test-changes.md](test-changes.md) lists them. It guessed the
 expiry for a 10 s fence time, which no document then gave. It took a taken offer for a closed one. And
 it read a host's epoch from a status that spanned its join. A fourth came with maintenance: it expected as
-many host IDs as `--hosts`, and forgot the spare ones. A fifth was a client that started before its daemon listened.
+many host IDs as `--hosts`, and forgot the spare ones. A fifth was a client that started before its daemon listened,
+and a sixth took a refused `arm` for a deadline.

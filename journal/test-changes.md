@@ -96,6 +96,9 @@ was never committed, the check rests on its author's account and on the test as 
 | Black box: the sweep after the storm waits until its daemon answers | Yes. In seed 214 it connected 0.5 ms after the runner had killed that daemon, and so asked for nothing. | Yes. The leases and the wait are the same. |
 | `test_guests_move_and_plug_while_both_daemons_crash_at_random` spares an unplug | Yes. Its draft demanded a drain check from daemons that never lived for 2 s. | **Not at first.** With a lull after every eighth kill, 120 of 120 kills fell in the unplug. Now each step repeats until crashes have met it. A plug is retried like the other calls, since one that finds no daemon is rightly refused. |
 | QEMU: `pressure` lasts until the first OOM kill | Yes. On a busy machine the guest did not fill its memory in 100 s, so the story failed on its own load. | Stricter. It lasts at least as long, with the same limits. It lifts the unit's new ban on swap, so that it still tests the daemon's locking. |
+| Simulator: offers are closed once one keeps an ID unused | Yes. In seed 284777 only a lost disk could say what the ID's last holder took, and `docs/safety.md` already stated that wait. | The join has the same limit. The excuse rests on the product's own marker, so a new story and mutation show that a lost disk alone bars no ID. |
+| `AWaiterIsNotOvertakenForLong` freezes the waiter at each release | It was too weak: the waiter could win a race by luck. | The bound is the same and each case is harder, but there are 20 and not 100. |
+| Black box: a refused `arm` moves no deadline | Yes. A daemon with no notebook tried to arm a running device, so a right verdict seemed early. | Yes. Takeovers are timed against the deadline that was armed, and a reset is now due sooner. |
 
 **47 s or 57 s.** The 57 s are for a host whose renewal may be on a majority without its knowing. A
 host cut off from two arrays writes its next renewal to the third alone, and the other two prove that
