@@ -163,23 +163,25 @@ TEST(Repair, AHostThatGetsTheNewAddressLateDoesNotMarkTheNewDiskStale) {
 
 // The same, but the host wakes with its watchdog armed, and goes straight on with its claim.
 TEST(HiddenReplacement, VoidsAClaim) {
-  Stage cluster;
-  cluster.wait(2min);
-  cluster.world.array(kC).divert(kWitness, cluster.contents(kC));
-  cluster.swap_disk(kC, cluster.world.blank_disk());
-  cluster.wait(1s);
-  cluster.kill_host(kWitness);
-  cluster.wait(1min);
-  cluster.world.start(kWitness);
-  cluster.freeze_at(kWitness, {Moment::kArm, 1}, 8s);
-  cluster.hide(kWitness, {kB});
-  const SectorNo marks = cluster.layout().marks();
-  const Buffer late = cluster.contents(kA).read(marks, 1);
-  ASSERT_TRUE(cluster.repair(kRival, kC));
-  cluster.cut({kHolder, kRival}, {kA}, Cut::kLoseRequests, 10min);
-  cluster.wait(1s);
-  cluster.contents(kA).write(marks, *late);
-  EXPECT_FALSE(cluster.joins(kWitness));
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Stage cluster({.seed = seed});
+    cluster.wait(2min);
+    cluster.world.array(kC).divert(kWitness, cluster.contents(kC));
+    cluster.swap_disk(kC, cluster.world.blank_disk());
+    cluster.wait(1s);
+    cluster.kill_host(kWitness);
+    cluster.wait(1min);
+    cluster.world.start(kWitness);
+    cluster.freeze_at(kWitness, {Moment::kArm, 1}, 8s);
+    cluster.hide(kWitness, {kB});
+    const SectorNo marks = cluster.layout().marks();
+    const Buffer late = cluster.contents(kA).read(marks, 1);
+    ASSERT_TRUE(cluster.repair(kRival, kC));
+    cluster.cut({kHolder, kRival}, {kA}, Cut::kLoseRequests, 10min);
+    cluster.wait(1s);
+    cluster.contents(kA).write(marks, *late);
+    EXPECT_FALSE(cluster.joins(kWitness)) << seed;
+  }
 }
 
 }  // namespace
