@@ -88,8 +88,9 @@ A new host trusts them blind, and was granted the lease 550 s before the drain. 
 | Have every blind host drain every disk | Not built. While one array is down, no host that starts could grant a lease that names no image disk. It does nothing for epochs. |
 | Say in each record that its host knows of such a notice | Not built. A flag cannot show that the board still has all of them, so after any restore a blind host could never join. |
 | Copy the dead host's door and record back | Not built. Records would no longer have one writer. |
-| Let only joined hosts write notices | Chosen. Their writes are late by a bounded time, which the catching up covers. |
+| Let only joined hosts write notices | Built, and wrong. After a power loss, two hosts that each reached two disks both trusted the old one blind before either had joined, and a generation fell. |
+| Let only armed hosts write notices | Chosen. Their writes are late by a bounded time, which the catching up covers. |
 
 We feared that no verdict would then be shared after a power loss. But a quarter of the IDs are spare, so some hosts join at
-once, and the others judge for themselves anyway. The price is that a host which waits for its configured ID no longer
-passes on what only it can read. The Minority assumption therefore speaks of joined hosts, as the simulator always has.
+once, and the others judge for themselves anyway. A host with no ID arms just to post what a majority lacks,
+which is the one notice that others cannot do without.

@@ -188,6 +188,7 @@ class Node::Impl {
     if (member_) {
       co_await leases_.await_idle(scheduler_.now() + kLeavePatience);
       co_await member_->sign_off();
+      roster_->board().set_armed(false);
       co_await disarm(disks_, watchdog_);
     } else if (joiner_) {
       co_await joiner_->stand_down();

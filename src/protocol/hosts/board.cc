@@ -7,6 +7,12 @@ namespace {
 
 constexpr Duration kBacklog = 2s;
 
+bool covers(const NoticePage& page, const NoticePage& losses) {
+  return std::ranges::equal(page, losses, [](const Notice& notice, const Notice& loss) {
+    return notice.claimed >= loss.claimed && notice.highest >= loss.highest;
+  });
+}
+
 }  // namespace
 
 Board::Board(Disks& disks, std::function<void(HostId)> on_news)
@@ -49,7 +55,9 @@ void Board::absorb_page(const Reading& reading, size_t index) {
     for (size_t i = 0; i < copy.size(); ++i) learn(index * copy.size() + i + 1, copy[i]);
   }
   for (size_t place = 0; place < disks_.size(); ++place) {
-    if (reading.answered()[place]) page.lacking[place] = copies[place] != page.notices;
+    if (!reading.answered()[place]) continue;
+    page.lacking[place] = copies[place] != page.notices;
+    page.lacking_losses[place] = !covers(copies[place].value_or(NoticePage()), page.losses);
   }
 }
 
@@ -81,9 +89,35 @@ void Board::learn(const Marks& marks) {
   }
 }
 
+void Board::set_armed(bool armed) {
+  armed_ = armed;
+  if (armed) return mend();
+  for (size_t index = 0; index + 1 < pages_.size(); ++index)
+    pages_[index].lacking |= std::exchange(pages_[index].due, {});
+  due_ = pages_.back().due;
+}
+
 void Board::note_joined() {
   joined_ = true;
-  mend();
+  set_armed(true);
+}
+
+void Board::note_loss(HostId id, const Notice& notice) {
+  Page& page = pages_[page_of(id)];
+  const Notice before = loss(id);
+  page.losses[(id - 1) % Layout::kNoticesPerPage].merge(notice);
+  if (loss(id) != before) page.lacking_losses = disks_.all();
+}
+
+void Board::drop_loss(HostId id) {
+  Page& page = pages_[page_of(id)];
+  page.losses[(id - 1) % Layout::kNoticesPerPage] = {};
+  if (page.losses == NoticePage()) page.lacking_losses.reset();
+}
+
+bool Board::owes_a_loss() const {
+  return std::ranges::any_of(
+      pages_, [this](const Page& page) { return disks_.is_majority(page.lacking_losses); });
 }
 
 void Board::post(HostId id, const Notice& notice) {
@@ -97,7 +131,7 @@ void Board::post(const Marks& marks) {
 }
 
 void Board::make_due(Page& page, DiskSet places) {
-  if (!joined_ && &page != &pages_.back()) {
+  if (!armed_ && &page != &pages_.back()) {
     page.lacking |= places;
     return;
   }
@@ -121,7 +155,7 @@ std::vector<Extent> Board::take_due(size_t place) {
   for (size_t index = 0; index < pages_.size(); ++index) {
     Page& page = pages_[index];
     if (!page.due[place]) continue;
-    page.due[place] = page.lacking[place] = false;
+    page.due[place] = page.lacking[place] = page.lacking_losses[place] = false;
     ExtentBuilder out(disks_.cluster().id, disks_.layout().board().first + index);
     if (&page == &pages_.back()) {
       encode_marks(marks_, out);
@@ -143,7 +177,7 @@ Task<> Board::write_due(size_t place) {
     co_await disks_.changed().until([&] { return link.delay() < kBacklog; },
                                     disks_.scheduler().now() + kBacklog);
     co_await disks_.changed().until([&] { return link.writable(); });
-    co_await link.write(take_due(place));
+    if (due_[place]) co_await link.write(take_due(place));
   }
 }
 

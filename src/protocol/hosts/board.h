@@ -26,13 +26,22 @@ class Board {
   void learn(const Marks& marks);
   void absorb(const Reading& reading);
 
-  // Until then notices are only kept in memory. Nothing resets a host that has no ID, so its write
-  // of an old page could land at any time, and wipe out the last word of a lost record.
+  // Notices are written only while the watchdog is armed. Otherwise a write of an old page could
+  // land at any time, and wipe out the last word of a lost record.
+  void set_armed(bool armed);
   void note_joined();
   bool has_joined() const { return joined_; }
 
   // Learns it, and tells the disks.
   void post(HostId id, const Notice& notice);
+  // A loss is a notice of what too few disks hold. Others must hear it before they trust one blind.
+  const Notice& loss(HostId id) const {
+    return pages_[page_of(id)].losses[(id - 1) % Layout::kNoticesPerPage];
+  }
+  void note_loss(HostId id, const Notice& notice);
+  void drop_loss(HostId id);
+  // Whether too few disks were last seen to have such a notice.
+  bool owes_a_loss() const;
   const Marks& marks() const { return marks_; }
   void post(const Marks& marks);
   // The highest generation that the notices tell of.
@@ -49,6 +58,8 @@ class Board {
     NoticePage notices;
     DiskSet lacking;
     DiskSet due;
+    NoticePage losses;
+    DiskSet lacking_losses;
   };
 
   static size_t page_of(HostId id) { return (id - 1) / Layout::kNoticesPerPage; }
@@ -65,6 +76,7 @@ class Board {
   Marks marks_;
   bool marks_seen_ = false;
   bool joined_ = false;
+  bool armed_ = false;
   Generation highest_ = 0;
   DiskSet due_;
   Signal posted_{disks_.scheduler()};

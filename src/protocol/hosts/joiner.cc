@@ -11,6 +11,7 @@ namespace tenure {
 namespace {
 
 constexpr Duration kBoardPoll = 250ms;
+constexpr Duration kWritePoll = 5ms;
 constexpr Duration kLabelPoll = 1s;
 // Hosts that boot together, or wait for the same verdicts, start their claims this far apart.
 constexpr Duration kSpreadPerId = 250us;
@@ -58,7 +59,9 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
   }
 
   // The audit that this waits for is also the first survey.
-  co_await disks_.changed().until([this] { return disks_.is_majority(disks_.trusted()); });
+  const auto audited = [this] { return disks_.is_majority(disks_.trusted()); };
+  while (!co_await disks_.changed().until(audited, scheduler_.now() + kBoardPoll))
+    co_await pass_on_losses();
   surveyed_ = recovery_.first_audit();
   for (Duration back_off{};;) {
     co_await wait_for_an_id();
@@ -109,7 +112,7 @@ Task<> Joiner::wait_for_an_id() {
                    "waiting: {} is in use, until a fence time after its host has left or died",
                    wanted_id_ ? fmt::format("host ID {}", *wanted_id_) : "every host ID");
   }
-  while (!pick()) {
+  for (co_await pass_on_losses(); !pick(); co_await pass_on_losses()) {
     // After a power loss nobody else is watching, so a joiner gives verdicts of its own.
     Time next_survey = surveyed_ + disks_.timers().renew;
     for (const HostId id : candidates_) {
@@ -127,17 +130,52 @@ Task<> Joiner::wait_for_an_id() {
   }
 }
 
+// Hosts that boot after a power loss may trust a disk blind before any of them has joined.
+Task<> Joiner::pass_on_losses() {
+  const Timers& timers = disks_.timers();
+  const Time now = scheduler_.now();
+  if (!roster_.board().owes_a_loss() || !disks_.is_majority(disks_.answering())) {
+    pass_on_at_ = kNever;
+    co_return;
+  }
+  // Most hosts then find that another has done it.
+  if (pass_on_at_ == kNever) pass_on_at_ = now + scheduler_.random_up_to(timers.fence / 8);
+  if (now < pass_on_at_) co_return;
+  pass_on_at_ = kNever;
+  co_await recovery_.drop_false_losses();
+  if (roster_.board().owes_a_loss()) co_await post_while_armed();
+}
+
+Task<> Joiner::post_while_armed() {
+  const Time start = scheduler_.now();
+  if (!co_await arm(start)) co_return;
+  scheduler_.reached("join: armed to post what a majority lacks");
+  roster_.board().set_armed(true);
+  const auto posting = [this] {
+    const DiskSet writing = disks_.where([this](size_t d) { return disks_[d].is_writing(); });
+    return roster_.board().owes_a_loss() || (writing & disks_.answering()).any();
+  };
+  while (posting() && scheduler_.now() < start + disks_.timers().expiry / 2)
+    co_await scheduler_.sleep(kWritePoll);
+  co_await stand_down();
+}
+
+Task<Result<>> Joiner::arm(Time start) {
+  arming_ = std::make_shared<Answer<Result<>>>(scheduler_);
+  watchdog_.arm(start + disks_.timers().fence, disks_.timers(),
+                [answer = arming_](Result<> r) { answer->set(std::move(r)); });
+  Result<> armed = co_await arming_->get();
+  arming_.reset();
+  armed_ = armed.has_value();
+  co_return armed;
+}
+
 Task<Result<std::unique_ptr<Membership>>> Joiner::try_for(HostId id) {
   const Timers& timers = disks_.timers();
   const Epoch epoch = roster_.board()[id].retired + 1;
   const Time start = scheduler_.now();
-  arming_ = std::make_shared<Answer<Result<>>>(scheduler_);
-  watchdog_.arm(start + timers.fence, timers,
-                [answer = arming_](Result<> r) { answer->set(std::move(r)); });
-  const Result<> armed = co_await arming_->get();
-  arming_.reset();
-  if (!armed) co_return failure("the watchdog cannot be armed: {}", armed.error());
-  armed_ = true;
+  if (const Result<> armed = co_await arm(start); !armed)
+    co_return failure("the watchdog cannot be armed: {}", armed.error());
 
   // Giving up early leaves time to disarm, so a host that never joined is not reset.
   const Time give_up = start + timers.expiry / 2;
@@ -181,6 +219,7 @@ Task<> Joiner::await_open_cluster() {
 }
 
 Task<> Joiner::stand_down() {
+  roster_.board().set_armed(false);
   if (arming_) armed_ = (co_await arming_->get()).has_value();
   arming_.reset();
   if (armed_) co_await disarm(disks_, watchdog_);

@@ -29,6 +29,9 @@ class Joiner {
   std::optional<HostId> pick() const;
   Task<> survey();
   Task<> wait_for_an_id();
+  Task<> pass_on_losses();
+  Task<> post_while_armed();
+  Task<Result<>> arm(Time start);
   Task<Result<std::unique_ptr<Membership>>> try_for(HostId id);
   Task<std::unique_ptr<Membership>> take(HostId id, Epoch epoch, Time armed);
   Task<> await_open_cluster();
@@ -42,6 +45,7 @@ class Joiner {
   const std::optional<HostId> wanted_id_;
   std::vector<HostId> candidates_;
   Time surveyed_ = kLongAgo;
+  Time pass_on_at_ = kNever;
   std::shared_ptr<Answer<Result<>>> arming_;
   bool armed_ = false;
 };

@@ -91,7 +91,6 @@ Task<> Recovery::keep_comparing() {
   co_await scheduler_.sleep(scheduler_.random_up_to(period));
   for (Marks before;; before = roster_.board().marks()) {
     co_await scheduler_.sleep(period);
-    if (!roster_.board().has_joined()) continue;
     const DiskSet reached = disks_.answering();
     if (disks_.is_everything(reached) || !disks_.is_majority(reached)) continue;
     // It is enough that one of the hosts that reach the same disks has just done it.
@@ -124,9 +123,26 @@ void Recovery::post_what_a_majority_lacks(const Reading& reading, HostId id) {
 
   if (!on_majority(layout.door(id, epoch), {epoch, 0})) notice.claimed = epoch;
   if (!on_majority(layout.record(id), record.stamp)) notice.highest = record.highest;
+  roster_.board().note_loss(id, notice);
   if (roster_.board().learn(id, notice)) {
     scheduler_.reached("recovery: posted what a majority lacks");
     roster_.board().post(id, notice);
+  }
+}
+
+Task<> Recovery::drop_false_losses() {
+  const Layout& layout = disks_.layout();
+  const Reading reading = co_await roster_.read(layout.survey(), From::kEvery);
+  for (HostId id = 1; id <= roster_.size(); ++id) {
+    const Notice loss = roster_.board().loss(id);
+    if (loss == Notice()) continue;
+    const SectorNo record = layout.record(id);
+    const DiskSet holders = reading.at_least(layout.door(id, loss.claimed), {loss.claimed, 0}) &
+                            disks_.where([&](size_t d) {
+                              return reading.intact(record)[d] &&
+                                     decode_record(reading.copy(d, record)).highest >= loss.highest;
+                            });
+    if (disks_.is_majority(holders)) roster_.board().drop_loss(id);
   }
 }
 

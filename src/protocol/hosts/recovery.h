@@ -14,6 +14,8 @@ class Recovery {
 
   // The disk has been caught losing writes. Marks it stale for every host.
   void report_loss(size_t place);
+  // A write that was only under way looks like a loss, until a second look.
+  Task<> drop_false_losses();
   // When this host began to read the hosts' records.
   Time first_audit() const { return first_audit_; }
 

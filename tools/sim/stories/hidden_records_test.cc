@@ -150,5 +150,43 @@ TEST(LostRecord, AHostWithNoIdLiftsTheMarksThatKeepItOut) {
   EXPECT_TRUE(cluster.joins(kRival));
 }
 
+// The power fails, and B comes back old. No disk is down for everyone, but neither host reaches
+// them all, so both wait a fence time. Only the one with no ID yet can tell the other what B
+// forgot.
+TEST(LostRecord, IsPassedOnByAHostThatHasYetToJoin) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Stage cluster({.seed = seed});
+    for (const HostNumber host : {kRival, kWitness}) cluster.kill_host(host);
+    const Storage old_b = cluster.contents(kB);
+    cluster.hide(kHolder, {kA});
+    cluster.wait(10min);
+    const Generation old = cluster.acquire(kHolder, image_on(kA), 1min).generation;
+    cluster.kill_host(kHolder);
+    cluster.swap_disk(kB, old_b);
+    cluster.wait(1s);
+
+    cluster.hide(kRival, {kC});
+    cluster.hide(kWitness, {kB});
+    cluster.world.start(kWitness);
+    cluster.world.start(kRival);
+    EXPECT_GT(cluster.acquire(kRival, image_on(kA), 5min).generation, old) << seed;
+  }
+}
+
+// Its daemon runs on until the feeder answers, and could freeze with an old page in hand.
+TEST(LostRecord, IsNotOverwrittenByAHostThatHasLeft) {
+  Stage cluster;
+  for (const HostNumber host : {kRival, kWitness}) cluster.kill_host(host);
+  cluster.freeze(kHolder, Part::kFeeder, 5s);
+  cluster.world.boot(kHolder)->stop();
+  cluster.wait(1s);
+  ASSERT_TRUE(cluster.up(kHolder));
+  cluster.corrupt(kA, cluster.layout().notice_page(1));
+  const Storage before = cluster.contents(kA);
+  cluster.blip({kHolder}, {kA});
+  cluster.wait(2s);
+  EXPECT_TRUE(cluster.contents(kA).same_contents(before));
+}
+
 }  // namespace
 }  // namespace tenure::sim
