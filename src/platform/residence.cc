@@ -71,6 +71,13 @@ bool avoid_oom_killer() {
   return first_line(kScore) == "-1000";
 }
 
+// Left alone, glibc soon puts large buffers on the heap. Small objects then scatter between them,
+// and each pins a page. Setting one of these stops it from adjusting the other too.
+void keep_the_heap_compact() {
+  mallopt(M_MMAP_THRESHOLD, 128 << 10);
+  mallopt(M_TRIM_THRESHOLD, 4 << 20);
+}
+
 char* const heap_start = static_cast<char*>(sbrk(0));
 
 size_t heap_bytes() { return std::max<ptrdiff_t>(static_cast<char*>(sbrk(0)) - heap_start, 0); }
@@ -80,6 +87,7 @@ size_t heap_bytes() { return std::max<ptrdiff_t>(static_cast<char*>(sbrk(0)) - h
 std::vector<std::string> stay_resident() {
   // A huge page would pin 2 MiB for each stack, and finding one can stall.
   prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  keep_the_heap_compact();
   dl_iterate_phdr(drop_unneeded, nullptr);
   std::vector<std::string> refused;
   locked = lock_memory();
