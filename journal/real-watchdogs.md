@@ -58,7 +58,7 @@ never ran out". A starved guest could not fill its memory in the story's 100 s, 
 killer. No host was reset, no renewal was 5 s late, and nothing of Tenure's was swapped. Four copies on
 six cores all passed, with only 2 to 6 kills. The load now goes on until the first kill. A first mend then stopped
 it through the guest's agent, which under that load did not answer for 180 s in 4 runs of 6. So the guest stops it
-itself, and 6 of 6 passed on the same four cores.
+itself, and 6 of 6 passed on the same four cores, with a renewal 4.1 s late at worst.
 
 **The heap was swapped while it was unlocked.** That search found a real gap, which `pressure` could not:
 with four hosts no read is large enough for the heap to be trimmed afterwards. With 40, and reclaim aimed
