@@ -143,8 +143,20 @@ TEST_F(NbdDiskTest, ACutThatSwallowsHandshakesOrRefusesThemIsNoReconnection) {
   EXPECT_EQ(changes_, std::vector<uint64_t>{1});
 }
 
+// Some kernels let only root filter a TCP socket.
+bool may_drop_packets(TestNetwork& network) {
+  try {
+    network.drop_new_connections(false);
+    return true;
+  } catch (const std::system_error& error) {
+    if (geteuid() == 0 || error.code() != std::errc::operation_not_permitted) throw;
+    return false;
+  }
+}
+
 // The old connection never recovers here, as if TCP's next try were minutes away.
 TEST_F(NbdDiskTest, AfterARealCutItDoesNotWaitForTcpsBackOff) {
+  if (!may_drop_packets(network_)) GTEST_SKIP() << "needs root";
   connect();
   network_.drop_new_connections(true);
   TestNetwork::drop_packets(first_carrier().client, true);
@@ -158,6 +170,7 @@ TEST_F(NbdDiskTest, AfterARealCutItDoesNotWaitForTcpsBackOff) {
 }
 
 TEST_F(NbdDiskTest, NorForTheServersBackOff) {
+  if (!may_drop_packets(network_)) GTEST_SKIP() << "needs root";
   connect();
   network_.drop_new_connections(true);
   first_carrier().silent = true;
