@@ -255,7 +255,7 @@ BREACHES = [
     ("maintenance", "down 3", {"deadline": 111}),
     ("maintenance", "join 4", {"t": 111.9}),
     ("fence-time", "lost-1 2", {"t": 29.9}),
-    ("fence-time", "join 3", {"t": 29.9}),
+    ("fence-time", "join 3", {"t": 31.9}),
     ("drain-time", "lost-1 2", {"t": 31.9}),
     ("drain-time", "vm 3", {"t": 6.9}),
     ("drain-time", "vm 2", {"t": 3.9}),
@@ -326,6 +326,14 @@ def test_a_giver_is_shown_as_holder_only_while_its_offer_may_be_held_up(returned
     events["offered"]["t"] = returned
     events["taken"] |= {"asked": asked, "leases": [{"name": "guest", "holder": LEADER}]}
     assert bool(judge(events.values())["no-earlier-holder"].breaches) != excused
+
+
+@pytest.mark.parametrize("joined, too_soon", [(31.9, True), (32, False)])
+def test_an_id_that_was_left_waits_for_the_same_deadline(joined, too_soon):
+    events = faultless_record()
+    events["expiry 1"]["ev"] = "left"
+    events["join 3"]["t"] = joined
+    assert bool(judge(events.values())["fence-time"].breaches) == too_soon
 
 
 def test_only_a_run_without_traps_may_skip_them():

@@ -53,7 +53,7 @@ def after_the_deadline(history: History, verdict: Verdict) -> None:
         if old.fell:
             verdict.expect(old.life.deadline <= new.granted, new, "came too soon after", old.life)
     for first, second in _reuses(history):
-        free = first.left + history.timers.fence if first.left < math.inf else first.deadline
+        free = first.deadline + DRAIN * (1 - DRIFT)
         verdict.expect(free <= second.joined, second, "came too soon after", first)
 
 
