@@ -99,6 +99,8 @@ was never committed, the check rests on its author's account and on the test as 
 | Simulator: offers are closed once one keeps an ID unused | Yes. In seed 284777 only a lost disk could say what the ID's last holder took, and `docs/safety.md` already stated that wait. | The join has the same limit. The excuse rests on the product's own marker, so a new story and mutation show that a lost disk alone bars no ID. |
 | `AWaiterIsNotOvertakenForLong` freezes the waiter at each release | It was too weak: the waiter could win a race by luck. | The bound is the same and each case is harder, but there are 20 and not 100. |
 | Black box: a refused `arm` moves no deadline | Yes. A daemon with no notebook tried to arm a running device, so a right verdict seemed early. | Yes. Takeovers are timed against the deadline that was armed, and a reset is now due sooner. |
+| Black box: an ID that was left waits for its host's deadline and a drain, not a fence time from `left` | Yes, as was the sentence of `docs/commands.md` that it followed. Peers time a leaver from its last renewal. In seed 240 the ID was used 8.4 s after a slow leave, and 3.2 s after the deadline. | Looser for a host that leaves over 2 s after its last renewal, and 2 s stricter for a dead one. `host-ids` still demands that the host had left. |
+| Two `NbdDiskTest` cases skip without the right to filter a socket | Yes. They threw for any user but root, on a kernel that reserves that. | Yes as root, where they never skip. |
 
 **47 s or 57 s.** The 57 s are for a host whose renewal may be on a majority without its knowing. A
 host cut off from two arrays writes its next renewal to the third alone, and the other two prove that
