@@ -78,6 +78,17 @@ void keep_the_heap_compact() {
   mallopt(M_TRIM_THRESHOLD, 4 << 20);
 }
 
+// glibc caches the last few freed blocks of each small size, wherever a burst has left them. It has
+// no call to let go of them, so this swaps them for new ones, which lie between live objects.
+void renew_cached_blocks() {
+  constexpr size_t kCached = 7;
+  for (size_t bytes = 24; bytes <= 1032; bytes += 16) {
+    std::array<void* volatile, 2 * kCached> blocks{};
+    for (auto& block : blocks) block = malloc(bytes);
+    for (size_t i = blocks.size(); i-- > 0;) free(blocks[i]);
+  }
+}
+
 char* const heap_start = static_cast<char*>(sbrk(0));
 
 size_t heap_bytes() { return std::max<ptrdiff_t>(static_cast<char*>(sbrk(0)) - heap_start, 0); }
@@ -106,6 +117,7 @@ std::vector<std::string> stay_resident() {
 
 // glibc frees with MADV_DONTNEED, which locked pages ignore.
 void release_free_memory() {
+  renew_cached_blocks();
   if (locked) munlock(heap_start, heap_bytes());
   malloc_trim(0);
   if (locked) mlock2(heap_start, heap_bytes(), MLOCK_ONFAULT);

@@ -109,7 +109,7 @@ Task<> Joiner::survey() {
 Task<> Joiner::wait_for_an_id() {
   if (std::ranges::all_of(candidates_, [this](HostId id) { return roster_.in_use(id); })) {
     scheduler_.log(LogLevel::kWarning,
-                   "waiting: {} is in use, until a fence time after its host has left or died",
+                   "waiting: {} is in use, until a fence time after its host last renewed",
                    wanted_id_ ? fmt::format("host ID {}", *wanted_id_) : "every host ID");
   }
   for (co_await pass_on_losses(); !pick(); co_await pass_on_losses()) {
