@@ -1,7 +1,7 @@
 # What separate machines showed
 
 The runs were on the 14 virtual machines of [machines.md](../docs/machines.md#figures). No promise broke in any.
-Three things in the product did badly there that had done well on one machine.
+Four things did badly there that had done well on one machine.
 
 ## TCP outlasts a partition
 
@@ -10,7 +10,7 @@ connection stayed silent for up to as long again. The stand-in's cuts hold reque
 not show that. The fix is the [cut watch](../docs/disks.md#connections). The records of those first runs are
 lost, so that figure is from memory.
 
-With `fast`, 16 s still resets some hosts: 8 then, and 16 of 720 since. A renewal that was sent into the cut must
+With `fast`, 16 s still resets some hosts: 8 then, and 16 and 21 of 720 since. A renewal that was sent into the cut must
 be aborted and drained before it is sent again, and the drain takes all of the 2 s that are left. Capping our
 side's back-off would not help, by our reading of TCP: when only answers are lost, it is the server that waits.
 So the limit for a cut is 15 s, a second under that for a stall.
@@ -68,6 +68,24 @@ enough for hosts to take it for an overload and rest for up to 18 s. One run eac
 The second rule cured cold starts, but counted the stall itself as overload. The last came from the story for
 the third, which still failed: its host had two reads in the same stall.
 
-## Left as it is
+## Audits come all at once
 
-The slowest of 500 joins takes over 5 s here, against 2.8 on one machine. We did not find out why.
+This one is not fixed. When a disk returns, 800 hosts read 1.3 GiB from every disk, and start within a second. In one return
+of ten, 42 calls were refused over 15 s: the returning disk was not yet audited, and a healthy one did not answer.
+That machine's tunnel had dropped the most packets, so we think that TCP was backing off at the server, where the cut watch
+cannot see it. We have no packet trace.
+
+A patch spread the audits over 8 s, at 200 MiB/s, unless the host had no majority. Five returns each:
+
+| | Calls refused | p99 in the 20 s after each, ms | Peak read from a disk, MiB/s |
+| --- | --- | --- | --- |
+| `d296982` | 0 | 66 to 330 | 850 |
+| Spread | 0 | 31 to 39 | 236 |
+
+The refusals did not recur either way, so it is not shown to cure them. And an audit needs every disk, so a second disk that
+fails in those 8 s, where it is now 1 s, costs a fence time. We left it out.
+
+## Joins
+
+The slowest of 500 joins took 4.5 to 5.9 s in four runs, against about 3 on one machine. They read 1 GiB from each disk,
+which took 3 s here. We did not look further.
