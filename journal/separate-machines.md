@@ -87,5 +87,5 @@ fails in those 8 s, where it is now 1 s, costs a fence time. We left it out.
 
 ## Joins
 
-The slowest of 500 joins took 4.5 to 5.9 s in four runs, against about 3 on one machine. They read 1 GiB from each disk,
+The slowest of 500 joins took 4.5 to 5.9 s in four runs, against under 3 on one machine. They read 1 GiB from each disk,
 which took 3 s here. We did not look further.
