@@ -22,8 +22,11 @@ that no other test looked for. The first three needed no fault at all.
 | The release of a taken offer returned at once if the host had begun to close it by itself, and status still showed it. | In 1 run of 21 | Fixed |
 | Another host's status shows a lease as free just after its grant, and for as long as the winner's daemon is then frozen. The grant does not wait for the write that marks it held. | In 3 runs of 17. A probe that asks at once: 295 of 300, and 10 of 10 if frozen. | Fixed: status lists [claims](claims-in-status.md) |
 | A daemon that could not resume said that it had closed an offer, which stayed for 9 s, and that `tenure restart` had succeeded. | Once by chance, and now staged in each run | Fixed |
-| An ID that was left is free a fence time after its last renewal, and the manual said after the leave. | Once in 30 runs | The manual was mended |
+| An ID that was left is free a fence time after its last renewal, and the manual said after the leave. | In seeds 240 and 305 | The manual was mended |
 | An offer that reached one disk was taken, and readers of the other two showed its giver as the holder. | Once by chance, and now staged in each run | Documented |
+
+The seven shapes of [the results](../docs/promises.md#results) also ran on `aaf9a84`, with seeds 301 to 307. Six held. Seed 305
+broke `fence-time` as it then stood, for an ID that was left, and its record passes [the present check](test-changes.md).
 
 ## Broken builds
 
