@@ -44,3 +44,39 @@ the first change, behind table reads that were already sent. No host can prevent
 **Memory that stayed.** A daemon with six requests a second never paused, so its buffer pool kept 7 MiB from an overload.
 All daemons grew by 400 KiB in four rounds. Each kept a batcher for every host that it had read, and its
 transposed filters. Both were bounded by the host IDs, but they fill slowly, and pin scattered pages.
+
+## Memory that crept
+
+The first full hour failed on memory alone. What the daemons had in use was flat, and an old daemon's heap had about 15 KiB
+more live blocks than a young one's. The growth was free space in pages that a small block pinned.
+
+| Code | Growth of a daemon, in KiB (limit 256) |
+| --- | --- |
+| `f0be468` | 311 |
+| Large buffers kept off the heap | 285 and 304 |
+| Also, glibc's cache of freed blocks renewed before each trim | 162 and 148 |
+
+We expected the first change to be enough, as it halved the heap's extent. Turning the cache off in half of the daemons
+showed that it caused about half of the rest. Only an environment variable turns it off, so the daemon refills it
+instead. That keeps it full from the start, which costs 150 KiB and accounts for part of the gain.
+
+## Open: a slow disk that the majority needs
+
+Seed 2 had 54 and 50 needless resets in two runs, and seed 1 with `fast` timers had 3. Each time one disk was stalled or empty, and a second ran at 2,000 IOPS
+and 50 MiB/s, a twenty-fifth of its speed. The hosts kept that one full, so a small request waited about 2 s and no drain
+check passed. A host with a failed write there could then not renew. No promise broke.
+
+The first 140 s of seed 2 show it: keep those lines of the workload, run the lab, and then `scripts/soak resets`.
+
+| Replay, one run each | Needless resets |
+| --- | --- |
+| As it is | 22 |
+| One probe a second while the disk takes over 0.5 s | 21 |
+| Hosts adopt no stalled drains | 19 |
+| No brief acquires, handovers or elections after 85 s | 0, and the disk is mostly idle |
+
+We first blamed the probes, as the reads tripled when the queue grew. But the cause is that requests which could wait are hardly shed.
+A host backs off only after two slow table reads, and for at most 12 s, while most hosts ask only every 8 s. The next thing to try is a signal that
+every host has at once, such as the delay of its small requests, and a rest that can be longer.
+
+A replay of the `fast` case had the same queue with and without the limits on a rest (`6c85433`, `258028a`), so those are not the cause.
