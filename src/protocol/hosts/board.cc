@@ -105,13 +105,13 @@ void Board::note_joined() {
 void Board::note_loss(HostId id, const Notice& notice) {
   Page& page = pages_[page_of(id)];
   const Notice before = loss(id);
-  page.losses[(id - 1) % Layout::kNoticesPerPage].merge(notice);
+  page.losses[Layout::place_in_notice_page(id)].merge(notice);
   if (loss(id) != before) page.lacking_losses = disks_.all();
 }
 
 void Board::drop_loss(HostId id) {
   Page& page = pages_[page_of(id)];
-  page.losses[(id - 1) % Layout::kNoticesPerPage] = {};
+  page.losses[Layout::place_in_notice_page(id)] = {};
   if (page.losses == NoticePage()) page.lacking_losses.reset();
 }
 

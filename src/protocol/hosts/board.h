@@ -36,7 +36,7 @@ class Board {
   void post(HostId id, const Notice& notice);
   // A loss is a notice of what too few disks hold. Others must hear it before they trust one blind.
   const Notice& loss(HostId id) const {
-    return pages_[page_of(id)].losses[(id - 1) % Layout::kNoticesPerPage];
+    return pages_[page_of(id)].losses[Layout::place_in_notice_page(id)];
   }
   void note_loss(HostId id, const Notice& notice);
   void drop_loss(HostId id);
