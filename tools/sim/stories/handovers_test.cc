@@ -31,6 +31,16 @@ class Migration : public Stage {
   AcquireResult present(HostNumber host, Generation generation, Duration wait = {}) {
     return await(start_presenting(host, generation, wait));
   }
+  // The receiver presents and dies. On those disks its record lands, but not its area.
+  void die_with_a_torn_claim(Generation generation, const Disks& torn) {
+    wait(100ms);
+    const SectorNo area = layout().area(*id_of(kReceiver));
+    const Buffer before = contents(kA).read(area, 1);
+    start_presenting(kReceiver, generation);
+    upon(kReceiver, {Moment::kReadSent, 1}, [this] { kill_host(kReceiver); });
+    wait(10ms);
+    for (const DiskNumber disk : torn) contents(disk).write(area, *before);
+  }
   // Long enough to join with the ID of a host that died.
   void reboot_as_before(HostNumber host, HostId id) {
     reboot(host, {.host_id = id});
@@ -165,13 +175,7 @@ TEST(Handover, AReceiverThatDiesWithItsClaimTornLeavesTheOfferOpen) {
     Migration stage;
     const Generation generation = stage.pause();
     if (!area_is_blank) stage.acquire(kReceiver, "other");
-    stage.wait(100ms);
-    const SectorNo area = stage.layout().area(*stage.id_of(kReceiver));
-    const Buffer before = stage.contents(kA).read(area, 1);
-    stage.start_presenting(kReceiver, generation);
-    stage.upon(kReceiver, {Moment::kReadSent, 1}, [&] { stage.kill_host(kReceiver); });
-    stage.wait(10ms);
-    for (const DiskNumber disk : {kA, kB, kC}) stage.contents(disk).write(area, *before);
+    stage.die_with_a_torn_claim(generation, {kA, kB, kC});
 
     stage.wait(1min);
     EXPECT_THAT(stage.present(kThird, generation, 10s), granted()) << area_is_blank;
@@ -184,14 +188,7 @@ TEST(Handover, AnOfferIsNotOutdatedWhileOnlyAnUnreadDiskCanSayWhoTookIt) {
     Migration stage;
     const Generation generation = stage.pause();
     stage.acquire(kReceiver, "other");
-    stage.wait(100ms);
-    const SectorNo area = stage.layout().area(*stage.id_of(kReceiver));
-    const Buffer before = stage.contents(kA).read(area, 1);
-    stage.start_presenting(kReceiver, generation);
-    stage.upon(kReceiver, {Moment::kReadSent, 1}, [&] { stage.kill_host(kReceiver); });
-    stage.wait(10ms);
-    for (const DiskNumber disk : {kA, kB}) stage.contents(disk).write(area, *before);
-    if (!landed) stage.contents(kC).write(area, *before);
+    stage.die_with_a_torn_claim(generation, landed ? Disks{kA, kB} : Disks{kA, kB, kC});
     stage.cut({kGiver}, {kC}, Cut::kLoseRequests, 2min);
 
     stage.wait(1min);
