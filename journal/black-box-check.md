@@ -6,7 +6,7 @@ author opened the protocol's code only once there was a failure to explain.
 
 ## What it found
 
-No run broke any of the six promises, a ride-out or a failover time. Every finding was a wrong answer
+[The results](../docs/promises.md#results) have the latest findings. Each of these earlier ones was a wrong answer
 that no other test looked for. The first three needed no fault at all.
 
 | Finding | How often | Outcome |
@@ -47,10 +47,13 @@ Each has mutations from `tests/mutations/`, and was run once on 6 or 8 hosts.
 | `share-does-not-starve-writers`, `share-puts-writers-in-line`, `watch-never-goes-back`, `restart-keeps-offers` and `restart-keeps-draining` | `writers-turn`. **Nothing** for the last three, whose faults must meet a state that lasts moments. |
 | `drain-for-a-presenters-other-disks`, `closing-an-offer-spares-a-later-grant`, `offer-closed-by-the-daemon`, `offer-debt-is-inherited` and `share-does-not-starve-readers` | `reservations`, `later-grants`, `offers-end`, `taken-once` and nine more. **Not `no-starvation`.** |
 | `offer-is-taken-once`, `offer-dies-with-its-giver` and `read-hedges` | `handover`, `outdated`, `offers-end`. **Not `minority`,** which sets no time. |
+| The programs of `f5355df`, under the traps for later promises | `released-writes`, `fresh-pages`, `early-repair`, `blank-disks`, `drain` and `no-interleaving`. **Not `storms` or `narrow-disks`.** |
+| `pulse-takes-a-spare-slot` | `narrow-disks`: 4 hosts of 8 expired. **Not** with no limit on the I/O windows, which 8 hosts do not need. |
+| Every wait for the kernel syncs the whole host | **Not `bystanders`.** Its holder appends one line to a file, which Linux probably counts as a write only if that dirties a new page. |
 | `feeder-leaves-two-timeouts` | **None.** It takes a freeze between the feeder's check and its feed, which a random signal does not hit. |
 
 `same-identity`, `sharing`, `values`, `fresh-values`, `watch-order`, `watches`, `python`, `minority`, `no-starvation`, `lost-answers` and
-`blank-disks` have failed only
+`storms` have failed only
 on doctored records. So those, and a passing `forgetting` or `watchdog` line, are weak evidence for any one defence. The simulator and
 the feeder's own tests can place a fault at an exact step, and real processes cannot.
 

@@ -91,3 +91,30 @@ whatever `drain` is.
 | A run also needs 150 acknowledged writes, so every round is of 15. | The fair queue. Any host's pass is posted for all, so the weakest check sets the safety. |
 | A failed round halves the next. | If a fifth of writes fail, a round of 15 succeeds 3.5% of the time. |
 | Keep the score, the 2 s and the factor of four. | Nothing simulated gave a reason to change them. |
+
+## Later: 256 abandoned writes
+
+The table's row with 256 is no corner: two iSCSI sessions allow that many by default. On a queue that serves hosts by turns, only
+probes that are served show that turns have passed, so a sound check must take 257 turns. What can be chosen is their cost elsewhere.
+With 257 in rounds of 33, `model/drain_odds.py` loses none of those 10 trials, 8 of the long tail's, and otherwise the same as before.
+Wider rounds also score more, so 8 rounds of 33 take no longer than 10 of 15 on an array that is slow but not narrow.
+
+Failover in seconds, with 800 simulated hosts on seed 1 (`scripts/bench --sim --queue all ROW`):
+
+| Check | `one-slow`, fifo | `slow-writes`, fair | `one-away`, fair | `one-narrow`, fair and two-lane |
+| --- | --- | --- | --- | --- |
+| 150 probes, in rounds of 15 | 51.2 | 71.2 | 47.3 | 52.2, 51.1 |
+| 513, in rounds of 63 | 51.0 | 62.9 | 95.9 | 86.0, never |
+| 257, in rounds of 33 | 50.1 | 62.3 | 47.5 | 77.3, 76.6 |
+| The same, and others give way until the check ends | | | 46.2 | 62.2, 64.4 |
+
+513 would cover four sessions, and cost too much. Any fixed number has a limit, as no host can see how much another had in flight. A record could
+say so, but that needs a new disk format.
+
+`one-narrow` remains slower. There 800 hosts are still checking for the records that they failed to write in a second of errors, and each takes a turn.
+Those checks keep their 150 probes, since guests' writes may be ahead of a record on a shared session, and a late record hides a grant.
+Holding a record back while its disk gave only errors took that row from 66.4 to 61.6 s under fair, but `two-slow` from 61.2 to 70.0 s, so it was dropped.
+
+A check for a failed pulse needs only its score. With 150 probes, a fleet at 2 IOPS a host did not finish between bouts of errors, and ran out of slots. It could
+miss a pulse that waits behind over 40 guests' writes on a lost session. That pulse would lower one disk's ring until the next renewal, and a false verdict would
+need every prompt disk to show the same, to a host that had seen no later pulse in a whole fence time.

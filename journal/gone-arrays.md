@@ -13,3 +13,15 @@ has given that number to a real disk. Declarations now take odd numbers and disk
 
 The likeliest mistake is an array that is powered up again, whose paused guests resume. A host that sees the old disk answer therefore
 waives nothing. That does not help a host that reaches the array's images but not its lock LUN.
+
+## A repair gives up the old array too
+
+After a repair, drain checks go to the new array. A guest that still wrote to the old one could then overlap its successor.
+
+- **Go on draining the old array.** Every host loses its address within minutes, and the guests may stay for days.
+- **Refuse while any host reaches the old disk,** as `gone` does. Operators would unmap that one LUN, and leave the images.
+- **Refuse while a host reaches it and a lease names it.** Built. Unmapped leases name every disk, so a default cluster needs `--vacated`.
+
+Asking every host takes two renewals. At first each repair waited for that, and a story then reset a host that lacked another disk and needed
+the new one. So a daemon that knew the old disk at the same address goes by the renewals that it can already read. That misses a path
+which was moved on one host under two renewals ago. No check can see an old array whose address every host has dropped.

@@ -51,3 +51,6 @@ So C++ and C now miss the target at 1,000 leases, by 0.05 ms of a call that take
 | The same with XXH3 | 0.22 to 0.29 |
 
 We expected the pool and the faster hash to close the gap, and neither could be told from noise. Flat maps from other libraries were not tried.
+
+Keeping each reply's names in one string then saved one of a grant's two allocations, and made room for its write counts. In three pairs of runs at a load of 93 to 154,
+C++ and C added 0.20 to 0.27 ms before and 0.20 to 0.30 after, so no gain could be shown.

@@ -35,6 +35,10 @@ Without pings, only SCSI's 30 s timer frees a request on a silent path, and 0.1.
 start the error recovery that blocks the whole adapter, in a stall that should cost nothing. No setting was needed: a pulse is sent again while its first
 copy hangs, and the `service-time` selector avoids the path that has a request outstanding.
 
+That was partly luck. A later story, which hung a path only to set the scene, was reset with no write answered on two disks for 33 s. A `pwrite` with `O_DSYNC` sends
+a write with FUA and then a needless flush, and Linux sends a device one flush at a time. Once a flush has taken the hung path, every later write waits for it.
+The threads' stacks showed such a flush on one disk in two cuts of three. With AIO the kernel sends the FUA write alone, so the daemon now uses that.
+
 ## A write that was sent twice
 
 When a path breaks, NVMe's multipath and dm-multipath resend its writes at once, and the array may still have the first copies. So an
@@ -55,3 +59,32 @@ An image's writes are resent in the same way, and Tenure cannot see that. It is 
 We looked for a cheap way to end it. Persistent reservations would need every writer of the LUN to be registered, QEMU's hosts included, and do not exist on NFS.
 A LUN reset needs the image's device, which a lease does not name, and disturbs every other image on that LUN. Neither was built.
 `tenure format --drain` trades failover time for patience instead: `held_write` passes with 30 s.
+
+## A LUN number that moves
+
+With Debian's `recheck_wwid no`, the renewals that had queued during a cut went to the LUN that had been given the number: 5 writes
+in 35 s. The package now turns it on. We took that for the whole fault, but multipathd rechecks only a path that has failed. With the number
+moved under a working path, the host went on writing there, and called itself healthy "with 45 bad sectors".
+
+| Option | Why not, or the result |
+| --- | --- |
+| An INQUIRY before each write | It doubles a renewal's time, a hung path would hold it up, and the number can still move in between. |
+| Read the header now and then | Multipath may send that read down a path that has not moved. |
+| **An INQUIRY on each path every 10 s** | It bounds the damage, at less than multipathd's own checks cost. |
+
+The first story for this passed on the old code. A request had met the moment with no LUN, and its error made the host read the header.
+
+## A daemon that crashes in a write
+
+A killed process lives on while a thread waits for a block device. systemd then starts no other, and the host was reset although
+two disks worked.
+
+| Option | Why not, or the result |
+| --- | --- |
+| Make multipath fail the request | It does not free a request on a hung path, and would fail images on the same LUN. |
+| AIO or io_uring alone | An exit waits for AIO, and io_uring hands a request that would block to a thread. |
+| A process for each request | The search for a dead holder's descendants starts again whenever a process vanishes under it. |
+| **A deputy for each thread, which shares its memory** | 13 µs more for each request, and no copy. |
+
+The old process's death had been the proof that its writes were back from the kernel. A lock that travels with each write replaces it.
+The successor could have left such a disk alone, but one silent link can hold a write on all three. So it renews there, and only its probes wait.

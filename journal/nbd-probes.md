@@ -9,6 +9,11 @@ So the new connection is probed first, every 0.5 s. It can be thrown away, with 
 Only an answer there leads to a probe of the idle connection. That costs one more round trip for
 each abort. The probed sector is random, because one bad sector would otherwise lock a host out.
 
+That rate was a mistake. Each answer led to another probe of the idle connection, so a host sent four a second. Where an array gave it
+2.5 a second, by turns, the queue only grew, and the connection was dropped at 16 unanswered probes. One to three of 800 real hosts were reset
+in `one-away`, and none in the simulator, whose aborts were free. Now the handshake counts as the path's answer, so the idle connection is probed at once.
+Further probes thin out to one in 2 s. Simulated replays pay the same.
+
 Two things turned up on the way:
 
 - After a read notice with nothing to read, libnbd's state machine waits for a reply before it sends

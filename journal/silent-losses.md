@@ -30,6 +30,15 @@ The first rows remain because a host needs 3 s of silence to call a disk lost, a
 | One array paused | 1.32 ms | 1.32 ms |
 | One other host cut off from one disk | 1.29 ms | 1.90 ms |
 
+Nothing cheap narrows the first rows further. The rival reads two disks that agree, and neither has any trace of the grant or the flag.
+
+| Idea | Why not |
+| --- | --- |
+| Read every prompt disk in each ballot | It closes them, for half as many reads again in every healthy acquire, which is over its target already. |
+| Set the flag as soon as a write to the third disk is late | An idle holder's first such write is the grant itself, and the rollback takes both. |
+| Hold the grant until the flag is some seconds old | Every host would stall when an array pauses, where the target is 100 ms. A longer rollback still wins. |
+| Have the holder read back sooner | Its lease is granted already, and the rival can come first. It also adds reads just when an array is away. |
+
 ## A verdict after a nap
 
 A host waits for a live host's ID, sleeps for 50 s, and wakes as disk 0 goes back to what it last saw. Hearing every disk
@@ -61,6 +70,9 @@ that handles bad checksums, mending included, handles these too.
 A sector that was wrongly taken for unreadable could let a comparison of the disks pass without it. So it must fail three times
 while a read that is sent with it succeeds. Rewriting a host's own sectors after any failed read would have been less code, but
 does nothing for a free ID's record, which nobody may write.
+
+A door may be rewritten only by its ID's holder. Its writes end before the next epoch is claimed. Any other host's could land two epochs later and
+reopen the door, which Spin shows as `only_owners_mend`. So a free ID's doors and record wait for a holder, and a joiner takes such an ID first.
 
 ## What remains
 

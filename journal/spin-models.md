@@ -73,5 +73,9 @@ bad slot, takes 22 million states. So `ring` shows that a ring acts as one numbe
 
 The design had a pulse name the newest version that its host had composed. One host that could pulse, but not write
 its record, would then have held up everybody's blind trust. The roll call makes it enough to name the newest that a majority had acknowledged.
-With vouching in it, the search of `forget_claim` with three hosts was stopped after 15 minutes and 16 GB, with no error so far. It had
-taken 50 million states before, and is no longer listed.
+With vouching in it, the search of `forget_claim` with three hosts was stopped after 15 minutes and 16 GB, with no error so far. Most of
+those states differed only in values that no later step reads. Without them it takes 43 million.
+
+**Snapshots.** The first model let the peer claim as soon as it had found a place unshared. Spin gave two holders: with one snapshot the
+peer still has a majority, and the stray, which has not noticed yet, reads its copy. That is the known window of a fresh snapshot, and it lasts until
+*both* have noticed. The model now starts there.

@@ -142,13 +142,14 @@ assertion since 0.1.0, up to `50abf6e`, but for most of those in `tests/libvirt`
 | `SilentLosses` rolls back 10 ms after the grant, and `AHostWithOneGoesOnWithTheOtherDisks` cuts only writes | They were too weak. | Stricter. A read can no longer give the right answer by luck. The grant comes 22 s into its cut, not 21 s. |
 | Black box: `degraded` disks count towards a status that must be right | No. That state is new. | Stricter. More answers are judged. |
 | Spin: `renewal`, `restart` and `forget_ballot` have other bounds | No. | Yes, taken together. Late writes and the dating of a retry moved to `ring` and `renewal`, and the old largest `forget_ballot` is still searched. Its torn area with a race is now only in `--large`. |
-| Spin: `forget_claim` is no longer searched with three hosts | No. It outgrew the memory. | **No.** Only two claimants and a voucher are searched in full. One search of three by hand, with `-DBITSTATE` and `-w34`, ended with no error after 180 million states and 15 minutes. That method can miss a few states. |
+| Spin: `forget_claim` is no longer searched with three hosts | No. It outgrew the memory. | **No, and now restored.** See [below](#restored-since). |
 
 After these changes about 25 mutations were no longer caught. One went with its code, and the rest have tests again.
 
 ## Later changes, up to `315bda0`
 
 These verdicts are also a language model's, which wrote none of the changes. It only read them, and ran nothing.
+Each that it found looser has been [restored since](#restored-since).
 
 | Test | Is it as strict as before? |
 | --- | --- |
@@ -162,3 +163,75 @@ These verdicts are also a language model's, which wrote none of the changes. It 
 | `cut_off_holder` absorbs `lose_the_images_array` | **No.** Nothing demands any more that the holder's paths and health return after that cut. |
 | The tests that `ed1bf11` restores | Stricter. |
 | `stall-counts-as-overload` mutates `kLongestRest` | **No.** It shows the cap on a rest, by a unit test. `kLongestDelay` is still in the code with no mutation, and no mutation names `IsNotTakenForASlowOneAfterwards`. |
+
+## Restored since
+
+A language model that wrote none of the product made these changes, and ran each test against the fault in the last column.
+No restored test failed on the product as it stood.
+
+| Test | What it demands now | What makes it fail |
+| --- | --- | --- |
+| Black box: `holder-pids` | A process ID may be missing only from a status asked within 25 s of that host's taking an offer. A refusal excuses nothing. An ID's next holder is excused only if the last one stopped renewing while its entry could name the offer. | Six doctored records that the looser line passed. Eight real records pass, with 178,294 holders shown. In seven of them the longest gap was measured: 2.0 s. |
+| Black box: the mix of faults | The outages of 0.1.0 run for the whole `--length`, with their old odds and dice. Sick disks get a second spell, half as long. | No check changed. `--seed 8101 --no-traps` held all 64 lines that it tests. |
+| `TellsOfWritesThatFailUntilOneSucceeds` | One write, and no probe, makes the disk usable within 10 ms. A second test has a write clear its own sector's fault within 10 ms, which probes and other writes must not. The old assertion, that any write clears every fault, was the bug that `7443435` fixed. | `a-write-shows-that-writes-work`, `a-rewrite-clears-its-failure` |
+| Simulator: the end of a seed | Every host shows each disk as `ok`. It may be `degraded` only while it truly has an unreadable sector. 6,000 seeds pass. | A host that never forgets a flapping disk fails 14 of 400 seeds, all on this check alone. |
+| `AWriteThatOutlivesItsConnectionFailsAndNoSooner` | A write that the kernel holds when its connection ends is failed, though it lands, and not before it has. | `write-fails-with-its-connection` |
+| `cut_off_holder` | After the cut the holder has all its paths and is healthy, now on NVMe too. | A package whose disks stay `degraded` after a reconnection |
+| `IsNotTakenForASlowOneAfterwards` | The same 5 s, after four lengths of stall, with and without a ballot in flight. Its one old case passed without the defence. | `stall-counts-as-overload`, which mutates `kLongestDelay` again. `rests-are-short` has `kLongestRest`. |
+| Spin: `forget_claim` | Three hosts are searched in full: 42,795,011 states in 6 minutes. The model no longer stores what no later step reads. | Each of its eight `without` searches, with `HOSTS=3` |
+
+Five stories are new, for defences that had no test: two for a disk that is back after a long absence, and one each for a lone standby,
+a repair past an unreadable sector, and a winner whose drain is slow. Each fails under its mutation.
+
+`test_overload.py` still runs `starved` at only 100 hosts.
+
+## Changes from `f5355df` to `7111253`
+
+These verdicts are a language model's, which wrote none of the changes. It read them, and ran the simulator's stories and the mutations
+named here. It ran nothing in the SAN, QEMU, libvirt or black-box suites, nor `tests/alone`, nor Spin.
+
+| Test | Is it as strict as before? |
+| --- | --- |
+| The stand-in disk lands held writes once a check has its score (`cb57623`) | **No, and now restored for images.** They had needed 150 probes, the product now sends 257, and the disk asked for as few as 40. Image writes now wait for 257. Writes to lock space still land at the score, as that disk cannot tell which are pulses. |
+| The simulator does the same for writes to lock space (`cb57623`) | **No, and now restored.** Records, doors and all of a dead host's writes landed at the score of any host's check. Now that ends only the checker's own pulses, 150 probes end its other writes, and anybody else's need 257. 3,000 seeds pass. |
+| `drain_check_test.cc` has the new sizes, and `SlowDrain` other latencies | Yes. Each size has its least number of probes, and eight slower rounds take the same 5 s and 8 s. |
+| The story of a fair queue becomes a unit test (`9819ce6`) | Stricter. The story could not fail, and the unit test catches `drain-outlasts-two-sessions`. |
+| `io_queue_test.cc` is rewritten | Yes. The tests of rests and of the chores' window went with their code, as did `long-ago-does-not-wrap`, whose story stays. Each new rule's mutation is caught. `stall-counts-as-overload` now names a unit test, and its story is unchanged. |
+| `OneHostComparesSlowDisksWhileAThirdIsAway` counts writes, not reads | **No, and now restored.** Nothing bounded what comparing reads. The old story is back beside it, and passes. |
+| `IsNotSentWholeTablesAsSoonAsItIsBack` asks after 150 ms, not 1 s | Weaker in time, as the rule now is: a dozen quick answers may open the window. It still fails without its defence. That mutation did not compile, and now does. |
+| `storm-holds-back-local-bids` is removed | **No, and now restored.** Its rule stayed, with no test. `AHostsOtherBidsWaitForItsTakeover` catches it. |
+| `lone-standby-reads-at-full-speed` becomes `storm-spares-a-lone-standby` | Yes. It is caught, and the old story stays. |
+| `ADiskThatIsLeftOutMustDrainAndBeRepairedBeforeItsImagesMove` lets one host join first | Yes. It asserts one thing more, and the wanted ID is now sure to have a new holder. |
+| The stories of blind trust share a function (`427743c`) | Stricter. The bad door is kept bad, and there are two more cases. |
+| Repairs pass `--vacated` (`f2e7f74`) | Yes. Seeds pass it only under hosts that keep the old disk, and the command's test first demands the refusal. |
+| `IsRefusedWhileTheOnlyHostOnTheOldArrayLacksAnother` is replaced (`80a36a1`) | **No, and now restored,** at both the old address and a new one. The other limit there went from 25 s to 5 s. |
+| The two stories of dead waiters, and round trips after aborts in replays | Stricter. Their limits are shorter, and the replay is less kind. |
+| libvirt: the test of a managed save is rewritten (`fc3d3c1`) | **Not quite, and now restored.** It had lost the failed migration that must not renew the note, and the guest that is saved again. Read-only disks and doctor's cache modes changed on purpose, and have exact tests. |
+| libvirt: readers are awaited until free (`e3c7ce8`) | Yes. A new test starts a writer without that wait. |
+| Holders: the stalled image keeps its writes, and stalls later (`3f30f42`, `730619d`, `6580aa3`, `d53acfa`) | Yes. No assertion changed, and a write is still dirty when the stall begins. |
+| `test_a_successor_with_no_write_of_its_own_stays_armed_for_the_stuck_one` kills deputies in order | Stricter. The deputy with the write no longer keeps its own token open. |
+| QEMU: `pressure` and `stall_local_disk` (`108f1ac`), and hpwdt's option (`69f981f`) | Stricter. Each now checks that its step had its effect. |
+| SAN: the resend stories wait for a write (`fbfbe28`), guests for their links (`8ed821b`), and AIO has two readers (`80b9226`) | Yes. Only the set-up changed, and the second reader ends at its first error. |
+| SAN: `recheck_wwid` comes from the package (`aa53bee`), and a moved LUN must be logged | Stricter. Lock disks also queue for a limited time now, as the manual advises. |
+| Black box: `kernel-writes` leaves out the new jobs that release | Yes. `released-writes` judges those, and the old jobs are judged as before. |
+| The restorations in the section above | Yes, each demands what its row says. The smaller Spin model drops only a value that is read while looking, and marks that only `reach` searches read. |
+
+## Changes from `7111253` to `606439c`
+
+These verdicts are another language model's, which wrote none of the changes. It only read them, and ran nothing, not even the mutations.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| A lab client's drain check starts with rounds of 4, not 33 (`3d6b1d2`) | Partly. A client that gives up on every round never ends its check. But a guest may queue as many writes. | For safety, yes: the check needs the same score, span and 257 probes. **As a load, no.** It takes away the backlog that stood ahead of a host's renewals on an array that serves hosts by turns. No case was added in its place, and the [limits for slow disks](../docs/safety.md#slow-disks) do not exclude such a backlog. A run that now resets nobody shows no fix in the daemon. |
+| The pool's idle buffer has 300 KiB, not 100 (`bf13444`) | No. The pool changed on purpose. | Yes. The assertions are the same, and `KeepsTheTablesThoughSmallerReadsCameLater` covers the new rule. |
+| `UrgentWorkShrinksTooOnAnOverloadedDisk` (`606439c`) | No. The rule changed: one late answer may be a stall. | Yes, for the new rule. The window must stay narrow after two late answers, and must now reopen after one. |
+| `GivingWayBeginsWhenItIsDue…` has a 20 ms answer after the quick one (`606439c`) | No. A quick answer now ends a rest. | Weaker, as the rule is: 32 sectors may follow a quick answer, where none could. A new test pins the 32, and the old one still needs giving way to last. |
+| `crowded-disk-has-lulls`, `storm-giving-way-lasts` and `storm-is-announced-early` are repointed (`606439c`) | No. Their lines changed. | Yes. Each removes the same defence, and names the same test. |
+| `audit-waits-for-a-slow-disk` is repointed (`1e30311`) | No. Its line changed. | **Not quite.** It is the same for audits. The comparer shared that read, and now has a `From::kEvery` of its own with no mutation. |
+| Black box: six new lines (`7111253`) | No. | Stricter. `kernel-writes` leaves out only the new jobs, and the old traps keep their waits. `early-repair` accepts status 2 for any cause. |
+| Black box: `status-readers` bisects (`57463c6`) | No, only slow. | Yes. It judges the same pairs, with the same bounds. |
+| SAN: `crash_while_a_path_hangs` first loses a write (`920f224`) | Yes. If a read stuck first, no write did, and the story failed before its crash. | Yes. It still demands a stuck write, a resumed daemon and no reset. |
+| Holders: aborted and resumed releases (`fe23362`, `9d8d52b`) | Too weak. A slow drain could stand in for the defence. | Stricter. The old cases stay, and status must name the requests that a release waits for. The offer's test does not ask that again after the restart. |
+| The stand-in disk holds image writes for 257 probes (`8218148`) | Too kind. | Stricter. Writes to lock space land as before. |
+| The simulator ends a write only with a long enough check (`b56e679`) | Too kind. | Stricter. Two unit tests probe for longer to match, and the old case stays for the writer's own host. It does not tell 150 probes from the score alone, as ten rounds of 15 reach both. |
+| A story of hung writes (`8a0f147`), and three restored cases (`600f3df`) | They were missing. | Stricter. Both commits only add. |

@@ -23,6 +23,7 @@
  * without drain_after_verdict breaks record_stays
  * without abort_before_disarm breaks one_owner EPOCHS=3 CONTESTED=3
  * without drain_before_record breaks record_stays
+ * without only_owners_mend breaks door_stays EPOCHS=3 CONTESTED=3
  *
  * reach won_past_a_rival
  * reach reused_after_a_holder
@@ -33,7 +34,7 @@
 
 mtype = { fresh_nonce, read_door, read_nonce, win_majority, look_while_armed, door_per_parity,
           closed_on_majority, wait_fence_time, drain_before_claim, drain_after_verdict,
-          abort_before_disarm, drain_before_record };
+          abort_before_disarm, drain_before_record, only_owners_mend };
 mtype = { one_owner, one_winner_per_epoch, door_stays, record_stays };
 mtype = { won_past_a_rival, reused_after_a_holder, reused_after_no_winner,
           reused_with_a_late_write_about };
@@ -102,6 +103,8 @@ inline land_door(e) { check(door_stays, e >= door_of(d, e)); door_of(d, e) = e }
 #define abandon(late, reused_in) when(epoch[h] + reused_in <= EPOCHS, add(late, epoch[h]))
 #define abandon_door(d) abandon(disk[d].late_door, 1 + with(door_per_parity))
 #define abandon_record(d) abandon(disk[d].late_record, 1)
+#define abandon_mending(d) abandon_door(d); \
+  when(epoch[h] > 1 && epoch[h] < EPOCHS, add(disk[d].late_door, epoch[h] - 1))
 
 inline end_splitter() {
   for (i : 0 .. DISKS - 1) {
@@ -144,7 +147,7 @@ proctype host(byte h) {
        end_splitter();
        for (i : 0 .. DISKS - 1) {
          when(phase[h] == CLOSING && drained_for(i), abandon_door(i));
-         when(phase[h] == OWNER && may_record(i), abandon_record(i))
+         when(phase[h] == OWNER && may_record(i), abandon_record(i); abandon_mending(i))
        }
        phase[h] = IDLE; epoch[h] = 0; remove(timed, h))
   :: STEP(!with(abort_before_disarm) && phase[h] != OWNER, remove(timed, h))
@@ -166,6 +169,11 @@ proctype link(byte h; byte d) {
        disk[d].at[h] = WON_DISK; disk[d].nonce = (with(fresh_nonce) -> 0 : NONCE))
   :: STEP(phase[h] == OWNER && may_record(d),
        check(record_stays, disk[d].late_record == 0))
+  /* doors.cc rewrites either door as it should be. Any other host's write could land at any time. */
+  :: STEP(phase[h] == OWNER && may_record(d), land_door(epoch[h]))
+  :: STEP(phase[h] == OWNER && may_record(d), land_door(epoch[h] - 1))
+  :: STEP(!with(only_owners_mend) && phase[h] == IDLE && newest_door(d) > 0,
+       add(disk[d].late_door, newest_door(d)))
   od
 }
 

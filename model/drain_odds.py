@@ -83,7 +83,7 @@ def some_run_passes(rounds: list[tuple[float, float]], needed: int) -> bool:
 
 def writes_pass(array: Array, landing: float, size: int, least_writes: int = 0) -> bool:
     """Rounds of `size` writes, paced to finish in 2 s if the disk is quick."""
-    needed = max(math.ceil(SCORE / math.log2(size + 1)), least_writes // size)
+    needed = max(math.ceil(SCORE / math.log2(size + 1)), math.ceil(least_writes / size))
     rounds: list[tuple[float, float]] = []
     sent, pause = rng.uniform(0, LATEST_START), 0.0
     while (seen := array.after(sent, array.writes(size)) + array.freeze()) < landing:
@@ -138,6 +138,7 @@ RULES: dict[str, Callable[[Array, float], bool]] = {
     "Rounds of 15": partial(writes_pass, size=15),
     "Rounds of 3": partial(writes_pass, size=3),
     "Of 3, and 150 writes": partial(writes_pass, size=3, least_writes=150),
+    "Of 33, and 257 writes": partial(writes_pass, size=33, least_writes=257),
 }
 
 

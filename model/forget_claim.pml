@@ -7,6 +7,7 @@
  * vouch for it. It excuses a door that a minority shows only once it could trust the disk blind.
  *
  * small: HOSTS=2
+ * large: HOSTS=3
  *
  * without audit breaks one_owner
  * without keep_what_was_seen breaks one_owner
@@ -44,6 +45,10 @@ bool blind[HOSTS];
 byte early;              /* The hosts, as bits, whose claims began before the loss, and go on. */
 hidden byte i;
 
+/* What no later step reads is not stored, or three hosts would outgrow the memory. */
+#define see(door) raise(seen_closed[h], (door) && (phase[h] == IDLE || phase[h] == LOOKING))
+#define only_for(situation, value, otherwise) (TARGET == situation -> value : otherwise)
+
 #define closed_on(d) closed[d]
 #define may_go_blind (forgotten && early == 0 && (compared || !with(compare_disks)))
 
@@ -67,11 +72,11 @@ proctype host(byte h) {
        when(with(compare_doors), raise(posted, closed[1] ^ closed[2])) }
   :: d_step { session[h] == BROKEN -> session[h] = NEW; remove(usable[h], 0); remove(won[h], 0) }
   :: d_step { session[h] == NEW ->
-       when(with(keep_what_was_seen), raise(seen_closed[h], closed[1] | closed[2]));
+       when(with(keep_what_was_seen), see(closed[1] | closed[2]));
        session[h] = TRUSTED }
   :: d_step { session[h] == NEW && vouched ->
-       when(with(read_board_on_accepting), raise(seen_closed[h], posted));
-       answered[h] = 0; session[h] = VOUCHED }
+       when(with(read_board_on_accepting), see(posted));
+       answered[h] = 0; session[h] = only_for(won_on_a_vouched_disk, VOUCHED, TRUSTED) }
   :: d_step { may_go_blind -> vouched = true }
   /* Until then, the voucher compares every disk. */
   :: d_step { forgotten &&
@@ -84,7 +89,7 @@ proctype host(byte h) {
 proctype link(byte h; byte d) {
   do
   :: d_step { phase[h] == LOOKING && trusted ->
-       raise(seen_closed[h], closed[d]); add(answered[h], d) }
+       see(closed[d]); add(answered[h], d) }
   :: d_step { phase[h] == SPLITTING && connected && !closed[d] &&
               (has(usable[h], d) || !with(session_of_the_look)) ->
        closed[d] = true; add(won[h], d) }
@@ -92,9 +97,9 @@ proctype link(byte h; byte d) {
   :: d_step { phase[h] == OWNER && connected -> recorded[d] = true }
   /* An audit of disks 0 and d alone. */
   :: d_step { d != 0 && session[h] == NEW && may_go_blind ->
-       raise(seen_closed[h], closed[0] | closed[d] | recorded[d]);
-       raise(seen_closed[h], posted);
-       session[h] = TRUSTED; blind[h] = true }
+       see(closed[0] | closed[d] | recorded[d]);
+       see(posted);
+       session[h] = TRUSTED; blind[h] = only_for(won_on_blind_trust, true, false) }
   od
 }
 

@@ -33,7 +33,8 @@ def items(lines: list[str]) -> list[tuple[str, str]]:
 
 
 def entry(name: str, description: str) -> list[str]:
-    return [".TP", rf"\fB{escaped(name)}\fR", escaped(description)]
+    breakable = escaped(name).replace(",", r",\:")  # A list of choices can outgrow a line.
+    return [".TP", rf"\fB{breakable}\fR", escaped(description)]
 
 
 def prose(paragraph: list[str]) -> Iterator[str]:

@@ -87,6 +87,16 @@ class Libvirtd:
             '#lock_manager = "lockd"\r\n' + ('\tlock_manager="sanlock" # Tenure\r\n' * locking))
         (self.root / "etc/libvirt/qemu-sanlock.conf").write_text(driver)
 
+    def mount(self, folder, kind="nfs4"):
+        """Shows that folder as one of a file server's."""
+        mounts = self.root / "proc/self/mounts"
+        mounts.parent.mkdir(parents=True, exist_ok=True)
+        mounts.write_text(f"filer:/vms {folder} {kind} addr=10.0.0.1 0 0\n")
+
+    def configure_tenure(self, text):
+        (self.root / "etc/tenure").mkdir(exist_ok=True)
+        (self.root / "etc/tenure/tenure.toml").write_text(text)
+
     def launch(self, name, *devices, job="start", lock_state=b""):
         """Returns a paused QEMU, whose `outcome` is "started" or the library's complaint."""
         process = self._host.cluster.start(

@@ -8,7 +8,9 @@ import pytest
 from conftest import ROOT
 
 sys.path.insert(0, str(ROOT / "tools"))
+from blackbox.checks.history import History, Verdict  # noqa: E402
 from blackbox.checks.promises import PROMISES, judge, report  # noqa: E402
+from blackbox.checks.states import holders_processes  # noqa: E402
 
 OUTCOMES = ["no-orphans", "sharing", "writers-turn", "all-or-none", "python", "share-handover",
             "kept-offers", "lone-survivor", "bad-sectors", "minority", "taken-once", "offers-end",
@@ -52,7 +54,8 @@ def faultless_record():
         at(joined, "joined", f"join {boot}", boot=boot, host_id=host_id)
         at(down, "down", f"down {boot}", boot=boot, why="reset" if down < 99 else "end",
            due=down, deadline=30 if down < 99 else down + 5)
-    for kind in ("stall", "cut", "lost-answers", "held-writes", "slow-disks", "hang", "restart"):
+    for kind in ("stall", "cut", "lost-answers", "held-writes", "slow-disks", "narrow-disks",
+                 "hang", "restart"):
         at(15, "ride_out", kind, kind=kind, lasted=2, boots=[0, 1])
 
     hold("vm", 1, 0, 1.5, end=2, ending="fork")
@@ -141,6 +144,20 @@ def faultless_record():
     hold("cached", 1, 0, 2, end=3, job={"leaves_in": "cache"})
     events["cached 1 write"]["t"] = 7
     hold("cached", 2, 1, 8, end=9)
+    for lease in ("given up", "given away"):
+        hold(lease, 1, 0, 2, end=3, job={"leaves_in": "cache", "proves": "released-writes"})
+        events[f"{lease} 1 write"]["t"] = 7
+        events[f"{lease} 1 release"]["t"] = 7.5
+        hold(lease, 2, 1, 8, end=9, job={"proves": "released-writes"})
+    at(7.2, "offered", "late offer", boot=0, job="given away 1", lease="given away", generation=1)
+    at(7.3, "offer_ending", job="given away 1")
+    at(2, "disk_fault", id="device", disk=0, kind="cut", hosts=[9])
+    at(7, "disk_fault_over", id="device")
+    hold("beside", 1, 0, 3, end=4, job={"proves": "bystanders"})
+    at(9, "cached_page", "page", before="old", after="new")
+    at(61, "early_repair", "early repair", status=2, blocks=0)
+    at(20, "storm", "storm", boot=1, leases=["lost-1"])
+    ask("storms", 33, 0, "raced for", "busy", job={"proves": "storms", "expects": "busy"})
     for promise in OUTCOMES:
         ask(promise, 7, 0, f"for {promise}", "busy", job={"proves": promise, "expects": "busy"})
 
@@ -327,7 +344,21 @@ BREACHES = [
         {"name": "scribe", "state": "held", "image_disks": [0],
          "holder": LEADER | {"generation": 2}}]}),
     ("holder-pids", "process", {"pid": 78}),
+    ("holder-pids", "status", {"leases": [
+        {"name": "vm", "state": "held", "holder": LEADER | {"generation": 3}}]}),
     ("blank-disks", "blank", {"blocks": 8}),
+    ("narrow-disks", "expiry 1", {"t": 14}),
+    ("storms", "storm", {"t": 18.9}),
+    ("storms", "storms", {"outcome": "timeout"}),
+    ("released-writes", "given up 1 release", {"t": 6.9}),
+    ("released-writes", "late offer", {"t": 6.9}),
+    ("released-writes", "given up 2", {"t": 6.9}),
+    ("released-writes", "given away 2", {"outcome": "outdated"}),
+    ("bystanders", "beside 1 release", {"t": 6.9}),
+    ("bystanders", "beside 1 release", {"outcome": "unavailable"}),
+    ("fresh-pages", "page", {"after": "old"}),
+    ("early-repair", "early repair", {"status": 0}),
+    ("early-repair", "early repair", {"blocks": 8}),
     ("disk-keeps", "vm 1 end", {"acknowledged": 2}),
     ("disk-stalls", "vm 4 write", {"t": 41}),
 ]
@@ -374,6 +405,32 @@ def test_an_id_that_was_left_waits_for_the_same_deadline(joined, too_soon):
     events["expiry 1"]["ev"] = "left"
     events["join 3"]["t"] = joined
     assert bool(judge(events.values())["fence-time"].breaches) == too_soon
+
+
+@pytest.mark.parametrize("boot, presented, outcome, asked, excused", [
+    (3, 40, "ok", 64, True), (3, 40, "ok", 66, False), (3, 40, "outdated", 46, False),
+    (3, 40, None, 64, True), (3, 40, None, 66, False), (0, 40, "ok", 46, False),
+    # Boot 3 joins at 35 with the ID of boot 1, which last renewed at 20.
+    (1, 10, "ok", 59, True), (1, 10, "ok", 61, False), (1, -10, "ok", 46, False),
+    (1, 10, "outdated", 46, False), (1, 21, "unavailable", 46, True), (2, 10, "ok", 46, False)])
+def test_a_pid_may_be_missing_only_while_an_offer_may_show_as_taken(boot, presented, outcome, asked,
+                                                                    excused):
+    def job(name, boot, t, presents, outcome, generation):
+        common = {"job": name, "boot": boot, "t": t, "presents": presents, "call": 1}
+        yield common | {"ev": "job", "leases": [{"name": "moved", "disk": 0}], "wait": 0}
+        if outcome:
+            yield common | {"ev": "answer", "lease": "moved", "asked": t, "outcome": outcome,
+                            "generation": generation}
+
+    holder = {"host_id": 1, "host_name": "host-3", "generation": 3}
+    verdict = Verdict()
+    holders_processes(History([
+        *faultless_record().values(), *job("presenter", boot, presented, 1, outcome, 2),
+        *job("holder", 3, 45, 0, "ok", 3),
+        {"ev": "job_process", "t": 45, "job": "holder", "pid": 9},
+        {"ev": "who", "t": asked, "asked": asked,
+         "leases": [{"name": "moved", "state": "held", "holder": holder}]}]), verdict)
+    assert bool(verdict.breaches) != excused
 
 
 def test_only_a_run_without_traps_may_skip_them():

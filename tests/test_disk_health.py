@@ -132,6 +132,20 @@ def test_unreadable_sectors_are_mended_or_shown_and_stop_nothing(cluster):
     assert beta.gets("another")
 
 
+def test_an_unreadable_signpost_is_mended(cluster):
+    cluster.format(*FAST)
+    spoil = with_spoiling(cluster, 0)
+    [host] = cluster.join("alpha")
+    spoil(0)
+
+    def can_read():
+        host.status()
+        return subprocess.run(["nbddump", "--length", "512", cluster.disks[0]],
+                              capture_output=True).returncode == 0
+
+    eventually(can_read)
+
+
 @pytest.mark.parametrize("timers", ["fast", "default"])
 def test_a_host_on_snapshots_says_so_and_takes_nothing(cluster, timers):
     cluster.format("--timers", timers)

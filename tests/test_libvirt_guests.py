@@ -1,7 +1,6 @@
 """What Tenure makes of libvirtd's files. scripts/test-libvirt has the same under real libvirt."""
 
 import json
-import os
 import signal
 import threading
 import time
@@ -86,8 +85,6 @@ def test_qemu_does_not_start_without_its_leases_unless_it_is_arriving(hosts, lib
     hosts[1].hold(automatic_name(image))
     assert "held by host beta" in libvirtd.launch("vm", disk(image)).outcome
     assert libvirtd.launch("vm", disk(image), job="migration in").outcome == "started"
-    for takes_no_lease in "<readonly/>", "<transient shareBacking='yes'/>":
-        assert libvirtd.launch("vm", disk(image, takes_no_lease)).outcome == "started"
 
 
 def test_a_start_waits_for_the_writes_of_a_guest_that_has_ended(cluster, libvirtd):
@@ -225,33 +222,6 @@ def test_a_host_that_cannot_read_the_leases_refuses_a_migration_early(cluster, l
     assert refused.returncode == 1 and "not been able to read the leases" in refused.stderr
 
 
-@pytest.mark.parametrize("change", ["content", "date"])
-def test_a_managed_save_is_restored_only_on_the_images_that_it_left(libvirtd, image, change):
-    def restores():
-        done = libvirtd.hook("vm", "restore", disk(image))
-        assert done.stdout == "" and ("has changed" in done.stderr) == (done.returncode != 0)
-        return done.returncode == 0
-
-    save = libvirtd.root / "var/lib/libvirt/qemu/save/vm.save"
-    save.parent.mkdir(parents=True)
-    image.write_text("before")
-    os.utime(image, (1, 1))
-    save.touch()
-    libvirtd.hook("vm", "stopped", disk(image))
-    assert restores()
-
-    if change == "content":  # That is all that a block device shows.
-        image.write_text("beyond")
-    os.utime(image, (1, 1 if change == "content" else 2))
-    assert not restores()
-    libvirtd.hook("vm", "stopped", disk(image))  # A migration to this host has failed.
-    assert not restores()
-
-    os.utime(save, (0, time.time() + 1))  # The guest has been saved again.
-    libvirtd.hook("vm", "stopped", disk(image))
-    assert restores()
-
-
 def findings(host, level="problem", check="guests"):
     report = json.loads(host.tenure("doctor", "--json").stdout)
     return [finding["summary"] for finding in report["findings"]
@@ -292,13 +262,14 @@ def test_doctor_finds_guests_with_no_lease_and_adopt_takes_what_it_can(hosts, li
     assert beta.gets("guests/a", wait=PATIENCE)
 
 
-def test_doctor_names_guests_that_write_through_the_page_cache(hosts, libvirtd, image):
+def test_doctor_names_guests_whose_cache_no_start_can_mend(hosts, libvirtd, image):
     for mode in ("none", "directsync", "writeback", "writethrough", "unsafe"):
         libvirtd.start(mode, disk(image, f"<driver cache='{mode}'/>"), lease(mode))
+        libvirtd.start(f"shared-{mode}", disk(image, f"<driver cache='{mode}'/><shareable/>"))
     libvirtd.start("default", disk(image), lease("default"))
-    libvirtd.start("reader", disk(image, "<readonly/>"))
+    libvirtd.start("shared", disk(image, "<shareable/>"))
     assert [found.split('"')[1] for found in findings(hosts[0], check="guest-cache")] == [
-        "default", "unsafe", "writeback", "writethrough"]
+        "shared-unsafe", "shared-writeback", "shared-writethrough", "unsafe"]
 
 
 def test_a_restart_of_libvirtd_adopts_guests_once_the_lock_manager_is_on(hosts, libvirtd, image):

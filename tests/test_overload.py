@@ -10,7 +10,7 @@ from conftest import ROOT
 # `starved` gives each host the same capacity at any size, and takes over 5 minutes at 800.
 ROWS = [("narrow", "fifo"), ("one-away", "fair"), ("two-slow", "random"), ("one-narrow", "fifo"),
         ("flapping", "fifo"), ("narrow-restart", "fair"), ("starved/100", "random"),
-        ("hot-split", "fifo"), ("standby", "fifo")]
+        ("hot-split", "fifo"), ("standby", "fifo"), ("hot", "two-lane")]
 
 
 @pytest.mark.parametrize("row, queue", ROWS)

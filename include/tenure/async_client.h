@@ -98,11 +98,13 @@ class AsyncClient {
   // Reports on the named leases, or on all that can be listed if there are none.
   Expected<> status(std::vector<std::string> leases, OnStatus done);
 
-  // These two are for root and the daemon's own user.
+  // These are for root and the daemon's own user.
   // Gives up the host ID and stops the daemon. Refused while the host holds leases.
   Expected<> leave(OnDone done);
   // Adopts an empty disk in the place of a lost one.
   Expected<> repair_disk(uint32_t disk, OnDone done);
+  // The same, even while hosts reach the old disk. No image may be left on its array.
+  Expected<> repair_vacated_disk(uint32_t disk, OnDone done);
   // Says that its array will never write again, so that no grant waits for it to drain.
   Expected<> declare_disk_gone(uint32_t disk, OnDone done);
 

@@ -101,6 +101,7 @@ class Client {
                           const Canceller* canceller = nullptr);
   Expected<> leave();
   Expected<> repair_disk(uint32_t disk);
+  Expected<> repair_vacated_disk(uint32_t disk);
   Expected<> declare_disk_gone(uint32_t disk);
 
  private:

@@ -30,15 +30,19 @@ std::shared_ptr<uint32_t> add_disk_number(CLI::App& command) {
 void add_repair(CLI::App& disk, Invocation& invocation) {
   CLI::App& command = *disk.add_subcommand("repair", "Adopt an empty disk in a lost one's place");
   const auto number = add_disk_number(command);
+  const auto vacated = std::make_shared<bool>();
+  command.add_flag("--vacated", *vacated,
+                   "No image is left on the old array, so go on even if hosts still reach it");
   command.footer(
       "It also takes back a disk that missed a maintenance.\n\n"
       "Example:\n  tenure disk repair 2\n\n"
-      "Exit status: 0 done, 2 there is no such disk to adopt, 69 it failed or there is no "
-      "majority,\n"
-      "75 another repair is running.");
-  with_chore(command, invocation, [number](const std::string& socket) {
+      "Exit status: 0 done, 2 there is no such disk to adopt or the old array may be in use,\n"
+      "69 it failed or there is no majority, 75 another repair is running.");
+  with_chore(command, invocation, [number, vacated](const std::string& socket) {
     return Client::connect(socket)
-        .and_then([&](Client&& client) { return client.repair_disk(*number); })
+        .and_then([&](Client&& client) {
+          return *vacated ? client.repair_vacated_disk(*number) : client.repair_disk(*number);
+        })
         .map([&] {
           return fmt::format("Disk {} is adopted. It votes once `tenure status` shows it as ok.",
                              *number);

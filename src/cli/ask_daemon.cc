@@ -65,8 +65,10 @@ Expected<> ask_to_restart(const std::string& socket) {
       .map([](const wire::Done&) {});
 }
 
-Expected<> ask_to_flush(const std::string& socket, const Patience& patience) {
-  return ask<wire::Done>(socket, wire::Flush{1}, patience).map([](const wire::Done&) {});
+Expected<> ask_to_flush(const std::string& socket, const wire::Written& written, bool succeeded,
+                        const Patience& patience) {
+  return ask<wire::Done>(socket, wire::Flush{1, written, succeeded}, patience)
+      .map([](const wire::Done&) {});
 }
 
 Expected<std::string> ask_metrics(const std::string& socket) {

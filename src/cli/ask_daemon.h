@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "tenure/types.h"
+#include "wire/messages.h"
 
 namespace tenure::cli {
 
@@ -20,6 +21,7 @@ Expected<> ask_to_restart(const std::string& socket);
 // Is told how many seconds have passed in silence, and says whether to wait for another.
 using Patience = std::function<bool(int)>;
 // Returns once the kernel has ended the writes that exited processes left with it.
-Expected<> ask_to_flush(const std::string& socket, const Patience& patience);
+Expected<> ask_to_flush(const std::string& socket, const wire::Written& written, bool succeeded,
+                        const Patience& patience);
 
 }  // namespace tenure::cli

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/errors.h"
+#include "client/stale_cache.h"
 #include "platform/clock.h"
 
 namespace tenure {
@@ -11,6 +12,20 @@ namespace {
 using std::chrono::microseconds;
 
 bool is_grant(const wire::Decision& decision) { return !decision.error; }
+
+size_t granted_bytes(const wire::Decisions& reply, const wire::Packed& leases) {
+  size_t bytes = 0;
+  for (const wire::Decision& decision : reply.decisions) {
+    if (is_grant(decision) && decision.index < leases.size())
+      bytes += leases.item(decision.index).name_size;
+  }
+  return bytes;
+}
+
+// Looking any other path up could block on a file server.
+void drop_stale_cache(std::string_view image) {
+  if (image.starts_with("/dev/")) drop_cache_of_device(image);
+}
 
 }  // namespace
 
@@ -103,15 +118,18 @@ Result<> Acquires::deliver_if_fresh(wire::Decisions& reply, microseconds asked) 
 Result<> Acquires::deliver(wire::Decisions& reply) {
   const std::shared_ptr<Open> open = open_.at(reply.id);
   const wire::Packed& leases = *open->leases;
-  holdings_.reserve(reply.decisions.size());
+  holdings_.expect(reply.decisions.size(), granted_bytes(reply, leases));
   size_t sound = 0;
   for (auto& [index, generation, error] : reply.decisions) {
     if (index >= leases.size() || open->decided[index] || (!error && generation == 0)) break;
     open->decided[index] = true;
     ++sound;
     const wire::Packed::Item& asked = leases.item(index);
-    if (!error)
+    if (!error) {
       holdings_.add(leases.name(index), {generation, asked.shared, asked.presents, open->caller});
+      drop_stale_cache(leases.name(index));
+      drop_stale_cache(leases.image(index));
+    }
     if (error && error->lease.empty()) error->lease = leases.name(index);
   }
   open->undecided -= sound;

@@ -160,4 +160,8 @@ Expected<> AsyncClient::repair_disk(uint32_t disk, OnDone done) {
   return impl_->call(wire::RepairDisk{0, disk}, std::move(done));
 }
 
+Expected<> AsyncClient::repair_vacated_disk(uint32_t disk, OnDone done) {
+  return impl_->call(wire::RepairDisk{.disk = disk, .vacated = true}, std::move(done));
+}
+
 }  // namespace tenure

@@ -85,4 +85,11 @@ Expected<> offer(Client& client, Picks picks, const Canceller* canceller) {
   });
 }
 
+void forget_writes(Client& client) {
+  std::ignore = SharedConnection::of(client).use(nullptr, [](Turn& turn) {
+    turn.core().holdings.forget_writes();
+    return Expected<>();
+  });
+}
+
 }  // namespace tenure::batches

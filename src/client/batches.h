@@ -16,5 +16,7 @@ Expected<std::vector<uint64_t>> acquire_all(Client& client, wire::Packed leases,
 Expected<> release(Client& client, Picks picks, Writes writes, Ends ends,
                    const Canceller* canceller);
 Expected<> offer(Client& client, Picks picks, const Canceller* canceller);
+// As in Holdings.
+void forget_writes(Client& client);
 
 }  // namespace tenure::batches

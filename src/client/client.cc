@@ -105,4 +105,11 @@ Expected<> Client::repair_disk(uint32_t disk) {
   });
 }
 
+Expected<> Client::repair_vacated_disk(uint32_t disk) {
+  return connection_->use(nullptr, [&](Turn& turn) {
+    return turn.await<void>([&](auto done) { return turn->repair_vacated_disk(disk, done); },
+                            kWaitForever);
+  });
+}
+
 }  // namespace tenure

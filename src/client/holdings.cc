@@ -8,6 +8,12 @@
 
 namespace tenure {
 
+void Holdings::expect(size_t grants, size_t name_bytes) {
+  entries_.reserve(entries_.size() + grants);
+  arrival_ = std::make_shared<Arrival>();
+  arrival_->names.reserve(name_bytes);
+}
+
 // The daemon ends an offer by the same rule.
 void Holdings::add(std::string_view name, const Grant& grant) {
   lapsed_.forget(name, grant.caller);
@@ -19,7 +25,13 @@ void Holdings::add(std::string_view name, const Grant& grant) {
     entries_.erase(offer);
     --offers_;
   }
-  entries_.emplace(name, Entry{.generation = grant.generation, .shared = grant.shared});
+  // The names must never move.
+  if (!arrival_ || arrival_->names.capacity() - arrival_->names.size() < name.size())
+    expect(1, name.size());
+  const std::string_view names = arrival_->names.append(name);
+  entries_.emplace(
+      names.substr(names.size() - name.size()),
+      Entry{.generation = grant.generation, .arrival = arrival_, .shared = grant.shared});
 }
 
 Holdings::Place Holdings::find(std::string_view name, Wanted generation, bool offered) {
@@ -82,13 +94,36 @@ Expected<Holdings::Place> Holdings::pick_to_release(std::string_view name, Wante
   return not_held(name, generation);
 }
 
+std::optional<wire::Written> Holdings::written_under(const std::vector<Place>& places,
+                                                     Writes writes) {
+  const WriteTally* oldest = nullptr;
+  for (const Place place : places) {
+    const Entry& entry = place->second;
+    if (!entry.offered && (oldest == nullptr || entry.arrival->tally.boot < oldest->boot))
+      oldest = &entry.arrival->tally;
+  }
+  if (oldest == nullptr || (writes == Writes::kEnded && !oldest->may_have_written()))
+    return std::nullopt;
+  wire::Written written = oldest->written();
+  // It may have killed processes whose writes nobody counted.
+  if (writes == Writes::kAborted) written.device_folder = 0;
+  return written;
+}
+
+void Holdings::forget_writes() {
+  const WriteTally tally = WriteTally::now();
+  for (auto& [name, entry] : entries_) entry.arrival->tally = tally;
+}
+
 Expected<wire::Release> Holdings::release(const Picks& picks, Writes writes, Ends ends) {
   const auto pick = [&](std::string_view name, Wanted generation) {
     return pick_to_release(name, generation, picks.caller, ends);
   };
   return pick_all(picks, pick).map([&](const std::vector<Place>& places) {
     const auto held = std::make_shared<wire::Packed>(places.size());
-    wire::Release request{.writes_ended = writes == Writes::kEnded, .packed = held};
+    wire::Release request{.writes_ended = writes == Writes::kEnded,
+                          .packed = held,
+                          .written = written_under(places, writes)};
     for (const Place place : places) {
       if (place->second.offered) {
         request.offers.emplace_back(place->first);
@@ -125,13 +160,14 @@ Expected<wire::Offer> Holdings::offer(const Picks& picks) {
   }
   const auto pick = std::bind_front(&Holdings::pick_to_offer, this);
   return pick_all(picks, pick).map([&](const std::vector<Place>& places) {
+    std::optional<wire::Written> written = written_under(places, Writes::kEnded);
     for (const Place place : places) {
       place->second.offered = true;
       place->second.giver = picks.caller;
       lapsed_.forget(place->first, picks.caller);
     }
     offers_ += places.size();
-    return wire::Offer{0, {picks.names.begin(), picks.names.end()}};
+    return wire::Offer{0, {picks.names.begin(), picks.names.end()}, std::move(written)};
   });
 }
 

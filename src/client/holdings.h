@@ -1,11 +1,13 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <unordered_map>
 #include <vector>
 
 #include "client/lapsed_offers.h"
 #include "client/picks.h"
+#include "client/write_tally.h"
 #include "tenure/types.h"
 #include "wire/messages.h"
 
@@ -25,12 +27,16 @@ class Holdings {
     Caller caller = kAnyCaller;
   };
 
-  void reserve(size_t more) { entries_.reserve(entries_.size() + more); }
+  // Call it as grants arrive, with their number and the length of all their names.
+  void expect(size_t grants, size_t name_bytes);
   void add(std::string_view name, const Grant& grant);
   // These make the request and forget the leases, or refuse and change nothing.
   Expected<wire::Release> release(const Picks& picks, Writes writes, Ends ends = Ends::kOfferFirst);
   Expected<wire::Offer> offer(const Picks& picks);
   Expected<> check_held(std::string_view name, uint64_t generation);
+
+  // The daemon has been made to wait for all that was written so far.
+  void forget_writes();
 
   bool holds_any() const { return entries_.size() > offers_; }
   // A name comes once for each grant.
@@ -41,10 +47,16 @@ class Holdings {
   std::chrono::microseconds time_left() const;
 
  private:
+  // What the grants of one reply share. Their names lie in it, which spares each an allocation.
+  struct Arrival {
+    WriteTally tally = WriteTally::now();
+    std::string names;
+  };
   // A grant or an offer. A name has several only if it is shared, and at most one offer.
   struct Entry {
     uint64_t generation = 0;
     Caller giver = kAnyCaller;  // Of an offer.
+    std::shared_ptr<Arrival> arrival;
     bool shared = false;
     bool offered = false;
     bool picked = false;  // By an earlier name of the call that is being checked.
@@ -52,9 +64,8 @@ class Holdings {
   struct Hash {
     // Not noexcept, which makes the map keep each hash and never compute one again.
     size_t operator()(std::string_view name) const { return std::hash<std::string_view>()(name); }
-    using is_transparent = void;  // NOLINT(readability-identifier-naming): the library's name.
   };
-  using Entries = std::unordered_multimap<std::string, Entry, Hash, std::equal_to<>>;
+  using Entries = std::unordered_multimap<std::string_view, Entry, Hash>;
   using Place = Entries::iterator;
   using Wanted = std::optional<uint64_t>;  // A generation, or any.
 
@@ -64,9 +75,12 @@ class Holdings {
   Expected<Place> pick_to_offer(std::string_view name, Wanted generation);
   template <typename Pick>
   Expected<std::vector<Place>> pick_all(const Picks& picks, Pick pick);
+  static std::optional<wire::Written> written_under(const std::vector<Place>& places,
+                                                    Writes writes);
   tl::unexpected<Error> not_held(std::string_view name, Wanted generation);
 
   Entries entries_;
+  std::shared_ptr<Arrival> arrival_;  // The latest.
   size_t offers_ = 0;
   LapsedOffers lapsed_;
   std::chrono::microseconds sure_until_{};

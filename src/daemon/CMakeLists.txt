@@ -1,18 +1,19 @@
 add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holders/census.cc
   holders/cgroupfs.cc
   holders/cgroups.cc holders/file_servers.cc holders/holder_id.cc holders/kernel_writes.cc
+  holders/block_devices.cc holders/late_writes.cc holders/mounts.cc holders/networks.cc
   holders/lost_writes.cc holders/old_sockets.cc holders/peer.cc holders/process.cc holders/procfs.cc
   holders/unsent_bytes.cc holders/users.cc restart/notebook_file.cc sessions/client_socket.cc
   sessions/connection.cc turns.cc)
 target_link_libraries(clients PUBLIC platform protocol wire PRIVATE PkgConfig::mnl PkgConfig::xxhash)
 
-add_executable(tenured daemon.cc event_file.cc host.cc lookups.cc main.cc restart/kept_settings.cc
-  restart/successor.cc restart/vetting.cc sessions/places.cc sessions/server.cc sessions/session.cc
-  sessions/session_acquire.cc sessions/session_elections.cc sessions/session_notes.cc
-  sessions/session_release.cc sessions/session_reports.cc sessions/watched_names.cc
-  sessions/watching.cc set_up.cc wards/ward.cc wards/ward_hold.cc wards/ward_notes.cc
-  wards/wards.cc)
+add_executable(tenured daemon.cc event_file.cc host.cc lookups.cc main.cc restart/kept_routes.cc
+  restart/kept_settings.cc restart/successor.cc restart/vetting.cc sessions/places.cc
+  sessions/server.cc sessions/session.cc sessions/session_acquire.cc sessions/session_elections.cc
+  sessions/session_notes.cc sessions/session_release.cc sessions/session_reports.cc
+  sessions/watched_names.cc sessions/watching.cc set_up.cc wards/ward.cc wards/ward_hold.cc
+  wards/ward_notes.cc wards/wards.cc)
 target_link_libraries(tenured PRIVATE clients config disk_list libtenure monitor watchdog)
 
 tenure_test(clients_test SOURCES clients_test.cc holders/array_sessions_test.cc
-  holders/late_writes_test.cc LIBRARIES clients)
+  holders/late_writes_test.cc holders/mounts_test.cc LIBRARIES clients)

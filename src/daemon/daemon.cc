@@ -6,6 +6,15 @@
 #include "platform/ready.h"
 
 namespace tenure {
+namespace {
+
+std::vector<std::string> addresses_of(const DiskList& disks) {
+  std::vector<std::string> addresses;
+  for (const Disk* disk : disks.pointers()) addresses.push_back(disk->address());
+  return addresses;
+}
+
+}  // namespace
 
 Daemon::Daemon(EventLoop& loop, const DiskList& disks, Watchdog& watchdog, const NodeConfig& config,
                const EventFile& events, UnixAcceptor acceptor, Restarting restarting)
@@ -17,7 +26,7 @@ Daemon::Daemon(EventLoop& loop, const DiskList& disks, Watchdog& watchdog, const
             {.expired = [this] { server_.stop_holders(); },
              .ended = [this](Result<> outcome) { end(std::move(outcome)); },
              .restart = [this](Host::Refused refused) { restart(std::move(refused)); }}),
-      server_(loop, host_, std::move(acceptor)) {}
+      server_(loop, host_, std::move(acceptor), addresses_of(disks)) {}
 
 void Daemon::explain_resets(const std::string& state_dir) {
   witness_.emplace(loop_, Notes(state_dir), Author::kDaemon, [this] {

@@ -107,7 +107,7 @@ class Host {
 
   Result<> leave(std::function<void()> done);
   Result<> status(std::vector<std::string> leases, std::function<void(Status)> done);
-  // Node::repair_disk or Node::declare_disk_gone.
+  // Such as Node::repair_disk.
   using DiskChore = void (Node::*)(size_t, std::function<void(Chore<>)>);
   Result<> tend_disk(DiskChore chore, size_t disk, std::function<void(Chore<>)> done);
 

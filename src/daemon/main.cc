@@ -11,8 +11,10 @@
 #include "config/option.h"
 #include "daemon/daemon.h"
 #include "daemon/holders/array_sessions.h"
+#include "daemon/restart/kept_routes.h"
 #include "daemon/restart/kept_settings.h"
 #include "daemon/set_up.h"
+#include "platform/deputy.h"
 #include "platform/residence.h"
 #include "watchdog/resets/option.h"
 
@@ -132,14 +134,26 @@ Result<std::unique_ptr<NotebookFile>> open_notes(FeederClient& feeder, NodeConfi
   });
 }
 
+Result<DiskList> open_disks(EventLoop& loop, const std::vector<std::string>& addresses,
+                            const std::vector<Route>& routes, const NotebookFile& notes) {
+  return DiskList::open(addresses, [&](size_t place) {
+    return WriteToken::make(notes.fd(), place).and_then([&](const auto& token) {
+      if (token->has_orphans()) {
+        loop.scheduler().log(LogLevel::kWarning,
+                             "a write of the last daemon's is still in the kernel, so disk {} "
+                             "cannot drain until it ends",
+                             place);
+      }
+      return open_disk(loop, addresses[place], routes[place], {.tend_paths = true, .token = token});
+    });
+  });
+}
+
 Result<> serve(EventLoop& loop, const Options& options, char** argv) {
+  reap_inherited_children();
   for (const std::string& risk : stay_resident()) loop.log(LogLevel::kWarning, risk);
   NodeConfig node{.host_name = options.host_name()};
   node.host_id = options.host_id;
-  ArraySessions sessions(loop, options.disks);
-  node.check_sessions = std::bind_front(&ArraySessions::check, &sessions);
-  const auto disks = DiskList::open(loop, options.disks, {.tend_paths = true});
-  if (!disks) return failure("{}", disks.error());
   const auto watchdog = FeederClient::connect(loop, options.watchdog_socket);
   if (!watchdog) return failure("refusing to run without a watchdog: {}", watchdog.error());
   if (Result<> locked = lock_socket(options.socket); !locked) return locked;
@@ -157,6 +171,13 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   Notebook notebook(**notes, std::string((*notes)->log()));
   node.notebook = &notebook;
   if (Result<> fits = Node::check_succession(notebook, options.disks.size()); !fits) return fits;
+
+  const auto routes = find_and_keep_routes(loop, options.disks, notebook, Successor::was_vetted());
+  if (!routes) return failure("{}", routes.error());
+  const auto disks = open_disks(loop, options.disks, *routes, **notes);
+  if (!disks) return failure("{}", disks.error());
+  ArraySessions sessions(loop, options.disks, *routes);
+  node.check_sessions = std::bind_front(&ArraySessions::check, &sessions);
 
   auto acceptor = Successor::listen(loop, options.socket);
   if (!acceptor) return failure("{}", acceptor.error());

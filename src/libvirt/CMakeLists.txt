@@ -2,19 +2,22 @@ add_library(sanlock_text STATIC resource.cc state.cc)
 target_link_libraries(sanlock_text PUBLIC fmt::fmt tl::expected PRIVATE md)
 
 find_package(pugixml REQUIRED)
-add_library(guests STATIC adoption.cc guest_leases.cc guest_xml.cc libvirtd.cc)
-target_link_libraries(guests PUBLIC libtenure sanlock_text PRIVATE pugixml::pugixml)
+add_library(guests STATIC adoption.cc arrays.cc guest_leases.cc guest_xml.cc images.cc libvirtd.cc
+  patience.cc save_file.cc saved_guests.cc storage.cc)
+target_link_libraries(guests PUBLIC config libtenure sanlock_text
+  PRIVATE platform PkgConfig::xxhash pugixml::pugixml)
 
 # It has a folder of its own, so that no other program's search path finds it in sanlock's place.
 add_library(sanlock_client SHARED
-  failure.cc leases.cc lockspaces.cc registration.cc unsupported.cc uses.cc)
+  acquire.cc failure.cc leases.cc lockspaces.cc plugs.cc registration.cc unsupported.cc uses.cc)
 target_link_libraries(sanlock_client PRIVATE guests wire)
-target_link_options(sanlock_client PRIVATE -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports)
+target_link_options(sanlock_client PRIVATE
+  -Wl,--as-needed -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports)
 set_target_properties(sanlock_client PROPERTIES
   SOVERSION 1 LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/libvirt)
 
-add_executable(tenure-libvirt-hook hook_main.cc saved_guests.cc)
-target_link_libraries(tenure-libvirt-hook PRIVATE guests platform PkgConfig::xxhash)
+add_executable(tenure-libvirt-hook hook_main.cc)
+target_link_libraries(tenure-libvirt-hook PRIVATE guests platform)
 
-tenure_test(libvirt_test SOURCES state_test.cc LIBRARIES sanlock_text)
+tenure_test(libvirt_test SOURCES state_test.cc storage_test.cc LIBRARIES guests)
 tenure_fuzzer(state_fuzz SOURCES state_fuzz.cc LIBRARIES sanlock_text)

@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "base/in_quotes.h"
+#include "libvirt/arrays.h"
+#include "libvirt/images.h"
 #include "libvirt/resource.h"
-#include "libvirt/state.h"
+#include "libvirt/storage.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -21,14 +23,55 @@ bool lists(const Leases& leases, const std::string& name) {
 }
 
 // The state is all that names the leases of volumes with no known path.
-void add_unknown_volumes(const State& state, const Settings& settings,
+void add_unknown_volumes(const GuestStatus& guest, const State& state, const Settings& settings,
                          const std::vector<Holding>& holdings, std::vector<LeaseRequest>& leases) {
   for (const auto& [name, generation] : state) {
     if (!is_automatic(name) || lists(leases, name) || lists(holdings, name)) continue;
-    leases.push_back(
-        {.name = name,
-         .image_disks = image_disks_at(path_of_automatic(name, settings)).value_or(std::nullopt),
-         .shared = generation == kShared});
+    LeaseRequest lease{
+        .name = name,
+        .image_disks = image_disks_at(path_of_automatic(name, settings)).value_or(std::nullopt),
+        .shared = generation == kShared,
+        .image = search_for_image(guest, name)};
+    leases.push_back(lease);
+    const auto identity =
+        lease.image.empty() ? std::nullopt : identity_lease(lease.image, settings);
+    lease.name = identity.value_or(name);
+    if (!lists(leases, lease.name)) leases.push_back(std::move(lease));
+  }
+}
+
+ImageDisks as_numbers(const std::optional<DiskSet>& disks) {
+  if (!disks) return {};
+  std::vector<uint32_t> numbers;
+  for (uint32_t number = 0; number < disks->size(); ++number) {
+    if (disks->test(number)) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+// Each has the image disks of the guest's other leases, so that it waits for no other array.
+void add_identities(const GuestStatus& guest, const Settings& settings,
+                    std::vector<LeaseRequest>& leases) {
+  for (const GuestStatus::Disk& disk : guest.disks) {
+    const auto name = disk.path.empty() ? std::nullopt : identity_lease(disk.path, settings);
+    if (!name || lists(leases, *name)) continue;
+    const auto by_path = std::ranges::find(leases, disk.path, &LeaseRequest::image);
+    leases.push_back({.name = *name,
+                      .image_disks = by_path != leases.end()
+                                         ? by_path->image_disks
+                                         : as_numbers(declared_disks(guest, disk, settings)),
+                      .shared = disk.shared,
+                      .image = disk.path});
+  }
+}
+
+void add_shares(const GuestStatus& guest, const Settings& settings,
+                std::vector<LeaseRequest>& leases) {
+  for (const std::string& image : guest.read_only) {
+    if (storage_of(image, settings.root).local) continue;
+    for (const std::string& name : leases_of_image(image, settings)) {
+      if (!lists(leases, name)) leases.push_back(to_read(name, image, settings));
+    }
   }
 }
 
@@ -36,9 +79,8 @@ void add_unknown_volumes(const State& state, const Settings& settings,
 Expected<> hold_offers_first(std::vector<LeaseRequest> leases, const Proxy& proxy,
                              std::chrono::seconds wait) {
   const auto rest = std::ranges::partition(leases, &LeaseRequest::presents).begin();
-  return proxy.hold({leases.begin(), rest}, wait).and_then([&] {
-    return proxy.hold({rest, leases.end()}, wait);
-  });
+  const auto hold_rest = [&] { return proxy.hold({rest, leases.end()}, wait); };
+  return name_image(proxy.hold({leases.begin(), rest}, wait).and_then(hold_rest), leases);
 }
 
 }  // namespace
@@ -69,13 +111,28 @@ Result<std::vector<LeaseRequest>> leases_of(const GuestStatus& guest, const Sett
     const Result<> added = add(kAutomaticLockspace, key, settings.lease_folder + "/" + key, disk);
     if (!added) return failure("{}", added.error());
   }
+  add_identities(guest, settings, leases);
+  add_shares(guest, settings, leases);
   return leases;
 }
 
-std::string image_of(const GuestStatus& guest, const std::string& lease) {
-  if (!is_automatic(lease)) return "";
-  const auto found = std::ranges::find(guest.images, lease, automatic_lease);
-  return found != guest.images.end() ? *found : "";
+LeaseRequest to_read(std::string name, std::string image, const Settings& settings) {
+  return {.name = std::move(name),
+          .image_disks = as_numbers(disks_with(image, settings)),
+          .shared = true,
+          .image = std::move(image)};
+}
+
+bool only_reads(const GuestStatus& guest, const LeaseRequest& lease) {
+  return std::ranges::count(guest.read_only, lease.image) != 0 &&
+         std::ranges::count(guest.disks, lease.image, &GuestStatus::Disk::path) == 0;
+}
+
+void keep_exclusive(const std::vector<Holding>& holdings, const State& state, LeaseRequest& lease) {
+  const auto held = std::ranges::find(holdings, lease.name, &Holding::name);
+  lease.shared =
+      held != holdings.end() ? held->shared : generation_in(state, lease.name) == kShared;
+  if (!lease.shared && lease.image_disks == ImageDisks::none()) lease.image_disks.reset();
 }
 
 size_t count_unknown_volumes(const GuestStatus& guest) {
@@ -110,11 +167,22 @@ Expected<> take_leases(const GuestStatus& guest, const Settings& settings, const
   return proxy.list().and_then([&](const std::vector<Holding>& holdings) {
     return lacking_leases(guest, settings, holdings).and_then([&](auto leases) {
       if (count_unknown_volumes(guest) != 0)
-        add_unknown_volumes(*state, settings, holdings, leases);
-      for (LeaseRequest& lease : leases) lease.presents = generation_in(*state, lease.name);
+        add_unknown_volumes(guest, *state, settings, holdings, leases);
+      for (LeaseRequest& lease : leases) {
+        if (only_reads(guest, lease)) keep_exclusive(holdings, *state, lease);
+        lease.presents = generation_in(*state, lease.name);
+      }
       return hold_offers_first(std::move(leases), proxy, wait);
     });
   });
+}
+
+Expected<> name_image(Expected<> outcome, const std::vector<LeaseRequest>& leases) {
+  if (outcome) return outcome;
+  const auto lease = std::ranges::find(leases, outcome.error().lease, &LeaseRequest::name);
+  if (lease != leases.end() && !lease->image.empty())
+    outcome.error().message += ". It guards " + in_quotes(lease->image);
+  return outcome;
 }
 
 std::string sentence_for(const Error& error) {

@@ -1,6 +1,7 @@
 #pragma once
 
-// The leases that a guest should have, worked out from its definition as libvirt's driver does it.
+// The leases that a guest should have, worked out from its definition: those that libvirt's
+// driver asks for, and those of images.h.
 
 #include <chrono>
 #include <string>
@@ -8,6 +9,7 @@
 
 #include "base/result.h"
 #include "libvirt/libvirtd.h"
+#include "libvirt/state.h"
 #include "tenure/proxy.h"
 
 namespace tenure::libvirt {
@@ -20,8 +22,10 @@ inline constexpr std::string_view kDriversRefusal = "Failed to acquire lock: ";
 
 // Each is listed once. It lacks the automatic leases of the volumes that have no known path.
 Result<std::vector<LeaseRequest>> leases_of(const GuestStatus& guest, const Settings& settings);
-// The path that an automatic lease stands for. Empty if the status lacks it, as during a hot-plug.
-std::string image_of(const GuestStatus& guest, const std::string& lease);
+// A share for an image that the guest only reads. It waits for a failed writer only on an array
+// that is known to have the image, or an ISO could hold up a failover while any array is down.
+LeaseRequest to_read(std::string name, std::string image, const Settings& settings);
+bool only_reads(const GuestStatus& guest, const LeaseRequest& lease);
 size_t count_unknown_volumes(const GuestStatus& guest);
 
 // Fails if the guest has a disk to itself, and nothing that would keep a second copy of it out.
@@ -37,6 +41,12 @@ Expected<std::vector<LeaseRequest>> lacking_leases(const GuestStatus& guest,
                                                    const Settings& settings,
                                                    const std::vector<Holding>& holdings);
 
+// For a lease that the guest only reads. It stays exclusive if it has been so until now, as after a
+// block commit.
+void keep_exclusive(const std::vector<Holding>& holdings, const State& state, LeaseRequest& lease);
+
+// An image's lease is named by a hash, so this adds its path to the error.
+Expected<> name_image(Expected<> outcome, const std::vector<LeaseRequest>& leases);
 // It names the lease, if the error is about one.
 std::string sentence_for(const Error& error);
 

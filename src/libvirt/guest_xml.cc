@@ -37,16 +37,34 @@ std::vector<GuestStatus::Disk> writable_among(const pugi::xml_node& devices,
     std::string path = local ? path_of(source, pools) : "";
     const bool empty_drive = local && path.empty() && !source.attribute("pool");
     if (empty_drive) continue;
-    const std::string_view cache = disk.child("driver").attribute("cache").value();
     disks.push_back({.target = disk.child("target").attribute("dev").value(),
                      .local = local,
                      .path = std::move(path),
                      .shared = !disk.child("shareable").empty(),
                      .raw = !disk.select_node("driver[@type='raw']").node().empty(),
-                     .direct = cache == "none" || cache == "directsync"});
+                     .cache = disk.child("driver").attribute("cache").value()});
+    for (const auto& server : source.select_nodes("host/@name | host/@socket"))
+      disks.back().servers.emplace_back(server.attribute().value());
   }
   return disks;
 }
+
+std::vector<std::string> paths_at(const pugi::xml_node& top, const char* sources,
+                                  const fs::path& pools) {
+  std::vector<std::string> paths;
+  for (const auto& source : top.select_nodes(sources)) {
+    if (std::string path = path_of(source.node(), pools); !path.empty())
+      paths.push_back(std::move(path));
+  }
+  return paths;
+}
+
+// A transient disk's source is its image at first, and then the overlay that libvirt has made.
+constexpr const char* kReadOnly =
+    "disk[readonly or transient]/source[not(contains(@file, '.TRANSIENT-'))] | "
+    "disk/backingStore//source";
+constexpr const char* kCached =
+    "disk[not(driver/@cache = 'none' or driver/@cache = 'directsync')]//source";
 
 }  // namespace
 
@@ -69,10 +87,9 @@ std::optional<GuestStatus> read_guest_status(const fs::path& file, const fs::pat
     guest.leases.push_back({lease.child_value("lockspace"), lease.child_value("key"),
                             lease.child("target").attribute("path").value()});
   }
-  for (const auto& source : status.select_nodes(".//disk//source | blockjobs//source")) {
-    if (std::string path = path_of(source.node(), pools); !path.empty())
-      guest.images.push_back(std::move(path));
-  }
+  guest.read_only = paths_at(domain.child("devices"), kReadOnly, pools);
+  guest.cached = paths_at(domain.child("devices"), kCached, pools);
+  guest.images = paths_at(status, ".//disk//source | blockjobs//source", pools);
   return guest;
 }
 
@@ -81,6 +98,12 @@ std::vector<GuestStatus::Disk> writable_disks(const std::string& definition,
   pugi::xml_document document;
   document.load_string(definition.c_str());
   return writable_among(document.child("domain").child("devices"), pools);
+}
+
+std::string uuid_in(const std::string& definition) {
+  pugi::xml_document document;
+  document.load_string(definition.c_str());
+  return document.child("domain").child_value("uuid");
 }
 
 std::optional<std::string> io_uring_disk(const std::string& definition) {

@@ -3,11 +3,12 @@
 // libvirt takes the leases of a guest that arrives paused only at its next resume, and by then the
 // source's offers have closed. So this waits for each incoming migration to end, and presents the
 // offers itself. It also adopts the guests that were running when the lock manager was turned on,
-// and keeps a managed save from being restored on images that have changed.
+// takes the leases that a hot-plug leaves out, and notes a guest's images when it is saved.
 
 #include <syslog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <functional>
 #include <iostream>
@@ -18,6 +19,7 @@
 #include "base/time.h"
 #include "libvirt/adoption.h"
 #include "libvirt/guest_leases.h"
+#include "libvirt/images.h"
 #include "libvirt/saved_guests.h"
 #include "libvirt/state.h"
 #include "platform/clock.h"
@@ -30,11 +32,12 @@ namespace {
 constexpr std::string_view kUsage = R"(Usage: tenure-libvirt-hook GUEST OPERATION STEP EXTRA
 libvirtd runs this as /etc/libvirt/hooks/qemu.d/tenure. It takes the leases of a guest that is
 paused when its migration ends, and refuses a migration that could not bring them. When libvirtd
-starts, it adopts the guests that lack their leases. It refuses to restore a managed save if an image
-has changed since. In a PID namespace, it refuses to start a guest that uses io_uring.
+starts, it adopts the guests that lack their leases. It notes a guest's images when it is saved, and
+refuses to restore any other save. In a PID namespace, it refuses to start a guest that uses io_uring.
 )";
 
 constexpr Duration kPatienceWithDisks = 10s;
+constexpr Duration kPatienceWithPlugs = 60s;
 
 // libvirtd waits for its hooks, and for their output to close. The parent exits with 0.
 void in_the_background(const std::string& guest, std::string_view trouble,
@@ -119,14 +122,42 @@ int on_started(const std::string& name) {
   return 0;
 }
 
+Result<> protect(const Libvirtd& libvirtd, const std::string& name) {
+  const Expected<Protection> now = adopt(libvirtd, name, default_socket_path());
+  if (!now) return failure("{}", now.error().message);
+  return now->is_sound() ? Result<>() : failure("{}", now->detail);
+}
+
 // libvirtd would kill the guest if this failed, so it forks before it does anything.
 void on_reconnect(const std::string& name) {
-  in_the_background(name, "lacks its leases", [&]() -> Result<> {
+  in_the_background(name, "lacks its leases", [&] {
     const Libvirtd libvirtd;
-    if (!libvirtd.settings().locking) return {};
-    const Expected<Protection> now = adopt(libvirtd, name, default_socket_path());
-    if (!now) return failure("{}", now.error().message);
-    return now->is_sound() ? Result<>() : failure("{}", now->detail);
+    return libvirtd.settings().locking ? protect(libvirtd, name) : Result<>();
+  });
+}
+
+// The library calls for this, since libvirt has no hook for a hot-plug. One that fails adds
+// nothing.
+void on_plug(const std::string& name) {
+  const Libvirtd libvirtd;
+  const std::optional<GuestStatus> before = libvirtd.status(name);
+  if (!before) return;
+  const auto is_new = [&](const std::string& image) {
+    return std::ranges::count(before->images, image) == 0;
+  };
+  in_the_background(name, "lacks the leases of a disk that was plugged in", [&]() -> Result<> {
+    for (const Time end = host_now() + kPatienceWithPlugs; host_now() < end;) {
+      std::this_thread::sleep_for(50ms);
+      const std::optional<GuestStatus> guest = libvirtd.status(name);
+      if (!guest || guest->pid != before->pid || kill(guest->pid, 0) != 0) break;
+      if (std::ranges::none_of(guest->images, is_new)) continue;
+      Result<> taken = protect(libvirtd, name);
+      for (const std::string& image : guest->cached) {
+        if (is_new(image)) drop_page_cache(image);
+      }
+      return taken;
+    }
+    return {};
   });
 }
 
@@ -162,7 +193,8 @@ int main(int argc, char** argv) {
   if (operation == "prepare") return on_prepare(definition);
   if (operation == "started") return on_started(argv[1]);
   if (operation == "stopped") return with_lock_manager(note_saved_images, argv[1], definition);
-  if (operation == "restore") return with_lock_manager(check_saved_images, argv[1], definition);
+  if (operation == "restore") return with_lock_manager(begin_restore, argv[1], definition);
   if (operation == "reconnect") on_reconnect(argv[1]);
+  if (operation == "plug") on_plug(argv[1]);
   return 0;
 }

@@ -19,22 +19,17 @@
 #include <csignal>
 #include <cstdlib>
 #include <cstring>
-#include <functional>
 #include <span>
 #include <utility>
 
-#include "base/time.h"
+#include "libvirt/acquire.h"
 #include "libvirt/failure.h"
-#include "libvirt/guest_leases.h"
+#include "libvirt/plugs.h"
 #include "libvirt/resource.h"
 #include "libvirt/state.h"
-#include "libvirt/uses.h"
 
 namespace tenure::libvirt {
 namespace {
-
-// Giving up costs a migration, so this rides out a stall of the disks.
-constexpr auto kWaitForResume = 30s;
 
 // What this thread's last call left for its next.
 struct Earlier {
@@ -68,57 +63,6 @@ Result<std::vector<LeaseRequest>> to_requests(std::span<sanlk_resource*> resourc
     requests.push_back(std::move(*request));
   }
   return requests;
-}
-
-bool are_alike(const LeaseRequest& one, const LeaseRequest& other) {
-  using Disks = std::optional<std::vector<uint32_t>>;
-  return one.name == other.name && one.shared == other.shared &&
-         Disks(one.image_disks) == Disks(other.image_disks);
-}
-
-// The daemon would pin a lease that is listed twice.
-void drop_repeats(const GuestStatus& guest, std::vector<LeaseRequest>& leases) {
-  std::vector<LeaseRequest> kept;
-  for (LeaseRequest& lease : leases) {
-    const bool repeats = std::ranges::any_of(kept, std::bind_front(are_alike, lease));
-    if (!repeats || !knows_uses(guest, lease.name)) kept.push_back(std::move(lease));
-  }
-  leases = std::move(kept);
-}
-
-// A reboot asks again for the leases that the guest holds, and libvirt kills it if that fails. It
-// would fail if a lease's image disks had been changed since its grant.
-void drop_held(const GuestStatus& guest, const Proxy& proxy, std::vector<LeaseRequest>& leases) {
-  const auto defined = leases_of(guest, Libvirtd().settings());
-  const auto holdings = proxy.list();
-  if (!defined || !holdings) return;
-  std::erase_if(leases, [&](const LeaseRequest& lease) {
-    const auto held = std::ranges::find(*holdings, lease.name, &Holding::name);
-    return held != holdings->end() && !held->offered &&
-           std::ranges::any_of(*defined, std::bind_front(are_alike, lease));
-  });
-}
-
-Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, const std::optional<State>& state) {
-  const Proxy proxy(pid);
-  const std::optional<GuestStatus> guest = Libvirtd().status_of(pid);
-  // The driver plugs one lease at a time. If its release could not be checked, it is pinned
-  // instead.
-  const bool may_need_pin = leases.size() == 1 && !(guest && knows_uses(*guest, leases[0].name));
-  if (guest) {
-    drop_repeats(*guest, leases);
-    if (guest->state == "running" && !may_need_pin) drop_held(*guest, proxy, leases);
-    for (LeaseRequest& lease : leases) lease.image = image_of(*guest, lease.name);
-  }
-  // libvirt keeps a defined guest's state when its QEMU ends, and passes it for the next one.
-  if (!state || (guest && guest->is_starting())) {
-    return may_need_pin ? proxy.add(std::move(leases), kWaitForStart)
-                        : proxy.hold(std::move(leases), kWaitForStart);
-  }
-  for (LeaseRequest& lease : leases) {
-    if (const uint64_t generation = generation_in(*state, lease.name)) lease.presents = generation;
-  }
-  return proxy.hold(std::move(leases), kWaitForResume);
 }
 
 Expected<> release_all(const Proxy& proxy) {
@@ -155,7 +99,7 @@ int sanlock_acquire(int sock, int pid, uint32_t flags, int res_count, sanlk_reso
   if (!all_there(res_count, res_args)) return refuse("a resource is missing");
   auto leases = to_requests(std::span(res_args, res_count));
   if (!leases) return refuse(leases.error());
-  return leases->empty() ? 0 : finish(acquire(subject(sock, pid), std::move(*leases), parsed));
+  return finish(acquire(subject(sock, pid), std::move(*leases), parsed));
 }
 
 int sanlock_release(int sock, int pid, uint32_t flags, int res_count, sanlk_resource* res_args[]) {
@@ -172,8 +116,9 @@ int sanlock_release(int sock, int pid, uint32_t flags, int res_count, sanlk_reso
   names.reserve(res_count);
   for (const sanlk_resource* resource : std::span(res_args, res_count))
     names.push_back(lease_name(*resource));
-  if (const std::optional<GuestStatus> guest = Libvirtd().status_of(pid))
-    std::erase_if(names, [&](const std::string& name) { return is_still_used(*guest, name); });
+  const Libvirtd libvirtd;
+  if (const std::optional<GuestStatus> guest = libvirtd.status_of(pid))
+    return finish(release_unused(*guest, libvirtd.settings(), names, proxy));
   return names.empty() ? 0 : finish(proxy.release(names));
 }
 

@@ -42,26 +42,29 @@ bool Libvirtd::Qemu::runs() const {
 
 Libvirtd::Libvirtd() {
   const char* const chosen = std::getenv("TENURE_LIBVIRT_ROOT");
-  const fs::path root = chosen != nullptr ? chosen : "/";
-  etc_ = root / "etc/libvirt";
-  run_ = root / "run/libvirt";
-  var_ = root / "var/lib";
+  root_ = chosen != nullptr ? chosen : "/";
+  etc_ = root_ / "etc/libvirt";
+  run_ = root_ / "run/libvirt";
 }
 
 Settings Libvirtd::settings() const {
   auto driver = read_settings(etc_ / "qemu-sanlock.conf");
   driver.emplace("disk_lease_dir", "/var/lib/libvirt/sanlock");
+  const fs::path tenure = root_ / fs::path(TENURE_CONFIG_FILE).relative_path();
+  std::error_code missing;
   return {.locking = read_settings(etc_ / "qemu.conf")["lock_manager"] == "sanlock",
           .automatic = driver["auto_disk_leases"] == "1",
           .requires_leases = driver["require_lease_for_disks"] != "0",
-          .lease_folder = driver["disk_lease_dir"]};
+          .lease_folder = driver["disk_lease_dir"],
+          .tenure = exists(tenure, missing) ? load_config(tenure) : Config(),
+          .root = root_};
 }
 
 bool Libvirtd::is_installed() const { return std::ifstream(etc_ / "qemu.conf").is_open(); }
 
 bool Libvirtd::has_hook() const {
   std::error_code unreadable;
-  return fs::exists(etc_ / "hooks/qemu.d/tenure", unreadable);
+  return fs::exists(hook(), unreadable);
 }
 
 std::vector<Libvirtd::Qemu> Libvirtd::pid_files() const {
@@ -89,7 +92,7 @@ std::optional<std::string> Libvirtd::guest_of(pid_t pid) const {
 }
 
 std::optional<GuestStatus> Libvirtd::status(const std::string& guest) const {
-  return read_guest_status(run_ / "qemu" / (guest + ".xml"), pools());
+  return read_guest_status(status_file(guest), pools());
 }
 
 std::optional<GuestStatus> Libvirtd::status_of(pid_t pid) const {
@@ -98,12 +101,24 @@ std::optional<GuestStatus> Libvirtd::status_of(pid_t pid) const {
   return guest && guest->pid == pid ? guest : std::nullopt;
 }
 
-fs::path Libvirtd::managed_save(const std::string& guest) const {
-  return var_ / "libvirt/qemu/save" / (guest + ".save");
+fs::path Libvirtd::pid_file(const std::string& guest) const {
+  return run_ / "qemu" / (guest + ".pid");
+}
+
+fs::path Libvirtd::status_file(const std::string& guest) const {
+  return run_ / "qemu" / (guest + ".xml");
 }
 
 fs::path Libvirtd::note_of_save(const std::string& guest) const {
-  return var_ / "tenure/saved-guests" / (guest + ".images");
+  return root_ / "var/lib/tenure/saved-guests" / (guest + ".images");
+}
+
+fs::path Libvirtd::sign_of_restore(const std::string& guest) const {
+  return run_ / "tenure" / (guest + ".restoring");
+}
+
+fs::path Libvirtd::leave_to_restore(const std::string& guest) const {
+  return note_of_save(guest).replace_extension(".trusted");
 }
 
 }  // namespace tenure::libvirt

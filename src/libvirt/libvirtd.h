@@ -8,16 +8,19 @@
 #include <string>
 #include <vector>
 
+#include "config/config.h"
 #include "libvirt/guest_xml.h"
 
 namespace tenure::libvirt {
 
-// From qemu.conf and qemu-sanlock.conf.
+// From qemu.conf, qemu-sanlock.conf and tenure.toml.
 struct Settings {
   bool locking = false;    // lock_manager = "sanlock"
   bool automatic = false;  // auto_disk_leases
   bool requires_leases = true;
   std::string lease_folder;
+  Result<Config> tenure;
+  std::filesystem::path root;  // Of /proc and /sys.
 };
 
 class Libvirtd {
@@ -48,14 +51,20 @@ class Libvirtd {
   std::optional<GuestStatus> status_of(pid_t pid) const;
 
   std::filesystem::path pools() const { return run_ / "storage"; }
-  std::filesystem::path managed_save(const std::string& guest) const;
-  // Tenure's own file on that save.
+  std::filesystem::path hook() const { return etc_ / "hooks/qemu.d/tenure"; }
+  std::filesystem::path pid_file(const std::string& guest) const;
+  std::filesystem::path status_file(const std::string& guest) const;
+
+  // Tenure's own files on a guest's last save: see saved_guests.h.
   std::filesystem::path note_of_save(const std::string& guest) const;
+  std::filesystem::path sign_of_restore(const std::string& guest) const;
+  // The operator makes this one, to skip the checks of one restore, and the note for it.
+  std::filesystem::path leave_to_restore(const std::string& guest) const;
 
  private:
+  std::filesystem::path root_;
   std::filesystem::path etc_;
   std::filesystem::path run_;
-  std::filesystem::path var_;
 };
 
 }  // namespace tenure::libvirt

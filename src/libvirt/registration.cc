@@ -3,16 +3,20 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <string_view>
 #include <thread>
 
 #include "base/in_quotes.h"
 #include "base/time.h"
+#include "libvirt/arrays.h"
 #include "libvirt/failure.h"
 #include "libvirt/guest_leases.h"
+#include "libvirt/images.h"
+#include "libvirt/patience.h"
 #include "libvirt/sanlock_api.h"
-#include "tenure/client.h"
+#include "libvirt/saved_guests.h"
 #include "wire/mark.h"
 
 namespace tenure::libvirt {
@@ -32,27 +36,10 @@ std::optional<GuestStatus> await_own_status(const Libvirtd& libvirtd, const std:
   return std::nullopt;
 }
 
-// A saved guest's lease shows as offered until its writes have ended. If this host is the holder,
-// that is the likely cause, since libvirt runs each guest only once.
-bool is_on_its_way_out(const std::string& lease) {
-  const Canceller impatience([end = Clock::now() + kWaitForStart] { return Clock::now() > end; });
-  const Expected<Status> status = Client::connect().and_then(
-      [&](Client client) { return client.status({lease}, &impatience); });
-  if (!status || status->leases.empty()) return false;
-  const Status::Lease& seen = status->leases.front();
-  const bool offered_here = seen.offered && seen.holder && seen.holder->host_id == status->host_id;
-  return offered_here || seen.state == "ending" || seen.state == "draining" || seen.is_free();
-}
-
-// A guest that runs elsewhere is refused soon. One that has just ended is waited for.
-Expected<> hold_patiently(const std::vector<LeaseRequest>& leases) {
-  const auto deadline = Clock::now() + kPatience;
-  for (;;) {
-    Expected<> held = Proxy(getpid()).hold(leases, kWaitForStart);
-    if (held || held.error().code == ErrorCode::kRefused || Clock::now() > deadline ||
-        !is_on_its_way_out(held.error().lease))
-      return held;
-  }
+Result<> check_definition(const GuestStatus& guest, const Settings& settings) {
+  // The driver makes this check too, but not for network disks.
+  Result<> sound = settings.requires_leases ? check_guarded(guest, settings) : Result<>();
+  return sound.and_then([&] { return check_drained(guest, settings); });
 }
 
 // The driver asks for the leases only when the CPUs are to run. QEMU writes before that: it repairs
@@ -65,14 +52,20 @@ int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
   if (guest->is_arriving()) return 0;
 
   const Settings settings = libvirtd.settings();
-  // The driver makes this check too, but not for network disks.
-  if (const Result<> guarded = check_guarded(*guest, settings);
-      !guarded && settings.requires_leases)
-    return refuse(fmt::format("guest {} cannot start: {}", in_quotes(name), guarded.error()));
+  const auto cannot_start = [&](const std::string& why) {
+    return refuse(fmt::format("guest {} cannot start: {}", in_quotes(name), why));
+  };
+  if (const Result<> sound = check_definition(*guest, settings); !sound)
+    return cannot_start(sound.error());
   const auto leases = leases_of(*guest, settings);
-  const Expected<> held = leases ? hold_patiently(*leases)
-                                 : tl::make_unexpected(Error{ErrorCode::kRefused, leases.error()});
-  return held ? 0 : fail(held.error(), kDriversRefusal);
+  if (!leases) return fail({ErrorCode::kRefused, leases.error()}, kDriversRefusal);
+  const Expected<> held =
+      name_image(patiently([&] { return Proxy(getpid()).hold(*leases, kWaitForStart); }), *leases);
+  if (!held) return fail(held.error(), kDriversRefusal);
+  if (const Result<> same = check_saved_images(libvirtd, *guest); !same)
+    return cannot_start(same.error());
+  std::ranges::for_each(guest->cached, drop_page_cache);
+  return 0;
 }
 
 }  // namespace

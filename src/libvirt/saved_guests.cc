@@ -6,11 +6,17 @@
 #include <xxhash.h>
 
 #include <fstream>
+#include <limits>
 #include <map>
 #include <vector>
 
 #include "base/in_quotes.h"
-#include "libvirt/resource.h"
+#include "base/time.h"
+#include "libvirt/guest_leases.h"
+#include "libvirt/images.h"
+#include "libvirt/patience.h"
+#include "libvirt/save_file.h"
+#include "libvirt/storage.h"
 #include "platform/file_descriptor.h"
 
 namespace tenure::libvirt {
@@ -18,86 +24,150 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A block device has no date, and reading all of it would take minutes. Its start has a qcow2
-// image's tables, or the first filesystems, whose superblocks change when they are mounted.
-constexpr off_t kHashedBytes = 256 << 20;
+// Where a date shows every write, the start is read only to notice a copy that kept the date.
+constexpr off_t kHashedIfDated = 256 << 20;
+// A file server dates a save by its own clock.
+constexpr Duration kClockSkew = 2s;
 
-// Unset if the image cannot be read. Another hook may yet have to activate it.
-std::optional<std::string> fingerprint_of(const std::string& path) {
-  const FileDescriptor image(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  struct stat status{};
-  if (!image || fstat(image.get(), &status) != 0) return std::nullopt;
-  posix_fadvise(image.get(), 0, 0,
-                POSIX_FADV_DONTNEED);  // This host's cache misses others' writes.
-
-  std::vector<char> buffer(1 << 20);
+std::optional<uint64_t> hash_of(int image, off_t bytes) {
+  std::vector<char> buffer(4 << 20);
   uint64_t hash = 0;
-  for (off_t done = 0; done < kHashedBytes;) {
-    const ssize_t size = read(image.get(), buffer.data(), buffer.size());
+  for (off_t done = 0; done < bytes;) {
+    const ssize_t size = read(image, buffer.data(), buffer.size());
     if (size < 0) return std::nullopt;
     if (size == 0) break;
     hash = XXH3_64bits_withSeed(buffer.data(), size, hash);
+    posix_fadvise(image, done, size, POSIX_FADV_DONTNEED);
     done += size;
   }
-  posix_fadvise(image.get(), 0, 0, POSIX_FADV_DONTNEED);
-  const timespec written = S_ISREG(status.st_mode) ? status.st_mtim : timespec();
-  return fmt::format("{:016x}:{}.{:09}", hash, written.tv_sec, written.tv_nsec);
+  return hash;
 }
 
-std::vector<GuestStatus::Disk> own_images(const Libvirtd& libvirtd, const std::string& definition) {
-  std::vector<GuestStatus::Disk> disks = writable_disks(definition, libvirtd.pools());
+// Unset if nothing would show a change. An NFS server may let root see only a file's date.
+std::optional<std::string> fingerprint_of(const std::string& path, const Settings& settings) {
+  drop_page_cache(path);
+  const FileDescriptor image(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_MTIME, &status) != 0)
+    return std::nullopt;
+  const bool dated = storage_of(path, settings.root).dated;
+  const auto hash =
+      hash_of(image.get(), dated ? kHashedIfDated : std::numeric_limits<off_t>::max());
+  if (!hash && !dated) return std::nullopt;
+  const statx_timestamp written = dated ? status.stx_mtime : statx_timestamp();
+  return fmt::format("{:016x}:{}.{:09}", hash.value_or(0), written.tv_sec, written.tv_nsec);
+}
+
+std::vector<GuestStatus::Disk> unshared(std::vector<GuestStatus::Disk> disks) {
   std::erase_if(disks, [](const GuestStatus::Disk& disk) { return disk.shared; });
   return disks;
 }
 
-// It is the earliest time if the file is missing.
-fs::file_time_type date_of(const fs::path& file) {
-  std::error_code missing;
-  return fs::last_write_time(file, missing);
+int64_t microseconds_of(fs::file_time_type date) {
+  return std::chrono::floor<std::chrono::microseconds>(date.time_since_epoch()).count();
 }
 
-bool is_there(const fs::path& file) { return date_of(file) != fs::file_time_type::min(); }
+// It is the earliest time if the file is missing.
+int64_t date_of(const fs::path& file) {
+  std::error_code missing;
+  return microseconds_of(fs::last_write_time(file, missing));
+}
+
+// Nothing in a save file tells it from the guest's earlier ones, so it is known by its date.
+struct Note {
+  int64_t earliest = 0;
+  int64_t latest = 0;
+  std::map<std::string, std::string> fingerprints;  // By the disk's target.
+};
+
+std::optional<Note> read_note(const fs::path& file) {
+  Note note;
+  std::ifstream words(file);
+  if (!(words >> note.earliest >> note.latest)) return std::nullopt;
+  for (std::string target; words >> target;) words >> note.fingerprints[target];
+  return note;
+}
+
+Result<> write_file(const fs::path& file, const std::string& text) {
+  std::error_code ignored;
+  fs::create_directories(file.parent_path(), ignored);
+  if (std::ofstream(file) << text << std::flush) return {};
+  return failure("cannot write {}", in_quotes(file.native()));
+}
+
+// The offers of a saved guest stay open for a moment, so nobody can come between it and us. One
+// that never ran has made none.
+Expected<> take_over_from(GuestStatus guest, const Settings& settings) {
+  const auto take = [&] { return take_leases(guest, settings, Proxy(getpid()), kWaitForStart); };
+  Expected<> taken = patiently(take);
+  if (taken || taken.error().code != ErrorCode::kOutdated) return taken;
+  guest.lock_state.clear();
+  return patiently(take);
+}
+
+Result<> refuse_restore(const Libvirtd& libvirtd, const std::string& guest, std::string_view why) {
+  return failure(
+      "{}, so its saved memory could corrupt its disks. Boot it afresh, as with virsh start "
+      "--force-boot. To restore it all the same, create the file {}",
+      why, in_quotes(libvirtd.leave_to_restore(guest).native()));
+}
 
 }  // namespace
 
-// A note has a line for each image: the hash of its path, and its fingerprint.
-Result<> note_saved_images(const Libvirtd& libvirtd, const std::string& guest,
-                           const std::string& definition) {
-  const fs::path note = libvirtd.note_of_save(guest);
-  const fs::path save = libvirtd.managed_save(guest);
+Result<> note_saved_images(const Libvirtd& libvirtd, const std::string& name,
+                           const std::string& /*definition*/) {
   std::error_code ignored;
-  if (!is_there(save)) {
-    fs::remove(note, ignored);
-    return {};
-  }
-  if (date_of(note) >= date_of(save)) return {};  // A later QEMU has ended.
+  fs::remove(libvirtd.sign_of_restore(name), ignored);
+  const std::optional<GuestStatus> guest = libvirtd.status(name);
+  if (!guest || guest->job != "save") return {};
+  fs::remove(libvirtd.note_of_save(name), ignored);
+  const std::vector<GuestStatus::Disk> disks = unshared(guest->disks);
+  if (disks.empty() || exists(libvirtd.leave_to_restore(name), ignored)) return {};
 
-  std::string lines;
-  for (const GuestStatus::Disk& disk : own_images(libvirtd, definition)) {
-    if (const std::optional<std::string> fingerprint = fingerprint_of(disk.path))
-      lines += fmt::format("{} {}\n", automatic_key(disk.path), *fingerprint);
+  const int64_t began = std::max(date_of(libvirtd.pid_file(name)),
+                                 date_of(libvirtd.status_file(name)) - kClockSkew / 1us);
+  std::string note =
+      fmt::format("{} {}\n", began, microseconds_of(fs::file_time_type::clock::now() + kClockSkew));
+  const Settings settings = libvirtd.settings();
+  if (const Expected<> taken = take_over_from(*guest, settings); !taken)
+    return failure("the save cannot be noted: {}", sentence_for(taken.error()));
+  for (const GuestStatus::Disk& disk : disks) {
+    if (const std::optional<std::string> fingerprint = fingerprint_of(disk.path, settings))
+      note += fmt::format("{} {}\n", disk.target, *fingerprint);
   }
-  fs::create_directories(note.parent_path(), ignored);
-  if (std::ofstream(note) << lines << std::flush) return {};
-  return failure("cannot write {}", in_quotes(note.native()));
+  return write_file(libvirtd.note_of_save(name), note);
 }
 
-Result<> check_saved_images(const Libvirtd& libvirtd, const std::string& guest,
-                            const std::string& definition) {
-  if (!is_there(libvirtd.managed_save(guest))) return {};
-  const fs::path note = libvirtd.note_of_save(guest);
-  std::map<std::string, std::string> saved;
-  std::ifstream lines(note);
-  for (std::string key; lines >> key;) lines >> saved[key];
+Result<> begin_restore(const Libvirtd& libvirtd, const std::string& guest,
+                       const std::string& definition) {
+  std::error_code ignored;
+  const bool allowed = fs::remove(libvirtd.leave_to_restore(guest), ignored);
+  fs::remove(libvirtd.sign_of_restore(guest), ignored);
+  if (allowed || unshared(writable_disks(definition, libvirtd.pools())).empty()) return {};
+  fs::create_directories(libvirtd.leave_to_restore(guest).parent_path(), ignored);
 
-  for (const GuestStatus::Disk& disk : own_images(libvirtd, definition)) {
-    const auto then = saved.find(automatic_key(disk.path));
-    if (then == saved.end() || fingerprint_of(disk.path).value_or(then->second) == then->second)
-      continue;
-    return failure(
-        "disk {} has changed since the guest was saved, so its saved memory would corrupt it. Boot "
-        "it afresh with virsh start --force-boot. To restore it all the same, remove {}",
-        in_quotes(disk.target), in_quotes(note.native()));
+  const std::optional<Note> note = read_note(libvirtd.note_of_save(guest));
+  if (!note) return refuse_restore(libvirtd, guest, "this host has no note of the guest's save");
+  const std::optional<fs::path> file = find_save_file(getppid(), uuid_in(definition));
+  if (!file || date_of(*file) < note->earliest || date_of(*file) > note->latest)
+    return refuse_restore(libvirtd, guest, "the file lacks the date of the guest's last save here");
+  return write_file(libvirtd.sign_of_restore(guest), "");
+}
+
+Result<> check_saved_images(const Libvirtd& libvirtd, const GuestStatus& guest) {
+  std::error_code ignored;
+  if (!fs::remove(libvirtd.sign_of_restore(guest.name), ignored)) return {};
+  const Note note = read_note(libvirtd.note_of_save(guest.name)).value_or(Note());
+  const Settings settings = libvirtd.settings();
+  for (const GuestStatus::Disk& disk : unshared(guest.disks)) {
+    const auto then = note.fingerprints.find(disk.target);
+    const bool noted = then != note.fingerprints.end();
+    const auto now = noted ? fingerprint_of(disk.path, settings) : std::nullopt;
+    if (now && *now == then->second) continue;
+    return refuse_restore(
+        libvirtd, guest.name,
+        fmt::format("disk {} {} changed since the guest was saved", in_quotes(disk.target),
+                    now ? "has" : "cannot be read from here, and may have"));
   }
   return {};
 }

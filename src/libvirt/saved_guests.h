@@ -1,9 +1,9 @@
 #pragma once
 
-// A managed save holds a guest's memory, and its next `virsh start` restores that without asking.
-// The guest has no lease meanwhile, so it may have run elsewhere, and the old memory would then
-// corrupt its filesystems. Tenure keeps no trace of a lease that was released. So the images
-// themselves are compared with how they were at the save.
+// A saved guest has no lease, so it may have run elsewhere, and its old memory would then corrupt
+// its filesystems. Tenure keeps no trace of a lease that was released. So the images themselves are
+// compared with how they were at the save, both times under their leases. A restore that cannot be
+// checked is refused.
 
 #include <string>
 
@@ -12,12 +12,15 @@
 
 namespace tenure::libvirt {
 
-// Call it whenever the guest's QEMU has ended.
+// For the hook, whenever the guest's QEMU has ended.
 Result<> note_saved_images(const Libvirtd& libvirtd, const std::string& guest,
                            const std::string& definition);
 
-// Fails if an image has changed since the guest's managed save.
-Result<> check_saved_images(const Libvirtd& libvirtd, const std::string& guest,
-                            const std::string& definition);
+// For the hook, as a restore begins. Fails unless this is the save that was noted.
+Result<> begin_restore(const Libvirtd& libvirtd, const std::string& guest,
+                       const std::string& definition);
+
+// Call it once a starting guest has its leases. In a restore, it fails if an image has changed.
+Result<> check_saved_images(const Libvirtd& libvirtd, const GuestStatus& guest);
 
 }  // namespace tenure::libvirt

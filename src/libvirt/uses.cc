@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "libvirt/guest_leases.h"
+#include "libvirt/images.h"
 #include "libvirt/resource.h"
 #include "platform/small_files.h"
 
@@ -10,6 +11,10 @@ namespace tenure::libvirt {
 namespace {
 
 namespace fs = std::filesystem;
+
+std::vector<fs::path> descriptors_of(const GuestStatus& guest) {
+  return entries_of(fs::path("/proc") / std::to_string(guest.pid) / "fd");
+}
 
 // QEMU has a /dev of its own, with other nodes for the same devices.
 bool same_image(const fs::path& one, const fs::path& other) {
@@ -21,18 +26,37 @@ bool same_image(const fs::path& one, const fs::path& other) {
 }
 
 // The status lacks an overlay that has just been made, and a descriptor lacks the links in a path.
-bool has_image_open(const GuestStatus& guest, const std::string& lease) {
-  const std::string image = image_of(guest, lease);
-  const auto descriptors = entries_of(fs::path("/proc") / std::to_string(guest.pid) / "fd");
+Use use_by_descriptors(const GuestStatus& guest, const std::string& lease,
+                       const std::string& image) {
+  const auto descriptors = descriptors_of(guest);
   const bool unreadable = descriptors.empty();
-  return unreadable || std::ranges::any_of(descriptors, [&](const fs::path& descriptor) {
-           std::error_code closed;
-           return automatic_lease(fs::read_symlink(descriptor, closed).native()) == lease ||
-                  same_image(image, descriptor);
-         });
+  Use use = unreadable ? Use::kWrites : Use::kNone;
+  for (const fs::path& descriptor : descriptors) {
+    std::error_code closed;
+    if (automatic_lease(fs::read_symlink(descriptor, closed).native()) != lease &&
+        !same_image(image, descriptor))
+      continue;
+    // The link's own mode shows how the file was opened.
+    const fs::perms mode = fs::symlink_status(descriptor, closed).permissions();
+    use = std::max(use,
+                   (mode & fs::perms::owner_write) != fs::perms::none ? Use::kWrites : Use::kReads);
+  }
+  return use;
 }
 
 }  // namespace
+
+Use use_of(const GuestStatus& guest, const std::string& image) {
+  return use_by_descriptors(guest, automatic_lease(image), image);
+}
+
+std::vector<std::string> open_devices(const GuestStatus& guest) {
+  std::vector<std::string> devices;
+  for (const fs::path& descriptor : descriptors_of(guest)) {
+    if (std::error_code closed; is_block_file(descriptor, closed)) devices.push_back(descriptor);
+  }
+  return devices;
+}
 
 bool knows_uses(const GuestStatus& guest, const std::string& lease) {
   return !is_automatic(lease) || count_unknown_volumes(guest) == 0;
@@ -42,7 +66,8 @@ bool is_still_used(const GuestStatus& guest, const std::string& lease) {
   const auto listed = std::ranges::count(guest.leases, lease, [](const GuestStatus::Lease& each) {
     return lease_name(each.lockspace, each.key);
   });
-  return listed > 1 || (is_automatic(lease) && has_image_open(guest, lease));
+  return listed > 1 || (is_automatic(lease) &&
+                        use_by_descriptors(guest, lease, image_of(guest, lease)) != Use::kNone);
 }
 
 }  // namespace tenure::libvirt

@@ -5,10 +5,19 @@
 // image into a backing file. So a release is checked against what the guest still has.
 
 #include <string>
+#include <vector>
 
 #include "libvirt/guest_xml.h"
 
 namespace tenure::libvirt {
+
+enum class Use { kNone, kReads, kWrites };
+
+// What QEMU has that image open for, by any path.
+Use use_of(const GuestStatus& guest, const std::string& image);
+
+// QEMU's descriptors of block devices, as paths in /proc.
+std::vector<std::string> open_devices(const GuestStatus& guest);
 
 // Whether is_still_used can tell for that lease.
 bool knows_uses(const GuestStatus& guest, const std::string& lease);

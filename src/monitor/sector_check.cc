@@ -63,16 +63,22 @@ Task<bool> SectorCheck::tend_signpost(const Cluster& cluster) {
   const uint64_t connection = disk_.connection();
   const Result<Buffer> signpost = co_await read(Layout::kSignpost);
   const Result<Buffer> headers = co_await read(Layout::kHeaders);
-  if (!signpost || !headers || disk_.connection() != connection) co_return false;
+  if (!headers || disk_.connection() != connection) co_return false;
   const Label label = decode_headers(**headers);
   if (label.cluster != cluster || label.state != Label::State::kOpen) co_return false;
+  // Sectors that cannot be read are mended by a write.
+  if (!signpost) co_return co_await write(encode_signpost());
   const bool known = stray_write_.has_value();
   stray_write_ = inspect::stray_write(**signpost);
   if (stray_write_ && !known)
     scheduler_.log(LogLevel::kWarning, "disk {} {}", place_, *stray_write_);
   const std::optional<Extent> mended = inspect::mended_signpost(**signpost);
   if (!mended) co_return true;
-  const auto send = [&](auto done) { disk_.write(mended->first, mended->data, done); };
+  co_return co_await write(*mended);
+}
+
+Task<bool> SectorCheck::write(Extent extent) {
+  const auto send = [&](auto done) { disk_.write(extent.first, extent.data, done); };
   co_return (co_await await_callback<Result<>>(scheduler_, send)).has_value();
 }
 

@@ -34,6 +34,7 @@ class SectorCheck {
   Task<> run(Cluster cluster);
   Task<std::optional<std::set<SectorNo>>> find_bad(const Cluster& cluster);
   Task<bool> tend_signpost(const Cluster& cluster);
+  Task<bool> write(Extent extent);
   Task<Result<Buffer>> read(Range range);
 
   Scheduler& scheduler_;

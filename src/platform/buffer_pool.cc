@@ -51,6 +51,10 @@ void BufferPool::shrink() {
   shrink_by_ = kNever;
   // Faulting in fresh pages for its reads would add a third to the wait of a lone acquire.
   buffers_.remove_if([](const auto& buffer) { return is_outsize(buffer->capacity()); });
+  // The samples that an idle host reads must not take the tables' place.
+  size_t largest = 0;
+  for (const auto& buffer : buffers_) largest = std::max(largest, buffer->capacity());
+  buffers_.remove_if([&](const auto& buffer) { return buffer->capacity() < largest / 4; });
   while (buffers_.size() > kBuffersOfABallot) buffers_.pop_front();
   release_free_memory();
 }

@@ -35,6 +35,16 @@ TEST_F(BufferPoolTest, KeepsTheLastTwoTablesThroughAPause) {
   EXPECT_TRUE(given[3].expired());
 }
 
+TEST_F(BufferPoolTest, KeepsTheTablesThoughSmallerReadsCameLater) {
+  std::vector in_use{pool_.take(kTable), pool_.take(kTable), pool_.take(kTable / 16),
+                     pool_.take(kTable / 16)};
+  const std::vector<Given> given(in_use.begin(), in_use.end());
+  in_use.clear();
+  ASSERT_TRUE(eventually([&] { return given[0].expired() || given[2].expired(); }));
+  EXPECT_FALSE(given[0].expired());
+  EXPECT_FALSE(given[1].expired());
+}
+
 TEST_F(BufferPoolTest, LetsGoOfABurstThoughReadsNeverPause) {
   const Given burst = std::vector{pool_.take(kTable), pool_.take(kTable), pool_.take(kTable)}[0];
   const std::vector kept{pool_.take(kTable / 4), pool_.take(kTable / 4)};

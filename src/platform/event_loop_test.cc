@@ -93,7 +93,7 @@ TEST_F(Platform, ThePoolReusesOnlyFreeBuffersAndKeepsTwoWhenIdle) {
   EXPECT_EQ(pool.take(700 << 10), kept.lock());
   EXPECT_EQ(pool.take(700 << 10)->size(), 700 << 10);
   const std::weak_ptr<void> older = std::exchange(held, nullptr);
-  const std::weak_ptr<void> small = pool.take(100 << 10);
+  const std::weak_ptr<void> small = pool.take(300 << 10);
 
   EXPECT_TRUE(eventually([&] { return older.expired(); }));
 

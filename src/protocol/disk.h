@@ -37,6 +37,9 @@ class Disk {
   // A write that it is too late to stop may succeed.
   // This is no reconnection: connection() stays, and new requests wait until they can be sent.
   virtual void abort() = 0;
+  // Whether this host can still send a write of an earlier daemon's, which nothing can abort. Once
+  // false, it stays so.
+  virtual bool has_orphaned_writes() const { return false; }
 
   // 0 while there is no connection; the disk reconnects by itself. A new number means that the
   // connection broke, so the disk may have lost writes, or be another disk.

@@ -1,10 +1,7 @@
 #include "protocol/gone.h"
 
-#include <map>
-
-#include "base/in_quotes.h"
 #include "protocol/hosts/admission.h"
-#include "protocol/hosts/rings.h"
+#include "protocol/hosts/canvass.h"
 
 namespace tenure {
 namespace {
@@ -16,56 +13,21 @@ tl::unexpected<Setback> still_reached(size_t place, const std::string& host) {
                  fmt::format("disk {} is not gone: {} still reaches it", place, host));
 }
 
-// Hears from each host whether it reaches the disk. One that is silent may reach nothing else, and
-// be writing to its images there, so it is waited for until its verdict.
-class Canvass {
- public:
-  Canvass(Disks& disks, Roster& roster, size_t place)
-      : disks_(disks), roster_(roster), place_(place) {}
-
-  Task<Chore<>> run() {
-    co_await roster_.read(disks_.layout().table(), From::kMajority);
-    awaited_ = roster_.live_ids();
-    for (; !awaited_.empty(); co_await disks_.scheduler().sleep(disks_.timers().renew / 4)) {
-      Ranges ranges;
-      add_rings(add_notices(ranges, disks_.layout(), awaited_), disks_.layout(), awaited_);
-      co_await roster_.read(ranges, From::kMajority);
-      for (const HostId id : awaited_) {
-        if (has_answered(id) && roster_.pulse(id).acknowledged[place_])
-          co_return still_reached(place_, name_of(id));
-      }
-      std::erase_if(awaited_, [this](HostId id) { return has_answered(id) || has_ended(id); });
-    }
-    co_return {};
-  }
-
-  std::string awaited() const {
-    return awaited_.empty() ? "the other disks" : name_of(awaited_[0]);
-  }
-
- private:
-  // A pulse tells of the one before it, which must also be later than the first that was seen.
-  bool has_answered(HostId id) {
-    const Stamp now = roster_.pulse(id).stamp;
-    const Stamp first = first_seen_.try_emplace(id, now).first->second;
-    return now > Stamp{first.epoch, first.version + 1} && now.version > 0;
-  }
-  bool has_ended(HostId id) const { return !roster_.in_use(id) || roster_.record(id).left; }
-  std::string name_of(HostId id) const { return "host " + in_quotes(roster_.record(id).host_name); }
-
-  Disks& disks_;
-  Roster& roster_;
-  const size_t place_;
-  std::vector<HostId> awaited_;
-  std::map<HostId, Stamp> first_seen_;
-};
+// A host that is silent may reach nothing else, and be writing to its images there, so it is waited
+// for until its verdict.
+Task<Chore<>> ask_every_host(Disks& disks, Roster& roster, size_t place, Canvass& canvass) {
+  co_await roster.read(disks.layout().table(), From::kMajority);
+  const std::optional<std::string> host = co_await canvass.ask(roster.live_ids());
+  if (host) co_return still_reached(place, *host);
+  co_return {};
+}
 
 Task<Chore<>> check_unreached(Disks& disks, Roster& roster, size_t place) {
   if (disks.reached()[place]) co_return still_reached(place, "this host");
   Canvass canvass(disks, roster, place);
   const Duration patience = disks.timers().fence + 3 * disks.timers().renew + kPatience;
-  const auto heard =
-      co_await with_deadline(disks.scheduler(), disks.scheduler().now() + patience, canvass.run());
+  const auto heard = co_await with_deadline(disks.scheduler(), disks.scheduler().now() + patience,
+                                            ask_every_host(disks, roster, place, canvass));
   if (!heard) co_return setback(Setback::kUnavailable, "no word from " + canvass.awaited());
   co_return *heard;
 }

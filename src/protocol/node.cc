@@ -89,8 +89,8 @@ class Node::Impl {
 
   Task<Buffer> read(size_t disk, Range range) { return disks_[disk].read(range, Lane::kHint); }
 
-  void repair_disk(size_t disk, std::function<void(Chore<>)> done) {
-    errands_.spawn(repair(disk, std::move(done)));
+  void repair_disk(size_t disk, bool vacated, std::function<void(Chore<>)> done) {
+    errands_.spawn(repair(disk, vacated, std::move(done)));
   }
   void declare_disk_gone(size_t disk, std::function<void(Chore<>)> done) {
     errands_.spawn(give_up_disk(disk, std::move(done)));
@@ -254,7 +254,7 @@ class Node::Impl {
   }
 
   // Does that to a disk, while no other host can replace one.
-  using Change = Task<Chore<>> (*)(Disks&, Roster&, size_t);
+  using Change = std::function<Task<Chore<>>()>;
   Task<Chore<>> change_disk(size_t disk, Change change, std::string_view what) {
     co_await scheduler_.yield();
     if (disk >= disks_.size())
@@ -270,17 +270,19 @@ class Node::Impl {
       co_return setback(busy ? Setback::kBusy : Setback::kUnavailable,
                         fmt::format("{} cannot start: {}", what, turn.reason));
     }
-    Chore<> result = co_await change(disks_, *roster_, disk);
+    Chore<> result = co_await change();
     leases_.release(lease, ImageWrites::kEnded, [] {});
     co_return result;
   }
 
   Task<> give_up_disk(size_t disk, std::function<void(Chore<>)> done) {
-    done(co_await change_disk(disk, declare_gone, "the command"));
+    const Change declare = [&] { return declare_gone(disks_, *roster_, disk); };
+    done(co_await change_disk(disk, declare, "the command"));
   }
 
-  Task<> repair(size_t disk, std::function<void(Chore<>)> done) {
-    Chore<> result = co_await change_disk(disk, adopt_disk, "the repair");
+  Task<> repair(size_t disk, bool vacated, std::function<void(Chore<>)> done) {
+    const Change adopt = [&] { return adopt_disk(disks_, *roster_, *areas_, disk, vacated); };
+    Chore<> result = co_await change_disk(disk, adopt, "the repair");
     if (result) {
       errands_.spawn(admit_early(disks_, *roster_, disk));
       const auto admitted = [&] { return disks_.usable()[disk] && disks_[disk].admitted(); };
@@ -394,7 +396,11 @@ void Node::declare_disk_gone(size_t disk, std::function<void(Chore<>)> done) {
 }
 
 void Node::repair_disk(size_t disk, std::function<void(Chore<>)> done) {
-  impl_->repair_disk(disk, std::move(done));
+  impl_->repair_disk(disk, false, std::move(done));
+}
+
+void Node::repair_vacated_disk(size_t disk, std::function<void(Chore<>)> done) {
+  impl_->repair_disk(disk, true, std::move(done));
 }
 
 }  // namespace tenure

@@ -117,6 +117,8 @@ class Node {
 
   // Adopts an empty disk in the place of a lost one, or a disk that has been left behind.
   void repair_disk(size_t disk, std::function<void(Chore<>)> done);
+  // The same, on the operator's word that no image is left on the old disk's array.
+  void repair_vacated_disk(size_t disk, std::function<void(Chore<>)> done);
   // Waives the drain of an array that no host reaches, until its disk is repaired.
   void declare_disk_gone(size_t disk, std::function<void(Chore<>)> done);
 

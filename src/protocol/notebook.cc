@@ -67,7 +67,11 @@ void Notebook::add(std::string_view text) {
 
 void Notebook::clear() {
   inherited_.clear();
-  log_.clear();
+  for_each_change(std::exchange(log_, {}), [this](std::string_view name, std::string_view fields) {
+    if (name.front() != static_cast<char>(Kind::kRoute)) return;
+    add(name);
+    add(fields);
+  });
   kept_ = 0;
   changed_ = true;
 }

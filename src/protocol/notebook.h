@@ -35,6 +35,7 @@ class Notebook {
     kGrant = 'g',     // By client and number: a lease that it holds.
     kOffer = 'f',     // By client and lease: one that it has offered.
     kWard = 'w',      // By ward and lease: either, for a process that has a proxy.
+    kRoute = 'r',     // By disk: its address, and where that led.
   };
 
   class Keeper {
@@ -78,6 +79,7 @@ class Notebook {
     end_note(length_at);
   }
   void erase(Kind kind, std::string_view key) { put(kind, key); }
+  // Forgets all but the routes, which belong to no ID.
   void clear();
   void commit();
   // For notes that are cheaper to make once for each commit than once for each change.

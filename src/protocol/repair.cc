@@ -4,6 +4,7 @@
 #include "protocol/layout/filler.h"
 #include "protocol/maintenance/version1.h"
 #include "protocol/storage/porch.h"
+#include "protocol/vacancy.h"
 
 namespace tenure {
 namespace {
@@ -65,7 +66,7 @@ Task<Chore<>> post_marks(Disks& disks, Roster& roster, const Label& label) {
 // A header of version 1 stays until the new one stands, or an interrupted repair would leave the
 // old table with nothing to show whose it is.
 Task<Chore<>> write_fresh(RawDisk& disk, const Label& label, Marks marks) {
-  const Result<Buffer> old = co_await disk.read(Layout::kSignpost);
+  const Result<Buffer> old = co_await disk.read_past_errors(Layout::kSignpost);
   if (!old) co_return setback(Setback::kUnavailable, old.error());
   ExtentBuilder marked(label.cluster.id, label.cluster.layout.marks());
   encode_marks(marks, marked);
@@ -78,13 +79,14 @@ Task<Chore<>> write_fresh(RawDisk& disk, const Label& label, Marks marks) {
 
 }  // namespace
 
-Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, size_t place) {
+Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t place, bool vacated) {
   const Label label{Label::Kind::kTenure, disks.cluster(), static_cast<uint8_t>(place),
                     roster.board().marks().next_copy(place)};
   const uint32_t newest = roster.board().marks().copies[place];
   RawDisk disk(disks.scheduler(), disks[place].disk(), place);
   Chore<> done = as(Setback::kRefused, co_await disk.connect());
   if (done) done = co_await examine(disk, label, newest);
+  if (done && !vacated) done = co_await check_vacated(disks, roster, areas, place);
   // An earlier repair may have writes on their way, its headers among them.
   if (done) done = as(Setback::kUnavailable, co_await disk.drain(label.cluster.timers.drain));
   if (done) done = co_await examine(disk, label, newest);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/chore.h"
-#include "protocol/hosts/roster.h"
+#include "protocol/leases/areas.h"
 
 namespace tenure {
 
@@ -12,6 +12,8 @@ inline constexpr std::string_view kRepairLease = "tenure: disk repair";
 // Formats a disk as the cluster's for that place, marked stale. From then on it catches up like any
 // disk that returned with old contents. It must be blank, or have been left behind in that place
 // by maintenance or by a replacement.
-Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, size_t place);
+//
+// `vacated` is the operator's word that no image is left on the old array: see check_vacated.
+Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t place, bool vacated);
 
 }  // namespace tenure

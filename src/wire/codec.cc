@@ -46,12 +46,17 @@ auto fields(OneOf<Hello> auto& v) {
 auto fields(OneOf<Acquire> auto& v) {
   return std::tie(v.id, v.leases, v.wait_us, v.together, v.decided);
 }
-auto fields(OneOf<Cancel, Confirm, Leave, Restart, AskMetrics, Flush> auto& v) {
-  return std::tie(v.id);
+auto fields(OneOf<Cancel, Confirm, Leave, Restart, AskMetrics> auto& v) { return std::tie(v.id); }
+auto fields(OneOf<Written> auto& v) {
+  return std::tie(v.since_us, v.device_folder, v.devices, v.file_systems, v.asynchronous);
 }
-auto fields(OneOf<Release> auto& v) { return std::tie(v.id, v.leases, v.writes_ended, v.offers); }
-auto fields(OneOf<AskStatus, Offer> auto& v) { return std::tie(v.id, v.leases); }
-auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk); }
+auto fields(OneOf<Release> auto& v) {
+  return std::tie(v.id, v.leases, v.writes_ended, v.offers, v.written);
+}
+auto fields(OneOf<Offer> auto& v) { return std::tie(v.id, v.leases, v.written); }
+auto fields(OneOf<Flush> auto& v) { return std::tie(v.id, v.written, v.succeeded); }
+auto fields(OneOf<AskStatus> auto& v) { return std::tie(v.id, v.leases); }
+auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk, v.vacated); }
 auto fields(OneOf<DeclareDiskGone> auto& v) { return std::tie(v.id, v.disk); }
 auto fields(OneOf<Abandon> auto& v) { return std::tie(v.kept, v.id, v.decided); }
 auto fields(OneOf<Publish> auto& v) { return std::tie(v.id, v.lease, v.value); }
@@ -75,7 +80,11 @@ concept Record = requires(T& value) { fields(value); };
 
 // How many of a type's last fields a sender may leave out.
 template <typename T>
-constexpr size_t kOptionalFields = OneOf<T, Release> ? 1 : 0;
+constexpr size_t kOptionalFields = OneOf<T, Release, Flush> ? 2 : 0;
+template <>
+constexpr size_t kOptionalFields<Offer> = 1;
+template <>
+constexpr size_t kOptionalFields<RepairDisk> = 1;
 template <>
 constexpr size_t kOptionalFields<Abandon> = 2;
 template <>

@@ -51,6 +51,15 @@ struct Cancel {
 struct Confirm {
   Id id = 0;
 };
+// Where a holder's writes may be. With nothing filled in, that is anywhere on the host.
+struct Written {
+  uint64_t since_us = 0;  // By the wall clock.
+  // The rest are device numbers. This is the file system at its /dev, if it used no other nodes.
+  uint64_t device_folder = 0;
+  std::vector<uint64_t> devices;       // The block devices that it has open for writing.
+  std::vector<uint64_t> file_systems;  // Those of the files that it can write through the cache.
+  bool asynchronous = false;           // It has an io_uring ring or an AIO context.
+};
 struct Release {
   Id id = 0;
   std::vector<std::string> leases;
@@ -58,10 +67,12 @@ struct Release {
   // Listed apart, so that closing an offer never releases a grant that is on its way.
   std::vector<std::string> offers;
   std::shared_ptr<const Packed> packed;  // As in Acquire.
+  std::optional<Written> written;        // Unset if it has written nothing under these grants.
 };
 struct Offer {
   Id id = 0;
   std::vector<std::string> leases;
+  std::optional<Written> written;  // As in Release.
 };
 struct AskStatus {
   Id id = 0;
@@ -77,13 +88,16 @@ struct Leave {
 struct Restart {
   Id id = 0;
 };
-// Done once the host has written back its page cache, and its closed io_uring rings have ended.
+// Done once the kernel has ended the writes of a command whose processes have all exited.
 struct Flush {
   Id id = 0;
+  Written written;
+  bool succeeded = false;
 };
 struct RepairDisk {
   Id id = 0;
   uint32_t disk = 0;
+  bool vacated = false;
 };
 struct DeclareDiskGone {
   Id id = 0;

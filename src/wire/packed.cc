@@ -59,6 +59,8 @@ void Packed::add(const LeaseView& lease) {
   for (size_t i = 0; i < disks; ++i) packer.pack_uint32((*lease.image_disks)[i]);
   if (!plain) packer.pack(lease.presents).pack(lease.shared).pack(lease.value).pack(lease.image);
   used_ = out.next - bytes_.data();
+  items_.back().image_at = used_ - lease.image.size();
+  items_.back().image_size = lease.image.size();
 }
 
 }  // namespace tenure::wire

@@ -30,6 +30,8 @@ class Packed {
     uint32_t name_size = 0;
     bool shared = false;
     uint64_t presents = 0;
+    uint32_t image_at = 0;
+    uint32_t image_size = 0;
   };
 
   explicit Packed(size_t expected);
@@ -42,6 +44,9 @@ class Packed {
   const Item& item(size_t index) const { return items_[index]; }
   std::string_view name(size_t index) const {
     return {bytes_.data() + items_[index].name_at, items_[index].name_size};
+  }
+  std::string_view image(size_t index) const {
+    return {bytes_.data() + items_[index].image_at, items_[index].image_size};
   }
   // The elements, without the array's own header.
   std::string_view bytes() const { return {bytes_.data(), used_}; }

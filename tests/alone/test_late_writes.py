@@ -7,6 +7,7 @@ import ctypes
 import fcntl
 import os
 import signal
+import stat
 import subprocess
 import sys
 from pathlib import Path
@@ -32,11 +33,14 @@ class Image:
     def __init__(self, cluster):
         self.folder = folder = cluster.folder
         (folder / "mount").mkdir()
-        stall = (f"until [ -e {folder}/go-on ]; do sleep 0.1; done; cat >>{folder}/landed\n"
-                 f"[ ! -e {folder}/fail ]")
+        (folder / "store").write_bytes(bytes(1 << 20))
+        stall = (f"touch {folder}/asked; until [ -e {folder}/go-on ]; do sleep 0.1; done\n"
+                 f"dd of={folder}/store seek=$4 oflag=seek_bytes conv=notrunc status=none\n"
+                 f"touch {folder}/landed; [ ! -e {folder}/fail ]")
+        read = f"dd if={folder}/store skip=$4 count=$3 iflag=skip_bytes,count_bytes status=none"
         self.server = cluster.start(
             "nbdfuse", folder / "mount/image", "--command", "nbdkit", "-s", "eval",
-            "get_size=echo 1M", "pread=head -c $3 /dev/zero", "flush=true", f"pwrite={stall}")
+            "get_size=echo 1M", f"pread={read}", "flush=true", f"pwrite={stall}")
         eventually(lambda: (folder / "mount/image").exists() or self.server.poll() is not None)
         made = subprocess.run(["losetup", "--find", "--show", "--direct-io=on",
                                folder / "mount/image"], capture_output=True, text=True)
@@ -49,6 +53,18 @@ class Image:
 
     def resume(self):
         (self.folder / "go-on").touch()
+
+    def stall(self):
+        for mark in ["go-on", "asked", "landed"]:
+            (self.folder / mark).unlink(missing_ok=True)
+
+    def make_node(self):
+        """Another node for the device, as a container has."""
+        os.mknod(self.folder / "node", stat.S_IFBLK | 0o600, os.stat(self.path).st_rdev)
+        return self.folder / "node"
+
+    def asked(self):
+        return (self.folder / "asked").exists()
 
     def written(self):
         return (self.folder / "landed").exists()

@@ -11,6 +11,7 @@ from pathlib import Path
 from lab import wait_until
 
 LOCK_MANAGER = 'lock_manager = "sanlock"\n'
+MAP = '[image_disks]\n"/run/images/*" = [0]\n'
 QEMU_CONF = """
 security_driver = "none"
 dynamic_ownership = 0
@@ -27,6 +28,11 @@ def lease(key, image_disk=0):
 def disk(image, target="vda", extra=""):
     return (f"<disk type='file'><driver name='qemu' type='raw' cache='none'/>"
             f"<source file='{image.path}'/><target dev='{target}'/>{extra}</disk>")
+
+
+def network_disk(image):
+    return ("<disk type='network'><driver name='qemu' type='raw'/><source protocol='nbd'>"
+            f"<host transport='unix' socket='{image.socket}'/></source><target dev='vda'/></disk>")
 
 
 def guest(name, *devices, extra=""):
@@ -64,6 +70,9 @@ class Hypervisor:
         etc = self._folder / "etc"
         self.hook.parent.mkdir(parents=True)
         self.hook.symlink_to(self._bin_dir / "tenure-libvirt-hook")
+        # Only the library reads this one. It cannot see which array is behind a FUSE mount.
+        (etc / "tenure").mkdir()
+        (etc / "tenure/tenure.toml").write_text(MAP)
         (etc / "hosts").write_text("127.0.0.1 localhost\n127.0.0.2 alpha\n127.0.0.3 beta\n"
                                    "127.0.0.4 gamma\n")
         (etc / "libvirt/qemu.conf").write_text(QEMU_CONF + (LOCK_MANAGER if locking else ""))
@@ -137,6 +146,9 @@ class Hypervisor:
 
     def _inside(self):
         return "nsenter", "--mount", "--target", self.file("/run/libvirtd.pid").read_text()
+
+    def shell(self, script):
+        subprocess.run([*self._inside(), "sh", "-ec", script], check=True)
 
     def tenure(self, *words):
         """Runs it where this host's /etc and /run are."""

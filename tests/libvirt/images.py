@@ -23,10 +23,10 @@ class Image:
         file = self.file = folder / f"{name}.img"
         file.write_bytes(boot_sector(folder))
         os.truncate(file, 16 << 20)
-        self._socket = file.with_suffix(".sock")
+        self.socket = file.with_suffix(".sock")
         self._log = file.with_suffix(".log")
         self._server = subprocess.Popen(
-            ["nbdkit", "--exit-with-parent", "-U", self._socket, "-P", file.with_suffix(".pid"),
+            ["nbdkit", "--exit-with-parent", "-U", self.socket, "-P", file.with_suffix(".pid"),
              "--filter=log", "file", file, f"logfile={self._log}"], stderr=subprocess.DEVNULL)
         wait_until(file.with_suffix(".pid").exists, "nbdkit")
 
@@ -45,8 +45,13 @@ class Image:
         with open(self.file, "r+b") as file:
             file.write(converted.read_bytes())
 
+    def let_anybody_connect(self):
+        """QEMU does not run as root."""
+        self.socket.parent.chmod(0o711)
+        self.socket.chmod(0o666)
+
     def uri(self, host_name):
-        return f"nbd+unix:///{host_name}?socket={self._socket}"
+        return f"nbd+unix:///{host_name}?socket={self.socket}"
 
     def _writes(self):
         log = self._log.read_text()

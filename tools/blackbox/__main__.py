@@ -22,7 +22,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--hosts", type=int, default=12, help="6 or more (12)")
     parser.add_argument("--disks", type=int, default=3, choices=[3, 5])
     parser.add_argument("--timers", default="short", choices=["short", *PROFILES])
-    parser.add_argument("--length", type=float, default=120, help="seconds of chaos (120)")
+    parser.add_argument("--length", type=float, default=120,
+                        help="seconds of outages, and half as many of sick disks (120)")
     parser.add_argument("--no-traps", action="store_true", help="leave out the slowest drills")
     parser.add_argument("--out", type=Path, help="a new folder for the record and the logs")
     parser.add_argument("--build", type=Path, required=True, help="the build folder to test")

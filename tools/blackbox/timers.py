@@ -28,6 +28,11 @@ class Timers:
         return 2 * self.expiry / 38
 
     @property
+    def pace(self) -> float:
+        """How many times as often as by default a host renews, and so how much more it needs."""
+        return 10 / self.renew
+
+    @property
     def slow_failover(self) -> float:
         return self.fence + 5 + 25 * self.slow
 

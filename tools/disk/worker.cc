@@ -79,15 +79,25 @@ bool Worker::is_silenced(const Export& target) const {
   return pipeline_.conditions().reads.cut_of(target) == CutMode::kSilent;
 }
 
+// Most requests have their turns at once, and a trip through the event loop would only add to
+// their latency.
 void Worker::enqueue(const std::shared_ptr<Job>& job) {
-  const auto start = [this, waiting = std::weak_ptr(job)] {
-    if (const auto job = waiting.lock()) pipeline_.start(job, Clock::now());
-    due_.ring_by(pipeline_.next_due());
+  const auto on_turn = [this, waiting = std::weak_ptr(job), address = job.get()] {
+    if (io_.get_executor().running_in_this_thread() && enqueuing_ == address) {
+      enqueuing_ = nullptr;
+      return;
+    }
+    asio::post(io_, [this, waiting, turn = Clock::now()] {
+      if (const auto job = waiting.lock()) pipeline_.start(job, turn);
+      due_.ring_by(pipeline_.next_due());
+    });
   };
+  enqueuing_ = job.get();
   pacer_.enqueue({.host = queueing_host(*job),
                   .bytes = job->request.length,
                   .is_free = job->target.images || job->request.kind == Request::Kind::kFlush,
-                  .on_turn = [this, start] { asio::post(io_, start); }});
+                  .on_turn = on_turn});
+  if (std::exchange(enqueuing_, nullptr) == nullptr) pipeline_.start(job, Clock::now());
 }
 
 // Epoll hands out events in order, so every socket that was ready at the last tick has been read.

@@ -53,6 +53,7 @@ class Worker {
   uint64_t disk_bytes_;
   Pacer& pacer_;
   Pipeline pipeline_;
+  const Job* enqueuing_ = nullptr;  // Until it has had its turn.
   Wakeup due_{io_, [this] { run_due(); }};
   Wakeup ticker_{io_, [this] { tick(); }};
   Instant last_tick_ = Clock::now();

@@ -131,6 +131,7 @@ class Rig:
     def __init__(self, image: Image, deb: Path, folder: Path) -> None:
         self.hosts: list[Host] = []
         self.writes: list[Write] = []
+        self.deb = deb
         self._image = image
         self._folder = folder
         self._share = folder / "share"

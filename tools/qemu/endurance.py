@@ -16,12 +16,25 @@ ADD_SWAP = "fallocate -l 128M /swap; chmod 600 /swap; mkswap /swap; swapon /swap
 # Without the unit's limit, only the daemon's own locking keeps it in memory.
 ALLOW_SWAP = "systemctl set-property --runtime tenured MemorySwapMax=infinity"
 # A guest on a busy machine takes longer to fill its memory, and its agent hardly runs under load.
+# Nor does systemd, so a request to stop the load could time out.
 END_LOAD = f"""
 renice -n -20 $$
 sleep {PRESSURE_SECONDS}
 while grep -qx 'oom_kill 0' /proc/vmstat; do sleep 1; done
-touch /run/enough; systemctl stop stress
+touch /run/enough
+group=/sys/fs/cgroup/system.slice/stress.service
+echo 1 > $group/cgroup.kill
+while grep -q 'populated 1' $group/cgroup.events; do sleep 1; done
 echo 'the load has ended' > /dev/console
+"""
+# A reclaim ends only when it finds nothing, and on a slow guest the running programs keep reading
+# their pages back in. Tenure's own groups come last, and have to run dry.
+PAGE_ALL_OUT = """
+for _ in 1 2 3; do timeout 30 sh -c 'echo 1G > /sys/fs/cgroup/memory.reclaim' || true; done
+for group in /sys/fs/cgroup/system.slice/tenure{d,-watchdog}.service; do
+  while echo 1G > $group/memory.reclaim; do :; done
+done
+(( $(sed -n 's/^pswpout //p' /proc/vmstat) > 0 ))
 """
 LEASES = [f"vm-{number}" for number in range(149)]
 
@@ -98,8 +111,7 @@ def pressure(cluster: Cluster) -> str:
 def stall_local_disk(cluster: Cluster) -> str:
     """With all that can be paged out to it, and while an outage gives the daemon news to note."""
     holder, _ = cluster.contest()
-    holder.run(f"{ADD_SWAP}; {ALLOW_SWAP}; sync\n"
-               "for _ in 1 2 3; do echo 1G > /sys/fs/cgroup/memory.reclaim || true; done")
+    holder.run(f"{ADD_SWAP}; {ALLOW_SWAP}; sync\n{PAGE_ALL_OUT}")
     holder.stall(["root"])
     holder.stall(["a", "c"])
     time.sleep(RENEW + 5)

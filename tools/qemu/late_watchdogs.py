@@ -9,6 +9,7 @@ from qemu.fencing import expect_fencing, signal
 from qemu.guest import wait_for
 
 STOP_ON_REBOOT = "/sys/module/watchdog/parameters/stop_on_reboot"
+KDUMP_TIMEOUT = "/sys/module/hpwdt/parameters/kdumptimeout"
 
 
 def wdat_over_tco() -> bytes:
@@ -77,8 +78,10 @@ def stop_on_reboot(cluster: Cluster) -> str:
     [host] = cluster.boot(I6300ESB)
     expect(host.run(f"cat {STOP_ON_REBOOT}") == "0\n", "installing did not set it")
     host.run("modprobe -r i6300esb; modprobe watchdog stop_on_reboot=-1; modprobe i6300esb")
+    host.run("modprobe hpwdt kdumptimeout=-1")  # QEMU has no such chip, but the driver loads.
     expect_refusal(host, "watchdog.stop_on_reboot=0")
     host.run("dpkg -i /share/tenure.deb")
+    expect(host.run(f"cat {KDUMP_TIMEOUT}") == "0\n", "installing did not set hpwdt's option")
     host.join()
     host.want_image()
     cluster.first_write(host)

@@ -5,15 +5,19 @@ import argparse
 import sys
 
 from qemu.suite import run_suite
-from san import accidents, cut_off_holder, main_job, outliving_writes, paths
+from san import (accidents, crashes, cut_off_holder, guests_images, main_job, outliving_writes,
+                 paths, wrong_luns)
 from san.rig import San, image_for
 
 STORIES = [
     *main_job.STORIES,
     *paths.STORIES,
     *accidents.STORIES,
+    *wrong_luns.STORIES,
+    *crashes.STORIES,
     *outliving_writes.STORIES,
     *cut_off_holder.STORIES,
+    *guests_images.STORIES,
 ]
 
 if __name__ == "__main__":

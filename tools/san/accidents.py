@@ -88,6 +88,9 @@ def local_snapshot(san: San) -> str:
 def doctor_on_iscsi(san: San) -> str:
     [host] = san.boot(ISCSI, hosts=1)
     expect(host.findings("failover").count("ok: disk") == 3, host.findings("failover"))
+    expect("warning" not in host.findings("multipath"), host.findings("multipath"))
+    queueing = host.run("multipathd show maps raw format '%w %Q' | sort").splitlines()
+    expect([line.split()[1] for line in queueing] == ["8", "8", "8", "12"], f"{queueing}")
     host.run("for session in /sys/class/iscsi_session/*; do echo 120 > $session/recovery_tmo; done")
     expect_text("recovery_tmo of 120 s", host.findings("failover"))
     host.run(NO_PINGS)

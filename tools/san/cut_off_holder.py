@@ -4,6 +4,7 @@ import time
 
 from qemu.cluster import expect, expect_text
 from qemu.guest import wait_for
+from san.paths import is_healthy
 from san.rig import ISCSI, NVME, San, Transport
 
 LOSE_ARRAY_0 = """
@@ -28,6 +29,8 @@ def cut_off_holder(san: San, transport: Transport) -> str:
     expect_text("unreachable", alpha.status()["disks"][0]["state"])
 
     san.array.run("nft delete table ip cut")
+    san.wait_for_paths(alpha)
+    wait_for("alpha's health", lambda: is_healthy(alpha))
     wait_for("alpha's own drain check",
              lambda: 'tenure_leases{state="draining"} 0' in alpha.run("tenure metrics"), 120)
     san.expect_no_interleaving()

@@ -1,5 +1,7 @@
 """Writes that outlive their holder in its own kernel, and a kernel that outlives its reboot."""
 
+import shutil
+import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -19,6 +21,9 @@ while True:
     with contextlib.suppress(OSError):
         os.pread(file, 4096, 0)
 """
+
+# The kill must come during a read, and one reader is sometimes between two. This one then ends.
+READ_UNTIL_IT_ENDS = READ_IN_A_LOOP.replace("suppress(OSError)", "nullcontext()")
 
 # Another guest, which always has writes out to the same server.
 KEEP_BUSY = ("systemd-run bash -c 'for n in 1 2 3 4; do while :; do dd if=/dev/zero bs=4k "
@@ -46,13 +51,17 @@ def stop_dropping(host: Host) -> None:
     host.run("nft delete table ip cut")
 
 
-def start(san: San, how: str) -> tuple[Host, Host]:
+def set_paths(host: Host, state: str) -> None:
+    host.run("map=$(basename $(realpath /dev/image))\n"
+             f"echo {state} | tee /sys/block/$map/slaves/*/device/state")
+
+
+def start(san: San, how: str, under: str = f"{RUN} --") -> tuple[Host, Host]:
     """Returns a holder whose last write is to come, and a rival that waits for its lease."""
     holder, rival = san.hosts
     with ThreadPoolExecutor() as pool:
         list(pool.map(Host.join, san.hosts))
-    holder.run(f"systemd-run -u writer -p KillMode=none {RUN} -- "
-               f"python3 /share/last_write.py {how}")
+    holder.run(f"systemd-run -u writer -p KillMode=none {under} python3 /share/last_write.py {how}")
     san.first_write(holder)
     rival.want_image()
     wait_for("the rival's wait", lambda: holder.name in rival.run("journalctl -u writer"))
@@ -85,16 +94,52 @@ def expect_move_after_the_write(san: San, mend: Callable[[Host], object]) -> str
 
 
 def aio_with_a_reader(san: San) -> str:
-    def set_paths(host: Host, state: str) -> None:
-        host.run("map=$(basename $(realpath /dev/image))\n"
-                 f"echo {state} | tee /sys/block/$map/slaves/*/device/state")
-
     san.boot(ISCSI)
     holder, _ = start(san, "aio")
+    holder.run(f"systemd-run python3 {san.share('second_reader.py', READ_UNTIL_IT_ENDS)}")
     holder.run(f"systemd-run python3 {san.share('reader.py', READ_IN_A_LOOP)}; sleep 3")
     set_paths(holder, "offline")
     kill_in_its_last_write(san, "(python3) still has")
     return expect_move_after_the_write(san, lambda host: set_paths(host, "running"))
+
+
+def expect_held_after_its_last_write(san: San) -> None:
+    holder, rival = san.hosts
+    holder.run("touch /run/go")
+    time.sleep(WRONG_RELEASE_SHOWS)
+    expect(len(san.writes_of(holder)) == 1, "the last write was not held back")
+    expect(not san.writes_of(rival), "the lease has moved, with the last write still to land")
+
+
+def release_with_queued_aio(san: San) -> str:
+    """Multipath counts none of the requests that it queues."""
+    san.boot(ISCSI)
+    [package] = san.deb.parent.glob("libtenure1_*.deb")
+    subprocess.run(["dpkg-deb", "--extract", package, san.file("library")], check=True)
+    shutil.copy(next(san.file("library").rglob("libtenure.so.1")), san.file("libtenure.so"))
+    holder, _ = start(san, "release", under="")
+    set_paths(holder, "offline")
+    expect_held_after_its_last_write(san)
+    return expect_move_after_the_write(san, lambda host: set_paths(host, "running"))
+
+
+def success_with_a_cached_write(san: San) -> str:
+    san.boot(ISCSI)
+    holder, _ = start(san, "cached")
+    # The last close of the device would write its cache back.
+    holder.run("systemd-run sh -c 'exec sleep 3600 </dev/image'; sleep 2")
+    set_paths(holder, "offline")
+    expect_held_after_its_last_write(san)
+    return expect_move_after_the_write(san, lambda host: set_paths(host, "running"))
+
+
+def success_with_a_mapped_write_to_nfs(san: San) -> str:
+    san.boot(ISCSI, nfs=True)
+    holder, _ = start(san, "mapped")
+    holder.run("systemd-run sh -c 'exec sleep 3600 <>/dev/image'; sleep 2")
+    drop(holder, 2049)
+    expect_held_after_its_last_write(san)
+    return expect_move_after_the_write(san, stop_dropping)
 
 
 def direct_write_to_nfs(san: San) -> str:
@@ -173,4 +218,5 @@ def forced_reboot_that_hangs(san: San) -> str:
 
 
 STORIES = [aio_with_a_reader, direct_write_to_nfs, direct_write_to_smb, discard_on_nfs,
-           dead_mount_with_no_write, forced_reboot_that_hangs]
+           dead_mount_with_no_write, release_with_queued_aio, success_with_a_cached_write,
+           success_with_a_mapped_write_to_nfs, forced_reboot_that_hangs]

@@ -2,7 +2,7 @@
 
 import time
 
-from qemu.cluster import Host, expect
+from qemu.cluster import FENCE, Host, expect
 from qemu.guest import wait_for
 from san.rig import ISCSI, LOCKS, NVME, San, Transport
 
@@ -155,12 +155,38 @@ def hang_a_path(san: San) -> str:
     return f"at most {max(b - a for a, b in zip(renewals, renewals[1:])):.1f} s between renewals"
 
 
+def hang_either_path(san: San) -> str:
+    """Linux sends a device one flush at a time, so one on the silent path would stop every write.
+
+    It is chance which path a request takes, so this also demands that no flush is sent.
+    """
+    def flushes() -> list[str]:
+        return [host.run(f"cat /sys/block/$(basename $(realpath {disk}))/stat").split()[15]
+                for disk in san.disks]
+
+    [host] = san.boot(hosts=1)
+    host.run(NO_PINGS)
+    san.wait_for_paths(host)
+    before = flushes()
+    start_holder(san)
+    for link in 0, 1:
+        san.cut(host, [link])
+        time.sleep(FENCE)
+        san.restore(host)
+        expect_undisturbed(san, host)
+        wait_for("the hung requests to end", lambda: not any(
+            map(int, host.run("cat /sys/block/sd*/inflight").split())))
+        san.wait_for_paths(host)
+    expect(flushes() == before, f"the flushes went from {before} to {flushes()}")
+    return "no reset, and no flush"
+
+
 def resend_a_write(san: San, transport: Transport) -> str:
     """The array has a write when its path breaks, and multipath sends it down the other."""
     [host] = san.boot(transport, hosts=1)
     start_holder(san)
     san.array.delay_writes("lock1", 15)
-    wait_for("a write", lambda: int(san.array.run("dmsetup status lock1").split()[-1]))
+    wait_for("a write", lambda: int(san.array.run("dmsetup status lock1").split()[4]))
     san.cut(host, [0])
     wait_for("the write to fail", lambda: "a path broke" in host.log() + str(host.status()), 90)
     san.array.mend("lock1")
@@ -177,4 +203,5 @@ def resend_on_nvme(san: San) -> str:
     return resend_a_write(san, NVME)
 
 
-STORIES = [cut_iscsi, cut_nvme, slow_writes, hang_a_path, resend_on_iscsi, resend_on_nvme]
+STORIES = [cut_iscsi, cut_nvme, slow_writes, hang_a_path, hang_either_path, resend_on_iscsi,
+           resend_on_nvme]

@@ -21,12 +21,18 @@ IMAGE = "/dev/image"  # On each host, a link to the image's LUN or to its file o
 PACKAGES = ["iproute2", "nftables", "dmsetup", "e2fsprogs", "fdisk", "python3", "open-iscsi",
             "multipath-tools", "sg3-utils", "nvme-cli", "nfs-kernel-server", "samba"]
 
-# Each guest starts only the services of its part. multipath.conf has only what the manual asks for.
+# Each guest starts only the services of its part. multipath.conf has what the manual asks for, and
+# the package brings the rest.
 SET_UP = r"""
 cd "$1"
 ln -s /dev/null etc/systemd/network/99-default.link
-printf 'defaults {\n find_multipaths greedy\n recheck_wwid yes\n}\n' > etc/multipath.conf
+printf 'defaults {\n find_multipaths greedy\n}\n' > etc/multipath.conf
 printf 'blacklist {\n devnode "^(vd|nvme)"\n}\n' >> etc/multipath.conf
+{
+  echo 'multipaths {'
+  printf ' multipath {\n  wwid 36001405aaaaaaaaaaaaaaaaaaaaaaaa%d\n  no_path_retry 8\n }\n' 0 1 2
+  echo '}'
+} >> etc/multipath.conf
 chroot . systemctl disable multipathd.service multipathd.socket iscsid.service open-iscsi.service \
   nfs-server.service nfs-blkmap.service rpcbind.service nvmf-autoconnect.service \
   smbd.service nmbd.service

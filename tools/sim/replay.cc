@@ -42,6 +42,7 @@ Setup setup_for(const judge::Workload& workload, Tracing tracing) {
           .timers = cluster.timers,
           .speed = speed_of(cluster.disk),
           .queue = cluster.queue,
+          .hostility = {.proves_connections = true},
           .tracing = tracing};
 }
 

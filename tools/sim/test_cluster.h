@@ -17,7 +17,7 @@ struct OwnsWorld {
 };
 
 // A story whose hosts have all joined, and which must end with every check intact.
-// With TENURE_TRACE set, it prints its trace.
+// With TENURE_TRACE set, it prints its trace, and each disk request too if that is "io".
 class TestCluster : public OwnsWorld, public Story {
  public:
   explicit TestCluster(Setup setup = {}) : OwnsWorld{World(traced(setup))}, Story(world) {
@@ -27,7 +27,8 @@ class TestCluster : public OwnsWorld, public Story {
 
  private:
   static Setup traced(Setup setup) {
-    if (std::getenv("TENURE_TRACE") != nullptr) setup.tracing.out = &std::cout;
+    if (std::getenv("TENURE_TRACE") != nullptr)
+      setup.tracing = {&std::cout, std::getenv("TENURE_TRACE") == std::string_view("io")};
     return setup;
   }
 };

@@ -2,6 +2,7 @@
 #include "base/words.h"
 #include "cli/doctor/doctor.h"
 #include "libvirt/adoption.h"
+#include "libvirt/arrays.h"
 
 namespace tenure::doctor {
 namespace {
@@ -17,14 +18,25 @@ void check_set_up(Check& check, const libvirt::Libvirtd& libvirtd) {
   }
 }
 
-// A guest that comes back to this host could read what the cache kept from its last stay.
+// A guest's start drops the cache. That is no help while another host writes, or if it never
+// flushes.
 void check_caches(Check check, const libvirt::GuestStatus& guest) {
   for (const libvirt::GuestStatus::Disk& disk : guest.disks) {
-    if (!disk.local || disk.direct) continue;
-    check.fail(fmt::format("guest {} uses this host's page cache for disk {}, so it can read stale "
-                           "data after it has run elsewhere",
-                           in_quotes(guest.name), in_quotes(disk.target)),
+    const bool shares_cached = disk.shared && !disk.cache.empty() && !disk.is_direct();
+    if (!disk.local || (disk.cache != "unsafe" && !shares_cached)) continue;
+    check.fail(fmt::format("guest {} has cache='{}' for disk {}, so it and other hosts can see "
+                           "different data",
+                           in_quotes(guest.name), disk.cache, in_quotes(disk.target)),
                "Give the disk's <driver> cache='none', and stop and start the guest");
+  }
+}
+
+// No such guest starts, but it may have been adopted, or arrived by migration.
+void check_arrays(Check check, const libvirt::GuestStatus& guest,
+                  const libvirt::Settings& settings) {
+  if (const Result<> drained = libvirt::check_drained(guest, settings); !drained) {
+    check.fail(fmt::format("guest {}: {}", in_quotes(guest.name), drained.error()),
+               "Mend that now: the guest could not start again");
   }
 }
 
@@ -38,8 +50,10 @@ void check_guests(const Config& config, Findings& findings) {
 
   bool sound = true;
   for (const auto& qemu : qemus) {
-    if (const auto guest = libvirtd.status(qemu.guest))
+    if (const auto guest = libvirtd.status(qemu.guest)) {
       check_caches({findings, "guest-cache"}, *guest);
+      check_arrays({findings, "guest-arrays"}, *guest, libvirtd.settings());
+    }
     const auto now = libvirt::examine(libvirtd, qemu.guest, config.socket);
     if (!now) {
       return check.warn("cannot tell whether libvirt's guests hold leases: " + now.error().message,

@@ -128,7 +128,8 @@ void check_identity(const Machine& machine, const Path& path, Check check) {
   // check_queueing reports a multipathd that does not answer.
   if (settings.find("defaults {") == std::string::npos || rechecks_wwid(settings)) return;
   check.warn(path.name + " could take back a path that now leads to another LUN, and write there",
-             "Set 'recheck_wwid yes' in the defaults of multipath.conf, and 'no' nowhere");
+             "Set 'recheck_wwid yes' in the defaults of multipath.conf, as the package's "
+             "conf.d/tenure.conf does, and 'no' nowhere. Then run: systemctl reload multipathd");
 }
 
 // Only a shared device can be seen from here. Two LUNs of one array cannot.

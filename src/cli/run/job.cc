@@ -12,8 +12,12 @@
 #include "cli/ask_daemon.h"
 #include "cli/connect.h"
 #include "cli/messages.h"
+#include "cli/run/named_devices.h"
 #include "cli/run/started_guests.h"
 #include "cli/run/supervise.h"
+#include "client/batches.h"
+#include "client/stale_cache.h"
+#include "client/write_tally.h"
 
 namespace tenure::cli {
 namespace {
@@ -126,10 +130,25 @@ bool writes_to_images(const Job& job) {
   return !image_disks || !image_disks->empty();
 }
 
+// Unset if the command cannot have written to storage.
+std::optional<wire::Written> written_by(const Job& job, const Ending& ending,
+                                        const WriteTally& before) {
+  const bool alone = ending.writes == Writes::kEnded && !ending.had_grandchildren;
+  if (alone && !before.counts_childrens_writes()) return std::nullopt;
+  wire::Written written = before.written();
+  // Any more than one plain program may have had a container's or a jail's device nodes.
+  const auto outside_dev = [](const std::string& device) { return !device.starts_with("/dev/"); };
+  const bool plain =
+      alone && !ending.changed_program && std::ranges::none_of(named_devices(job), outside_dev);
+  written.device_folder = plain && written.since_us != 0 ? device_folder() : 0;
+  return written;
+}
+
 // A command can end with its writes still in the page cache, or in an io_uring ring.
-Expected<> await_writes(const std::string& socket, const Job& job, const Ending& ending) {
-  if (!writes_to_images(job)) return {};
-  if (ending.writes == Writes::kEnded && !children_wrote_to_storage()) return {};
+Expected<> await_writes(const std::string& socket, const Job& job, const Ending& ending,
+                        const WriteTally& before) {
+  const auto written = writes_to_images(job) ? written_by(job, ending, before) : std::nullopt;
+  if (!written) return {};
   constexpr int kQuietSeconds = 5;
   bool told = false;
   const auto waits_on = [&told](int silent) {
@@ -139,7 +158,7 @@ Expected<> await_writes(const std::string& socket, const Job& job, const Ending&
   };
   // Like a release, it waits for a daemon that is being restarted.
   for (int tenths = 0;; ++tenths) {
-    Expected<> flushed = ask_to_flush(socket, waits_on);
+    Expected<> flushed = ask_to_flush(socket, *written, ending.writes == Writes::kEnded, waits_on);
     if (flushed || flushed.error().code != ErrorCode::kDisconnected || signal_pending() ||
         !waits_on(tenths / 10))
       return flushed;
@@ -186,6 +205,8 @@ int carry_out(const std::string& socket, const Job& job) {
   say_granted(job.leases, *generations);
   export_generations(job, *generations);
 
+  for (const std::string& device : named_devices(job)) drop_cache_of_device(device);
+  const WriteTally before = WriteTally::now();
   const StartedGuests guests(job);
   Ending ending = run_command(client, job);
   // A leader may well start guests, and its term must not wait for them.
@@ -194,10 +215,11 @@ int carry_out(const std::string& socket, const Job& job) {
     say("tenured keeps the leases held until those processes end");
     return ending.exit_code;
   }
-  if (const Expected<> ended = await_writes(socket, job, ending); !ended) {
+  if (const Expected<> ended = await_writes(socket, job, ending, before); !ended) {
     say("tenured keeps the leases held until the command's writes have ended");
     return job.offer && ending.exit_code == 0 ? report(ended.error()) : ending.exit_code;
   }
+  batches::forget_writes(client);
   if (job.offer && ending.exit_code == 0) {
     const Expected<> taken =
         ending.writes == Writes::kEnded

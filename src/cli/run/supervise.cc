@@ -16,6 +16,7 @@
 
 #include "cli/messages.h"
 #include "platform/processes.h"
+#include "platform/small_files.h"
 
 namespace tenure::cli {
 namespace {
@@ -24,7 +25,6 @@ constexpr std::array kPassedOn{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR
 
 Canceller* signal_canceller = nullptr;
 volatile std::sig_atomic_t last_signal = 0;
-bool had_grandchildren = false;
 
 sigset_t signals_passed_on() {
   sigset_t set;
@@ -61,14 +61,22 @@ bool may_have_had_children(pid_t zombie) {
          (std::stoul(fields[kIgnoredSignals]) >> (SIGCHLD - 1) & 1) != 0;
 }
 
+// Each exec names a process after its file.
+bool is_named_for(pid_t zombie, const std::filesystem::path& program) {
+  constexpr size_t kNameBytes = 15;
+  return first_line(fmt::format("/proc/{}/comm", zombie)) ==
+         program.filename().string().substr(0, kNameBytes);
+}
+
 // Collects the processes that have ended, and returns whether any is left.
-bool reap(std::optional<pid_t>& command, Ending& ending) {
+bool reap(const std::string& program, std::optional<pid_t>& command, Ending& ending) {
   for (;;) {
     siginfo_t next{};
     if (waitid(P_ALL, 0, &next, WEXITED | WNOHANG | WNOWAIT | __WALL) != 0) return false;
     const pid_t ended = next.si_pid;
     if (ended == 0) return true;
-    had_grandchildren = had_grandchildren || may_have_had_children(ended);
+    ending.had_grandchildren = ending.had_grandchildren || may_have_had_children(ended);
+    ending.changed_program = ending.changed_program || !is_named_for(ended, program);
     int status = 0;
     waitpid(ended, &status, __WALL);
     // Only a process that succeeded is taken to have waited for its writes.
@@ -106,7 +114,7 @@ Ending supervise(std::vector<std::string> command, const std::function<void()>& 
 
   Ending ending;
   bool told = false;
-  while (reap(child, ending)) {
+  while (reap(command[0], child, ending)) {
     if (!child && !std::exchange(told, true)) {
       say("the command has ended; waiting for the processes that it left running");
     }
@@ -119,17 +127,6 @@ Ending supervise(std::vector<std::string> command, const std::function<void()>& 
     if (!from_keyboard(signal, *child)) kill(*child, signal.si_signo);
   }
   return ending;
-}
-
-// The count takes in each process that has been waited for, and all that it waited for.
-bool children_wrote_to_storage() {
-  if (had_grandchildren) return true;
-  std::ifstream counts("/proc/self/io");
-  std::string name;
-  for (uint64_t count = 0; counts >> name >> count;) {
-    if (name == "write_bytes:") return count != 0;
-  }
-  return true;
 }
 
 bool signal_pending() {

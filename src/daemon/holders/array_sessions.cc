@@ -55,8 +55,12 @@ bool has_dropped_sessions(const std::string& address) {
 void ArraySessions::check(size_t disk, std::function<void(bool)> done) {
   // The callback belongs to the loop, and the thread must not be the one to destroy it.
   waiting_.emplace(++checks_, std::move(done));
-  threads_.run(IoThreads::Turn::kFirst, [this, number = checks_, address = addresses_.at(disk)] {
-    const bool dropped = has_dropped_sessions(address);
+  threads_.run(IoThreads::Turn::kFirst, [this, number = checks_, address = addresses_.at(disk),
+                                         route = routes_.at(disk)] {
+    // If the server's name has moved, holders may be connected to where it led then, or leads now.
+    const bool dropped =
+        has_dropped_sessions(address) &&
+        (find_route(address) == route || std::ranges::all_of(route, has_dropped_sessions));
     return [this, number, dropped] { waiting_.extract(number).mapped()(dropped); };
   });
 }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "platform/disks/open_disk.h"
 #include "platform/event_loop.h"
 #include "platform/io_threads.h"
 
@@ -25,13 +26,14 @@ bool has_dropped_every_path(const std::filesystem::path& device);
 // Asks that without blocking the loop: see SessionCheck.
 class ArraySessions {
  public:
-  ArraySessions(EventLoop& loop, std::vector<std::string> addresses)
-      : addresses_(std::move(addresses)), threads_(loop.io()) {}
+  ArraySessions(EventLoop& loop, std::vector<std::string> addresses, std::vector<Route> routes)
+      : addresses_(std::move(addresses)), routes_(std::move(routes)), threads_(loop.io()) {}
 
   void check(size_t disk, std::function<void(bool)> done);
 
  private:
   std::vector<std::string> addresses_;
+  std::vector<Route> routes_;
   uint64_t checks_ = 0;
   std::map<uint64_t, std::function<void(bool)>> waiting_;
   IoThreads threads_;

@@ -83,6 +83,13 @@ bool FileServers::nfs_has_given_up() const {
   });
 }
 
+// The eighth number after "events:" counts the pages that were updated.
+bool FileServers::nfs_has_cached_writes() const {
+  return std::ranges::any_of(lines_of(root_ / "proc/self/mountstats"), [](const Words& line) {
+    return line.size() > 8 && line[0] == "events:" && line[8] != "0";
+  });
+}
+
 bool FileServers::uses_cephfs() const {
   return access((root_ / "sys/module/ceph").c_str(), F_OK) == 0;
 }

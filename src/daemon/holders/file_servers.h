@@ -26,6 +26,8 @@ class FileServers {
   // Whether an NFS mount has ever given up on a call that changes data, as it does when the caller
   // of a truncate or fallocate is killed. Its socket may still be sending that call.
   bool nfs_has_given_up() const;
+  // Whether any NFS mount has ever been written to through the page cache.
+  bool nfs_has_cached_writes() const;
   // It gives up on a killed process's direct write, and keeps no count of that.
   bool uses_cephfs() const;
 

@@ -1,147 +1,78 @@
 #include "daemon/holders/kernel_writes.h"
 
-#include <spawn.h>
-#include <sys/wait.h>
-#include <unistd.h>
-
-#include <array>
-#include <csignal>
-#include <cstring>
-#include <thread>
-
-#include "daemon/holders/borrowers.h"
-#include "daemon/holders/file_servers.h"
-#include "daemon/holders/unsent_bytes.h"
-#include "platform/io_rings.h"
+#include <algorithm>
 
 namespace tenure {
 namespace {
 
 constexpr Duration kTellEvery = 250ms;
 
-// The thread first leaves the daemon's table of descriptors. A child with a copy of a disk's
-// connection would keep it open after the daemon had aborted it. A fork would not do either: it
-// can move a page from under a direct read.
-Result<pid_t> start_sync() {
-  std::string program = "/bin/sync";
-  const std::array<char*, 2> words{program.data()};
-  const std::array<char*, 1> environment{};
-  pid_t child = 0;
-  int error = close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0 ? 0 : errno;
-  if (error == 0)
-    error = posix_spawn(&child, words[0], nullptr, nullptr, words.data(), environment.data());
-  if (error != 0) return failure("cannot run {}: {}", program, std::strerror(error));
-  return child;
+void add_to(std::vector<uint64_t>& all, const std::vector<uint64_t>& more) {
+  all.insert(all.end(), more.begin(), more.end());
+  std::ranges::sort(all);
+  all.erase(std::ranges::unique(all).begin(), all.end());
 }
 
-// In a process of its own. A thread that is stuck in sync() would hold up the daemon's exec or
-// exit, and so get the host reset at the next restart.
-Result<> write_back(const Delay& delay) {
-  delay("the page cache to be written back");
-  Result<pid_t> child;
-  try {
-    std::thread([&child] { child = start_sync(); }).join();
-  } catch (const std::system_error& error) {
-    return failure("cannot start a thread: {}", error.what());
-  }
-  if (!child) return failure("{}", child.error());
-  int status = -1;
-  TEMP_FAILURE_RETRY(waitpid(*child, &status, 0));
-  if (status != 0) return failure("sync failed, with wait status {}", status);
-  return {};
-}
-
-Result<> await_rings(const Delay& delay) {
-  delay("the requests of a closed io_uring ring");
-  return io_rings::visible() ? io_rings::await_teardowns() : Result<>();
-}
-
-Result<> await_borrowers(const Delay& delay) {
-  borrowers::await_returns(delay);
-  return {};
-}
-
-Result<> await_file_servers(const Delay& delay) {
-  return KernelWrites::check_visible() ? FileServers().await_writes(delay) : Result<>();
-}
-
-Result<> await_sockets(const Delay& delay) {
-  const FileServers servers;
-  return unsent_bytes::await_delivery({servers.nfs_has_given_up(), servers.uses_cephfs()}, delay);
-}
-
-// Each can leave work for a later one. An address space keeps its rings open, a write to a loop
-// device ends in its file's cache, and a request that is given up stays in its socket.
-constexpr std::array kSteps{await_borrowers, write_back,         await_rings,
-                            write_back,      await_file_servers, await_sockets};
-
-Result<> run(size_t step, const Delay& delay) {
-  try {
-    return kSteps[step](delay);
-  } catch (const std::system_error& error) {
-    return failure("{}", error.what());
-  }
+void widen(LateWrites::Scope& scope, const LateWrites::Scope& other) {
+  wire::Written& written = scope.written;
+  scope.may_run = scope.runs() || other.runs();
+  scope.holder = std::max(scope.holder, other.holder);
+  written.since_us = std::min(written.since_us, other.written.since_us);
+  if (written.device_folder != other.written.device_folder) written.device_folder = 0;
+  add_to(written.devices, other.written.devices);
+  add_to(written.file_systems, other.written.file_systems);
+  written.asynchronous |= other.written.asynchronous;
+  // The lists come from clients, and must not grow with each request.
+  if (written.devices.size() + written.file_systems.size() > wire::kMaxLeasesPerCall) written = {};
 }
 
 }  // namespace
 
-KernelWrites::KernelWrites(EventLoop& loop, IoThreads& threads) : loop_(loop), threads_(threads) {
-  std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, no child would have a status.
-  if (const Result<> visible = check_visible(); !visible)
-    loop_.log(LogLevel::kWarning, visible.error());
+void KernelWrites::await(const LateWrites::Scope& scope, std::weak_ptr<void> owner, Ended ended,
+                         Delay delay) {
+  std::erase_if(next_.waiters, [](const Waiter& waiter) { return waiter.owner.expired(); });
+  next_.waiters.empty() ? void(next_.scope = scope) : widen(next_.scope, scope);
+  next_.waiters.push_back({std::move(owner), std::move(ended), std::move(delay)});
+  if (running_.waiters.empty()) next_round_.set(kLongAgo);
 }
 
-Result<> KernelWrites::check_visible() {
-  // Settled at the start, so that a failure later is never taken for a reason not to wait.
-  static const bool kVisible = io_rings::visible() && borrowers::visible();
-  if (kVisible) return {};
-  return failure(
-      "the kernel's threads are hidden, or their stacks are, so a dead holder's writes cannot all "
-      "be awaited: run tenured as root, in the host's PID namespace");
-}
-
-void KernelWrites::await(std::weak_ptr<void> owner, std::function<void()> ended, Delay delay) {
-  std::erase_if(waiting_, [](const Waiter& waiter) { return waiter.owner.expired(); });
-  waiting_.push_back({std::move(owner), std::move(ended), std::move(delay)});
-  if (served_.empty()) next_step_.set(kLongAgo);
-}
-
-void KernelWrites::run_step() {
+void KernelWrites::run_round() {
   // A round that has begun may have passed a later waiter's writes.
-  if (served_.empty()) {
-    served_.swap(waiting_);
-    cause_->set("a search of this host's tasks");
+  if (running_.waiters.empty()) {
+    running_ = std::exchange(next_, {});
+    cause_->set("a search for its writes");
     next_telling_.set(host_now() + kTellEvery);
   }
   overdue_.set(host_now() + 5s);
-  threads_.run(IoThreads::Turn::kLater, [this, cause = cause_, step = step_] {
-    const Result<> result = run(step, [&](const std::string& text) { cause->set(text); });
-    return [this, result] { end_step(result); };
-  });
+  const auto end = lifetime_.guard([this](const Result<bool>& result) { end_round(result); });
+  threads_.run(IoThreads::Turn::kLater,
+               [end, writes = late_writes_, scope = running_.scope, cause = cause_] {
+                 const Result<bool> result =
+                     writes->await(scope, [&](const std::string& text) { cause->set(text); });
+                 return [end = end, result]() mutable { end(result); };
+               });
 }
 
-void KernelWrites::end_step(const Result<>& result) {
+void KernelWrites::end_round(const Result<bool>& result) {
   overdue_.set(kNever);
   if (!result) {
-    const std::string cause = "proof that its writes have ended: " + result.error();
-    if (cause != cause_->get())
+    if (std::exchange(last_failure_, result.error()) != result.error())
       loop_.log(LogLevel::kWarning, "ended holders' leases stay held for now: " + result.error());
-    cause_->set(cause);
-    return next_step_.set(host_now() + 1s);
+    cause_->set("proof that its writes have ended: " + result.error());
+    return next_round_.set(host_now() + 1s);
   }
-  if (++step_ < kSteps.size()) return run_step();
-  step_ = 0;
+  last_failure_.clear();
   next_telling_.set(kNever);
-  if (!waiting_.empty()) next_step_.set(kLongAgo);
-  for (const Waiter& waiter : std::exchange(served_, {})) {
-    if (!waiter.owner.expired()) waiter.ended();
+  if (!next_.waiters.empty()) next_round_.set(kLongAgo);
+  for (const Waiter& waiter : std::exchange(running_.waiters, {})) {
+    if (!waiter.owner.expired()) waiter.ended(*result);
   }
 }
 
 void KernelWrites::tell_waiters() {
   const std::string cause = cause_->get();
-  for (std::vector<Waiter>* waiters : {&served_, &waiting_}) {
-    for (Waiter& waiter : *waiters) {
+  for (Round* round : {&running_, &next_}) {
+    for (Waiter& waiter : round->waiters) {
       if (!waiter.owner.expired() && waiter.told != cause) waiter.delay(waiter.told = cause);
     }
   }

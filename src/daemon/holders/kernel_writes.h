@@ -6,37 +6,41 @@
 #include <string>
 #include <vector>
 
-#include "base/result.h"
-#include "daemon/holders/delay.h"
+#include "daemon/holders/late_writes.h"
 #include "platform/event_loop.h"
 #include "platform/io_threads.h"
+#include "platform/lifetime.h"
 
 namespace tenure {
 
-// Waits for the writes that the kernel makes after their process has gone: dirty pages, the
-// requests of AIO and io_uring, and those on their way to a server. Linux does not say whose they
-// are, so it waits for everyone's.
+// A queue of waits for LateWrites, which it runs off the event loop. Those that are asked for
+// together share one round, so holders that must not hold each other up need a queue each.
 //
-// It keeps nothing that a restart could lose. Waits that are asked for together share one round.
+// It keeps nothing that a restart could lose.
 class KernelWrites {
  public:
-  KernelWrites(EventLoop& loop, IoThreads& threads);
+  // Hears what LateWrites::await returned.
+  using Ended = std::function<void(bool shared_storage)>;
 
-  // Fails, with the remedy, if this process cannot see them all. It then waits for those it can.
-  static Result<> check_visible();
+  KernelWrites(EventLoop& loop, IoThreads& threads, std::shared_ptr<LateWrites> late_writes)
+      : loop_(loop), threads_(threads), late_writes_(std::move(late_writes)) {}
 
   // Runs `ended` once all that are pending now have ended, unless `owner` has expired by then.
   // Meanwhile `delay` hears each new cause, if the wait is long enough to notice.
-  void await(std::weak_ptr<void> owner, std::function<void()> ended, Delay delay);
+  void await(const LateWrites::Scope& scope, std::weak_ptr<void> owner, Ended ended, Delay delay);
 
  private:
   struct Waiter {
     std::weak_ptr<void> owner;
-    std::function<void()> ended;
+    Ended ended;
     Delay delay;
     std::string told;
   };
-  // What the step waits for now. Its thread may outlive this object.
+  struct Round {
+    LateWrites::Scope scope;
+    std::vector<Waiter> waiters;
+  };
+  // What the round waits for now. Its thread may outlive this object.
   class Cause {
    public:
     void set(std::string text);
@@ -47,20 +51,22 @@ class KernelWrites {
     std::string text_;
   };
 
-  void run_step();
-  void end_step(const Result<>& result);
+  void run_round();
+  void end_round(const Result<bool>& result);
   void tell_waiters();
   void report_delay();
 
   EventLoop& loop_;
   IoThreads& threads_;
-  std::vector<Waiter> waiting_;
-  std::vector<Waiter> served_;  // By the round that is under way.
-  size_t step_ = 0;
+  std::shared_ptr<LateWrites> late_writes_;
+  Round next_;
+  Round running_;
+  std::string last_failure_;
   std::shared_ptr<Cause> cause_ = std::make_shared<Cause>();
-  Alarm next_step_{loop_.io(), [this] { run_step(); }};
+  Alarm next_round_{loop_.io(), [this] { run_round(); }};
   Alarm next_telling_{loop_.io(), [this] { tell_waiters(); }};
   Alarm overdue_{loop_.io(), [this] { report_delay(); }};
+  Lifetime lifetime_;
 };
 
 }  // namespace tenure

@@ -7,7 +7,7 @@
 #include <array>
 #include <string_view>
 
-#include "daemon/holders/procfs.h"
+#include "platform/clock.h"
 
 namespace tenure {
 namespace {
@@ -30,12 +30,12 @@ LostWrites::LostWrites(asio::io_context& io) : log_(io) {
   follow();
 }
 
-std::optional<uint64_t> LostWrites::recent() {
-  constexpr uint64_t kSeconds = 300;
+bool LostWrites::any_lately(uint64_t since_us) {
   if (log_.is_open()) catch_up();
-  const bool is_recent =
-      last_ && procfs::ticks_since_boot() < *last_ + kSeconds * sysconf(_SC_CLK_TCK);
-  return is_recent ? last_ : std::nullopt;
+  if (!last_) return false;
+  const Duration age = boot_time() - *last_;
+  return age < 300s &&
+         static_cast<uint64_t>((read_clock(CLOCK_REALTIME) - age).count()) >= since_us;
 }
 
 void LostWrites::follow() {
@@ -55,10 +55,10 @@ void LostWrites::catch_up() {
     const ssize_t bytes = read(log_.native_handle(), record.data(), record.size());
     if (bytes == 0 || (bytes < 0 && errno != EPIPE)) return;
     if (bytes < 0 || tells_of_a_lost_write({record.data(), static_cast<size_t>(bytes)}))
-      last_ = procfs::ticks_since_boot();
+      last_ = boot_time();
   }
   lseek(log_.native_handle(), 0, SEEK_END);
-  last_ = procfs::ticks_since_boot();
+  last_ = boot_time();
 }
 
 }  // namespace tenure

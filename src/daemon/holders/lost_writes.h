@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/time.h"
 #include "platform/lifetime.h"
 
 namespace tenure {
@@ -17,15 +18,15 @@ class LostWrites {
  public:
   explicit LostWrites(asio::io_context& io);
 
-  // When the last one was noticed, in clock ticks since boot, if that was in the last minutes.
-  std::optional<uint64_t> recent();
+  // Whether one was noticed in the last minutes, and since that time by the wall clock.
+  bool any_lately(uint64_t since_us);
 
  private:
   void follow();
   void catch_up();
 
   asio::posix::stream_descriptor log_;
-  std::optional<uint64_t> last_;
+  std::optional<Duration> last_;  // Since boot.
   Lifetime lifetime_;
 };
 

@@ -2,20 +2,23 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
+#include <unordered_set>
 #include <vector>
 
 #include "daemon/turns.h"
 #include "platform/alarm.h"
+#include "platform/io_threads.h"
 
 namespace tenure {
 
 // Clients' sockets to earlier daemons. Whoever has one is a holder, but nothing is left at this
-// end to see the hang-up, so it is looked for in /proc/net/unix. That list can be long, so all who
-// wait share each look.
+// end to see the hang-up, so it is looked for in each network namespace's /proc/net/unix. Those
+// lists can be long, so all who wait share each look.
 class OldSockets {
  public:
-  OldSockets(asio::io_context& io, Turns& turns)
-      : turns_(turns), next_look_(io, [this] { look(); }) {}
+  OldSockets(asio::io_context& io, Turns& turns, IoThreads& threads)
+      : turns_(turns), threads_(threads), next_look_(io, [this] { look(); }) {}
 
   // Runs `closed`, perhaps at once, when no process has any of these inodes.
   void await_closed(std::vector<uint64_t> inodes, std::function<void()> closed);
@@ -26,10 +29,15 @@ class OldSockets {
     std::function<void()> closed;
   };
 
+  using Inodes = std::unordered_set<uint64_t>;
+
   void look();
+  void judge(const std::optional<Inodes>& open);
 
   Turns& turns_;
+  IoThreads& threads_;
   std::vector<Waiter> waiting_;
+  std::vector<Waiter> looked_for_;  // By the look that is under way.
   Time looked_ = kLongAgo;
   Alarm next_look_;
 };

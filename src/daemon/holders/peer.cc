@@ -1,6 +1,7 @@
 #include "daemon/holders/peer.h"
 
 #include "daemon/holders/procfs.h"
+#include "platform/clock.h"
 
 namespace tenure {
 namespace {
@@ -9,6 +10,16 @@ namespace {
 constexpr int kKillRounds = 20;
 
 }  // namespace
+
+Peers::Peers(EventLoop& loop, Turns& turns, Users& users,
+             const std::vector<std::string>& lock_disks)
+    : loop_(loop),
+      turns_(turns),
+      users_(users),
+      late_writes_(std::make_shared<LateWrites>(lock_disks)) {
+  if (const Result<> visible = LateWrites::check_visible(); !visible)
+    loop_.log(LogLevel::kWarning, visible.error());
+}
 
 Result<std::unique_ptr<Peer>> Peers::of_client(const ucred& credentials) {
   if (credentials.pid == 0) return failure("the client is outside tenured's PID namespace");
@@ -32,7 +43,9 @@ Result<std::unique_ptr<Peer>> Peers::open(pid_t pid, uid_t uid) {
 
   const auto [low, high] = mark->value_or(wire::Mark());
   const HolderId id{pid, procfs::ticks_since_boot(), uid, low, high};
-  return std::unique_ptr<Peer>(new Peer(*this, id, std::move(*process)));
+  std::unique_ptr<Peer> peer(new Peer(*this, id, std::move(*process)));
+  peer->since_us_ = read_clock(CLOCK_REALTIME_COARSE).count();
+  return peer;
 }
 
 Result<std::unique_ptr<Peer>> Peers::adopt(const HolderId& id) {
@@ -117,15 +130,24 @@ void Peer::look_for_survivors() {
 }
 
 void Peer::on_writes_ended(std::function<void()> ended, Delay delay) {
-  peers_.kernel_writes_.await(lifetime_.watch(), std::move(ended), std::move(delay));
+  on_writes_ended(
+      {.written = {.since_us = since_us_}}, [ended = std::move(ended)](bool) { ended(); },
+      std::move(delay));
 }
 
-void Peer::ask_if_writes_failed(const std::function<void(bool)>& answer) {
-  const std::optional<uint64_t> lost = peers_.lost_writes_.recent();
-  if (!lost) return answer(false);
-  peers_.threads_.run(IoThreads::Turn::kFirst, [answer, lost, pid = pid()] {
-    return [answer, failed = procfs::started(pid) <= lost] { answer(failed); };
-  });
+// Those that may have written anywhere wait for the same things, so they share the work.
+void Peer::on_writes_ended(const LateWrites::Scope& scope, std::function<void(bool)> ended,
+                           Delay delay) {
+  const bool apart = scope.runs() || scope.written.device_folder != 0;
+  if (apart && !own_writes_) {
+    own_writes_ =
+        std::make_unique<KernelWrites>(peers_.loop_, peers_.writers_threads_, peers_.late_writes_);
+  }
+  auto judge = [this, since_us = scope.written.since_us, ended = std::move(ended)](bool shared) {
+    ended(shared && peers_.lost_writes_.any_lately(since_us));
+  };
+  (apart ? *own_writes_ : peers_.kernel_writes_)
+      .await(scope, lifetime_.watch(), std::move(judge), std::move(delay));
 }
 
 void Peer::on_sockets_closed(std::vector<uint64_t> inodes, std::function<void()> closed) {

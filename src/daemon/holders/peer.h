@@ -12,6 +12,7 @@
 #include "daemon/holders/holder_id.h"
 #include "daemon/holders/kernel_writes.h"
 #include "daemon/holders/lost_writes.h"
+#include "daemon/holders/networks.h"
 #include "daemon/holders/old_sockets.h"
 #include "daemon/holders/process.h"
 #include "daemon/holders/users.h"
@@ -41,12 +42,13 @@ class Peer {
   void on_exit(std::function<void()> exited);
   // Runs when its descendants have exited too.
   void on_all_gone(std::function<void()> gone);
-  // Runs when the kernel has ended the writes that it now has from exited processes, or in its
-  // cache, but never from inside this call. `delay` is as in KernelWrites.
+  // Runs when the kernel has ended the writes that a failed holder can have left with it, but never
+  // from inside this call. `delay` is as in KernelWrites.
   void on_writes_ended(std::function<void()> ended, Delay delay = [](const std::string&) {});
-  // Says, perhaps at once, whether any write from this host's cache has failed lately, and since
-  // the process started.
-  void ask_if_writes_failed(const std::function<void(bool)>& answer);
+  // The same for a holder that has said more. `ended` hears whether a write from this host's cache
+  // that may be the holder's has failed lately.
+  void on_writes_ended(const LateWrites::Scope& scope, std::function<void(bool failed)> ended,
+                       Delay delay);
   // As in OldSockets.
   void on_sockets_closed(std::vector<uint64_t> inodes, std::function<void()> closed);
   void kill_all();
@@ -70,8 +72,12 @@ class Peer {
   Charge connection_{user_, Users::kConnections};
   std::unique_ptr<Process> process_;
   std::optional<wire::Mark> mark_;
+  networks::Pin network_ = networks::pin_that_of(id_.pid);
   Cgroups::Enclosure enclosure_;
   bool enclosed_ = false;
+  uint64_t since_us_ =
+      0;  // When it came, by the wall clock, or 0 if that was to an earlier daemon.
+  std::unique_ptr<KernelWrites> own_writes_;
   std::vector<std::function<void()>> exited_;
   std::unique_ptr<Process> survivor_;
   std::function<void()> gone_;
@@ -82,7 +88,9 @@ class Peer {
 // Makes peers, and outlives them.
 class Peers {
  public:
-  Peers(EventLoop& loop, Turns& turns, Users& users) : loop_(loop), turns_(turns), users_(users) {}
+  // `lock_disks` are the addresses of the daemon's own disks.
+  Peers(EventLoop& loop, Turns& turns, Users& users,
+        const std::vector<std::string>& lock_disks = {});
 
   // The process at the other end of a connection.
   Result<std::unique_ptr<Peer>> of_client(const ucred& credentials);
@@ -100,10 +108,13 @@ class Peers {
   Turns& turns_;
   Users& users_;
   Census census_{loop_, turns_};
-  OldSockets old_sockets_{loop_.io(), turns_};
   IoThreads threads_{loop_.io()};
+  OldSockets old_sockets_{loop_.io(), turns_, threads_};
   Cgroups cgroups_{loop_, threads_};
-  KernelWrites kernel_writes_{loop_, threads_};
+  std::shared_ptr<LateWrites> late_writes_;
+  KernelWrites kernel_writes_{loop_, threads_, late_writes_};
+  // Each holder that waits for a stalled device of its own keeps one.
+  IoThreads writers_threads_{loop_.io(), {.threads = 256, .later = 256}};
   LostWrites lost_writes_{loop_.io()};
 };
 

@@ -15,6 +15,7 @@
 #include <thread>
 #include <vector>
 
+#include "daemon/holders/networks.h"
 #include "platform/clock.h"
 #include "platform/small_files.h"
 
@@ -120,11 +121,16 @@ bool list_family(uint8_t family, Listing& listing) {
   return more == MNL_CB_STOP;
 }
 
-Result<Sockets> list(const Scope& scope) {
+Result<Sockets> list(const Scope& scope) try {
   Listing listing{scope};
-  if (list_family(AF_INET, listing) && list_family(AF_INET6, listing)) return listing.sockets;
-  return failure("cannot list this host's TCP sockets, for which it needs tcp_diag: {}",
-                 std::strerror(errno));
+  const auto add_network = [&]() -> Result<> {
+    if (list_family(AF_INET, listing) && list_family(AF_INET6, listing)) return {};
+    return failure("cannot list this host's TCP sockets, for which it needs tcp_diag: {}",
+                   std::strerror(errno));
+  };
+  return networks::visit_each(add_network).map([&] { return std::move(listing.sockets); });
+} catch (const std::system_error& error) {
+  return failure("{}", error.what());
 }
 
 // Returns whether they have delivered what they have now, or given up, by the deadline.

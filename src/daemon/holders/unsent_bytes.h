@@ -1,6 +1,6 @@
 #pragma once
 
-// The bytes that TCP has yet to deliver to storage servers.
+// The bytes that TCP has yet to deliver to storage servers, in any network namespace.
 //
 // Closing a socket does not take back what was written to it. So a killed program that is its own
 // NBD, iSCSI, NFS or Ceph client, as QEMU can be, still writes once the network is back.

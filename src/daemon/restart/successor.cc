@@ -8,9 +8,11 @@
 #include <fstream>
 #include <thread>
 
+#include "daemon/holders/block_devices.h"
 #include "daemon/sessions/client_socket.h"
 #include "platform/file_descriptor.h"
 #include "platform/processes.h"
+#include "platform/small_files.h"
 
 namespace tenure {
 namespace {
@@ -20,6 +22,7 @@ constexpr Duration kPatienceWithThreads = 5s;
 
 // Names the uninterruptible sleep that the thread is in, if any, by how often it has slept.
 std::optional<std::string> deep_sleep(const std::filesystem::path& thread) {
+  if (first_line(thread / "comm") == block_devices::kWaitingThread) return std::nullopt;
   std::ifstream status(thread / "status");
   for (std::string line; std::getline(status, line);) {
     if (line.starts_with("State:") && !line.starts_with("State:\tD")) break;
@@ -28,7 +31,7 @@ std::optional<std::string> deep_sleep(const std::filesystem::path& thread) {
   return std::nullopt;
 }
 
-// An exec waits for every thread, and the kernel gives up no request to a device that hangs.
+// An exec waits for every thread, and one that reads or writes a file may hang in the kernel.
 Result<> check_threads() {
   std::error_code error;
   for (std::filesystem::directory_iterator thread("/proc/self/task", error), end; thread != end;

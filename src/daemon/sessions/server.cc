@@ -17,7 +17,7 @@ constexpr size_t kBufferedBytes = 128 << 20;
 size_t make_room_for_sessions() {
   constexpr size_t kMostSessions = 2 * kMaxLeasesPerHost;
   constexpr size_t kOwnDescriptors = 64;
-  constexpr size_t kDescriptorsPerSession = 3;  // Its socket, its process and one survivor.
+  constexpr size_t kDescriptorsPerSession = 3;  // Its socket, its network, and a process.
 
   const size_t spare = std::max<size_t>(raise_file_limit(), kOwnDescriptors) - kOwnDescriptors;
   return std::min(spare / kDescriptorsPerSession, kMostSessions);
@@ -32,12 +32,14 @@ void turn_away(UnixSocket& socket, const std::string& why) {
 
 }  // namespace
 
-Server::Server(EventLoop& loop, Host& host, UnixAcceptor acceptor)
+Server::Server(EventLoop& loop, Host& host, UnixAcceptor acceptor,
+               const std::vector<std::string>& disks)
     : loop_(loop),
       host_(host),
       max_sessions_(make_room_for_sessions()),
       users_({max_sessions_, kMaxLeasesPerHost, Host::kMaxOpenReports, kBufferedBytes,
               kMaxWatchedLeases}),
+      peers_(loop, turns_, users_, disks),
       listener_(loop.io(), std::move(acceptor), [this](UnixSocket socket) {
         if (const Result<> admitted = admit(socket); !admitted) turn_away(socket, admitted.error());
       }) {}

@@ -14,7 +14,8 @@ namespace tenure {
 // Accepts clients, and keeps a session for each.
 class Server {
  public:
-  Server(EventLoop& loop, Host& host, UnixAcceptor acceptor);
+  // `disks` are the addresses of the lock disks.
+  Server(EventLoop& loop, Host& host, UnixAcceptor acceptor, const std::vector<std::string>& disks);
 
   // Adopts the last daemon's holders, and releases what none of them had. Call it first.
   Result<> restore();
@@ -31,7 +32,7 @@ class Server {
   size_t max_sessions_;
   Turns turns_{loop_.io()};
   Users users_;
-  Peers peers_{loop_, turns_, users_};
+  Peers peers_;
   Wards wards_{loop_, host_, turns_, peers_};
   Session::Absentees absentees_;
   // Each holder of the last daemon's may connect once beyond the limits.

@@ -62,8 +62,10 @@ class Session {
     uint64_t number = 0;   // Counts this client's grants.
     Places::Taken places;  // Each share counts, or a user could fill the daemon's memory with them.
     bool has_image = true;
-    // The client has released it with its writes aborted, and the kernel may still have some.
+    // The client has given it up, and the kernel may still have some of its writes.
     bool ending = false;
+    bool offering = false;                        // It is then to be offered, and not released.
+    std::vector<std::function<void()>> closings;  // Of that offer, before it was made.
   };
   struct OpenOffer {
     Generation generation = 0;
@@ -123,9 +125,14 @@ class Session {
   std::optional<Grant> give_up(const std::string& lease);
   void release_now(const std::string& lease, ImageWrites writes, wire::Done& reply,
                    const std::function<void()>& done);
-  void release_after_kernel(const std::string& lease, uint64_t number,
-                            const std::shared_ptr<wire::Done>& reply,
-                            const std::function<void()>& done);
+  void offer_now(const std::string& lease, bool shared, wire::Done& reply,
+                 const std::function<void()>& done);
+  void close_offer(const std::string& lease, const std::function<void()>& done);
+  void end_after_kernel(const std::string& lease, Grant& grant, const LateWrites::Scope& scope,
+                        const std::shared_ptr<wire::Done>& reply,
+                        const std::function<void()>& done);
+  void end_grant(const std::string& lease, const Grant& grant, ImageWrites writes, bool failed,
+                 wire::Done& reply, const std::function<void()>& done);
   void resume_releases();
   std::optional<Grant> take_out(const std::string& lease, uint64_t number);
   void end_undecided(wire::Id id, const Error& error);

@@ -47,7 +47,7 @@ void Session::note_client() {
 void Session::note_grant(const std::string& lease, const Grant& grant) {
   host_.notebook().put(Kind::kGrant, numbered(key_, grant.number), lease, grant.generation,
                        grant.request, grant.index, grant.shared, grant.number, grant.has_image,
-                       grant.ending);
+                       grant.ending, grant.offering);
   if (!noted_) note_client();
 }
 
@@ -84,7 +84,7 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
     std::string lease;
     Grant grant;
     note.get(lease, grant.generation, grant.request, grant.index, grant.shared, grant.number,
-             grant.has_image, grant.ending);
+             grant.has_image, grant.ending, grant.offering);
     grants_made_ = grant.number;
     host_.claim({lease, grant.generation});
     host_.monitor().leases().began(
@@ -188,11 +188,11 @@ bool Session::is_new(wire::Id id, const std::vector<std::string>& leases,
   const auto step_done = answer_after(leases.size() + offers.size() + 1, reply);
   for (const std::string& lease : leases) {
     const auto await =
-        lifetime_.guard([this, lease, step_done] { host_.await_written(lease, step_done); });
-    // The kernel's waiters are served in order, so this comes after that grant's release.
+        lifetime_.guard([this, lease, step_done](bool) { host_.await_written(lease, step_done); });
+    // Waiters for the same scope are served in order, so this comes after that grant's release.
     const auto [first, end] = held_.equal_range(lease);
     if (std::any_of(first, end, [](const auto& held) { return held.second.ending; })) {
-      peer_->on_writes_ended(await);
+      peer_->on_writes_ended({.may_run = true}, await, [](const std::string&) {});
     } else {
       host_.await_written(lease, step_done);
     }

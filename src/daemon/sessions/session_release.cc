@@ -8,6 +8,16 @@
 #include "wire/translate.h"
 
 namespace tenure {
+namespace {
+
+using Scope = LateWrites::Scope;
+
+Error lost_write_error() {
+  return {ErrorCode::kUnavailable,
+          "a write from this host's page cache has failed, and may yet land"};
+}
+
+}  // namespace
 
 void Session::handle(wire::Release& request) {
   const wire::Id id = request.id;
@@ -18,29 +28,37 @@ void Session::handle(wire::Release& request) {
   const auto reply = std::make_shared<wire::Done>(id);
   const auto step_done = answer_after(request.leases.size() + request.offers.size() + 1, reply);
   const auto writes = request.writes_ended ? ImageWrites::kEnded : ImageWrites::kAborted;
+  const Scope scope{
+      .holder = request.writes_ended ? LateWrites::Holder::kRunning : LateWrites::Holder::kFailed,
+      .written = request.written.value_or(wire::Written()),
+      .may_run = true};
   for (const std::string& lease : request.leases) {
     Grant* const grant = oldest_in_use(lease);
     if (grant == nullptr) {
       step_done();
-    } else if (writes == ImageWrites::kAborted && grant->has_image) {
-      grant->ending = true;
-      note_grant(lease, *grant);
-      release_after_kernel(lease, grant->number, reply, step_done);
+    } else if (grant->has_image && (!request.writes_ended || (request.written && !grant->shared))) {
+      end_after_kernel(lease, *grant, scope, reply, step_done);
     } else {
       give_up(lease);
       release_now(lease, writes, *reply, step_done);
     }
   }
-  for (const std::string& lease : request.offers) {
-    const auto offer = offered_.extract(lease);
-    if (offer) note_offer(lease);
-    // The host closes a taken offer by itself, and may be halfway through that.
-    if (!offer ||
-        !host_.close_offer(lease, offer.mapped().generation, with_places(lease, step_done)))
-      host_.await_written(lease, step_done);
-  }
+  for (const std::string& lease : request.offers) close_offer(lease, step_done);
   note_client();
   step_done();
+}
+
+void Session::close_offer(const std::string& lease, const std::function<void()>& done) {
+  if (const auto held = held_.find(lease); held != held_.end() && held->second.offering) {
+    held->second.offering = false;
+    held->second.closings.push_back(done);
+    return note_grant(lease, held->second);
+  }
+  const auto offer = offered_.extract(lease);
+  if (offer) note_offer(lease);
+  // The host closes a taken offer by itself, and may be halfway through that.
+  if (!offer || !host_.close_offer(lease, offer.mapped().generation, with_places(lease, done)))
+    host_.await_written(lease, done);
 }
 
 void Session::handle(wire::Offer& request) {
@@ -59,33 +77,43 @@ void Session::handle(wire::Offer& request) {
   const auto reply = std::make_shared<wire::Done>(id);
   const auto step_done = answer_after(leases.size() + 1, reply);
   for (const std::string& lease : leases) {
-    const bool shared = give_up(lease)->shared;
-    log_end(lease, Ending::kOffered);
-    if (const Result<Generation> offered =
-            host_.offer(lease, step_done, peer_->user().for_offers())) {
-      offered_[lease] = {*offered, shared};
-      note_offer(lease);
+    Grant& grant = *oldest_in_use(lease);
+    if (request.written && grant.has_image && !grant.shared) {
+      grant.offering = true;
+      end_after_kernel(lease, grant, {LateWrites::Holder::kRunning, *request.written}, reply,
+                       step_done);
     } else {
-      reply->error = Error{ErrorCode::kUnavailable, offered.error()};
-      step_done();
+      offer_now(lease, give_up(lease)->shared, *reply, step_done);
     }
   }
   note_client();
   step_done();
 }
 
+void Session::offer_now(const std::string& lease, bool shared, wire::Done& reply,
+                        const std::function<void()>& done) {
+  log_end(lease, Ending::kOffered);
+  const Result<Generation> offered = host_.offer(lease, done, peer_->user().for_offers());
+  if (!offered) {
+    reply.error = Error{ErrorCode::kUnavailable, offered.error()};
+    return done();
+  }
+  offered_[lease] = {*offered, shared};
+  note_offer(lease);
+}
+
 void Session::handle(wire::Flush& request) {
   const wire::Id id = request.id;
   if (std::exchange(flushing_, true))
     return refuse_if_failed(id, failure("a client may have one flush open"));
-  const auto answer = lifetime_.guard([this, id](bool failed) {
+  const auto answer = [this, id](bool failed) {
     flushing_ = false;
-    if (!failed) return connection_.send(wire::Done{id});
-    connection_.send(
-        wire::Done{id, Error{ErrorCode::kUnavailable,
-                             "a write from this host's page cache has failed, and may yet land"}});
-  });
-  peer_->on_writes_ended(lifetime_.guard([this, answer] { peer_->ask_if_writes_failed(answer); }));
+    connection_.send(failed ? wire::Done{id, lost_write_error()} : wire::Done{id});
+  };
+  const auto holder =
+      request.succeeded ? LateWrites::Holder::kSucceeded : LateWrites::Holder::kFailed;
+  peer_->on_writes_ended({holder, std::move(request.written)}, lifetime_.guard(answer),
+                         [](const std::string&) {});
 }
 
 void Session::release_now(const std::string& lease, ImageWrites writes, wire::Done& reply,
@@ -98,25 +126,42 @@ void Session::release_now(const std::string& lease, ImageWrites writes, wire::Do
 }
 
 // The grant stays held and noted meanwhile, so a successor waits too.
-void Session::release_after_kernel(const std::string& lease, uint64_t number,
-                                   const std::shared_ptr<wire::Done>& reply,
-                                   const std::function<void()>& done) {
-  const auto ended = [this, lease, number, reply, done] {
+void Session::end_after_kernel(const std::string& lease, Grant& grant, const Scope& scope,
+                               const std::shared_ptr<wire::Done>& reply,
+                               const std::function<void()>& done) {
+  grant.ending = true;
+  note_grant(lease, grant);
+  const auto writes =
+      scope.holder == LateWrites::Holder::kRunning ? ImageWrites::kEnded : ImageWrites::kAborted;
+  const auto ended = [this, lease, number = grant.number, writes, reply, done](bool failed) {
     if (host_.expired()) reply->error = expired_error();
-    if (host_.expired() || !take_out(lease, number)) return done();
-    release_now(lease, ImageWrites::kAborted, *reply, done);
+    const std::optional<Grant> given = host_.expired() ? std::nullopt : take_out(lease, number);
+    if (!given) return done();
+    end_grant(lease, *given, writes, failed, *reply, done);
     note_client();
     if (ended_ && held_.empty()) finished_();
   };
   const auto explain = [this, lease](const std::string& cause) { host_.keep_until(lease, cause); };
-  peer_->on_writes_ended(lifetime_.guard(ended), lifetime_.guard(explain));
+  peer_->on_writes_ended(scope, lifetime_.guard(ended), lifetime_.guard(explain));
 }
 
-// Those that an earlier daemon began.
+// A write that has `failed` may yet land, so only a drain can end the grant.
+void Session::end_grant(const std::string& lease, const Grant& grant, ImageWrites writes,
+                        bool failed, wire::Done& reply, const std::function<void()>& done) {
+  if (grant.offering && !failed && !ended_) return offer_now(lease, false, reply, done);
+  if (grant.offering && failed) reply.error = lost_write_error();
+  release_now(lease, failed ? ImageWrites::kAborted : writes, reply,
+              [done, closings = grant.closings] {
+                done();
+                for (const auto& closed : closings) closed();
+              });
+}
+
+// Those that an earlier daemon began. What their holders said of their writes is not kept.
 void Session::resume_releases() {
-  for (const auto& [lease, grant] : held_) {
-    if (grant.ending)
-      release_after_kernel(lease, grant.number, std::make_shared<wire::Done>(), [] {});
+  const Scope scope{.may_run = true};
+  for (auto& [lease, grant] : held_) {
+    if (grant.ending) end_after_kernel(lease, grant, scope, std::make_shared<wire::Done>(), [] {});
   }
 }
 

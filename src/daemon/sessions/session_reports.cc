@@ -31,7 +31,8 @@ void Session::handle(wire::Leave& request) {
 }
 
 void Session::handle(wire::RepairDisk& request) {
-  tend_disk(request.id, &Node::repair_disk, request.disk);
+  tend_disk(request.id, request.vacated ? &Node::repair_vacated_disk : &Node::repair_disk,
+            request.disk);
 }
 
 void Session::handle(wire::DeclareDiskGone& request) {

@@ -112,6 +112,11 @@ void DirectDisk::on_open(Result<std::shared_ptr<const Slots>> opened) {
   error_.clear();
   if (options_.tend_paths && !slots_->file().device().empty()) {
     keeper_.emplace(loop_, threads_, slots_->file().device(), [this] { return is_stuck(); });
+    guard_.emplace(loop_, threads_, slots_->file().device(), [this] {
+      const std::string reason = "a path now leads to another LUN, which may have been written to";
+      if (slots_) loop_.log(LogLevel::kError, path_ + ": " + reason);
+      disconnect(reason);
+    });
   }
   if (listener_) listener_();
 }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "platform/disks/lun_guard.h"
 #include "platform/disks/open_disk.h"
 #include "platform/disks/path_keeper.h"
 #include "platform/disks/slots.h"
@@ -29,6 +30,9 @@ class DirectDisk final : public Disk {
   void write(SectorNo first, Buffer data, std::function<void(Result<>)> done) override;
   // A write that the kernel has already cannot be stopped, so it ends with the kernel's result.
   void abort() override { let_go("aborted"); }
+  bool has_orphaned_writes() const override {
+    return options_.token && options_.token->has_orphans();
+  }
 
   uint64_t connection() const override { return slots_ ? connections_ : 0; }
   void on_connection_change(std::function<void()> listener) override {
@@ -77,6 +81,7 @@ class DirectDisk final : public Disk {
   Alarm reopen_;
   IoThreads threads_;
   std::optional<PathKeeper> keeper_;
+  std::optional<LunGuard> guard_;
   Lifetime lifetime_;
 };
 

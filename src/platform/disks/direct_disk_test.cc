@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 
 #include <fstream>
+#include <thread>
 
 #include "platform/disks/direct_disk.h"
 #include "platform/disks/loop_device.h"
@@ -252,9 +253,9 @@ class FaultyDeviceTest : public DirectDiskTest {
       GTEST_SKIP() << "this needs root, loop devices and FUSE";
     }
     ASSERT_EQ(mount("", "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
-    server_.emplace(std::vector<std::string>{"nbdkit", "-f", "--log=null", "-U", path("nbd"),
-                                             "--filter=error", "memory", "64M", "error-rate=1",
-                                             "error-file=" + path("fail")});
+    std::vector<std::string> command{"nbdkit", "-f", "--log=null", "-U", path("nbd")};
+    std::ranges::copy(plugin(), std::back_inserter(command));
+    server_.emplace(command);
     ASSERT_TRUE(listens(path("nbd")));
     fuse_.emplace(std::vector<std::string>{"nbdfuse", "-P", path("pid"), make_file("mount"),
                                            "--unix", path("nbd")});
@@ -269,17 +270,31 @@ class FaultyDeviceTest : public DirectDiskTest {
     umount2(path("mount").c_str(), MNT_DETACH);
   }
 
+  virtual std::vector<std::string> plugin() {
+    return {"--filter=error", "memory", "64M", "error-rate=1", "error-file=" + path("fail")};
+  }
+
   void stall() {
     server_->signal(SIGSTOP);
     run_for(200ms);
   }
+  // Counted from 0, in one of the device's files.
+  int statistic(const std::string& file, int field) {
+    std::ifstream numbers("/sys/block" + device_->path().substr(4) + "/" + file);
+    int number = 0;
+    for (int i = 0; i <= field; ++i) numbers >> number;
+    return number;
+  }
+  int reads_ended() { return statistic("stat", 0); }
+  int writes_in_flight() { return statistic("inflight", 1); }
   bool the_kernel_holds_writes(int count) {
-    return eventually([&] {
-      int reads = 0;
-      int writes = 0;
-      std::ifstream("/sys/block" + device_->path().substr(4) + "/inflight") >> reads >> writes;
-      return writes == count;
-    });
+    return eventually([&] { return writes_in_flight() == count; });
+  }
+  // The disk hears of nothing meanwhile.
+  static bool with_the_loop_still(const std::function<bool()>& condition) {
+    for (const Time end = host_now() + 30s; !condition() && host_now() < end;)
+      std::this_thread::sleep_for(5ms);
+    return condition();
   }
   // The device's queue is shorter than the limit on threads.
   static size_t threads_in_the_kernel() {
@@ -309,6 +324,28 @@ TEST_F(FaultyDeviceTest, AnAbortedWriteEndsWithTheKernelsResultAndNoSooner) {
   EXPECT_TRUE(outcomes_become({true}));
   EXPECT_EQ(*read(8).value(), *sectors(1, 1));
   EXPECT_TRUE(changes_.empty());
+}
+
+// The array may have restarted, and lost what it acknowledged on the old connection.
+TEST_F(FaultyDeviceTest, AWriteThatOutlivesItsConnectionFailsAndNoSooner) {
+  make_file("fail");
+  const int before = reads_ended();
+  disk_->read(100, 1, [](auto) {});
+  ASSERT_TRUE(with_the_loop_still([&] { return reads_ended() > before; }));
+  fs::remove(path("fail"));
+  server_->signal(SIGSTOP);
+  std::this_thread::sleep_for(200ms);
+  start_write(8, sectors(1, 1));
+  ASSERT_TRUE(with_the_loop_still([&] { return writes_in_flight() == 1; }));
+
+  ASSERT_TRUE(eventually([&] { return !changes_.empty(); }));
+  run_for(300ms);
+  EXPECT_TRUE(outcomes_.empty());
+  server_->signal(SIGCONT);
+  ASSERT_TRUE(eventually([&] { return !outcomes_.empty(); }));
+  EXPECT_THAT(outcomes_, ElementsAre(false));
+  ASSERT_TRUE(connects_as(2));
+  EXPECT_EQ(*read(8).value(), *sectors(1, 1));
 }
 
 TEST_F(FaultyDeviceTest, ManyWritesReachTheKernelAtOnceHoweverManyReadsHang) {
@@ -371,6 +408,18 @@ TEST_F(FaultyDeviceTest, AnErrorIsAReconnection) {
   fs::remove(path("fail"));
   ASSERT_TRUE(connects_as(2));
   EXPECT_TRUE(write(8, sectors(1, 1)));
+}
+
+class BadStartTest : public FaultyDeviceTest {
+  std::vector<std::string> plugin() override {
+    return {"eval", "get_size=echo 64M", "pwrite=cat > /dev/null",
+            "pread=if [ $4 = 0 ]; then echo EIO >&2; exit 1; fi; head -c $3 /dev/zero"};
+  }
+};
+
+TEST_F(BadStartTest, ADiskWhoseFirstSectorIsUnreadableIsStillOpened) {
+  EXPECT_TRUE(read(8192));
+  EXPECT_FALSE(read(0));
 }
 
 // Before Linux 6.5, a store to a page after a fork moves it from under a read that is in flight.

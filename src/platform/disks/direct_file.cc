@@ -6,10 +6,12 @@
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
 #include <system_error>
 
+#include "platform/deputy.h"
 #include "platform/disks/local_layers.h"
 
 namespace tenure {
@@ -83,17 +85,24 @@ Result<DirectFile> DirectFile::open(const std::string& path, const DiskOptions& 
   file.device_ = options.sysfs /
                  fmt::format("dev/block/{}:{}", major(identity->device), minor(identity->device));
   file.paths_ = std::make_unique<PathWatch>(file.device_);
+  file.token_ = options.token;
   if (options.read_only) return file;
   return check_layers(file.device_).map([&] { return std::move(file); });
 }
 
 IoResult DirectFile::read(uint64_t offset, std::span<uint8_t> into) const {
-  return conclude(pread(file_.get(), into.data(), into.size(), offset), into.size());
+  const std::array arguments{reinterpret_cast<long>(into.data()), std::ssize(into),
+                             static_cast<long>(offset)};
+  return conclude(token_ ? call_by_deputy(SYS_pread64, file_.get(), arguments)
+                         : pread(file_.get(), into.data(), into.size(), offset),
+                  into.size());
 }
 
 IoResult DirectFile::write(uint64_t offset, std::span<const uint8_t> data) const {
   const PathWatch::Look before = paths_ ? paths_->recent() : nullptr;
-  IoResult written = conclude(pwrite(file_.get(), data.data(), data.size(), offset), data.size());
+  const ssize_t moved = token_ ? write_by_deputy(file_.get(), data, offset, token_->fd())
+                               : pwrite(file_.get(), data.data(), data.size(), offset);
+  IoResult written = conclude(moved, data.size());
   if (!written || !before || !paths_->fresh()->lost_a_write_since(*before)) return written;
   return tl::make_unexpected(
       IoError{"a path broke during a write, and may yet deliver a copy of it", true, true});

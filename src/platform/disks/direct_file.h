@@ -62,6 +62,7 @@ class DirectFile {
   Identity identity_;
   std::filesystem::path device_;
   std::unique_ptr<PathWatch> paths_;
+  std::shared_ptr<const WriteToken> token_;
   size_t sector_bytes_ = 0;
 };
 

@@ -8,6 +8,10 @@ namespace tenure {
 
 Result<DiskList> DiskList::open(EventLoop& loop, const std::vector<std::string>& addresses,
                                 const DiskOptions& options) {
+  return open(addresses, [&](size_t place) { return open_disk(loop, addresses[place], options); });
+}
+
+Result<DiskList> DiskList::open(const std::vector<std::string>& addresses, const Opener& opener) {
   if (addresses.size() % 2 == 0 || addresses.size() > kMaxDisks) {
     return failure("a cluster has 1, 3 or 5 disks, not {}", addresses.size());
   }
@@ -15,7 +19,7 @@ Result<DiskList> DiskList::open(EventLoop& loop, const std::vector<std::string>&
   for (const std::string& address : addresses) {
     // The protocol finds the same disk under two spellings, from what is written on it.
     if (std::ranges::count(addresses, address) > 1) return failure("{} is listed twice", address);
-    auto disk = open_disk(loop, address, options);
+    auto disk = opener(list.disks_.size());
     if (!disk) return failure("{}", disk.error());
     list.disks_.push_back(std::move(*disk));
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -13,6 +14,9 @@ class DiskList {
  public:
   static Result<DiskList> open(EventLoop& loop, const std::vector<std::string>& addresses,
                                const DiskOptions& options = {});
+  // For a caller that opens each place's disk in its own way.
+  using Opener = std::function<Result<std::unique_ptr<Disk>>(size_t place)>;
+  static Result<DiskList> open(const std::vector<std::string>& addresses, const Opener& opener);
 
   std::vector<Disk*> pointers() const;
 

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "platform/disks/write_token.h"
 #include "protocol/disk.h"
 
 namespace tenure {
@@ -13,8 +14,12 @@ struct DiskOptions {
   size_t least_sector_bytes = kSectorBytes;
   // Ask only for the right to read. Every write then fails.
   bool read_only = false;
-  // Bring a block device's paths back soon after a cut. Only the daemon does.
+  // Bring a block device's paths back soon after a cut, and see that they lead to its LUN. Only the
+  // daemon does.
   bool tend_paths = false;
+  // For a daemon, which must be able to die or exec at any time. A block device's requests are then
+  // made by a deputy, and each write carries this.
+  std::shared_ptr<const WriteToken> token;
   std::filesystem::path sysfs = "/sys";
 };
 

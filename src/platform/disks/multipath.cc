@@ -7,9 +7,11 @@
 #include <scsi/scsi.h>
 #include <scsi/sg.h>
 #include <sys/ioctl.h>
+#include <sys/syscall.h>
 
 #include <array>
 
+#include "platform/deputy.h"
 #include "platform/disks/block_paths.h"
 #include "platform/file_descriptor.h"
 #include "platform/small_files.h"
@@ -31,21 +33,23 @@ std::string identification_of(const fs::path& path) {
                     .dxfer_len = page.size(),
                     .dxferp = page.data(),
                     .cmdp = command.data()};
-  if (ioctl(device.get(), SG_IO, &request) != 0 || (request.info & SG_INFO_OK_MASK) != SG_INFO_OK)
+  if (!device ||
+      call_by_deputy(SYS_ioctl, device.get(), {SG_IO, reinterpret_cast<long>(&request)}) != 0 ||
+      (request.info & SG_INFO_OK_MASK) != SG_INFO_OK) {
     return "";
+  }
   return fmt::format("{:02x}", fmt::join(page, ""));
 }
 
-}  // namespace
-
-// A WWID is a digit for the kind of identifier, and then the identifier.
-bool Multipath::leads_to_its_lun(const fs::path& map, const fs::path& path) const {
-  const std::string wwid = wwid_of(map);
-  return wwid.size() > 16 && identification_of(path).find(wwid.substr(1)) != std::string::npos;
+// multipath puts a digit before it, for the kind of identifier, and Linux a word and a dot.
+std::string identifier_of(const fs::path& owner) {
+  if (is_multipath(owner)) return wwid_of(owner).erase(0, 1);
+  const std::string wwid = first_line(owner / "device/wwid");
+  return wwid.substr(wwid.find('.') + 1);
 }
 
 // libdevmapper would do this, but it is not safe in threads.
-void Multipath::reinstate(const fs::path& map, const fs::path& path) const {
+void tell(const fs::path& map, const std::string& verb, const fs::path& path) {
   struct Message {
     dm_ioctl header;
     uint64_t sector;
@@ -54,9 +58,27 @@ void Multipath::reinstate(const fs::path& map, const fs::path& path) const {
                        .data_size = sizeof(Message),
                        .data_start = offsetof(Message, sector)}};
   first_line(map / "dm/uuid").copy(message.header.uuid, sizeof message.header.uuid - 1);
-  ("reinstate_path " + first_line(path / "dev")).copy(message.text, sizeof message.text - 1);
+  (verb + " " + first_line(path / "dev")).copy(message.text, sizeof message.text - 1);
   const FileDescriptor control(open("/dev/" DM_DIR "/" DM_CONTROL_NODE, O_RDWR | O_CLOEXEC));
   ioctl(control.get(), DM_TARGET_MSG, &message);
+}
+
+}  // namespace
+
+Leads Multipath::leads(const fs::path& owner, const fs::path& path) const {
+  const std::string identifier = identifier_of(owner);
+  if (identifier.size() < 16 || !path.filename().string().starts_with("sd")) return Leads::kUnknown;
+  const std::string page = identification_of(path);
+  if (page.empty()) return Leads::kUnknown;
+  return page.find(identifier) != std::string::npos ? Leads::kToItsLun : Leads::kElsewhere;
+}
+
+void Multipath::fail(const fs::path& map, const fs::path& path) const {
+  tell(map, "fail_path", path);
+}
+
+void Multipath::reinstate(const fs::path& map, const fs::path& path) const {
+  tell(map, "reinstate_path", path);
 }
 
 }  // namespace tenure

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 
 namespace tenure {
+
+enum class Leads : uint8_t { kToItsLun, kElsewhere, kUnknown };
 
 // What root can ask of dm-multipath and its SCSI paths. Each is named by its folder in sysfs, and
 // each call may block.
@@ -10,9 +13,10 @@ class Multipath {
  public:
   virtual ~Multipath() = default;
 
-  // Whether the path answers, and still leads to the map's LUN.
-  virtual bool leads_to_its_lun(const std::filesystem::path& map,
-                                const std::filesystem::path& path) const;
+  // Asks the array. `owner` has the WWID that the path should have: its map, or else itself.
+  virtual Leads leads(const std::filesystem::path& owner, const std::filesystem::path& path) const;
+  // Keeps the map off the path. multipathd then rechecks its WWID.
+  virtual void fail(const std::filesystem::path& map, const std::filesystem::path& path) const;
   // Lets the map use the path. multipathd fails it again if it disagrees.
   virtual void reinstate(const std::filesystem::path& map, const std::filesystem::path& path) const;
 };

@@ -12,9 +12,11 @@ namespace {
 constexpr Duration kLeastBackOff = 16ms;
 constexpr Duration kMostBackOff = 500ms;
 constexpr Duration kLongestHandshake = 4s;
+// An array may have only two requests a second for this host, so unanswered probes thin out.
 constexpr Duration kProbeInterval = 500ms;
+constexpr Duration kLongestProbeInterval = 2s;
 // libnbd remembers an unanswered read until its connection closes.
-constexpr size_t kMostCarrierProbes = 16;
+constexpr size_t kMostCarrierProbes = 8;
 constexpr size_t kMostAnchorProbes = 256;
 
 // Short, to recover soon after a cut, but sometimes long, so that a slow server is reached too.
@@ -25,11 +27,12 @@ Duration handshake_patience(unsigned failures) {
 }  // namespace
 
 NbdDisk::NbdDisk(EventLoop& loop, std::string address, std::vector<std::string> uris,
-                 bool read_only)
+                 const DiskOptions& options)
     : loop_(loop),
       address_(std::move(address)),
       uris_(std::move(uris)),
-      read_only_(read_only),
+      read_only_(options.read_only),
+      token_(options.token),
       alarm_(loop.io(), [this] { on_alarm(); }) {
   open_anchor();
 }
@@ -174,12 +177,16 @@ void NbdDisk::open_carrier() {
     drop_carrier();
     retry_soon();
   };
-  carrier_ = dial({.ready = [this] { probe_carrier(); },
-                   .broken = broken,
-                   .stuck =
-                       [this] {
-                         if (trusted_) abort();
-                       }});
+  const auto ready = [this] {
+    alarm_.set(loop_.now() + kProbeInterval);
+    probe_anchor();
+  };
+  const auto stuck = [this] {
+    if (trusted_) return abort();
+    drop_carrier();
+    open_carrier();
+  };
+  carrier_ = dial({.ready = ready, .broken = broken, .stuck = stuck});
 }
 
 void NbdDisk::drop_carrier() {
@@ -191,13 +198,15 @@ void NbdDisk::drop_carrier() {
 // The anchor is probed only over a path that has just answered. A probe sent into a cut would be
 // lost for good, or TCP would retry it ever more slowly and at last break the connection.
 void NbdDisk::probe_carrier() {
-  may_probe_anchor_ = true;
-  alarm_.set(loop_.now() + kProbeInterval);
-  probe(*carrier_, [this] { probe_anchor(); });
+  const auto unanswered = static_cast<int64_t>(carrier_->unanswered());
+  alarm_.set(loop_.now() + std::min(kProbeInterval * (1 + 2 * unanswered), kLongestProbeInterval));
+  probe(*carrier_, [this, before = anchor_probes_] {
+    if (anchor_probes_ == before) probe_anchor();
+  });
 }
 
 void NbdDisk::probe_anchor() {
-  if (!std::exchange(may_probe_anchor_, false)) return;
+  ++anchor_probes_;
   if (anchor_->unanswered() >= kMostAnchorProbes) {
     return disconnect("the server answers new connections, but not the old one");
   }

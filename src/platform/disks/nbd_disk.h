@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "platform/disks/disk_options.h"
 #include "platform/disks/nbd_link.h"
 #include "platform/event_loop.h"
 #include "protocol/disk.h"
@@ -17,11 +18,14 @@ namespace tenure {
 class NbdDisk final : public Disk {
  public:
   // `uris` lead to one server, with no name to resolve.
-  NbdDisk(EventLoop& loop, std::string address, std::vector<std::string> uris, bool read_only);
+  NbdDisk(EventLoop& loop, std::string address, std::vector<std::string> uris,
+          const DiskOptions& options);
 
   void read(SectorNo first, uint32_t count, std::function<void(Result<Buffer>)> done) override;
   void write(SectorNo first, Buffer data, std::function<void(Result<>)> done) override;
   void abort() override;
+  // The last daemon may have reached this disk as a block device.
+  bool has_orphaned_writes() const override { return token_ && token_->has_orphans(); }
 
   uint64_t connection() const override { return connection_; }
   void on_connection_change(std::function<void()> listener) override {
@@ -58,6 +62,7 @@ class NbdDisk final : public Disk {
   std::string address_;
   std::vector<std::string> uris_;  // The one in use comes first.
   const bool read_only_;
+  const std::shared_ptr<const WriteToken> token_;
   std::unique_ptr<NbdLink> anchor_;
   std::unique_ptr<NbdLink> carrier_;
   std::list<NbdRequest> waiting_;  // For a trusted carrier.
@@ -71,7 +76,7 @@ class NbdDisk final : public Disk {
 
   uint64_t carrier_number_ = 0;
   bool trusted_ = false;
-  bool may_probe_anchor_ = false;
+  uint64_t anchor_probes_ = 0;
   unsigned failures_ = 0;  // Since a carrier was last trusted.
   Alarm alarm_;            // For the next step towards a trusted carrier.
   Lifetime lifetime_;

@@ -246,6 +246,22 @@ TEST_F(NbdDiskTest, RequestsWaitUntilTheIdleConnectionAnswers) {
   EXPECT_EQ(changes_, std::vector<uint64_t>{1});
 }
 
+// Each would hold up the host's next renewal, on an array that serves hosts by turns.
+TEST_F(NbdDiskTest, AnAbortCostsASlowServerFewProbes) {
+  connect({"--filter=log", "--filter=delay", "memory", "64M", "delay-read=3",
+           "logfile=" + path("log")});
+  const auto reads = [this] {
+    std::ifstream log(path("log"));
+    size_t count = 0;
+    for (std::string line; std::getline(log, line);) count += line.find(" Read id=") != line.npos;
+    return count;
+  };
+  const size_t before = reads();
+  disk_->abort();
+  ASSERT_TRUE(write(0, sectors(1, 1)));
+  EXPECT_LE(reads() - before, 6);
+}
+
 TEST_F(NbdDiskTest, AsksAgainAfterProbesFail) {
   connect({"--filter=error", "memory", "64M", "error-rate=1", "error-file=" + path("failing")});
   std::ofstream(path("failing")) << "";

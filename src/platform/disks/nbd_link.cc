@@ -76,6 +76,9 @@ void NbdLink::send(NbdRequest request) {
 std::list<NbdRequest> NbdLink::close() {
   cut_watch_.reset();
   nbd_close(std::exchange(nbd_, nullptr));
+  // Closing would reset it too, but not while a child that is starting has a copy.
+  const sockaddr nowhere{.sa_family = AF_UNSPEC};
+  if (socket_.is_open()) std::ignore = ::connect(socket_.native_handle(), &nowhere, sizeof nowhere);
   asio::error_code ignored;
   socket_.close(ignored);
   sent_.splice(sent_.begin(), finished_);

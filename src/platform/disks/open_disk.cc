@@ -6,18 +6,28 @@
 
 namespace tenure {
 
+Result<Route> find_route(const std::string& address) {
+  // A device may appear later, but any other word that names nothing is a mistyped address.
+  if (address.starts_with('/') || access(address.c_str(), F_OK) == 0) return Route{address};
+  asio::io_context io;
+  return resolve_nbd_uri(io, address);
+}
+
 Result<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& address,
                                         const DiskOptions& options) {
-  // A device may appear later, but any other word that names nothing is a mistyped address.
-  if (address.starts_with('/') || access(address.c_str(), F_OK) == 0) {
-    return std::make_unique<DirectDisk>(loop, address, options);
-  }
-  auto uris = resolve_nbd_uri(loop.io(), address);
-  if (!uris) return failure("{}", uris.error());
+  return find_route(address).and_then(
+      [&](Route route) { return open_disk(loop, address, std::move(route), options); });
+}
+
+Result<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& address, Route route,
+                                        const DiskOptions& options) {
+  const bool is_uri =
+      route.front().starts_with("nbd://") || route.front().starts_with("nbd+unix://");
+  if (!is_uri) return std::make_unique<DirectDisk>(loop, route.front(), options);
   if (options.least_sector_bytes > kSectorBytes) {
     return failure("{} is an NBD disk, whose sector size is its server's to choose", address);
   }
-  return std::make_unique<NbdDisk>(loop, address, std::move(*uris), options.read_only);
+  return std::make_unique<NbdDisk>(loop, address, std::move(route), options);
 }
 
 }  // namespace tenure

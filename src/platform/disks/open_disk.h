@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "platform/disks/disk_options.h"
@@ -9,6 +10,12 @@
 #include "protocol/disk.h"
 
 namespace tenure {
+
+// Where an address leads, with no name left to look up: a path, or one NBD URI for each
+// of a server's IP addresses.
+using Route = std::vector<std::string>;
+// It may wait for a name server.
+Result<Route> find_route(const std::string& address);
 
 // `address` is nbd://HOST[:PORT][/EXPORT], nbd+unix:///[EXPORT]?socket=PATH, or the path of a file
 // or block device.
@@ -18,5 +25,7 @@ namespace tenure {
 // callbacks unrun.
 Result<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& address,
                                         const DiskOptions& options = {});
+Result<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& address, Route route,
+                                        const DiskOptions& options);
 
 }  // namespace tenure

@@ -59,7 +59,7 @@ PathKeeper::Downs PathKeeper::reinstate_returned(const Multipath& multipath, con
     for (const fs::path& path : paths_of(map)) {
       if (!is_up(path)) {
         downs[path] = now;
-      } else if (downs.contains(path) && multipath.leads_to_its_lun(map, path)) {
+      } else if (downs.contains(path) && multipath.leads(map, path) == Leads::kToItsLun) {
         multipath.reinstate(map, path);
       }
     }

@@ -15,7 +15,9 @@ namespace {
 namespace fs = std::filesystem;
 
 struct CountingMultipath : Multipath {
-  bool leads_to_its_lun(const fs::path&, const fs::path&) const override { return same_lun; }
+  Leads leads(const fs::path&, const fs::path&) const override {
+    return same_lun ? Leads::kToItsLun : Leads::kElsewhere;
+  }
   void reinstate(const fs::path&, const fs::path& path) const override {
     ++(path.filename() == "sda" ? sda : others);
   }

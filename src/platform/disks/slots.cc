@@ -40,7 +40,9 @@ tl::expected<size_t, IoError> Slots::find_slot_bytes() const {
   const bool has_headers = file_.bytes() >= kWideHeadersAt + kWideHeadersBytes;
   const auto sample = scratch(kDiskStartBytes + (has_headers ? kWideHeadersBytes : 0));
   IoResult read = file_.read(0, sample.first(kDiskStartBytes));
-  if (read && has_headers) read = file_.read(kWideHeadersAt, sample.last(kWideHeadersBytes));
+  // A bad sector at the start must not keep a disk from being opened, and so from being mended.
+  if (!read) std::ranges::fill(sample, 0);
+  if (has_headers) read = file_.read(kWideHeadersAt, sample.last(kWideHeadersBytes));
   return read.map([&] { return slot_bytes_of(sample, blank_slot_bytes_); });
 }
 

@@ -70,6 +70,8 @@ void Board::absorb_marks(const Reading& reading) {
   learn(found);
   marks_seen_ = true;
   for (size_t place = 0; place < disks_.size(); ++place) {
+    // The comparers' counts keep rising, and nothing is lost with them.
+    if (copies[place]) copies[place]->compared = marks_.compared;
     if (reading.answered()[place]) pages_.back().lacking[place] = copies[place] != marks_;
   }
 }
@@ -143,9 +145,9 @@ bool Board::lacking(size_t place) const {
   return std::ranges::any_of(pages_, [&](const Page& page) { return page.lacking[place]; });
 }
 
-void Board::mend() {
-  for (Page& page : pages_) {
-    if (page.lacking.any()) make_due(page, page.lacking);
+void Board::mend(size_t part, size_t parts) {
+  for (size_t index = part % parts; index < pages_.size(); index += parts) {
+    if (Page& page = pages_[index]; page.lacking.any()) make_due(page, page.lacking);
   }
 }
 

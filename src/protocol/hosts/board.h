@@ -49,8 +49,8 @@ class Board {
 
   // Whether the disk was last seen to lack something known here.
   bool lacking(size_t place) const;
-  // Rewrites the pages that were last seen to lack something known here.
-  void mend();
+  // Rewrites the pages that were last seen to lack something known here: all, or one in `parts`.
+  void mend(size_t part = 0, size_t parts = 1);
 
  private:
   // One sector. The last is the marks'.

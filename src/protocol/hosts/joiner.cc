@@ -79,7 +79,9 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
     co_await wait_for_an_id();
     const Duration spread = kSpreadPerId * roster_.size() + back_off;
     co_await scheduler_.sleep(scheduler_.random_up_to(spread));
-    const std::optional<HostId> id = pick();
+    // Hosts that boot together would all go for the same one, so each does so only once.
+    std::optional<HostId> id = back_off == 0us ? pick_damaged() : std::nullopt;
+    if (!id) id = pick();
     if (!id) continue;
     const Time began = scheduler_.now();
     auto joined = co_await try_for(*id);
@@ -110,6 +112,16 @@ std::optional<HostId> Joiner::pick() const {
     if (!ids.empty()) return ids[scheduler_.random() % ids.size()];
   }
   return std::nullopt;
+}
+
+// Only an ID's holder can rewrite its bad sectors. The claim may lose the disk that has them.
+std::optional<HostId> Joiner::pick_damaged() const {
+  if (roster_.missed_a_replacement() ||
+      !disks_.is_everything(disks_.trusted() & disks_.answering()))
+    return std::nullopt;
+  const auto damaged = std::ranges::find_if(
+      candidates_, [this](HostId id) { return recovery_.is_damaged(id) && claimable(id, false); });
+  return damaged != candidates_.end() ? std::optional(*damaged) : std::nullopt;
 }
 
 std::vector<HostId> Joiner::every_id() const {

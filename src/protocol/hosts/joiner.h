@@ -27,6 +27,7 @@ class Joiner {
   Task<Result<std::unique_ptr<Membership>>> keep_trying();
   bool claimable(HostId id, bool half_closed) const;
   std::optional<HostId> pick() const;
+  std::optional<HostId> pick_damaged() const;
   std::vector<HostId> every_id() const;
   Task<> survey();
   Task<> wait_for_an_id();

@@ -61,8 +61,7 @@ Task<> Lookout::keep_sampling() {
 
     sampled_ = scheduler_.now();
     const auto [first, count] = own_block();
-    co_await roster_.read(Range{disks_.layout().pulse(first, 0), count},
-                          {From::kOne, Lane::kUrgent});
+    co_await roster_.read(Range{disks_.layout().pulse(first, 0), count}, From::kOne);
     ++samples_;
     has_sampled_.notify();
   }
@@ -81,28 +80,46 @@ Task<> Lookout::keep_judging() {
       co_await has_sampled_.wait(next);
       continue;
     }
+    const Time began = scheduler_.now();
+    const std::vector<HostId> ids = co_await confirm_lateness(began);
     // The proof of an expiry may itself be slow, and a false alarm costs only time.
-    for (const HostId id : ids_to_watch()) {
-      if (roster_.expiry_due(id) <= scheduler_.now()) roster_.announce_takeover(id);
+    for (const HostId id : ids) {
+      if (seems_dead(id, began)) roster_.announce_takeover(id);
     }
     // The watchers' clocks agree closely, and on a slow disk they would all give the verdict.
-    co_await scheduler_.sleep(stagger(scheduler_, watchers_, kTurnsInLatencies * disks_.latency()));
-    judged = scheduler_.now();
-    co_await judge_expiries(disks_, roster_, ids_to_watch());
+    co_await scheduler_.sleep(
+        stagger(scheduler_, watchers_, kTurnsInLatencies * disks_.latency_in_a_crowd()));
+    judged = began;
+    co_await judge_expiries(disks_, roster_, ids);
   }
 }
 
-// Reads the board, and by turns the records of each block, so that nothing gets very old.
+// On a busy disk it is more often this host that has fallen behind, as every other watcher has. So
+// judging, which is urgent, is only for hosts whose whole rings have been seen to stand still.
+Task<std::vector<HostId>> Lookout::confirm_lateness(Time now) {
+  const auto is_due = [&](HostId id) {
+    return std::min(roster_.expiry_due(id), roster_.verdict_due(id)) <= now;
+  };
+  std::vector<HostId> ids = ids_to_watch();
+  std::erase_if(ids, std::not_fn(is_due));
+  if (!std::ranges::all_of(ids, [this](HostId id) { return is_late(id, rings_followed_); }))
+    co_await follow_late_rings(now, Lane::kBallot);
+  std::erase_if(ids, std::not_fn(is_due));
+  co_return ids;
+}
+
+// Every few samples it reads the board, and by turns the records of each block, so that nothing
+// gets very old.
 Task<> Lookout::keep_up_with_the_rest() {
   const Layout& layout = disks_.layout();
   for (uint64_t chore = scheduler_.random() % kMaxHostIds;; ++chore) {
     const uint64_t due = samples_ + kSamplesPerChore;
-    co_await has_sampled_.until([&] { return samples_ >= due; });
-    co_await follow_late_rings();
+    while (samples_ < due) co_await look_into_next_sample();
     const auto [first, count] = block(chore);
     co_await roster_.read(Ranges(layout.board()).add({layout.record(first), count}),
                           {From::kOne, Lane::kHint});
-    roster_.board().mend();
+    // On a slow disk a page looks behind to many hosts, whose late writes would set it back again.
+    roster_.board().mend(chore, blocks_);
     adopt_stalled_drains();
     if (chore % kChoresPerLookAtDoors != 0) continue;
     const Block own = own_block();
@@ -111,14 +128,41 @@ Task<> Lookout::keep_up_with_the_rest() {
   }
 }
 
+Task<> Lookout::look_into_next_sample() {
+  co_await has_sampled_.until([this, seen = samples_] { return samples_ > seen; });
+  const Time sampled = sampled_;
+  const auto newly_late = [&](HostId id) {
+    return is_late(id, sampled) && !is_late(id, rings_followed_);
+  };
+  const auto seems_dead = [&](HostId id) { return this->seems_dead(id, sampled); };
+  const std::vector<HostId> ids = ids_to_watch();
+  if (samples_ % kSamplesPerChore != 0 && std::ranges::none_of(ids, newly_late) &&
+      std::ranges::none_of(ids, seems_dead))
+    co_return;
+  co_await follow_late_rings(sampled, Lane::kHint);
+  for (const HostId id : ids) {
+    if (seems_dead(id)) roster_.announce_takeover(id);
+  }
+}
+
+// On busy disks, the news of a takeover takes many seconds to reach everybody.
+bool Lookout::seems_dead(HostId id, Time time) const {
+  return roster_.silence(id, time) > disks_.timers().fence / 2;
+}
+
+bool Lookout::is_late(HostId id, Time time) const {
+  return time != kLongAgo &&
+         roster_.silence(id, time) >= disks_.timers().renew + kLate + 3 * disks_.latency();
+}
+
 // A host that looks late may be using another slot, or be cut off from the disk that was sampled.
-Task<> Lookout::follow_late_rings() {
-  const Duration late = disks_.timers().renew + kLate + 3 * disks_.latency();
+Task<> Lookout::follow_late_rings(Time as_of, Lane lane) {
   std::vector<HostId> ids = ids_to_watch();
-  std::erase_if(ids, [&](HostId id) { return roster_.silence(id, sampled_) < late; });
+  std::erase_if(ids, [&](HostId id) { return !is_late(id, as_of); });
   if (ids.empty()) co_return;
   Ranges rings;
-  co_await roster_.read(add_rings(rings, disks_.layout(), ids), {From::kSettled, Lane::kHint});
+  co_await roster_.read(add_rings(rings, disks_.layout(), ids), {From::kSettled, lane});
+  rings_followed_ = std::max(rings_followed_, as_of);
 }
 
 // Whoever gives a verdict also drains for it, but may die or be cut off before it is done.
@@ -126,8 +170,9 @@ void Lookout::adopt_stalled_drains() {
   const auto [first, count] = own_block();
   // A check that is in no hurry is slow on a slow disk, and the other watchers would only slow it.
   const Duration grace = 1s + stagger(scheduler_, watchers_, kAdoptInLatencies * disks_.latency());
-  for (HostId id = first; id < first + count; ++id)
-    roster_.drain_if_overdue(id, disks_.all(), grace);
+  for (HostId id = first; id < first + count; ++id) {
+    if (!roster_.is_only_a_lost_claim(id)) roster_.drain_if_overdue(id, disks_.all(), grace);
+  }
 }
 
 }  // namespace tenure

@@ -26,11 +26,15 @@ class Lookout {
   Block own_block() const { return block(own_id_); }
   std::vector<HostId> ids_to_watch() const;
   Duration period() const;
+  bool seems_dead(HostId id, Time time) const;
+  bool is_late(HostId id, Time time) const;
 
   Task<> keep_sampling();
   Task<> keep_judging();
+  Task<std::vector<HostId>> confirm_lateness(Time now);
   Task<> keep_up_with_the_rest();
-  Task<> follow_late_rings();
+  Task<> look_into_next_sample();
+  Task<> follow_late_rings(Time as_of, Lane lane);
   void adopt_stalled_drains();
 
   Disks& disks_;
@@ -41,6 +45,7 @@ class Lookout {
   size_t watchers_ = 1;  // Of each block.
   uint64_t samples_ = 0;
   Time sampled_ = kLongAgo;
+  Time rings_followed_ = kLongAgo;  // Of all the hosts that were late then.
   Signal has_sampled_{scheduler_};
   Tasks tasks_;
 };

@@ -1,5 +1,6 @@
 #include "protocol/hosts/membership.h"
 
+#include "protocol/hosts/doors.h"
 #include "protocol/hosts/second_opinion.h"
 
 namespace tenure {
@@ -53,8 +54,9 @@ Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recover
       date_(armed),
       renewed_(scheduler_.now()),
       mirror_(disks, {[this](Mirror::Version version) { return compose(version); },
+                      [this](size_t place) { return may_write(place); },
                       [this](size_t d) {
-                        return may_write(d) && disks_[d].has_ended({disks_.layout().record(id_)}) &&
+                        return disks_[d].has_ended({disks_.layout().record(id_)}) &&
                                disks_[d].has_ended(area());
                       },
                       [&recovery](size_t place) { recovery.report_loss(place); },
@@ -157,6 +159,9 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
   Tasks chores;
   chores.spawn(acknowledge_replacements());
   chores.spawn(tell_of_missed_disks());
+  for (size_t place = 0; place < disks_.size(); ++place)
+    chores.spawn(
+        keep_mending_doors(disks_, place, id_, epoch(), [=, this] { return may_write(place); }));
   // The first interval is cut short at random, to spread out hosts that booted together.
   Time due = resumed() ? resumed_ : date_ + scheduler_.random_up_to(renewal_interval(disks_));
   while (co_await live_until(due - read_back_lead(disks_))) {

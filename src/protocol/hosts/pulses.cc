@@ -137,10 +137,10 @@ Task<std::optional<uint64_t>> Pulses::deliver(size_t place, Extent pulse) {
 }
 
 // Silence is most likely a stall, after which the disk must serve every copy. But the pulse may
-// have been lost, so the copies close in as the expiry nears.
+// have been lost, so the copies close in on the last moment from which one could be in time.
 Time Pulses::resend_at(size_t place) const {
   const Time now = scheduler_.now();
-  return now + std::max(kLeastSilence + 2 * disks_[place].latency(), (source_.expiry() - now) / 2);
+  return now + std::max(kLeastSilence, (source_.expiry() - disks_[place].latency() - now) / 2);
 }
 
 void Pulses::read_back() {
@@ -177,6 +177,8 @@ Task<> Pulses::check(size_t place) {
     if (!is_intact(sector_at(*found, 0), disks_.cluster().id, sector(slot))) {
       scheduler_.reached("pulses: mended a slot");
       copies_[place].bad.set(slot);
+      // It may stay bad, and be all that this disk has of this epoch.
+      if (turn == 0) copies_[place].bad.set((slot + 1) % Layout::kPulseSlots);
       disks_.changed().notify();
     } else if (turn == 0 &&
                stamp_of(sector_at(*found, 0)) < Stamp{newest_->stamp.epoch, noted.acknowledged}) {

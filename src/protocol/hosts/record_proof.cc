@@ -44,7 +44,8 @@ Task<Time> prove_records(Disks& disks, Roster& roster, Range range, DiskSet pref
     const Reading reading =
         co_await roster.read(range, {From::kMajority, Lane::kBallot, preferred});
     co_await hear_prompt_disks(disks, roster, reading,
-                               thinly_attested_records(disks, roster, reading), Lane::kBallot);
+                               thinly_attested_records(disks, roster, reading), Lane::kBallot,
+                               kPrompt);
     const std::optional<HostId> unknown = co_await find_unknown_record(disks, roster, reading);
     if (!unknown) co_return reading.started();
     disks.scheduler().reached("records: waited for a bad record to be rewritten");

@@ -18,13 +18,20 @@ constexpr Duration kShortestRest = 100ms;
 constexpr Duration kLongestRest = 4s;
 constexpr uint64_t kListenWhileLoadingOneIn = 3;
 constexpr size_t kFirstAuditors = 3;
+// An urgent read gets 256 sectors at a time from a disk that takes 2 s. This leaves some room.
+constexpr Duration kSlowestPerSector = 10ms;
+
+bool has_a_bad_sector(const Reading& reading, const Layout& layout, HostId id) {
+  const SectorNo door = layout.doors(id).first;
+  return (reading.intact(door) & reading.intact(door + 1) & reading.intact(layout.record(id))) !=
+         reading.answered();
+}
 
 }  // namespace
 
 Recovery::Recovery(Disks& disks, Roster& roster)
     : disks_(disks), roster_(roster), scheduler_(disks.scheduler()) {
   tasks_.spawn(keep_auditing());
-  tasks_.spawn(keep_comparing());
   tasks_.spawn(keep_listening());
   for (size_t place = 0; place < disks.size(); ++place) {
     tasks_.spawn(keep_hearing_vouchers(place));
@@ -142,6 +149,9 @@ Task<> Recovery::await_saved_records(Traces& saved) {
   const Layout& layout = disks_.layout();
   std::vector<HostId> ids(roster_.size());
   std::iota(ids.begin(), ids.end(), 1);
+  // A bad slot may hide a holder whose door is only on the other disks. By then it has been reset,
+  // or has renewed in a good one.
+  const Time holders_show = scheduler_.now() + disks_.timers().fence_with_drift();
   int looks = 0;
   for (Backoff backoff(scheduler_, kShortestRest, kLongestRest);;) {
     Ranges ranges;
@@ -155,7 +165,7 @@ Task<> Recovery::await_saved_records(Traces& saved) {
       const bool is_free = roster_.retired(id, roster_.newest_epoch(id));
       if (!disks_.is_majority(whole_rings(reading, layout, id))) {
         const auto [first, count] = layout.doors(id);
-        return is_free && reading.contains(first) &&
+        return is_free && reading.started() >= holders_show && reading.contains(first) &&
                disks_.is_majority(reading.intact(first) & reading.intact(first + 1));
       }
       if (is_free) return true;
@@ -232,51 +242,40 @@ Task<> Recovery::accept_a_voucher(size_t place) {
   link.take_voucher();
 }
 
-// A disk that this host cannot reach may have forgotten, and hosts that reach it may not reach
-// ours. They trust it blind after a fence time, by when what only our disks hold must be on the
-// board.
-Task<> Recovery::keep_comparing() {
-  const Duration period = disks_.timers().fence / 8;
-  const auto count = [this](DiskSet disks) {
-    Marks marks = roster_.board().marks();
-    ++marks.compared[disks.to_ulong()];
-    roster_.board().post(marks);
-  };
-  co_await scheduler_.sleep(scheduler_.random_up_to(period));
-  for (Marks before;; before = roster_.board().marks()) {
-    co_await scheduler_.sleep(period);
-    const DiskSet reached = disks_.answering();
-    if (disks_.is_everything(reached) || !disks_.is_majority(reached)) continue;
-    // It is enough that one of the hosts that reach the same disks does it.
-    if (co_await another_has_compared(reached, before)) continue;
-    co_await scheduler_.sleep(stagger(scheduler_, roster_.live_ids().size(),
-                                      period + std::min(3 * disks_.latency(), period)));
-    if (co_await another_has_compared(reached, before)) continue;
-    // On a slow disk, the others would all have begun by the time that it is done.
-    count(reached);
-    const DiskSet compared =
-        (co_await disks_.as_urgent_chore(compare_disks(Lane::kBallot))).reading.answered();
-    // A host that cannot do the job must not keep the others from it.
-    co_await scheduler_.sleep(kShortestRest + 4 * disks_.latency());
-    if ((reached & ~compared).any() || !co_await has_posted_all(disks_, roster_, Lane::kUrgent))
-      co_await scheduler_.sleep(3 * period);
-  }
-}
-
-Task<bool> Recovery::another_has_compared(DiskSet reached, Marks before) {
-  co_await roster_.read({disks_.layout().marks()}, {From::kOne, Lane::kUrgent});
-  const size_t set = reached.to_ulong();
-  co_return roster_.board().marks().compared[set] != before.compared[set];
+Task<DiskSet> Recovery::compare_for_others(HostId first, HostId last) {
+  const Layout& layout = disks_.layout();
+  Ranges ranges;
+  ranges.add(Range::between(layout.doors(first).first, layout.doors(last).end()))
+      .add(Range::between(layout.notice_page(first), layout.notice_page(last) + 1))
+      .add(Range::between(layout.record(first), layout.record(last) + 1));
+  const Reading reading = co_await roster_.read(ranges, From::kEvery);
+  compare_ids(reading, first, last);
+  co_return reading.answered();
 }
 
 Task<Recovery::Comparison> Recovery::compare_disks(Lane lane) {
-  Comparison found{co_await roster_.read(disks_.layout().survey(), {From::kEvery, lane})};
-  for (HostId id = 1; id <= roster_.size(); ++id) {
-    if (const auto trace = post_what_a_majority_lacks(found.reading, id))
-      found.on_a_minority.emplace(id, *trace);
+  const Range survey = disks_.layout().survey();
+  ReadOptions options(From::kEvery, lane);
+  // Nobody compares for others while every disk answers, so the first auditors wait until a slow
+  // one could have sent a large table. Their posts must still come before blind trust.
+  if (audits_first()) {
+    options.patience =
+        std::min<Duration>(survey.count * kSlowestPerSector, disks_.timers().fence * 3 / 4);
+  }
+  Comparison found{co_await roster_.read(survey, options)};
+  found.on_a_minority = compare_ids(found.reading, 1, roster_.size());
+  co_return found;
+}
+
+Traces Recovery::compare_ids(const Reading& reading, HostId first, HostId last) {
+  Traces on_a_minority;
+  for (HostId id = first; id <= last; ++id) {
+    if (const auto trace = post_what_a_majority_lacks(reading, id))
+      on_a_minority.emplace(id, *trace);
+    damaged_[id] = has_a_bad_sector(reading, disks_.layout(), id);
   }
   roster_.board().mend();
-  co_return found;
+  return on_a_minority;
 }
 
 // Returns what is known of the ID, if a majority lacks some of it.
@@ -335,10 +334,16 @@ Task<> Recovery::keep_listening() {
   for (uint64_t turn = scheduler_.random();; ++turn) {
     co_await scheduler_.sleep(kPollMarksEvery);
     // A host that loads a slow disk must also hear of takeovers.
-    const bool loads =
-        disks_.where([this](size_t d) { return disks_[d].queue().could_give_way(); }).any();
-    if (!disks_.is_majority(disks_.answering()) || (loads && turn % kListenWhileLoadingOneIn == 0))
-      co_await roster_.read({disks_.layout().marks()}, {From::kOne, Lane::kUrgent});
+    const auto could_give_way = [this](size_t d) { return disks_[d].queue().could_give_way(); };
+    const bool loads = (disks_.where(could_give_way) & disks_.answering()).any();
+    // One that is giving way must hear if the takeover is prolonged, and its ballot lane is shut.
+    const bool rests =
+        disks_.where([this](size_t d) { return disks_[d].queue().backlog(Lane::kBallot) > 0us; })
+            .any();
+    if (!disks_.is_majority(disks_.answering()) ||
+        ((loads || rests) && turn % kListenWhileLoadingOneIn == 0))
+      co_await roster_.read({disks_.layout().marks()},
+                            {From::kOne, rests ? Lane::kUrgent : Lane::kBallot});
   }
 }
 

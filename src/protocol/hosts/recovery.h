@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/hosts/comparer.h"
 #include "protocol/hosts/roster.h"
 #include "protocol/hosts/vouching.h"
 
@@ -26,6 +27,8 @@ class Recovery {
 
   // When this host had first read the hosts' records and pulses.
   Time first_audit() const { return first_audit_; }
+  // Whether the last comparison of the disks found a bad door or record of that ID.
+  bool is_damaged(HostId id) const { return damaged_[id]; }
 
  private:
   using Sessions = std::array<uint64_t, kMaxDisks>;
@@ -51,9 +54,9 @@ class Recovery {
   Task<> keep_hearing_vouchers(size_t place);
   Task<> accept_a_voucher(size_t place);
 
-  Task<> keep_comparing();
-  Task<bool> another_has_compared(DiskSet reached, Marks before);
+  Task<DiskSet> compare_for_others(HostId first, HostId last);
   Task<Comparison> compare_disks(Lane lane);
+  Traces compare_ids(const Reading& reading, HostId first, HostId last);
   std::optional<Trace> post_what_a_majority_lacks(const Reading& reading, HostId id);
 
   Task<> mark_stale(size_t place);
@@ -68,6 +71,8 @@ class Recovery {
   Scheduler& scheduler_;
   HostId own_id_ = 0;
   Time first_audit_ = kNever;
+  std::vector<bool> damaged_ = std::vector<bool>(roster_.size() + 1);
+  Comparer comparer_{disks_, roster_, std::bind_front(&Recovery::compare_for_others, this)};
   Tasks tasks_;
 };
 

@@ -7,7 +7,12 @@
 namespace tenure {
 namespace {
 
-constexpr std::chrono::seconds kTakeoverLasts = 7s;
+// Other work gives way from before the verdict, so that the queues have emptied by then.
+constexpr Duration kTakeoverLead = 4s;
+constexpr Duration kTakeoverLasts = 7s;
+// A forged generation must not overflow a time.
+constexpr Generation kLongestEpoch = Generation{1} << 56;
+constexpr Duration kLongestDrainThatHurries = 20s;
 
 // Calls `visit` for each host ID whose sectors, in the region that starts at `first`, were read.
 template <typename Visit>
@@ -74,21 +79,37 @@ Task<Reading> Roster::read(Ranges ranges, ReadOptions options) {
     floor_ = std::max<Generation>(floor_, record(id).renewed + disks_.timers().fence.count());
   });
   clock_.observe(floor(), now);
+  for (size_t place = 0; place < disks_.size(); ++place)
+    disks_[place].queue().set_fleet_epoch(now - Duration(clock_.at(now) % kLongestEpoch));
   if (reading.contains(layout.marks())) hear_of_takeovers();
   co_return reading;
 }
 
 // The takeover itself is over soon after the verdict, unless the disks are slow for good.
 void Roster::announce_takeover(HostId id) {
-  const auto is_slow = [this](size_t d) { return disks_[d].queue().is_slow(); };
-  if (record(id).filter.empty() || disks_.where(is_slow).none()) return;
+  if (record(id).filter.empty() || disks_.slow().none()) return;
   const Time now = scheduler_.now();
   Marks marks = board_.marks();
-  const Generation until = clock_.at(std::max(verdict_due(id), now) + kTakeoverLasts);
-  if (until < marks.takeover_until + Duration(kTakeoverLasts).count() / 4) return;
+  // Its own clock dates the pulse alike for every lookout, however late each saw it.
+  const Generation fenced = pulse(id).clock + disks_.timers().fence_with_drift().count();
+  const Generation until =
+      std::max(in_use(id) ? fenced : 0, clock_.at(now)) + kTakeoverLasts.count();
+  if (until < marks.takeover_until + kTakeoverLasts.count() / 4) return;
+  // The marks keep only the latest time, which must not hide a takeover that has yet to begin.
+  if (marks.takeover_until > clock_.at(now + kTakeoverLasts)) return;
   marks.takeover_until = until;
   board_.post(marks);
   hear_of_takeovers();
+}
+
+// On an array that serves hosts by turns, each probe waits for every host that does not give way.
+// But a disk that never drains must not hold the others up for good.
+Task<> Roster::prolong_takeover(HostId id) {
+  for (const Time end = scheduler_.now() + kLongestDrainThatHurries; scheduler_.now() < end;) {
+    co_await scheduler_.sleep(kTakeoverLasts / 4);
+    if ((disks_.answering() & ~drained(id)).none()) break;
+    announce_takeover(id);
+  }
 }
 
 void Roster::hear_of_takeovers() {
@@ -96,8 +117,9 @@ void Roster::hear_of_takeovers() {
   const Generation ends = std::max(board_.marks().takeover_until, clock_.at(now));
   // A forged or far-off time must not slow this host for good.
   if (ends - clock_.at(now) > static_cast<Generation>(disks_.timers().fence.count())) return;
-  for (size_t place = 0; place < disks_.size(); ++place)
-    disks_[place].queue().give_way_until(now + Duration(ends - clock_.at(now)));
+  const Time until = now + Duration(ends - clock_.at(now));
+  for (size_t place = 0; until > now && place < disks_.size(); ++place)
+    disks_[place].queue().give_way(until - kTakeoverLasts - kTakeoverLead, until);
 }
 
 void Roster::absorb_record(const Reading& reading, HostId id, Time now) {
@@ -218,7 +240,13 @@ void Roster::retire(HostId id) {
   // After a power loss every joiner gives verdicts, so only a running host hurries, and only for
   // an ID that may have held leases.
   const bool hurries = board_.has_joined() && epoch == record(id).stamp.epoch && !record(id).left;
-  drain_for(id, disks_.all(), hurries ? Lane::kUrgent : Lane::kBallot);
+  if (!is_only_a_lost_claim(id))
+    drain_for(id, disks_.all(), hurries ? Lane::kUrgent : Lane::kBallot);
+  if (hurries) tasks_.spawn(prolong_takeover(id));
+}
+
+bool Roster::is_only_a_lost_claim(HostId id) const {
+  return record(id).stamp.epoch == 0 && board_[id].highest == 0;
 }
 
 void Roster::drain_for(HostId id, DiskSet wanted, Lane lane) {

@@ -59,13 +59,15 @@ class Roster {
   Time verdict_due(HostId id) const;
   // An estimate of how old the ID's newest known renewal was at `time`. No verdict rests on it.
   Duration silence(HostId id, Time time) const;
-  // For an ID whose host has expired: on slow disks, has other work give way to its takeover.
+  // For an ID whose host seems dead: on slow disks, has other work give way to its takeover.
   void announce_takeover(HostId id);
   // For an ID whose silence is proved: posts the verdict, and drains for it.
   void retire(HostId id);
 
   // The disks on which no write of the ID's retired epochs can land any more.
   DiskSet drained(HostId id) const { return drains_.drained(id); }
+  // Only a joiner can be waiting for the drain of such an ID, and it makes its own check.
+  bool is_only_a_lost_claim(HostId id) const;
   // Starts this host's own drain checks on those of `wanted` that have not, and posts the results.
   void drain_for(HostId id, DiskSet wanted, Lane lane = Lane::kBallot);
   // The same where the check of whoever gave the verdict is more than `grace` overdue.
@@ -97,6 +99,7 @@ class Roster {
   void absorb_record(const Reading& reading, HostId id, Time now);
   void absorb_pulse(const Reading& reading, HostId id, size_t slot, Time now);
   void absorb_doors(const Reading& reading, HostId id, Time now);
+  Task<> prolong_takeover(HostId id);
   void hear_of_takeovers();
   void log_verdict(HostId id, Epoch epoch);
   void note_news(HostId id);
@@ -118,6 +121,7 @@ class Roster {
   std::function<void(HostId)> listener_ = [](HostId) {};
   Signal changed_{scheduler_};
   Divergence divergence_{disks_, *this};
+  Tasks tasks_;
 };
 
 }  // namespace tenure

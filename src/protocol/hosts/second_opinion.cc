@@ -3,17 +3,18 @@
 namespace tenure {
 
 Task<> hear_prompt_disks(Disks& disks, Roster& roster, const Reading& reading, Ranges ranges,
-                         Lane lane) {
+                         Lane lane, Duration patience) {
   if (ranges.size() == 0) co_return;
   const DiskSet prompt = disks.answering() & disks.where([&](size_t d) {
     return !disks[d].in_doubt() && disks[d].delay() + disks[d].queue().backlog(lane) < kPrompt;
   });
-  if ((prompt & ~reading.answered()).none()) co_return;
+  const DiskSet unheard = prompt & ~reading.answered();
+  if (unheard.none()) co_return;
   Scheduler& scheduler = disks.scheduler();
   scheduler.reached("roster: heard a disk beyond the majority");
   const Duration took = scheduler.now() - reading.started();
-  co_await with_deadline(scheduler, scheduler.now() + took + 2 * kPrompt,
-                         roster.read(std::move(ranges), {From::kAll, lane}));
+  co_await with_deadline(scheduler, scheduler.now() + took + patience,
+                         roster.read(std::move(ranges), {From::kThese, lane, unheard}));
 }
 
 Ranges thinly_attested_records(const Disks& disks, const Roster& roster, const Reading& reading) {

@@ -40,7 +40,8 @@ Vigil::Watch::Watch(Vigil& vigil, HostId id, Pace pace)
   if (subject_.watches++ == 0) subject_.polled = now;
   if (vigil.subjects_.size() == 1) vigil.busy_.notify();
   vigil.check_if_due(id, subject_);
-  if (pace == Pace::kSlow) return;
+  subject_.keenest = std::min(subject_.keenest, pace);
+  if (pace > Pace::kSteady) return;
   vigil.hurried_.insert(id);
   subject_.hurried_at = now;
   subject_.least_interval = pace == Pace::kQuick ? kQuickestPoll : kSteadyPoll;
@@ -72,7 +73,9 @@ Vigil::Vigil(Disks& disks, Roster& roster)
     : disks_(disks),
       roster_(roster),
       scheduler_(disks.scheduler()),
-      turn_(stagger(scheduler_, roster.size(), 1s)) {
+      turn_(stagger(scheduler_, roster.size(), 1s)),
+      survey_after_(disks.timers().fence * 2 / 3 +
+                    scheduler_.random_up_to(disks.timers().fence / 6)) {
   roster.on_news([this](HostId id) {
     if (const auto found = subjects_.find(id); found != subjects_.end())
       found->second.changed.notify();
@@ -125,19 +128,47 @@ Task<> Vigil::poll_hurried() {
   }
 }
 
-// The hosts that some request here was first in line for, and by turns a few of the others. After a
-// takeover, the whole fleet may be waiting for all the winners.
-std::vector<HostId> Vigil::next_to_poll(HostId& last_by_turn) const {
+bool Vigil::is_late(HostId id, Time time) const {
+  return roster_.silence(id, time) > disks_.timers().renew + kLate;
+}
+
+// The hosts that some request here was first in line for, those that the last survey found late,
+// and by turns a few of the others. After a takeover, the whole fleet may wait for all the winners.
+std::vector<HostId> Vigil::next_to_poll(HostId& last_by_turn) {
   std::vector<HostId> ids;
   std::vector<HostId> others;
-  for (const auto& [id, subject] : subjects_) {
-    if (roster_.in_use(id)) (subject.hurried_at != kLongAgo ? ids : others).push_back(id);
+  for (auto& [id, subject] : subjects_) {
+    subject.by_turns = false;
+    if (!roster_.in_use(id)) continue;
+    (subject.keenest < Pace::kSlow || is_late(id, surveyed_) ? ids : others).push_back(id);
   }
+  const bool by_turns = others.size() > kSlowAtOnce;
   std::ranges::rotate(others, std::ranges::upper_bound(others, last_by_turn));
-  for (const HostId id : std::span(others).first(std::min(others.size(), kSlowAtOnce)))
+  for (size_t turns = 0; const HostId id : others) {
+    Subject& subject = subjects_.at(id);
+    subject.by_turns = by_turns;
+    if (turns >= kSlowAtOnce) continue;
+    turns += by_turns && subject.keenest == Pace::kAmongMany ? kSlowAtOnce : 1;
     ids.push_back(last_by_turn = id);
+  }
   std::ranges::sort(ids);
   return ids;
+}
+
+// The turns may come round too seldom to show that a host lives. So before any of those hosts could
+// fall due, one read takes in all their pulses.
+Task<> Vigil::survey_pulses_if_old() {
+  const Time now = scheduler_.now();
+  std::vector<HostId> ids;
+  for (const auto& [id, subject] : subjects_) {
+    if (subject.by_turns) ids.push_back(id);
+  }
+  const auto is_old = [&](HostId id) { return roster_.silence(id, now) > survey_after_; };
+  if (std::ranges::none_of(ids, is_old)) co_return;
+  scheduler_.reached("vigil: surveyed the pulses");
+  Ranges pulses;
+  co_await roster_.read(add_rings(pulses, disks_.layout(), ids, 1), {From::kOne, Lane::kHint});
+  surveyed_ = now;
 }
 
 // One read serves all the hosts, so a standby for the whole fleet hears as soon as any waiter.
@@ -152,8 +183,7 @@ Task<> Vigil::poll_the_rest() {
     std::vector<HostId> changing = ids;
     std::erase_if(changing, [&](HostId id) {
       // When many hosts die together, their waiters must not all keep reading all their records.
-      const bool late = ids.size() > kSlowAtOnce &&
-                        roster_.silence(id, scheduler_.now()) > disks_.timers().renew + kLate;
+      const bool late = ids.size() > kSlowAtOnce && is_late(id, scheduler_.now());
       return hurried_.contains(id) || (late && !thorough);
     });
     Ranges ranges;
@@ -165,6 +195,7 @@ Task<> Vigil::poll_the_rest() {
       add_rings(ranges, disks_.layout(), ids, 1);
     if (ranges.size() > 0)
       co_await roster_.read(ranges, {thorough ? From::kMajority : From::kOne, Lane::kHint});
+    co_await survey_pulses_if_old();
   }
 }
 
@@ -175,7 +206,8 @@ void Vigil::check_if_due(HostId id, const Subject& subject) {
   const bool missed = roster_.record(id).renewed > roster_.pulse(id).clock;
   const bool silent = roster_.silence(id, soon) >= disks_.timers().fence ||
                       (!missed && soon >= roster_.verdict_due(id));
-  if ((roster_.in_use(id) && silent) || (subject.drains & ~roster_.drained(id)).any()) {
+  if ((roster_.in_use(id) && silent && !subject.by_turns) ||
+      (subject.drains & ~roster_.drained(id)).any()) {
     if (due_.insert(id).second) fell_due_.notify();
   } else {
     due_.erase(id);
@@ -198,13 +230,15 @@ Task<> Vigil::poll_board() {
     Ranges pages;
     add_notices(pages, layout, std::vector(due_.begin(), due_.end()));
     co_await roster_.read(pages, {From::kOne, Lane::kUrgent});
-    co_await scheduler_.sleep(kBoardPoll);
+    // A whole fleet of waiters must leave a slow disk some time for the verdict itself.
+    co_await scheduler_.sleep(
+        std::clamp<Duration>(disks_.latency_in_a_crowd(), kBoardPoll, kSlowPoll));
   }
 }
 
 // On slow disks the lookouts need longer, and so does the first waiter.
 Duration Vigil::grace() const {
-  const Duration slowness = kGraceInLatencies * disks_.latency();
+  const Duration slowness = kGraceInLatencies * disks_.latency_in_a_crowd();
   return kLeastGrace + slowness +
          std::chrono::duration_cast<Duration>((kGraceSpread + 2 * slowness) * to_seconds(turn_));
 }

@@ -15,9 +15,11 @@ class Vigil {
  public:
   // How soon news is expected.
   enum class Pace {
-    kQuick,   // Within a write or two.
-    kSteady,  // Once those ahead in a queue have had their turns.
-    kSlow,
+    kQuick,      // Within a write or two.
+    kSteady,     // Once those ahead in a queue have had their turns.
+    kLeisurely,  // Not soon, but it is this host that should act on it.
+    kSlow,       // If there are many such, they are polled by turns.
+    kAmongMany,  // Many other hosts wait for the same news, and one of them will hear it soon.
   };
 
   // Has the host polled for as long as it lives.
@@ -47,6 +49,8 @@ class Vigil {
 
     size_t watches = 0;
     DiskSet drains;
+    Pace keenest = Pace::kAmongMany;  // Of the watches that it has had.
+    bool by_turns = false;            // It is polled so seldom that its silence means nothing.
     Time hurried_at = kLongAgo;
     Duration least_interval{};
     Time polled = kLongAgo;
@@ -58,7 +62,9 @@ class Vigil {
 
   Task<> poll(HostId id);
   Task<> poll_hurried();
-  std::vector<HostId> next_to_poll(HostId& last_by_turn) const;
+  std::vector<HostId> next_to_poll(HostId& last_by_turn);
+  bool is_late(HostId id, Time time) const;
+  Task<> survey_pulses_if_old();
   Task<> poll_the_rest();
   void check_if_due(HostId id, const Subject& subject);
   Task<> poll_board();
@@ -72,6 +78,8 @@ class Vigil {
   std::map<HostId, Subject> subjects_;
   std::set<HostId> hurried_;
   std::set<HostId> due_;  // Those for whom a verdict or a drain check may be posted soon.
+  Time surveyed_ = scheduler_.now();
+  const Duration survey_after_;  // This much silence of a host that is polled by turns.
   Signal fell_due_{scheduler_};
   Signal hurry_{scheduler_};
   Signal busy_{scheduler_};

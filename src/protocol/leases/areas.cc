@@ -26,6 +26,14 @@ Area decode_area(Reading reading, Stamp record) {
   return area;
 }
 
+// A disk that the host cannot write to may have no intact copy at all, which must not make this
+// read wait for a disk that we cannot reach.
+Task<Area> read_area(Disks& disks, Range range, From from, Stamp record) {
+  ReadOptions options(from);
+  options.enough = record;
+  co_return decode_area(co_await read(disks, range, options), record);
+}
+
 }  // namespace
 
 const Entry* Area::find(std::string_view lease) const {
@@ -63,17 +71,21 @@ Task<Time> Areas::refresh(HostId id) { co_return co_await host(id).refreshes.nex
 Task<std::shared_ptr<const Area>> Areas::fetch(HostId id) {
   Elevator::Ticket ticket(reads_, order(id));
   co_await ticket.wait();
+  co_return co_await load(id);
+}
+
+Task<std::shared_ptr<const Area>> Areas::load(HostId id) {
   if (at_hand(id)) co_return host(id).cached;
   const Stamp stamp = roster_.record(id).stamp;
   const Range range{disks_.layout().area(id), roster_.record(id).area_sectors};
   const uint32_t changes = roster_.record(id).changes;
   Area area{.as_of = stamp, .newest = stamp, .complete = true};
-  if (range.count > 0) area = decode_area(co_await tenure::read(disks_, range, From::kOne), stamp);
+  if (range.count > 0) area = co_await read_area(disks_, range, From::kOne, stamp);
   if (!area.up_to_date) {
     disks_.scheduler().reached("areas: one disk's copy was behind");
-    area = decode_area(co_await tenure::read(disks_, range, From::kMajority), stamp);
+    area = co_await read_area(disks_, range, From::kMajority, stamp);
   }
-  if (!area.complete) area = decode_area(co_await tenure::read(disks_, range, From::kAll), stamp);
+  if (!area.complete) area = co_await read_area(disks_, range, From::kAll, stamp);
   area.changes = changes;
   auto shared = std::make_shared<const Area>(std::move(area));
   if (shared->complete && shared->up_to_date) remember(id, shared);
@@ -85,7 +97,10 @@ Task<Time> Areas::fetch_record(HostId id) {
   co_await ticket.wait();
   const Layout& layout = disks_.layout();
   if (roster_.in_use(id)) co_await roster_.read({layout.notice_page(id)}, From::kMajority);
-  co_return co_await prove_records(disks_, roster_, {layout.record(id)});
+  const Time began = co_await prove_records(disks_, roster_, {layout.record(id)});
+  // The area is wanted next, and on a busy disk another turn could take a whole sweep to come.
+  if (roster_.in_use(id)) co_await load(id);
+  co_return began;
 }
 
 void Areas::remember(HostId id, std::shared_ptr<const Area> area) {

@@ -55,6 +55,7 @@ class Areas {
 
   Host& host(HostId id) { return hosts_.try_emplace(id, *this, id).first->second; }
   Task<std::shared_ptr<const Area>> fetch(HostId id);
+  Task<std::shared_ptr<const Area>> load(HostId id);
   Task<Time> fetch_record(HostId id);
   void remember(HostId id, std::shared_ptr<const Area> area);
   void shrink_cache_to(size_t sectors);

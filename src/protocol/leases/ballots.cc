@@ -20,6 +20,7 @@ constexpr Duration kKeepsClaimFor = 2800ms;
 // stead.
 constexpr Duration kKeepsClaimAtMost = 6s;
 constexpr Duration kReviewClaimEvery = 200ms;
+constexpr Duration kLookAtQueuesEvery = 50ms;
 
 }  // namespace
 
@@ -37,13 +38,19 @@ Ballots::Ballots(Disks& disks, Roster& roster, Areas& areas, Handovers& handover
 
 Task<Outcome> Ballots::attempt(Bid& bid) {
   if (bid.stage <= Stage::kQueued) {
+    // A claim that stuck on a minority could not win, and would hold up those who see it.
+    while (!disks_.is_majority(writable()))
+      co_await disks_.changed().wait(scheduler_.now() + kLookAtQueuesEvery);
     bid.writers.clear();
     bid.generation = bid.joins != 0 ? bid.joins : roster_.clock().next();
     if (!handovers_.enter(bid, Stage::kClaiming)) co_return Outcome{Kind::kFull};
     bid.stage = Stage::kClaiming;
     // A reader that joins others has no entry to write, but must still reach a majority.
     claims_written_by_ = member_.mirror().touch();
+    const Time began = scheduler_.now();
     bid.read_at = co_await rounds_.next();
+    bid.round = last_round_ = scheduler_.now() - began;
+    last_round_ended_ = scheduler_.now();
     // Whoever claims from now on will see our claim, so the suspects can only get fewer.
     bid.suspects = rivals_.suspects_of(bid);
     bid.hidden = roster_.hidden().ids();
@@ -57,7 +64,10 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
     // back.
     if (!obstacle && bid.presents != 0) obstacle = duties_.undrained(bid);
     // Readers could otherwise overlap for ever, and starve a writer.
-    if (!obstacle && bid.presents == 0 && bid.shared) obstacle = co_await rivals_.waiter_ahead(bid);
+    if (!obstacle && bid.presents == 0 && bid.shared) {
+      bid.line = co_await rivals_.line_ahead(bid);
+      if (!bid.line.empty()) obstacle = bid.line.front();
+    }
     if (obstacle) {
       if (!outlasts(bid, *obstacle)) withdraw(bid);
       co_return *obstacle;
@@ -71,6 +81,15 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
   if (auto obstacle = bid.presents == 0 ? duties_.undrained(bid) : std::nullopt)
     co_return undrained(bid, std::move(*obstacle));
   co_return Outcome{Kind::kWon, member_.as_holder(bid.generation)};
+}
+
+// The disks on which neither a failed write nor another's takeover keeps this host from its record.
+DiskSet Ballots::writable() const {
+  const Range record{disks_.layout().record(member_.id())};
+  return disks_.usable() & disks_.where([&](size_t d) {
+    return (!disks_[d].has_stray_writes() || disks_[d].has_ended(record)) &&
+           disks_[d].queue().backlog(Lane::kBallot) == 0us;
+  });
 }
 
 // A winner whose drain is slow withdraws, as it must not keep out a bid that needs other disks.
@@ -134,6 +153,10 @@ Task<Time> Ballots::write_then_read() {
     if (co_await call.hear_majority(scheduler_.now() + patience)) co_return read_at;
     scheduler_.reached("ballots: a roll call failed");
   }
+}
+
+Duration Ballots::round(const Bid& bid) const {
+  return std::max(bid.round, last_round_ended_ > scheduler_.now() - 2s ? last_round_ : 0us);
 }
 
 // In a collision the host that asked first keeps its claim, and the others withdraw.

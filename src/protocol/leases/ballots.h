@@ -24,10 +24,14 @@ class Ballots {
   // Shows other hosts that the bid waits, if there is room to.
   void stand_in_line(Bid& bid);
 
+  // How long the bid's last write and read of the table took, or a later ballot's here.
+  Duration round(const Bid& bid) const;
+
   Rivals& rivals() { return rivals_; }
   const DrainDuties& duties() const { return duties_; }
 
  private:
+  DiskSet writable() const;
   Task<Time> write_then_read();
 
   bool outlasts(const Bid& bid, const Outcome& rival) const;
@@ -48,6 +52,8 @@ class Ballots {
   Rivals rivals_;
   OfferCheck offer_check_;
   Mirror::Version claims_written_by_ = 0;
+  Duration last_round_{};
+  Time last_round_ended_ = kLongAgo;
   Batcher<Time> rounds_;
 };
 

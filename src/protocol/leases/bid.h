@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -96,7 +97,12 @@ struct Bid {
   // image disks to the entry.
   Generation joins = 0;
   Stage stage = Stage::kIdle;
-  bool queues = false;  // A claim that yields keeps its place in line.
+  bool queues = false;            // A claim that yields keeps its place in line.
+  std::vector<Outcome> line;      // The waiters ahead of it when it last looked, the nearest first.
+  size_t unread = 0;              // How many more may have been ahead of those.
+  std::optional<Outcome> oldest;  // Of those, and of any that it no longer queues behind.
+  std::set<HostId> behind;        // Hosts that asked after it did, and need not be read again.
+  Duration round{};               // How long its last write and read of the table took.
   Generation generation = 0;
   Time read_at;                  // When the read of the table that followed the claim started.
   std::vector<HostId> suspects;  // May have claimed or held it when our claim became durable.

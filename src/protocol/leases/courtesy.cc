@@ -7,7 +7,7 @@ namespace tenure {
 namespace {
 
 using Kind = Outcome::Kind;
-using Next = Courtesy::Manner::Next;
+using Next = Manner::Next;
 using Pace = Vigil::Pace;
 using Stage = Bid::Stage;
 
@@ -19,33 +19,16 @@ constexpr Duration kLastTakeoverTurn = 1600ms;
 constexpr Duration kLastReleaseTurn = 300ms;
 constexpr int kTurnsInLatencies = 4;
 
-// A lease that has been held this long is not one that keeps changing hands.
-constexpr Duration kLongTenure = 5s;
-
-constexpr Duration kLongestDeference = 8s;
-// A crowd's members overtake each other all the time, and a strict order costs a glance a turn.
-constexpr Duration kOvertakenFor = 1s;
-// Enough for a poll and a claim. A waiter that has died costs this at every turn until its verdict.
-constexpr Duration kHeadStart = 100ms;
 // Two hosts may share with one generation, so the one that a presenter watches may be the wrong
 // one.
 constexpr Duration kSeekShareAgainAfter = 1s;
 // A record that could not be read may come to light.
 constexpr Duration kRecheckHiddenAfter = 1s;
 
-// The states in which a host may have an entry that somebody waits behind.
-constexpr std::array kStatesInTheWay{EntryState::kClaiming, EntryState::kHeld,
-                                     EntryState::kWaiting,  EntryState::kClaimingShare,
-                                     EntryState::kSharing,  EntryState::kAwaitingShare};
-
-// A writer in line waits for the whole turn of the host ahead.
-bool still_stands(const Bid& bid, const Outcome& other, const Entry& entry) {
-  if (entry.ticket != other.ticket) return false;
-  if (entry.state == EntryState::kAwaitingDrain) return false;
-  if (other.kind == Kind::kAbandoned) return (entry.connected & other.undrained).any();
-  if (other.kind == Kind::kUndrained) return (entry.undrained & other.undrained) == other.undrained;
-  if (other.kind != Kind::kQueued) return entry.state == other.state;
-  return bid.shared ? entry.is_in_line() || entry.is_claim() : entry.state != EntryState::kSpent;
+// The winner of a takeover is likely to keep its lease. If it is one of the front, then many raced.
+Pace pace_behind(const Outcome& rival, const Manner& manner) {
+  if (!manner.rank.is_outranked()) return manner.takes_over ? Pace::kLeisurely : Pace::kQuick;
+  return std::ranges::count(manner.rank.front, rival.host.id) > 0 ? Pace::kAmongMany : Pace::kSlow;
 }
 
 }  // namespace
@@ -53,12 +36,14 @@ bool still_stands(const Bid& bid, const Outcome& other, const Entry& entry) {
 Courtesy::Courtesy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, Membership& member)
     : disks_(disks),
       roster_(roster),
-      areas_(areas),
       ballots_(ballots),
       member_(member),
       scheduler_(disks.scheduler()),
       scout_(disks, roster, areas, ballots.rivals()),
+      front_(disks, roster, ballots.rivals(), scout_),
       vigil_(disks, roster),
+      exits_(scheduler_, roster, areas, vigil_),
+      queues_(disks, roster, ballots, member, scout_, exits_),
       company_counts_(scheduler_,
                       [this]() -> Task<size_t> { co_return std::exchange(company_, 0); }) {}
 
@@ -66,6 +51,9 @@ Task<std::optional<Outcome>> Courtesy::look(Bid& bid, const Manner& manner) {
   // A handover is expected, and its guest is paused until it ends.
   if (bid.presents != 0 || bid.stage == Stage::kClaiming || bid.stage == Stage::kWon)
     co_return std::nullopt;
+  if (takeovers_ > 0 && !manner.takes_over)
+    co_await takeovers_ended_.until([this] { return takeovers_ == 0; });
+  if (manner.next == Next::kLookAtFront) co_return co_await look_at_front(bid, manner);
   if (manner.next == Next::kFirstLook) co_return co_await first_look(bid);
   if (manner.next != Next::kClaim) co_return co_await look_again(bid, manner);
   co_return std::nullopt;
@@ -81,30 +69,29 @@ Task<std::optional<Outcome>> Courtesy::first_look(Bid& bid) {
   if (bid.waits) {
     if (auto undrained = co_await ballots_.foresee_drain(bid)) co_return undrained;
   }
-  if (bid.queues) {
-    if (auto ahead = co_await ballots_.rivals().waiter_ahead(bid)) co_return ahead;
-  }
-  co_return std::nullopt;
+  co_return co_await queues_.first_look(bid);
+}
+
+Task<std::optional<Outcome>> Courtesy::look_at_front(Bid& bid, const Manner& manner) {
+  if (auto winner = co_await front_.winner(bid, manner.rank)) co_return winner;
+  const Takeover takeover(*this);
+  co_return co_await known_obstacle(bid);
+}
+
+Task<std::optional<Outcome>> Courtesy::known_obstacle(Bid& bid) {
+  if (auto rival = co_await scout_.known_rival(bid)) co_return rival;
+  co_return co_await ballots_.foresee_drain(bid);
 }
 
 Task<std::optional<Outcome>> Courtesy::look_again(Bid& bid, const Manner& manner) {
-  bool paced = manner.rank.is_outranked();
-  if (manner.takes_over && paced) {
-    co_await scout_.let_the_front_race(manner.rank);
-    paced = co_await scout_.must_pace(manner.rank);
-  }
-  if (auto rival = co_await scout_.known_rival(bid, paced)) co_return rival;
-  if (manner.takes_over) {
-    if (auto rival = co_await scout_.rival_in_front(bid, manner.rank, paced)) co_return rival;
-  }
-  if (auto undrained = co_await ballots_.foresee_drain(bid)) co_return undrained;
+  if (auto obstacle = co_await known_obstacle(bid)) co_return obstacle;
+  std::optional<Takeover> takeover;
+  if (manner.takes_over) takeover.emplace(*this);
   co_await scout_.glance();
-  if (auto rival = co_await scout_.known_rival(bid, paced)) co_return rival;
-  if (auto undrained = co_await ballots_.foresee_drain(bid)) co_return undrained;
-  if (manner.next == Next::kLookPastWaiters)
-    ballots_.rivals().stop_queueing_behind(manner.deferred_to);
-  if (!bid.queues || manner.next == Next::kLookPastWaiters) co_return std::nullopt;
-  co_return co_await ballots_.rivals().waiter_ahead(bid);
+  if (auto obstacle = co_await known_obstacle(bid)) co_return obstacle;
+  if (manner.next != Next::kLookPastWaiters) co_return co_await queues_.waiter_ahead(bid);
+  queues_.pass(manner.deferred_to);
+  co_return std::nullopt;
 }
 
 // Whether many bids have come this far at the same moment.
@@ -125,11 +112,11 @@ Task<> Courtesy::back_off(Bid& bid, Manner& manner, const Outcome& outcome) {
   } else if (outcome.kind == Kind::kUndrained) {
     co_await await_drain(bid, manner, outcome);
   } else if (bid.presents != 0 && bid.shared) {
-    co_await await_exit(bid, outcome, Pace::kQuick, scheduler_.now() + kSeekShareAgainAfter);
+    co_await exits_.await(bid, outcome, Pace::kQuick, scheduler_.now() + kSeekShareAgainAfter);
   } else if (bid.presents != 0 || bid.stage == Stage::kClaiming || outcome.ticket == 0) {
-    co_await await_exit(bid, outcome, Pace::kQuick, kNever);
+    co_await exits_.await(bid, outcome, Pace::kQuick, kNever);
   } else if (outcome.kind == Kind::kQueued) {
-    co_await queue_behind(bid, manner, outcome);
+    co_await queues_.wait_behind(bid, manner, outcome);
   } else {
     co_await await_rival(bid, manner, outcome);
   }
@@ -157,7 +144,6 @@ Task<> Courtesy::await_drain(Bid& bid, Manner& manner, const Outcome& undrained)
   // The host that had won goes first.
   manner = {.next = Next::kClaim, .takes_over = true};
   if (bid.stage == Stage::kAwaitingDrain) co_return;
-  manner.next = Next::kLook;
   co_await take_turn(bid, manner, kLastTakeoverTurn);
 }
 
@@ -165,7 +151,7 @@ Task<> Courtesy::await_drain(Bid& bid, Manner& manner, const Outcome& undrained)
 Task<> Courtesy::await_own_check(const Bid& bid, const Outcome& undrained) {
   bool entry_changed = false;
   const auto watch_entry = [&]() -> Task<> {
-    entry_changed = co_await await_exit(bid, undrained, Pace::kSlow, kNever);
+    entry_changed = co_await exits_.await(bid, undrained, Pace::kSlow, kNever);
     disks_.changed().notify();
   };
   Tasks watching;
@@ -175,15 +161,12 @@ Task<> Courtesy::await_own_check(const Bid& bid, const Outcome& undrained) {
 }
 
 Task<> Courtesy::await_rival(Bid& bid, Manner& manner, const Outcome& rival) {
-  const bool hot = bid.queues && rival.host.generation + kLongTenure.count() >
-                                     roster_.clock().at(scheduler_.now());
-  if (hot) {
-    if (const auto ahead = co_await ballots_.rivals().waiter_ahead(bid))
-      co_return co_await queue_behind(bid, manner, *ahead);
+  const bool hot = queues_.is_hot(bid, rival);
+  if (hot && co_await queues_.join(bid, manner, rival)) co_return;
+  if (bid.waits && rival.kind == Kind::kHeld && front_.should_stand_in_line(bid, member_.id()))
     ballots_.stand_in_line(bid);
-  }
   const Time began = scheduler_.now();
-  co_await await_exit(bid, rival, manner.rank.is_outranked() ? Pace::kSlow : Pace::kQuick, kNever);
+  co_await exits_.await(bid, rival, pace_behind(rival, manner), kNever);
   const bool died = roster_.retired(rival.host.id, rival.host.epoch);
   if (rival.kind == Kind::kContended && !died) co_return;
   if (died && rival.host.shared && co_await has_more_readers(bid)) co_return;
@@ -196,7 +179,7 @@ Task<> Courtesy::await_rival(Bid& bid, Manner& manner, const Outcome& rival) {
     co_await take_turn(bid, manner, kLastTakeoverTurn);
   } else if (crowd && !hot) {
     co_await take_turn(bid, manner, kLastReleaseTurn);
-  } else if (hot && scheduler_.now() - began < kLongTenure) {
+  } else if (hot && scheduler_.now() - began < Queues::kLongTenure) {
     manner.next = Next::kClaim;
   }
   // A bid that came in a crowd queues once it has seen the lease change hands.
@@ -211,39 +194,6 @@ Task<bool> Courtesy::has_more_readers(const Bid& bid) {
   co_return !ballots_.rivals().showing(bid, {EntryState::kSharing}).empty();
 }
 
-// The host ahead may be hung or cut off, so no writer defers to it for long without trying the
-// lease. A reader must, because the writer ahead may have to wait long for other readers.
-Task<> Courtesy::queue_behind(Bid& bid, Manner& manner, const Outcome& ahead) {
-  scheduler_.reached("courtesy: queued behind a waiter");
-  if (bid.waits) ballots_.stand_in_line(bid);
-  if (bid.shared) {
-    scheduler_.reached("courtesy: a reader yields to a writer in line");
-    co_await await_exit(bid, ahead, Pace::kSteady, kNever);
-    co_return;
-  }
-  // Asked now, so that the reads do not delay the claim.
-  const auto long_ahead = co_await ballots_.rivals().waiter_ahead(bid, kOvertakenFor);
-  if (co_await await_exit(bid, ahead, Pace::kSteady, scheduler_.now() + manner.defers_for)) {
-    if (long_ahead) co_await let_the_overtaken_go(bid);
-    manner.next = Next::kClaim;
-  } else {
-    scheduler_.reached("courtesy: stopped deferring");
-    manner.next = Next::kLookPastWaiters;
-    manner.deferred_to = ahead;
-    manner.defers_for = std::min(2 * manner.defers_for, kLongestDeference);
-  }
-}
-
-// Two hosts can queue behind the same one. Later hosts then follow whichever wins, so the other
-// has to race at every turn, and its polls may be just too late each time.
-Task<> Courtesy::let_the_overtaken_go(const Bid& bid) {
-  co_await scout_.glance();
-  if (const auto overtaken = co_await ballots_.rivals().waiter_ahead(bid, kOvertakenFor)) {
-    scheduler_.reached("courtesy: let an overtaken waiter go first");
-    co_await await_exit(bid, *overtaken, Pace::kQuick, scheduler_.now() + kHeadStart);
-  }
-}
-
 // The delay grows with the logarithm of the rank, so the first waiter has a clear lead whether a
 // few of the hosts are waiting or all of them. Later turns fall together, and share a glance.
 Task<> Courtesy::take_turn(const Bid& bid, Manner& manner, Duration last) {
@@ -254,35 +204,11 @@ Task<> Courtesy::take_turn(const Bid& bid, Manner& manner, Duration last) {
   const size_t rank = manner.rank.ahead;
   const auto step = [](uint64_t place) { return static_cast<int64_t>(std::bit_width(place)); };
   const int64_t steps = step(std::max<size_t>(live.size(), 64));
+  if (manner.takes_over) manner.next = Next::kLookAtFront;
   if (rank == 0) manner.next = Next::kClaim;
   // The first steps are the longest, because those who come later should find the lease taken.
   const double share = std::sqrt(static_cast<double>(step(rank)) / static_cast<double>(steps));
   co_await scheduler_.sleep(std::chrono::duration_cast<Duration>(last * share));
-}
-
-// Returns true once the other host is dead, or no longer stands in the way as it did.
-Task<bool> Courtesy::await_exit(const Bid& bid, Outcome other, Pace pace, Time deadline) {
-  const HostId id = other.host.id;
-  const Vigil::Watch watch(vigil_, id, pace);
-  if (other.ticket == 0) {
-    co_await watch.await_news(other.seen, scheduler_.now() + kRetryUnreadAfter);
-    co_return true;
-  }
-  const auto may_stand = [&](EntryState state) {
-    return roster_.filters().matches(id, bid.as(state));
-  };
-  for (;;) {
-    co_await watch.await_news(other.seen, deadline);
-    if (roster_.retired(id, other.host.epoch)) co_return true;
-    const Record& record = roster_.record(id);
-    if (record.stamp <= other.seen) co_return false;
-    other.seen = record.stamp;
-    if (std::exchange(other.changes, record.changes) == record.changes) continue;
-    if (std::ranges::none_of(kStatesInTheWay, may_stand)) co_return true;
-    const std::shared_ptr<const Area> area = co_await areas_.read(id);
-    const Entry* entry = area->find(bid.lease);
-    if (entry == nullptr || !area->up_to_date || !still_stands(bid, other, *entry)) co_return true;
-  }
 }
 
 }  // namespace tenure

@@ -2,7 +2,8 @@
 
 #include "protocol/hosts/vigil.h"
 #include "protocol/leases/ballots.h"
-#include "protocol/leases/scout.h"
+#include "protocol/leases/front.h"
+#include "protocol/leases/queues.h"
 
 namespace tenure {
 
@@ -11,29 +12,28 @@ namespace tenure {
 //
 // - A claim is not written for a lease that is known to be taken.
 // - A dead host's waiters take turns by rank, which also spreads its leases over the cluster.
-// - The waiters for a lease that keeps changing hands form a queue, in which each watches only the
-//   host ahead of it. One that later hosts keep overtaking gets a head start.
+// - The waiters for a lease that keeps changing hands join its queue.
 // - A writer that meets a reader stands in line at once, and later readers wait behind it.
 // - While one host waits for a slow drain, the others that would wait for it too do not claim.
 class Courtesy {
  public:
-  // How a bid has fared so far.
-  struct Manner {
-    enum class Next {
-      kFirstLook,
-      kLook,
-      kLookPastWaiters,  // Those ahead have had their chance.
-      kClaim,
-    };
-
-    Next next = Next::kFirstLook;
-    bool takes_over = false;  // Its last holder died.
-    Rank rank;                // In the last round of turns.
-    Duration defers_for = 2s;
-    Outcome deferred_to;  // For kLookPastWaiters.
-  };
-
   Courtesy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, Membership& member);
+
+  // While one lives, this host's ballots are urgent, and its other bids do not add to them.
+  class Takeover {
+   public:
+    explicit Takeover(Courtesy& courtesy) : courtesy_(courtesy), hurry_(courtesy.disks_) {
+      ++courtesy_.takeovers_;
+    }
+    Takeover(const Takeover&) = delete;
+    ~Takeover() {
+      if (--courtesy_.takeovers_ == 0) courtesy_.takeovers_ended_.notify();
+    }
+
+   private:
+    Courtesy& courtesy_;
+    Disks::Hurry hurry_;
+  };
 
   // Looks for a reason not to claim now.
   Task<std::optional<Outcome>> look(Bid& bid, const Manner& manner);
@@ -48,25 +48,29 @@ class Courtesy {
   Task<std::optional<Outcome>> first_look(Bid& bid);
   Task<std::optional<Outcome>> look_again(Bid& bid, const Manner& manner);
 
+  Task<std::optional<Outcome>> look_at_front(Bid& bid, const Manner& manner);
+  Task<std::optional<Outcome>> known_obstacle(Bid& bid);
+
   Task<bool> in_crowd();
 
   Task<> await_drain(Bid& bid, Manner& manner, const Outcome& undrained);
   Task<> await_own_check(const Bid& bid, const Outcome& undrained);
   Task<> await_rival(Bid& bid, Manner& manner, const Outcome& rival);
   Task<bool> has_more_readers(const Bid& bid);
-  Task<> queue_behind(Bid& bid, Manner& manner, const Outcome& ahead);
-  Task<> let_the_overtaken_go(const Bid& bid);
   Task<> take_turn(const Bid& bid, Manner& manner, Duration last);
-  Task<bool> await_exit(const Bid& bid, Outcome other, Vigil::Pace pace, Time deadline);
 
   Disks& disks_;
   Roster& roster_;
-  Areas& areas_;
   Ballots& ballots_;
   Membership& member_;
   Scheduler& scheduler_;
   Scout scout_;
+  Front front_;
   Vigil vigil_;
+  Exits exits_;
+  Queues queues_;
+  size_t takeovers_ = 0;
+  Signal takeovers_ended_{scheduler_};
   size_t company_ = 0;
   Batcher<size_t> company_counts_;
 };

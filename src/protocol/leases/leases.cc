@@ -193,14 +193,17 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
 Task<> Leases::contend(Bid& bid, Lease& lease, std::optional<Outcome>& end) {
   bid.joins = shares_->generation(bid.lease);
   if (bid.presents != 0 && bid.presents == bid.joins) bid.drained = shares_->image_disks(bid.lease);
-  Courtesy::Manner manner;
+  Manner manner;
   for (;;) {
-    std::optional<Disks::Hurry> hurry;
-    if (manner.takes_over || bid.presents != 0) hurry.emplace(disks_);
     std::optional<Outcome> rival = co_await courtesy_->look(bid, manner);
     if (bid.stage <= Bid::Stage::kQueued) lease.claim_covers = requests_made_;
+    std::optional<Disks::Hurry> hurry;
+    std::optional<Courtesy::Takeover> takeover;
+    if (!rival && bid.presents != 0) hurry.emplace(disks_);
+    if (!rival && manner.takes_over) takeover.emplace(*courtesy_);
     const Outcome outcome = rival ? std::move(*rival) : co_await ballots_->attempt(bid);
     hurry.reset();
+    takeover.reset();
     if (outcome.kind == Kind::kWon || outcome.kind == Kind::kFull ||
         outcome.kind == Kind::kOutdated || outcome.kind == Kind::kForbidden) {
       end = outcome;

@@ -11,11 +11,16 @@
 
 namespace tenure {
 
-// The likely winners. They hurry, and the others look at them first.
+// The likely winners. The others look at them first.
 inline constexpr size_t kFrontRanks = 4;
 
 // The lowest goes first.
 inline uint64_t draw(const LeaseKey& key, HostId id) { return scramble(key.low + id); }
+
+inline bool is_first(const LeaseKey& key, HostId id, const std::vector<HostId>& hosts) {
+  const uint64_t own = draw(key, id);
+  return std::ranges::none_of(hosts, [&](HostId other) { return draw(key, other) < own; });
+}
 
 struct Rank {
   size_t ahead = 0;           // How many hosts go before this one.

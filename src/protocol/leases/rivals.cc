@@ -11,7 +11,7 @@ constexpr std::array kSuspectStates{EntryState::kHeld, EntryState::kClaiming, En
                                     EntryState::kSharing, EntryState::kClaimingShare};
 constexpr size_t kReadersStates = 2;  // The last so many.
 constexpr size_t kMostWaitersRead = 48;
-constexpr size_t kWaitersReadAtOnce = 8;
+constexpr size_t kWaitersReadAtOnce = 12;
 
 std::span<const EntryState> suspect_states(const Bid& bid) {
   return std::span(kSuspectStates).first(kSuspectStates.size() - (bid.shared ? kReadersStates : 0));
@@ -131,41 +131,47 @@ Task<std::optional<Outcome>> Rivals::examine(Bid& bid, HostId id) {
   co_return std::nullopt;
 }
 
-Task<std::optional<Outcome>> Rivals::waiter_ahead(const Bid& bid, Duration lead) {
+std::vector<HostId> Rivals::contenders(const Bid& bid) const {
   std::vector<HostId> ids = showing(bid, {EntryState::kWaiting, EntryState::kClaiming});
   if (!bid.shared) {
     std::ranges::copy(showing(bid, {EntryState::kAwaitingShare, EntryState::kClaimingShare}),
                       std::back_inserter(ids));
   }
-  // In a long queue, those that wrote last are likely to be at its end.
-  std::ranges::sort(ids, std::greater(),
-                    [this](HostId id) { return std::pair(roster_.record(id).highest, id); });
-  ids.resize(std::min(ids.size(), kMostWaitersRead));
-  std::optional<Outcome> ahead;
+  // In a long queue, those that last wrote about when the bid asked are likely to be next to it.
+  std::ranges::sort(ids, {}, [&](HostId id) {
+    const Generation wrote = roster_.record(id).highest;
+    return std::pair(std::max(wrote, bid.ticket) - std::min(wrote, bid.ticket), id);
+  });
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  return ids;
+}
+
+Task<std::vector<Outcome>> Rivals::line_ahead(Bid& bid) {
+  std::vector<HostId> ids = contenders(bid);
+  std::erase_if(ids, [&](HostId id) { return bid.behind.contains(id); });
+  bid.unread = ids.size() - std::min(ids.size(), kMostWaitersRead);
+  ids.resize(ids.size() - bid.unread);
+  std::vector<Outcome> line;
   for (size_t next = 0; next < ids.size(); ++next) {
     const HostId id = ids[next];
-    // A host has written since it asked, so the rest are all further ahead.
-    if (ahead && roster_.record(id).highest < ahead->ticket) break;
-    if (next % kWaitersReadAtOnce == 0) {
-      for (size_t i = next; i < std::min(ids.size(), next + kWaitersReadAtOnce); ++i)
-        areas_.prefetch(ids[i]);
-    }
+    for (size_t i = next; i < std::min(ids.size(), next + kWaitersReadAtOnce); ++i)
+      areas_.prefetch(ids[i]);
     const std::shared_ptr<const Area> area = co_await areas_.read(id);
     const Entry* entry = area->find(bid.lease);
     if (entry == nullptr || entry->state == EntryState::kSpent || entry->is_offer()) continue;
     if (entry->state == EntryState::kAwaitingDrain || entry->is_abandoned()) continue;
     // A reader defers for as long as it takes, so it must not do so to a leftover.
     if (bid.shared && (entry->is_a_readers() || !area->up_to_date)) continue;
-    const auto idle = idle_tickets_.find(id);
-    if (!bid.shared && lead == 0s && idle != idle_tickets_.end() && idle->second == entry->ticket)
-      continue;
     Outcome waiter = describe(id, *area, entry);
     waiter.kind = Kind::kQueued;
-    if (std::pair(waiter.ticket + lead.count(), id) < std::pair(bid.ticket, own_id_) &&
-        (!ahead || ahead->seniority() < waiter.seniority()))
-      ahead = std::move(waiter);
+    if (waiter.seniority() < std::pair(bid.ticket, own_id_)) {
+      line.push_back(std::move(waiter));
+    } else {
+      bid.behind.insert(id);
+    }
   }
-  co_return ahead;
+  std::ranges::sort(line, std::greater(), &Outcome::seniority);
+  co_return line;
 }
 
 }  // namespace tenure

@@ -27,15 +27,10 @@ class Rivals {
   void read_ahead(std::span<const HostId> ids, size_t seen);
   // What the live host's entry for the lease means for the bid, if anything.
   Task<std::optional<Outcome>> examine(Bid& bid, HostId id);
-  // Of the rivals that wait or claim, the one that asked last before the bid did, by at least
-  // `lead`.
-  Task<std::optional<Outcome>> waiter_ahead(const Bid& bid, Duration lead = {});
-
-  // A waiter has left the lease free for a whole deference, so it may be dead. No writer queues
-  // behind that request again, though it still gets a head start.
-  void stop_queueing_behind(const Outcome& waiter) {
-    idle_tickets_[waiter.host.id] = waiter.ticket;
-  }
+  // The other live hosts whose filters show them waiting for the lease or claiming it.
+  std::vector<HostId> contenders(const Bid& bid) const;
+  // Those of them that asked before the bid did, the last first.
+  Task<std::vector<Outcome>> line_ahead(Bid& bid);
 
   // The host as a rival. With no entry, it is one whose entry could not be read.
   Outcome describe(HostId id, const Area& area, const Entry* entry = nullptr) const;
@@ -46,7 +41,6 @@ class Rivals {
   Areas& areas_;
   DrainDuties& duties_;
   const HostId own_id_;
-  std::map<HostId, Generation> idle_tickets_;
 };
 
 }  // namespace tenure

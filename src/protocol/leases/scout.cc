@@ -3,18 +3,11 @@
 #include <algorithm>
 #include <cmath>
 
-#include "protocol/hosts/rings.h"
-
 namespace tenure {
 namespace {
 
 using Kind = Outcome::Kind;
 
-constexpr Duration kPacedReadEvery = 50ms;
-constexpr Duration kPacedBurst = 8 * kPacedReadEvery;
-
-constexpr Duration kStormLasts = 5s;
-constexpr Duration kSoundEvery = 1s;
 // Old records may name every host as a reader. If a few prove wrong, the table is quicker to read.
 constexpr size_t kMostReadersTried = 4;
 
@@ -27,7 +20,6 @@ Scout::Scout(Disks& disks, Roster& roster, Areas& areas, Rivals& rivals)
       rivals_(rivals),
       glances_(disks.scheduler(), [this] { return read(disks_.layout().table()); }),
       board_glances_(disks.scheduler(), [this] { return read(disks_.layout().board()); }),
-      soundings_(disks.scheduler(), [this] { return sound(); }),
       likely_holders_(disks.scheduler(), [this] { return weigh_matches(); }) {}
 
 Task<bool> Scout::read(Range range) {
@@ -52,7 +44,8 @@ Task<std::optional<Outcome>> Scout::confirmed_holder(Bid& bid) {
     return rival && rival->kind != Kind::kContended;
   };
   for (const HostId id : ids) {
-    if (!holds(co_await rivals_.examine(bid, id))) continue;
+    // A waiter expects a holder, and on busy disks must be done with this before the holder dies.
+    if (!bid.waits && !holds(co_await rivals_.examine(bid, id))) continue;
     co_await areas_.refresh(id);
     if (!rivals_.is_other(id)) continue;
     if (auto rival = co_await rivals_.examine(bid, id); holds(rival)) co_return rival;
@@ -78,83 +71,16 @@ Task<Scout::Hosts> Scout::weigh_matches() {
   co_return likely;
 }
 
-Task<std::optional<Outcome>> Scout::known_rival(Bid& bid, bool paced) {
+Task<std::optional<Outcome>> Scout::known_rival(Bid& bid) {
   const Filter::Positions sharing = bid.as(EntryState::kSharing);
   size_t readers = 0;
   for (const HostId id : rivals_.suspects_of(bid)) {
     if (!rivals_.is_other(id)) continue;
     if (roster_.filters().matches(id, sharing) && ++readers > kMostReadersTried) continue;
-    if (paced && !areas_.at_hand(id)) co_await pace(id);
     const std::optional<Outcome> rival = co_await rivals_.examine(bid, id);
     if (rival) co_return rival;
   }
   co_return std::nullopt;
-}
-
-// Above zero if the first hosts in rank race in this storm, and below if they do not.
-int Scout::front_hits() {
-  if (front_read_at_ < disks_.scheduler().now() - kStormLasts) front_hits_ = 0;
-  return front_hits_;
-}
-
-Task<> Scout::let_the_front_race(const Rank& rank) {
-  if (front_hits() > 0) co_await pace(rank.front[0]);
-}
-
-// One look serves all the bids of a storm. A host that races has just rewritten its record.
-Task<bool> Scout::must_pace(const Rank& rank) {
-  if (!rank.is_outranked()) co_return false;
-  if (front_hits() > 0) co_return true;
-  if (sounded_at_ < disks_.scheduler().now() - kSoundEvery) {
-    sounded_at_ = disks_.scheduler().now();
-    sounded_ = rank.front;
-    sounding_ = true;
-  }
-  if (sounding_) co_await soundings_.next();
-  const Generation lately = roster_.clock().at(disks_.scheduler().now() - kStormLasts);
-  co_return std::ranges::any_of(sounded_,
-                                [&](HostId id) { return roster_.record(id).renewed > lately; });
-}
-
-Task<bool> Scout::sound() {
-  Ranges records;
-  co_await roster_.read(add_records(records, disks_.layout(), sounded_), From::kOne);
-  sounding_ = false;
-  co_return true;
-}
-
-Task<std::optional<Outcome>> Scout::rival_in_front(Bid& bid, const Rank& rank, bool paced) {
-  // If the front does not race then few hosts do, so a glance is cheap.
-  const bool is_quiet = front_hits() < 0;
-  front_read_at_ = disks_.scheduler().now();
-  if (is_quiet) co_return std::nullopt;
-  for (const HostId id : rank.front) {
-    co_await peek(id);
-    if (auto rival = co_await known_rival(bid, paced)) {
-      ++front_hits_;
-      co_return rival;
-    }
-  }
-  if (rank.is_outranked()) --front_hits_;
-  co_return std::nullopt;
-}
-
-// In a storm, one host is in front for several of our bids.
-Task<bool> Scout::peek(HostId id) {
-  const auto read_record = [this, id] { return read({disks_.layout().record(id)}); };
-  std::erase_if(peeks_, [](const auto& peek) { return !peek.second.busy(); });
-  co_return co_await peeks_.try_emplace(id, disks_.scheduler(), read_record).first->second.next();
-}
-
-Task<> Scout::pace(HostId id) {
-  Scheduler& scheduler = disks_.scheduler();
-  const Time now = scheduler.now();
-  std::erase_if(paced_reads_, [&](const auto& read) { return read.second < now - kPacedBurst; });
-  if (!paced_reads_.contains(id)) {
-    last_paced_read_ = std::max(last_paced_read_, now - kPacedBurst) + kPacedReadEvery;
-    paced_reads_[id] = last_paced_read_;
-  }
-  co_await scheduler.sleep_until(paced_reads_[id]);
 }
 
 }  // namespace tenure

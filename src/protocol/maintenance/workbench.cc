@@ -40,7 +40,7 @@ Task<Chore<>> Workbench::connect() {
 Task<Result<Label>> Workbench::read_label(size_t index) {
   const Result<Label> label = co_await disks_[index].read_label();
   if (!label) co_return label;
-  const Result<Buffer> signpost = co_await disks_[index].read(Layout::kSignpost);
+  const Result<Buffer> signpost = co_await disks_[index].read_past_errors(Layout::kSignpost);
   if (!signpost) co_return tl::make_unexpected(signpost.error());
   signposts_[index] = *signpost;
   const std::optional<Label> old = version1::decode_headers(**signpost);

@@ -15,7 +15,9 @@ constexpr int kPatienceInDelays = 4;
 constexpr Duration kPatienceWithLarge = 2s;
 constexpr Duration kPatiencePerSector = 30ms;
 // An overdue request is lost once this many others, sent one after another, have overtaken it.
+// In a long queue that is served in no order, a few do so by chance.
 constexpr int kProofOfLoss = 5;
+constexpr int kProofOfLossIfSlow = 12;
 constexpr Duration kOvertakeEvery = 200ms;
 // A stalled disk must serve these before the renewals, so they thin out.
 constexpr Duration kFirstSilence = 1s;
@@ -100,7 +102,8 @@ Duration Channel::delay() const {
 
 Duration Channel::silence() const {
   if (in_flight_.empty()) return 0us;
-  return scheduler_.now() - std::max({last_answer_, woke_, in_flight_.begin()->second.sent});
+  const Time sent = std::min(given_up_, in_flight_.begin()->second.sent);
+  return scheduler_.now() - std::max({last_answer_, woke_, sent});
 }
 
 void Channel::note_disconnection() {
@@ -152,9 +155,7 @@ void Channel::end(uint64_t number, const std::string* error) {
   const Duration took = now - request.sent;
   (request.write ? traffic_.writes : traffic_.reads)
       .add(request.range.count, took, error != nullptr);
-  if (error == nullptr) note_return();
-  if (error == nullptr || now > request.overdue)
-    queue_.note_delay(request.range.count, now - std::max(request.sent, returned_));
+  if (error == nullptr || now > request.overdue) queue_.note_delay(request.range.count, took);
   queue_.ended(request.lane, IoQueue::cost_of(request.range.count));
 
   if (error != nullptr || now > request.overdue || !answered_after(listened_after_)) {
@@ -167,15 +168,9 @@ void Channel::end(uint64_t number, const std::string* error) {
     note_failure(request, *error);
 }
 
-// How long a disk was away says nothing of its pace now, but the whole fleet has work for it.
-void Channel::note_return() {
-  if (scheduler_.now() < std::max(last_answer_, opened_) + kLeastGiveUp) return;
-  returned_ = scheduler_.now();
-  queue_.be_wary();
-}
-
 void Channel::note_success(uint64_t number, const Request& request) {
   newest_answered_ = std::max(newest_answered_, number);
+  given_up_ = kNever;
   last_answer_ = scheduler_.now();
   // A stall is not the disk's pace, and must not make this host slow to notice the next loss. So
   // the estimate falls at once, and rises only by steps of a round trip.
@@ -241,25 +236,27 @@ Task<> Channel::await_proof_of_loss(uint64_t number) {
   const Request request = in_flight_.at(number);
   const auto settled = [&] { return !in_flight_.contains(number) || number <= doomed_up_to_; };
   const Duration patience = std::max(kLeastGiveUp, longest_stall_);
-  const bool wary = queue_.is_wary();
-  Backoff silence(scheduler_, wary ? kLongestSilence : kFirstSilence,
-                  wary ? 2 * kLongestSilence : kLongestSilence);
+  const bool slow = (latency_ > 0us ? latency_ : queue_.delay()) > kPatience;
+  Backoff silence(scheduler_, slow ? kLongestSilence : kFirstSilence,
+                  slow ? 2 * kLongestSilence : kLongestSilence);
   for (int overtaken = 0; scheduler_.now() < std::max(request.overdue, woke_) + patience;) {
     const Time deadline = scheduler_.now() + silence.next() + kPatienceInDelays * latency_;
     overtaken = co_await overtake(request.write, deadline) ? overtaken + 1 : 0;
     note_waking(deadline);
     if (settled()) co_return;
-    if (overtaken == kProofOfLoss) {
+    if (overtaken == (slow ? kProofOfLossIfSlow : kProofOfLoss)) {
       note_failure(request, "no answer");
       break;
     }
     if (overtaken > 0) silence.reset();
+    if (overtaken == 0) queue_.note_silence(scheduler_.now() - std::max(request.sent, woke_));
     const Time next = overtaken > 0 ? scheduler_.now() + kOvertakeEvery : deadline;
     co_await activity_.until(settled, next);
     note_waking(next);
     if (settled()) co_return;
   }
   scheduler_.reached("link: gave up on a request");
+  given_up_ = std::min(given_up_, request.sent);
   abort();
 }
 

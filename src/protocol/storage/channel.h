@@ -34,6 +34,7 @@ class Channel {
   // Nothing is given up without proof before this has passed.
   void set_longest_stall(Duration stall) { longest_stall_ = stall; }
 
+  size_t requests_in_flight() const { return in_flight_.size(); }
   uint64_t requests_sent() const { return requests_; }
   bool answered_after(uint64_t request) const { return newest_answered_ > request; }
   // Has `changed` notified once answered_after(requests_sent()).
@@ -67,7 +68,6 @@ class Channel {
   void send_read(Range range, Lane lane, std::function<void(Result<Buffer>)> done);
   uint64_t begin(Range range, Lane lane, bool write);
   void end(uint64_t number, const std::string* error);
-  void note_return();
   void note_success(uint64_t number, const Request& request);
   void note_failure(const Request& request, const std::string& error);
   std::optional<Fault> present_fault() const;
@@ -94,9 +94,8 @@ class Channel {
   uint64_t listened_after_ = 0;
   uint64_t doomed_up_to_ = 0;  // Requests up to this number were in flight at an abort.
   Duration latency_{};
+  Time given_up_ = kNever;  // When a lost request was sent, if nothing has been answered since.
   Time last_answer_ = kLongAgo;
-  const Time opened_ = scheduler_.now();
-  Time returned_ = kLongAgo;  // The first answer after a long absence.
   Time last_write_answer_ = kLongAgo;
   Traffic traffic_;
 

@@ -6,6 +6,7 @@ namespace tenure {
 namespace {
 
 constexpr Duration kWritePatience = 500ms;
+constexpr Duration kLatencyOfSlowDisks = 250ms;
 
 }  // namespace
 
@@ -49,6 +50,10 @@ DiskSet Disks::blank() const {
   return where([this](size_t d) { return links_[d].label().kind == Label::Kind::kBlank; });
 }
 
+DiskSet Disks::slow() {
+  return where([this](size_t d) { return links_[d].queue().is_slow(); });
+}
+
 DiskSet Disks::drain_since(Time time, DiskSet wanted, Lane lane) {
   const DiskSet undrained = wanted & all() & ~drained_since(time);
   for (size_t place = 0; place < size(); ++place) {
@@ -88,8 +93,14 @@ Duration Disks::latency() const {
   return latency != Duration::max() ? latency : 0us;
 }
 
-void Disks::apply_hurries() {
-  for (Link& link : links_) link.queue().set_hurried(hurries_.empty() ? 0 : *hurries_.rbegin());
+Duration Disks::latency_in_a_crowd() {
+  const bool quick = is_majority(usable() & ~slow()) && !links_.front().queue().is_takeover_on();
+  return quick ? latency() : std::max(latency(), kLatencyOfSlowDisks);
+}
+
+void Disks::count_hurries(int change) {
+  hurries_ += change;
+  for (Link& link : links_) link.queue().set_hurried(hurries_ > 0);
 }
 
 Task<> Disks::let_go_of_writes() {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <array>
 #include <deque>
-#include <set>
 #include <vector>
 
 #include "protocol/storage/link.h"
@@ -42,6 +42,7 @@ class Disks {
   DiskSet disowned() const {
     return where([this](size_t d) { return links_[d].disowned(); });
   }
+  DiskSet slow();
   // Those last seen closed or sealed for maintenance, or with a later revision.
   DiskSet closed() const;
   // Those connected for a fence time before `time`, by when every live host had renewed
@@ -66,27 +67,29 @@ class Disks {
   void ping_all();
   // How long a small request has lately taken to reach a majority.
   Duration latency() const;
+  // What to expect if many hosts act at once. Giving way makes slow disks look quick.
+  Duration latency_in_a_crowd();
+
+  // The last that was answered, for the choice of when to ask another disk.
+  struct LargeRead {
+    Time ended = kLongAgo;
+    Duration took{};
+  };
+  LargeRead& last_large_read(size_t place) { return large_reads_[place]; }
 
   // While one of these lives, this host's ballots are urgent.
   class Hurry {
    public:
-    explicit Hurry(Disks& disks, IoQueue::Cost window = IoQueue::kTakeoverWindow)
-        : disks_(disks), place_(disks.hurries_.insert(window)) {
-      disks_.apply_hurries();
-    }
+    explicit Hurry(Disks& disks) : disks_(disks) { disks_.count_hurries(1); }
     Hurry(const Hurry&) = delete;
-    ~Hurry() {
-      disks_.hurries_.erase(place_);
-      disks_.apply_hurries();
-    }
+    ~Hurry() { disks_.count_hurries(-1); }
 
    private:
     Disks& disks_;
-    std::multiset<IoQueue::Cost>::iterator place_;
   };
   template <typename T>
-  Task<T> as_urgent_chore(Task<T> task) {
-    const Hurry hurry(*this, IoQueue::kChoreWindow);
+  Task<T> in_a_hurry(Task<T> task) {
+    const Hurry hurry(*this);
     co_return co_await task;
   }
 
@@ -94,14 +97,15 @@ class Disks {
   Signal& changed() { return changed_; }
 
  private:
-  void apply_hurries();
+  void count_hurries(int change);
 
   Scheduler& scheduler_;
   Signal changed_{scheduler_};
   std::deque<Link> links_;
   Cluster cluster_;
   DiskSet gone_;
-  std::multiset<IoQueue::Cost> hurries_;
+  std::array<LargeRead, kMaxDisks> large_reads_;
+  int hurries_ = 0;
 };
 
 }  // namespace tenure

@@ -17,7 +17,18 @@ constexpr int kSpanPerSlowestRound = 4;
 constexpr int kMostRoundsInADrain = 100;
 constexpr size_t kMostRoundsKept = 1024;
 
+// For each Backlog. Full rounds reach the score and the probes together. More probes come in wider
+// rounds, so that a slow disk needs no more of them, but a pulse may have to wait behind a round.
+constexpr std::array<size_t, kBacklogs.size()> kLeastProbes{257, 150, DrainCheck::kFewWrites};
+constexpr std::array<size_t, kBacklogs.size()> kFullRound{33, 15, 15};
+
 }  // namespace
+
+DrainCheck::DrainCheck(Duration drain, Backlog backlog)
+    : drain_(drain),
+      least_probes_(kLeastProbes[static_cast<size_t>(backlog)]),
+      full_round_(kFullRound[static_cast<size_t>(backlog)]),
+      round_size_(full_round_) {}
 
 // A frozen host learns of an answer late, so a probe was served at some time between its sending
 // and our seeing it. The span therefore leaves out the first round and the last.
@@ -32,6 +43,10 @@ Duration DrainCheck::Run::span_needed(Duration drain) const {
   return std::max(drain + drift_allowance(drain), kSpanPerSlowestRound * slowest);
 }
 
+size_t DrainCheck::round_size(size_t room) const {
+  return std::min(round_size_, room * full_round_ / kFullRound.back());
+}
+
 void DrainCheck::failed() {
   interrupted_ = true;
   round_size_ = std::max<size_t>(round_size_ / 2, 1);
@@ -41,14 +56,14 @@ void DrainCheck::passed(size_t probes, Time sent, Time answered) {
   const bool follows = !std::exchange(interrupted_, false) && !rounds_.empty();
   const Duration pause = follows ? std::min(sent - rounds_.back().answered, kLongestPause) : 0us;
   rounds_.push_back({probes, sent, answered, pause});
-  round_size_ = std::min(2 * round_size_ + 1, kFullRound);
+  round_size_ = std::min(2 * round_size_ + 1, full_round_);
   if (rounds_.size() > kMostRoundsKept) rounds_.pop_front();
 
   Run run;
   for (auto first = rounds_.rbegin(); first != rounds_.rend(); ++first) {
     const auto later = first - rounds_.rbegin();
     run.prepend(*first, later > 0 ? &first[-1] : nullptr, later == 1);
-    if (run.score < kScore || run.probes < kLeastProbes || run.span < run.span_needed(drain_))
+    if (run.score < kScore || run.probes < least_probes_ || run.span < run.span_needed(drain_))
       continue;
     drained_ = first->sent;
     rounds_.erase(rounds_.begin(), first.base());
@@ -67,8 +82,10 @@ Time DrainCheck::next_round(Time time) const {
   Run run;
   for (auto first = rounds_.rbegin(); first != rounds_.rend() && first->sent >= time; ++first) {
     run.prepend(*first, first != rounds_.rbegin() ? &first[-1] : nullptr, false);
-    const size_t probes_left = kLeastProbes - std::min(run.probes, kLeastProbes - 1);
-    const auto rounds_left = static_cast<int64_t>((probes_left + last.probes - 1) / last.probes);
+    const size_t probes_left = least_probes_ - std::min(run.probes, least_probes_ - 1);
+    const auto rounds_left = static_cast<int64_t>(
+        std::ceil(std::max(static_cast<double>(probes_left) / static_cast<double>(last.probes),
+                           (kScore - run.score) / std::log2(last.probes + 1))));
     const Duration between = (rounds_left - 1) * each;
     const Duration left = std::max(run.span_needed(drain_) - run.span, between);
     if (left > soonest) continue;
@@ -80,7 +97,7 @@ Time DrainCheck::next_round(Time time) const {
 
 // A round takes as long as its slowest probe.
 Duration DrainCheck::length(Duration drain, Duration delay) {
-  constexpr int64_t kRounds = kLeastProbes / kFullRound;
+  constexpr int64_t kRounds = 10;
   return std::max(drain, kRounds * delay * 3 / 2);
 }
 

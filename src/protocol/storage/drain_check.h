@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <vector>
 
@@ -7,6 +8,14 @@
 #include "protocol/layout/header.h"
 
 namespace tenure {
+
+// How many writes may be queued with an abandoned one, the most first.
+enum class Backlog : uint8_t {
+  kAHosts,      // All that a dead host or holder had in flight: 256 on two iSCSI sessions.
+  kOneSession,  // Those ahead of one of this daemon's, on a session that guests share: 128.
+  kFew,         // Under DrainCheck::kFewWrites.
+};
+inline constexpr std::array kBacklogs{Backlog::kAHosts, Backlog::kOneSession, Backlog::kFew};
 
 // Turns rounds of probes into the answer to "has this disk drained since then?".
 //
@@ -16,18 +25,20 @@ namespace tenure {
 // it outlasts a round of m with a chance of only 1/(m + 1), so each round scores log2(m + 1).
 //
 // The disk has drained once consecutive rounds have scored kScore, over at least `drain` and four
-// times the slowest of them. They must also have had kLeastProbes in all, which is more than a dead
-// host can have left in an array that serves its connections by turns.
+// times the slowest of them. They must also have had more probes than there can be abandoned
+// writes, since an array that serves hosts by turns takes one of those for each probe.
 class DrainCheck {
  public:
   static constexpr double kScore = 40;
-  static constexpr size_t kLeastProbes = 150;
-  static constexpr size_t kFullRound = 15;
+  // Its score alone takes this many probes.
+  static constexpr size_t kFewWrites = 40;
 
-  explicit DrainCheck(Duration drain = kDrain) : drain_(drain) {}
+  explicit DrainCheck(Duration drain = kDrain, Backlog backlog = Backlog::kAHosts);
 
   // How many probes the next round should have at most: fewer while some fail.
   size_t round_size() const { return round_size_; }
+  // The same, if a round of the narrower kind could have only `room`.
+  size_t round_size(size_t room) const;
   // Notes a round in which every probe succeeded.
   void passed(size_t probes, Time sent, Time answered);
   // A round in which any probe failed counts for nothing, and neither does the time around it.
@@ -61,8 +72,10 @@ class DrainCheck {
   };
 
   Duration drain_;
+  size_t least_probes_;
+  size_t full_round_;
+  size_t round_size_;
   std::deque<Round> rounds_;
-  size_t round_size_ = kFullRound;
   bool interrupted_ = false;
   Time drained_ = kLongAgo;
 };

@@ -34,10 +34,20 @@ TEST_F(DrainCheckTest, TakesTheDrainAndNoMoreOnAHealthyDisk) {
   const Duration took = pass(1ms);
   EXPECT_GT(took, kDrain + drift_allowance(kDrain));
   EXPECT_LT(took, kDrain + 10ms);
-  EXPECT_EQ(probes, 150);
+  EXPECT_LE(probes, 330);
 }
 
-TEST_F(DrainCheckTest, TakesTenRoundsOnASlowDisk) { EXPECT_EQ(pass(2s), 20s); }
+TEST_F(DrainCheckTest, TakesEightRoundsOnASlowDisk) { EXPECT_EQ(pass(2s), 16s); }
+
+TEST_F(DrainCheckTest, ForFewWritesNeedsOnlyItsScore) {
+  check = DrainCheck(kDrain, Backlog::kFew);
+  EXPECT_EQ(pass(2s), 20s);
+  for (check = DrainCheck(kDrain, Backlog::kFew), probes = 0; !check.drained_since(kStart);
+       ++probes, now += 1s) {
+    check.passed(1, now, now + 1s);
+  }
+  EXPECT_EQ(probes, DrainCheck::kFewWrites);
+}
 
 TEST_F(DrainCheckTest, LastsAsLongAsTheClustersDrain) {
   check = DrainCheck(30s);
@@ -62,7 +72,7 @@ TEST_F(DrainCheckTest, StartsAfreshAfterAStall) {
   round(1ms);
   round(25s);
   EXPECT_LT(pass(100us), kDrain + 300ms);
-  EXPECT_LE(probes, 200);
+  EXPECT_LE(probes, 400);
 }
 
 TEST_F(DrainCheckTest, DoesNotCountALongPause) {
@@ -72,6 +82,7 @@ TEST_F(DrainCheckTest, DoesNotCountALongPause) {
 }
 
 TEST_F(DrainCheckTest, AnErrorEarnsNothingAndRestartsNothing) {
+  check = DrainCheck(kDrain, Backlog::kOneSession);
   for (int rounds = 0; rounds < 8; ++rounds) round(1ms);
   check.failed();
   now += 1min;
@@ -91,7 +102,7 @@ TEST_F(DrainCheckTest, SmallRoundsStillAddUpToAllTheProbes) {
     for (int failures = 0; failures < 3; ++failures) check.failed();
     round(100ms);
   }
-  EXPECT_GE(probes, DrainCheck::kLeastProbes);
+  EXPECT_GE(probes, 257);
 }
 
 TEST_F(DrainCheckTest, NeitherAnErrorNorANewConnectionUndoesAPass) {
@@ -128,8 +139,8 @@ TEST(DrainCheck, PassesOnlyOnceTheDiskHasReallyServedEnough) {
       last_round = rounds++ > 0 ? now - sent : 0us;
       probes += size;
     }
-    ASSERT_GE(probes, 150) << "trial " << trial;
-    ASSERT_GE(rounds, 10) << "trial " << trial;
+    ASSERT_GE(probes, 257) << "trial " << trial;
+    ASSERT_GE(rounds, 8) << "trial " << trial;
     ASSERT_GE(served, 2002ms) << "trial " << trial;
   }
 }
@@ -155,13 +166,30 @@ TEST(DrainCheck, OutlastsAnAbandonedWriteInAQueueServedAtRandom) {
   }
 }
 
+// In each turn the array serves one request of each host that has any. The checker's come first.
+TEST(DrainCheck, OutlastsTwoSessionsOfWritesInAQueueThatServesHostsByTurns) {
+  for (const Duration turn : {Duration(1ms), Duration(10ms), Duration(100ms), Duration(1s)}) {
+    DrainCheck check;
+    int abandoned = 256;
+    for (Time now = kStart; !check.drained_since(kStart);) {
+      for (const Time next = check.next_round(kStart); now < next; now += turn) --abandoned;
+      const auto probes = static_cast<int>(check.round_size());
+      check.passed(probes, now, now + probes * turn);
+      abandoned -= check.drained_since(kStart) ? probes - 1 : probes;
+      now += probes * turn;
+    }
+    EXPECT_LE(abandoned, 0) << to_seconds(turn);
+  }
+}
+
 TEST(Probes, AreNeverNeighboursOrAlike) {
   TestEnv env;
   Scheduler& scheduler = env.scheduler();
   for (const Range scratch : {Layout::scratch(), Range{100, Layout::kBells}}) {
     SectorNo last = 0;
     std::set<Bytes> contents;
-    for (const Extent& probe : make_probes(scheduler, scratch, DrainCheck::kFullRound)) {
+    for (const Extent& probe :
+         make_probes(scheduler, scratch, std::min<size_t>(33, scratch.count / 4))) {
       EXPECT_TRUE(scratch.contains(probe.first));
       EXPECT_GT(probe.first, std::exchange(last, probe.first) + 1);
       EXPECT_TRUE(contents.insert(*probe.data).second);

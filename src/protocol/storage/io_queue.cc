@@ -9,81 +9,110 @@ namespace {
 
 using Cost = IoQueue::Cost;
 
-struct Rules {
-  Cost least_window;
-  Cost window_at_a_second;  // At a tenth of that delay, it is ten times as large.
-  // With a longer delay even one request from each host is too many, so the lane rests after each
-  // answer, for so many times the excess.
-  Duration rests_above;
-  int rests_for;
-};
-constexpr Duration kSlowestArray = 2300ms;
-constexpr std::array<Rules, 4> kRules{
-    {{}, {96, 48, kSlowestArray, 2}, {32, 48, 1s, 2}, {16, 12, 500ms, 6}}};
-// Only an answer can show that the disk is well again.
-constexpr Duration kLongestRest = 3500ms;
-constexpr Cost kMostWindow = 8192;
 // A sliver of a large request would cost the disk as much as this.
-constexpr Cost kPiece = 32;
+constexpr Cost kLeastWindow = 32;
+constexpr Cost kMostWindow = 8192;
+// At a tenth of that delay, it is ten times as large.
+constexpr Cost kWindowAtASecond = 128;
+constexpr Cost kUrgentWindowAtASecond = 512;
+constexpr Cost kLeastUrgentWindow = 256;
+// An array that serves hosts by turns puts a pulse behind all that its host has in flight. So after
+// a longer delay than this, even urgent work has only the common window for a while.
+constexpr Duration kOverloaded = 3300ms;
+
+constexpr Duration kCrowded = 1200ms;
+constexpr Duration kLull = 3500ms;
+constexpr Duration kLullEvery = 14s;
+// Those delays are for the default timers, and shrink with shorter ones.
+constexpr Duration kDefaultTimeToRenew = 28s;
 
 // Few hosts can get so quick an answer at one moment, so those may send a whole table at once.
 // After a slower one the window must first grow, or the whole fleet could fill the queue together.
 constexpr Duration kQuick = 10ms;
 constexpr Duration kRampLasts = 200ms;
-// However busy it is, an array may answer an idle host or a large request at once. So for this long
-// after any slowness, an answer earns room for only one more small request.
-constexpr Duration kWaryFor = 120s;
 // A large answer needs this long to cross a gigabit link that it shares with another.
 constexpr Duration kTransferPerSector = 8us;
 
 // More is a stall, which says nothing of the disk afterwards.
 constexpr Duration kLongestDelay = 5s;
+// A disk counts as slow for a while after such a delay, or until it gives a quick answer.
 constexpr Duration kSlow = 150ms;
 constexpr Duration kSlownessRemembered = 15s;
+// Work that gives way sends a request this often, as only an answer can show that the disk is well.
+constexpr Duration kRest = 3500ms;
 
 }  // namespace
 
-bool IoQueue::is_slow() const { return scheduler_.now() < slow_at_ + kSlownessRemembered; }
+bool IoQueue::is_slow() const { return scheduler_.now() < slow_until_; }
 
-bool IoQueue::could_give_way() const {
-  return is_slow() && state(Lane::kBallot).in_flight + state(Lane::kHint).in_flight > 0;
+bool IoQueue::could_give_way() const { return is_slow() && in_flight() > 0; }
+
+bool IoQueue::is_urgent(Lane lane) const {
+  return lane <= Lane::kUrgent || (hurried_ && lane == Lane::kBallot);
 }
 
 bool IoQueue::gives_way(Lane lane) const {
-  return lane > Lane::kUrgent && !is_hurried(lane) && scheduler_.now() < gives_way_until_ &&
-         is_slow();
+  return !is_urgent(lane) && is_takeover_on() && is_slow();
+}
+
+bool IoQueue::is_takeover_on() const {
+  return scheduler_.now() >= gives_way_from_ && scheduler_.now() < gives_way_until_;
+}
+
+void IoQueue::give_way(Time from, Time until) {
+  gives_way_from_ = gives_way_until_ > scheduler_.now() ? std::min(gives_way_from_, from) : from;
+  gives_way_until_ = until;
 }
 
 Duration IoQueue::backlog(Lane lane) const {
-  const Time now = scheduler_.now();
-  const State& own = state(lane);
-  const Rules& rules = kRules[static_cast<size_t>(is_hurried(lane) ? Lane::kUrgent : lane)];
-  Time rested =
-      own.answered + std::min(rules.rests_for * (delay_ - rules.rests_above), kLongestRest);
-  if (gives_way(lane)) rested = std::max(rested, std::min(own.gave_way_until, gives_way_until_));
-  return std::max(rested, now) - now;
+  if (is_urgent(lane)) return 0us;
+  const Time rested =
+      gives_way(lane) ? std::min(state(lane).rests_until, gives_way_until_) : kLongAgo;
+  return std::max(std::max(rested, scheduler_.now()) - scheduler_.now(), rest_of_lull());
+}
+
+// An array that serves hosts by turns may answer one host's whole table at once, and then nothing
+// more of that host's until the others have had as much, or want nothing. That can take longer than
+// a renewal has. So the hosts of a crowded array all pause together now and then.
+Duration IoQueue::rest_of_lull() const {
+  if (scheduler_.now() >= crowded_until_) return 0us;
+  const Duration phase = (scheduler_.now() - fleet_epoch_) % scaled(kLullEvery);
+  return std::max(scaled(kLull) - phase, 0us);
+}
+
+Duration IoQueue::scaled(Duration time) const {
+  return std::chrono::duration_cast<Duration>(time / haste_);
+}
+
+Cost IoQueue::in_flight() const {
+  return state(Lane::kUrgent).in_flight + state(Lane::kBallot).in_flight +
+         state(Lane::kHint).in_flight;
+}
+
+Cost IoQueue::urgent_in_flight() const {
+  return state(Lane::kUrgent).in_flight + (hurried_ ? state(Lane::kBallot).in_flight : 0);
 }
 
 Cost IoQueue::window(Lane lane) const {
-  const Rules& rules = kRules[static_cast<size_t>(lane)];
-  // An array that serves hosts by turns puts a pulse behind all that its host has in flight.
-  if (delay_ > kSlowestArray + 1s) return cost_of(1);
-  // The pulse lane is in use while a pulse is unanswered or a request overdue.
-  const bool on_main_job = lane == Lane::kUrgent || (is_hurried(lane) && hurried_ > kChoreWindow);
-  if (is_wary() && state(Lane::kPulse).in_flight > 0 && !on_main_job) return cost_of(1);
-  const Cost least = is_hurried(lane) ? hurried_ : rules.least_window;
+  // The quick answers after a lull must not bring on another round of whole tables.
+  const Duration delay = std::max(std::chrono::duration_cast<Duration>(delay_ * haste_),
+                                  scheduler_.now() < wary_until_ ? kCrowded : 0us);
+  const bool wide = is_urgent(lane) && delay < kOverloaded && scheduler_.now() >= overloaded_until_;
+  const Cost least = wide ? kLeastUrgentWindow : kLeastWindow;
   if (scheduler_.now() >= ramp_ends_ || gives_way(lane)) return least;
-  const auto most = static_cast<uint64_t>(rules.window_at_a_second * 1s / std::max(delay_, 1us));
+  const Cost at_a_second = wide ? kUrgentWindowAtASecond : kWindowAtASecond;
+  const auto most = static_cast<uint64_t>(at_a_second * 1s / std::max(delay, 1us));
   return std::max<Cost>(least, std::min<uint64_t>(most, ramp_));
 }
 
+// The lanes share their window. Each has a little room of its own too, so that none can
+// starve another, or hold it up with a request that is slow to come back.
 uint32_t IoQueue::room(Lane lane, uint32_t sectors) const {
   if (backlog(lane) > 0us) return 0;
-  const Cost most = window(lane);
-  const Cost in_flight = state(lane).in_flight;
-  if (in_flight == 0) return std::min(sectors, std::max(most, kPiece));
-  if (in_flight + std::min(cost_of(sectors), kPiece) > most) return 0;
-  return std::min(sectors, most - in_flight);
+  const auto left = [](Cost most, Cost used) { return most - std::min(used, most); };
+  const Cost shared = is_urgent(lane) ? urgent_in_flight() : in_flight();
+  const Cost free = std::max(left(kLeastWindow, state(lane).in_flight), left(window(lane), shared));
+  return free >= std::min(cost_of(sectors), kLeastWindow) ? std::min(sectors, free) : 0;
 }
 
 Task<uint32_t> IoQueue::admit(Lane lane, uint32_t sectors) {
@@ -92,9 +121,9 @@ Task<uint32_t> IoQueue::admit(Lane lane, uint32_t sectors) {
   if (const Cost free = line.empty() ? room(lane, sectors) : 0; free > 0) co_return free;
 
   Signal turn(scheduler_);
-  const OnExit leave([this, lane, place = line.insert(line.end(), &turn)] {
-    state(lane).line.erase(place);
-    wake(lane);
+  const OnExit leave([this, &line, place = line.insert(line.end(), &turn)] {
+    line.erase(place);
+    wake();
   });
   for (;;) {
     const bool first = line.front() == &turn;
@@ -106,51 +135,87 @@ Task<uint32_t> IoQueue::admit(Lane lane, uint32_t sectors) {
 }
 
 void IoQueue::sent(Lane lane, Cost cost) {
-  State& own = state(lane);
-  own.in_flight += cost;
-  if (gives_way(lane)) own.gave_way_until = scheduler_.now() + kLongestRest;
+  state(lane).in_flight += cost;
+  if (gives_way(lane)) state(lane).rests_until = scheduler_.now() + scaled(kRest);
 }
 
 void IoQueue::ended(Lane lane, Cost cost) {
   state(lane).in_flight -= cost;
-  state(lane).answered = scheduler_.now();
-  for (const Lane each : {Lane::kUrgent, Lane::kBallot, Lane::kHint}) wake(each);
+  wake();
 }
 
 void IoQueue::note_delay(uint32_t sectors, Duration took) {
-  const Time now = scheduler_.now();
+  const Time sent = scheduler_.now() - took;
   const Duration delay =
       std::clamp<Duration>(took - sectors * kTransferPerSector, 0us, kLongestDelay);
-  // A queue that is not served in order gives some answers early, but hardly ever at once.
-  delay_ = delay < 2 * kQuick ? delay : std::max(delay, (2 * delay_ + delay) / 3);
-  if (delay_ > kSlow) {
-    slow_at_ = now;
-    be_wary();
-  }
-  if (delay_ < kQuick) slow_at_ = kLongAgo;
+  estimate(delay, sent);
+  look_for_slowness(delay);
+  look_for_a_crowd(delay, sent);
+  grow_ramp(took);
+}
 
-  ramp_ = std::min(next_ramp(), kMostWindow);
-  ramp_ends_ = now + std::max(kRampLasts, 2 * took);
+void IoQueue::note_silence(Duration silence) {
+  estimate(std::min(silence, kLongestDelay), scheduler_.now() - silence);
+}
+
+void IoQueue::estimate(Duration delay, Time sent) {
+  const Time now = scheduler_.now();
+  // However busy it is, an array that is not served in order gives a few answers at once. So the
+  // estimate falls by only a third in each round trip.
+  if (delay > delay_ || sent >= delay_changed_) {
+    delay_ = std::max(delay, (2 * delay_ + delay) / 3);
+    delay_changed_ = now;
+  }
+}
+
+// A disk that is silent or stalled is not slow: giving way would not help it.
+void IoQueue::look_for_slowness(Duration delay) {
+  if (delay > kSlow && delay < kLongestDelay) slow_until_ = scheduler_.now() + kSlownessRemembered;
+  if (delay >= kQuick) return;
+  // While the fleet gives way, a quick answer shows only that there is room for another request.
+  if (!is_takeover_on()) slow_until_ = kLongAgo;
+  for (State& lane : lanes_) lane.rests_until = kLongAgo;
+}
+
+// One long round trip may be a stall, so it takes two in a row.
+void IoQueue::look_for_a_crowd(Duration delay, Time sent) {
+  const Time now = scheduler_.now();
+  if (delay < scaled(kSlow)) crowded_until_ = kLongAgo;
+  if (delay_ < kSlow) overloaded_until_ = kLongAgo;
+  long_delays_since_ = delay > scaled(kCrowded) ? std::min(long_delays_since_, now) : kNever;
+  if (sent < long_delays_since_) return;
+  wary_until_ = now + scaled(kDefaultTimeToRenew);
+  crowded_until_ = now + scaled(kLullEvery);
+  if (delay > scaled(kOverloaded)) overloaded_until_ = now + scaled(kDefaultTimeToRenew);
 }
 
 // A window that is in use grows with each answer.
-Cost IoQueue::next_ramp() const {
-  const Cost used = std::ranges::max_element(lanes_, {}, &State::in_flight)->in_flight;
-  const Cost kept = scheduler_.now() < ramp_ends_ ? std::min(ramp_, 4 * used) : 0;
-  if (scheduler_.now() < wary_until_) return std::max(kept, used) + cost_of(1);
+void IoQueue::grow_ramp(Duration took) {
+  const Time now = scheduler_.now();
+  const Cost used = in_flight();
+  const Cost kept = now < ramp_ends_ ? std::min(ramp_, 4 * used) : 0;
   const double quickness = to_seconds(kQuick) / to_seconds(std::max(delay_, kQuick));
-  return std::max({kept, 2 * used, static_cast<Cost>(kMostWindow * quickness * quickness)});
+  ramp_ = std::max({kept, 2 * used, static_cast<Cost>(kMostWindow * quickness * quickness)});
+  ramp_ = std::min(ramp_, kMostWindow);
+  ramp_ends_ = now + std::max(kRampLasts, 2 * took);
 }
 
-void IoQueue::be_wary() { wary_until_ = scheduler_.now() + kWaryFor; }
-
-void IoQueue::set_hurried(Cost window) {
-  hurried_ = window;
-  wake(Lane::kBallot);
+void IoQueue::set_time_to_renew(Duration time) {
+  haste_ = std::max(1.0, to_seconds(kDefaultTimeToRenew) / to_seconds(time));
 }
 
-void IoQueue::wake(Lane lane) {
-  if (!state(lane).line.empty()) state(lane).line.front()->notify();
+void IoQueue::be_wary() { delay_ = std::max<Duration>(delay_, kOverloaded); }
+
+void IoQueue::set_hurried(bool hurried) {
+  hurried_ = hurried;
+  wake();
+}
+
+// In this order, so that hints get only what ballots leave.
+void IoQueue::wake() {
+  for (const State& lane : lanes_) {
+    if (!lane.line.empty()) lane.line.front()->notify();
+  }
 }
 
 }  // namespace tenure

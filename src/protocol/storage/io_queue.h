@@ -10,8 +10,8 @@ namespace tenure {
 // What a request is for, which decides how soon it gives way on a busy disk.
 enum class Lane : uint8_t {
   kPulse,   // Renewals and the like. They never wait, so there must be only a few.
-  kUrgent,  // Watching for deaths, verdicts, and their drain checks.
-  kBallot,  // Acquires and releases.
+  kUrgent,  // Verdicts and their drain checks. Only a few hosts may have such work at once.
+  kBallot,  // Acquires, releases, and watching for deaths.
   kHint,    // Polls and audits.
 };
 
@@ -19,12 +19,12 @@ enum class Lane : uint8_t {
 // matters for safety.
 //
 // An array has one queue for the whole fleet, in which a renewal waits behind everybody's reads. So
-// work that can wait must wait here instead. Each lane has a window of what it may have in flight,
-// which shrinks as the disk's delay grows. Every host feels that delay, so the array's queue stays
-// within a few seconds, and yet is never empty while there is work.
+// work that can wait must wait here instead. One window bounds what the host has in flight, and
+// shrinks as the disk's delay grows. Every host feels that delay, so the array's queue stays within
+// about two seconds, and yet is never empty while there is work.
 //
 // That is short enough for renewals, but not for a takeover, which takes some twenty round trips.
-// So while one is under way, ballots and hints on a slow disk all but stop.
+// So urgent work has a wider window of its own, and other work on a slow disk gives way to it.
 class IoQueue {
  public:
   // In sectors. The least that an array must offer each host, its *share*, is 2 requests or 16 KiB
@@ -32,9 +32,6 @@ class IoQueue {
   using Cost = uint32_t;
   static constexpr Cost cost_of(uint32_t sectors) { return std::max<Cost>(sectors, 16); }
   static constexpr Duration time_at_a_share(Cost cost) { return cost * 31250us; }
-  // The least windows for ballots in a hurry: those that somebody waits for, and regular chores.
-  static constexpr Cost kTakeoverWindow = 256;
-  static constexpr Cost kChoreWindow = 128;
 
   explicit IoQueue(Scheduler& scheduler) : scheduler_(scheduler) {}
 
@@ -43,21 +40,25 @@ class IoQueue {
   Task<uint32_t> admit(Lane lane, uint32_t sectors = 1);
   void sent(Lane lane, Cost cost);
   void ended(Lane lane, Cost cost);
-  // Call it before `ended`, for a request that the disk answered or that was given up.
+  // Call it before `ended`, for a request that the disk has answered or that was given up.
   void note_delay(uint32_t sectors, Duration took);
-  // Opens the windows slowly for a while, as after slowness.
+  void note_silence(Duration silence);
+  // How long a renewal has to get through.
+  void set_time_to_renew(Duration time);
+  // Takes the disk for a slow one until several answers have shown otherwise.
   void be_wary();
-  bool is_wary() const { return scheduler_.now() < wary_until_; }
 
-  // While it is not 0, this host's ballots are urgent, and have at least that window.
-  void set_hurried(Cost window);
-  // Some host's takeover is under way until then.
-  void give_way_until(Time time) { gives_way_until_ = time; }
-  // Whether the disk has been slow of late, and whether this host has work there that could give
-  // way.
+  // While it is set, this host's ballots are urgent.
+  void set_hurried(bool hurried);
+  // Some host's takeover will be under way between these times.
+  void give_way(Time from, Time until);
+  bool is_takeover_on() const;
+  // When the clock that all hosts roughly share read 0.
+  void set_fleet_epoch(Time epoch) { fleet_epoch_ = epoch; }
+  // Whether the disk is slow, and whether this host has work there that could give way.
   bool is_slow() const;
   bool could_give_way() const;
-  // How long a new request would be held back.
+  // How long a new request would be held back, for a takeover or a lull.
   Duration backlog(Lane lane) const;
   // How long the slower requests have lately taken.
   Duration delay() const { return delay_; }
@@ -66,26 +67,39 @@ class IoQueue {
   struct State {
     std::list<Signal*> line;
     Cost in_flight = 0;
-    Time answered = kLongAgo;
-    Time gave_way_until = kLongAgo;  // After the last that it sent while giving way.
+    Time rests_until = kLongAgo;  // After the last that it sent while giving way.
   };
 
   State& state(Lane lane) { return lanes_[static_cast<size_t>(lane)]; }
   const State& state(Lane lane) const { return lanes_[static_cast<size_t>(lane)]; }
-  bool is_hurried(Lane lane) const { return hurried_ > 0 && lane == Lane::kBallot; }
+  bool is_urgent(Lane lane) const;
   bool gives_way(Lane lane) const;
+  Duration rest_of_lull() const;
+  Duration scaled(Duration time) const;
+  Cost in_flight() const;
+  Cost urgent_in_flight() const;
   Cost window(Lane lane) const;
-  Cost next_ramp() const;
   uint32_t room(Lane lane, uint32_t sectors) const;
-  void wake(Lane lane);
+  void estimate(Duration delay, Time sent);
+  void look_for_slowness(Duration delay);
+  void look_for_a_crowd(Duration delay, Time sent);
+  void grow_ramp(Duration took);
+  void wake();
 
   Scheduler& scheduler_;
   std::array<State, 4> lanes_;
-  Cost hurried_ = 0;
+  double haste_ = 1;
+  bool hurried_ = false;
+  Time gives_way_from_ = kLongAgo;
   Time gives_way_until_ = kLongAgo;
   Duration delay_{};  // An average that rises at once.
-  Time slow_at_ = kLongAgo;
+  Time delay_changed_ = kLongAgo;
+  Time slow_until_ = kLongAgo;
+  Time long_delays_since_ = kNever;
   Time wary_until_ = kLongAgo;
+  Time crowded_until_ = kLongAgo;
+  Time fleet_epoch_{};
+  Time overloaded_until_ = kLongAgo;
   Cost ramp_ = 0;  // The window that slow start has reached.
   Time ramp_ends_ = kLongAgo;
 };

@@ -35,55 +35,108 @@ TEST_F(IoQueueTest, AQuickDiskGetsAWholeTableAtOnce) {
   EXPECT_EQ(room(Lane::kBallot), kTable);
 }
 
-TEST_F(IoQueueTest, OneQuickAnswerFromASlowDiskDoesNotOpenTheWindow) {
+TEST_F(IoQueueTest, ItTakesSeveralQuickAnswersToOpenTheWindowOfASlowDisk) {
   serve(Lane::kBallot, 400ms);
   serve(Lane::kBallot, 1ms);
   EXPECT_LT(room(Lane::kBallot), 64);
-  env.run_for(5min);
-  serve(Lane::kBallot, 1ms);
+  for (int answer = 0; answer < 10; ++answer) serve(Lane::kBallot, 1ms);
   EXPECT_EQ(room(Lane::kBallot), kTable);
 }
 
-TEST_F(IoQueueTest, HintsRestFirstAndPulsesNever) {
-  for (const Lane lane : {Lane::kHint, Lane::kBallot, Lane::kUrgent}) serve(lane, 800ms);
-  EXPECT_EQ(room(Lane::kHint), 0);
-  EXPECT_GT(room(Lane::kBallot), 0);
-  for (const Lane lane : {Lane::kBallot, Lane::kUrgent}) serve(lane, 1500ms);
-  serve(Lane::kBallot, 1500ms);
-  EXPECT_EQ(room(Lane::kBallot), 0);
-  EXPECT_GT(room(Lane::kUrgent), 0);
-  serve(Lane::kUrgent, 5s);
-  EXPECT_EQ(room(Lane::kUrgent), 0);
+TEST_F(IoQueueTest, AStallIsForgottenAsSoonAsAFewSecondsOfDelay) {
+  serve(Lane::kHint, 1min);
+  for (int answer = 0; answer < 15; ++answer) serve(Lane::kBallot, 1ms);
+  EXPECT_EQ(room(Lane::kBallot), kTable);
+}
+
+TEST_F(IoQueueTest, BallotsAndHintsShareOneWindowAndPulsesNeedNone) {
+  queue.sent(Lane::kHint, 64);
+  serve(Lane::kBallot, 1s);
+  EXPECT_EQ(room(Lane::kBallot), 64);
+  EXPECT_EQ(room(Lane::kUrgent), 256);
   EXPECT_EQ(room(Lane::kPulse), kTable);
 }
 
-TEST_F(IoQueueTest, AStallHoldsNoLaneBackForLong) {
-  serve(Lane::kHint, 1min);
-  env.run_for(4s);
-  EXPECT_GT(room(Lane::kHint), 0);
+TEST_F(IoQueueTest, UrgentWorkShrinksTooOnAnOverloadedDisk) {
+  serve(Lane::kUrgent, 4s);
+  EXPECT_EQ(room(Lane::kUrgent), 32);
+  serve(Lane::kUrgent, 500ms);
+  EXPECT_EQ(room(Lane::kUrgent), 256) << "that may have been a stall";
+  for (int answer = 0; answer < 2; ++answer) serve(Lane::kUrgent, 4s);
+  for (int answer = 0; answer < 3; ++answer) serve(Lane::kUrgent, 500ms);
+  EXPECT_EQ(room(Lane::kUrgent), 32) << "it is not forgotten at once";
+  env.run_for(30s);
+  EXPECT_EQ(room(Lane::kUrgent), 256);
+}
+
+TEST_F(IoQueueTest, NeitherLaneShutsTheOtherOut) {
+  for (const auto [busy, other] :
+       {std::pair(Lane::kHint, Lane::kBallot), std::pair(Lane::kBallot, Lane::kHint)}) {
+    queue.sent(busy, kTable);
+    EXPECT_EQ(room(other), 32);
+    queue.ended(busy, kTable);
+  }
 }
 
 TEST_F(IoQueueTest, OnlyHurriedBallotsGoOnDuringATakeoverOnASlowDisk) {
   serve(Lane::kBallot, 300ms);
-  queue.give_way_until(env.scheduler().now() + 10s);
+  queue.give_way(env.scheduler().now(), env.scheduler().now() + 10s);
   serve(Lane::kBallot, 300ms);
   EXPECT_EQ(room(Lane::kBallot), 0);
-  queue.set_hurried(IoQueue::kTakeoverWindow);
-  EXPECT_EQ(room(Lane::kBallot), IoQueue::kTakeoverWindow);
+  queue.set_hurried(true);
+  EXPECT_EQ(room(Lane::kBallot), 256);
+  queue.set_hurried(false);
+  env.run_for(4s);
+  EXPECT_GT(room(Lane::kBallot), 0) << "only an answer can show that the disk is well again";
+}
+
+TEST_F(IoQueueTest, GivingWayBeginsWhenItIsDueAndOutlastsTheQuickAnswersThatItBrings) {
+  queue.give_way(env.scheduler().now() + 5s, env.scheduler().now() + 15s);
+  for (int answer = 0; answer < 2; ++answer) serve(Lane::kBallot, 300ms);
+  EXPECT_GT(room(Lane::kBallot), 0);
+  env.run_for(5s);
+  serve(Lane::kBallot, 1ms);
+  serve(Lane::kBallot, 20ms);
+  EXPECT_EQ(room(Lane::kBallot), 0);
+  env.run_for(10s);
+  EXPECT_GT(room(Lane::kBallot), 0);
+}
+
+TEST_F(IoQueueTest, OnlyADiskThatStaysCrowdedHasLulls) {
+  const auto room_in_a_lull = [&](Lane lane) {
+    queue.set_fleet_epoch(env.scheduler().now());
+    return room(lane);
+  };
+  serve(Lane::kBallot, 20s);
+  EXPECT_GT(room_in_a_lull(Lane::kBallot), 0) << "that may have been a stall";
+  serve(Lane::kBallot, 2s);
+  EXPECT_EQ(room_in_a_lull(Lane::kBallot), 0);
+  EXPECT_GT(room_in_a_lull(Lane::kUrgent), 0);
+  env.run_for(4s);
+  EXPECT_GT(room(Lane::kBallot), 0);
+  serve(Lane::kPulse, 1ms);
+  EXPECT_GT(room_in_a_lull(Lane::kBallot), 0);
+  for (int answer = 0; answer < 20; ++answer) serve(Lane::kBallot, 1ms);
+  EXPECT_LT(room(Lane::kBallot), 128) << "the crowd may only have paused";
+}
+
+TEST_F(IoQueueTest, AQuickAnswerEndsARestButOpensNoWindow) {
+  serve(Lane::kBallot, 300ms);
+  queue.give_way(env.scheduler().now(), env.scheduler().now() + 10s);
+  serve(Lane::kBallot, 1ms);
+  EXPECT_EQ(room(Lane::kBallot), 32);
+}
+
+TEST_F(IoQueueTest, AStalledDiskIsNotASlowOne) {
+  queue.note_silence(2s);
+  serve(Lane::kBallot, 1min);
+  EXPECT_FALSE(queue.is_slow());
 }
 
 TEST_F(IoQueueTest, NothingGivesWayOnAQuickDisk) {
-  queue.give_way_until(env.scheduler().now() + 10s);
+  queue.give_way(env.scheduler().now(), env.scheduler().now() + 10s);
   serve(Lane::kBallot, 1ms);
   EXPECT_EQ(room(Lane::kBallot), kTable);
-}
-
-TEST_F(IoQueueTest, AChoreShrinksWhileAPulseIsOutOnASlowDisk) {
-  serve(Lane::kBallot, 300ms);
-  queue.set_hurried(IoQueue::kChoreWindow);
-  EXPECT_EQ(room(Lane::kBallot), IoQueue::kChoreWindow);
-  queue.sent(Lane::kPulse, IoQueue::cost_of(1));
-  EXPECT_LT(room(Lane::kBallot), 64);
 }
 
 }  // namespace

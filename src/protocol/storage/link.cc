@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kSilenceIsTrouble = 3s;
 // An array may queue larger writes apart from small ones, where probes would not overtake them.
 constexpr uint32_t kLargestWrite = 64;
+constexpr size_t kRoundForASlot = 2;
 constexpr Duration kFirstRetry = 200ms;
 constexpr Duration kLongestRetry = 1s;
 constexpr Duration kFirstLabelPatience = 4s;
@@ -77,8 +78,10 @@ Link::~Link() {
 
 void Link::expect(const Cluster& cluster) {
   cluster_ = cluster;
-  drain_ = DrainCheck(cluster.timers.drain);
+  for (const Backlog backlog : kBacklogs)
+    drain(backlog).check = DrainCheck(cluster.timers.drain, backlog);
   channel_.set_longest_stall(cluster.timers.fence);
+  queue().set_time_to_renew(cluster.timers.expiry - cluster.timers.renew);
   update_session();
 }
 
@@ -156,7 +159,7 @@ bool Link::has_ended(Range range) const {
   });
 }
 
-Task<bool> Link::write(std::vector<Extent> extents, Lane lane) {
+Task<bool> Link::write(std::vector<Extent> extents, Lane lane, Contents contents) {
   const auto began = std::pair(session_, drops_);
   const auto tally = std::make_shared<Tally>(scheduler_);
   {
@@ -166,7 +169,8 @@ Task<bool> Link::write(std::vector<Extent> extents, Lane lane) {
       for (Range rest = range_of(extent); rest.count > 0 && tally->ok;) {
         const Range range =
             rest.take(co_await queue().admit(lane, std::min(rest.count, kLargestWrite)));
-        tally->ok = tally->ok && began == std::pair(session_, drops_) && may_write(range);
+        tally->ok = tally->ok && began == std::pair(session_, drops_) &&
+                    (contents == Contents::kNew ? may_write(range) : session_ != 0);
         if (!tally->ok) break;
         ++tally->pending;
         send_write(part_of(extent, range), lane, [tally](bool ok) { tally->end(ok); });
@@ -186,22 +190,43 @@ void Link::send_pulse(const Extent& pulse, std::function<void(bool)> done) {
 }
 
 void Link::send_write(const Extent& extent, Lane lane, std::function<void(bool)> done) {
-  channel_.write(extent, lane, [this, range = range_of(extent), done = std::move(done)](bool ok) {
+  const Range range = range_of(extent);
+  // A fleet that checked in full after each bout of errors would use up its spare slots.
+  const bool few = is_slot(range) && channel_.requests_in_flight() < DrainCheck::kFewWrites;
+  channel_.write(extent, lane, [this, range, few, done = std::move(done)](bool ok) {
     if (!ok) {
       scheduler_.reached("link: a write failed");
-      assume_unended(range);
+      add_stray(range, few ? Backlog::kFew : Backlog::kOneSession);
       ping();
     }
     done(ok);
   });
 }
 
-void Link::assume_unended(Range range) {
+void Link::add_stray(Range range, Backlog backlog) {
+  // The new check must also do for an earlier write to those sectors.
+  for (const Stray& stray : strays_) {
+    if (stray.range == range) backlog = std::min(backlog, stray.backlog);
+  }
   std::erase_if(strays_, [range](const Stray& stray) { return stray.range == range; });
-  strays_.push_back({range, scheduler_.now()});
-  // Nothing waits for a slot of the ring, as there are others.
-  const bool is_slot = cluster_ && cluster_->layout.pulses().contains(range.first);
-  drain_since(strays_.back().failed, is_slot ? Lane::kHint : Lane::kBallot);
+  strays_.push_back({range, scheduler_.now(), backlog});
+  ask_for(backlog, strays_.back().failed, is_slot(range) ? lane_for_slots() : Lane::kBallot);
+}
+
+size_t Link::free_slots() const {
+  return Layout::kPulseSlots - std::ranges::count_if(strays_, [this](const Stray& stray) {
+           return is_slot(stray.range);
+         });
+}
+
+// Nothing waits for a slot of the ring while there are others, but a host with none is reset.
+Lane Link::lane_for_slots() const {
+  if (free_slots() <= 1) return Lane::kUrgent;
+  return free_slots() == 2 ? Lane::kBallot : Lane::kHint;
+}
+
+bool Link::is_slot(Range range) const {
+  return cluster_ && cluster_->layout.pulses().contains(range.first);
 }
 
 void Link::ping() {
@@ -211,7 +236,7 @@ void Link::ping() {
 }
 
 void Link::on_connection_change() {
-  drain_.restart();
+  for (Drain& drain : drains_) drain.check.restart();
   if (disk_.connection() == 0) channel_.note_disconnection();
   label_error_.clear();
   set_label({});
@@ -291,7 +316,9 @@ void Link::set_label(const Label& label) {
   const auto identity = [](const Label& l) {
     return std::tuple(l.kind, l.cluster, l.place, l.copy, l.state == Label::State::kSealed);
   };
-  if (identity(std::exchange(label_, label)) != identity(label)) update_session();
+  if (identity(std::exchange(label_, label)) == identity(label)) return;
+  label_changed_ = scheduler_.now();
+  update_session();
 }
 
 void Link::update_session() {
@@ -307,43 +334,65 @@ void Link::update_session() {
   changed_.notify();
 }
 
-void Link::drain_since(Time time, Lane lane) {
-  Time& wanted = drains_wanted_[static_cast<size_t>(lane)];
+void Link::ask_for(Backlog backlog, Time time, Lane lane) {
+  Time& wanted = drain(backlog).wanted[static_cast<size_t>(lane)];
   if (time <= wanted) return;
   wanted = time;
   drain_asked_.notify();
 }
 
 // The most urgent that has a check to finish.
-std::optional<Lane> Link::drain_lane() const {
+std::optional<Link::DueDrain> Link::due_drain() const {
   for (const Lane lane : {Lane::kUrgent, Lane::kBallot, Lane::kHint}) {
-    if (!drained_since(drains_wanted_[static_cast<size_t>(lane)])) return lane;
+    for (const Backlog backlog : kBacklogs) {
+      const auto& [check, wanted] = drain(backlog);
+      const Time since = wanted[static_cast<size_t>(lane)];
+      if (!check.drained_since(since)) return DueDrain{backlog, lane, since};
+    }
   }
   return std::nullopt;
 }
 
 // A check on a disk that peers do not share would say nothing of theirs.
 Task<> Link::keep_draining() {
-  const auto due = [this] { return session_ != 0 && !unshared() && drain_lane(); };
+  // Probes can go round a write that is stuck on this host, so they would prove nothing yet.
+  while (disk_.has_orphaned_writes()) co_await scheduler_.sleep(kFirstRetry);
+  const auto due = [this] { return session_ != 0 && !unshared() && due_drain(); };
   for (Backoff backoff(scheduler_, kFirstRetry, kLongestRetry);;) {
     co_await drain_asked_.until(due);
-    const Lane lane = *drain_lane();
-    const Time since = drains_wanted_[static_cast<size_t>(lane)];
-    if (const Time next = drain_.next_round(since); next > scheduler_.now()) {
+    const auto [backlog, lane, since] = *due_drain();
+    if (const Time next = drain(backlog).check.next_round(since); next > scheduler_.now()) {
       co_await drain_asked_.wait(next);
       continue;
     }
-    // A whole round would overfill a narrow window, which only the few that hurry may do.
-    const size_t most = drain_.round_size();
-    const size_t fit =
-        co_await queue().admit(lane, most * IoQueue::cost_of(1)) / IoQueue::cost_of(1);
-    if (!due()) continue;
-    if (co_await probe(lane == Lane::kUrgent ? most : fit, lane)) {
+    const size_t count = co_await await_room_for_a_round(*due_drain());
+    if (count == 0 || !due()) continue;
+    if (co_await probe(count, lane)) {
       backoff.reset();
     } else {
       co_await scheduler_.sleep(backoff.next());
     }
   }
+}
+
+// Many hosts may be short of slots at once, and small rounds score more for each probe.
+size_t Link::widest_round(DueDrain due) const {
+  if (free_slots() == 0 || due.backlog == Backlog::kAHosts) return SIZE_MAX;
+  if (due.backlog == Backlog::kFew) return kRoundForASlot;
+  return due.lane == Lane::kUrgent ? 2 * kRoundForASlot : SIZE_MAX;
+}
+
+// Returns how many probes to send, or 0 if a more urgent check has come up meanwhile.
+Task<size_t> Link::await_room_for_a_round(DueDrain due) {
+  const DrainCheck& check = drain(due.backlog).check;
+  const size_t most = std::min(check.round_size(), widest_round(due));
+  size_t fit = 0;
+  const auto wait = [&]() -> Task<> {
+    fit = co_await queue().admit(due.lane, most * IoQueue::cost_of(1)) / IoQueue::cost_of(1);
+  };
+  const auto outranked = [&] { return due_drain().value_or(due).lane < due.lane; };
+  if (!co_await unless(drain_asked_, outranked, wait())) co_return 0;
+  co_return std::min(most, check.round_size(fit));
 }
 
 Task<bool> Link::probe(size_t count, Lane lane) {
@@ -354,11 +403,13 @@ Task<bool> Link::probe(size_t count, Lane lane) {
   for (const Extent& probe : make_probes(scheduler_, Layout::scratch(), count))
     channel_.write(probe, lane, [tally](bool ok) { tally->end(ok); });
   if (!co_await tally->await() || session != session_ || unshared()) {
-    drain_.failed();
+    for (Drain& drain : drains_) drain.check.failed();
     co_return false;
   }
-  drain_.passed(count, sent, scheduler_.now());
-  std::erase_if(strays_, [this](const Stray& stray) { return drained_since(stray.failed); });
+  for (Drain& drain : drains_) drain.check.passed(count, sent, scheduler_.now());
+  std::erase_if(strays_, [this](const Stray& stray) {
+    return drain(stray.backlog).check.drained_since(stray.failed);
+  });
   changed_.notify();
   co_return true;
 }

@@ -25,11 +25,13 @@ class Link {
   const Label& label() const { return label_; }
   // When the read that last showed the label was sent.
   Time label_read() const { return label_read_; }
+  Time label_changed() const { return label_changed_; }
   Disk& disk() const { return disk_; }
 
   // 0 while the disk is not usable. It changes whenever the disk may have lost writes.
   uint64_t session() const { return session_; }
   Time session_began() const { return session_began_; }
+  bool has_had_a_session() const { return sessions_ > 0; }
   // Acts as if the connection had broken, because the disk is found to have lost writes.
   void restart_session() { update_session(); }
 
@@ -74,22 +76,26 @@ class Link {
   // New contents may go to these sectors: every earlier write of this host's to them has ended.
   bool may_write(Range range) const { return session_ != 0 && has_ended(range); }
   bool has_ended(Range range) const;
-  // Fails, and sends nothing, unless may_write. It is never resent.
-  Task<bool> write(std::vector<Extent> extents, Lane lane);
+  // With kSame, the caller sees to it that any unended write there has the same bytes.
+  enum class Contents { kNew, kSame };
+  // New contents fail, and nothing is sent, unless may_write. Nothing is resent unasked.
+  Task<bool> write(std::vector<Extent> extents, Lane lane, Contents contents = Contents::kNew);
   // Sends a pulse at once. The caller sees to it that any unended write there has the same bytes.
   void send_pulse(const Extent& pulse, std::function<void(bool)> done);
   // For writes that a dead daemon may have left in flight.
-  void assume_unended(Range range);
+  void assume_unended(Range range) { add_stray(range, Backlog::kOneSession); }
   // Whether some write, other than a probe, is waiting for its turn or its answer.
-  bool is_writing() const { return queued_writes_ > 0 || channel_.is_writing(); }
+  bool is_writing() const {
+    return queued_writes_ > 0 || channel_.is_writing() || disk_.has_orphaned_writes();
+  }
   // Writes that are still waiting for their turn fail instead.
   void drop_queued_writes();
   // Fails every request in flight, as soon as this host can send nothing more of it.
   void abort() { channel_.abort(); }
 
   // Probes the disk until it has drained since `time`. Few hosts may do so urgently at once.
-  void drain_since(Time time, Lane lane = Lane::kBallot);
-  bool drained_since(Time time) const { return drain_.drained_since(time); }
+  void drain_since(Time time, Lane lane = Lane::kBallot) { ask_for(Backlog::kAHosts, time, lane); }
+  bool drained_since(Time time) const { return drain(Backlog::kAHosts).check.drained_since(time); }
 
   // How long a small request may be expected to take: as it has of late, and now.
   Duration latency() const { return channel_.latency(); }
@@ -107,9 +113,25 @@ class Link {
   struct Stray {
     Range range;
     Time failed;
+    Backlog backlog;
+  };
+
+  // The check for one backlog, and since when each lane wants it. Every round counts for all.
+  struct Drain {
+    DrainCheck check;
+    std::array<Time, 4> wanted{kLongAgo, kLongAgo, kLongAgo, kLongAgo};
+  };
+  struct DueDrain {
+    Backlog backlog;
+    Lane lane;
+    Time since;
   };
 
   void send_write(const Extent& extent, Lane lane, std::function<void(bool)> done);
+  void add_stray(Range range, Backlog backlog);
+  bool is_slot(Range range) const;
+  size_t free_slots() const;
+  Lane lane_for_slots() const;
 
   void on_connection_change();
   Task<> keep_reading_label();
@@ -121,7 +143,12 @@ class Link {
   void update_session();
 
   Task<> keep_draining();
-  std::optional<Lane> drain_lane() const;
+  Drain& drain(Backlog backlog) { return drains_[static_cast<size_t>(backlog)]; }
+  const Drain& drain(Backlog backlog) const { return drains_[static_cast<size_t>(backlog)]; }
+  void ask_for(Backlog backlog, Time time, Lane lane);
+  std::optional<DueDrain> due_drain() const;
+  size_t widest_round(DueDrain due) const;
+  Task<size_t> await_room_for_a_round(DueDrain due);
   Task<bool> probe(size_t count, Lane lane);
 
   Scheduler& scheduler_;
@@ -133,6 +160,7 @@ class Link {
   std::optional<Cluster> cluster_;
   Label label_;
   Time label_read_ = kLongAgo;
+  Time label_changed_ = kLongAgo;
   std::string label_error_;
   uint64_t pinged_after_ = 0;
   uint64_t label_asked_after_ = 0;
@@ -154,8 +182,7 @@ class Link {
   size_t queued_writes_ = 0;
   uint64_t drops_ = 0;
 
-  DrainCheck drain_;
-  std::array<Time, 4> drains_wanted_{kLongAgo, kLongAgo, kLongAgo, kLongAgo};  // By lane.
+  std::array<Drain, kBacklogs.size()> drains_;
   Signal drain_asked_{scheduler_};
 
   Tasks tasks_;

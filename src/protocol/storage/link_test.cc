@@ -52,6 +52,7 @@ struct ScriptedDisk final : Disk {
     ++aborts;
     aborted.notify();
   }
+  bool has_orphaned_writes() const override { return orphans; }
   uint64_t connection() const override { return 1; }
   void on_connection_change(std::function<void()>) override {}
   SectorNo size() const override { return 1 << 20; }
@@ -65,6 +66,7 @@ struct ScriptedDisk final : Disk {
   uint32_t longest_read = size();
   std::vector<SectorNo> written;
   int aborts = 0;
+  bool orphans = false;
   Signal aborted{scheduler};
   Tasks tasks;
 };
@@ -118,6 +120,24 @@ TEST_F(LinkTest, SendsNoWriteToASectorDuringItsAbort) {
   EXPECT_EQ(disk.written.size(), 1);
 }
 
+TEST_F(LinkTest, ADrainCheckBeginsOnlyOnceTheKernelHasReturnedTheLastDaemonsWrites) {
+  disk.orphans = true;
+  Link successor(env.scheduler(), disk, 0, changed);
+  successor.expect(kCluster);
+  successor.assume_unended(kRecord);
+  env.run_for(60s);
+  EXPECT_FALSE(successor.may_write(kRecord));
+  EXPECT_TRUE(successor.may_write(kArea));
+  EXPECT_TRUE(successor.is_writing());
+
+  disk.orphans = false;
+  env.run_for(kDrain);
+  EXPECT_FALSE(successor.may_write(kRecord));
+  env.run_for(kDrain);
+  EXPECT_TRUE(successor.may_write(kRecord));
+  EXPECT_FALSE(successor.is_writing());
+}
+
 TEST_F(LinkTest, AFailedWriteHoldsUpOnlyItsOwnSectorsUntilTheDiskHasDrained) {
   disk.writes.fails = true;
   write(kRecord);
@@ -128,6 +148,29 @@ TEST_F(LinkTest, AFailedWriteHoldsUpOnlyItsOwnSectorsUntilTheDiskHasDrained) {
   EXPECT_TRUE(link.may_write(kArea));
   env.run_for(500ms);
   EXPECT_TRUE(link.may_write(kRecord));
+}
+
+// The disk is slow, so the rounds are small, and a score needs few probes.
+TEST_F(LinkTest, ProbesLeastForAPulseAndMostForAnotherHost) {
+  const auto probes_until = [&](const auto& done) {
+    disk.writes = {.takes = 1s};
+    disk.written.clear();
+    while (!done()) env.run_for(10ms);
+    return disk.written.size();
+  };
+  const Range slot{kCluster.layout.pulse(1, 0)};
+  disk.writes = {.takes = 1s, .fails = true};
+  link.send_pulse({slot.first, std::make_shared<const Bytes>(kSectorBytes)}, [](bool) {});
+  EXPECT_LT(probes_until([&] { return link.has_ended(slot); }), 60);
+
+  disk.writes.fails = true;
+  write(kRecord);
+  env.run_for(10ms);
+  EXPECT_GT(probes_until([&] { return link.has_ended(kRecord); }), 128);
+
+  const Time died = env.now();
+  link.drain_since(died);
+  EXPECT_GT(probes_until([&] { return link.drained_since(died); }), 256);
 }
 
 TEST_F(LinkTest, ADiskThatServesOnlyReadsNeverDrains) {
@@ -174,8 +217,25 @@ TEST_F(LinkTest, TellsOfWritesThatFailUntilOneSucceeds) {
   EXPECT_EQ(link.trouble(), std::nullopt);
   EXPECT_THAT(link.fault(), Optional(says("writes fail", true)));
   disk.writes.fails = false;
+  disk.written.clear();
   write(kArea);
-  env.run_for(2s);  // For the next probes.
+  env.run_for(10ms);
+  ASSERT_THAT(disk.written, testing::ElementsAre(kArea.first));
+  EXPECT_THAT(link.fault(), Optional(says("a write failed", false)));
+  env.run_for(2s);  // The probes failed too.
+  EXPECT_EQ(link.fault(), std::nullopt);
+}
+
+TEST_F(LinkTest, TellsOfAFailedWriteUntilItsOwnSectorIsWritten) {
+  disk.writes.fails = true;
+  write(kRecord);
+  disk.writes.fails = false;
+  env.run_for(5s);
+  write(kArea);
+  env.run_for(5s);
+  EXPECT_THAT(link.fault(), Optional(says("a write failed", false)));
+  write(kRecord);
+  env.run_for(10ms);
   EXPECT_EQ(link.fault(), std::nullopt);
 }
 

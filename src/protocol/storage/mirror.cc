@@ -83,39 +83,74 @@ Task<> Mirror::await_durable(Version version) {
   }
 }
 
+bool Mirror::may_write(size_t place) const {
+  return disks_[place].session() != 0 && source_.may_write(place);
+}
+
 Task<> Mirror::keep_up(size_t place) {
   Link& link = disks_[place];
   const auto due = [&] {
-    return wanted_ > 0 && !has(place, wanted_) && link.session() != 0 && source_.may_write(place);
+    return wanted_ > 0 && !has(place, wanted_) && may_write(place) && source_.has_ended(place);
   };
   uint64_t checked_session = 0;
   // This waits for no drain check, or a disk that forgot would be shown as sound meanwhile.
   const auto returned = [&] { return link.session() != 0 && link.session() != checked_session; };
+  // A write that failed gets one more try as soon as the disk answers, since the same bytes need
+  // not wait for it to end. That spares its claims a drain check.
+  std::optional<Copy> failed;
+  uint64_t failed_after = 0;
+  const auto may_resend = [&] {
+    return failed && link.answered_after(failed_after) && may_write(place);
+  };
+  const auto has_drained = [&] { return progress_.unended[place] && source_.has_ended(place); };
   for (;;) {
-    co_await disks_.changed().until([&] { return returned() || due(); });
+    co_await disks_.changed().until(
+        [&] { return returned() || has_drained() || due() || may_resend(); });
     if (returned()) {
       const uint64_t session = link.session();
       if (co_await check(place, Lane::kBallot)) checked_session = session;
-      continue;
+    } else if (has_drained()) {
+      failed.reset();
+      note_progress(place);
+    } else if (may_resend()) {
+      disks_.scheduler().reached("mirror: resent a write that failed");
+      co_await deliver(place, *std::exchange(failed, {}), Link::Contents::kSame);
+    } else {
+      // The version is chosen after the wait for a turn, so that it carries every change until
+      // then.
+      co_await link.queue().admit(Lane::kBallot);
+      if (returned() || !due()) continue;
+      if (composed_ < wanted_) extents_ = source_.compose(composed_ = wanted_);
+      Copy copy{.version = composed_, .extents = extents_};
+      if (co_await deliver(place, copy, Link::Contents::kNew)) continue;
+      failed = std::move(copy);
+      failed_after = link.requests_sent();
+      link.ping();
     }
-    // The version is chosen after the wait for a turn, so that it carries every change until then.
-    co_await link.queue().admit(Lane::kBallot);
-    if (returned() || !due()) continue;
-    if (composed_ < wanted_) extents_ = source_.compose(composed_ = wanted_);
-    Copy copy{composed_, link.session(), extents_};
-    progress_.composed = composed_;
-    progress_.unended.set(place);
-    source_.on_progress();
-    if (!co_await link.write(extents_, Lane::kBallot)) continue;
-
-    progress_.acknowledged[place] = copy.version;
-    progress_.acknowledged_by[place] = link.label().copy;
-    progress_.unended.reset(place);
-    copies_[place] = std::move(copy);
-    note_saved();
-    source_.on_progress();
-    disks_.changed().notify();
   }
+}
+
+Task<bool> Mirror::deliver(size_t place, Copy copy, Link::Contents contents) {
+  Link& link = disks_[place];
+  copy.session = link.session();
+  progress_.composed = composed_;
+  progress_.unended.set(place);
+  source_.on_progress();
+  if (!co_await link.write(copy.extents, Lane::kBallot, contents)) co_return false;
+
+  progress_.acknowledged[place] = copy.version;
+  progress_.acknowledged_by[place] = link.label().copy;
+  copies_[place] = std::move(copy);
+  note_saved();
+  note_progress(place);
+  co_return true;
+}
+
+// An acknowledged resend ends only itself.
+void Mirror::note_progress(size_t place) {
+  progress_.unended[place] = !source_.has_ended(place);
+  source_.on_progress();
+  disks_.changed().notify();
 }
 
 void Mirror::note_saved() {

@@ -11,8 +11,9 @@ namespace tenure {
 // Keeps the sectors that only this host writes up to date on every disk.
 //
 // Each version rewrites them all, so a disk that acknowledges one lacks nothing, whatever it missed
-// or forgot. A disk gets one version at a time, so no two writes to a sector are ever in flight
-// together. A disk that falls behind skips to the newest version, and delays no other.
+// or forgot. A disk gets one version at a time, so no two writes to a sector that differ are
+// ever in flight together.
+// A disk that falls behind skips to the newest version, and delays no other.
 class Mirror {
  public:
   using Version = uint64_t;
@@ -20,8 +21,10 @@ class Mirror {
   struct Source {
     // Encodes the sectors as they are now.
     std::function<std::vector<Extent>(Version)> compose;
-    // Whether every earlier write to these sectors has ended on the disk, whoever made it.
+    // Whether these sectors are this host's to write, and earlier holders' writes have ended.
     std::function<bool(size_t place)> may_write;
+    // Whether this host's own writes to them have ended.
+    std::function<bool(size_t place)> has_ended;
     // The disk holds an older version than it acknowledged.
     std::function<void(size_t place)> on_loss;
     // progress() has changed. No write is sent between that and this.
@@ -33,7 +36,7 @@ class Mirror {
     Version composed = 0;
     std::array<Version, kMaxDisks> acknowledged{};
     std::array<uint32_t, kMaxDisks> acknowledged_by{};  // Each disk's Label::copy then.
-    DiskSet unended;  // The last write to these was not acknowledged, so it may still land.
+    DiskSet unended;  // A write to these was not acknowledged, so it may still land.
   };
 
   Mirror(Disks& disks, Source source);
@@ -71,7 +74,10 @@ class Mirror {
 
   bool has(size_t place, Version version) const;
   Task<> write_what_is_owed();
+  bool may_write(size_t place) const;
   Task<> keep_up(size_t place);
+  Task<bool> deliver(size_t place, Copy copy, Link::Contents contents);
+  void note_progress(size_t place);
   void note_saved();
   Task<> keep_checking(size_t place);
   Task<bool> check(size_t place, Lane lane);

@@ -14,8 +14,15 @@ constexpr Duration kLeastFirstHedge = 20ms;
 // A far disk's answer takes longer to cross its link, and asking a third would only fill the links.
 // This is the pace of two answers that share a gigabit.
 constexpr Duration kLeastHedgePerSector = 8us;
+constexpr uint32_t kMostSmallSectors = 64;
+constexpr Duration kLargeReadTellsFor = 2s;
 constexpr Duration kLookAgainWithin = 250ms;
 constexpr Duration kWaitForTheRest = 1s;
+
+size_t answers_needed(const Disks& disks, const ReadOptions& options) {
+  if (options.from == From::kThese) return options.preferred.count();
+  return options.from == From::kOne ? 1 : disks.majority();
+}
 
 // Asks disks for some sectors until enough have answered.
 class QuorumRead {
@@ -24,7 +31,7 @@ class QuorumRead {
       : disks_(disks),
         scheduler_(disks.scheduler()),
         options_(options),
-        needed_(options.from == From::kOne ? 1 : disks.majority()),
+        needed_(answers_needed(disks, options)),
         wanted_(asks_all() ? disks.size() : needed_),
         reading_(disks.cluster(), std::move(ranges), scheduler_.now()),
         hedge_at_(reading_.started() + kLeastFirstHedge + least_hedge()) {}
@@ -48,9 +55,12 @@ class QuorumRead {
   bool asks_all() const { return options_.from == From::kAll || options_.from == From::kEvery; }
   size_t asked() const { return (reading_.answered() | pending_).count(); }
   bool has_enough() const { return reading_.answered().count() >= needed_; }
+  bool is_large() const { return reading_.sectors() > kMostSmallSectors; }
   Duration least_hedge() const { return kLeastHedge + reading_.sectors() * kLeastHedgePerSector; }
 
   bool satisfied() const {
+    if (options_.enough && reading_.is_as_new_as(*options_.enough)) return true;
+    if (options_.from == From::kThese) return has_enough();
     if (asks_all()) {
       // A disk that has long been silent is asked, but not waited for.
       const DiskSet awaited = disks_.answering() & ~reading_.answered();
@@ -59,9 +69,10 @@ class QuorumRead {
     return has_enough() && (options_.from == From::kOne || reading_.is_intact_on_a_majority());
   }
 
-  // Two comparisons and the rest between them must fit in a fence time: see Recovery.
+  // What the other disks show must be posted before a disk is trusted blind: see Recovery.
   Duration patience() const {
-    return options_.from == From::kEvery ? disks_.timers().fence / 3 : kWaitForTheRest;
+    if (options_.from != From::kEvery) return kWaitForTheRest;
+    return std::max(options_.patience, disks_.timers().fence / 3);
   }
 
   void note_progress(Time now) {
@@ -86,13 +97,20 @@ class QuorumRead {
     Duration quickest_other = Duration::max();
     for (size_t place = 0; place < disks_.size(); ++place) {
       if (pending_[place]) slowest_asked = std::max(slowest_asked, expected_wait(place));
-      if (unasked()[place]) quickest_other = std::min(quickest_other, expected_wait(place));
+      if (!unasked()[place]) continue;
+      quickest_other = std::min(quickest_other, std::max(expected_wait(place), large_wait(place)));
     }
     return slowest_asked / kHedgeIfSlowerBy > quickest_other;
   }
 
   Duration expected_wait(size_t place) const {
     return disks_[place].delay() + disks_[place].queue().backlog(options_.lane) + 100us;
+  }
+
+  // An array may answer small requests at once while the fleet's large ones queue.
+  Duration large_wait(size_t place) const {
+    const Disks::LargeRead& last = disks_.last_large_read(place);
+    return is_large() && scheduler_.now() < last.ended + kLargeReadTellsFor ? last.took : 0us;
   }
 
   void ask_more(Time now) {
@@ -106,6 +124,7 @@ class QuorumRead {
 
   DiskSet eligible() const {
     if (options_.from == From::kMajority) return disks_.trusted();
+    if (options_.from == From::kThese) return disks_.usable() & options_.preferred;
     if (options_.from != From::kSettled) return disks_.usable();
     // Too few settled disks must not mean a wait for a fence time: the caller can try kAll next.
     const DiskSet settled = disks_.settled(reading_.started());
@@ -131,7 +150,10 @@ class QuorumRead {
   Task<> ask(size_t place) {
     trusted_[place] = disks_[place].trusted();
     settled_[place] = disks_.settled(reading_.started())[place];
+    const Time sent = scheduler_.now();
     Buffer data = co_await disks_[place].read(reading_.ranges(), options_.lane);
+    if (data && is_large())
+      disks_.last_large_read(place) = {scheduler_.now(), scheduler_.now() - sent};
     pending_.reset(place);
     if (data) {
       reading_.add(place, std::move(data));

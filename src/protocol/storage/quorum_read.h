@@ -11,6 +11,7 @@ enum class From {
   kSettled,   // The same with settled disks, or kAll if they are too few.
   kAll,       // Every disk that answers in good time, and at least a majority.
   kEvery,     // The same, but a slow disk is waited for unless it falls silent.
+  kThese,     // All the preferred disks, and no other. It proves nothing.
 };
 
 struct ReadOptions {
@@ -20,6 +21,10 @@ struct ReadOptions {
   From from;
   Lane lane;
   DiskSet preferred;
+  // The read ends early, and proves nothing, once it has a copy of every sector that is this new.
+  std::optional<Stamp> enough;
+  // Once a majority has answered, kEvery waits a third of the fence time, or this if it is longer.
+  Duration patience{};
 };
 
 // Reads all the ranges from the same disks. It waits for as long as it takes: a slow answer is

@@ -4,7 +4,6 @@
 
 #include "protocol/storage/drain_check.h"
 #include "protocol/storage/failed_reads.h"
-#include "protocol/storage/labels.h"
 
 namespace tenure {
 namespace {
@@ -35,6 +34,7 @@ Task<Result<T>> RawDisk::request(Send send) {
   const auto answer = std::make_shared<Answer<Result<T>>>(scheduler_);
   send([answer](Result<T> result) { answer->set(std::move(result)); });
   auto result = co_await with_deadline(scheduler_, scheduler_.now() + kPatience, answer->get());
+  silent_ = !result;
   if (result && *result) co_return std::move(*result);
   disk_.abort();
   co_return result ? fault("failed: {}", result->error()) : fault("does not answer");
@@ -51,12 +51,22 @@ Task<Result<Buffer>> RawDisk::read_past_errors(Range range) {
   co_return read.map([&]() -> Buffer { return std::make_shared<const Bytes>(std::move(bytes)); });
 }
 
+// Sectors far apart, since any one of them may be unreadable itself.
+Task<bool> RawDisk::reads_elsewhere() {
+  for (const SectorNo sector : {SectorNo{0}, size() / 2, size() - 1}) {
+    if (co_await read({sector})) co_return true;
+    if (silent_) break;
+  }
+  co_return false;
+}
+
 // Each failure is followed by a read elsewhere, which shows whether the whole disk fails.
 Task<Result<>> RawDisk::read_into(Range range, std::span<uint8_t> bytes, size_t& unreadable) {
   for (int tries = range.count == 1 ? FailedReads::kProofOfUnreadable : 1; tries > 0; --tries) {
     const Result<Buffer> data = co_await read(range);
     if (data) std::ranges::copy(**data, bytes.begin());
-    if (data || unreadable == FailedReads::kMostUnreadable || !co_await read({0}))
+    if (data || silent_ || unreadable == FailedReads::kMostUnreadable ||
+        !co_await reads_elsewhere())
       co_return data.map([](const Buffer&) {});
   }
   if (range.count == 1) {
@@ -73,14 +83,15 @@ Range RawDisk::start(const Layout& layout) const {
 }
 
 Task<Result<Label>> RawDisk::read_label() {
-  return request<Label>([this](auto done) {
-    const auto send = [&disk = disk_](Range range, auto answer) {
-      disk.read(range.first, range.count, answer);
-    };
-    tenure::read_label(disk_, send, [done](const Result<LabelReading>& reading) {
-      done(reading.map([](const LabelReading& found) { return found.label; }));
-    });
-  });
+  Label label{Label::Kind::kBlank};
+  if (size() >= Layout::kHeaders.end()) {
+    const Result<Buffer> headers = co_await read_past_errors(Layout::kHeaders);
+    if (!headers) co_return tl::make_unexpected(headers.error());
+    label = decode_headers(**headers);
+  }
+  if (label.kind == Label::Kind::kTenure) co_return label;
+  const Result<Buffer> signpost = co_await read_past_errors(Layout::kSignpost);
+  co_return signpost.map([&](const Buffer& sectors) { return with_signpost(label, *sectors); });
 }
 
 Task<Result<>> RawDisk::write_all(std::vector<Extent> extents) {
@@ -112,7 +123,8 @@ Task<Result<>> RawDisk::drain(Duration least, Range scratch) {
   for (DrainCheck check(least); !check.drained_since(began);) {
     co_await scheduler_.sleep_until(check.next_round(began));
     const Time sent = scheduler_.now();
-    const auto probes = make_probes(scheduler_, scratch, check.round_size());
+    const size_t count = std::min<size_t>(check.round_size(), scratch.count / 4);
+    const auto probes = make_probes(scheduler_, scratch, count);
     if (Result<> round = co_await write_together(probes); !round) co_return round;
     check.passed(probes.size(), sent, scheduler_.now());
   }

@@ -40,6 +40,7 @@ class RawDisk {
 
  private:
   Task<Result<>> read_into(Range range, std::span<uint8_t> bytes, size_t& unreadable);
+  Task<bool> reads_elsewhere();
   Task<Result<>> write_together(std::vector<Extent> extents);
   template <typename T, typename Send>
   Task<Result<T>> request(Send send);
@@ -48,6 +49,7 @@ class RawDisk {
   Disk& disk_;
   size_t place_;
   uint64_t connection_ = 0;
+  bool silent_ = false;  // The last request got no answer, which no bad sector explains.
 };
 
 }  // namespace tenure

@@ -40,6 +40,15 @@ DiskSet Reading::at_least(SectorNo sector, Stamp stamp) const {
   return disks;
 }
 
+bool Reading::is_as_new_as(Stamp stamp) const {
+  for (const Range range : ranges_) {
+    for (SectorNo sector = range.first; sector < range.end(); ++sector) {
+      if (at_least(sector, stamp).none()) return false;
+    }
+  }
+  return true;
+}
+
 std::optional<SectorView> Reading::newest(SectorNo sector) const {
   std::optional<SectorView> best;
   const DiskSet good = intact(sector);

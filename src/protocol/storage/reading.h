@@ -35,6 +35,8 @@ class Reading {
     return sector_at(*copies_[place], ranges_.before(sector));
   }
   DiskSet at_least(SectorNo sector, Stamp stamp) const;
+  // Whether every sector has such a copy.
+  bool is_as_new_as(Stamp stamp) const;
   // The intact copy with the highest stamp.
   std::optional<SectorView> newest(SectorNo sector) const;
 

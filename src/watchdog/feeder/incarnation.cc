@@ -19,8 +19,8 @@ Incarnation::Incarnation(int socket, FileDescriptor notebook)
   if (!process_ && errno != ESRCH) pid_ = 0;
 }
 
-// A process has ended, or has finished an exec, only once the kernel has returned its direct writes
-// and reset its connections. From then on a drain check ends whatever it was writing.
+// A process has ended, or has finished an exec, only once the kernel has reset its connections and
+// returned its threads' writes. Its successor sees to those that its deputies have: see WriteToken.
 Result<> Incarnation::pass_to(int socket) {
   if (!notebook_) return failure("the daemon that armed the watchdog left no notebook");
   if (pid_ == 0) return failure("tenure-watchdog cannot see the process that armed the watchdog");

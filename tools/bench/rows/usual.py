@@ -56,6 +56,11 @@ def hot(run: Run) -> str:
     return f"{waits('hot')(run)}; release to grant {ms(run.report['release_to_grant'])}"
 
 
+def starvation(run: Run) -> list[str]:
+    tag = run.tag("hot")
+    return [] if tag["granted"] == tag["requests"] else ["no starvation"]
+
+
 def handover(run: Run) -> str:
     found = run.report["handovers"]
     return (f"{found['wait']['count']} handovers {ms(found['wait'])}, {found['failed']} failed, "
@@ -114,7 +119,7 @@ ROWS = {
     "churn": Row(["churn --length 15"], waits("churn")),
     "churn-paused": Row(["churn --length 15 --pause-disk 1"], waits("churn")),
     "churn-slow": Row(["churn --length 15 --slow-disk 1"], waits("churn")),
-    "hot": Row(["hot --length 15"], hot),
+    "hot": Row(["hot --length 15"], hot, misses=starvation),
     "handover": Row(["handover --length 15"], handover),
     "readers": Row(["base-image --length 15"], waits("reader")),
     "restart": Row(["restart"], restart),

@@ -48,6 +48,11 @@ def blank_disks(history: History, verdict: Verdict) -> None:
         verdict.expect(look["blocks"] == 0, "a host wrote to it before the repair:", look)
 
 
+def early_repairs(history: History, verdict: Verdict) -> None:
+    for repair in history["early_repair"]:
+        verdict.expect(repair["status"] == 2 and repair["blocks"] == 0, repair)
+
+
 def maintenance(history: History, verdict: Verdict) -> None:
     as_expected("maintenance")(history, verdict)
     for run in history["maintained"]:

@@ -3,8 +3,8 @@
 from collections.abc import Callable, Iterable
 
 from ..record import Event
-from . import (answers, handover, health, leaders, outcomes, restarts, safety, shares, stand_in,
-               states, timing)
+from . import (answers, handover, health, kernel, leaders, outcomes, restarts, safety, shares,
+               stand_in, states, timing)
 from .history import History, Verdict
 
 PROMISES: dict[str, tuple[str, Callable[[History, Verdict], None]]] = {
@@ -26,11 +26,13 @@ PROMISES: dict[str, tuple[str, Callable[[History, Verdict], None]]] = {
     "lost-answers": ("hosts that were cut off", timing.lost_answers),
     "held-writes": ("stalled hosts", timing.held_writes),
     "slow-disks": ("hosts on slow disks", timing.slow_disks),
+    "narrow-disks": ("hosts on narrow disks", timing.narrow_disks),
     "hang": ("hung hosts", timing.hangs),
     "failover": ("timed takeovers", timing.failover),
     "failover-unanswered": ("timed takeovers", timing.unanswered_failover),
     "slow-failover": ("timed takeovers", health.slow_failover),
     "lone-survivor": ("takeovers", outcomes.as_expected("lone-survivor")),
+    "storms": ("takeovers and waiters", timing.storms),
     "watchdog": ("resets", timing.reset_by_the_deadline),
     "expiry": ("holders at an expiry", timing.expiry),
     "needless-resets": ("resets", timing.no_needless_resets),
@@ -41,6 +43,9 @@ PROMISES: dict[str, tuple[str, Callable[[History, Verdict], None]]] = {
     "marked-holders": ("successors", safety.followed_by_mark),
     "dead-holders": ("successors", safety.dead_holders),
     "kernel-writes": ("successors", safety.kernel_writes),
+    "released-writes": ("releases and offers", kernel.released_writes),
+    "bystanders": ("releases beside a stalled device", kernel.bystanders),
+    "fresh-pages": ("stale pages", kernel.fresh_pages),
     "handover": ("generations presented", handover.presented_once),
     "offer-keeps": ("requests during an offer", handover.nobody_cuts_in),
     "outdated": ("late presenters", handover.outdated_is_final),
@@ -50,6 +55,7 @@ PROMISES: dict[str, tuple[str, Callable[[History, Verdict], None]]] = {
     "forgetting": ("successions across a loss", safety.forgotten_grants),
     "catching-up": ("disks that forgot", timing.catching_up),
     "blank-disks": ("looks", outcomes.blank_disks),
+    "early-repair": ("repairs", outcomes.early_repairs),
     "bad-sectors": ("leases and looks", outcomes.bad_sectors),
     "foreign-disks": ("looks", outcomes.foreign_disks),
     "health": ("looks", health.sick_disks_are_shown),
@@ -95,7 +101,8 @@ PROMISES: dict[str, tuple[str, Callable[[History, Verdict], None]]] = {
 NEED_TRAPS = ["reservations", "minority", "cut", "lost-answers", "lone-survivor",
               "killed-at-expiry", "loss-notice", "kernel-writes", "taken-once", "offers-end",
               "later-grants", "bad-sectors", "foreign-disks", "no-starvation", "held-writes",
-              "slow-disks", "slow-failover", "health", "unshared"]
+              "slow-disks", "slow-failover", "health", "unshared", "narrow-disks", "storms",
+              "released-writes", "bystanders", "fresh-pages", "early-repair"]
 
 
 def judge(events: Iterable[Event]) -> dict[str, Verdict]:

@@ -158,7 +158,7 @@ def kernel_writes(history: History, verdict: Verdict) -> None:
     last_write = _last_writes(history)
     for old, new in history.successions():
         landed = last_write.get((old.lease, old.generation), 0)
-        if old.job.get("leaves_in") and landed > old.ended + DRAIN:
+        if old.job.get("leaves_in") and not old.job.get("proves") and landed > old.ended + DRAIN:
             verdict.expect(landed <= new.granted, old, f"wrote at {landed:.3f}, after", new)
 
 

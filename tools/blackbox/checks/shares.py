@@ -1,5 +1,6 @@
 """Leases that have readers."""
 
+import bisect
 import itertools
 
 from .answers import full_statuses, names, sound_outside_statuses
@@ -36,13 +37,14 @@ def share_handover(history: History, verdict: Verdict) -> None:
 
 
 def readers_are_shown(history: History, verdict: Verdict) -> None:
-    shares = _shares(history)
-    for status in itertools.chain(full_statuses(history), sound_outside_statuses(history),
-                                  history["who"]):
-        shown = {lease["name"]: lease.get("readers", []) + lease.get("claimants", [])
-                 for lease in status["leases"]}
-        for share in shares:
-            if (share.granted < status["asked"] and status["t"] < share.stands_until
-                    and share.lease in (status["named"] or [share.lease])):
-                verdict.expect(any(names(reader, share) for reader in shown.get(share.lease, [])),
+    statuses = sorted(itertools.chain(full_statuses(history), sound_outside_statuses(history),
+                                      history["who"]), key=lambda status: float(status["asked"]))
+    asked = [status["asked"] for status in statuses]
+    for share in _shares(history):
+        end = share.stands_until
+        for status in statuses[bisect.bisect(asked, share.granted):bisect.bisect(asked, end)]:
+            if status["t"] < end and share.lease in (status["named"] or [share.lease]):
+                shown = [reader for lease in status["leases"] if lease["name"] == share.lease
+                         for reader in lease.get("readers", []) + lease.get("claimants", [])]
+                verdict.expect(any(names(reader, share) for reader in shown),
                                share, "was not shown to", status["boot"], status["t"])

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from ..record import Event
 from ..timers import TAKEN_OFFER_CLOSES
 from .answers import full_statuses, names
-from .history import History, Hold, Verdict
+from .history import History, Hold, Life, Verdict
 
 
 def _shown(history: History) -> Iterator[tuple[Event, Event, list[Hold], int]]:
@@ -36,20 +36,42 @@ def lease_states(history: History, verdict: Verdict) -> None:
 
 def holders_processes(history: History, verdict: Verdict) -> None:
     pids = {event["job"]: event["pid"] for event in history["job_process"]}
-    presenters = defaultdict(list)
-    for job in history["job"]:
-        if job["presents"] or job.get("ending") == "offer_and_resume":
-            presenters[history.lives[job["boot"]].host_id, job["leases"][0]["name"]].append(job)
+    spans = _spans_without_a_pid(history)
     for call, lease, holds, before in _shown(history):
         holder, hold = lease.get("holder"), holds[max(0, before - 1)]
         if names(holder, hold) and hold.job["job"] in pids and call["t"] < hold.until:
-            pid, takers = lease["holder"].get("pid"), presenters[hold.life.host_id, hold.lease]
+            pid = lease["holder"].get("pid")
             verdict.expect(pid == pids[hold.job["job"]] if pid else
-                           any(_follows_a_handover(hold, job) for job in takers), lease, hold)
+                           any(began < hold.granted and call["asked"] < end
+                               for began, end in spans[hold.life.number, hold.lease]), lease, hold)
 
 
-def _follows_a_handover(hold: Hold, presenter: Event) -> bool:
-    """Other hosts see no process ID while the holder's host still says which offer it took, or
-    which its ID's last holder did."""
-    since = max(presenter["t"] + presenter["wait"], hold.life.joined)
-    return bool(presenter["t"] < hold.granted < since + TAKEN_OFFER_CLOSES)
+def _spans_without_a_pid(history: History) -> dict[tuple[int, str], list[tuple[float, float]]]:
+    """By boot and lease. An entry has no room for a process ID while it says which offer its host
+    took. If the host fails before that ends, the ID's next holder says it instead."""
+    spans = defaultdict(list)
+    joined = sorted(history.lives.values(), key=lambda life: life.joined)
+    for job, began, end in _presentations(history):
+        life, lease = history.lives[job["boot"]], job["leases"][0]["name"]
+        heirs = (heir for heir in joined[joined.index(life) + 1:] if heir.host_id == life.host_id)
+        spans[life.number, lease].append((began, end))
+        while _last_renewal(history, life) < end and (heir := next(heirs, None)):
+            life, end = heir, heir.joined + TAKEN_OFFER_CLOSES
+            spans[life.number, lease].append((life.joined, end))
+    return spans
+
+
+def _presentations(history: History) -> Iterator[tuple[Event, float, float]]:
+    """Each job that presented an offer, with the times between which its host may say so."""
+    answers = {answer["job"]: answer for answer in history["answer"] if answer["presents"]}
+    resumed = [(history.jobs[event["job"]], event["t"]) for event in history["offer_ending"]
+               if history.jobs[event["job"]].get("ending") == "offer_and_resume"]
+    for job, began in resumed + [(job, job["t"]) for job in history["job"] if job["presents"]]:
+        if answer := answers.get(job["job"]):
+            yield job, began, answer["t"] + TAKEN_OFFER_CLOSES * (answer["outcome"] == "ok")
+        else:
+            yield job, began, began + job["wait"] + TAKEN_OFFER_CLOSES
+
+
+def _last_renewal(history: History, life: Life) -> float:
+    return life.deadline - history.timers.fence

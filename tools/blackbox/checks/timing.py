@@ -4,6 +4,7 @@ import math
 
 from ..timers import ON_TIME
 from .history import History, Life, Verdict
+from .outcomes import as_expected
 
 
 def _rides_out(history: History, verdict: Verdict, kind: str) -> None:
@@ -34,6 +35,10 @@ def slow_disks(history: History, verdict: Verdict) -> None:
     _rides_out(history, verdict, "slow-disks")
 
 
+def narrow_disks(history: History, verdict: Verdict) -> None:
+    _rides_out(history, verdict, "narrow-disks")
+
+
 def hangs(history: History, verdict: Verdict) -> None:
     _rides_out(history, verdict, "hang")
 
@@ -43,10 +48,11 @@ def restarts(history: History, verdict: Verdict) -> None:
     verdict.remark = f"away for {history.timers.away:g} s"
 
 
-def _fails_over(history: History, verdict: Verdict, unanswered: bool) -> None:
+def _fails_over(history: History, verdict: Verdict, unanswered: bool,
+                kind: str = "failover") -> None:
     limit, worst = history.timers.failover(unanswered), 0.0
-    for drill in history["failover"]:
-        for lease in drill["leases"] if drill["unanswered"] == unanswered else []:
+    for drill in history[kind]:
+        for lease in drill["leases"] if drill.get("unanswered", False) == unanswered else []:
             holds = history.holds.get(lease)
             if holds and holds[0].life.number == drill["boot"]:
                 took = holds[1].granted - drill["t"] if holds[1:] else math.inf
@@ -61,6 +67,11 @@ def failover(history: History, verdict: Verdict) -> None:
 
 def unanswered_failover(history: History, verdict: Verdict) -> None:
     _fails_over(history, verdict, unanswered=True)
+
+
+def storms(history: History, verdict: Verdict) -> None:
+    _fails_over(history, verdict, unanswered=False, kind="storm")
+    as_expected("storms")(history, verdict)
 
 
 def reset_by_the_deadline(history: History, verdict: Verdict) -> None:

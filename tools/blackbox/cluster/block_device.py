@@ -16,13 +16,24 @@ def can_make_devices() -> bool:
 @contextlib.asynccontextmanager
 async def block_device(cluster: Cluster, export: str) -> AsyncIterator[str]:
     """It has one sector. Nothing is left mounted or attached, even if this program is killed."""
-    with tempfile.TemporaryDirectory() as folder:
-        file = Path(folder, "image")
-        cluster.outside.spawn(["/usr/bin/env", "nbdfuse", file, export])
-        await wait_until(lambda: os.path.ismount(folder), 10)
-        status, text = await cluster.outside.run(
-            ["/sbin/losetup", "--find", "--show", "--direct-io=on", "--sizelimit=512", file])
-        await cluster.outside.run(["/bin/umount", "--lazy", folder])
+    async with contextlib.AsyncExitStack() as attached:
+        with tempfile.TemporaryDirectory() as folder:
+            file = Path(folder, "image")
+            cluster.outside.spawn(["/usr/bin/env", "nbdfuse", file, export])
+            await wait_until(lambda: os.path.ismount(folder), 10)
+            try:
+                device = await attached.enter_async_context(
+                    loop_device(cluster, file, "--direct-io=on"))
+            finally:
+                await cluster.outside.run(["/bin/umount", "--lazy", folder])
+        yield device
+
+
+@contextlib.asynccontextmanager
+async def loop_device(cluster: Cluster, file: Path | str, *options: str) -> AsyncIterator[str]:
+    """The file's first sector."""
+    status, text = await cluster.outside.run(
+        ["/sbin/losetup", "--find", "--show", *options, "--sizelimit=512", file])
     if status != 0:
         raise RuntimeError("cannot make a loop device: see disks.log")
     # While it is open here, a writer's close writes nothing back, and the detach is put off.

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from dataclasses import dataclass
 
 from ..cluster.boot import Boot
 from ..cluster.cluster import Cluster
@@ -11,9 +12,26 @@ from .faults import (corrupt, cut, forget, freeze, freeze_a_winner, kill_and_res
 from .jobs import Job, Lease
 
 
+@dataclass(frozen=True)
+class Mix:
+    """A new kind of fault goes in a new mix, so that it makes no other kind rarer."""
+
+    dice_prefix: str
+    disk_faults: list[str]  # A deck, which is dealt to its end before it is shuffled again.
+    first_disk_faults: list[str]
+    cuts_that_spare_reads: float
+
+
+OUTAGES = Mix("", ["old", "old", "empty", "stall", "stall", "crash", "crash", "freeze", "slow",
+                   "rot"], ["empty", "old"], cuts_that_spare_reads=0)
+SICKNESS = Mix("sick ", ["old", "empty", *2 * ["hold", "slow writes", "narrow"]],
+               ["hold", "slow writes", "narrow"], cuts_that_spare_reads=0.6)
+
+
 class Chaos:
-    def __init__(self, cluster: Cluster, seconds: float) -> None:
+    def __init__(self, cluster: Cluster, mix: Mix, seconds: float) -> None:
         self._cluster = cluster
+        self._mix = mix
         self._fence = cluster.timers.fence
         self._end = now() + seconds
 
@@ -22,14 +40,17 @@ class Chaos:
         async with asyncio.TaskGroup() as faults:
             faults.create_task(self._break_disks())
             faults.create_task(self._restart_daemons(faults))
-            dice = self._cluster.dice("host faults")
+            dice = self._dice("host faults")
             while now() < self._end:
                 faults.create_task(self._break_hosts(random.Random(dice.random())))
                 await asyncio.sleep(dice.expovariate(len(self._cluster.boots) / self._fence / 3))
 
+    def _dice(self, purpose: str) -> random.Random:
+        return self._cluster.dice(self._mix.dice_prefix + purpose)
+
     async def _restart_daemons(self, faults: asyncio.TaskGroup) -> None:
         """Each host's, about once in two fence times, whatever else is wrong."""
-        cluster, dice = self._cluster, self._cluster.dice("restarts")
+        cluster, dice = self._cluster, self._dice("restarts")
         while now() < self._end:
             boot = cluster.boots[dice.randrange(len(cluster.boots))]
             away = dice.choice([0, 0, dice.uniform(0, 0.5), self._length(dice)])
@@ -64,7 +85,7 @@ class Chaos:
         elif kind == "cut":
             disks = dice.sample(cluster.disks, dice.randint(1, len(cluster.disks)))
             mode = dice.choice(["silent", "error", "lose_replies"])
-            traffic = {"only": "writes"} if dice.random() < 0.3 else {}
+            traffic = {"only": "writes"} if dice.random() < self._mix.cuts_that_spare_reads else {}
             async with cut(disks, [boot.host], mode, **traffic):
                 await asyncio.sleep(seconds)
         else:
@@ -80,12 +101,11 @@ class Chaos:
 
     async def _break_disks(self) -> None:
         """One fault at a time, so that no disk is down while another has not caught up."""
-        cluster, dice = self._cluster, self._cluster.dice("disk faults")
-        kinds = ["old", "empty"]
+        cluster, dice = self._cluster, self._dice("disk faults")
+        kinds = self._mix.first_disk_faults[::-1]
         while now() < self._end:
             if not kinds:
-                kinds = dice.sample(["old", "old", "empty", "stall", "stall", "crash", "crash",
-                                     "freeze", "slow", "rot", "hold", "slow writes", "narrow"], 13)
+                kinds = dice.sample(self._mix.disk_faults, len(self._mix.disk_faults))
             kind = kinds.pop()
             if kind in ("old", "empty"):
                 await forget(cluster, dice.choice(cluster.disks), kind == "empty", dice)

@@ -145,12 +145,12 @@ async def lose_contents(cluster: Cluster, disk: Disk, empty: bool, down_for: flo
         cluster.record.note("forgot", disk=disk.number, empty=empty)
 
 
-async def repair(cluster: Cluster, disk: Disk, dice: random.Random) -> None:
+async def repair(cluster: Cluster, disk: Disk, dice: random.Random, *options: str) -> None:
     """The host that runs the command may be dying or cut off, so an operator tries others."""
     deadline = now() + 10 * cluster.timers.fence
     while now() < deadline:
         if joined := cluster.joined():
-            status, _ = await dice.choice(joined).tenure("disk", "repair", disk.number)
+            status, _ = await dice.choice(joined).tenure("disk", "repair", disk.number, *options)
             cluster.record.note("repair", disk=disk.number, status=status)
             if status == 0 or _is_ok_for_all(cluster, disk, now() - 3):
                 return

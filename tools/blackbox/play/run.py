@@ -10,7 +10,7 @@ from ..cluster.programs import Programs
 from ..record import Record, now
 from ..timers import WATCH_DELAY
 from . import drills
-from .chaos import Chaos
+from .chaos import OUTAGES, SICKNESS, Chaos
 from .contests import hold_contests
 from .jobs import Job
 from .load import Load, ask_status, ask_the_disks
@@ -58,7 +58,8 @@ async def _play(cluster: Cluster, load: Load, hosts: int, length: float, traps: 
         phase("traps")
         await spring_traps(cluster)
     phase("chaos")
-    await Chaos(cluster, length).run()
+    await Chaos(cluster, OUTAGES, length).run()
+    await Chaos(cluster, SICKNESS, length / 2).run()
     phase("calm")
     cluster.calm = True
     await asyncio.gather(load.stop(4 * fence), asyncio.sleep(fence))

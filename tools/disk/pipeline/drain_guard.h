@@ -8,6 +8,7 @@
 
 #include "disk/clock.h"
 #include "disk/nbd/export_name.h"
+#include "disk/pipeline/by_space.h"
 #include "disk/queue/drain_witness.h"
 
 namespace tenure::disk {
@@ -27,24 +28,29 @@ class DrainGuard {
   DrainWitness::Sending on_arrival(std::optional<LabHost> host, Instant now);
   void on_success(std::optional<LabHost> host, DrainWitness::Sending write, Instant now);
   // Writes that were abandoned by this time must land now.
-  Instant drained_until() const;
+  BySpace<Instant> drained_until() const;
 
   // The worker has seen every hang-up before `seen_until`. Of the writes that it holds back, none
   // was abandoned before `oldest_held`.
-  void report(size_t worker, Instant seen_until, Instant oldest_held);
+  void report(size_t worker, Instant seen_until, BySpace<Instant> oldest_held);
   bool may_acknowledge(Instant now) const;
 
  private:
   struct Progress {
     Instant seen_until;
-    Instant oldest_held = Instant::max();
+    BySpace<Instant> oldest_held{Instant::max(), Instant::max()};
+  };
+  // The disk cannot tell a pulse from other writes to lock space, so those get the lightest check.
+  struct Witnesses {
+    DrainWitness locks;
+    DrainWitness images{DrainWitness::kWritesForAnImage};
   };
 
   bool has_overdue_writes() const;
 
   mutable std::mutex mutex_;
-  std::map<std::optional<LabHost>, DrainWitness> witnesses_;
-  Instant drained_until_ = Instant::min();
+  std::map<std::optional<LabHost>, Witnesses> witnesses_;
+  BySpace<Instant> drained_until_{Instant::min(), Instant::min()};
   std::vector<Progress> workers_;
   std::function<void()> wake_workers_;
 };

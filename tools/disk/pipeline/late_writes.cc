@@ -30,19 +30,20 @@ void LateWrites::hold(Job& job, Instant since, Instant now) {
                                                .target = job.target,
                                                .stage = job.stage,
                                                .pieces = std::exchange(job.pieces, {})});
-  const auto place = held_.emplace(since, write);
+  const auto place = held_with(job).emplace(since, write);
   if (dice_.coin()) return;
   for (size_t i = 0; i < write->pieces.size(); ++i) {
     soon_.emplace(now + dice_.up_to(kSoon), Piece{write, place});
   }
 }
 
-void LateWrites::land_due(Instant now, Instant drained_until, const Handling& writes) {
+void LateWrites::land_due(Instant now, BySpace<Instant> drained_until, const Handling& writes) {
   while (next_due() <= now) {
     const Piece piece = soon_.extract(soon_.begin()).mapped();
     if (!piece.job.expired()) land_piece(piece.place, writes);
   }
-  while (oldest_held() <= drained_until) land_piece(held_.begin(), writes);
+  while (oldest(held_.locks) <= drained_until.locks) land_piece(held_.locks.begin(), writes);
+  while (oldest(held_.images) <= drained_until.images) land_piece(held_.images.begin(), writes);
 }
 
 void LateWrites::land_piece(Held::iterator place, const Handling& writes) {
@@ -54,7 +55,7 @@ void LateWrites::land_piece(Held::iterator place, const Handling& writes) {
   }
   if (!job.pieces.empty()) return;
   bytes_ -= job.request.length;
-  held_.erase(place);
+  held_with(job).erase(place);
 }
 
 }  // namespace tenure::disk

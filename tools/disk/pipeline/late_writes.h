@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "disk/medium/medium.h"
+#include "disk/pipeline/by_space.h"
 #include "disk/pipeline/dice.h"
 #include "disk/pipeline/faults.h"
 
@@ -29,11 +30,11 @@ class LateWrites {
   bool take_turn(const JobPtr& job, Instant now);
 
   // Lands those that are due, and all that have been held back since `drained_until`.
-  void land_due(Instant now, Instant drained_until, const Handling& writes);
+  void land_due(Instant now, BySpace<Instant> drained_until, const Handling& writes);
 
   Instant next_due() const { return soon_.empty() ? Instant::max() : soon_.begin()->first; }
-  Instant oldest_held() const { return held_.empty() ? Instant::max() : held_.begin()->first; }
-  size_t count() const { return queued_.size() + held_.size(); }
+  BySpace<Instant> oldest_held() const { return {oldest(held_.locks), oldest(held_.images)}; }
+  size_t count() const { return queued_.size() + held_.locks.size() + held_.images.size(); }
 
  private:
   using Held = std::multimap<Instant, JobPtr>;
@@ -42,6 +43,10 @@ class LateWrites {
     Held::iterator place;
   };
 
+  static Instant oldest(const Held& held) {
+    return held.empty() ? Instant::max() : held.begin()->first;
+  }
+  Held& held_with(const Job& job) { return job.target.images ? held_.images : held_.locks; }
   bool has_room_for(const Job& job);
   void hold(Job& job, Instant since, Instant now);
   void land_piece(Held::iterator place, const Handling& writes);
@@ -49,7 +54,7 @@ class LateWrites {
   Medium medium_;
   Dice& dice_;
   std::map<JobPtr, Instant> queued_;  // With when each was abandoned.
-  Held held_;                         // By that time.
+  BySpace<Held> held_;                // By that time.
   std::multimap<Instant, Piece> soon_;
   uint64_t bytes_ = 0;
 };

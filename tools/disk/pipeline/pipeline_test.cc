@@ -41,6 +41,15 @@ struct Rig : Sender {
     return job;
   }
 
+  JobPtr submit_to_an_image() {
+    auto job = std::make_shared<Job>(Job{.target = {.images = true}, .sender = this});
+    job->request = {Kind::kWrite, 0, 0, kSectorBytes};
+    job->request.allocate();
+    std::ranges::copy(encode_image_sector("vm", 1).value(), job->request.bytes().begin());
+    workers[0].submit(job, now);
+    return job;
+  }
+
   void set(const Handling& handling) {
     for (Pipeline& worker : workers) {
       worker.set_conditions(std::make_shared<Conditions>(Conditions{handling, handling}), now);
@@ -121,11 +130,7 @@ TEST(Pipeline, NeitherAWriteNorAReadOfItIsAnsweredBeforeASyncThatBeganAfterIt) {
 TEST(Pipeline, AnImageWriteIsNotAnsweredBeforeItsRecordIsSynced) {
   std::binary_semaphore may_end(0);
   Rig rig(1, [&] { may_end.acquire(); });
-  const auto write = std::make_shared<Job>(Job{.target = {.images = true}, .sender = &rig});
-  write->request = {Kind::kWrite, 0, 0, kSectorBytes};
-  write->request.allocate();
-  std::ranges::copy(encode_image_sector("vm", 1).value(), write->request.bytes().begin());
-  rig.workers[0].submit(write, rig.now);
+  const auto write = rig.submit_to_an_image();
   rig.run_for(1s);
   const bool waited = rig.answered.empty();
   may_end.release();
@@ -166,6 +171,24 @@ TEST(Pipeline, AbandonedWritesLingerUntilTheAnswerThatCouldEndADrainCheck) {
   EXPECT_EQ(rig.landed_sectors(), early);
   ASSERT_TRUE(rig.probe());
   EXPECT_EQ(rig.landed_sectors(), 64);
+}
+
+TEST(Pipeline, AbandonedImageWritesOutlastTheLighterChecks) {
+  Rig rig(1);
+  rig.set({.speed = {.latency_ms = 1e6}});
+  for (int writes = 0; writes < 20; ++writes)
+    rig.workers[0].abandon(rig.submit_to_an_image(), rig.now);
+  rig.set({.speed = {.latency_ms = 10}});
+  rig.run_for(2s);
+  const size_t lingering = rig.workers[0].late_writes();
+  ASSERT_GT(lingering, 0);
+  for (int probes = 15; probes < 257; probes += 15) {
+    ASSERT_TRUE(rig.probe());
+    rig.run_for(1s);
+  }
+  EXPECT_EQ(rig.workers[0].late_writes(), lingering);
+  ASSERT_TRUE(rig.probe());
+  EXPECT_EQ(rig.workers[0].late_writes(), 0);
 }
 
 TEST(Pipeline, NoDrainCheckPassesWhileAWorkerThatHoldsWritesBackIsStarved) {

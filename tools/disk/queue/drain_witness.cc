@@ -30,7 +30,7 @@ DrainWitness::Time DrainWitness::on_acknowledge(Sending write, Time now) {
 }
 
 bool DrainWitness::has_had_enough_rounds(const Sending& first) const {
-  return score_ - first.score >= kScore - kRounding && answers_ - first.answers >= kWrites;
+  return score_ - first.score >= kScore - kRounding && answers_ - first.answers >= least_writes_;
 }
 
 // Any m answered writes that were all sent at a score of s or more may be a round on top of s.

@@ -12,9 +12,8 @@ namespace tenure::disk {
 // stand-in array must land the writes that it holds back by then, and need not any sooner.
 //
 // A check needs rounds of writes, each sent after the last was answered. A round of m scores
-// log2(m + 1), and they must score 40, with 150 writes or more, over at least 2 s. An array cannot
-// tell rounds from other writes, so this gives the most credit that any choice of rounds could have
-// earned.
+// log2(m + 1), and they must score 40 over at least 2 s. An array cannot tell rounds from other
+// writes, so this gives the most credit that any choice of rounds could have earned.
 //
 // It shares no code and no constants with the protocol, so that a change there is noticed.
 class DrainWitness {
@@ -22,7 +21,10 @@ class DrainWitness {
   using Time = std::chrono::nanoseconds;  // From any origin.
 
   static constexpr double kScore = 40;
-  static constexpr uint64_t kWrites = 150;
+  // A check for a holder's or another host's writes needs this many. A host's check for its own
+  // needs fewer, and for its pulse only the score.
+  static constexpr uint64_t kWritesForAnImage = 257;
+  static constexpr uint64_t kWritesForItsOwn = 150;
   static constexpr Time kSpan = std::chrono::seconds(2);
   // A silence holds at most one pause, of which 0.25 s count, and parts of two rounds, each of
   // which lasts a quarter of the span at most. So no span can owe more than this to one silence.
@@ -34,6 +36,9 @@ class DrainWitness {
     double score = 0;
     uint64_t answers = 0;
   };
+
+  DrainWitness() = default;
+  explicit DrainWitness(uint64_t least_writes) : least_writes_(least_writes) {}
 
   Sending on_send(Time now) const { return {now, score_, answers_}; }
   // Returns the latest time at which a check may have begun that this answer lets pass, or
@@ -54,6 +59,7 @@ class DrainWitness {
   bool has_had_enough_rounds(const Sending& first) const;
   void raise_score(double at_sending);
 
+  uint64_t least_writes_ = 0;
   // These count from the sender's first write.
   double score_ = 0;
   uint64_t answers_ = 0;

@@ -40,8 +40,11 @@ struct Sender {
 TEST(DrainWitness, SlowRoundsMustScoreFortyAndHaveEnoughWrites) {
   EXPECT_EQ(Sender().rounds_to_pass(31, 1s), 8);
   EXPECT_EQ(Sender().rounds_to_pass(15, 1s), 10);
-  EXPECT_EQ(Sender().rounds_to_pass(3, 1s), 50);
-  EXPECT_EQ(Sender().rounds_to_pass(1, 1s), 150);
+  EXPECT_EQ(Sender().rounds_to_pass(3, 1s), 20);
+  EXPECT_EQ(Sender().rounds_to_pass(1, 1s), 40);
+  const DrainWitness for_images(DrainWitness::kWritesForAnImage);
+  EXPECT_EQ(Sender{for_images}.rounds_to_pass(33, 1s), 8);
+  EXPECT_EQ(Sender{for_images}.rounds_to_pass(3, 1s), 86);
 }
 
 TEST(DrainWitness, QuickRoundsMustGoOnForTwoSeconds) {
@@ -86,17 +89,15 @@ TEST(DrainWitness, NeverSpeaksLaterThanARealCheckCouldPass) {
     Time now = kStart;
     Time slowest{};
     Time span{};
-    int probes = 0;
     for (double score = 0;;) {
-      const int writes = 1 + random() % 15;
+      const int writes = 1 + random() % 33;
       Time last_answer = now;
       for (int i = 0; i < writes; ++i) last_answer = std::max(last_answer, write(now));
       if (random() % 3 == 0) write(now - up_to(1s));
       const bool is_first = score == 0;
       score += std::log2(writes + 1);
-      probes += writes;
       slowest = std::max(slowest, last_answer - now);
-      const bool passes = score >= 40 && probes >= 150 && span >= std::max<Time>(2s, 4 * slowest);
+      const bool passes = score >= 40 && span >= std::max<Time>(2s, 4 * slowest);
       const Time pause = up_to(400ms);
       span += (is_first ? 0s : last_answer - now) + std::min<Time>(pause, 250ms);
       now = last_answer;

@@ -9,6 +9,9 @@ namespace tenure::lab {
 namespace {
 
 constexpr Duration kRetryAfter = 100ms;
+// On an array that serves hosts by turns, this host's renewals wait behind a round, even one that
+// was given up. So rounds start small, and grow only while they are quick.
+constexpr Duration kQuickRound = 500ms;
 
 }  // namespace
 
@@ -31,7 +34,7 @@ void OwnDrain::send_round() {
     if (!answer) return on_failure();
     if (--unanswered_ == 0) on_round_answered(sent);
   };
-  unanswered_ = check_.round_size();
+  unanswered_ = round_size_;
   for (size_t probe = 0; probe < unanswered_; ++probe) {
     link_->send({.first = Layout::scratch().first + 2 * probe,
                  .data = std::make_shared<Bytes>(kSectorBytes, 1),
@@ -40,7 +43,10 @@ void OwnDrain::send_round() {
 }
 
 void OwnDrain::on_round_answered(Time sent) {
-  check_.passed(check_.round_size(), sent, Time(now()));
+  check_.passed(round_size_, sent, Time(now()));
+  const bool quick = Time(now()) - sent < kQuickRound;
+  round_size_ =
+      std::clamp(quick ? 2 * round_size_ : round_size_ / 2, kFirstRound, check_.round_size());
   while (!waiting_.empty() && check_.drained_since(waiting_.begin()->first)) {
     waiting_.extract(waiting_.begin()).mapped()();
   }
@@ -50,6 +56,7 @@ void OwnDrain::on_round_answered(Time sent) {
 
 void OwnDrain::on_failure() {
   link_.reset();
+  round_size_ = kFirstRound;
   check_.restart();
   wake_at(now() + kRetryAfter, &OwnDrain::probe);
 }

@@ -23,6 +23,8 @@ class OwnDrain {
   void await(std::function<void()> drained);
 
  private:
+  static constexpr size_t kFirstRound = 4;
+
   void probe();
   void send_round();
   void on_round_answered(Time sent);
@@ -35,6 +37,7 @@ class OwnDrain {
   BufferPool pool_{io_};
   std::unique_ptr<NbdLink> link_;
   DrainCheck check_;
+  size_t round_size_ = kFirstRound;
   size_t unanswered_ = 0;
   std::multimap<Time, std::function<void()>> waiting_;  // By the time of the abort.
   asio::steady_timer timer_{io_};

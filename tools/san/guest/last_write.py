@@ -1,4 +1,7 @@
-"""Usage: last_write.py aio|direct|punch. Writes to the image, and once more when /run/go appears.
+"""Usage: last_write.py WAY. Writes to the image, and once more when /run/go appears.
+
+After aio, direct or punch it runs on. After cached or mapped it succeeds. With release it takes
+the lease itself, and releases it with its AIO uncollected.
 
 Like a guest it has much memory, so a read of its smaps_rollup takes a while.
 """
@@ -21,7 +24,7 @@ memory = mmap.mmap(-1, 300 << 20, flags=mmap.MAP_PRIVATE)
 
 
 def tag(word: str) -> mmap.mmap:
-    text = f"{os.uname().nodename} {os.environ['TENURE_GENERATION']} {word}"
+    text = f"{os.uname().nodename} {generation} {word}"
     sector[:] = text.encode().ljust(len(sector))
     return sector
 
@@ -36,15 +39,54 @@ def submit(data: mmap.mmap) -> None:
     assert libc.syscall(AIO_SUBMIT, context, 1, requests) == 1
 
 
+def acquire(library: ctypes.CDLL, client: ctypes.c_void_p) -> int:
+    request = ctypes.create_string_buffer(struct.pack("QII48x", names[0], 0, 1))
+    granted = ctypes.c_uint64()
+    assert library.tenure_connect(None, ctypes.byref(client), None) == 0
+    assert library.tenure_acquire(client, request, ctypes.c_uint64(60_000_000), None,
+                                  ctypes.byref(granted), None) == 0
+    return granted.value
+
+
+def map_and_close() -> ctypes.c_void_p:
+    """Python's own mmap keeps a descriptor, whose close would write the page back."""
+    libc.mmap.restype = ctypes.c_void_p
+    with open("/dev/image", "r+b") as file:
+        address = libc.mmap(None, 4096, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED,
+                            file.fileno(), 0)
+    ctypes.string_at(address, 1)
+    return ctypes.c_void_p(address)
+
+
+way = sys.argv[1]
+if way == "release":
+    name = ctypes.create_string_buffer(b"vm")
+    names = (ctypes.c_void_p * 1)(ctypes.addressof(name))
+    tenure, connection = ctypes.CDLL("/share/libtenure.so"), ctypes.c_void_p()
+    generation = acquire(tenure, connection)
+else:
+    generation = int(os.environ["TENURE_GENERATION"])
 memory.madvise(mmap.MADV_NOHUGEPAGE)
 memory[::4096] = bytes(len(memory) // 4096)
 Path("/run/writer.pid").write_text(str(os.getpid()))
 os.pwrite(image, tag("first"), 0)
+if way == "mapped":
+    os.close(image)
+    page = map_and_close()
 while not Path("/run/go").exists():
     time.sleep(0.05)
-if sys.argv[1] == "aio":
+if way == "aio":
     submit(tag("last"))
-elif sys.argv[1] == "direct":
+elif way == "release":
+    submit(tag("last"))
+    tenure.tenure_release(connection, names, ctypes.c_size_t(1), 0, None, None)
+elif way == "cached":
+    os.write(os.open("/dev/image", os.O_WRONLY), tag("last"))
+    sys.exit()
+elif way == "mapped":
+    ctypes.memmove(page, tag("last")[:], len(sector))
+    sys.exit()
+elif way == "direct":
     os.pwrite(image, tag("last"), 0)
 else:
     libc.fallocate(image, KEEP_SIZE_AND_PUNCH_HOLE, ctypes.c_long(4096), ctypes.c_long(4096))

@@ -166,7 +166,9 @@ void ContentFaults::operate(DiskNumber disk) {
       const Storage& storage = world_.array(disk).storage();
       if (!watch_ || storage.label() != label) return;
       const DiskStatus::State state = status.disks.at(disk).state;
-      if (state == DiskStatus::State::kEmpty) clients.repair_disk(disk, [](Result<>) {});
+      // No image is on the disk that laggards keep, and a repair under them is the harder case.
+      const bool vacated = members_with_the_right(disk) != world_.members();
+      if (state == DiskStatus::State::kEmpty) clients.repair_disk(disk, [](Result<>) {}, vacated);
       if (status.disks.at(disk).is_usable() || state == DiskStatus::State::kStale) {
         returned_ = !storage.blank();
       }

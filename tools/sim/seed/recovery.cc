@@ -107,13 +107,19 @@ std::string Recovery::unsettled_host(Instant healed) {
   return "";
 }
 
+// Nobody may rewrite some unreadable sectors, such as a door.
+bool Recovery::is_at_its_best(DiskNumber disk, const DiskStatus& status) {
+  const bool spoiled = !world_.array(disk).storage().can_read({0, UINT32_MAX});
+  return spoiled ? status.is_usable() : status.state == DiskStatus::State::kOk;
+}
+
 // A host that had just reconnected when a disk was lost waits a fence time, though others need not.
 std::string Recovery::distrusted_disk() {
   for (const HostNumber host : world_.members()) {
     const Vitals vitals = world_.boot(host)->daemon().node().vitals();
     for (DiskNumber disk = 0; disk < vitals.disks.size(); ++disk) {
-      if (!lost_[disk] && !vitals.disks[disk].status.is_usable())
-        return fmt::format("host {} does not let disk {} vote: {}", host, disk,
+      if (!lost_[disk] && !is_at_its_best(disk, vitals.disks[disk].status))
+        return fmt::format("host {} finds fault with disk {}: {}", host, disk,
                            vitals.disks[disk].status.detail);
     }
   }
@@ -165,10 +171,7 @@ std::string Recovery::false_status() {
 
   for (const DiskNumber disk : world_.all_disks()) {
     const DiskStatus& listed = status->disks.at(disk);
-    // Nobody may rewrite some sectors, such as a door.
-    const bool spoiled = !world_.array(disk).storage().can_read({0, UINT32_MAX});
-    if ((spoiled ? listed.is_usable() : listed.state == DiskStatus::State::kOk) != lost_[disk])
-      continue;
+    if (is_at_its_best(disk, listed) != lost_[disk]) continue;
     return fmt::format("status on host {} is wrong about disk {}: {}", asker, disk, listed.detail);
   }
   std::set<HostId> listed;

@@ -24,6 +24,7 @@ class Recovery {
 
   void lose_a_minority();
   std::string unsettled_host(Instant healed);
+  bool is_at_its_best(DiskNumber disk, const DiskStatus& status);
   std::string distrusted_disk();
   std::string unfinished_call();
   std::string false_status();

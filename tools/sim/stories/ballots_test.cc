@@ -158,5 +158,24 @@ TEST(Ballots, AHostThatDiesAtAnyStepOfAnAcquireIsOutbidAfterItsVerdict) {
   }
 }
 
+// The witness has lost A, and a write of its to B has just failed, so it can write only to C.
+TEST(Ballots, AHostThatCanWriteOnlyToAMinorityDoesNotClaim) {
+  Stage cluster;
+  cluster.wait(2min);
+  cluster.cut({kWitness}, {kB}, Cut::kErrors, 100ms);
+  ASSERT_THAT(cluster.acquire(kWitness, "other"), granted());
+  cluster.wait(200ms);
+  cluster.crash_disk(kA, 1ms, 1min);
+  cluster.wait(100ms);
+  const Story::Call& stuck = cluster.ask(kWitness, "vm", 1min);
+  cluster.wait(10ms);
+
+  const Instant asked = cluster.now();
+  const Story::Call& call = cluster.ask(kRival, "vm", 1min);
+  ASSERT_THAT(cluster.await(call), granted());
+  EXPECT_LT(call.returned - asked, 100ms);
+  EXPECT_FALSE(stuck.result);
+}
+
 }  // namespace
 }  // namespace tenure::sim

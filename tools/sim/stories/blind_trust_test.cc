@@ -66,8 +66,15 @@ TEST_F(GrantOnlyOnA, IsDrainedForOnceItsHolderIsDead) {
   EXPECT_GE(cluster.now(), stall_ends + kQuickestDrain);
 }
 
+enum class Flaw { kDoorAndSlot, kSlot, kSlotAtTheLook };
+
+// Only the rival finds the slot on C unreadable, and only for a minute.
+void spoil_for_the_rival(Stage& cluster, SectorNo slot) {
+  cluster.world.array(kC).fail_sectors(kRival, {slot}, Traffic::kAll, cluster.now() + 1min);
+}
+
 // B forgets that the holder ever joined, and all that C has of it is in bad sectors.
-TEST(BlindTrust, DoesNotTakeAnIdWithABadSlotAndDoorForFree) {
+void expect_no_blind_grant(Flaw flaw) {
   Stage cluster({.hosts = 2, .hostility = kHostile});
   const HostId id = cluster.id_of(kHolder).value();
   const Layout layout = cluster.layout();
@@ -77,18 +84,31 @@ TEST(BlindTrust, DoesNotTakeAnIdWithABadSlotAndDoorForFree) {
   const Storage old_b = cluster.contents(kB);
   cluster.fail_sectors({kHolder}, {kC}, {layout.record(id)}, kLong);
   cluster.fail_sectors({kHolder}, {kA, kB, kC}, notice_pages(cluster), kLong);
+  if (flaw != Flaw::kDoorAndSlot) cluster.fail_sectors({kHolder}, {kC}, layout.doors(id), kLong);
   cluster.world.start(kHolder, {.host_id = id});
   ASSERT_THAT(cluster.acquire(kHolder, "vm", 10s), granted());
   const Epoch epoch = cluster.holder_of("vm", kHolder).value().epoch;
   cluster.hide(kHolder, {kB}, kLong);
   cluster.swap_disk(kB, old_b);
-  cluster.corrupt(kC, layout.door(id, epoch));
-  keep_bad(cluster, kHolder, kC, layout.pulse(id, 0));
+  if (flaw == Flaw::kDoorAndSlot) keep_bad(cluster, kHolder, kC, layout.door(id, epoch));
+  if (flaw != Flaw::kSlotAtTheLook) keep_bad(cluster, kHolder, kC, layout.pulse(id, 0));
 
   cluster.hide(kRival, {kA}, kLong);
   cluster.world.start(kRival, {.host_id = id % layout.host_ids + 1});
+  if (flaw == Flaw::kSlotAtTheLook) spoil_for_the_rival(cluster, layout.pulse(id, 0));
   EXPECT_THAT(cluster.acquire(kRival, "vm", 5min), Not(granted()));
   EXPECT_EQ(cluster.resets(), 0);
+}
+
+TEST(BlindTrust, DoesNotTakeAnIdWithABadSlotAndDoorForFree) {
+  expect_no_blind_grant(Flaw::kDoorAndSlot);
+}
+
+// In these two, the door was closed only on A and B.
+TEST(BlindTrust, DoesNotTakeAnIdWhoseSlotStaysBadForFree) { expect_no_blind_grant(Flaw::kSlot); }
+
+TEST(BlindTrust, DoesNotTakeAnIdWhoseSlotIsBadAtOneLookForFree) {
+  expect_no_blind_grant(Flaw::kSlotAtTheLook);
 }
 
 // The claim is on A and on a new B, and wins when B is admitted. No later write succeeds.
@@ -114,23 +134,42 @@ TEST(BlindTrust, APulseNamesAGrantThatAnAdmissionDecided) {
 
 // The rival and the witness reach A and C, and the rival has had the turn at comparing them. What
 // only A shows them must be posted long before a verdict would, as B may have forgotten it.
+void expect_a_post_in_time(const Setup& setup, const std::function<void(Stage&)>& hinder_rival) {
+  SCOPED_TRACE(setup.seed);
+  Stage cluster(setup);
+  const HostId id = cluster.id_of(kHolder).value();
+  for (HostNumber host = kWitness + 1; host < setup.hosts; ++host) cluster.kill_host(host);
+  cluster.hide(kRival, {kB});
+  cluster.wait(1min);
+  cluster.hide(kWitness, {kB});
+  cluster.wait(1min);
+  hinder_rival(cluster);
+  cluster.hide(kHolder, {kC});
+  cluster.wait_for_renewal(kHolder);
+  const Generation generation = cluster.acquire(kHolder, "vm").generation;
+  cluster.kill_host(kHolder);
+  cluster.wait(40s);
+
+  EXPECT_GE(notice_on(cluster, kC, id).highest, generation);
+}
+
 TEST(BlindTrust, AHostThatCannotPostDoesNotKeepOthersFromComparing) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
-    SCOPED_TRACE(seed);
-    Stage cluster({.seed = seed});
-    const HostId id = cluster.id_of(kHolder).value();
-    cluster.hide(kRival, {kB});
-    cluster.wait(1min);
-    cluster.hide(kWitness, {kB});
-    cluster.wait(1min);
-    cluster.fail_sectors({kRival}, {kA, kC}, notice_pages(cluster), kLong);
-    cluster.hide(kHolder, {kC});
-    cluster.wait_for_renewal(kHolder);
-    const Generation generation = cluster.acquire(kHolder, "vm").generation;
-    cluster.kill_host(kHolder);
-    cluster.wait(40s);
+    expect_a_post_in_time({.seed = seed}, [](Stage& cluster) {
+      cluster.fail_sectors({kRival}, {kA, kC}, notice_pages(cluster), kLong);
+    });
+  }
+}
 
-    EXPECT_GE(notice_on(cluster, kC, id).highest, generation);
+// It can still read and write the marks, but not the doors, of which there are too many to skip.
+TEST(BlindTrust, AHostWhoseComparisonNeverEndsDoesNotKeepOthersFromComparing) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    expect_a_post_in_time({.seed = seed, .hosts = 100}, [](Stage& cluster) {
+      const Layout layout = cluster.layout();
+      const Range doors =
+          Range::between(layout.doors(1).first, layout.doors(layout.host_ids).end());
+      cluster.fail_sectors({kRival}, {kA}, doors, kLong, Traffic::kAll);
+    });
   }
 }
 

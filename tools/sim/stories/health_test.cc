@@ -90,6 +90,40 @@ TEST_F(Health, AHostRewritesItsOwnUnreadableSectors) {
   EXPECT_THAT(cluster.acquire(kRival, "vm"), busy());
 }
 
+TEST_F(Health, AHostRewritesItsBadDoorsAsTheyWere) {
+  for (int boots = 0; boots < 2; ++boots) {
+    const Range doors = layout.doors(holder);
+    const Bytes before = *cluster.contents(kA).read(doors.first, doors.count);
+    cluster.contents(kA).spoil(doors.first);
+    cluster.corrupt(kA, doors.first + 1);
+    EXPECT_TRUE(is_mended(kA, doors, 101s));
+    cluster.wait(1s);
+    EXPECT_TRUE(*cluster.contents(kA).read(doors.first, doors.count) == before);
+
+    // The next claim needs that door.
+    cluster.hide(kHolder, {kB}, 3min);
+    cluster.reboot(kHolder, {.host_id = holder});
+    ASSERT_TRUE(cluster.joins(kHolder, 80s));
+    cluster.wait(3min);
+  }
+}
+
+TEST(BadSectors, OfAFreeIdAreMendedByTheNextHostToJoin) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    Stage cluster({.seed = seed, .hosts = 12});
+    const Layout layout = cluster.layout();
+    const HostId id = cluster.id_of(kWitness).value();
+    cluster.kill_host(kWitness);
+    cluster.wait(2min);
+    const SectorNo sector = seed % 3 == 0 ? layout.record(id) : layout.door(id, seed % 3);
+    const Bytes bad(kSectorBytes, 0x55);
+    cluster.contents(kA).write(sector, bad);
+    cluster.reboot(kRival);
+    cluster.wait(2min);
+    EXPECT_TRUE(*cluster.contents(kA).read(sector, 1) != bad) << seed;
+  }
+}
+
 // A host reads its sectors back before it writes them on a new connection.
 TEST_F(Health, AnUnreadableRecordIsRewrittenAfterAReconnection) {
   cluster.contents(kA).spoil(layout.record(holder));
@@ -161,6 +195,28 @@ TEST(RefusedWrites, AreRiddenOutForAsLongAsAStall) {
       }
     }
   }
+}
+
+TEST(Repair, AnUnreadableSectorRefusesOnlyADiskThatMayBeSomebodyElses) {
+  Stage cluster;
+  const SectorNo sector = cluster.layout().record(cluster.unused_id());
+  Storage old = cluster.contents(kC);
+  cluster.swap_disk(kC, cluster.world.blank_disk());
+  cluster.contents(kC).spoil(sector);
+  cluster.wait(5s);
+  EXPECT_FALSE(cluster.repair(kRival, kC));
+
+  cluster.swap_disk(kC, cluster.world.blank_disk());
+  cluster.wait(5s);
+  ASSERT_TRUE(cluster.repair(kRival, kC));
+  cluster.wait(3min);
+
+  old.spoil(sector);
+  cluster.swap_disk(kC, std::move(old));
+  cluster.wait(5s);
+  ASSERT_TRUE(cluster.repair(kRival, kC));
+  cluster.wait(3min);
+  EXPECT_EQ(cluster.state_of(kC, kHolder), DiskState::kOk);
 }
 
 }  // namespace

@@ -135,6 +135,30 @@ TEST(LostRecord, StaysOnTheBoardThoughAHostWithNoIdWakesLate) {
   EXPECT_GE(call.returned, stall_ends + kQuickestDrain);
 }
 
+// Writes that hang on C must not use up the turns of the reads that show B to have caught up.
+TEST(LostRecord, ItsDiskCatchesUpThoughAnotherIsSlowToReadAndTakesNoWrites) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    for (const Duration latency : {1ms, 300ms, 1500ms, 2000ms}) {
+      SCOPED_TRACE(fmt::format("seed {}, {} s", seed, to_seconds(latency)));
+      Stage cluster({.seed = seed, .hosts = 2, .hostility = kHostile});
+      cluster.wait(2min);
+      const Storage old_b = cluster.contents(kB);
+      ASSERT_THAT(cluster.acquire(kRival, "other"), granted());
+      cluster.slow({kC}, {.latency = latency}, kForGood);
+      if (seed % 2 == 0) cluster.hide(kHolder, {kA});
+      ASSERT_THAT(cluster.acquire(kHolder, image_on(kC), 1min), granted());
+      cluster.stall({kC}, kForGood, Traffic::kWrites);
+      // With no death to drain for, the hung probes are those for the hosts' own pulses.
+      seed % 2 == 0 ? cluster.kill_host(kHolder) : cluster.wait(seed * 10s);
+      cluster.swap_disk(kB, old_b);
+      cluster.wait(10s);
+      ASSERT_EQ(cluster.state_of(kB, kRival), DiskState::kStale);
+      cluster.wait(3min);
+      EXPECT_EQ(cluster.state_of(kB, kRival), DiskState::kOk);
+    }
+  }
+}
+
 // Two restores at once break an assumption, but must not leave a cluster that nobody can join.
 TEST(LostRecord, AHostWithNoIdLiftsTheMarksThatKeepItOut) {
   Stage cluster;

@@ -37,14 +37,59 @@ TEST(HungDisk, IsAskedLessAndLessOften) {
 }
 
 TEST(HungDisk, IsNotTakenForASlowOneAfterwards) {
-  Stage cluster({.hosts = 1, .speed = {.latency = 30ms}});
-  cluster.wait_for_renewal(kHolder);
-  cluster.stall({kA, kB, kC}, 25s);
-  cluster.wait(25s);
-  const Instant resumed = cluster.now();
+  for (const Duration stall : {10s, 15s, 20s, 25s}) {
+    for (const bool meets_a_ballot : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} s, {}", to_seconds(stall), meets_a_ballot));
+      Stage cluster({.hosts = 1, .speed = {.latency = 30ms}});
+      cluster.wait_for_renewal(kHolder);
+      cluster.stall({kA, kB, kC}, stall);
+      if (meets_a_ballot) cluster.ask(kHolder, "stalled", 1min);
+      cluster.wait(stall);
+      const Instant resumed = cluster.now();
 
-  EXPECT_THAT(cluster.acquire(kHolder, "vm", 1min), granted());
-  EXPECT_LT(cluster.now() - resumed, 5s);
+      EXPECT_THAT(cluster.acquire(kHolder, "vm", 1min), granted());
+      EXPECT_LT(cluster.now() - resumed, 5s);
+    }
+  }
+}
+
+// One array is away for long, and is needed as soon as it is back.
+TEST(HungDisk, IsUsedAtFullPaceAfterALongAbsence) {
+  for (Duration stall = 35s; stall < 130s; stall += 7s) {
+    SCOPED_TRACE(to_seconds(stall));
+    Stage cluster({.hosts = 1, .speed = {.latency = 30ms}});
+    cluster.wait_for_renewal(kHolder);
+    cluster.stall({kC}, stall);
+    cluster.acquire(kHolder, "a");
+    cluster.wait(stall);
+    cluster.stall({kA}, 1min);
+    const Instant resumed = cluster.now();
+
+    EXPECT_THAT(cluster.acquire(kHolder, "b", 1min), granted());
+    // After a fence time the host has given up on its write, which must then drain.
+    const bool drains = stall > cluster.world.setup().timers.fence;
+    EXPECT_LT(cluster.now() - resumed, (drains ? kDrain : 0s) + 500ms);
+  }
+}
+
+// A host that got a quick answer from it may only have been the first of the fleet to ask.
+TEST(HungDisk, IsNotSentWholeTablesAsSoonAsItIsBack) {
+  Stage cluster({.hosts = 200});
+  cluster.wait(150s);
+  const auto reads_for = [&](const std::string& lease) {
+    cluster.hide(kHolder, {kA}, 100ms);
+    cluster.world.array(kC).take_io();
+    EXPECT_THAT(cluster.acquire(kHolder, lease), granted());
+    return cluster.world.array(kC).take_io().reads;
+  };
+  cluster.wait_for_renewal(kHolder);
+  ASSERT_EQ(reads_for("before"), 1);
+
+  cluster.wait_for_renewal(kHolder);
+  cluster.stall({kC}, 40s);
+  // The backlog has passed by then. Later, the answers to a chore may rightly open the window.
+  cluster.wait(40s + 150ms);
+  EXPECT_GT(reads_for("after"), 2);
 }
 
 }  // namespace

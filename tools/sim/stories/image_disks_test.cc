@@ -386,5 +386,22 @@ TEST(Leaders, AReleaseOnOneDiskNeverNamesItsOlderTermAgain) {
   EXPECT_FALSE(stage.holder_of("leader", kWitness));
 }
 
+// The check takes eight rounds. Until it passes, another winner would only wait in this one's
+// stead.
+TEST(SlowDrain, CostsAWinnerItsClaimOnlyAfterSixSeconds) {
+  for (const auto& [latency, withdraws] : {std::pair(625ms, false), std::pair(1000ms, true)}) {
+    Stage cluster;
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(kA)), granted());
+    const Story::Call& call = cluster.ask(kRival, image_on(kA), 5min);
+    cluster.wait_for_renewal(kHolder);
+    cluster.kill_host(kHolder);
+    cluster.slow({kA}, {.latency = latency}, 5min);
+
+    EXPECT_THAT(cluster.await(call), granted());
+    EXPECT_EQ(cluster.world.context().reached.contains("ballots: withdrew for a slow drain"),
+              withdraws);
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -51,6 +51,32 @@ TEST(MainJob, AcquiresGoOnWhileOneArrayIsPaused) {
   }
 }
 
+// Other hosts outrank it, but do not race. Their full filters make it read most of their areas.
+TEST(MainJob, ALoneStandbyTakesOverADenseHostOnTime) {
+  constexpr uint32_t kHosts = 120;
+  constexpr uint32_t kLeasesEach = 300;
+  TestCluster cluster({.hosts = kHosts});
+  for (uint32_t lease = 0; lease < kHosts * kLeasesEach; ++lease)
+    cluster.ask(lease / kLeasesEach, {.lease = vm(lease)});
+  cluster.wait(10s);
+  std::vector<const Story::Call*> calls;
+  calls.reserve(kLeasesEach);
+  for (uint32_t lease = 0; lease < kLeasesEach; ++lease)
+    calls.push_back(&cluster.ask(1, {.lease = vm(lease), .wait = 2min}));
+  cluster.wait_for_renewal(0);
+  cluster.kill_host(0);
+  const Instant died = cluster.now();
+  cluster.wait(1min);
+
+  Instant last = died;
+  for (const Story::Call* call : calls) {
+    ASSERT_TRUE(call->granted());
+    last = std::max(last, call->returned);
+  }
+  EXPECT_GT(last - died, 44s);
+  EXPECT_LT(last - died, 47s);
+}
+
 TEST(MainJob, AStormGivesEachLeaseOneNewHolderAfterTheFenceTime) {
   TestCluster cluster({.hosts = 12});
   for (uint32_t lease = 0; lease < 20; ++lease) cluster.acquire(0, vm(lease));

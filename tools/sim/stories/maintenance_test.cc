@@ -69,6 +69,30 @@ TEST(Maintenance, MendsUnreadableSectorsThatNoHostWouldRewrite) {
   shop.expect_changed();
 }
 
+TEST(Maintenance, GoesOnWithOneCopyOfTheHeaderAndMendsTheRest) {
+  for (const SectorNo sector :
+       {SectorNo{1}, Layout::kHeaders.first, Layout::kHeaders.end() - 1, Layout::kHeaders.end()}) {
+    SCOPED_TRACE(sector);
+    Workshop shop;
+    shop.kill_all();
+    shop.contents(kB).spoil(0);
+    shop.contents(kB).spoil(sector);
+    ASSERT_TRUE(shop.maintains());
+    EXPECT_TRUE(shop.contents(kB).can_read(Range::between(0, shop.layout().front().end())));
+    shop.expect_changed();
+  }
+}
+
+TEST(Maintenance, ADiskThatWasLeftOutForBadSectorsIsTakenBack) {
+  Workshop shop;
+  shop.kill_all();
+  ASSERT_TRUE(Maintainer(shop.world, kWitness, {.without = DiskSet().set(kC)}).await());
+  shop.contents(kC).spoil(0);
+  ASSERT_TRUE(shop.start_all());
+  EXPECT_TRUE(shop.repair(kRival, kC));
+  EXPECT_TRUE(shop.contents(kC).can_read(Layout::kSignpost));
+}
+
 TEST(Maintenance, IsRefusedWhileAHostLivesAndClosesNothing) {
   Workshop shop;
   shop.kill_host(kRival);
@@ -216,6 +240,7 @@ TEST(Maintenance, ADiskThatIsLeftOutMustDrainAndBeRepairedBeforeItsImagesMove) {
   // The duty outlasts a second maintenance, and a new holder of the ID that carries it.
   ASSERT_TRUE(shop.maintains(without(kC)));
   shop.world.start(kHolder, {.host_id = 1});
+  ASSERT_TRUE(shop.joins(kHolder));
   ASSERT_TRUE(shop.start_all());
 
   EXPECT_THAT(shop.acquire(kRival, image_on(kA)), granted());

@@ -76,6 +76,43 @@ TEST(Overload, ABallotReadsTwoTablesThoughOneDiskIsFarQuicker) {
   EXPECT_LT(reads, 2.5 * kAcquires);
 }
 
+// Small requests are still quick, so the disk that has not been asked always looks the better one.
+TEST(Overload, ABallotReadsTwoTablesThoughEveryDiskIsSlowWithThem) {
+  constexpr int kAcquires = 20;
+  Stage cluster({.hosts = 100, .queue = disk::QueuePolicy::kTwoLane});
+  cluster.wait(5s);
+  cluster.slow({kA, kB, kC}, {.mib_s = 1}, 1min);
+
+  const auto tables_read = [&] {
+    double bytes = 0;
+    for (const auto& disk : cluster.world.boot(kHolder)->daemon().node().vitals().disks)
+      bytes += static_cast<double>(disk.traffic.reads.bytes);
+    return bytes / kSectorBytes / cluster.layout().table().count;
+  };
+  const double before = tables_read();
+  for (int lease = 0; lease < kAcquires; ++lease) {
+    time_to_acquire(cluster, std::to_string(lease));
+    cluster.wait(100ms);
+  }
+  EXPECT_LT(tables_read() - before, 2.5 * kAcquires);
+}
+
+// The holder has never written its area on C, and the rival's B has only just fallen silent.
+TEST(Overload, AnAreaIsReadFromTheOneDiskThatBothHostsReach) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Stage cluster({.seed = seed});
+    cluster.wait(5s);
+    cluster.hide(kHolder, {kC});
+    ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+    cluster.wait(10ms);
+    cluster.hide(kRival, {kB});
+    const Instant asked = cluster.now();
+    const Story::Call& call = cluster.ask(kRival, "vm");
+    EXPECT_THAT(cluster.await(call), busy());
+    EXPECT_LT(call.returned - asked, 100ms) << seed;
+  }
+}
+
 // Renewals share the connections, and would wait behind a read of every host's area.
 TEST(Overload, AHostReadsOnlyAFewAreasAtOnce) {
   constexpr uint32_t kHosts = 100;

@@ -76,6 +76,40 @@ TEST_F(Queues, AWaiterThatHasDiedHoldsUpEachTurnOnlyBriefly) {
   EXPECT_GE(staged, 5);
 }
 
+// The other host passes both of them as idle.
+TEST_F(Queues, AWaiterBehindOneThatHasDiedIsNotStarved) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    start(seed);
+    const Story::Call& latecomer = ask(kLatecomer);
+    flow_for(20ms);
+    if (latecomer.granted()) continue;
+    stage->kill_host(kLatecomer);
+    flow_for(5s);
+    const auto waiting = calls;
+    flow_for(2500ms);  // Deferences of 2 and 4 s, and a few turns.
+    for (const Story::Call* call : waiting) EXPECT_TRUE(call->granted());
+  }
+}
+
+// It then naps at each release, so it loses every race.
+TEST_F(Queues, AWaiterThatWasPassedAsIdleStillGetsItsTurn) {
+  stage.emplace();
+  ASSERT_THAT(stage->await(ask(0)), granted());
+  const Story::Call& sleeper = ask(kLatecomer);
+  stage->wait(20ms);
+  stage->freeze(kLatecomer, Part::kDaemon, 2500ms);
+  const Instant wakes = stage->now() + 2500ms;
+  while (stage->now() < wakes - 2 * kHold) ASSERT_THAT(stage->await(ask(0)), granted());
+  for (int turn = 0; turn < 6 && !sleeper.result; ++turn) {
+    const Story::Call& next = ask(0);
+    stage->wait(kHold - 5ms);
+    if (stage->now() > wakes) stage->freeze(kLatecomer, Part::kDaemon, 30ms);
+    stage->await(next);
+  }
+  EXPECT_TRUE(sleeper.granted());
+}
+
 // Here the dead waiter is always the one just ahead.
 TEST_F(Queues, AWaiterThatHasDiedIsDeferredToOnlyOnce) {
   stage.emplace();
@@ -89,6 +123,124 @@ TEST_F(Queues, AWaiterThatHasDiedIsDeferredToOnlyOnce) {
   const Instant began = stage->now();
   for (int turn = 0; turn < 5; ++turn) ASSERT_THAT(stage->await(ask(1)), granted());
   EXPECT_LT(stage->now() - began, 5 * 2 * kHold);
+}
+
+// The dead one is halfway up the line of the third, whose own deference ends 1.5 s too late.
+TEST_F(Queues, ADeadWaiterHoldsUpOnlyTheOneBehindIt) {
+  stage.emplace(sim::Setup{.hosts = 100});
+  ASSERT_THAT(stage->acquire(0, "vm"), granted());
+  const Story::Call& dead = ask(1);
+  stage->wait(20ms);
+  ASSERT_FALSE(dead.result);
+  stage->kill_host(1);
+  const Story::Call& second = ask(2);
+  stage->wait(1500ms);
+  const Story::Call& third = ask(3);
+  stage->wait(20ms);
+  stage->release(0, "vm");
+
+  ASSERT_THAT(stage->await(third), granted());
+  ASSERT_TRUE(second.granted());
+  EXPECT_LT(third.returned - second.returned, kHold + 500ms);
+}
+
+// What the disks serve from now on.
+class Load {
+ public:
+  explicit Load(Stage& cluster) : cluster_(cluster) { take(); }
+
+  judge::IoRecord take() {
+    judge::IoRecord sum;
+    for (const DiskNumber disk : {kA, kB, kC}) {
+      const judge::IoRecord io = cluster_.world.array(disk).take_io();
+      sum.reads += io.reads;
+      sum.read_bytes += io.read_bytes;
+    }
+    return sum;
+  }
+
+ private:
+  Stage& cluster_;
+};
+
+// The first so many hosts ask at once. Returns when all have had their turns.
+void race(Stage& cluster, uint32_t racers, const std::string& lease, Duration hold) {
+  std::vector<const Story::Call*> calls(racers);
+  for (HostNumber host = 0; host < racers; ++host)
+    calls[host] = &cluster.ask(host, {.lease = lease, .wait = 1min, .hold = hold});
+  for (const Story::Call* call : calls) EXPECT_THAT(cluster.await(*call), granted());
+  cluster.wait(2 * hold);
+}
+
+// It would be nearly four if each began with a ballot.
+TEST(QueueCosts, ACrowdReadsThreeTablesForEachGrant) {
+  constexpr uint32_t kRacers = 10;
+  constexpr int kRaces = 10;
+  Stage cluster({.hosts = 200});
+  cluster.wait(5s);
+  race(cluster, kRacers, "first", 1ms);
+  Load load(cluster);
+  for (int lease = 0; lease < kRaces; ++lease) race(cluster, kRacers, std::to_string(lease), 1ms);
+  const double table = cluster.layout().table().count * kSectorBytes;
+  EXPECT_LT(load.take().read_bytes / table / (kRaces * kRacers), 3.5);
+}
+
+TEST(QueueCosts, AHostThatMeetsNoMoreRivalsClaimsAtOnceAgain) {
+  Stage cluster;
+  race(cluster, 3, "first", 10ms);
+  race(cluster, 3, "second", 10ms);
+  race(cluster, 1, "third", 10ms);
+  const Instant asked = cluster.now();
+  const Story::Call& call = cluster.ask(0, "fourth", 1min);
+  ASSERT_THAT(cluster.await(call), granted());
+  EXPECT_LT(call.returned - asked, 2ms) << "a write and a read";
+}
+
+// Each finds its place by reading the 39 others' areas, and then waits 20 turns on average.
+TEST(QueueCosts, ALongWaitCostsLittleMoreThanAShortOne) {
+  constexpr uint32_t kRacers = 40;
+  constexpr Duration kBriefly = 50ms;
+  Stage cluster({.hosts = kRacers});
+  cluster.wait(5s);
+  race(cluster, kRacers, "first", 1ms);
+  Load load(cluster);
+  const Instant began = cluster.now();
+  race(cluster, kRacers, "vm", kBriefly);
+  EXPECT_LT(load.take().reads / kRacers, 100);
+  EXPECT_LT(cluster.now() - began, kRacers * (kBriefly + 20ms));
+}
+
+// Its record has changed at every poll, as it keeps taking other leases.
+TEST(QueueCosts, AWaiterSeldomReadsTheAreaOfABusyHostAhead) {
+  constexpr HostNumber kBusy = 1;
+  constexpr HostNumber kBehind = 2;
+  Stage cluster;
+  ASSERT_THAT(cluster.acquire(0, "vm"), granted());
+  cluster.ask(kBusy, "vm", 1min);
+  cluster.wait(20ms);
+  cluster.ask(kBehind, "vm", 1min);
+  cluster.wait(20ms);
+
+  int reads = 0;
+  for (uint32_t nth = 1; nth <= 1000; ++nth)
+    cluster.when(kBehind, Moment::kReadSent, [&](auto) { ++reads; }, nth);
+  for (int lease = 0; lease < 200; ++lease) {
+    cluster.ask(kBusy, std::to_string(lease));
+    cluster.wait(5ms);
+  }
+  EXPECT_LT(reads, 80);
+}
+
+// The larger crowd is more than a waiter reads.
+TEST(QueueCosts, QuickTurnsAreNotSleptThrough) {
+  for (const uint32_t racers : {40, 120}) {
+    Stage cluster({.hosts = racers});
+    cluster.wait(5s);
+    race(cluster, racers, "first", 100us);
+    const Instant began = cluster.now();
+    race(cluster, racers, "vm", 100us);
+    EXPECT_LT(to_seconds(cluster.now() - began) / racers, 0.0065) << racers;
+  }
 }
 
 }  // namespace

@@ -141,6 +141,100 @@ TEST(HiddenReplacement, KeepsNoHostOutIfOnlyADeadHostsRecordTellsOfIt) {
   EXPECT_TRUE(cluster.start_all(3min));
 }
 
+// The rival has the new address of disk C, and the others still use the old array.
+class OldArray : public Stage {
+ public:
+  explicit OldArray(const Setup& setup = {}) : Stage(setup) { wait(2min); }
+
+  // Unless it reloads, its old address now leads to the new disk.
+  void present_new_disk(bool reloads = true) {
+    for (const HostNumber host : {kHolder, kWitness}) world.array(kC).divert(host, contents(kC));
+    swap_disk(kC, world.blank_disk());
+    wait(5s);
+    if (reloads) kill_daemon(kRival, 100ms);
+    wait(reloads ? 1s : 20s);
+  }
+  std::string refusal() {
+    const Result<> repaired = repair(kRival, kC);
+    return repaired ? "" : repaired.error();
+  }
+};
+
+TEST(Repair, IsRefusedWhileAHolderMayWriteToTheOldArray) {
+  OldArray cluster;
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+  cluster.present_new_disk();
+  EXPECT_THAT(cluster.refusal(),
+              testing::AllOf(HasSubstr("still reaches the old disk 2"), HasSubstr(image_on(kC))));
+  EXPECT_TRUE(cluster.contents(kC).blank());
+
+  ASSERT_TRUE(cluster.release(kHolder, image_on(kC)));
+  EXPECT_TRUE(cluster.repair(kRival, kC));
+}
+
+// The holder's host misses a disk, but not that one.
+TEST(Repair, IsRefusedWhileTheOnlyHostOnTheOldArrayLacksAnother) {
+  for (const bool reloads : {false, true}) {
+    SCOPED_TRACE(reloads);
+    OldArray cluster;
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+    cluster.present_new_disk(reloads);
+    cluster.hide(kWitness, {kC});
+    cluster.hide(kHolder, {kA});
+    cluster.wait(1min);
+    EXPECT_THAT(cluster.refusal(), HasSubstr("still reaches"));
+  }
+}
+
+TEST(Repair, IsRefusedIfOnlyThisHostsPathLeadsToTheNewDisk) {
+  OldArray cluster;
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+  cluster.present_new_disk(false);
+  EXPECT_THAT(cluster.refusal(), HasSubstr("still reaches"));
+}
+
+TEST(Repair, IsRefusedWhileTheOldArrayHasNotDrainedADeadHolder) {
+  Timers timers = *Timers::profile("default");
+  timers.drain = 1min;
+  OldArray cluster({.timers = timers});
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+  cluster.present_new_disk(false);
+  cluster.kill_host(kHolder);
+  cluster.wait(1min);
+  EXPECT_THAT(cluster.refusal(), HasSubstr("still reaches"));
+}
+
+TEST(Repair, GoesOnUnderLeasesThatAreElsewhereOrOnTheOperatorsWord) {
+  for (const bool vacated : {false, true}) {
+    OldArray cluster;
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(vacated ? kC : kB)), granted());
+    cluster.present_new_disk();
+    EXPECT_TRUE(cluster.repair(kRival, kC, vacated));
+  }
+}
+
+TEST(Repair, OfAnArrayThatNobodyReachesWaitsForNoRenewalAndNoVerdict) {
+  for (const bool with_a_death : {false, true}) {
+    OldArray cluster;
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+    if (with_a_death) cluster.kill_host(kWitness);
+    cluster.swap_disk(kC, cluster.world.blank_disk());
+    cluster.wait(5s);
+    const Instant began = cluster.now();
+    EXPECT_TRUE(cluster.repair(kRival, kC));
+    EXPECT_LT(cluster.now() - began, 5s);
+  }
+}
+
+TEST(Repair, GoesOnAtANewAddressOnceTheOldArrayIsOff) {
+  OldArray cluster;
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+  cluster.present_new_disk();
+  cluster.hide(kHolder, {kC});
+  cluster.kill_host(kWitness);
+  EXPECT_TRUE(cluster.repair(kRival, kC));
+}
+
 TEST(Repair, WaitsUntilAHostThatHasJustReconnectedTrustsTheOtherDisks) {
   Stage cluster;
   cluster.swap_disk(kC, cluster.world.blank_disk());

@@ -102,9 +102,10 @@ class Stage : public TestCluster {
     crash_disk(disk, 1ms, 10ms);
     contents(disk) = std::move(replacement);
   }
-  Result<> repair(HostNumber host, DiskNumber disk) {
+  Result<> repair(HostNumber host, DiskNumber disk, bool vacated = false) {
     const auto result = std::make_shared<std::optional<Result<>>>();
-    clients(host).repair_disk(disk, [result](Result<> repaired) { *result = std::move(repaired); });
+    clients(host).repair_disk(
+        disk, [result](Result<> repaired) { *result = std::move(repaired); }, vacated);
     world.run_until([&] { return result->has_value(); }, 10min);
     return result->value_or(failure("the repair did not return"));
   }

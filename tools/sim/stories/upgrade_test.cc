@@ -79,6 +79,15 @@ TEST(Upgrade, KeepsTheClusterAndItsTimersAndGenerationsStillRise) {
   cluster.expect_upgraded();
 }
 
+TEST(Upgrade, GoesOnWithOneCopyOfTheOldHeader) {
+  for (const SectorNo sector : {0, 1}) {
+    OldCluster cluster;
+    cluster.contents(kB).spoil(sector);
+    ASSERT_TRUE(cluster.maintains()) << sector;
+    cluster.expect_upgraded();
+  }
+}
+
 TEST(Upgrade, AHostSaysWhatToRun) {
   OldCluster cluster;
   const Storage copy = cluster.contents(kA);

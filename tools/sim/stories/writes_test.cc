@@ -38,6 +38,30 @@ TEST(Writes, OfARecordCountOnlyWithItsArea) {
   EXPECT_THAT(cluster.acquire(kHolder, "vm", 50s), granted());
 }
 
+// No drain check can pass here, and the copy that failed lands at the last moment.
+struct Resending : testing::Test {
+  Resending() {
+    cluster.wait_for_renewal(kHolder);
+    cluster.fail_sectors({kHolder}, {kB, kC}, Layout::scratch(), 30s);
+    cluster.cut({kHolder}, {kB, kC}, Cut::kErrorsThatLand, 100ms);
+  }
+
+  Stage cluster{{.hostility = kHostile}};
+};
+
+TEST_F(Resending, AClaimThatFailedWaitsForNoDrainCheck) {
+  EXPECT_THAT(cluster.acquire(kHolder, "vm", 2s), granted());
+}
+
+TEST_F(Resending, TheNextDaemonStillWaitsForTheCopyThatFailed) {
+  ASSERT_THAT(cluster.acquire(kHolder, "vm", 2s), granted());
+  cluster.kill_daemon(kHolder, 100ms);
+  cluster.wait(1s);
+
+  EXPECT_THAT(cluster.acquire(kHolder, "other", 20s), Not(granted()));
+  EXPECT_THAT(cluster.acquire(kHolder, "other", 20s), granted());
+}
+
 // An acknowledgement from the old connection can never pass a roll call.
 TEST(Writes, AreMadeAgainAfterAReconnection) {
   for (const Point step : every_step(3)) {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "protocol/layout/layout.h"
+#include "protocol/layout/header.h"
 #include "sim/world/connection.h"
 
 namespace tenure::sim {
@@ -216,13 +216,31 @@ void Array::abandon(RequestPtr write) {
   write->unaided = write->queued;
   // A crash lost it, unless it lingers.
   if (write->session != session_ && !write->lingering) write->deliverable = false;
+  if (write->kind != Request::Kind::kImageWrite) {
+    const Check lightest = may_be_a_pulse(*write) ? Check::kOwnPulses : Check::kOwnWrites;
+    ended_by(lightest, write->host).push_back({write, context_.now()});
+  }
   abandoned_.push_back({std::move(write), context_.now()});
 }
 
-void Array::end_writes_abandoned_by(Instant since) {
-  while (!abandoned_.empty() && abandoned_.front().since <= since) {
-    const RequestPtr write = std::move(abandoned_.front().write);
-    abandoned_.pop_front();
+bool Array::may_be_a_pulse(const Request& write) {
+  Storage& storage = write.diversion ? *write.diversion : storage_;
+  const Label label = decode_headers(*storage.read(Layout::kHeaders.first, Layout::kHeaders.count));
+  return label.kind != Label::Kind::kTenure || label.cluster.layout.pulses().contains(write.first);
+}
+
+std::deque<Array::Abandoned>& Array::ended_by(Check check, HostNumber checker) {
+  if (check == Check::kFull) return abandoned_;
+  return check == Check::kOwnWrites ? paths_[checker].abandoned_writes
+                                    : paths_[checker].abandoned_pulses;
+}
+
+void Array::end_writes_abandoned_by(Instant since, Check check, HostNumber checker) {
+  std::deque<Abandoned>& abandoned = ended_by(check, checker);
+  while (!abandoned.empty() && abandoned.front().since <= since) {
+    const RequestPtr write = std::move(abandoned.front().write);
+    abandoned.pop_front();
+    if (write->ended || write->overdue) continue;
     write->overdue = write->unaided && write->deliverable;
     if (!write->overdue) {
       end_now(*write);

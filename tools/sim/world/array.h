@@ -46,6 +46,9 @@ enum class Cut : uint8_t {
   kErrorsThatLand,  // The write fails, and lands later all the same.
 };
 
+// Whose writes a drain check is long enough for: anybody's, or only some of its own host's.
+enum class Check : uint8_t { kFull, kOwnWrites, kOwnPulses };
+
 // One shared disk, and every host's path to it.
 class Array {
  public:
@@ -69,11 +72,12 @@ class Array {
   bool serves_well(HostNumber host) const { return serves(host) && speeds_.size() == 1; }
 
   void submit(RequestPtr request);
-  // The sender can send no more of this write, so it ends with the next drain check.
+  // The sender can send no more of this write, so it ends with the next drain check that is long
+  // enough.
   void abandon(RequestPtr write);
   // A drain check that began at `since` could pass now. So writes that were abandoned by then must
   // land, unless they are in the queue: if the check has overtaken those, it is at fault.
-  void end_writes_abandoned_by(Instant since);
+  void end_writes_abandoned_by(Instant since, Check check, HostNumber checker);
 
   // The generation of an abandoned write that could still land among those of a new holder.
   std::optional<Generation> straggler_before(const ImageTag& holder) const;
@@ -122,6 +126,11 @@ class Array {
     Instant until;
   };
 
+  struct Abandoned {
+    RequestPtr write;
+    Instant since;
+  };
+
   struct Path {
     using Cuts = std::array<uint32_t, 6>;
 
@@ -135,11 +144,9 @@ class Array {
     std::shared_ptr<Storage> other;
     std::vector<RequestPtr> held_requests;
     std::vector<RequestPtr> held_replies;
-  };
-
-  struct Abandoned {
-    RequestPtr write;
-    Instant since;
+    // These are in abandoned_ too.
+    std::deque<Abandoned> abandoned_writes;
+    std::deque<Abandoned> abandoned_pulses;
   };
 
   const Speed& speed_of(Traffic traffic) const;
@@ -159,6 +166,8 @@ class Array {
   void finish(Request& request);
   void reply(RequestPtr request);
   void park(RequestPtr request);
+  bool may_be_a_pulse(const Request& write);
+  std::deque<Abandoned>& ended_by(Check check, HostNumber checker);
   void end_now(Request& write);
 
   Context& context_;

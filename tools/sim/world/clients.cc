@@ -219,10 +219,11 @@ void Clients::status(std::vector<std::string> leases,
   });
 }
 
-void Clients::repair_disk(DiskNumber disk, std::function<void(Result<>)> done) {
+void Clients::repair_disk(DiskNumber disk, std::function<void(Result<>)> done, bool vacated) {
   context_.trace("host {} is told to repair disk {}", name_.host, disk);
-  ask([this, disk, done = std::move(done)](Call call) {
-    daemon_->node().repair_disk(disk, [this, call, done](const Chore<>& repaired) {
+  const auto repair = vacated ? &Node::repair_vacated_disk : &Node::repair_disk;
+  ask([this, disk, repair, done = std::move(done)](Call call) {
+    (daemon_->node().*repair)(disk, [this, call, done](const Chore<>& repaired) {
       answer(call, [=] { done(repaired.map_error(&Setback::reason)); });
     });
   });

@@ -89,7 +89,7 @@ class Clients {
   void watch(const std::string& lease);
   void unwatch(const std::string& lease);
   void status(std::vector<std::string> leases, std::function<void(const ClusterStatus&)> done);
-  void repair_disk(DiskNumber disk, std::function<void(Result<>)> done);
+  void repair_disk(DiskNumber disk, std::function<void(Result<>)> done, bool vacated = false);
   void declare_disk_gone(DiskNumber disk, std::function<void(Result<>)> done);
   // Releases everything, and takes no more calls. `ended` runs once nothing is held.
   void shut_down(Step ended);

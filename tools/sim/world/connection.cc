@@ -8,6 +8,9 @@
 namespace tenure::sim {
 namespace {
 
+constexpr Duration kFirstProofPatience = 500ms;
+constexpr Duration kLongestProofPatience = 2s;
+
 // Nobody reads the scratch sectors, so a write there may land at any time and saves nothing.
 bool matters(const Request& request) {
   constexpr Range kScratch = Layout::scratch();
@@ -59,12 +62,36 @@ void Connection::send(Request fields, Done done) {
     writes_.push_back(request);
   }
   process_.emit([this, request = std::move(request)]() mutable {
-    if (closed_) return;
-    request->sent = context_.now();
-    request->sending = witness_.on_send(request->sent);
-    trace(*request, "sent");
-    array_.submit(std::move(request));
+    if (proving_ && !request->proves) return held_.push_back(std::move(request));
+    submit(std::move(request));
   });
+}
+
+void Connection::submit(RequestPtr request) {
+  if (closed_) return;
+  request->sent = context_.now();
+  request->sending = witnesses_.front().on_send(request->sent);
+  trace(*request, "sent");
+  array_.submit(std::move(request));
+}
+
+// As NbdDisk does, it holds every request back until the array has answered a read.
+void Connection::prove() {
+  held_.clear();
+  proving_ = context_.hostility.proves_connections && connected_;
+  ask_for_proof(++proofs_, kFirstProofPatience);
+}
+
+void Connection::ask_for_proof(uint64_t proof, Duration patience) {
+  const auto is_open = [this, proof] { return proving_ && proofs_ == proof; };
+  if (!is_open()) return;
+  send({.proves = true}, ReadDone([this, is_open](const Result<Buffer>& read) {
+         if (!read || !is_open()) return;
+         proving_ = false;
+         for (RequestPtr& request : std::exchange(held_, {})) submit(std::move(request));
+       }));
+  process_.after(
+      patience, [=, this] { ask_for_proof(proof, std::min(2 * patience, kLongestProofPatience)); });
 }
 
 bool Connection::fits(const Request& request) {
@@ -148,8 +175,11 @@ void Connection::complete(uint64_t id, Result<Buffer> result) {
 }
 
 void Connection::count_towards_a_drain(const Request& write) {
-  const auto began = witness_.on_acknowledge(write.sending, context_.now());
-  array_.end_writes_abandoned_by(std::chrono::duration_cast<Duration>(began));
+  for (const Check check : {Check::kOwnPulses, Check::kOwnWrites, Check::kFull}) {
+    const auto began =
+        witnesses_[static_cast<size_t>(check)].on_acknowledge(write.sending, context_.now());
+    array_.end_writes_abandoned_by(std::chrono::duration_cast<Duration>(began), check, host_);
+  }
 }
 
 void Connection::abort() {
@@ -160,6 +190,7 @@ void Connection::abort() {
     for (const auto& [id, done] : waiting_) {
       if (id <= up_to) fail_later(id, context_.random.between(10us, 1ms), "aborted");
     }
+    prove();
   });
 }
 
@@ -184,6 +215,7 @@ void Connection::open() {
   session_ = array_.session();
   label_ = array_.storage().label();
   diversion_ = array_.diversion(host_);
+  prove();
   listener_();
 }
 

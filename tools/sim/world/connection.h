@@ -62,6 +62,9 @@ class Connection final : public Disk {
   using Done = std::variant<ReadDone, WriteDone>;
 
   void send(Request request, Done done);
+  void submit(RequestPtr request);
+  void prove();
+  void ask_for_proof(uint64_t proof, Duration patience);
   bool fits(const Request& request);
   void check_for_overlap(const Request& write, const std::vector<RequestPtr>& earlier);
   void complete(uint64_t id, Result<Buffer> result);
@@ -85,6 +88,10 @@ class Connection final : public Disk {
   uint32_t label_ = 0;
   std::shared_ptr<Storage> diversion_;
 
+  bool proving_ = false;
+  uint64_t proofs_ = 0;
+  std::vector<RequestPtr> held_;  // Until the connection is proved.
+
   uint64_t last_id_ = 0;
   uint64_t given_up_ = 0;   // Requests up to this one get no answer.
   uint64_t abandoned_ = 0;  // Writes up to this one are the array's to end.
@@ -93,7 +100,10 @@ class Connection final : public Disk {
 
   std::vector<RequestPtr> inherited_writes_;
 
-  disk::DrainWitness witness_;
+  // By Check.
+  std::array<disk::DrainWitness, 3> witnesses_{
+      disk::DrainWitness(disk::DrainWitness::kWritesForAnImage),
+      disk::DrainWitness(disk::DrainWitness::kWritesForItsOwn), disk::DrainWitness()};
   Instant last_landing_ = -1h;
   Instant newest_landed_was_sent_ = -1h;
 };

@@ -36,13 +36,13 @@ class SimulatedDisk : public testing::Test {
     disk(0).write(7, std::make_shared<Bytes>(kSectorBytes, value),
                   [this](Result<> result) { answers.push_back(result.has_value()); });
   }
-  // The other host sends rounds of a drain check, each when the last has been answered.
-  void probe(int rounds, Duration pause) {
+  // The host sends rounds of a drain check, each when the last has been answered.
+  void probe(int rounds, Duration pause, HostNumber host = 1) {
     for (int i = 0; i < rounds; ++i) {
       int unanswered = 15;
       for (SectorNo sector = 20; sector < 35; ++sector) {
-        disk(1).write(sector, std::make_shared<Bytes>(kSectorBytes, i),
-                      [&](const Result<>&) { --unanswered; });
+        disk(host).write(sector, std::make_shared<Bytes>(kSectorBytes, i),
+                         [&](const Result<>&) { --unanswered; });
       }
       while (unanswered > 0) wait(1ms);
       wait(pause);
@@ -72,9 +72,18 @@ TEST_F(SimulatedDisk, NeitherReadsNorTooFewRoundsEndAWrite) {
     disk(1).read(0, 1, [](const Result<Buffer>&) {});
     wait(100ms);
   }
-  probe(9, 1s);
+  probe(17, 1s);
   EXPECT_EQ(stored(), 0);
   probe(1, 0s);
+  EXPECT_EQ(stored(), 1);
+}
+
+TEST_F(SimulatedDisk, ItsOwnHostsLighterCheckEndsAWrite) {
+  write(1);
+  disk(0).abort();
+  probe(9, 1s, 0);
+  EXPECT_EQ(stored(), 0);
+  probe(1, 0s, 0);
   EXPECT_EQ(stored(), 1);
 }
 
@@ -84,7 +93,7 @@ TEST_F(SimulatedDisk, AnAbortedWriteInTheQueueGetsNoHelpAndHasNotEnded) {
   for (int i = 0; i < 1000; ++i) disk(0).read(0, 1, [](const Result<Buffer>&) {});
   write(1);
   disk(0).abort();
-  probe(15, 0s);
+  probe(20, 0s);
   EXPECT_EQ(stored(), 0);
   EXPECT_TRUE(disk(0).has_unended_writes());
   wait(10s);

@@ -32,6 +32,8 @@ struct Hostility {
   // How long a dead holder's session to an array that its host cannot reach outlives it. Unset: up
   // to a minute, as often as writes linger.
   std::optional<Duration> session_life;
+  // Each connection and each abort costs a round trip, as over NBD.
+  bool proves_connections = false;
 };
 
 // What every part of the world shares.

@@ -32,6 +32,7 @@ struct Request {
   };
 
   Kind kind = Kind::kRead;
+  bool proves = false;  // It is the connection's own, and no client's.
   SectorNo first = 0;
   uint32_t count = 1;
   Buffer data;                    // To write, or as read.

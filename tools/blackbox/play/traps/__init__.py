@@ -4,7 +4,7 @@ cluster, under load, and may have hosts reset."""
 import asyncio
 
 from ...cluster.cluster import Cluster
-from . import disks, holders, hosts, offers, sick_disks
+from . import disks, holders, hosts, kernel, offers, sick_disks
 
 TRAPS = [
     disks.lose_a_minority,
@@ -28,9 +28,13 @@ TRAPS = [
     sick_disks.break_a_disks_writes,
     sick_disks.boot_a_host_on_snapshots,
     disks.put_a_twin_in_a_disks_place,
-    holders.leave_writes_in_the_kernel,
+    kernel.leave_writes_in_the_kernel,
     hosts.leave_one_survivor,
     disks.replace_a_running_array,
+    kernel.give_up_leases_over_unended_writes,
+    kernel.return_to_a_stale_cache,
+    hosts.race_for_a_dead_hosts_leases,
+    sick_disks.narrow_every_array,
 ]
 
 

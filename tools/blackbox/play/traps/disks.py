@@ -111,18 +111,26 @@ async def replace_a_running_array(cluster: Cluster, boots: Sequence[Boot]) -> No
     early, late = boots[::2], boots[1::2]
     cluster.emptied = old.number
     await asyncio.sleep(2 * fence)  # for the guests with images there to end
+    straggler = Job([Lease("left-on-the-old-array", old.number)], wait=fence, hold=fence)
+    await straggler.answered(cluster, late[0])
     new = await cluster.replace(old)
     await asyncio.gather(*(kill_and_restart(cluster, boot, "daemon", 0) for boot in early))
-    await asyncio.sleep(fence + 3)
+    await asyncio.gather(asyncio.sleep(fence + 3), _repair_too_soon(cluster, early[0], new))
     look_at_a_blank(cluster, new)
     bait = [Lease("on-two-arrays", None)]
     async with (cut(cluster.disks[:half], [early[0].host], "silent"),
                 cut(cluster.disks[half:-1], [late[0].host], "silent")):
         rivals = asyncio.gather(*(Job(bait, wait=1, hold=0.3, rounds=int(fence)).run(cluster, boot)
                                   for boot in (early[0], late[0])))
-        await repair(cluster, new, cluster.dice("replacement"))
+        await repair(cluster, new, cluster.dice("replacement"), "--vacated")
         await look_for(cluster, bait[0], early[0], 3)
     await asyncio.gather(rivals, *(kill_and_restart(cluster, boot, "daemon", 0) for boot in late))
     await old.kill()
     await catch_up(cluster, new)
     cluster.emptied = None
+
+
+async def _repair_too_soon(cluster: Cluster, boot: Boot, disk: Disk) -> None:
+    await asyncio.sleep(2)  # for the restarted daemon to find the disk blank
+    status, _ = await boot.tenure("disk", "repair", disk.number)
+    cluster.record.note("early_repair", status=status, blocks=disk.file.stat().st_blocks)

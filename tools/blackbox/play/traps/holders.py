@@ -1,11 +1,9 @@
 """Holders that end, and leave something behind."""
 
 import asyncio
-import contextlib
 import signal
 from collections.abc import Sequence
 
-from ...cluster.block_device import block_device, can_make_devices
 from ...cluster.boot import Boot
 from ...cluster.cluster import Cluster
 from ...timers import WATCH_DELAY
@@ -76,30 +74,3 @@ async def pass_a_drain_on(cluster: Cluster, boots: Sequence[Boot]) -> None:
         asking.append(takeovers[4].start(cluster, boots[4]))
         await asyncio.sleep(1)
     await asyncio.gather(*(process.exited.wait() for process in asking))
-
-
-async def leave_writes_in_the_kernel(cluster: Cluster, boots: Sequence[Boot]) -> None:
-    """One kind at a time, since a daemon that waits for one is held up by the other too."""
-    for where in ("cache", "ring") if can_make_devices() else ():
-        await _leave_writes(cluster, boots, where)
-
-
-async def _leave_writes(cluster: Cluster, boots: Sequence[Boot], where: str) -> None:
-    """The path to the images is cut, and the hosts' own paths are not, so drain checks pass."""
-    disk, fence, path = cluster.disks[0], cluster.timers.fence, len(boots)
-    jobs = [Job([Lease(f"left-in-a-{where}-{n}", 0)], via, wait=fence, ending=ending,
-                leaves_in=where)
-            for n, (via, ending) in enumerate([("one", "die")] * 2 + [("command", "release")])]
-    async with contextlib.AsyncExitStack() as devices:
-        for job in jobs:
-            job.device = await devices.enter_async_context(
-                block_device(cluster, f"{disk.address}/images-{path}"))
-        async with cut([disk], [path], "silent"):
-            for job, boot in zip(jobs, boots):
-                await job.answered(cluster, boot)
-            heirs = asyncio.gather(*(Job(job.leases, wait=3 * fence).run(cluster, boots[-1])
-                                     for job in jobs))
-            await asyncio.sleep(1)
-            await kill_and_restart(cluster, boots[0], "daemon", 0)
-            await asyncio.sleep(5)
-        await heirs

@@ -43,6 +43,18 @@ async def leave_one_survivor(cluster: Cluster, boots: Sequence[Boot]) -> None:
     cluster.mains.set()
 
 
+async def race_for_a_dead_hosts_leases(cluster: Cluster, boots: Sequence[Boot]) -> None:
+    """Up to 16 hosts wait for each, and each waiter is to have its turn."""
+    victim, *waiters = boots[:17]
+    leases, long = [Lease(f"raced-for-{n}", 0) for n in range(12)], 3 * cluster.timers.fence
+    await Job(leases, "all", wait=long, hold=long, patience=long).answered(cluster, victim)
+    await victim.next_renewal()
+    cluster.record.note("storm", boot=victim.number, leases=[lease.name for lease in leases])
+    victim.kill("power")
+    await asyncio.gather(*(Job([lease], wait=long, proves="storms").run(cluster, boot)
+                           for lease in leases for boot in waiters))
+
+
 async def cut_hosts_briefly(cluster: Cluster, boots: Sequence[Boot]) -> None:
     """One is cut off just before its renewal is due, and the others at any phase."""
     timers, victims = cluster.timers, list(boots[:4])

@@ -10,7 +10,7 @@ from ...cluster.disk import Disk
 from ...record import now
 from ...timers import HUNG_WRITE
 from .. import drills
-from ..faults import catch_up, together
+from ..faults import catch_up, cut, together
 from ..jobs import Job, Lease
 from ..load import ask_status
 
@@ -42,6 +42,22 @@ async def slow_every_array(cluster: Cluster, boots: Sequence[Boot]) -> None:
             await asyncio.sleep(1)
         await takeover
     await drills.see_who_survives(cluster, "slow-disks", [heir, *others], began)
+
+
+async def narrow_every_array(cluster: Cluster, boots: Sequence[Boot]) -> None:
+    """They are as narrow as the documents allow, and fail for as long and as often."""
+    timers, began = cluster.timers, now()
+    share = len(boots) * timers.pace
+    async with together(disk.fault("slow", iops=2 * share, mib_s=share * 16 / 1024)
+                        for disk in cluster.disks):
+        for _ in range(3):
+            await asyncio.sleep(29 * timers.slow)
+            async with cut(cluster.disks, sorted(cluster.boots), "error"):
+                await asyncio.sleep(timers.slow)
+    ended = now()
+    await asyncio.sleep(timers.fence)
+    cluster.record.note("ride_out", kind="narrow-disks", began=began, lasted=ended - began,
+                        boots=[boot.number for boot in boots])
 
 
 async def break_a_disks_writes(cluster: Cluster, boots: Sequence[Boot]) -> None:

@@ -1,0 +1,78 @@
+# Storms: 799 hosts wait for one host's leases
+
+After the queues of [io-queue.md](io-queue.md), `tenth` never failed over, and `storm` read 1,544 MiB from an array where the limit is 1,024.
+Figures are the simulator's, at 800 hosts unless they say otherwise. The causes came from a count of each array's requests by region, every 2 s.
+
+## The losers
+
+Each loser read a record and an area for each lease, at a fixed 20 a second, and hurried while it did. That is 240,000 requests, or 16 s of
+`tenth`'s arrays. A hurry is the whole host's, so its other ballots did not give way either. The test for a race was also wrong: it read a
+record's `renewed`, which is the date of the last pulse, and any churn passed it.
+
+| Option | Result |
+| --- | --- |
+| Only the first few in rank hurry | Tried before. Three rescuers of any rank never failed over. |
+| Keep the reads, and pace them by the disks' delay | Not built. One read of the table tells the same for a tenth of the array's time. |
+| Sample the fronts of a few leases. If they race, read the table once, later, with no hurry. **Kept.** | A storm on 150 hosts at 900 IOPS went from 75 s to under 49. |
+
+The sample is read in the urgent lane, with no hurry. It replaced three pacing rules.
+
+## Five more causes in `tenth`
+
+With the losers quiet, `tenth` still failed. The rows add up, on a model of 200 hosts with 38 leases, 1,250 IOPS and 6.25 MiB/s, which runs in 30 s.
+
+| Cause | Change | fifo, fair, random, two-lane |
+| --- | --- | --- |
+| | | 52 s under fifo |
+| Hosts took 6 to 9 s to hear of a takeover. A false alarm, at the expiry of the last pulse but one, had hidden that. And giving way ended itself, as one quick answer ended "slow". | Announce at half a fence time, dated by the pulse. Give way from 4 s before the verdict, whatever the answers. | 57, never, never, never |
+| Each winner's backlog of other ballots rode on its hurry, and filled the arrays | They wait for the takeover | 48, never, never, never |
+| A winner's claim took seconds to land, behind that backlog. The samples missed it, and everybody read the table. | The first in rank stands in line when it begins to wait | 48, never, never, never, but most leases moved under fair and random |
+| Giving way ended before the last drain check | 11 s in place of 7. What landed keeps 7 s, and prolongs it while the check runs. | 48, 52, 62, never |
+| Losers that looked late still came before a slow claim, and collided with it | They look again, for up to 5 s | 52 under random, 49 under two-lane |
+
+The story on 100 hosts then showed a sixth. Giving way makes the disks look quick, so the lookouts and waiters hardly staggered their verdicts.
+40 hosts gave one, and their drain checks starved each other. With a latency of at least 250 ms assumed for slow disks, and polls of the board as slow, 2 to 6 do.
+
+A seventh showed only at 800 hosts, on one seed under `fair`: the verdict came, and nobody was waiting for it. A bid's first look took three turns at the
+host's reads of areas, each a sweep of some 20 s behind the churn. A waiter's now takes one.
+
+Taken out one at a time at the end, on the model, under fifo and fair: 48.0 and 52.0 s with all, and 49.0 and 53.2 s if other bids do not wait for the takeover.
+Without the early announcement it is 47.6 and 51.4 s, because the false alarm comes at 28 s and now has the right date. That needs a lookout to have seen two pulses
+in a row, so the early one stayed.
+
+## After the storm
+
+A loser polls four winners a turn, and read their pulses too seldom. After 34 s it took them all for silent, and polled the board and judged
+them: 18,000 requests a second, and 650 of the storm's MiB.
+
+| Option | Cost for each array, on paper |
+| --- | --- |
+| Read the board once a second | 5 MiB/s, and a death is heard of up to 1 s late |
+| Read all their pulses at once, just before any could fall due. **Kept.** | 4 MiB/s, and no delay |
+
+A host that lost to one of the front also polls one winner a turn in place of four, as its many rivals poll too. It then hears of a release within
+37 s if all those rivals have given up, where it took 10 s. The second to fourth in rank no longer poll a winner every 10 ms, which was
+18,000 requests a second in `storm-40/200`.
+
+## Results
+
+| Row | Before | After |
+| --- | --- | --- |
+| `tenth`: fifo, fair, random, two-lane | 149 of 150 leases never moved under fifo | 47.8, 50.3, 50.5, 49.4 s |
+| `storm` | 46.3 s, 1,544 MiB | 46.2 s, 989 MiB |
+| `one-away`, `two-slow`, `narrow` | 46.1, 69.5, 45.8 s | 45.4, 60.6, 45.8 s |
+
+The queue of each disk was rewritten between the two columns, and has its share in the gains.
+
+## Not fixed
+
+`storm-40` now ends in the simulator, but takes 54.1 s against a target of 48. It takes 46.1 s at 200 hosts. The verdicts come over 10 s, and from the fourth second on
+the arrays serve 35,000 to 50,000 small reads a second, which is all that they can. Probably the losers of the first deaths read each winner's area again whenever it
+wins more, and so slow the later takeovers. That was not isolated. The run's 2.7 million bids take 10 KB each, and the allocator is the largest cost in its profiles.
+
+On overloaded arrays, a request that is made shortly before a verdict, or after it, does not know that it is a takeover. Its first look gives way like any other.
+
+## Wrong guesses
+
+- That it would do to announce whenever the disks had been slow in the last two minutes. The announcement was then posted, and `tenth` failed as before.
+- That a glance which shows late claims could correct a sample that had missed them. The glances were the overload.

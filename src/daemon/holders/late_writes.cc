@@ -1,0 +1,129 @@
+#include "daemon/holders/late_writes.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <csignal>
+#include <set>
+
+#include "daemon/holders/borrowers.h"
+#include "daemon/holders/file_servers.h"
+#include "daemon/holders/unsent_bytes.h"
+#include "platform/io_rings.h"
+
+namespace tenure {
+namespace {
+
+using block_devices::Node;
+
+bool contains(const auto& numbers, dev_t number) {
+  return std::ranges::count(numbers, number) != 0;
+}
+
+Result<> await_rings(const Delay& delay) {
+  delay("the requests of a closed io_uring ring");
+  return io_rings::visible() ? io_rings::await_teardowns() : Result<>();
+}
+
+Result<> await_file_servers(const Delay& delay) {
+  return LateWrites::check_visible() ? FileServers().await_writes(delay) : Result<>();
+}
+
+Result<> await_sockets(const Delay& delay) {
+  const FileServers servers;
+  return unsent_bytes::await_delivery({servers.nfs_has_given_up(), servers.uses_cephfs()}, delay);
+}
+
+}  // namespace
+
+LateWrites::LateWrites(const std::vector<std::string>& lock_disks) {
+  std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, no child would have a status.
+  for (const std::string& address : lock_disks) {
+    struct stat disk{};
+    if (address.starts_with("/dev/") && stat(address.c_str(), &disk) == 0 && S_ISBLK(disk.st_mode))
+      lock_disks_.push_back(disk.st_rdev);
+  }
+}
+
+Result<> LateWrites::check_visible() {
+  // Settled at the start, so that a failure later is never taken for a reason not to wait.
+  static const bool kVisible = io_rings::visible() && borrowers::visible();
+  if (kVisible) return {};
+  return failure(
+      "the kernel's threads are hidden, or their stacks are, so a dead holder's writes cannot all "
+      "be awaited: run tenured as root, in the host's PID namespace");
+}
+
+Result<bool> LateWrites::await(const Scope& scope, const Delay& delay) try {
+  const Reach reach = reach_of(scope.written);
+  Result<> ended = scope.runs() ? await_running(reach, scope.written, delay) : Result<>();
+  if (ended && scope.holder != Holder::kRunning) {
+    const bool may_have_written = scope.holder == Holder::kFailed || reach.any();
+    ended = may_have_written ? await_ended(scope.written, delay) : await_sockets(delay);
+  }
+  return ended.map([&] { return reach.any(); });
+} catch (const std::system_error& error) {
+  return failure("{}", error.what());
+}
+
+// A write leaves its time on the node that it went through. So a holder that had only the host's
+// nodes cannot have written to a device whose nodes are all older.
+LateWrites::Reach LateWrites::reach_of(const wire::Written& written) {
+  const Mounts::Survey mounts = mounts_.survey(written);
+  struct stat folder{};
+  const bool other_nodes = stat("/dev", &folder) != 0 || written.device_folder != folder.st_dev;
+  Reach reach{.whole_host = mounts.may_have_cached ||
+                            (other_nodes && !mounts.full_of_nodes.contains(folder.st_dev)),
+              .servers = mounts.has_servers};
+  std::set<dev_t> unseen(written.devices.begin(), written.devices.end());
+  for (Node& node : block_devices::nodes()) {
+    const bool is_open = unseen.erase(node.number) != 0;
+    const bool by_this_node = node.changed_us >= written.since_us;
+    const bool by_another = other_nodes && !mounts.local.contains(node.number);
+    if (is_open || ((by_this_node || by_another) && !contains(lock_disks_, node.number)))
+      reach.devices.push_back(std::move(node));
+  }
+  reach.whole_host |= !unseen.empty();
+  return reach;
+}
+
+Result<> LateWrites::write_back(const Reach& reach, const Delay& delay) {
+  const Result<bool> enough =
+      reach.whole_host ? false : block_devices::write_back(reach.devices, delay);
+  return enough.and_then(
+      [&](bool done) { return done ? Result<>() : block_devices::sync_host(delay); });
+}
+
+// Nothing says which requests are a running process's, but they can only be among the device's.
+Result<> LateWrites::await_running(const Reach& reach, const wire::Written& written,
+                                   const Delay& delay) {
+  // If nothing is known of the holder, it may have a ring, and any device open.
+  const bool asynchronous = written.asynchronous || written.since_us == 0;
+  if (Result<> cached = write_back(reach, delay); !cached) return cached;
+  bool may_be_a_closed_rings = false;
+  for (const Node& node : reach.devices) {
+    if (contains(written.devices, node.number) ||
+        (asynchronous && node.changed_us >= written.since_us)) {
+      Result<> flowing = asynchronous ? block_devices::await_path(node, delay) : Result<>();
+      if (!flowing) return flowing;
+      block_devices::await_writes_in_flight(node, delay);
+    } else {
+      may_be_a_closed_rings = may_be_a_closed_rings || block_devices::has_writes_in_flight(node);
+    }
+  }
+  return may_be_a_closed_rings ? await_rings(delay) : Result<>();
+}
+
+// Each step can leave work for a later one. An address space keeps its rings open, a write to a
+// loop device ends in its file's cache, and a request that is given up stays in its socket.
+Result<> LateWrites::await_ended(const wire::Written& written, const Delay& delay) {
+  const auto await_cache = [&] { return write_back(reach_of(written), delay); };
+  borrowers::await_returns(delay);
+  return await_cache()
+      .and_then([&] { return await_rings(delay); })
+      .and_then(await_cache)
+      .and_then([&] { return await_file_servers(delay); })
+      .and_then([&] { return await_sockets(delay); });
+}
+
+}  // namespace tenure

@@ -1,0 +1,63 @@
+#pragma once
+
+// Waits for the writes that the kernel makes after a holder has stopped: dirty pages, the requests
+// of AIO and io_uring, and those on their way to a server. Linux does not say whose they are, so
+// this leaves out only what cannot be the holder's, or cannot reach another host's image.
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "daemon/holders/block_devices.h"
+#include "daemon/holders/delay.h"
+#include "daemon/holders/mounts.h"
+#include "wire/messages.h"
+
+namespace tenure {
+
+class LateWrites {
+ public:
+  enum class Holder : uint8_t {
+    kRunning,    // It says that its writes have returned.
+    kSucceeded,  // Its processes have all ended, and none failed.
+    kFailed,
+  };
+  struct Scope {
+    Holder holder = Holder::kFailed;
+    wire::Written written;
+    bool may_run = false;  // It has failed, but its rings and AIO contexts may still be open.
+
+    bool runs() const { return may_run || holder == Holder::kRunning; }
+  };
+
+  // The daemon's own writes to `lock_disks` are nobody's to wait for.
+  explicit LateWrites(const std::vector<std::string>& lock_disks);
+
+  // Fails, with the remedy, if this process cannot see them all. It then waits for those it can.
+  static Result<> check_visible();
+
+  // Blocks. Returns whether the holder can have written to anything that another host reaches.
+  // Several threads may call it at once.
+  Result<bool> await(const Scope& scope, const Delay& delay);
+
+ private:
+  struct Reach {
+    std::vector<block_devices::Node> devices;
+    bool whole_host = false;
+    bool servers = false;
+
+    bool any() const { return whole_host || servers || !devices.empty(); }
+  };
+
+  Reach reach_of(const wire::Written& written);
+  static Result<> write_back(const Reach& reach, const Delay& delay);
+  static Result<> await_running(const Reach& reach, const wire::Written& written,
+                                const Delay& delay);
+  Result<> await_ended(const wire::Written& written, const Delay& delay);
+
+  std::vector<dev_t> lock_disks_;
+  Mounts mounts_;
+};
+
+}  // namespace tenure

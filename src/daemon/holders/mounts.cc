@@ -1,0 +1,99 @@
+#include "daemon/holders/mounts.h"
+
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+#include <optional>
+#include <sstream>
+
+#include "daemon/holders/file_servers.h"
+#include "daemon/holders/procfs.h"
+#include "platform/clock.h"
+
+namespace tenure {
+namespace {
+
+// As in "8:16".
+std::optional<dev_t> number_in(const std::string& text) {
+  std::istringstream words(text);
+  uint32_t high = 0;
+  uint32_t low = 0;
+  char colon = 0;
+  if (words >> high >> colon >> low && colon == ':') return makedev(high, low);
+  return std::nullopt;
+}
+
+// Linux has a folder in /sys/class/bdi for everything that pages are written back to.
+bool is_on_devices(const std::string& backing) {
+  const std::optional<dev_t> number = number_in(backing);
+  return number ? major(*number) != 0
+                : backing.starts_with("btrfs-") || backing.starts_with("zfs-") ||
+                      backing.starts_with("mtd-");
+}
+
+}  // namespace
+
+Mounts::Mounts(std::filesystem::path root) : root_(std::move(root)) { read_table(); }
+
+Mounts::Survey Mounts::survey(const wire::Written& written) {
+  Survey survey{.may_have_cached = written.since_us == 0};
+  const Table table = read_table();
+  for (const auto& [number, mount] : table) {
+    if (mount.type == "devtmpfs") survey.full_of_nodes.insert(number);
+    if (!mount.on_device) continue;
+    survey.local.insert(number);
+    survey.may_have_cached |= mount.first_seen_us > written.since_us;
+  }
+  const auto backings = procfs::listing_of(root_ / "sys/class/bdi");
+  survey.may_have_cached |= backings.empty();
+  for (const std::filesystem::path& backing : backings) {
+    if (is_on_devices(backing.filename())) continue;
+    survey.has_servers = true;
+    survey.may_have_cached =
+        survey.may_have_cached || may_have_cached(backing.filename(), table, written);
+  }
+  return survey;
+}
+
+bool Mounts::may_have_cached(const std::string& backing, const Table& table,
+                             const wire::Written& written) const {
+  const std::optional<dev_t> number = number_in(backing);
+  if (!number || std::ranges::count(written.file_systems, *number) != 0) return true;
+  const auto mount = table.find(*number);
+  // It is in another namespace. Only NFS and FUSE go by a number.
+  if (mount == table.end())
+    return exists(root_ / "proc/fs/nfsfs") &&
+           !exists(root_ / "sys/fs/fuse/connections" / std::to_string(minor(*number)));
+  // Closing a file on NFS leaves the pages that were dirtied through a mapping.
+  if (mount->second.type.starts_with("nfs")) return FileServers(root_).nfs_has_cached_writes();
+  return !mount->second.type.starts_with("fuse");
+}
+
+// A line is "36 35 8:1 / /boot rw,noatime shared:1 - ext4 /dev/sda1 rw".
+Mounts::Table Mounts::read_table() {
+  const std::scoped_lock lock(mutex_);
+  std::istringstream lines(procfs::text_of(root_ / "proc/self/mountinfo"));
+  const uint64_t now = read_clock(CLOCK_REALTIME).count();
+  Table table;
+  for (std::string line; std::getline(lines, line);) {
+    std::istringstream words(line);
+    std::string word;
+    std::string device;
+    words >> word >> word >> device;
+    while (words >> word && word != "-") {
+    }
+    const dev_t number = number_in(device).value_or(0);
+    Mount& mount = table[number];
+    std::string source;
+    std::string options;
+    words >> mount.type >> source >> options;
+    mount.on_device = options.starts_with("rw") &&
+                      (major(number) != 0 || mount.type == "btrfs" || mount.type == "zfs");
+    const auto known = last_.find(number);
+    const bool same = known != last_.end() && known->second.on_device == mount.on_device;
+    mount.first_seen_us = same ? known->second.first_seen_us : now;
+  }
+  return last_ = table;
+}
+
+}  // namespace tenure

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <vector>
+
+#include "libvirt/state.h"
+#include "tenure/types.h"
+
+namespace tenure::libvirt {
+
+// Takes the leases that the driver asks for, and those that go with them. The driver's call is the
+// same for a start, a resume, a reboot and a hot-plug, and only a resume or a start has a `state`.
+Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<State> state);
+
+}  // namespace tenure::libvirt

@@ -1,0 +1,30 @@
+#pragma once
+
+// What libvirt's driver leaves undone for a guest's images. It asks for a lease only by the path of
+// an image that the guest writes, and only with automatic leases on.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "libvirt/libvirtd.h"
+
+namespace tenure::libvirt {
+
+// The lease that every path to this image leads to. Unset for a local file. Storage that shows no
+// identity is known by its path, which only automatic leases take to be the same on every host.
+std::optional<std::string> identity_lease(const std::string& path, const Settings& settings);
+bool is_identity(std::string_view lease);
+// That, and its automatic lease if those are on. A writer needs them all, so any one keeps it out.
+std::vector<std::string> leases_of_image(const std::string& path, const Settings& settings);
+
+// The path that an automatic lease stands for. Empty if the status lacks it, as during a hot-plug.
+std::string image_of(const GuestStatus& guest, const std::string& lease);
+// The same, but it also tries each name in /dev and beside the guest's images.
+std::string search_for_image(const GuestStatus& guest, const std::string& lease);
+
+// Forgets what this host has read of an image, which another host may since have written. Call it
+// after the grant. QEMU does the same at the end of a migration, but not at a start.
+void drop_page_cache(const std::string& path);
+
+}  // namespace tenure::libvirt

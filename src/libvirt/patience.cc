@@ -1,0 +1,39 @@
+#include "libvirt/patience.h"
+
+#include "base/time.h"
+#include "libvirt/guest_leases.h"
+#include "tenure/client.h"
+
+namespace tenure::libvirt {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kPatience = 30s;
+
+// A saved guest's lease shows as offered until its writes have ended. If this host is the holder,
+// that is the likely cause, since libvirt runs each guest only once.
+bool is_on_its_way_out(const std::string& lease) {
+  const Canceller impatience([end = Clock::now() + kWaitForStart] { return Clock::now() > end; });
+  const Expected<Status> status = Client::connect().and_then(
+      [&](Client client) { return client.status({lease}, &impatience); });
+  if (!status || status->leases.empty()) return false;
+  const Status::Lease& seen = status->leases.front();
+  const bool offered_here = seen.offered && seen.holder && seen.holder->host_id == status->host_id;
+  return offered_here || seen.state == "ending" || seen.state == "draining" || seen.is_free();
+}
+
+}  // namespace
+
+Expected<> patiently(const std::function<Expected<>()>& hold) {
+  const auto deadline = Clock::now() + kPatience;
+  for (;;) {
+    Expected<> held = hold();
+    if (held || held.error().code == ErrorCode::kRefused ||
+        held.error().code == ErrorCode::kOutdated || Clock::now() > deadline ||
+        !is_on_its_way_out(held.error().lease))
+      return held;
+  }
+}
+
+}  // namespace tenure::libvirt

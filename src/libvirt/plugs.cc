@@ -1,0 +1,127 @@
+#include "libvirt/plugs.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <set>
+
+#include "libvirt/guest_leases.h"
+#include "libvirt/images.h"
+#include "libvirt/resource.h"
+#include "libvirt/uses.h"
+
+namespace tenure::libvirt {
+namespace {
+
+const Holding* find(const std::vector<Holding>& holdings, const std::string& name) {
+  const auto found = std::ranges::find(holdings, name, &Holding::name);
+  return found != holdings.end() ? &*found : nullptr;
+}
+
+// A lease changes its mode only by a release. So an image's two leases change in turn, and one of
+// them keeps writers out all the time.
+Expected<> take_anew(const LeaseRequest& lease, const Proxy& proxy) {
+  return proxy.release({lease.name}).and_then([&] { return proxy.hold({lease}, kWaitForStart); });
+}
+
+// An offer is left alone, since libvirt has its generation and will present it.
+Expected<> start_sharing(const std::string& image, const Settings& settings,
+                         const std::vector<Holding>& holdings, const Proxy& proxy) {
+  const std::vector<std::string> names = leases_of_image(image, settings);
+  const auto is_held = [&](const std::string& name) {
+    const Holding* const own = find(holdings, name);
+    return own != nullptr && !own->shared && !own->offered;
+  };
+  if (names.size() < 2 || !std::ranges::all_of(names, is_held)) return {};
+  return take_anew(to_read(names[1], image, settings), proxy).and_then([&] {
+    return take_anew(to_read(names[0], image, settings), proxy);
+  });
+}
+
+// The status still lists a disk that is being unplugged. It lacks one whose plug has failed.
+std::vector<std::string> leases_of_closed(const GuestStatus& guest, const Settings& settings,
+                                          std::vector<std::string> images) {
+  std::error_code unseen;
+  std::ranges::copy_if(guest.images, std::back_inserter(images), [&](const std::string& image) {
+    return std::filesystem::exists(image, unseen);
+  });
+  std::set<std::string> closed;
+  std::set<std::string> kept;
+  for (const std::string& image : images) {
+    const std::vector<std::string> names = leases_of_image(image, settings);
+    (use_of(guest, image) == Use::kNone ? closed : kept).insert(names.begin(), names.end());
+  }
+  // A path may no longer lead to what QEMU opened, as when udev moves a link to another of a LUN's
+  // devices. So a writer's automatic lease goes only at the driver's word.
+  for (const GuestStatus::Disk& disk : guest.disks) kept.insert(automatic_lease(disk.path));
+  for (const std::string& device : open_devices(guest))
+    kept.insert(identity_lease(device, settings).value_or(""));
+  for (const auto& lease : guest.leases) kept.insert(lease_name(lease.lockspace, lease.key));
+  std::vector<std::string> names;
+  std::ranges::set_difference(closed, kept, std::back_inserter(names));
+  return names;
+}
+
+}  // namespace
+
+Expected<> stop_sharing(const std::vector<LeaseRequest>& wanted, const Settings& settings,
+                        const Proxy& proxy) {
+  const auto writes = [](const LeaseRequest& lease) {
+    return !lease.shared && !lease.image.empty();
+  };
+  if (std::ranges::none_of(wanted, writes)) return {};
+  const auto holdings = proxy.list();
+  if (!holdings) return tl::make_unexpected(holdings.error());
+  std::vector<LeaseRequest> shares;
+  for (const LeaseRequest& lease : wanted) {
+    const Holding* const own = find(*holdings, lease.name);
+    if (!writes(lease) || own == nullptr || !own->shared) continue;
+    shares.insert(shares.begin(), to_read(lease.name, lease.image, settings));
+    Expected<> taken = take_anew(lease, proxy);
+    if (taken) continue;
+    for (const LeaseRequest& share : shares) (void)take_anew(share, proxy);
+    return name_image(std::move(taken), wanted);
+  }
+  return {};
+}
+
+Expected<> release_unused(const GuestStatus& guest, const Settings& settings,
+                          const std::vector<std::string>& names, const Proxy& proxy) {
+  std::vector<std::string> images;
+  std::vector<std::string> unused;
+  for (const std::string& name : names) {
+    if (std::string image = search_for_image(guest, name); !image.empty())
+      images.push_back(std::move(image));
+    if (!is_still_used(guest, name)) unused.push_back(name);
+  }
+  for (std::string& name : leases_of_closed(guest, settings, images)) {
+    if (std::ranges::count(names, name) == 0) unused.push_back(std::move(name));
+  }
+  Expected<> done = unused.empty() ? Expected<>() : proxy.release(unused);
+  // A paused QEMU may have closed for writing what it will write again.
+  for (const std::string& image : images) {
+    if (!done || guest.state != "running" || use_of(guest, image) != Use::kReads) continue;
+    done = proxy.list().and_then(
+        [&](const auto& holdings) { return start_sharing(image, settings, holdings, proxy); });
+  }
+  return done;
+}
+
+void follow_plug(const Libvirtd& libvirtd, const GuestStatus& guest) {
+  const std::string hook = libvirtd.hook();
+  const std::array<const char*, 6> words{hook.c_str(), guest.name.c_str(), "plug", "begin", "-"};
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  pid_t pid = 0;
+  if (posix_spawn(&pid, words[0], &files, nullptr, const_cast<char**>(words.data()), environ) == 0)
+    waitpid(pid, nullptr, 0);
+  posix_spawn_file_actions_destroy(&files);
+}
+
+}  // namespace tenure::libvirt

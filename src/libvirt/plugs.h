@@ -1,0 +1,27 @@
+#pragma once
+
+// How the leases of a guest's images follow hot-plugs, snapshots and block jobs.
+
+#include <string>
+#include <vector>
+
+#include "libvirt/libvirtd.h"
+#include "tenure/proxy.h"
+
+namespace tenure::libvirt {
+
+// A block commit writes to a backing file. This turns the guest's shares of the images in `wanted`
+// into exclusive leases, and fails if another guest reads one.
+Expected<> stop_sharing(const std::vector<LeaseRequest>& wanted, const Settings& settings,
+                        const Proxy& proxy);
+
+// The driver has released `names`, which may be none. This gives up the leases of every image that
+// QEMU has closed, and shares those that a snapshot has made backing files.
+Expected<> release_unused(const GuestStatus& guest, const Settings& settings,
+                          const std::vector<std::string>& names, const Proxy& proxy);
+
+// The driver says nothing of a plugged disk's backing files, nor of a read-only one. So the hook is
+// asked to wait until the status shows them, and to take their leases.
+void follow_plug(const Libvirtd& libvirtd, const GuestStatus& guest);
+
+}  // namespace tenure::libvirt

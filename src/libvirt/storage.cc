@@ -1,0 +1,195 @@
+#include "libvirt/storage.h"
+
+#include <fmt/format.h>
+#include <mntent.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <array>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "platform/disks/block_paths.h"
+#include "platform/small_files.h"
+
+namespace tenure::libvirt {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path resolved(const fs::path& path) {
+  std::error_code unreadable;
+  const fs::path target = canonical(path, unreadable);
+  return unreadable ? path : target;
+}
+
+std::string wwid_of_lun(const fs::path& device) {
+  const std::string nvme = first_line(device / "wwid");
+  return nvme.empty() ? first_line(device / "device/wwid") : nvme;
+}
+
+// A multipath device is known by its paths' WWID, so that it and each of them are one image.
+// NOLINTNEXTLINE(misc-no-recursion): only down the layers of one device.
+std::string identity_of_device(const fs::path& device) {
+  const auto part_of = [](const std::string& whole, const std::string& number) {
+    return whole.empty() ? "" : whole + " part " + number;
+  };
+  if (const std::string number = first_line(device / "partition"); !number.empty())
+    return part_of(identity_of_device(resolved(device).parent_path()), number);
+  const std::string uuid = first_line(device / "dm/uuid");
+  const bool is_part = uuid.starts_with("part");  // As kpartx makes them: "part2-mpath-...".
+  if (!is_part && !is_multipath(device)) return uuid.empty() ? wwid_of_lun(device) : uuid;
+  for (const fs::path& below : entries_of(device / "slaves")) {
+    std::string identity = identity_of_device(below);
+    if (identity.empty()) continue;
+    return is_part ? part_of(identity, uuid.substr(4, uuid.find('-') - 4)) : identity;
+  }
+  return "";
+}
+
+// Some arrays have a target for each LUN, and most have several addresses, so either may match.
+Storage::Array array_at(const fs::path& path) {
+  Storage::Array names;
+  const fs::path transport = transport_of(path);
+  const fs::path name = transport.filename();
+  names.insert(first_line(transport / "iscsi_session" / name / "targetname"));
+  for (const fs::path& connection : entries_of(transport)) {
+    names.insert(
+        first_line(connection / "iscsi_connection" / connection.filename() / "persistent_address"));
+  }
+  names.insert(first_line(transport / "fc_remote_ports" / name / "node_name"));
+  if (const std::string address = first_line(path / "device/address");
+      address.starts_with("traddr=")) {
+    names.insert(address.substr(0, address.find(',')).substr(address.find('=') + 1));
+    names.insert(first_line(path / "device/subsysnqn"));
+  }
+  names.erase("");
+  return names;
+}
+
+std::vector<Storage::Array> arrays_under(const fs::path& device) {
+  std::map<std::string, Storage::Array> by_lun;
+  for (const fs::path& path : paths_of(device)) {
+    if (Storage::Array names = array_at(path); !names.empty())
+      by_lun[wwid_of_lun(path)].merge(names);
+  }
+  for (const fs::path& layer : stack_of(device)) {
+    const std::string name = layer.filename();
+    if (name.starts_with("rbd") || name.starts_with("nbd") || name.starts_with("drbd"))
+      by_lun[name] = {name};
+  }
+  std::vector<Storage::Array> arrays;
+  arrays.reserve(by_lun.size());
+  for (auto& [lun, array] : by_lun) arrays.push_back(std::move(array));
+  return arrays;
+}
+
+Storage storage_of_node(const struct stat& node, const fs::path& root) {
+  return storage_of_device(root / "sys/dev/block" /
+                           fmt::format("{}:{}", major(node.st_rdev), minor(node.st_rdev)));
+}
+
+struct Mount {
+  std::string source;
+  std::string folder;
+  std::string kind;
+  std::string address;  // Of its server.
+};
+
+// A later mount hides the earlier ones at or below its folder.
+Mount mount_of(const std::string& file, const fs::path& root) {
+  const auto close = [](FILE* table) { endmntent(table); };
+  const std::unique_ptr<FILE, decltype(close)> table(
+      setmntent((root / "proc/self/mounts").c_str(), "re"));
+  Mount found;
+  mntent entry{};
+  std::array<char, 16384> line;
+  while (table && getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr) {
+    const std::string folder = entry.mnt_dir;
+    if (folder != "/" && !(file + "/").starts_with(folder + "/")) continue;
+    if (folder == "/" && found.folder.size() > 1) continue;  // The root may be listed late.
+    const char* const option = hasmntopt(&entry, "addr");
+    const std::string address = option != nullptr ? option : "";
+    found = {entry.mnt_fsname, folder, entry.mnt_type,
+             address.substr(0, address.find(',')).substr(address.find('=') + 1)};
+  }
+  return found;
+}
+
+// From "server:/path" or "//server/path". Both are empty for any other source.
+std::pair<std::string, std::string> split_source(const std::string& source) {
+  if (const size_t colon = source.find(":/"); colon != std::string::npos)
+    return {source.substr(0, colon), source.substr(colon + 1)};
+  const size_t slash = source.find('/', 2);
+  if (!source.starts_with("//") || slash == std::string::npos) return {};
+  return {source.substr(2, slash - 2), source.substr(slash)};
+}
+
+// A server can have many names and addresses, so the identity has none of them.
+Storage storage_on_server(const Mount& mount, const std::string& file, ino_t inode) {
+  const auto [server, folder] = split_source(mount.source);
+  Storage storage{.dated = mount.kind.starts_with("nfs"),
+                  .arrays = {{server.empty() ? mount.folder : server, mount.address}}};
+  storage.arrays.front().erase("");
+  if (server.empty() || inode == 0) return storage;
+  const fs::path on_server = folder + "/" + file.substr(mount.folder.size());
+  storage.identity = fmt::format("{} inode {}", on_server.lexically_normal().native(), inode);
+  return storage;
+}
+
+bool is_from_server(const std::string& kind) {
+  const std::set<std::string> kinds{"nfs",  "nfs4", "cifs",   "smb3",     "ceph",
+                                    "gpfs", "9p",   "lustre", "virtiofs", "fuse"};
+  return kinds.contains(kind.substr(0, kind.find('.')));
+}
+
+// Unset if the path has none.
+std::optional<fs::path> follow_first_link(const fs::path& path) {
+  fs::path start;
+  for (const fs::path& part : path) {
+    std::error_code no_link;
+    const fs::path target = read_symlink(start /= part, no_link);
+    if (no_link) continue;
+    const fs::path followed = start.parent_path() / target;
+    return (start == path ? followed : followed / path.lexically_relative(start))
+        .lexically_normal();
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::vector<Storage::Array> arrays_of(const std::string& path, const fs::path& root) {
+  constexpr int kMostLinks = 40;
+  std::optional<fs::path> next = fs::path(path).lexically_normal();
+  for (int links = 0; next && links < kMostLinks; ++links, next = follow_first_link(*next)) {
+    const Mount mount = mount_of(*next, root);
+    if (is_from_server(mount.kind)) return storage_on_server(mount, *next, 0).arrays;
+  }
+  return storage_of(path, root).arrays;
+}
+
+Storage storage_of_device(const fs::path& device) {
+  return {.identity = identity_of_device(device), .arrays = arrays_under(device)};
+}
+
+Storage storage_of(const std::string& path, const fs::path& root) {
+  struct stat status{};
+  const bool seen = stat(path.c_str(), &status) == 0;
+  if (seen && S_ISBLK(status.st_mode)) return storage_of_node(status, root);
+  const std::string file = resolved(path);
+  const Mount mount = mount_of(file, root);
+  if (is_from_server(mount.kind)) return storage_on_server(mount, file, status.st_ino);
+  if (mount.kind != "gfs2" && mount.kind != "ocfs2") return {.local = true, .dated = true};
+
+  struct stat node{};
+  Storage storage =
+      stat(mount.source.c_str(), &node) == 0 ? storage_of_node(node, root) : Storage();
+  storage.identity = seen && !storage.identity.empty()
+                         ? fmt::format("{} inode {}", storage.identity, status.st_ino)
+                         : "";
+  return storage;
+}
+
+}  // namespace tenure::libvirt

@@ -1,0 +1,33 @@
+#pragma once
+
+// Where an image really lies, whichever path leads to it. It is all read from this host's kernel.
+
+#include <filesystem>
+#include <set>
+#include <string>
+#include <vector>
+
+namespace tenure::libvirt {
+
+struct Storage {
+  // Each name by which this host knows one array or server: its targets and its addresses.
+  using Array = std::set<std::string>;
+
+  // A file in a filesystem that only this host has mounted. QEMU's own locks guard it.
+  bool local = false;
+  // Whether every write changes its modification time, whichever host makes it.
+  bool dated = false;
+  // The same on every host and by every path, such as a WWID. Empty if it has nothing of the kind.
+  std::string identity;
+  // One for each part that lies across a network.
+  std::vector<Array> arrays;
+};
+
+// /proc and /sys are looked for under `root`.
+Storage storage_of(const std::string& path, const std::filesystem::path& root);
+// Only its arrays. It asks nothing of a file server, which may be down.
+std::vector<Storage::Array> arrays_of(const std::string& path, const std::filesystem::path& root);
+// `device` is a folder in sysfs, such as /sys/dev/block/254:0.
+Storage storage_of_device(const std::filesystem::path& device);
+
+}  // namespace tenure::libvirt

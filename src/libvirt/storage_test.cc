@@ -1,0 +1,106 @@
+#include "libvirt/storage.h"
+
+#include <gtest/gtest.h>
+
+#include "base/test_folder.h"
+#include "platform/disks/test_sysfs.h"
+
+namespace tenure::libvirt {
+namespace {
+
+using Arrays = std::vector<Storage::Array>;
+
+class StorageTest : public testing::Test {
+ protected:
+  Storage of(const std::string& device) const {
+    return storage_of_device(sys_ / ("block/" + device));
+  }
+
+  void add_scsi(const std::string& name, const std::string& wwid,
+                const std::string& transport) const {
+    const std::string lun = transport + "/target/" + name;
+    sys_.put(lun + "/wwid", wwid);
+    sys_.put(lun + "/state", "running");
+    sys_.link("block/" + name + "/device", lun);
+  }
+
+  void add_iscsi(const std::string& name, const std::string& wwid, const std::string& target,
+                 const std::string& address) const {
+    const std::string session = "session-" + name;
+    add_scsi(name, wwid, session);
+    sys_.put(session + "/iscsi_session/" + session + "/targetname", target);
+    sys_.put(session + "/connection1:0/iscsi_connection/connection1:0/persistent_address", address);
+  }
+
+  void add_dm(const std::string& name, const std::string& uuid,
+              const std::vector<std::string>& below) const {
+    sys_.put("block/" + name + "/dm/uuid", uuid);
+    for (const std::string& slave : below)
+      sys_.link(fmt::format("block/{}/slaves/{}", name, slave), "block/" + slave);
+  }
+
+  TempFolder folder_;
+  TestSysfs sys_{folder_.path()};
+};
+
+TEST_F(StorageTest, AMultipathDeviceAndEachOfItsPathsAreOneImage) {
+  add_iscsi("sda", "naa.6001", "iqn.a", "10.0.1.1");
+  add_iscsi("sdb", "naa.6001", "iqn.a", "10.0.2.1");
+  add_dm("dm-0", "mpath-36001", {"sda", "sdb"});
+  for (const char* device : {"sda", "sdb", "dm-0"}) EXPECT_EQ(of(device).identity, "naa.6001");
+  EXPECT_EQ(of("dm-0").arrays, (Arrays{{"iqn.a", "10.0.1.1", "10.0.2.1"}}));
+
+  add_dm("dm-1", "part2-mpath-36001", {"dm-0"});
+  sys_.put("block/sda/sda2/partition", "2");
+  EXPECT_EQ(of("dm-1").identity, "naa.6001 part 2");
+  EXPECT_EQ(of("sda/sda2").identity, "naa.6001 part 2");
+}
+
+TEST_F(StorageTest, ALogicalVolumeHasItsOwnIdentityAndTheArrayOfEachLun) {
+  add_iscsi("sda", "naa.6001", "iqn.a", "10.0.1.1");
+  add_scsi("sdb", "naa.6002", "rport-1:0-0");
+  sys_.put("rport-1:0-0/fc_remote_ports/rport-1:0-0/node_name", "0x5001");
+  add_dm("dm-0", "LVM-abc", {"sda", "sdb"});
+  EXPECT_EQ(of("dm-0").identity, "LVM-abc");
+  EXPECT_EQ(of("dm-0").arrays, (Arrays{{"iqn.a", "10.0.1.1"}, {"0x5001"}}));
+}
+
+TEST_F(StorageTest, NvmeIsOnAnArrayOnlyOverAFabric) {
+  sys_.add_nvme_path(0);
+  sys_.put("block/nvme0n1/wwid", "uuid.1");
+  sys_.put("nvme/nvme0/subsysnqn", "nqn.a");
+  sys_.put("nvme/nvme0/address", "0000:01:00.0");
+  EXPECT_EQ(of("nvme0n1").identity, "uuid.1");
+  EXPECT_EQ(of("nvme0n1").arrays, Arrays());
+  sys_.put("nvme/nvme0/address", "traddr=10.0.1.1,trsvcid=4420,src_addr=10.0.1.2");
+  EXPECT_EQ(of("nvme0n1").arrays, (Arrays{{"nqn.a", "10.0.1.1"}}));
+}
+
+TEST_F(StorageTest, AFileOnAServerIsOneImageHoweverItIsMounted) {
+  sys_.put("mnt/a b/vm.img", "");
+  const auto mounted = [&](const std::string& source, const std::string& at, const char* kind) {
+    sys_.put("proc/self/mounts",
+             fmt::format("{} {} {} rw,clientaddr=10.0.1.2,addr=10.0.1.1,hard 0 0\n"
+                         "/dev/sda / ext4 rw 0 0",
+                         source, (sys_ / at).native(), kind));
+    return storage_of(sys_ / "mnt/a b/vm.img", folder_.path());
+  };
+  const Storage whole = mounted("filer:/vms", "mnt", "nfs4");
+  EXPECT_TRUE(whole.identity.starts_with("/vms/a b/vm.img inode "));
+  EXPECT_EQ(whole.arrays, (Arrays{{"filer", "10.0.1.1"}}));
+  EXPECT_EQ(mounted(R"(10.0.2.1:/vms/a\040b/)", R"(mnt/a\040b)", "nfs").identity, whole.identity);
+  EXPECT_NE(mounted("filer:/clone", "mnt", "nfs4").identity, whole.identity);
+  EXPECT_TRUE(mounted("filer:/vms", "mnt/a", "nfs4").local);
+  EXPECT_FALSE(mounted("//filer/vms", "mnt", "cifs").dated);
+}
+
+// Here the server's folder is missing, so any look inside it would fail.
+TEST_F(StorageTest, AFilesServerIsFoundWithoutAskingIt) {
+  sys_.put("proc/self/mounts", fmt::format("filer:/locks {} nfs rw 0 0", (sys_ / "mnt").native()));
+  sys_.link("etc/folder", "mnt/tenure");
+  create_symlink("folder/disk", sys_ / "etc/disk");
+  EXPECT_EQ(arrays_of(sys_ / "etc/disk", folder_.path()), (Arrays{{"filer"}}));
+}
+
+}  // namespace
+}  // namespace tenure::libvirt

@@ -1,0 +1,31 @@
+#pragma once
+
+// System calls that can stick in the kernel, made by another process.
+//
+// The kernel gives up no request to a block device, and a process can neither die nor exec while a
+// thread waits for one. So each calling thread has a *deputy*: a small process that shares our
+// memory, has no file open between calls, and ends with its thread or once its last call returns.
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+namespace tenure {
+
+// Does syscall(number, file, arguments...). The thread must block all signals.
+//
+// If the machine has no room for another process, the thread makes the call itself.
+long call_by_deputy(long number, int file, std::array<long, 3> arguments);
+
+// A pwrite in the same way. `token` stays open for as long as the kernel has the write, whichever
+// processes end first.
+//
+// It uses AIO if it can. With O_DSYNC, that sends a block device one write with FUA, where pwrite
+// would add a flush. Linux sends a device one flush at a time, so a flush that took a hung path
+// would hold up the writes on every other.
+long write_by_deputy(int file, std::span<const uint8_t> data, uint64_t offset, int token);
+
+// Collects the deputies and other children that an exec has left. Call it before starting any.
+void reap_inherited_children();
+
+}  // namespace tenure

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+
+#include "base/result.h"
+#include "platform/file_descriptor.h"
+
+namespace tenure {
+
+// Shows a daemon's successors whether the kernel still has one of its writes to a disk.
+//
+// The token is a lock on one byte of a file that they all inherit. It goes to the deputy with each
+// write, and a lock lasts for as long as any process has it open.
+class WriteToken {
+ public:
+  static Result<std::shared_ptr<const WriteToken>> make(int inherited_file, size_t place);
+  WriteToken(FileDescriptor file, size_t place) : file_(std::move(file)), place_(place) {}
+
+  int fd() const { return file_.get(); }
+  // Whether an earlier daemon's token for this disk is still open.
+  bool has_orphans() const;
+
+ private:
+  FileDescriptor file_;
+  size_t place_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,39 @@
+#include "protocol/hosts/canvass.h"
+
+#include "base/in_quotes.h"
+#include "protocol/hosts/rings.h"
+
+namespace tenure {
+
+Task<std::optional<std::string>> Canvass::ask(std::vector<HostId> ids) {
+  for (awaited_ = std::move(ids); !awaited_.empty();) {
+    Ranges ranges;
+    add_rings(add_notices(ranges, disks_.layout(), awaited_), disks_.layout(), awaited_);
+    const Time asked = (co_await roster_.read(ranges, From::kMajority)).started();
+    for (const HostId id : awaited_) {
+      if (has_answered(id) && roster_.pulse(id).acknowledged[place_]) co_return name_of(id);
+    }
+    std::erase_if(awaited_, [&](HostId id) {
+      return has_answered(id) || has_ended(id) || roster_.silence(id, asked) > patience_;
+    });
+    if (!awaited_.empty()) co_await disks_.scheduler().sleep(disks_.timers().renew / 4);
+  }
+  co_return std::nullopt;
+}
+
+std::string Canvass::awaited() const {
+  return awaited_.empty() ? "the other disks" : name_of(awaited_[0]);
+}
+
+// A pulse tells of the one before it, which must also be later than the first that was seen.
+bool Canvass::has_answered(HostId id) {
+  const Stamp now = roster_.pulse(id).stamp;
+  const Stamp first = first_seen_.try_emplace(id, now).first->second;
+  return now > Stamp{first.epoch, first.version + 1} && now.version > 0;
+}
+
+std::string Canvass::name_of(HostId id) const {
+  return "host " + in_quotes(roster_.record(id).host_name);
+}
+
+}  // namespace tenure

@@ -1,0 +1,122 @@
+"""A daemon can crash or restart while the kernel will not give back one of its writes.
+
+The write is stuck in a loop device whose file system is frozen, which would hold up any sync.
+"""
+
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, descriptors, eventually, running
+from test_paths import attach, needs_loop_devices  # noqa: F401
+from test_restart import resume, resumptions
+
+pytestmark = needs_loop_devices
+
+
+class Freezer:
+    def __init__(self, folder):
+        self.folder = folder
+        self.frozen = False
+
+    def set(self, frozen):
+        if frozen != self.frozen:
+            subprocess.run(["fsfreeze", "-f" if frozen else "-u", self.folder], check=True)
+        self.frozen = frozen
+
+
+@pytest.fixture
+def freezer(cluster, attach):  # noqa: F811
+    """Makes disk 0 a block device that can be frozen."""
+    volume, folder = cluster.folder / "volume", cluster.folder / "mount"
+    folder.mkdir()
+    subprocess.run(["mke2fs", "-q", "-t", "ext4", volume, "64M"], check=True)
+    subprocess.run(["mount", "-o", "loop", volume, folder], check=True)
+    subprocess.run(["fallocate", "-l", "32M", folder / "disk"], check=True)
+    cluster.disks[0] = attach(folder / "disk", 512)
+    freezer = Freezer(folder)
+    yield freezer
+    freezer.set(False)
+    subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+@pytest.fixture
+def stuck(cluster, freezer):
+    """A host with a write stuck on disk 0, and the holder of its lease."""
+    cluster.format()
+    [host] = cluster.join("alpha")
+    eventually(lambda: host.status()["health"] == "healthy")
+    freezer.set(True)
+    holder = host.hold("vm")
+    writes = Path("/sys/block", Path(cluster.disks[0]).name, "inflight")
+    eventually(lambda: int(writes.read_text().split()[1]))
+    return host, holder
+
+
+def crash(host):
+    host.daemon.kill()
+    host.daemon.wait(PATIENCE)
+
+
+def crash_with_its_deputies(host):
+    """An idle one ends last, so it is that one which is left to wait for the write."""
+    host.daemon.send_signal(signal.SIGSTOP)
+    time.sleep(1)
+    children = subprocess.check_output(["ps", "-o", "pid=", "--ppid", str(host.daemon.pid)])
+    deputies = [host.cluster.adopt(pid) for pid in children.split()]
+    idle = [pid for pid in deputies if len(descriptors(pid)) == 1 and running(pid)]
+    os.kill(idle[0], signal.SIGSTOP)
+    eventually(lambda: "(stopped)" in Path(f"/proc/{idle[0]}/status").read_text())
+    others = [pid for pid in deputies if pid != idle[0]]
+    for pid in others:
+        os.kill(pid, signal.SIGKILL)
+    eventually(lambda: not any(map(running, others)))
+    crash(host)
+    os.kill(idle[0], signal.SIGKILL)
+
+
+@pytest.mark.parametrize("crashes", [1, 2])
+def test_a_crashed_daemon_is_resumed(
+        stuck, freezer, crashes):
+    host, holder = stuck
+    for _ in range(crashes):
+        crash(host)
+        resume(host)
+    assert host.log().count("still in the kernel, so disk 0") == crashes
+    assert holder.communicate(timeout=PATIENCE) == ("", "")
+    freezer.set(False)
+    assert host.tenure("leave").returncode == 0
+    assert host.device_state.read_text() == "inactive\n"
+
+
+@pytest.mark.parametrize("end", [crash, crash_with_its_deputies])
+def test_a_successor_with_no_write_of_its_own_stays_armed_for_the_stuck_one(
+        cluster, stuck, freezer, end):
+    host, holder = stuck
+    end(host)
+    resume(host, disks=["/no/such/disk", *cluster.disks[1:]])
+    assert holder.communicate(timeout=PATIENCE) == ("", "")
+    leaving = host.start_tenure("leave")
+    time.sleep(2 * WRONG_RELEASE_SHOWS)
+    assert host.device_state.read_text() == "active\n"
+    freezer.set(False)
+    assert leaving.wait(PATIENCE) == 0
+    assert host.device_state.read_text() == "inactive\n"
+
+
+def test_a_restart_goes_ahead_and_leaves_no_zombie(stuck, freezer):
+    def zombies():
+        return "Z" in subprocess.run(["ps", "-o", "state=", "--ppid", str(host.daemon.pid)],
+                                     capture_output=True, text=True).stdout
+
+    host, holder = stuck
+    done = host.tenure("restart")
+    assert done.returncode == 0, done.stderr
+    assert resumptions(host) == 1
+    freezer.set(False)
+    eventually(lambda: host.status()["health"] == "healthy" and not zombies())
+    assert holder.communicate(timeout=PATIENCE) == ("", "")

@@ -1,0 +1,93 @@
+"""A stalled device or file system holds up only the holders that can have written to it."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+from small_cluster import PATIENCE, eventually
+from test_late_writes import WRITERS, image, kill_writer, start_writing, turn  # noqa: F401
+from test_users import needs_root
+
+pytestmark = needs_root
+
+
+@pytest.fixture
+def healthy(cluster):
+    """A loop device that answers."""
+    (cluster.folder / "healthy").write_bytes(bytes(1 << 20))
+    path = subprocess.check_output(["losetup", "--find", "--show", cluster.folder / "healthy"],
+                                   text=True).strip()
+    with open(path, "rb"):
+        subprocess.run(["losetup", "--detach", path], check=True)
+        yield path
+
+
+@pytest.mark.parametrize("target", ["file", "device"])
+def test_a_stalled_device_holds_up_no_holder_that_wrote_elsewhere(
+        cluster, hosts, image, healthy, python, target):  # noqa: F811
+    alpha, beta = hosts
+    kill_writer(alpha, [*WRITERS["cache"], image.path])
+    eventually(image.asked)
+    path = healthy if target == "device" else cluster.folder / "log"
+
+    run = alpha.start_tenure("run", "other", "--", "dd", "if=/dev/zero", f"of={path}", "count=1")
+    assert run.wait(PATIENCE) == 0 and beta.gets("other")
+
+    program = python(alpha, """
+with client.acquire("other"), open(sys.argv[1], "r+b") as file:
+    file.write(b"x")
+""", path)
+    assert program.wait(PATIENCE) == 0 and beta.gets("other")
+    assert not image.written()
+
+
+@pytest.fixture
+def file_system(cluster, image):  # noqa: F811
+    """Makes ext4 on the image. The result mounts it, and returns a file there."""
+    folder = cluster.folder / "ext4"
+    folder.mkdir()
+
+    image.resume()
+    subprocess.run(["mkfs.ext4", "-qF", "-O", "^has_journal", image.path], check=True)
+
+    def mount():
+        subprocess.run(["mount", image.path, folder], check=True)
+        (folder / "file").write_text("x")
+        # Linux counts no write to a page that is dirty already.
+        subprocess.run(["sync", "--file-system", folder], check=True)
+        return folder / "file"
+
+    yield mount
+    image.resume()
+    subprocess.run(["umount", folder], check=True)
+
+
+def test_a_stalled_file_system_of_the_hosts_holds_up_no_killed_holder(
+        hosts, image, file_system):  # noqa: F811
+    alpha, beta = hosts
+    file = file_system()
+    assert alpha.tenure("restart").returncode == 0
+    with open(file, "a") as unrelated:
+        unrelated.write("x")
+    image.stall()  # Only now, as any call there could hang behind a stalled write.
+    holder = alpha.hold("vm")
+    holder.kill()
+    os.kill(holder.command, signal.SIGKILL)
+    assert beta.gets("vm", wait=PATIENCE) and not image.written()
+
+
+def test_a_file_system_that_was_mounted_under_the_lease_is_written_back(
+        hosts, image, file_system):  # noqa: F811
+    alpha, beta = hosts
+    time.sleep(0.1)  # So that the clock of file times shows mkfs as earlier than the grant.
+    write = "import os; print(os.getpid(), flush=True); open(input(), 'a').write('x')"
+    run, _ = start_writing(alpha, [sys.executable, "-c", write])
+    file = file_system()
+    image.stall()
+    print(file, file=run.stdin, flush=True)
+    assert not beta.gets("vm", wait=2) and not image.written()
+    image.resume()
+    assert beta.gets("vm", wait=PATIENCE) and image.written()

@@ -1,0 +1,63 @@
+"""Shared block devices. Each host has a loop device of its own, and so its own page cache."""
+
+import os
+import subprocess
+
+from images import boot_sector
+
+
+class Lun:
+    """Two links in each host's /dev lead to it, as multipath's and udev's do."""
+
+    def __init__(self, folder, hosts, name, size=16 << 20, target=None):
+        """With a `target`, sysfs shows it as a LUN of that iSCSI target."""
+        self.path = f"/dev/mapper/{name}"
+        self.other_path = f"/dev/disk/by-id/wwn-{name}"
+        self.boot_sector = boot_sector(folder)
+        self._file = folder / f"{name}.lun"
+        self._file.write_bytes(self.boot_sector)
+        os.truncate(self._file, size)
+        self._name = name
+        self._target = target
+        self._open = []
+        self._devices = {host: self.reach_by_a_new_device(host) for host in hosts}
+
+    def reach_by_a_new_device(self, host):
+        """The device stays open, as udev or multipath may keep it, and goes when it is closed."""
+        attach = ["losetup", "--find", "--show", self._file]
+        node = subprocess.check_output(attach, text=True).strip()
+        device = os.open(node, os.O_RDWR | os.O_SYNC)
+        self._open.append(device)
+        subprocess.run(["losetup", "--detach", node], check=True)
+        number = os.fstat(device).st_rdev
+        session = f"/run/sys/{number}/session1"
+        host.shell(f"""
+            mknod -m 666 {node} b {os.major(number)} {os.minor(number)}
+            mkdir -p /dev/mapper /dev/disk/by-id
+            mkdir -p {session}/target/lun {session}/iscsi_session/session1
+            ln -sf {node} {self.path}
+            ln -sf {node} {self.other_path}
+            echo naa.{self._name} >{session}/target/lun/wwid
+            echo running >{session}/target/lun/state
+            echo {self._target or ""} >{session}/iscsi_session/session1/targetname
+            mount -t tmpfs none /sys/block/{os.path.basename(node)}/
+            ln -s {session}/target/lun /sys/block/{os.path.basename(node)}/device""")
+        return device
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for device in self._open:
+            os.close(device)
+
+    def read(self, host, offset):
+        """A sector, through that host's cache."""
+        return os.pread(self._devices[host], 512, offset)
+
+    def write(self, host, offset, data):
+        os.pwrite(self._devices[host], data, offset)
+
+    def disk(self, target="vda", extra="", path=None, cache="cache='none'"):
+        return (f"<disk type='block'><driver name='qemu' type='raw' {cache}/>"
+                f"<source dev='{path or self.path}'/><target dev='{target}'/>{extra}</disk>")

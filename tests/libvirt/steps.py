@@ -1,0 +1,97 @@
+"""What the stories do with their guests, and what they expect to be told."""
+
+import contextlib
+import hashlib
+import socket
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+from lab import wait_until
+
+REFUSED = "Failed to acquire lock: Tenure: "
+HELD_BY = REFUSED + 'lease "guests/vm": held by host'
+KEPT_BY = REFUSED + 'lease "guests/vm": kept for a handover by host'
+MOVED_ON = "the lease has moved on"
+FAULTS = [("slow", dict(disks=[0, 1, 2], latency_ms=50, jitter_ms=50)),
+          ("stall", dict(disks=[0])),
+          ("cut", dict(hosts=[0], disks=[1], mode="lose_replies")),
+          ("cut", dict(hosts=[1], disks=[2], mode="error")),
+          ("stall", dict(disks=[0, 1, 2])),
+          ("freeze_host", dict(hosts=[1], only="daemon"))]
+
+
+def automatic_key(path):
+    return hashlib.md5(path.encode()).hexdigest()
+
+
+def automatic_lease(path):
+    return f"__LIBVIRT__DISKS__/{automatic_key(path)}"
+
+
+def await_free(host, name):
+    wait_until(lambda: host.lease(name)["holder"] is None, "the lease to be free")
+
+
+def start(site, host, xml=None):
+    host.virsh("create", xml=xml or site.vm)
+    site.boot.await_writes(host)
+
+
+def migration(destination, *options):
+    """--unsafe, because libvirt cannot tell that the images are shared."""
+    with socket.create_server(("127.0.0.1", 0)) as unused:
+        port = unused.getsockname()[1]
+    return ["migrate", "vm", destination.uri, "--unsafe", "--migrateuri",
+            f"tcp://127.0.0.1:{port}", *(options or ["--live"])]
+
+
+def await_holder(site, host, name="guests/vm"):
+    host_id = site.lab.host(host.number)["host_id"]
+    wait_until(lambda: (host.lease(name)["holder"] or {}).get("host_id") == host_id,
+               f"{host.name} to take the lease")
+
+
+@contextlib.contextmanager
+def always_starting(site, host):
+    """The host tries to start the guest throughout the block, and Tenure must refuse each try."""
+    def insist():
+        refusals = []
+        while not refusals or not over.is_set():
+            refusals.append(host.refusal("create", xml=site.vm))
+        return refusals
+
+    over = Event()
+    with ThreadPoolExecutor() as pool:
+        tries = pool.submit(insist)
+        wait_until(lambda: host.has_qemu("vm"), "the first try")
+        try:
+            yield
+        finally:
+            over.set()
+    assert [refusal for refusal in tries.result() if REFUSED not in refusal] == []
+
+
+def add_load(site):
+    # The lab's own clients pass 300 leases from host to host, and the lab checks their history.
+    for _ in range(20):
+        site.lab.do("acquire", hosts=[0, 1, 2], leases=[f"load-{n}" for n in range(300)], wait=120,
+                    hold=0.7, write_every=0.2)
+
+
+def snapshot(site, host):
+    overlay = "/var/lib/overlay.qcow2"
+    subprocess.run(["qemu-img", "create", "-qu", "-f", "qcow2", "-F", "raw", "-b", site.boot.path,
+                    host.file(overlay), "16M"], check=True)
+    host.file(overlay).chmod(0o666)
+    host.virsh("snapshot-create-as", "vm", "--disk-only", "--no-metadata", "--reuse-external",
+               "--diskspec", f"vda,file={overlay}")
+    return overlay
+
+
+def reboot(site, host):
+    with subprocess.Popen(["virsh", "-c", host.uri, "event", "vm", "reboot", "--timeout", "60"],
+                          stdout=subprocess.PIPE, text=True) as events:
+        wait_until(lambda: host.virsh("reboot", "vm") and events.poll() is not None, "the reboot")
+        assert "event 'reboot'" in events.stdout.read()
+    site.boot.await_writes(host)

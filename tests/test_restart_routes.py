@@ -1,0 +1,81 @@
+"""A daemon that takes over reaches its disks, whatever has become of their names."""
+
+import os
+import socket
+import subprocess
+
+import pytest
+
+from small_cluster import PATIENCE, Host, eventually
+from test_restart import kill_daemon, notebook_of, resume, resumptions
+
+# It gives the daemon a hosts file of its own, and no name server.
+WITH_HOSTS = 'mount --bind "$0" /etc/nsswitch.conf && mount --bind "$1" /etc/hosts && shift && ' \
+             'exec "$@"'
+
+
+def serve_on_tcp(cluster, name):
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        port = free.getsockname()[1]
+    pid_file = cluster.folder / f"{name}.tcp"
+    cluster.start("nbdkit", "-f", "--threads=1", "-i", "127.0.0.1", "-p", port, "-P", pid_file,
+                  "file", cluster.folder / name)
+    eventually(pid_file.exists)
+    return port
+
+
+@pytest.fixture
+def named(cluster):
+    """A host whose disks are on a server that it knows by name."""
+    if subprocess.run(["unshare", "--mount", "true"]).returncode != 0:
+        pytest.skip("needs the right to mount")
+    cluster.format()
+    cluster.disks = [f"nbd://array.test:{serve_on_tcp(cluster, f'disk{n}')}" for n in range(3)]
+    host = Host(cluster, "alpha")
+    switch, host.names = host.folder / "nsswitch.conf", host.folder / "hosts"
+    switch.write_text("hosts: files\n")
+    host.names.write_text("127.0.0.1 array.test\n")
+    host.under = ["unshare", "--mount", "sh", "-c", WITH_HOSTS, switch, host.names]
+    host.start_daemon(under=host.under)
+    eventually(lambda: host.event("joined"))
+    return host
+
+
+def forget(names):
+    names.write_text("")
+
+
+def mislead(names):
+    names.write_text("127.0.0.2 array.test\n")
+
+
+def hang(names):
+    names.unlink()
+    os.mkfifo(names)
+
+
+@pytest.mark.parametrize("spoil", [forget, mislead, hang])
+def test_a_crashed_daemon_needs_no_name_server(named, spoil):
+    holder = named.hold("vm")
+    spoil(named.names)
+    for _ in range(2):
+        kill_daemon(named)
+        resume(named, under=named.under)
+    assert holder.communicate(timeout=PATIENCE) == ("", "")
+
+
+@pytest.mark.parametrize("spoil", [forget, hang])
+def test_a_new_address_that_does_not_resolve_leaves_the_old_route(cluster, named, spoil):
+    holder = named.hold("vm")
+    kill_daemon(named)
+    spoil(named.names)
+    resume(named, under=named.under, disks=[d.replace("array", "other") for d in cluster.disks])
+    assert named.log().count("keeping nbd://127.0.0.1:") == 3
+    assert holder.communicate(timeout=PATIENCE) == ("", "")
+
+
+def test_a_reload_looks_the_name_up_again(named):
+    named.names.write_text("127.0.0.3 array.test\n127.0.0.1 array.test\n")
+    assert named.tenure("restart").returncode == 0
+    assert resumptions(named) == 1
+    assert b"nbd://127.0.0.3:" in notebook_of(named).read_bytes()

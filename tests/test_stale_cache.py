@@ -1,0 +1,43 @@
+"""A holder must not read what its host cached before another host had the lease."""
+
+import subprocess
+
+import pytest
+from test_users import needs_root
+
+pytestmark = needs_root
+
+
+@pytest.fixture
+def stale(cluster):
+    """A loop device whose cache says "old", while its storage says "new"."""
+    store = cluster.folder / "store"
+    store.write_bytes(b"old".ljust(1 << 20))
+    made = subprocess.run(["losetup", "--find", "--show", store], capture_output=True, text=True)
+    if made.returncode != 0:
+        pytest.skip("needs the right to use loop devices")
+    path = made.stdout.strip()
+    # The last close of a device would drop its cache.
+    with open(path, "rb", buffering=0) as keeper:
+        subprocess.run(["losetup", "--detach", path], check=True)
+        assert keeper.read(3) == b"old"
+        with open(store, "r+b") as other_host:
+            other_host.write(b"new")
+        yield path
+
+
+@pytest.mark.parametrize("words", [
+    ["vm", "--", "head", "-c3", "{}"],
+    ["vm", "--", "dd", "if={}", "bs=3", "count=1"],
+    ["--shared", "vm", "--", "sh", "-c", "head -c3 <{};"],
+], ids=["word", "option", "script"])
+def test_a_command_reads_the_device_that_it_names_afresh(hosts, stale, words):
+    assert hosts[0].tenure("run", *[word.format(stale) for word in words]).stdout == "new"
+
+
+def test_a_lease_that_is_named_for_a_device_drops_its_cache(hosts, stale, python):
+    program = python(hosts[0], """
+with client.acquire(sys.argv[1]), open(sys.argv[1]) as image:
+    print(image.read(3))
+""", stale)
+    assert program.stdout.readline() == "new\n"

@@ -1,0 +1,187 @@
+// The whole fleet waits for a dead host's leases. The losers must leave the disks to the winners,
+// and then watch those cheaply.
+
+#include "protocol/layout/entry.h"
+#include "protocol/layout/notices.h"
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+using Calls = std::vector<const Story::Call*>;
+
+constexpr Duration kLongWait = 10min;
+
+class Storm : public Stage {
+ public:
+  Storm(Setup setup, int leases) : Stage(setup) {
+    for (int lease = 0; lease < leases; ++lease) {
+      names.push_back(fmt::format("vm-{}", lease));
+      acquire(kHolder, names.back());
+    }
+  }
+
+  Calls race(HostNumber first, HostNumber end) {
+    Calls calls;
+    for (HostNumber host = first; host < end; ++host) {
+      for (const std::string& name : names) calls.push_back(&ask(host, name, kLongWait));
+    }
+    return calls;
+  }
+
+  // Kills the host just after a renewal. Returns how long it took for so many calls to be granted.
+  Duration fail_over(HostNumber host, const Calls& calls, size_t grants) {
+    wait_for_renewal(host);
+    kill_host(host);
+    const Instant died = now();
+    const auto is_new = [&](const Call* call) { return call->granted() && call->returned > died; };
+    world.run_until([&] { return std::cmp_equal(std::ranges::count_if(calls, is_new), grants); },
+                    2min, 100ms);
+    return now() - died;
+  }
+
+  bool reached(const std::string& branch) { return world.context().reached.contains(branch); }
+
+  std::vector<std::string> names;
+};
+
+TEST(Storm, OnNarrowDisksTheWinnersDoNotWaitForTheLosers) {
+  Storm storm({.hosts = 150}, 150);
+  const Calls calls = storm.race(1, 150);
+  storm.wait(10s);
+  storm.slow({kA, kB, kC}, {.iops = 900, .mib_s = 18}, kForGood);
+
+  EXPECT_LT(storm.fail_over(kHolder, calls, 150), 49s);
+  EXPECT_EQ(storm.resets(), 0);
+}
+
+class OverloadedStorm : public testing::TestWithParam<disk::QueuePolicy> {};
+
+// Each host has a backlog of other ballots, which keep a winner's claim waiting for seconds.
+TEST_P(OverloadedStorm, OtherAcquiresGiveWayToIt) {
+  constexpr uint32_t kHosts = 100;
+  Storm storm({.hosts = kHosts, .queue = GetParam()}, 20);
+  const Calls calls = storm.race(1, kHosts);
+  storm.wait(5s);
+  storm.slow({kA, kB, kC}, {.iops = 625, .mib_s = 3}, kForGood);
+  storm.wait_for_renewal(kHolder);
+  storm.kill_host(kHolder);
+  for (HostNumber turn = 0; turn < 55 * 200; ++turn) {
+    storm.ask(1 + turn % (kHosts - 1), {.lease = fmt::format("job-{}", turn), .hold = 10ms});
+    storm.wait(5ms);
+  }
+
+  EXPECT_EQ(std::ranges::count_if(calls, &Story::Call::granted), 20);
+  EXPECT_EQ(storm.resets(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Queues, OverloadedStorm,
+                         testing::Values(disk::QueuePolicy::kFifo, disk::QueuePolicy::kFair,
+                                         disk::QueuePolicy::kRandom, disk::QueuePolicy::kTwoLane));
+
+// Hosts that load a slow disk need several seconds to hear of it.
+TEST(Storm, IsAnnouncedLongBeforeTheExpiry) {
+  Storm storm({}, 1);
+  storm.acquire(kRival, "other");
+  storm.slow({kA, kB, kC}, {.latency = 200ms}, kForGood);
+  const auto announced = [&] {
+    const Buffer marks = storm.contents(kA).read(storm.layout().marks(), 1);
+    return decode_marks(sector_at(*marks, 0)).takeover_until != 0;
+  };
+  storm.wait_for_renewal(kHolder);
+  storm.kill_host(kHolder);
+  storm.wait(20s);
+  EXPECT_FALSE(announced());
+  storm.wait(7s);
+  EXPECT_TRUE(announced());
+}
+
+// The other is asked for while the takeover's claim is on its way to the disks.
+TEST(Storm, AHostsOtherBidsWaitForItsTakeover) {
+  Storm storm({}, 1);
+  const auto has_claimed = [&](std::string_view lease) {
+    const Buffer area = storm.contents(kA).read(storm.layout().area(*storm.id_of(kRival)), 1);
+    std::vector<Entry> entries;
+    decode_entries(sector_at(*area, 0), entries);
+    return std::ranges::any_of(entries, [&](const Entry& entry) {
+      return entry.lease == lease && entry.state == EntryState::kClaiming;
+    });
+  };
+  const Story::Call& takeover = *storm.race(kRival, kRival + 1).front();
+  storm.slow({kA, kB, kC}, {.latency = 100ms, .jitter = 0us}, kForGood);
+  storm.wait_for_renewal(kHolder);
+  storm.kill_host(kHolder);
+  storm.wait(40s);
+  ASSERT_TRUE(storm.world.run_until([&] { return has_claimed("vm-0"); }, 1min, 1ms));
+  const Story::Call& other = storm.ask(kRival, "other", kLongWait);
+  storm.wait(140ms);
+
+  EXPECT_FALSE(has_claimed("other"));
+  EXPECT_THAT(storm.await(takeover), granted());
+  EXPECT_THAT(storm.await(other), granted());
+}
+
+// Most of them are outranked by hosts that keep rewriting their records, but do not race.
+TEST(Storm, AFewRescuersOnABusyFleetDoNotTakeItForOne) {
+  constexpr uint32_t kHosts = 200;
+  Storm storm({.hosts = kHosts}, 75);
+  const Calls calls = storm.race(1, 4);
+  storm.wait_for_renewal(kHolder);
+  storm.kill_host(kHolder);
+  for (HostNumber turn = 0; turn < 47 * 100; ++turn) {
+    storm.ask(4 + turn % (kHosts - 4), {.lease = fmt::format("job-{}", turn), .hold = 10ms});
+    storm.wait(10ms);
+  }
+
+  EXPECT_EQ(std::ranges::count_if(calls, &Story::Call::granted), 75);
+  EXPECT_FALSE(storm.reached("front: let a storm pass"));
+}
+
+TEST(Storm, ALeaseThatOnlyOneHostWantsIsNotLostInIt) {
+  Storm storm({.hosts = 100}, 50);
+  Calls calls = storm.race(1, 100);
+  for (HostNumber host = 1; host < 20; ++host) {
+    storm.acquire(kHolder, fmt::format("own-{}", host));
+    calls.push_back(&storm.ask(host, fmt::format("own-{}", host), kLongWait));
+  }
+
+  EXPECT_LT(storm.fail_over(kHolder, calls, 50 + 19), 47s);
+  EXPECT_TRUE(storm.reached("front: let a storm pass"));
+}
+
+// There are more winners than a loser's turns can cover in a fence time.
+class AfterAStorm : public testing::Test {
+ protected:
+  static constexpr HostNumber kHosts = 200;
+  static constexpr size_t kLeases = 150;
+
+  void SetUp() override {
+    ASSERT_LT(storm.fail_over(kHolder, calls, kLeases), 47s);
+    storm.wait(10s);
+  }
+
+  Storm storm{{.hosts = kHosts}, kLeases};
+  const Calls calls = storm.race(1, kHosts);
+};
+
+TEST_F(AfterAStorm, TheLosersDoNotTakeTheWinnersForSilent) {
+  storm.world.context().reached.clear();
+  storm.wait(1min);
+  EXPECT_FALSE(storm.reached("vigil: judged for itself"));
+}
+
+TEST_F(AfterAStorm, TheLastLoserFollowsADeadWinnerOnTime) {
+  std::vector<HostNumber> idle;
+  std::vector<HostNumber> winners;
+  for (HostNumber host = 1; host < kHosts; ++host)
+    (storm.clients(host).holdings().empty() ? idle : winners).push_back(host);
+  for (const Story::Call* call : calls) {
+    if (!call->result && call->host != idle.front()) storm.clients(call->host).cancel(call->id);
+  }
+
+  for (const HostNumber winner : std::span(winners).first(3))
+    EXPECT_LT(storm.fail_over(winner, calls, storm.clients(winner).holdings().size()), 47s);
+}
+
+}  // namespace
+}  // namespace tenure::sim
