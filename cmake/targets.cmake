@@ -9,14 +9,16 @@ function(add_components root)
   endforeach()
 endfunction()
 
-# tenure_test(NAME SOURCES a_test.cc ... LIBRARIES lib ...)
+# tenure_test(NAME SOURCES a_test.cc ... LIBRARIES lib ... [WILL_FAIL])
+# With WILL_FAIL, each test shows an open bug, and ctest fails if it passes.
 function(tenure_test name)
-  cmake_parse_arguments(arg "" "" "SOURCES;LIBRARIES" ${ARGN})
+  cmake_parse_arguments(arg "WILL_FAIL" "" "SOURCES;LIBRARIES" ${ARGN})
   add_executable(${name} ${arg_SOURCES})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tools)
   target_link_libraries(${name} PRIVATE ${arg_LIBRARIES} GTest::gmock GTest::gtest_main)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+    PROPERTIES WILL_FAIL ${arg_WILL_FAIL})
 endfunction()
 
 # tenure_fuzzer(NAME SOURCES a_fuzz.cc LIBRARIES lib ...)
