@@ -1,5 +1,6 @@
 """ARCHITECTURE.md is true of the code: the order of its folders, and the names in its steps."""
 
+import collections
 import re
 
 from conftest import ROOT
@@ -46,3 +47,17 @@ def test_each_name_is_defined_in_the_file_that_it_links_to():
     links = re.findall(r"\[`([\w:]+)`\]\(([^)]+)\)", PAGE)
     assert len(links) > 50
     assert not [(name, path) for name, path in links if not defines(path, name)]
+
+
+def test_no_two_headers_define_the_same_class():
+    """They would share their symbols, and the linker would keep either."""
+    homes = collections.defaultdict(list)
+    for header in [*ROOT.glob("src/**/*.h"), *ROOT.glob("include/**/*.h")]:
+        namespace = None
+        for line in header.read_text().splitlines():
+            if opened := re.match(r"namespace ([\w:]+) {", line):
+                namespace = opened[1]
+            elif defined := re.match(r"(?:class|struct) (\w+)(?: final)?(?: : [^{]*)? {", line):
+                homes[namespace, defined[1]].append(str(header.relative_to(ROOT)))
+    assert len(homes) > 200
+    assert {name: files for name, files in homes.items() if len(files) > 1} == {}

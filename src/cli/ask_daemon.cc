@@ -2,7 +2,7 @@
 
 #include <poll.h>
 
-#include "client/channel.h"
+#include "client/daemon_link.h"
 
 namespace tenure::cli {
 namespace {
@@ -20,14 +20,14 @@ Patience up_to(int seconds) {
 // Counts polls, not the clock, so that time for which this process was frozen too is left out.
 Result<wire::Reply> converse(const std::string& socket, const wire::Request& request,
                              const Patience& patience) {
-  Channel channel;
-  const Result<> sent = channel.open(socket).and_then([&] { return channel.send(request); });
+  DaemonLink link;
+  const Result<> sent = link.open(socket).and_then([&] { return link.send(request); });
   if (!sent) return tl::make_unexpected(sent.error());
   int silent = 0;
   while (patience(silent)) {
-    pollfd ready{.fd = channel.fd(), .events = POLLIN};
+    pollfd ready{.fd = link.fd(), .events = POLLIN};
     if (poll(&ready, 1, 1000) == 0) ++silent;
-    auto reply = channel.receive();
+    auto reply = link.receive();
     if (!reply) return tl::make_unexpected(reply.error());
     if (*reply) return std::move(**reply);
   }

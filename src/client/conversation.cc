@@ -5,14 +5,14 @@
 namespace tenure {
 
 Result<> Conversation::open(const std::string& path, std::function<bool()> holds) {
-  return wire::mark_this_process().and_then([&] { return channel_.open(path, std::move(holds)); });
+  return wire::mark_this_process().and_then([&] { return link_.open(path, std::move(holds)); });
 }
 
-Result<> Conversation::open_unmarked(const std::string& path) { return channel_.open(path); }
+Result<> Conversation::open_unmarked(const std::string& path) { return link_.open(path); }
 
 Expected<> Conversation::dispatch() {
   while (!broken_) {
-    auto reply = channel_.receive();
+    auto reply = link_.receive();
     if (reply && !*reply) return {};
     const Result<> routed = reply ? route(**reply) : tl::make_unexpected(reply.error());
     if (!routed) break_off({ErrorCode::kDisconnected, routed.error()});
@@ -22,7 +22,7 @@ Expected<> Conversation::dispatch() {
 
 Expected<> Conversation::tell(const wire::Request& request) {
   if (broken_) return tl::make_unexpected(*broken_);
-  return channel_.send(request).map_error(
+  return link_.send(request).map_error(
       [](const std::string& why) { return Error{ErrorCode::kRefused, why}; });
 }
 

@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "client/channel.h"
+#include "client/daemon_link.h"
 
 namespace tenure {
 
@@ -20,7 +20,7 @@ class Conversation {
   Result<> open(const std::string& path, std::function<bool()> holds = [] { return false; });
   // For a process that will hold nothing itself.
   Result<> open_unmarked(const std::string& path);
-  int fd() const { return channel_.fd(); }
+  int fd() const { return link_.fd(); }
   Expected<> dispatch();
 
   wire::Id next_id() { return ++last_id_; }
@@ -56,7 +56,7 @@ class Conversation {
   Result<> route(wire::Reply& reply);
   void break_off(const Error& error);
 
-  Channel channel_;
+  DaemonLink link_;
   std::optional<Error> broken_;
   wire::Id last_id_ = 0;
   std::map<wire::Id, std::shared_ptr<Handler>> open_;

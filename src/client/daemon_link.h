@@ -15,9 +15,9 @@ namespace tenure {
 
 // The client's end of the socket. It never blocks. If the daemon goes without a goodbye, it
 // connects to the next one and sends again what has not been answered.
-class Channel {
+class DaemonLink {
  public:
-  ~Channel();
+  ~DaemonLink();
 
   // Says hello. `holds` tells whether the caller believes that it holds a lease.
   Result<> open(const std::string& path, std::function<bool()> holds = [] { return false; });

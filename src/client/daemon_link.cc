@@ -1,4 +1,4 @@
-#include "client/channel.h"
+#include "client/daemon_link.h"
 
 #include <fcntl.h>
 #include <sys/epoll.h>
@@ -34,7 +34,7 @@ FileDescriptor inheritable_socket() {
 }  // namespace
 
 // A daemon that restarted unnoticed must still hear of the last releases, and of the hang-up.
-Channel::~Channel() {
+DaemonLink::~DaemonLink() {
   if (!epoll_ || getpid() != owner_) return;
   holds_ = [] { return false; };
   next_try_ = {};
@@ -42,7 +42,7 @@ Channel::~Channel() {
   }
 }
 
-Result<> Channel::open(const std::string& path, std::function<bool()> holds) {
+Result<> DaemonLink::open(const std::string& path, std::function<bool()> holds) {
   constexpr size_t kMostBytes = sizeof(sockaddr_un::sun_path) - 1;
   if (path.empty() || path.size() > kMostBytes)
     return failure("the socket path must be 1 to {} bytes long", kMostBytes);
@@ -60,7 +60,7 @@ Result<> Channel::open(const std::string& path, std::function<bool()> holds) {
   return connected;
 }
 
-Result<> Channel::connect() {
+Result<> DaemonLink::connect() {
   sockaddr_un address{.sun_family = AF_UNIX};
   path_.copy(address.sun_path, path_.size());
   FileDescriptor socket = inheritable_socket();
@@ -81,7 +81,7 @@ Result<> Channel::connect() {
   return {};
 }
 
-Result<> Channel::send(const wire::Request& request) {
+Result<> DaemonLink::send(const wire::Request& request) {
   const size_t before = output_.size();
   wire::encode(request, output_);
   if (output_.size() - before > wire::kMaxRequestBytes) {
@@ -93,7 +93,7 @@ Result<> Channel::send(const wire::Request& request) {
   return {};
 }
 
-void Channel::flush() {
+void DaemonLink::flush() {
   while (sent_ < output_.size()) {
     const ssize_t count =
         ::send(socket_.get(), &output_[sent_], output_.size() - sent_, MSG_NOSIGNAL);
@@ -112,7 +112,7 @@ void Channel::flush() {
   }
 }
 
-Result<std::optional<wire::Reply>> Channel::receive() {
+Result<std::optional<wire::Reply>> DaemonLink::receive() {
   for (;;) {
     if (!socket_) {
       if (auto reply = await_daemon(); !socket_) return reply;
@@ -135,7 +135,7 @@ Result<std::optional<wire::Reply>> Channel::receive() {
   }
 }
 
-Result<> Channel::lose_daemon() {
+Result<> DaemonLink::lose_daemon() {
   // Children may keep the socket open, so closing it would not end its events.
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket_.get(), nullptr);
   socket_.reset();
@@ -155,7 +155,7 @@ Result<> Channel::lose_daemon() {
 }
 
 // Setting the timer also clears it.
-std::optional<wire::Reply> Channel::await_daemon() {
+std::optional<wire::Reply> DaemonLink::await_daemon() {
   const Unanswered::Time now = boot_time();
   itimerspec timer{};
   if (now >= next_try_) {
