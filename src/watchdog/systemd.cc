@@ -19,7 +19,7 @@ std::optional<std::string> setting(const std::string& text, std::string_view key
 }
 
 bool is_off(const std::string& value) {
-  return value == "0" || value == "no" || value == "false" || value == "off" || value == "infinity";
+  return value == "0" || value == "no" || value == "false" || value == "off";
 }
 
 bool forbids_sleep(const Systemd& systemd) {
@@ -46,10 +46,12 @@ Result<std::vector<Systemd::Hazard>> Systemd::watchdog_hazards() const {
   for (const std::string_view when : {"Runtime", "Reboot", "KExec"}) {
     const auto value = setting(shown, fmt::format("{}WatchdogUSec", when));
     if (!value) return failure("cannot read systemd's settings");
-    if (is_off(*value)) continue;
+    if (*value == "0") continue;
+    // That is how systemd prints `default`, which uses the device with the timeout that it has.
+    const std::string shown_as = *value == "infinity" ? "default" : *value;
     hazards.push_back(
         {fmt::format("{}WatchdogSec is {}, so systemd can take the device and put off a reset",
-                     when, *value),
+                     when, shown_as),
          fmt::format("Set {}WatchdogSec=off under [Manager] in "
                      "/etc/systemd/system.conf.d/zz-tenure.conf, and run: systemctl daemon-reexec",
                      when)});

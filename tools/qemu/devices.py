@@ -66,6 +66,17 @@ def unsafe_set_ups(cluster: Cluster) -> str:
     return "systemd's defaults, an unflushed cache, endless queueing and a bare path were found"
 
 
+def systemds_default_timeout(cluster: Cluster) -> str:
+    """`default` has systemd use the device, with the timeout that it has."""
+    [host] = cluster.boot(I6300ESB)
+    host.run("mkdir -p /run/systemd/system.conf.d\n"
+             "printf '[Manager]\\nRebootWatchdogSec=default\\n' > /run/systemd/system.conf.d/z.conf\n"
+             "systemctl daemon-reload; systemctl start tenure-watchdog")
+    expect_text("problem: RebootWatchdogSec is default", host.findings("systemd-watchdog"))
+    expect_text("refusing to join", host.attempt("timeout 60 tenured").output)
+    return "the doctor and the daemon each refused it"
+
+
 def nowayout(cluster: Cluster) -> str:
     """The host leaves, changes its feeder, stays up, joins again, and can still be fenced."""
     holder, rival = cluster.boot(I6300ESB, I6300ESB)
@@ -125,4 +136,4 @@ def test_fire(cluster: Cluster) -> str:
     return figures
 
 
-STORIES = [refusals, unsafe_set_ups, nowayout, suspend, test_fire]
+STORIES = [refusals, unsafe_set_ups, systemds_default_timeout, nowayout, suspend, test_fire]

@@ -117,6 +117,15 @@ TEST_F(Doctor, ObjectsToSystemdsDefaults) {
   EXPECT_THAT(complaints(), testing::MatchesRegex("warning systemd-watchdog: cannot read[^\n]*\n"));
 }
 
+TEST_F(Doctor, DoesNotTakeTheDevicesOwnTimeoutForOff) {
+  outputs_["systemctl show"] =
+      "RuntimeWatchdogUSec=infinity\nRebootWatchdogUSec=infinity\nKExecWatchdogUSec=infinity\n";
+  for (const std::string when : {"Runtime", "Reboot", "KExec"}) {
+    EXPECT_THAT(complaints(),
+                HasSubstr("problem systemd-watchdog: " + when + "WatchdogSec is default"));
+  }
+}
+
 TEST_F(Doctor, NeedsToSeeTheWritesOfNfs) {
   put("proc/fs/nfsfs/servers", "");
   EXPECT_THAT(complaints(), HasSubstr("problem nfs"));
