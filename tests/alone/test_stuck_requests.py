@@ -45,6 +45,14 @@ def freezer(cluster, attach):  # noqa: F811
 
 
 @pytest.fixture
+def second_device(cluster, attach):  # noqa: F811
+    """Makes disk 1 a block device too, so that a deputy is idle between its requests."""
+    file = cluster.folder / "second"
+    subprocess.run(["fallocate", "-l", "32M", file], check=True)
+    cluster.disks[1] = attach(file, 512)
+
+
+@pytest.fixture
 def stuck(cluster, freezer):
     """A host with a write stuck on disk 0, and the holder of its lease."""
     cluster.format()
@@ -62,21 +70,38 @@ def crash(host):
     host.daemon.wait(PATIENCE)
 
 
-def crash_with_its_deputies(host):
-    """An idle one ends last, so it is that one which is left to wait for the write."""
-    host.daemon.send_signal(signal.SIGSTOP)
+def stop(pid):
+    os.kill(pid, signal.SIGSTOP)
+    eventually(lambda: "(stopped)" in Path(f"/proc/{pid}/status").read_text())
+
+
+def stop_with_an_idle_deputy(host):
+    """Returns that deputy and the others. If none is idle, the daemon goes on."""
+    stop(host.daemon.pid)
     time.sleep(1)
     children = subprocess.check_output(["ps", "-o", "pid=", "--ppid", str(host.daemon.pid)])
     deputies = [host.cluster.adopt(pid) for pid in children.split()]
-    idle = [pid for pid in deputies if len(descriptors(pid)) == 1 and running(pid)]
-    os.kill(idle[0], signal.SIGSTOP)
-    eventually(lambda: "(stopped)" in Path(f"/proc/{idle[0]}/status").read_text())
-    others = [pid for pid in deputies if pid != idle[0]]
+    for pid in deputies:
+        if len(descriptors(pid)) == 1 and running(pid):
+            return pid, [other for other in deputies if other != pid]
+    host.daemon.send_signal(signal.SIGCONT)
+    return None
+
+
+def has_a_token(pid):
+    return running(pid) and any("memfd:" in target for target in descriptors(pid).values())
+
+
+def crash_with_its_deputies(host):
+    """An idle one ends last, so it is that one which is left to wait for the write."""
+    idle, others = eventually(lambda: stop_with_an_idle_deputy(host))
+    stop(idle)
     for pid in others:
         os.kill(pid, signal.SIGKILL)
-    eventually(lambda: not any(map(running, others)))
+    # One that is in a read behind the stuck write cannot end, but it has no token.
+    eventually(lambda: not any(map(has_a_token, others)))
     crash(host)
-    os.kill(idle[0], signal.SIGKILL)
+    os.kill(idle, signal.SIGKILL)
 
 
 @pytest.mark.parametrize("crashes", [1, 2])
@@ -93,12 +118,8 @@ def test_a_crashed_daemon_is_resumed(
     assert host.device_state.read_text() == "inactive\n"
 
 
-@pytest.mark.parametrize("end", [crash, crash_with_its_deputies])
-def test_a_successor_with_no_write_of_its_own_stays_armed_for_the_stuck_one(
-        cluster, stuck, freezer, end):
-    host, holder = stuck
-    end(host)
-    resume(host, disks=["/no/such/disk", *cluster.disks[1:]])
+def assert_that_a_successor_with_no_write_stays_armed(host, holder, freezer):
+    resume(host, disks=["/no/such/disk", *host.cluster.disks[1:]])
     assert holder.communicate(timeout=PATIENCE) == ("", "")
     leaving = host.start_tenure("leave")
     time.sleep(2 * WRONG_RELEASE_SHOWS)
@@ -106,6 +127,18 @@ def test_a_successor_with_no_write_of_its_own_stays_armed_for_the_stuck_one(
     freezer.set(False)
     assert leaving.wait(PATIENCE) == 0
     assert host.device_state.read_text() == "inactive\n"
+
+
+def test_a_successor_with_no_write_of_its_own_stays_armed_for_the_stuck_one(stuck, freezer):
+    host, holder = stuck
+    crash(host)
+    assert_that_a_successor_with_no_write_stays_armed(host, holder, freezer)
+
+
+def test_a_successor_stays_armed_even_if_the_deputies_were_killed(second_device, stuck, freezer):
+    host, holder = stuck
+    crash_with_its_deputies(host)
+    assert_that_a_successor_with_no_write_stays_armed(host, holder, freezer)
 
 
 def test_a_restart_goes_ahead_and_leaves_no_zombie(stuck, freezer):
