@@ -37,13 +37,13 @@ void ContentFaults::wrong_disk(DiskNumber disk, Duration length) {
       context_.fail("a host wrote to the wrong disk in place {}", disk);
     }
     context_.trace("disk {} is swapped back", disk);
-    replace(disk, right, [this, disk] { finish(disk); });
+    replace(disk, right, [this, disk] { finish({disk}); });
   });
 }
 
 void ContentFaults::wrong_path(const Hosts& hosts, DiskNumber disk, Duration length) {
   // The operator may be about to repair whatever a host has in that place.
-  if (watch_ && watch_->disk() == disk) return;
+  if (watch_ && watch_->follows(disk)) return;
   context_.reach("sim: some hosts have the wrong disk");
   // Not another cluster's disk: a host that had a majority of those would rightly join that
   // cluster.
@@ -65,7 +65,7 @@ void ContentFaults::replace_disk(DiskNumber disk, const Hosts& laggards, Duratio
 }
 
 bool ContentFaults::may_forget(DiskNumber disk) {
-  return !busy_ && MinorityWatch(world_, disk).assumption_holds();
+  return !busy_ && MinorityWatch(world_, {disk}).assumption_holds();
 }
 
 void ContentFaults::old_disk(DiskNumber disk, Duration age) {
@@ -79,6 +79,22 @@ void ContentFaults::old_disk(DiskNumber disk, Duration age) {
     context_.reach("sim: a disk comes back old");
     replace(disk, copy, [this] { returned_ = true; });
     follow(disk, true);
+  });
+}
+
+void ContentFaults::two_old_disks(DiskNumber first, DiskNumber second, Duration age, Duration gap) {
+  if (!may_forget(first)) return;
+  old_disk(first, age);
+  context_.timeline.after(age + gap, [=, this, copy = world_.array(second).storage()] {
+    if (!watch_ || watch_->disks() != Disks{first} || !returned_ || progress_waived_) return;
+    if (world_.array(second).storage().label() != copy.label()) return;
+    if (!MinorityWatch(world_, {first, second}).assumption_holds()) return;
+    context_.trace("FAULT disk {} is restored from a copy as old", second);
+    context_.reach("sim: two disks come back old");
+    watch_.emplace(world_, Disks{first, second});
+    faults_.begin_doubt(second);
+    returned_ = false;
+    replace(second, copy, [this] { returned_ = true; });
   });
 }
 
@@ -112,11 +128,11 @@ void ContentFaults::corrupt_sector(DiskNumber disk) {
   if (sector >= layout.doors(1).first && sector < layout.board().first)
     bad_doors_.emplace_back(disk, sector, *storage.read(sector, 1));
   // Outages end, so only damage to the sole disk, or to a second one, may be beyond mending.
-  if (world_.setup().disks == 1 || (watch_ && watch_->disk() != disk)) {
+  if (world_.setup().disks == 1 || (watch_ && watch_->disks() != Disks{disk})) {
     return waive_progress(disk, sector);
   }
   if (watch_) {
-    watch_.emplace(world_, disk);
+    watch_.emplace(world_, Disks{disk});
     return;
   }
   operate(disk);
@@ -136,10 +152,10 @@ std::vector<HostId> ContentFaults::ids_with_bad_doors() const {
 void ContentFaults::follow(DiskNumber disk, bool lost_writes) {
   if (!watch_) {
     busy_ = true;
-    watch_.emplace(world_, disk);
+    watch_.emplace(world_, Disks{disk});
     faults_.begin_doubt(disk);
   }
-  if ((lost_writes || wiped_) && !watch_->assumption_holds()) {
+  if ((lost_writes || wiped_ || watch_->disks().size() > 1) && !watch_->assumption_holds()) {
     context_.trace("the run ends here: the Minority assumption no longer holds");
     context_.reach("sim: cut short by the Minority assumption");
     return world_.halt();
@@ -148,7 +164,7 @@ void ContentFaults::follow(DiskNumber disk, bool lost_writes) {
     returned_ = false;
     operate(disk);
   }
-  if (returned_ && watch_->caught_up()) return finish(disk);
+  if (returned_ && watch_->caught_up()) return finish(Disks(watch_->disks()));
   context_.timeline.after(kWatchEvery, [=, this] { follow(disk, lost_writes); });
 }
 
@@ -207,9 +223,11 @@ void ContentFaults::waive_progress(DiskNumber disk, SectorNo sector) {
   if (Layout::kHeaders.contains(sector)) faults_.doubt_for_good(disk);
 }
 
-void ContentFaults::finish(DiskNumber disk) {
-  context_.trace("disk {} counts as sound again", disk);
-  faults_.end_doubt(disk);
+void ContentFaults::finish(const Disks& disks) {
+  for (const DiskNumber disk : disks) {
+    context_.trace("disk {} counts as sound again", disk);
+    faults_.end_doubt(disk);
+  }
   watch_.reset();
   returned_ = false;
   wiped_ = false;

@@ -7,8 +7,7 @@
 
 namespace tenure::sim {
 
-// Faults that change what is on a disk. They strike one disk at a time, and do nothing while
-// another is under way.
+// Faults that change what is on a disk. Each does nothing while another is under way.
 class ContentFaults {
  public:
   ContentFaults(World& world, Faults& faults)
@@ -20,6 +19,8 @@ class ContentFaults {
   void wrong_path(const Hosts& hosts, DiskNumber disk, Duration length);
   // The disk comes back, after `age`, as it is now.
   void old_disk(DiskNumber disk, Duration age);
+  // The same for two of five, the second `gap` after the first.
+  void two_old_disks(DiskNumber first, DiskNumber second, Duration age, Duration gap);
   void restore(DiskNumber disk, const Storage& copy, const Faults::Notice& notice);
   // An operator repairs it.
   void empty_disk(DiskNumber disk);
@@ -45,7 +46,7 @@ class ContentFaults {
   bool has_no_header(DiskNumber disk);
   void wipe(DiskNumber disk);
   void waive_progress(DiskNumber disk, SectorNo sector);
-  void finish(DiskNumber disk);
+  void finish(const Disks& disks);
 
   World& world_;
   Context& context_;

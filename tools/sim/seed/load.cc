@@ -11,6 +11,7 @@ Load::Load(World& world, const Plan& plan)
       leases_(plan.leases),
       sharing_(plan.sharing),
       watching_(plan.watching),
+      rare_(plan.rare),
       acts_{&Load::acquire, &Load::acquire},
       pace_(random_.any_scale(world.setup().timers.fence / 60, world.setup().timers.fence / 4)),
       longest_hold_(random_.any_scale(20ms, world.setup().timers.fence)),
@@ -22,6 +23,8 @@ Load::Load(World& world, const Plan& plan)
     if (random_.chance(0.5)) acts_.push_back(act);
   }
   acts_.insert(acts_.end(), random_.pick({0, 0, 1, 4}), &Load::hand_over);
+  if (rare_ && random_.chance(0.5))
+    acts_.insert(acts_.end(), {&Load::present_early, &Load::hand_over, &Load::status});
   if (sharing_ > 0) acts_.push_back(&Load::read_in_company);
   if (watching_) acts_.insert(acts_.end(), {&Load::watch, &Load::watch, &Load::publish});
 }
@@ -48,6 +51,7 @@ Ask Load::make_ask(const std::string& lease) {
   if (has_image(lease)) ask.write_every = random_.between(fence / 50, fence / 10);
   ask.shared = sharing_ > 0 && !ask.election && random_.chance(sharing_);
   if (watching_ && !ask.shared && random_.chance(0.8)) ask.value = fresh_value(random_);
+  if (rare_ && random_.chance(0.3)) ask.more_disks = random_.below(1U << world_.setup().disks);
   return ask;
 }
 

@@ -38,6 +38,7 @@ class Load {
   Duration any_delay();
   void later(Duration delay, std::function<void(Boot&)> act);
   void hand_over(Boot& boot);
+  void present_early(Boot& boot);
   void move(HostNumber from, const std::string& lease);
   void disturb(HostNumber giver, const std::string& lease, Generation generation);
 
@@ -46,6 +47,7 @@ class Load {
   const std::vector<std::string> leases_;
   const double sharing_;
   const bool watching_;
+  const bool rare_;
   std::vector<Act> acts_;
   const Duration pace_;
   const Duration longest_hold_;

@@ -14,7 +14,7 @@ Hosts MinorityWatch::running_members() {
 bool MinorityWatch::assumption_holds() {
   const Hosts hosts = running_members();
   const size_t missing = std::ranges::count_if(world_.all_disks(), [&](DiskNumber disk) {
-    return disk == disk_ || std::ranges::none_of(hosts, [&](HostNumber host) {
+    return follows(disk) || std::ranges::none_of(hosts, [&](HostNumber host) {
              return world_.array(disk).serves(host);
            });
   });
@@ -27,10 +27,13 @@ bool MinorityWatch::caught_up() {
   for (const HostNumber host : running_members()) {
     const auto reaches = [&](DiskNumber disk) { return world_.array(disk).serves_well(host); };
     const size_t reached = std::ranges::count_if(world_.all_disks(), reaches);
-    if (!reaches(disk_) || 2 * (reached - 1) <= world_.setup().disks - 1) continue;
+    if (!std::ranges::all_of(disks_, reaches)) continue;
+    if (2 * (reached - disks_.size()) <= world_.setup().disks - 1) continue;
     // After a break the host cannot know that the disk has not forgotten again.
     Boot& boot = *world_.boot(host);
-    const std::tuple link(host, boot.number(), boot.daemon().connection(disk_).connection());
+    uint64_t connections = 0;
+    for (const DiskNumber disk : disks_) connections += boot.daemon().connection(disk).connection();
+    const std::tuple link(host, boot.number(), connections);
     const Instant since = in_touch_since_.try_emplace(link, world_.now()).first->second;
     still_in_touch[link] = since;
     long_enough = long_enough || world_.now() - since >= 3 * world_.setup().timers.fence;

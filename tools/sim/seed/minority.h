@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <tuple>
 
@@ -7,24 +8,26 @@
 
 namespace tenure::sim {
 
-// Follows a disk that lost writes until, by the Minority assumption, it has caught up: some joined
-// host has reached it, on one connection, and a majority of the others for three fence times.
+// Follows disks that lost writes until, by the Minority assumption, they have caught up: some
+// joined host has reached each, on one connection, and a majority of the others for three fence
+// times.
 class MinorityWatch {
  public:
-  MinorityWatch(World& world, DiskNumber disk) : world_(world), disk_(disk) {}
+  MinorityWatch(World& world, Disks disks) : world_(world), disks_(std::move(disks)) {}
 
-  DiskNumber disk() const { return disk_; }
+  const Disks& disks() const { return disks_; }
+  bool follows(DiskNumber disk) const { return std::ranges::count(disks_, disk) > 0; }
 
-  // Whether it and the disks that no running, joined host can reach are together a minority.
+  // Whether they and the disks that no running, joined host can reach are together a minority.
   bool assumption_holds();
-  // Call it often, from the disk's return.
+  // Call it often, from the last disk's return.
   bool caught_up();
 
  private:
   Hosts running_members();
 
   World& world_;
-  const DiskNumber disk_;
+  const Disks disks_;
   std::map<std::tuple<HostNumber, judge::Boot, uint64_t>, Instant> in_touch_since_;
 };
 

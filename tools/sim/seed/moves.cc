@@ -25,6 +25,16 @@ void Load::hand_over(Boot& /*boot*/) {
   }
 }
 
+// Hosts present a generation that is held, and may never be offered.
+void Load::present_early(Boot& /*boot*/) {
+  const std::string lease = random_.pick(leases_);
+  for (const HostNumber host : world_.hosts_up()) {
+    const auto& holdings = world_.boot(host)->clients().holdings();
+    if (const auto held = holdings.find(lease); held != holdings.end())
+      return disturb(host, lease, held->second.generation);
+  }
+}
+
 void Load::move(HostNumber from, const std::string& lease) {
   const Setup& setup = world_.setup();
   const Generation generation =

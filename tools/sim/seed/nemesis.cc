@@ -4,18 +4,23 @@
 
 namespace tenure::sim {
 
-Nemesis::Nemesis(World& world, Strikes& strikes, bool forgetting)
+Nemesis::Nemesis(World& world, Strikes& strikes, const Plan& plan)
     : world_(world),
       random_(world.context().random),
       strikes_(strikes),
       pace_(random_.any_scale(world.setup().timers.fence / 15, world.setup().timers.fence)),
       hitting_claims_(random_.pick({0.0, 0.0, 0.3, 0.8})) {
-  const std::vector<Strikes::Kind> all = Strikes::kinds(forgetting);
+  const std::vector<Strikes::Kind> all = Strikes::kinds(plan.forgetting);
   for (const uint32_t index : random_.some(random_.between(1, 7), all.size())) {
     kinds_.push_back(all[index]);
   }
   const size_t ordinary = Strikes::kinds(false).size();
-  if (forgetting) kinds_.push_back(all[random_.between(ordinary, all.size() - 1)]);
+  if (plan.forgetting) kinds_.push_back(all[random_.between(ordinary, all.size() - 1)]);
+  if (plan.rare) {
+    for (const Strikes::Kind& kind : Strikes::rare_kinds(plan.forgetting)) {
+      if (random_.chance(0.6)) kinds_.push_back(kind);
+    }
+  }
 
   std::vector<std::string_view> names(kinds_.size());
   std::ranges::transform(kinds_, names.begin(), &Strikes::Kind::name);

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "sim/seed/plan.h"
 #include "sim/seed/strikes.h"
 
 namespace tenure::sim {
@@ -9,7 +10,7 @@ namespace tenure::sim {
 // Chooses a seed's own few kinds of fault, and when and whom they strike.
 class Nemesis {
  public:
-  Nemesis(World& world, Strikes& strikes, bool forgetting);
+  Nemesis(World& world, Strikes& strikes, const Plan& plan);
 
   // May lay a trap for the claim that the host is about to make.
   void host_is_starting(HostNumber host);

@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::string_view kElection = "leader-";
 constexpr std::string_view kIdleLeader = "leader-0";  // It writes to no disk.
+constexpr uint64_t kFirstRareSeed = 12'000;
 
 // Small clusters are cheap, and their hosts collide more.
 uint32_t pick_hosts(Random& random) {
@@ -67,6 +68,8 @@ Plan make_plan(uint64_t seed, Tracing tracing) {
   plan.watching = random.chance(0.15);
   plan.restarting = !plan.drills && random.chance(0.2);
   plan.maintenance = random.chance(0.1);
+  plan.rare = seed >= kFirstRareSeed && !plan.drills && random.chance(0.6);
+  if (plan.rare && plan.forgetting && random.chance(0.3)) plan.setup.disks = 5;
   return plan;
 }
 
@@ -74,13 +77,13 @@ std::string describe(const Plan& plan) {
   const Setup& setup = plan.setup;
   return fmt::format(
       "{} hosts, {} disks, {} leases; renew {} s, expiry {} s, fence {} s; latency {} "
-      "s; {} queues{}{}{}{}{}{}",
+      "s; {} queues{}{}{}{}{}{}{}",
       setup.hosts, setup.disks, plan.leases.size(), to_seconds(setup.timers.renew),
       to_seconds(setup.timers.expiry), to_seconds(setup.timers.fence),
       to_seconds(setup.speed.latency), name_of(setup.queue), plan.drills ? "; drills" : "",
       plan.forgetting ? "; forgetting" : "", plan.sharing > 0 ? "; sharing" : "",
       plan.watching ? "; watching" : "", plan.restarting ? "; restarting" : "",
-      plan.maintenance ? "; maintenance" : "");
+      plan.maintenance ? "; maintenance" : "", plan.rare ? "; rare" : "");
 }
 
 bool is_election(std::string_view lease) { return lease.starts_with(kElection); }

@@ -21,6 +21,9 @@ struct Plan {
   double sharing = 0;       // The chance that a request is for a share.
   bool watching = false;    // Whether holders publish values, and hosts watch.
   bool restarting = false;  // Daemons are restarted often, on top of the other faults.
+  // Whether it also draws errors on single sectors, two disks that forget, a disk that hangs or is
+  // declared gone, early presenters, and requests that name more disks than they write to.
+  bool rare = false;
 };
 
 Plan make_plan(uint64_t seed, Tracing tracing);

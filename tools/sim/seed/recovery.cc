@@ -52,7 +52,8 @@ void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
   if (contents.progress_waived()) return world_.run_for(2 * round());
   const bool needs_a_bad_door = std::ranges::any_of(
       contents.ids_with_bad_doors(), [&](HostId id) { return caretaker.may_demand(id); });
-  if (contents.idle() && random_.chance(0.2) && !needs_a_bad_door) lose_a_minority();
+  if (contents.idle() && random_.chance(plan_.rare ? 0.5 : 0.2) && !needs_a_bad_door)
+    lose_a_minority();
   if (random_.chance(0.75)) {
     for (const HostNumber host : world_.hosts_up()) world_.boot(host)->clients().cancel_all();
   }
@@ -63,6 +64,7 @@ void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
   };
   if (!demand(repaired, to_join) || contents.progress_waived()) return;
   if (!demand([&] { return unsettled_host(healed); }, to_join)) return;
+  if (!demand([&] { return undeclared_disk(); }, 3 * round(), 1s)) return;
   if (!demand([&] { return open_offer(); }, 3 * round())) return;
   if (!demand([&] { return unfinished_call(); }, 3 * round())) return;
   if (!demand([&] { return false_status(); }, 3 * round(), round() / 10)) return;
@@ -80,9 +82,33 @@ void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
 
 void Recovery::lose_a_minority() {
   for (const DiskNumber disk : random_.some(plan_.setup.minority(), plan_.setup.disks)) {
-    story_.kill_disk(disk);
     lost_.set(disk);
+    if (plan_.rare && random_.chance(0.5)) {
+      world_.context().reach("sim: a disk hangs for good");
+      story_.stall({disk}, 1000h);
+      continue;
+    }
+    story_.kill_disk(disk);
+    if (!plan_.rare || random_.chance(0.5)) continue;
+    world_.array(disk).storage() = world_.blank_disk();
+    world_.context().destroyed.set(disk);
   }
+}
+
+// The operator declares each destroyed array gone, after which its images' leases must move too.
+std::string Recovery::undeclared_disk() {
+  for (const DiskNumber disk : world_.all_disks()) {
+    if (!world_.context().destroyed[disk] || gone_[disk]) continue;
+    const auto result = std::make_shared<std::optional<Result<>>>();
+    Boot& boot = *world_.boot(random_.pick(world_.members()));
+    boot.clients().declare_disk_gone(disk, [result](Result<> done) { *result = std::move(done); });
+    world_.run_until([&] { return result->has_value(); }, 3 * round());
+    if (const Result<> done = result->value_or(failure("the command did not return")); !done)
+      return fmt::format("disk {} cannot be declared gone: {}", disk, done.error());
+    world_.context().reach("sim: a disk is declared gone");
+    gone_.set(disk);
+  }
+  return "";
 }
 
 std::string Recovery::unsettled_host(Instant healed) {
@@ -152,8 +178,9 @@ Boot* Recovery::holder_of(const std::string& lease) {
 std::vector<std::string> Recovery::usable_leases() {
   std::vector<std::string> leases = plan_.leases;
   std::erase_if(leases, [&](const std::string& lease) {
-    if (lost_.none() || !has_image(lease)) return false;
-    return lost_[judge::image_disk(lease, plan_.setup.disks)] ||
+    const DiskSet undrainable = lost_ & ~gone_;
+    if (undrainable.none() || !has_image(lease)) return false;
+    return undrainable[judge::image_disk(lease, plan_.setup.disks)] ||
            std::ranges::any_of(world_.hosts_up(), [&](HostNumber host) {
              return world_.boot(host)->clients().releasing().contains(lease);
            });

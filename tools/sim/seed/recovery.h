@@ -14,6 +14,8 @@ class Recovery {
       : world_(world), story_(story), plan_(plan), random_(world.context().random) {}
 
   void run(Caretaker& caretaker, const ContentFaults& contents);
+  // The disks that it took away for good.
+  DiskSet lost() const { return lost_; }
 
  private:
   // Returns what is still wrong, or nothing.
@@ -23,6 +25,7 @@ class Recovery {
   Duration round() const;
 
   void lose_a_minority();
+  std::string undeclared_disk();
   std::string unsettled_host(Instant healed);
   bool is_at_its_best(DiskNumber disk, const DiskStatus& status);
   std::string distrusted_disk();
@@ -51,6 +54,7 @@ class Recovery {
   const Plan& plan_;
   Random& random_;
   DiskSet lost_;
+  DiskSet gone_;  // Of those, the ones that are declared gone.
 };
 
 }  // namespace tenure::sim

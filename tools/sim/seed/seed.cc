@@ -14,7 +14,7 @@ void play(World& world, Story& story, const Plan& plan) {
   ContentFaults contents(world, story);
   Strikes strikes(world, story, contents);
   std::optional<Nemesis> nemesis;
-  if (!plan.drills) nemesis.emplace(world, strikes, plan.forgetting);
+  if (!plan.drills) nemesis.emplace(world, strikes, plan);
   if (plan.restarting) nemesis->keep_restarting();
   Caretaker caretaker(world, !plan.drills, [&](HostNumber host) {
     if (nemesis) nemesis->host_is_starting(host);
@@ -32,10 +32,10 @@ void play(World& world, Story& story, const Plan& plan) {
     Drills(world, story, contents, load, plan).run();
   }
   load.stop();
-  Recovery(world, story, plan).run(caretaker, contents);
+  Recovery recovery(world, story, plan);
+  recovery.run(caretaker, contents);
 
-  const bool whole = std::ranges::all_of(world.all_disks(),
-                                         [&](DiskNumber disk) { return world.array(disk).up(); });
+  const bool whole = recovery.lost().none();
   if (!plan.maintenance || world.halted() || contents.progress_waived() || !whole) return;
   caretaker.stop();
   Overhaul(world, story, plan).run();

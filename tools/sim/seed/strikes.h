@@ -26,6 +26,7 @@ class Strikes {
       : world_(world), random_(world.context().random), faults_(faults), contents_(contents) {}
 
   static std::vector<Kind> kinds(bool forgetting);
+  static std::vector<Kind> rare_kinds(bool forgetting);
   // Calls off the later steps of faults that have several.
   void stop() { stopped_ = true; }
   void restart(Target target);
@@ -60,6 +61,11 @@ class Strikes {
   void empty_disk(Target target);
   void replace_disk(Target target);
   void corrupt_sector(Target target);
+
+  void fail_sectors(Target target);
+  void hide_a_forgotten_grant(Target target);
+  void two_old_disks(Target target);
+  Range sectors_of(HostNumber host);
 
   Duration length();
   std::optional<Duration> length_or_never();

@@ -51,7 +51,7 @@ AcquireRequest Clients::request_for(const Ask& ask) const {
   if (ask.election && !ask.write_every) {
     request.image_disks = DiskSet();
   } else if (ask.names_disk) {
-    request.image_disks = DiskSet().set(judge::image_disk(ask.lease, arrays_.size()));
+    request.image_disks = DiskSet(ask.more_disks).set(judge::image_disk(ask.lease, arrays_.size()));
   }
   return request;
 }

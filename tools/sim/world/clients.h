@@ -18,6 +18,7 @@ struct Ask {
   std::optional<Duration> write_every;
   bool election = false;   // A leader that does not write names no image disk.
   bool names_disk = true;  // Whether it tells the daemon which disk has the image.
+  DiskSet more_disks;      // It names these too.
   Generation presents = 0;
   bool shared = false;
   std::string value;
