@@ -90,7 +90,7 @@ def test_status_lists_every_holder_by_name(hosts):
     (another_clusters_disk, "foreign", "belongs to another cluster"),
     (lambda cluster: {"start": cluster.start_of("disk0")}, "foreign", "this cluster's disk 0"),
     (lambda _: {"start": b"somebody's boot sector"}, "foreign", "holds other data"),
-    (lambda _: {"start": bytes(65600) + b"somebody's file system"}, "empty", "holds other data"),
+    (lambda _: {"start": bytes(65600) + b"somebody's file system"}, "foreign", "holds other data"),
     (lambda _: {"size": 1 << 20}, "empty", "has 1048576 bytes, and needs"),
 ], ids=["foreign", "twin", "boot-sector", "file-system", "too-small"])
 def test_repair_refuses_the_wrong_disk_and_nobody_writes_it(cluster, hosts, contents, state, why):

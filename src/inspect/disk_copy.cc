@@ -5,6 +5,7 @@
 #include "inspect/parts.h"
 #include "protocol/layout/filler.h"
 #include "protocol/layout/record.h"
+#include "protocol/storage/other_data.h"
 
 namespace tenure::inspect {
 namespace {
@@ -24,6 +25,7 @@ Task<> DiskCopy::open(Time deadline) {
   if (size_ < Layout::kSignpost.end()) problem_ = fmt::format("it has only {} sectors", size_);
   co_await read(kStart);
   co_await read(Layout::kSignpost);
+  if (is_blank(bytes_of(Layout::kHeaders))) co_await read(kSignatures);
   if (!problem_.empty()) co_return;
   identify();
   // The first request also waits for the connection to be finished.
@@ -119,7 +121,7 @@ Bytes DiskCopy::bytes_of(Range range) const {
 }
 
 void DiskCopy::identify() {
-  label_ = with_signpost(decode_headers(bytes_of(Layout::kHeaders)), bytes_of(Layout::kSignpost));
+  label_ = with_signatures(decode_headers(bytes_of(Layout::kHeaders)), bytes_of(kSignatures));
   if (label_.kind == Label::Kind::kVersion1 || label_.kind == Label::Kind::kOtherVersion) return;
   if (label_.kind == Label::Kind::kTenure) {
     cluster_id_ = label_.cluster.id;

@@ -52,9 +52,15 @@ Status::Disk as_member(const Group& group, const DiskCopy& copy, size_t listed_a
   return disk;
 }
 
-Status::Disk as_stranger(const DiskCopy& copy) {
-  const Identity identity = identify(copy);
+Status::Disk as_stranger(const Snapshot& snapshot, const DiskCopy& copy) {
+  Identity identity = identify(copy);
   if (identity.kind == "unreachable") return {copy.address(), "unreachable", identity.sentence};
+  if (snapshot.is_outdated(copy)) {
+    identity.sentence = fmt::format("it is from before the last maintenance: run `tenure {}`",
+                                    snapshot.is_mostly_outdated()
+                                        ? "maintain"
+                                        : fmt::format("disk repair {}", copy.label().place));
+  }
   const bool empty = copy.label().kind == Label::Kind::kBlank;
   return {copy.address(), empty ? "empty" : "foreign", identity.sentence,
           to_seconds(copy.latency())};
@@ -114,7 +120,7 @@ std::vector<Status::Disk> disk_table(const Snapshot& snapshot) {
     Status::Disk& gap = table[number].address.empty()
                             ? table[number]
                             : *std::ranges::find(table, "", &Status::Disk::address);
-    gap = as_stranger(snapshot.disks[number]);
+    gap = as_stranger(snapshot, snapshot.disks[number]);
     const size_t place = &gap - table.data();
     if (group != nullptr && place < kMaxDisks && gap.state == "unreachable" &&
         group->marks().gone(place))

@@ -118,7 +118,15 @@ Task<Status> Observer::look(std::vector<std::string> leases) {
                    "no majority of disks, so what they show may be out of date. "
                    "`tenure dump` shows it"};
     }
-    if (is_closed(*group)) found = {.problem = std::string(kClosedForMaintenance)};
+    if (snapshot.is_mostly_outdated()) {
+      found = {.problem =
+                   "most disks are from before the last maintenance: run `tenure maintain` again, "
+                   "with every disk"};
+    }
+    if (std::ranges::any_of(snapshot.groups, [&](const Group& one) {
+          return one.cluster.origin == group->cluster.origin && is_closed(one);
+        }))
+      found = {.problem = std::string(kClosedForMaintenance)};
     found.timers = group->cluster.timers;
     found.host_ids = group->cluster.layout.host_ids;
   }

@@ -161,6 +161,17 @@ Task<> Snapshot::take(Scheduler& scheduler, const std::vector<Disk*>& listed, Ti
   }
 }
 
+bool Snapshot::is_outdated(const DiskCopy& copy) const {
+  return !groups.empty() && copy.label().cluster.id != groups.front().cluster.id &&
+         copy.label().predates(groups.front().cluster);
+}
+
+bool Snapshot::is_mostly_outdated() const {
+  const size_t outdated =
+      std::ranges::count_if(disks, [this](const DiskCopy& copy) { return is_outdated(copy); });
+  return outdated > 0 && outdated >= majority_of(groups.front().cluster.disks);
+}
+
 void Snapshot::form_groups(HostId host_ids) {
   for (size_t number = 0; number < disks.size(); ++number) {
     DiskCopy& copy = disks[number];
@@ -178,6 +189,12 @@ void Snapshot::form_groups(HostId host_ids) {
   std::ranges::sort(groups, {}, [](const Group& group) {
     return std::pair(-std::ssize(group.members), group.members.front().number);
   });
+  if (groups.empty()) return;
+  // However many disks are from before a maintenance, they show nothing of today's leases.
+  const auto newest = std::ranges::max_element(groups, {}, [this](const Group& group) {
+    return group.cluster.origin == groups.front().cluster.origin ? group.cluster.revision : 0;
+  });
+  std::rotate(groups.begin(), newest, newest + 1);
 }
 
 }  // namespace tenure::inspect

@@ -58,8 +58,13 @@ class Snapshot {
   Task<> take(Scheduler& scheduler, const std::vector<Disk*>& disks, Time deadline,
               HostId host_ids = 0);
 
+  // Whether maintenance has left that disk behind, or a majority.
+  bool is_outdated(const DiskCopy& copy) const;
+  bool is_mostly_outdated() const;
+
   std::deque<DiskCopy> disks;
-  std::vector<Group> groups;  // The largest first.
+  // First the newest revision of the cluster that has the largest, and then by size.
+  std::vector<Group> groups;
 
  private:
   void form_groups(HostId host_ids);

@@ -1,6 +1,7 @@
 #include "monitor/monitor.h"
 
 #include "inspect/parts.h"
+#include "wire/translate.h"
 
 namespace tenure::monitor {
 namespace {
@@ -61,6 +62,15 @@ void Monitor::complete(Status status, std::function<void(Status)> done) {
 
 Task<> Monitor::complete_later(Status status, std::function<void(Status)> done) {
   for (SectorCheck& check : checks_) co_await check.await_end_within(kCheckPatience);
+  for (size_t place = 0; place < checks_.size(); ++place) {
+    Status::Disk& disk = status.disks[place];
+    if (disk.state != name_of(DiskStatus::State::kEmpty)) continue;
+    if (co_await with_deadline(scheduler_, scheduler_.now() + kCheckPatience,
+                               checks_[place].finds_other_data()) == true) {
+      disk.state = name_of(DiskStatus::State::kForeign);
+      disk.detail = "it is not a Tenure disk: it holds other data";
+    }
+  }
   const Vitals vitals = node_.vitals();
   if (!vitals.cluster) co_return done(std::move(status));
   status.cluster = inspect::cluster_name(vitals.cluster->origin);

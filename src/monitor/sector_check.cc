@@ -4,6 +4,7 @@
 
 #include "inspect/parts.h"
 #include "inspect/stray_writes.h"
+#include "protocol/storage/other_data.h"
 
 namespace tenure::monitor {
 namespace {
@@ -23,6 +24,12 @@ void SectorCheck::start(const Cluster& cluster, Duration rest) {
 
 Task<bool> SectorCheck::await_end_within(Duration patience) {
   return changed_.until([this] { return ended_ != kNever; }, started_ + patience);
+}
+
+Task<bool> SectorCheck::finds_other_data() {
+  const Result<Buffer> start =
+      co_await read(Range::between(0, std::min(disk_.size(), kSignatures.end())));
+  co_return start&& starts_with_other_data(**start);
 }
 
 Task<> SectorCheck::run(Cluster cluster) {

@@ -21,6 +21,9 @@ class SectorCheck {
   // Returns when none is under way, or once it has taken that long.
   Task<bool> await_end_within(Duration patience);
 
+  // For a disk whose label is blank, which most file systems leave so.
+  Task<bool> finds_other_data();
+
   // As the last whole check found them.
   const std::set<SectorNo>& bad() const { return bad_; }
   const std::optional<std::string>& stray_write() const { return stray_write_; }

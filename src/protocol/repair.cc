@@ -3,6 +3,7 @@
 #include "protocol/hosts/admission.h"
 #include "protocol/layout/filler.h"
 #include "protocol/maintenance/version1.h"
+#include "protocol/storage/other_data.h"
 #include "protocol/storage/porch.h"
 #include "protocol/vacancy.h"
 
@@ -35,6 +36,8 @@ Result<> check_adoptable(const RawDisk& disk, const Bytes& start, const Label& w
     return disk.check_size(cluster.layout);
   }
   if (label.cluster.origin != cluster.origin) return disk.fault("belongs to another cluster");
+  if (starts_with_other_data(start))
+    return disk.fault("holds other data, although it has been this cluster's");
   const bool replaced = label.cluster == cluster && label.copy < newest;
   const bool missed_upgrade =
       label.kind == Label::Kind::kVersion1 && label.cluster.revision < cluster.revision;

@@ -26,13 +26,18 @@ size_t disks_of(ClusterId origin, const std::vector<Result<Label>>& labels) {
 // Whether maintenance has neither left the disk behind nor stopped halfway on it.
 bool is_current(Check& check, const std::string& name, const Label& label,
                 const std::vector<Result<Label>>& labels) {
-  const auto supersedes = [&](const Result<Label>& other) {
-    return other && other->kind == Label::Kind::kTenure && other->state == Label::State::kOpen &&
-           label.predates(other->cluster);
+  const auto is_outdated = [&](const Result<Label>& one) {
+    return one && std::ranges::any_of(labels, [&](const Result<Label>& other) {
+             return other && other->kind == Label::Kind::kTenure &&
+                    other->state == Label::State::kOpen && one->predates(other->cluster);
+           });
   };
-  if (std::ranges::any_of(labels, supersedes)) {
+  if (is_outdated(label)) {
+    const size_t outdated = std::ranges::count_if(labels, is_outdated);
     check.fail(name + " is from before the last maintenance",
-               fmt::format("Run: tenure disk repair {}", label.place));
+               outdated >= majority_of(labels.size())
+                   ? "Stop every host, and run: tenure maintain"
+                   : fmt::format("Run: tenure disk repair {}", label.place));
     return false;
   }
   if (label.state == Label::State::kOpen) return true;

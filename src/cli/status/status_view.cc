@@ -90,7 +90,9 @@ std::string advice(const Status::Disk& disk, size_t number) {
                        number);
   }
   if (disk.state == "foreign") {
-    return fmt::format("Put the right disk, or a blank one, at the address of disk {}.\n", number);
+    // A disk of this cluster's may have the only record of its generations, and says what to run.
+    if (disk.detail.find("`tenure ") != std::string::npos) return "";
+    return fmt::format("Put the right disk at the address of disk {}.\n", number);
   }
   if (disk.state == "failing") {
     return fmt::format(

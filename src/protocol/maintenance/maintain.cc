@@ -15,6 +15,8 @@ using State = Label::State;
 
 constexpr Duration kLookEvery = 500ms;
 constexpr Duration kLateRenewal = 1s;
+// No checksum fits it, and it looks neither unused nor unreadable.
+constexpr uint8_t kDamage = 0xdb;
 
 // A disk that is left out may still hold an old holder's image writes. So ID 1 starts life as a
 // dead host that held every lease, and that only the other disks have drained.
@@ -77,9 +79,9 @@ class Maintenance {
     // A run that was killed may have a label on its way.
     if (done) done = co_await drain();
     if (done) done = co_await read_and_plan();
+    if (done) done = co_await clear_the_view();
     if (done) done = co_await close();
-    if (done)
-      done = co_await watch(longest(&Timers::fence) + drift_allowance(longest(&Timers::fence)));
+    if (done) done = co_await await_resets();
     // Every old host has been reset, so this ends its writes, to its images too.
     if (done) done = co_await drain();
     if (done) done = co_await read_disks();
@@ -139,7 +141,7 @@ class Maintenance {
     if (Chore<> read = co_await read_disks(); !read) co_return read;
     if (std::ranges::none_of(remains_, &Remains::may_have_hosts)) co_return {};
     options_.on_step("checking that the hosts that did not leave are dead");
-    co_return co_await watch(longest(&Timers::renew) + kLateRenewal);
+    co_return co_await watch(remains_, longest(&Timers::renew) + kLateRenewal);
   }
 
   Task<Chore<>> read_disks() {
@@ -147,6 +149,32 @@ class Maintenance {
     if (!found) co_return tl::make_unexpected(found.error());
     remains_ = std::move(*found);
     co_return as(Setback::kUnavailable, check_enough(remains_));
+  }
+
+  // A write mends most unreadable sectors. To a host this one looks damaged, so it is rewritten.
+  Task<Chore<>> clear_the_view() {
+    if (Chore<> read = co_await read_disks(); !read) co_return read;
+    if (!unheard_id(remains_, remains_)) co_return {};
+    const auto damage = std::make_shared<const Bytes>(kSectorBytes, kDamage);
+    for (size_t index = 0; index < bench_.size(); ++index) {
+      for (const Remains::Host& host : remains_[index].hosts) {
+        for (const SectorNo sector : host.unheard) {
+          const Extent extent{sector, damage};
+          if (Chore<> written = co_await bench_.write(index, extent); !written) co_return written;
+        }
+      }
+    }
+    if (Chore<> read = co_await read_disks(); !read) co_return read;
+    co_return check_heard(remains_);
+  }
+
+  Chore<> check_heard(std::span<const Remains> before) const {
+    const std::optional<HostId> id = unheard_id(before, remains_);
+    if (!id) return {};
+    return setback(
+        Setback::kUnavailable,
+        fmt::format("too few disks can be read where ID {} renews, so its host may be running",
+                    *id));
   }
 
   Task<Chore<>> close() {
@@ -161,10 +189,16 @@ class Maintenance {
     co_return closed;
   }
 
-  // Any majority shows each renewal, so a host that no disk shows writing has expired.
-  Task<Chore<>> watch(Duration length) {
+  // Any majority shows each renewal, so a host that a majority shows not writing has expired.
+  Task<Chore<>> await_resets() {
     if (Chore<> read = co_await read_disks(); !read) co_return read;
     const std::vector<Remains> before = remains_;
+    const Duration fence = longest(&Timers::fence);
+    const Chore<> quiet = co_await watch(before, fence + drift_allowance(fence));
+    co_return quiet ? check_heard(before) : quiet;
+  }
+
+  Task<Chore<>> watch(std::vector<Remains> before, Duration length) {
     const Time end = scheduler_.now() + length;
     for (bool last = false; !last;) {
       co_await scheduler_.sleep_until(std::min(end, scheduler_.now() + kLookEvery));

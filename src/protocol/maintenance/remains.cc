@@ -4,13 +4,18 @@
 #include <map>
 
 #include "base/in_quotes.h"
+#include "protocol/layout/pulse.h"
 #include "protocol/layout/record.h"
+#include "protocol/storage/raw_disk.h"
 
 namespace tenure {
 namespace {
 
 // Nine years of the generation clock, which is as far as a lost record can have been ahead.
 constexpr Generation kLeap = Generation{1} << 48;
+// Half a year. Records that look whole may be those of a restored disk, and of one that missed the
+// last grants.
+constexpr Generation kStep = Generation{1} << 44;
 
 uint32_t newest_revision(std::span<const Remains> disks) {
   uint32_t revision = 0;
@@ -22,6 +27,15 @@ uint32_t newest_revision(std::span<const Remains> disks) {
 
 }  // namespace
 
+void Remains::Host::add_renewal(SectorNo address, SectorView sector) {
+  if (is_unreadable(sector)) unheard.push_back(address);
+  add_sign_of_life(address, sector);
+}
+
+void Remains::Host::add_sign_of_life(SectorNo address, SectorView sector) {
+  if (!is_unreadable(sector)) signs_of_life.emplace(address, Bytes(sector.begin(), sector.end()));
+}
+
 Remains decode_remains(const Label& label, const Bytes& front) {
   const Layout& layout = label.cluster.layout;
   const SurveyedSectors disk{front, layout.front().first, label.cluster.id};
@@ -30,16 +44,20 @@ Remains decode_remains(const Label& label, const Bytes& front) {
   for (HostId id = 1; id <= layout.host_ids; ++id) {
     Remains::Host& host = remains.hosts.emplace_back();
     host.bad_doors = !disk.intact(layout.door(id, 0)) + !disk.intact(layout.door(id, 1));
-    host.add_sign_of_life(disk.bytes(layout.record(id)));
-    for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot)
-      host.add_sign_of_life(disk.bytes(layout.pulse(id, slot)));
+    host.add_sign_of_life(layout.record(id), disk.bytes(layout.record(id)));
+    for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
+      const SectorNo address = layout.pulse(id, slot);
+      host.add_renewal(address, disk.bytes(address));
+      const Pulse pulse = disk.intact(address) ? decode_pulse(disk.bytes(address)) : Pulse();
+      host.highest = std::max({host.highest, pulse.clock, pulse.saved});
+    }
     const auto page = disk.intact(layout.notice_page(id));
     const Notice notice = page ? decode_notices(*page)[Layout::place_in_notice_page(id)] : Notice();
     const auto sector = disk.intact(layout.record(id));
     const Record record = sector ? decode_record(*sector) : Record();
     host.has_record = sector.has_value();
     host.may_live = !record.left && record.stamp.epoch > notice.retired;
-    host.highest = std::max(record.highest, notice.highest);
+    host.highest = std::max({host.highest, record.highest, notice.highest});
     host.name = record.host_name;
   }
   return remains;
@@ -49,7 +67,11 @@ bool Remains::may_have_hosts() const { return std::ranges::any_of(hosts, &Host::
 
 std::optional<std::string> Remains::writer_since(const Remains& earlier) const {
   for (size_t index = 0; index < hosts.size(); ++index) {
-    if (hosts[index].signs_of_life == earlier.hosts[index].signs_of_life) continue;
+    const auto& before = earlier.hosts[index].signs_of_life;
+    const auto changed = [&](const auto& sign) {
+      return before.contains(sign.first) && before.at(sign.first) != sign.second;
+    };
+    if (std::ranges::none_of(hosts[index].signs_of_life, changed)) continue;
     return fmt::format("host {} (ID {})", in_quotes(hosts[index].name), index + 1);
   }
   return std::nullopt;
@@ -99,6 +121,20 @@ Result<> check_enough(std::span<const Remains> disks) {
       sound, any.disks);
 }
 
+std::optional<HostId> unheard_id(std::span<const Remains> before, std::span<const Remains> after) {
+  const size_t all = after.front().label.cluster.disks;
+  for (HostId id = 1; id <= kMaxHostIds; ++id) {
+    const auto is_deaf = [id](const Remains& disk) {
+      return id <= disk.hosts.size() && !disk.hosts[id - 1].unheard.empty();
+    };
+    size_t deaf = all - after.size();
+    for (size_t index = 0; index < after.size(); ++index)
+      deaf += is_deaf(before[index]) || is_deaf(after[index]);
+    if (deaf >= majority_of(all)) return id;
+  }
+  return std::nullopt;
+}
+
 Generation floor_of(std::span<const Remains> disks) {
   const size_t majority = majority_of(disks.front().label.cluster.disks);
   Generation highest = 0;
@@ -111,7 +147,7 @@ Generation floor_of(std::span<const Remains> disks) {
     };
     if (static_cast<size_t>(std::ranges::count_if(disks, shows)) < majority) return highest + kLeap;
   }
-  return highest;
+  return highest + kStep;
 }
 
 }  // namespace tenure

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -13,16 +14,17 @@ namespace tenure {
 // What hosts have left on one disk, read by that disk's own label.
 struct Remains {
   struct Host {
-    void add_sign_of_life(SectorView sector) {
-      signs_of_life.insert(signs_of_life.end(), sector.begin(), sector.end());
-    }
+    // A sector that it writes to renew.
+    void add_renewal(SectorNo address, SectorView sector);
+    void add_sign_of_life(SectorNo address, SectorView sector);
 
     bool has_record = false;  // With a good checksum.
     bool may_live = false;    // It has neither left nor had a verdict.
     size_t bad_doors = 0;
     Generation highest = 0;
     std::string name;
-    std::vector<uint8_t> signs_of_life;  // The sectors that change when it renews.
+    std::map<SectorNo, Bytes> signs_of_life;  // What could be read of the sectors that it writes.
+    std::vector<SectorNo> unheard;            // Where it may renew, and reads fail.
   };
 
   bool sealed() const { return label.state == Label::State::kSealed; }
@@ -60,6 +62,9 @@ Remains decode_remains(const Label& label, const Bytes& front);
 
 // What all the disks that were read show together.
 Result<> check_enough(std::span<const Remains> disks);
+// An ID whose host could have renewed on a majority, between the two readings, with neither
+// showing it.
+std::optional<HostId> unheard_id(std::span<const Remains> before, std::span<const Remains> after);
 Generation floor_of(std::span<const Remains> disks);
 
 }  // namespace tenure

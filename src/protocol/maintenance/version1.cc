@@ -113,7 +113,7 @@ Remains decode_remains(const Label& label, const Bytes& sectors) {
   for (HostId id = 1; id <= map.ids; ++id) {
     Remains::Host& host = remains.hosts.emplace_back();
     host.bad_doors = !disk.intact(map.doors(id)) + !disk.intact(map.doors(id) + 1);
-    host.add_sign_of_life(disk.bytes(map.record(id)));
+    host.add_renewal(map.record(id), disk.bytes(map.record(id)));
     Epoch retired = 0;
     if (const auto page = disk.intact(map.notices(id))) {
       const size_t place = kFrameBytes + (id - 1) % kNoticesPerPage * notice::kBytes;

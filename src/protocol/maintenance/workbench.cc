@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/maintenance/version1.h"
+#include "protocol/storage/other_data.h"
 
 namespace tenure {
 namespace {
@@ -58,8 +59,21 @@ Task<Chore<>> Workbench::read_labels() {
     if (!label) co_return setback(Setback::kUnavailable, label.error());
     labels_[index] = *label;
     if (Result<> fits = check_label(index); !fits) co_return as(Setback::kRefused, fits);
+    if (Chore<> ours = co_await check_signatures(index); !ours) co_return ours;
   }
   co_return {};
+}
+
+// Format 1 has its header where other programs write, and beside it tables that may need mending.
+Task<Chore<>> Workbench::check_signatures(size_t index) {
+  if (labels_[index].kind == Label::Kind::kVersion1) co_return {};
+  const Result<Buffer> start = co_await disks_[index].read_signatures();
+  if (!start) co_return setback(Setback::kUnavailable, start.error());
+  if (!starts_with_other_data(**start)) co_return {};
+  co_return as(Setback::kRefused,
+               disks_[index].fault("holds other data. If the LUN has been put to another use, add "
+                                   "--without {}. If nobody needs that data, zero the first MiB",
+                                   places_[index]));
 }
 
 Result<> Workbench::check_label(size_t index) const {

@@ -18,7 +18,7 @@ class Workbench {
   Workbench(Scheduler& scheduler, const std::vector<Disk*>& disks, DiskSet without);
 
   Task<Chore<>> connect();
-  // Fails unless they are one cluster's disks, in order.
+  // Fails unless they are one cluster's disks, in order, and hold nobody else's data.
   Task<Chore<>> read_labels();
 
   // These count only the disks that are not left out.
@@ -44,6 +44,7 @@ class Workbench {
   Range probes(size_t index) const;
   Task<Chore<>> check_labels_unchanged();
   Result<> check_label(size_t index) const;
+  Task<Chore<>> check_signatures(size_t index);
 
   Scheduler& scheduler_;
   size_t listed_;

@@ -4,6 +4,7 @@
 
 #include "protocol/storage/drain_check.h"
 #include "protocol/storage/failed_reads.h"
+#include "protocol/storage/other_data.h"
 
 namespace tenure {
 namespace {
@@ -12,6 +13,10 @@ constexpr Duration kConnectPatience = 2500ms;
 constexpr Duration kPatience = 10s;
 
 }  // namespace
+
+bool is_unreadable(SectorView sector) {
+  return std::ranges::all_of(sector, [](uint8_t byte) { return byte == kUnreadableByte; });
+}
 
 Task<Result<>> RawDisk::connect() {
   const Time deadline = scheduler_.now() + kConnectPatience;
@@ -90,8 +95,12 @@ Task<Result<Label>> RawDisk::read_label() {
     label = decode_headers(**headers);
   }
   if (label.kind == Label::Kind::kTenure) co_return label;
-  const Result<Buffer> signpost = co_await read_past_errors(Layout::kSignpost);
-  co_return signpost.map([&](const Buffer& sectors) { return with_signpost(label, *sectors); });
+  const Result<Buffer> start = co_await read_signatures();
+  co_return start.map([&](const Buffer& sectors) { return with_signatures(label, *sectors); });
+}
+
+Task<Result<Buffer>> RawDisk::read_signatures() {
+  return read_past_errors(Range::between(0, std::min(size(), kSignatures.end())));
 }
 
 Task<Result<>> RawDisk::write_all(std::vector<Extent> extents) {

@@ -8,6 +8,9 @@
 
 namespace tenure {
 
+// Whether RawDisk::read_past_errors could not read it.
+bool is_unreadable(SectorView sector);
+
 // A disk that is not yet the cluster's, used one request at a time. No write is retried, and
 // every failure is a sentence that names the disk.
 class RawDisk {
@@ -24,6 +27,8 @@ class RawDisk {
   // The same, but a few sectors that keep giving errors come with a bad checksum.
   Task<Result<Buffer>> read_past_errors(Range range);
   Task<Result<Label>> read_label();
+  // As much of kSignatures as it has.
+  Task<Result<Buffer>> read_signatures();
   // All that a format would overwrite, and any other user's signature.
   Range start(const Layout& layout) const;
   Task<Result<>> write(Extent extent);

@@ -73,8 +73,8 @@ TEST(Upgrade, KeepsTheClusterAndItsTimersAndGenerationsStillRise) {
   EXPECT_EQ(done.cluster.origin, old.origin);
   EXPECT_EQ(done.cluster.layout.host_ids, kOldIds);
   EXPECT_EQ(done.bad_sectors, 0);
-  // The records were read, so there is no leap.
-  EXPECT_THAT(done.cluster.floor - cluster.before, testing::Lt(10'000'000));
+  // The records were read, so there is only the usual step, and no leap.
+  EXPECT_THAT(done.cluster.floor - cluster.before - (Generation{1} << 44), testing::Lt(10'000'000));
   EXPECT_EQ(cluster.first_blank_sector(kB, done.cluster.layout), std::nullopt);
   cluster.expect_upgraded();
 }

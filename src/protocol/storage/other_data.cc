@@ -1,0 +1,52 @@
+#include "protocol/storage/other_data.h"
+
+#include <algorithm>
+#include <cstring>
+#include <map>
+
+#include "protocol/layout/filler.h"
+#include "protocol/layout/filter.h"
+#include "protocol/storage/porch.h"
+
+namespace tenure {
+namespace {
+
+constexpr uint64_t unscramble(uint64_t x) {
+  x = (x ^ (x >> 31) ^ (x >> 62)) * 0x319642b2d24d8ec3;
+  x = (x ^ (x >> 27) ^ (x >> 54)) * 0x96de1b173f119089;
+  return x ^ (x >> 30) ^ (x >> 60);
+}
+static_assert(unscramble(scramble(0x0123456789abcdef)) == 0x0123456789abcdef);
+
+// See make_probes.
+bool is_probe(SectorView sector) {
+  std::array<uint64_t, 2> words{};
+  std::memcpy(words.data(), sector.data(), sizeof words);
+  return words[1] == scramble(unscramble(words[0]) + 1);
+}
+
+}  // namespace
+
+// A disk that had format 1 keeps that format's tables here, and the probes of its upgrade. Any
+// sector is intact for one cluster ID, but two are for the same one only if we wrote them.
+bool starts_with_other_data(const Bytes& start) {
+  const Signpost::Kind signpost = decode_signpost(start).kind;
+  const bool posted = signpost == Signpost::Kind::kOurs || signpost == Signpost::Kind::kVersion1;
+  const SectorNo end = std::min<SectorNo>(kSignatures.end(), start.size() / kSectorBytes);
+  std::map<ClusterId, size_t> writers;
+  for (SectorNo address = posted ? Layout::kSignpost.end() : 0; address < end; ++address) {
+    const SectorView sector = sector_at(start, address);
+    if (!is_unused(sector) && !is_unreadable(sector) && !Porch::is_trace(sector, address) &&
+        !is_probe(sector))
+      ++writers[cluster_of(sector, address)];
+  }
+  return std::ranges::any_of(writers, [](const auto& writer) { return writer.second == 1; });
+}
+
+Label with_signatures(const Label& headers, const Bytes& start) {
+  const Label label = with_signpost(headers, start);
+  const bool used = label.kind == Label::Kind::kBlank && starts_with_other_data(start);
+  return used ? Label{Label::Kind::kOtherData} : label;
+}
+
+}  // namespace tenure
