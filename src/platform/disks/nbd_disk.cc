@@ -18,6 +18,9 @@ constexpr Duration kLongestProbeInterval = 2s;
 // libnbd remembers an unanswered read until its connection closes.
 constexpr size_t kMostCarrierProbes = 8;
 constexpr size_t kMostAnchorProbes = 256;
+// A firewall may have forgotten the anchor, which is idle for months. Giving it up is always safe.
+constexpr unsigned kMostOvertakings = 4;
+constexpr const char* kAnchorLost = "the server answers new connections, but not the old one";
 
 // Short, to recover soon after a cut, but sometimes long, so that a slow server is reached too.
 Duration handshake_patience(unsigned failures) {
@@ -192,6 +195,7 @@ void NbdDisk::open_carrier() {
 void NbdDisk::drop_carrier() {
   carrier_.reset();
   ++carrier_number_;
+  overtakings_ = 0;
   trusted_ = false;
 }
 
@@ -201,15 +205,14 @@ void NbdDisk::probe_carrier() {
   const auto unanswered = static_cast<int64_t>(carrier_->unanswered());
   alarm_.set(loop_.now() + std::min(kProbeInterval * (1 + 2 * unanswered), kLongestProbeInterval));
   probe(*carrier_, [this, before = anchor_probes_] {
-    if (anchor_probes_ == before) probe_anchor();
+    if (anchor_probes_ != before) return;
+    ++overtakings_ < kMostOvertakings ? probe_anchor() : disconnect(kAnchorLost);
   });
 }
 
 void NbdDisk::probe_anchor() {
   ++anchor_probes_;
-  if (anchor_->unanswered() >= kMostAnchorProbes) {
-    return disconnect("the server answers new connections, but not the old one");
-  }
+  if (anchor_->unanswered() >= kMostAnchorProbes) return disconnect(kAnchorLost);
   probe(*anchor_, [this] { trust_carrier(); });
 }
 

@@ -77,8 +77,9 @@ class NbdDisk final : public Disk {
   uint64_t carrier_number_ = 0;
   bool trusted_ = false;
   uint64_t anchor_probes_ = 0;
-  unsigned failures_ = 0;  // Since a carrier was last trusted.
-  Alarm alarm_;            // For the next step towards a trusted carrier.
+  unsigned overtakings_ = 0;  // Of the anchor's probes, by this carrier's, one after another.
+  unsigned failures_ = 0;     // Since a carrier was last trusted.
+  Alarm alarm_;               // For the next step towards a trusted carrier.
   Lifetime lifetime_;
 };
 

@@ -246,6 +246,18 @@ TEST_F(NbdDiskTest, RequestsWaitUntilTheIdleConnectionAnswers) {
   EXPECT_EQ(changes_, std::vector<uint64_t>{1});
 }
 
+// As behind a firewall that forgets idle connections. Probes go twice a second.
+TEST_F(NbdDiskTest, AnIdleConnectionThatHasFallenSilentIsSoonGivenUp) {
+  connect();
+  anchor().silent = true;
+  disk_->abort();
+  constexpr size_t kMostBytes = 6 * 28;
+  ASSERT_TRUE(
+      eventually([&] { return disk_->connection() == 2 || anchor().lost_bytes > kMostBytes; }));
+  ASSERT_EQ(disk_->connection(), 2);
+  EXPECT_TRUE(write(0, sectors(1, 1)));
+}
+
 // Each would hold up the host's next renewal, on an array that serves hosts by turns.
 TEST_F(NbdDiskTest, AnAbortCostsASlowServerFewProbes) {
   connect({"--filter=log", "--filter=delay", "memory", "64M", "delay-read=3",
