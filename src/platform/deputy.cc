@@ -52,7 +52,7 @@ static_assert(offsetof(Files, file) == CMSG_LEN(0) && sizeof(Files) == CMSG_LEN(
                                                                   const Files& files) {
   const long mapped =
       syscall(SYS_mmap, 0L, 1L, long{PROT_NONE}, long{MAP_SHARED}, long{files.token}, 0L);
-  if (mapped == -1) return plain_call(call, files.file);
+  if (mapped == -1) return -errno;
   iocb request{.aio_lio_opcode = IOCB_CMD_PWRITE,
                .aio_fildes = static_cast<uint32_t>(files.file),
                .aio_buf = static_cast<uint64_t>(call.arguments[0]),
@@ -67,6 +67,10 @@ static_assert(offsetof(Files, file) == CMSG_LEN(0) && sizeof(Files) == CMSG_LEN(
   }
   syscall(SYS_munmap, mapped, 1L);
   return event.res;
+}
+
+[[clang::disable_sanitizer_instrumentation]] long make_call(const Call& call, const Files& files) {
+  return call.context != 0 ? submit_and_wait(call, files) : plain_call(call, files.file);
 }
 
 // The deputy has its thread's thread-local memory, and may outlive the process that holds our
@@ -84,8 +88,7 @@ static_assert(offsetof(Files, file) == CMSG_LEN(0) && sizeof(Files) == CMSG_LEN(
     message.msg_controllen = sizeof files;
     if (syscall(SYS_recvmsg, socket, &message, 0) != sizeof call) return 0;
     if (message.msg_controllen != sizeof files || (message.msg_flags & MSG_CTRUNC) != 0) return 0;
-    const long result =
-        call.context != 0 ? submit_and_wait(call, files) : plain_call(call, files.file);
+    const long result = make_call(call, files);
     syscall(SYS_close, files.file);
     syscall(SYS_close, files.token);
     syscall(SYS_sendto, socket, &result, sizeof result, MSG_NOSIGNAL, nullptr, 0L);
@@ -162,7 +165,7 @@ std::optional<long> ask_deputy(const Call& call, int file, int token) {
   thread_local std::optional<Deputy> deputy;
   const bool sent =
       (deputy && deputy->send(call, file, token)) || deputy.emplace().send(call, file, token);
-  if (!sent) return plain_call(call, file);
+  if (!sent) return make_call(call, {.file = file, .token = token});
   const std::optional<long> result = deputy->receive();
   if (!result) deputy.reset();
   return result;
@@ -181,13 +184,15 @@ long call_by_deputy(long number, int file, std::array<long, 3> arguments) {
       ask_deputy({number, {arguments[0], arguments[1], arguments[2]}}, file, file));
 }
 
-long write_by_deputy(int file, std::span<const uint8_t> data, uint64_t offset, int token) {
+long write_by_deputy(int file, std::span<const uint8_t> data, uint64_t offset, int token,
+                     WriteWait wait) {
   // Never destroyed, as threads may still be writing at the exit.
   static Contexts& contexts = *new Contexts;
   const Call call{
       SYS_pwrite64,
       {reinterpret_cast<long>(data.data()), std::ssize(data), static_cast<long>(offset)},
       contexts.take()};
+  if (call.context == 0 && wait == WriteWait::kKillable) return as_from_syscall(-ENOBUFS);
   const std::optional<long> result = ask_deputy(call, file, token);
   if (result) {
     contexts.give_back(call.context);

@@ -17,13 +17,18 @@ namespace tenure {
 // If the machine has no room for another process, the thread makes the call itself.
 long call_by_deputy(long number, int file, std::array<long, 3> arguments);
 
+// Whether a kill can end a pwrite's wait while the write goes on, as it can on NFS.
+enum class WriteWait : uint8_t { kUnkillable, kKillable };
+
 // A pwrite in the same way. `token` stays open for as long as the kernel has the write, whichever
 // processes end first.
 //
 // It uses AIO if it can. With O_DSYNC, that sends a block device one write with FUA, where pwrite
 // would add a flush. Linux sends a device one flush at a time, so a flush that took a hung path
-// would hold up the writes on every other.
-long write_by_deputy(int file, std::span<const uint8_t> data, uint64_t offset, int token);
+// would hold up the writes on every other. If the wait is killable, only AIO keeps the token open,
+// so without it the write fails with ENOBUFS.
+long write_by_deputy(int file, std::span<const uint8_t> data, uint64_t offset, int token,
+                     WriteWait wait = WriteWait::kUnkillable);
 
 // Collects the deputies and other children that an exec has left. Call it before starting any.
 void reap_inherited_children();

@@ -10,7 +10,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kReconnectSeconds = 2;
-constexpr std::chrono::milliseconds kRecent{300};
 
 bool has(const fs::path& path) {
   std::error_code ignored;
@@ -35,6 +34,21 @@ void add_nvme_paths(const fs::path& device, std::vector<fs::path>& paths) {
                                                    entry.substr(4), name.substr(space));
     if (has(path)) paths.push_back(path);
   }
+}
+
+std::vector<fs::path> own_paths_of(const fs::path& layer) {
+  if (has(layer / "device/state")) return {layer};
+  std::vector<fs::path> paths;
+  add_nvme_paths(layer, paths);
+  return paths;
+}
+
+std::string iscsi_port_of(const fs::path& path) {
+  for (const fs::path& entry : entries_of(transport_of(path))) {
+    if (entry.filename().string().starts_with("connection"))
+      return first_line(entry / "iscsi_connection" / entry.filename() / "local_port");
+  }
+  return "";
 }
 
 bool set(const fs::path& setting, long value) {
@@ -64,13 +78,8 @@ std::string wwid_of(const fs::path& multipath) {
 
 std::vector<fs::path> paths_of(const fs::path& device) {
   std::vector<fs::path> paths;
-  for (const fs::path& layer : stack_of(device)) {
-    if (has(layer / "device/state")) {
-      paths.push_back(layer);
-    } else {
-      add_nvme_paths(layer, paths);
-    }
-  }
+  for (const fs::path& layer : stack_of(device))
+    std::ranges::copy(own_paths_of(layer), std::back_inserter(paths));
   return paths;
 }
 
@@ -87,7 +96,12 @@ bool is_up(const fs::path& path) {
 }
 
 PathStates::PathStates(const fs::path& device) {
-  for (const fs::path& path : paths_of(device)) states_.emplace(path, state_of(path));
+  // A multipath device comes before its paths.
+  for (const fs::path& layer : stack_of(device)) {
+    for (const fs::path& path : is_multipath(layer) ? paths_of(layer) : own_paths_of(layer)) {
+      if (!states_.contains(path)) (states_[path] = state_of(path)).lun = layer;
+    }
+  }
 }
 
 bool PathStates::lost_a_write_since(const PathStates& before) const {
@@ -107,7 +121,12 @@ bool PathStates::lost_a_write_since(const PathStates& before) const {
 PathStates::State PathStates::state_of(const fs::path& path) {
   State state;
   state.up = is_up(path);
+  const std::string access = first_line(path / "ana_state");
+  state.accessible = access != "inaccessible" && access != "persistent-loss";
   state.controller = first_line(path / "device/cntlid");
+  if (is_iscsi(path)) state.port = iscsi_port_of(path);
+  if (long delay = 0; std::ifstream(path / "device/reconnect_delay") >> delay)
+    state.shortest_outage = std::chrono::seconds(std::max(delay, 1L));
   std::ifstream(path / "device/ioerr_cnt") >> state.errors;
   state.counts_writes = first_line(path / "queue/iostats") != "0";
   std::ifstream counts(path / "stat");
@@ -121,24 +140,6 @@ bool PathStates::lost_a_write(const State& before, const State& after) {
   const bool carried = before.writes != after.writes;
   return (carried && !after.up) ||
          ((carried || !after.counts_writes) && before.errors != after.errors);
-}
-
-PathWatch::Look PathWatch::recent() {
-  const std::lock_guard lock(mutex_);
-  return last_ && std::chrono::steady_clock::now() - taken_ < kRecent ? last_ : look();
-}
-
-PathWatch::Look PathWatch::fresh() {
-  const uint64_t too_early = begun_;
-  const std::lock_guard lock(mutex_);
-  return begun_ > too_early ? last_ : look();
-}
-
-PathWatch::Look PathWatch::look() {
-  ++begun_;
-  last_ = std::make_shared<const PathStates>(device_);
-  taken_ = std::chrono::steady_clock::now();
-  return last_;
 }
 
 void hasten_reconnects(const fs::path& device) {

@@ -2,12 +2,9 @@
 
 // The paths by which Linux reaches a shared block device, as sysfs shows them.
 
-#include <atomic>
 #include <chrono>
 #include <filesystem>
 #include <map>
-#include <memory>
-#include <mutex>
 #include <string>
 #include <vector>
 
@@ -36,47 +33,33 @@ bool is_up(const std::filesystem::path& path);
 // on top of a newer write. Linux does not say which writes it resent, so we look before and after.
 class PathStates {
  public:
-  explicit PathStates(const std::filesystem::path& device);
-
-  // Whether a path may have given up on a write between `before` and these states.
-  bool lost_a_write_since(const PathStates& before) const;
-
- private:
   struct State {
+    std::filesystem::path lun;  // Its multipath device, or else itself.
     bool up = false;
+    bool accessible = true;  // An NVMe array can take a LUN offline on a connection that stands.
     // An NVMe array gives a new connection the old one's number only once it has ended the old one.
     std::string controller;
+    std::string port;  // This host's end of an iSCSI connection, which differs for each.
+    // Any other path that breaks stays down for this long.
+    std::chrono::seconds shortest_outage{2};
     std::string errors = "0x0";  // SCSI's count of failed commands, multipathd's checks included.
     uint64_t writes = 0;         // Those that have come back, failed or not.
     bool counts_writes = true;
   };
 
+  explicit PathStates(const std::filesystem::path& device);
+
+  const std::map<std::filesystem::path, State>& all() const { return states_; }
+  bool empty() const { return states_.empty(); }
+
+  // Whether a path may have given up on a write between `before` and these states.
+  bool lost_a_write_since(const PathStates& before) const;
+
+ private:
   static State state_of(const std::filesystem::path& path);
   static bool lost_a_write(const State& before, const State& after);
 
   std::map<std::filesystem::path, State> states_;
-};
-
-// A look at the paths can cost as much as a write, so writers on many threads share their looks.
-class PathWatch {
- public:
-  using Look = std::shared_ptr<const PathStates>;
-
-  explicit PathWatch(std::filesystem::path device) : device_(std::move(device)) {}
-
-  // For before a write. An older look is as safe, but blames the write for earlier trouble.
-  Look recent();
-  // For after one: a look that began after this call.
-  Look fresh();
-
- private:
-  Look look();
-
-  const std::filesystem::path device_;
-  std::atomic<uint64_t> begun_ = 0;
-  std::mutex mutex_;  // Held throughout a look.
-  Look last_;
-  std::chrono::steady_clock::time_point taken_;
 };
 
 // Makes each NVMe controller of the device try to reconnect every 2 s, where the default of 10 s

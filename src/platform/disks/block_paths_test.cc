@@ -67,15 +67,6 @@ TEST_F(BlockPaths, ADeadOrStandbyPathSpoilsNoWriteOnTheOthers) {
   }));
 }
 
-TEST_F(BlockPaths, TheLookAfterAWriteIsNeverAnOldOne) {
-  PathWatch watch(sys_ / "block/dm-0");
-  const PathWatch::Look before = watch.recent();
-  sys_.put("block/sdb/device/state", "blocked");
-  EXPECT_TRUE(watch.fresh()->lost_a_write_since(*before));
-  const PathWatch::Look before_the_retry = watch.recent();
-  EXPECT_FALSE(watch.fresh()->lost_a_write_since(*before_the_retry));
-}
-
 // The kernel turns ctrl_loss_tmo into a number of tries, by the delay that it has at that time.
 TEST_F(BlockPaths, NvmeReconnectsSoonerAndGivesUpNoSooner) {
   sys_.put("nvme/nvme0/ctrl_loss_tmo", "600");

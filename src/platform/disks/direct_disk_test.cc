@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/syscall.h>
 
@@ -152,6 +153,18 @@ TEST_F(DirectDiskTest, AResizedFileIsAReconnection) {
   EXPECT_EQ(disk_->size(), kBytes / 2 / 512);
 }
 
+// On NFS a write outlives the process that waits for it, so only the token can show it.
+TEST_F(DirectDiskTest, ADaemonSendsAFileNoWriteWithoutItsToken) {
+  const FileDescriptor notebook(memfd_create("notebook", 0));
+  connect(make_file(), {.token = WriteToken::make(notebook.get(), 0).value()});
+  EXPECT_TRUE(write(8, sectors(1, 1)));
+
+  FileDescriptor unmappable(open("/dev/null", O_RDONLY));
+  connect(path("disk"), {.token = std::make_shared<const WriteToken>(std::move(unmappable), 0)});
+  EXPECT_FALSE(write(8, sectors(1, 2)));
+  EXPECT_EQ(peek(8 * kSectorBytes), 1);
+}
+
 TEST_F(DirectDiskTest, RefusesWhatCannotBeADisk) {
   EXPECT_THAT(refusal("/dev/null"), HasSubstr("neither a file nor a block device"));
   EXPECT_THAT(refusal(path("")), HasSubstr("neither a file nor a block device"));
@@ -224,6 +237,23 @@ TEST_F(BlockDeviceTest, OnlyReadsADeviceThatRestsOnALocalLayer) {
            "block/dm-0");
   EXPECT_THAT(refusal(device.path(), {.sysfs = path("sys")}), HasSubstr("rests on software RAID"));
   connect(device.path(), {.read_only = true, .sysfs = path("sys")});
+}
+
+TEST_F(BlockDeviceTest, AnOutageThatMultipathHidesIsAReconnection) {
+  const LoopDevice device(make_file(), 512);
+  const TestSysfs sys(path("sys"));
+  for (const int number : {0, 1}) sys.add_nvme_path(number);
+  sys.link("dev/block/" + first_line("/sys/block" + device.path().substr(4) + "/dev"),
+           "block/nvme0n1");
+  connect(device.path(), {.sysfs = path("sys")});
+  ASSERT_TRUE(read(8));
+  sys.put("nvme/nvme0/cntlid", "8");
+  sys.put("nvme/nvme1/cntlid", "9");
+  const Result<Buffer> first = read(8);
+  ASSERT_FALSE(first);
+  EXPECT_THAT(first.error(), HasSubstr("out of reach"));
+  ASSERT_TRUE(connects_as(2));
+  EXPECT_TRUE(read(8));
 }
 
 TEST_F(BlockDeviceTest, AClaimFailsOnAClaimedDevice) {

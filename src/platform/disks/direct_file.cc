@@ -9,6 +9,7 @@
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
+#include <algorithm>
 #include <system_error>
 
 #include "platform/deputy.h"
@@ -29,14 +30,23 @@ Result<size_t> sector_of_device(int file, bool only_to_read) {
   return bytes;
 }
 
-// Many file systems accept O_DIRECT and use their cache all the same.
-Result<size_t> sector_of_file(int file) {
+// Nothing if the file is not on NFS.
+Result<std::optional<NfsWatch>> watch_nfs(int file) {
   struct statfs system{};
   struct statx facts{};
-  if (fstatfs(file, &system) != 0 || statx(file, "", AT_EMPTY_PATH, STATX_DIOALIGN, &facts) != 0) {
+  if (fstatfs(file, &system) != 0 || statx(file, "", AT_EMPTY_PATH, STATX_MNT_ID, &facts) != 0) {
     return failure("{}", last_error());
   }
-  if (system.f_type == NFS_SUPER_MAGIC) return 512;
+  if (system.f_type != NFS_SUPER_MAGIC) return std::nullopt;
+  return NfsWatch::start(facts.stx_mnt_id, "/proc/self");
+}
+
+// Many file systems accept O_DIRECT and use their cache all the same.
+Result<size_t> sector_of_file(int file, bool on_nfs) {
+  if (on_nfs) return 512;
+  struct statx facts{};
+  if (statx(file, "", AT_EMPTY_PATH, STATX_DIOALIGN, &facts) != 0)
+    return failure("{}", last_error());
   if ((facts.stx_mask & STATX_DIOALIGN) == 0 || facts.stx_dio_offset_align == 0) {
     return failure(
         "its file system does not promise direct I/O: use a block device, or a file on NFS, "
@@ -73,8 +83,16 @@ Result<DirectFile> DirectFile::open(const std::string& path, const DiskOptions& 
   if (descriptor < 0) return failure("{}", last_error());
   DirectFile file(path, FileDescriptor(descriptor));
 
-  const Result<size_t> sector =
-      device ? sector_of_device(descriptor, options.read_only) : sector_of_file(descriptor);
+  file.token_ = options.token;
+  if (!device) {
+    Result<std::optional<NfsWatch>> nfs = watch_nfs(descriptor);
+    if (!nfs) return failure("{}", nfs.error());
+    file.nfs_ = std::move(*nfs);
+    file.nfs_folders_ = nfs_folders_of(path);
+  }
+
+  const Result<size_t> sector = device ? sector_of_device(descriptor, options.read_only)
+                                       : sector_of_file(descriptor, file.nfs_.has_value());
   if (!sector) return failure("{}", sector.error());
   if (*sector > kAlignment) return failure("its sectors are over {} bytes", kAlignment);
   file.sector_bytes_ = *sector;
@@ -85,7 +103,6 @@ Result<DirectFile> DirectFile::open(const std::string& path, const DiskOptions& 
   file.device_ = options.sysfs /
                  fmt::format("dev/block/{}:{}", major(identity->device), minor(identity->device));
   file.paths_ = std::make_unique<PathWatch>(file.device_);
-  file.token_ = options.token;
   if (options.read_only) return file;
   return check_layers(file.device_).map([&] { return std::move(file); });
 }
@@ -93,17 +110,32 @@ Result<DirectFile> DirectFile::open(const std::string& path, const DiskOptions& 
 IoResult DirectFile::read(uint64_t offset, std::span<uint8_t> into) const {
   const std::array arguments{reinterpret_cast<long>(into.data()), std::ssize(into),
                              static_cast<long>(offset)};
-  return conclude(token_ ? call_by_deputy(SYS_pread64, file_.get(), arguments)
-                         : pread(file_.get(), into.data(), into.size(), offset),
-                  into.size());
+  return transfer(false, into.size(), [&] {
+    return token_ ? call_by_deputy(SYS_pread64, file_.get(), arguments)
+                  : pread(file_.get(), into.data(), into.size(), offset);
+  });
 }
 
 IoResult DirectFile::write(uint64_t offset, std::span<const uint8_t> data) const {
+  return transfer(true, data.size(), [&] {
+    return token_ ? write_by_deputy(file_.get(), data, offset, token_->fd(),
+                                    nfs_ ? WriteWait::kKillable : WriteWait::kUnkillable)
+                  : pwrite(file_.get(), data.data(), data.size(), offset);
+  });
+}
+
+IoResult DirectFile::transfer(bool write, size_t bytes,
+                              const std::function<ssize_t()>& call) const {
   const PathWatch::Look before = paths_ ? paths_->recent() : nullptr;
-  const ssize_t moved = token_ ? write_by_deputy(file_.get(), data, offset, token_->fd())
-                               : pwrite(file_.get(), data.data(), data.size(), offset);
-  IoResult written = conclude(moved, data.size());
-  if (!written || !before || !paths_->fresh()->lost_a_write_since(*before)) return written;
+  IoResult result = conclude(call(), bytes);
+  if (!result && !result.error().answered) return result;
+  const PathWatch::Look after = paths_ ? paths_->fresh() : nullptr;
+  if ((paths_ && !paths_->confirm(*before, *after, !result)) || (nfs_ && nfs_->has_reconnected())) {
+    return tl::make_unexpected(
+        IoError{"it has been out of reach, and may have lost writes meanwhile", false, true});
+  }
+  if (!result || !write || !paths_ || !after->states.lost_a_write_since(before->states))
+    return result;
   return tl::make_unexpected(
       IoError{"a path broke during a write, and may yet deliver a copy of it", true, true});
 }
@@ -129,11 +161,13 @@ Result<DirectFile::Identity> DirectFile::identify(const std::string& path) const
 // A file that was replaced still works through our descriptor, but hosts that open the path now
 // get the new one. Looking after each request shows that it was served by the one they share.
 IoResult DirectFile::conclude(ssize_t moved, size_t wanted) const {
+  if (moved < 0 && errno == ENOBUFS)
+    return tl::make_unexpected(IoError{"no AIO context is free: raise fs.aio-max-nr", true});
   if (moved < 0) {
     const bool answered = errno == ENODATA || errno == EILSEQ || errno == ENOSPC || errno == EDQUOT;
     return tl::make_unexpected(IoError{last_error(), answered});
   }
-  if (identify(path_) != identity_) {
+  if (!std::ranges::all_of(nfs_folders_, refresh_folder) || identify(path_) != identity_) {
     return tl::make_unexpected(IoError{"it was removed, replaced or resized"});
   }
   if (static_cast<size_t>(moved) != wanted) {

@@ -2,12 +2,16 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
+#include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
-#include "platform/disks/block_paths.h"
 #include "platform/disks/disk_options.h"
+#include "platform/disks/nfs_watch.h"
+#include "platform/disks/path_watch.h"
 #include "platform/file_descriptor.h"
 
 namespace tenure {
@@ -36,8 +40,9 @@ class DirectFile {
   // Its folder in sysfs, if it is a block device.
   const std::filesystem::path& device() const { return device_; }
 
-  // Both fail if the path no longer leads to what was opened, as it was then. A write also fails if
-  // Linux may have sent it twice, because the first copy can still land.
+  // Both fail if the path no longer leads to what was opened, as it was then, or if the array has
+  // been out of reach since. A write also fails if Linux may have sent it twice, because the first
+  // copy can still land.
   IoResult read(uint64_t offset, std::span<uint8_t> into) const;
   IoResult write(uint64_t offset, std::span<const uint8_t> data) const;
 
@@ -55,6 +60,7 @@ class DirectFile {
 
   // Of the path, or of the open file if `path` is empty.
   Result<Identity> identify(const std::string& path) const;
+  IoResult transfer(bool write, size_t bytes, const std::function<ssize_t()>& call) const;
   IoResult conclude(ssize_t moved, size_t wanted) const;
 
   std::string path_;
@@ -62,6 +68,8 @@ class DirectFile {
   Identity identity_;
   std::filesystem::path device_;
   std::unique_ptr<PathWatch> paths_;
+  std::optional<NfsWatch> nfs_;
+  std::vector<std::filesystem::path> nfs_folders_;
   std::shared_ptr<const WriteToken> token_;
   size_t sector_bytes_ = 0;
 };

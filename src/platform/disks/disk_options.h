@@ -17,8 +17,8 @@ struct DiskOptions {
   // Bring a block device's paths back soon after a cut, and see that they lead to its LUN. Only the
   // daemon does.
   bool tend_paths = false;
-  // For a daemon, which must be able to die or exec at any time. A block device's requests are then
-  // made by a deputy, and each write carries this.
+  // For a daemon, which must be able to die or exec at any time. A file's or a device's requests
+  // are then made by a deputy, and each write carries this.
   std::shared_ptr<const WriteToken> token;
   std::filesystem::path sysfs = "/sys";
 };

@@ -17,7 +17,9 @@ class TestSysfs {
 
   void put(const std::string& file, const std::string& text) const {
     create_directories((root_ / file).parent_path());
-    std::ofstream(root_ / file) << text << '\n';
+    // As in sysfs, no reader finds half of it.
+    std::ofstream(root_ / "new") << text << '\n';
+    rename(root_ / "new", root_ / file);
   }
   void link(const std::string& from, const std::string& to) const {
     create_directories((root_ / from).parent_path());

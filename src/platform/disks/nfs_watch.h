@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace tenure {
+
+// A hard NFS mount sends a request again on a new connection, and gives no error. So its counts of
+// connections are all that shows that the server was away, and may have been restored.
+class NfsWatch {
+ public:
+  // `mount` is the file's mount ID, and `process` is /proc/self.
+  static Result<NfsWatch> start(uint64_t mount, const std::filesystem::path& process);
+
+  bool has_reconnected() const { return connections() != connections_; }
+
+ private:
+  std::vector<std::string> connections() const;
+
+  std::filesystem::path statistics_;
+  std::string mount_point_;  // Escaped, as /proc has it.
+  std::vector<std::string> connections_;
+};
+
+// The folders on NFS in which `path` is looked up, through any links. NFS answers a lookup from its
+// cache for up to a minute, unless the folder is refreshed first.
+std::vector<std::filesystem::path> nfs_folders_of(const std::filesystem::path& path);
+// Asks the server whether the folder has changed.
+bool refresh_folder(const std::filesystem::path& folder);
+
+}  // namespace tenure
