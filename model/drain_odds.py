@@ -19,6 +19,7 @@ LATEST_START = 0.2
 LONGEST_PAUSE = 0.25
 READ_EVERY = 0.1
 LONGEST_READ = 0.5
+SHORTEST_STALL = 0.5
 
 rng = random.Random()
 
@@ -69,19 +70,27 @@ def reads_pass(array: Array, landing: float) -> bool:
     return False
 
 
-def some_run_passes(rounds: list[tuple[float, float]], needed: int) -> bool:
+def met_a_stall(rounds: list[tuple[float, float]], place: int) -> bool:
+    quickest = min(length for _, length in rounds[max(place - 3, 0):place + 4])
+    return rounds[place][1] > max(SHORTEST_STALL, 32 * quickest)
+
+
+def some_run_passes(rounds: list[tuple[float, float]], needed: int, sees_stalls: bool) -> bool:
     """Tries each run that ends with the last round. A round is its pause before, and its length."""
-    span, slowest = 0.0, rounds[-1][1]
+    span, served, slowest = 0.0, 0.0, rounds[-1][1]
     for count in range(2, len(rounds) + 1):
         pause, length = rounds[1 - count]
-        span += pause + (length if count > 2 else 0)
+        added = pause + (length if count > 2 else 0)
+        span += added
+        served += 0 if sees_stalls and met_a_stall(rounds, len(rounds) + 1 - count) else added
         slowest = max(slowest, rounds[-count][1])
-        if count >= needed and span >= max(DRAIN, 4 * slowest):
+        if count >= needed and served >= DRAIN and span >= 4 * slowest:
             return True
     return False
 
 
-def writes_pass(array: Array, landing: float, size: int, least_writes: int = 0) -> bool:
+def writes_pass(array: Array, landing: float, size: int, least_writes: int = 0,
+                sees_stalls: bool = False) -> bool:
     """Rounds of `size` writes, paced to finish in 2 s if the disk is quick."""
     needed = max(math.ceil(SCORE / math.log2(size + 1)), math.ceil(least_writes / size))
     rounds: list[tuple[float, float]] = []
@@ -90,7 +99,7 @@ def writes_pass(array: Array, landing: float, size: int, least_writes: int = 0) 
         passed = rng.random() < (1 - array.errors) ** size
         if passed:
             rounds.append((pause, seen - sent))
-            if some_run_passes(rounds, needed):
+            if some_run_passes(rounds, needed, sees_stalls):
                 return True
         rest = max(0, DRAIN / (needed - 1) - (seen - sent)) + array.freeze()
         sent, pause = seen + rest, min(rest, LONGEST_PAUSE) if passed else 0
@@ -139,6 +148,7 @@ RULES: dict[str, Callable[[Array, float], bool]] = {
     "Rounds of 3": partial(writes_pass, size=3),
     "Of 3, and 150 writes": partial(writes_pass, size=3, least_writes=150),
     "Of 33, and 257 writes": partial(writes_pass, size=33, least_writes=257),
+    "The same, less stalls": partial(writes_pass, size=33, least_writes=257, sees_stalls=True),
 }
 
 

@@ -174,6 +174,7 @@ void check_paths(const Machine& machine, const std::vector<std::string>& disks,
     check_queueing(machine, path, {findings, "multipath"});
     check_identity(machine, path, {findings, "multipath"});
     check_failover(machine, path.name, *devices[place], {findings, "failover"});
+    check_depth(path.name, *devices[place], {findings, "queue-depth"});
   }
   check_independence(paths, {findings, "disk-path"});
 }

@@ -16,10 +16,15 @@ constexpr int kSpanPerSlowestRound = 4;
 // Each new event wants a round at once, but the rounds that are kept must still span a drain.
 constexpr int kMostRoundsInADrain = 100;
 constexpr size_t kMostRoundsKept = 1024;
+// A stalled round takes over kShortestStall, and kStallFactor times as long as one near it.
+constexpr Duration kShortestStall = 500ms;
+constexpr int kStallFactor = 32;
+constexpr size_t kNeighbours = 3;
 
 // For each Backlog. Full rounds reach the score and the probes together. More probes come in wider
 // rounds, so that a slow disk needs no more of them, but a pulse may have to wait behind a round.
-constexpr std::array<size_t, kBacklogs.size()> kLeastProbes{257, 150, DrainCheck::kFewWrites};
+constexpr std::array<size_t, kBacklogs.size()> kLeastProbes{DrainCheck::kMostWrites + 1, 150,
+                                                            DrainCheck::kFewWrites};
 constexpr std::array<size_t, kBacklogs.size()> kFullRound{33, 15, 15};
 
 }  // namespace
@@ -35,12 +40,37 @@ DrainCheck::DrainCheck(Duration drain, Backlog backlog)
 void DrainCheck::Run::prepend(const Round& round, const Round* next, bool next_is_last) {
   score += std::log2(round.probes + 1);
   probes += round.probes;
-  slowest = std::max(slowest, round.answered - round.sent);
-  if (next != nullptr) span += next->pause + (next_is_last ? 0us : next->answered - next->sent);
+  slowest = std::max(slowest, round.length());
+  if (next == nullptr) return;
+  const Duration added = next->pause + (next_is_last ? 0us : next->length());
+  span += added;
+  if (!next->stalled) served += added;
 }
 
-Duration DrainCheck::Run::span_needed(Duration drain) const {
-  return std::max(drain + drift_allowance(drain), kSpanPerSlowestRound * slowest);
+Duration DrainCheck::Run::time_left(Duration drain) const {
+  return std::max(drain + drift_allowance(drain) - served, kSpanPerSlowestRound * slowest - span);
+}
+
+bool DrainCheck::Round::stalled_beside(const Round& other) const {
+  return length() > std::max(kShortestStall, kStallFactor * other.length());
+}
+
+void DrainCheck::mark_stalls() {
+  Round& newest = rounds_.back();
+  for (size_t back = 1; back <= kNeighbours && back < rounds_.size(); ++back) {
+    Round& earlier = rounds_[rounds_.size() - 1 - back];
+    earlier.stalled |= earlier.stalled_beside(newest);
+    newest.stalled |= newest.stalled_beside(earlier);
+  }
+}
+
+// Only a round that follows at once can show that a slow one met a stall. And on a disk that keeps
+// stalling, only short pauses fit in between.
+Duration DrainCheck::longest_pause(Time since) const {
+  if (rounds_.back().length() > kShortestStall) return 0us;
+  const auto stalls = std::ranges::count_if(
+      rounds_, [since](const Round& round) { return round.stalled && round.sent >= since; });
+  return stalls > 1 ? std::min(drain_ / kMostRoundsInADrain, kLongestPeriod) : kLongestPeriod;
 }
 
 size_t DrainCheck::round_size(size_t room) const {
@@ -58,13 +88,13 @@ void DrainCheck::passed(size_t probes, Time sent, Time answered) {
   rounds_.push_back({probes, sent, answered, pause});
   round_size_ = std::min(2 * round_size_ + 1, full_round_);
   if (rounds_.size() > kMostRoundsKept) rounds_.pop_front();
+  mark_stalls();
 
   Run run;
   for (auto first = rounds_.rbegin(); first != rounds_.rend(); ++first) {
     const auto later = first - rounds_.rbegin();
     run.prepend(*first, later > 0 ? &first[-1] : nullptr, later == 1);
-    if (run.score < kScore || run.probes < least_probes_ || run.span < run.span_needed(drain_))
-      continue;
+    if (run.score < kScore || run.probes < least_probes_ || run.time_left(drain_) > 0us) continue;
     drained_ = first->sent;
     rounds_.erase(rounds_.begin(), first.base());
     return;
@@ -76,7 +106,7 @@ void DrainCheck::passed(size_t probes, Time sent, Time answered) {
 Time DrainCheck::next_round(Time time) const {
   if (rounds_.empty()) return kLongAgo;
   const Round& last = rounds_.back();
-  const Duration each = last.answered - last.sent;
+  const Duration each = last.length();
   Duration soonest = Duration::max();
   Duration pause = drain_ / kMostRoundsInADrain - each;
   Run run;
@@ -87,12 +117,12 @@ Time DrainCheck::next_round(Time time) const {
         std::ceil(std::max(static_cast<double>(probes_left) / static_cast<double>(last.probes),
                            (kScore - run.score) / std::log2(last.probes + 1))));
     const Duration between = (rounds_left - 1) * each;
-    const Duration left = std::max(run.span_needed(drain_) - run.span, between);
+    const Duration left = std::max(run.time_left(drain_), between);
     if (left > soonest) continue;
     soonest = left;
     pause = (left - between) / rounds_left;
   }
-  return last.answered + std::clamp<Duration>(pause, 0us, kLongestPeriod);
+  return last.answered + std::clamp<Duration>(pause, 0us, longest_pause(time));
 }
 
 // A round takes as long as its slowest probe.

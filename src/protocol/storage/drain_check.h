@@ -27,11 +27,15 @@ inline constexpr std::array kBacklogs{Backlog::kAHosts, Backlog::kOneSession, Ba
 // The disk has drained once consecutive rounds have scored kScore, over at least `drain` and four
 // times the slowest of them. They must also have had more probes than there can be abandoned
 // writes, since an array that serves hosts by turns takes one of those for each probe.
+//
+// A round that takes far longer than its neighbours has met a stall, in which an abandoned write
+// came no nearer its end. Neither it nor the pause before it counts towards `drain`.
 class DrainCheck {
  public:
   static constexpr double kScore = 40;
   // Its score alone takes this many probes.
   static constexpr size_t kFewWrites = 40;
+  static constexpr size_t kMostWrites = 256;
 
   explicit DrainCheck(Duration drain = kDrain, Backlog backlog = Backlog::kAHosts);
 
@@ -59,17 +63,25 @@ class DrainCheck {
     Time sent;
     Time answered;
     Duration pause;  // How much of the time since the round before counts.
+    bool stalled = false;
+
+    Duration length() const { return answered - sent; }
+    bool stalled_beside(const Round& other) const;
   };
   // The rounds from one of them to the newest.
   struct Run {
     double score = 0;
     size_t probes = 0;
     Duration span{};
+    Duration served{};  // The span, less its stalls.
     Duration slowest{};
 
     void prepend(const Round& round, const Round* next, bool next_is_last);
-    Duration span_needed(Duration drain) const;
+    Duration time_left(Duration drain) const;
   };
+
+  void mark_stalls();
+  Duration longest_pause(Time since) const;
 
   Duration drain_;
   size_t least_probes_;

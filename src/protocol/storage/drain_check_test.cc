@@ -182,6 +182,30 @@ TEST(DrainCheck, OutlastsTwoSessionsOfWritesInAQueueThatServesHostsByTurns) {
   }
 }
 
+// The array works for a while, stalls, and so on. It may hold a write back for `drain` of its work.
+TEST(DrainCheck, CountsOnlyTheTimeInWhichAnArrayThatKeepsStallingWorks) {
+  for (const Duration works : {50ms, 100ms, 500ms, 1500ms}) {
+    for (const Duration stalls : {1s, 3s, 30s}) {
+      for (Duration phase{}; phase < works + stalls; phase += (works + stalls) / 7) {
+        const auto worked_by = [&](Time time) {
+          const Duration since = time - kStart + phase;
+          return since / (works + stalls) * works + std::min(since % (works + stalls), works);
+        };
+        DrainCheck check;
+        Time now = kStart;
+        while (!check.drained_since(kStart)) {
+          const Time sent = std::max(now, check.next_round(kStart));
+          for (now = sent; worked_by(now) - worked_by(sent) < 1ms;) now += 1ms;
+          check.passed(check.round_size(), sent, now);
+          ASSERT_LT(worked_by(now) - worked_by(kStart), 4 * kDrain) << "it never passes";
+        }
+        EXPECT_GE(to_seconds(worked_by(now) - worked_by(kStart)), to_seconds(kDrain))
+            << to_seconds(works) << " s in every " << to_seconds(works + stalls);
+      }
+    }
+  }
+}
+
 TEST(Probes, AreNeverNeighboursOrAlike) {
   TestEnv env;
   Scheduler& scheduler = env.scheduler();

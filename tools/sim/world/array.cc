@@ -69,11 +69,17 @@ void Array::cross_path(RequestPtr request) {
 
 void Array::enqueue(const RequestPtr& request) {
   const Speed& speed = speed_of(Traffic::kAll);
+  const bool to_image = request->kind == Request::Kind::kImageWrite;
+  if (to_image && speed.holds_images > 0s) {
+    request->queued = true;
+    context_.timeline.after(speed.holds_images, [this, request] { take_turn(request); });
+    return;
+  }
   if (!speed.iops && !speed.mib_s) return take_turn(request);
   request->queued = true;
   queue_.add({.host = request->host,
               .bytes = static_cast<uint32_t>(request->count * kSectorBytes),
-              .is_free = request->kind == Request::Kind::kImageWrite,
+              .is_free = to_image && !speed.charges_images,
               .on_turn = [this, request] { take_turn(request); }},
              context_.now());
   run_queue();

@@ -34,6 +34,10 @@ struct Speed {
   uint32_t crowd = 0;
   // For kWrites, reads keep the speed that they had, and the queue keeps its rates.
   Traffic traffic = Traffic::kAll;
+  // Whether a write to an image takes its share of `iops`, and does not only wait its turn.
+  bool charges_images = false;
+  // How long each write to an image is held back while the rest are served, as by a throttle.
+  Duration holds_images{};
 };
 
 // What becomes of the traffic between a host and an array.
