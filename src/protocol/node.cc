@@ -1,5 +1,6 @@
 #include "protocol/node.h"
 
+#include "protocol/departure.h"
 #include "protocol/gone.h"
 #include "protocol/hosts/admission.h"
 #include "protocol/hosts/joiner.h"
@@ -139,6 +140,8 @@ class Node::Impl {
       if (std::exchange(resuming, false)) events_.resumed(member_->id());
       events_.renewed(renewal);
     });
+    // It holds nothing, and may yet disarm in time.
+    if (leaving_) co_return;
     const std::string why =
         member_->has_verdict()
             ? "another host found it dead, so some disk has hidden its renewals"
@@ -196,12 +199,13 @@ class Node::Impl {
 
   Task<> depart(std::function<void()> done) {
     co_await scheduler_.yield();
-    life_.cancel();
     lookout_.reset();
     if (member_) {
       co_await leases_.await_idle(scheduler_.now() + kLeavePatience);
-      co_await member_->sign_off();
-      roster_->board().set_armed(false);
+      co_await sign_off_and_end_writes(disks_, *roster_, *member_);
+    }
+    life_.cancel();
+    if (member_) {
       co_await disarm(disks_, watchdog_);
     } else if (joiner_) {
       co_await joiner_->stand_down();

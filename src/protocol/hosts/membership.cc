@@ -98,7 +98,7 @@ Task<> Membership::tell_of_missed_disks() {
 }
 
 bool Membership::may_write(size_t place) const {
-  return !paused_ && !signed_off_ && live() && roster_.drained(id_)[place];
+  return !paused_ && !withheld_[place] && live() && roster_.drained(id_)[place];
 }
 
 bool Membership::write(const Entry& entry, size_t sector) {
@@ -192,7 +192,10 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
 Task<> Membership::sign_off() {
   record_.left = true;
   co_await mirror_.await_majority(mirror_.touch(), scheduler_.now() + kSignOffPatience);
-  signed_off_ = true;
+}
+
+void Membership::withhold_from(DiskSet disks) {
+  if (std::exchange(withheld_, disks) != disks) disks_.changed().notify();
 }
 
 std::vector<Extent> Membership::compose(Mirror::Version version) {

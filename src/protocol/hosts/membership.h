@@ -45,8 +45,10 @@ class Membership {
   // Returns at the expiry, or on reading its own verdict.
   Task<> keep_renewing(std::function<void(const Renewal&)> on_renewal);
 
-  // Says that this host has left, if the disks allow it soon, and then writes no more.
+  // Says that this host has left, if the disks allow it soon.
   Task<> sign_off();
+  // From now on it begins no write to those disks, and may to the others.
+  void withhold_from(DiskSet disks);
 
   struct Identity {
     Cluster cluster;
@@ -97,7 +99,7 @@ class Membership {
   Time renewed_;           // When the newest renewal was, acknowledged or not.
   bool renewing_ = false;  // The newest is not acknowledged yet.
   DiskSet disowned_;       // As the pulses tell it.
-  bool signed_off_ = false;
+  DiskSet withheld_;
   bool paused_ = false;
   Notebook* notebook_ = nullptr;
   Time resumed_ = kNever;

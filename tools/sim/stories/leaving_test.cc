@@ -23,5 +23,37 @@ TEST(Leaving, NoShareIsGrantedOnceItHasBegun) {
   EXPECT_THAT(second.reason, HasSubstr("leaving"));
 }
 
+const Setup kOnBlockDevices{.hostility = {.keeps_writes = true}};
+
+TEST(Leaving, RenewsOnTheOtherDisksUntilAStuckWriteHasEnded) {
+  // The write is a pulse, or else the record that says that the host has left.
+  for (const Duration down_before : {0s, 1s, 30s}) {
+    SCOPED_TRACE(to_seconds(down_before));
+    Stage cluster(kOnBlockDevices);
+    cluster.stall({kC}, 10min);
+    cluster.wait(down_before);
+
+    cluster.world.boot(kHolder)->stop();
+    cluster.wait(9min);
+    EXPECT_TRUE(cluster.up(kHolder));
+    cluster.wait(65s);
+
+    EXPECT_FALSE(cluster.up(kHolder));
+    EXPECT_EQ(cluster.resets(), 0);
+  }
+}
+
+TEST(Leaving, EndsOnDisksThatAlwaysHaveAWriteUnderWay) {
+  Stage cluster(kOnBlockDevices);
+  cluster.slow({kA, kB, kC}, {.latency = 6s, .jitter = 6s}, kForGood);
+  cluster.wait(1min);
+
+  cluster.world.boot(kHolder)->stop();
+  cluster.wait(40s);
+
+  EXPECT_FALSE(cluster.up(kHolder));
+  EXPECT_EQ(cluster.resets(), 0);
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -183,6 +183,12 @@ void Connection::count_towards_a_drain(const Request& write) {
 }
 
 void Connection::abort() {
+  if (context_.hostility.keeps_writes && connected_) {
+    for (const auto& [id, done] : waiting_) {
+      if (std::holds_alternative<ReadDone>(done)) fail_later(id, 10us, "aborted");
+    }
+    return;
+  }
   given_up_ = last_id_;
   process_.emit([this, up_to = last_id_] {
     if (context_.tracing.io) context_.trace("host {} aborts on disk {}", host_, array_.number());

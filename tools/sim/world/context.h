@@ -34,6 +34,8 @@ struct Hostility {
   std::optional<Duration> session_life;
   // Each connection and each abort costs a round trip, as over NBD.
   bool proves_connections = false;
+  // An abort stops no write on a connection that stands, as on a block device or NFS.
+  bool keeps_writes = false;
 };
 
 // What every part of the world shares.
