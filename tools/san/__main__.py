@@ -5,13 +5,14 @@ import argparse
 import sys
 
 from qemu.suite import run_suite
-from san import (accidents, crashes, cut_off_holder, guests_images, main_job, outliving_writes,
-                 paths, wrong_luns)
+from san import (accidents, crashes, cut_off_holder, guests_images, hidden_outages, main_job,
+                 outliving_writes, paths, wrong_luns)
 from san.rig import San, image_for
 
 STORIES = [
     *main_job.STORIES,
     *paths.STORIES,
+    *hidden_outages.STORIES,
     *accidents.STORIES,
     *wrong_luns.STORIES,
     *crashes.STORIES,

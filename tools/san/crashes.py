@@ -1,11 +1,12 @@
-"""The daemon crashes while the kernel has its writes, and nobody is reset."""
+"""The daemon crashes while the kernel has its writes, and only a host that must be is reset."""
 
 import time
 
-from qemu.cluster import FENCE, Host, expect_text
+from qemu.cluster import FENCE, RENEW, Host, expect, expect_text
 from qemu.guest import wait_for
+from san.outliving_writes import drop, stop_dropping
 from san.paths import NO_PINGS, expect_undisturbed, is_healthy, start_holder
-from san.rig import San
+from san.rig import NVME, SETTINGS, San
 from san.wrong_luns import LOSE_ARRAY_2
 
 # As many arrays' vendors ask.
@@ -71,4 +72,37 @@ def crash_while_a_path_hangs(san: San) -> str:
     return f"resumed after {down:.1f} s"
 
 
-STORIES = [crash_while_multipath_queues, crash_while_a_path_hangs]
+def crash_while_nfs_has_a_write(san: San) -> str:
+    """The write goes on without its daemon. It holds up the next one's drain check, and no more."""
+    [host] = san.boot_all_on_nfs(NVME, hosts=1)
+    start_holder(san)
+    drop(host, 2049)
+    time.sleep(RENEW + 1)
+    host.run("kill -KILL $(systemctl show --value -p MainPID tenured)")
+    wait_for("the next daemon", lambda: "resuming as host ID" in host.log())
+    stop_dropping(host)
+    time.sleep(FENCE)
+    expect_undisturbed(san, host)
+    wait_for("the disks to recover", lambda: is_healthy(host))
+    return "it resumed"
+
+
+def nfs_write_outlives_its_daemon(san: San) -> str:
+    """Alpha is cut off, and is told to leave. That hangs, so its daemon is killed."""
+    alpha, beta = san.boot_all_on_nfs(NVME)
+    alpha.join()
+    beta.run(f"sed -i 's/^#host_id.*/host_id = {alpha.status()['host_id']}/' {SETTINGS}\n"
+             "systemctl start tenured")
+    wait_for("beta to wait for the ID", lambda: "is in use" in beta.log())
+
+    drop(alpha, 2049)
+    alpha.run("tenure leave &>/dev/null & sleep 3; kill $!\n"
+              "kill -KILL $(systemctl show --value -p MainPID tenured)")
+    beta.wait_until_joined()
+    expect(bool(alpha.monitor.times_of("WATCHDOG")),
+           "alpha's ID has moved, and its kernel can still send the dead daemon's record")
+    return "alpha was reset before its ID moved"
+
+
+STORIES = [crash_while_multipath_queues, crash_while_a_path_hangs, crash_while_nfs_has_a_write,
+           nfs_write_outlives_its_daemon]

@@ -1,12 +1,10 @@
 """A guest's life on each kind of storage: it starts, is handed over, and fails over."""
 
-import json
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 from qemu.cluster import FENCE, Host, expect
 from qemu.guest import wait_for
-from san.rig import ISCSI, LOCKS, NVME, San
+from san.rig import ISCSI, NVME, San
 
 RUN = "tenure run vm --image-disk 0 --wait forever"
 
@@ -40,8 +38,7 @@ def fail_over(san: San, holder: Host, rival: Host) -> str:
 
 def main_job(san: San) -> str:
     alpha, beta = san.hosts
-    with ThreadPoolExecutor() as pool:
-        list(pool.map(Host.join, san.hosts))
+    san.join_all()
     gap = hand_over(san, alpha, beta)
     failover = fail_over(san, beta, alpha)
     time.sleep(5)
@@ -66,12 +63,7 @@ def main_job_on_nfs(san: San) -> str:
 
 
 def main_job_all_on_nfs(san: San) -> str:
-    """Tenure's own disks are files on NFS too."""
-    first, _ = san.boot(ISCSI, nfs=True)
-    disks = [f"/srv/images/{lock}" for lock in LOCKS]
-    first.run(f"truncate --size 16M {' '.join(disks)}; tenure format --hosts 4 {' '.join(disks)}")
-    for host in san.hosts:
-        host.run(f"sed -i 's|^disks = .*|disks = {json.dumps(disks)}|' /etc/tenure/tenure.toml")
+    san.boot_all_on_nfs()
     return main_job(san)
 
 

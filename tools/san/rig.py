@@ -1,5 +1,6 @@
 """An array and two hosts. Each host has two links to the array, and no guest has any other."""
 
+import json
 import shutil
 import time
 from collections.abc import Sequence
@@ -17,6 +18,8 @@ FILES = "files"  # The volume under the NFS server, which is no LUN.
 LUN_SECTORS = (128 << 20) // 512
 LINKS = {"alpha": (1, 2), "beta": (3, 4)}
 IMAGE = "/dev/image"  # On each host, a link to the image's LUN or to its file on NFS.
+FILES_ON_NFS = [f"/srv/images/{lock}" for lock in LOCKS]
+SETTINGS = "/etc/tenure/tenure.toml"
 
 PACKAGES = ["iproute2", "nftables", "dmsetup", "e2fsprogs", "fdisk", "python3", "open-iscsi",
             "multipath-tools", "sg3-utils", "nvme-cli", "nfs-kernel-server", "samba"]
@@ -133,6 +136,19 @@ class San(Rig):
             list(pool.map(lambda host: self._attach(host, nfs), self.hosts))
         self.hosts[0].run(f"tenure format --hosts 4 {formatting} " + " ".join(self.disks))
         return self.hosts
+
+    def boot_all_on_nfs(self, transport: Transport = ISCSI, hosts: int = 2) -> list[Host]:
+        """Tenure's own disks are files on NFS too."""
+        files = " ".join(FILES_ON_NFS)
+        self.boot(transport, nfs=True, hosts=hosts)
+        self.hosts[0].run(f"truncate --size 16M {files}; tenure format --hosts 4 {files}")
+        for host in self.hosts:
+            host.run(f"sed -i 's|^disks = .*|disks = {json.dumps(FILES_ON_NFS)}|' {SETTINGS}")
+        return self.hosts
+
+    def join_all(self) -> None:
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(Host.join, self.hosts))
 
     def contest(self, transport: Transport = ISCSI, nfs: bool = False) -> tuple[Host, Host]:
         """Boots, and returns a host that writes to the image and one that waits for its lease."""
