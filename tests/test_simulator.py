@@ -4,6 +4,8 @@ import json
 import subprocess
 
 import pytest
+from lab import at
+from simulated import fleet, simulate
 
 WORKLOAD = """{"hosts": 3, "duration": 60}
 {"at": 0, "do": "acquire", "hosts": [0], "leases": ["vm"], "write_every": 0.5}
@@ -33,6 +35,14 @@ def test_the_lab_can_judge_a_replayed_history(bin_dir, tmp_path):
     assert [r["host"] for r in records if r.get("outcome") == "granted"] == [0, 1]
     assert [r["why"] for r in records if r["ev"] == "down"] == ["reset"]
     assert "failover" in (out / "report.json").read_text()
+
+
+def test_a_claim_that_waited_in_a_stall_is_no_breach_when_writes_are_then_cut(bin_dir, tmp_path):
+    report = simulate(bin_dir, tmp_path, fleet(3, 130, disk={"latency_ms": 0.5}), [
+        at(100, "stall", disks="all", for_=1),
+        at(100.1, "acquire", hosts=[0], leases=["vm"], wait=5),
+        at(100.5, "cut", hosts=[0], disks="all", only="writes", for_=5)])
+    assert report["verdict"]["held"] and report["tags"][""]["last_grant"] < 105.5
 
 
 def test_a_malformed_workload_is_refused_by_line(bin_dir, tmp_path):

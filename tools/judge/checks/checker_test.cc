@@ -215,6 +215,26 @@ TEST(Majority, AddsUpFaultsOfDifferentKinds) {
               ElementsAre(5));
 }
 
+// Every disk has the first fault from 10 s to 20 s, and the second from 15 s on.
+std::vector<int> broken_in_turn(Action first, Action second, Traffic traffic, double asked) {
+  FaultRecord earlier = fault_on(10, 5, Outage{{}, {0, 1, 2}, 3});
+  FaultRecord later = fault_on(15, 6, Outage{{}, {0, 1, 2}, 3, traffic});
+  earlier.action = first;
+  later.action = second;
+  return broken({earlier, later, fault_off(20, 5), grant(asked, 21, 1, 1)});
+}
+
+TEST(Majority, PassesAWriteThatWaitedInAStallBeforeWritesWereCut) {
+  EXPECT_THAT(broken_in_turn(Action::kStall, Action::kCut, Traffic::kWrites, 11), IsEmpty());
+}
+
+TEST(Majority, CatchesEveryOtherGrantInFaultsThatOverlap) {
+  EXPECT_THAT(broken_in_turn(Action::kStall, Action::kCut, Traffic::kWrites, 16), ElementsAre(5));
+  EXPECT_THAT(broken_in_turn(Action::kStall, Action::kCut, Traffic::kAll, 11), ElementsAre(5));
+  EXPECT_THAT(broken_in_turn(Action::kCut, Action::kCut, Traffic::kWrites, 11), ElementsAre(5));
+  EXPECT_THAT(broken_in_turn(Action::kStall, Action::kStall, Traffic::kWrites, 11), ElementsAre(5));
+}
+
 TEST(Majority, PassesAMajorityCollectedOneDiskAtATime) {
   EXPECT_THAT(broken_in_cut({grant(11, 25, 1, 1), fault_on(19, 6, Outage{{}, {0, 1}, 3})}),
               IsEmpty());

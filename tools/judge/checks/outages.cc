@@ -37,7 +37,8 @@ Outages::Outages(const History& history, const Workload* workload)
     if (fault.outage) {
       disk_count_ = std::max(disk_count_, fault.outage->disk_count);
       for (DiskNumber disk : fault.outage->disks) {
-        add({fault.t, lifted(fault, disk), disk, &fault}, fault.outage->hosts);
+        add({fault.t, lifted(fault, disk), disk, &fault, fault.action, fault.outage->traffic},
+            fault.outage->hosts);
       }
     } else if (event && !is_request(event->action)) {
       if (causes_outage(event->action)) add_from_workload(fault, *event);
@@ -66,7 +67,7 @@ void Outages::add_from_workload(const FaultRecord& fault, const Event& event) {
       return start->line > event.line && lists(start->disks, disk);
     });
     if (restart != disk_starts_.end()) until = std::min(until, (*restart)->at);
-    add({fault.t, until, disk, &fault}, hosts);
+    add({fault.t, until, disk, &fault, event.action, event.traffic}, hosts);
   }
 }
 
@@ -101,20 +102,38 @@ std::vector<HostNumber> Outages::hosts_up(Duration at) const {
 }
 
 const Outages::SpansByDisk& Outages::spans_of(HostNumber host) {
-  auto [entry, is_new] = merged_.try_emplace(host, disk_count_);
+  auto [entry, is_new] = sorted_.try_emplace(host, disk_count_);
   if (!is_new) return entry->second;
 
   std::vector<Span> spans = std::move(of_one_host_[host]);
   spans.insert(spans.end(), of_every_host_.begin(), of_every_host_.end());
   std::ranges::sort(spans, {}, &Span::from);
   for (const Span& span : spans) {
-    if (span.disk >= disk_count_) continue;
-    std::vector<Span>& merged = entry->second[span.disk];
-    // A fault that ends just as the next begins leaves an instant in which a disk can answer.
-    if (merged.empty() || merged.back().until <= span.from) merged.push_back(span);
-    merged.back().until = std::max(merged.back().until, span.until);
+    if (span.disk < disk_count_) entry->second[span.disk].push_back(span);
   }
   return entry->second;
+}
+
+const Outages::Span* Outages::outage_throughout(const std::vector<Span>& spans, Duration from,
+                                                Duration until) {
+  const Span* first = nullptr;
+  Duration reach = Duration::min();
+  Duration path_shut = Duration::min();  // Until then, none of the call's writes is in the array.
+  for (const Span& span : spans) {
+    // A fault that ends just as the next begins leaves an instant in which a disk can answer.
+    if (span.from >= reach) {
+      if (span.from > from) break;
+      first = &span;
+    }
+    const bool stall = span.action == Action::kStall;
+    if (!stall && (span.from <= from || span.from < path_shut)) {
+      path_shut = std::max(path_shut, span.until);
+    } else if (!stall && span.traffic == Traffic::kWrites) {
+      continue;  // A write that already waits in a stall is past this cut, and reads pass.
+    }
+    reach = std::max(reach, span.until);
+  }
+  return first != nullptr && first->from < until && until < reach ? first : nullptr;
 }
 
 std::optional<Outages::Isolation> Outages::isolation(HostNumber host, Duration from,
@@ -123,10 +142,7 @@ std::optional<Outages::Isolation> Outages::isolation(HostNumber host, Duration f
 
   std::vector<const Span*> out;
   for (const std::vector<Span>& spans : spans_of(host)) {
-    auto next = std::ranges::upper_bound(spans, from, {}, &Span::from);
-    if (next == spans.begin()) continue;
-    const Span& span = *std::prev(next);
-    if (span.from < until && until < span.until) out.push_back(&span);
+    if (const Span* span = outage_throughout(spans, from, until)) out.push_back(span);
   }
   const size_t enough = disk_count_ - disk_count_ / 2;
   if (out.size() < enough) return std::nullopt;

@@ -34,6 +34,8 @@ class Outages {
     Duration until;
     DiskNumber disk;
     const FaultRecord* fault;
+    std::optional<Action> action;
+    Traffic traffic;
   };
   using SpansByDisk = std::vector<std::vector<Span>>;
 
@@ -42,6 +44,9 @@ class Outages {
   Duration lifted(const FaultRecord& fault, DiskNumber disk) const;
   std::vector<HostNumber> hosts_up(Duration at) const;
   const SpansByDisk& spans_of(HostNumber host);
+  // The span in which an unbroken outage began, if one lasted all that time.
+  static const Span* outage_throughout(const std::vector<Span>& spans, Duration from,
+                                       Duration until);
 
   const History& history_;
   const Workload* workload_;
@@ -51,7 +56,7 @@ class Outages {
   std::vector<const Event*> disk_starts_;
   std::vector<Span> of_every_host_;
   std::unordered_map<HostNumber, std::vector<Span>> of_one_host_;
-  std::unordered_map<HostNumber, SpansByDisk> merged_;
+  std::unordered_map<HostNumber, SpansByDisk> sorted_;
 };
 
 }  // namespace tenure::judge

@@ -90,6 +90,7 @@ struct Outage {
   std::vector<HostNumber> hosts;  // Empty means every host.
   std::vector<DiskNumber> disks;
   uint32_t disk_count = 0;  // Of the cluster.
+  Traffic traffic = Traffic::kAll;
 };
 
 struct FaultRecord {

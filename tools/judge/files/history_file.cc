@@ -111,6 +111,7 @@ void own_fields(auto& io, FaultRecord& record) {
   io.optional("hosts", record.outage->hosts);
   io.required("disks", record.outage->disks);
   io.required("disk_count", record.outage->disk_count);
+  io.optional("only", record.outage->traffic);
 }
 
 void own_fields(auto& io, SkippedRecord& record) {

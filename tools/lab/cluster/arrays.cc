@@ -113,6 +113,7 @@ void Arrays::impose(const Event& event, const std::vector<judge::HostNumber>& ho
   if (event.action != Action::kSlow) {
     outage = outage_of(event.disks);
     outage->hosts = hosts;
+    outage->traffic = event.traffic;
   }
   const auto lift = [this, &event, id, outage] {
     bench_.record_fault(event, false, outage);

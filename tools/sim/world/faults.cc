@@ -59,7 +59,8 @@ void Faults::cut(const Hosts& hosts, const Disks& disks, Cut cut, Duration lengt
   for (const DiskNumber disk : disks) {
     for (const HostNumber host : hosts) world_.array(disk).cut(host, cut, traffic);
   }
-  impose(Action::kCut, judge::Outage{hosts, disks, world_.setup().disks}, length, [=, this] {
+  const judge::Outage outage{hosts, disks, world_.setup().disks, traffic};
+  impose(Action::kCut, outage, length, [=, this] {
     context_.trace("the cut of hosts {} from disks {} ends", hosts, disks);
     for (const DiskNumber disk : disks) {
       for (const HostNumber host : hosts) world_.array(disk).mend(host, cut, traffic);
@@ -82,7 +83,8 @@ void Faults::stall(const Disks& disks, Duration length, Traffic traffic) {
   context_.trace("FAULT disks {} stall for {} s{}", disks, to_seconds(length), aside(traffic));
   note(Trouble::Kind::kStall, {}, disks, length);
   for (const DiskNumber disk : disks) world_.array(disk).stall(traffic);
-  impose(Action::kStall, judge::Outage{{}, disks, world_.setup().disks}, length, [=, this] {
+  const judge::Outage outage{{}, disks, world_.setup().disks, traffic};
+  impose(Action::kStall, outage, length, [=, this] {
     context_.trace("the stall of disks {} ends", disks);
     for (const DiskNumber disk : disks) world_.array(disk).resume(traffic);
   });
