@@ -89,6 +89,11 @@ class Run:
         lines = set(self.lines(tag=tag))
         return [result for result in self.history.all("result") if result.line in lines]
 
+    def assert_all_granted(self, tag):
+        """Every lease that the workload asks for with this tag, if it has any."""
+        asked = sum(len(item["leases"]) for item in self.events if item.get("tag") == tag)
+        assert [result.outcome for result in self.tagged(tag)] == ["granted"] * asked
+
 
 def write_workload(path, cluster, events):
     path.write_text("".join(json.dumps(line) + "\n" for line in [cluster, *events]))

@@ -223,3 +223,4 @@ def test_chaos_with_a_disk_that_forgets(bin_dir, tmp_path, seed, loss):
 
     assert run.lines(do=loss), "this seed no longer makes that fault"
     assert [result.outcome for result in run.tagged("healed")] == ["granted"] * 12
+    run.assert_all_granted("settled")

@@ -111,6 +111,7 @@ def test_chaos_with_handovers(bin_dir, tmp_path):
     assert run.report["handovers"]["wait"]["count"] >= 5
     assert run.report["handovers"]["cut_in"] == 0
     assert {result.outcome for result in run.tagged("healed")} == {"granted"}
+    run.assert_all_granted("settled")
 
 
 def offer(client, *leases):

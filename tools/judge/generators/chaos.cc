@@ -191,17 +191,27 @@ class Chaos {
     return repair;
   }
 
-  // Once every reset is over, all hosts start, and every lease must be there to be had.
+  // Once every reset is over, all hosts start, and every lease must be there to be had. A host that
+  // may never join needs its power cut. That would free a lease that is stuck on it, so the other
+  // hosts first take every lease without.
   double heal() {
-    const double at = length_ + script_.fence() + 2;
-    const double wait = 2 * script_.fence() + 10;
+    double at = length_ + script_.fence() + 2;
     if (!stranded_.empty() && allows(Action::kKillHost)) {
+      Hosts others = script_.all_hosts();
+      std::erase_if(others, [this](HostNumber host) { return stranded_.contains(host); });
+      if (!others.empty()) at = start_and_take_all(at, others, "settled");
       script_.add(at, Action::kKillHost, Hosts(stranded_.begin(), stranded_.end()));
     }
+    return start_and_take_all(at, script_.all_hosts(), "healed");
+  }
+
+  // Returns when every call has ended.
+  double start_and_take_all(double at, const Hosts& takers, const std::string& tag) {
+    const double wait = 2 * script_.fence() + 10;
     script_.add(at, Action::kStartHost, script_.all_hosts());
-    std::vector<Names> shares = deal("vm", names_, script_.hosts());
-    for (HostNumber host = 0; host < shares.size(); ++host) {
-      Event& acquire = script_.acquire(at, {host}, std::move(shares[host]), wait, "healed");
+    std::vector<Names> shares = deal("vm", names_, takers.size());
+    for (size_t place = 0; place < shares.size(); ++place) {
+      Event& acquire = script_.acquire(at, {takers[place]}, std::move(shares[place]), wait, tag);
       acquire.hold = 200ms;
       acquire.write_every = 100ms;
     }

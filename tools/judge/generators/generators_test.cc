@@ -160,6 +160,21 @@ TEST(Generators, ChaosUsesEveryEventWithinTheAssumptions) {
   EXPECT_EQ(used.size(), static_cast<size_t>(Action::kCorrupt) + 1);
 }
 
+TEST(Generators, ChaosAsksForEveryLeaseBeforeItsLastPowerCut) {
+  int cuts = 0;
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    const Workload workload = generate("chaos", {.hosts = 16, .seed = seed}).value();
+    const Duration healed = events_of(workload, Action::kAcquire, "healed").at(0).at;
+    const auto kills = events_of(workload, Action::kKillHost);
+    if (kills.empty() || kills.back().at != healed) continue;
+    ++cuts;
+    EXPECT_EQ(requests(workload, "settled"), requests(workload, "healed"));
+    for (const Event& request : events_of(workload, Action::kAcquire, "settled"))
+      EXPECT_LT(request.at + request.wait, healed);
+  }
+  EXPECT_GT(cuts, 10);
+}
+
 TEST(Generators, ChaosLeavesOutWhatItIsToldTo) {
   for (uint64_t seed = 0; seed < 30; ++seed) {
     const Workload workload =
