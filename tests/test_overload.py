@@ -1,13 +1,10 @@
 """800 simulated hosts on sick arrays: no reset, and each row's targets for failover and waits."""
 
-import os
-import subprocess
-
 import pytest
-from conftest import ROOT
+from simulated import bench_row
 
 # One of each kind, under a mix of queue policies. `scripts/bench --sim sick` has the rest.
-# `starved` gives each host the same capacity at any size, and takes over 5 minutes at 800.
+# `starved` takes over 5 minutes at 800 hosts, so tests/slow has it at that size.
 ROWS = [("narrow", "fifo"), ("one-away", "fair"), ("two-slow", "random"), ("one-narrow", "fifo"),
         ("flapping", "fifo"), ("narrow-restart", "fair"), ("starved/100", "random"),
         ("hot-split", "fifo"), ("standby", "fifo"), ("hot", "two-lane")]
@@ -15,7 +12,5 @@ ROWS = [("narrow", "fifo"), ("one-away", "fair"), ("two-slow", "random"), ("one-
 
 @pytest.mark.parametrize("row, queue", ROWS)
 def test_a_row_meets_its_targets(bin_dir, row, queue):
-    bench = subprocess.run([ROOT / "scripts/bench", "--sim", "--queue", queue, row],
-                           env={**os.environ, "TENURE_BUILD": str(bin_dir.parent)},
-                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-    assert bench.returncode == 0 and bench.stdout.endswith("; 0 resets; met\n"), bench.stdout
+    figures = bench_row(bin_dir, row, queue)
+    assert figures.endswith("; 0 resets; met\n"), figures
