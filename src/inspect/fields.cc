@@ -94,6 +94,8 @@ Json pulse(const Pulse& pulse) {
 Json entry(const Entry& entry) {
   const auto& [lease, state, generation, ticket, taken, has_value, value, offered_by, drained,
                phase, image_disks, pid, undrained, connected] = entry;
+  if (entry.is_bequest())
+    return {{"lease", lease}, {"state", "bequest"}, {"image_disks", places_in(image_disks)}};
   Json json{{"lease", lease},
             {"state", tenure::name_of(state)},
             {"generation", generation},

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "protocol/hosts/bequests.h"
 #include "protocol/hosts/claim.h"
 #include "protocol/hosts/predecessor.h"
 #include "protocol/hosts/rings.h"
@@ -237,11 +238,13 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
 
   const std::optional<TakenOffers> taken = co_await read_predecessor(disks_, roster_, id);
   if (!taken) co_return nullptr;
+  const Bequests bequests = (co_await read_bequests(disks_, roster_, id)).value_or(Bequests());
   auto member = std::make_unique<Membership>(disks_, roster_, watchdog_, recovery_, id, epoch,
                                              host_name_, armed);
   for (const auto& [lease, offer] : *taken)
     member->write({.lease = lease, .state = EntryState::kSpent, .taken = offer.generation},
                   offer.sector);
+  for (const Entry& bequest : entries_for(bequests)) member->write(bequest);
   if (!co_await member->establish()) co_return nullptr;
   co_return member;
 }

@@ -7,6 +7,7 @@
 namespace tenure {
 
 bool Ledger::put(const Entry& entry, size_t sector) {
+  if (entry.is_bequest()) return put_bequest(entry, sector);
   if (entry.state == EntryState::kValue) return put_value(entry, sector);
   if (const auto found = slots_.find(entry.lease); found != slots_.end()) {
     Slot& slot = found->second;
@@ -16,7 +17,7 @@ bool Ledger::put(const Entry& entry, size_t sector) {
     slot.entry.lease = found->first;
     note_change(slot.sector);
   } else {
-    const std::optional<size_t> room = find_room(entry.bytes(), sector);
+    const std::optional<size_t> room = make_room(entry.bytes(), sector);
     if (!room || slots_.size() == kMaxLeasesPerHost) return false;
     add_slot(slots_, entry, *room);
   }
@@ -31,12 +32,31 @@ bool Ledger::put_value(const Entry& entry, size_t sector) {
     const Slot& old = found->second;
     if (sectors_[old.sector].free + old.entry.bytes() >= entry.bytes()) room = old.sector;
   }
-  if (!room) room = find_room(entry.bytes(), sector);
+  if (!room) room = make_room(entry.bytes(), sector);
   if (!room) return false;
   remove_slot(values_, entry.lease);
   add_slot(values_, entry, *room);
   ++changes_;
   return true;
+}
+
+bool Ledger::put_bequest(const Entry& entry, size_t sector) {
+  const std::optional<size_t> room = find_room(entry.bytes(), sector);
+  if (room) add_slot(bequests_, entry, *room);
+  return room.has_value();
+}
+
+void Ledger::drop_bequests() {
+  while (!bequests_.empty()) remove_slot(bequests_, bequests_.begin()->first);
+}
+
+bool Ledger::lists_bequests() const {
+  return !bequests_.empty() && bequests_.begin()->second.entry.pid == bequests_.size();
+}
+
+DiskSet Ledger::bequeathed(std::string_view lease) const {
+  const auto found = bequests_.find(lease);
+  return found != bequests_.end() ? found->second.entry.image_disks : DiskSet();
 }
 
 bool Ledger::drop(std::string_view lease) {
@@ -59,6 +79,12 @@ std::optional<size_t> Ledger::find_room(size_t bytes, size_t first) const {
   size_t index = first;
   while (index < sectors_.size() && sectors_[index].free < bytes) ++index;
   return index < Layout::kAreaSectors ? std::optional(index) : std::nullopt;
+}
+
+std::optional<size_t> Ledger::make_room(size_t bytes, size_t first) {
+  if (const std::optional<size_t> room = find_room(bytes, first)) return room;
+  drop_bequests();
+  return find_room(bytes, first);
 }
 
 void Ledger::add_slot(Slots& slots, const Entry& entry, size_t sector) {

@@ -22,6 +22,12 @@ class Ledger {
   // Returns whether there was an entry.
   bool drop(std::string_view lease);
 
+  // They also go when anything else needs their room.
+  void drop_bequests();
+  // Whether it has them all, and the disks of one lease's: see bequests.h.
+  bool lists_bequests() const;
+  DiskSet bequeathed(std::string_view lease) const;
+
   // Shows in the filter, or no longer, that this host wants to hear of the lease's next holder.
   void set_watching(const std::string& lease, bool watching);
 
@@ -57,14 +63,17 @@ class Ledger {
   };
 
   std::optional<size_t> find_room(size_t bytes, size_t first) const;
+  std::optional<size_t> make_room(size_t bytes, size_t first);
   void add_slot(Slots& slots, const Entry& entry, size_t sector);
   void remove_slot(Slots& slots, std::string_view lease);
   bool put_value(const Entry& entry, size_t sector);
+  bool put_bequest(const Entry& entry, size_t sector);
   void note_change(size_t sector);
   void supersede(const Entry& old, const Entry& entry);
 
   Slots slots_;
   Slots values_;
+  Slots bequests_;
   std::map<std::string, LeaseKey> watched_;
   size_t in_line_ = 0;
   std::vector<Sector> sectors_;

@@ -200,7 +200,10 @@ void Membership::withhold_from(DiskSet disks) {
 
 std::vector<Extent> Membership::compose(Mirror::Version version) {
   // The duty to drain for a predecessor passes on with its filter, until every disk has done so.
-  if (roster_.drained(id_) == disks_.all()) inherited_ = {};
+  if (roster_.drained(id_) == disks_.all()) {
+    inherited_ = {};
+    ledger_.drop_bequests();
+  }
   if (record_.stamp.version > 0 && disks_.is_majority(mirror_.holders(record_.stamp.version)))
     record_.vouched = record_.renewed;
   record_.stamp.version = version;

@@ -32,6 +32,8 @@ class Membership {
   }
 
   const Ledger& ledger() const { return ledger_; }
+  // What the ID's earlier holders may have had, until every disk has drained for them.
+  const Filter& inherited() const { return inherited_; }
   // These change the ledger, and start to write it. `write` fails if there is no room.
   bool write(const Entry& entry, size_t sector = 0);
   void erase(std::string_view lease);

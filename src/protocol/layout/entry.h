@@ -66,6 +66,17 @@ struct Entry {
   // Whether it is a claim that may have been granted, or may never be.
   bool is_undecided() const { return is_claim() || phase == Phase::kTaking; }
 
+  // Where a dead host's writes under it may not have ended. A grant returns before its entry is
+  // marked held, so a claim counts too.
+  DiskSet unended_writes() const {
+    if (is_abandoned()) return undrained;
+    return is_claim() || is_holding() || is_share() ? image_disks : DiskSet();
+  }
+
+  // See hosts/bequests.h. It is stored as a value of no generation, which hosts that know nothing
+  // of bequests ignore, and its `pid` says how many there are.
+  bool is_bequest() const { return state == EntryState::kValue && pid != 0; }
+
   constexpr size_t bytes() const {
     return 1 + 8 + 8 + 8 + 1 + lease.size() + (state == EntryState::kValue ? 1 + value.size() : 0);
   }

@@ -192,8 +192,17 @@ Task<std::optional<Outcome>> Ballots::clear(Bid& bid, HostId id) {
     read = co_await areas_.refresh(id);
   }
   if (!rivals_.is_suspect(bid, id)) co_return std::nullopt;
+  if (roster_.in_use(id) && id == member_.id()) {
+    // This host's record also matches its own claim, which says nothing of its predecessors.
+    const Ledger& ledger = member_.ledger();
+    if (rivals_.may_have_held(bid, member_.inherited())) {
+      duties_.note_predecessors(
+          bid, id, ledger.lists_bequests() ? ledger.bequeathed(bid.lease) : disks_.all());
+    }
+    co_return std::nullopt;
+  }
   if (roster_.in_use(id)) {
-    if (roster_.record(id).inherited) duties_.note_predecessors(bid, id);
+    if (roster_.record(id).inherited) co_await duties_.note_predecessors(bid, id);
     co_return co_await rivals_.examine(bid, id);
   }
   bid.must_exceed = std::max(bid.must_exceed, roster_.record(id).highest);

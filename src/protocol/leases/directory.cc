@@ -103,8 +103,13 @@ void Directory::add(const Holder& host, std::span<const Entry> entries) {
 void Directory::add(HostId id, const Record& record, const Area& area, bool dead, DiskSet undrained,
                     const std::vector<std::string>& named) {
   const Holder host{id, area.as_of.epoch, record.host_name};
-  const bool exact = dead ? !covers_others(record) && shows_every_grant(area) : !record.inherited;
+  const bool exact = dead ? !covers_others(record, area) && shows_every_grant(area)
+                          : !record.inherited || lists_bequests(area.entries);
   if (!exact) add_unknown(record.filter, named, undrained);
+  for (const Entry& entry : area.entries) {
+    if (entry.is_bequest() && (entry.image_disks & undrained).any())
+      remains_of(entry.lease).undrained |= entry.image_disks & undrained;
+  }
   const std::vector<Entry> entries = current_entries(area, record.filter);
   dead ? add_dead(host, entries, undrained, exact) : add(host, entries);
 }
@@ -132,7 +137,7 @@ Directory::Remains& Directory::add_strays(std::string_view lease, const Holder& 
 void Directory::add_dead(const Holder& host, std::span<const Entry> entries, DiskSet undrained,
                          bool exact) {
   for (const Entry& entry : entries) {
-    const DiskSet unended = unended_writes(entry);
+    const DiskSet unended = entry.unended_writes();
     if (const DiskSet awaited = exact ? unended & undrained : undrained;
         unended.any() && awaited.any())
       add_strays(entry.lease, holder_of(host, entry), awaited);

@@ -9,12 +9,6 @@ constexpr size_t kMostSightings = 4 * kMaxLeasesPerHost;
 
 }  // namespace
 
-// A grant returns before its entry is marked held, so a claim counts too.
-DiskSet unended_writes(const Entry& entry) {
-  if (entry.is_abandoned()) return entry.undrained;
-  return entry.is_claim() || entry.is_holding() || entry.is_share() ? entry.image_disks : DiskSet();
-}
-
 EarlierWriter DrainDuties::on_every_disk(HostId id) const {
   const std::string name = roster_.in_use(id) ? "" : roster_.record(id).host_name;
   return {.shown = {.host = {id, roster_.board()[id].retired, name}},
@@ -22,24 +16,41 @@ EarlierWriter DrainDuties::on_every_disk(HostId id) const {
           .undrained = disks_.all()};
 }
 
+bool DrainDuties::matters(const Bid& bid, HostId id) const {
+  return bid.image_disks.any() && (disks_.all() & ~roster_.drained(id)).any();
+}
+
 Task<> DrainDuties::note_dead(Bid& bid, HostId id) {
   EarlierWriter writer = on_every_disk(id);
-  const Stamp last = roster_.record(id).stamp;
-  const bool matters = bid.image_disks.any() && (disks_.all() & ~roster_.drained(id)).any();
-  if (matters && !covers_others(roster_.record(id))) {
+  const Record last = roster_.record(id);
+  if (matters(bid, id)) {
     const std::shared_ptr<const Area> area = co_await areas_.read(id);
-    if (area->as_of == last && shows_every_grant(*area)) {
+    if (area->as_of == last.stamp && shows_every_grant(*area) && !covers_others(last, *area)) {
+      note_predecessors(bid, id, bequeathed(area->entries, bid.lease));
       const Entry* entry = area->find(bid.lease);
       if (entry == nullptr || (bid.shared && entry->is_a_readers())) co_return;
       writer.image_disks &= entry->image_disks;
-      writer.undrained &= unended_writes(*entry);
+      writer.undrained &= entry->unended_writes();
       // Disks that only the bid names matter too, if the two disagree.
-      if (unended_writes(*entry).any()) writer.undrained |= disks_.all() & ~entry->image_disks;
+      if (entry->unended_writes().any()) writer.undrained |= disks_.all() & ~entry->image_disks;
     } else {
       scheduler_.reached("drains: a dead host's area does not say where it wrote");
     }
   }
   bid.writers.push_back(std::move(writer));
+}
+
+Task<> DrainDuties::note_predecessors(Bid& bid, HostId id) {
+  if (!matters(bid, id)) co_return;
+  const std::shared_ptr<const Area> area = co_await areas_.read(id);
+  note_predecessors(
+      bid, id, lists_bequests(area->entries) ? bequeathed(area->entries, bid.lease) : disks_.all());
+}
+
+void DrainDuties::note_predecessors(Bid& bid, HostId id, DiskSet image_disks) const {
+  if (image_disks.none()) return;
+  bid.writers.push_back(on_every_disk(id));
+  bid.writers.back().image_disks &= image_disks;
 }
 
 std::optional<Outcome> DrainDuties::note_abandoned(Bid& bid, Outcome host,

@@ -4,6 +4,7 @@
 #include <map>
 #include <tuple>
 
+#include "protocol/hosts/bequests.h"
 #include "protocol/leases/areas.h"
 #include "protocol/leases/bid.h"
 
@@ -19,16 +20,13 @@ inline DiskSet must_drain(DiskSet earlier, DiskSet next) {
 
 // Whether its filter covers holders that its area does not: the ID's earlier ones, or those before
 // a maintenance, which leaves a record with no area.
-inline bool covers_others(const Record& record) {
-  return record.inherited || record.area_sectors == 0;
+inline bool covers_others(const Record& record, const Area& area) {
+  return (record.inherited && !lists_bequests(area.entries)) || record.area_sectors == 0;
 }
 
 // Whether a dead host's area, as read for its last record, shows every grant that it had. A sector
 // that is older than the record may lack one, and a successor may have written over them.
 inline bool shows_every_grant(const Area& area) { return area.complete && area.up_to_date; }
-
-// Where a dead host's writes under that entry may not have ended, as far as the entry tells.
-DiskSet unended_writes(const Entry& entry);
 
 // Says which drain checks a grant must wait for, so that its writes follow every earlier holder's.
 //
@@ -47,7 +45,9 @@ class DrainDuties {
   // For a suspect that is dead, and whose record was proved after its verdict.
   Task<> note_dead(Bid& bid, HostId id);
   // For a live suspect whose filter also covers earlier holders of its ID.
-  void note_predecessors(Bid& bid, HostId id) const { bid.writers.push_back(on_every_disk(id)); }
+  Task<> note_predecessors(Bid& bid, HostId id);
+  // The same if it is known where they wrote.
+  void note_predecessors(Bid& bid, HostId id, DiskSet image_disks) const;
   // For a live host's entry, which has just been read. Returns a kAbandoned if the bid must wait
   // for that host.
   std::optional<Outcome> note_abandoned(Bid& bid, Outcome host, const Entry& entry) const;
@@ -61,6 +61,7 @@ class DrainDuties {
  private:
   using Sighting = std::tuple<HostId, Epoch, Generation, uint64_t>;  // The last is `connected`.
 
+  bool matters(const Bid& bid, HostId id) const;
   EarlierWriter on_every_disk(HostId id) const;
   std::optional<Outcome> undrained_by(const EarlierWriter& writer, const Bid& bid);
   Time first_seen(const EarlierWriter& writer);

@@ -42,6 +42,11 @@ bool Rivals::is_suspect(const Bid& bid, HostId id) const {
   });
 }
 
+bool Rivals::may_have_held(const Bid& bid, const Filter& filter) const {
+  return std::ranges::any_of(suspect_states(bid),
+                             [&](EntryState state) { return filter.matches(bid.as(state)); });
+}
+
 void Rivals::sort_suspects(const Bid& bid, std::vector<HostId>& ids) const {
   if (ids.size() < 2) return;
   const Filter::Positions held = bid.as(EntryState::kHeld);

@@ -16,6 +16,7 @@ class Rivals {
   // it. Likely holders come first.
   std::vector<HostId> suspects_of(const Bid& bid) const;
   bool is_suspect(const Bid& bid, HostId id) const;
+  bool may_have_held(const Bid& bid, const Filter& filter) const;
   void sort_suspects(const Bid& bid, std::vector<HostId>& ids) const;
   // The other live hosts whose filters show the lease in one of the states, in that order.
   std::vector<HostId> showing(const Bid& bid, std::initializer_list<EntryState> states) const;
