@@ -60,6 +60,8 @@ void add_to_filter(const Entry& entry, const LeaseKey& key, Filter& filter) {
   if (entry.state == EntryState::kValue) return;
   add(entry.is_holding() ? EntryState::kHeld : entry.state);
   if (entry.state == EntryState::kOfferingShare) add(EntryState::kSharing);
+  // Readers look at no other share.
+  if (entry.is_share() && entry.has_ended()) add(EntryState::kHeld);
   if (entry.taken != 0) add(EntryState::kSpent);
 }
 

@@ -43,6 +43,7 @@ struct Entry {
   DiskSet connected;  // Those of `undrained` to which its host may still deliver some.
 
   bool is_abandoned() const { return phase == Phase::kAbandoned; }
+  bool has_ended() const { return phase == Phase::kEnding || is_abandoned(); }
   bool is_open_offer() const {
     return state == EntryState::kOffered || state == EntryState::kOfferingShare;
   }

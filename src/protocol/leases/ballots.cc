@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/leases/silent_readers.h"
+
 namespace tenure {
 namespace {
 
@@ -51,6 +53,10 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
     bid.read_at = co_await rounds_.next();
     bid.round = last_round_ = scheduler_.now() - began;
     last_round_ended_ = scheduler_.now();
+    if (auto silent = co_await find_silent_reader(disks_, roster_, rivals_, bid)) {
+      withdraw(bid);
+      co_return *silent;
+    }
     // Whoever claims from now on will see our claim, so the suspects can only get fewer.
     bid.suspects = rivals_.suspects_of(bid);
     bid.hidden = roster_.hidden().ids();

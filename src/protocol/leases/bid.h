@@ -79,6 +79,8 @@ struct Bid {
     if (next == Stage::kWon) return shared ? EntryState::kSharing : EntryState::kHeld;
     return shared ? EntryState::kClaimingShare : EntryState::kClaiming;
   }
+  // Those of its image disks on which an earlier holder's writes may be in its way.
+  DiskSet drains() const { return image_disks & ~drained; }
   // Whether winning uses an offer up.
   bool takes_offer() const { return presents != 0 && !shared; }
 
@@ -111,7 +113,7 @@ struct Bid {
   Time won_at;
   Time keeps_claim_until;      // Once it has won, and waits for their writes. It may be put off.
   HostId giver = 0;            // Was seen to offer the generation presented.
-  DiskSet drained;             // For the giver's grant. There has been no holder since.
+  DiskSet drained;             // For the giver's grant, or the share's that it joins.
   Generation taken = 0;        // Offers up to this generation have been taken.
   bool may_be_taken = false;   // By a dead host whose area could not be read.
   Generation must_exceed = 0;  // The highest floor or generation that a suspect has shown.

@@ -28,7 +28,7 @@ Task<> DrainDuties::note_dead(Bid& bid, HostId id) {
     if (area->as_of == last.stamp && shows_every_grant(*area) && !covers_others(last, *area)) {
       note_predecessors(bid, id, bequeathed(area->entries, bid.lease));
       const Entry* entry = area->find(bid.lease);
-      if (entry == nullptr || (bid.shared && entry->is_a_readers())) co_return;
+      if (entry == nullptr) co_return;
       writer.image_disks &= entry->image_disks;
       writer.undrained &= entry->unended_writes();
       // Disks that only the bid names matter too, if the two disagree.
@@ -56,19 +56,22 @@ void DrainDuties::note_predecessors(Bid& bid, HostId id, DiskSet image_disks) co
 std::optional<Outcome> DrainDuties::note_abandoned(Bid& bid, Outcome host,
                                                    const Entry& entry) const {
   host.kind = Kind::kAbandoned;
-  host.undrained = must_drain(entry.image_disks, bid.image_disks) & entry.connected;
+  // A share that is about to be abandoned does not yet say what is left.
+  const DiskSet undrained = entry.is_abandoned() ? entry.undrained : entry.image_disks;
+  const DiskSet connected = entry.is_abandoned() ? entry.connected : entry.image_disks;
+  host.undrained = must_drain(entry.image_disks, bid.image_disks) & connected & ~bid.drained;
   // Only its giver's entry tells a presenter which disks it can skip.
   if (host.undrained.any() && bid.presents == 0) return host;
   std::erase_if(bid.writers, [&](const EarlierWriter& known) {
     return known.shown.kind == Kind::kAbandoned && known.shown.host.id == host.host.id;
   });
   bid.writers.push_back({std::move(host), entry.image_disks & disks_.all(),
-                         entry.undrained & disks_.all(), entry.connected & disks_.all()});
+                         undrained & disks_.all(), connected & disks_.all()});
   return std::nullopt;
 }
 
 std::optional<Outcome> DrainDuties::undrained(const Bid& bid) {
-  const DiskSet wanted = bid.image_disks & ~bid.drained;
+  const DiskSet wanted = bid.drains();
   if (wanted.none()) return std::nullopt;
   std::optional<Outcome> first;
   for (const EarlierWriter& writer : bid.writers) {

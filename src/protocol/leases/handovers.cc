@@ -124,6 +124,16 @@ void Handovers::rest(const std::string& lease) {
   }
 }
 
+// A writer passes an abandoned share on one disk's word. By then every later reader must see that
+// the share has ended.
+Task<> Handovers::warn_readers(const std::string& lease) {
+  Entry entry = *member_.ledger().find(lease);
+  if (!entry.is_share() || entry.is_abandoned()) co_return;
+  entry.phase = Phase::kEnding;
+  member_.write(entry);
+  co_await member_.mirror().await_durable(member_.mirror().newest());
+}
+
 void Handovers::open_offer(const std::string& lease, Offer offer) {
   offers_[lease] = offer;
   note(lease);

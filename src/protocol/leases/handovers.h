@@ -37,6 +37,9 @@ class Handovers {
   // Leaves only what handovers and stray writes still need of the lease's entry.
   void rest(const std::string& lease);
 
+  // Call it before `rest` abandons the lease's entry.
+  Task<> warn_readers(const std::string& lease);
+
   void open_offer(const std::string& lease, Offer offer);
   // No bid for the lease may run meanwhile.
   Task<> close_offer(const std::string& lease);

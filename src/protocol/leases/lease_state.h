@@ -45,7 +45,7 @@ constexpr bool may_become(LeaseState from, LeaseState to) {
       return to == kDraining || to == kOffered || to == kReleasing;
     case kShared:  // The last reader goes. Some reader's writes may have failed.
       return to == kDraining || to == kReleasing;
-    case kDraining:  // The image disks have drained, or a new reader follows dead ones.
+    case kDraining:  // The image disks have drained, or a reader won just as the last one died.
       return to == kReleasing || to == kShared;
     case kOffered:  // It is taken back, or closed.
       return to == kHeld || to == kClosing;

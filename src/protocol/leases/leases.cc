@@ -92,6 +92,7 @@ Task<> Leases::write_state(const std::string& name, Lease& lease) {
     co_await handovers_->close_offer(name);
     move(name, lease, State::kReleasing);
   }
+  if (lease.state == State::kDraining) co_await handovers_->warn_readers(name);
   rest(name, lease);
   const auto waiting = std::exchange(lease.when_written, {});
   if (lease.state == State::kDraining) refuse(lease, own_obstacle(name, lease));
@@ -124,9 +125,7 @@ std::optional<Leases::RequestId> Leases::next_in_line(const std::string& name,
   const bool presents = !lease.presenters.empty();
   const RequestId next = presents ? *lease.presenters.begin() : first_not_passed_over(lease);
   const bool shared = requests_.at(next).asked.shared;
-  // Only a reader can follow dead holders at once, and only if they were readers.
-  if (lease.state == State::kDraining && !(shared && strays_->find(name)->holder.shared))
-    return std::nullopt;
+  if (lease.state == State::kDraining) return std::nullopt;
   if (presents) return next;
   if (offered(name) != 0 || (lease.state == State::kShared && !shared)) return std::nullopt;
   return next;
@@ -192,7 +191,7 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
 
 Task<> Leases::contend(Bid& bid, Lease& lease, std::optional<Outcome>& end) {
   bid.joins = shares_->generation(bid.lease);
-  if (bid.presents != 0 && bid.presents == bid.joins) bid.drained = shares_->image_disks(bid.lease);
+  if (bid.joins != 0) bid.drained = shares_->image_disks(bid.lease);
   Manner manner;
   for (;;) {
     std::optional<Outcome> rival = co_await courtesy_->look(bid, manner);

@@ -91,7 +91,8 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   // Until its own attempt ends, what stood in the way of others says nothing to a presenter.
   if (presents != 0 && lease.refusal->kind == Kind::kOffered) return std::nullopt;
   // Other readers keep a reader out only by way of an earlier request that waits for them.
-  if (request.asked.shared && presents == 0 && lease.refusal->host.shared) {
+  if (request.asked.shared && presents == 0 && lease.refusal->host.shared &&
+      !lease.refusal->awaits_drain()) {
     if (!is_behind_a_waiter(lease, id)) return std::nullopt;
     return explain({Kind::kQueued, member_->as_holder(0)}, request.asked);
   }

@@ -13,8 +13,10 @@ constexpr size_t kReadersStates = 2;  // The last so many.
 constexpr size_t kMostWaitersRead = 48;
 constexpr size_t kWaitersReadAtOnce = 12;
 
-std::span<const EntryState> suspect_states(const Bid& bid) {
-  return std::span(kSuspectStates).first(kSuspectStates.size() - (bid.shared ? kReadersStates : 0));
+// A writer may have followed a dead reader and skipped its disk, so a reader drains for it too.
+std::span<const EntryState> suspect_states(const Bid& bid, bool may_be_dead) {
+  const bool all = !bid.shared || (may_be_dead && bid.drains().any());
+  return std::span(kSuspectStates).first(kSuspectStates.size() - (all ? 0 : kReadersStates));
 }
 
 // An older area may be a predecessor's, and a newer one may have dropped a `taken` on the strength
@@ -27,23 +29,26 @@ bool matches_its_record(const Area& area) {
 
 std::vector<HostId> Rivals::suspects_of(const Bid& bid) const {
   std::vector<HostId> ids;
-  for (const EntryState state : suspect_states(bid)) {
+  for (const EntryState state : suspect_states(bid, true)) {
     const std::vector<HostId> matches = roster_.filters().matches(bid.as(state));
     ids.insert(ids.end(), matches.begin(), matches.end());
   }
+  if (bid.shared) std::erase_if(ids, [&](HostId id) { return !is_suspect(bid, id); });
   sort_suspects(bid, ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   return ids;
 }
 
 bool Rivals::is_suspect(const Bid& bid, HostId id) const {
-  return std::ranges::any_of(suspect_states(bid), [&](EntryState state) {
+  const bool covers_the_dead = !roster_.in_use(id) || roster_.record(id).inherited;
+  const bool undrained = covers_the_dead && (bid.drains() & ~roster_.drained(id)).any();
+  return std::ranges::any_of(suspect_states(bid, undrained), [&](EntryState state) {
     return roster_.filters().matches(id, bid.as(state));
   });
 }
 
 bool Rivals::may_have_held(const Bid& bid, const Filter& filter) const {
-  return std::ranges::any_of(suspect_states(bid),
+  return std::ranges::any_of(suspect_states(bid, true),
                              [&](EntryState state) { return filter.matches(bid.as(state)); });
 }
 
@@ -116,9 +121,12 @@ Task<std::optional<Outcome>> Rivals::examine(Bid& bid, HostId id) {
   if (entry == nullptr) co_return std::nullopt;
   if (entry->state != EntryState::kClaiming) bid.taken = std::max(bid.taken, taken);
   if (entry->is_in_line() || entry->state == EntryState::kSpent) co_return std::nullopt;
-  if (bid.shared && entry->is_a_readers()) co_return std::nullopt;
+  if (bid.shared && entry->is_a_readers() && bid.drains().none()) co_return std::nullopt;
   if (!area->up_to_date) co_return unread;
   Outcome rival = describe(id, *area, entry);
+  if (bid.shared && entry->is_a_readers())
+    co_return entry->has_ended() ? duties_.note_abandoned(bid, std::move(rival), *entry)
+                                 : std::nullopt;
   if (entry->is_abandoned() && (bid.presents == 0 || entry->generation < bid.presents)) {
     bid.must_exceed = std::max(bid.must_exceed, entry->generation);
     co_return duties_.note_abandoned(bid, std::move(rival), *entry);

@@ -338,12 +338,13 @@ TEST_F(CutOffHolder, IsStillDrainedForAfterATakerThatWritesNothingHasHandedOver)
 }
 
 TEST_F(CutOffHolder, LetsANewReaderOnItsHostShareWithANewGeneration) {
-  crash(sharing(named(on_a)));
+  crash(sharing(named(on_a)), 1min);
   stage.world.run_until(dropped + 1s);
   const Generation writer = get(kRival, named(on_a, 10s)).generation;
   ASSERT_GT(writer, generation);
   stage.release(kRival, on_a);
-  EXPECT_GT(get(kHolder, sharing({.lease = on_a})).generation, writer);
+  EXPECT_EQ(get(kHolder, sharing(named(on_a))).disks, only(kA));
+  EXPECT_GT(get(kHolder, sharing(named(on_a, 2min))).generation, writer);
 }
 
 TEST(Leaders, AnOfferThatWasTakenNeverNamesItsOlderTermAgain) {

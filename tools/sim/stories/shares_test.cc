@@ -141,7 +141,7 @@ TEST(Shares, AWriterThatDiesInLineHoldsReadersUpOnlyUntilItsVerdict) {
   EXPECT_THAT(stage.read(kOther, stage.world.setup().timers.fence + 3s), granted());
 }
 
-TEST(Shares, AWriterWaitsForADeadReadersDrainAndOtherReadersDoNot) {
+TEST(Shares, AWriterWaitsForADeadReadersDrainAndSoDoesAReaderThatWrites) {
   Library stage({.hostility = kHostile});
   ASSERT_THAT(stage.read(kReader), granted());
   stage.stall({kA}, 2min);
@@ -149,8 +149,9 @@ TEST(Shares, AWriterWaitsForADeadReadersDrainAndOtherReadersDoNot) {
   stage.kill_host(kReader);
   EXPECT_THAT(stage.write(kWriter), busy());
   stage.wait(1min);
-  EXPECT_THAT(stage.await(stage.ask(kOther, {.lease = stage.lease, .hold = 1ms, .shared = true})),
-              granted());
+  EXPECT_EQ(stage.read(kOther).disks, DiskSet().set(kA));
+  const Ask with_no_disks{.lease = stage.lease, .hold = 1ms, .election = true, .shared = true};
+  EXPECT_THAT(stage.await(stage.ask(kOther, with_no_disks)), granted());
   stage.wait(1s);
   EXPECT_EQ(stage.write(kWriter).disks, DiskSet().set(kA));
   EXPECT_THAT(stage.write(kWriter, 2min), granted());

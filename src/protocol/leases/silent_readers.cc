@@ -1,0 +1,40 @@
+#include "protocol/leases/silent_readers.h"
+
+#include <algorithm>
+
+#include "protocol/hosts/rings.h"
+
+namespace tenure {
+
+Task<std::optional<Outcome>> find_silent_reader(Disks& disks, Roster& roster, const Rivals& rivals,
+                                                const Bid& bid) {
+  if (!bid.shared || bid.drains().none()) co_return std::nullopt;
+  const Time now = disks.scheduler().now();
+  const Timers& timers = disks.timers();
+  const Layout& layout = disks.layout();
+  std::vector<HostId> ids = rivals.showing(bid, {EntryState::kSharing, EntryState::kClaimingShare});
+  std::ranges::sort(ids);
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  const auto keep_silent = [&](Duration length) {
+    std::erase_if(
+        ids, [&](HostId id) { return !roster.in_use(id) || roster.silence(id, now) < length; });
+    return !ids.empty();
+  };
+  // A verdict may ignore the last pulse, and count from the one before.
+  if (!keep_silent(timers.expiry - timers.renew)) co_return std::nullopt;
+  Ranges ranges;
+  ranges.add(Range::between(layout.notice_page(ids.front()), layout.notice_page(ids.back()) + 1))
+      .add(Range::between(layout.pulse(ids.front(), 0), layout.pulse(ids.back(), 0) + 1));
+  co_await roster.read(std::move(ranges), From::kMajority);
+  if (!keep_silent(timers.expiry)) co_return std::nullopt;
+  Ranges rings;
+  co_await roster.read(add_rings(rings, layout, ids), From::kMajority);
+  if (!keep_silent(timers.expiry)) co_return std::nullopt;
+  // A late write can take a verdict off the board.
+  disks.scheduler().reached("ballots: a reader may be dead");
+  const Record& record = roster.record(ids.front());
+  co_return Outcome{
+      Outcome::Kind::kContended, {ids.front(), record.stamp.epoch, record.host_name}, record.stamp};
+}
+
+}  // namespace tenure
