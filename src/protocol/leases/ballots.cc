@@ -229,6 +229,7 @@ void Ballots::withdraw(Bid& bid) {
   if (bid.queues) stand_in_line(bid);
   if (bid.stage == Stage::kIdle && bid.joins == 0) handovers_.rest(bid.lease);
   bid.giver = 0;
+  bid.found_offer = false;
   bid.may_be_taken = false;
 }
 
@@ -242,7 +243,8 @@ Task<> Ballots::win(Bid& bid) {
     roster_.clock().observe(std::max(bid.must_exceed, member_.ledger().floor()), scheduler_.now());
     bid.generation = roster_.clock().next();
   }
-  if (!too_low) co_return;
+  bid.found_offer = bid.takes_offer();
+  if (!too_low && !bid.found_offer) co_return;
   // A presenter that is never granted must leave the offer as it was: see Handovers::grant.
   handovers_.enter(bid, bid.takes_offer() ? Stage::kClaiming : Stage::kWon);
   co_await member_.mirror().await_durable(member_.mirror().newest());

@@ -68,9 +68,9 @@ bool Handovers::enter(const Bid& bid, Bid::Stage stage) {
   const StrayWrites::Strays* strays = strays_.find(bid.lease);
   if (in_line && strays != nullptr) return false;
   const Generation generation = in_line ? 0 : bid.generation;
-  // A claim may win and its host die before it writes again, so the claim says what it takes. One
-  // whose guess is below that must be written again to win, and so it need not believe the caller.
-  const Generation takes = bid.takes_offer() && bid.presents < generation ? bid.presents : 0;
+  // A claim may win and its host die before it writes again, so the claim says what it takes. But
+  // the caller is not believed: the claim says so only once the ballot has found the offer.
+  const Generation takes = bid.found_offer ? bid.presents : 0;
   const bool has_value = !in_line && !bid.value.empty();
   Entry entry{
       bid.lease, bid.state_at(stage), generation, bid.ticket, std::max(taken(bid.lease), takes),

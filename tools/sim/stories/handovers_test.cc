@@ -1,5 +1,6 @@
 // A generation is presented at most once, and only if nobody has had the lease since.
 
+#include "protocol/layout/entry.h"
 #include "sim/stories/stage.h"
 
 namespace tenure::sim {
@@ -31,13 +32,27 @@ class Migration : public Stage {
   AcquireResult present(HostNumber host, Generation generation, Duration wait = {}) {
     return await(start_presenting(host, generation, wait));
   }
-  // The receiver presents and dies. On those disks its record lands, but not its area.
+  // The receiver dies at its first read after a majority has the claim that says what it takes.
+  void die_having_taken(Generation generation) {
+    const SectorNo area = layout().area(*id_of(kReceiver));
+    const auto says_so = [=, this](DiskNumber disk) {
+      const Buffer sector = contents(disk).read(area, 1);
+      std::vector<Entry> entries;
+      if (!is_blank(*sector)) decode_entries(sector_at(*sector, 0), entries);
+      return std::ranges::count(entries, generation, &Entry::taken) > 0;
+    };
+    const Call& call = start_presenting(kReceiver, generation);
+    ASSERT_TRUE(world.run_until(
+        [&] { return std::ranges::count_if(world.all_disks(), says_so) > 1; }, 1s, 10us));
+    upon(kReceiver, {Moment::kReadSent, 1}, [this] { kill_host(kReceiver); });
+    EXPECT_FALSE(call.granted());
+  }
+  // The same. On those disks its record lands, but not its area.
   void die_with_a_torn_claim(Generation generation, const Disks& torn) {
     wait(100ms);
     const SectorNo area = layout().area(*id_of(kReceiver));
     const Buffer before = contents(kA).read(area, 1);
-    start_presenting(kReceiver, generation);
-    upon(kReceiver, {Moment::kReadSent, 1}, [this] { kill_host(kReceiver); });
+    die_having_taken(generation);
     wait(10ms);
     for (const DiskNumber disk : torn) contents(disk).write(area, *before);
   }
@@ -160,8 +175,7 @@ TEST(Handover, AReceiverThatDiesAfterItsClaimUsesTheOfferUp) {
       const Generation generation = stage.pause();
       const HostId id = *stage.id_of(kReceiver);
       stage.wait(1min - phase);
-      stage.start_presenting(kReceiver, generation);
-      stage.upon(kReceiver, {Moment::kReadSent, 1}, [&] { stage.kill_host(kReceiver); });
+      stage.die_having_taken(generation);
       if (id_is_reused) stage.reboot_as_before(kReceiver, id);
       EXPECT_THAT(stage.present(kThird, generation, 2min), outdated());
       EXPECT_THAT(stage.acquire(kThird, "vm", 1min), granted());
@@ -205,11 +219,20 @@ TEST(Handover, ASuccessorThatDiesWithItsFirstWriteTornHidesNoTakenOfferAndInvent
   for (const bool took_this_one : {false, true}) {
     for (Duration phase = 0s; phase < 8s; phase += 2s) {
       Migration stage;
-      const Generation generation = stage.pause();
+      Generation generation = stage.pause();
       const HostId id = *stage.id_of(kReceiver);
       stage.wait(1min + phase);
-      stage.start_presenting(kReceiver, took_this_one ? generation : generation - 1);
-      stage.upon(kReceiver, {Moment::kReadSent, 1}, [&] { stage.kill_host(kReceiver); });
+      if (took_this_one) {
+        stage.die_having_taken(generation);
+      } else {
+        // It dies while its entry still says that it took the offer before.
+        generation = stage.present(kReceiver, generation).generation;
+        stage.offer(kReceiver);
+        generation = stage.present(kGiver, generation).generation;
+        stage.clients(kReceiver).close_offer("vm");
+        stage.offer(kGiver);
+        stage.kill_host(kReceiver);
+      }
       stage.wait(10ms);
       const SectorNo area = stage.layout().area(id);
       const Buffer before = stage.contents(kA).read(area, 1);
