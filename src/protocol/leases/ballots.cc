@@ -126,9 +126,13 @@ Task<std::optional<Outcome>> Ballots::foresee_drain(Bid& bid) {
   }
   std::optional<Outcome> undrained = duties_.undrained(bid);
   if (!undrained) co_return std::nullopt;
+  leave_line(bid);
+  co_return undrained;
+}
+
+void Ballots::leave_line(Bid& bid) {
   bid.queues = false;
   withdraw(bid);
-  co_return undrained;
 }
 
 // A hidden record may come to light, or its ID get a new holder. Only its filter then says whether

@@ -23,6 +23,8 @@ class Ballots {
 
   // Shows other hosts that the bid waits, if there is room to.
   void stand_in_line(Bid& bid);
+  // A bid that waits for a drain must keep out no bid that needs other disks.
+  void leave_line(Bid& bid);
 
   // How long the bid's last write and read of the table took, or a later ballot's here.
   Duration round(const Bid& bid) const;

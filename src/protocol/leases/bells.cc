@@ -33,7 +33,7 @@ Task<> Bells::write_due(size_t place) {
       ExtentBuilder out(disks_.cluster().id, disks_.layout().bells().first + bell);
       extents.push_back(out.begin_sector({0, nonces_[bell]}).put(own_id_).finish());
     }
-    co_await link.write(std::move(extents), Lane::kHint);
+    if (!co_await link.write(std::move(extents), Lane::kHint)) due_[place] |= due;
   }
 }
 

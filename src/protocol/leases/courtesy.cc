@@ -107,6 +107,7 @@ Task<> Courtesy::back_off(Bid& bid, Manner& manner, const Outcome& outcome) {
     bid.queues = true;
     ballots_.stand_in_line(bid);
   }
+  if (outcome.kind == Kind::kAbandoned && bid.presents == 0) ballots_.leave_line(bid);
   if (outcome.kind == Kind::kUndrained && outcome.host.id == 0 && bid.presents != 0) {
     co_await scheduler_.sleep(1s);
   } else if (outcome.kind == Kind::kUndrained) {

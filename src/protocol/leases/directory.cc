@@ -188,7 +188,8 @@ LeaseStatus Directory::conclude(LeaseStatus status) const {
   } else if (!status.readers.empty()) {
     status.state = kShared;
   } else if (remains.undrained.any()) {
-    status.state = kDraining;
+    // A claimant may need none of those disks, or have checked them itself, and have its grant.
+    status.state = status.claimants.empty() ? kDraining : kClaimed;
     status.waits_for =
         describe_strays(remains.connected_host, remains.undrained, remains.connected);
     status.last_holder = std::move(remains.last_holder);

@@ -25,6 +25,8 @@ std::vector<Kept> Leases::resume() {
     lease.holder = member_->as_holder(0);
     note.get(lease.holder.generation, lease.image_disks, lease.holder.pid);
     kept.push_back({name, lease.holder.generation});
+    // The last daemon's ring may have died with it.
+    watches_.ring(name);
   }
   for (const Entry& entry : member_->ledger().entries()) {
     const std::string name(entry.lease);
@@ -34,7 +36,10 @@ std::vector<Kept> Leases::resume() {
     lease.holder_ended = scheduler_.now();
     if (lease.state == State::kShared) continue;
     if (entry.is_claim()) scheduler_.reached("resume: withdrew a claim");
-    if (lease.state == State::kOffered) kept.push_back({name, offered(name), true});
+    if (lease.state == State::kOffered) {
+      kept.push_back({name, offered(name), true});
+      watches_.ring(name);
+    }
     if (lease.state == State::kClosing) {
       scheduler_.reached("resume: went on closing an offer");
       handovers_->open_offer(name, {.generation = entry.generation, .drained = entry.image_disks});

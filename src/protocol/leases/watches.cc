@@ -64,9 +64,10 @@ void Watches::announce(const std::string& lease) {
   const LeaseKey key = LeaseKey::of(lease);
   const std::vector<HostId> ids =
       roster_->filters().matches(Filter::positions(key, EntryState::kWatching));
-  if (std::ranges::any_of(ids, [this](HostId id) { return roster_->in_use(id); }))
-    bells_->ring(Bells::bell_of(key));
+  if (std::ranges::any_of(ids, [this](HostId id) { return roster_->in_use(id); })) ring(lease);
 }
+
+void Watches::ring(const std::string& lease) { bells_->ring(Bells::bell_of(LeaseKey::of(lease))); }
 
 void Watches::Subject::note_news() {
   has_news = true;

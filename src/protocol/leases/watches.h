@@ -30,6 +30,8 @@ class Watches {
 
   // This host has just won the lease.
   void announce(const std::string& lease);
+  // The same, whether or not any host is known to watch it.
+  void ring(const std::string& lease);
 
  private:
   struct Watcher {
