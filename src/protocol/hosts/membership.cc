@@ -125,6 +125,11 @@ void Membership::vouch() {
   if (record_.vouched + kVouchedLag.count() < record_.renewed) mirror_.touch();
 }
 
+Task<> Membership::vouch_for_renewal() {
+  co_await mirror_.await_majority(mirror_.touch());
+  vouch();
+}
+
 Generation Membership::saved() const {
   const Extent& record = mirror_.saved();
   return record.data ? decode_record(sector_at(*record.data, 0)).highest : saved_before_;
@@ -176,7 +181,7 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
     const Time sent = renewed_;
     send_pulse();
     // Presenters go by the record, which must not look like a dead host's.
-    if (ledger_.has_offers()) mirror_.touch();
+    if (ledger_.has_offers()) chores.spawn(vouch_for_renewal());
     // An answer that comes after the expiry revives nothing.
     if (!co_await pulses_.await_majority() || !live()) break;
     date_ = sent;
@@ -204,8 +209,8 @@ std::vector<Extent> Membership::compose(Mirror::Version version) {
     inherited_ = {};
     ledger_.drop_bequests();
   }
-  if (record_.stamp.version > 0 && disks_.is_majority(mirror_.holders(record_.stamp.version)))
-    record_.vouched = record_.renewed;
+  if (const Extent& saved = mirror_.saved(); saved.data)
+    record_.vouched = std::max(record_.vouched, decode_record(sector_at(*saved.data, 0)).renewed);
   record_.stamp.version = version;
   record_.inherited = !inherited_.empty();
   record_.misses_a_disk = missed_disks().any();

@@ -86,6 +86,7 @@ class Membership {
   Range area() const { return {disks_.layout().area(id_), Layout::kAreaSectors}; }
   Task<bool> live_until(Time time);
   void send_pulse();
+  Task<> vouch_for_renewal();
   Generation saved() const;
   std::vector<Extent> compose(Mirror::Version version);
 
