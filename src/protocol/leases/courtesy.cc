@@ -123,24 +123,27 @@ Task<> Courtesy::back_off(Bid& bid, Manner& manner, const Outcome& outcome) {
   }
 }
 
+Task<bool> Courtesy::await_news_of_drain(const Bid& bid, Outcome drain) {
+  const HostId id = drain.host.id;
+  if (drain.kind == Kind::kAbandoned) {
+    co_await exits_.await(bid, drain, Pace::kQuick, kNever);
+  } else if (id == 0) {
+    const auto some_have = [&] {
+      return roster_.hidden().drain(drain.undrained) != drain.undrained;
+    };
+    co_await disks_.changed().until(some_have, scheduler_.now() + kRecheckHiddenAfter);
+  } else if (drain.checks_since) {
+    co_await await_own_check(bid, drain);
+  } else {
+    co_await Vigil::Watch(vigil_, id, Pace::kQuick).await_drain(drain.undrained);
+    if (bid.writers.size() > 1) co_await scout_.glance_at_board();
+  }
+  co_return true;
+}
+
 Task<> Courtesy::await_drain(Bid& bid, Manner& manner, const Outcome& undrained) {
-  const HostId id = undrained.host.id;
-  const auto drained = [&]() -> Task<bool> {
-    if (id == 0) {
-      const auto some_have = [&] {
-        return roster_.hidden().drain(undrained.undrained) != undrained.undrained;
-      };
-      co_await disks_.changed().until(some_have, scheduler_.now() + kRecheckHiddenAfter);
-    } else if (undrained.checks_since) {
-      co_await await_own_check(bid, undrained);
-    } else {
-      co_await Vigil::Watch(vigil_, id, Pace::kQuick).await_drain(undrained.undrained);
-      if (bid.writers.size() > 1) co_await scout_.glance_at_board();
-    }
-    co_return true;
-  };
   co_await with_deadline(scheduler_, bid.stage == Stage::kWon ? bid.keeps_claim_until : kNever,
-                         drained());
+                         await_news_of_drain(bid, undrained));
   if (bid.presents != 0 || bid.stage == Stage::kWon) co_return;
   // The host that had won goes first.
   manner = {.next = Next::kClaim, .takes_over = true};

@@ -41,6 +41,8 @@ class Courtesy {
   Task<std::optional<Outcome>> confirmed_holder(Bid& bid) { return scout_.confirmed_holder(bid); }
   // Returns when another attempt might go better.
   Task<> back_off(Bid& bid, Manner& manner, const Outcome& outcome);
+  // Returns true when what a kUndrained or a kAbandoned waited for may have ended.
+  Task<bool> await_news_of_drain(const Bid& bid, Outcome drain);
 
   Vigil& vigil() { return vigil_; }
 

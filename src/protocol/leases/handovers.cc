@@ -96,7 +96,20 @@ void Handovers::add_image_disks(const Bid& reader) {
 }
 
 void Handovers::rest(const std::string& lease) {
-  if (const StrayWrites::Strays* strays = strays_.find(lease)) {
+  const StrayWrites::Strays* strays = strays_.find(lease);
+  if (strays != nullptr && offer(lease).generation != 0) {
+    // An offer cannot tell a presenter of earlier holders' writes, so until they have ended it
+    // shows as a holding, and only this host can take it.
+    const Offer open = offer(lease);
+    member_.write({.lease = lease,
+                   .state = EntryState::kHeld,
+                   .generation = open.generation,
+                   .ticket = open.generation,
+                   .taken = taken(lease),
+                   .phase = Phase::kEnding,
+                   .image_disks = open.drained | strays->image_disks,
+                   .pid = member_.ledger().find(lease)->pid});
+  } else if (strays != nullptr) {
     member_.write({.lease = lease,
                    .state = strays->holder.shared ? EntryState::kSharing : EntryState::kHeld,
                    .generation = strays->holder.generation,
@@ -146,6 +159,8 @@ Task<> Handovers::close_offer(const std::string& lease) {
   note(lease);
   Entry entry{lease, EntryState::kClosing, closed.generation, closed.generation, taken(lease)};
   entry.image_disks = closed.drained;
+  if (const StrayWrites::Strays* strays = strays_.find(lease))
+    entry.image_disks |= strays->image_disks;
   member_.write(entry);
   co_await member_.mirror().await_durable(member_.mirror().newest());
 }

@@ -45,14 +45,15 @@ constexpr bool may_become(LeaseState from, LeaseState to) {
       return to == kDraining || to == kOffered || to == kReleasing;
     case kShared:  // The last reader goes. Some reader's writes may have failed.
       return to == kDraining || to == kReleasing;
-    case kDraining:  // The image disks have drained, or a reader won just as the last one died.
-      return to == kReleasing || to == kShared;
+    case kDraining:  // The image disks have drained, a writer needs none of those that are left, or
+                     // a reader won just as the last one died.
+      return to == kReleasing || to == kHeld || to == kShared;
     case kOffered:  // It is taken back, or closed.
       return to == kHeld || to == kClosing;
     case kClosing:  // A take-back may have won just as its offer was to be closed.
-      return to == kReleasing || to == kHeld;
-    case kReleasing:  // A reader may have won just as the last one went.
-      return to == kNone || to == kShared;
+      return to == kReleasing || to == kDraining || to == kHeld;
+    case kReleasing:  // A bid may have won just as the last reader went, or the last drain ended.
+      return to == kNone || to == kShared || to == kHeld;
   }
   return false;
 }

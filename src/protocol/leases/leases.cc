@@ -11,9 +11,6 @@ namespace {
 using Kind = Outcome::Kind;
 using State = LeaseState;
 
-// Requests that wait for different drains take turns of this length.
-constexpr Duration kTurnAtADrain = 1s;
-
 }  // namespace
 
 Leases::Leases(Disks& disks, Obstacle obstacle, SessionCheck check_sessions)
@@ -90,7 +87,7 @@ Task<> Leases::serve(std::string name) {
 Task<> Leases::write_state(const std::string& name, Lease& lease) {
   if (lease.state == State::kClosing) {
     co_await handovers_->close_offer(name);
-    move(name, lease, State::kReleasing);
+    move(name, lease, strays_->find(name) != nullptr ? State::kDraining : State::kReleasing);
   }
   if (lease.state == State::kDraining) co_await handovers_->warn_readers(name);
   rest(name, lease);
@@ -119,42 +116,6 @@ Task<> Leases::stand_by(const std::string& name, Lease& lease) {
   lease.refusal.reset();
 }
 
-std::optional<Leases::RequestId> Leases::next_in_line(const std::string& name,
-                                                      const Lease& lease) const {
-  if (lease.queue.empty() || lease.is_held()) return std::nullopt;
-  const bool presents = !lease.presenters.empty();
-  const RequestId next = presents ? *lease.presenters.begin() : first_not_passed_over(lease);
-  const bool shared = requests_.at(next).asked.shared;
-  if (lease.state == State::kDraining) return std::nullopt;
-  if (presents) return next;
-  if (offered(name) != 0 || (lease.state == State::kShared && !shared)) return std::nullopt;
-  return next;
-}
-
-Leases::RequestId Leases::first_not_passed_over(const Lease& lease) const {
-  const auto first = std::ranges::find_if(lease.queue, [&](RequestId id) {
-    return !lease.passed_over.contains(image_disks_of(id).to_ullong());
-  });
-  return first != lease.queue.end() ? *first : *lease.queue.begin();
-}
-
-// What this host has of the lease, which is why nobody is next in line.
-Outcome Leases::own_obstacle(const std::string& name, const Lease& lease) const {
-  if (lease.is_held()) {
-    const Phase phase = lease.state == State::kEnding ? Phase::kEnding : Phase::kGranted;
-    return {.kind = Kind::kHeld, .host = lease.holder, .phase = phase};
-  }
-  if (lease.state == State::kShared)
-    return {Kind::kHeld, member_->as_holder(shares_->generation(name), true)};
-  if (lease.state != State::kDraining) return {Kind::kOffered, member_->as_holder(offered(name))};
-  const StrayWrites::Strays& strays = *strays_->find(name);
-  return {.kind = Kind::kUndrained,
-          .host = strays.holder,
-          .undrained = strays.undrained,
-          .checks_since = kNever,
-          .unmapped = strays.image_disks == disks_.all()};
-}
-
 // Returns once the request is granted, is gone or has lost its place.
 Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   const AcquireRequest asked = requests_.at(id).asked;
@@ -170,26 +131,29 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   std::optional<Outcome> end;
   lease.refusal.reset();
   lease.refusal_covers = requests_made_;
+  lease.turn = id;
+  lease.turn_need = need_of(id);
+  lease.parked.erase(id);
+  requests_.at(id).unparker.cancel();
   Tasks contender;
-  if (!shut_) contender.spawn(contend(bid, lease, end));
+  if (!shut_) contender.spawn(contend(bid, lease, id, end));
   const auto is_over = [&] {
     return end || next_in_line(name, lease) != id || !lease.when_written.empty();
   };
-  while (!co_await lease.changed.until(
-      is_over, lease.passed_over.size() > 1 ? scheduler_.now() + kTurnAtADrain : kNever))
-    lease.passed_over = {bid.image_disks.to_ullong()};
+  co_await lease.changed.until(is_over);
   contender.cancel();
+  lease.turn = 0;
   lease.refusal_stands = false;
+  if (lease.parked.contains(id)) requests_.at(id).unparker.spawn(unpark(lease, id));
   if (!end || !requests_.contains(id)) co_return;
   if (end->kind != Kind::kWon) co_return withdraw(id)(explain(*end, asked));
   if (shut_ || !member_->live())
     co_return withdraw(id)(unavailable(shut_.value_or("this host's ID has expired")));
-  lease.passed_over.clear();
   handovers_->grant(bid);
   asked.shared ? grant_share(lease, id, bid) : hold(lease, id, bid);
 }
 
-Task<> Leases::contend(Bid& bid, Lease& lease, std::optional<Outcome>& end) {
+Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outcome>& end) {
   bid.joins = shares_->generation(bid.lease);
   if (bid.joins != 0) bid.drained = shares_->image_disks(bid.lease);
   Manner manner;
@@ -209,10 +173,11 @@ Task<> Leases::contend(Bid& bid, Lease& lease, std::optional<Outcome>& end) {
       co_return lease.changed.notify();
     }
     refuse(lease, outcome);
-    if (outcome.awaits_drain() && bid.waits && bid.stage != Bid::Stage::kWon &&
-        lease.passed_over.insert(bid.image_disks.to_ullong()).second)
-      lease.changed.notify();
+    if (outcome.awaits_drain() && bid.stage != Bid::Stage::kWon && requests_.contains(id))
+      lease.parked[id] = outcome;
+    lease.changed.notify();
     co_await courtesy_->back_off(bid, manner, outcome);
+    lease.parked.erase(id);
     lease.refusal_stands = false;
   }
 }

@@ -61,6 +61,21 @@ class Leases {
     std::function<void(AcquireResult)> done;
     Signal changed;
     Generation ticket = 0;  // From its first turn, and kept if it needs another.
+    Tasks unparker;         // While it is parked, and another has the turn.
+  };
+  // Requests with the same need wait for the same drains.
+  struct Need {
+    DiskSet image_disks;
+    bool shared = false;
+    Generation presents = 0;
+
+    bool operator==(const Need&) const = default;
+  };
+
+  struct Refusal {
+    Outcome outcome;
+    bool stands = true;       // No attempt is under way that could end otherwise.
+    bool may_be_old = false;  // It may rest on reads that began before the request.
   };
 
   struct Lease {
@@ -75,8 +90,10 @@ class Leases {
     bool refusal_stands = false;
     RequestId refusal_covers = 0;  // It may rest on reads older than any later request.
     RequestId claim_covers = 0;    // The last request that came before the bid claimed.
-    // The image disks of the requests that wait for a drain, and let those with others go first.
-    std::set<uint64_t> passed_over;
+    RequestId turn = 0;            // Whose bid is running, if any.
+    Need turn_need;
+    // The requests whose bids have withdrawn until a drain ends, and let other needs go first.
+    std::map<RequestId, Outcome> parked;
 
     LeaseState state = LeaseState::kNone;
     Time holder_ended;
@@ -91,13 +108,19 @@ class Leases {
   Result<> admit(const AcquireRequest& request) const;
   Task<> attend(RequestId id, Result<> admitted);
   std::optional<AcquireResult> reason_to_give_up(RequestId id) const;
+  std::optional<Refusal> final_refusal(RequestId id) const;
+  std::optional<Refusal> refusal_for(const Lease& lease, RequestId id) const;
+  bool has_waiting_presenter(const Lease& lease) const;
   bool is_behind_a_waiter(const Lease& lease, RequestId id) const;
-  bool refusal_may_be_old(RequestId id) const;
-  Task<AcquireResult> refuse_afresh(AcquireRequest asked);
+  Task<Outcome> refuse_afresh(AcquireRequest asked);
   std::function<void(AcquireResult)> withdraw(RequestId id);
   void refuse(Lease& lease, const Outcome& refusal);
   DiskSet image_disks_of(RequestId id) const {
     return requests_.at(id).asked.image_disks.value_or(disks_.all());
+  }
+
+  Need need_of(RequestId id) const {
+    return {image_disks_of(id), requests_.at(id).asked.shared, requests_.at(id).asked.presents};
   }
 
   Lease& find_or_add(const std::string& name);
@@ -106,14 +129,18 @@ class Leases {
   Task<> write_state(const std::string& name, Lease& lease);
   void rest(const std::string& name, const Lease& lease);
   Task<> stand_by(const std::string& name, Lease& lease);
-  std::optional<RequestId> next_in_line(const std::string& name, const Lease& lease) const;
-  RequestId first_not_passed_over(const Lease& lease) const;
-  Outcome own_obstacle(const std::string& name, const Lease& lease) const;
   Task<> pursue(const std::string& name, Lease& lease, RequestId id);
-  Task<> contend(Bid& bid, Lease& lease, std::optional<Outcome>& end);
+  Task<> contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outcome>& end);
   Generation offered(const std::string& name) const {
     return handovers_ ? handovers_->offer(name).generation : 0;
   }
+
+  std::optional<RequestId> next_in_line(const std::string& name, const Lease& lease) const;
+  RequestId whose_turn(const Lease& lease) const;
+  const Outcome* drain_awaited(const Lease& lease, RequestId id) const;
+  Task<> unpark(Lease& lease, RequestId id);
+  Outcome own_obstacle(const std::string& name, const Lease& lease) const;
+  std::optional<Outcome> own_strays(const Lease& lease, RequestId id) const;
 
   void hold(Lease& lease, RequestId id, const Bid& bid);
   void grant_share(Lease& lease, RequestId winner, const Bid& bid);

@@ -12,6 +12,7 @@ void Leases::hold(Lease& lease, RequestId id, const Bid& bid) {
   lease.holder = member_->as_holder(bid.generation);
   lease.holder.pid = bid.pid;
   lease.image_disks = bid.image_disks;
+  if (strays_->find(bid.lease) != nullptr) strays_->raise_generation(bid.lease, bid.generation);
   move(bid.lease, lease, State::kHeld);
   watches_.announce(bid.lease);
   withdraw(id)({AcquireResult::Outcome::kGranted, bid.generation});
@@ -97,6 +98,8 @@ void Leases::on_strays_changed(const std::string& name, std::vector<std::functio
     for (const auto& each : ended) each();
   };
   Lease& lease = leases_.at(name);
+  // The offer has not been shown as one so far: see Handovers::rest.
+  if (lease.state == State::kOffered) return await_write(lease, done);
   if (lease.state != State::kDraining) return done();
   if (strays_->find(name) == nullptr) move(name, lease, State::kReleasing);
   await_write(lease, done);

@@ -53,9 +53,9 @@ std::vector<Kept> Leases::resume() {
 LeaseState Leases::resumed_state(const Entry& entry) const {
   const std::string name(entry.lease);
   if (shares_->generation(name) != 0) return State::kShared;
-  if (strays_->find(name) != nullptr) return State::kDraining;
   if (offered(name) != 0) return State::kOffered;
-  return entry.state == EntryState::kClosing ? State::kClosing : State::kReleasing;
+  if (entry.state == EntryState::kClosing) return State::kClosing;
+  return strays_->find(name) != nullptr ? State::kDraining : State::kReleasing;
 }
 
 void Leases::await_written(const std::string& name, std::function<void()> done) {

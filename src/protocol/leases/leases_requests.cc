@@ -62,9 +62,10 @@ Task<> Leases::attend(RequestId id, Result<> admitted) {
   while (requests_.contains(id)) {
     Request& request = requests_.at(id);
     auto result = admitted ? reason_to_give_up(id) : refused(admitted.error());
-    if (result && admitted && !shut_ && !obstacle_() && refusal_may_be_old(id)) {
-      result = co_await refuse_afresh(request.asked);
+    if (std::optional<Refusal> refusal = result ? std::nullopt : final_refusal(id)) {
+      if (refusal->may_be_old) refusal->outcome = co_await refuse_afresh(request.asked);
       if (!requests_.contains(id)) co_return;
+      result = explain(refusal->outcome, request.asked);
     }
     if (result) co_return withdraw(id)(*result);
     const Time now = scheduler_.now();
@@ -73,7 +74,6 @@ Task<> Leases::attend(RequestId id, Result<> admitted) {
   }
 }
 
-// Past its deadline, a request still waits for one attempt to end, as long as the disks answer.
 std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   const Request& request = requests_.at(id);
   if (shut_) return unavailable(*shut_);
@@ -87,46 +87,71 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
     const DiskSet missing = disks_.all() & ~(disks_.answering() & disks_.trusted());
     return unavailable(std::move(*obstacle), missing);
   }
-  if (!lease.refusal) return std::nullopt;
-  // Until its own attempt ends, what stood in the way of others says nothing to a presenter.
-  if (presents != 0 && lease.refusal->kind == Kind::kOffered) return std::nullopt;
-  // Other readers keep a reader out only by way of an earlier request that waits for them.
-  if (request.asked.shared && presents == 0 && lease.refusal->host.shared &&
-      !lease.refusal->awaits_drain()) {
-    if (!is_behind_a_waiter(lease, id)) return std::nullopt;
-    return explain({Kind::kQueued, member_->as_holder(0)}, request.asked);
-  }
+  return std::nullopt;
+}
+
+// Past its deadline, a request still waits for one attempt to end, as long as the disks answer.
+std::optional<Leases::Refusal> Leases::final_refusal(RequestId id) const {
+  const Request& request = requests_.at(id);
+  const Time now = scheduler_.now();
+  if (now < request.deadline) return std::nullopt;
+  const Lease& lease = leases_.at(request.asked.lease);
+  std::optional<Refusal> refusal = refusal_for(lease, id);
+  if (!refusal) return std::nullopt;
+  Outcome& outcome = refusal->outcome;
   const bool waited = request.asked.wait > 0s;
-  const bool settled = lease.refusal->kind == Kind::kContended && !waited
+  const bool settled = outcome.kind == Kind::kContended && !waited
                            ? now > request.deadline + kPatienceWithRivals
-                           : lease.refusal_stands || waited;
+                           : refusal->stands || waited;
   if (!settled) return std::nullopt;
-  Outcome refusal = *lease.refusal;
-  if (refusal.kind == Kind::kUndrained && refusal.undrained.any()) {
-    refusal.undrained = ballots_->duties().still_undrained(refusal);
-    if (refusal.undrained.none()) return std::nullopt;
+  if (outcome.kind == Kind::kUndrained && outcome.undrained.any()) {
+    outcome.undrained = ballots_->duties().still_undrained(outcome);
+    if (outcome.undrained.none()) return std::nullopt;
   }
-  return explain(refusal, request.asked);
+  return refusal;
+}
+
+// What last stood in the way, if that says anything to this request.
+std::optional<Leases::Refusal> Leases::refusal_for(const Lease& lease, RequestId id) const {
+  if (std::optional<Outcome> strays = own_strays(lease, id)) return Refusal{std::move(*strays)};
+  if (lease.turn != 0 && need_of(id) != lease.turn_need) {
+    if (const Outcome* drain = drain_awaited(lease, id)) return Refusal{*drain};
+  }
+  if (!lease.refusal) return std::nullopt;
+  const Outcome& last = *lease.refusal;
+  const AcquireRequest& asked = requests_.at(id).asked;
+  const Refusal queued{{Kind::kQueued, member_->as_holder(0)}};
+  // Until its own attempt ends, what stood in the way of others says nothing to a presenter.
+  if (asked.presents != 0 && last.kind == Kind::kOffered) return std::nullopt;
+  if (last.awaits_drain()) {
+    // Another's drain is not this one's. It gets a turn of its own, unless presenters keep it.
+    if (lease.turn == 0 || need_of(id) != lease.turn_need)
+      return asked.presents == 0 && has_waiting_presenter(lease) ? std::optional(queued)
+                                                                 : std::nullopt;
+  } else if (asked.shared && asked.presents == 0 && last.host.shared) {
+    // Other readers keep a reader out only by way of an earlier request that waits for them.
+    return is_behind_a_waiter(lease, id) ? std::optional(queued) : std::nullopt;
+  }
+  return Refusal{last, lease.refusal_stands,
+                 id > lease.refusal_covers && last.host.id != member_->id()};
+}
+
+bool Leases::has_waiting_presenter(const Lease& lease) const {
+  return std::ranges::any_of(lease.presenters,
+                             [this](RequestId id) { return requests_.at(id).asked.wait > 0s; });
 }
 
 bool Leases::is_behind_a_waiter(const Lease& lease, RequestId id) const {
-  const auto waits = [this](RequestId other) { return requests_.at(other).asked.wait > 0s; };
   return (!lease.waiting_writers.empty() && *lease.waiting_writers.begin() < id) ||
-         std::ranges::any_of(lease.presenters, waits);
-}
-
-bool Leases::refusal_may_be_old(RequestId id) const {
-  const Lease& lease = leases_.at(requests_.at(id).asked.lease);
-  return lease.refusal && id > lease.refusal_covers && lease.refusal->host.id != member_->id();
+         has_waiting_presenter(lease);
 }
 
 // For a request behind a local waiter, whose holder may have released before this request came.
-Task<AcquireResult> Leases::refuse_afresh(AcquireRequest asked) {
+Task<Outcome> Leases::refuse_afresh(AcquireRequest asked) {
   Bid bid(asked.lease, asked, asked.image_disks.value_or(disks_.all()), 0);
   const auto holder = co_await with_deadline(scheduler_, scheduler_.now() + kPatienceWithRivals,
                                              courtesy_->confirmed_holder(bid));
-  co_return explain(holder && *holder ? **holder : Outcome{Kind::kQueued, member_->as_holder(0)},
-                    asked);
+  co_return holder && *holder ? **holder : Outcome{Kind::kQueued, member_->as_holder(0)};
 }
 
 std::function<void(AcquireResult)> Leases::withdraw(RequestId id) {
@@ -137,6 +162,7 @@ std::function<void(AcquireResult)> Leases::withdraw(RequestId id) {
     lease->second.queue.erase(id);
     lease->second.presenters.erase(id);
     lease->second.waiting_writers.erase(id);
+    lease->second.parked.erase(id);
     lease->second.changed.notify();
   }
   return std::move(request.done);
