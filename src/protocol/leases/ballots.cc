@@ -53,6 +53,7 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
     bid.read_at = co_await rounds_.next();
     bid.round = last_round_ = scheduler_.now() - began;
     last_round_ended_ = scheduler_.now();
+    bid.has_read_table = true;
     if (auto silent = co_await find_silent_reader(disks_, roster_, rivals_, bid)) {
       withdraw(bid);
       co_return *silent;

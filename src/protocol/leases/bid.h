@@ -36,9 +36,13 @@ struct Outcome {
   // For kUndrained by a live host: this host's own drain checks count if they began after this.
   std::optional<Time> checks_since;
   bool unmapped = false;        // For kUndrained: nobody has said which disks have the image.
+  bool unconfirmed = false;     // It names a holder by a record that may be older than the bid.
   bool partly_drained = false;  // For kUndrained: a bid with fewer disks may wait no more.
 
   bool awaits_drain() const { return kind == Kind::kUndrained || kind == Kind::kAbandoned; }
+  bool names_a_holder() const {
+    return kind == Kind::kHeld || kind == Kind::kOffered || kind == Kind::kAbandoned;
+  }
   // Of two hosts that want a lease, the lower goes first.
   std::pair<Generation, HostId> seniority() const { return {ticket, host.id}; }
 };
@@ -104,6 +108,8 @@ struct Bid {
   size_t unread = 0;              // How many more may have been ahead of those.
   std::optional<Outcome> oldest;  // Of those, and of any that it no longer queues behind.
   std::set<HostId> behind;        // Hosts that asked after it did, and need not be read again.
+  bool has_read_table = false;    // From a majority, so that no record is older than the bid.
+  HostId confirmed = 0;           // The same goes for this host's record.
   Duration round{};               // How long its last write and read of the table took.
   Generation generation = 0;
   Time read_at;                  // When the read of the table that followed the claim started.

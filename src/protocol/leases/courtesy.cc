@@ -59,6 +59,13 @@ Task<std::optional<Outcome>> Courtesy::look(Bid& bid, const Manner& manner) {
   co_return std::nullopt;
 }
 
+Task<std::optional<Outcome>> Courtesy::confirmed_holder(Bid& bid, HostId likely) {
+  if (likely != 0) {
+    if (auto holder = co_await scout_.confirm(bid, likely)) co_return holder;
+  }
+  co_return co_await scout_.confirmed_holder(bid);
+}
+
 // A refusal at first sight goes straight to the caller, so it must rest on a fresh majority read.
 Task<std::optional<Outcome>> Courtesy::first_look(Bid& bid) {
   const bool crowd = co_await in_crowd();

@@ -37,8 +37,8 @@ class Courtesy {
 
   // Looks for a reason not to claim now.
   Task<std::optional<Outcome>> look(Bid& bid, const Manner& manner);
-  // The holder, if this host knows of one and a fresh read confirms it.
-  Task<std::optional<Outcome>> confirmed_holder(Bid& bid) { return scout_.confirmed_holder(bid); }
+  // The holder, if this host knows of one and a fresh read confirms it. `likely` may be 0.
+  Task<std::optional<Outcome>> confirmed_holder(Bid& bid, HostId likely);
   // Returns when another attempt might go better.
   Task<> back_off(Bid& bid, Manner& manner, const Outcome& outcome);
   // Returns true when what a kUndrained or a kAbandoned waited for may have ended.

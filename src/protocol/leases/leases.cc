@@ -164,7 +164,7 @@ Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outco
     std::optional<Courtesy::Takeover> takeover;
     if (!rival && bid.presents != 0) hurry.emplace(disks_);
     if (!rival && manner.takes_over) takeover.emplace(*courtesy_);
-    const Outcome outcome = rival ? std::move(*rival) : co_await ballots_->attempt(bid);
+    Outcome outcome = rival ? std::move(*rival) : co_await ballots_->attempt(bid);
     hurry.reset();
     takeover.reset();
     if (outcome.kind == Kind::kWon || outcome.kind == Kind::kFull ||
@@ -172,6 +172,8 @@ Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outco
       end = outcome;
       co_return lease.changed.notify();
     }
+    outcome.unconfirmed =
+        outcome.names_a_holder() && !bid.has_read_table && outcome.host.id != bid.confirmed;
     refuse(lease, outcome);
     if (outcome.awaits_drain() && bid.stage != Bid::Stage::kWon && requests_.contains(id))
       lease.parked[id] = outcome;

@@ -75,7 +75,7 @@ class Leases {
   struct Refusal {
     Outcome outcome;
     bool stands = true;       // No attempt is under way that could end otherwise.
-    bool may_be_old = false;  // It may rest on reads that began before the request.
+    bool may_be_old = false;  // It comes from a bid that began before the request.
   };
 
   struct Lease {
@@ -112,7 +112,7 @@ class Leases {
   std::optional<Refusal> refusal_for(const Lease& lease, RequestId id) const;
   bool has_waiting_presenter(const Lease& lease) const;
   bool is_behind_a_waiter(const Lease& lease, RequestId id) const;
-  Task<Outcome> refuse_afresh(AcquireRequest asked);
+  Task<Outcome> refuse_afresh(AcquireRequest asked, Refusal old);
   std::function<void(AcquireResult)> withdraw(RequestId id);
   void refuse(Lease& lease, const Outcome& refusal);
   DiskSet image_disks_of(RequestId id) const {

@@ -63,7 +63,8 @@ Task<> Leases::attend(RequestId id, Result<> admitted) {
     Request& request = requests_.at(id);
     auto result = admitted ? reason_to_give_up(id) : refused(admitted.error());
     if (std::optional<Refusal> refusal = result ? std::nullopt : final_refusal(id)) {
-      if (refusal->may_be_old) refusal->outcome = co_await refuse_afresh(request.asked);
+      if (refusal->may_be_old || refusal->outcome.unconfirmed)
+        refusal->outcome = co_await refuse_afresh(request.asked, *refusal);
       if (!requests_.contains(id)) co_return;
       result = explain(refusal->outcome, request.asked);
     }
@@ -115,7 +116,8 @@ std::optional<Leases::Refusal> Leases::final_refusal(RequestId id) const {
 std::optional<Leases::Refusal> Leases::refusal_for(const Lease& lease, RequestId id) const {
   if (std::optional<Outcome> strays = own_strays(lease, id)) return Refusal{std::move(*strays)};
   if (lease.turn != 0 && need_of(id) != lease.turn_need) {
-    if (const Outcome* drain = drain_awaited(lease, id)) return Refusal{*drain};
+    if (const Outcome* drain = drain_awaited(lease, id))
+      return Refusal{*drain, true, drain->names_a_holder() && !lease.parked.contains(id)};
   }
   if (!lease.refusal) return std::nullopt;
   const Outcome& last = *lease.refusal;
@@ -146,12 +148,14 @@ bool Leases::is_behind_a_waiter(const Lease& lease, RequestId id) const {
          has_waiting_presenter(lease);
 }
 
-// For a request behind a local waiter, whose holder may have released before this request came.
-Task<Outcome> Leases::refuse_afresh(AcquireRequest asked) {
+// The holder may have released before this request came.
+Task<Outcome> Leases::refuse_afresh(AcquireRequest asked, Refusal old) {
   Bid bid(asked.lease, asked, asked.image_disks.value_or(disks_.all()), 0);
+  const HostId likely = old.may_be_old ? 0 : old.outcome.host.id;
   const auto holder = co_await with_deadline(scheduler_, scheduler_.now() + kPatienceWithRivals,
-                                             courtesy_->confirmed_holder(bid));
-  co_return holder && *holder ? **holder : Outcome{Kind::kQueued, member_->as_holder(0)};
+                                             courtesy_->confirmed_holder(bid, likely));
+  if (holder && *holder) co_return **holder;
+  co_return old.may_be_old ? Outcome{Kind::kQueued, member_->as_holder(0)} : Outcome();
 }
 
 std::function<void(AcquireResult)> Leases::withdraw(RequestId id) {

@@ -80,6 +80,7 @@ AcquireResult explain(const Outcome& refusal, const AcquireRequest& request) {
     default:
       break;
   }
+  if (host.id == 0) return {taken, 0, std::nullopt, "it was changing hands as the wait ended"};
   return {taken, 0, std::nullopt,
           fmt::format("host {} (ID {}) is taking it", host.host_name, host.id)};
 }

@@ -11,6 +11,8 @@ using Kind = Outcome::Kind;
 // Old records may name every host as a reader. If a few prove wrong, the table is quicker to read.
 constexpr size_t kMostReadersTried = 4;
 
+bool holds(const std::optional<Outcome>& rival) { return rival && rival->kind != Kind::kContended; }
+
 }  // namespace
 
 Scout::Scout(Disks& disks, Roster& roster, Areas& areas, Rivals& rivals)
@@ -40,17 +42,21 @@ Task<std::optional<Outcome>> Scout::confirmed_holder(Bid& bid) {
   for (const HostId id : ids) ++matches_[id];
   const Hosts likely = co_await likely_holders_.next();
   std::erase_if(ids, [&](HostId id) { return !likely->contains(id); });
-  const auto holds = [&](const std::optional<Outcome>& rival) {
-    return rival && rival->kind != Kind::kContended;
-  };
   for (const HostId id : ids) {
     // A waiter expects a holder, and on busy disks must be done with this before the holder dies.
     if (!bid.waits && !holds(co_await rivals_.examine(bid, id))) continue;
-    co_await areas_.refresh(id);
-    if (!rivals_.is_other(id)) continue;
-    if (auto rival = co_await rivals_.examine(bid, id); holds(rival)) co_return rival;
+    if (auto holder = co_await confirm(bid, id)) co_return holder;
   }
   co_return std::nullopt;
+}
+
+Task<std::optional<Outcome>> Scout::confirm(Bid& bid, HostId id) {
+  co_await areas_.refresh(id);
+  if (!rivals_.is_other(id)) co_return std::nullopt;
+  std::optional<Outcome> rival = co_await rivals_.examine(bid, id);
+  if (!holds(rival)) co_return std::nullopt;
+  bid.confirmed = id;
+  co_return rival;
 }
 
 // Among the bids that ask together, a host is a likely holder if it matches more of them than

@@ -18,6 +18,8 @@ class Scout {
 
   // A likely holder, if a majority read made after this call confirms it.
   Task<std::optional<Outcome>> confirmed_holder(Bid& bid);
+  // That host, if a fresh read shows it as a holder.
+  Task<std::optional<Outcome>> confirm(Bid& bid, HostId id);
   // A holder or a claimant.
   Task<std::optional<Outcome>> known_rival(Bid& bid);
 
