@@ -41,7 +41,8 @@ Ballots::Ballots(Disks& disks, Roster& roster, Areas& areas, Handovers& handover
 Task<Outcome> Ballots::attempt(Bid& bid) {
   if (bid.stage <= Stage::kQueued) {
     // A claim that stuck on a minority could not win, and would hold up those who see it.
-    while (!disks_.is_majority(writable()))
+    // Nor could one that no read can follow.
+    while (!disks_.is_majority(writable()) || !can_vote())
       co_await disks_.changed().wait(scheduler_.now() + kLookAtQueuesEvery);
     bid.writers.clear();
     bid.generation = bid.joins != 0 ? bid.joins : roster_.clock().next();
@@ -89,6 +90,8 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
     co_return undrained(bid, std::move(*obstacle));
   co_return Outcome{Kind::kWon, member_.as_holder(bid.generation)};
 }
+
+bool Ballots::can_vote() const { return disks_.is_majority(disks_.trusted() & disks_.answering()); }
 
 // The disks on which neither a failed write nor another's takeover keeps this host from its record.
 DiskSet Ballots::writable() const {
@@ -225,7 +228,7 @@ Task<std::optional<Outcome>> Ballots::clear(Bid& bid, HostId id) {
 void Ballots::stand_in_line(Bid& bid) {
   const Ledger& ledger = member_.ledger();
   if (ledger.size() >= kRoomForQueues && ledger.in_line() >= kLeastPlacesInLine) return;
-  if (bid.stage < Stage::kQueued && handovers_.enter(bid, Stage::kQueued))
+  if (bid.stage < Stage::kQueued && can_vote() && handovers_.enter(bid, Stage::kQueued))
     bid.stage = Stage::kQueued;
 }
 

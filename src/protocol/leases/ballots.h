@@ -26,6 +26,9 @@ class Ballots {
   // A bid that waits for a drain must keep out no bid that needs other disks.
   void leave_line(Bid& bid);
 
+  // Whether enough disks are trusted, and answer, for a ballot's read.
+  bool can_vote() const;
+
   // How long the bid's last write and read of the table took, or a later ballot's here.
   Duration round(const Bid& bid) const;
 

@@ -11,6 +11,9 @@ namespace {
 using Kind = Outcome::Kind;
 using State = LeaseState;
 
+// Enough for the audit of a disk that has reconnected.
+constexpr Duration kKeepsClaimsWithNoVote = 2s;
+
 }  // namespace
 
 Leases::Leases(Disks& disks, Obstacle obstacle, SessionCheck check_sessions)
@@ -31,7 +34,24 @@ void Leases::open(Roster& roster, Areas& areas, Membership& member) {
   watches_.open(roster, areas, member, courtesy_->vigil());
   clock_ = &roster.clock();
   member_ = &member;
+  tasks_.spawn(notice_lost_votes());
   for (auto& [name, lease] : leases_) lease.changed.notify();
+}
+
+// Writes count on a disk that may not vote yet. So this host's claims, and its places in line,
+// could keep others out for as long as it cannot follow them up.
+Task<> Leases::notice_lost_votes() {
+  const auto can_vote = [this] { return ballots_->can_vote(); };
+  for (;;) {
+    co_await disks_.changed().until(
+        [&] { return !can_vote() && disks_.is_majority(disks_.answering()); });
+    if (co_await disks_.changed().until(can_vote, scheduler_.now() + kKeepsClaimsWithNoVote))
+      continue;
+    sidelined_ = true;
+    for (auto& [name, lease] : leases_) lease.changed.notify();
+    co_await disks_.changed().until(can_vote);
+    sidelined_ = false;
+  }
 }
 
 void Leases::shut(std::string reason) {
@@ -138,7 +158,8 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   Tasks contender;
   if (!shut_) contender.spawn(contend(bid, lease, id, end));
   const auto is_over = [&] {
-    return end || next_in_line(name, lease) != id || !lease.when_written.empty();
+    return end || next_in_line(name, lease) != id || !lease.when_written.empty() ||
+           (sidelined_ && !ballots_->can_vote() && bid.stage >= Bid::Stage::kQueued);
   };
   co_await lease.changed.until(is_over);
   contender.cancel();

@@ -1,0 +1,72 @@
+// Ballots for which the disks that take writes are not those that serve reads.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+TEST(LameBallots, WaitForTheRollCallOfASlowDiskThatTheReadPassedOver) {
+  for (const Duration latency : {60ms, 900ms}) {
+    Stage stage;
+    stage.wait(1min);
+    stage.cut({kHolder, kRival, kWitness}, {kC}, Cut::kErrors, kForGood, Traffic::kWrites);
+    stage.slow({kB}, {.latency = latency}, kForGood);
+    stage.wait(40s);
+    const Story::Call& call = stage.ask(kRival, "vm", 5s);
+    stage.wait(1s + 6 * latency);
+    EXPECT_TRUE(call.granted()) << to_seconds(latency);
+  }
+}
+
+// kRival reaches only A and B, so it cannot audit B, which restarts before it can be trusted blind.
+struct HostThatCannotVote : testing::Test {
+  HostThatCannotVote() {
+    stage.wait(1min);
+    stage.hide(kRival, {kC});
+    stage.wait(10s);
+  }
+  void keep_restarting_b() {
+    for (Duration after = 0s; after < 3min; after += 8s)
+      stage.world.context().timeline.after(after, [this] { stage.crash_disk(kB, 1ms, 500ms); });
+  }
+  const Story::Call& share(HostNumber host) {
+    return stage.ask(host, {.lease = "vm", .wait = 1h, .shared = true});
+  }
+
+  Stage stage;
+};
+
+TEST_F(HostThatCannotVote, MakesNoClaim) {
+  keep_restarting_b();
+  stage.wait(30s);
+  const Story::Call& lame = stage.ask(kRival, "vm", 1h);
+  stage.wait(1s);
+  ASSERT_THAT(stage.acquire(kWitness, "vm"), granted());
+  ASSERT_TRUE(stage.release(kWitness, "vm"));
+  EXPECT_THAT(stage.await(lame), granted());
+}
+
+TEST_F(HostThatCannotVote, WithdrawsAClaimThatItHadMade) {
+  stage.ask(kRival, "vm", 1h);
+  stage.upon(kRival, {Moment::kReadSent, 1}, [this] {
+    stage.cut({kRival}, {kB}, Cut::kLoseRequests, 10ms);
+    keep_restarting_b();
+  });
+  stage.wait(1s);
+  EXPECT_THAT(stage.acquire(kWitness, "vm", 10s), granted());
+}
+
+TEST_F(HostThatCannotVote, LeavesItsPlaceInLine) {
+  ASSERT_THAT(stage.await(share(kHolder)), granted());
+  stage.ask(kRival, "vm", 1h);
+  stage.wait(5s);
+  keep_restarting_b();
+  stage.wait(1s);
+  ASSERT_TRUE(stage.release(kHolder, "vm"));
+  const Story::Call& reader = share(kWitness);
+  stage.wait(10s);
+  EXPECT_TRUE(reader.granted());
+}
+
+}  // namespace
+}  // namespace tenure::sim
