@@ -13,6 +13,7 @@ using Stage = Bid::Stage;
 // With more rivals left than this, one read of the table is quicker than waiting for each in turn.
 constexpr size_t kFewSuspects = 48;
 constexpr Duration kRollCallPatience = 3ms;
+constexpr int kRollCallRoundTrips = 3;
 // Places in queues must not use up the room for leases, but even a full host gets a few.
 constexpr size_t kRoomForQueues = kMaxLeasesPerHost / 4;
 constexpr size_t kLeastPlacesInLine = 64;
@@ -163,7 +164,9 @@ Task<Time> Ballots::write_then_read() {
     const Time read_at =
         co_await prove_records(disks_, roster_, disks_.layout().table(), call.holders());
     // The read may have waited minutes for the disks, and the roll call may be past answering.
-    const Duration patience = std::min(scheduler_.now() - read_at, kDrain) + kRollCallPatience;
+    Duration patience = std::min(scheduler_.now() - read_at, kDrain) + kRollCallPatience;
+    // Or it may have passed over a slow holder, which is asked only now.
+    patience += kRollCallRoundTrips * call.slowest_unanswered();
     if (co_await call.hear_majority(scheduler_.now() + patience)) co_return read_at;
     scheduler_.reached("ballots: a roll call failed");
   }

@@ -17,6 +17,13 @@ DiskSet RollCall::answered() const {
 
 bool RollCall::majority_answered() const { return disks_->is_majority(answered()); }
 
+Duration RollCall::slowest_unanswered() const {
+  Duration slowest{};
+  for (const size_t place : places_in(holders_ & ~answered()))
+    slowest = std::max(slowest, (*disks_)[place].latency());
+  return slowest;
+}
+
 void RollCall::ask() const {
   const DiskSet silent = holders_ & ~answered();
   for (size_t place = 0; place < disks_->size(); ++place) {

@@ -20,6 +20,8 @@ class RollCall {
 
   DiskSet holders() const { return holders_; }
   bool majority_answered() const;
+  // The latency of the slowest holder that has yet to answer.
+  Duration slowest_unanswered() const;
   // Sends a request to the holders that have not answered one.
   void ask() const;
   Task<bool> hear_majority(Time deadline) const;

@@ -21,28 +21,24 @@ TEST(Answers, ALeaseThatMayHaveBeenGrantedIsNotShownAsDraining) {
   EXPECT_EQ(stage.view(kWitness, {lease}).leases.at(0).state, LeaseStatus::State::kClaimed);
 }
 
-// The waiter last saw `former` hold the lease, and has seen `latter` since, for another lease.
+// The writer has seen both share the lease. It waits for `latter`, and then for its old record of
+// `former`.
 void expect_no_former_holder(HostNumber former, HostNumber latter, Duration wait) {
   Stage stage;
-  stage.wait(1min);
-  ASSERT_THAT(stage.acquire(latter, "other"), granted());
-  stage.ask(kWitness, "other", 1h);
-  const Generation old = stage.acquire(former, "vm").generation;
-  stage.wait(10ms);
-  ASSERT_THAT(stage.acquire(kWitness, "vm"), busy());
+  for (const HostNumber host : {former, latter})
+    ASSERT_THAT(stage.await(stage.ask(host, {.lease = "vm", .shared = true})), granted());
+  stage.wait(20s);
   ASSERT_TRUE(stage.release(former, "vm"));
-  ASSERT_THAT(stage.acquire(latter, "vm"), granted());
-  stage.wait(300ms);
-
-  stage.slow({kA, kB, kC}, {.latency = 10ms}, 1min);
   const Story::Call& call = stage.ask(kWitness, "vm", wait);
-  stage.wait(50ms);
+  stage.wait(10ms);
+  stage.slow({kA, kB, kC}, {.latency = 50ms}, 1min);
   stage.clients(latter).release("vm");
-  EXPECT_NE(stage.await(call).holder.value_or(Holder()).generation, old) << to_seconds(wait);
+  EXPECT_NE(stage.await(call).holder.value_or(Holder()).id, *stage.id_of(former))
+      << to_seconds(wait);
 }
 
 TEST(Answers, ATimeoutNamesNoHolderThatHadReleasedBeforeTheCall) {
-  for (Duration wait = 60ms; wait < 400ms; wait += 5ms) {
+  for (Duration wait = 50ms; wait < 800ms; wait += 25ms) {
     expect_no_former_holder(kHolder, kRival, wait);
     expect_no_former_holder(kRival, kHolder, wait);
   }

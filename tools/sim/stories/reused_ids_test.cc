@@ -77,6 +77,11 @@ TEST_F(ReusedId, DoesNotTakeItsOwnClaimForAPredecessorsWhoseAreaIsLost) {
   ASSERT_TRUE(stage.joins(kHolder));
   expect_new_names_to_be_free(kHolder);
   expect_to_wait_for_c("old");
+  ASSERT_THAT(get(kHolder, unmapped("later")), granted());
+  stage.wait(1s);
+  stage.kill_host(kHolder);
+  stage.wait(2min);
+  expect_to_wait_for_c("old");
 }
 
 TEST_F(ReusedId, HoldsUpNoNameThatItsPredecessorNeverHad) {
