@@ -14,7 +14,7 @@
  *
  * without offer_blocks breaks no_cut_in
  * without live_claim_takes_nothing breaks no_cut_in
- * without taken_below_guess breaks no_cut_in IDS=2 ATTEMPTS=3
+ * without taken_once_found breaks no_cut_in IDS=2 ATTEMPTS=3
  * without take_back_by_ballot breaks one_holder
  * without take_back_by_ballot breaks generations_rise
  * without keep_taken breaks presented_once
@@ -36,7 +36,7 @@
  */
 #include "common.inc"
 
-mtype = { offer_blocks, live_claim_takes_nothing, taken_below_guess, take_back_by_ballot,
+mtype = { offer_blocks, live_claim_takes_nothing, taken_once_found, take_back_by_ballot,
           keep_taken, claim_says_taken, taken_of_the_dead, inherit_taken, area_of_that_record,
           claim_may_reopen, offer_read_last, close_in_two_steps, doubt_a_silent_giver,
           death_raises_floor };
@@ -87,6 +87,7 @@ Id id[IDS];
 byte attempts, deaths;
 /* For the checks only. The sets are of generations. */
 byte last_granted = 1;
+byte offered;
 byte presented;
 byte given_up;             /* Won by a presenter, released, or presented by a host that died. */
 hidden byte i;
@@ -114,7 +115,7 @@ inline write(new_state, new_generation, new_taken) {
 inline claim(guess) {
   if
   :: with(claim_says_taken) && me.presents > me.debt &&
-     (me.presents < guess || !with(taken_below_guess)) -> write(CLAIMING, guess, me.presents)
+     (me.phase == CHECKED || !with(taken_once_found)) -> write(CLAIMING, guess, me.presents)
   :: else -> write(CLAIMING, guess, me.debt)
   fi
 }
@@ -188,7 +189,7 @@ proctype host(byte h) {
        raise(me.to_exceed, me.own.floor);
        raise(me.to_exceed, me.presents);
        if
-       :: me.own.generation > me.to_exceed && floor_is_saved -> win()
+       :: me.own.generation > me.to_exceed && floor_is_saved && me.presents == 0 -> win()
        :: else ->
             raise(me.own.generation, me.to_exceed + 1);
             if
@@ -205,7 +206,7 @@ proctype host(byte h) {
   :: d_step { me.phase == HOLDING && has_room ->
        add(given_up, me.own.generation); rest(); me.phase = IDLE }
   :: d_step { me.phase == HOLDING && has_room ->
-       me.offer = me.own.generation; rest(); me.phase = IDLE }
+       me.offer = me.own.generation; add(offered, me.offer); rest(); me.phase = IDLE }
   /* The client closes its offer. */
   :: d_step { may_close -> add(given_up, me.offer); close_offer() }
   :: d_step { me.phase == CLOSING -> await_majority(); rest(); me.phase = IDLE }
@@ -224,7 +225,7 @@ proctype host(byte h) {
        when(me.phase == HOLDING, add(given_up, me.own.generation));
        when(me.offer > 0, add(given_up, me.offer));
        for (i : 0 .. WINDOW - 1) {
-         when(me.window[i].taken > 0 && me.window[i].taken <= last_granted,
+         when(me.window[i].taken > 0 && has(offered, me.window[i].taken),
               add(given_up, me.window[i].taken))
        }
        me.retired = me.own.epoch; me.death[me.retired] = deaths;

@@ -4,7 +4,8 @@
  * The disks, the deaths and the `clock` are those of handover.pml. A host stands for all its
  * readers, as one that joins others changes nothing on the disks. Any host may claim, present,
  * offer, release, withdraw or die at any step, so a reader may or may not yield to a writer in line.
- * ID reuse is left to ballots.pml.
+ * A writer may have no image disks, and then waits for no drain. A reader is taken to know of each
+ * death that a writer has acted on: see silent_readers.h. ID reuse is left to ballots.pml.
  *
  * small: IDS=3 ATTEMPTS=3 DEATHS=1 GUESSES=1
  * small: IDS=2 ATTEMPTS=3 DEATHS=1 GUESSES=3
@@ -20,6 +21,7 @@
  * without reader_checks_its_guess breaks generations_rise
  * without drain_dead_reader breaks no_interleaving
  * without reader_waits_for_drain breaks no_interleaving
+ * without reader_drains_for_reader breaks no_interleaving
  * without only_an_offer_is_proof breaks no_writer_since
  * without close_in_two_steps breaks no_writer_since
  * without offer_read_last breaks no_writer_since
@@ -29,6 +31,7 @@
  * reach writer_after_dead_reader
  * reach reader_after_dead_writer
  * reach reader_past_a_dead_reader
+ * reach writer_skips_a_dead_reader
  * reach handed_over
  */
 #include "common.inc"
@@ -36,10 +39,10 @@
 mtype = { writer_yields_to_share, writer_yields_to_share_claim, reader_yields_to_writer,
           reader_yields_to_claim, offer_blocks, share_raises_floor, reader_checks_its_guess,
           drain_dead_reader, reader_waits_for_drain, only_an_offer_is_proof, close_in_two_steps,
-          offer_read_last, doubt_a_silent_giver };
+          offer_read_last, doubt_a_silent_giver, reader_drains_for_reader };
 mtype = { one_writer, generations_rise, no_interleaving, no_writer_since, no_cut_in };
 mtype = { three_readers, writer_after_dead_reader, reader_after_dead_writer,
-          reader_past_a_dead_reader, handed_over };
+          reader_past_a_dead_reader, writer_skips_a_dead_reader, handed_over };
 mtype = { DEAD, IDLE, WRITING, READING, CHECKED, SAVING, WON, USING, OFFER_OPEN, CLOSING };
 
 /* An entry's state. The readers' come last. */
@@ -72,7 +75,9 @@ typedef Id {
   byte presents;
   byte to_exceed;
   byte cleared;            /* The IDs, as bits, that are not suspects. */
-  bool saw_offer
+  byte passed;             /* Those of them that it took for live readers. */
+  bool saw_offer;
+  bool skips               /* It is a writer with no image disks. */
 };
 Id id[IDS];
 
@@ -81,6 +86,8 @@ byte attempts, deaths;
 byte last_granted, last_writer;
 byte shares;               /* The generations, as bits, that have been shared. */
 byte dead_writers, dead_readers;  /* The IDs, as bits, whose image writes may still land. */
+byte passed_readers;       /* Those of `dead_readers` that a writer has followed. */
+byte known_dead;           /* The IDs whose drains a writer has skipped. */
 bool writer_died, reader_died;
 hidden byte i;
 
@@ -107,7 +114,8 @@ inline drop() {
   write(NONE)
 }
 inline end_bid(next) {
-  me.presents = 0; me.to_exceed = 0; me.cleared = 0; me.saw_offer = false; me.phase = next
+  me.presents = 0; me.to_exceed = 0; me.cleared = 0; me.saw_offer = false; me.skips = false;
+  me.passed = 0; me.phase = next
 }
 
 inline grant() {
@@ -115,7 +123,8 @@ inline grant() {
     check(one_writer, id[i].phase != USING || is_reader(me) && is_reader(id[i]));
     check(no_cut_in, id[i].phase != OFFER_OPEN || is_reader(me))
   }
-  check(no_interleaving, dead_writers == 0 && (dead_readers == 0 || is_reader(me)));
+  check(no_interleaving, me.skips || dead_writers == 0 && passed_readers == 0 &&
+                                     (dead_readers == 0 || is_reader(me)));
   if
   :: is_reader(me) ->
        check(generations_rise, me.own.generation > last_writer);
@@ -127,6 +136,8 @@ inline grant() {
   :: else ->
        check(generations_rise, me.own.generation > last_granted);
        reach(writer_after_dead_reader, reader_died);
+       reach(writer_skips_a_dead_reader, dead_readers != 0);
+       passed_readers = dead_readers;
        last_writer = me.own.generation
   fi;
   raise(last_granted, me.own.generation);
@@ -135,6 +146,8 @@ inline grant() {
 }
 
 #define no_rival_left (me.phase == READING && me.cleared == EVERY_ID)
+/* Ballots::list_suspects, which comes after the last writer has gone. */
+#define passed_the_dead ((me.passed & known_dead) != 0 && with(reader_drains_for_reader))
 #define floor_is_saved (me.window[0].clock == me.own.clock)
 
 proctype host(byte h) {
@@ -152,10 +165,12 @@ proctype host(byte h) {
        me.phase = WRITING;
        if
        :: d_step { me.presents == 0 -> write(CLAIMING); skip }
+       :: d_step { me.presents == 0 && deaths > 0 -> me.skips = true; write(CLAIMING); skip }
        :: d_step { true -> write(CLAIMING_SHARE); skip }
        fi }
   :: d_step { me.phase == WRITING -> await_majority(); me.phase = READING }
-  :: d_step { no_rival_left && (me.presents == 0 || me.saw_offer) -> me.phase = CHECKED }
+  :: d_step { no_rival_left && (me.presents == 0 || me.saw_offer) && !passed_the_dead ->
+       me.passed = 0; me.phase = CHECKED }
   /* Ballots::win */
   :: d_step { me.phase == CHECKED && has_room ->
        raise(me.to_exceed, me.own.floor);
@@ -188,7 +203,8 @@ proctype host(byte h) {
        blank(me.own);
        end_bid(DEAD) }
   :: d_step { me.phase == DEAD && !me.drained ->
-       me.drained = true; remove(dead_writers, h); remove(dead_readers, h) }
+       me.drained = true; remove(dead_writers, h); remove(dead_readers, h);
+       remove(passed_readers, h); remove(known_dead, h) }
   od
 }
 
@@ -203,7 +219,7 @@ proctype host(byte h) {
           seen.state == OFFERING_SHARE && !with(offer_blocks))
 #define is_no_rival (seen.state == NONE || \
                      (is_reader(me) -> no_rival_to_a_reader : no_rival_to_a_writer))
-#define needs_no_drain (me.presents > 0 || is_reader(me) && !with(reader_waits_for_drain) || \
+#define needs_no_drain (me.presents > 0 || me.skips || is_reader(me) && !with(reader_waits_for_drain) || \
                         seen.state >= CLAIMING_SHARE && !with(drain_dead_reader))
 #define is_proof (seen.generation == me.presents && \
           (seen.state == OFFERING_SHARE || seen.state == SHARING && !with(only_an_offer_is_proof)))
@@ -212,6 +228,7 @@ proctype reader(byte h; byte r; byte k) {
   do
   /* Rivals::examine */
   :: d_step { suspected && is_no_rival ->
+       when(is_reader(me) && seen.state >= CLAIMING_SHARE && me.presents == 0, add(me.passed, r));
        raise(me.to_exceed, seen.floor);
        raise(me.own.clock, seen.clock);
        when(!with(offer_read_last) && me.presents > 0 && is_proof && id[r].death == 0,
@@ -221,6 +238,7 @@ proctype reader(byte h; byte r; byte k) {
   :: d_step { suspected && id[r].death > 0 && (id[r].drained || needs_no_drain) ->
        raise(me.to_exceed, MAX(seen.floor, seen.generation));
        raise(me.own.clock, MAX(seen.clock, id[r].death));
+       when(me.skips && !id[r].drained, add(known_dead, r));
        add(me.cleared, r) }
   /* OfferCheck::check_share */
   :: d_step { no_rival_left && me.presents > 0 && readable && is_proof && !may_be_dead ->

@@ -56,18 +56,21 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
     bid.round = last_round_ = scheduler_.now() - began;
     last_round_ended_ = scheduler_.now();
     bid.has_read_table = true;
-    if (auto silent = co_await find_silent_reader(disks_, roster_, rivals_, bid)) {
+    if (auto obstacle = co_await list_suspects(bid)) {
       withdraw(bid);
-      co_return *silent;
+      co_return *obstacle;
     }
-    // Whoever claims from now on will see our claim, so the suspects can only get fewer.
-    bid.suspects = rivals_.suspects_of(bid);
-    bid.hidden = roster_.hidden().ids();
+    bid.reads_again = may_follow_a_writer(bid);
   } else if (bid.stage == Stage::kClaiming && bid.suspects.size() > kFewSuspects) {
     bid.read_at = co_await rounds_.next();
   }
   if (bid.stage == Stage::kClaiming) {
     std::optional<Outcome> obstacle = co_await clear_suspects(bid);
+    if (!obstacle && std::exchange(bid.reads_again, false)) {
+      bid.read_at = co_await rounds_.next();
+      obstacle = co_await list_suspects(bid);
+      if (!obstacle) obstacle = co_await clear_suspects(bid);
+    }
     if (!obstacle && bid.presents != 0) obstacle = co_await offer_check_.check(bid);
     // A presenter does not keep its claim while it waits, or the giver could not take the lease
     // back.
@@ -90,6 +93,23 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
   if (auto obstacle = bid.presents == 0 ? duties_.undrained(bid) : std::nullopt)
     co_return undrained(bid, std::move(*obstacle));
   co_return Outcome{Kind::kWon, member_.as_holder(bid.generation)};
+}
+
+// Call it after a read of the table. Returns a reader that is in the way, if any.
+Task<std::optional<Outcome>> Ballots::list_suspects(Bid& bid) {
+  if (auto silent = co_await find_silent_reader(disks_, roster_, rivals_, bid)) co_return silent;
+  // Whoever claims from now on will see our claim, so the suspects can only get fewer.
+  bid.suspects = rivals_.suspects_of(bid);
+  bid.hidden = roster_.hidden().ids();
+  co_return std::nullopt;
+}
+
+// A writer whose ballot is under way may yet pass a reader that dies after this one's read.
+bool Ballots::may_follow_a_writer(const Bid& bid) const {
+  if (!bid.shared || bid.drains().none()) return false;
+  return std::ranges::any_of(roster_.filters().showing(bid.key, kExclusiveStates), [&](HostId id) {
+    return roster_.in_use(id) || roster_.board().retired_at(id) > bid.read_at;
+  });
 }
 
 bool Ballots::can_vote() const { return disks_.is_majority(disks_.trusted() & disks_.answering()); }

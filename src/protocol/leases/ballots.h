@@ -39,6 +39,8 @@ class Ballots {
   DiskSet writable() const;
   Task<Time> write_then_read();
 
+  Task<std::optional<Outcome>> list_suspects(Bid& bid);
+  bool may_follow_a_writer(const Bid& bid) const;
   bool outlasts(const Bid& bid, const Outcome& rival) const;
   Task<std::optional<Outcome>> clear_suspects(Bid& bid);
   Task<std::optional<Outcome>> clear(Bid& bid, HostId id);

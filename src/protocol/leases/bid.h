@@ -115,6 +115,7 @@ struct Bid {
   Time read_at;                  // When the read of the table that followed the claim started.
   std::vector<HostId> suspects;  // May have claimed or held it when our claim became durable.
   std::vector<HostId> hidden;    // Their records could not be read then.
+  bool reads_again = false;      // Once those suspects have gone, for readers that have ended.
   std::vector<EarlierWriter> writers;
   Time won_at;
   Time keeps_claim_until;      // Once it has won, and waits for their writes. It may be put off.

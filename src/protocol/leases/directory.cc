@@ -187,9 +187,11 @@ LeaseStatus Directory::conclude(LeaseStatus status) const {
     status.state = status.offered ? kOffered : status.waits_for.empty() ? kHeld : kEnding;
   } else if (!status.readers.empty()) {
     status.state = kShared;
-  } else if (remains.undrained.any()) {
+  } else if (remains.undrained.any() && !status.claimants.empty()) {
     // A claimant may need none of those disks, or have checked them itself, and have its grant.
-    status.state = status.claimants.empty() ? kDraining : kClaimed;
+    status.state = kClaimed;
+  } else if (remains.undrained.any()) {
+    status.state = kDraining;
     status.waits_for =
         describe_strays(remains.connected_host, remains.undrained, remains.connected);
     status.last_holder = std::move(remains.last_holder);

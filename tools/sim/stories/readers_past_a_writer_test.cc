@@ -8,9 +8,8 @@ namespace {
 
 // It has no image disks, so it waits for no drain. The stage takes any write that lands after a
 // client's grant for a late one, so this asks the daemon itself.
-void let_a_writer_come_and_go(Stage& stage, const std::string& lease) {
+void start_a_writer(Stage& stage, const std::string& lease, bool& released) {
   Daemon& daemon = stage.world.boot(kRival)->daemon();
-  bool released = false;
   daemon.process().run([&] {
     daemon.node().acquire(
         {.lease = lease, .wait = 2min, .image_disks = DiskSet()}, [&](const AcquireResult& result) {
@@ -18,6 +17,11 @@ void let_a_writer_come_and_go(Stage& stage, const std::string& lease) {
           ASSERT_TRUE(daemon.node().release(lease, ImageWrites::kEnded, [&] { released = true; }));
         });
   });
+}
+
+void let_a_writer_come_and_go(Stage& stage, const std::string& lease) {
+  bool released = false;
+  start_a_writer(stage, lease, released);
   ASSERT_TRUE(stage.world.run_until([&] { return released; }, 3min));
 }
 
@@ -97,6 +101,31 @@ TEST_F(ReadersPastAWriter, WaitForAReaderWhoseIdHasANewHolder) {
   stage.world.start(kHolder, {.host_id = id});
   ASSERT_TRUE(stage.joins(kHolder));
   expect_a_share_after_the_drain(kWitness);
+}
+
+// The writer and the second reader have both read the table while the first reader was alive.
+TEST(ReadersPastASlowWriter, WaitForAReaderThatEndedDuringTheirBallot) {
+  Stage stage({.hostility = {.lingering = 1, .session_life = 20s}});
+  ASSERT_THAT(stage.acquire(kRival, "other"), granted());
+  stage.wait(2min);
+  const std::string lease = image_on(kA);
+  const Ask reader{.lease = lease, .wait = 2min, .write_every = 500ms, .shared = true};
+  ASSERT_THAT(stage.await(stage.ask(kHolder, reader)), granted());
+  stage.cut({kHolder}, {kA}, Cut::kHoldRequests, 15s);
+  const Instant drains_from = stage.now() + 15s;
+
+  bool released = false;
+  start_a_writer(stage, lease, released);
+  stage.freeze_at(kRival, {Moment::kReadServed, 1}, 2s);
+  stage.wait(10ms);
+  const Story::Call& second = stage.ask(kWitness, reader);
+  stage.freeze_at(kWitness, {Moment::kReadServed, 1}, 4s);
+  stage.wait(1s);
+  stage.clients(kHolder).crash_holder(lease);
+  stage.wait(2s);
+  ASSERT_TRUE(released);
+  EXPECT_THAT(stage.await(second), granted());
+  EXPECT_GT(stage.now(), drains_from);
 }
 
 // Hosts of a large cluster hear of a verdict only when they have a reason to look.
