@@ -5,21 +5,23 @@
 namespace tenure {
 
 Task<std::optional<Bequests>> read_bequests(Disks& disks, const Roster& roster, HostId id) {
-  const Record record = roster.record(id);
+  const Record& record = roster.record(id);
   if (roster.drained(id) == disks.all() || roster.hidden().contains(id) || record.area_sectors == 0)
     co_return std::nullopt;
   const Range area{disks.layout().area(id), record.area_sectors};
+  const Stamp stamp = record.stamp;
+  const bool inherited = record.inherited;
   ReadOptions options(From::kMajority);
-  options.enough = record.stamp;
+  options.enough = stamp;
   const Reading reading = co_await read(disks, area, options);
   std::vector<Entry> entries;
   for (SectorNo sector = area.first; sector < area.end(); ++sector) {
     const std::optional<SectorView> copy = reading.newest(sector);
-    if (!copy || stamp_of(*copy) < record.stamp || stamp_of(*copy).epoch != record.stamp.epoch)
+    if (!copy || stamp_of(*copy) < stamp || stamp_of(*copy).epoch != stamp.epoch)
       co_return std::nullopt;
     decode_entries(*copy, entries);
   }
-  if (record.inherited && !lists_bequests(entries)) co_return std::nullopt;
+  if (inherited && !lists_bequests(entries)) co_return std::nullopt;
   // No lease has an empty name. With this one, a list of no leases differs from no list.
   Bequests bequests{{"", DiskSet()}};
   for (const Entry& entry : entries) {

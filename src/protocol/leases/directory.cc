@@ -187,8 +187,8 @@ LeaseStatus Directory::conclude(LeaseStatus status) const {
     status.state = status.offered ? kOffered : status.waits_for.empty() ? kHeld : kEnding;
   } else if (!status.readers.empty()) {
     status.state = kShared;
-  } else if (remains.undrained.any() && !status.claimants.empty()) {
-    // A claimant may need none of those disks, or have checked them itself, and have its grant.
+  } else if (!status.claimants.empty()) {
+    // A claimant may have its grant, whatever is left of the last holder.
     status.state = kClaimed;
   } else if (remains.undrained.any()) {
     status.state = kDraining;
@@ -199,8 +199,6 @@ LeaseStatus Directory::conclude(LeaseStatus status) const {
   } else if (remains.closer) {
     status.state = kEnding;
     status.waits_for = fmt::format("host {} to close its offer", remains.closer->host_name);
-  } else if (!status.claimants.empty()) {
-    status.state = kClaimed;
   }
   return status;
 }

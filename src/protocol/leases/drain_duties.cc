@@ -22,10 +22,12 @@ bool DrainDuties::matters(const Bid& bid, HostId id) const {
 
 Task<> DrainDuties::note_dead(Bid& bid, HostId id) {
   EarlierWriter writer = on_every_disk(id);
-  const Record last = roster_.record(id);
+  const Stamp last = roster_.record(id).stamp;
   if (matters(bid, id)) {
     const std::shared_ptr<const Area> area = co_await areas_.read(id);
-    if (area->as_of == last.stamp && shows_every_grant(*area) && !covers_others(last, *area)) {
+    const Record& record = roster_.record(id);
+    if (record.stamp == last && area->as_of == last && shows_every_grant(*area) &&
+        !covers_others(record, *area)) {
       note_predecessors(bid, id, bequeathed(area->entries, bid.lease));
       const Entry* entry = area->find(bid.lease);
       if (entry == nullptr) co_return;
