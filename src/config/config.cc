@@ -79,13 +79,12 @@ Result<> read_image_map(const toml::node& node, Config& config) {
     return failure(R"(is a section: write [image_disks], and below it lines like "vm-*" = [0])");
   for (const auto& [key, value] : *node.as_table()) {
     const std::string pattern(key.str());
-    const Result<DiskSet> disks = read_disk_numbers(value);
+    const Result<DiskSet> disks = ImageMap::check_pattern(pattern).and_then(
+        [&node = value] { return read_disk_numbers(node); });
     if (!disks) {
       return failure(R"(has "{}" on line {}, which {})", pattern, key.source().begin.line,
                      disks.error());
     }
-    if (pattern.empty() || pattern.find('\0') != std::string::npos)
-      return failure("has a pattern that is empty, or has a NUL");
     config.image_disks.patterns[pattern] = *disks;
   }
   return {};

@@ -80,6 +80,29 @@ TEST(Config, TheLibraryHasTheSameDefaultSocket) {
   EXPECT_EQ(Config{}.socket, default_socket_path());
 }
 
+TEST(Config, MatchesTheMapsPatternsByCharacter) {
+  const auto matches = [](const std::string& pattern, const std::string& lease) {
+    return ImageMap{{{pattern, DiskSet(1)}}}.find(lease, "").has_value();
+  };
+  EXPECT_TRUE(matches("kund-[åä]*", "kund-äng"));
+  EXPECT_FALSE(matches("kund-[åä]*", "kund-øst"));
+  EXPECT_TRUE(matches("kund-[!åä]*", "kund-øst"));
+  EXPECT_TRUE(matches("vm-?", "vm-å"));
+  EXPECT_FALSE(matches("vm-??", "vm-å"));
+  EXPECT_TRUE(matches("[α-ω]?-*", "λ語-1"));
+  EXPECT_FALSE(matches("[α-ω]?-*", "я語-1"));
+  EXPECT_FALSE(matches("語", "本"));
+}
+
+TEST(Config, RefusesPatternsThatWouldSilentlyMatchNothing) {
+  for (const char* pattern : {"vm-{db,mail}-*", "vm-{1..3}", "vm-{a,{b}}"}) {
+    EXPECT_THAT(error_in(fmt::format("[image_disks]\n'{}' = [1]", pattern)), HasSubstr("braces"));
+  }
+  EXPECT_THAT(error_in("[image_disks]\n'vm-* ' = [1]"), HasSubstr("blank"));
+  EXPECT_THAT(error_in("[image_disks]\n' vm-*' = [1]"), HasSubstr("blank"));
+  EXPECT_TRUE(parse_config("[image_disks]\n'{uuid},*' = [1]\n'\\{a,b}' = [1]", "f"));
+}
+
 TEST(Config, MapsImagesByNameOrPathToAllTheDisksThatMatch) {
   const Result<Config> config = parse_config(
       "[image_disks]\r\n'/dev/a/*' = [0]\r\n\"vm-?\" = [1, 1]\r\n'/dev/a/mirror/*' = [2]", "f");

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <fnmatch.h>
-
 #include <map>
 #include <optional>
 #include <string>
@@ -15,15 +13,10 @@ namespace tenure {
 struct ImageMap {
   // All the disks of every pattern that matches the lease's name or the image's path, so that the
   // order does not matter. Unset if none does.
-  std::optional<DiskSet> find(const std::string& lease, const std::string& path) const {
-    DiskSet found;
-    for (const auto& [pattern, disks] : patterns) {
-      if (fnmatch(pattern.c_str(), lease.c_str(), 0) == 0 ||
-          (!path.empty() && fnmatch(pattern.c_str(), path.c_str(), 0) == 0))
-        found |= disks;
-    }
-    return found.any() ? std::optional(found) : std::nullopt;
-  }
+  std::optional<DiskSet> find(const std::string& lease, const std::string& path) const;
+
+  // Fails for one that would not match what its writer meant. The reason can follow "which".
+  static Result<> check_pattern(const std::string& pattern);
 
   // Fails if it names a disk that a cluster of that many lacks.
   Result<> check(size_t disks) const {
