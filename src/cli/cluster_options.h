@@ -35,8 +35,12 @@ class TimerOptions {
     auto* fence =
         command.add_option("--fence", fence_, "The time from a host's last renewal to its reset")
             ->option_text("SECONDS");
-    command.add_option("--drain", drain_, "The least time of a drain check, from 2 to 60")
-        ->option_text("SECONDS");
+    auto* drain =
+        command.add_option("--drain", drain_, "The least time of a drain check, from 2 to 60")
+            ->option_text("SECONDS");
+    // CLI11 would take an empty word for an option that was not given.
+    for (CLI::Option* option : {profile, renew, fence, drain})
+      option->check([](const std::string& word) { return word.empty() ? "it is empty" : ""; });
     renew->needs(fence)->excludes(profile);
     fence->needs(renew);
   }

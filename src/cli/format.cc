@@ -69,6 +69,7 @@ void add_format(CLI::App& app, Invocation& invocation) {
   add_hosts_option(command, arguments->hosts, fmt::format("N={}", arguments->hosts));
   arguments->timers.add_to(command);
   command.add_option("--sector-size", arguments->sector_bytes, "The largest that any host sees")
+      ->transform(decimal())
       ->check(CLI::IsMember({512, 4096}))
       ->option_text("{512,4096}=512");
   command.add_flag("--size", arguments->size_only, "Only print the bytes that each disk needs");

@@ -62,6 +62,11 @@ int main(int argc, char** argv) {
       "  tenure status vm-1\n\n"
       "Exit status: 0 done, 1 failed, 2 refused or bad usage, 69 the daemon or the disks are\n"
       "unavailable, 75 busy or timed out, 76 not on offer. run and elect pass on their command's.");
+  // To CLI11 it ends a subcommand.
+  if (std::ranges::count(words, "++") > 0) {
+    say("write ++ only after an equals sign, as in --lease=++");
+    return kRefused;
+  }
   try {
     app.parse(std::vector(words.rbegin(), words.rend()));  // It takes them last first.
   } catch (const CLI::ParseError& error) {

@@ -27,10 +27,12 @@ inline void add_config_option(CLI::App& command, Config& config) {
       ->force_callback();
 }
 
-// A transform for whole numbers. CLI11 would read 010 as octal.
+// A transform for whole numbers. CLI11 would read 010 as octal, and an empty word as 0.
 inline CLI::Validator decimal() {
   const auto drop_zeros = [](std::string& text) {
-    while (text.size() > 1 && text[0] == '0' && text[1] != 'x') text.erase(0, 1);
+    if (text.empty() || text.find_first_not_of("0123456789") != std::string::npos)
+      return '"' + text + "\" is not a whole number in decimal digits";
+    while (text.size() > 1 && text[0] == '0') text.erase(0, 1);
     return std::string();
   };
   return {drop_zeros, ""};
