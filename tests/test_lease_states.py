@@ -132,7 +132,7 @@ def test_one_map_lets_a_lease_move_while_another_array_is_lost(cluster):
     eventually(lambda: who(beta, "vm-a-1")["image_disks"] == [0])
     report = json.loads(alpha.tenure("doctor", "--json").stdout)
     [finding] = [f for f in report["findings"] if f["check"] == "image-disks"]
-    assert finding["level"] == "warning"
+    assert finding["level"] == "problem"
     assert "1 of the cluster's 2 held leases, such as \"vm-other\"" in finding["summary"]
 
     cluster.servers[cluster.disks[2]].send_signal(signal.SIGSTOP)

@@ -22,7 +22,7 @@ struct Arguments : Config {
 void check_cluster(const Config& config, doctor::Findings& findings) {
   if (const Expected<Status> status = ask_status(config.socket, {})) {
     doctor::check_disk_health(*status, findings);
-    return doctor::check_image_disks(*status, findings);
+    return doctor::check_image_disks(*status, config.image_disks, findings);
   }
   ReadOnlyDisks disks;
   if (!disks.open(config.disks)) return;

@@ -28,7 +28,7 @@ Findings examine(const Machine& machine, const Config& config, const std::string
   check_system(machine, findings);
   check_programs(machine, config, findings);
   check_guests(config, findings);
-  check_labels(config.disks, findings);
+  check_settings(config, check_labels(config.disks, findings), findings);
   check_paths(machine, config.disks, devices_of(machine, config.disks), findings);
   return findings;
 }

@@ -66,8 +66,10 @@ void check_system(const Machine& machine, Findings& findings);
 void check_programs(const Machine& machine, const Config& config, Findings& findings);
 // Whether libvirt's guests hold their leases.
 void check_guests(const Config& config, Findings& findings);
-// What the disks say that they are.
-void check_labels(const std::vector<std::string>& disks, Findings& findings);
+// What tenured would refuse. `host_ids` is the cluster's number, or 0 if that is unknown.
+void check_settings(const Config& config, HostId host_ids, Findings& findings);
+// What the disks say that they are. Returns how many host IDs the newest has, or 0.
+HostId check_labels(const std::vector<std::string>& disks, Findings& findings);
 // What lies between this host and each disk. `devices` has each one's folder in sysfs, if any.
 using Devices = std::vector<std::optional<std::filesystem::path>>;
 Devices devices_of(const Machine& machine, const std::vector<std::string>& disks);

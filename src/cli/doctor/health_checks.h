@@ -19,6 +19,8 @@ inline void check_disk_health(const Status& status, Findings& findings) {
       check.fail(summary, "See whether it is read-only or out of space, and read the kernel's log");
     } else if (disk.state == "unshared") {
       check.fail(summary, "Give every host the same LUN at that place, and none a copy of it");
+    } else if (disk.state == "foreign") {
+      check.fail(summary, "Check that its address leads to the right LUN, and see: tenure status");
     } else {
       check.warn(summary, "Take no other disk down, and see: tenure status");
     }

@@ -1,9 +1,11 @@
 #include <algorithm>
 #include <cstring>
+#include <map>
 
 #include "cli/doctor/doctor.h"
 #include "inspect/stray_writes.h"
 #include "platform/disks/disk_list.h"
+#include "protocol/layout/notices.h"
 #include "protocol/storage/raw_disk.h"
 
 namespace tenure::doctor {
@@ -45,7 +47,17 @@ bool is_current(Check& check, const std::string& name, const Label& label,
   return false;
 }
 
-void judge(Check& check, const Disk& disk, size_t place, const std::vector<Result<Label>>& labels) {
+// Only the other disks know that one has been replaced.
+Task<> merge_marks(RawDisk disk, Cluster cluster, Marks& marks) {
+  if (!co_await disk.connect()) co_return;
+  const SectorNo address = cluster.layout.marks();
+  const Result<Buffer> sector = co_await disk.read({address});
+  if (sector && is_intact(sector_at(**sector, 0), cluster.id, address))
+    marks.merge(decode_marks(sector_at(**sector, 0)));
+}
+
+void judge(Check& check, const Disk& disk, size_t place, const std::vector<Result<Label>>& labels,
+           const std::map<ClusterId, Marks>& marks) {
   if (!labels[place] && labels[place].error().ends_with(std::strerror(EACCES))) {
     return check.warn(labels[place].error(), "Run this as root");
   }
@@ -83,6 +95,12 @@ void judge(Check& check, const Disk& disk, size_t place, const std::vector<Resul
         "List each disk once, in the order given to `tenure format`");
   }
   if (!is_current(check, name, label, labels)) return;
+  if (const Marks& known = marks.at(label.cluster.id); label.copy < known.copies[place]) {
+    if (!known.gone(place))
+      return check.fail(name + " has been replaced", "Give this host the new disk's address");
+    return check.fail(name + " was declared gone, but it answers",
+                      fmt::format("Unmap it, or run: tenure disk repair {}", place));
+  }
   check.ok(fmt::format("{} is in its place in cluster {:016x}, laid out for {}-byte sectors", name,
                        label.cluster.origin, disk.slot_bytes()));
 }
@@ -98,22 +116,35 @@ Task<> look_for_stray_write(Check& check, RawDisk disk) {
 
 }  // namespace
 
-void check_labels(const std::vector<std::string>& disks, Findings& findings) {
+HostId check_labels(const std::vector<std::string>& disks, Findings& findings) {
   Check check(findings, "disk-identity");
   EventLoop loop("tenure", LogLevel::kError);
   const Result<DiskList> list = DiskList::open(loop, disks, {.read_only = true});
-  if (!list) return check.fail(list.error(), "Set disks in tenure.toml");
+  if (!list) {
+    check.fail(list.error(), "Set disks in tenure.toml");
+    return 0;
+  }
   const std::vector<Disk*> opened = list->pointers();
   std::vector<Result<Label>> labels;
   labels.reserve(opened.size());
   for (Disk* disk : opened) {
     labels.push_back(loop.complete(read_label({loop.scheduler(), *disk, labels.size()})));
   }
+  std::map<ClusterId, Marks> marks;
+  Cluster newest;
   for (size_t place = 0; place < opened.size(); ++place) {
-    judge(check, *opened[place], place, labels);
+    if (!labels[place] || labels[place]->kind != Label::Kind::kTenure) continue;
+    const Cluster& cluster = labels[place]->cluster;
+    loop.complete(
+        merge_marks({loop.scheduler(), *opened[place], place}, cluster, marks[cluster.id]));
+    if (cluster.revision >= newest.revision) newest = cluster;
+  }
+  for (size_t place = 0; place < opened.size(); ++place) {
+    judge(check, *opened[place], place, labels, marks);
     if (labels[place] && labels[place]->kind == Label::Kind::kTenure)
       loop.complete(look_for_stray_write(check, {loop.scheduler(), *opened[place], place}));
   }
+  return newest.layout.host_ids;
 }
 
 }  // namespace tenure::doctor
