@@ -31,13 +31,15 @@ std::optional<Cluster> likeliest_cluster(const Disks& disks) {
   return cluster;
 }
 
-// A minority of blank, damaged or outdated disks is no mistake: they may be waiting for a repair.
+// A minority of blank, damaged, shrunk or outdated disks is no mistake: they may await a repair.
 Result<> check_labels(const Disks& disks) {
   const Cluster cluster = likeliest_cluster(disks).value_or(Cluster{});
   const DiskSet unlabelled = disks.blank() | disks.where([&](size_t d) {
     const Label& label = disks[d].label();
     return label.kind == Label::Kind::kOtherData || label.kind == Label::Kind::kVersion1 ||
-           label.predates(cluster);
+           label.predates(cluster) ||
+           (label.cluster == cluster && label.place == d && cluster.disks == disks.size() &&
+            disks[d].disk().size() < cluster.layout.sectors());
   });
   for (size_t place = 0; place < disks.size(); ++place) {
     const Link& link = disks[place];
