@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from onlooker import HEADER, record_sector
+from onlooker import HEADER, pulse_sector, record_sector
 from small_cluster import PATIENCE, Host, eventually
 from test_monitoring import logged, metrics
 from test_reset_reasons import doctor_says, reboot, state, wait_for_note  # noqa: F401
@@ -171,3 +171,21 @@ def test_a_host_on_snapshots_says_so_and_takes_nothing(cluster, timers):
     assert [level for level, _ in health_findings(stray.tenure)] == ["problem", "problem"]
     assert beta.status()["health"] == "healthy"
     assert beta.gets("free") and not beta.gets("after")
+
+
+def test_the_first_status_shows_an_unreadable_sector_on_a_slow_disk(cluster):
+    cluster.format()
+    spoil = with_spoiling(cluster, 0)
+    with socket.socket(socket.AF_UNIX) as control:
+        control.connect(str(cluster.folder / "control"))
+        control.sendall(b'{"do": "slow", "id": "drives", "latency_ms": 15}\n')
+        assert json.loads(control.makefile().readline())["ok"]
+    [alpha] = cluster.join("alpha")
+    # A status that names a lease checks no sectors, and no host reads a free ID's spare slots.
+    eventually(lambda: alpha.status("vm")["health"] == "healthy")
+    free = min({1, 2} - {alpha.status("vm")["host_id"]})
+    spoil(pulse_sector(free, 3))
+
+    first = alpha.status()
+    assert first["health"] == "degraded" or "still being checked" in first["disks"][0]["detail"]
+    eventually(lambda: alpha.status()["health"] == "degraded")

@@ -39,7 +39,9 @@ groups:
           action: "`tenure status` there says why."
 
       - alert: TenureHostWasReset
-        expr: tenure_host_was_reset == 1 unless tenure_host_was_reset offset 1h == 1
+        expr: >-
+          tenure_host_was_reset == 1
+          unless (tenure_host_was_reset offset 1h == 1 unless tenure_host_uptime_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: "Tenure had {{ $labels.instance }} reset."

@@ -78,6 +78,22 @@ tests:
               summary: "Tenure had a reset."
               action: "`tenure status` there says why."
 
+  # It is reset again at minute 181.
+  - interval: 1m
+    input_series:
+      - {series: 'tenure_host_was_reset{instance="a"}', values: '1x180 stale _x3 1x90'}
+      - {series: 'tenure_host_uptime_seconds{instance="a"}', values: '60+60x180 stale _x3 60+60x90'}
+    alert_rule_test:
+      - {alertname: TenureHostWasReset, eval_time: 170m}
+      - {alertname: TenureHostWasReset, eval_time: 260m}
+      - alertname: TenureHostWasReset
+        eval_time: 190m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: "Tenure had a reset."
+              action: "`tenure status` there says why."
+
   - interval: 1m
     input_series:
       - {series: 'tenure_late_renewals_total{instance="a"}', values: '0x15 1 2 3 4'}

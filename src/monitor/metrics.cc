@@ -4,6 +4,7 @@
 
 #include "inspect/parts.h"
 #include "monitor/exposition.h"
+#include "platform/clock.h"
 #include "wire/translate.h"
 
 namespace tenure::monitor {
@@ -23,6 +24,7 @@ void add_host(const Figures& figures, Exposition& out) {
   }
   out.gauge("host_was_reset", "1 if Tenure had this host reset before this boot.")
       .add(figures.host.was_reset);
+  out.gauge("host_uptime_seconds", "The time since this host booted.").add(boot_time());
   out.histogram("loop_delay_seconds", "How late the daemon woke, once a second.")
       .add(figures.tallies.loop_delay);
   out.counter("log_lines_dropped_total", "Lines lost to a flood or a stalled log.")

@@ -75,10 +75,18 @@ Task<> Monitor::complete_later(Status status, std::function<void(Status)> done) 
   if (!vitals.cluster) co_return done(std::move(status));
   status.cluster = inspect::cluster_name(vitals.cluster->origin);
   for (size_t place = 0; place < checks_.size(); ++place) {
+    // The check's own reads may have failed since the status was made.
+    if (const DiskStatus& now = vitals.disks[place].status;
+        status.disks[place].state == name_of(DiskStatus::State::kOk)) {
+      status.disks[place].state = name_of(now.state);
+      status.disks[place].detail = now.detail;
+    }
     status.disks[place].latency_s = to_seconds(vitals.disks[place].delay);
     if (const auto& stray = checks_[place].stray_write();
         stray && status.disks[place].detail.empty())
       status.disks[place].detail = "it " + *stray;
+    if (checks_[place].is_under_way() && status.disks[place].detail.empty())
+      status.disks[place].detail = "its sectors are still being checked";
     inspect::list_bad_sectors(checks_[place].bad(), vitals.cluster->layout, status.disks[place]);
   }
   if (vitals.renewed) {

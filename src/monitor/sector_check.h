@@ -20,6 +20,7 @@ class SectorCheck {
   void start(const Cluster& cluster, Duration rest);
   // Returns when none is under way, or once it has taken that long.
   Task<bool> await_end_within(Duration patience);
+  bool is_under_way() const { return ended_ == kNever; }
 
   // For a disk whose label is blank, which most file systems leave so.
   Task<bool> finds_other_data();
