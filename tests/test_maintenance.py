@@ -4,10 +4,11 @@ import json
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 
-from onlooker import door_sector, outside
+from onlooker import SECTOR, area_sector, door_sector, outside, overwrite
 from small_cluster import PATIENCE, Host, eventually
 
 QUICK = ["--renew", "0.5", "--fence", "12"]
@@ -189,3 +190,26 @@ def test_the_drain_is_kept_until_it_is_changed(cluster):
     assert drain() == 3
     assert cluster.tenure("maintain", *cluster.disks, "--drain", "2.5").returncode == 0
     assert drain() == 2.5
+
+
+def test_a_run_that_is_suspended_as_it_writes_dies_before_another_could_finish(cluster):
+    cluster.format(*QUICK, disks=cluster.disks[:1])
+    cluster.stop_disk(0)
+    path = cluster.folder / "disk0"
+    # A MiB takes two seconds.
+    cluster.start("nbdkit", "-f", "-U", f"{path}.sock", "-P", f"{path}.pid", "--filter=rate",
+                  "--filter=fua", "file", path, "fuamode=discard", "rate=4M", "burstiness=2.5")
+    eventually(path.with_suffix(".pid").exists)
+    areas = area_sector(1)
+    overwrite(path, areas)
+    run = cluster.start(cluster.bin_dir / "tenure", "maintain", cluster.disks[0],
+                        stderr=subprocess.PIPE)
+    assert any("being rewritten" in line for line in run.stderr)
+
+    def is_filling():
+        with open(path, "rb") as disk:
+            return os.pread(disk.fileno(), 1, areas * SECTOR) == b"\x7e"
+    eventually(is_filling)
+    time.sleep(0.5)
+    run.send_signal(signal.SIGSTOP)
+    assert run.wait(PATIENCE) == -signal.SIGKILL

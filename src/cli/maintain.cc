@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "cli/cluster_options.h"
+#include "cli/kill_timer.h"
 #include "config/option.h"
 #include "platform/disks/disk_list.h"
 #include "wire/setback_error.h"
@@ -54,6 +55,9 @@ int maintain_disks(const Arguments& arguments) {
     if (!timers) return report({ErrorCode::kRefused, timers.error()});
     options.timers = *timers;
   }
+  const auto kill_after = make_kill_timer();
+  if (!kill_after) return report({ErrorCode::kRefused, kill_after.error()});
+  options.kill_after = *kill_after;
   // Dying of a closed terminal or pipe would leave the cluster closed.
   std::signal(SIGHUP, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);

@@ -40,8 +40,7 @@ Task<Chore<>> declare_gone(Disks& disks, Roster& roster, size_t place) {
   Marks marks = roster.board().marks();
   marks.set_gone(place);
   roster.board().post(marks);
-  if (!co_await with_deadline(disks.scheduler(), disks.scheduler().now() + kPatience,
-                              await_mark(disks, roster, place, marks.copies[place])))
+  if (!co_await await_mark(disks, roster, place, marks.copies[place]))
     co_return setback(Setback::kUnavailable, "the other disks did not take the news");
   disks.scheduler().log(LogLevel::kWarning, "disk {} is declared gone for good", place);
   co_return {};

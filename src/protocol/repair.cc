@@ -10,7 +10,8 @@
 namespace tenure {
 namespace {
 
-constexpr Duration kMarkPatience = 10s;
+constexpr size_t kMostWritesAtOnce = 16;
+constexpr Duration kQuickBatch = 1s;
 
 // Sectors of ours are no obstacle: an interrupted repair or a late write leaves them.
 bool holds_other_data(const Bytes& start, ClusterId cluster) {
@@ -53,6 +54,23 @@ Task<Chore<>> examine(RawDisk& disk, const Label& wanted, uint32_t newest) {
   co_return as(Setback::kRefused, check_adoptable(disk, **start, wanted, newest));
 }
 
+// The cluster is a disk short meanwhile, so it sends as many at once as the disk takes quickly.
+Task<Chore<>> fill(Scheduler& scheduler, RawDisk& disk, const Layout& layout) {
+  const std::vector<Extent> filler = encode_filler(layout);
+  size_t count = 1;
+  for (std::span<const Extent> rest = filler; !rest.empty();) {
+    // The last overlaps the one before, so it goes alone.
+    const auto batch = rest.first(std::clamp<size_t>(rest.size() - 1, 1, count));
+    rest = rest.subspan(batch.size());
+    const Time sent = scheduler.now();
+    const Result<> written = co_await disk.write_together({batch.begin(), batch.end()});
+    if (!written) co_return setback(Setback::kUnavailable, written.error());
+    const bool quick = scheduler.now() - sent < kQuickBatch;
+    count = std::clamp<size_t>(quick ? 2 * count : count / 2, 1, kMostWritesAtOnce);
+  }
+  co_return {};
+}
+
 // The copy number is taken before any disk bears it, or a later repair could give it to another.
 Task<Chore<>> post_marks(Disks& disks, Roster& roster, const Label& label) {
   const size_t place = label.place;
@@ -60,9 +78,7 @@ Task<Chore<>> post_marks(Disks& disks, Roster& roster, const Label& label) {
   marks.lost[place] = std::max(marks.lost[place], marks.healed[place]) + 1;
   marks.copies[place] = label.copy;
   roster.board().post(marks);
-  if (co_await with_deadline(disks.scheduler(), disks.scheduler().now() + kMarkPatience,
-                             await_mark(disks, roster, place, label.copy)))
-    co_return {};
+  if (co_await await_mark(disks, roster, place, label.copy)) co_return {};
   co_return setback(Setback::kUnavailable, "the other disks did not take the news of the repair");
 }
 
@@ -94,8 +110,7 @@ Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t plac
   if (done) done = as(Setback::kUnavailable, co_await disk.drain(label.cluster.timers.drain));
   if (done) done = co_await examine(disk, label, newest);
   // This takes longest, and fails on a full pool, so the old disk is dropped only afterwards.
-  if (done)
-    done = as(Setback::kUnavailable, co_await disk.write_all(encode_filler(disks.layout())));
+  if (done) done = co_await fill(disks.scheduler(), disk, disks.layout());
   if (done) done = co_await post_marks(disks, roster, label);
   if (done) done = co_await write_fresh(disk, label, roster.board().marks());
   disks[place].ping();

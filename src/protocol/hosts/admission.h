@@ -13,9 +13,10 @@ namespace tenure {
 std::optional<HostId> unaware_host(const Roster& roster);
 
 // Returns true once a majority of the other disks shows that copy number, which has been posted.
+// That cannot be taken back, so it outwaits any outage that this host can survive.
 Task<bool> await_mark(Disks& disks, Roster& roster, size_t place, uint32_t copy);
 
-// Admits the disk as soon as every host has heard, or leaves that to Recovery after a fence time.
+// Admits the disk as soon as every host has heard, unless Recovery or another repair comes first.
 Task<> admit_early(Disks& disks, Roster& roster, size_t place);
 
 }  // namespace tenure

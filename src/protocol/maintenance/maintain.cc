@@ -70,7 +70,7 @@ class Maintenance {
   Maintenance(Scheduler& scheduler, const std::vector<Disk*>& disks, MaintenanceOptions options)
       : scheduler_(scheduler),
         options_(std::move(options)),
-        bench_(scheduler, disks, options_.without) {}
+        bench_(scheduler, disks, options_.without, options_.kill_after) {}
 
   Task<Chore<Maintained>> run() {
     Chore<> done = co_await bench_.connect();

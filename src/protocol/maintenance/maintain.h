@@ -18,6 +18,8 @@ struct MaintenanceOptions {
   // Disks to leave out, which must be a minority. They need a repair afterwards.
   DiskSet without;
   std::function<void(const std::string&)> on_step = [](const std::string&) {};
+  // Has the process killed after that long, even if it is suspended. Zero calls that off.
+  std::function<void(Duration)> kill_after = [](Duration) {};
 };
 
 struct Maintained {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/on_exit.h"
 #include "protocol/maintenance/version1.h"
 #include "protocol/storage/other_data.h"
 
@@ -14,8 +15,9 @@ Task<> drain_one(Task<Result<>> check, Result<>& outcome) {
 
 }  // namespace
 
-Workbench::Workbench(Scheduler& scheduler, const std::vector<Disk*>& disks, DiskSet without)
-    : scheduler_(scheduler), listed_(disks.size()) {
+Workbench::Workbench(Scheduler& scheduler, const std::vector<Disk*>& disks, DiskSet without,
+                     std::function<void(Duration)> kill_after)
+    : scheduler_(scheduler), kill_after_(std::move(kill_after)), listed_(disks.size()) {
   for (size_t place = 0; place < disks.size(); ++place) {
     if (without[place]) continue;
     places_.push_back(place);
@@ -154,6 +156,9 @@ Task<Chore<std::vector<Remains>>> Workbench::read() {
 }
 
 Task<Chore<>> Workbench::write(size_t index, Extent extent) {
+  const auto fence = [](const Label& label) { return label.cluster.timers.fence; };
+  kill_after_(fence(std::ranges::min(labels_, {}, fence)));
+  const OnExit spared([this] { kill_after_(0s); });
   if (Chore<> unchanged = co_await check_labels_unchanged(); !unchanged) co_return unchanged;
   co_return as(Setback::kUnavailable, co_await disks_[index].write(std::move(extent)));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "protocol/chore.h"
@@ -10,12 +11,15 @@ namespace tenure {
 
 // The disks that one run of maintenance works on.
 //
-// Nothing fences that run, so it may freeze, and wake after another has finished. It therefore
-// writes one thing at a time, and only while every label is as it last left it. The one write that
-// can still be late has an old label or an old checksum, so hosts never believe it.
+// No watchdog fences that run, so it may freeze, and wake after another has finished. It therefore
+// writes one thing at a time, and only while every label is as it last left it. If it freezes
+// between that check and the write, it is killed before another run has waited its fence time.
+// Only if its whole machine stops can that write be late. It has an old label or an old checksum,
+// so hosts never believe it.
 class Workbench {
  public:
-  Workbench(Scheduler& scheduler, const std::vector<Disk*>& disks, DiskSet without);
+  Workbench(Scheduler& scheduler, const std::vector<Disk*>& disks, DiskSet without,
+            std::function<void(Duration)> kill_after);
 
   Task<Chore<>> connect();
   // Fails unless they are one cluster's disks, in order, and hold nobody else's data.
@@ -47,6 +51,7 @@ class Workbench {
   Task<Chore<>> check_signatures(size_t index);
 
   Scheduler& scheduler_;
+  const std::function<void(Duration)> kill_after_;
   size_t listed_;
   std::vector<size_t> places_;
   std::vector<RawDisk> disks_;

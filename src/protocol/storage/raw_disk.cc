@@ -10,7 +10,6 @@ namespace tenure {
 namespace {
 
 constexpr Duration kConnectPatience = 2500ms;
-constexpr Duration kPatience = 10s;
 
 }  // namespace
 
@@ -34,11 +33,11 @@ Result<> RawDisk::check_size(const Layout& layout) const {
 }
 
 template <typename T, typename Send>
-Task<Result<T>> RawDisk::request(Send send) {
+Task<Result<T>> RawDisk::request(Send send, Duration patience) {
   if (disk_.connection() != connection_) co_return fault("broke its connection");
   const auto answer = std::make_shared<Answer<Result<T>>>(scheduler_);
   send([answer](Result<T> result) { answer->set(std::move(result)); });
-  auto result = co_await with_deadline(scheduler_, scheduler_.now() + kPatience, answer->get());
+  auto result = co_await with_deadline(scheduler_, scheduler_.now() + patience, answer->get());
   silent_ = !result;
   if (result && *result) co_return std::move(*result);
   disk_.abort();
@@ -115,7 +114,9 @@ Task<Result<>> RawDisk::write(Extent extent) {
 }
 
 Task<Result<>> RawDisk::write_together(std::vector<Extent> extents) {
-  return request<void>([this, extents = std::move(extents)](auto done) {
+  size_t bytes = 0;
+  for (const Extent& extent : extents) bytes += extent.data->size();
+  const auto send = [this, extents = std::move(extents)](auto done) {
     const auto left = std::make_shared<size_t>(extents.size());
     for (const Extent& extent : extents) {
       disk_.write(extent.first, extent.data, [left, done](Result<> result) {
@@ -124,7 +125,9 @@ Task<Result<>> RawDisk::write_together(std::vector<Extent> extents) {
         if (*left == 0) done(std::move(result));
       });
     }
-  });
+  };
+  const auto mebibytes = static_cast<int64_t>(bytes >> 20);
+  return request<void>(send, kPatience * std::max<int64_t>(mebibytes, 1));
 }
 
 Task<Result<>> RawDisk::drain(Duration least, Range scratch) {

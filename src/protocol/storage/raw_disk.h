@@ -34,6 +34,8 @@ class RawDisk {
   Task<Result<>> write(Extent extent);
   // One after another.
   Task<Result<>> write_all(std::vector<Extent> extents);
+  // At once. It fails unless every one succeeds.
+  Task<Result<>> write_together(std::vector<Extent> extents);
   // Runs a drain check, which overwrites sectors of `scratch`.
   Task<Result<>> drain(Duration least, Range scratch = Layout::scratch());
 
@@ -44,11 +46,12 @@ class RawDisk {
   }
 
  private:
+  static constexpr Duration kPatience = 10s;
+
   Task<Result<>> read_into(Range range, std::span<uint8_t> bytes, size_t& unreadable);
   Task<bool> reads_elsewhere();
-  Task<Result<>> write_together(std::vector<Extent> extents);
   template <typename T, typename Send>
-  Task<Result<T>> request(Send send);
+  Task<Result<T>> request(Send send, Duration patience = kPatience);
 
   Scheduler& scheduler_;
   Disk& disk_;

@@ -281,5 +281,27 @@ TEST(HiddenReplacement, VoidsAClaim) {
   }
 }
 
+// The old disk has been dropped by then, so to give up would leave the cluster a disk short.
+TEST(Repair, OutlastsAStallOfTheOtherDisksAsItPostsItsMarks) {
+  Stage cluster;
+  cluster.wait(2min);
+  cluster.swap_disk(kC, cluster.world.blank_disk());
+  cluster.wait(5s);
+  cluster.world.context().timeline.after(1s, [&] { cluster.stall({kA, kB}, 18s); });
+  const Result<> repaired = cluster.repair(kRival, kC, true);
+  EXPECT_TRUE(repaired) << repaired.error();
+  EXPECT_EQ(cluster.resets(), 0);
+}
+
+TEST(Repair, FillsADistantDiskSeveralWritesAtATime) {
+  Stage cluster({.hosts = 100});
+  cluster.swap_disk(kC, cluster.world.blank_disk());
+  cluster.wait(2min);
+  cluster.slow({kC}, {.latency = 200ms}, 10min);
+  const Instant began = cluster.now();
+  ASSERT_TRUE(cluster.repair(kRival, kC));
+  EXPECT_LT(cluster.now() - began, 12s);
+}
+
 }  // namespace
 }  // namespace tenure::sim
