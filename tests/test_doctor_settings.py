@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from small_cluster import PATIENCE, Host, eventually
+from small_cluster import PATIENCE, Host
 
 
 def write_settings(host, disks, more=""):
