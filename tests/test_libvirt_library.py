@@ -302,6 +302,10 @@ def test_guests_move_and_plug_while_both_daemons_crash_at_random(hosts, launch, 
     leases = [resource(f"disk-{n}") for n in range(7)]
     guest, source, destination = start(hosts[0], *leases), *hosts
 
+    def under_crashes(step):
+        with crasher.only(crashes=3):
+            step()
+
     def plug():
         insist(guest.attach, resource(f"extra-{len(guest.resources)}"))
 
@@ -327,8 +331,8 @@ def test_guests_move_and_plug_while_both_daemons_crash_at_random(hosts, launch, 
                 crasher.repeat(plug, crashes=1)
                 with crasher.only(crashes=2):
                     insist(guest.detach, *guest.resources[len(leases):])
-                crasher.repeat(pause_and_resume, crashes=3)
-                crasher.repeat(move, crashes=3)
+                under_crashes(pause_and_resume)
+                under_crashes(move)
         finally:
             crasher.over.set()
         crashing.result()

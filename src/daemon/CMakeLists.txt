@@ -11,8 +11,8 @@ add_executable(tenured daemon.cc event_file.cc host.cc lookups.cc main.cc restar
   restart/kept_settings.cc restart/successor.cc restart/vetting.cc sessions/places.cc
   sessions/server.cc sessions/session.cc sessions/session_acquire.cc sessions/session_elections.cc
   sessions/session_notes.cc sessions/session_release.cc sessions/session_reports.cc
-  sessions/watched_names.cc sessions/watching.cc set_up.cc wards/ward.cc wards/ward_hold.cc
-  wards/ward_notes.cc wards/wards.cc)
+  sessions/watched_names.cc sessions/watching.cc set_up.cc wards/ward.cc wards/ward_drains.cc
+  wards/ward_hold.cc wards/ward_notes.cc wards/wards.cc)
 target_link_libraries(tenured PRIVATE clients config disk_list libtenure monitor watchdog)
 
 tenure_test(clients_test SOURCES clients_test.cc holders/array_sessions_test.cc

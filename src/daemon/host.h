@@ -68,6 +68,7 @@ class Host {
   bool close_offer(const std::string& lease, Generation generation, std::function<void()> done) {
     return node_.close_offer(lease, generation, std::move(done));
   }
+  DiskSet drain_since(Time time, DiskSet wanted) { return node_.drain_since(time, wanted); }
 
   Notebook& notebook() { return notebook_; }
   // A holder that was restored has this grant or offer of the last daemon's.

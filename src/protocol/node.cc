@@ -46,6 +46,7 @@ class Node::Impl {
   }
 
   Leases& leases() { return leases_; }
+  Disks& disks() { return disks_; }
   Time expiry() const {
     return member_ && !ended_ && member_->live() ? member_->expiry() : kLongAgo;
   }
@@ -392,6 +393,10 @@ void Node::status(std::vector<std::string> leases, std::function<void(ClusterSta
 Vitals Node::vitals() const { return impl_->vitals(); }
 
 std::vector<HostStatus> Node::hosts() const { return impl_->hosts(); }
+
+DiskSet Node::drain_since(Time time, DiskSet wanted) {
+  return impl_->disks().drain_since(time, wanted);
+}
 
 Task<Buffer> Node::read(size_t disk, Range range) { return impl_->read(disk, range); }
 

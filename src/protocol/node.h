@@ -88,6 +88,9 @@ class Node {
   // Returns false, and drops `done`, if that offer is not open.
   bool close_offer(const std::string& lease, Generation generation, std::function<void()> done);
 
+  // Starts drain checks on those of `wanted` that have not drained since `time`, and returns them.
+  DiskSet drain_since(Time time, DiskSet wanted);
+
   // Changes the value of a lease that this host holds alone. `done` runs once it is on a majority.
   Result<> publish(const std::string& lease, const std::string& value, std::function<void()> done);
 

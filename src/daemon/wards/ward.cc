@@ -2,6 +2,8 @@
 
 #include "daemon/wards/ward.h"
 
+#include <algorithm>
+
 #include "base/countdown.h"
 #include "platform/clock.h"
 
@@ -12,6 +14,8 @@ using Ending = monitor::LeaseLog::Ending;
 
 // A guest that migrates while paused presents them only as its source is killed.
 constexpr Duration kOffersOutliveWard = 2s;
+// One that still waits for its drain then becomes a release, which other hosts can check instead.
+constexpr Duration kUnopenedOffersOutliveWard = 20s;
 
 }  // namespace
 
@@ -30,36 +34,44 @@ std::vector<Holding> Ward::holdings() const {
   std::vector<Holding> holdings;
   holdings.reserve(leases_.size());
   for (const auto& [name, lease] : leases_) {
-    if (!lease.closing) holdings.push_back({name, lease.generation, lease.shared, lease.offered});
+    if (lease.closing || lease.outdated) continue;
+    holdings.push_back(
+        {name, lease.generation, lease.shared, lease.offered || lease.is_offering()});
   }
   return holdings;
 }
 
 void Ward::note_grant(const AcquireRequest& request, Generation generation) {
   Lease& lease = leases_.try_emplace(request.lease, Lease{.first_use = hold_->token}).first->second;
+  if (request.presents != 0 && lease.generation == 0) lease.use_after = hold_->asked;
   lease.generation = generation;
+  lease.awaited_until = kLongAgo;
   lease.image_disks = request.image_disks;
   lease.shared = request.shared;
   lease.offered = false;
+  lease.outdated = false;
   note(request.lease);
   host_.monitor().leases().began(
       {request.lease, generation, request.shared, peer_->pid(), peer_->uid()});
 }
 
 void Ward::offer_all(Answer answer) {
-  const auto step_done = after(leases_.size() + 1, [answer] { answer({}); });
-  for (const auto& [name, lease] : leases_)
-    lease.shared || lease.offered || lease.closing ? step_done() : offer(name, step_done);
-  step_done();
+  for (const Holding& holding : holdings()) {
+    if (!holding.shared && !holding.offered) offer(holding.name);
+  }
+  answer({});
 }
 
-void Ward::offer(const std::string& name, const std::function<void()>& done) {
-  const Result<Generation> offered = host_.offer(name, done);
-  leases_.at(name).offered = offered.has_value();
+void Ward::open_offer(const std::string& name) {
+  const Result<Generation> offered = host_.offer(name, [] {});
+  Lease& lease = leases_.at(name);
+  lease.offered = offered.has_value();
+  lease.offer_after = kNever;
+  lease.offered_at = host_now();
   note(name);
+  if (gone_) close_offers_.set(host_now());
   if (offered) return host_.monitor().leases().ended(name, peer_->pid(), Ending::kOffered);
   loop_.log(LogLevel::kError, offered.error());
-  done();
 }
 
 void Ward::release(const std::vector<LeaseRequest>& leases, Answer answer) {
@@ -83,6 +95,7 @@ void Ward::give_up(const std::string& name, const std::function<void()>& done) {
   if (found == leases_.end()) return host_.await_written(name, done);
   if (found->second.closing) return found->second.repeats.push_back(done);
   found->second.closing = true;
+  found->second.offer_after = kNever;
   note(name);
   if (!has_image(found->second.image_disks)) return close(name, done);
   const auto ended = [this, name, done] {
@@ -135,16 +148,31 @@ void Ward::forget(const std::string& name) {
 
 void Ward::on_gone() {
   gone_ = true;
-  give_up_all(false);
-  close_offers_.set(host_now() + kOffersOutliveWard);
+  gone_at_ = host_now();
+  give_up_what_is_due();
+}
+
+Time Ward::outlives_ward_until(const Lease& lease) const {
+  if (lease.is_offering()) return gone_at_ + kUnopenedOffersOutliveWard;
+  return lease.offered ? std::max(gone_at_, lease.offered_at) + kOffersOutliveWard : gone_at_;
 }
 
 // An open hold ends with another call.
-void Ward::give_up_all(bool offers_too) {
+void Ward::give_up_what_is_due() {
   if (hold_ || host_.expired()) return;
-  for (const Holding& holding : holdings()) {
-    if (offers_too || !holding.offered) give_up(holding.name, [] {});
+  std::vector<std::string> due;
+  Time next = kNever;
+  for (const auto& [name, lease] : leases_) {
+    if (lease.closing) continue;
+    const Time end = outlives_ward_until(lease);
+    if (end <= host_now()) {
+      due.push_back(name);
+    } else {
+      next = std::min(next, end);
+    }
   }
+  close_offers_.set(next);
+  for (const std::string& name : due) give_up(name, [] {});
   if (is_idle()) idle_();
 }
 

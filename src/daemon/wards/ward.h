@@ -16,7 +16,8 @@ namespace tenure {
 // A process whose leases another process manages, as libvirtd does for QEMU. See tenure/proxy.h.
 //
 // Unlike a client, it counts as a writer of the leases that it has offered: QEMU says that it has
-// stopped before its writes have ended, and runs block jobs while paused.
+// stopped before its writes have ended, and runs block jobs while paused. Nor can it vouch that
+// none of them has failed, so its handovers are drained for: see ward_drains.cc.
 class Ward {
  public:
   using Answer = std::function<void(Expected<>)>;
@@ -50,11 +51,20 @@ class Ward {
     Generation generation = 0;
     std::optional<DiskSet> image_disks;
     bool shared = false;
-    bool offered = false;
+    bool offered = false;   // Other hosts can see the offer.
+    bool outdated = false;  // The offer was taken. That is kept in mind, so that it stays refused.
     bool pinned = false;
     bool closing = false;  // It will be released, once its writes have ended and any offer is back.
     uint64_t first_use = 0;                      // The token of the call that took it.
     std::vector<std::function<void()>> repeats;  // Of its release, while it is closing.
+    // Each is kNever, or the time since which its image disks must drain.
+    Time offer_after = kNever;  // Before an offer that has been asked for is opened.
+    Time use_after = kNever;    // Before a hold succeeds, as it was another process's offer.
+    // Whoever waited for an offer that never opened may present this generation until then.
+    Time awaited_until = kLongAgo;
+    Time offered_at = kLongAgo;
+
+    bool is_offering() const { return offer_after != kNever; }
   };
   struct OpenHold {
     std::vector<AcquireRequest> fresh;
@@ -63,7 +73,9 @@ class Ward {
     Answer answer;
     uint64_t token = 0;
     Time asked;
-    size_t undecided = 0;
+    Duration wait{};
+    std::vector<std::string> names;
+    void (Ward::*next)() = nullptr;  // The step that waits for a drain, if one does.
     std::optional<Error> error;
   };
 
@@ -73,6 +85,7 @@ class Ward {
   Expected<> plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) const;
   void take_fresh(Duration wait);
   void take_presented();
+  void await_givers_writes();
   void fail_hold(const std::string& lease, AcquireResult refusal);
   void undo_hold();
   void end_hold();
@@ -81,13 +94,18 @@ class Ward {
   // Call it after each change to one of `leases_`.
   void note(const std::string& name);
   void note_grant(const AcquireRequest& request, Generation generation);
-  void offer(const std::string& name, const std::function<void()>& done);
+  void offer(const std::string& name);
+  void open_offer(const std::string& name);
+  bool has_drained(const Lease& lease, Time since);
+  void follow_drains();
+  bool await_own_offers();
   void give_up(const std::string& name, const std::function<void()>& done);
   void close(const std::string& name, const std::function<void()>& done);
   void release_held(const std::string& name, ImageWrites writes, const std::function<void()>& done);
   void forget(const std::string& name);
   void on_gone();
-  void give_up_all(bool offers_too);
+  Time outlives_ward_until(const Lease& lease) const;
+  void give_up_what_is_due();
 
   EventLoop& loop_;
   Host& host_;
@@ -97,7 +115,9 @@ class Ward {
   std::optional<OpenHold> hold_;
   std::deque<std::function<void()>> changes_;
   bool gone_ = false;
-  Alarm close_offers_{loop_.io(), [this] { give_up_all(true); }};
+  Time gone_at_;
+  Alarm close_offers_{loop_.io(), [this] { give_up_what_is_due(); }};
+  Alarm look_at_drains_{loop_.io(), [this] { follow_drains(); }};
 };
 
 }  // namespace tenure

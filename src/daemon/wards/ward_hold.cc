@@ -1,6 +1,7 @@
 // How a ward takes leases. Winning an offer cannot be undone, so offers are presented only once
 // every other lease is held.
 
+#include "base/countdown.h"
 #include "daemon/wards/ward.h"
 #include "wire/translate.h"
 
@@ -37,7 +38,7 @@ bool Ward::has_other_use(const std::string& name, Use use) const {
 }
 
 void Ward::hold(const std::vector<LeaseRequest>& leases, Use use, Duration wait, Answer answer) {
-  OpenHold hold{.token = use.token, .asked = loop_.now()};
+  OpenHold hold{.token = use.token, .asked = loop_.now(), .wait = wait};
   std::map<std::string_view, bool> shared;
   for (const LeaseRequest& lease : leases) {
     const auto [first, is_new] = shared.emplace(lease.name, lease.shared);
@@ -45,6 +46,7 @@ void Ward::hold(const std::vector<LeaseRequest>& leases, Use use, Duration wait,
       return answer(refuse(lease.name, "it is listed as both shared and exclusive"));
     if (!is_new || (use.is_new && has_other_use(lease.name, use)))
       hold.used_twice.push_back(lease.name);
+    hold.names.push_back(lease.name);
     const Expected<> planned = is_new ? plan(lease, wait, hold) : Expected<>();
     if (!planned) return answer(tl::make_unexpected(planned.error()));
   }
@@ -68,9 +70,10 @@ Expected<> Ward::plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) 
     if (own.shared != lease.shared)
       return refuse(lease.name, own.shared ? "it is held shared" : "it is held exclusively");
     // The others were not drained for its grant, and would not be at its end.
-    if (!own.offered && !covers(own.image_disks, request->image_disks))
+    const bool held = !own.offered && !own.is_offering();
+    if (held && !covers(own.image_disks, request->image_disks))
       return refuse(lease.name, "it is held for other image disks");
-    if (!own.offered) return {};
+    if (held) return {};
     request->presents = own.generation;
   }
   (request->presents != 0 ? hold.presented : hold.fresh).push_back(std::move(*request));
@@ -89,18 +92,35 @@ void Ward::take_fresh(Duration wait) {
 }
 
 void Ward::take_presented() {
-  hold_->undecided = hold_->presented.size();
-  if (hold_->undecided == 0 || gone_) return end_hold();
+  if (gone_) return end_hold();
+  if (await_own_offers()) {
+    hold_->next = &Ward::take_presented;
+    return;
+  }
+  const auto decided = after(hold_->presented.size() + 1, [this] { await_givers_writes(); });
   for (const AcquireRequest& request : hold_->presented) {
-    host_.acquire(request, [this, &request](AcquireResult result) {
+    if (const auto own = leases_.find(request.lease);
+        own != leases_.end() && !own->second.offered) {
+      decided();
+      continue;
+    }
+    // So that the check runs while the giver makes its own.
+    if (!leases_.contains(request.lease))
+      host_.drain_since(hold_->asked, request.image_disks.value_or(~DiskSet()));
+    host_.acquire(request, [this, &request, decided](AcquireResult result) {
       if (result.outcome == AcquireResult::Outcome::kGranted) {
         note_grant(request, result.generation);
       } else {
+        if (const auto own = leases_.find(request.lease); own != leases_.end()) {
+          own->second.outdated = result.outcome == AcquireResult::Outcome::kOutdated;
+          note(request.lease);
+        }
         fail_hold(request.lease, std::move(result));
       }
-      if (--hold_->undecided == 0) end_hold();
+      decided();
     });
   }
+  decided();
 }
 
 void Ward::fail_hold(const std::string& lease, AcquireResult refusal) {
@@ -115,7 +135,8 @@ void Ward::undo_hold() {
   }
   for (const AcquireRequest& request : hold_->presented) {
     const auto lease = leases_.find(request.lease);
-    if (lease != leases_.end() && !lease->second.offered) offer(request.lease, [] {});
+    if (lease != leases_.end() && !lease->second.offered && !lease->second.is_offering())
+      offer(request.lease);
   }
 }
 

@@ -12,7 +12,8 @@ void Ward::note(const std::string& name) {
   const Lease& lease = found->second;
   host_.notebook().put(Notebook::Kind::kWard, key, holder, name, lease.generation,
                        lease.image_disks.has_value(), lease.image_disks.value_or(DiskSet()),
-                       lease.shared, lease.offered, lease.pinned, lease.closing, lease.first_use);
+                       lease.shared, lease.offered, lease.pinned, lease.closing, lease.first_use,
+                       lease.offer_after, lease.use_after, lease.awaited_until, lease.outdated);
 }
 
 void Ward::restore(const std::string& name, Notebook::Note rest) {
@@ -21,7 +22,8 @@ void Ward::restore(const std::string& name, Notebook::Note rest) {
   DiskSet image_disks;
   bool closing = false;
   rest.get(lease.generation, names_disks, image_disks, lease.shared, lease.offered, lease.pinned,
-           closing, lease.first_use);
+           closing, lease.first_use, lease.offer_after, lease.use_after, lease.awaited_until,
+           lease.outdated);
   if (names_disks) lease.image_disks = image_disks;
   host_.claim({name, lease.generation, lease.offered});
   if (!lease.offered) {
@@ -29,6 +31,7 @@ void Ward::restore(const std::string& name, Notebook::Note rest) {
         {name, lease.generation, lease.shared, peer_->pid(), peer_->uid(), true});
   }
   if (closing) give_up(name, [] {});
+  look_at_drains_.set(loop_.now());
 }
 
 Result<> Wards::restore() {

@@ -1,0 +1,80 @@
+// The drain checks of a ward's handover.
+//
+// A write that has failed may still land, and nothing shows whether a process had one. So both ends
+// check the image disks, side by side. The giver does before its offer opens, as only its own check
+// follows what its host has yet to deliver. The taker does before its hold succeeds, as only it
+// knows when the giver has made its last write.
+
+#include <algorithm>
+
+#include "daemon/wards/ward.h"
+#include "tenure/proxy.h"
+
+namespace tenure {
+namespace {
+
+constexpr Duration kLookEvery = 20ms;
+// An offer that has been won cannot be handed back, so even a hold that does not wait has this.
+constexpr Duration kLeastWaitForGiver = 20s;
+
+}  // namespace
+
+void Ward::offer(const std::string& name) {
+  Lease& lease = leases_.at(name);
+  if (!has_image(lease.image_disks)) return open_offer(name);
+  lease.offer_after = std::max(loop_.now(), lease.awaited_until);
+  note(name);
+  look_at_drains_.set(loop_.now());
+}
+
+bool Ward::has_drained(const Lease& lease, Time since) {
+  return since <= loop_.now() &&
+         host_.drain_since(since, lease.image_disks.value_or(~DiskSet())).none();
+}
+
+void Ward::follow_drains() {
+  if (host_.expired()) return hold_ && hold_->next != nullptr ? end_hold() : void();
+  bool waits = false;
+  for (auto& [name, lease] : leases_) {
+    if (has_drained(lease, lease.offer_after)) open_offer(name);
+    if (has_drained(lease, lease.use_after)) {
+      lease.use_after = kNever;
+      note(name);
+    }
+    waits = waits || lease.is_offering() || lease.use_after != kNever;
+  }
+  if (waits) look_at_drains_.set(loop_.now() + kLookEvery);
+  if (hold_ && hold_->next != nullptr) (this->*std::exchange(hold_->next, nullptr))();
+}
+
+// An offer is taken back under a new generation, which turns away whoever still waits to present
+// the old one. But a process must be able to resume while a disk is lost. It then keeps its grant,
+// and that is offered only once those have given up.
+bool Ward::await_own_offers() {
+  for (const AcquireRequest& request : hold_->presented) {
+    const auto own = leases_.find(request.lease);
+    if (own == leases_.end() || !own->second.is_offering()) continue;
+    if (loop_.now() < hold_->asked + hold_->wait / 2) return true;
+    own->second.offer_after = kNever;
+    own->second.awaited_until = hold_->asked + Proxy::kLongestWait;
+    note(request.lease);
+  }
+  return false;
+}
+
+void Ward::await_givers_writes() {
+  const auto undrained = std::ranges::find_if(hold_->names, [this](const std::string& name) {
+    const auto lease = leases_.find(name);
+    return lease != leases_.end() && lease->second.use_after != kNever;
+  });
+  if (hold_->error || gone_ || undrained == hold_->names.end()) return end_hold();
+  if (loop_.now() < hold_->asked + std::max(hold_->wait, kLeastWaitForGiver)) {
+    hold_->next = &Ward::await_givers_writes;
+    return look_at_drains_.set(loop_.now() + kLookEvery);
+  }
+  fail_hold(*undrained, {.reason = "its image disks have not drained since it was handed over, so "
+                                   "a write of its last holder's may still land"});
+  end_hold();
+}
+
+}  // namespace tenure
