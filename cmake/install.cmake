@@ -90,7 +90,20 @@ install(FILES ${generated}/TenureConfig.cmake ${generated}/TenureConfigVersion.c
 install(TARGETS sanlock_client LIBRARY COMPONENT tenure-libvirt NAMELINK_SKIP EXCLUDE_FROM_ALL)
 install(TARGETS tenure-libvirt-hook DESTINATION ${CMAKE_INSTALL_LIBEXECDIR}/tenure
   COMPONENT tenure-libvirt EXCLUDE_FROM_ALL)
-add_dependencies(product sanlock_client tenure-libvirt-hook)
+install(TARGETS tenure-qemu-img DESTINATION ${CMAKE_INSTALL_LIBEXECDIR}/tenure/libvirt
+  COMPONENT tenure-libvirt EXCLUDE_FROM_ALL)
+string(CONFIGURE [[
+  cmake_path(ABSOLUTE_PATH CMAKE_INSTALL_PREFIX NORMALIZE OUTPUT_VARIABLE prefix)
+  cmake_path(APPEND prefix "@CMAKE_INSTALL_LIBEXECDIR@" OUTPUT_VARIABLE libexecdir)
+  foreach(unit libvirtd virtqemud virtstoraged)
+    set(drop_in "${prefix}/lib/systemd/system/${unit}.service.d/tenure.conf")
+    configure_file("@PROJECT_SOURCE_DIR@/packaging/systemd/libvirt.conf.in" "$ENV{DESTDIR}${drop_in}"
+      NO_SOURCE_PERMISSIONS @ONLY)
+    list(APPEND CMAKE_INSTALL_MANIFEST_FILES "${drop_in}")
+  endforeach()
+]] code @ONLY)
+install(CODE "${code}" COMPONENT tenure-libvirt EXCLUDE_FROM_ALL)
+add_dependencies(product sanlock_client tenure-libvirt-hook tenure-qemu-img)
 
 install_programs(tenure-lab tenure-disk tenure-lab tenure-lab-client tenure-sim)
 install(TARGETS tenure-lab-clock DESTINATION lib/tenure COMPONENT tenure-lab)

@@ -8,6 +8,7 @@ from xml.sax.saxutils import escape
 
 from sanlock_driver import resource
 
+QUOTES = {"'": "&apos;", '"': "&quot;"}
 # It is libvirtd's child until it has registered. Then it opens and closes images, line by line.
 CHILD = """
 import ctypes, os, sys
@@ -50,14 +51,17 @@ class Qemu:
         self.process = process
         self.devices = list(devices)
         self._file = folder / f"{name}.xml"
-        (folder / f"{name}.pid").write_text(str(process.pid))
+        (folder / f"{escape(name, QUOTES)}.pid").write_text(str(process.pid))
 
-    def save(self, state="running", job="none", lock_state=b"", reason="user"):
+    def save(self, state="running", job="none", lock_state=b"", reason="user", flags=0):
         new = self._file.with_suffix(".new")
         new.write_text(f"""
             <domstatus state='{state}' reason='{reason}' pid='{self.process.pid}'>
-              <lockstate>{lock_state.decode()}</lockstate><job type='none' async='{job}'/>
-              <domain><name>{self.name}</name><devices>{"".join(self.devices)}</devices></domain>
+              <lockstate>{lock_state.decode()}</lockstate>
+              <job type='none' async='{job}' flags='{flags:#x}'/>
+              <domain>
+                <name>{escape(self.name)}</name><devices>{"".join(self.devices)}</devices>
+              </domain>
             </domstatus>""")
         new.rename(self._file)
 
@@ -87,17 +91,31 @@ class Libvirtd:
             '#lock_manager = "lockd"\r\n' + ('\tlock_manager="sanlock" # Tenure\r\n' * locking))
         (self.root / "etc/libvirt/qemu-sanlock.conf").write_text(driver)
 
-    def mount(self, folder, kind="nfs4"):
+    def mount(self, folder, kind="nfs4", source="filer:/vms"):
         """Shows that folder as one of a file server's."""
         mounts = self.root / "proc/self/mounts"
         mounts.parent.mkdir(parents=True, exist_ok=True)
-        mounts.write_text(f"filer:/vms {folder} {kind} addr=10.0.0.1 0 0\n")
+        mounts.write_text(f"{source} {folder} {kind} addr=10.0.0.1 0 0\n")
 
     def configure_tenure(self, text):
         (self.root / "etc/tenure").mkdir(exist_ok=True)
         (self.root / "etc/tenure/tenure.toml").write_text(text)
 
-    def launch(self, name, *devices, job="start", lock_state=b""):
+    def install_hook(self):
+        hook = self.root / "etc/libvirt/hooks/qemu.d/tenure"
+        hook.parent.mkdir(parents=True)
+        hook.symlink_to(self._host.cluster.bin_dir / "tenure-libvirt-hook")
+
+    def add_pool(self, name, xml):
+        (self.root / "run/libvirt/storage").mkdir(exist_ok=True)
+        (self.root / f"run/libvirt/storage/{name}.xml").write_text(f"<poolstate>{xml}</poolstate>")
+
+    def define(self, name, *devices):
+        (self.root / "etc/libvirt/qemu").mkdir(exist_ok=True)
+        (self.root / f"etc/libvirt/qemu/{name}.xml").write_text(
+            f"<domain><devices>{''.join(devices)}</devices></domain>")
+
+    def launch(self, name, *devices, job="start", lock_state=b"", flags=0):
         """Returns a paused QEMU, whose `outcome` is "started" or the library's complaint."""
         process = self._host.cluster.start(
             sys.executable, "-c", CHILD, self._library_path if self.locking else "",
@@ -105,7 +123,7 @@ class Libvirtd:
             env=self._host.environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         qemu = Qemu(self._run, name, process, devices)
         qemu.tell("")
-        qemu.save("paused", job, lock_state, "starting up")
+        qemu.save("paused", job, lock_state, "starting up", flags)
         qemu.outcome = process.stdout.readline().strip()
         return qemu
 

@@ -101,7 +101,7 @@ def test_a_network_disk_needs_a_lease_unless_the_operator_says_otherwise(libvirt
     assert 'disk "vdb", and has no <lease>' in libvirtd.launch("vm", NETWORK_DISK).outcome
     libvirtd.start("vm", NETWORK_DISK, lease("vm"))
     libvirtd.configure(driver="require_lease_for_disks = 0")
-    libvirtd.start("vm", NETWORK_DISK)
+    libvirtd.start("vm", NETWORK_DISK.replace("a/b", "a/c"))
 
 
 def test_so_does_a_qcow2_volume_that_qemu_would_open_before_its_automatic_lease(libvirtd):
@@ -263,6 +263,8 @@ def test_doctor_finds_guests_with_no_lease_and_adopt_takes_what_it_can(hosts, li
 
 
 def test_doctor_names_guests_whose_cache_no_start_can_mend(hosts, libvirtd, image):
+    libvirtd.mount(image.parent)
+    libvirtd.configure(locking=False)
     for mode in ("none", "directsync", "writeback", "writethrough", "unsafe"):
         libvirtd.start(mode, disk(image, f"<driver cache='{mode}'/>"), lease(mode))
         libvirtd.start(f"shared-{mode}", disk(image, f"<driver cache='{mode}'/><shareable/>"))
@@ -341,7 +343,7 @@ def test_tenure_run_waits_for_a_guest_that_it_names_and_resumes(hosts, libvirtd)
 
 def test_tenure_run_waits_for_no_guest_that_is_guarded_otherwise(hosts, libvirtd):
     alpha, _ = hosts
-    assert run_that_starts(alpha, libvirtd, ["vm"], "vm")[0].wait(PATIENCE) == 0
+    assert run_that_starts(alpha, libvirtd, ["vm"], "backup")[0].wait(PATIENCE) == 0
 
     libvirtd.configure(locking=False)
     bystander = alpha.hold("backup")

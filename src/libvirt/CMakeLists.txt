@@ -2,8 +2,8 @@ add_library(sanlock_text STATIC resource.cc state.cc)
 target_link_libraries(sanlock_text PUBLIC fmt::fmt tl::expected PRIVATE md)
 
 find_package(pugixml REQUIRED)
-add_library(guests STATIC adoption.cc arrays.cc guest_leases.cc guest_xml.cc images.cc libvirtd.cc
-  patience.cc save_file.cc saved_guests.cc storage.cc)
+add_library(guests STATIC adoption.cc arrays.cc caches.cc guest_leases.cc guest_xml.cc images.cc
+  libvirtd.cc patience.cc save_file.cc saved_guests.cc storage.cc)
 target_link_libraries(guests PUBLIC config libtenure sanlock_text
   PRIVATE platform PkgConfig::xxhash pugixml::pugixml)
 
@@ -18,6 +18,11 @@ set_target_properties(sanlock_client PROPERTIES
 
 add_executable(tenure-libvirt-hook hook_main.cc)
 target_link_libraries(tenure-libvirt-hook PRIVATE guests platform)
+
+add_executable(tenure-qemu-img qemu_img_main.cc)
+target_link_libraries(tenure-qemu-img PRIVATE guests)
+set_target_properties(tenure-qemu-img PROPERTIES
+  OUTPUT_NAME qemu-img RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/tenure/libvirt)
 
 tenure_test(libvirt_test SOURCES state_test.cc storage_test.cc LIBRARIES guests)
 tenure_fuzzer(state_fuzz SOURCES state_fuzz.cc LIBRARIES sanlock_text)

@@ -7,6 +7,7 @@
 #include "libvirt/arrays.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
+#include "libvirt/patience.h"
 #include "libvirt/plugs.h"
 #include "libvirt/resource.h"
 #include "libvirt/uses.h"
@@ -34,17 +35,22 @@ void drop_repeats(const GuestStatus& guest, std::vector<LeaseRequest>& leases) {
 }
 
 // A reboot asks again for the leases that the guest holds, and libvirt kills it if that fails. It
-// would fail if a lease's image disks had been changed since its grant.
-void drop_held(const GuestStatus& guest, const Settings& settings, const Proxy& proxy,
-               std::vector<LeaseRequest>& leases) {
+// would fail if a lease's image disks had been changed since its grant, and so would a resume. That
+// still asks for them, as it must wait for the drain of a handover.
+void spare_held(const GuestStatus& guest, const Settings& settings, const Proxy& proxy,
+                std::vector<LeaseRequest>& leases) {
   const auto defined = leases_of(guest, settings);
   const auto holdings = proxy.list();
   if (!defined || !holdings) return;
-  std::erase_if(leases, [&](const LeaseRequest& lease) {
+  const auto is_held = [&](const LeaseRequest& lease) {
     const auto held = std::ranges::find(*holdings, lease.name, &Holding::name);
     return held != holdings->end() && !held->offered &&
            std::ranges::any_of(*defined, std::bind_front(are_alike, lease));
-  });
+  };
+  if (guest.state == "running") std::erase_if(leases, is_held);
+  for (LeaseRequest& lease : leases) {
+    if (is_held(lease)) lease.image_disks = ImageDisks::none();
+  }
 }
 
 // So does the reboot of a guest with one disk. The driver asks for nothing for a read-only one.
@@ -53,16 +59,36 @@ bool looks_like_a_disks_plug(const GuestStatus& guest, const std::vector<LeaseRe
   return leases.empty() || (leases.size() == 1 && is_automatic(leases[0].name));
 }
 
-// Finds the image of each automatic lease, and asks for its identity lease too.
-void add_identities(const GuestStatus& guest, const Settings& settings,
-                    std::vector<LeaseRequest>& leases) {
+// The driver counts only the lease that is plugged in, and then fails at every resume.
+bool is_one_too_many(const GuestStatus& guest, const Settings& settings,
+                     const std::vector<LeaseRequest>& leases) {
+  const size_t disks = std::ranges::count(guest.disks, true, &GuestStatus::Disk::local);
+  return leases.size() == 1 && guest.job != "snapshot" && image_of(guest, leases[0].name).empty() &&
+         guest.leases.size() + (settings.automatic ? disks : 0) >= SANLK_MAX_RESOURCES;
+}
+
+// Asks for the identity lease of each automatic one's image too.
+void add_identities(const Settings& settings, std::vector<LeaseRequest>& leases) {
   for (size_t i = 0, asked = leases.size(); i < asked; ++i) {
-    leases[i].image = search_for_image(guest, leases[i].name);
     LeaseRequest twin = leases[i];
     const auto identity = twin.image.empty() ? std::nullopt : identity_lease(twin.image, settings);
     twin.name = identity.value_or(twin.name);
     if (std::ranges::count(leases, twin.name, &LeaseRequest::name) == 0) leases.push_back(twin);
   }
+}
+
+// The guest may have another part of the same whole, on other arrays.
+Expected<> add_new_wholes(const Settings& settings, const Proxy& proxy,
+                          std::vector<LeaseRequest>& leases) {
+  const auto parts = std::ssize(leases);
+  add_wholes(settings, leases);
+  if (std::ssize(leases) == parts) return {};
+  return proxy.list().map([&](const std::vector<Holding>& holdings) {
+    const auto is_held = [&](const LeaseRequest& lease) {
+      return std::ranges::count(holdings, lease.name, &Holding::name) != 0;
+    };
+    leases.erase(std::remove_if(leases.begin() + parts, leases.end(), is_held), leases.end());
+  });
 }
 
 // Adds the guest's leases that the driver knows nothing of. Only a resume takes back their offers.
@@ -117,9 +143,41 @@ Expected<> hold(const Proxy& proxy, std::vector<LeaseRequest> leases,
   return proxy.hold(std::move(leases), kWaitForResume);
 }
 
+// A resume would come with the state.
+bool is_plugged_in_again(const GuestStatus& guest, const Settings& settings,
+                         const std::vector<LeaseRequest>& leases, std::string_view path) {
+  if (guest.state != "paused" || guest.is_starting() || guest.is_arriving() || leases.size() != 1)
+    return false;
+  const std::string& name = leases[0].name;
+  const bool is_a_disks =
+      is_automatic(name) && std::filesystem::path(path) == path_of_automatic(name, settings);
+  return !is_a_disks && generation_in(parse_state(guest.lock_state).value_or(State()), name) != 0;
+}
+
+// That is the operator's word that the guest has not run elsewhere, and it goes for all its leases.
+Expected<> take_afresh(const GuestStatus& guest, const Settings& settings, const Proxy& proxy,
+                       std::vector<LeaseRequest> leases) {
+  for (LeaseRequest& lease : leases_of(guest, settings).value_or(std::vector<LeaseRequest>())) {
+    const bool listed = std::ranges::count(leases, lease.name, &LeaseRequest::name) != 0;
+    if (!listed && !only_reads(guest, lease)) leases.push_back(std::move(lease));
+  }
+  const auto hold_all = [&] { return name_image(proxy.hold(leases, kWaitForResume), leases); };
+  const State state = parse_state(guest.lock_state).value_or(State());
+  Expected<> held = add_unasked(guest, settings, proxy, state, leases).and_then(hold_all);
+  if (held || held.error().code != ErrorCode::kOutdated) return held;
+  return proxy.list().and_then([&](const std::vector<Holding>& holdings) {
+    std::vector<std::string> lost;
+    for (const LeaseRequest& lease : leases) {
+      if (std::ranges::count(holdings, lease.name, &Holding::name) == 0) lost.push_back(lease.name);
+    }
+    return proxy.release(lost).and_then(hold_all);
+  });
+}
+
 }  // namespace
 
-Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<State> state) {
+Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<State> state,
+                   std::string_view first_path) {
   const Proxy proxy(pid);
   const Libvirtd libvirtd;
   const std::optional<GuestStatus> guest = libvirtd.status_of(pid);
@@ -133,15 +191,29 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
   const Settings settings = libvirtd.settings();
   const bool running = guest->state == "running";
   const bool may_be_plug = !state && looks_like_a_disks_plug(*guest, leases);
+  if (is_one_too_many(*guest, settings, leases)) {
+    return tl::make_unexpected(
+        Error{ErrorCode::kRefused,
+              "libvirt allows a guest 8 leases, and could not resume this one with more"});
+  }
+  await_daemon(*guest);
+  for (LeaseRequest& lease : leases) {
+    lease.image = search_for_image(*guest, lease.name);
+    lease.image_disks = disks_for(*guest, lease, settings);
+  }
+  if (!state && is_plugged_in_again(*guest, settings, leases, first_path))
+    return take_afresh(*guest, settings, proxy, std::move(leases));
   drop_repeats(*guest, leases);
-  if (running && !may_need_pin) drop_held(*guest, settings, proxy, leases);
-  add_identities(*guest, settings, leases);
+  if (running && !may_need_pin) spare_held(*guest, settings, proxy, leases);
+  add_identities(settings, leases);
   const std::vector<std::string> fresh = new_images(*guest, leases);
   // A guest that is under way is not refused the volumes that it already has.
   const bool checked = guest->is_starting() || (may_be_plug && !may_need_pin);
   Expected<> done = checked ? check_drained(*guest, settings, fresh) : Expected<>();
   if (done && may_be_plug) done = stop_sharing(leases, settings, proxy);
   if (done && (state || !running)) done = add_unasked(*guest, settings, proxy, state, leases);
+  if (done) done = add_new_wholes(settings, proxy, leases);
+  if (done && !running && !may_need_pin) spare_held(*guest, settings, proxy, leases);
   if (done) done = name_image(hold(proxy, leases, state, may_need_pin), leases);
   if (!done) return done;
   if (!state) std::ranges::for_each(fresh, drop_page_cache);

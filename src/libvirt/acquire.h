@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "libvirt/state.h"
@@ -12,6 +13,8 @@ namespace tenure::libvirt {
 
 // Takes the leases that the driver asks for, and those that go with them. The driver's call is the
 // same for a start, a resume, a reboot and a hot-plug, and only a resume or a start has a `state`.
-Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<State> state);
+// `first_path` is that of the first lease.
+Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<State> state,
+                   std::string_view first_path);
 
 }  // namespace tenure::libvirt

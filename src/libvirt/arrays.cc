@@ -46,7 +46,37 @@ DiskSet disks_on(const Storage::Array& array, const Settings& settings) {
   return disks;
 }
 
-}  // namespace
+// Null for a local file. An array with no names is one that this host cannot see.
+std::optional<Arrays> arrays_with(const GuestStatus::Disk& disk, const Settings& settings) {
+  if (disk.path.empty()) return Arrays{{disk.servers.begin(), disk.servers.end()}};
+  Storage storage = storage_of(disk.path, settings.root);
+  if (storage.local) return std::nullopt;
+  return storage.arrays.empty() ? Arrays(1) : std::move(storage.arrays);
+}
+
+// Unset unless each of those arrays has one.
+std::optional<DiskSet> seen_disks(const GuestStatus::Disk& disk, const Settings& settings) {
+  const std::optional<Arrays> arrays = arrays_with(disk, settings);
+  if (!arrays || !settings.tenure) return std::nullopt;
+  DiskSet disks;
+  for (const Storage::Array& array : *arrays) {
+    const DiskSet there = disks_on(array, settings);
+    if (there.none()) return std::nullopt;
+    disks |= there;
+  }
+  return disks;
+}
+
+// Unset if the guest has no <lease>, or one that names no disk.
+std::optional<DiskSet> disks_of_leases(const GuestStatus& guest, const Settings& settings) {
+  DiskSet disks;
+  for (const auto& [lockspace, key, path] : guest.leases) {
+    const auto named = disks_of_lease(lease_name(lockspace, key), path, "", settings);
+    if (!named) return std::nullopt;
+    disks |= *named;
+  }
+  return disks.any() ? std::optional(disks) : std::nullopt;
+}
 
 std::optional<DiskSet> declared_disks(const GuestStatus& guest, const GuestStatus::Disk& disk,
                                       const Settings& settings) {
@@ -54,42 +84,89 @@ std::optional<DiskSet> declared_disks(const GuestStatus& guest, const GuestStatu
     const std::string lease_path = settings.lease_folder + "/" + automatic_key(disk.path);
     return disks_of_lease(automatic_lease(disk.path), lease_path, disk.path, settings);
   }
-  const auto by_path =
-      disk.path.empty() ? std::nullopt : disks_of_lease(disk.path, "", "", settings);
-  DiskSet disks = by_path.value_or(DiskSet());
-  for (const auto& [lockspace, key, path] : guest.leases) {
-    const auto named = disks_of_lease(lease_name(lockspace, key), path, "", settings);
-    if (!named) return by_path;  // It may be the one that is meant for this disk.
-    disks |= *named;
-  }
-  return disks.any() ? std::optional(disks) : std::nullopt;
+  const auto by_image =
+      disk.image().empty() ? std::nullopt : disks_of_lease(disk.image(), "", "", settings);
+  const auto by_leases = disks_of_leases(guest, settings);
+  return by_leases ? *by_leases | by_image.value_or(DiskSet()) : by_image;
 }
 
-DiskSet disks_with(const std::string& image, const Settings& settings) {
-  if (!settings.tenure) return {};
-  if (const auto mapped = settings.tenure->image_disks.find(image, "")) return *mapped;
+std::optional<DiskSet> known_disks(const GuestStatus& guest, const GuestStatus::Disk& disk,
+                                   const Settings& settings) {
+  const std::optional<DiskSet> declared = declared_disks(guest, disk, settings);
+  return declared ? declared : seen_disks(disk, settings);
+}
+
+ImageDisks as_numbers(const std::optional<DiskSet>& disks) {
+  if (!disks) return {};
+  std::vector<uint32_t> numbers;
+  for (uint32_t number = 0; number < disks->size(); ++number) {
+    if (disks->test(number)) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+ImageDisks disks_for_element(const GuestStatus& guest, const LeaseRequest& lease,
+                             const Settings& settings) {
+  DiskSet written;
+  bool all_known = !guest.disks.empty();
+  for (const GuestStatus::Disk& disk : guest.disks) {
+    const std::optional<DiskSet> known = known_disks(guest, disk, settings);
+    written |= known.value_or(DiskSet());
+    all_known = all_known && known;
+  }
+  ImageDisks named = lease.image_disks;
+  if (!named) named = as_numbers(disks_of_lease(lease.name, "", "", settings));
+  if (!named) return all_known ? as_numbers(written) : ImageDisks();
+  // Another that names none has them all.
+  const DiskSet left_out = written & ~disks_of_leases(guest, settings).value_or(written);
+  std::ranges::copy(*as_numbers(left_out), std::back_inserter(*named));
+  return named;
+}
+
+}  // namespace
+
+ImageDisks disks_to_write(const GuestStatus& guest, const GuestStatus::Disk& disk,
+                          const Settings& settings) {
+  return as_numbers(known_disks(guest, disk, settings));
+}
+
+ImageDisks disks_to_read(const std::string& image, const Settings& settings) {
+  if (!settings.tenure) return ImageDisks::none();
+  if (const auto mapped = settings.tenure->image_disks.find(image, "")) return as_numbers(mapped);
   DiskSet disks;
   for (const Storage::Array& array : storage_of(image, settings.root).arrays)
     disks |= disks_on(array, settings);
-  return disks;
+  return as_numbers(disks);
+}
+
+ImageDisks disks_for(const GuestStatus& guest, const LeaseRequest& lease,
+                     const Settings& settings) {
+  if (!is_automatic(lease.name)) return disks_for_element(guest, lease, settings);
+  if (lease.image_disks || lease.image.empty()) return lease.image_disks;
+  return disks_to_write(guest, {.local = true, .path = lease.image}, settings);
 }
 
 Result<> check_drained(const GuestStatus& guest, const GuestStatus::Disk& disk,
                        const Settings& settings) {
-  Arrays arrays{{disk.servers.begin(), disk.servers.end()}};
-  if (disk.local)
-    arrays = disk.path.empty() ? Arrays() : storage_of(disk.path, settings.root).arrays;
-  if (!arrays.empty() && !settings.tenure) return failure("{}", settings.tenure.error());
-  const std::string what = in_quotes(disk.local ? disk.path : disk.target);
+  const std::optional<Arrays> arrays = arrays_with(disk, settings);
+  if (!arrays) return {};
+  if (!settings.tenure) return failure("{}", settings.tenure.error());
+  const std::string what = in_quotes(disk.image().empty() ? disk.target : disk.image());
   const std::optional<DiskSet> declared = declared_disks(guest, disk, settings);
-  for (const Storage::Array& array : arrays) {
+  for (const Storage::Array& array : *arrays) {
     const DiskSet there = disks_on(array, settings);
     if (there.none() && !declared) {
+      if (array.empty()) {
+        return failure(
+            "nothing shows which array has disk {}, so a takeover might not wait for its writes. "
+            "Say which of Tenure's disks is on that array, under [image_disks] in tenure.toml",
+            what);
+      }
       return failure(
           "disk {} is on {}, which has none of the disks in tenure.toml, so no takeover would wait "
           "for its writes. Move it. If one of them is on that array after all, say which under "
           "[image_disks]",
-          what, array.empty() ? "a server" : fmt::to_string(fmt::join(array, " or ")));
+          what, fmt::join(array, " or "));
     }
     if (there.any() && declared && (*declared & there).none()) {
       return failure(
@@ -104,7 +181,11 @@ Result<> check_drained(const GuestStatus& guest, const GuestStatus::Disk& disk,
 
 Result<> check_drained(const GuestStatus& guest, const Settings& settings) {
   for (const GuestStatus::Disk& disk : guest.disks) {
-    if (guest.leases.empty() && !(settings.automatic && disk.local)) continue;
+    // It is checked when the driver asks for its lease, which gives its path away.
+    const bool comes_later = settings.automatic && disk.local && disk.path.empty();
+    const bool waived =
+        guest.leases.empty() && !settings.requires_leases && !(settings.automatic && disk.local);
+    if (comes_later || waived) continue;
     if (Result<> drained = check_drained(guest, disk, settings); !drained) return drained;
   }
   return {};

@@ -1,30 +1,30 @@
 #pragma once
 
-// A takeover drains only the arrays that have Tenure's disks. So a guest may write across a network
-// only to one of those, and its leases must name that disk.
-
-#include <optional>
-#include <vector>
+// A takeover drains only the arrays that have Tenure's disks, and only those that the lease names.
+// So the array of each image that a guest writes must be known: from the operator's word, in the
+// map or the path of a lease, or because this host sees one of Tenure's disks there.
 
 #include "base/result.h"
 #include "libvirt/libvirtd.h"
-#include "protocol/types.h"
+#include "tenure/types.h"
 
 namespace tenure::libvirt {
 
-// The disks that the operator has named for this one: in the map, or in the path of its lease.
-std::optional<DiskSet> declared_disks(const GuestStatus& guest, const GuestStatus::Disk& disk,
-                                      const Settings& settings);
+// For the leases of an image that the guest writes. Unset if its array is not known.
+ImageDisks disks_to_write(const GuestStatus& guest, const GuestStatus::Disk& disk,
+                          const Settings& settings);
+// For those of one that it reads. There may be none.
+ImageDisks disks_to_read(const std::string& image, const Settings& settings);
+// For a lease as libvirt's driver asks for it, with its `image` if that is known. A guest's
+// <lease>s between them name the array of every image that it writes.
+ImageDisks disks_for(const GuestStatus& guest, const LeaseRequest& lease, const Settings& settings);
 
-// The disks that the map has for that path, or else those that this host sees on its arrays.
-DiskSet disks_with(const std::string& image, const Settings& settings);
-
-// Fails if this host sees the image on the array of a disk that was not named. Also if it sees
-// none of the disks there, unless some were named: one array can look like two.
+// Fails if the image's array is not known, or is seen to have a disk that the operator left out.
+// A local file passes.
 Result<> check_drained(const GuestStatus& guest, const GuestStatus::Disk& disk,
                        const Settings& settings);
 
-// The same, for each disk of a guest that has a lease.
+// The same, for each disk, unless the operator lets it go with no lease.
 Result<> check_drained(const GuestStatus& guest, const Settings& settings);
 
 }  // namespace tenure::libvirt

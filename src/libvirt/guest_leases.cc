@@ -13,10 +13,6 @@ namespace {
 
 Error as_refusal(std::string why) { return {ErrorCode::kRefused, std::move(why)}; }
 
-std::string path_of_automatic(const std::string& lease, const Settings& settings) {
-  return settings.lease_folder + lease.substr(kAutomaticLockspace.size());
-}
-
 template <typename Leases>
 bool lists(const Leases& leases, const std::string& name) {
   return std::ranges::count(leases, name, &Leases::value_type::name) != 0;
@@ -32,6 +28,7 @@ void add_unknown_volumes(const GuestStatus& guest, const State& state, const Set
         .image_disks = image_disks_at(path_of_automatic(name, settings)).value_or(std::nullopt),
         .shared = generation == kShared,
         .image = search_for_image(guest, name)};
+    lease.image_disks = disks_for(guest, lease, settings);
     leases.push_back(lease);
     const auto identity =
         lease.image.empty() ? std::nullopt : identity_lease(lease.image, settings);
@@ -40,28 +37,15 @@ void add_unknown_volumes(const GuestStatus& guest, const State& state, const Set
   }
 }
 
-ImageDisks as_numbers(const std::optional<DiskSet>& disks) {
-  if (!disks) return {};
-  std::vector<uint32_t> numbers;
-  for (uint32_t number = 0; number < disks->size(); ++number) {
-    if (disks->test(number)) numbers.push_back(number);
-  }
-  return numbers;
-}
-
-// Each has the image disks of the guest's other leases, so that it waits for no other array.
 void add_identities(const GuestStatus& guest, const Settings& settings,
                     std::vector<LeaseRequest>& leases) {
   for (const GuestStatus::Disk& disk : guest.disks) {
-    const auto name = disk.path.empty() ? std::nullopt : identity_lease(disk.path, settings);
+    const auto name = disk.image().empty() ? std::nullopt : identity_lease(disk.image(), settings);
     if (!name || lists(leases, *name)) continue;
-    const auto by_path = std::ranges::find(leases, disk.path, &LeaseRequest::image);
     leases.push_back({.name = *name,
-                      .image_disks = by_path != leases.end()
-                                         ? by_path->image_disks
-                                         : as_numbers(declared_disks(guest, disk, settings)),
+                      .image_disks = disks_to_write(guest, disk, settings),
                       .shared = disk.shared,
-                      .image = disk.path});
+                      .image = disk.image()});
   }
 }
 
@@ -85,13 +69,18 @@ Expected<> hold_offers_first(std::vector<LeaseRequest> leases, const Proxy& prox
 
 }  // namespace
 
+std::string path_of_automatic(const std::string& lease, const Settings& settings) {
+  return settings.lease_folder + lease.substr(lease.find('/'));
+}
+
 Result<std::vector<LeaseRequest>> leases_of(const GuestStatus& guest, const Settings& settings) {
   std::vector<LeaseRequest> leases;
   const auto add = [&](std::string_view lockspace, std::string_view key, std::string_view path,
                        const GuestStatus::Disk& disk = {}) {
     return to_request(lockspace, key, path).map([&](LeaseRequest request) {
       request.shared = disk.shared;
-      request.image = disk.path;
+      request.image = disk.path.empty() ? image_of(guest, request.name) : disk.path;
+      request.image_disks = disks_for(guest, request, settings);
       if (!lists(leases, request.name)) leases.push_back(std::move(request));
     });
   };
@@ -113,19 +102,32 @@ Result<std::vector<LeaseRequest>> leases_of(const GuestStatus& guest, const Sett
   }
   add_identities(guest, settings, leases);
   add_shares(guest, settings, leases);
+  add_wholes(settings, leases);
   return leases;
+}
+
+void add_wholes(const Settings& settings, std::vector<LeaseRequest>& leases) {
+  for (size_t i = 0, parts = leases.size(); i < parts; ++i) {
+    if (!is_identity(leases[i].name)) continue;
+    LeaseRequest whole{
+        .image_disks = leases[i].image_disks, .shared = true, .image = leases[i].image};
+    for (const std::string& name : leases_of_wholes(whole.image, settings)) {
+      whole.name = name;
+      if (!lists(leases, name)) leases.push_back(whole);
+    }
+  }
 }
 
 LeaseRequest to_read(std::string name, std::string image, const Settings& settings) {
   return {.name = std::move(name),
-          .image_disks = as_numbers(disks_with(image, settings)),
+          .image_disks = disks_to_read(image, settings),
           .shared = true,
           .image = std::move(image)};
 }
 
 bool only_reads(const GuestStatus& guest, const LeaseRequest& lease) {
   return std::ranges::count(guest.read_only, lease.image) != 0 &&
-         std::ranges::count(guest.disks, lease.image, &GuestStatus::Disk::path) == 0;
+         std::ranges::count(guest.disks, lease.image, &GuestStatus::Disk::image) == 0;
 }
 
 void keep_exclusive(const std::vector<Holding>& holdings, const State& state, LeaseRequest& lease) {

@@ -20,8 +20,13 @@ inline constexpr std::chrono::seconds kWaitForStart{6};
 // How libvirt's driver starts a refusal. Those that it does not report itself start so too.
 inline constexpr std::string_view kDriversRefusal = "Failed to acquire lock: ";
 
+// The file that the driver gives for an automatic lease.
+std::string path_of_automatic(const std::string& lease, const Settings& settings);
+
 // Each is listed once. It lacks the automatic leases of the volumes that have no known path.
 Result<std::vector<LeaseRequest>> leases_of(const GuestStatus& guest, const Settings& settings);
+// For each identity lease among those, the shares of what its image is a part of.
+void add_wholes(const Settings& settings, std::vector<LeaseRequest>& leases);
 // A share for an image that the guest only reads. It waits for a failed writer only on an array
 // that is known to have the image, or an ISO could hold up a failover while any array is down.
 LeaseRequest to_read(std::string name, std::string image, const Settings& settings);

@@ -7,72 +7,117 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// In the other kinds of pool, a volume's name does not give its path.
-std::string volume_path(const pugi::xml_node& source, const fs::path& pools) {
+// A key that is only blanks must stay as it is, to be refused.
+constexpr unsigned kKeepBlanks = pugi::parse_default | pugi::parse_ws_pcdata_single;
+
+std::string text_at(const pugi::xml_node& top, const char* query) {
+  return pugi::xpath_query(query).evaluate_string(top);
+}
+
+std::vector<std::string> attributes_at(const pugi::xml_node& top, const char* query) {
+  std::vector<std::string> values;
+  for (const auto& found : top.select_nodes(query)) values.emplace_back(found.attribute().value());
+  return values;
+}
+
+// A server can have many names and addresses, so they count only if the image has no name.
+std::string network_address(const pugi::xml_node& source) {
+  const std::string protocol = source.attribute("protocol").value();
+  std::string name = source.attribute("name").value();
+  if (protocol == "iscsi" && name.find('/') == std::string::npos) name += "/0";
+  if (name.empty()) {
+    const std::string port = text_at(source, "host/@port");
+    name = text_at(source, "host/@name | host/@socket") + ":" + (port.empty() ? "10809" : port);
+  }
+  return protocol + "://" + fs::path(name).lexically_normal().native();
+}
+
+GuestStatus::Disk volume_at(const pugi::xml_node& source, const fs::path& pools) {
   pugi::xml_document document;
   document.load_file((pools / source.attribute("pool").value()).concat(".xml").c_str());
-  const pugi::xml_node folder =
-      document
-          .select_node(
-              "//pool[@type='dir' or @type='fs' or @type='netfs' or @type='logical']/target/path")
-          .node();
-  if (!folder) return "";
-  return std::string(folder.child_value()) + "/" + source.attribute("volume").value();
+  const pugi::xml_node pool = document.select_node("//pool").node();
+  const std::string_view kind = pool.attribute("type").value();
+  const std::string volume = source.attribute("volume").value();
+  GuestStatus::Disk disk{.local = true,
+                         .servers = attributes_at(pool, "source/host/@name | source/device/@path")};
+  // In the other kinds of pool, a volume's name does not give its path.
+  if (kind == "dir" || kind == "fs" || kind == "netfs" || kind == "logical")
+    disk.path = text_at(pool, "target/path") + "/" + volume;
+  // libvirt turns these into network disks. Their names are as in "unit:0:0:1".
+  if (kind == "iscsi-direct" || text_at(source, "@mode") == "direct") {
+    disk.local = false;
+    disk.address = "iscsi://" + text_at(pool, "source/device/@path") + "/" +
+                   volume.substr(volume.rfind(':') + 1);
+  }
+  return disk;
 }
 
-std::string path_of(const pugi::xml_node& source, const fs::path& pools) {
-  if (source.attribute("pool")) return volume_path(source, pools);
-  return source.select_node("@file | @dev | @dir").attribute().value();
+// Only where it lies.
+GuestStatus::Disk disk_at(const pugi::xml_node& source, const fs::path& pools) {
+  if (source.attribute("pool")) return volume_at(source, pools);
+  if (source.attribute("protocol")) {
+    return {.address = network_address(source),
+            .servers = attributes_at(source, "host/@name | host/@socket")};
+  }
+  const std::string type = text_at(source, "../@type");
+  return {.local = type != "nvme" && type != "vhostuser",
+          .path = text_at(source, "@file | @dev | @dir")};
 }
 
-// A transient disk's writes go to an overlay of this QEMU's own.
+// QEMU opens a transient disk for writing until libvirt has made its overlay, which is that QEMU's
+// own. With shareBacking, the overlay comes first.
+constexpr const char* kWritable =
+    "disk[not(readonly or transient/@shareBacking = 'yes')]"
+    "/source[not(../transient and contains(@file, '.TRANSIENT-'))]";
+constexpr const char* kReadOnly =
+    "disk[readonly or transient/@shareBacking = 'yes']/source[not(contains(@file, '.TRANSIENT-'))]"
+    " | disk/backingStore//source";
+constexpr const char* kCached =
+    "disk[not(driver/@cache = 'none' or driver/@cache = 'directsync')]//source[not(@protocol)]";
+
 std::vector<GuestStatus::Disk> writable_among(const pugi::xml_node& devices,
                                               const fs::path& pools) {
   std::vector<GuestStatus::Disk> disks;
-  for (const auto& found : devices.select_nodes("disk[source and not(readonly or transient)]")) {
-    const pugi::xml_node disk = found.node();
-    const pugi::xml_node source = disk.child("source");
-    const std::string_view type = disk.attribute("type").value();
-    const bool local = type == "file" || type == "block" || type == "dir" || type == "volume";
-    std::string path = local ? path_of(source, pools) : "";
-    const bool empty_drive = local && path.empty() && !source.attribute("pool");
+  for (const auto& found : devices.select_nodes(kWritable)) {
+    const pugi::xml_node element = found.node().parent();
+    GuestStatus::Disk disk = disk_at(found.node(), pools);
+    const bool empty_drive = disk.local && disk.path.empty() && !found.node().attribute("pool");
     if (empty_drive) continue;
-    disks.push_back({.target = disk.child("target").attribute("dev").value(),
-                     .local = local,
-                     .path = std::move(path),
-                     .shared = !disk.child("shareable").empty(),
-                     .raw = !disk.select_node("driver[@type='raw']").node().empty(),
-                     .cache = disk.child("driver").attribute("cache").value()});
-    for (const auto& server : source.select_nodes("host/@name | host/@socket"))
-      disks.back().servers.emplace_back(server.attribute().value());
+    if (disk.address.starts_with("iscsi://"))
+      disk.servers.push_back(fs::path(disk.address).parent_path().filename());
+    disk.target = text_at(element, "target/@dev");
+    disk.shared = !element.child("shareable").empty();
+    disk.raw = text_at(element, "driver/@type") == "raw";
+    disk.cache = text_at(element, "driver/@cache");
+    disks.push_back(std::move(disk));
   }
   return disks;
 }
 
-std::vector<std::string> paths_at(const pugi::xml_node& top, const char* sources,
-                                  const fs::path& pools) {
-  std::vector<std::string> paths;
-  for (const auto& source : top.select_nodes(sources)) {
-    if (std::string path = path_of(source.node(), pools); !path.empty())
-      paths.push_back(std::move(path));
+std::vector<GuestStatus::Lease> leases_among(const pugi::xml_node& devices) {
+  std::vector<GuestStatus::Lease> leases;
+  for (const pugi::xml_node lease : devices.children("lease")) {
+    leases.push_back({lease.child_value("lockspace"), lease.child_value("key"),
+                      lease.child("target").attribute("path").value()});
   }
-  return paths;
+  return leases;
 }
 
-// A transient disk's source is its image at first, and then the overlay that libvirt has made.
-constexpr const char* kReadOnly =
-    "disk[readonly or transient]/source[not(contains(@file, '.TRANSIENT-'))] | "
-    "disk/backingStore//source";
-constexpr const char* kCached =
-    "disk[not(driver/@cache = 'none' or driver/@cache = 'directsync')]//source";
+std::vector<std::string> images_at(const pugi::xml_node& top, const char* sources,
+                                   const fs::path& pools) {
+  std::vector<std::string> images;
+  for (const auto& source : top.select_nodes(sources)) {
+    if (std::string image = disk_at(source.node(), pools).image(); !image.empty())
+      images.push_back(std::move(image));
+  }
+  return images;
+}
 
 }  // namespace
 
 std::optional<GuestStatus> read_guest_status(const fs::path& file, const fs::path& pools) {
   pugi::xml_document document;
-  // A key that is only blanks must stay as it is, to be refused.
-  if (!document.load_file(file.c_str(), pugi::parse_default | pugi::parse_ws_pcdata_single))
-    return std::nullopt;
+  if (!document.load_file(file.c_str(), kKeepBlanks)) return std::nullopt;
   const pugi::xml_node status = document.child("domstatus");
   const pugi::xml_node domain = status.child("domain");
   GuestStatus guest{.name = domain.child_value("name"),
@@ -81,16 +126,21 @@ std::optional<GuestStatus> read_guest_status(const fs::path& file, const fs::pat
                     .state = status.attribute("state").value(),
                     .reason = status.attribute("reason").value(),
                     .job = status.child("job").attribute("async").value(),
+                    .job_flags = status.child("job").attribute("flags").as_uint(),
                     .lock_state = status.child_value("lockstate"),
+                    .leases = leases_among(domain.child("devices")),
                     .disks = writable_among(domain.child("devices"), pools)};
-  for (const pugi::xml_node lease : domain.child("devices").children("lease")) {
-    guest.leases.push_back({lease.child_value("lockspace"), lease.child_value("key"),
-                            lease.child("target").attribute("path").value()});
-  }
-  guest.read_only = paths_at(domain.child("devices"), kReadOnly, pools);
-  guest.cached = paths_at(domain.child("devices"), kCached, pools);
-  guest.images = paths_at(status, ".//disk//source | blockjobs//source", pools);
+  guest.read_only = images_at(domain.child("devices"), kReadOnly, pools);
+  guest.cached = images_at(domain.child("devices"), kCached, pools);
+  guest.images = images_at(status, ".//disk//source | blockjobs//source", pools);
   return guest;
+}
+
+GuestStatus read_definition(const fs::path& file, const fs::path& pools) {
+  pugi::xml_document document;
+  document.load_file(file.c_str(), kKeepBlanks);
+  const pugi::xml_node devices = document.child("domain").child("devices");
+  return {.leases = leases_among(devices), .disks = writable_among(devices, pools)};
 }
 
 std::vector<GuestStatus::Disk> writable_disks(const std::string& definition,

@@ -20,12 +20,14 @@ struct GuestStatus {
     std::string target;  // As in "vda".
     // libvirt's driver sees only local disks: files, block devices and volumes of pools.
     bool local = false;
-    std::string path;  // Empty if it is not local, or only libvirtd knows where its volume is.
+    std::string path;     // Empty if it is not local, or only libvirtd knows where its volume is.
+    std::string address;  // Of a network disk, as in "rbd://pool/image". It is its identity.
     bool shared = false;
     bool raw = false;                  // QEMU writes nothing to it before the CPUs run.
     std::string cache;                 // Its cache mode. Empty for libvirt's default.
-    std::vector<std::string> servers;  // Of a network disk.
+    std::vector<std::string> servers;  // Of a network disk, or of its pool.
 
+    const std::string& image() const { return local ? path : address; }
     bool is_direct() const { return cache == "none" || cache == "directsync"; }
   };
 
@@ -35,15 +37,18 @@ struct GuestStatus {
   std::string state;       // running, paused, ...
   std::string reason;      // For that state: user, migration, ...
   std::string job;         // start, migration in, migration out, save, ...
+  unsigned job_flags = 0;  // Those of the call that began it.
   std::string lock_state;  // What its next resume will present. It may be an earlier QEMU's.
   std::vector<Lease> leases;
   std::vector<Disk> disks;             // Those that it can write.
-  std::vector<std::string> read_only;  // The paths of its other disks, and of all backing files.
+  std::vector<std::string> read_only;  // Its other disks' images, and all backing files.
   std::vector<std::string> cached;     // The paths that it reads through this host's page cache.
-  std::vector<std::string> images;  // Every local path, with backing files and block jobs' targets.
+  std::vector<std::string> images;     // Every one, with backing files and block jobs' targets.
 
   bool is_starting() const { return job == "start"; }
   bool is_arriving() const { return job == "migration in"; }
+  // With --copy-storage-all or -inc, QEMU writes the images while the source still runs.
+  bool arrives_with_storage() const { return is_arriving() && (job_flags & 0xc0) != 0; }
   bool is_leaving() const { return job == "migration out"; }
 };
 
@@ -51,6 +56,9 @@ struct GuestStatus {
 // files.
 std::optional<GuestStatus> read_guest_status(const std::filesystem::path& file,
                                              const std::filesystem::path& pools);
+
+// Only its leases and disks. It has none if the file cannot be read.
+GuestStatus read_definition(const std::filesystem::path& file, const std::filesystem::path& pools);
 
 std::vector<GuestStatus::Disk> writable_disks(const std::string& definition,
                                               const std::filesystem::path& pools);

@@ -22,6 +22,7 @@
 #include "libvirt/images.h"
 #include "libvirt/saved_guests.h"
 #include "libvirt/state.h"
+#include "libvirt/storage.h"
 #include "platform/clock.h"
 #include "platform/io_rings.h"
 #include "tenure/client.h"
@@ -57,31 +58,44 @@ Result<> follow_migration(const Libvirtd& libvirtd, const std::string& name, pid
     const std::optional<GuestStatus> guest = libvirtd.status(name);
     if (!guest || guest->state != "paused" || guest->pid != pid || kill(pid, 0) != 0) return {};
     if (!has_arrived(*guest)) continue;
-    return take_leases(*guest, libvirtd.settings(), Proxy(pid), Proxy::kLongestWait)
-        .map_error(sentence_for);
+    const Expected<> taken =
+        take_leases(*guest, libvirtd.settings(), Proxy(pid), Proxy::kLongestWait);
+    if (taken || taken.error().code != ErrorCode::kDisconnected)
+      return taken.map_error(sentence_for);
   }
 }
 
-Expected<std::vector<Status::Lease>> look_up(const std::vector<std::string>& names) {
+// Unset if all the image disks of those leases answer.
+std::optional<uint32_t> lost_image_disk(const Status& status) {
+  for (const Status::Lease& lease : status.leases) {
+    for (const uint32_t disk : lease.image_disks) {
+      if (disk < status.disks.size() && status.disks[disk].state == "unreachable") return disk;
+    }
+  }
+  return std::nullopt;
+}
+
+Expected<Status> look_up(const std::vector<std::string>& names) {
   const Time deadline = host_now() + kPatienceWithDisks;
   const Canceller impatience([deadline] { return host_now() > deadline; });
   for (;; std::this_thread::sleep_for(100ms)) {
-    auto leases = Client::connect().and_then(
-        [&](Client client) { return client.who_holds(names, &impatience); });
-    if (leases || host_now() > deadline) return leases;
+    auto status = Client::connect().and_then(
+        [&](Client client) { return client.status(names, &impatience); });
+    if (status && !status->problem.empty())
+      status = tl::make_unexpected(Error{ErrorCode::kUnavailable, status->problem});
+    if (status || host_now() > deadline) return status;
   }
 }
 
-// A guest that got its leases while it was paused has made no offer, and sends no state.
+// A guest that got a lease while it was paused has made no offer of it, and the state lacks it.
 std::vector<std::string> exclusive_leases(const GuestStatus& guest, const Settings& settings,
                                           const State& state) {
   std::vector<std::string> names;
   for (const auto& [name, generation] : state) {
     if (generation != kShared) names.push_back(name);
   }
-  if (!state.empty()) return names;
   for (const auto& lease : leases_of(guest, settings).value_or(std::vector<LeaseRequest>())) {
-    if (!lease.shared) names.push_back(lease.name);
+    if (!lease.shared && generation_in(state, lease.name) == 0) names.push_back(lease.name);
   }
   return names;
 }
@@ -91,20 +105,28 @@ Result<> check_offers_can_follow(const GuestStatus& guest, const Settings& setti
   const State state = parse_state(guest.lock_state).value_or(State());
   const std::vector<std::string> names = exclusive_leases(guest, settings, state);
   if (names.empty()) return {};
-  const auto leases = look_up(names);
-  if (!leases)
+  const auto status = look_up(names);
+  if (!status)
     return failure("this host has not been able to read the leases for {} s",
                    kPatienceWithDisks / 1s);
   // libvirt sends a paused guest with the generations of its pause, even if a hook has presented
   // them since. Such a guest would arrive with no lease.
-  for (const Status::Lease& lease : *leases) {
+  for (const Status::Lease& lease : status->leases) {
     if (!lease.holder || lease.holder->generation <= generation_in(state, lease.name)) continue;
+    // A new definition may add a lease, which is then taken at the switch, if it can be.
+    const auto is_with_it = [&](const Status::Lease& sent) {
+      return generation_in(state, sent.name) != 0 && sent.holder &&
+             sent.holder->host_id == lease.holder->host_id;
+    };
+    if (!state.empty() && std::ranges::none_of(status->leases, is_with_it)) continue;
     return failure(
         "lease {} has been taken since the guest was paused, so it could not follow. Resume the "
         "guest "
         "before it migrates again.",
         in_quotes(lease.name));
   }
+  if (const auto disk = lost_image_disk(*status))
+    return failure("this host cannot reach disk {}, which must drain at the switch", *disk);
   return {};
 }
 
@@ -136,6 +158,18 @@ void on_reconnect(const std::string& name) {
   });
 }
 
+// No descriptor shows that QEMU has closed one, but the status then lacks it.
+void release_network_disks(const GuestStatus& before, const GuestStatus& now,
+                           const Settings& settings) {
+  const auto kept = leases_of(now, settings).value_or(std::vector<LeaseRequest>());
+  for (const std::string& image : before.images) {
+    if (!is_address(image) || std::ranges::count(now.images, image) != 0) continue;
+    const std::string name = identity_lease(image, settings).value_or("");
+    if (std::ranges::count(kept, name, &LeaseRequest::name) == 0)
+      (void)Proxy(now.pid).release({name});
+  }
+}
+
 // The library calls for this, since libvirt has no hook for a hot-plug. One that fails adds
 // nothing.
 void on_plug(const std::string& name) {
@@ -150,7 +184,9 @@ void on_plug(const std::string& name) {
       std::this_thread::sleep_for(50ms);
       const std::optional<GuestStatus> guest = libvirtd.status(name);
       if (!guest || guest->pid != before->pid || kill(guest->pid, 0) != 0) break;
-      if (std::ranges::none_of(guest->images, is_new)) continue;
+      if (guest->images == before->images) continue;
+      release_network_disks(*before, *guest, libvirtd.settings());
+      if (std::ranges::none_of(guest->images, is_new)) break;
       Result<> taken = protect(libvirtd, name);
       for (const std::string& image : guest->cached) {
         if (is_new(image)) drop_page_cache(image);

@@ -1,9 +1,13 @@
 #include "libvirt/images.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <set>
+#include <thread>
 
+#include "base/time.h"
 #include "libvirt/resource.h"
 #include "libvirt/storage.h"
 #include "platform/file_descriptor.h"
@@ -27,6 +31,23 @@ std::vector<fs::path> names_in_dev() {
   return names;
 }
 
+bool has_cached_pages(int device) {
+  constexpr off_t kStep = off_t{1} << 30;
+  const off_t page = getpagesize();
+  const off_t size = lseek(device, 0, SEEK_END);
+  std::vector<unsigned char> pages;
+  for (off_t at = 0; at < size; at += kStep) {
+    const off_t length = std::min(kStep, size - at);
+    void* const view = mmap(nullptr, length, PROT_NONE, MAP_SHARED, device, at);
+    if (view == MAP_FAILED) return true;
+    pages.assign((length + page - 1) / page, 1);
+    mincore(view, length, pages.data());
+    munmap(view, length);
+    if (std::ranges::any_of(pages, [](unsigned char bits) { return (bits & 1) != 0; })) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<std::string> identity_lease(const std::string& path, const Settings& settings) {
@@ -40,11 +61,18 @@ std::optional<std::string> identity_lease(const std::string& path, const Setting
   return std::string(kIdentities) + automatic_key(identity.empty() ? path : identity);
 }
 
+std::vector<std::string> leases_of_wholes(const std::string& path, const Settings& settings) {
+  std::vector<std::string> names;
+  for (const std::string& whole : storage_of(path, settings.root).wholes)
+    names.push_back(std::string(kIdentities) + automatic_key(whole));
+  return names;
+}
+
 bool is_identity(std::string_view lease) { return lease.starts_with(kIdentities); }
 
 std::vector<std::string> leases_of_image(const std::string& path, const Settings& settings) {
   std::vector<std::string> names;
-  if (settings.automatic) names.push_back(automatic_lease(path));
+  if (settings.automatic && !is_address(path)) names.push_back(automatic_lease(path));
   if (const auto identity = identity_lease(path, settings)) names.push_back(*identity);
   return names;
 }
@@ -76,6 +104,19 @@ std::string search_for_image(const GuestStatus& guest, const std::string& lease)
 void drop_page_cache(const std::string& path) {
   const FileDescriptor image(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   if (image) posix_fadvise(image.get(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
+// udev may be reading it just now.
+bool keeps_pages(const std::string& path) {
+  constexpr int kTries = 5;
+  std::error_code missing;
+  if (!fs::is_block_file(path, missing)) return false;
+  const FileDescriptor device(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  for (int tries = 0; device && tries < kTries; ++tries, std::this_thread::sleep_for(200ms)) {
+    drop_page_cache(path);
+    if (!has_cached_pages(device.get())) return false;
+  }
+  return static_cast<bool>(device);
 }
 
 }  // namespace tenure::libvirt

@@ -14,8 +14,11 @@ namespace tenure::libvirt {
 // The lease that every path to this image leads to. Unset for a local file. Storage that shows no
 // identity is known by its path, which only automatic leases take to be the same on every host.
 std::optional<std::string> identity_lease(const std::string& path, const Settings& settings);
+// The identity leases of what the image is a part of. Its user shares them, which keeps out a
+// writer of the whole, and no user of another part.
+std::vector<std::string> leases_of_wholes(const std::string& path, const Settings& settings);
 bool is_identity(std::string_view lease);
-// That, and its automatic lease if those are on. A writer needs them all, so any one keeps it out.
+// Its identity lease, after its automatic one. A writer needs them all, so any one keeps it out.
 std::vector<std::string> leases_of_image(const std::string& path, const Settings& settings);
 
 // The path that an automatic lease stands for. Empty if the status lacks it, as during a hot-plug.
@@ -26,5 +29,7 @@ std::string search_for_image(const GuestStatus& guest, const std::string& lease)
 // Forgets what this host has read of an image, which another host may since have written. Call it
 // after the grant. QEMU does the same at the end of a migration, but not at a start.
 void drop_page_cache(const std::string& path);
+// Whether that leaves pages of a block device, as it does with those that a program has mapped.
+bool keeps_pages(const std::string& path);
 
 }  // namespace tenure::libvirt

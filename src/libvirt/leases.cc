@@ -24,9 +24,11 @@
 
 #include "libvirt/acquire.h"
 #include "libvirt/failure.h"
+#include "libvirt/patience.h"
 #include "libvirt/plugs.h"
 #include "libvirt/resource.h"
 #include "libvirt/state.h"
+#include "libvirt/storage.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -44,6 +46,16 @@ thread_local Earlier earlier;
 pid_t subject(int sock, int pid) { return sock >= 0 ? getpid() : pid; }
 
 int finish(const Expected<>& outcome) { return outcome ? 0 : fail(outcome.error()); }
+
+// With no offer, a guest that is on its way has nowhere to run.
+auto patient_if_leaving(pid_t pid, const auto& call) {
+  auto outcome = call();
+  if (outcome || outcome.error().code != ErrorCode::kDisconnected) return outcome;
+  const std::optional<GuestStatus> guest = Libvirtd().status_of(pid);
+  if (!guest || !guest->is_leaving()) return outcome;
+  await_daemon(*guest);
+  return call();
+}
 
 // The driver skips the acquire, and lets the guest run, unless this succeeds. So it never asks the
 // daemon, and fails only if there is no process that could run.
@@ -99,7 +111,9 @@ int sanlock_acquire(int sock, int pid, uint32_t flags, int res_count, sanlk_reso
   if (!all_there(res_count, res_args)) return refuse("a resource is missing");
   auto leases = to_requests(std::span(res_args, res_count));
   if (!leases) return refuse(leases.error());
-  return finish(acquire(subject(sock, pid), std::move(*leases), parsed));
+  const bool has_path = res_count > 0 && res_args[0]->num_disks == 1;
+  const std::string_view path = has_path ? text_of(res_args[0]->disks[0].path) : "";
+  return finish(acquire(subject(sock, pid), std::move(*leases), parsed, path));
 }
 
 int sanlock_release(int sock, int pid, uint32_t flags, int res_count, sanlk_resource* res_args[]) {
@@ -109,7 +123,7 @@ int sanlock_release(int sock, int pid, uint32_t flags, int res_count, sanlk_reso
   if (flags == SANLK_REL_ALL) return finish(release_all(proxy));
   if (flags != 0) return unsupported("sanlock_release with flags other than SANLK_REL_ALL");
   // In a pause the count is inquire's, and need not fit the resources.
-  if (pausing) return finish(proxy.offer_all());
+  if (pausing) return finish(patient_if_leaving(pid, [&] { return proxy.offer_all(); }));
 
   if (!all_there(res_count, res_args)) return refuse("a resource is missing");
   std::vector<std::string> names;
@@ -117,9 +131,10 @@ int sanlock_release(int sock, int pid, uint32_t flags, int res_count, sanlk_reso
   for (const sanlk_resource* resource : std::span(res_args, res_count))
     names.push_back(lease_name(*resource));
   const Libvirtd libvirtd;
-  if (const std::optional<GuestStatus> guest = libvirtd.status_of(pid))
-    return finish(release_unused(*guest, libvirtd.settings(), names, proxy));
-  return names.empty() ? 0 : finish(proxy.release(names));
+  const std::optional<GuestStatus> guest = libvirtd.status_of(pid);
+  if (!guest) return names.empty() ? 0 : finish(proxy.release(names));
+  if (std::ranges::any_of(guest->images, is_address)) follow_plug(libvirtd, *guest);
+  return finish(release_unused(*guest, libvirtd.settings(), names, proxy));
 }
 
 // Offered leases are listed too: libvirt pauses twice, and keeps only the second state.
@@ -133,7 +148,7 @@ int sanlock_inquire(int sock, int pid, uint32_t flags, int* res_count, char** re
   }
   if (flags != 0) return unsupported("sanlock_inquire with flags");
 
-  auto holdings = Proxy(pid).list();
+  auto holdings = patient_if_leaving(pid, [pid] { return Proxy(pid).list(); });
   if (!holdings) return fail(holdings.error());
   State state;
   for (Holding& holding : *holdings)

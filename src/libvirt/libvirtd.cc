@@ -1,5 +1,6 @@
 #include "libvirt/libvirtd.h"
 
+#include <array>
 #include <charconv>
 #include <cstdlib>
 #include <map>
@@ -23,6 +24,26 @@ std::map<std::string, std::string> read_settings(const fs::path& file) {
     settings.emplace(found[1], found.str(2) + found.str(3) + found.str(4));
   }
   return settings;
+}
+
+// libvirt names a guest's PID file as it would write the name in XML.
+constexpr std::array<std::pair<std::string_view, std::string_view>, 5> kEntities{
+    {{"&", "&amp;"}, {"'", "&apos;"}, {"\"", "&quot;"}, {"<", "&lt;"}, {">", "&gt;"}}};
+
+void replace_all(std::string& text, std::string_view from, std::string_view to) {
+  for (size_t at = text.find(from); at != std::string::npos; at = text.find(from, at + to.size()))
+    text.replace(at, from.size(), to);
+}
+
+std::string escaped(std::string name) {
+  for (const auto& [letter, entity] : kEntities) replace_all(name, letter, entity);
+  return name;
+}
+
+std::string unescaped(std::string name) {
+  for (size_t i = kEntities.size(); i-- > 0;)
+    replace_all(name, kEntities[i].second, kEntities[i].first);
+  return name;
 }
 
 }  // namespace
@@ -67,6 +88,18 @@ bool Libvirtd::has_hook() const {
   return fs::exists(hook(), unreadable);
 }
 
+bool Libvirtd::has_plain_qemu_img() const {
+  for (const char* const file : {"libvirtd.pid", "virtqemud.pid"}) {
+    const std::string pid = first_line(root_ / "run" / file);
+    std::ifstream variables(fs::path("/proc") / pid / "environ");
+    for (std::string variable; std::getline(variables, variable, '\0');) {
+      const std::string first = variable.substr(0, variable.find(':'));
+      if (first.starts_with("PATH=") && !first.ends_with("/tenure/libvirt")) return true;
+    }
+  }
+  return false;
+}
+
 std::vector<Libvirtd::Qemu> Libvirtd::pid_files() const {
   std::vector<Qemu> found;
   for (const fs::path& file : entries_of(run_ / "qemu")) {
@@ -74,7 +107,7 @@ std::vector<Libvirtd::Qemu> Libvirtd::pid_files() const {
     const std::string number = first_line(file);
     pid_t pid = 0;
     std::from_chars(number.data(), number.data() + number.size(), pid);
-    if (pid > 0) found.push_back({file.stem(), pid});
+    if (pid > 0) found.push_back({unescaped(file.stem()), pid});
   }
   return found;
 }
@@ -101,8 +134,16 @@ std::optional<GuestStatus> Libvirtd::status_of(pid_t pid) const {
   return guest && guest->pid == pid ? guest : std::nullopt;
 }
 
+std::vector<GuestStatus> Libvirtd::definitions() const {
+  std::vector<GuestStatus> guests;
+  for (const fs::path& file : entries_of(etc_ / "qemu")) {
+    if (file.extension() == ".xml") guests.push_back(read_definition(file, pools()));
+  }
+  return guests;
+}
+
 fs::path Libvirtd::pid_file(const std::string& guest) const {
-  return run_ / "qemu" / (guest + ".pid");
+  return run_ / "qemu" / (escaped(guest) + ".pid");
 }
 
 fs::path Libvirtd::status_file(const std::string& guest) const {

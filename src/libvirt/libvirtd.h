@@ -39,6 +39,8 @@ class Libvirtd {
   Settings settings() const;
   bool is_installed() const;
   bool has_hook() const;
+  // Whether it runs, and would find a qemu-img that takes no lease. Only root can tell.
+  bool has_plain_qemu_img() const;
 
   // Those that run, by name. Any user can list them.
   std::vector<Qemu> qemus() const;
@@ -49,6 +51,8 @@ class Libvirtd {
   // Only root can read it.
   std::optional<GuestStatus> status(const std::string& guest) const;
   std::optional<GuestStatus> status_of(pid_t pid) const;
+  // Of the guests that it remembers, whether they run or not.
+  std::vector<GuestStatus> definitions() const;
 
   std::filesystem::path pools() const { return run_ / "storage"; }
   std::filesystem::path hook() const { return etc_ / "hooks/qemu.d/tenure"; }

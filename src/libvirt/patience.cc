@@ -1,5 +1,7 @@
 #include "libvirt/patience.h"
 
+#include <thread>
+
 #include "base/time.h"
 #include "libvirt/guest_leases.h"
 #include "tenure/client.h"
@@ -33,6 +35,15 @@ Expected<> patiently(const std::function<Expected<>()>& hold) {
         held.error().code == ErrorCode::kOutdated || Clock::now() > deadline ||
         !is_on_its_way_out(held.error().lease))
       return held;
+  }
+}
+
+void await_daemon(const GuestStatus& guest) {
+  if (guest.state != "running" && !guest.is_arriving() && !guest.is_leaving()) return;
+  for (const auto deadline = Clock::now() + kPatience; Clock::now() < deadline;) {
+    const auto listed = Proxy(guest.pid).list();
+    if (listed || listed.error().code != ErrorCode::kDisconnected) return;
+    std::this_thread::sleep_for(100ms);
   }
 }
 

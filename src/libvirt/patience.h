@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "libvirt/guest_xml.h"
 #include "tenure/types.h"
 
 namespace tenure::libvirt {
@@ -9,5 +10,9 @@ namespace tenure::libvirt {
 // Repeats `hold` for up to 30 s, while it fails for a lease whose holder has ended. So a guest that
 // runs elsewhere is refused soon, and one that has just ended is waited for.
 Expected<> patiently(const std::function<Expected<>()>& hold);
+
+// libvirt asks only once, and kills a guest that is refused in a reboot or in post-copy. So for
+// one that runs, arrives or leaves, this waits for as long as a daemon has to come back.
+void await_daemon(const GuestStatus& guest);
 
 }  // namespace tenure::libvirt

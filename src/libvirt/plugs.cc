@@ -12,6 +12,7 @@
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/resource.h"
+#include "libvirt/storage.h"
 #include "libvirt/uses.h"
 
 namespace tenure::libvirt {
@@ -42,6 +43,34 @@ Expected<> start_sharing(const std::string& image, const Settings& settings,
   });
 }
 
+std::vector<std::string> every_lease_of(const std::string& image, const Settings& settings) {
+  std::vector<std::string> names = leases_of_image(image, settings);
+  std::ranges::move(leases_of_wholes(image, settings), std::back_inserter(names));
+  return names;
+}
+
+// A guest that runs must not be left with nothing that keeps a second copy of it out.
+Expected<> check_guarded_without(GuestStatus guest, const Settings& settings,
+                                 const std::vector<std::string>& names) {
+  if (guest.state != "running" || !settings.requires_leases || !check_guarded(guest, settings))
+    return {};
+  std::erase_if(guest.leases, [&](const GuestStatus::Lease& lease) {
+    return std::ranges::count(names, lease_name(lease.lockspace, lease.key)) != 0;
+  });
+  if (check_guarded(guest, settings)) return {};
+  return tl::make_unexpected(Error{ErrorCode::kRefused,
+                                   "that is the last lease of a guest that runs and can write. "
+                                   "Plug in another first, or stop the guest"});
+}
+
+// libvirt keeps a lease whose unplug has failed, so nothing fails that the daemon may still do.
+Expected<> release_for_good(const std::vector<std::string>& names, const Proxy& proxy) {
+  return proxy.list().and_then([&](const auto& /*holdings*/) {
+    Expected<> done = proxy.release(names);
+    return done || done.error().code == ErrorCode::kRefused ? done : Expected<>();
+  });
+}
+
 // The status still lists a disk that is being unplugged. It lacks one whose plug has failed.
 std::vector<std::string> leases_of_closed(const GuestStatus& guest, const Settings& settings,
                                           std::vector<std::string> images) {
@@ -52,14 +81,16 @@ std::vector<std::string> leases_of_closed(const GuestStatus& guest, const Settin
   std::set<std::string> closed;
   std::set<std::string> kept;
   for (const std::string& image : images) {
-    const std::vector<std::string> names = leases_of_image(image, settings);
+    const std::vector<std::string> names = every_lease_of(image, settings);
     (use_of(guest, image) == Use::kNone ? closed : kept).insert(names.begin(), names.end());
   }
   // A path may no longer lead to what QEMU opened, as when udev moves a link to another of a LUN's
   // devices. So a writer's automatic lease goes only at the driver's word.
   for (const GuestStatus::Disk& disk : guest.disks) kept.insert(automatic_lease(disk.path));
-  for (const std::string& device : open_devices(guest))
-    kept.insert(identity_lease(device, settings).value_or(""));
+  std::vector<std::string> others = open_devices(guest);
+  std::ranges::copy_if(guest.images, std::back_inserter(others), is_address);
+  for (const std::string& image : others)
+    std::ranges::copy(every_lease_of(image, settings), std::inserter(kept, kept.end()));
   for (const auto& lease : guest.leases) kept.insert(lease_name(lease.lockspace, lease.key));
   std::vector<std::string> names;
   std::ranges::set_difference(closed, kept, std::back_inserter(names));
@@ -101,7 +132,10 @@ Expected<> release_unused(const GuestStatus& guest, const Settings& settings,
   for (std::string& name : leases_of_closed(guest, settings, images)) {
     if (std::ranges::count(names, name) == 0) unused.push_back(std::move(name));
   }
-  Expected<> done = unused.empty() ? Expected<>() : proxy.release(unused);
+  // A snapshot closes no image, and neither the status nor a descriptor need show its overlay.
+  if (guest.job == "snapshot") unused.clear();
+  Expected<> done = check_guarded_without(guest, settings, unused);
+  if (done && !unused.empty()) done = release_for_good(unused, proxy);
   // A paused QEMU may have closed for writing what it will write again.
   for (const std::string& image : images) {
     if (!done || guest.state != "running" || use_of(guest, image) != Use::kReads) continue;

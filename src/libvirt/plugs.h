@@ -20,8 +20,8 @@ Expected<> stop_sharing(const std::vector<LeaseRequest>& wanted, const Settings&
 Expected<> release_unused(const GuestStatus& guest, const Settings& settings,
                           const std::vector<std::string>& names, const Proxy& proxy);
 
-// The driver says nothing of a plugged disk's backing files, nor of a read-only one. So the hook is
-// asked to wait until the status shows them, and to take their leases.
+// The driver says nothing of a plugged disk's backing files, nor of a read-only or a network disk.
+// So the hook is asked to wait until the status shows the change, and to make the leases follow.
 void follow_plug(const Libvirtd& libvirtd, const GuestStatus& guest);
 
 }  // namespace tenure::libvirt

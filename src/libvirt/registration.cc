@@ -11,12 +11,14 @@
 #include "base/in_quotes.h"
 #include "base/time.h"
 #include "libvirt/arrays.h"
+#include "libvirt/caches.h"
 #include "libvirt/failure.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/patience.h"
 #include "libvirt/sanlock_api.h"
 #include "libvirt/saved_guests.h"
+#include "libvirt/storage.h"
 #include "wire/mark.h"
 
 namespace tenure::libvirt {
@@ -42,22 +44,44 @@ Result<> check_definition(const GuestStatus& guest, const Settings& settings) {
   return sound.and_then([&] { return check_drained(guest, settings); });
 }
 
+// A <lease> stays with the source until the switch, so it is left out if each image has a lease of
+// its own. A local file needs none.
+Result<std::vector<LeaseRequest>> leases_for_copy(GuestStatus guest, const Settings& settings) {
+  std::erase_if(guest.disks, [&](const GuestStatus::Disk& disk) {
+    return disk.shared || (!disk.path.empty() && storage_of(disk.path, settings.root).local);
+  });
+  const auto has_identity = [&](const GuestStatus::Disk& disk) {
+    return !disk.image().empty() && identity_lease(disk.image(), settings);
+  };
+  if (guest.leases.empty() && count_unknown_volumes(guest) != 0 && settings.requires_leases)
+    return failure("a copy would write to a volume whose path only libvirtd knows, with no lease");
+  auto all = leases_of(guest, settings);
+  if (!all || !std::ranges::all_of(guest.disks, has_identity)) return all;
+  std::vector<LeaseRequest> leases;
+  std::ranges::copy_if(*all, std::back_inserter(leases),
+                       [](const LeaseRequest& lease) { return !lease.image.empty(); });
+  return leases;
+}
+
 // The driver asks for the leases only when the CPUs are to run. QEMU writes before that: it repairs
 // a qcow2 image that looks dirty, as one in use elsewhere does, and it reverts to snapshots. So
 // they are taken now, except in a migration, where QEMU leaves the images alone until the source
-// has.
+// has, unless it is sent a copy of them.
 int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
   const std::optional<GuestStatus> guest = await_own_status(libvirtd, name);
   if (!guest) return refuse("libvirtd has not saved the guest's status");
-  if (guest->is_arriving()) return 0;
 
   const Settings settings = libvirtd.settings();
   const auto cannot_start = [&](const std::string& why) {
     return refuse(fmt::format("guest {} cannot start: {}", in_quotes(name), why));
   };
+  if (const Result<> sound = check_caches(*guest, settings); !sound)
+    return cannot_start(sound.error());
+  if (guest->is_arriving() && !guest->arrives_with_storage()) return 0;
   if (const Result<> sound = check_definition(*guest, settings); !sound)
     return cannot_start(sound.error());
-  const auto leases = leases_of(*guest, settings);
+  const auto leases =
+      guest->is_arriving() ? leases_for_copy(*guest, settings) : leases_of(*guest, settings);
   if (!leases) return fail({ErrorCode::kRefused, leases.error()}, kDriversRefusal);
   const Expected<> held =
       name_image(patiently([&] { return Proxy(getpid()).hold(*leases, kWaitForStart); }), *leases);

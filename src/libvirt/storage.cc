@@ -37,6 +37,8 @@ std::string identity_of_device(const fs::path& device) {
   };
   if (const std::string number = first_line(device / "partition"); !number.empty())
     return part_of(identity_of_device(resolved(device).parent_path()), number);
+  if (const std::string pool = first_line(device / "device/pool"); !pool.empty())
+    return fmt::format("rbd://{}/{}", pool, first_line(device / "device/name"));
   const std::string uuid = first_line(device / "dm/uuid");
   const bool is_part = uuid.starts_with("part");  // As kpartx makes them: "part2-mpath-...".
   if (!is_part && !is_multipath(device)) return uuid.empty() ? wwid_of_lun(device) : uuid;
@@ -48,12 +50,29 @@ std::string identity_of_device(const fs::path& device) {
   return "";
 }
 
+std::string iscsi_target_of(const fs::path& path) {
+  const fs::path session = transport_of(path);
+  return first_line(session / "iscsi_session" / session.filename() / "targetname");
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): likewise.
+void add_wholes(const fs::path& device, std::set<std::string>& wholes) {
+  wholes.insert(identity_of_device(device));
+  if (!first_line(device / "partition").empty()) add_wholes(resolved(device).parent_path(), wholes);
+  for (const fs::path& below : entries_of(device / "slaves")) add_wholes(below, wholes);
+  // A SCSI device is named as in "3:0:0:1", and the last number is its LUN.
+  if (const std::string target = iscsi_target_of(device); !target.empty()) {
+    const std::string name = resolved(device / "device").filename();
+    wholes.insert(fmt::format("iscsi://{}/{}", target, name.substr(name.rfind(':') + 1)));
+  }
+}
+
 // Some arrays have a target for each LUN, and most have several addresses, so either may match.
 Storage::Array array_at(const fs::path& path) {
   Storage::Array names;
   const fs::path transport = transport_of(path);
   const fs::path name = transport.filename();
-  names.insert(first_line(transport / "iscsi_session" / name / "targetname"));
+  names.insert(iscsi_target_of(path));
   for (const fs::path& connection : entries_of(transport)) {
     names.insert(
         first_line(connection / "iscsi_connection" / connection.filename() / "persistent_address"));
@@ -171,10 +190,19 @@ std::vector<Storage::Array> arrays_of(const std::string& path, const fs::path& r
 }
 
 Storage storage_of_device(const fs::path& device) {
-  return {.identity = identity_of_device(device), .arrays = arrays_under(device)};
+  Storage storage{.identity = identity_of_device(device), .arrays = arrays_under(device)};
+  add_wholes(device, storage.wholes);
+  storage.wholes.erase(storage.identity);
+  storage.wholes.erase("");
+  return storage;
+}
+
+bool is_address(std::string_view image) {
+  return !image.starts_with('/') && image.find("://") != std::string_view::npos;
 }
 
 Storage storage_of(const std::string& path, const fs::path& root) {
+  if (is_address(path)) return {.identity = path};
   struct stat status{};
   const bool seen = stat(path.c_str(), &status) == 0;
   if (seen && S_ISBLK(status.st_mode)) return storage_of_node(status, root);
@@ -186,6 +214,7 @@ Storage storage_of(const std::string& path, const fs::path& root) {
   struct stat node{};
   Storage storage =
       stat(mount.source.c_str(), &node) == 0 ? storage_of_node(node, root) : Storage();
+  if (!storage.identity.empty()) storage.wholes.insert(storage.identity);
   storage.identity = seen && !storage.identity.empty()
                          ? fmt::format("{} inode {}", storage.identity, status.st_ino)
                          : "";

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 namespace tenure::libvirt {
@@ -19,11 +20,17 @@ struct Storage {
   bool dated = false;
   // The same on every host and by every path, such as a WWID. Empty if it has nothing of the kind.
   std::string identity;
+  // The identities of what it is a part of, such as a volume's LUNs, and its names as a network
+  // disk.
+  std::set<std::string> wholes;
   // One for each part that lies across a network.
   std::vector<Array> arrays;
 };
 
-// /proc and /sys are looked for under `root`.
+// Whether that is a network disk's address, and not a path.
+bool is_address(std::string_view image);
+
+// /proc and /sys are looked for under `root`. An address shows only its identity.
 Storage storage_of(const std::string& path, const std::filesystem::path& root);
 // Only its arrays. It asks nothing of a file server, which may be down.
 std::vector<Storage::Array> arrays_of(const std::string& path, const std::filesystem::path& root);

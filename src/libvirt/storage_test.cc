@@ -65,6 +65,19 @@ TEST_F(StorageTest, ALogicalVolumeHasItsOwnIdentityAndTheArrayOfEachLun) {
   EXPECT_EQ(of("dm-0").arrays, (Arrays{{"iqn.a", "10.0.1.1"}, {"0x5001"}}));
 }
 
+TEST_F(StorageTest, APartOrAVolumeKnowsEachWholeThatItLiesIn) {
+  using Wholes = std::set<std::string>;
+  add_iscsi("sda", "naa.6001", "iqn.a", "10.0.1.1");
+  add_dm("dm-0", "mpath-36001", {"sda"});
+  add_dm("dm-1", "part2-mpath-36001", {"dm-0"});
+  add_dm("dm-2", "LVM-abc", {"dm-1"});
+  sys_.put("block/sda/sda2/partition", "2");
+  EXPECT_EQ(of("dm-0").wholes, (Wholes{"iscsi://iqn.a/sda"}));
+  for (const char* part : {"dm-1", "sda/sda2"})
+    EXPECT_EQ(of(part).wholes, (Wholes{"iscsi://iqn.a/sda", "naa.6001"}));
+  EXPECT_EQ(of("dm-2").wholes, (Wholes{"iscsi://iqn.a/sda", "naa.6001", "naa.6001 part 2"}));
+}
+
 TEST_F(StorageTest, NvmeIsOnAnArrayOnlyOverAFabric) {
   sys_.add_nvme_path(0);
   sys_.put("block/nvme0n1/wwid", "uuid.1");

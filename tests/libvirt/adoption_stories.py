@@ -7,7 +7,7 @@ import pytest
 from hypervisors import disk, guest, lease
 from lab import is_running, wait_until
 from small_cluster import WRONG_RELEASE_SHOWS
-from steps import add_load, always_starting, await_holder, migration, start
+from steps import add_load, always_starting, await_free, await_holder, migration, start
 
 
 def test_turning_on_the_lock_manager_adopts_the_guests_that_run(unlocked_site):
@@ -110,3 +110,20 @@ def test_tenure_run_keeps_its_lease_for_a_guest_that_virsh_starts(unlocked_site,
     beta.spawn_tenure(*command)
     site.boot.await_writes(beta)
     assert site.boot.writers() == ["alpha", "beta"]
+
+
+@pytest.mark.parametrize("automatic", [True])
+def test_tenure_run_keeps_its_lease_on_a_host_that_has_turned_on_the_lock_manager(unlocked_site):
+    site = unlocked_site
+    alpha, beta, _ = site.hosts
+    alpha.turn_on_lock_manager()
+    for host in alpha, beta:
+        host.virsh("define", xml=site.vm)
+    command = "run", "job", "--", "sh", "-c", "virsh -c qemu:///system start vm"
+    first = alpha.spawn_tenure(*command)
+    site.boot.await_writes(alpha)
+    time.sleep(WRONG_RELEASE_SHOWS)
+    assert beta.tenure(*command).returncode == 75
+    alpha.virsh("destroy", "vm")
+    assert first.wait(60) == 0
+    await_free(alpha, site.vm_lease)

@@ -65,6 +65,7 @@ def test_a_new_map_spares_a_reboot_and_counts_from_the_next_resume(settings, def
     alpha, beta, _ = site.hosts
     start(site, alpha, site.vm.replace("/image-disk-0", ""))
     settings.write_text(settings.read_text().replace("[0]", "[0, 1]"))
+    alpha.file("/etc/tenure/tenure.toml").write_text(settings.read_text())
     wait_until(lambda: alpha.tenure("restart").returncode == 0, "the new settings")
     reboot(site, alpha)
     assert beta.lease(site.vm_lease)["image_disks"] == [0]
@@ -110,20 +111,37 @@ def test_a_guest_starts_only_on_an_array_that_a_takeover_would_drain(either_site
 
     assert "is on iqn.array3, which has none of the disks" in outcome(far)
     assert outcome(far, '"/dev/mapper/far" = [2]') == "started"
+    assert "nothing shows which array" in outcome(site.lun("direct"))
     assert outcome(near) == "started"
     assert "on the array of Tenure's disk 1, but" in outcome(near, '"/dev/mapper/*" = [0]')
     assert outcome(near, '"/dev/mapper/*" = [1]') == "started"
 
 
-def test_nor_can_a_disk_on_another_array_be_plugged_in(automatic_site):
+def test_with_no_map_a_guest_fails_over_while_another_array_is_lost(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    locks = [site.lun(f"lock{n}", target=f"iqn.array{n}").path for n in range(3)]
+    xml = guest("vm", site.lun("a", target="iqn.array1").disk(),
+                lease("vm").replace("/image-disk-0", ""))
+    for host in alpha, beta:
+        host.file("/etc/tenure/tenure.toml").write_text(f"disks = {locks}")
+    alpha.virsh("create", xml=xml)
+    site.lab.do("stall", disks=[2], for_=600)
+    site.lab.do("freeze_host", hosts=[0], only="daemon", for_=600)
+    wait_until(lambda: beta.attempt("create", xml=xml).returncode == 0, "the failover", 120)
+    assert site.lab.history().all("down", host=0, why="reset")
+
+
+def test_a_disk_on_an_array_that_nothing_drains_cannot_be_plugged_in(automatic_site):
     site = automatic_site
     alpha, _, _ = site.hosts
     far = site.lun("far", target="iqn.array3")
+    alpha.file("/etc/tenure/tenure.toml").write_text('[image_disks]\n"/run/images/*" = [0]\n')
     start(site, alpha)
     assert "has none of the disks" in alpha.refusal("attach-device", "vm", xml=far.disk("vdb"))
 
 
-def test_nor_does_a_guest_start_on_a_server_that_nothing_vouches_for(site):
+def test_a_guest_does_not_start_on_a_server_that_nothing_vouches_for(site):
     alpha, _, _ = site.hosts
     alpha.file("/etc/tenure/tenure.toml").unlink()
     for device in disk(site.boot), network_disk(site.boot):

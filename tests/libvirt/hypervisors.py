@@ -11,7 +11,7 @@ from pathlib import Path
 from lab import wait_until
 
 LOCK_MANAGER = 'lock_manager = "sanlock"\n'
-MAP = '[image_disks]\n"/run/images/*" = [0]\n'
+MAP = '[image_disks]\n"/run/images/*" = [0]\n"/dev/*" = [0]\n'
 QEMU_CONF = """
 security_driver = "none"
 dynamic_ownership = 0
@@ -26,8 +26,12 @@ def lease(key, image_disk=0):
 
 
 def disk(image, target="vda", extra=""):
-    return (f"<disk type='file'><driver name='qemu' type='raw' cache='none'/>"
-            f"<source file='{image.path}'/><target dev='{target}'/>{extra}</disk>")
+    return file_disk(image.path, target, extra=extra)
+
+
+def file_disk(path, target="vda", kind="raw", extra=""):
+    return (f"<disk type='file'><driver name='qemu' type='{kind}' cache='none'/>"
+            f"<source file='{path}'/><target dev='{target}'/>{extra}</disk>")
 
 
 def network_disk(image):
@@ -134,6 +138,11 @@ class Hypervisor:
 
     def state(self, name):
         return self.virsh("domstate", name)
+
+    def add_hook(self, name, script):
+        hook = self.hook.with_name(name)
+        hook.write_text(f"#!/bin/sh\ncat >/dev/null\n{script}\nexit 0\n")
+        hook.chmod(0o755)
 
     def has_qemu(self, name):
         return (self._folder / f"run/libvirt/qemu/{name}.pid").exists()

@@ -3,9 +3,10 @@
 import subprocess
 
 import pytest
-from hypervisors import disk, guest, lease
+from hypervisors import disk, file_disk, guest, lease
 from lab import wait_until
-from steps import FAULTS, REFUSED, add_load, always_starting, migration, snapshot, start
+from steps import (FAULTS, REFUSED, add_load, always_starting, link, migration, snapshot, start,
+                   turns, with_automatic_leases)
 
 SCSI = "<controller type='scsi' model='virtio-scsi'/>"
 
@@ -217,3 +218,41 @@ def test_a_guest_that_had_a_snapshot_while_paused_resumes_and_migrates(automatic
         alpha.virsh("resume", "vm")
         alpha.virsh(*migration(beta))
     assert beta.state("vm") == "running" and beta.guest_problems() == []
+
+
+@pytest.mark.parametrize("path", ["/var/lib/by-id", "/run/images//boot"])
+@with_automatic_leases
+def test_two_paths_to_one_image_keep_each_other_out(defined_site, path):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    link(site, "/var/lib/by-id", site.boot)
+    start(site, alpha)
+    assert REFUSED in beta.refusal("create", xml=guest("vm", file_disk(path)))
+    assert turns(site.boot) == ["alpha"]
+
+
+@with_automatic_leases
+def test_a_transient_disk_is_not_opened_for_writing_without_its_lease(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    site.boot.make_qcow2()
+    start(site, alpha, guest("vm", file_disk(site.boot.path, kind="qcow2")))
+    trial = guest("trial", file_disk(site.boot.path, kind="qcow2", extra="<transient/>"))
+    assert REFUSED in beta.refusal("create", xml=trial)
+    assert turns(site.boot) == ["alpha"]
+
+
+def test_a_lun_has_one_writer_or_the_users_of_its_volumes(defined_site):
+    site = defined_site
+    alpha, beta, gamma = site.hosts
+    lun = site.lun("a")
+    whole = guest("whole", lun.disk(), lease("whole"))
+    with lun.add_volume(site.hosts, "one") as one, lun.add_volume(site.hosts, "two") as two:
+        alpha.virsh("create", xml=guest("vm", one.disk(), lease("vm")))
+        beta.virsh("create", xml=guest("two", two.disk(), lease("two")))
+        beta.virsh("destroy", "two")
+        alpha.virsh(*migration(beta))
+        assert REFUSED in gamma.refusal("create", xml=whole)
+        beta.virsh("destroy", "vm")
+        gamma.virsh("create", xml=whole)
+        assert REFUSED in alpha.refusal("create", xml=guest("vm", one.disk(), lease("vm")))

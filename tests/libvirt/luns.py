@@ -51,6 +51,21 @@ class Lun:
         for device in self._open:
             os.close(device)
 
+    def descriptor(self, host):
+        return self._devices[host]
+
+    def add_volume(self, hosts, name):
+        """A LUN of its own, which sysfs shows as a logical volume on this one."""
+        volume = Lun(self._file.parent, hosts, name)
+        for host in hosts:
+            above, below = (f"/sys/dev/block/{os.major(number)}:{os.minor(number)}" for number in
+                            (os.fstat(lun.descriptor(host)).st_rdev for lun in (volume, self)))
+            host.shell(f"""
+                cd {above}/ && rm device && mkdir dm slaves
+                echo LVM-{name} >dm/uuid
+                ln -s {below} slaves/lun""")
+        return volume
+
     def read(self, host, offset):
         """A sector, through that host's cache."""
         return os.pread(self._devices[host], 512, offset)

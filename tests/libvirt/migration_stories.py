@@ -8,7 +8,8 @@ from hypervisors import disk, guest, lease
 from lab import wait_until
 from small_cluster import WRONG_RELEASE_SHOWS, RawClient
 from steps import (FAULTS, HELD_BY, KEPT_BY, MOVED_ON, REFUSED, add_load, always_starting,
-                   automatic_lease, await_holder, migration, start)
+                   automatic_lease, await_holder, migrating, migration, start, turns,
+                   with_automatic_leases)
 
 
 def test_live_migrations_succeed_while_a_third_host_keeps_starting_the_guest(either_site):
@@ -61,7 +62,7 @@ def test_a_guest_that_qemu_resumes_by_itself_is_still_guarded(site):
     alpha.virsh("qemu-monitor-command", "vm", "cont")
     with always_starting(site, gamma):
         site.boot.await_writes(alpha)
-        assert alpha.lease("guests/vm")["offered"]
+        wait_until(lambda: alpha.lease("guests/vm")["offered"], "the offer")
         alpha.virsh(*migration(beta))
         site.boot.await_writes(beta)
     assert site.boot.writers() == ["alpha", "beta"]
@@ -214,3 +215,49 @@ def test_a_guest_that_got_its_lease_while_paused_migrates_only_after_a_resume(si
     alpha.virsh("resume", "vm")
     alpha.virsh(*migration(beta))
     site.boot.await_writes(beta)
+
+
+def copy_to(destination):
+    words = migration(destination, "--live", "--copy-storage-all")
+    return [word for word in words if word != "--unsafe"]
+
+
+def test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use(defined_site):
+    site = defined_site
+    alpha, beta, gamma = site.hosts
+    start(site, alpha)
+    gamma.virsh("create", xml=guest("customer", disk(site.data), lease("customer")))
+    site.data.await_writes(gamma)
+    assert REFUSED in alpha.refusal(*copy_to(beta))
+    elsewhere = site.vm.replace(site.boot.path, site.data.path)
+    assert REFUSED in alpha.refusal(*copy_to(beta), xml=elsewhere)
+    assert (turns(site.boot), site.data.writers()) == (["alpha"], ["gamma"])
+
+
+def test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free(defined_site, automatic):
+    site = defined_site
+    alpha, beta, gamma = site.hosts
+    old, new = (guest("vm", site.lun(name).disk(), "" if automatic else lease("vm"))
+                for name in ("old", "new"))
+    alpha.virsh("create", xml=old)
+    alpha.virsh(*copy_to(beta), xml=new)
+    assert beta.state("vm") == "running" and beta.guest_problems() == []
+    assert REFUSED in gamma.refusal("create", xml=new)
+
+
+@with_automatic_leases
+def test_a_source_whose_offer_was_used_up_resumes_once_its_lease_is_plugged_in(defined_site):
+    """The destination's claim lands, but it hears no answer, is reset, and never runs the guest."""
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    with migrating(alpha, beta):
+        site.lab.do("cut", hosts=[1], disks=[0, 1, 2], mode="lose_replies", for_=600)
+    wait_until(lambda: alpha.lease(site.vm_lease)["state"] == "free"
+               or alpha.state("vm") == "running", "the verdict")
+    if alpha.state("vm") == "running" or alpha.attempt("resume", "vm").returncode == 0:
+        return  # Its claim did not land.
+    assert "not adopted" in alpha.tenure("adopt").stdout
+    lockspace, key = site.vm_lease.split("/")
+    alpha.virsh("attach-device", "vm", xml=lease(key).replace("guests", lockspace))
+    alpha.virsh("resume", "vm")

@@ -1,8 +1,10 @@
 """Hot-plugs, reboots and external snapshots."""
 
 import pytest
-from hypervisors import disk, guest, lease
-from steps import HELD_BY, REFUSED, automatic_lease, await_free, migration, reboot, snapshot, start
+from hypervisors import disk, file_disk, guest, lease, network_disk
+from lab import wait_until
+from steps import (HELD_BY, REFUSED, automatic_lease, await_free, migration, reboot, snapshot,
+                   start, turns, with_automatic_leases, with_leases)
 
 
 def test_a_lease_can_be_plugged_in_and_out(site):
@@ -120,3 +122,75 @@ def test_a_snapshot_leaves_both_images_guarded(automatic_site, paused):
     overlay = snapshot(site, alpha)
     assert REFUSED in beta.refusal("create", xml=site.vm)
     assert beta.lease(automatic_lease(overlay))["holder"]
+
+
+@with_leases
+def test_a_running_guest_keeps_its_only_lease(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    assert "the last lease" in alpha.refusal("detach-device", "vm", "--live", xml=lease("vm"))
+    assert HELD_BY in beta.refusal("create", xml=site.vm)
+    assert turns(site.boot) == ["alpha"]
+
+
+@with_leases
+def test_an_unplug_that_outlasts_the_librarys_wait_does_not_fail(defined_site):
+    """libvirt would keep the lease in the guest's XML, and the daemon would release it."""
+    site = defined_site
+    alpha = site.hosts[0]
+    extra = lease("data", image_disk=1)
+    start(site, alpha, guest("vm", disk(site.boot), lease("vm"), extra))
+    site.lab.do("stall", disks=[1], for_=35)
+    alpha.virsh("detach-device", "vm", "--live", xml=extra)
+    await_free(alpha, "guests/data")
+
+
+@with_automatic_leases
+def test_a_guest_resumes_after_every_plug_that_was_accepted(defined_site):
+    site = defined_site
+    alpha = site.hosts[0]
+    scsi = "<controller type='scsi' model='virtio-scsi'/>"
+    start(site, alpha, guest("vm", disk(site.boot), scsi))
+    for letter in "abcdefgh":
+        path = f"/var/lib/{letter}.img"
+        alpha.file(path).write_bytes(bytes(1 << 20))
+        alpha.file(path).chmod(0o666)
+        plugged = alpha.attempt("attach-device", "vm", xml=file_disk(path, f"sd{letter}"))
+        assert (plugged.returncode == 0) == (letter != "h"), plugged.stderr
+    alpha.virsh("suspend", "vm")
+    alpha.virsh("resume", "vm")
+
+
+@with_leases
+def test_a_network_disk_is_guarded_from_its_plug_to_its_unplug(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    site.data.let_anybody_connect()
+    remote = network_disk(site.data).replace("vda", "sda")
+    scsi = "<controller type='scsi' model='virtio-scsi'/>"
+    rival = guest("rival", remote, scsi, lease("rival"))
+    start(site, alpha, guest("vm", disk(site.boot), scsi, lease("vm")))
+    alpha.virsh("attach-device", "vm", xml=remote)
+    wait_until(lambda: alpha.guest_problems() == [], "the hook to take the lease")
+    assert REFUSED in beta.refusal("create", xml=rival)
+    alpha.virsh("detach-device", "vm", xml=remote)
+    beta.virsh("create", xml=rival)
+
+
+@pytest.mark.xfail(strict=True, reason="V19: libvirt's driver refuses before it asks Tenure")
+@with_leases
+def test_a_guest_with_a_lease_can_gain_a_disk_with_libvirts_default_settings(defined_site):
+    site = defined_site
+    start(site, site.hosts[0])
+    site.hosts[0].virsh("attach-device", "vm", xml=disk(site.other, "vdb"))
+
+
+@pytest.mark.xfail(strict=True, reason="V21: libvirt tells the lock driver nothing of that image")
+@with_automatic_leases
+def test_an_image_that_another_guest_writes_cannot_be_plugged_in_read_only(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    beta.virsh("create", xml=guest("owner", disk(site.data)))
+    start(site, alpha)
+    alpha.refusal("attach-device", "vm", xml=disk(site.data, "vdb", "<readonly/>"))

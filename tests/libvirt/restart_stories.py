@@ -1,8 +1,11 @@
 """Guests while libvirtd or tenured is down, and after it has restarted."""
 
-from hypervisors import disk, guest, lease
-from lab import wait_until
-from steps import HELD_BY, REFUSED, always_starting, migration, start
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from hypervisors import LOCK_MANAGER, QEMU_CONF, disk, guest, lease
+from lab import is_running, wait_until
+from steps import HELD_BY, REFUSED, always_starting, migrating, migration, start, with_leases
 
 
 def test_no_guest_resumes_or_starts_while_the_daemon_is_down(site):
@@ -64,3 +67,47 @@ def test_a_pause_that_misses_the_daemon_keeps_the_lease_held(site):
     assert HELD_BY in beta.refusal("create", xml=site.vm)
     alpha.virsh("resume", "vm")
     site.boot.await_writes(alpha)
+
+
+@with_leases
+def test_a_reboot_does_not_kill_a_guest_while_the_daemon_restarts(defined_site):
+    site = defined_site
+    alpha = site.hosts[0]
+    start(site, alpha)
+    qemu = alpha.qemu_pid("vm")
+    site.lab.do("kill_daemon", hosts=[0], for_=4)
+    alpha.virsh("reboot", "vm")
+    site.lab.wait_for("resumed")
+    assert is_running(qemu)
+
+
+@pytest.mark.parametrize("end", ["source", "destination"])
+@with_leases
+def test_a_guest_survives_post_copy_while_a_daemon_restarts(defined_site, end):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    for host in alpha, beta:  # Only root may use userfaultfd here.
+        host.file("/etc/libvirt/qemu.conf").write_text(QEMU_CONF + LOCK_MANAGER + 'user = "root"\n')
+        host.crash_libvirtd()
+    start(site, alpha, site.vm.replace(">32<", ">4096<"))  # So that the first pass takes a while.
+    with ThreadPoolExecutor() as pool:
+        migrated = pool.submit(alpha.attempt,
+                               *migration(beta, "--live", "--postcopy", "--bandwidth", "1"))
+        wait_until(lambda: migrated.done()
+                   or "Data processed" in alpha.attempt("domjobinfo", "vm").stdout, "the copy")
+        site.lab.do("kill_daemon", hosts=[0 if end == "source" else 1], for_=3)
+        alpha.virsh("migrate-postcopy", "vm")
+        migrated.result()
+    states = [host.virsh("domstate", "vm", "--reason") for host in (alpha, beta)]
+    assert any(state.startswith("running") for state in states), states
+
+
+@with_leases
+def test_a_guest_that_arrives_paused_resumes_though_its_sources_daemon_restarted(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    with migrating(alpha, beta, "--live", "--suspend"):
+        site.lab.do("kill_daemon", hosts=[0], for_=4)
+    site.lab.wait_for("resumed")
+    beta.virsh("resume", "vm")

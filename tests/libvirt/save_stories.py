@@ -1,10 +1,12 @@
 """Saved guests, and those that revert to a snapshot."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from hypervisors import guest, lease, network_disk
-from steps import REFUSED, await_free, start
+from hypervisors import file_disk, guest, lease, network_disk
+from lab import wait_until
+from steps import REFUSED, await_free, migration, start, turns, with_leases
 
 SAVED = "/var/lib/vm.saved"
 NOTES = "/var/lib/tenure/saved-guests"
@@ -116,3 +118,65 @@ def test_a_guest_with_a_network_disk_is_restored_only_on_the_operators_word(site
         assert "cannot be read from here" in alpha.refusal("restore", SAVED)
         alpha.file(NOTES + "/vm.trusted").touch()
         alpha.virsh("restore", SAVED)
+
+
+@with_leases
+def test_a_managed_save_is_not_restored_if_its_image_could_not_be_compared(defined_site):
+    """A hook activates the volume for each QEMU, as is usual with shared LVM."""
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    for host in alpha, beta:
+        host.add_hook("activate", f'[ "$2" != prepare ] || ln -sf {site.boot.path} /run/volume\n'
+                                  '[ "$2" != release ] || rm -f /run/volume')
+    xml = guest("vm", file_disk("/run/volume"), lease("vm"))
+    start(site, alpha, xml)
+    alpha.virsh("managedsave", "vm")
+    start(site, beta, xml)
+    beta.virsh("destroy", "vm")
+    alpha.refusal("start", "vm")
+    assert turns(site.boot) == ["alpha", "beta"]
+
+
+@with_leases
+def test_a_managed_save_is_checked_once_the_lease_is_held(defined_site):
+    """The restore waits for the lease, while the guest runs elsewhere for a moment."""
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    alpha.virsh("managedsave", "vm")
+    beta.virsh("create", "--paused", xml=site.vm)
+    with ThreadPoolExecutor() as pool:
+        restored = pool.submit(alpha.attempt, "start", "vm")
+        wait_until(lambda: alpha.has_qemu("vm"), "the restore to wait")
+        beta.virsh("resume", "vm")
+        site.boot.await_writes(beta)
+        beta.virsh("destroy", "vm")
+        assert restored.result().returncode != 0
+    assert turns(site.boot) == ["alpha", "beta"]
+
+
+@with_leases
+def test_an_edit_of_a_managed_save_does_not_renew_its_note(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    alpha.virsh("managedsave", "vm")
+    start(site, beta)
+    edited = alpha.file("/var/lib/edited.xml")
+    edited.write_text(alpha.virsh("managedsave-dumpxml", "vm", "--security-info"))
+    alpha.virsh("managedsave-define", "vm", str(edited), "--paused")
+    beta.virsh(*migration(alpha))
+    alpha.virsh("destroy", "vm")
+    alpha.refusal("start", "vm")
+
+
+@with_leases
+def test_a_saved_file_is_not_restored_once_the_guest_has_run(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    alpha.virsh("save", "vm", "/var/lib/vm.saved")
+    start(site, beta)
+    beta.virsh("destroy", "vm")
+    alpha.refusal("restore", "/var/lib/vm.saved")
+    assert turns(site.boot) == ["alpha", "beta"]

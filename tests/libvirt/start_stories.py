@@ -2,11 +2,12 @@
 
 import itertools
 from concurrent.futures import ThreadPoolExecutor
+from xml.sax.saxutils import escape
 
 import pytest
 from hypervisors import disk, guest, lease, network_disk
 from lab import is_running, wait_until
-from steps import FAULTS, REFUSED, add_load, await_free, migration, start
+from steps import FAULTS, REFUSED, add_load, await_free, migration, start, with_leases
 
 
 def test_without_a_common_lease_nothing_stops_two_writers(site):
@@ -194,3 +195,12 @@ def test_a_key_or_a_lockspace_with_a_stray_letter_is_refused(site):
         assert "U+" in beta.refusal("create", xml=guest("vm", disk(site.boot), device))
         assert "U+" in alpha.refusal("attach-device", "vm", xml=device)
     assert site.boot.writers() == ["alpha"]
+
+
+@with_leases
+@pytest.mark.parametrize("name", ["bob's", 'R&D <"2">'])
+def test_a_guest_starts_and_is_seen_whatever_its_name(defined_site, name):
+    alpha = defined_site.hosts[0]
+    alpha.virsh("define", xml=guest(escape(name), disk(defined_site.boot), lease("vm")))
+    alpha.virsh("start", name)
+    assert alpha.tenure("adopt").stdout == f"{name}: already protected\n"

@@ -4,9 +4,11 @@ import contextlib
 import hashlib
 import socket
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
+import pytest
 from lab import wait_until
 
 REFUSED = "Failed to acquire lock: Tenure: "
@@ -19,6 +21,9 @@ FAULTS = [("slow", dict(disks=[0, 1, 2], latency_ms=50, jitter_ms=50)),
           ("cut", dict(hosts=[1], disks=[2], mode="error")),
           ("stall", dict(disks=[0, 1, 2])),
           ("freeze_host", dict(hosts=[1], only="daemon"))]
+
+with_leases = pytest.mark.parametrize("automatic", [False], ids=["explicit"])
+with_automatic_leases = pytest.mark.parametrize("automatic", [True], ids=["automatic"])
 
 
 def automatic_key(path):
@@ -95,3 +100,45 @@ def reboot(site, host):
         wait_until(lambda: host.virsh("reboot", "vm") and events.poll() is not None, "the reboot")
         assert "event 'reboot'" in events.stdout.read()
     site.boot.await_writes(host)
+
+
+def turns(image):
+    """Who wrote, once any second writer has had time to show."""
+    time.sleep(2)
+    return image.writers()[:6]
+
+
+def make_overlay(image, base):
+    """Turns a shared image into an empty qcow2 overlay of another."""
+    made = image.file.with_suffix(".overlay")
+    subprocess.run(["qemu-img", "create", "-qu", "-f", "qcow2", "-F", "raw", "-b", base.path, made,
+                    "16M"], check=True)
+    with open(image.file, "r+b") as file:
+        file.write(made.read_bytes())
+
+
+def take_snapshot(host, overlay):
+    host.virsh("snapshot-create-as", "vm", "--disk-only", "--no-metadata", "--reuse-external",
+               "--diskspec", f"vda,file={overlay}")
+
+
+def link(site, path, image):
+    """As /dev/VG/LV, /dev/mapper/NAME and /dev/disk/by-id/NAME are links."""
+    for host in site.hosts:
+        host.file(path).symlink_to(image.path)
+        with open(host.file("/etc/tenure/tenure.toml"), "a") as the_map:
+            print(f'"{path}" = [0]', file=the_map)
+    return path
+
+
+@contextlib.contextmanager
+def migrating(source, destination, *options, xml=None):
+    """The block runs once the destination has agreed, and before the source stops the guest."""
+    destination.add_hook("wait", '[ "$2" != started ] || { touch /run/waiting\n'
+                                 "while [ -e /run/waiting ]; do sleep 0.1; done; }")
+    with ThreadPoolExecutor() as pool:
+        migrated = pool.submit(source.attempt, *migration(destination, *options), xml=xml)
+        wait_until(destination.file("/run/waiting").exists, "the destination's QEMU")
+        yield
+        destination.file("/run/waiting").unlink()
+        migrated.result()

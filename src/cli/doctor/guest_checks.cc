@@ -3,6 +3,7 @@
 #include "cli/doctor/doctor.h"
 #include "libvirt/adoption.h"
 #include "libvirt/arrays.h"
+#include "libvirt/caches.h"
 
 namespace tenure::doctor {
 namespace {
@@ -15,18 +16,21 @@ void check_set_up(Check& check, const libvirt::Libvirtd& libvirtd) {
   } else if (!libvirtd.has_hook()) {
     check.warn("libvirt lacks Tenure's hook, so a guest that arrives paused loses its leases",
                "Reinstall tenure-libvirt, and restart libvirtd");
+  } else if (libvirtd.has_plain_qemu_img()) {
+    check.fail(
+        "libvirtd's PATH does not start with Tenure's qemu-img, so a snapshot command can "
+        "rewrite the image of a guest that runs elsewhere",
+        "Run systemctl daemon-reload, and restart libvirtd");
   }
 }
 
-// A guest's start drops the cache. That is no help while another host writes, or if it never
-// flushes.
-void check_caches(Check check, const libvirt::GuestStatus& guest) {
+// No such guest starts, but it may have been adopted, or had the disk plugged in.
+void check_caches(Check check, const libvirt::GuestStatus& guest,
+                  const libvirt::Settings& settings) {
   for (const libvirt::GuestStatus::Disk& disk : guest.disks) {
-    const bool shares_cached = disk.shared && !disk.cache.empty() && !disk.is_direct();
-    if (!disk.local || (disk.cache != "unsafe" && !shares_cached)) continue;
-    check.fail(fmt::format("guest {} has cache='{}' for disk {}, so it and other hosts can see "
-                           "different data",
-                           in_quotes(guest.name), disk.cache, in_quotes(disk.target)),
+    const Result<> sound = libvirt::check_cache_mode(disk, settings);
+    if (sound) continue;
+    check.fail(fmt::format("guest {}: {}", in_quotes(guest.name), sound.error()),
                "Give the disk's <driver> cache='none', and stop and start the guest");
   }
 }
@@ -51,7 +55,7 @@ void check_guests(const Config& config, Findings& findings) {
   bool sound = true;
   for (const auto& qemu : qemus) {
     if (const auto guest = libvirtd.status(qemu.guest)) {
-      check_caches({findings, "guest-cache"}, *guest);
+      check_caches({findings, "guest-cache"}, *guest, libvirtd.settings());
       check_arrays({findings, "guest-arrays"}, *guest, libvirtd.settings());
     }
     const auto now = libvirt::examine(libvirtd, qemu.guest, config.socket);

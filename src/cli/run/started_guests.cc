@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <cstring>
 #include <thread>
 
 #include "base/in_quotes.h"
@@ -20,6 +21,15 @@ bool is_marked(pid_t pid) { return wire::read_mark(pid).value_or(std::nullopt).h
 bool give_our_mark(pid_t pid) {
   rlimit mark{};
   return getrlimit(RLIMIT_LOCKS, &mark) == 0 && prlimit(pid, RLIMIT_LOCKS, &mark, nullptr) == 0;
+}
+
+// As in sh -c "virsh start 'vm'; echo done".
+bool script_names(const std::string& word, const std::string& guest) {
+  const auto parts = [](char letter) { return std::strchr(" \t\n'\";&|()", letter) != nullptr; };
+  for (size_t at = word.find(guest, 1); at != std::string::npos; at = word.find(guest, at + 1)) {
+    if (parts(word[at - 1]) && parts(word[at + guest.size()])) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -41,7 +51,7 @@ bool StartedGuests::is_new(const Qemu& qemu) const {
 
 bool StartedGuests::is_named(const Qemu& qemu) const {
   const auto names_it = [&](const std::string& word) {
-    return word == qemu.guest || word.ends_with("/" + qemu.guest);
+    return word == qemu.guest || word.ends_with("/" + qemu.guest) || script_names(word, qemu.guest);
   };
   return std::ranges::any_of(job_.leases, names_it, &LeaseRequest::name) ||
          std::ranges::any_of(job_.command, names_it);
@@ -51,14 +61,17 @@ void StartedGuests::await(Ending& ending) const {
   std::vector<Qemu> guests = libvirtd_.pid_files();
   std::erase_if(guests, [&](const Qemu& qemu) { return !is_new(qemu) || !qemu.runs(); });
   const bool named = std::ranges::any_of(guests, [&](const Qemu& qemu) { return is_named(qemu); });
-  std::erase_if(guests,
-                [&](const Qemu& qemu) { return is_marked(qemu.pid) || named != is_named(qemu); });
+  // The lock manager's leases do not keep out a host that still asks only for ours.
+  const bool takes_over_marks = named && libvirtd_.settings().locking;
+  std::erase_if(guests, [&](const Qemu& qemu) {
+    return named != is_named(qemu) || (is_marked(qemu.pid) && !takes_over_marks);
+  });
   if (guests.empty()) return;
 
   bool daemon_follows = named;
   for (const Qemu& qemu : guests) {
     if (named && !give_our_mark(qemu.pid)) daemon_follows = false;
-    say(fmt::format("waiting for guest {}, which libvirt has started with no lease of its own",
+    say(fmt::format("waiting for guest {}, which libvirt has started without this run's leases",
                     in_quotes(qemu.guest)));
   }
   ending.writes = Writes::kAborted;

@@ -9,11 +9,10 @@
 namespace tenure::cli {
 
 // `virsh start` returns at once, and its QEMU descends from libvirtd. So the guests that libvirt
-// starts or resumes during a command, with no lock manager, count as processes that the command
-// left running.
+// starts or resumes during a command count as processes that the command left running.
 //
 // Nothing shows who asked for a guest. Those that a lease or a word of the command names are taken
-// to be the command's. If it names none, any might be.
+// to be the command's. If it names none, any might be that has no lease of its own.
 class StartedGuests {
  public:
   // Make it just before the command starts.

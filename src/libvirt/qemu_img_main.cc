@@ -1,0 +1,105 @@
+// libvirtd finds this on its PATH in the place of qemu-img.
+//
+// For a guest that is shut off here, libvirtd has qemu-img rewrite its images, with no call to the
+// lock driver and no hook. The guest may be running elsewhere. So this takes the image's leases for
+// its own process, and then becomes the real qemu-img.
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <cstring>
+#include <iostream>
+#include <sstream>
+
+#include "base/in_quotes.h"
+#include "libvirt/guest_leases.h"
+#include "libvirt/images.h"
+#include "libvirt/patience.h"
+
+namespace tenure::libvirt {
+namespace {
+
+namespace fs = std::filesystem;
+
+// With --image-opts, as for an encrypted volume, a comma in the path is doubled.
+std::string path_in(const std::string& word) {
+  constexpr std::string_view kKey = "file.filename=";
+  if (word.starts_with('/') || word.find(kKey) == std::string::npos) return word;
+  std::string path;
+  for (size_t at = word.find(kKey) + kKey.size(); at < word.size(); path += word[at++]) {
+    if (word[at] != ',') continue;
+    ++at;
+    if (word[at] != ',') break;
+  }
+  return path;
+}
+
+// As libvirt words them: "snapshot -a NAME IMAGE" and "resize [OPTION...] IMAGE SIZE".
+std::optional<std::string> image_rewritten_by(const std::vector<std::string>& words) {
+  if (words.size() < 3) return std::nullopt;
+  if (words[0] == "snapshot" && words[1] != "-l") return path_in(words.back());
+  if (words[0] == "resize") return path_in(words[words.size() - 2]);
+  return std::nullopt;
+}
+
+// A guest with only that disk, and the <lease>s of every guest here that writes it.
+GuestStatus writer_of(const std::string& image, const Libvirtd& libvirtd) {
+  const auto is_it = [&](const GuestStatus::Disk& disk) {
+    std::error_code missing;
+    return fs::weakly_canonical(disk.path, missing) == fs::weakly_canonical(image, missing);
+  };
+  GuestStatus writer{.disks = {{.local = true, .path = image}}};
+  for (const GuestStatus& guest : libvirtd.definitions()) {
+    if (std::ranges::any_of(guest.disks, is_it))
+      std::ranges::copy(guest.leases, std::back_inserter(writer.leases));
+  }
+  return writer;
+}
+
+Result<> take_leases_of(const std::string& image) {
+  const Libvirtd libvirtd;
+  const Settings settings = libvirtd.settings();
+  if (!settings.locking) return {};
+  const auto leases = leases_of(writer_of(image, libvirtd), settings);
+  if (!leases) return failure("{}", leases.error());
+  if (leases->empty()) return {};
+  const auto hold = [&] { return Proxy(getpid()).hold(*leases, kWaitForStart); };
+  return name_image(patiently(hold), *leases).map_error(sentence_for).map([&] {
+    drop_page_cache(image);
+  });
+}
+
+std::optional<fs::path> real_qemu_img() {
+  const char* const path = std::getenv("PATH");
+  std::istringstream folders(path != nullptr ? path : "/usr/bin");
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    fs::path program = fs::path(folder) / "qemu-img";
+    std::error_code missing;
+    if (access(program.c_str(), X_OK) == 0 && !equivalent(program, "/proc/self/exe", missing))
+      return program;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+}  // namespace tenure::libvirt
+
+int main(int argc, char** argv) {
+  using namespace tenure::libvirt;
+  const std::optional<fs::path> real = real_qemu_img();
+  if (!real) {
+    std::cerr << "Tenure: qemu-img is not installed\n";
+    return 127;
+  }
+  if (const auto image = image_rewritten_by({argv + 1, argv + argc})) {
+    if (const tenure::Result<> taken = take_leases_of(*image); !taken) {
+      std::cerr << kDriversRefusal << "Tenure: " << taken.error() << '\n';
+      return 1;
+    }
+  }
+  execv(real->c_str(), argv);
+  std::cerr << "Tenure: cannot run " << tenure::in_quotes(real->native()) << ": "
+            << std::strerror(errno) << '\n';
+  return 126;
+}
