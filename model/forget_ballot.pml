@@ -2,7 +2,7 @@
  *
  * Each of two hosts claims once and never releases, so a record and its area are a bit each on
  * each disk. For TORN of the hosts, the record may land first. A host that has seen its rival's
- * record is blocked, unless no disk has the area. A holder may die, and its rival must still notice
+ * record is blocked, even if no disk has the area. A holder may die, and its rival must still notice
  * it, or it would skip that host's generation and drain. With RACE=0, the second host claims only
  * once the first has won.
  *
@@ -27,7 +27,7 @@
  * without rings_from_majority breaks one_holder
  * without await_named_version breaks one_holder
  * without hidden_if_behind_its_pulse breaks dead_holder_noticed
- * without old_area_from_every_disk breaks dead_holder_noticed TORN=1
+ * without old_area_clears_nobody breaks dead_holder_noticed TORN=1
  * without sound_on_majority breaks one_holder VOUCH=1
  * without compare_on_this_connection breaks one_holder VOUCH=1
  * without sound_by_named_version breaks one_holder VOUCH=1
@@ -38,7 +38,6 @@
  *
  * reach won_on_an_audited_disk
  * reach won_on_blind_trust
- * reach won_past_an_old_area TORN=1 RACE=1
  * reach blind_trust_hid_a_dead_holder
  * reach won_on_a_vouched_disk VOUCH=1
  * reach won_past_an_excused_record VOUCH=1
@@ -48,11 +47,11 @@
 
 mtype = { audit, keep_what_was_seen, roll_call, read_after_each_roll_call, wait_before_blind_trust,
           read_before_blind_trust, rings_from_majority, await_named_version,
-          hidden_if_behind_its_pulse, old_area_from_every_disk, sound_on_majority,
+          hidden_if_behind_its_pulse, old_area_clears_nobody, sound_on_majority,
           compare_on_this_connection, sound_by_named_version, excuse_only_the_dead,
           post_before_vouching, read_board_on_accepting, read_after_accepting };
 mtype = { one_holder, dead_holder_noticed };
-mtype = { won_on_an_audited_disk, won_on_blind_trust, won_past_an_old_area,
+mtype = { won_on_an_audited_disk, won_on_blind_trust,
           blind_trust_hid_a_dead_holder, won_on_a_vouched_disk, won_past_an_excused_record };
 mtype = { WRITING, READING, EXAMINING, BLOCKED, HOLDING, DEAD };
 mtype = { IDLE, COMPARING, VOUCHING };
@@ -128,12 +127,10 @@ proctype host(byte h) provided (undecided) {
        reach(won_past_an_excused_record, session[h] == VOUCHED && warned[h]);
        win() }
   :: d_step { round_over && suspicious[h] -> end_round(EXAMINING) }
-  /* decode_area: an area that is older than its record, and has no entry, clears the suspect. */
-  :: d_step { phase[h] == EXAMINING &&
-              (answered[h] == ALL ||
-               !with(old_area_from_every_disk) && settled && is_majority(answered[h])) ->
+  /* Rivals::examine: an area that is older than its record may have lost a grant. */
+  :: d_step { phase[h] == EXAMINING && !with(old_area_clears_nobody) && settled &&
+              is_majority(answered[h]) ->
        check(dead_holder_noticed, !holder_died);
-       reach(won_past_an_old_area, forgotten);
        win() }
   :: d_step { phase[h] == HOLDING -> holder_died = true; phase[h] = DEAD; session[h] = BROKEN }
 

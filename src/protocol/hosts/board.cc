@@ -92,6 +92,7 @@ void Board::learn(const Marks& marks) {
 
 void Board::set_armed(bool armed) {
   armed_ = armed;
+  for (size_t place = 0; place < disks_.size(); ++place) disks_[place].set_armed(armed);
   if (armed) return mend();
   for (size_t index = 0; index + 1 < pages_.size(); ++index)
     pages_[index].lacking |= std::exchange(pages_[index].due, {});

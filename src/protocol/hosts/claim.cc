@@ -40,7 +40,7 @@ class Claim {
     // A disk that forgets after this look may have reopened a door, so only these sessions count.
     for (size_t place = 0; place < disks_.size(); ++place)
       sessions_[place] = disks_[place].session();
-    const Reading reading = co_await roster_.read(doors, {From::kMajority, Lane::kUrgent});
+    const Reading reading = co_await roster_.read(doors, {From::kWhole, Lane::kUrgent});
     const Epoch tolerated = half_closed_ ? door_.epoch : door_.epoch - 1;
     if (!reading.proves(doors) || roster_.newest_epoch(id_) > tolerated) {
       scheduler_.reached("claim: the door was closed");

@@ -1,14 +1,12 @@
 #include "protocol/hosts/membership.h"
 
 #include "protocol/hosts/doors.h"
-#include "protocol/hosts/second_opinion.h"
 
 namespace tenure {
 namespace {
 
 constexpr Duration kSignOffPatience = 2s;
 constexpr Duration kVouchedLag = 1s;
-constexpr Duration kLookForMissedDisksEvery = 1s;
 // A pulse covers up the loss of the one before, so that is looked for just ahead of it. A loss in
 // between goes unseen by this host, so the gap is only as long as the disks need.
 constexpr Duration kLeastReadBackLead = 5ms;
@@ -82,21 +80,6 @@ DiskSet Membership::missed_disks() const {
   return disks_.all() & (~disks_.answering() | disks_.where(is_disabled));
 }
 
-// The record must say so before a grant that the other disks could lose. It is of use only while
-// those are prompt, so slow disks are spared the write.
-Task<> Membership::tell_of_missed_disks() {
-  for (DiskSet told;;) {
-    co_await scheduler_.sleep(kLookForMissedDisksEvery);
-    const DiskSet missed = missed_disks();
-    told &= missed;
-    const DiskSet prompt = disks_.where([this](size_t d) { return disks_[d].delay() < kPrompt; });
-    if (missed == told || !disks_.is_majority(prompt & ~missed)) continue;
-    told = missed;
-    mirror_.touch();
-    co_await scheduler_.sleep(disks_.timers().renew);
-  }
-}
-
 bool Membership::may_write(size_t place) const {
   return !paused_ && !withheld_[place] && live() && roster_.drained(id_)[place];
 }
@@ -163,7 +146,6 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
   const Timers& timers = disks_.timers();
   Tasks chores;
   chores.spawn(acknowledge_replacements());
-  chores.spawn(tell_of_missed_disks());
   for (size_t place = 0; place < disks_.size(); ++place)
     chores.spawn(
         keep_mending_doors(disks_, place, id_, epoch(), [=, this] { return may_write(place); }));

@@ -81,7 +81,6 @@ class Membership {
   void restore_ledger(const Notebook& notebook);
   Task<> acknowledge_replacements();
   DiskSet missed_disks() const;
-  Task<> tell_of_missed_disks();
   bool may_write(size_t place) const;
   Range area() const { return {disks_.layout().area(id_), Layout::kAreaSectors}; }
   Task<bool> live_until(Time time);

@@ -83,8 +83,12 @@ Task<> Pulses::keep_up(size_t place) {
   Link& link = disks_[place];
   Progress::Disk& noted = progress_.disks[place];
   for (;;) {
-    co_await disks_.changed().until([&] { return slot_to_write(place).has_value(); });
-    const size_t slot = *slot_to_write(place);
+    // It goes by the clock, so a second look could find that the host has expired.
+    std::optional<size_t> due;
+    while (!(due = slot_to_write(place))) {
+      co_await disks_.changed().until([&] { return slot_to_write(place).has_value(); });
+    }
+    const size_t slot = *due;
     if (slot > 0) scheduler_.reached("pulses: used a spare slot");
     // It may vouch only for the connection that it is first sent on.
     Pulse pulse = *newest_;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/hosts/second_opinion.h"
-
 namespace tenure {
 namespace {
 
@@ -41,11 +39,7 @@ std::string describe_unknown_record(HostId id) {
 
 Task<Time> prove_records(Disks& disks, Roster& roster, Range range, DiskSet preferred) {
   for (std::shared_ptr<const HostId> awaited;;) {
-    const Reading reading =
-        co_await roster.read(range, {From::kMajority, Lane::kBallot, preferred});
-    co_await hear_prompt_disks(disks, roster, reading,
-                               thinly_attested_records(disks, roster, reading), Lane::kBallot,
-                               kPrompt);
+    const Reading reading = co_await roster.read(range, {From::kWhole, Lane::kBallot, preferred});
     const std::optional<HostId> unknown = co_await find_unknown_record(disks, roster, reading);
     if (!unknown) co_return reading.started();
     disks.scheduler().reached("records: waited for a bad record to be rewritten");

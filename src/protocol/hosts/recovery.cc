@@ -6,6 +6,7 @@
 #include "base/backoff.h"
 #include "base/in_quotes.h"
 #include "protocol/hosts/admission.h"
+#include "protocol/hosts/damage.h"
 #include "protocol/hosts/rings.h"
 #include "protocol/hosts/verdicts.h"
 
@@ -111,9 +112,12 @@ Task<> Recovery::audit() {
     disks_.changed().notify();
   }
   if (disks_.is_everything(reading.answered())) {
-    const DiskSet passed = passing(reading.answered());
+    // A bad sector on another disk may be the only copy of what this one forgot.
+    const DiskSet damaged = co_await damaged_disks(disks_, roster_, reading);
+    const DiskSet passed =
+        passing(disks_.where([&](size_t d) { return DiskSet(damaged).reset(d).none(); }));
     for (const size_t place : places_in(passed)) trust(place, true);
-    co_return tasks_.spawn(vouch_once_sound(passed, std::move(on_a_minority)));
+    tasks_.spawn(vouch_once_sound(passed, std::move(on_a_minority)));
   }
 
   const DiskSet waited = passing(reading.answered()) &
@@ -163,10 +167,10 @@ Task<> Recovery::await_saved_records(Traces& saved) {
     const Reading reading = co_await roster_.read(ranges, {From::kAll, audit_lane()});
     std::erase_if(ids, [&](HostId id) {
       const bool is_free = roster_.retired(id, roster_.newest_epoch(id));
-      if (!disks_.is_majority(whole_rings(reading, layout, id))) {
+      if (!is_conclusive(disks_, reading, whole_rings(reading, layout, id))) {
         const auto [first, count] = layout.doors(id);
         return is_free && reading.started() >= holders_show && reading.contains(first) &&
-               disks_.is_majority(reading.intact(first) & reading.intact(first + 1));
+               is_conclusive(disks_, reading, reading.intact(first) & reading.intact(first + 1));
       }
       if (is_free) return true;
       const Pulse& pulse = roster_.pulse(id);

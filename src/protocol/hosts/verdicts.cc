@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "protocol/hosts/rings.h"
-#include "protocol/hosts/second_opinion.h"
 
 namespace tenure {
 namespace {
@@ -19,22 +18,9 @@ DiskSet only_disks_of(const Disks& disks, const Roster& roster, HostId id) {
   return disks.is_majority(disowned) ? disks.all() & ~disowned : DiskSet();
 }
 
-// One of the disks that were read may have lost later pulses unseen, so the others are heard first.
-bool needs_more_disks(const Disks& disks, const Roster& roster, const Reading& reading, HostId id) {
-  return reading.started() >= std::min(roster.expiry_due(id), roster.verdict_due(id)) &&
-         (lacking_newest_pulse(disks, roster, reading, id).any() ||
-          only_disks_of(disks, roster, id).any()) &&
-         !disks.is_everything(reading.answered());
-}
-
 // The verdict tells what the record holds, in case that is lost later, so it must be read too.
 DiskSet heard_of(const Disks& disks, const Reading& reading, HostId id) {
   return whole_rings(reading, disks.layout(), id) & reading.intact(disks.layout().record(id));
-}
-
-// A loss from before a connection could hide a pulse for a fence time.
-bool is_conclusive(const Disks& disks, const Reading& reading, DiskSet heard) {
-  return disks.is_majority(heard & reading.settled()) || disks.is_everything(heard);
 }
 
 // Silence counts only if a majority shows it, in a read that started after the deadline.
@@ -81,16 +67,8 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
   add_notices(ranges, disks.layout(), ids);
   add_records(ranges, disks.layout(), ids);
   add_rings(ranges, disks.layout(), ids);
-  const From from = roster.missed_a_replacement() ? From::kAll : From::kSettled;
-  Reading reading = co_await roster.read(ranges, {from, Lane::kUrgent});
-  const auto is_open = [&](HostId id) { return needs_more_disks(disks, roster, reading, id); };
-  if (std::ranges::any_of(ids, is_open))
-    reading = co_await roster.read(ranges, {From::kEvery, Lane::kUrgent});
-  // Disks can also agree because one has lost just what another never had.
-  const auto is_silent = [&](HostId id) { return reading.started() >= roster.expiry_due(id); };
-  if (std::ranges::any_of(ids, is_silent))
-    co_await hear_prompt_disks(disks, roster, reading, ranges, Lane::kUrgent);
-
+  // A majority can agree on a silence, if one of them has lost just what another never had.
+  const Reading reading = co_await roster.read(ranges, {From::kEvery, Lane::kUrgent});
   if (!may_judge(disks, roster, reading)) co_return;
   for (const HostId id : ids) {
     look_for_expiry(disks, roster, reading, id);
@@ -99,6 +77,10 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
 }
 
 }  // namespace
+
+bool is_conclusive(const Disks& disks, const Reading& reading, DiskSet heard) {
+  return disks.is_majority(heard & reading.settled()) || disks.is_everything(heard);
+}
 
 Task<> judge_due(Disks& disks, Roster& roster, std::vector<HostId> ids) {
   const Time now = disks.scheduler().now();

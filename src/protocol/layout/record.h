@@ -14,7 +14,7 @@ struct Record {
   bool left = false;
   // The filter also covers earlier holders of the ID, which some disk has yet to drain.
   bool inherited = false;
-  bool misses_a_disk = false;  // The host cannot write to some disk: see second_opinion.h.
+  bool misses_a_disk = false;  // The host could not write to some disk then.
   uint8_t replacements = 0;    // Marks::replacements, as far as the host has heard.
   uint16_t area_sectors = 0;
   uint32_t changes = 0;  // Counts changes to the area, so that waiters can ignore renewals.

@@ -179,6 +179,7 @@ Task<Time> Ballots::write_then_read() {
   const Mirror::Version version = claims_written_by_;
   for (;;) {
     co_await mirror.await_majority(version);
+    co_await mirror.await_the_rest(version);
     // The read counts only if the claims were durable when it started, which this roll call shows.
     const RollCall call = mirror.roll_call(version);
     const Time read_at =
@@ -278,7 +279,9 @@ Task<> Ballots::win(Bid& bid) {
   if (!too_low && !bid.found_offer) co_return;
   // A presenter that is never granted must leave the offer as it was: see Handovers::grant.
   handovers_.enter(bid, bid.takes_offer() ? Stage::kClaiming : Stage::kWon);
-  co_await member_.mirror().await_durable(member_.mirror().newest());
+  const Mirror::Version version = member_.mirror().newest();
+  co_await member_.mirror().await_durable(version);
+  co_await member_.mirror().await_the_rest(version);
 }
 
 }  // namespace tenure

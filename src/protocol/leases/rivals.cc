@@ -114,6 +114,8 @@ Task<std::optional<Outcome>> Rivals::examine(Bid& bid, HostId id) {
     scheduler_.reached("ballots: a suspect's area could not be read");
     co_return unread;
   }
+  // An area that is behind its record on every disk may have lost a grant.
+  if (!area->up_to_date) co_return unread;
   bid.must_exceed = std::max(bid.must_exceed, area->floor);
   const Entry* entry = area->find(bid.lease);
   const Generation taken = entry != nullptr ? entry->taken : 0;
@@ -122,7 +124,6 @@ Task<std::optional<Outcome>> Rivals::examine(Bid& bid, HostId id) {
   if (entry->state != EntryState::kClaiming) bid.taken = std::max(bid.taken, taken);
   if (entry->is_in_line() || entry->state == EntryState::kSpent) co_return std::nullopt;
   if (bid.shared && entry->is_a_readers() && bid.drains().none()) co_return std::nullopt;
-  if (!area->up_to_date) co_return unread;
   Outcome rival = describe(id, *area, entry);
   if (bid.shared && entry->is_a_readers())
     co_return entry->has_ended() ? duties_.note_abandoned(bid, std::move(rival), *entry)

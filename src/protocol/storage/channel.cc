@@ -100,6 +100,12 @@ Duration Channel::delay() const {
   return std::max(latency_, scheduler_.now() - in_flight_.begin()->second.sent);
 }
 
+Duration Channel::longest_wait() const {
+  if (in_flight_.empty()) return 0us;
+  const Time sent = std::min(write_given_up_, in_flight_.begin()->second.sent);
+  return scheduler_.now() - std::max(woke_, sent);
+}
+
 Duration Channel::silence() const {
   if (in_flight_.empty()) return 0us;
   const Time sent = std::min(given_up_, in_flight_.begin()->second.sent);
@@ -181,6 +187,7 @@ void Channel::note_success(uint64_t number, const Request& request) {
   if (!request.write) return failed_reads_.note_success(request.range);
   failed_reads_.note_rewritten(request.range);
   last_write_answer_ = last_answer_;
+  write_given_up_ = kNever;
   failed_writes_.note_success(request.range, last_answer_ - longest_stall_);
 }
 
@@ -257,6 +264,7 @@ Task<> Channel::await_proof_of_loss(uint64_t number) {
   }
   scheduler_.reached("link: gave up on a request");
   given_up_ = std::min(given_up_, request.sent);
+  if (request.write) write_given_up_ = std::min(write_given_up_, request.sent);
   abort();
 }
 

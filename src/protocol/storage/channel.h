@@ -29,6 +29,7 @@ class Channel {
   // Fails every request in flight, as soon as this host can send nothing more of it.
   void abort();
   IoQueue& queue() { return queue_; }
+  const IoQueue& queue() const { return queue_; }
   // It writes probes of its own only while the disk is known to be ours.
   void allow_probes(bool allowed) { may_probe_ = allowed; }
   // Nothing is given up without proof before this has passed.
@@ -46,6 +47,8 @@ class Channel {
 
   Duration latency() const { return latency_; }
   Duration delay() const;
+  // For how long the oldest request has waited, but for any time that this host was frozen.
+  Duration longest_wait() const;
   // For how long requests have gone unanswered, with no answer to any other.
   Duration silence() const;
   // What has failed and has not worked since, or has failed again and again of late.
@@ -95,6 +98,7 @@ class Channel {
   uint64_t doomed_up_to_ = 0;  // Requests up to this number were in flight at an abort.
   Duration latency_{};
   Time given_up_ = kNever;  // When a lost request was sent, if nothing has been answered since.
+  Time write_given_up_ = kNever;  // The same for writes.
   Time last_answer_ = kLongAgo;
   Time last_write_answer_ = kLongAgo;
   Traffic traffic_;

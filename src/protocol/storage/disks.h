@@ -36,6 +36,9 @@ class Disks {
   DiskSet usable() const;
   // Usable, and neither failing nor silent.
   DiskSet answering() const;
+  DiskSet keeping_up() const {
+    return where([this](size_t d) { return links_[d].keeps_up(); });
+  }
   // Those that may vote in reads: see Link::trusted.
   DiskSet trusted() const;
   DiskSet blank() const;

@@ -58,6 +58,8 @@ class IoQueue {
   // Whether the disk is slow, and whether this host has work there that could give way.
   bool is_slow() const;
   bool could_give_way() const;
+  // Whether its queue has lately stayed over a second long.
+  bool is_crowded() const { return scheduler_.now() < crowded_until_; }
   // How long a new request would be held back, for a takeover or a lull.
   Duration backlog(Lane lane) const;
   // How long the slower requests have lately taken.

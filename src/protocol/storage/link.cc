@@ -85,6 +85,11 @@ void Link::expect(const Cluster& cluster) {
   update_session();
 }
 
+void Link::set_armed(bool armed) {
+  armed_ = armed;
+  if (armed && std::exchange(header_is_bad_, false)) ping();
+}
+
 void Link::take_voucher() {
   ++vouchers_taken_;
   pass_audit();
@@ -113,8 +118,11 @@ void Link::set_unshared_with(std::string peer) {
 
 void Link::note_copies(uint32_t newest, uint32_t admitted) {
   if (newest <= newest_copy_ && admitted <= admitted_copy_) return;
+  const bool was_admitted = this->admitted();
   newest_copy_ = std::max(newest_copy_, newest);
   admitted_copy_ = std::max(admitted_copy_, admitted);
+  // Until now, some host may have counted its renewals on the disk that this one replaced.
+  if (session_ != 0 && !was_admitted && this->admitted()) session_began_ = scheduler_.now();
   if (session_ != 0 && replaced()) {
     scheduler_.reached("link: dropped a disk that was replaced");
     update_session();
@@ -128,6 +136,17 @@ std::optional<std::string> Link::trouble() const {
   const Duration silence = channel_.silence();
   if (silence < kSilenceIsTrouble + channel_.latency()) return std::nullopt;
   return fmt::format("no answer for {:.0f} s", to_seconds(silence));
+}
+
+bool Link::keeps_up() const {
+  return session_ != 0 && !trouble() && scheduler_.now() >= lags_until_ &&
+         !channel_.queue().is_crowded() &&
+         std::max(channel_.longest_wait(), latency()) < kLongestLag;
+}
+
+void Link::note_lag() {
+  scheduler_.reached("link: passed over a disk that lags");
+  lags_until_ = scheduler_.now() + cluster_->timers.renew;
 }
 
 Task<Buffer> Link::read(Ranges ranges, Lane lane) {
@@ -307,7 +326,8 @@ Task<bool> Link::ask_for_label() {
 }
 
 void Link::mend_header(const Extent& headers) {
-  if (!may_write(Layout::kHeaders)) return;
+  header_is_bad_ = !armed_;
+  if (!armed_ || !may_write(Layout::kHeaders)) return;
   scheduler_.reached("link: mended a header");
   send_write(headers, Lane::kPulse, [](bool) {});
 }

@@ -27,6 +27,8 @@ class Link {
   Time label_read() const { return label_read_; }
   Time label_changed() const { return label_changed_; }
   Disk& disk() const { return disk_; }
+  // A bad header is mended only while the watchdog is armed, or that could undo a maintenance.
+  void set_armed(bool armed);
 
   // 0 while the disk is not usable. It changes whenever the disk may have lost writes.
   uint64_t session() const { return session_; }
@@ -103,6 +105,11 @@ class Link {
   IoQueue& queue() { return channel_.queue(); }
   // Why the disk is not answering, or nothing if it is.
   std::optional<std::string> trouble() const;
+  // A disk that lies can hide a claim from a majority. So a ballot also uses each other disk that
+  // keeps up, and waits this long for it. One that takes longer is passed over for a while.
+  static constexpr Duration kLongestLag = 1500ms;
+  bool keeps_up() const;
+  void note_lag();
   // What fails on a disk that does answer, if anything.
   std::optional<Fault> fault() const { return channel_.fault(); }
   bool has_stray_writes() const { return !strays_.empty(); }
@@ -177,6 +184,10 @@ class Link {
   bool stale_ = false;
   std::string unshared_with_;
   bool disowned_ = false;
+
+  bool armed_ = false;
+  bool header_is_bad_ = false;
+  Time lags_until_ = kLongAgo;
 
   std::vector<Stray> strays_;
   size_t queued_writes_ = 0;

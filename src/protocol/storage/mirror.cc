@@ -62,6 +62,23 @@ Task<bool> Mirror::await_majority(Version version, Time deadline) {
                                 deadline);
 }
 
+Task<> Mirror::await_the_rest(Version version) {
+  Scheduler& scheduler = disks_.scheduler();
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    if (!has(place, version) && !awaited_since_[place]) awaited_since_[place] = scheduler.now();
+  }
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    const Link& link = disks_[place];
+    const auto is_done = [&] {
+      const bool awaits_a_drain = link.has_stray_writes() && !source_.has_ended(place);
+      return has(place, version) || !link.keeps_up() || awaits_a_drain || !may_write(place) ||
+             link.fault().value_or(Fault()).disables;
+    };
+    const Time since = awaited_since_[place].value_or(scheduler.now());
+    co_await disks_.changed().until(is_done, since + Link::kLongestLag);
+  }
+}
+
 RollCall Mirror::roll_call(Version version) {
   // A majority can also come about as a new disk is admitted, and every grant passes through here.
   note_saved();
@@ -141,6 +158,7 @@ Task<bool> Mirror::deliver(size_t place, Copy copy, Link::Contents contents) {
   progress_.acknowledged[place] = copy.version;
   progress_.acknowledged_by[place] = link.label().copy;
   copies_[place] = std::move(copy);
+  awaited_since_[place].reset();
   note_saved();
   note_progress(place);
   co_return true;

@@ -60,6 +60,8 @@ class Mirror {
   DiskSet holders(Version version) const;
   // Returns whether a majority acknowledged the version before the deadline.
   Task<bool> await_majority(Version version, Time deadline = kNever);
+  // Returns once each other disk that keeps up has it too, or has been behind for too long.
+  Task<> await_the_rest(Version version);
   RollCall roll_call(Version version);
   // Returns once the version is durable: a majority has acknowledged it and then answered a roll
   // call.
@@ -92,6 +94,8 @@ class Mirror {
   std::array<Copy, kMaxDisks> copies_;  // As last acknowledged.
   Copy saved_;
   DiskSet unchecked_;
+  // When a ballot first waited for each disk, since it last acknowledged a version.
+  std::array<std::optional<Time>, kMaxDisks> awaited_since_;
   Progress progress_;
   Tasks tasks_;
 };

@@ -19,10 +19,7 @@ constexpr Duration kLargeReadTellsFor = 2s;
 constexpr Duration kLookAgainWithin = 250ms;
 constexpr Duration kWaitForTheRest = 1s;
 
-size_t answers_needed(const Disks& disks, const ReadOptions& options) {
-  if (options.from == From::kThese) return options.preferred.count();
-  return options.from == From::kOne ? 1 : disks.majority();
-}
+bool needs_votes(From from) { return from == From::kMajority || from == From::kWhole; }
 
 // Asks disks for some sectors until enough have answered.
 class QuorumRead {
@@ -31,7 +28,7 @@ class QuorumRead {
       : disks_(disks),
         scheduler_(disks.scheduler()),
         options_(options),
-        needed_(answers_needed(disks, options)),
+        needed_(options.from == From::kOne ? 1 : disks.majority()),
         wanted_(asks_all() ? disks.size() : needed_),
         reading_(disks.cluster(), std::move(ranges), scheduler_.now()),
         hedge_at_(reading_.started() + kLeastFirstHedge + least_hedge()) {}
@@ -47,26 +44,44 @@ class QuorumRead {
       waiting_on_ = asked() < wanted_ ? &disks_.changed() : &answered_;
       co_await waiting_on_->wait(next_wake(now));
     }
+    co_await hear_the_rest();
     reading_.rely_on(trusted_, settled_, disks_.is_everything(reading_.answered()));
     co_return std::move(reading_);
   }
 
  private:
   bool asks_all() const { return options_.from == From::kAll || options_.from == From::kEvery; }
-  size_t asked() const { return (reading_.answered() | pending_).count(); }
-  bool has_enough() const { return reading_.answered().count() >= needed_; }
+  // Those whose answers, come or awaited, count towards what is needed.
+  DiskSet counted() const { return needs_votes(options_.from) ? trusted_ : disks_.all(); }
+  size_t asked() const { return ((reading_.answered() | pending_) & counted()).count(); }
+  size_t answers() const { return (reading_.answered() & counted()).count(); }
+  bool has_enough() const { return answers() >= needed_; }
   bool is_large() const { return reading_.sectors() > kMostSmallSectors; }
   Duration least_hedge() const { return kLeastHedge + reading_.sectors() * kLeastHedgePerSector; }
 
   bool satisfied() const {
     if (options_.enough && reading_.is_as_new_as(*options_.enough)) return true;
-    if (options_.from == From::kThese) return has_enough();
     if (asks_all()) {
       // A disk that has long been silent is asked, but not waited for.
       const DiskSet awaited = disks_.answering() & ~reading_.answered();
       return disks_.is_everything(reading_.answered()) || (has_enough() && awaited.none());
     }
-    return has_enough() && (options_.from == From::kOne || reading_.is_intact_on_a_majority());
+    return has_enough() &&
+           (options_.from == From::kOne || reading_.is_intact_on_a_majority_of(counted()));
+  }
+
+  // A disk that fails at once is asked again too, as long as there is time.
+  Task<> hear_the_rest() {
+    if (options_.from != From::kWhole) co_return;
+    const auto awaited = [this] { return disks_.keeping_up() & ~reading_.answered(); };
+    for (const Time end = scheduler_.now() + Link::kLongestLag; awaited().any();) {
+      const Time now = scheduler_.now();
+      if (now >= end) break;
+      ask_more(now);
+      waiting_on_ = (awaited() & ~pending_).any() ? &disks_.changed() : &answered_;
+      co_await waiting_on_->wait(std::min(end, now + kLookAgainWithin));
+    }
+    for (const size_t place : places_in(awaited())) disks_[place].note_lag();
   }
 
   // What the other disks show must be posted before a disk is trusted blind: see Recovery.
@@ -77,9 +92,10 @@ class QuorumRead {
 
   void note_progress(Time now) {
     const Duration elapsed = now - reading_.started();
-    if (reading_.answered().count() > answers_) {
-      answers_ = reading_.answered().count();
-      hedge_at_ = now + elapsed + least_hedge();
+    if (answers() > answers_) {
+      answers_ = answers();
+      // The read may have waited long for a disk that it could ask.
+      hedge_at_ = now + std::min(elapsed, kLookAgainWithin) + least_hedge();
     }
     if (has_enough() && settle_at_ == kNever) {
       settle_at_ = now + elapsed + patience();
@@ -96,7 +112,8 @@ class QuorumRead {
     Duration slowest_asked{};
     Duration quickest_other = Duration::max();
     for (size_t place = 0; place < disks_.size(); ++place) {
-      if (pending_[place]) slowest_asked = std::max(slowest_asked, expected_wait(place));
+      if ((pending_ & counted())[place])
+        slowest_asked = std::max(slowest_asked, expected_wait(place));
       if (!unasked()[place]) continue;
       quickest_other = std::min(quickest_other, std::max(expected_wait(place), large_wait(place)));
     }
@@ -114,23 +131,29 @@ class QuorumRead {
   }
 
   void ask_more(Time now) {
-    while (asked() < wanted_) {
+    if (options_.from == From::kWhole) {
+      for (const size_t place : places_in(disks_.keeping_up() & ~reading_.answered() & ~pending_)) {
+        if (now >= retry_at_[place]) start_asking(place);
+      }
+    }
+    while (asked() < wanted_ && !satisfied()) {
       const std::optional<size_t> place = quickest_unasked(now);
       if (!place) return;
-      pending_.set(*place);
-      asks_[*place].emplace(ask(*place)).start();
+      start_asking(*place);
     }
   }
 
-  DiskSet eligible() const {
-    if (options_.from == From::kMajority) return disks_.trusted();
-    if (options_.from == From::kThese) return disks_.usable() & options_.preferred;
-    if (options_.from != From::kSettled) return disks_.usable();
-    // Too few settled disks must not mean a wait for a fence time: the caller can try kAll next.
-    const DiskSet settled = disks_.settled(reading_.started());
-    return disks_.is_majority(settled) ? settled : disks_.usable();
+  // An answer that was given before the disk was trusted is no vote, and makes way for one.
+  void start_asking(size_t place) {
+    reading_.drop(place);
+    pending_.set(place);
+    asks_[place].emplace(ask(place)).start();
   }
-  DiskSet unasked() const { return eligible() & ~reading_.answered() & ~pending_; }
+
+  DiskSet unasked() const {
+    const DiskSet eligible = needs_votes(options_.from) ? disks_.trusted() : disks_.usable();
+    return eligible & ~(reading_.answered() & counted()) & ~pending_;
+  }
 
   // The random factor spreads the load over disks that are about as quick.
   std::optional<size_t> quickest_unasked(Time now) {
@@ -195,8 +218,10 @@ class QuorumRead {
 }  // namespace
 
 Task<Reading> read(Disks& disks, Ranges ranges, ReadOptions options) {
-  if (options.from == From::kSettled && !disks.is_majority(disks.settled(disks.scheduler().now())))
-    options.from = From::kAll;
+  if (options.from == From::kSettled) {
+    options.preferred = disks.settled(disks.scheduler().now());
+    if (!disks.is_majority(options.preferred)) options.from = From::kAll;
+  }
   const auto vouchers_taken = [&] {
     uint64_t count = 0;
     for (size_t place = 0; place < disks.size(); ++place) count += disks[place].vouchers_taken();
@@ -208,7 +233,7 @@ Task<Reading> read(Disks& disks, Ranges ranges, ReadOptions options) {
     const uint64_t before = vouchers_taken();
     QuorumRead read(disks, ranges, options);
     Reading reading = co_await read.run();
-    if (options.from != From::kMajority || vouchers_taken() == before) co_return reading;
+    if (!needs_votes(options.from) || vouchers_taken() == before) co_return reading;
     disks.scheduler().reached("read: began again after a voucher");
   }
 }

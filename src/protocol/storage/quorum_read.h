@@ -8,10 +8,10 @@ namespace tenure {
 enum class From {
   kOne,       // For hints. It proves nothing, unless one disk is a majority.
   kMajority,  // The quickest trusted disks first, and more if one is late or has a bad sector.
-  kSettled,   // The same with settled disks, or kAll if they are too few.
+  kWhole,     // The same, and every other disk that keeps up: see Link::keeps_up.
+  kSettled,   // For hints. A majority, of settled disks unless they are late, or kAll if too few.
   kAll,       // Every disk that answers in good time, and at least a majority.
   kEvery,     // The same, but a slow disk is waited for unless it falls silent.
-  kThese,     // All the preferred disks, and no other. It proves nothing.
 };
 
 struct ReadOptions {

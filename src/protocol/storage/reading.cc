@@ -22,14 +22,22 @@ void Reading::add(size_t place, Buffer data) {
   answered_.set(place);
 }
 
+void Reading::drop(size_t place) {
+  if (!answered_[place]) return;
+  for (uint8_t& disks : intact_) disks &= ~(1U << place);
+  copies_[place] = nullptr;
+  answered_.reset(place);
+}
+
 void Reading::rely_on(DiskSet trusted, DiskSet settled, bool everything) {
   trusted_ = trusted;
   settled_ = settled;
   everything_ = everything;
 }
 
-bool Reading::is_intact_on_a_majority() const {
-  return std::ranges::all_of(intact_, [this](DiskSet disks) { return disks.count() >= majority_; });
+bool Reading::is_intact_on_a_majority_of(DiskSet disks) const {
+  return std::ranges::all_of(intact_,
+                             [&](DiskSet good) { return (good & disks).count() >= majority_; });
 }
 
 DiskSet Reading::at_least(SectorNo sector, Stamp stamp) const {

@@ -15,6 +15,7 @@ class Reading {
   Reading(const Cluster& cluster, Ranges ranges, Time started);
 
   void add(size_t place, Buffer data);
+  void drop(size_t place);
   // Notes how far the disks could be relied on when the reading started.
   void rely_on(DiskSet trusted, DiskSet settled, bool everything);
 
@@ -30,7 +31,7 @@ class Reading {
 
   // The disks whose copy has a good checksum. The others say nothing about this sector.
   DiskSet intact(SectorNo sector) const { return intact_[ranges_.before(sector)]; }
-  bool is_intact_on_a_majority() const;
+  bool is_intact_on_a_majority_of(DiskSet disks) const;
   SectorView copy(size_t place, SectorNo sector) const {
     return sector_at(*copies_[place], ranges_.before(sector));
   }

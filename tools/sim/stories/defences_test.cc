@@ -29,6 +29,7 @@ TEST(Defences, AnAreaThatASuccessorRewroteDoesNotExcuseTheDrain) {
     auto [cluster, image, id] = ImageOnC(seed);
     cluster.stall({kC}, 3min);
     cluster.wait_for_renewal(kHolder);
+    cluster.wait(Link::kLongestLag);
     const Story::Call& first = cluster.ask(kHolder, image);
     cluster.upon(kHolder, kLastReadOfAClaim, [&] { cluster.hide(kHolder, {kA, kB}, 2s); });
     cluster.wait(1s);
@@ -236,7 +237,7 @@ TEST(Defences, AnAcquireGoesRoundADiskThatStallsUnderItsRead) {
   cluster.wait(1min);
   const Story::Call& call = cluster.ask(kHolder, "vm");
   cluster.when(kHolder, Moment::kReadSent, [&](DiskNumber disk) { cluster.stall({disk}, 1min); });
-  cluster.wait(1s);
+  cluster.wait(Link::kLongestLag + 100ms);
   EXPECT_TRUE(call.granted());
 }
 

@@ -79,7 +79,7 @@ TEST(UnseenRollback, ThatOnlyADeadPeersPulseShowedStillHidesItsRecord) {
     cluster.wait(35s);
     cluster.wait_for_renewal(kRival);
     const Instant after_read_back = cluster.now() + cluster.world.setup().timers.renew - 3ms;
-    cluster.world.run_until(after_read_back - 700ms);
+    cluster.world.run_until(after_read_back - 700ms - Link::kLongestLag);
     cluster.hide(kWitness, {kB});
     cluster.hide(kRival, {kA});
     cluster.hide(kHolder, {kC});

@@ -6,7 +6,7 @@ namespace tenure::sim {
 namespace {
 
 // The array restarts at once with other contents. Hosts but `first` take 3 s to see the break.
-void restore(TestCluster& cluster, DiskNumber disk, const Storage& copy, HostNumber first) {
+void restore(Story& cluster, DiskNumber disk, const Storage& copy, HostNumber first) {
   cluster.restore_disk(disk, copy, [=](HostNumber host) { return host == first ? 1ms : 3000ms; });
 }
 
@@ -37,22 +37,24 @@ TEST(ForgetfulRace, AClaimThatWasNotDurableAtItsReadDoesNotWin) {
 // One host saw the door open, and hears so only after a rival has won and a disk has forgotten.
 TEST(ForgetfulRace, ADoorThatADiskReopenedGivesNoSecondWinner) {
   for (uint64_t seed = 1; seed <= 5; ++seed) {
-    TestCluster cluster({.seed = seed});
+    // No claims collide, so nobody has tried for the ID, and it needs no drain check.
+    World world({.seed = seed});
+    Story cluster(world);
+    for (const HostNumber host : world.all_hosts()) world.start(host, {.host_id = host + 1});
     cluster.wait(3min);
     const HostId id = cluster.unused_id();
     cluster.kill_host(0);
     cluster.kill_host(1);
-    const Storage copy = cluster.world.array(1).storage();
+    const Storage copy = world.array(1).storage();
 
     cluster.when(1, Moment::kArm, [&](DiskNumber) {
       cluster.cut({1}, {0}, Cut::kHoldReplies, 2500ms);
       cluster.cut({1}, {1}, Cut::kHoldReplies, 1s);
     });
-    cluster.world.start(1, {.host_id = id});
+    world.start(1, {.host_id = id});
     cluster.wait(300ms);
-    cluster.when(0, Moment::kArm,
-                 [&](DiskNumber) { cluster.cut({0}, {2}, Cut::kLoseRequests, 5s); });
-    cluster.world.start(0, {.host_id = id});
+    cluster.when(0, Moment::kArm, [&](DiskNumber) { cluster.cut({0}, {2}, Cut::kErrors, 5s); });
+    world.start(0, {.host_id = id});
     cluster.wait(300ms);
     ASSERT_EQ(cluster.id_of(0), id);
 
@@ -61,6 +63,7 @@ TEST(ForgetfulRace, ADoorThatADiskReopenedGivesNoSecondWinner) {
     cluster.wait(10s);
 
     EXPECT_EQ(cluster.id_of(1), std::nullopt) << "seed " << seed;
+    EXPECT_THAT(cluster.failures(), testing::IsEmpty());
   }
 }
 

@@ -62,7 +62,7 @@ TEST(HungDisk, IsUsedAtFullPaceAfterALongAbsence) {
     cluster.stall({kC}, stall);
     cluster.acquire(kHolder, "a");
     cluster.wait(stall);
-    cluster.stall({kA}, 1min);
+    cluster.crash_disk(kA, 1ms, 1min);
     const Instant resumed = cluster.now();
 
     EXPECT_THAT(cluster.acquire(kHolder, "b", 1min), granted());
@@ -77,7 +77,6 @@ TEST(HungDisk, IsNotSentWholeTablesAsSoonAsItIsBack) {
   Stage cluster({.hosts = 200});
   cluster.wait(150s);
   const auto reads_for = [&](const std::string& lease) {
-    cluster.hide(kHolder, {kA}, 100ms);
     cluster.world.array(kC).take_io();
     EXPECT_THAT(cluster.acquire(kHolder, lease), granted());
     return cluster.world.array(kC).take_io().reads;

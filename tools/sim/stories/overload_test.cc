@@ -58,26 +58,25 @@ TEST(Overload, AStallBeforeABriefOneDoesNotLengthenTheRest) {
   EXPECT_LT(waited, 2s);
 }
 
-// As in a cluster that is stretched over sites. The third disk would answer no sooner.
-TEST(Overload, ABallotReadsTwoTablesThoughOneDiskIsFarQuicker) {
+// As in a cluster that is stretched over sites.
+TEST(Overload, ABallotReadsEachTableOnceThoughOneDiskIsFarQuicker) {
   constexpr int kAcquires = 20;
   Stage cluster({.hosts = 800});
   cluster.wait(5s);
   cluster.slow({kB, kC}, {.mib_s = 60}, 1min);
 
   int reads = 0;
-  for (uint32_t nth = 1; nth <= 3 * kAcquires; ++nth)
+  for (uint32_t nth = 1; nth <= 4 * kAcquires; ++nth)
     cluster.when(kHolder, Moment::kReadSent, [&](auto) { ++reads; }, nth);
   for (int lease = 0; lease < kAcquires; ++lease) {
     time_to_acquire(cluster, std::to_string(lease));
     cluster.wait(20ms);
   }
-  // Other hosts' samples of the table sometimes do make a disk late.
-  EXPECT_LT(reads, 2.5 * kAcquires);
+  EXPECT_LT(reads, 3.5 * kAcquires);
 }
 
-// Small requests are still quick, so the disk that has not been asked always looks the better one.
-TEST(Overload, ABallotReadsTwoTablesThoughEveryDiskIsSlowWithThem) {
+// Small requests are still quick.
+TEST(Overload, ABallotReadsEachTableOnceThoughEveryDiskIsSlowWithThem) {
   constexpr int kAcquires = 20;
   Stage cluster({.hosts = 100, .queue = disk::QueuePolicy::kTwoLane});
   cluster.wait(5s);
@@ -94,7 +93,7 @@ TEST(Overload, ABallotReadsTwoTablesThoughEveryDiskIsSlowWithThem) {
     time_to_acquire(cluster, std::to_string(lease));
     cluster.wait(100ms);
   }
-  EXPECT_LT(tables_read() - before, 2.5 * kAcquires);
+  EXPECT_LT(tables_read() - before, 3.5 * kAcquires);
 }
 
 // The holder has never written its area on C, and the rival's B has only just fallen silent.
@@ -109,7 +108,7 @@ TEST(Overload, AnAreaIsReadFromTheOneDiskThatBothHostsReach) {
     const Instant asked = cluster.now();
     const Story::Call& call = cluster.ask(kRival, "vm");
     EXPECT_THAT(cluster.await(call), busy());
-    EXPECT_LT(call.returned - asked, 100ms) << seed;
+    EXPECT_LT(call.returned - asked, Link::kLongestLag + 100ms) << seed;
   }
 }
 

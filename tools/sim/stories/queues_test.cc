@@ -172,8 +172,8 @@ void race(Stage& cluster, uint32_t racers, const std::string& lease, Duration ho
   cluster.wait(2 * hold);
 }
 
-// It would be nearly four if each began with a ballot.
-TEST(QueueCosts, ACrowdReadsThreeTablesForEachGrant) {
+// One ballot reads three. It would be nearly six if each began with a ballot.
+TEST(QueueCosts, ACrowdReadsFourTablesForEachGrant) {
   constexpr uint32_t kRacers = 10;
   constexpr int kRaces = 10;
   Stage cluster({.hosts = 200});
@@ -182,7 +182,7 @@ TEST(QueueCosts, ACrowdReadsThreeTablesForEachGrant) {
   Load load(cluster);
   for (int lease = 0; lease < kRaces; ++lease) race(cluster, kRacers, std::to_string(lease), 1ms);
   const double table = cluster.layout().table().count * kSectorBytes;
-  EXPECT_LT(load.take().read_bytes / table / (kRaces * kRacers), 3.5);
+  EXPECT_LT(load.take().read_bytes / table / (kRaces * kRacers), 4.5);
 }
 
 TEST(QueueCosts, AHostThatMeetsNoMoreRivalsClaimsAtOnceAgain) {

@@ -44,18 +44,6 @@ TEST(SilentLosses, ABallotDoesNotWaitForAnArrayThatIsPaused) {
   EXPECT_LT(call.returned - asked, 20ms);
 }
 
-TEST(SilentLosses, ABallotWaitsOnlyBrieflyForADiskThatHasJustFallenSilent) {
-  Stage cluster;
-  cluster.wait(2min);
-  cluster.hide(kHolder, {kC});
-  cluster.wait(20s);
-  cluster.hide(kRival, {kB});
-  const Instant asked = cluster.now();
-  const Story::Call& call = cluster.ask(kRival, image_on(kA));
-  EXPECT_THAT(cluster.await(call), granted());
-  EXPECT_LT(call.returned - asked, 60ms);
-}
-
 // The rival waits for the holder's ID, and sleeps for longer than a fence time. As it wakes, A goes
 // back to what the rival last saw. B has every renewal since.
 void nap_through_a_rollback(Stage& cluster, Duration without_c_for) {

@@ -6,6 +6,7 @@
 
 #include "protocol/layout/layout.h"
 #include "protocol/layout/sector.h"
+#include "protocol/storage/link.h"
 #include "sim/test_cluster.h"
 
 namespace tenure::sim {
