@@ -133,6 +133,13 @@ def grow(field, step, program="daemon", hosts=range(PLAN.hosts)):
     return doctor
 
 
+def repair(ended):
+    def doctor(record, _):
+        record.faults[2] = at(100, "repair_disk", disks=[1])
+        record.log += [f"  {ended} s  line 2 has repaired disk 1"] if ended else []
+    return doctor
+
+
 def slow_down(rank, times):
     def doctor(record, _):
         for index in (4, 5):
@@ -147,6 +154,9 @@ def slow_down(rank, times):
     ("promises", lambda record, _: record.report["verdict"]["promises"][0].update(judged=False)),
     ("promises", lambda record, _: record.log.append("tenured on host 3 exited with status 139")),
     ("resets", lambda record, _: record.log.append("  50.0 s  host 7 is reset by its watchdog")),
+    (None, repair(ended=165.9)),
+    ("repairs", repair(ended=166.1)),
+    ("repairs", repair(ended=None)),
     ("recovery", lambda record, _: record.history["result"].pop()),
     ("recovery", lambda record, _: record.history["down"].append({"t": 99, "host": 7, "boot": 1})),
     ("memory", grow("kib", 65)),

@@ -13,6 +13,7 @@ from blackbox.timers import PROFILES
 from .checks import judge
 from .plan import Plan
 from .record import Verdict, read_record
+from .repairs import judge_repairs
 from .resets import judge_resets
 from .run import run
 
@@ -25,7 +26,7 @@ def parse() -> argparse.Namespace:
     commands = parser.add_subparsers(dest="command", required=True)
     play = commands.add_parser("run", help="run a soak in a folder, and judge it")
     again = commands.add_parser("judge", help="judge a soak's folder again")
-    resets = commands.add_parser("resets", help="judge only the resets, of any run of the lab")
+    resets = commands.add_parser("resets", help="judge only the resets and repairs, of any run")
     for command in (play, again, resets):
         command.add_argument("folder", type=Path)
     play.add_argument("--hosts", type=int, default=Plan.hosts)
@@ -42,7 +43,8 @@ def parse() -> argparse.Namespace:
 def verdicts(arguments: argparse.Namespace) -> dict[str, Verdict]:
     folder = arguments.folder
     if arguments.command == "resets":
-        return {"resets": judge_resets(read_record(folder))}
+        record = read_record(folder)
+        return {"resets": judge_resets(record), "repairs": judge_repairs(record)}
     if arguments.command == "run":
         run(Plan(arguments.hosts, arguments.rounds, arguments.seed, arguments.timers),
             arguments.build / "bin/tenure-lab", folder)

@@ -7,6 +7,7 @@ from statistics import mean, median
 
 from .plan import LEASES_PER_HOST, Json, Plan, calm_tag
 from .record import Record, Verdict
+from .repairs import judge_repairs
 from .resets import judge_resets
 
 # From the first third of the calms to the last third.
@@ -108,6 +109,7 @@ def _flat(plan: Plan, samples: list[Json], field: str, most_on_average: Callable
 def judge(plan: Plan, record: Record, samples: list[Json]) -> dict[str, Verdict]:
     return {"promises": promises(record),
             "resets": judge_resets(record),
+            "repairs": judge_repairs(record),
             "recovery": recovery(plan, record),
             "memory (KiB)": _flat(plan, samples, "kib", MOST_MEAN_GROWTH_KIB.__getitem__,
                                   MOST_GROWTH_KIB),

@@ -281,7 +281,10 @@ void Cluster::repair(const Event& event, judge::DiskNumber disk, Done done, Host
     Host* at = host(number);
     if (at == nullptr || !at->joined() || at->frozen()) continue;
     return at->run_tool({"disk", "repair", std::to_string(disk)}, [=, this, &event](int code) {
-      if (code == 0) return done();
+      if (code == 0) {
+        bench_.say("line {} has repaired disk {}", event.line, disk);
+        return done();
+      }
       bench_.say("{}", exit_error("tenure disk repair", code, at->file("tenure.log")).what());
       repair(event, disk, done, number + 1);
     });
