@@ -54,6 +54,14 @@ def test_every_program_says_what_to_run_and_writes_nothing(cluster):
     assert [file.read_bytes() for file in files] == before
 
 
+def test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers(cluster):
+    old_disks(cluster, "narrow", size=16 << 20)
+    assert cluster.tenure("maintain", *cluster.disks, "--without", "2").returncode == 0
+    [alpha] = cluster.join("alpha")
+    done = alpha.tenure("disk", "gone", "2")
+    assert done.returncode == 2 and "still reaches it" in done.stderr
+
+
 def test_it_changes_nothing_on_disks_that_are_too_small(cluster):
     files = old_disks(cluster, "narrow")
     before = [file.read_bytes() for file in files]

@@ -84,11 +84,17 @@ Json record(const Record& record) {
 }
 
 Json pulse(const Pulse& pulse) {
-  const auto& [stamp, clock, interval, saved, acknowledged, vouches, disowned] = pulse;
-  return {{"epoch", stamp.epoch}, {"renewal", stamp.version},
-          {"clock", clock},       {"interval", to_seconds(interval)},
-          {"saved", saved},       {"acknowledged", places_in(acknowledged)},
-          {"vouches", vouches},   {"disowned", places_in(disowned)}};
+  const auto& [stamp, clock, interval, saved, acknowledged, vouches, disowned, reach] = pulse;
+  return {{"epoch", stamp.epoch},
+          {"renewal", stamp.version},
+          {"clock", clock},
+          {"interval", to_seconds(interval)},
+          {"saved", saved},
+          {"acknowledged", places_in(acknowledged)},
+          {"vouches", vouches},
+          {"disowned", places_in(disowned)},
+          {"answering", reach ? Json(places_in(reach->answering)) : Json()},
+          {"in_use", reach ? Json(places_in(reach->in_use)) : Json()}};
 }
 
 Json entry(const Entry& entry) {

@@ -28,12 +28,21 @@ bool is_proved(const Group& group, HostId id) {
   return sound >= majority_of(group.cluster.disks);
 }
 
+// Arrays that are declared gone, and do not answer here.
+DiskSet waived(const Group& group) {
+  const Marks marks = group.marks();
+  DiskSet gone;
+  for (size_t place = 0; place < group.cluster.disks; ++place) gone[place] = marks.gone(place);
+  for (const Group::Member& member : group.members) gone.reset(member.copy->label().place);
+  return gone;
+}
+
 // Where the writes of the ID's dead holders may still land, as far as anybody has posted.
 DiskSet undrained(const Group& group, HostId id, Epoch epoch) {
   const Notice notice = group.notice(id);
   const DiskSet all((1U << group.cluster.disks) - 1);
   const Epoch last_dead = is_retired(group, id, epoch) ? epoch : epoch - 1;
-  return notice.retired < last_dead ? all : all & ~notice.drained;
+  return all & ~waived(group) & ~(notice.retired < last_dead ? DiskSet() : notice.drained);
 }
 
 // The IDs whose areas may say who holds those leases.

@@ -24,7 +24,10 @@ Task<Chore<>> ask_every_host(Disks& disks, Roster& roster, size_t place, Canvass
 
 Task<Chore<>> check_unreached(Disks& disks, Roster& roster, size_t place) {
   if (disks.reached()[place]) co_return still_reached(place, "this host");
-  Canvass canvass(disks, roster, place);
+  Canvass canvass(disks, roster, [place](const Pulse& pulse) -> std::optional<bool> {
+    if (pulse.acknowledged[place]) return true;
+    return pulse.reach ? std::optional(pulse.reach->answering[place]) : std::nullopt;
+  });
   const Duration patience = disks.timers().fence + 3 * disks.timers().renew + kPatience;
   const auto heard = co_await with_deadline(disks.scheduler(), disks.scheduler().now() + patience,
                                             ask_every_host(disks, roster, place, canvass));

@@ -11,6 +11,10 @@ namespace {
 
 constexpr Duration kClocksDiffer = 1s;
 
+bool uses(const Pulse& pulse, size_t place) {
+  return pulse.acknowledged[place] || (pulse.reach && pulse.reach->in_use[place]);
+}
+
 // Names a host whose renewals show that it has written to the old disk since this host found the
 // new one.
 Task<std::optional<std::string>> find_laggard(Disks& disks, Roster& roster, size_t place) {
@@ -20,7 +24,7 @@ Task<std::optional<std::string>> find_laggard(Disks& disks, Roster& roster, size
   const Generation found = roster.clock().at(disks[place].label_changed() + kClocksDiffer);
   for (const HostId id : ids) {
     const Pulse& pulse = roster.pulse(id);
-    if (pulse.acknowledged[place] && pulse.clock > found + pulse.interval.count())
+    if (uses(pulse, place) && pulse.clock > found + pulse.interval.count())
       co_return "host " + in_quotes(roster.record(id).host_name);
   }
   co_return std::nullopt;
@@ -62,7 +66,8 @@ Task<Chore<>> look_for_images(Disks& disks, Roster& roster, Areas& areas, size_t
 // A host that has fallen silent shows nothing about the old array, however long it is waited for.
 Task<Chore<>> check_vacated(Disks& disks, Roster& roster, Areas& areas, size_t place) {
   const Timers& timers = disks.timers();
-  Canvass canvass(disks, roster, place, 2 * timers.renew);
+  const auto question = [place](const Pulse& pulse) { return uses(pulse, place); };
+  Canvass canvass(disks, roster, question, 2 * timers.renew);
   const auto found = co_await with_deadline(
       disks.scheduler(), disks.scheduler().now() + timers.fence + 3 * timers.renew,
       look_for_images(disks, roster, areas, place, canvass));

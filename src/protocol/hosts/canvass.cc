@@ -11,7 +11,7 @@ Task<std::optional<std::string>> Canvass::ask(std::vector<HostId> ids) {
     add_rings(add_notices(ranges, disks_.layout(), awaited_), disks_.layout(), awaited_);
     const Time asked = (co_await roster_.read(ranges, From::kMajority)).started();
     for (const HostId id : awaited_) {
-      if (has_answered(id) && roster_.pulse(id).acknowledged[place_]) co_return name_of(id);
+      if (has_answered(id) && question_(roster_.pulse(id)) == true) co_return name_of(id);
     }
     std::erase_if(awaited_, [&](HostId id) {
       return has_answered(id) || has_ended(id) || roster_.silence(id, asked) > patience_;
@@ -22,14 +22,18 @@ Task<std::optional<std::string>> Canvass::ask(std::vector<HostId> ids) {
 }
 
 std::string Canvass::awaited() const {
-  return awaited_.empty() ? "the other disks" : name_of(awaited_[0]);
+  if (awaited_.empty()) return "the other disks";
+  const bool says = question_(roster_.pulse(awaited_[0])).has_value();
+  return name_of(awaited_[0]) +
+         (says ? "" : ", which does not say what it reaches: upgrade Tenure there, or stop it");
 }
 
 // A pulse tells of the one before it, which must also be later than the first that was seen.
 bool Canvass::has_answered(HostId id) {
   const Stamp now = roster_.pulse(id).stamp;
   const Stamp first = first_seen_.try_emplace(id, now).first->second;
-  return now > Stamp{first.epoch, first.version + 1} && now.version > 0;
+  return now > Stamp{first.epoch, first.version + 1} && now.version > 0 &&
+         question_(roster_.pulse(id)).has_value();
 }
 
 std::string Canvass::name_of(HostId id) const {

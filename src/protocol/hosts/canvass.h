@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -7,12 +8,15 @@
 
 namespace tenure {
 
-// Hears from hosts whether they reach the disk in one place, which takes two renewals.
+// Hears from hosts whether they reach a disk, which takes two renewals.
 class Canvass {
  public:
+  // Whether a pulse says that its host does, if it says either.
+  using Question = std::function<std::optional<bool>(const Pulse&)>;
+
   // A host is waited for until it has been silent for `patience`, or has had its verdict.
-  Canvass(Disks& disks, Roster& roster, size_t place, Duration patience = Duration::max())
-      : disks_(disks), roster_(roster), place_(place), patience_(patience) {}
+  Canvass(Disks& disks, Roster& roster, Question question, Duration patience = Duration::max())
+      : disks_(disks), roster_(roster), question_(std::move(question)), patience_(patience) {}
 
   // Names one of the hosts that does, if any.
   Task<std::optional<std::string>> ask(std::vector<HostId> ids);
@@ -26,7 +30,7 @@ class Canvass {
 
   Disks& disks_;
   Roster& roster_;
-  const size_t place_;
+  const Question question_;
   const Duration patience_;
   std::vector<HostId> awaited_;
   std::map<HostId, Stamp> first_seen_;

@@ -16,6 +16,8 @@ class Drains {
 
   // The disks on which no write of the ID's retired epochs can land any more.
   DiskSet drained(HostId id) const;
+  // Those of them that a check has shown. A peer may reach an array whose drain this host waives.
+  DiskSet checked(HostId id) const;
   // Checks those disks for an ID that has a verdict, and posts each that passes.
   void start(HostId id, DiskSet undrained, Lane lane);
 
@@ -27,6 +29,7 @@ class Drains {
   Board& board_;
   std::function<void(HostId)> on_news_;
   std::map<HostId, DiskSet> draining_;
+  DiskSet waived_;  // As on_news_ was last told.
   Signal started_{disks_.scheduler()};
   Tasks tasks_;
 };

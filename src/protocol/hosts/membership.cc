@@ -187,7 +187,7 @@ void Membership::withhold_from(DiskSet disks) {
 
 std::vector<Extent> Membership::compose(Mirror::Version version) {
   // The duty to drain for a predecessor passes on with its filter, until every disk has done so.
-  if (roster_.drained(id_) == disks_.all()) {
+  if (roster_.checked(id_) == disks_.all()) {
     inherited_ = {};
     ledger_.drop_bequests();
   }

@@ -62,7 +62,7 @@ void Membership::note_progress() {
   notebook_->put(Kind::kProgress, "", date_, renewed_, record_.renewal, renewing_, record_.changes,
                  std::max(record_.highest, roster_.clock().at(now)), now, record_.renewed,
                  record_.vouched, progress.composed, progress.acknowledged, progress.unended,
-                 roster_.drained(id_), inherited, roster_.board().marks().copies,
+                 roster_.checked(id_), inherited, roster_.board().marks().copies,
                  roster_.board().marks().admitted, progress.acknowledged_by);
   notebook_->put(Kind::kPulses, "", pulses_.progress(), saved());
 }

@@ -37,6 +37,7 @@ void Pulses::send(Pulse pulse) {
   if (newest_) {
     pulse.acknowledged =
         holders() & disks_.where([this](size_t d) { return progress_.disks[d].slot == 0; });
+    pulse.reach = {disks_.reached() | holders(), disks_.answering() | holders()};
   }
   newest_ = pulse;
   disks_.changed().notify();

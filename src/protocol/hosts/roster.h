@@ -66,6 +66,7 @@ class Roster {
 
   // The disks on which no write of the ID's retired epochs can land any more.
   DiskSet drained(HostId id) const { return drains_.drained(id); }
+  DiskSet checked(HostId id) const { return drains_.checked(id); }
   // Only a joiner can be waiting for the drain of such an ID, and it makes its own check.
   bool is_only_a_lost_claim(HostId id) const;
   // Starts this host's own drain checks on those of `wanted` that have not, and posts the results.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/time.h"
 #include "protocol/layout/sector.h"
 
@@ -15,6 +17,12 @@ struct Pulse {
   DiskSet acknowledged;  // The disks that acknowledged the pulse before, in the first slot.
   bool vouches = false;  // For the disk that it is on: see Vouching.
   DiskSet disowned;      // Its host's disks in these places are not its peers': see Divergence.
+  // Unset in a daemon's first pulse, and by Tenure 0.2.0.
+  struct Reach {
+    DiskSet answering;  // Whatever is on them.
+    DiskSet in_use;
+  };
+  std::optional<Reach> reach;
 };
 
 void encode_pulse(const Pulse& pulse, ExtentBuilder& out);

@@ -9,7 +9,7 @@ using State = DiskStatus::State;
 DiskStatus status_of(const Disks& disks, size_t place) {
   const Link& link = disks[place];
   const std::string address = link.disk().address();
-  if (disks.gone()[place] && disks.reached()[place]) {
+  if (disks.gone()[place] && disks.reached()[place] && !disks.blank()[place]) {
     return {address, State::kForeign,
             fmt::format(
                 "it was declared gone, but it answers: unmap it, or run `tenure disk repair {}`",

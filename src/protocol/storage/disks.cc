@@ -62,16 +62,13 @@ DiskSet Disks::drain_since(Time time, DiskSet wanted, Lane lane) {
   return undrained;
 }
 
-DiskSet Disks::drained_since(Time time) const {
-  const DiskSet waived = gone_.any() ? gone_ & ~reached() : DiskSet();
-  return waived | where([&](size_t d) { return links_[d].drained_since(time); });
+DiskSet Disks::checked_since(Time time) const {
+  return where([&](size_t d) { return links_[d].drained_since(time); });
 }
 
 DiskSet Disks::reached() const {
   return where([this](size_t d) {
-    const Label& label = links_[d].label();
-    return label.kind == Label::Kind::kTenure && label.cluster.origin == cluster_.origin &&
-           !links_[d].trouble();
+    return links_[d].label().kind != Label::Kind::kUnread && !links_[d].trouble();
   });
 }
 

@@ -55,15 +55,18 @@ class Disks {
   bool is_everything(DiskSet set) const { return set == all(); }
   bool is_majority(DiskSet set) const { return set.count() >= majority(); }
 
-  // Those that answer, and are or were this cluster's.
+  // Those that answer, whatever is on them: the images beside a blank LUN may be in use.
   DiskSet reached() const;
   // Arrays that are declared gone for good count as drained, unless they turn out to be reached.
   DiskSet gone() const { return gone_; }
+  DiskSet waived() const { return gone_.any() ? gone_ & ~reached() : DiskSet(); }
   void set_gone(DiskSet gone);
 
   // Starts drain checks on those of `wanted` that have not drained since `time`, and returns them.
   DiskSet drain_since(Time time, DiskSet wanted, Lane lane = Lane::kBallot);
-  DiskSet drained_since(Time time) const;
+  DiskSet drained_since(Time time) const { return waived() | checked_since(time); }
+  // Without the waiver, which holds for this host alone.
+  DiskSet checked_since(Time time) const;
   // Returns once this host can send nothing more of any write made so far.
   Task<> let_go_of_writes();
 

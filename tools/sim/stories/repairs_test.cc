@@ -303,5 +303,16 @@ TEST(Repair, FillsADistantDiskSeveralWritesAtATime) {
   EXPECT_LT(cluster.now() - began, 12s);
 }
 
+TEST(Repair, IsRefusedWhileTheOnlyHostOnTheOldArrayRenewsThereInASpareSlot) {
+  OldArray cluster;
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+  cluster.present_new_disk();
+  cluster.hide(kWitness, {kC});
+  const Range slot{cluster.layout().pulse(*cluster.id_of(kHolder), 0)};
+  cluster.fail_sectors({kHolder}, {kC}, slot, kForGood);
+  cluster.wait(1min);
+  EXPECT_THAT(cluster.refusal(), HasSubstr("still reaches"));
+}
+
 }  // namespace
 }  // namespace tenure::sim
