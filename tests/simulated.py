@@ -64,8 +64,8 @@ def one_death(names, when, wait):
 
 def assert_fails_over(report, leases, seconds):
     failovers = report["failovers"]
-    assert report["tags"]["failover"]["granted"] >= leases, failovers
-    assert failovers["leases_not_held_again"] == 0 and failovers["worst"] <= seconds, failovers
+    assert [each["held_again"] for each in failovers["each"]] == [leases], failovers
+    assert failovers["worst"] <= seconds, failovers
     assert not report["resets"], report["resets"]
 
 

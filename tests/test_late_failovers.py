@@ -23,6 +23,18 @@ def test_a_bystander_that_lacks_the_slow_image_disk_does_not_delay_the_failover(
         assert_fails_over(simulate(bin_dir, tmp_path, cluster, events), 1, FENCE + 5 + 25 * latency)
 
 
+@open_bug("P11: a waiter stands in for the verdict's giver only after a grace")
+def test_a_failover_is_on_time_when_each_host_lacks_one_array(bin_dir, tmp_path):
+    names = images_on(1, 3)
+    events = [*[at(1, "cut", hosts=[host], disks=[(host + 2) % 3], for_=100) for host in range(6)],
+              at(0, "acquire", hosts=[0], leases=names, write_every=5),
+              at(20, "kill_host", hosts=[0], after_renewal=True),
+              at(20, "acquire", hosts=[1], leases=names, wait=80, tag="failover")]
+    for seed in range(1, 21):
+        report = simulate(bin_dir, tmp_path, fleet(6, 100, seed=seed), events)
+        assert_fails_over(report, 3, FENCE + 3)
+
+
 def restart_of_a_second_array(bin_dir, folder):
     """Array 0 is down for good. Array 1 restarts, intact, just before a death's verdict."""
     return simulate(bin_dir, folder, fleet(8, 200), [

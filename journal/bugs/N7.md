@@ -1,0 +1,22 @@
+# N7. In the soak, some leases are not held again by the next calm
+
+- **Status:** open
+- **Rank:** 4
+- **Test:** `test_a_soak_recovers_by_each_calm` in `tests/slow/test_full_soaks.py`
+- **Known issue:** After many overlapping faults, a restarted host's requests for its leases can wait for over a minute. Ask again for a lease whose wait has ended.
+
+## How it showed
+
+The three full soaks at `34f2c2d`, which is between `f5355df` and `0541cdf`, had 7, 5 and 9 calms of 13 in which some of the 60,000 leases were not held. One calm left 32 requests unanswered, and with `fast` timers the p99 of the last calms was 568 ms.
+
+## Cause
+
+Not traced in full. That commit made hosts give way to false takeovers, which kept some requests waiting for a minute. A host that is [reset needlessly](N6.md) may also stay down through a calm.
+
+## Attempts
+
+`0541cdf` mends the giving way. Seven rounds with `fast` timers then held every lease, and kept their waits. No full soak has been run since.
+
+## Cost
+
+None so far.

@@ -1,0 +1,25 @@
+# O3. One read of the table can reset its host on a fair array
+
+- **Status:** open
+- **Rank:** 4
+- **Test:** `test_a_first_read_of_the_table_resets_nobody_on_fair_arrays` in `tests/slow/test_crowded_arrays.py`
+- **Known issue:** An array that serves hosts by turns, and has only 2 IOPS and 16 KiB/s for each, can get a host reset as load begins. Give such arrays three times that.
+
+## How it showed
+
+800 simulated hosts on fair arrays with the least capacity that the manual allows, no fault, and 400 new names a second.
+`f5355df` reset one or two hosts on each of three seeds. At `1df6dfe`, seeds 1 and 2 reset none, and seed 3 one. `starved-quick` under the fair queue resets three.
+
+## Cause
+
+A host that has seen no slowness reads the whole table, 1,107 sectors, in one request. The array serves it at once, and then serves that host nothing until
+the others have had as much. That takes 35 s, and a renewal has 28 s to spare. With three times the capacity, seeds 1 to 4 reset nobody.
+
+## Attempts
+
+`0541cdf` added lulls in which the whole fleet lets the queue empty, which made it rarer. A cap of 384 sectors on every window reset nobody in three seeds at `f5355df`,
+but doubled a lone acquire's time. It is the next thing to try.
+
+## Cost
+
+None so far.

@@ -1,0 +1,29 @@
+# O5. Within the limits for slow disks, a failover can be late or never come
+
+- **Status:** open
+- **Rank:** 4
+- **Test:** `test_leases_move_while_one_array_is_down_and_a_slow_one_restarts_each_minute`, `test_leases_move_in_a_minute_on_arrays_with_the_least_capacity` in `tests/test_late_failovers.py`; `test_every_failover_on_failing_arrays_meets_its_target` in `tests/slow/test_sick_rows.py`
+- **Known issue:** While one array is down and another is slow and restarts or fails about once a minute, a dead host's leases may not move until that ends. Rarer bouts of errors delay a failover by up to 15 s. Mend either array.
+
+## How it showed
+
+At `f5355df`, 65 of 80 random simulated runs within the manual's limits missed the promised failover. Three kinds were traced:
+
+| Case | At `1df6dfe` |
+| --- | --- |
+| One array down, and another at 1.9 s that restarts once a minute | **Open.** No lease of 75 moves in 280 s, on two seeds. |
+| 2 IOPS a host, one standby and no fault | Fixed by `0541cdf`: 38 and 44 s on two seeds, against 90 to 111 s |
+| Bouts of errors on slow arrays | **Open.** [Five simulated runs](../../docs/sick-arrays.md) miss their targets, by up to 10 s. |
+
+## Cause
+
+In the first, a disk that has restarted is trusted blind only after a fence time and then a long read, and each restart begins that again: see [P5](P5.md).
+In the third, a bout fails a step of the takeover, which then needs a drain check of its own.
+
+## Attempts
+
+None for the first. [The queue's journal](../io-queue.md) has those for the others.
+
+## Cost
+
+None so far.
