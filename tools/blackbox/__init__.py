@@ -1,1 +1,1 @@
-"""Checks Tenure from outside, by its documents alone. See docs/promises.md."""
+"""Checks Tenure from outside, by its documents alone. See docs/black-box.md."""
