@@ -14,7 +14,8 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kPatience = 30s;
 
 // A saved guest's lease shows as offered until its writes have ended. If this host is the holder,
-// that is the likely cause, since libvirt runs each guest only once.
+// that is the likely cause, since libvirt runs each guest only once. A claim may be the one that
+// this host has just given up.
 bool is_on_its_way_out(const std::string& lease) {
   const Canceller impatience([end = Clock::now() + kWaitForStart] { return Clock::now() > end; });
   const Expected<Status> status = Client::connect().and_then(
@@ -22,7 +23,8 @@ bool is_on_its_way_out(const std::string& lease) {
   if (!status || status->leases.empty()) return false;
   const Status::Lease& seen = status->leases.front();
   const bool offered_here = seen.offered && seen.holder && seen.holder->host_id == status->host_id;
-  return offered_here || seen.state == "ending" || seen.state == "draining" || seen.is_free();
+  return offered_here || seen.state == "ending" || seen.state == "draining" ||
+         seen.state == "claimed" || seen.is_free();
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <memory>
 #include <stdexcept>
+#include <thread>
 
 #include "bench/stopwatch.h"
 #include "libvirt/resource.h"
@@ -17,7 +18,7 @@
 namespace tenure::libvirt {
 namespace {
 
-// Each ends with a drain check.
+// Each has two drain checks: at its pause, and at its end.
 constexpr size_t kMostLives = 11;
 
 template <typename T>
@@ -55,6 +56,7 @@ class Guest {
     });
     const Malloced<char> state(text, &free);
     release("release(pause)");
+    await_offers();
     expect_on_disks(parse_state(text).value(), true);
 
     sanlk_resource** parsed = nullptr;
@@ -76,6 +78,14 @@ class Guest {
   }
   void release(std::string_view name) {
     call(name, [&] { return sanlock_release(-1, getpid(), 0, count_, resources_.data()); });
+  }
+
+  void await_offers() {
+    for (int looks = 0; looks < 600; ++looks) {
+      if (std::ranges::all_of(witness_.status(names_).value().leases, &Status::Lease::offered))
+        return;
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    }
   }
 
   void expect_on_disks(const State& expected, bool offered) {
@@ -102,11 +112,10 @@ class Guest {
 int main(int argc, char** argv) try {
   if (argc != 3) throw std::runtime_error("usage: sanlock_bench LEASES ROUNDS");
   tenure::libvirt::Guest guest(std::stoi(argv[1]));
-  const size_t rounds = std::stoul(argv[2]);
-  const size_t lives = std::min(rounds, tenure::libvirt::kMostLives);
+  const size_t lives = std::min(std::stoul(argv[2]), tenure::libvirt::kMostLives);
   for (size_t life = 0; life < lives; ++life) {
     guest.start();
-    for (size_t round = life; round < rounds; round += lives) guest.pause_and_resume();
+    guest.pause_and_resume();
     guest.unplug();
   }
 } catch (const std::exception& error) {
