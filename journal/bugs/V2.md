@@ -23,7 +23,7 @@ Both ends drain, side by side (`ward_drains.cc`). Neither check is enough alone.
 
 The destination presents before its check has passed, since the offers of a guest that arrives paused stay open for only 2 s. So the hook refuses early if it cannot reach an image disk.
 
-A resume must work while Tenure's disk on the image's array is lost. After half its wait it keeps the old grant, whose offer never opened. A destination may still be waiting with that generation and older memory, so it is not offered for 60 s.
+A resume must work while Tenure's disk on the image's array is lost. After half its wait it keeps the old grant, whose offer never opened. A destination may still be waiting with that generation and older memory, so it is not offered for 60 s. A resume near the end of that time waits it out, or quick retries of a migration would each extend it (`tests/slow/test_libvirt_retries.py`).
 
 A form with no pause was rejected. An error that QEMU passes on to the guest leaves no trace that the lock driver can read, and asking libvirtd would deadlock.
 

@@ -54,7 +54,11 @@ bool Ward::await_own_offers() {
   for (const AcquireRequest& request : hold_->presented) {
     const auto own = leases_.find(request.lease);
     if (own == leases_.end() || !own->second.is_offering()) continue;
-    if (loop_.now() < hold_->asked + hold_->wait / 2) return true;
+    // A check that is soon to begin is awaited too, or each resume could put off the next offer.
+    const Duration patience = hold_->wait / 2;
+    const Time begins = std::max(own->second.offer_after, hold_->asked);
+    if (loop_.now() < (begins <= hold_->asked + patience ? begins : hold_->asked) + patience)
+      return true;
     own->second.offer_after = kNever;
     own->second.awaited_until = hold_->asked + Proxy::kLongestWait;
     note(request.lease);
