@@ -14,6 +14,6 @@ target_link_libraries(tenure-watchdog PRIVATE config watchdog)
 target_link_options(tenure-watchdog PRIVATE -Wl,--as-needed)
 
 tenure_test(watchdog_test SOURCES backstop_test.cc devices/device_test.cc feeder/feeder_test.cc
-  program_test.cc LIBRARIES protocol watchdog)
+  feeder/feeder_server_test.cc program_test.cc LIBRARIES protocol watchdog)
 target_compile_definitions(watchdog_test PRIVATE TENURE_WATCHDOG="$<TARGET_FILE:tenure-watchdog>")
 add_dependencies(watchdog_test tenure-watchdog)

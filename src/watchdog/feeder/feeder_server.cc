@@ -1,6 +1,9 @@
 #include "watchdog/feeder/feeder_server.h"
 
 #include <algorithm>
+#include <condition_variable>
+
+#include "platform/processes.h"
 
 namespace tenure {
 
@@ -10,7 +13,8 @@ FeederServer::FeederServer(EventLoop& loop, UnixAcceptor acceptor, Device& devic
       feeder_(device),
       listener_(loop.io(), std::move(acceptor),
                 [this](UnixSocket socket) { on_accept(std::move(socket)); }),
-      alarm_(loop.io(), [this] { run_steps(); }) {}
+      alarm_(loop.io(), [this] { run_steps(); }),
+      standby_(std::bind_front(&FeederServer::stand_by, this)) {}
 
 void FeederServer::stop_when_unarmed() {
   stopping_ = true;
@@ -19,6 +23,7 @@ void FeederServer::stop_when_unarmed() {
 }
 
 FeederServer::Situation FeederServer::situation() const {
+  const std::lock_guard lock(mutex_);
   const auto owner = feeder_.owner();
   return {.armed = owner.has_value(),
           .daemon_gone = owner && !clients_.contains(*owner),
@@ -73,13 +78,17 @@ Result<> FeederServer::pass_on(Client successor) {
     return failure("the watchdog is armed for another daemon, which is still running");
   }
   return incarnation_.pass_to(clients_.at(successor)->fd())
-      .and_then([&] { return feeder_.pass_on(successor); })
+      .and_then([&] {
+        const std::lock_guard lock(mutex_);
+        return feeder_.pass_on(successor);
+      })
       .map([&] { loop_.log(LogLevel::kInfo, "resumed by a new daemon"); });
 }
 
 Result<> FeederServer::serve(Client client, const Command& command) {
   const std::vector<int64_t>& numbers = command.numbers;
   if (command.is("extend", 1)) {
+    const std::lock_guard lock(mutex_);
     return feeder_.extend(client, Time(Duration(numbers[0])), host_now());
   }
   if (command.is("disarm", 0)) {
@@ -100,18 +109,38 @@ Result<> FeederServer::complete(std::string_view outcome,
                                 const std::function<void(Feeder::Done)>& start) {
   const auto owner = feeder_.owner();
   Result<> result;
-  start([&](Result<> ended) { result = std::move(ended); });
+  {
+    const std::lock_guard lock(mutex_);
+    start([&](Result<> ended) { result = std::move(ended); });
+    step_while_due();
+  }
   run_steps();
   if (feeder_.owner() != owner) loop_.log(LogLevel::kInfo, outcome);
   return result;
 }
 
-void FeederServer::run_steps() {
+void FeederServer::step_while_due() {
   for (Time now = host_now(); now >= feeder_.due(); now = host_now()) feeder_.step(now);
-  alarm_.set(feeder_.due());
+}
+
+void FeederServer::stand_by(const std::stop_token& stop) {
+  block_all_signals();
+  std::condition_variable_any stopped;
+  std::unique_lock lock(mutex_);
+  while (!stopped.wait_for(lock, stop, Feeder::kInterval, [&] { return stop.stop_requested(); }))
+    step_while_due();
+}
+
+void FeederServer::run_steps() {
+  std::unique_lock lock(mutex_);
+  step_while_due();
+  const Time due = feeder_.due();
+  const std::string trouble = feeder_.trouble();
+  lock.unlock();
+  alarm_.set(due);
   if (stopping_ && !feeder_.owner()) loop_.stop();
-  if (feeder_.trouble() == logged_trouble_) return;
-  logged_trouble_ = feeder_.trouble();
+  if (trouble == logged_trouble_) return;
+  logged_trouble_ = trouble;
   if (logged_trouble_.empty()) return loop_.log(LogLevel::kInfo, "the reset is called off");
   loop_.log(LogLevel::kError, "this host is about to be reset: " + logged_trouble_);
 }

@@ -2,7 +2,9 @@
 
 #include <map>
 #include <memory>
+#include <mutex>
 #include <string>
+#include <thread>
 
 #include "platform/event_loop.h"
 #include "platform/listener.h"
@@ -14,6 +16,9 @@
 namespace tenure {
 
 // Runs a Feeder on the host's clock, and serves it on a socket.
+//
+// A socket's buffers come from the kernel, which can keep the loop waiting for seconds when memory
+// is short. So a second thread, which uses nothing but the device, makes the feeds that it misses.
 class FeederServer {
  public:
   static constexpr size_t kMostConnections = 16;
@@ -42,9 +47,13 @@ class FeederServer {
   Result<> pass_on(Client successor);
   Result<> complete(std::string_view outcome, const std::function<void(Feeder::Done)>& start);
   void run_steps();
+  void step_while_due();
+  void stand_by(const std::stop_token& stop);
 
   EventLoop& loop_;
   const Device& device_;
+  // For `feeder_`, but for its owner, which only the loop changes. No socket is used under it.
+  mutable std::mutex mutex_;
   Feeder feeder_;
   std::map<Client, std::unique_ptr<LineSocket>> clients_;
   Client next_client_ = 1;
@@ -53,6 +62,7 @@ class FeederServer {
   bool stopping_ = false;
   Listener listener_;
   Alarm alarm_;
+  std::jthread standby_;
 };
 
 }  // namespace tenure
