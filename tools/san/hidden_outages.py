@@ -11,9 +11,11 @@ from san.rig import FILES_ON_NFS, ISCSI, LINKS, NVME, San
 NOTICED = "has been out of reach"
 ISCSI_GROUP = "/sys/kernel/config/target/iscsi/iqn.2027-01.test:array1/tpgt_1"
 END_SESSIONS = f"echo 0 > {ISCSI_GROUP}/enable; sleep 3; echo 1 > {ISCSI_GROUP}/enable"
-UNMAP_THE_LUN = f"""
-cd {ISCSI_GROUP}/lun/lun_0; store=$(realpath store)
-rm store; sleep {RENEW + 2}; ln -s $store store
+# The sessions stand, and multipath takes each path back as soon as its checker passes.
+FAIL_THE_LUN = f"""
+table=$(dmsetup table lock1)
+dmsetup wipe_table --nolockfs lock1; sleep {RENEW + 2}
+dmsetup load lock1 --table "$table"; dmsetup resume --nolockfs lock1
 """
 # A link lets us watch the old file. It prints when that took its last write.
 RENAME_A_COPY = f"""
@@ -82,8 +84,8 @@ def outages_on_iscsi(san: San) -> str:
     time.sleep(RENEW)
     expect(NOTICED not in host.log(), f"one path's break was a reconnection:\n{host.log()}")
     expect_a_reconnection(san, host, END_SESSIONS)
-    expect_a_reconnection(san, host, UNMAP_THE_LUN)
-    return "ended sessions and an unmapped LUN were reconnections, and one broken path was not"
+    expect_a_reconnection(san, host, FAIL_THE_LUN)
+    return "ended sessions and an offline LUN were reconnections, and one broken path was not"
 
 
 def outage_on_nfs(san: San) -> str:
