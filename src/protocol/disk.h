@@ -53,6 +53,9 @@ class Disk {
   virtual size_t slot_bytes() const { return kSectorBytes; }
   // How much longer than other disks this one can take to work again after a cut.
   virtual Duration reconnection_lag() const { return {}; }
+  // When a path to the array last broke. Multipath then sends its writes again, to any of the
+  // array's LUNs, and acknowledges them while their first copies may still land.
+  virtual Time last_path_break() { return kLongAgo; }
   // For messages: the address, and why there is no connection.
   virtual std::string address() const = 0;
   virtual std::string connection_error() const = 0;

@@ -121,6 +121,8 @@ bool PathStates::lost_a_write_since(const PathStates& before) const {
 PathStates::State PathStates::state_of(const fs::path& path) {
   State state;
   state.up = is_up(path);
+  const std::string word = first_line(path / "device/state");
+  state.holds_requests = word == "blocked" || word == "resetting";
   const std::string access = first_line(path / "ana_state");
   state.accessible = access != "inaccessible" && access != "persistent-loss";
   state.controller = first_line(path / "device/cntlid");

@@ -36,6 +36,7 @@ class PathStates {
   struct State {
     std::filesystem::path lun;  // Its multipath device, or else itself.
     bool up = false;
+    bool holds_requests = false;  // It is down, and has yet to give its requests to other paths.
     bool accessible = true;  // An NVMe array can take a LUN offline on a connection that stands.
     // An NVMe array gives a new connection the old one's number only once it has ended the old one.
     std::string controller;

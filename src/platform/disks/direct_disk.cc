@@ -108,6 +108,7 @@ void DirectDisk::on_open(Result<std::shared_ptr<const Slots>> opened) {
   }
   slots_ = std::move(*opened);
   ++connections_;
+  last_break_ = slots_->file().hides_breaks() ? loop_.now() : kLongAgo;
   opened_after_ = last_request_;
   error_.clear();
   if (options_.tend_paths && !slots_->file().device().empty()) {
@@ -121,6 +122,16 @@ void DirectDisk::on_open(Result<std::shared_ptr<const Slots>> opened) {
   if (listener_) listener_();
 }
 
+// A holder may release the moment that its resent write is acknowledged, so only a new look will
+// do. One serves a whole batch of releases.
+Time DirectDisk::last_path_break() {
+  if (slots_ && slots_->file().hides_breaks() && !std::exchange(has_looked_, true)) {
+    asio::post(loop_.io(), lifetime_.guard([this] { has_looked_ = false; }));
+    last_break_ = std::max(last_break_, slots_->file().last_path_break());
+  }
+  return last_break_;
+}
+
 bool DirectDisk::is_stuck() {
   const uint64_t old = std::exchange(last_request_when_asked_, last_request_);
   return !slots_ || (!requests_.empty() && requests_.begin()->first <= old);
@@ -129,6 +140,7 @@ bool DirectDisk::is_stuck() {
 void DirectDisk::disconnect(const std::string& reason) {
   if (!slots_) return;
   error_ = reason;
+  if (slots_->file().hides_breaks()) last_break_ = loop_.now();
   let_go(reason);
   for (auto& [number, request] : requests_) request.doom = reason;
   // Closing can block too.

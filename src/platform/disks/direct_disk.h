@@ -42,6 +42,7 @@ class DirectDisk final : public Disk {
   SectorNo size() const override { return slots_ ? slots_->size() : 0; }
   size_t slot_bytes() const override { return slots_ ? slots_->slot_bytes() : kSectorBytes; }
   Duration reconnection_lag() const override { return keeper_ ? keeper_->lag() : Duration(); }
+  Time last_path_break() override;
   std::string address() const override { return path_; }
   std::string connection_error() const override { return error_; }
 
@@ -73,6 +74,9 @@ class DirectDisk final : public Disk {
   uint64_t last_request_ = 0;
   uint64_t last_request_when_asked_ = 0;  // By the keeper.
   uint64_t break_logged_after_ = 0;       // One line covers all that was in flight.
+
+  Time last_break_ = loop_.now();  // Nothing is known of the time before the disk was opened.
+  bool has_looked_ = false;        // For a break, in this turn of the loop.
 
   uint64_t connections_ = 0;
   uint64_t opened_after_ = 0;  // The last request of the connection before.

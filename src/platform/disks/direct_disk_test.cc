@@ -256,6 +256,21 @@ TEST_F(BlockDeviceTest, AnOutageThatMultipathHidesIsAReconnection) {
   EXPECT_TRUE(read(8));
 }
 
+TEST_F(BlockDeviceTest, TellsOfABrokenPathAtOnceAndWithNoRequest) {
+  const LoopDevice device(make_file(), 512);
+  connect(device.path());
+  EXPECT_EQ(disk_->last_path_break(), kLongAgo);
+
+  const TestSysfs sys(path("sys"));
+  for (const int number : {0, 1}) sys.add_nvme_path(number);
+  sys.link("dev/block/" + first_line("/sys/block" + device.path().substr(4) + "/dev"),
+           "block/nvme0n1");
+  connect(device.path(), {.sysfs = path("sys")});
+  const Time before = host_now();
+  sys.put("nvme/nvme0/state", "connecting");
+  EXPECT_GT(disk_->last_path_break(), before);
+}
+
 TEST_F(BlockDeviceTest, AClaimFailsOnAClaimedDevice) {
   const LoopDevice device(make_file(), 512);
   const FileDescriptor holder(open(device.path().c_str(), O_RDONLY | O_EXCL));

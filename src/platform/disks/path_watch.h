@@ -9,6 +9,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/time.h"
 #include "platform/disks/block_paths.h"
 
 namespace tenure {
@@ -34,12 +35,15 @@ class PathWatch {
     Clock::time_point began;
     PathStates states;
     std::map<std::filesystem::path, Run> runs;
+    Time last_break = kLongAgo;  // When a path was last seen to have given up its requests.
   };
   using Look = std::shared_ptr<const View>;
 
   // It looks by itself every `period` too, since most outages leave no count behind.
   explicit PathWatch(std::filesystem::path device,
                      Clock::duration period = std::chrono::milliseconds(250));
+
+  bool has_paths() const { return has_paths_; }
 
   // For before a request. An older look is as safe, but blames the request for earlier trouble.
   Look recent();
@@ -59,7 +63,7 @@ class PathWatch {
   std::atomic<uint64_t> begun_ = 0;
   std::mutex mutex_;  // Held throughout a look.
   Look last_;
-  bool has_paths_ = false;
+  std::atomic<bool> has_paths_ = false;
   uint64_t confirmed_ = 1;  // The look before the latest request that was answered.
   bool broken_ = false;
   std::condition_variable refusal_;

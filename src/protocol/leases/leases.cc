@@ -78,6 +78,7 @@ void Leases::move(const std::string& name, Lease& lease, State next) {
   }
   if (lease.state == State::kHeld || lease.state == State::kShared)
     lease.holder_ended = scheduler_.now();
+  if (next == State::kHeld || next == State::kShared) lease.holder_began = scheduler_.now();
   const bool was_held = lease.is_held();
   lease.state = next;
   lease.kept_until.clear();

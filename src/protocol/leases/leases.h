@@ -96,6 +96,7 @@ class Leases {
     std::map<RequestId, Outcome> parked;
 
     LeaseState state = LeaseState::kNone;
+    Time holder_began = kLongAgo;
     Time holder_ended;
     Holder holder;           // The last that held it alone.
     DiskSet image_disks;     // Of that holder.
@@ -148,6 +149,9 @@ class Leases {
   void note(const std::string& name, const Lease& lease);
   LeaseState resumed_state(const Entry& entry) const;
   Lease* held_alone(const std::string& name);
+  bool may_have_strays(const Lease& lease, DiskSet image_disks, ImageWrites writes) const;
+  // If it has to, it takes `done` for the end of that.
+  void drain_for_reader(const std::string& name, ImageWrites writes, std::function<void()>& done);
   void release_share(const std::string& name, ImageWrites writes, std::function<void()> done);
   void on_share_ended(const std::string& name, Generation generation, std::function<void()> done);
   void on_strays_changed(const std::string& name, std::vector<std::function<void()>> ended);

@@ -54,6 +54,15 @@ void Leases::keep_until(const std::string& name, std::string what) {
   lease.kept_until = std::move(what);
 }
 
+// Multipath acknowledges a write that it has sent again, and the first copy ends only with a drain.
+bool Leases::may_have_strays(const Lease& lease, DiskSet image_disks, ImageWrites writes) const {
+  if (writes == ImageWrites::kAborted) return image_disks.any();
+  return std::ranges::any_of(places_in(image_disks & disks_.all()), [&](size_t place) {
+    const Time broke = disks_[place].disk().last_path_break();
+    return broke > lease.holder_began && !disks_[place].drained_since(broke);
+  });
+}
+
 Result<> Leases::release(const std::string& name, ImageWrites writes, std::function<void()> done) {
   if (shares_ && shares_->has_reader(name)) {
     release_share(name, writes, std::move(done));
@@ -61,7 +70,7 @@ Result<> Leases::release(const std::string& name, ImageWrites writes, std::funct
   }
   Lease* const lease = held_alone(name);
   if (lease == nullptr) return failure("this host does not hold that lease");
-  if (writes == ImageWrites::kAborted && lease->image_disks.any()) {
+  if (may_have_strays(*lease, lease->image_disks, writes)) {
     scheduler_.reached("leases: drained for a holder that died");
     strays_->add(name, lease->holder, lease->image_disks, std::exchange(done, [] {}));
   }
@@ -71,15 +80,20 @@ Result<> Leases::release(const std::string& name, ImageWrites writes, std::funct
 }
 
 // A reader may write, as the guests on a cluster file system do, so a dead one is drained for.
-void Leases::release_share(const std::string& name, ImageWrites writes,
-                           std::function<void()> done) {
+void Leases::drain_for_reader(const std::string& name, ImageWrites writes,
+                              std::function<void()>& done) {
   const DiskSet image_disks = shares_->image_disks(name);
-  if (writes == ImageWrites::kAborted && image_disks.any()) {
+  if (may_have_strays(leases_.at(name), image_disks, writes)) {
     scheduler_.reached("shares: drained for a reader that died");
     Holder reader = member_->as_holder(shares_->generation(name), true);
     reader.pid = member_->ledger().find(name)->pid;
     strays_->add(name, std::move(reader), image_disks, std::exchange(done, [] {}));
   }
+}
+
+void Leases::release_share(const std::string& name, ImageWrites writes,
+                           std::function<void()> done) {
+  drain_for_reader(name, writes, done);
   leases_.at(name).kept_until.clear();
   shares_->release(name, std::move(done));
 }
@@ -108,11 +122,14 @@ void Leases::on_strays_changed(const std::string& name, std::vector<std::functio
 Result<Generation> Leases::offer(const std::string& name, std::function<void()> done,
                                  uint32_t user) {
   if (shares_ && shares_->has_reader(name)) {
+    drain_for_reader(name, ImageWrites::kEnded, done);
     shares_->offer(name, std::move(done));
     return shares_->generation(name);
   }
   Lease* const lease = held_alone(name);
   if (lease == nullptr) return failure("this host does not hold that lease");
+  if (may_have_strays(*lease, lease->image_disks, ImageWrites::kEnded))
+    strays_->add(name, lease->holder, lease->image_disks, std::exchange(done, [] {}));
   handovers_->open_offer(name, {lease->holder.generation, user, lease->image_disks});
   move(name, *lease, State::kOffered);
   await_write(*lease, std::move(done));

@@ -27,6 +27,7 @@ class Connection final : public Disk {
   void on_connection_change(std::function<void()> listener) override;
   SectorNo size() const override { return array_.size(); }
   Duration reconnection_lag() const override { return lag_; }
+  Time last_path_break() override { return path_break_; }
   std::string address() const override { return fmt::format("disk-{}", array_.number()); }
   std::string connection_error() const override { return connected_ ? "" : "connection refused"; }
 
@@ -43,6 +44,8 @@ class Connection final : public Disk {
   void sever(Duration delay);
 
   void set_reconnection_lag(Duration lag) { lag_ = lag; }
+  // By the process's own clock.
+  void set_last_path_break(Time time) { path_break_ = time; }
   bool diverted() const { return diversion_ != nullptr; }
 
   // For the array.
@@ -81,6 +84,7 @@ class Connection final : public Disk {
   std::function<void()> listener_ = [] {};
 
   Duration lag_{};
+  Time path_break_ = kLongAgo;
   bool closed_ = false;
   bool connected_ = false;
   uint64_t connections_ = 0;

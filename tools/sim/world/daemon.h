@@ -31,6 +31,8 @@ class Daemon final : private Watchdog, private Notebook::Keeper {
 
   Process& process() { return runtime_.process(); }
   Connection& connection(DiskNumber disk) { return runtime_.connections().at(disk); }
+  // The disk tells of that from now on. No write is lost or sent again.
+  void break_a_path(DiskNumber disk) { connection(disk).set_last_path_break(runtime_.now()); }
 
   // Set once it has joined, and kept when it dies.
   std::optional<HostId> id() const { return id_; }
