@@ -211,7 +211,8 @@ class RawClient:
     """Speaks the client protocol without the library's care."""
 
     REQUESTS = ["hello", "acquire", "cancel", "confirm", "release", "status", "leave", "repair",
-                "abandon", "offer", "for process", "metrics", "restart", "publish", "watch"]
+                "abandon", "offer", "for process", "metrics", "restart", "publish", "watch",
+                "flush"]
     REPLIES = ["goodbye", "decisions", "confirmed", "done", "status", "holdings"]
 
     def __init__(self, path, version=1):

@@ -223,3 +223,28 @@ def test_a_killed_writer_keeps_the_lease_while_it_is_stuck_in_its_write(
     assert not hosts[1].gets("vm", wait=WRONG_RELEASE_SHOWS) and running(writer)
     (cluster.folder / "go-on").touch()
     assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+@needs_cgroups
+def test_an_orphan_that_is_started_right_after_the_grant_keeps_the_lease(cluster, hosts, python):
+    """As `sudo qemu-system-x86_64 -daemonize`: sudo closes the socket and resets the limit, and
+    the program forks. It never changes its cgroup."""
+    leases = [f"vm-{n}" for n in range(20)]
+    holders = [python(hosts[0], """
+        import subprocess
+        print()
+        input()
+        client.acquire(sys.argv[1])
+        subprocess.run(["prlimit", "--locks=0", "sh", "-c", "sleep 600 >&- & echo $!"])
+        input()
+        """, lease) for lease in leases]
+    for holder in holders:
+        holder.stdout.readline()
+    for holder in holders:
+        print(file=holder.stdin, flush=True)
+    orphans = [cluster.adopt(holder.stdout.readline()) for holder in holders]
+    assert all(enclosed(orphan, holder.pid) for orphan, holder in zip(orphans, holders))
+    for holder in holders:
+        holder.kill()
+    assert not hosts[1].gets(leases[0], wait=WRONG_RELEASE_SHOWS)
+    assert [lease for lease in leases if hosts[1].gets(lease)] == []

@@ -13,18 +13,13 @@ constexpr int kStatusSeconds = 15;
 constexpr int kMetricsSeconds = 5;
 constexpr int kRestartSeconds = 60;
 
-Patience up_to(int seconds) {
-  return [seconds](int silent) { return silent < seconds; };
-}
-
 // Counts polls, not the clock, so that time for which this process was frozen too is left out.
-Result<wire::Reply> converse(const std::string& socket, const wire::Request& request,
-                             const Patience& patience) {
+Result<wire::Reply> converse(const std::string& socket, const wire::Request& request, int seconds) {
   DaemonLink link;
   const Result<> sent = link.open(socket).and_then([&] { return link.send(request); });
   if (!sent) return tl::make_unexpected(sent.error());
   int silent = 0;
-  while (patience(silent)) {
+  while (silent < seconds) {
     pollfd ready{.fd = link.fd(), .events = POLLIN};
     if (poll(&ready, 1, 1000) == 0) ++silent;
     auto reply = link.receive();
@@ -35,9 +30,8 @@ Result<wire::Reply> converse(const std::string& socket, const wire::Request& req
 }
 
 template <typename Answer>
-Expected<Answer> ask(const std::string& socket, const wire::Request& request,
-                     const Patience& patience) {
-  Result<wire::Reply> reply = converse(socket, request, patience);
+Expected<Answer> ask(const std::string& socket, const wire::Request& request, int seconds) {
+  Result<wire::Reply> reply = converse(socket, request, seconds);
   if (!reply) return tl::make_unexpected(Error{ErrorCode::kDisconnected, reply.error()});
   if (auto* done = std::get_if<wire::Done>(&*reply); done != nullptr && done->error)
     return tl::make_unexpected(*done->error);
@@ -55,24 +49,16 @@ Expected<Status> ask_status(const std::string& socket, std::vector<std::string> 
     return tl::make_unexpected(
         Error{ErrorCode::kRefused, fmt::format("name at most {} leases", wire::kMaxLeasesPerCall)});
   }
-  return ask<wire::StatusReply>(socket, wire::AskStatus{1, std::move(leases)},
-                                up_to(kStatusSeconds))
+  return ask<wire::StatusReply>(socket, wire::AskStatus{1, std::move(leases)}, kStatusSeconds)
       .map([](wire::StatusReply&& reply) { return std::move(reply.status); });
 }
 
 Expected<> ask_to_restart(const std::string& socket) {
-  return ask<wire::Done>(socket, wire::Restart{1}, up_to(kRestartSeconds))
-      .map([](const wire::Done&) {});
-}
-
-Expected<> ask_to_flush(const std::string& socket, const wire::Written& written, bool succeeded,
-                        const Patience& patience) {
-  return ask<wire::Done>(socket, wire::Flush{1, written, succeeded}, patience)
-      .map([](const wire::Done&) {});
+  return ask<wire::Done>(socket, wire::Restart{1}, kRestartSeconds).map([](const wire::Done&) {});
 }
 
 Expected<std::string> ask_metrics(const std::string& socket) {
-  return ask<wire::MetricsReply>(socket, wire::AskMetrics{1}, up_to(kMetricsSeconds))
+  return ask<wire::MetricsReply>(socket, wire::AskMetrics{1}, kMetricsSeconds)
       .map([](wire::MetricsReply&& reply) { return std::move(reply.text); });
 }
 

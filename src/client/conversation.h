@@ -21,6 +21,7 @@ class Conversation {
   // For a process that will hold nothing itself.
   Result<> open_unmarked(const std::string& path);
   int fd() const { return link_.fd(); }
+  int socket() const { return link_.socket(); }
   Expected<> dispatch();
 
   wire::Id next_id() { return ++last_id_; }

@@ -24,6 +24,8 @@ class DaemonLink {
 
   // Readable when receive() has work, which includes sending what did not fit earlier.
   int fd() const { return epoll_.get(); }
+  // The descriptor that children inherit, or -1 while the daemon is away.
+  int socket() const { return socket_.get(); }
 
   // Fails only if the request is too large.
   Result<> send(const wire::Request& request);

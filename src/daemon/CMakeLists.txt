@@ -3,7 +3,8 @@ add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holder
   holders/cgroups.cc holders/file_servers.cc holders/holder_id.cc holders/kernel_writes.cc
   holders/block_devices.cc holders/late_writes.cc holders/mounts.cc holders/networks.cc
   holders/lost_writes.cc holders/old_sockets.cc holders/peer.cc holders/process.cc holders/procfs.cc
-  holders/unsent_bytes.cc holders/users.cc restart/notebook_file.cc sessions/client_socket.cc
+  holders/mount_watch.cc holders/socket_diag.cc holders/unsent_bytes.cc holders/users.cc
+  restart/notebook_file.cc sessions/client_socket.cc
   sessions/connection.cc turns.cc)
 target_link_libraries(clients PUBLIC platform protocol wire PRIVATE PkgConfig::mnl PkgConfig::xxhash)
 

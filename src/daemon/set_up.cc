@@ -1,6 +1,7 @@
 #include "daemon/set_up.h"
 
 #include "daemon/holders/late_writes.h"
+#include "daemon/holders/old_sockets.h"
 #include "daemon/holders/unsent_bytes.h"
 #include "platform/shell.h"
 #include "watchdog/systemd.h"
@@ -24,9 +25,10 @@ Result<> check_set_up(FeederClient& feeder, bool resumes) {
   const Result<bool> real = feeder.check_set_up();
   if (!real) return failure("{}", real.error());
   if (!*real) return {};
-  return LateWrites::check_visible().and_then(unsent_bytes::check_visible).and_then([&] {
-    return resumes ? Result<>() : check_systemd();
-  });
+  return LateWrites::check_visible()
+      .and_then(unsent_bytes::check_visible)
+      .and_then(OldSockets::check_visible)
+      .and_then([&] { return resumes ? Result<>() : check_systemd(); });
 }
 
 }  // namespace tenure

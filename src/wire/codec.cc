@@ -48,7 +48,8 @@ auto fields(OneOf<Acquire> auto& v) {
 }
 auto fields(OneOf<Cancel, Confirm, Leave, Restart, AskMetrics> auto& v) { return std::tie(v.id); }
 auto fields(OneOf<Written> auto& v) {
-  return std::tie(v.since_us, v.device_folder, v.devices, v.file_systems, v.asynchronous);
+  return std::tie(v.since_us, v.device_folder, v.devices, v.file_systems, v.asynchronous,
+                  v.same_mounts);
 }
 auto fields(OneOf<Release> auto& v) {
   return std::tie(v.id, v.leases, v.writes_ended, v.offers, v.written);

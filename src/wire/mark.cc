@@ -19,7 +19,9 @@ constexpr Mark kAllMarks{uint64_t{1} << 32, uint64_t{1} << 62};
 
 std::optional<Mark> as_mark(uint64_t soft, uint64_t hard) {
   const Mark mark{soft, hard};
-  return kAllMarks.contains(mark) ? std::optional(mark) : std::nullopt;
+  // The widest that pick_inside gives. A wider one would take in other holders' marks.
+  constexpr uint64_t kMostWidth = uint64_t{1} << 31;
+  return kAllMarks.contains(mark) && hard - soft <= kMostWidth ? std::optional(mark) : std::nullopt;
 }
 
 // Deep nesting makes ranges collide, which only holds a lease for longer.

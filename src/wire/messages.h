@@ -59,6 +59,7 @@ struct Written {
   std::vector<uint64_t> devices;       // The block devices that it has open for writing.
   std::vector<uint64_t> file_systems;  // Those of the files that it can write through the cache.
   bool asynchronous = false;           // It has an io_uring ring or an AIO context.
+  bool same_mounts = false;            // It has seen that no file system became writable.
 };
 struct Release {
   Id id = 0;
@@ -88,7 +89,8 @@ struct Leave {
 struct Restart {
   Id id = 0;
 };
-// Done once the kernel has ended the writes of a command whose processes have all exited.
+// Done once the kernel has ended the writes of a command whose processes have all exited. It fails
+// as kBusy if the daemon knows of one that has not.
 struct Flush {
   Id id = 0;
   Written written;

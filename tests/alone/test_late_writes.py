@@ -10,6 +10,7 @@ import signal
 import stat
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -255,3 +256,20 @@ def test_a_stalled_write_holds_up_no_holder_that_cannot_have_made_it(hosts, imag
     os.kill(command, signal.SIGKILL)
     assert beta.tenure(*elect, "--wait", str(PATIENCE), "--", "false").returncode == 1
     assert not image.written()
+
+
+@pytest.mark.parametrize("writer", ["cache"], indirect=True)
+def test_a_restart_does_not_forget_that_a_write_from_the_cache_has_failed(hosts, image, writer):
+    alpha, beta = hosts
+    (image.folder / "fail").touch()
+    image.resume()
+    run, _ = start_writing(alpha, writer, "--offer", "1")
+    with pytest.raises(OSError):
+        os.fsync(image.keeper)
+    time.sleep(0.1)  # So that the clock's ticks show the next holder as later.
+    later = alpha.start_tenure("run", "other", "--offer", "1", "--", "sh", "-c", "echo; cat; true")
+    later.stdout.readline()
+    crash_and_resume(alpha)
+    assert "has failed, and may yet land" in run.communicate(timeout=PATIENCE)[1]
+    assert "offering" in later.communicate(timeout=PATIENCE)[1]
+    assert beta.gets("vm", wait=PATIENCE)

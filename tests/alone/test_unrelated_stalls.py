@@ -7,7 +7,7 @@ import sys
 import time
 
 import pytest
-from small_cluster import PATIENCE, eventually
+from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually
 from test_late_writes import WRITERS, image, kill_writer, start_writing, turn  # noqa: F401
 from test_users import needs_root
 
@@ -65,11 +65,13 @@ def file_system(cluster, image):  # noqa: F811
     subprocess.run(["umount", folder], check=True)
 
 
+@pytest.mark.parametrize("restart", [True, False])
 def test_a_stalled_file_system_of_the_hosts_holds_up_no_killed_holder(
-        hosts, image, file_system):  # noqa: F811
+        hosts, image, file_system, restart):  # noqa: F811
     alpha, beta = hosts
     file = file_system()
-    assert alpha.tenure("restart").returncode == 0
+    if restart:
+        assert alpha.tenure("restart").returncode == 0
     with open(file, "a") as unrelated:
         unrelated.write("x")
     image.stall()  # Only now, as any call there could hang behind a stalled write.
@@ -91,3 +93,15 @@ def test_a_file_system_that_was_mounted_under_the_lease_is_written_back(
     assert not beta.gets("vm", wait=2) and not image.written()
     image.resume()
     assert beta.gets("vm", wait=PATIENCE) and image.written()
+
+
+@pytest.mark.xfail(strict=True, reason="G6f: nothing shows which devices a killed holder wrote to")
+def test_a_stalled_device_holds_up_no_killed_holder_that_wrote_nothing(hosts, image):  # noqa: F811
+    alpha, beta = hosts
+    with open(image.path, "r+b") as unrelated:
+        unrelated.write(b"x")
+    holder = alpha.hold("vm", "--image-disk", "0")
+    holder.kill()
+    os.kill(holder.command, signal.SIGKILL)
+    eventually(lambda: image.asked() or beta.status("vm")["leases"][0]["state"] != "held")
+    assert beta.gets("vm", wait=WRONG_RELEASE_SHOWS)

@@ -9,13 +9,14 @@
 #include <thread>
 
 #include "base/in_quotes.h"
-#include "cli/ask_daemon.h"
 #include "cli/connect.h"
 #include "cli/messages.h"
 #include "cli/run/named_devices.h"
 #include "cli/run/started_guests.h"
 #include "cli/run/supervise.h"
 #include "client/batches.h"
+#include "client/core.h"
+#include "client/shared_connection.h"
 #include "client/stale_cache.h"
 #include "client/write_tally.h"
 
@@ -23,9 +24,11 @@ namespace tenure::cli {
 namespace {
 
 using std::chrono::microseconds;
+using Turn = SharedConnection::Turn;
 
 constexpr std::string_view kEveryDisk =
-    "without --image-disk, a takeover waits until every disk has drained the old holder's writes";
+    "without --image-disk or a match in the map, a takeover waits until every disk has drained the "
+    "old holder's writes";
 
 std::vector<std::string> names_of(std::span<const LeaseRequest> leases) {
   std::vector<std::string> names;
@@ -109,11 +112,20 @@ void export_generations(const Job& job, const Generations& generations) {
   setenv("TENURE_GENERATIONS", fmt::to_string(fmt::join(generations, " ")).c_str(), 1);
 }
 
+bool writes_to_images(const Job& job) {
+  const auto& image_disks = job.leases.front().image_disks;
+  return !image_disks || !image_disks->empty();
+}
+
 Ending run_command(Client& client, const Job& job) {
-  if (!job.notice) return supervise(job.command);
+  const Expected<int> socket = SharedConnection::of(client).use(
+      nullptr, [](Turn& turn) { return Expected<int>(turn.core().conversation.socket()); });
+  const Command command{job.command, *socket, writes_to_images(job), job.is_election,
+                        LeftMounts(named_devices(job))};
+  if (!job.notice) return supervise(command);
   Canceller canceller;
   std::jthread lookout;
-  const Ending ending = supervise(job.command, [&] {
+  const Ending ending = supervise(command, [&] {
     lookout = std::jthread([&] {
       const Expected<Loss> loss = client.await_loss(*job.notice, kWaitForever, &canceller);
       if (!loss) return;
@@ -125,45 +137,38 @@ Ending run_command(Client& client, const Job& job) {
   return ending;
 }
 
-bool writes_to_images(const Job& job) {
-  const auto& image_disks = job.leases.front().image_disks;
-  return !image_disks || !image_disks->empty();
-}
-
-// Unset if the command cannot have written to storage.
-std::optional<wire::Written> written_by(const Job& job, const Ending& ending,
-                                        const WriteTally& before) {
+// Linux's counts cannot show that a command wrote nothing: a child can have gone uncounted.
+wire::Written written_by(const Job& job, const Ending& ending, const WriteTally& before) {
   const bool alone = ending.writes == Writes::kEnded && !ending.had_grandchildren;
-  if (alone && !before.counts_childrens_writes()) return std::nullopt;
   wire::Written written = before.written();
   // Any more than one plain program may have had a container's or a jail's device nodes.
   const auto outside_dev = [](const std::string& device) { return !device.starts_with("/dev/"); };
   const bool plain =
       alone && !ending.changed_program && std::ranges::none_of(named_devices(job), outside_dev);
   written.device_folder = plain && written.since_us != 0 ? device_folder() : 0;
+  written.same_mounts = alone && ending.same_mounts;
   return written;
 }
 
 // A command can end with its writes still in the page cache, or in an io_uring ring.
-Expected<> await_writes(const std::string& socket, const Job& job, const Ending& ending,
+// It asks on the holder's own connection, since the daemon may admit no other.
+Expected<> await_writes(Client& client, const Job& job, const Ending& ending,
                         const WriteTally& before) {
-  const auto written = writes_to_images(job) ? written_by(job, ending, before) : std::nullopt;
-  if (!written) return {};
-  constexpr int kQuietSeconds = 5;
-  bool told = false;
-  const auto waits_on = [&told](int silent) {
-    if (silent < kQuietSeconds) return true;
-    if (!std::exchange(told, true)) say("the command has ended; waiting for this host's writes");
-    return !signal_pending();
-  };
-  // Like a release, it waits for a daemon that is being restarted.
-  for (int tenths = 0;; ++tenths) {
-    Expected<> flushed = ask_to_flush(socket, *written, ending.writes == Writes::kEnded, waits_on);
-    if (flushed || flushed.error().code != ErrorCode::kDisconnected || signal_pending() ||
-        !waits_on(tenths / 10))
-      return flushed;
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));
-  }
+  const wire::Flush request{.written = written_by(job, ending, before),
+                            .succeeded = ending.writes == Writes::kEnded};
+  return SharedConnection::of(client).use(nullptr, [&](Turn& turn) -> Expected<> {
+    const auto answer = std::make_shared<std::optional<Expected<>>>();
+    const auto answered = [&] { return answer->has_value(); };
+    return turn.core()
+        .call(request, [answer](Expected<> done) { *answer = std::move(done); })
+        .and_then([&] {
+          Expected<> waited = turn.wait(answered, std::chrono::seconds(5));
+          if (!waited) say("the command has ended; waiting for this host's writes");
+          while (!waited && waited.error().code == ErrorCode::kTimeout && !signal_pending())
+            waited = turn.wait(answered, std::chrono::seconds(1));
+          return answer->value_or(waited);
+        });
+  });
 }
 
 // Returns once every offer has been taken.
@@ -215,8 +220,10 @@ int carry_out(const std::string& socket, const Job& job) {
     say("tenured keeps the leases held until those processes end");
     return ending.exit_code;
   }
-  if (const Expected<> ended = await_writes(socket, job, ending, before); !ended) {
-    say("tenured keeps the leases held until the command's writes have ended");
+  if (const Expected<> ended = await_writes(client, job, ending, before); !ended) {
+    say(ended.error().code == ErrorCode::kBusy
+            ? "tenured keeps the leases held: " + ended.error().message
+            : "tenured keeps the leases held until the command's writes have ended");
     return job.offer && ending.exit_code == 0 ? report(ended.error()) : ending.exit_code;
   }
   batches::forget_writes(client);

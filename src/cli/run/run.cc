@@ -10,6 +10,7 @@
 #include "cli/command.h"
 #include "cli/observe.h"
 #include "cli/run/job.h"
+#include "cli/run/service_commands.h"
 
 namespace tenure::cli {
 namespace {
@@ -33,6 +34,8 @@ void add_job_options(CLI::App& command, const std::string& wait) {
       ->option_text("{0,1,2,3,4,none}")
       ->delimiter(',')
       ->take_all();
+  command.add_flag("--allow-service")
+      ->description("Run even a command that asks a service, whose work no lease covers");
 }
 
 std::optional<microseconds> time_of(const CLI::App& command, const std::string& option) {
@@ -78,9 +81,20 @@ std::vector<uint64_t> parse_generations(std::string text) {
   return generations;
 }
 
+void refuse_service(const CLI::App& command, const Invocation& invocation) {
+  const std::optional<std::string> asker = service_asked_by(invocation.after_dashes);
+  if (!asker || command.count("--allow-service") > 0) return;
+  throw CLI::ValidationError(fmt::format(
+      "`{}` only asks another process to do the work, which could go on writing after the lease "
+      "has moved. Put `tenure {}` inside the unit, container or remote command, or give "
+      "--allow-service",
+      *asker, command.get_name()));
+}
+
 // `leases` are those that it is to hold alone.
 Job job_for(const CLI::App& command, const Invocation& invocation,
             std::vector<LeaseRequest> leases) {
+  refuse_service(command, invocation);
   Job job{.command = invocation.after_dashes,
           .leases = std::move(leases),
           .wait = *time_of(command, "--wait"),
@@ -125,7 +139,8 @@ int elect(const std::string& socket, const CLI::App& command, const Invocation& 
   const std::vector<std::string> names = lease_names(command);
   if (names.size() != 1) throw CLI::ValidationError("elect takes one NAME, then -- COMMAND");
   if (invocation.after_dashes.empty()) {
-    refuse_any(command, {"--value", "--offer", "--take", "--notice", "--image-disk"},
+    refuse_any(command,
+               {"--value", "--offer", "--take", "--notice", "--image-disk", "--allow-service"},
                "needs -- COMMAND");
     if (command.count("--watch") > 0) {
       refuse_any(command, {"--wait"}, "does not go with --watch");

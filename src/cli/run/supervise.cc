@@ -15,6 +15,8 @@
 #include <utility>
 
 #include "cli/messages.h"
+#include "cli/run/keeper.h"
+#include "cli/run/lent_socket.h"
 #include "platform/processes.h"
 #include "platform/small_files.h"
 
@@ -46,8 +48,8 @@ int spawn(std::vector<std::string>& command, const sigset_t& mask, pid_t& child)
   return error;
 }
 
-// Linux keeps no count of the writes of a child whose parent ignores SIGCHLD. Only a process that
-// has waited for no child, and does not ignore them, can have had no such descendant.
+// Linux keeps no count of the writes of a child whose parent ignores SIGCHLD. One that ignored it
+// only for a while leaves no sign here.
 bool may_have_had_children(pid_t zombie) {
   constexpr size_t kChildrensFaults = 11;
   constexpr size_t kIgnoredSignals = 33;
@@ -62,10 +64,11 @@ bool may_have_had_children(pid_t zombie) {
 }
 
 // Each exec names a process after its file.
-bool is_named_for(pid_t zombie, const std::filesystem::path& program) {
+void note_program(pid_t zombie, const std::filesystem::path& program, Ending& ending) {
   constexpr size_t kNameBytes = 15;
-  return first_line(fmt::format("/proc/{}/comm", zombie)) ==
-         program.filename().string().substr(0, kNameBytes);
+  const std::string name = first_line(fmt::format("/proc/{}/comm", zombie));
+  ending.changed_program |= name != program.filename().string().substr(0, kNameBytes);
+  ending.ran_mount |= name.starts_with("mount");
 }
 
 // Collects the processes that have ended, and returns whether any is left.
@@ -76,7 +79,7 @@ bool reap(const std::string& program, std::optional<pid_t>& command, Ending& end
     const pid_t ended = next.si_pid;
     if (ended == 0) return true;
     ending.had_grandchildren = ending.had_grandchildren || may_have_had_children(ended);
-    ending.changed_program = ending.changed_program || !is_named_for(ended, program);
+    note_program(ended, program, ending);
     int status = 0;
     waitpid(ended, &status, __WALL);
     // Only a process that succeeded is taken to have waited for its writes.
@@ -87,46 +90,95 @@ bool reap(const std::string& program, std::optional<pid_t>& command, Ending& end
   }
 }
 
-// The terminal sends these to the whole process group, so the command has them already.
-bool from_keyboard(const siginfo_t& signal, pid_t command) {
-  return signal.si_code == SI_KERNEL && (signal.si_signo == SIGINT || signal.si_signo == SIGQUIT) &&
-         getpgid(command) == getpgrp();
-}
+// The keeper's work. A signal that finds the command ended lets `tenure run` go, and no more.
+class Watch {
+ public:
+  Watch(Keeper& keeper, Command& command) : keeper_(keeper), command_(command) {
+    sigaddset(&awaited_, SIGCHLD);
+    sigprocmask(SIG_BLOCK, &awaited_, nullptr);
+  }
+
+  Ending run(const sigset_t& commands_mask) {
+    // Orphans become our children, wherever they go.
+    prctl(PR_SET_CHILD_SUBREAPER, 1);
+    const Result<FileDescriptor> lent = lend_socket(command_.socket);
+    pid_t child = 0;
+    const int error = lent ? spawn(command_.words, commands_mask, child) : 0;
+    if (!lent || error != 0) {
+      say(fmt::format("cannot run {}: {}", command_.words[0],
+                      lent ? std::strerror(error) : lent.error()));
+      return {error == ENOENT ? kNotFound : kCannotExecute};
+    }
+    keeper_.detach(lent->get());
+    await_descendants(child);
+    await("the processes that have its socket", [&] { return !has_hung_up(*lent); });
+    if (command_.writes_to_images) await_mounts();
+    ending_.same_mounts = command_.mounts.newcomers().empty();
+    return ending_;
+  }
+
+ private:
+  void await_descendants(std::optional<pid_t> child) {
+    bool told = false;
+    while (reap(command_.words[0], child, ending_)) {
+      if (!child && !std::exchange(told, true))
+        say("the command has ended; waiting for the processes that it left running");
+      siginfo_t signal{};
+      if (sigwaitinfo(&awaited_, &signal) < 0 || signal.si_signo == SIGCHLD) continue;
+      if (!child) {
+        let_run_go();
+      } else if (!is_from_keyboard(signal) || getpgid(*child) != group_) {
+        // The terminal sends its own to the whole process group.
+        kill(*child, signal.si_signo);
+      }
+    }
+  }
+
+  void await_mounts() {
+    // A leader may well mount things that are not its term's to wait for.
+    const bool any = !command_.is_election && (ending_.had_grandchildren || ending_.ran_mount);
+    for (const std::string& device : command_.mounts.find(any)) {
+      await(fmt::format("{} to be unmounted (to free the leases anyway, kill -9 {})", device,
+                        getpid()),
+            [&] { return command_.mounts.still_writes(device); });
+    }
+  }
+
+  // Nothing tells whether such a writer ends well.
+  void await(const std::string& what, const std::function<bool()>& lasts) {
+    if (!lasts()) return;
+    say("the command has ended; waiting for " + what);
+    ending_.writes = Writes::kAborted;
+    constexpr timespec kPause{.tv_nsec = 100'000'000};
+    while (lasts()) {
+      const int signal = sigtimedwait(&awaited_, nullptr, &kPause);
+      if (signal > 0 && signal != SIGCHLD) let_run_go();
+    }
+  }
+
+  void let_run_go() {
+    ending_.left_running = true;
+    keeper_.report(ending_);
+  }
+
+  Keeper& keeper_;
+  Command& command_;
+  const pid_t group_ = getpgrp();
+  sigset_t awaited_ = signals_passed_on();
+  Ending ending_;
+};
 
 }  // namespace
 
-Ending supervise(std::vector<std::string> command, const std::function<void()>& started) {
-  // Orphans become our children, wherever they go.
-  prctl(PR_SET_CHILD_SUBREAPER, 1);
+Ending supervise(Command command, const std::function<void()>& started) {
   std::signal(SIGCHLD, SIG_DFL);
-  sigset_t awaited = signals_passed_on();
-  sigaddset(&awaited, SIGCHLD);
+  const sigset_t passed_on = signals_passed_on();
   sigset_t before;
-  sigprocmask(SIG_BLOCK, &awaited, &before);
-
-  std::optional<pid_t> child = 0;
-  if (const int error = spawn(command, before, *child); error != 0) {
-    say(fmt::format("cannot run {}: {}", command[0], std::strerror(error)));
-    return {error == ENOENT ? kNotFound : kCannotExecute};
-  }
-  std::signal(SIGPIPE, SIG_IGN);
-  started();
-
-  Ending ending;
-  bool told = false;
-  while (reap(command[0], child, ending)) {
-    if (!child && !std::exchange(told, true)) {
-      say("the command has ended; waiting for the processes that it left running");
-    }
-    siginfo_t signal{};
-    if (sigwaitinfo(&awaited, &signal) < 0 || signal.si_signo == SIGCHLD) continue;
-    if (!child) {
-      ending.left_running = true;
-      break;
-    }
-    if (!from_keyboard(signal, *child)) kill(*child, signal.si_signo);
-  }
-  return ending;
+  sigprocmask(SIG_BLOCK, &passed_on, &before);
+  const auto work = [&](Keeper& keeper) { keeper.report(Watch(keeper, command).run(before)); };
+  const Result<Ending> ending = Keeper::run(work, passed_on, started);
+  if (!ending) say(ending.error());
+  return ending.value_or(Ending{kCannotExecute});
 }
 
 bool signal_pending() {

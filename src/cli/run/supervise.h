@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/run/left_mounts.h"
 #include "tenure/canceller.h"
 #include "tenure/types.h"
 
@@ -12,14 +13,25 @@ namespace tenure::cli {
 struct Ending {
   int exit_code = 0;  // The command's, or 128 plus the signal that killed it.
   Writes writes = Writes::kEnded;
-  bool left_running = false;       // A signal ended the wait for its background processes.
+  bool left_running = false;       // A signal ended the wait for what the command left.
   bool had_grandchildren = false;  // If so, Linux may not have counted all their writes.
   bool changed_program = false;    // The command became another, as chroot and nsenter do.
+  bool ran_mount = false;
+  bool same_mounts = false;  // No file system has become writable since it began.
 };
 
-// Runs `command`, passes signals on to it, and waits for it and all its descendants.
+struct Command {
+  std::vector<std::string> words;
+  int socket = -1;  // The holder's connection to the daemon.
+  bool writes_to_images = true;
+  bool is_election = false;
+  LeftMounts mounts;
+};
+
+// Runs the command and passes signals on to it. It waits for the command, its descendants, whoever
+// they have given the socket, and the file systems that they leave mounted.
 // Those signals are blocked before `started` runs, and stay blocked afterwards.
-Ending supervise(std::vector<std::string> command, const std::function<void()>& started = [] {});
+Ending supervise(Command command, const std::function<void()>& started = [] {});
 
 // Whether one of those signals has come since, and is still blocked.
 bool signal_pending();

@@ -96,6 +96,7 @@ bool write_back_one(const char* path, bool needs_flush) {
   sync_file_range(device, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE);
   sync_file_range(device, 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT);
   sync_file_range(device, 0, 0, SYNC_FILE_RANGE_WAIT_AFTER);
+  posix_fadvise(device, 0, 0, POSIX_FADV_DONTNEED);
   close(device);
   return true;
 }

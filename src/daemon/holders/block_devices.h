@@ -26,8 +26,9 @@ struct Node {
 // Those in /dev. It throws std::system_error if it cannot list them all.
 std::vector<Node> nodes();
 
-// Writes back their page caches, and returns false if it may not open one. It sends nothing to a
-// device that has no dirty pages, so one that is only stalled does not hold it up.
+// Writes back their page caches and drops them, since the next holder's writes would make them
+// stale. It returns false if it may not open one. It sends nothing to a device that has no dirty
+// pages, so one that is only stalled does not hold it up.
 Result<bool> write_back(const std::vector<Node>& nodes, const Delay& delay);
 // The same for every device and every file system.
 Result<> sync_host(const Delay& delay);

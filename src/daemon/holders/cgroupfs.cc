@@ -11,6 +11,7 @@
 #include <cstring>
 #include <fstream>
 #include <random>
+#include <sstream>
 #include <vector>
 
 #include "daemon/holders/procfs.h"
@@ -67,6 +68,15 @@ std::vector<Path> cgroups_in(const Path& parent) {
     if (entry->is_directory(error)) found.push_back(entry->path());
   }
   return found;
+}
+
+// Each comes before those inside it.
+std::vector<Path> tree_of(const Path& cgroup) {
+  std::vector<Path> tree{cgroup};
+  for (size_t next = 0; next < tree.size(); ++next) {
+    for (Path& inner : cgroups_in(tree[next])) tree.push_back(std::move(inner));
+  }
+  return tree;
 }
 
 // A process that has been moved forks only inside, so its children are listed after its move. One
@@ -128,14 +138,20 @@ bool populated(const Path& cgroup) {
   return std::strstr(text.data(), "populated 0") == nullptr;
 }
 
+std::vector<pid_t> members(const Path& cgroup) {
+  std::vector<pid_t> found;
+  for (const Path& each : tree_of(cgroup)) {
+    std::istringstream list(procfs::text_of(each / "cgroup.procs"));
+    for (pid_t pid = 0; list >> pid;) found.push_back(pid);
+  }
+  return found;
+}
+
 void kill(const Path& cgroup) { write_number(cgroup / "cgroup.kill", 1); }
 
 bool remove(const Path& cgroup) {
   if (populated(cgroup)) return false;
-  std::vector<Path> tree{cgroup};
-  for (size_t next = 0; next < tree.size(); ++next) {
-    for (Path& inner : cgroups_in(tree[next])) tree.push_back(std::move(inner));
-  }
+  std::vector<Path> tree = tree_of(cgroup);
   for (; tree.size() > 1; tree.pop_back()) rmdir(tree.back().c_str());
   return rmdir(cgroup.c_str()) == 0 || errno != EBUSY;
 }

@@ -12,6 +12,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "base/result.h"
 
@@ -28,6 +29,9 @@ Result<Path> enclose(const Path& hierarchy, pid_t pid, const std::optional<std::
 
 // Whether any thread in or under it has yet to end. True if that cannot be told.
 bool populated(const Path& cgroup);
+
+// The processes in or under it. It throws as procfs::text_of does.
+std::vector<pid_t> members(const Path& cgroup);
 
 // No fork can outrun this.
 void kill(const Path& cgroup);

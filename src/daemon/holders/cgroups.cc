@@ -1,6 +1,7 @@
 #include "daemon/holders/cgroups.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "daemon/holders/procfs.h"
 
@@ -9,9 +10,29 @@ namespace tenure {
 using cgroupfs::Path;
 using Then = std::function<void()>;
 
+namespace {
+
+// A process that has been reaped can stay listed for a moment.
+bool has_lasting_member(const std::vector<Path>& paths,
+                        const std::function<bool(pid_t)>& test) try {
+  constexpr int kLooks = 5;
+  const auto has_one = [&](const Path& path) {
+    return std::ranges::any_of(cgroupfs::members(path), test);
+  };
+  for (int look = 1; std::ranges::any_of(paths, has_one); ++look) {
+    if (look == kLooks) return true;
+    std::this_thread::sleep_for(50ms);
+  }
+  return false;
+} catch (const std::system_error&) {
+  return true;
+}
+
+}  // namespace
+
 Cgroups::Enclosure::~Enclosure() { owner_.discard(paths_); }
 
-void Cgroups::Enclosure::surround(pid_t pid) {
+void Cgroups::Enclosure::surround(pid_t pid, Then done) {
   const auto record = [this, &owner = owner_, alive = lifetime_.watch()](const Result<Path>& made) {
     if (!alive.expired()) unknown_ = false;
     if (!made) return owner.complain(made.error());
@@ -25,6 +46,10 @@ void Cgroups::Enclosure::surround(pid_t pid) {
       return [record, made = cgroupfs::enclose(hierarchy, pid, older)] { record(made); };
     });
   });
+  owner_.add([done = lifetime_.guard(std::move(done))]() mutable {
+    done();
+    return IoThreads::Work();
+  });
 }
 
 void Cgroups::Enclosure::adopt(pid_t pid) {
@@ -35,6 +60,19 @@ void Cgroups::Enclosure::adopt(pid_t pid) {
     for (auto found = first; found != last; ++found) paths_.push_back(found->second);
     unknown_ = false;
     if (killed_) kill();
+    return IoThreads::Work();
+  });
+}
+
+void Cgroups::Enclosure::any_member(std::function<bool(pid_t)> test,
+                                    std::function<void(bool)> answer) {
+  owner_.add([this, test = std::move(test), answer = lifetime_.guard(std::move(answer)),
+              alive = lifetime_.watch()] {
+    if (alive.expired()) return IoThreads::Work();
+    // Grants wait for this queue, and `test` may block.
+    owner_.threads_.run(IoThreads::Turn::kLater, [test, answer, paths = paths_]() -> Then {
+      return [answer = answer, any = has_lasting_member(paths, test)]() mutable { answer(any); };
+    });
     return IoThreads::Work();
   });
 }

@@ -11,7 +11,7 @@
 
 namespace tenure {
 
-// Makes, finds and removes holders' cgroups, off the event loop. No grant waits for it.
+// Makes, finds and removes holders' cgroups, off the event loop.
 class Cgroups {
  public:
   // The cgroups of one holder. Those that it leaves behind are removed once they are empty.
@@ -21,13 +21,15 @@ class Cgroups {
     Enclosure(const Enclosure&) = delete;
     ~Enclosure();
 
-    // Encloses this process, and all that it starts from now on.
-    void surround(pid_t pid);
+    // Encloses this process, and all that it starts from now on. `done` runs even if that fails.
+    void surround(pid_t pid, std::function<void()> done);
     // The process has exited, so its number must not be used any more.
     void stop_surrounding() { exited_ = true; }
     // Takes over what an earlier daemon made for it.
     void adopt(pid_t pid);
 
+    // Hears whether `test`, which runs off the loop, holds for a process inside. True if unknown.
+    void any_member(std::function<bool(pid_t)> test, std::function<void(bool)> answer);
     // Ask only once the holder has exited.
     bool empty() const;
     void kill();

@@ -22,6 +22,7 @@ void widen(LateWrites::Scope& scope, const LateWrites::Scope& other) {
   add_to(written.devices, other.written.devices);
   add_to(written.file_systems, other.written.file_systems);
   written.asynchronous |= other.written.asynchronous;
+  written.same_mounts &= other.written.same_mounts;
   // The lists come from clients, and must not grow with each request.
   if (written.devices.size() + written.file_systems.size() > wire::kMaxLeasesPerCall) written = {};
 }

@@ -66,6 +66,10 @@ Result<bool> LateWrites::await(const Scope& scope, const Delay& delay) try {
   return failure("{}", error.what());
 }
 
+void LateWrites::date_mounts() try { mounts_.read_table(); } catch (const std::system_error&) {
+  return;  // The next wait finds them, and takes them for newer than they are.
+}
+
 // A write leaves its time on the node that it went through. So a holder that had only the host's
 // nodes cannot have written to a device whose nodes are all older.
 LateWrites::Reach LateWrites::reach_of(const wire::Written& written) {
@@ -88,10 +92,9 @@ LateWrites::Reach LateWrites::reach_of(const wire::Written& written) {
 }
 
 Result<> LateWrites::write_back(const Reach& reach, const Delay& delay) {
-  const Result<bool> enough =
-      reach.whole_host ? false : block_devices::write_back(reach.devices, delay);
-  return enough.and_then(
-      [&](bool done) { return done ? Result<>() : block_devices::sync_host(delay); });
+  return block_devices::write_back(reach.devices, delay).and_then([&](bool done) {
+    return done && !reach.whole_host ? Result<>() : block_devices::sync_host(delay);
+  });
 }
 
 // Nothing says which requests are a running process's, but they can only be among the device's.

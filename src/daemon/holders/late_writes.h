@@ -40,6 +40,8 @@ class LateWrites {
   // Blocks. Returns whether the holder can have written to anything that another host reaches.
   // Several threads may call it at once.
   Result<bool> await(const Scope& scope, const Delay& delay);
+  // Notes those that are new. It blocks too.
+  void date_mounts();
 
  private:
   struct Reach {

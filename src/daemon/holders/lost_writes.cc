@@ -5,9 +5,10 @@
 
 #include <algorithm>
 #include <array>
+#include <sstream>
 #include <string_view>
 
-#include "platform/clock.h"
+#include "platform/file_descriptor.h"
 
 namespace tenure {
 namespace {
@@ -20,6 +21,47 @@ bool tells_of_a_lost_write(std::string_view record) {
       kPhrases, [&](auto phrase) { return record.find(phrase) != std::string_view::npos; });
 }
 
+struct Record {
+  uint64_t number = 0;
+  Duration stamp{};
+};
+
+// As in "3,812,91204417,-;Buffer I/O error".
+Record head_of(std::string_view text) {
+  std::istringstream fields{std::string(text.substr(0, text.find(';')))};
+  uint64_t level = 0;
+  uint64_t number = 0;
+  int64_t stamp_us = 0;
+  char comma = 0;
+  fields >> level >> comma >> number >> comma >> stamp_us;
+  return {number, Duration(stamp_us)};
+}
+
+// How long ago the last one may have been. The log has a clock of its own, so this adds a record
+// to read that. If it may not, the age comes out too low, which is safe.
+std::optional<Duration> age_of_last_in_log() {
+  const FileDescriptor log(open("/dev/kmsg", O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!log) return Duration();
+  constexpr std::string_view kNow = "<31>tenured: looking for writes that failed before it began\n";
+  const FileDescriptor pen(open("/dev/kmsg", O_WRONLY | O_APPEND | O_CLOEXEC));
+  std::ignore = write(pen.get(), kNow.data(), kNow.size());
+
+  std::optional<Duration> lost;
+  Duration newest{};
+  std::array<char, 8192> bytes;
+  for (uint64_t next = 0;;) {
+    const ssize_t count = read(log.get(), bytes.data(), bytes.size());
+    if (count < 0 && errno == EPIPE) continue;
+    if (count <= 0) return lost ? std::optional(newest - *lost) : std::nullopt;
+    const std::string_view text(bytes.data(), count);
+    const Record record = head_of(text);
+    newest = record.stamp;
+    // Those that have been overwritten may have been anything.
+    if (record.number > next || tells_of_a_lost_write(text)) lost = record.stamp;
+    next = record.number + 1;
+  }
+}
+
 }  // namespace
 
 LostWrites::LostWrites(asio::io_context& io) : log_(io) {
@@ -30,12 +72,20 @@ LostWrites::LostWrites(asio::io_context& io) : log_(io) {
   follow();
 }
 
-bool LostWrites::any_lately(uint64_t since_us) {
-  if (log_.is_open()) catch_up();
-  if (!last_) return false;
+bool LostWrites::any_lately(uint64_t since_us, Duration came) {
+  if (!log_.is_open()) return false;
+  catch_up();
+  if (came < known_from_) look_back();
+  if (!last_ || *last_ < came) return false;
   const Duration age = boot_time() - *last_;
   return age < 300s &&
          static_cast<uint64_t>((read_clock(CLOCK_REALTIME) - age).count()) >= since_us;
+}
+
+void LostWrites::look_back() {
+  known_from_ = {};
+  if (const std::optional<Duration> age = age_of_last_in_log())
+    last_ = std::max(last_, std::optional(boot_time() - *age));
 }
 
 void LostWrites::follow() {

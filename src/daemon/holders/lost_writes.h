@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "platform/clock.h"
 #include "platform/lifetime.h"
 
 namespace tenure {
@@ -18,15 +19,18 @@ class LostWrites {
  public:
   explicit LostWrites(asio::io_context& io);
 
-  // Whether one was noticed in the last minutes, and since that time by the wall clock.
-  bool any_lately(uint64_t since_us);
+  // Whether there was one in the last minutes, and since that time by the wall clock. The holder
+  // `came` so long after the boot, which may have been before this daemon did.
+  bool any_lately(uint64_t since_us, Duration came);
 
  private:
   void follow();
   void catch_up();
+  void look_back();
 
   asio::posix::stream_descriptor log_;
   std::optional<Duration> last_;  // Since boot.
+  Duration known_from_ = boot_time();
   Lifetime lifetime_;
 };
 

@@ -42,7 +42,7 @@ Mounts::Survey Mounts::survey(const wire::Written& written) {
     if (mount.type == "devtmpfs") survey.full_of_nodes.insert(number);
     if (!mount.on_device) continue;
     survey.local.insert(number);
-    survey.may_have_cached |= mount.first_seen_us > written.since_us;
+    survey.may_have_cached |= !written.same_mounts && mount.first_seen_us > written.since_us;
   }
   const auto backings = procfs::listing_of(root_ / "sys/class/bdi");
   survey.may_have_cached |= backings.empty();

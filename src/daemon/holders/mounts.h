@@ -32,15 +32,16 @@ class Mounts {
   // Any thread may call it. It throws as procfs::text_of does.
   Survey survey(const wire::Written& written);
 
- private:
   struct Mount {
     std::string type;
     bool on_device = false;
     uint64_t first_seen_us = 0;
   };
   using Table = std::map<dev_t, Mount>;
-
+  // Dates those that are new. It throws likewise.
   Table read_table();
+
+ private:
   bool may_have_cached(const std::string& backing, const Table& table,
                        const wire::Written& written) const;
 

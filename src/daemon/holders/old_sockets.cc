@@ -1,13 +1,15 @@
 #include "daemon/holders/old_sockets.h"
 
+#include <libmnl/libmnl.h>
+#include <linux/unix_diag.h>
+
 #include <algorithm>
-#include <charconv>
-#include <fstream>
-#include <string>
+#include <cstring>
 #include <unordered_set>
 #include <utility>
 
 #include "daemon/holders/networks.h"
+#include "daemon/holders/socket_diag.h"
 #include "platform/clock.h"
 
 namespace tenure {
@@ -16,26 +18,25 @@ namespace {
 constexpr Duration kLookEvery = 1s;
 constexpr Duration kLeastRest = 100ms;
 
-// The inode is the seventh word of a line.
-uint64_t inode_in(std::string_view line) {
-  for (int word = 0; word < 6; ++word)
-    line.remove_prefix(std::min(line.size(), line.find_first_not_of(' ', line.find(' '))));
-  uint64_t inode = 0;
-  std::from_chars(line.data(), line.data() + line.size(), inode);
-  return inode;
+// /proc/net/unix would not do: a socket's name can pass for a line of it.
+Result<> add_sockets(std::unordered_set<uint64_t>& inodes) {
+  constexpr uint32_t kConnected = 1 << 1;
+  constexpr uint32_t kClosed = 1 << 7;
+  const unix_diag_req request{.sdiag_family = AF_UNIX, .udiag_states = kConnected | kClosed};
+  const auto add = [&](const nlmsghdr& message) {
+    inodes.insert(static_cast<const unix_diag_msg*>(mnl_nlmsg_get_payload(&message))->udiag_ino);
+  };
+  if (socket_diag::list(std::as_bytes(std::span(&request, 1)), add)) return {};
+  return failure("cannot list this host's Unix sockets, for which it needs unix_diag: {}",
+                 std::strerror(errno));
 }
 
 // Unset if it could not read them all.
 std::optional<std::unordered_set<uint64_t>> list_sockets() try {
   std::unordered_set<uint64_t> inodes;
-  const auto add_network = [&]() -> Result<> {
-    // The list can skip a socket if another closes while it is read, so it is read twice.
-    for (int reading = 0; reading < 2; ++reading) {
-      std::ifstream sockets("/proc/thread-self/net/unix");
-      for (std::string line; std::getline(sockets, line);) inodes.insert(inode_in(line));
-      if (!sockets.eof()) return failure("cannot list Unix sockets");
-    }
-    return {};
+  // The list can skip a socket if another closes while it is read, so it is read twice.
+  const auto add_network = [&] {
+    return add_sockets(inodes).and_then([&] { return add_sockets(inodes); });
   };
   return networks::visit_each(add_network) ? std::optional(std::move(inodes)) : std::nullopt;
 } catch (const std::system_error&) {
@@ -43,6 +44,11 @@ std::optional<std::unordered_set<uint64_t>> list_sockets() try {
 }
 
 }  // namespace
+
+Result<> OldSockets::check_visible() {
+  Inodes inodes;
+  return add_sockets(inodes);
+}
 
 void OldSockets::await_closed(std::vector<uint64_t> inodes, std::function<void()> closed) {
   if (inodes.empty()) return closed();

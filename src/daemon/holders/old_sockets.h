@@ -6,6 +6,7 @@
 #include <unordered_set>
 #include <vector>
 
+#include "base/result.h"
 #include "daemon/turns.h"
 #include "platform/alarm.h"
 #include "platform/io_threads.h"
@@ -13,12 +14,14 @@
 namespace tenure {
 
 // Clients' sockets to earlier daemons. Whoever has one is a holder, but nothing is left at this
-// end to see the hang-up, so it is looked for in each network namespace's /proc/net/unix. Those
+// end to see the hang-up, so it is looked for among each network namespace's sockets. Those
 // lists can be long, so all who wait share each look.
 class OldSockets {
  public:
   OldSockets(asio::io_context& io, Turns& turns, IoThreads& threads)
       : turns_(turns), threads_(threads), next_look_(io, [this] { look(); }) {}
+
+  static Result<> check_visible();
 
   // Runs `closed`, perhaps at once, when no process has any of these inodes.
   void await_closed(std::vector<uint64_t> inodes, std::function<void()> closed);

@@ -87,7 +87,16 @@ void Peer::check_start_time() {
 }
 
 void Peer::enclose() {
-  if (process_ && !std::exchange(enclosed_, true)) enclosure_.surround(pid());
+  if (!process_ || std::exchange(enclosed_, true)) return;
+  moving_ = true;
+  enclosure_.surround(pid(), [this] {
+    moving_ = false;
+    for (auto& moved : std::exchange(moved_, {})) peers_.turns_.add(std::move(moved));
+  });
+}
+
+void Peer::once_enclosed(std::function<void()> then) {
+  moving_ ? moved_.push_back(std::move(then)) : then();
 }
 
 void Peer::on_exit(std::function<void()> exited) {
@@ -129,6 +138,20 @@ void Peer::look_for_survivors() {
   peers_.census_.search({*mark_, lifetime_.guard(found), lifetime_.guard(done)});
 }
 
+// The cgroup comes first here too.
+void Peer::find_strays(std::function<void(bool)> answer) {
+  const auto strays = [holder = pid(), home = procfs::pid_namespace(pid())](pid_t pid) {
+    return pid != holder && (!home || procfs::pid_namespace(pid) != home);
+  };
+  enclosure_.any_member(strays, [this, strays, answer = std::move(answer)](bool in_cgroup) {
+    if (in_cgroup || !mark_) return answer(in_cgroup);
+    const auto any = std::make_shared<bool>(false);
+    peers_.census_.search(
+        {*mark_, [any, strays](std::unique_ptr<Process> found) { *any |= strays(found->pid()); },
+         lifetime_.guard([any, answer] { answer(*any); })});
+  });
+}
+
 void Peer::on_writes_ended(std::function<void()> ended, Delay delay) {
   on_writes_ended(
       {.written = {.since_us = since_us_}}, [ended = std::move(ended)](bool) { ended(); },
@@ -144,7 +167,7 @@ void Peer::on_writes_ended(const LateWrites::Scope& scope, std::function<void(bo
         std::make_unique<KernelWrites>(peers_.loop_, peers_.writers_threads_, peers_.late_writes_);
   }
   auto judge = [this, since_us = scope.written.since_us, ended = std::move(ended)](bool shared) {
-    ended(shared && peers_.lost_writes_.any_lately(since_us));
+    ended(shared && peers_.lost_writes_.any_lately(since_us, procfs::duration_of(id_.seen)));
   };
   (apart ? *own_writes_ : peers_.kernel_writes_)
       .await(scope, lifetime_.watch(), std::move(judge), std::move(delay));
@@ -164,6 +187,8 @@ void Peer::kill_all() {
 void Peer::kill_descendants(int rounds) {
   const auto any = std::make_shared<bool>(false);
   const auto found = [this, any](std::unique_ptr<Process> process) {
+    // Anybody can copy a mark, so it gives no right to kill. The reset ends what this spares.
+    if (!privileged() && procfs::effective_user(process->pid()) != uid()) return;
     *any = true;
     kill(*process);
   };

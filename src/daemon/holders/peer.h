@@ -12,6 +12,7 @@
 #include "daemon/holders/holder_id.h"
 #include "daemon/holders/kernel_writes.h"
 #include "daemon/holders/lost_writes.h"
+#include "daemon/holders/mount_watch.h"
 #include "daemon/holders/networks.h"
 #include "daemon/holders/old_sockets.h"
 #include "daemon/holders/process.h"
@@ -37,11 +38,17 @@ class Peer {
   void count_connection() { connection_.set(1); }
   // Call it before the process is first granted a lease, unless it must stay in its cgroup.
   void enclose();
+  // Runs `then`, perhaps at once, when that move is over. What the process starts earlier and then
+  // orphans stays outside, so it must not hear of a grant before.
+  void once_enclosed(std::function<void()> then);
 
   // Runs when the process has exited, but never from inside this call.
   void on_exit(std::function<void()> exited);
   // Runs when its descendants have exited too.
   void on_all_gone(std::function<void()> gone);
+  // Hears whether a descendant may run in another PID namespace. An orphan there goes to that
+  // namespace's init, so the process cannot wait for it, even as a subreaper.
+  void find_strays(std::function<void(bool any)> answer);
   // Runs when the kernel has ended the writes that a failed holder can have left with it, but never
   // from inside this call. `delay` is as in KernelWrites.
   void on_writes_ended(std::function<void()> ended, Delay delay = [](const std::string&) {});
@@ -75,6 +82,8 @@ class Peer {
   networks::Pin network_ = networks::pin_that_of(id_.pid);
   Cgroups::Enclosure enclosure_;
   bool enclosed_ = false;
+  bool moving_ = false;
+  std::vector<std::function<void()>> moved_;
   uint64_t since_us_ =
       0;  // When it came, by the wall clock, or 0 if that was to an earlier daemon.
   std::unique_ptr<KernelWrites> own_writes_;
@@ -112,6 +121,7 @@ class Peers {
   OldSockets old_sockets_{loop_.io(), turns_, threads_};
   Cgroups cgroups_{loop_, threads_};
   std::shared_ptr<LateWrites> late_writes_;
+  MountWatch mount_watch_{loop_.io(), [writes = late_writes_] { writes->date_mounts(); }};
   KernelWrites kernel_writes_{loop_, threads_, late_writes_};
   // Each holder that waits for a stalled device of its own keeps one.
   IoThreads writers_threads_{loop_.io(), {.threads = 256, .later = 256}};

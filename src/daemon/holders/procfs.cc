@@ -45,6 +45,8 @@ uint64_t ticks_since_boot() {
   return now.tv_sec * per_second + now.tv_nsec * per_second / 1'000'000'000;
 }
 
+Duration duration_of(uint64_t ticks) { return Duration(1s) * ticks / sysconf(_SC_CLK_TCK); }
+
 std::optional<uint64_t> started(pid_t pid) {
   uint64_t ticks = 0;
   return stat_from(fmt::format("/proc/{}", pid), 22) >> ticks ? std::optional(ticks) : std::nullopt;
@@ -54,6 +56,12 @@ std::optional<uid_t> effective_user(pid_t pid) {
   struct stat folder{};
   if (stat(fmt::format("/proc/{}", pid).c_str(), &folder) != 0) return std::nullopt;
   return folder.st_uid;
+}
+
+std::optional<ino_t> pid_namespace(pid_t pid) {
+  struct stat space{};
+  if (stat(fmt::format("/proc/{}/ns/pid", pid).c_str(), &space) != 0) return std::nullopt;
+  return space.st_ino;
 }
 
 std::optional<std::set<pid_t>> children(pid_t pid) {

@@ -12,14 +12,20 @@
 #include <string_view>
 #include <vector>
 
+#include "base/time.h"
+
 namespace tenure::procfs {
 
 uint64_t ticks_since_boot();
+Duration duration_of(uint64_t ticks);
 
 // In the same ticks. Keep this off the event loop: a process that is stuck in exec blocks it.
 std::optional<uint64_t> started(pid_t pid);
 
 std::optional<uid_t> effective_user(pid_t pid);
+
+// Unset if the process has gone, or may not be inspected.
+std::optional<ino_t> pid_namespace(pid_t pid);
 
 // Unset if the process has so many threads or children that listing them would take long.
 std::optional<std::set<pid_t>> children(pid_t pid);

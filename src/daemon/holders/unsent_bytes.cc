@@ -3,19 +3,18 @@
 #include <arpa/inet.h>
 #include <libmnl/libmnl.h>
 #include <linux/inet_diag.h>
-#include <linux/sock_diag.h>
 #include <linux/tcp.h>
 
 #include <algorithm>
 #include <array>
 #include <cstring>
 #include <map>
-#include <memory>
 #include <set>
 #include <thread>
 #include <vector>
 
 #include "daemon/holders/networks.h"
+#include "daemon/holders/socket_diag.h"
 #include "platform/clock.h"
 #include "platform/small_files.h"
 
@@ -65,7 +64,10 @@ std::string address_of(const inet_diag_msg& socket) {
 
 bool counts(const inet_diag_msg& socket, bool closed, const Scope& scope) {
   const uint16_t port = ntohs(socket.id.idiag_dport);
-  if (closed && is_storage(port)) return true;
+  // One that a process still has, and has only shut down, is no ended holder's. TCP would never
+  // give up on it. The kernel's own are root's.
+  const bool left_behind = socket.idiag_inode == 0 || socket.idiag_uid == 0;
+  if (closed && left_behind && is_storage(port)) return true;
   if ((scope.also.nfs && port == kNfs) || (scope.also.ceph && is_ceph(port))) return true;
   const auto leads_to = [&](const Server& server) {
     return (port == server.port || is_storage(port)) && address_of(socket) == server.address;
@@ -82,43 +84,29 @@ int take_info(const nlattr* attribute, void* info) {
   return MNL_CB_OK;
 }
 
-int take_socket(const nlmsghdr* message, void* into) {
-  Listing& listing = *static_cast<Listing*>(into);
+void take_socket(const nlmsghdr* message, Listing& listing) {
   const auto& socket = *static_cast<const inet_diag_msg*>(mnl_nlmsg_get_payload(message));
   const bool closed = (kClosed >> socket.idiag_state & 1) != 0;
   // The FIN counts as a byte.
-  if (socket.idiag_wqueue <= (closed ? 1 : 0)) return MNL_CB_OK;
-  if (!counts(socket, closed, listing.scope)) return MNL_CB_OK;
+  if (socket.idiag_wqueue <= (closed ? 1 : 0)) return;
+  if (!counts(socket, closed, listing.scope)) return;
   tcp_info info{};
   mnl_attr_parse(message, sizeof(socket), take_info, &info);
   listing.sockets[uint64_t{socket.id.idiag_cookie[1]} << 32 | socket.id.idiag_cookie[0]] = {
       fmt::format("port {} of {}", ntohs(socket.id.idiag_dport), address_of(socket)),
       info.tcpi_bytes_acked, info.tcpi_bytes_acked + socket.idiag_wqueue};
-  return MNL_CB_OK;
 }
 
 // Returns false with errno set.
 bool list_family(uint8_t family, Listing& listing) {
-  const std::unique_ptr<mnl_socket, decltype(&mnl_socket_close)> kernel(
-      mnl_socket_open2(NETLINK_SOCK_DIAG, SOCK_CLOEXEC), mnl_socket_close);
-  std::vector<char> buffer(32 << 10);
-  nlmsghdr* const request = mnl_nlmsg_put_header(buffer.data());
-  request->nlmsg_type = SOCK_DIAG_BY_FAMILY;
-  request->nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP;
-  *static_cast<inet_diag_req_v2*>(mnl_nlmsg_put_extra_header(request, sizeof(inet_diag_req_v2))) = {
-      .sdiag_family = family,
-      .sdiag_protocol = IPPROTO_TCP,
-      .idiag_ext = 1 << (INET_DIAG_INFO - 1),
-      .idiag_states =
-          listing.scope.also.nfs || listing.scope.also.ceph ? kClosed | kOpen : kClosed};
-  if (!kernel || mnl_socket_sendto(kernel.get(), request, request->nlmsg_len) < 0) return false;
-  int more = MNL_CB_OK;
-  while (more == MNL_CB_OK) {
-    const ssize_t bytes = mnl_socket_recvfrom(kernel.get(), buffer.data(), buffer.size());
-    if (bytes < 0) return false;
-    more = mnl_cb_run(buffer.data(), bytes, 0, 0, take_socket, &listing);
-  }
-  return more == MNL_CB_STOP;
+  const inet_diag_req_v2 request{.sdiag_family = family,
+                                 .sdiag_protocol = IPPROTO_TCP,
+                                 .idiag_ext = 1 << (INET_DIAG_INFO - 1),
+                                 .idiag_states = listing.scope.also.nfs || listing.scope.also.ceph
+                                                     ? kClosed | kOpen
+                                                     : kClosed};
+  return socket_diag::list(std::as_bytes(std::span(&request, 1)),
+                           [&](const nlmsghdr& message) { take_socket(&message, listing); });
 }
 
 Result<Sockets> list(const Scope& scope) try {

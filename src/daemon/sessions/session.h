@@ -121,6 +121,7 @@ class Session {
   Result<AcquireRequest> admit(const LeaseRequest& lease, Duration wait) const;
   std::function<void()> with_places(const std::string& lease, std::function<void()> done);
   void grant(wire::Id id, uint32_t index, const AcquireRequest& asked, Generation generation);
+  Grant* next_to_end(const std::string& lease);
   Grant* oldest_in_use(const std::string& lease);
   std::optional<Grant> give_up(const std::string& lease);
   void release_now(const std::string& lease, ImageWrites writes, wire::Done& reply,

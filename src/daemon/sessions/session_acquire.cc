@@ -151,7 +151,10 @@ void Session::queue(wire::Id id, wire::Decision decision) {
   auto& unsent = acquires_[id].unsent;
   host_.monitor().decided(decision.error ? std::optional(decision.error->code) : std::nullopt,
                           loop_.now() - acquires_[id].asked);
-  if (unsent.empty()) turns_.add(lifetime_.guard([this, id] { send_decisions(id); }));
+  if (unsent.empty()) {
+    turns_.add(lifetime_.guard(
+        [this, id] { peer_->once_enclosed(lifetime_.guard([this, id] { send_decisions(id); })); }));
+  }
   unsent.push_back(std::move(decision));
 }
 

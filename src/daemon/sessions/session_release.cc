@@ -33,7 +33,7 @@ void Session::handle(wire::Release& request) {
       .written = request.written.value_or(wire::Written()),
       .may_run = true};
   for (const std::string& lease : request.leases) {
-    Grant* const grant = oldest_in_use(lease);
+    Grant* const grant = next_to_end(lease);
     if (grant == nullptr) {
       step_done();
     } else if (grant->has_image && (!request.writes_ended || (request.written && !grant->shared))) {
@@ -77,7 +77,7 @@ void Session::handle(wire::Offer& request) {
   const auto reply = std::make_shared<wire::Done>(id);
   const auto step_done = answer_after(leases.size() + 1, reply);
   for (const std::string& lease : leases) {
-    Grant& grant = *oldest_in_use(lease);
+    Grant& grant = *next_to_end(lease);
     if (request.written && grant.has_image && !grant.shared) {
       grant.offering = true;
       end_after_kernel(lease, grant, {LateWrites::Holder::kRunning, *request.written}, reply,
@@ -106,14 +106,23 @@ void Session::handle(wire::Flush& request) {
   const wire::Id id = request.id;
   if (std::exchange(flushing_, true))
     return refuse_if_failed(id, failure("a client may have one flush open"));
-  const auto answer = [this, id](bool failed) {
+  const auto answer = [this, id](std::optional<Error> error) {
     flushing_ = false;
-    connection_.send(failed ? wire::Done{id, lost_write_error()} : wire::Done{id});
+    connection_.send(wire::Done{id, std::move(error)});
   };
-  const auto holder =
-      request.succeeded ? LateWrites::Holder::kSucceeded : LateWrites::Holder::kFailed;
-  peer_->on_writes_ended({holder, std::move(request.written)}, lifetime_.guard(answer),
-                         [](const std::string&) {});
+  const auto ended = [answer](bool failed) {
+    answer(failed ? std::optional(lost_write_error()) : std::nullopt);
+  };
+  const Scope scope{
+      request.succeeded ? LateWrites::Holder::kSucceeded : LateWrites::Holder::kFailed,
+      std::move(request.written)};
+  peer_->find_strays(lifetime_.guard([this, scope, answer, ended](bool any) {
+    if (any) return answer(Error{ErrorCode::kBusy, "a process runs on in another PID namespace"});
+    // A connection that holds nothing asks for another one.
+    const auto has_image = [](const auto& held) { return held.second.has_image; };
+    if (!held_.empty() && std::ranges::none_of(held_, has_image)) return answer(std::nullopt);
+    peer_->on_writes_ended(scope, lifetime_.guard(ended), [](const std::string&) {});
+  }));
 }
 
 void Session::release_now(const std::string& lease, ImageWrites writes, wire::Done& reply,
@@ -163,6 +172,17 @@ void Session::resume_releases() {
   for (auto& [lease, grant] : held_) {
     if (grant.ending) end_after_kernel(lease, grant, scope, std::make_shared<wire::Done>(), [] {});
   }
+}
+
+// A request does not say which share it means, so if one has an image, all count as having it.
+Session::Grant* Session::next_to_end(const std::string& lease) {
+  const auto [first, end] = held_.equal_range(lease);
+  if (std::any_of(first, end, [](const auto& held) { return held.second.has_image; })) {
+    for (auto held = first; held != end; ++held) {
+      if (!std::exchange(held->second.has_image, true)) note_grant(lease, held->second);
+    }
+  }
+  return oldest_in_use(lease);
 }
 
 Session::Grant* Session::oldest_in_use(const std::string& lease) {

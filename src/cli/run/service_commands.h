@@ -1,0 +1,13 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+
+namespace tenure::cli {
+
+// The words, such as "systemctl start", by which a command is known only to ask another process to
+// do its work. It looks behind sudo and the like, and not into scripts.
+std::optional<std::string> service_asked_by(std::span<const std::string> command);
+
+}  // namespace tenure::cli
