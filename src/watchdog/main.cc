@@ -79,7 +79,8 @@ int use_linux_device(EventLoop& loop, const Options& options) {
   LinuxDevice real(*options.config.watchdog_device, options.config.allow_softdog);
   Parking device(real, [&] { return real.inspect(); });
   // It may be mended before a daemon asks, and the daemon is told if it is not.
-  if (const Result<> fit = device.adopt(); !fit) loop.log(LogLevel::kWarning, fit.error());
+  if (const auto fit = device.adopt().and_then([&] { return device.running(); }); !fit)
+    loop.log(LogLevel::kWarning, fit.error());
   Alarm tending(loop.io(), [&] {
     device.tend();
     tending.set(loop.now() + Feeder::kInterval);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/file.h>
 
 #include <asio/write.hpp>
 #include <fstream>
@@ -81,6 +82,15 @@ TEST_F(WatchdogProgram, RunsTheDeviceOnlyWhileArmed) {
   EXPECT_FALSE(device_->running());
   EXPECT_FALSE(reset_at_);
   EXPECT_TRUE(arm(*connect()));
+}
+
+TEST_F(WatchdogProgram, IsNotLockedOutByWhoeverCanReadTheDevicesState) {
+  const FileDescriptor state(open(path("device.state").c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_EQ(flock(state.get(), LOCK_EX | LOCK_NB), 0);
+  ASSERT_TRUE(arm(*daemon_));
+  using std::filesystem::perms;
+  EXPECT_EQ(std::filesystem::status(path("device.lock")).permissions(),
+            perms::owner_read | perms::owner_write);
 }
 
 TEST_F(WatchdogProgram, ALostDaemonIsResetWhateverItsSuccessorDoes) {

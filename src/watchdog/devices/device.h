@@ -15,6 +15,9 @@ class Device {
  public:
   virtual ~Device() = default;
 
+  // Keeps other feeders out from now on, whether or not the device is fit for use.
+  virtual Result<> lock() { return {}; }
+
   // Whether the timer is running, found without opening the device. No other feeder can start it
   // between this call and open().
   virtual Result<bool> running() = 0;

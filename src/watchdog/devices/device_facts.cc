@@ -107,6 +107,10 @@ std::optional<DeviceUser> find_device_user(const std::string& path, const fs::pa
     for (const fs::path& descriptor : entries_of(process / "fd")) {
       const fs::path target = fs::read_symlink(descriptor, ignored);
       if (target.empty() || (target != device && target != alias)) continue;
+      // One that only names the device, as any user's O_PATH does, lets nobody feed it.
+      if ((symlink_status(descriptor, ignored).permissions() & fs::perms::owner_all) ==
+          fs::perms::none)
+        continue;
       return DeviceUser{pid, first_line(process / "comm")};
     }
   }

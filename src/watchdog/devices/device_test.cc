@@ -1,10 +1,12 @@
 // Real devices are tested by scripts/test-qemu. Here /dev/null is described as one, and never
 // opened.
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
 
+#include "platform/file_descriptor.h"
 #include "platform/test_support.h"
 #include "watchdog/devices/device_model.h"
 #include "watchdog/devices/drivers.h"
@@ -105,18 +107,50 @@ TEST(DeviceFacts, SoftdogNeedsBothConsentAndProofThatItResets) {
   EXPECT_THAT(check_not_inert(softdog, true, "").error(), HasSubstr("does not show"));
 }
 
+TEST(DeviceFacts, ADescriptorThatOnlyNamesTheDeviceIsNoUser) {
+  const fs::path root = testing::TempDir() + "device-" + std::to_string(getpid());
+  const fs::path device = root / "device";
+  fs::create_directories(root / "proc");
+  // This process plays another, with the kernel's own links.
+  fs::create_directory_symlink("/proc/self", root / "proc" / std::to_string(getpid() + 1));
+  std::ofstream(device) << "";
+  for (const int flags : {O_PATH, O_WRONLY}) {
+    const FileDescriptor opened(open(device.c_str(), flags));
+    EXPECT_EQ(find_device_user(device, root).has_value(), flags == O_WRONLY);
+  }
+  fs::remove_all(root);
+}
+
+// The chip, behind a driver that may refuse.
+class Driver final : public Device {
+ public:
+  explicit Driver(Device& chip) : chip_(chip) {}
+
+  Result<bool> running() override { return unfit ? failure("it is unfit") : chip_.running(); }
+  Result<Seconds> open() override { return busy ? failure("it is busy") : chip_.open(); }
+  Result<Seconds> set_timeout(Seconds timeout) override { return chip_.set_timeout(timeout); }
+  Result<> ping() override { return chip_.ping(); }
+  Result<> stop() override { return chip_.stop(); }
+
+  bool unfit = false;
+  bool busy = false;
+
+ private:
+  Device& chip_;
+};
+
 // A chip with nowayout, and feeders that come and go.
 class ParkingTest : public testing::Test {
  protected:
   void start_feeder(bool nowayout = true) {
     chip_.close();
-    parking_.emplace(chip_, [this, nowayout] {
+    parking_.emplace(driver_, [this, nowayout] {
       DeviceModel probe = chip_;
       probe.close();
       const Seconds timeout = probe.open().value();
       return DeviceFacts{.timeout = timeout, .running = *chip_.running(), .nowayout = nowayout};
     });
-    ASSERT_TRUE(parking_->adopt());
+    ASSERT_EQ(parking_->adopt().has_value(), !driver_.busy);
     feeder_.emplace(*parking_);
   }
   void run_for(Duration duration) {
@@ -140,6 +174,7 @@ class ParkingTest : public testing::Test {
   Time now_{1000s};
   Time deadline_;
   DeviceModel chip_{[this] { return now_; }};
+  Driver driver_{chip_};
   std::optional<Parking> parking_;
   std::optional<Feeder> feeder_;
 };
@@ -171,6 +206,29 @@ TEST_F(ParkingTest, TheNextFeederTakesOverAParkedDevice) {
   run_for(1h);
   EXPECT_FALSE(chip_.fired());
   EXPECT_TRUE(arm());
+}
+
+TEST_F(ParkingTest, AParkedDeviceIsFedThoughItIsUnfitToBeArmed) {
+  start_feeder();
+  ASSERT_TRUE(arm());
+  disarm();
+  driver_.unfit = true;
+  start_feeder();
+  EXPECT_THAT(arm().error(), HasSubstr("unfit"));
+  run_for(1h);
+  EXPECT_FALSE(chip_.fired());
+}
+
+TEST_F(ParkingTest, AParkedDeviceIsTakenOverOnceItIsNoLongerBusy) {
+  start_feeder();
+  ASSERT_TRUE(arm());
+  disarm();
+  driver_.busy = true;
+  start_feeder();
+  run_for(1min);
+  driver_.busy = false;
+  run_for(1h);
+  EXPECT_FALSE(chip_.fired());
 }
 
 TEST_F(ParkingTest, TheNextFeederLeavesAPendingResetAlone) {

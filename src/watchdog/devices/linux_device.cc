@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "watchdog/devices/drivers.h"
+#include "watchdog/devices/parking.h"
 
 namespace tenure {
 namespace {
@@ -20,17 +21,31 @@ std::string_view remedy_for_open(int error) {
 
 }  // namespace
 
+// Not in the folder of the sockets, which may be deleted or named otherwise.
+Result<> LinuxDevice::lock() {
+  return inspect().and_then([&](const DeviceFacts& facts) {
+    facts_ = facts;
+    return lock_.take(
+        fmt::format("/run/tenure-watchdog-{}.lock", facts.folder.filename().string()));
+  });
+}
+
 Result<bool> LinuxDevice::running() {
-  const Result<DeviceFacts> facts = inspect();
-  if (!facts) return tl::make_unexpected(facts.error());
-  facts_ = *facts;
-  Result<bool> running =
-      check_not_inert(facts_, allow_softdog_, facts_.is_softdog() ? read_kernel_log() : "")
-          .and_then([&] { return check_never_stopped(facts_); })
-          .and_then([&] { return state_.running(facts_.folder / "state"); });
-  if (running != true) return running;
+  Result<bool> running = lock()
+                             .and_then([&] {
+                               return check_not_inert(facts_, allow_softdog_,
+                                                      facts_.is_softdog() ? read_kernel_log() : "");
+                             })
+                             .and_then([&] { return check_never_stopped(facts_); })
+                             .and_then([&] { return read_state_file(facts_.folder / "state"); });
+  if (running != true || Parking::is_parked(facts_)) return running;
+  return check_no_other_user().map([] { return true; });
+}
+
+// Any user can seem to have it open, so this only words a refusal that is certain already.
+Result<> LinuxDevice::check_no_other_user() const {
   const std::optional<DeviceUser> user = find_device_user(path_);
-  if (!user) return true;
+  if (!user) return {};
   return failure("the watchdog device {} is busy: {} (process {}) has it open. {}", path_,
                  user->name, user->pid, user->remedy());
 }
@@ -43,7 +58,12 @@ Result<bool> LinuxDevice::check_set_up() const {
 
 Result<Seconds> LinuxDevice::open() {
   device_.reset(::open(path_.c_str(), O_WRONLY | O_CLOEXEC));
-  if (!device_) return cannot("open", remedy_for_open(errno));
+  if (!device_) {
+    const bool busy = errno == EBUSY;
+    const auto refusal = cannot("open", remedy_for_open(errno));
+    const Result<> alone = busy ? check_no_other_user() : Result<>();
+    return alone ? refusal : tl::make_unexpected(alone.error());
+  }
   return check_driver().or_else([&](const std::string&) { std::ignore = stop(); });
 }
 

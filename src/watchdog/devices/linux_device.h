@@ -16,6 +16,7 @@ class LinuxDevice final : public Device {
 
   Result<DeviceFacts> inspect() const { return inspect_device(path_); }
 
+  Result<> lock() override;
   // Also fails if the device is inert, would be stopped, or is open in another program.
   Result<bool> running() override;
   Result<bool> check_set_up() const override;
@@ -26,13 +27,14 @@ class LinuxDevice final : public Device {
   Duration resets_within(Seconds timeout) const override;
 
  private:
+  Result<> check_no_other_user() const;
   Result<Seconds> check_driver();
   tl::unexpected<std::string> cannot(std::string_view action, std::string_view remedy = "") const;
 
   std::string path_;
   bool allow_softdog_;
-  DeviceFacts facts_;  // As running() last found them.
-  StateFile state_;
+  DeviceFacts facts_;  // As lock() last found them.
+  FeederLock lock_;
   FileDescriptor device_;
 };
 

@@ -2,15 +2,18 @@
 
 namespace tenure {
 
+// The second look counts, since no other feeder can arm the device after the lock.
 Result<> Parking::adopt() {
-  return running().and_then([&](bool promised) -> Result<> {
-    if (promised || !looks_parked()) return {};
+  if (opened_ || !looks_parked()) return {};
+  return device_.lock().and_then([&]() -> Result<> {
+    if (!looks_parked()) return {};
     return open().and_then([&](Seconds) { return stop(); });
   });
 }
 
 void Parking::tend() {
   if (parked_) std::ignore = device_.ping();
+  if (++tended_ % kTendsPerAdoption == 0) std::ignore = adopt();
 }
 
 std::optional<Seconds> Parking::parked_for() const {
@@ -18,12 +21,17 @@ std::optional<Seconds> Parking::parked_for() const {
 }
 
 Result<bool> Parking::running() {
-  if (parked_) return false;
-  return device_.running().map([&](bool running) { return running && !looks_parked(); });
+  return device_.running().map(
+      [&](bool running) { return running && !parked_ && !looks_parked(); });
 }
 
 Result<Seconds> Parking::open() {
-  if (!parked_) return device_.open().map([&](Seconds timeout) { return timeout_ = timeout; });
+  if (!parked_) {
+    return device_.open().map([&](Seconds timeout) {
+      opened_ = true;
+      return timeout_ = timeout;
+    });
+  }
   return device_.ping().map([&] {
     parked_ = false;
     return timeout_;

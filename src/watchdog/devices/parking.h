@@ -22,9 +22,10 @@ class Parking final : public Device {
     return facts.running && facts.nowayout && facts.timeout >= kLeastParked;
   }
 
-  // Takes over a device that an earlier feeder parked. Call it before anything else.
+  // Takes over a device that an earlier feeder parked, even one that is unfit to be armed, which
+  // would otherwise reset the host. Call it before anything else.
   Result<> adopt();
-  // Call it more often than the shortest timeout.
+  // Call it more often than the shortest timeout. Now and then it tries again to adopt.
   void tend();
   // How soon the host is reset if this process ends, while parked.
   std::optional<Seconds> parked_for() const;
@@ -38,11 +39,15 @@ class Parking final : public Device {
   Duration resets_within(Seconds timeout) const override { return device_.resets_within(timeout); }
 
  private:
+  static constexpr unsigned kTendsPerAdoption = 20;
+
   bool looks_parked() const { return inspect_().map(is_parked).value_or(false); }
 
   Device& device_;
   std::function<Result<DeviceFacts>()> inspect_;
+  bool opened_ = false;  // Ever.
   bool parked_ = false;
+  unsigned tended_ = 0;
   Seconds timeout_{};
 };
 

@@ -16,6 +16,10 @@ Result<Seconds> to_timeout(int64_t seconds) {
 
 }  // namespace
 
+Result<bool> StandInDevice::running() {
+  return lock().and_then([&] { return read_state_file(state_path(path_)); });
+}
+
 Result<Seconds> StandInDevice::open() {
   Result<Seconds> timeout = connect_unix(io_, path_)
                                 .and_then([&](UnixSocket socket) {

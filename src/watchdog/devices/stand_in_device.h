@@ -17,7 +17,8 @@ class StandInDevice final : public Device {
 
   static std::string state_path(const std::string& path) { return path + ".state"; }
 
-  Result<bool> running() override { return state_.running(state_path(path_)); }
+  Result<> lock() override { return lock_.take(path_ + ".lock"); }
+  Result<bool> running() override;
   Result<Seconds> open() override;
   Result<Seconds> set_timeout(Seconds timeout) override;
   Result<> ping() override;
@@ -30,7 +31,7 @@ class StandInDevice final : public Device {
 
   asio::io_context& io_;
   std::string path_;
-  StateFile state_;
+  FeederLock lock_;
   UnixSocket socket_;
 };
 

@@ -7,12 +7,15 @@
 
 namespace tenure {
 
-// The file in which a device says whether its timer is running. Unlike a file of our own, it
+// Reads the file in which a device says whether its timer is running. Unlike a file of our own, it
 // cannot be tidied away or fall out of date.
-class StateFile {
+Result<bool> read_state_file(const std::string& path);
+
+// Locks other feeders out of a device, until this one ends. Whoever can open a file can lock it, so
+// this is one that only the feeder's user can.
+class FeederLock {
  public:
-  // Also locks out other feeders, until this one ends.
-  Result<bool> running(const std::string& path);
+  Result<> take(const std::string& path);
 
  private:
   FileDescriptor file_;
