@@ -69,8 +69,8 @@ def unsafe_set_ups(cluster: Cluster) -> str:
 def systemds_default_timeout(cluster: Cluster) -> str:
     """`default` has systemd use the device, with the timeout that it has."""
     [host] = cluster.boot(I6300ESB)
-    host.run("mkdir -p /run/systemd/system.conf.d\n"
-             "printf '[Manager]\\nRebootWatchdogSec=default\\n' > /run/systemd/system.conf.d/z.conf\n"
+    host.run("mkdir -p /run/systemd/system.conf.d; cd /run/systemd/system.conf.d\n"
+             "printf '[Manager]\\nRebootWatchdogSec=default\\n' > z.conf\n"
              "systemctl daemon-reload; systemctl start tenure-watchdog")
     expect_text("problem: RebootWatchdogSec is default", host.findings("systemd-watchdog"))
     expect_text("refusing to join", host.attempt("timeout 60 tenured").output)

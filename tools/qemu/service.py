@@ -1,5 +1,7 @@
 """The package under a real systemd, from its installation to its removal."""
 
+import shutil
+
 from qemu.cluster import I6300ESB, Cluster, Host, expect, expect_text
 from qemu.guest import wait_for
 
@@ -64,4 +66,20 @@ def life_of_the_package(cluster: Cluster) -> str:
     return "a typo, an upgrade, a removal and a stop each left the holder running"
 
 
-STORIES = [life_of_the_package]
+def refused_removal_keeps_the_libvirt_package(cluster: Cluster) -> str:
+    """apt removes the dependent package first."""
+    shutil.copy(next(cluster.deb.parent.glob("tenure-libvirt_*.deb")), cluster.file("libvirt.deb"))
+    [host] = cluster.boot(I6300ESB)
+    host.run("dpkg -i /share/libvirt.deb")
+    host.join()
+    host.want_image()
+    cluster.first_write(host)
+    expect_text("stays installed", host.attempt("apt-get remove --yes tenure").output)
+    host.run("ls -L /etc/libvirt/hooks/qemu.d/tenure /usr/lib/*/libsanlock_client.so.1")
+    host.run("systemctl stop writer")
+    wait_for("the release", lambda: not host.status()["leases"])
+    host.run("apt-get remove --yes tenure")
+    return "nothing was removed until the lease was released"
+
+
+STORIES = [life_of_the_package, refused_removal_keeps_the_libvirt_package]
