@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <atomic>
 #include <functional>
 
@@ -17,6 +19,7 @@ class Canceller {
   ~Canceller();
 
   // Safe from any thread, and in a signal handler. It ends later calls too, for good.
+  // After a fork, each process's copy acts on that process alone.
   void cancel() noexcept;
   bool cancelled() const noexcept { return cancelled_; }
 
@@ -25,6 +28,7 @@ class Canceller {
 
   std::function<bool()> give_up_;
   std::atomic<bool> cancelled_ = false;
+  pid_t maker_;
   int event_;
 };
 

@@ -106,7 +106,7 @@ class Client {
 
  private:
   friend class SharedConnection;
-  std::unique_ptr<SharedConnection> connection_;
+  std::shared_ptr<SharedConnection> connection_;
 };
 
 }  // namespace tenure

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "client/errors.h"
+#include "client/lease_time.h"
 #include "client/stale_cache.h"
-#include "platform/clock.h"
 
 namespace tenure {
 namespace {
@@ -34,7 +34,7 @@ Expected<wire::Id> Acquires::start(std::shared_ptr<const wire::Packed> leases, m
   const wire::Id id = conversation_.next_id();
   const size_t count = leases->size();
   const auto open = std::make_shared<Open>(
-      Open{leases, std::vector<bool>(count), count, boot_time(), caller, std::move(on_decisions)});
+      Open{leases, std::vector<bool>(count), count, lease_time(), caller, std::move(on_decisions)});
   const wire::Acquire request{.id = id,
                               .wait_us = static_cast<uint64_t>(std::max(wait, kNoWait).count()),
                               .together = together,
@@ -92,7 +92,7 @@ Result<> Acquires::on_reply(wire::Id id, wire::Reply& reply) {
 // Past that, this process may have been frozen while its host expired, so it asks again.
 Result<> Acquires::deliver_if_fresh(wire::Decisions& reply, microseconds asked) {
   holdings_.note_expiry(asked, reply.valid_us);
-  const microseconds now = boot_time();
+  const microseconds now = lease_time();
   const bool fresh = static_cast<uint64_t>((now - asked).count()) < reply.valid_us;
   if (fresh || std::ranges::none_of(reply.decisions, is_grant)) return deliver(reply);
   ++open_.at(reply.id)->confirming;

@@ -3,8 +3,9 @@
 #include <cstdlib>
 
 #include "client/core.h"
+#include "client/distinct_names.h"
 #include "client/errors.h"
-#include "platform/clock.h"
+#include "client/lease_time.h"
 
 namespace tenure {
 namespace {
@@ -133,7 +134,7 @@ std::vector<std::string> AsyncClient::held() const { return impl_->holdings.held
 microseconds AsyncClient::time_left() const { return impl_->holdings.time_left(); }
 
 Expected<> AsyncClient::refresh(OnDone done) {
-  const auto on_answer = [&holdings = impl_->holdings, asked = boot_time(),
+  const auto on_answer = [&holdings = impl_->holdings, asked = lease_time(),
                           done = std::move(done)](const Expected<wire::Confirmed>& answer) {
     done(answer.map([&](auto& confirmed) { holdings.note_expiry(asked, confirmed.valid_us); }));
   };
@@ -142,11 +143,12 @@ Expected<> AsyncClient::refresh(OnDone done) {
 
 Expected<> AsyncClient::status(std::vector<std::string> leases, OnStatus done) {
   if (auto counted = check_count(leases.size(), 0); !counted) return counted;
-  const auto on_answer = [done = std::move(done)](Expected<wire::StatusReply> answer) {
-    done(std::move(answer).map([](wire::StatusReply&& reply) { return std::move(reply.status); }));
+  const DistinctNames distinct(std::move(leases));
+  const auto on_answer = [distinct, done = std::move(done)](Expected<wire::StatusReply> answer) {
+    done(std::move(answer).map(
+        [&](wire::StatusReply&& reply) { return distinct.spread(std::move(reply.status)); }));
   };
-  return impl_->conversation
-      .ask<wire::StatusReply>(wire::AskStatus{0, std::move(leases)}, on_answer)
+  return impl_->conversation.ask<wire::StatusReply>(wire::AskStatus{0, distinct.names()}, on_answer)
       .map([](auto) {});
 }
 

@@ -15,7 +15,7 @@ Expected<Client> Client::connect(const std::string& socket_path) {
 }
 
 Client::Client(AsyncClient connection)
-    : connection_(std::make_unique<SharedConnection>(std::move(connection))) {}
+    : connection_(std::make_shared<SharedConnection>(std::move(connection))) {}
 Client::Client(Client&&) noexcept = default;
 Client& Client::operator=(Client&&) noexcept = default;
 Client::~Client() = default;

@@ -1,7 +1,7 @@
 #include <thread>
 
+#include "client/lease_time.h"
 #include "client/shared_connection.h"
-#include "platform/clock.h"
 #include "tenure/client.h"
 
 namespace tenure {
@@ -63,12 +63,12 @@ Expected<Leader> Client::leader(std::string election, const Canceller* canceller
   constexpr Wait kPatience = std::chrono::seconds(3);
   constexpr Wait kLongestRest = std::chrono::milliseconds(100);
   Wait rest = std::chrono::milliseconds(1);
-  for (const Wait began = boot_time();; rest = std::min(2 * rest, kLongestRest)) {
+  for (const Wait began = lease_time();; rest = std::min(2 * rest, kLongestRest)) {
     Expected<std::vector<Status::Lease>> leases = who_holds({election}, canceller);
     if (!leases) return tl::make_unexpected(std::move(leases.error()));
     Status::Lease& lease = leases->at(0);
     if (lease.holder || lease.claimants.empty()) return std::move(lease.holder);
-    if (boot_time() - began > kPatience) {
+    if (lease_time() - began > kPatience) {
       return tl::make_unexpected(Error{
           ErrorCode::kUnavailable, "a host has claimed the election, and has not said if it won",
           std::move(lease.claimants.front()), std::move(election)});

@@ -1,8 +1,8 @@
 // How a client learns that its leases are about to be lost. It goes by its own clock, so that a
 // daemon which is dead or frozen cannot keep the news from it.
 
+#include "client/lease_time.h"
 #include "client/shared_connection.h"
-#include "platform/clock.h"
 #include "tenure/client.h"
 
 namespace tenure {
@@ -36,18 +36,18 @@ Expected<microseconds> Client::time_left(const Canceller* canceller) {
 
 Expected<Loss> Client::await_loss(Wait notice, Wait wait, const Canceller* canceller) {
   notice = std::clamp(notice, kNoWait, kWaitForever);
-  const microseconds deadline = boot_time() + std::clamp(wait, kNoWait, kWaitForever);
+  const microseconds deadline = lease_time() + std::clamp(wait, kNoWait, kWaitForever);
   return connection_->use(canceller, [&](Turn& turn) -> Expected<Loss> {
     const auto slack = [&] { return turn->time_left() - notice; };
     for (;;) {
       Expected<> step =
-          refresh(turn, std::max(std::min(slack(), deadline - boot_time()), kLeastPatience));
+          refresh(turn, std::max(std::min(slack(), deadline - lease_time()), kLeastPatience));
       if (ends_the_wait(step)) return tl::make_unexpected(step.error());
       const bool at_risk = slack() <= 0us;
       if (at_risk && !turn->held().empty()) return Loss{turn->held(), turn->time_left()};
-      if (boot_time() >= deadline) return fail(ErrorCode::kTimeout, "no lease was lost");
+      if (lease_time() >= deadline) return fail(ErrorCode::kTimeout, "no lease was lost");
       const microseconds nap = at_risk ? kIdleNap : std::max(slack() / 2, kShortestNap);
-      step = turn.wait([] { return false; }, std::min(nap, deadline - boot_time()));
+      step = turn.wait([] { return false; }, std::min(nap, deadline - lease_time()));
       if (ends_the_wait(step)) return tl::make_unexpected(step.error());
     }
   });

@@ -101,6 +101,8 @@ TEST_F(ClientTest, ACancelledCallKeepsWhatItHeardOfAndDisownsTheRest) {
   EXPECT_THAT(abandon.decided, ElementsAre(1));
 
   answer(wire::Decisions{id, kHour, {{0, 8}}});
+  // With no call open, the library itself makes sure that the daemon has read the Abandon.
+  answer(wire::Confirmed{expect<wire::Confirm>().id, kHour});
   sync();
   EXPECT_EQ(client->release({"late"}).error().code, ErrorCode::kRefused);
 }

@@ -23,6 +23,7 @@ class Conversation {
   int fd() const { return link_.fd(); }
   int socket() const { return link_.socket(); }
   Expected<> dispatch();
+  bool has_leftovers() const { return link_.unanswered().frees_leases(); }
 
   wire::Id next_id() { return ++last_id_; }
   // For a request that has no answer of its own.

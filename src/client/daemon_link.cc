@@ -1,6 +1,5 @@
 #include "client/daemon_link.h"
 
-#include <fcntl.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -14,22 +13,20 @@
 #include <cstring>
 #include <filesystem>
 
-#include "platform/clock.h"
+#include "client/lease_time.h"
+#include "client/socket_calls.h"
+#include "wire/door.h"
 
 namespace tenure {
 namespace {
 
-// Above the descriptors that shell scripts redirect.
-constexpr int kLowestDescriptor = 10;
+// For room in the daemon's backlog, which any member of its group can keep full.
+constexpr std::chrono::seconds kPatienceWithBacklog{10};
 // Between attempts to reach a daemon that has gone.
 constexpr std::chrono::milliseconds kShortestRest{5};
 constexpr std::chrono::milliseconds kLongestRest{200};
 
-// Children inherit it on purpose: a lease is held while any process has the socket.
-FileDescriptor inheritable_socket() {
-  const FileDescriptor low(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  return FileDescriptor(low ? fcntl(low.get(), F_DUPFD, kLowestDescriptor) : -1);
-}
+constexpr const char* kWhoMayConnect = ". Only root and the socket's group may connect";
 
 }  // namespace
 
@@ -40,6 +37,8 @@ DaemonLink::~DaemonLink() {
   next_try_ = {};
   while (!ended_ && receive().value_or(std::nullopt)) {
   }
+  // Children may have the socket, so closing it would not tell the daemon that no more will come.
+  shutdown(socket_.get(), SHUT_WR);
 }
 
 Result<> DaemonLink::open(const std::string& path, std::function<bool()> holds) {
@@ -51,7 +50,7 @@ Result<> DaemonLink::open(const std::string& path, std::function<bool()> holds) 
   epoll_.reset(epoll_create1(EPOLL_CLOEXEC));
   if (!epoll_ || getentropy(&hello_.token, sizeof hello_.token) != 0)
     return failure("cannot make a client: {}", std::strerror(errno));
-  Result<> connected = connect();
+  Result<> connected = connect(kPatienceWithBacklog);
   ended_ = !connected;
   // The process may change its directory before it has to connect again.
   std::error_code error;
@@ -60,25 +59,43 @@ Result<> DaemonLink::open(const std::string& path, std::function<bool()> holds) 
   return connected;
 }
 
-Result<> DaemonLink::connect() {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  path_.copy(address.sun_path, path_.size());
-  FileDescriptor socket = inheritable_socket();
+Result<> DaemonLink::connect(std::chrono::seconds patience) {
+  FileDescriptor socket = connect_to(path_, patience);
+  const int error = errno;
+  if (!socket) socket = find_door();
+  errno = error;
   epoll_event event{.events = EPOLLIN};
   struct stat status{};
+  socklen_t size = sizeof daemon_;
   if (!socket || fstat(socket.get(), &status) != 0 ||
-      ::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
+      getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &daemon_, &size) != 0 ||
+      getentropy(&hello_.door, sizeof hello_.door) != 0 ||
       epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket.get(), &event) != 0) {
+    shut_out_ = errno == EACCES;
     return failure("cannot reach tenured at {}: {}{}", path_, std::strerror(errno),
-                   errno == EACCES ? ". Only root and the socket's group may connect" : "");
+                   shut_out_ ? kWhoMayConnect : "");
   }
+  doors_.push_back(hello_.door);
   socket_ = std::move(socket);
   hello_.socket = status.st_ino;
   hello_.holds = holds_();
   wire::encode(hello_, output_);
-  unanswered_.encode(boot_time(), output_);
+  unanswered_.encode(lease_time(), output_);
   flush();
   return {};
+}
+
+// Anybody can listen at an abstract address, so it must be the same user as before.
+FileDescriptor DaemonLink::find_door() const {
+  for (const uint64_t door : doors_) {
+    FileDescriptor socket = connect_to(wire::address_of_door(door), {});
+    ucred listener{};
+    socklen_t size = sizeof listener;
+    if (socket && getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &listener, &size) == 0 &&
+        listener.uid == daemon_.uid)
+      return socket;
+  }
+  return FileDescriptor();
 }
 
 Result<> DaemonLink::send(const wire::Request& request) {
@@ -88,15 +105,14 @@ Result<> DaemonLink::send(const wire::Request& request) {
     output_.resize(before);
     return failure("the request is over the limit of {} bytes", wire::kMaxRequestBytes);
   }
-  unanswered_.add(request, std::string_view(output_).substr(before), boot_time());
+  unanswered_.add(request, std::string_view(output_).substr(before), lease_time());
   socket_ ? flush() : output_.clear();
   return {};
 }
 
 void DaemonLink::flush() {
   while (sent_ < output_.size()) {
-    const ssize_t count =
-        ::send(socket_.get(), &output_[sent_], output_.size() - sent_, MSG_NOSIGNAL);
+    const ssize_t count = send_as(user_, socket_.get(), std::span(output_).subspan(sent_));
     if (count < 0 && errno == EINTR) continue;
     if (count < 0 && errno != EPIPE) break;
     sent_ = count < 0 ? output_.size() : sent_ + count;
@@ -119,7 +135,10 @@ Result<std::optional<wire::Reply>> DaemonLink::receive() {
     }
     flush();
     auto reply = input_.next();
-    if (reply && *reply) unanswered_.note(**reply);
+    if (reply && *reply) {
+      unanswered_.note(**reply);
+      doors_ = {hello_.door};
+    }
     ended_ |= !reply || (*reply && std::holds_alternative<wire::Goodbye>(**reply));
     if (!reply || *reply) return reply;
 
@@ -144,7 +163,7 @@ Result<> DaemonLink::lose_daemon() {
   sent_ = 0;
   watching_output_ = false;
   hello_.resent = unanswered_.last_id();
-  lost_ = boot_time();
+  lost_ = lease_time();
   if (retry_timer_) return {};
   retry_timer_.reset(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
   epoll_event event{.events = EPOLLIN};
@@ -156,19 +175,20 @@ Result<> DaemonLink::lose_daemon() {
 
 // Setting the timer also clears it.
 std::optional<wire::Reply> DaemonLink::await_daemon() {
-  const Unanswered::Time now = boot_time();
+  const Unanswered::Time now = lease_time();
   itimerspec timer{};
   if (now >= next_try_) {
     next_try_ = now + std::clamp<Unanswered::Time>((now - lost_) / 4, kShortestRest, kLongestRest);
-    std::ignore = connect();
+    std::ignore = connect({});
   }
   if (!socket_) timer.it_value.tv_nsec = std::chrono::nanoseconds(next_try_ - now).count();
   timerfd_settime(retry_timer_.get(), 0, &timer, nullptr);
   const std::optional<wire::Id> overdue = socket_ ? std::nullopt : unanswered_.expire(lost_, now);
   if (!overdue) return std::nullopt;
-  return wire::Done{*overdue,
-                    Error{ErrorCode::kDisconnected,
-                          fmt::format("tenured has gone from {}, and is not back yet", path_)}};
+  const std::string why = shut_out_
+                              ? fmt::format("tenured at {} has restarted{}", path_, kWhoMayConnect)
+                              : fmt::format("tenured has gone from {}, and is not back yet", path_);
+  return wire::Done{*overdue, Error{ErrorCode::kDisconnected, why}};
 }
 
 }  // namespace tenure

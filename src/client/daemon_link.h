@@ -1,10 +1,12 @@
 #pragma once
 
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "client/unanswered.h"
@@ -32,9 +34,13 @@ class DaemonLink {
   // Unset when nothing more has come. While the daemon is away, a request whose time is up gets a
   // Done with an error. A failure is final.
   Result<std::optional<wire::Reply>> receive();
+  // The process that it last reached, or 0 if that is in no PID namespace that it can see.
+  pid_t daemon() const { return daemon_.pid; }
+  const Unanswered& unanswered() const { return unanswered_; }
 
  private:
-  Result<> connect();
+  Result<> connect(std::chrono::seconds patience);
+  FileDescriptor find_door() const;
   void flush();
   Result<> lose_daemon();
   std::optional<wire::Reply> await_daemon();
@@ -42,6 +48,7 @@ class DaemonLink {
   std::string path_;
   std::function<bool()> holds_;
   const pid_t owner_ = getpid();
+  const uid_t user_ = geteuid();
   wire::Hello hello_{wire::kVersion};
   Unanswered unanswered_;
 
@@ -51,6 +58,10 @@ class DaemonLink {
   size_t sent_ = 0;
   bool watching_output_ = false;
   wire::Decoder<wire::Reply> input_;
+
+  ucred daemon_{};
+  std::vector<uint64_t> doors_;  // The last that a daemon is known to have noted, and all since.
+  bool shut_out_ = false;
 
   bool ended_ = false;
   FileDescriptor retry_timer_;

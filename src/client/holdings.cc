@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "client/errors.h"
-#include "platform/clock.h"
+#include "client/lease_time.h"
 
 namespace tenure {
 
@@ -185,7 +185,7 @@ void Holdings::note_expiry(std::chrono::microseconds asked, uint64_t valid_us) {
 }
 
 std::chrono::microseconds Holdings::time_left() const {
-  return std::max(sure_until_ - boot_time(), kNoWait);
+  return std::max(sure_until_ - lease_time(), kNoWait);
 }
 
 }  // namespace tenure

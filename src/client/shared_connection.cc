@@ -5,7 +5,11 @@
 
 #include <array>
 #include <cerrno>
+#include <csignal>
 #include <cstring>
+#include <thread>
+
+#include "client/core.h"
 
 namespace tenure {
 namespace {
@@ -43,6 +47,39 @@ void SharedConnection::dispatch(const Seat& own) {
   }
 }
 
+// A call that gave up may leave a request behind that frees leases. The program need never call
+// again, so a thread sees it to a daemon, and keeps the connection open until then.
+void SharedConnection::see_to_leftovers(Turn& turn) {
+  const auto is_taken = [](const Seat& seat) { return seat.done != nullptr; };
+  if (delivering_ || broken_ || std::ranges::any_of(seats_, is_taken) ||
+      !turn.core().conversation.has_leftovers())
+    return;
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  try {
+    std::thread(&SharedConnection::deliver_leftovers, shared_from_this()).detach();
+    delivering_ = true;
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+    // The process is out of threads, so it is up to the next call.
+  }
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
+void SharedConnection::deliver_leftovers() {
+  Turn turn(*this, nullptr);
+  const auto done = [&] { return broken_ || !turn.core().conversation.has_leftovers(); };
+  while (!done()) {
+    // Its answer shows that the requests with none of their own have been dealt with.
+    const Expected<> step =
+        turn.await<void>([&](auto answered) { return turn->refresh(answered); }, kWaitForever)
+            .and_then([&] { return turn.wait(done, 1s); });
+    if (!step && step.error().code == ErrorCode::kInternal) break;
+  }
+  delivering_ = false;
+}
+
 Expected<> SharedConnection::Turn::wait(const std::function<bool()>& done, microseconds limit) {
   const Expected<Seat*> found = shared_->find_seat();
   if (!found) return tl::make_unexpected(found.error());
@@ -50,12 +87,12 @@ Expected<> SharedConnection::Turn::wait(const std::function<bool()>& done, micro
   const std::unique_ptr<Seat, decltype(leave)> seat(*found);
   seat->done = &done;
 
-  const microseconds deadline = boot_time() + limit;
+  const microseconds deadline = lease_time() + limit;
   while (!done()) {
-    const bool go_on = sleep(seat->bell.get(), std::max(deadline - boot_time(), 0us));
+    const bool go_on = sleep(seat->bell.get(), std::max(deadline - lease_time(), 0us));
     if (!go_on && !done()) return cancelled();
     shared_->dispatch(*seat);
-    if (!done() && boot_time() >= deadline) {
+    if (!done() && lease_time() >= deadline) {
       return fail(ErrorCode::kTimeout, "tenured has not answered after {:.3g} s",
                   std::chrono::duration<double>(limit).count());
     }
@@ -66,18 +103,22 @@ Expected<> SharedConnection::Turn::wait(const std::function<bool()>& done, micro
 // Returns false if the call is cancelled.
 bool SharedConnection::Turn::sleep(int bell, microseconds limit) {
   const bool asks = canceller_ != nullptr && canceller_->give_up_;
+  // The event of an inherited canceller is its maker's.
+  const bool rings_here = canceller_ != nullptr && canceller_->maker_ == shared_->owner_;
   std::array<pollfd, 3> events{{{shared_->broken_ ? -1 : shared_->connection_.fd(), POLLIN, 0},
                                 {bell, POLLIN, 0},
-                                {canceller_ != nullptr ? canceller_->event_ : -1, POLLIN, 0}}};
-  if (asks) limit = std::min(limit, kAskToGiveUpEvery);
+                                {rings_here ? canceller_->event_ : -1, POLLIN, 0}}};
+  // NTP can slow the clock of ppoll by a tenth.
+  limit -= limit / 8;
+  if (asks || (canceller_ != nullptr && !rings_here)) limit = std::min(limit, kAskToGiveUpEvery);
   const timespec timeout{limit / 1s, (limit % 1s) / 1ns};
 
   lock_.unlock();
   const int ready = ppoll(events.data(), events.size(), &timeout, nullptr);
   bool gives_up = false;
-  if (asks && (ready <= 0 || boot_time() >= asked_to_give_up_ + kAskToGiveUpEvery)) {
+  if (asks && (ready <= 0 || lease_time() >= asked_to_give_up_ + kAskToGiveUpEvery)) {
     gives_up = canceller_->give_up_();
-    asked_to_give_up_ = boot_time();
+    asked_to_give_up_ = lease_time();
   }
   lock_.lock();
 

@@ -5,17 +5,18 @@
 #include <algorithm>
 #include <functional>
 #include <list>
+#include <memory>
 #include <mutex>
 
 #include "client/errors.h"
-#include "platform/clock.h"
+#include "client/lease_time.h"
 #include "platform/file_descriptor.h"
 #include "tenure/client.h"
 
 namespace tenure {
 
 // Lets any number of threads block on one AsyncClient. Whichever wakes first dispatches for all.
-class SharedConnection {
+class SharedConnection : public std::enable_shared_from_this<SharedConnection> {
  public:
   // How long the daemon may take to answer, beyond a request's own wait.
   static constexpr std::chrono::seconds kPatience{30};
@@ -53,7 +54,7 @@ class SharedConnection {
     SharedConnection* shared_;
     std::unique_lock<std::mutex> lock_;
     const Canceller* canceller_;
-    std::chrono::microseconds asked_to_give_up_ = boot_time();
+    std::chrono::microseconds asked_to_give_up_ = lease_time();
   };
 
   explicit SharedConnection(AsyncClient connection) : connection_(std::move(connection)) {}
@@ -65,7 +66,9 @@ class SharedConnection {
   std::invoke_result_t<Action, Turn&> use(const Canceller* canceller, Action action) {
     if (auto usable = check(canceller); !usable) return tl::make_unexpected(usable.error());
     Turn turn(*this, canceller);
-    return action(turn);
+    auto result = action(turn);
+    see_to_leftovers(turn);
+    return result;
   }
 
  private:
@@ -78,11 +81,14 @@ class SharedConnection {
   Expected<> check(const Canceller* canceller) const;
   Expected<Seat*> find_seat();
   void dispatch(const Seat& own);
+  void see_to_leftovers(Turn& turn);
+  void deliver_leftovers();
 
   const pid_t owner_ = getpid();
   std::mutex mutex_;
   AsyncClient connection_;
   bool broken_ = false;
+  bool delivering_ = false;
   std::list<Seat> seats_;
 };
 

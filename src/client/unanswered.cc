@@ -31,6 +31,9 @@ wire::Request decode(std::string_view encoded) {
 void Unanswered::add(const wire::Request& request, std::string_view encoded, Time now) {
   const wire::Id id = id_of(request);
   const auto place = open_.insert(open_.end(), {std::string(encoded), 0, ++added_, now});
+  place->frees_leases = std::holds_alternative<wire::Release>(request) ||
+                        std::holds_alternative<wire::Offer>(request) ||
+                        std::holds_alternative<wire::Abandon>(request);
   if (std::holds_alternative<wire::Abandon>(request)) close(id);
   if (std::holds_alternative<wire::Abandon>(request) ||
       std::holds_alternative<wire::Cancel>(request)) {
@@ -57,6 +60,8 @@ void Unanswered::note(const wire::Reply& reply) {
   }
   close(open.id);
 }
+
+bool Unanswered::frees_leases() const { return std::ranges::any_of(open_, &Open::frees_leases); }
 
 void Unanswered::close(wire::Id id) {
   if (const auto found = by_id_.extract(id)) open_.erase(found.mapped());

@@ -14,7 +14,7 @@ namespace tenure {
 // The requests that a daemon may not have seen through, kept to be sent to its successor.
 class Unanswered {
  public:
-  using Time = std::chrono::microseconds;  // Since boot.
+  using Time = std::chrono::microseconds;  // By lease_time().
 
   // How long a request that does not wait gives the daemon to come back.
   static constexpr std::chrono::seconds kPatience{2};
@@ -26,6 +26,8 @@ class Unanswered {
 
   // The highest ID that a request has had.
   wire::Id last_id() const { return last_id_; }
+  // Whether leases stay held until a daemon has dealt with one of these.
+  bool frees_leases() const;
   // Appends them all, in their first order, for what is left of each.
   void encode(Time now, std::string& out) const;
   // Ends one request whose time is up, while the daemon has been away since `lost`.
@@ -40,6 +42,7 @@ class Unanswered {
     std::optional<Time> wait;  // Unset if it never gives up.
     size_t leases = 0;         // Of an Acquire.
     std::vector<uint32_t> decided;
+    bool frees_leases = false;
   };
   using Place = std::list<Open>::iterator;
 

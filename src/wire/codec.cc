@@ -41,7 +41,7 @@ auto fields(OneOf<Status> auto& v) {
                   v.problem, v.cluster, v.renewed_ago_s, v.last_reset);
 }
 auto fields(OneOf<Hello> auto& v) {
-  return std::tie(v.version, v.token, v.socket, v.resent, v.holds);
+  return std::tie(v.version, v.token, v.socket, v.resent, v.holds, v.door);
 }
 auto fields(OneOf<Acquire> auto& v) {
   return std::tie(v.id, v.leases, v.wait_us, v.together, v.decided);
@@ -93,7 +93,7 @@ constexpr size_t kOptionalFields<LeaseHolder> = 1;
 template <>
 constexpr size_t kOptionalFields<Status::Lease> = 5;
 template <>
-constexpr size_t kOptionalFields<Hello> = 4;
+constexpr size_t kOptionalFields<Hello> = 5;
 template <>
 constexpr size_t kOptionalFields<Acquire> = 2;
 template <>

@@ -23,7 +23,8 @@ Result<std::optional<Request>> decode(const std::string& bytes) {
 TEST(Codec, HelloKeepsItsBytes) {
   std::string bytes;
   encode(Hello{1}, bytes);
-  EXPECT_EQ(bytes, frame("\x00\x95\x01\x00\x00\x00\xc2"s));
+  EXPECT_EQ(bytes, frame("\x00\x96\x01\x00\x00\x00\xc2\x00"s));
+  EXPECT_EQ(std::get<Hello>(**decode(frame("\x00\x95\x01\x00\x00\x00\xc2"s))).version, 1);
   EXPECT_EQ(std::get<Hello>(**decode(frame("\x00\x91\x01"s))).version, 1);
 }
 
@@ -82,7 +83,7 @@ TEST(Codec, FramesMayBeCutAnywhere) {
 }
 
 TEST(Codec, IgnoresFieldsThatANewerVersionAdded) {
-  EXPECT_EQ(std::get<Hello>(**decode(frame("\x00\x96\x01\x00\x00\x00\xc2\xc3"s))).version, 1);
+  EXPECT_EQ(std::get<Hello>(**decode(frame("\x00\x97\x01\x00\x00\x00\xc2\x00\xc3"s))).version, 1);
 }
 
 TEST(Codec, NamesWhatIsWrong) {

@@ -1,5 +1,6 @@
 #include "wire/mark.h"
 
+#include <pthread.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -16,6 +17,11 @@ namespace {
 
 // Far from any limit that a person would set.
 constexpr Mark kAllMarks{uint64_t{1} << 32, uint64_t{1} << 62};
+
+// A fork waits for it, or the child could inherit it locked.
+std::mutex marking;
+[[maybe_unused]] const int kForkHandlers =
+    pthread_atfork([] { marking.lock(); }, [] { marking.unlock(); }, [] { marking.unlock(); });
 
 std::optional<Mark> as_mark(uint64_t soft, uint64_t hard) {
   const Mark mark{soft, hard};
@@ -52,9 +58,8 @@ Result<std::optional<Mark>> read_mark_from_proc(pid_t pid) {
 }  // namespace
 
 Result<> mark_this_process() {
-  static std::mutex mutex;
   static pid_t marked = 0;
-  const std::lock_guard lock(mutex);
+  const std::lock_guard lock(marking);
   if (marked == getpid()) return {};
 
   return read_mark(getpid()).and_then([](std::optional<Mark> inherited) -> Result<> {

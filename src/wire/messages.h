@@ -33,6 +33,7 @@ struct Hello {
   uint64_t socket = 0;  // The inode of its end of this connection.
   Id resent = 0;        // An earlier daemon may have acted on the requests up to this one.
   bool holds = false;   // It believes that it holds leases.
+  uint64_t door = 0;    // See door.h. 0 for none.
 };
 struct Acquire {
   Id id = 0;

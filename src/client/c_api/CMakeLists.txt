@@ -4,7 +4,8 @@ set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(libtenure_shared PROPERTIES
   OUTPUT_NAME tenure SOVERSION 1 VERSION 1.0.0 LINK_DEPENDS ${exports})
 target_link_libraries(libtenure_shared PRIVATE libtenure fmt::fmt)
-target_link_options(libtenure_shared PRIVATE
+# A thread may still be delivering a cancelled release, so dlclose must not unmap the code.
+target_link_options(libtenure_shared PRIVATE LINKER:-z,nodelete
   LINKER:--version-script=${exports} LINKER:--no-undefined-version)
 
 # Others build these. As targets they have the compile commands that clang-tidy needs.
