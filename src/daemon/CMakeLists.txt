@@ -5,7 +5,7 @@ add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holder
   holders/lost_writes.cc holders/old_sockets.cc holders/peer.cc holders/process.cc holders/procfs.cc
   holders/mount_watch.cc holders/socket_diag.cc holders/unsent_bytes.cc holders/users.cc
   restart/notebook_file.cc sessions/client_socket.cc
-  sessions/connection.cc turns.cc)
+  sessions/connection.cc sessions/door.cc turns.cc)
 target_link_libraries(clients PUBLIC platform protocol wire PRIVATE PkgConfig::mnl PkgConfig::xxhash)
 
 add_executable(tenured daemon.cc event_file.cc host.cc lookups.cc main.cc restart/kept_routes.cc

@@ -1,5 +1,8 @@
 #include "daemon/host.h"
 
+#include <unordered_set>
+
+#include "base/in_quotes.h"
 #include "wire/translate.h"
 
 namespace tenure {
@@ -92,8 +95,11 @@ Result<> Host::open_report() {
 }
 
 Result<> Host::status(std::vector<std::string> leases, std::function<void(Status)> done) {
+  std::unordered_set<std::string_view> seen;
   for (const std::string& lease : leases) {
     if (Result<> checked = check_lease_name(lease); !checked) return checked;
+    // Each repeat would copy all of the lease's readers.
+    if (!seen.insert(lease).second) return failure("{} is listed twice", in_quotes(lease));
   }
   return open_report().map([&] {
     if (leases.empty()) monitor_.check_sectors();

@@ -71,6 +71,11 @@ Peer::Peer(Peers& peers, const HolderId& id, std::unique_ptr<Process> process)
   if (process_) process_->on_exit([this] { note_exit(); });
 }
 
+void Peer::act_as(uid_t uid) {
+  user_ = User(peers_.users_, uid);
+  connection_.move_to(user_);
+}
+
 bool Peer::same_process(Peer& other) {
   const auto runs = [](Peer& peer) { return peer.process_ && !peer.process_->exited(); };
   return pid() == other.pid() && runs(*this) && runs(other);
@@ -188,7 +193,7 @@ void Peer::kill_descendants(int rounds) {
   const auto any = std::make_shared<bool>(false);
   const auto found = [this, any](std::unique_ptr<Process> process) {
     // Anybody can copy a mark, so it gives no right to kill. The reset ends what this spares.
-    if (!privileged() && procfs::effective_user(process->pid()) != uid()) return;
+    if (!is_privileged(uid()) && procfs::effective_user(process->pid()) != uid()) return;
     *any = true;
     kill(*process);
   };

@@ -28,9 +28,12 @@ class Peer {
  public:
   const HolderId& id() const { return id_; }
   pid_t pid() const { return id_.pid; }
+  // The user that it was when it came.
   uid_t uid() const { return id_.uid; }
+  // The user whose rights and limits it has.
   const User& user() const { return user_; }
   bool privileged() const { return user_.privileged(); }
+  void act_as(uid_t uid);
   // Whether both stand for one process, which has not exited.
   bool same_process(Peer& other);
 

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <utility>
+
 namespace tenure {
 
 bool is_privileged(uid_t uid) {
@@ -34,13 +36,20 @@ Charge::Charge(const User& user, Users::Resource resource, size_t amount)
 }
 
 void Charge::set(size_t amount) {
-  if (user_.privileged_ || amount == amount_ || users_alive_.expired()) return;
+  const size_t before = std::exchange(amount_, amount);
+  if (user_.privileged_ || amount == before || users_alive_.expired()) return;
   Users& users = *user_.users_;
   Users::Amounts& own = users.by_user_[user_.uid_];
-  own[resource_] += amount - amount_;
-  users.taken_[resource_] += amount - amount_;
-  amount_ = amount;
+  own[resource_] += amount - before;
+  users.taken_[resource_] += amount - before;
   if (own == Users::Amounts()) users.by_user_.erase(user_.uid_);
+}
+
+void Charge::move_to(const User& user) {
+  const size_t amount = amount_;
+  set(0);
+  user_ = user;
+  set(amount);
 }
 
 }  // namespace tenure

@@ -58,6 +58,7 @@ class Charge {
   ~Charge() { set(0); }
 
   void set(size_t amount);
+  void move_to(const User& user);
 
  private:
   User user_;

@@ -7,12 +7,17 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
+#include <cstddef>
+#include <cstring>
 #include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <thread>
 #include <vector>
+
+#include "wire/door.h"
 
 namespace tenure {
 namespace {
@@ -57,39 +62,61 @@ void close_aside(int socket) {
 
 std::string address_of(int socket) {
   sockaddr_un address{};
-  socklen_t size = sizeof address - 1;
+  socklen_t size = sizeof address;
   const bool named = getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size) == 0;
-  return named && address.sun_family == AF_UNIX ? address.sun_path : "";
+  if (!named || address.sun_family != AF_UNIX) return "";
+  return {address.sun_path,
+          std::min<size_t>(size, sizeof address) - offsetof(sockaddr_un, sun_path)};
 }
 
-std::vector<int> accepted_by(int listener) {
-  const std::string address = address_of(listener);
+bool listens(int socket) {
+  int accepts = 0;
+  socklen_t size = sizeof accepts;
+  return getsockopt(socket, SOL_SOCKET, SO_ACCEPTCONN, &accepts, &size) == 0 && accepts != 0;
+}
+
+// Those that `listener` has accepted, the doors, and those that the doors have accepted.
+std::vector<int> client_sockets(int listener) {
+  const std::string served = address_of(listener);
   std::vector<int> sockets;
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end;
-       entry != end && !address.empty(); entry.increment(error)) {
+       entry != end && !served.empty(); entry.increment(error)) {
     const int fd = std::stoi(entry->path().filename());
-    int listens = 1;
-    socklen_t size = sizeof listens;
-    getsockopt(fd, SOL_SOCKET, SO_ACCEPTCONN, &listens, &size);
-    if (listens == 0 && address_of(fd) == address) sockets.push_back(fd);
+    const std::string address = address_of(fd);
+    if (address.starts_with(wire::kDoorPrefix) || (address == served && !listens(fd)))
+      sockets.push_back(fd);
   }
   return sockets;
 }
 
 }  // namespace
 
+void prepare_listener(int listener) {
+  const int on = 1;
+  setsockopt(listener, SOL_SOCKET, SO_PASSCRED, &on, sizeof on);
+}
+
 void prepare_client_socket(UnixSocket& socket) {
   // Otherwise a read drops an urgent byte unseen, with whatever is attached to it.
   const int on = 1;
   setsockopt(socket.native_handle(), SOL_SOCKET, SO_OOBINLINE, &on, sizeof on);
+  // It may have connected to a daemon that did not ask for that.
+  setsockopt(socket.native_handle(), SOL_SOCKET, SO_PASSCRED, &on, sizeof on);
 }
 
-ssize_t receive_plain(UnixSocket& socket, std::span<char> bytes) {
+ssize_t receive_plain(UnixSocket& socket, std::span<char> bytes, ucred& sender) {
   iovec buffer{bytes.data(), bytes.size()};
-  msghdr message{.msg_iov = &buffer, .msg_iovlen = 1};
+  // The credentials come first, and leave no room for a descriptor.
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof sender)> control{};
+  msghdr message{.msg_iov = &buffer,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
   const ssize_t count = recvmsg(socket.native_handle(), &message, MSG_DONTWAIT | MSG_PEEK);
   if (count <= 0) return count;
+  if (const cmsghdr* const header = CMSG_FIRSTHDR(&message))
+    std::memcpy(&sender, CMSG_DATA(header), sizeof sender);
   if ((message.msg_flags & MSG_CTRUNC) == 0) {
     return recv(socket.native_handle(), bytes.data(), count, MSG_DONTWAIT);
   }
@@ -101,12 +128,26 @@ void close_client_socket(UnixSocket& socket) {
   if (socket.is_open()) close_aside(socket.release());
 }
 
+void empty_backlog(int listener) {
+  shutdown(listener, SHUT_RD);  // Nobody more can connect, and accept no longer waits.
+  for (int socket = 0; (socket = accept4(listener, nullptr, nullptr, SOCK_CLOEXEC)) >= 0;)
+    close_aside(socket);
+}
+
 void pass_on_client_sockets(int listener, bool pass_on) {
-  for (const int socket : accepted_by(listener)) fcntl(socket, F_SETFD, pass_on ? 0 : FD_CLOEXEC);
+  for (const int socket : client_sockets(listener))
+    fcntl(socket, F_SETFD, pass_on ? 0 : FD_CLOEXEC);
 }
 
 void close_inherited_client_sockets(int listener) {
-  for (const int socket : accepted_by(listener)) close_aside(socket);
+  for (const int socket : client_sockets(listener)) {
+    if (!listens(socket)) {
+      close_aside(socket);
+      continue;
+    }
+    empty_backlog(socket);
+    close(socket);
+  }
 }
 
 }  // namespace tenure

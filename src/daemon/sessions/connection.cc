@@ -13,6 +13,7 @@ namespace tenure {
 Connection::Connection(UnixSocket socket, Turns& turns, const User& user, Handlers handlers)
     : socket_(std::move(socket)), turns_(turns), user_(user), handlers_(std::move(handlers)) {
   prepare_client_socket(socket_);
+  if (const std::optional<ucred> peer = peer_of(socket_.native_handle())) connector_ = peer->pid;
   later([this] { read(); });
 }
 
@@ -20,6 +21,11 @@ Connection::~Connection() { close_client_socket(socket_); }
 
 void Connection::later(std::function<void()> job) {
   turns_.add(lifetime_.guard(std::move(job)), user_.uid());
+}
+
+void Connection::charge_to(const User& user) {
+  user_ = user;
+  bytes_.move_to(user_);
 }
 
 void Connection::count_bytes() { bytes_.set(input_.buffered() + output_.size()); }
@@ -63,7 +69,10 @@ void Connection::step() {
   while (!ended_ && host_now() < turn_ends) {
     auto request = input_.next();
     if (request && !*request) return read();
-    request ? handlers_.request(**request) : dismiss(request.error());
+    // Earlier requests that still wait for the disks may have taken the room.
+    const Result<> sound =
+        request.and_then([&](auto&) { return user_.check_room(Users::kBytes, 0); });
+    sound ? handlers_.request(**request) : dismiss(sound.error());
   }
   if (ended_) {
     std::exchange(input_, {});  // An assignment would keep the memory.
@@ -75,11 +84,11 @@ void Connection::step() {
 void Connection::read() {
   count_bytes();
   std::array<char, 32 << 10> bytes;
-  const ssize_t count = receive_plain(socket_, bytes);
+  ucred sender{};
+  const ssize_t count = receive_plain(socket_, bytes, sender);
   const auto take_turn = [this](auto...) { later([this] { step(); }); };
   if (count > 0) {
-    const Result<> room = user_.check_room(Users::kBytes, count);
-    room ? input_.feed({bytes.data(), static_cast<size_t>(count)}) : dismiss(room.error());
+    take_in({bytes.data(), static_cast<size_t>(count)}, sender);
     count_bytes();
     take_turn();
   } else if (count < 0 && errno == EAGAIN) {
@@ -89,6 +98,14 @@ void Connection::read() {
     end("");
     await_hang_up();
   }
+}
+
+// Children have the socket so that they keep the leases, and may since have become anybody.
+void Connection::take_in(std::string_view bytes, const ucred& sender) {
+  if (sender.pid != connector_) return dismiss("only the process that connected may send requests");
+  handlers_.sent_by(sender.uid);
+  const Result<> room = user_.check_room(Users::kBytes, bytes.size());
+  room ? input_.feed(bytes) : dismiss(room.error());
 }
 
 void Connection::write() {

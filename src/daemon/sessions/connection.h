@@ -19,6 +19,8 @@ class Connection {
 
   struct Handlers {
     std::function<void(wire::Request&)> request;
+    // The user whose bytes end the requests that come next.
+    std::function<void(uid_t)> sent_by;
     // If not, requests that a client left behind when it hung up are dropped unread.
     std::function<bool()> may_release;
     // No more requests will come. `fault` is empty if the client simply closed.
@@ -37,6 +39,7 @@ class Connection {
   // Says goodbye, and ignores the client from now on. The socket stays open, so that it still
   // shows when the client has hung up.
   void dismiss(const std::string& why);
+  void charge_to(const User& user);
   // True even while requests that the client sent before are still unread.
   bool hung_up();
 
@@ -45,6 +48,7 @@ class Connection {
   void count_bytes();
   void step();
   void read();
+  void take_in(std::string_view bytes, const ucred& sender);
   void write();
   void end(const std::string& fault);
   void await_hang_up();
@@ -53,6 +57,7 @@ class Connection {
   Turns& turns_;
   User user_;
   Charge bytes_{user_, Users::kBytes, 0};
+  pid_t connector_ = 0;
   Handlers handlers_;
   wire::Decoder<wire::Request> input_;
   std::string output_;

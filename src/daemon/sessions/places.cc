@@ -15,6 +15,10 @@ Places::Taken Places::take(const User& user, const LeaseRequest& lease) {
   return std::make_shared<Charge>(user, Users::kLeases, needed_for(lease));
 }
 
+Places::Taken Places::take_again(const User& user, const std::string& lease, bool has_value) {
+  return take(user, {.name = lease, .value = has_value ? "any" : ""});
+}
+
 Result<> Places::widen(const User& user, const LeaseRequest& lease) {
   const auto places = by_lease_.find(lease.name);
   if (places == by_lease_.end() || !places->second || lease.value.empty()) return {};

@@ -18,6 +18,8 @@ class Places {
 
   static size_t needed_for(const LeaseRequest& lease);
   static Taken take(const User& user, const LeaseRequest& lease);
+  // For a lease from an earlier daemon's notes.
+  static Taken take_again(const User& user, const std::string& lease, bool has_value);
 
   // Those of the lease's newest grant, which are kept until give_back_after.
   Taken& operator[](const std::string& lease) { return by_lease_[lease]; }

@@ -40,9 +40,11 @@ Server::Server(EventLoop& loop, Host& host, UnixAcceptor acceptor,
       users_({max_sessions_, kMaxLeasesPerHost, Host::kMaxOpenReports, kBufferedBytes,
               kMaxWatchedLeases}),
       peers_(loop, turns_, users_, disks),
-      listener_(loop.io(), std::move(acceptor), [this](UnixSocket socket) {
-        if (const Result<> admitted = admit(socket); !admitted) turn_away(socket, admitted.error());
-      }) {}
+      listener_(loop.io(), std::move(acceptor), std::bind_front(&Server::on_accept, this)) {}
+
+void Server::on_accept(UnixSocket socket) {
+  if (const Result<> admitted = admit(socket); !admitted) turn_away(socket, admitted.error());
+}
 
 Result<> Server::check_room(uid_t uid) {
   if (sessions_.size() >= max_sessions_ + absentees_.size())
@@ -80,7 +82,9 @@ Result<> Server::restore() {
     auto peer = id ? peers_.adopt(*id) : failure("the notebook names no process for a client");
     if (!peer) return failure("{}", peer.error());
     may_return_.insert(id->pid);
-    add(UnixSocket(loop_.io()), std::move(*peer)).restore(key, client, grants, offers);
+    Session& session = add(UnixSocket(loop_.io()), std::move(*peer));
+    session.restore(key, client, grants, offers);
+    session.open_door(std::bind_front(&Server::on_accept, this));
   }
   return wards_.restore().map([this] { host_.release_unclaimed(); });
 }

@@ -23,6 +23,7 @@ class Server {
   void dismiss_all(const std::string& why);
 
  private:
+  void on_accept(UnixSocket socket);
   Result<> check_room(uid_t uid);
   Result<> admit(UnixSocket& socket);
   Session& add(UnixSocket socket, std::unique_ptr<Peer> peer);

@@ -15,13 +15,26 @@ Session::Session(EventLoop& loop, Host& host, Turns& turns, Wards& wards, Absent
       absentees_(absentees),
       peer_(std::move(peer)),
       finished_(std::move(finished)),
-      connection_(
-          std::move(socket), turns, peer_->user(),
-          {.request = [this](wire::Request& request) { on_request(request); },
-           .may_release = [this] { return !held_.empty() || (!greeted_ && !absentees_.empty()); },
-           .ended = [this](const std::string& fault) { on_ended(fault); },
-           .hung_up = [this] { on_hung_up(); }}) {
+      connection_(std::move(socket), turns, peer_->user(),
+                  {.request = [this](wire::Request& request) { on_request(request); },
+                   .sent_by = [this](uid_t uid) { note_sender(uid); },
+                   .may_release = [this] { return may_release(); },
+                   .ended = [this](const std::string& fault) { on_ended(fault); },
+                   .hung_up = [this] { on_hung_up(); }}) {
   peer_->on_exit(lifetime_.guard([this] { on_exit(); }));
+}
+
+// An open acquire may yet be granted, and then its Abandon must have been read.
+bool Session::may_release() const {
+  return !held_.empty() || !acquires_.empty() || (!greeted_ && !absentees_.empty());
+}
+
+// A process that drops root gives up root's rights for good. None gains any by changing its user.
+void Session::note_sender(uid_t uid) {
+  if (!peer_->privileged() || is_privileged(uid)) return;
+  peer_->act_as(uid);
+  connection_.charge_to(peer_->user());
+  if (noted_) note_client();
 }
 
 void Session::on_exit() { end_all_undecided(cancelled_error()); }

@@ -9,6 +9,7 @@
 #include "daemon/holders/peer.h"
 #include "daemon/host.h"
 #include "daemon/sessions/connection.h"
+#include "daemon/sessions/door.h"
 #include "daemon/sessions/places.h"
 #include "daemon/sessions/watching.h"
 #include "daemon/wards/wards.h"
@@ -35,6 +36,8 @@ class Session {
   static std::optional<HolderId> holder_in(Notebook::Note client);
   void restore(const std::string& key, Notebook::Note client, const Notebook::Notes& grants,
                const Notebook::Notes& offers);
+  // For as long as a restored session is absent.
+  void open_door(Door::Admit admit);
 
   // The host has expired.
   void stop_holder();
@@ -62,6 +65,7 @@ class Session {
     uint64_t number = 0;   // Counts this client's grants.
     Places::Taken places;  // Each share counts, or a user could fill the daemon's memory with them.
     bool has_image = true;
+    bool has_value = false;  // Now or earlier.
     // The client has given it up, and the kernel may still have some of its writes.
     bool ending = false;
     bool offering = false;                        // It is then to be offered, and not released.
@@ -72,6 +76,8 @@ class Session {
     bool shared = false;
   };
 
+  bool may_release() const;
+  void note_sender(uid_t uid);
   void on_request(wire::Request& request);
   void on_ended(const std::string& fault);
   void on_exit();
@@ -172,6 +178,8 @@ class Session {
   bool noted_ = false;
   bool absent_ = false;
   uint64_t token_ = 0;
+  uint64_t door_number_ = 0;
+  std::unique_ptr<Door> door_;
   uint64_t grants_made_ = 0;
   wire::Id resent_ = 0;            // Requests up to this one were first sent to an earlier daemon.
   wire::Id last_given_up_ = 0;     // The last Release or Offer.

@@ -116,6 +116,7 @@ void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
   const std::string& lease = asked.lease;
   Grant made{generation, id, index, asked.shared, ++grants_made_, places_[lease]};
   made.has_image = has_image(asked.image_disks);
+  made.has_value = !asked.value.empty();
   note_grant(lease, held_.emplace(lease, made)->second);
   // The offer of a share stands beside new shares, and only a take-back ends it.
   if (const auto open = offered_.find(lease);

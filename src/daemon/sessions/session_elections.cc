@@ -7,11 +7,17 @@ namespace tenure {
 void Session::handle(wire::Publish& request) {
   const wire::Id id = request.id;
   if (refuse_if_expired(id)) return;
-  const auto done = lifetime_.guard([this, id] { connection_.send(wire::Done{id}); });
+  const auto done = answer_after(1, std::make_shared<wire::Done>(id));
   const LeaseRequest lease{.name = request.lease, .value = request.value};
+  const auto note_value = [&] {
+    Grant& grant = *oldest_in_use(lease.name);
+    if (!lease.value.empty() && !std::exchange(grant.has_value, true))
+      note_grant(lease.name, grant);
+  };
   refuse_if_failed(id, check_held({lease.name})
                            .and_then([&] { return places_.widen(peer_->user(), lease); })
-                           .and_then([&] { return host_.publish(lease.name, lease.value, done); }));
+                           .and_then([&] { return host_.publish(lease.name, lease.value, done); })
+                           .map(note_value));
 }
 
 void Session::handle(wire::Watch& request) {

@@ -41,13 +41,13 @@ void Session::note_client() {
   const std::string_view sockets(reinterpret_cast<const char*>(sockets_.data()),
                                  sockets_.size() * sizeof(uint64_t));
   host_.notebook().put(Kind::kClient, key_, peer_->id().to_string(), token_, last_given_up_,
-                       sockets);
+                       sockets, peer_->user().uid(), door_number_);
 }
 
 void Session::note_grant(const std::string& lease, const Grant& grant) {
   host_.notebook().put(Kind::kGrant, numbered(key_, grant.number), lease, grant.generation,
                        grant.request, grant.index, grant.shared, grant.number, grant.has_image,
-                       grant.ending, grant.offering);
+                       grant.ending, grant.offering, grant.has_value);
   if (!noted_) note_client();
 }
 
@@ -72,7 +72,9 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
                       const Notebook::Notes& offers) {
   std::string_view holder;
   std::string_view sockets;
-  client.get(holder, token_, last_given_up_, sockets);
+  uid_t user = peer_->uid();
+  client.get(holder, token_, last_given_up_, sockets, user, door_number_);
+  note_sender(user);
   sockets_.resize(sockets.size() / sizeof(uint64_t));
   sockets.copy(reinterpret_cast<char*>(sockets_.data()), sockets_.size() * sizeof(uint64_t));
   old_sockets_ = sockets_;
@@ -84,12 +86,12 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
     std::string lease;
     Grant grant;
     note.get(lease, grant.generation, grant.request, grant.index, grant.shared, grant.number,
-             grant.has_image, grant.ending, grant.offering);
+             grant.has_image, grant.ending, grant.offering, grant.has_value);
     grants_made_ = grant.number;
     host_.claim({lease, grant.generation});
     host_.monitor().leases().began(
         {lease, grant.generation, grant.shared, peer_->pid(), peer_->uid(), true});
-    grant.places = places_[lease] = Places::take(peer_->user(), {lease});
+    grant.places = places_[lease] = Places::take_again(peer_->user(), lease, grant.has_value);
     held_.emplace(std::move(lease), grant);
   });
   for_each_under(offers, key, [this](Notebook::Note note) {
@@ -104,7 +106,17 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
   resume_releases();
 }
 
+void Session::open_door(Door::Admit admit) {
+  if (door_number_ == 0) return;
+  auto door = Door::open(loop_.io(), door_number_, peer_->pid(), std::move(admit));
+  if (door) return void(door_ = std::move(*door));
+  loop_.scheduler().log(LogLevel::kWarning,
+                        "client {} can come back only if it may still use the socket: {}",
+                        peer_->pid(), door.error());
+}
+
 void Session::end_absence() {
+  door_.reset();
   if (const auto listed = absentees_.find(token_);
       std::exchange(absent_, false) && listed != absentees_.end() && listed->second == this) {
     absentees_.erase(listed);
@@ -113,9 +125,12 @@ void Session::end_absence() {
 
 void Session::carry_on(const wire::Hello& hello) {
   token_ = hello.token;
+  door_number_ = hello.door;
   // With no notes it holds nothing, so whatever it sends again has been done.
   last_given_up_ = resent_ = hello.resent;
-  if (const auto absent = absentees_.find(token_); absent != absentees_.end()) {
+  // A forked child knows the token too.
+  if (const auto absent = absentees_.find(token_);
+      absent != absentees_.end() && absent->second->peer_->pid() == peer_->pid()) {
     take_over(*absent->second);
   } else if (hello.holds) {
     return connection_.dismiss("this daemon knows nothing of the client's leases");
@@ -126,10 +141,11 @@ void Session::carry_on(const wire::Hello& hello) {
   if (noted_) note_client();
 }
 
-// The first peer stays, because it is the ancestor of all that may write.
+// The first peer stays, because it has the cgroup and the mark of all that may write.
 void Session::take_over(Session& absent) {
   absent.end_absence();
   std::swap(peer_, absent.peer_);
+  note_sender(absent.peer_->user().uid());
   peer_->count_connection();
   peer_->on_exit(lifetime_.guard([this] { on_exit(); }));
   held_.swap(absent.held_);

@@ -220,10 +220,15 @@ Result<> Session::check_held(const std::vector<std::string>& leases) {
   return {};
 }
 
-// The reply is sent when the result has been called that many times.
+// The reply is sent when the result has been called that many times. The steps count against the
+// user until the node lets go of them, even if the session has ended.
 std::function<void()> Session::answer_after(size_t steps,
                                             const std::shared_ptr<wire::Done>& reply) {
-  return lifetime_.guard(after(steps, [this, reply] { connection_.send(*reply); }));
+  constexpr size_t kBytesPerStep = 1 << 10;
+  const auto bytes = std::make_shared<Charge>(peer_->user(), Users::kBytes, steps * kBytesPerStep);
+  return after(steps, [bytes, send = lifetime_.guard([this, reply] {
+                 connection_.send(*reply);
+               })]() mutable { send(); });
 }
 
 }  // namespace tenure

@@ -1,0 +1,94 @@
+"""An unprivileged member of the socket's group asks for too much at once."""
+
+import os
+import re
+import signal
+import socket
+from pathlib import Path
+
+import pytest
+
+from small_cluster import PATIENCE, eventually
+from test_users import ALICE, BOB, User, join, paused
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="acts as several users")
+
+
+@pytest.fixture
+def host(cluster):
+    cluster.format()
+    return join(cluster, "alpha")
+
+
+def megabytes(process):
+    status = Path(f"/proc/{process.pid}/status").read_text()
+    return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) >> 10
+
+
+@pytest.mark.parametrize("frames", ['frame("release", 2, [], True, ["x"] * 4096) * 300',
+                                    'frame("publish", 2, "own", "v") * 10**6'])
+def test_requests_that_wait_for_the_disks_count_against_their_user(cluster, host, frames):
+    """Each name in a list of offers to close waits for a write, though there is no such offer."""
+    alice = User(host, ALICE)
+    alice("client.acquire('own')")
+    for disk in cluster.disks[:2]:
+        cluster.servers[disk].send_signal(signal.SIGSTOP)
+    alice("client.send('publish', 2, 'own', 'so that there is a write to wait for')")
+    alice(f"client.socket.sendall(client.{frames})")
+    assert "bytes of requests" in alice("client.receive()")
+    assert megabytes(host.daemon) < 256
+
+
+def test_a_status_may_not_repeat_a_name_and_the_clients_merge_repeats(host, python):
+    """Each repeat would copy every reader of the lease."""
+    host.hold("base")
+    assert "listed twice" in User(host, ALICE)("call('status', 1, ['base'] * 4096)")
+    names = ["base", "other", "base"]
+    assert [lease["name"] for lease in host.status(*names)["leases"]] == names
+    asker = python(host, f"print([state.holder is None for state in client.who_holds({names})])")
+    assert asker.stdout.readline() == "[False, True, False]\n"
+
+
+def test_a_full_backlog_does_not_shut_root_out(host):
+    def is_connecting(process):
+        return process.poll() is not None or "unix_wait" in Path(
+            f"/proc/{process.pid}/wchan").read_text()
+
+    with paused(host.daemon):
+        with pytest.raises(BlockingIOError):
+            while True:
+                with socket.socket(socket.AF_UNIX) as link:
+                    link.setblocking(False)
+                    link.connect(str(host.socket))
+        run = host.start_tenure("run", "vm", "--", "true")
+        eventually(lambda: is_connecting(run))
+    assert run.wait(PATIENCE) == 0, run.stderr.read()
+
+
+@pytest.mark.parametrize("published", [False, True])
+def test_a_restart_gives_a_user_no_more_places(host, published):
+    """A lease with a value takes 5 places, so 409 fit in a user's 2,048."""
+    alice = User(host, ALICE)
+    value = "v" * 200
+    leases = f"[[f'vm-{{n}}', None, 0, False, '{'' if published else value}'] for n in range(409)]"
+    assert alice(f"call('acquire', 1, {leases}, 0, True)").startswith("['decisions'")
+    if published:
+        publish = f"{{call('publish', 2, f'vm-{{n}}', '{value}')[2] for n in range(409)}}"
+        assert alice(publish) == "{None}\n"
+    four_more = "[f'more-{n}' for n in range(4)]"
+    assert not User(host, ALICE).takes(four_more)
+    assert host.tenure("restart").returncode == 0
+    assert not User(host, ALICE).takes(four_more)
+    assert User(host, ALICE).takes("['one more']")
+
+
+@pytest.mark.xfail(strict=True, reason="D25: the offer of a share names no user")
+def test_only_its_user_takes_the_offer_of_a_share(host):
+    """A presenter goes ahead of the writer that keeps Bob's plain request out."""
+    alice, bob = User(host, ALICE), User(host, BOB)
+    generation = alice("call('acquire', 1, [['base', None, 0, True]], 0)[3][0][1]").strip()
+    alice("call('offer', 2, ['base'])")
+    assert "waiting" in host.start_tenure("run", "base", "-w", "60", "--", "true").stderr.readline()
+    eventually(lambda: "tenure_leases_waiting 1" in host.tenure("metrics").stdout)
+    assert bob("call('acquire', 1, [['base', None, 0, True]], 0)[3][0][1]") == "0\n"
+    assert bob(f"call('acquire', 2, [['base', None, {generation}, True]], 0)[3][0][1]") == "0\n"
