@@ -2,7 +2,12 @@
 
 #include <poll.h>
 
+#include <array>
+#include <cerrno>
+
 #include "client/daemon_link.h"
+#include "client/distinct_names.h"
+#include "platform/processes.h"
 
 namespace tenure::cli {
 namespace {
@@ -18,10 +23,16 @@ Result<wire::Reply> converse(const std::string& socket, const wire::Request& req
   DaemonLink link;
   const Result<> sent = link.open(socket).and_then([&] { return link.send(request); });
   if (!sent) return tl::make_unexpected(sent.error());
+  // A restart keeps the daemon's process, and systemd starts no other while a reload lasts.
+  const bool watches = std::holds_alternative<wire::Restart>(request) && link.daemon() != 0;
+  const FileDescriptor daemon(watches ? open_pidfd(link.daemon()) : -1);
+  bool ended = watches && !daemon && errno == ESRCH;
   int silent = 0;
   while (silent < seconds) {
-    pollfd ready{.fd = link.fd(), .events = POLLIN};
-    if (poll(&ready, 1, 1000) == 0) ++silent;
+    if (ended) return failure("tenured at {} has ended", socket);
+    std::array<pollfd, 2> ready{{{link.fd(), POLLIN, 0}, {daemon.get(), POLLIN, 0}}};
+    if (poll(ready.data(), ready.size(), 1000) == 0) ++silent;
+    ended = ready[1].revents != 0;
     auto reply = link.receive();
     if (!reply) return tl::make_unexpected(reply.error());
     if (*reply) return std::move(**reply);
@@ -49,8 +60,9 @@ Expected<Status> ask_status(const std::string& socket, std::vector<std::string> 
     return tl::make_unexpected(
         Error{ErrorCode::kRefused, fmt::format("name at most {} leases", wire::kMaxLeasesPerCall)});
   }
-  return ask<wire::StatusReply>(socket, wire::AskStatus{1, std::move(leases)}, kStatusSeconds)
-      .map([](wire::StatusReply&& reply) { return std::move(reply.status); });
+  const DistinctNames distinct(std::move(leases));
+  return ask<wire::StatusReply>(socket, wire::AskStatus{1, distinct.names()}, kStatusSeconds)
+      .map([&](wire::StatusReply&& reply) { return distinct.spread(std::move(reply.status)); });
 }
 
 Expected<> ask_to_restart(const std::string& socket) {

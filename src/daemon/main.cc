@@ -13,6 +13,7 @@
 #include "daemon/holders/array_sessions.h"
 #include "daemon/restart/kept_routes.h"
 #include "daemon/restart/kept_settings.h"
+#include "daemon/sessions/client_socket.h"
 #include "daemon/set_up.h"
 #include "platform/deputy.h"
 #include "platform/residence.h"
@@ -117,11 +118,17 @@ Result<> lock_socket(const std::string& socket) {
   return failure("cannot lock {}: {}", path, std::strerror(errno));
 }
 
-Result<> give_to_group(const std::string& socket, const std::string& name) {
-  const group* found = getgrnam(name.c_str());
-  if (found != nullptr && chown(socket.c_str(), -1, found->gr_gid) == 0) return {};
-  return failure("cannot give {} to the group {}: {}", socket, in_quotes(name),
-                 found != nullptr ? std::strerror(errno) : "there is no such group");
+// A socket that the last daemon passed on may have a group that the settings no longer name.
+Result<> give_to_group(const std::string& socket, const std::optional<std::string>& name) {
+  const group* const found = name ? getgrnam(name->c_str()) : nullptr;
+  if (chown(socket.c_str(), -1, found != nullptr ? found->gr_gid : getegid()) != 0)
+    return failure("cannot give {} to {}: {}", socket,
+                   name ? "the group " + in_quotes(*name) : "the daemon's group",
+                   std::strerror(errno));
+  if (name && found == nullptr)
+    return failure("cannot give {} to the group {}: there is no such group", socket,
+                   in_quotes(*name));
+  return {};
 }
 
 // The last daemon's, if the watchdog is armed, and otherwise a new one.
@@ -157,10 +164,6 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   const auto watchdog = FeederClient::connect(loop, options.watchdog_socket);
   if (!watchdog) return failure("refusing to run without a watchdog: {}", watchdog.error());
   if (Result<> locked = lock_socket(options.socket); !locked) return locked;
-  EventFile events;
-  if (!options.events.empty()) {
-    if (Result<> opened = events.open(options.events); !opened) return opened;
-  }
   const auto notes = open_notes(**watchdog, node);
   if (!notes) return failure("{}", notes.error());
   if (const Result<> fit = check_set_up(**watchdog, node.succeeds); !fit) {
@@ -181,9 +184,11 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
 
   auto acceptor = Successor::listen(loop, options.socket);
   if (!acceptor) return failure("{}", acceptor.error());
-  const Result<> given =
-      options.socket_group ? give_to_group(options.socket, *options.socket_group) : Result<>();
-  for (const Result<>& setting : {given, check_host_name(node.host_name)}) {
+  prepare_listener(acceptor->native_handle());
+  EventFile events;
+  for (const Result<>& setting :
+       {options.events.empty() ? Result<>() : events.open(options.events),
+        give_to_group(options.socket, options.socket_group), check_host_name(node.host_name)}) {
     // A daemon that takes over has leases to keep, so it carries on.
     if (!setting && !node.succeeds) return setting;
     if (!setting) loop.log(LogLevel::kError, setting.error());

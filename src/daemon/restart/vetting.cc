@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <filesystem>
 #include <thread>
 
 #include "platform/disks/disk_list.h"
@@ -54,6 +55,9 @@ Result<> check_fit(EventLoop& loop, const std::string& asked, Heritage own,
                    const std::vector<std::string>& disks) {
   if (auto feeder = connect_unix(loop.io(), own.watchdog_socket); !feeder)
     return failure("{}", feeder.error());
+  const std::filesystem::path folder = std::filesystem::path(own.socket).remove_filename() / ".";
+  if (faccessat(AT_FDCWD, folder.c_str(), W_OK | X_OK, AT_EACCESS) != 0)
+    return failure("cannot use the folder of {}: {}", own.socket, std::strerror(errno));
   // A daemon that has seen no cluster holds nothing, and may be waiting for better settings.
   if (asked == describe(own)) return {};
   // Opened as the daemon will open them, which shows an address that takes no durable writes.

@@ -1,0 +1,61 @@
+"""Reloads that go wrong, though nothing refuses them."""
+
+import grp
+import os
+import shutil
+import signal
+
+import pytest
+
+from small_cluster import PATIENCE, Host, descriptors, eventually
+from test_users import paused
+
+
+def test_a_reload_outlasts_the_reader_of_the_events(cluster):
+    cluster.format()
+    host = Host(cluster, "alpha")
+    os.mkfifo(host.folder / "events")
+    reader = os.open(host.folder / "events", os.O_RDONLY | os.O_NONBLOCK)
+    host.start_daemon()
+    eventually(lambda: "joined as" in host.log())
+    host.hold("vm")
+    os.close(reader)
+    assert host.tenure("restart").returncode == 0, host.log()
+    assert "cannot open" in host.log() and not host.gets("vm")
+
+
+def test_a_reload_is_refused_once_the_sockets_folder_has_gone(cluster):
+    cluster.format()
+    host = Host(cluster, "alpha")
+    host.socket = host.folder / "run/clients"
+    host.socket.parent.mkdir()
+    host.start_daemon()
+    eventually(lambda: host.event("joined"))
+    shutil.rmtree(host.socket.parent)
+    host.daemon.send_signal(signal.SIGUSR2)
+    eventually(lambda: "refusing to restart" in host.log())
+    assert "cannot use the folder" in host.log() and host.daemon.poll() is None
+
+
+def test_a_reload_ends_as_soon_as_the_daemon_has_crashed(hosts):
+    """systemd starts no other until then."""
+    daemon = hosts[0].daemon
+    with paused(daemon):
+        reload = hosts[0].start_tenure("restart")
+        eventually(lambda: any("pidfd" in target for target in descriptors(reload.pid).values()))
+        daemon.kill()
+    assert reload.wait(PATIENCE) == 69 and "has ended" in reload.stderr.read()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="gives the socket to a group")
+def test_a_reload_takes_the_socket_from_a_group_that_is_no_longer_named(cluster):
+    cluster.format()
+    host = Host(cluster, "alpha")
+    settings = host.folder / "tenure.toml"
+    settings.write_text('socket_group = "users"\n')
+    host.start_daemon("--config", settings)
+    eventually(lambda: host.event("joined"))
+    assert host.socket.stat().st_gid == grp.getgrnam("users").gr_gid
+    settings.write_text("")
+    assert host.tenure("restart").returncode == 0
+    assert host.socket.stat().st_gid == os.getegid()
