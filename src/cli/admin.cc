@@ -31,6 +31,9 @@ void add_repair(CLI::App& disk, Invocation& invocation) {
   CLI::App& command = *disk.add_subcommand("repair", "Adopt an empty disk in a lost one's place");
   const auto number = add_disk_number(command);
   const auto vacated = std::make_shared<bool>();
+  // Lets a repair go on under leases that name the old array, as unmapped ones all do. The time
+  // that this saves was not measured. Off, because an image left there could get two writers. Give
+  // it once every image has moved. See journal/gone-arrays.md.
   command.add_flag("--vacated", *vacated,
                    "No image is left on the old array, so go on even if hosts still reach it");
   command.footer(

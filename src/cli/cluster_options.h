@@ -35,6 +35,9 @@ class TimerOptions {
     auto* fence =
         command.add_option("--fence", fence_, "The time from a host's last renewal to its reset")
             ->option_text("SECONDS");
+    // A longer check outlasts a write that an array holds back: the SAN story held_write passes
+    // with 30 s. It is not the default, because every failover takes that much longer. Raise it for
+    // arrays that can hold a write for over 2 s. See journal/multipath.md.
     auto* drain =
         command.add_option("--drain", drain_, "The least time of a drain check, from 2 to 60")
             ->option_text("SECONDS");

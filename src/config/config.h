@@ -25,6 +25,9 @@ struct Config {
   ImageMap image_disks;
 
   std::optional<std::string> watchdog_device;
+  // Lets a host with no watchdog chip join; there is no other gain, and none was measured. Off,
+  // because a hung kernel may never fire softdog, which gives two writers. Turn it on only for a
+  // trial with no data to lose. See journal/real-watchdogs.md.
   bool allow_softdog = false;
   std::string watchdog_socket = "/run/tenure/watchdog.sock";
 

@@ -15,8 +15,11 @@ namespace tenure::libvirt {
 
 // From qemu.conf, qemu-sanlock.conf and tenure.toml.
 struct Settings {
-  bool locking = false;    // lock_manager = "sanlock"
-  bool automatic = false;  // auto_disk_leases
+  bool locking = false;  // lock_manager = "sanlock"
+  // auto_disk_leases. It lets a running guest gain, snapshot or copy a writable disk; no gain in
+  // speed was measured. It is off in libvirt, whose settings a package may not edit. Turn it on
+  // wherever guests do those things. See journal/bugs/V19.md.
+  bool automatic = false;
   bool requires_leases = true;
   std::string lease_folder;
   Result<Config> tenure;
@@ -62,7 +65,10 @@ class Libvirtd {
   // Tenure's own files on a guest's last save: see saved_guests.h.
   std::filesystem::path note_of_save(const std::string& guest) const;
   std::filesystem::path sign_of_restore(const std::string& guest) const;
-  // The operator makes this one, to skip the checks of one restore, and the note for it.
+  // The operator makes this one, to skip the checks of one restore, and the note for it. It
+  // allows a restore that cannot be checked, and spares reading the images; that time was not
+  // measured. It is absent by default, because old memory corrupts a changed image. Make it only
+  // if nothing has written to the images since the save. See journal/guests-images.md.
   std::filesystem::path leave_to_restore(const std::string& guest) const;
 
  private:

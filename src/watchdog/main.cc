@@ -22,6 +22,9 @@ struct Options {
   Config config;
   std::optional<std::string> stand_in;
   std::optional<std::string> state_dir;
+  // Shows that this host's chip resets it, and how soon, which nothing else can. It saves no time,
+  // so no gain was measured. Off, because it resets the host uncleanly. Use it once for each model
+  // of host, with no guests. See journal/stopped-watchdogs.md.
   bool test_fire = false;
 };
 

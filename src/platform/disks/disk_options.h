@@ -8,14 +8,17 @@
 namespace tenure {
 
 struct DiskOptions {
-  // Refuse a block device that is mounted or otherwise claimed, and claim it while it is open.
+  // Refuse a block device that is mounted or otherwise claimed, and claim it while it is open. That
+  // guards data in use; no gain was measured. Off, because a claim keeps out every other claimant.
+  // Turn it on before overwriting a whole disk. See journal/bugs/U1.md.
   bool claim = false;
   // Lay out a blank disk as if its sectors were at least this large. Not for NBD.
   size_t least_sector_bytes = kSectorBytes;
   // Ask only for the right to read. Every write then fails.
   bool read_only = false;
-  // Bring a block device's paths back soon after a cut, and see that they lead to its LUN. Only the
-  // daemon does.
+  // Bring a block device's paths back soon after a cut, and see that they lead to its LUN. With it,
+  // hosts renewed 0.5 to 7.7 s after a cut; with no Tenure, a first write took 6.8 to 15.5 s. Off,
+  // because it changes the host's paths: turn it on only in the daemon. See journal/multipath.md.
   bool tend_paths = false;
   // For a daemon, which must be able to die or exec at any time. A file's or a device's requests
   // are then made by a deputy, and each write carries this.
