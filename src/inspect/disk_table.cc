@@ -55,7 +55,11 @@ Status::Disk as_member(const Group& group, const DiskCopy& copy, size_t listed_a
 Status::Disk as_stranger(const Snapshot& snapshot, const DiskCopy& copy) {
   Identity identity = identify(copy);
   if (identity.kind == "unreachable") return {copy.address(), "unreachable", identity.sentence};
-  if (snapshot.is_outdated(copy)) {
+  const Label& label = copy.label();
+  if (snapshot.is_outdated(copy) && !snapshot.is_mostly_outdated() &&
+      snapshot.groups.front().marks().has_replaced(label.place, label.copy)) {
+    identity.sentence = "it has been replaced";
+  } else if (snapshot.is_outdated(copy)) {
     identity.sentence = fmt::format("it is from before the last maintenance: run `tenure {}`",
                                     snapshot.is_mostly_outdated()
                                         ? "maintain"

@@ -94,10 +94,15 @@ void judge(Check& check, const Disk& disk, size_t place, const std::vector<Resul
         fmt::format("{} was formatted as disk {} of {}", name, label.place, label.cluster.disks),
         "List each disk once, in the order given to `tenure format`");
   }
+  const auto knows_better = [&](const Result<Label>& other) {
+    return other && other->kind == Label::Kind::kTenure &&
+           (other->cluster == label.cluster || label.predates(other->cluster)) &&
+           marks.at(other->cluster.id).has_replaced(place, label.copy);
+  };
+  if (label.state == Label::State::kOpen && std::ranges::any_of(labels, knows_better))
+    return check.fail(name + " has been replaced", "Give this host the new disk's address");
   if (!is_current(check, name, label, labels)) return;
-  if (const Marks& known = marks.at(label.cluster.id); label.copy < known.copies[place]) {
-    if (!known.gone(place))
-      return check.fail(name + " has been replaced", "Give this host the new disk's address");
+  if (label.copy < marks.at(label.cluster.id).copies[place]) {
     return check.fail(name + " was declared gone, but it answers",
                       fmt::format("Unmap it, or run: tenure disk repair {}", place));
   }

@@ -8,6 +8,7 @@
 #include "protocol/hosts/predecessor.h"
 #include "protocol/hosts/rings.h"
 #include "protocol/hosts/verdicts.h"
+#include "protocol/storage/identify.h"
 
 namespace tenure {
 namespace {
@@ -51,11 +52,15 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::join() {
   while (
       !co_await ended.until([&] { return outcome.has_value(); }, scheduler_.now() + kLabelPoll)) {
     disks_.ping_all();
-    if (!disks_.is_majority(disks_.closed())) continue;
+    const Result<> open =
+        disks_.is_majority(disks_.closed())
+            ? failure("maintenance began before this host had joined: start tenured again")
+            : check_revision(disks_);
+    if (open) continue;
     scheduler_.reached("join: gave way to maintenance");
     trying.cancel();
     co_await stand_down();
-    co_return failure("maintenance began before this host had joined: start tenured again");
+    co_return tl::make_unexpected(open.error());
   }
   co_return std::move(*outcome);
 }

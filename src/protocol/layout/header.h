@@ -41,7 +41,7 @@ struct Label {
   // The rest is for kTenure.
   Cluster cluster;
   uint8_t place = 0;  // This disk's number in the cluster.
-  uint32_t copy = 0;  // Higher than that of each disk that had the place before, in this revision.
+  uint32_t copy = 0;  // Higher than that of each disk that had the place before.
   State state = State::kOpen;
   uint64_t keeper = 0;  // Tells apart the runs of maintenance that close or seal it.
 

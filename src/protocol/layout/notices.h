@@ -44,6 +44,9 @@ struct Marks {
   // An odd copy number is no disk's: the array is gone for good. Disks get even ones, so that a
   // declaration which lands late is never taken to be about a later disk.
   bool gone(size_t place) const { return copies[place] % 2 == 1; }
+  bool has_replaced(size_t place, uint32_t copy) const {
+    return copy < copies[place] && !gone(place);
+  }
   uint32_t next_copy(size_t place) const { return (copies[place] | 1) + 1; }
   // Nothing is written to no disk, so it need not be admitted or catch up.
   void set_gone(size_t place) {

@@ -38,22 +38,21 @@ std::vector<Extent> encode_duty_to_drain(const Cluster& cluster, DiskSet drained
   return {door.finish(), notices.finish(), record.finish()};
 }
 
-// An array that is gone stays gone. A run that starts from sealed disks does not know, and then the
-// operator must say so again.
-Extent encode_gone_disks(const Cluster& cluster, DiskSet without, std::span<const Remains> disks) {
+// A disk that was replaced stays so, and an array that is gone stays gone. A run that starts from
+// sealed disks knows only of those that it has, and then the operator must say so again.
+Marks carry_copies(const Cluster& cluster, std::span<const Remains> disks) {
   Marks old;
   for (const Remains& disk : disks) {
     const Label& label = disk.label;
     if (label.kind == Label::Kind::kTenure && label.cluster.revision + 1 == cluster.revision)
       old.merge(disk.marks);
   }
-  Marks marks;
-  for (const size_t place : places_in(without)) {
-    if (old.gone(place)) marks.set_gone(place);
+  for (const Remains& disk : disks) {
+    uint32_t& copy = old.copies[disk.label.place];
+    copy = std::max(copy, disk.label.copy);
+    copy += copy % 2;
   }
-  ExtentBuilder out(cluster.id, cluster.layout.marks());
-  encode_marks(marks, out);
-  return out.finish();
+  return {.copies = old.copies, .admitted = old.copies};
 }
 
 // Version 2 needs a few MiB more than version 1. Half of the spare IDs may go to make room.
@@ -252,11 +251,15 @@ class Maintenance {
     std::vector<Extent> extents = encode_filler(cluster.layout);
     extents.insert(extents.begin(), encode_signpost());
     extents.push_back(encode_fresh_hosts(cluster));
-    if (options_.without.any()) {
-      const DiskSet drained = DiskSet((1U << cluster.disks) - 1) & ~options_.without;
+    // A disk that missed the last revision may be a retired LUN, on another array than the images.
+    DiskSet drained;
+    for (const Remains& disk : remains_)
+      drained[disk.label.place] = disk.label.cluster.revision + 1 == cluster.revision;
+    if (drained.count() < cluster.disks)
       std::ranges::copy(encode_duty_to_drain(cluster, drained), std::back_inserter(extents));
-      extents.push_back(encode_gone_disks(cluster, options_.without, remains_));
-    }
+    ExtentBuilder marks(cluster.id, cluster.layout.marks());
+    encode_marks(carry_copies(cluster, remains_), marks);
+    extents.push_back(marks.finish());
     for (size_t index = 0; index < bench_.size(); ++index) {
       for (const Extent& extent : extents) {
         if (Chore<> written = co_await bench_.write(index, extent); !written) co_return written;
@@ -266,8 +269,9 @@ class Maintenance {
   }
 
   Task<Chore<>> open() {
-    return relabel_each(
-        [this](Label& label) { label = {Label::Kind::kTenure, result_.cluster, label.place}; });
+    return relabel_each([this, marks = carry_copies(result_.cluster, remains_)](Label& label) {
+      label = {Label::Kind::kTenure, result_.cluster, label.place, marks.copies[label.place]};
+    });
   }
 
   Task<Chore<>> relabel_each(std::function<void(Label&)> change) {

@@ -103,18 +103,29 @@ Result<> check_enough(std::span<const Remains> disks) {
   const uint32_t revision = newest_revision(disks);
   std::map<ClusterId, Marks> marks;
   for (const Remains& disk : disks) marks[disk.label.cluster.id].merge(disk.marks);
+  const auto replaced = [](size_t place) {
+    return failure(
+        "disk {0} has been replaced or declared gone: list the new one, or add --without {0}",
+        place);
+  };
   size_t sound = 0;
+  Marks newest;
   for (const Remains& disk : disks) {
     const Label& label = disk.label;
     const Marks& own = marks[label.cluster.id];
     const bool current = label.cluster.revision == revision && !disk.hides_every_record();
-    if (current && label.copy < own.copies[label.place])
-      return failure(
-          "disk {0} has been replaced or declared gone: list the new one, or add --without {0}",
-          label.place);
+    if (current && label.copy < own.copies[label.place]) return replaced(label.place);
+    if (current) newest.merge(own);
     sound += disk.sealed() || (current && !own.stale(label.place));
   }
   const Cluster& any = disks.front().label.cluster;
+  // An older disk may also be a restored one, which the others may not be able to do without.
+  for (const Remains& disk : disks) {
+    const Label& label = disk.label;
+    if (label.cluster.revision < revision && !disk.sealed() &&
+        label.copy < newest.copies[label.place] && sound >= majority_of(any.disks))
+      return replaced(label.place);
+  }
   if (sound >= (disks.size() == any.disks ? 1 : majority_of(any.disks))) return {};
   return failure(
       "only {} of the {} disks can be relied on, as the rest are left out or have lost writes",

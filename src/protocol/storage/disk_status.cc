@@ -44,6 +44,7 @@ DiskStatus status_of(const Disks& disks, size_t place) {
 
 std::optional<std::string> trouble_with(const Disks& disks) {
   if (awaits_maintenance(disks)) return std::string(kClosedForMaintenance);
+  if (const Result<> current = check_revision(disks); !current) return current.error();
   std::string faults;
   size_t working = 0;
   // While every disk answers, an audit takes only a moment.

@@ -28,16 +28,16 @@ DiskSet Disks::answering() const {
 }
 
 DiskSet Disks::trusted() const {
-  return where([this](size_t d) { return links_[d].trusted(); });
+  return later().any() ? DiskSet() : where([this](size_t d) { return links_[d].trusted(); });
+}
+
+DiskSet Disks::later() const {
+  return where([this](size_t d) { return links_[d].is_later(); });
 }
 
 DiskSet Disks::closed() const {
-  return where([this](size_t d) {
-    const Label& label = links_[d].label();
-    return label.state != Label::State::kOpen ||
-           (identified() && label.cluster.origin == cluster_.origin &&
-            label.cluster.revision > cluster_.revision);
-  });
+  return later() |
+         where([this](size_t d) { return links_[d].label().state != Label::State::kOpen; });
 }
 
 DiskSet Disks::settled(Time time) const {

@@ -41,6 +41,8 @@ class Disks {
   }
   // Those that may vote in reads: see Link::trusted.
   DiskSet trusted() const;
+  // Those of a later revision. One is enough to show that all the rest have forgotten.
+  DiskSet later() const;
   DiskSet blank() const;
   DiskSet disowned() const {
     return where([this](size_t d) { return links_[d].disowned(); });

@@ -5,6 +5,8 @@ namespace {
 
 // How long a start waits for the last disk's label, so that a wrong list is refused outright.
 constexpr Duration kLabelPatience = 1s;
+constexpr std::string_view kLater =
+    "has had maintenance that the others lack: run `tenure maintain` again";
 
 std::optional<Cluster> majority_cluster(const Disks& disks) {
   for (size_t place = 0; place < disks.size(); ++place) {
@@ -82,6 +84,12 @@ bool awaits_maintenance(const Disks& disks) {
   return !disks.identified() && disks.closed().any() && !majority_cluster(disks);
 }
 
+Result<> check_revision(const Disks& disks) {
+  for (const size_t place : places_in(disks.later()))
+    return failure("disk {} ({}) {}", place, disks[place].disk().address(), kLater);
+  return {};
+}
+
 std::optional<std::string> misfit(const Disks& disks, size_t place, const Cluster& cluster) {
   const Label& label = disks[place].label();
   switch (label.kind) {
@@ -100,12 +108,12 @@ std::optional<std::string> misfit(const Disks& disks, size_t place, const Cluste
       break;
   }
   if (label.cluster.origin != cluster.origin) return "belongs to another cluster";
+  if (label.place == place && disks[place].replaced())
+    return "has been replaced: give this host the new disk's address";
   if (label.predates(cluster)) {
     return fmt::format("is from before the last maintenance: run `tenure disk repair {}`", place);
   }
-  if (label.cluster != cluster) {
-    return "has had maintenance that the others lack: run `tenure maintain` again";
-  }
+  if (label.cluster != cluster) return std::string(kLater);
   if (cluster.disks != disks.size()) {
     return fmt::format("belongs to a cluster of {} disks, but {} are listed", cluster.disks,
                        disks.size());
@@ -116,7 +124,6 @@ std::optional<std::string> misfit(const Disks& disks, size_t place, const Cluste
     return fmt::format("was formatted as disk {}: list each disk once, in that order", label.place);
   }
   if (disks[place].disk().size() < cluster.layout.sectors()) return "is smaller than its format";
-  if (disks[place].replaced()) return "has been replaced: give this host the new disk's address";
   return std::nullopt;
 }
 

@@ -17,6 +17,8 @@ inline constexpr std::string_view kClosedForMaintenance =
 // listed wrongly, and waits while the cluster is closed for maintenance.
 Task<Result<>> identify(Disks& disks);
 bool awaits_maintenance(const Disks& disks);
+// Fails if a disk has since shown that the others are from before a maintenance.
+Result<> check_revision(const Disks& disks);
 // Why that disk is not the cluster's for its place, as in "is not formatted".
 std::optional<std::string> misfit(const Disks& disks, size_t place, const Cluster& cluster);
 

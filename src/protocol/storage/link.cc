@@ -345,6 +345,10 @@ void Link::update_session() {
   const bool ours = label_.kind == Label::Kind::kTenure && label_.cluster == cluster_ &&
                     label_.place == place_ && disk_.size() >= cluster_->layout.sectors() &&
                     label_.state != Label::State::kSealed && !replaced();
+  if (label_.kind != Label::Kind::kUnread) {
+    later_ = cluster_ && label_.cluster.origin == cluster_->origin &&
+             label_.cluster.revision > cluster_->revision;
+  }
   session_ = ours ? ++sessions_ : 0;
   audited_ = vouched_for_ = false;
   session_began_ = ours ? scheduler_.now() : kNever;

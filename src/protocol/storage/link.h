@@ -26,6 +26,8 @@ class Link {
   // When the read that last showed the label was sent.
   Time label_read() const { return label_read_; }
   Time label_changed() const { return label_changed_; }
+  // The last label that was read is of a later revision, even if the disk has failed since.
+  bool is_later() const { return later_; }
   Disk& disk() const { return disk_; }
   // A bad header is mended only while the watchdog is armed, or that could undo a maintenance.
   void set_armed(bool armed);
@@ -168,6 +170,7 @@ class Link {
   Label label_;
   Time label_read_ = kLongAgo;
   Time label_changed_ = kLongAgo;
+  bool later_ = false;
   std::string label_error_;
   uint64_t pinged_after_ = 0;
   uint64_t label_asked_after_ = 0;

@@ -171,7 +171,7 @@ class QuorumRead {
   }
 
   Task<> ask(size_t place) {
-    trusted_[place] = disks_[place].trusted();
+    trusted_[place] = disks_.trusted()[place];
     settled_[place] = disks_.settled(reading_.started())[place];
     const Time sent = scheduler_.now();
     Buffer data = co_await disks_[place].read(reading_.ranges(), options_.lane);
