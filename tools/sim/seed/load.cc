@@ -114,7 +114,7 @@ void Load::crash_holder(Boot& boot) { boot.clients().crash_holder(any_held(boot)
 
 void Load::status(Boot& boot) {
   const std::vector<std::string> named = random_.chance(0.5) ? leases_ : std::vector<std::string>();
-  boot.clients().status(named, [this, asked = world_.now(), held = held_now(world_),
+  boot.clients().status(named, [this, asked = world_.now(), held = held_now(world_, named),
                                 states = StateAudit(world_, named)](const ClusterStatus& status) {
     audit_status(world_, asked, status);
     audit_holders(world_, held, status);

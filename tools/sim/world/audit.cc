@@ -113,12 +113,14 @@ void audit_status(World& world, Instant asked, const ClusterStatus& status) {
   }
 }
 
-std::vector<Held> held_now(World& world) {
+std::vector<Held> held_now(World& world, const std::vector<std::string>& named) {
   std::vector<Held> held;
   for (const HostNumber host : world.hosts_up()) {
     Boot* boot = world.boot(host);
-    for (const auto& [lease, holding] : boot->clients().holdings())
-      held.push_back({boot, holding.number, lease, holding.generation});
+    for (const auto& [lease, holding] : boot->clients().holdings()) {
+      if (named.empty() || std::ranges::count(named, lease) > 0)
+        held.push_back({boot, holding.number, lease, holding.generation});
+    }
   }
   return held;
 }

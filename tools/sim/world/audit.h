@@ -25,7 +25,8 @@ struct Held {
 
   bool operator==(const Held&) const = default;
 };
-std::vector<Held> held_now(World& world);
+// Those of the `named` leases, or of all if there are no names.
+std::vector<Held> held_now(World& world, const std::vector<std::string>& named = {});
 // Fails the run if the status misses a holding that lasted from `before` it was asked for until
 // now.
 void audit_holders(World& world, const std::vector<Held>& before, const ClusterStatus& status);

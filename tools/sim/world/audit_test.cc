@@ -51,5 +51,15 @@ TEST_F(Audit, FindsARunningHostThatIsCalledDead) {
   EXPECT_THAT(story.failures(), Contains(HasSubstr("is gone, but it runs")));
 }
 
+TEST_F(Audit, ExpectsAStatusToShowOnlyTheHoldersThatItWasAskedAbout) {
+  story.acquire(0, "named");
+  story.acquire(0, "other");
+  const ClusterStatus status = *story.status(1, {"named"});
+  audit_holders(world, held_now(world, {"named"}), status);
+  EXPECT_THAT(story.failures(), testing::IsEmpty());
+  audit_holders(world, held_now(world, {"other"}), status);
+  EXPECT_THAT(story.failures(), Contains(HasSubstr("misses that host 0 holds other")));
+}
+
 }  // namespace
 }  // namespace tenure::sim
