@@ -65,6 +65,9 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
     bid.read_at = co_await rounds_.next();
   }
   if (bid.stage == Stage::kClaiming) {
+    // The claim may hold up a presenter, which gives way to no takeover, so nor must this.
+    std::optional<Disks::Hurry> hurry;
+    if (!rivals_.showing(bid, {EntryState::kOffered}).empty()) hurry.emplace(disks_);
     std::optional<Outcome> obstacle = co_await clear_suspects(bid);
     if (!obstacle && std::exchange(bid.reads_again, false)) {
       bid.read_at = co_await rounds_.next();
@@ -81,7 +84,10 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
       if (!bid.line.empty()) obstacle = bid.line.front();
     }
     if (obstacle) {
-      if (!outlasts(bid, *obstacle)) withdraw(bid);
+      if (outlasts(bid, *obstacle)) co_return *obstacle;
+      withdraw(bid);
+      if (hurry && disks_.slow().any())
+        co_await member_.mirror().await_majority(member_.mirror().newest());
       co_return *obstacle;
     }
     if (bid.joins == 0) co_await win(bid);

@@ -1,6 +1,6 @@
-// Ballots for which the disks that take writes are not those that serve reads.
+// Ballots whose claims have been written, and whose reads are held up.
 
-#include "sim/stories/stage.h"
+#include "sim/stories/takeover_stage.h"
 
 namespace tenure::sim {
 namespace {
@@ -16,6 +16,10 @@ TEST(LameBallots, WaitForTheRollCallOfASlowDiskThatTheReadPassedOver) {
     stage.wait(1s + 6 * latency);
     EXPECT_TRUE(call.granted()) << to_seconds(latency);
   }
+}
+
+TEST(LameBallots, DoNotGiveWayOnceTheyHaveSeenAnOffer) {
+  DuringATakeover().expect_a_prompt_handover_past_a_claim({Moment::kReadSent, 1});
 }
 
 // kRival reaches only A and B, so it cannot audit B, which restarts before it can be trusted blind.

@@ -1,0 +1,13 @@
+// N3: a ballot that gives way to a takeover before it has read the table keeps its claim open.
+
+#include "sim/stories/takeover_stage.h"
+
+namespace tenure::sim {
+namespace {
+
+TEST(RestingClaims, HoldUpNoHandover) {
+  DuringATakeover().expect_a_prompt_handover_past_a_claim({Moment::kWriteSent, 1});
+}
+
+}  // namespace
+}  // namespace tenure::sim
