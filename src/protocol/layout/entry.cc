@@ -29,6 +29,20 @@ void unpack_ticket(uint64_t packed, Entry& entry) {
   }
 }
 
+// An offer's date is stored beside its process ID, to about a second and never later than it was.
+constexpr int kDateShift = 20;
+
+uint64_t pack_pid(const Entry& entry) {
+  const uint64_t date = entry.state == EntryState::kOffered ? entry.ticket >> kDateShift : 0;
+  return entry.pid | (date <= UINT32_MAX ? date << 32 : 0);
+}
+
+void unpack_pid(uint64_t packed, Entry& entry) {
+  entry.pid = static_cast<uint32_t>(packed);
+  if (entry.state == EntryState::kOffered)
+    entry.ticket = std::max(entry.ticket, packed >> 32 << kDateShift);
+}
+
 // An unknown state counts as a claim, which keeps others out and grants nothing.
 void unpack_state(uint8_t packed, Entry& entry) {
   const auto state = static_cast<EntryState>(packed & kStateMask);
@@ -75,7 +89,7 @@ void encode_entry(const Entry& entry, ExtentBuilder& out) {
                    (entry.taken != 0 ? kHasTaken : 0) | (entry.has_value ? kHasValue : 0))
       .put(entry.generation)
       .put<uint64_t>(pack_ticket(entry) | entry.image_disks.to_ullong() << kTicketBits)
-      .put<uint64_t>(entry.taken != 0 ? entry.taken : entry.pid)
+      .put<uint64_t>(entry.taken != 0 ? entry.taken : pack_pid(entry))
       .put_text(entry.lease);
   if (entry.state == EntryState::kValue) out.put_text(entry.value);
 }
@@ -94,7 +108,7 @@ Generation decode_entries(SectorView sector, std::vector<Entry>& entries) {
     if (const auto either = fields.get<uint64_t>(); (flags & kHasTaken) != 0) {
       entry.taken = either;
     } else {
-      entry.pid = static_cast<uint32_t>(either);
+      unpack_pid(either, entry);
     }
     entry.lease = fields.get_text();
     if (entry.state == EntryState::kValue) entry.value = fields.get_text();

@@ -27,11 +27,13 @@ struct Entry {
   EntryState state = EntryState::kClaiming;
   Generation generation = 0;  // Proposed while claiming, and 0 while waiting.
   // When the host first asked, which orders the queue. For a value, when it was published.
+  // For a writer's offer, its *date*: whoever takes it is granted a higher generation.
   Generation ticket = 0;
   Generation taken = 0;    // The offer that the host took, for as long as that may still be open.
   bool has_value = false;  // The area also has a kValue entry with this generation.
   std::string_view value;  // Only in a kValue entry.
-  // These two are stored in place of an open offer's ticket, which reads back as its generation.
+  // These two are stored in place of an open offer's ticket, which reads back as its generation
+  // or its date.
   uint32_t offered_by = 0;
   DiskSet drained;  // The giver's image disks, on which every earlier holder's writes have ended.
   Phase phase = Phase::kGranted;

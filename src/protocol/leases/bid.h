@@ -122,6 +122,7 @@ struct Bid {
   HostId giver = 0;            // Was seen to offer the generation presented.
   DiskSet drained;             // For the giver's grant, or the share's that it joins.
   Generation taken = 0;        // Offers up to this generation have been taken.
+  Generation offer_date = 0;   // As in Entry.
   bool found_offer = false;    // Its ballot has shown the generation presented to be on offer.
   bool may_be_taken = false;   // By a dead host whose area could not be read.
   Generation must_exceed = 0;  // The highest floor or generation that a suspect has shown.

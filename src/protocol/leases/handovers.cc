@@ -8,6 +8,8 @@ namespace {
 // The giver's client usually closes its offer sooner than this, and then little need be read.
 constexpr Duration kFirstLookAfter = 1s;
 constexpr Duration kSlowestLook = 8s;
+// An offer's date becomes a floor, which other hosts' guesses should still be above.
+constexpr Duration kDateLag = 1s;
 
 template <typename Value>
 Value find_or_zero(const std::map<std::string, Value>& map, const std::string& lease) {
@@ -44,14 +46,14 @@ void Handovers::note(const std::string& lease) {
   if (open.generation == 0 && taken(lease) == 0)
     return notebook.erase(Notebook::Kind::kHandover, lease);
   notebook.put(Notebook::Kind::kHandover, lease, open.generation, taken(lease), open.user,
-               open.drained);
+               open.drained, open.date);
 }
 
 void Handovers::resume() {
   for (auto [lease, noted] : member_.notebook().inherited(Notebook::Kind::kHandover)) {
     Offer open;
     Generation owed = 0;
-    noted.get(open.generation, owed, open.user, open.drained);
+    noted.get(open.generation, owed, open.user, open.drained, open.date);
     if (open.generation != 0) offers_[lease] = open;
     if (owed != 0) debts_[lease] = owed;
     scheduler_.reached(open.generation != 0 ? "resume: kept an offer"
@@ -120,11 +122,11 @@ void Handovers::rest(const std::string& lease) {
                    .pid = strays->holder.pid,
                    .undrained = strays->undrained,
                    .connected = strays->connected});
-  } else if (const auto [generation, user, drained] = offer(lease); generation != 0) {
+  } else if (const auto [generation, user, drained, date] = offer(lease); generation != 0) {
     member_.write({.lease = lease,
                    .state = EntryState::kOffered,
                    .generation = generation,
-                   .ticket = generation,
+                   .ticket = std::max(generation, date),
                    .taken = taken(lease),
                    .offered_by = user,
                    .drained = drained,
@@ -148,6 +150,8 @@ Task<> Handovers::warn_readers(const std::string& lease) {
 }
 
 void Handovers::open_offer(const std::string& lease, Offer offer) {
+  offer.date = roster_.clock().next();
+  offer.date -= std::min<Generation>(offer.date, kDateLag.count());
   offers_[lease] = offer;
   note(lease);
   changed_.notify();

@@ -25,7 +25,8 @@ class Handovers {
   struct Offer {
     Generation generation = 0;
     uint32_t user = 0;
-    DiskSet drained;  // As in Entry.
+    DiskSet drained;  // These two are as in Entry.
+    Generation date = 0;
   };
 
   Handovers(Disks& disks, Roster& roster, Areas& areas, Membership& member,

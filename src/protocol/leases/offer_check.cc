@@ -66,6 +66,7 @@ Task<std::optional<Outcome>> OfferCheck::check_offer(Bid& bid) {
   if (std::max(bid.taken, handovers_.taken(bid.lease)) >= bid.presents) co_return outdated;
   if (const Handovers::Offer own = handovers_.offer(bid.lease); own.generation == bid.presents) {
     bid.drained = own.drained;
+    bid.offer_date = own.date;
   } else {
     const HostId id = bid.giver;
     if (id == 0) co_return outdated;
@@ -80,8 +81,8 @@ Task<std::optional<Outcome>> OfferCheck::check_offer(Bid& bid) {
       co_return rival;
     }
   }
-  // A host whose area or record we cannot read may have taken it.
-  if (bid.may_be_taken || roster_.hidden().highest() > bid.presents)
+  // A host whose area or record we cannot read may have taken it, if it lived to see it.
+  if (bid.may_be_taken || roster_.hidden().highest() > std::max(bid.presents, bid.offer_date))
     co_return Outcome{Kind::kUndrained};
   co_return std::nullopt;
 }

@@ -141,6 +141,7 @@ Task<std::optional<Outcome>> Rivals::examine(Bid& bid, HostId id) {
   if (rival.kind != Kind::kOffered) co_return rival;
   if (!may_take(bid.user, entry->offered_by)) co_return Outcome{Kind::kForbidden};
   bid.giver = id;
+  bid.offer_date = entry->ticket;
   bid.drained = entry->drained;
   co_return std::nullopt;
 }
