@@ -70,7 +70,9 @@ bool Ledger::drop(std::string_view lease) {
 
 void Ledger::supersede(const Entry& old, const Entry& entry) {
   const bool granted = old.state == EntryState::kHeld || old.is_share();
-  if (granted && entry.state != old.state) floor_ = std::max(floor_, old.generation);
+  // An entry goes back to an ended holder's generation while that holder's writes may land.
+  if (granted && (entry.state != old.state || entry.generation < old.generation))
+    floor_ = std::max(floor_, old.generation);
   if (entry.state == EntryState::kOffered) floor_ = std::max(floor_, entry.ticket);
   if (old.is_in_line()) --in_line_;
   if (old.has_value && !entry.has_value) remove_slot(values_, old.lease);

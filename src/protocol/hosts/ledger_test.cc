@@ -45,6 +45,13 @@ struct Published {
 
 std::string name(size_t number, size_t bytes) { return fmt::format("{:0{}}", number, bytes); }
 
+TEST(Ledger, KeepsAGenerationWhoseEntryGoesBackToAnEarlierHolders) {
+  Ledger ledger(5);
+  ASSERT_TRUE(ledger.put({"vm", EntryState::kHeld, 9}));
+  ASSERT_TRUE(ledger.put({"vm", EntryState::kHeld, 7}));
+  EXPECT_EQ(Published(ledger).record.floor, 9);
+}
+
 TEST(Ledger, PublishesItsEntriesAndNeverMovesOne) {
   std::mt19937 random;
   Ledger ledger(5);

@@ -143,6 +143,7 @@ class Leases {
   Task<> unpark(Lease& lease, RequestId id);
   Outcome own_obstacle(const std::string& name, const Lease& lease) const;
   std::optional<Outcome> own_strays(const Lease& lease, RequestId id) const;
+  bool is_superseded_by_strays(const AcquireRequest& presenter) const;
 
   void hold(Lease& lease, RequestId id, const Bid& bid);
   void grant_share(Lease& lease, RequestId winner, const Bid& bid);
@@ -153,7 +154,7 @@ class Leases {
   // If it has to, it takes `done` for the end of that.
   void drain_for_reader(const std::string& name, ImageWrites writes, std::function<void()>& done);
   void release_share(const std::string& name, ImageWrites writes, std::function<void()> done);
-  void on_share_ended(const std::string& name, Generation generation, std::function<void()> done);
+  void on_share_ended(const std::string& name, std::function<void()> done);
   void on_strays_changed(const std::string& name, std::vector<std::function<void()>> ended);
   static void await_write(Lease& lease, std::function<void()> done);
   Task<> after_write(std::function<void()> done);

@@ -12,7 +12,6 @@ void Leases::hold(Lease& lease, RequestId id, const Bid& bid) {
   lease.holder = member_->as_holder(bid.generation);
   lease.holder.pid = bid.pid;
   lease.image_disks = bid.image_disks;
-  if (strays_->find(bid.lease) != nullptr) strays_->raise_generation(bid.lease, bid.generation);
   move(bid.lease, lease, State::kHeld);
   watches_.announce(bid.lease);
   withdraw(id)({AcquireResult::Outcome::kGranted, bid.generation});
@@ -98,12 +97,9 @@ void Leases::release_share(const std::string& name, ImageWrites writes,
   shares_->release(name, std::move(done));
 }
 
-void Leases::on_share_ended(const std::string& name, Generation generation,
-                            std::function<void()> done) {
+void Leases::on_share_ended(const std::string& name, std::function<void()> done) {
   Lease& lease = leases_.at(name);
-  const bool has_strays = strays_->find(name) != nullptr;
-  if (has_strays) strays_->raise_generation(name, generation);
-  move(name, lease, has_strays ? State::kDraining : State::kReleasing);
+  move(name, lease, strays_->find(name) != nullptr ? State::kDraining : State::kReleasing);
   await_write(lease, std::move(done));
 }
 

@@ -82,6 +82,8 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   const Generation presents = request.asked.presents;
   if (presents != 0 && lease.is_held() && lease.holder.generation > presents)
     return explain({Kind::kOutdated, lease.holder}, request.asked);
+  if (presents != 0 && is_superseded_by_strays(request.asked))
+    return explain({Kind::kOutdated}, request.asked);
   const Time now = scheduler_.now();
   if (now < request.deadline) return std::nullopt;
   if (auto obstacle = obstacle_()) {

@@ -90,4 +90,12 @@ std::optional<Outcome> Leases::own_strays(const Lease& lease, RequestId id) cons
   return waiting_for(*strays, undrained, disks_.all());
 }
 
+// A presenter that waits for those writes runs no ballot, which would tell it so. Shares with
+// different generations can last side by side.
+bool Leases::is_superseded_by_strays(const AcquireRequest& presenter) const {
+  const StrayWrites::Strays* strays = strays_ ? strays_->find(presenter.lease) : nullptr;
+  return strays != nullptr && strays->holder.generation >= presenter.presents &&
+         !(strays->holder.shared && presenter.shared);
+}
+
 }  // namespace tenure

@@ -105,9 +105,9 @@ void Shares::show_offers(const std::string& lease) {
 void Shares::end_if_unused(const std::string& lease, Done done) {
   note(lease);
   if (in_use(lease) || find(lease).closing > 0) return tasks_.spawn(soon(std::move(done)));
-  const Generation generation = shares_.extract(lease).mapped().generation;
+  shares_.erase(lease);
   note(lease);
-  on_ended_(lease, generation, std::move(done));
+  on_ended_(lease, std::move(done));
 }
 
 Task<> Shares::soon(Done done) {

@@ -14,7 +14,7 @@ class Shares {
  public:
   using Done = std::function<void()>;
   // Told when the entry may go. It is to call `done` once it has.
-  using OnEnded = std::function<void(const std::string& lease, Generation, Done done)>;
+  using OnEnded = std::function<void(const std::string& lease, Done done)>;
 
   Shares(Disks& disks, Membership& member, OnEnded on_ended)
       : disks_(disks), member_(member), on_ended_(std::move(on_ended)) {}

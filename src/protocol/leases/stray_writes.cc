@@ -49,11 +49,6 @@ const StrayWrites::Strays* StrayWrites::find(const std::string& lease) const {
   return found != leases_.end() ? &found->second.strays : nullptr;
 }
 
-void StrayWrites::raise_generation(const std::string& lease, Generation generation) {
-  leases_.at(lease).strays.holder.generation = generation;
-  note(lease);
-}
-
 bool StrayWrites::await(const std::string& lease, const Done& done) {
   const auto found = leases_.find(lease);
   if (found != leases_.end()) found->second.endings.back().done.push_back(done);

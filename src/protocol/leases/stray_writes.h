@@ -35,8 +35,6 @@ class StrayWrites {
   void add(const std::string& lease, Holder holder, DiskSet image_disks, Done done);
   // Null if the lease has none.
   const Strays* find(const std::string& lease) const;
-  // A later holder has come, and the entry must keep its generation.
-  void raise_generation(const std::string& lease, Generation generation);
   // Whether the lease has any. If so, `done` runs as the last one's release's would.
   bool await(const std::string& lease, const Done& done);
 

@@ -6,7 +6,9 @@ namespace tenure::sim {
 namespace {
 
 TEST(RestingClaims, HoldUpNoHandover) {
-  DuringATakeover().expect_a_prompt_handover_past_a_claim({Moment::kWriteSent, 1});
+  // Any quick answer ends the rest, so it tries several moments.
+  for (Duration later = 0s; later < 5s; later += 500ms)
+    DuringATakeover(later).expect_a_prompt_handover_past_a_claim({Moment::kWriteSent, 1});
 }
 
 }  // namespace

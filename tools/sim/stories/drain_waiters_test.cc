@@ -103,6 +103,36 @@ TEST_F(DrainWaiters, TheEndedHoldersOwnHostIsGrantedIfItNeedsNoUndrainedDisk) {
   EXPECT_THAT(get(kHolder, mapped(10min)), granted());
 }
 
+TEST_F(DrainWaiters, APresenterOnTheEndedHoldersOwnHostHearsThatItIsTooLate) {
+  const Generation first = get(kHolder, mapped()).generation;
+  ASSERT_TRUE(stage.release(kHolder, lease));
+  const Generation second = get(kHolder, unmapped()).generation;
+  stage.stall({kC}, kForGood);
+  stage.clients(kHolder).crash_holder(lease);
+  stage.wait(1min);
+  for (const Generation generation : {first, second}) {
+    Ask late = unmapped(10min);
+    late.presents = generation;
+    EXPECT_THAT(get(kHolder, late), has_outcome(Outcome::kOutdated));
+  }
+}
+
+// The host keeps its sessions to C, so the refusal says whose writes it waits for.
+TEST_F(DrainWaiters, ARefusalNamesTheHolderThatEndedAndNoLaterOneThatReleased) {
+  const Generation ended = get(kHolder, unmapped()).generation;
+  stage.stall({kC}, kForGood);
+  stage.world.context().sessions.linger(kHolder, kC, [] { return false; }, [] {});
+  stage.clients(kHolder).crash_holder(lease);
+  stage.wait(1min);
+  ASSERT_THAT(get(kHolder, mapped()), granted());
+  stage.clients(kHolder).release(lease);
+  stage.wait(1s);
+
+  const AcquireResult refusal = get(kRival, unmapped());
+  ASSERT_THAT(refusal, busy());
+  EXPECT_EQ(refusal.holder.value().generation, ended);
+}
+
 // A mapped holder on the host whose unmapped one has ended, with writes that may still land on C.
 struct HolderOverStrays : DrainWaiters {
   HolderOverStrays() {

@@ -8,13 +8,13 @@ namespace tenure::sim {
 // quick again, and kHolder has a lease to hand over.
 class DuringATakeover : public Stage {
  public:
-  DuringATakeover() : Stage({.hosts = 4, .disks = 1}) {
+  explicit DuringATakeover(Duration later = {}) : Stage({.hosts = 4, .disks = 1}) {
     EXPECT_THAT(acquire(kDead, "other"), granted());
     wait(1min);
     wait_for_renewal(kDead);
     kill_host(kDead);
     slow({kA}, {.latency = 200ms}, 43s);
-    wait(44s);
+    wait(44s + later);
     generation_ = acquire(kHolder, "vm").generation;
   }
 
