@@ -134,7 +134,7 @@ def test_an_array_is_replaced_at_a_new_address_under_a_running_holder(cluster):
     configure(beta, new_disks)
     assert beta.tenure("restart").returncode == 0
     refused = beta.tenure("disk", "repair", "2")
-    assert refused.returncode == 2 and 'host "alpha" still reaches' in refused.stderr
+    assert refused.returncode == 2 and 'image of "vm" may be on the old array' in refused.stderr
     assert beta.tenure("disk", "repair", "2", "--vacated").returncode == 0
     # The old array still runs, and the other host still has its address.
     eventually(lambda: "has been replaced" in alpha.status()["disks"][2]["detail"])

@@ -96,6 +96,13 @@ def test_metrics_follow_leases_and_disks(cluster, hosts):
     logged(alpha, r"warning: disk 1 \(.*\) is unreachable: ")
 
 
+def test_a_host_that_has_no_room_for_long_names_is_at_its_limit(hosts):
+    hosts[0].hold(*(f"{number:05}".ljust(255, "x") for number in range(1024)))
+    assert "no room" in hosts[0].tenure("run", "y" * 255, "--", "true").stderr
+    found = metrics(hosts[0])
+    assert found["lease_entries"] == found["lease_entries_limit"] == 1024
+
+
 def test_the_daemon_listens_on_no_tcp_port(hosts):
     inodes = set(descriptors(hosts[0].daemon.pid).values())
     tables = [table.read_text() for table in Path("/proc/net").glob("tcp*")]

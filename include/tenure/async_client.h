@@ -103,7 +103,7 @@ class AsyncClient {
   Expected<> leave(OnDone done);
   // Adopts an empty disk in the place of a lost one.
   Expected<> repair_disk(uint32_t disk, OnDone done);
-  // The same, even while hosts reach the old disk. No image may be left on its array.
+  // The same, if no image is left on the old disk's array, or the new disk is on it too.
   Expected<> repair_vacated_disk(uint32_t disk, OnDone done);
   // Says that its array will never write again, so that no grant waits for it to drain.
   Expected<> declare_disk_gone(uint32_t disk, OnDone done);

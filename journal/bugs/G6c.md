@@ -1,9 +1,9 @@
 # G6c. Nothing checks that the images have left an array that is replaced
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `Repair.IsRefusedWhileAHolderMayWriteToTheOldArray` in `tools/sim/stories/repairs_test.cc`; `Repair.IsRefusedWhileAnImageIsOnAnOldArrayThatNoHostLists` in `tools/sim/open_bugs/operators_word_test.cc`
-- **Known issue:** If every host is given a new array's address before `tenure disk repair` while images are still on the old array, takeovers no longer wait for the old one, and an image can get two writers. Move the images first, and keep the old address on the other hosts until the repair is done.
+- **Test:** `Repair.IsRefusedWhileAHolderMayWriteToTheOldArray`, `Repair.IsRefusedWhileAnImageIsOnAnOldArrayThatNoHostLists` in `tools/sim/stories/repairs_test.cc`; `ALinkThatNowLeadsToAnotherDeviceIsAReconnection` in `src/platform/disks/direct_disk_test.cc`
+- **Found by:** the review of release 0.2.0
 
 ## How it showed
 
@@ -12,17 +12,16 @@ last holder.
 
 ## Cause
 
-Tenure sees an array only through its own LUN there.
+Tenure sees an array only through its own LUN there. A first fix refused the repair while a host still used the old disk, which left
+the case in which every host has the new address, and [T2](T2.md).
 
-## Attempts
+## Fix
 
-A repair is refused while a host uses the old disk and a lease may write to its array, unless `--vacated` is given.
-
-That leaves the case in which every host's address already leads to the new LUN. The hosts then read and write exactly
-what they would if the old array had come back blank with its images, which is the usual repair. So the only further
-defence is to refuse every repair under a lease until the operator adds `--vacated`. That was not done: it would break
-the documented repair in every cluster that has an unmapped lease, and would still rest on the operator's word.
+While a lease may write to the disk's array, a repair is refused unless the new LUN is known to be on that array, or the operator adds
+`--vacated`. It is known if this daemon used the old disk at the same address and on the same device, or if the LUN only missed a
+maintenance, and no other host uses the old disk. An array that was declared gone has had the operator's word already.
+The second story failed before this. An NBD server's address, or the file system of a file, stands for its device.
 
 ## Cost
 
-A repair at a new address takes two renewals longer.
+Under leases, a repair at a new address needs `--vacated`. So does one on a host whose daemon started after the disk was lost.

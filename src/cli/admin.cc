@@ -35,7 +35,7 @@ void add_repair(CLI::App& disk, Invocation& invocation) {
   // that this saves was not measured. Off, because an image left there could get two writers. Give
   // it once every image has moved. See journal/gone-arrays.md.
   command.add_flag("--vacated", *vacated,
-                   "No image is left on the old array, so go on even if hosts still reach it");
+                   "No image is left on the old array, or the new LUN is on that same array");
   command.footer(
       "It also takes back a disk that missed a maintenance.\n\n"
       "Example:\n  tenure disk repair 2\n\n"

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <fstream>
 
 #include "cli/cluster_options.h"
 #include "cli/kill_timer.h"
@@ -17,6 +18,7 @@ struct Arguments {
   TimerOptions timers;
   std::optional<HostId> hosts;
   std::vector<size_t> without;
+  bool take_over = false;
 };
 
 std::string describe(const Maintained& done, const std::vector<size_t>& without) {
@@ -37,11 +39,24 @@ std::string describe(const Maintained& done, const std::vector<size_t>& without)
   return text;
 }
 
+// The ID of a boot is random, and starts with eight hexadecimal digits.
+Result<uint32_t> this_machine() {
+  constexpr const char* kBootId = "/proc/sys/kernel/random/boot_id";
+  uint32_t machine = 0;
+  if (std::ifstream(kBootId) >> std::hex >> machine) return machine;
+  return failure("cannot read {}", kBootId);
+}
+
 int maintain_disks(const Arguments& arguments) {
   const size_t listed = arguments.config.disks.size();
   if (listed == 0) return report({ErrorCode::kRefused, std::string(kNameTheDisks)});
-  MaintenanceOptions options{
-      .drain = arguments.timers.drain(), .hosts = arguments.hosts, .on_step = say};
+  const Result<uint32_t> machine = this_machine();
+  if (!machine) return report({ErrorCode::kRefused, machine.error()});
+  MaintenanceOptions options{.drain = arguments.timers.drain(),
+                             .hosts = arguments.hosts,
+                             .machine = *machine,
+                             .take_over = arguments.take_over,
+                             .on_step = say};
   for (const size_t disk : arguments.without) {
     if (disk >= listed) {
       return report(
@@ -87,6 +102,8 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
       ->check(CLI::Range(size_t{0}, kMaxDisks - 1))
       ->option_text("N")
       ->allow_extra_args(false);
+  command.add_flag("--take-over", arguments->take_over,
+                   "An unfinished run on another machine has exited, or that is powered off");
   add_json_flag(command);
   command.footer(
       "It takes a fence time, in which no host can join. What is not given stays as it is, and "
@@ -95,7 +112,8 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
       "Examples:\n"
       "  tenure maintain --timers patient\n"
       "  tenure maintain --hosts 1200 /dev/mapper/array-{a,b,c}\n\n"
-      "Exit status: 0 done, 2 refused, 69 a disk is unavailable, 75 a host is running.");
+      "Exit status: 0 done, 2 refused, 69 a disk is unavailable,\n"
+      "75 a host or another run may be running.");
   command.callback([&invocation, arguments] {
     refuse_dashes(invocation);
     invocation.exit_code = maintain_disks(*arguments);

@@ -127,9 +127,10 @@ const char* Host::state() const {
   return node_.live() ? "joined" : "joining";
 }
 
-Result<> Host::tend_disk(DiskChore chore, size_t disk, std::function<void(Chore<>)> done) {
+Result<> Host::tend_disk(DiskChore chore, size_t disk, Wanted wanted,
+                         std::function<void(Chore<>)> done) {
   return open_report().map([&] {
-    (node_.*chore)(disk, [this, done = std::move(done)](Chore<> result) {
+    (node_.*chore)(disk, std::move(wanted), [this, done = std::move(done)](Chore<> result) {
       --open_reports_;
       done(std::move(result));
     });

@@ -109,8 +109,9 @@ class Host {
   Result<> leave(std::function<void()> done);
   Result<> status(std::vector<std::string> leases, std::function<void(Status)> done);
   // Such as Node::repair_disk.
-  using DiskChore = void (Node::*)(size_t, std::function<void(Chore<>)>);
-  Result<> tend_disk(DiskChore chore, size_t disk, std::function<void(Chore<>)> done);
+  using DiskChore = void (Node::*)(size_t, Wanted, std::function<void(Chore<>)>);
+  Result<> tend_disk(DiskChore chore, size_t disk, Wanted wanted,
+                     std::function<void(Chore<>)> done);
 
  private:
   NodeEvents node_events();

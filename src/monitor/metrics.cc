@@ -74,7 +74,8 @@ void add_leases(const Figures& figures, Exposition& out) {
       .add(census.longest_kept);
   out.gauge("lease_entries", "Leases that this host holds, offers, claims or queues for on disk.")
       .add(figures.vitals.entries);
-  out.gauge("lease_entries_limit", "The most such entries.").add(kMaxLeasesPerHost);
+  out.gauge("lease_entries_limit", "How many fit, if the rest are as long as the longest.")
+      .add(figures.vitals.most_entries);
   out.histogram("acquire_duration_seconds", "How long each lease was asked for, by the outcome.");
   const std::pair<std::optional<ErrorCode>, const char*> outcomes[] = {
       {std::nullopt, "granted"},         {ErrorCode::kBusy, "busy"},

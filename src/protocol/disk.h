@@ -49,6 +49,8 @@ class Disk {
 
   // Valid while connected.
   virtual SectorNo size() const = 0;
+  // Valid while connected. It differs once the address has come to lead to another device.
+  virtual uint64_t device() const { return 0; }
   // How much of the device each sector takes.
   virtual size_t slot_bytes() const { return kSectorBytes; }
   // How much longer than other disks this one can take to work again after a cut.

@@ -37,9 +37,10 @@ Task<Chore<>> check_unreached(Disks& disks, Roster& roster, size_t place) {
 
 }  // namespace
 
-Task<Chore<>> declare_gone(Disks& disks, Roster& roster, size_t place) {
-  if (Chore<> unreached = co_await check_unreached(disks, roster, place); !unreached)
-    co_return unreached;
+Task<Chore<>> declare_gone(Disks& disks, Roster& roster, size_t place, Wanted wanted) {
+  const Chore<> unreached =
+      co_await while_wanted(disks.scheduler(), wanted, check_unreached(disks, roster, place));
+  if (!unreached) co_return unreached;
   Marks marks = roster.board().marks();
   marks.set_gone(place);
   roster.board().post(marks);

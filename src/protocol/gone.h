@@ -11,6 +11,6 @@ namespace tenure {
 //
 // The disk is replaced by none: see Marks::gone. So it is never used again, and a later repair
 // ends the waiver by the same rules that keep hosts from using two disks in one place.
-Task<Chore<>> declare_gone(Disks& disks, Roster& roster, size_t place);
+Task<Chore<>> declare_gone(Disks& disks, Roster& roster, size_t place, Wanted wanted);
 
 }  // namespace tenure

@@ -81,6 +81,7 @@ class Node::Impl {
     vitals.id = member_->id();
     vitals.epoch = member_->epoch();
     vitals.entries = member_->ledger().size();
+    vitals.most_entries = member_->ledger().capacity();
     vitals.leases = leases_.census();
     return vitals;
   }
@@ -91,11 +92,11 @@ class Node::Impl {
 
   Task<Buffer> read(size_t disk, Range range) { return disks_[disk].read(range, Lane::kHint); }
 
-  void repair_disk(size_t disk, bool vacated, std::function<void(Chore<>)> done) {
-    errands_.spawn(repair(disk, vacated, std::move(done)));
+  void repair_disk(size_t disk, bool vacated, Wanted wanted, std::function<void(Chore<>)> done) {
+    errands_.spawn(repair(disk, vacated, std::move(wanted), std::move(done)));
   }
-  void declare_disk_gone(size_t disk, std::function<void(Chore<>)> done) {
-    errands_.spawn(give_up_disk(disk, std::move(done)));
+  void declare_disk_gone(size_t disk, Wanted wanted, std::function<void(Chore<>)> done) {
+    errands_.spawn(give_up_disk(disk, std::move(wanted), std::move(done)));
   }
 
  private:
@@ -280,13 +281,15 @@ class Node::Impl {
     co_return result;
   }
 
-  Task<> give_up_disk(size_t disk, std::function<void(Chore<>)> done) {
-    const Change declare = [&] { return declare_gone(disks_, *roster_, disk); };
+  Task<> give_up_disk(size_t disk, Wanted wanted, std::function<void(Chore<>)> done) {
+    const Change declare = [&] { return declare_gone(disks_, *roster_, disk, wanted); };
     done(co_await change_disk(disk, declare, "the command"));
   }
 
-  Task<> repair(size_t disk, bool vacated, std::function<void(Chore<>)> done) {
-    const Change adopt = [&] { return adopt_disk(disks_, *roster_, *areas_, disk, vacated); };
+  Task<> repair(size_t disk, bool vacated, Wanted wanted, std::function<void(Chore<>)> done) {
+    const Change adopt = [&] {
+      return adopt_disk(disks_, *roster_, *areas_, disk, vacated, wanted);
+    };
     Chore<> result = co_await change_disk(disk, adopt, "the repair");
     if (result) {
       errands_.spawn(admit_early(disks_, *roster_, disk));
@@ -400,16 +403,16 @@ DiskSet Node::drain_since(Time time, DiskSet wanted) {
 
 Task<Buffer> Node::read(size_t disk, Range range) { return impl_->read(disk, range); }
 
-void Node::declare_disk_gone(size_t disk, std::function<void(Chore<>)> done) {
-  impl_->declare_disk_gone(disk, std::move(done));
+void Node::declare_disk_gone(size_t disk, Wanted wanted, std::function<void(Chore<>)> done) {
+  impl_->declare_disk_gone(disk, std::move(wanted), std::move(done));
 }
 
-void Node::repair_disk(size_t disk, std::function<void(Chore<>)> done) {
-  impl_->repair_disk(disk, false, std::move(done));
+void Node::repair_disk(size_t disk, Wanted wanted, std::function<void(Chore<>)> done) {
+  impl_->repair_disk(disk, false, std::move(wanted), std::move(done));
 }
 
-void Node::repair_vacated_disk(size_t disk, std::function<void(Chore<>)> done) {
-  impl_->repair_disk(disk, true, std::move(done));
+void Node::repair_vacated_disk(size_t disk, Wanted wanted, std::function<void(Chore<>)> done) {
+  impl_->repair_disk(disk, true, std::move(wanted), std::move(done));
 }
 
 }  // namespace tenure

@@ -118,12 +118,13 @@ class Node {
   // For checks of a disk's sectors. A failure gives null, and counts against the disk's health.
   Task<Buffer> read(size_t disk, Range range);
 
+  // These three stop once they are not wanted, if the other hosts cannot have heard of them yet.
   // Adopts an empty disk in the place of a lost one, or a disk that has been left behind.
-  void repair_disk(size_t disk, std::function<void(Chore<>)> done);
+  void repair_disk(size_t disk, Wanted wanted, std::function<void(Chore<>)> done);
   // The same, on the operator's word that no image is left on the old disk's array.
-  void repair_vacated_disk(size_t disk, std::function<void(Chore<>)> done);
+  void repair_vacated_disk(size_t disk, Wanted wanted, std::function<void(Chore<>)> done);
   // Waives the drain of an array that no host reaches, until its disk is repaired.
-  void declare_disk_gone(size_t disk, std::function<void(Chore<>)> done);
+  void declare_disk_gone(size_t disk, Wanted wanted, std::function<void(Chore<>)> done);
 
  private:
   class Impl;

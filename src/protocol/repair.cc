@@ -55,7 +55,7 @@ Task<Chore<>> examine(RawDisk& disk, const Label& wanted, uint32_t newest) {
 }
 
 // The cluster is a disk short meanwhile, so it sends as many at once as the disk takes quickly.
-Task<Chore<>> fill(Scheduler& scheduler, RawDisk& disk, const Layout& layout) {
+Task<Chore<>> fill(Scheduler& scheduler, RawDisk& disk, const Layout& layout, Wanted wanted) {
   const std::vector<Extent> filler = encode_filler(layout);
   size_t count = 1;
   for (std::span<const Extent> rest = filler; !rest.empty();) {
@@ -65,6 +65,7 @@ Task<Chore<>> fill(Scheduler& scheduler, RawDisk& disk, const Layout& layout) {
     const Time sent = scheduler.now();
     const Result<> written = co_await disk.write_together({batch.begin(), batch.end()});
     if (!written) co_return setback(Setback::kUnavailable, written.error());
+    if (Chore<> still = check_wanted(wanted); !still) co_return still;
     const bool quick = scheduler.now() - sent < kQuickBatch;
     count = std::clamp<size_t>(quick ? 2 * count : count / 2, 1, kMostWritesAtOnce);
   }
@@ -98,19 +99,24 @@ Task<Chore<>> write_fresh(RawDisk& disk, const Label& label, Marks marks) {
 
 }  // namespace
 
-Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t place, bool vacated) {
+Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t place, bool vacated,
+                         Wanted wanted) {
   const Label label{Label::Kind::kTenure, disks.cluster(), static_cast<uint8_t>(place),
                     roster.board().marks().next_copy(place)};
   const uint32_t newest = roster.board().marks().copies[place];
   RawDisk disk(disks.scheduler(), disks[place].disk(), place);
-  Chore<> done = as(Setback::kRefused, co_await disk.connect());
-  if (done) done = co_await examine(disk, label, newest);
-  if (done && !vacated) done = co_await check_vacated(disks, roster, areas, place);
-  // An earlier repair may have writes on their way, its headers among them.
-  if (done) done = as(Setback::kUnavailable, co_await disk.drain(label.cluster.timers.drain));
-  if (done) done = co_await examine(disk, label, newest);
+  const auto prepare = [&]() -> Task<Chore<>> {
+    Chore<> done = as(Setback::kRefused, co_await disk.connect());
+    if (done) done = co_await examine(disk, label, newest);
+    if (done && !vacated) done = co_await check_vacated(disks, roster, areas, place);
+    // An earlier repair may have writes on their way, its headers among them.
+    if (done) done = as(Setback::kUnavailable, co_await disk.drain(label.cluster.timers.drain));
+    if (done) done = co_await examine(disk, label, newest);
+    co_return done;
+  };
+  Chore<> done = co_await while_wanted(disks.scheduler(), wanted, prepare());
   // This takes longest, and fails on a full pool, so the old disk is dropped only afterwards.
-  if (done) done = co_await fill(disks.scheduler(), disk, disks.layout());
+  if (done) done = co_await fill(disks.scheduler(), disk, disks.layout(), wanted);
   if (done) done = co_await post_marks(disks, roster, label);
   if (done) done = co_await write_fresh(disk, label, roster.board().marks());
   disks[place].ping();

@@ -14,6 +14,8 @@ inline constexpr std::string_view kRepairLease = "tenure: disk repair";
 // by maintenance or by a replacement.
 //
 // `vacated` is the operator's word that no image is left on the old array: see check_vacated.
-Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t place, bool vacated);
+// It stops if it is not wanted any more, unless the old disk has been dropped already.
+Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t place, bool vacated,
+                         Wanted wanted);
 
 }  // namespace tenure

@@ -1,7 +1,6 @@
 #include "protocol/vacancy.h"
 
 #include "base/in_quotes.h"
-#include "protocol/hosts/canvass.h"
 #include "protocol/hosts/rings.h"
 #include "protocol/leases/directory.h"
 #include "protocol/repair.h"
@@ -36,42 +35,49 @@ bool may_write_to(const LeaseStatus& status, size_t place) {
          ((status.image_disks | status.undrained)[place] || !status.claimants.empty());
 }
 
-Task<Chore<>> look_for_images(Disks& disks, Roster& roster, Areas& areas, size_t place,
-                              Canvass& canvass) {
+// Hosts read and write the same whether an array has come back blank with its images, or another
+// stands in its stead. Only the address, or a label that no repair has outdated, tells them apart.
+bool may_be_another_array(Disks& disks, Roster& roster, size_t place) {
+  const Marks& marks = roster.board().marks();
+  const Label::Kind kind = disks[place].label().kind;
+  const auto uses_another = [&](HostId id) { return uses(roster.pulse(id), place); };
+  const bool missed_maintenance =
+      (kind == Label::Kind::kTenure || kind == Label::Kind::kVersion1) &&
+      marks.copies[place] == 0 && std::ranges::none_of(roster.live_ids(), uses_another);
+  return !disks[place].is_where_it_was() && !missed_maintenance && !marks.gone(place);
+}
+
+Task<Chore<>> look_for_images(Disks& disks, Roster& roster, Areas& areas, size_t place) {
   co_await roster.read(disks.layout().table(), From::kMajority);
-  // If the address is the same, the old disk has most likely gone for everybody. Hosts that also
-  // lack another then have no majority, and must not wait two renewals for the repair.
-  const bool same_address = disks[place].has_had_a_session();
-  std::optional<std::string> host;
-  if (same_address) host = co_await find_laggard(disks, roster, place);
-  if (same_address && !host) co_return {};
+  std::string doubt;
+  if (const std::optional<std::string> host = co_await find_laggard(disks, roster, place)) {
+    doubt = fmt::format("{} still reaches the old disk {}", *host, place);
+  } else if (may_be_another_array(disks, roster, place)) {
+    doubt = fmt::format("this daemon has not used disk {} where the new one is", place);
+  } else {
+    co_return {};
+  }
   const std::vector<std::string> every_lease;
   const auto leases = co_await look_up_holders(disks, roster, areas, every_lease);
   if (!leases) co_return setback(Setback::kUnavailable, leases.error());
   const auto lease = std::ranges::find_if(
       *leases, [place](const LeaseStatus& status) { return may_write_to(status, place); });
   if (lease == leases->end()) co_return {};
-  if (!host) host = co_await canvass.ask(roster.live_ids());
-  if (!host) co_return {};
   co_return setback(
       Setback::kRefused,
-      fmt::format("{} still reaches the old disk {}, and the image of {} may be on its array, "
-                  "which no takeover would wait for after a repair. Move every image off that "
-                  "array, and then add --vacated",
-                  *host, place, in_quotes(lease->lease)));
+      fmt::format("{}, and the image of {} may be on the old array, which no takeover would wait "
+                  "for after a repair. If the new LUN is on the same array, or once every image "
+                  "has left the old one, add --vacated",
+                  doubt, in_quotes(lease->lease)));
 }
 
 }  // namespace
 
-// A host that has fallen silent shows nothing about the old array, however long it is waited for.
 Task<Chore<>> check_vacated(Disks& disks, Roster& roster, Areas& areas, size_t place) {
-  const Timers& timers = disks.timers();
-  const auto question = [place](const Pulse& pulse) { return uses(pulse, place); };
-  Canvass canvass(disks, roster, question, 2 * timers.renew);
-  const auto found = co_await with_deadline(
-      disks.scheduler(), disks.scheduler().now() + timers.fence + 3 * timers.renew,
-      look_for_images(disks, roster, areas, place, canvass));
-  if (!found) co_return setback(Setback::kUnavailable, "no word from " + canvass.awaited());
+  const auto found =
+      co_await with_deadline(disks.scheduler(), disks.scheduler().now() + disks.timers().fence,
+                             look_for_images(disks, roster, areas, place));
+  if (!found) co_return setback(Setback::kUnavailable, "no word from the other disks");
   co_return *found;
 }
 

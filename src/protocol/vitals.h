@@ -42,8 +42,9 @@ struct Vitals {
   bool found_dead = false;  // It has read another host's verdict on itself.
   HostId id = 0;
   Epoch epoch = 0;
-  size_t entries = 0;     // How much of its room for leases this host is using.
-  uint64_t verdicts = 0;  // How many hosts this one has found dead.
+  size_t entries = 0;                       // How much of its room for leases this host is using.
+  size_t most_entries = kMaxLeasesPerHost;  // See Ledger::capacity.
+  uint64_t verdicts = 0;                    // How many hosts this one has found dead.
   LeaseCensus leases;
 };
 

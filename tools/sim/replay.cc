@@ -249,9 +249,11 @@ class Replayer {
   void repair_disk(const Event& event, DiskNumber disk) {
     const Hosts members = world_.members();
     if (members.empty()) return skip(event, {});
-    world_.boot(members.front())->clients().repair_disk(disk, [this, &event](Result<> repaired) {
-      if (!repaired) skip(event, {});
-    });
+    world_.boot(members.front())
+        ->clients()
+        .repair_disk_of_same_array(disk, [this, &event](Result<> repaired) {
+          if (!repaired) skip(event, {});
+        });
   }
 
   void skip(const Event& event, std::optional<HostNumber> host) {

@@ -44,8 +44,9 @@ void Session::tend_disk(wire::Id id, Host::DiskChore chore, size_t disk) {
   const auto done = lifetime_.guard([this, id](const Chore<>& result) {
     connection_.send(result ? wire::Done{id} : wire::Done{id, to_error(result.error())});
   });
-  refuse_if_failed(id,
-                   check_privileged().and_then([&] { return host_.tend_disk(chore, disk, done); }));
+  const auto wanted = [this, alive = lifetime_.watch()] { return !alive.expired() && !ended_; };
+  refuse_if_failed(
+      id, check_privileged().and_then([&] { return host_.tend_disk(chore, disk, wanted, done); }));
 }
 
 Result<> Session::check_privileged() const {

@@ -283,10 +283,14 @@ TEST_F(BlockDeviceTest, ALinkThatNowLeadsToAnotherDeviceIsAReconnection) {
   const LoopDevice second(make_file("second"), 512);
   fs::create_symlink(first.path(), path("link"));
   connect(path("link"));
+  const uint64_t device = disk_->device();
   fs::remove(path("link"));
   fs::create_symlink(second.path(), path("link"));
   EXPECT_THAT(read(5).error(), HasSubstr("replaced"));
   EXPECT_TRUE(connects_as(2));
+  EXPECT_NE(disk_->device(), device);
+  connect(first.path());
+  EXPECT_EQ(disk_->device(), device);
 }
 
 // A block device on nbdkit, which stalls when that is stopped and fails while a file exists.

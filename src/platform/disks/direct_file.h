@@ -44,6 +44,8 @@ class DirectFile {
   bool hides_breaks() const { return nfs_ || (paths_ && paths_->has_paths()); }
   // See Disk::last_path_break. Unlike the rest, it never waits for the array.
   Time last_path_break() const;
+  // Tells apart block devices, or the file systems that files are in.
+  uint64_t medium() const { return device_.empty() ? identity_.device : ~identity_.instance; }
 
   // Both fail if the path no longer leads to what was opened, as it was then, or if the array has
   // been out of reach since. A write also fails if Linux may have sent it twice, because the first

@@ -9,13 +9,11 @@ Task<std::optional<std::string>> Canvass::ask(std::vector<HostId> ids) {
   for (awaited_ = std::move(ids); !awaited_.empty();) {
     Ranges ranges;
     add_rings(add_notices(ranges, disks_.layout(), awaited_), disks_.layout(), awaited_);
-    const Time asked = (co_await roster_.read(ranges, From::kMajority)).started();
+    co_await roster_.read(ranges, From::kMajority);
     for (const HostId id : awaited_) {
       if (has_answered(id) && question_(roster_.pulse(id)) == true) co_return name_of(id);
     }
-    std::erase_if(awaited_, [&](HostId id) {
-      return has_answered(id) || has_ended(id) || roster_.silence(id, asked) > patience_;
-    });
+    std::erase_if(awaited_, [&](HostId id) { return has_answered(id) || has_ended(id); });
     if (!awaited_.empty()) co_await disks_.scheduler().sleep(disks_.timers().renew / 4);
   }
   co_return std::nullopt;

@@ -14,9 +14,9 @@ class Canvass {
   // Whether a pulse says that its host does, if it says either.
   using Question = std::function<std::optional<bool>(const Pulse&)>;
 
-  // A host is waited for until it has been silent for `patience`, or has had its verdict.
-  Canvass(Disks& disks, Roster& roster, Question question, Duration patience = Duration::max())
-      : disks_(disks), roster_(roster), question_(std::move(question)), patience_(patience) {}
+  // A host is waited for until its verdict.
+  Canvass(Disks& disks, Roster& roster, Question question)
+      : disks_(disks), roster_(roster), question_(std::move(question)) {}
 
   // Names one of the hosts that does, if any.
   Task<std::optional<std::string>> ask(std::vector<HostId> ids);
@@ -31,7 +31,6 @@ class Canvass {
   Disks& disks_;
   Roster& roster_;
   const Question question_;
-  const Duration patience_;
   std::vector<HostId> awaited_;
   std::map<HostId, Stamp> first_seen_;
 };

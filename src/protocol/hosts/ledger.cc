@@ -134,6 +134,17 @@ const Entry* Ledger::find(std::string_view lease) const {
   return found != slots_.end() ? &found->second.entry : nullptr;
 }
 
+size_t Ledger::capacity() const {
+  size_t longest = Entry{}.bytes();
+  for (const auto& [lease, slot] : slots_) longest = std::max(longest, slot.entry.bytes());
+  std::vector<size_t> free(Layout::kAreaSectors, kEntryBytesPerSector);
+  std::ranges::transform(sectors_, free.begin(), &Sector::free);
+  for (const auto& [lease, slot] : bequests_) free[slot.sector] += slot.entry.bytes();
+  size_t fit = size();
+  for (const size_t bytes : free) fit += bytes / longest;
+  return std::min<size_t>(fit, kMaxLeasesPerHost);
+}
+
 bool Ledger::has_offers() const {
   return std::ranges::any_of(slots_, [](const auto& named) {
     return named.second.offers || named.second.entry.is_open_offer();

@@ -36,6 +36,8 @@ class Ledger {
 
   // Values are not counted.
   size_t size() const { return slots_.size(); }
+  // How many would fit in all, if the rest were as long as the longest.
+  size_t capacity() const;
   bool has_offers() const;
   size_t in_line() const { return in_line_; }
   // It takes over the generation of each entry that stops being held.

@@ -52,6 +52,17 @@ TEST(Ledger, KeepsAGenerationWhoseEntryGoesBackToAnEarlierHolders) {
   EXPECT_EQ(Published(ledger).record.floor, 9);
 }
 
+TEST(Ledger, KnowsHowManyEntriesLikeItsOwnWillFit) {
+  for (const size_t bytes : {10, 94, 100, 255}) {
+    Ledger ledger(0);
+    ledger.put({name(0, bytes), EntryState::kHeld, 1});
+    const size_t foreseen = ledger.capacity();
+    while (ledger.put({name(ledger.size(), bytes), EntryState::kHeld, 1})) continue;
+    EXPECT_EQ(foreseen, ledger.size()) << bytes;
+    EXPECT_EQ(ledger.capacity(), ledger.size()) << bytes;
+  }
+}
+
 TEST(Ledger, PublishesItsEntriesAndNeverMovesOne) {
   std::mt19937 random;
   Ledger ledger(5);

@@ -85,7 +85,8 @@ Label decode_headers(const Bytes& sectors) {
 
 bool has_bad_header(const Bytes& sectors) {
   return !is_intact(sector_at(sectors, 0), kAnyCluster, Layout::kHeaders.first) ||
-         !is_intact(sector_at(sectors, 1), kAnyCluster, Layout::kHeaders.first + 1);
+         !is_intact(sector_at(sectors, 1), kAnyCluster, Layout::kHeaders.first + 1) ||
+         decode_header(sectors, 0).cluster.id != decode_header(sectors, 1).cluster.id;
 }
 
 Extent encode_signpost(uint32_t mended_at) {

@@ -57,6 +57,7 @@ Extent encode_headers(const Label& label);
 Extent encode_headers(const Cluster& cluster, size_t place);
 // Either copy of the header will do.
 Label decode_headers(const Bytes& sectors);
+// A copy is also bad if it is another revision's.
 bool has_bad_header(const Bytes& sectors);
 
 // What a disk's first sectors hold. Ours names no cluster, so a late write of it does no harm.

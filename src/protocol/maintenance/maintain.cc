@@ -69,12 +69,14 @@ class Maintenance {
   Maintenance(Scheduler& scheduler, const std::vector<Disk*>& disks, MaintenanceOptions options)
       : scheduler_(scheduler),
         options_(std::move(options)),
-        bench_(scheduler, disks, options_.without, options_.kill_after) {}
+        bench_(scheduler, disks, options_.without, options_.kill_after),
+        keeper_(uint64_t{options_.machine} << 32 | static_cast<uint32_t>(scheduler.random())) {}
 
   Task<Chore<Maintained>> run() {
     Chore<> done = co_await bench_.connect();
     if (done) done = co_await read_and_plan();
     if (done) done = co_await look_for_hosts();
+    if (done) done = co_await announce();
     // A run that was killed may have a label on its way.
     if (done) done = co_await drain();
     if (done) done = co_await read_and_plan();
@@ -95,8 +97,33 @@ class Maintenance {
 
  private:
   Task<Chore<>> read_and_plan() {
-    const Chore<> done = co_await bench_.read_labels();
-    co_return done ? as(Setback::kRefused, plan()) : done;
+    Chore<> done = co_await bench_.read_labels();
+    if (done) done = as(Setback::kRefused, plan());
+    co_return done ? check_no_run_elsewhere() : done;
+  }
+
+  // Nothing here can stop or outwait its last write, if its machine is paused or has queued that.
+  Chore<> check_no_run_elsewhere() const {
+    const auto is_here = [this](uint64_t keeper) { return keeper >> 32 == options_.machine; };
+    if (options_.take_over || std::ranges::all_of(bench_.keepers(), is_here)) return {};
+    return setback(Setback::kBusy,
+                   "a run on another machine, or from before this one booted, has not finished, "
+                   "and could still damage a disk. Once it has exited, or its machine is powered "
+                   "off, add --take-over");
+  }
+
+  Task<Chore<>> announce() {
+    for (size_t index = 0; index < bench_.size(); ++index) {
+      if (Chore<> written = co_await bench_.announce(index, closed(bench_.label(index))); !written)
+        co_return written;
+    }
+    co_return {};
+  }
+
+  Label closed(Label label) const {
+    label.state = std::max(label.state, State::kClosed);
+    label.keeper = keeper_;
+    return label;
   }
 
   Result<> plan() {
@@ -177,15 +204,12 @@ class Maintenance {
   }
 
   Task<Chore<>> close() {
-    const Chore<> closed = co_await relabel_each([this](Label& label) {
-      label.state = std::max(label.state, State::kClosed);
-      label.keeper = result_.cluster.id;
-    });
-    if (closed) {
+    const Chore<> done = co_await relabel_each([this](Label& label) { label = closed(label); });
+    if (done) {
       options_.on_step(fmt::format("closed to hosts, and waiting the fence time of {} s",
                                    to_seconds(longest(&Timers::fence))));
     }
-    co_return closed;
+    co_return done;
   }
 
   // Any majority shows each renewal, so a host that a majority shows not writing has expired.
@@ -287,6 +311,7 @@ class Maintenance {
   Scheduler& scheduler_;
   const MaintenanceOptions options_;
   Workbench bench_;
+  const uint64_t keeper_;
   std::vector<Remains> remains_;
   Maintained result_;
 };

@@ -17,6 +17,10 @@ struct MaintenanceOptions {
   std::optional<HostId> hosts;
   // Disks to leave out, which must be a minority. They need a repair afterwards.
   DiskSet without;
+  // Stands for this machine's boot. Runs that share it are paused together, and queue together.
+  uint32_t machine = 0;
+  // The operator's word that any unfinished run on another machine has ended.
+  bool take_over = false;
   std::function<void(const std::string&)> on_step = [](const std::string&) {};
   // Has the process killed after that long, even if it is suspended. Zero calls that off.
   std::function<void(Duration)> kill_after = [](Duration) {};
@@ -34,7 +38,7 @@ struct Maintained {
 // are upgraded.
 //
 // It needs no watchdog, and may be killed or frozen at any point. Running it again starts afresh
-// from what each disk shows.
+// from what each disk shows, but on another machine only with `take_over`.
 Task<Chore<Maintained>> maintain(Scheduler& scheduler, std::vector<Disk*> disks,
                                  MaintenanceOptions options);
 

@@ -56,12 +56,32 @@ Task<Result<Label>> Workbench::read_label(size_t index) {
 }
 
 Task<Chore<>> Workbench::read_labels() {
+  keepers_.clear();
   for (size_t index = 0; index < size(); ++index) {
     const Result<Label> label = co_await read_label(index);
     if (!label) co_return setback(Setback::kUnavailable, label.error());
     labels_[index] = *label;
     if (Result<> fits = check_label(index); !fits) co_return as(Setback::kRefused, fits);
     if (Chore<> ours = co_await check_signatures(index); !ours) co_return ours;
+    if (Chore<> read = co_await read_keepers(index); !read) co_return read;
+  }
+  co_return {};
+}
+
+// An announcement for another revision is a late write.
+Task<Chore<>> Workbench::read_keepers(size_t index) {
+  const Label& first = labels_[index];
+  const bool old = first.kind == Label::Kind::kVersion1;
+  const Result<Buffer> headers =
+      co_await disks_[index].read_past_errors(old ? Layout::kSignpost : Layout::kHeaders);
+  if (!headers) co_return setback(Setback::kUnavailable, headers.error());
+  Bytes alone = **headers;
+  std::fill_n(alone.begin(), kSectorBytes, 0);
+  const Label second =
+      old ? version1::decode_headers(alone).value_or(Label{}) : decode_headers(alone);
+  for (const Label& label : {first, second}) {
+    if (label.state != Label::State::kOpen && label.cluster.id == first.cluster.id)
+      keepers_.push_back(label.keeper);
   }
   co_return {};
 }
@@ -163,10 +183,23 @@ Task<Chore<>> Workbench::write(size_t index, Extent extent) {
   co_return as(Setback::kUnavailable, co_await disks_[index].write(std::move(extent)));
 }
 
+Extent Workbench::headers_for(size_t index, const Label& label) const {
+  return label.kind == Label::Kind::kVersion1 ? version1::relabel(*signposts_[index], label)
+                                              : encode_headers(label);
+}
+
+Task<Chore<>> Workbench::announce(size_t index, Label label) {
+  const Extent both = headers_for(index, label);
+  const Extent second{both.first + 1, std::make_shared<const Bytes>(
+                                          both.data->begin() + kSectorBytes, both.data->end())};
+  if (Chore<> written = co_await write(index, second); !written) co_return written;
+  // The first copy may be bad.
+  if (co_await read_label(index) == label) labels_[index] = label;
+  co_return {};
+}
+
 Task<Chore<>> Workbench::relabel(size_t index, Label label) {
-  const Chore<> written = co_await write(index, label.kind == Label::Kind::kVersion1
-                                                    ? version1::relabel(*signposts_[index], label)
-                                                    : encode_headers(label));
+  const Chore<> written = co_await write(index, headers_for(index, label));
   if (written) labels_[index] = label;
   co_return written;
 }

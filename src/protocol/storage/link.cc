@@ -350,6 +350,7 @@ void Link::update_session() {
              label_.cluster.revision > cluster_->revision;
   }
   session_ = ours ? ++sessions_ : 0;
+  if (ours && disk_.connection() != 0) used_device_ = disk_.device();
   audited_ = vouched_for_ = false;
   session_began_ = ours ? scheduler_.now() : kNever;
   channel_.allow_probes(ours);

@@ -35,7 +35,8 @@ class Link {
   // 0 while the disk is not usable. It changes whenever the disk may have lost writes.
   uint64_t session() const { return session_; }
   Time session_began() const { return session_began_; }
-  bool has_had_a_session() const { return sessions_ > 0; }
+  // Whether the address leads to a device on which this daemon has used the cluster's disk.
+  bool is_where_it_was() const { return used_device_ == disk_.device(); }
   // Acts as if the connection had broken, because the disk is found to have lost writes.
   void restart_session() { update_session(); }
 
@@ -180,6 +181,7 @@ class Link {
 
   uint64_t session_ = 0;
   uint64_t sessions_ = 0;
+  std::optional<uint64_t> used_device_;
   Time session_began_ = kNever;
   bool audited_ = false;
   bool vouched_for_ = false;

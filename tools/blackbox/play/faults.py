@@ -154,6 +154,8 @@ async def repair(cluster: Cluster, disk: Disk, dice: random.Random, *options: st
             cluster.record.note("repair", disk=disk.number, status=status)
             if status == 0 or _is_ok_for_all(cluster, disk, now() - 3):
                 return
+            if status == 2:  # A daemon that started since the loss asks if it is the same array.
+                options = ("--vacated",)
         await asyncio.sleep(1)
 
 

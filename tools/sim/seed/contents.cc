@@ -184,7 +184,11 @@ void ContentFaults::operate(DiskNumber disk) {
       const DiskStatus::State state = status.disks.at(disk).state;
       // No image is on the disk that laggards keep, and a repair under them is the harder case.
       const bool vacated = members_with_the_right(disk) != world_.members();
-      if (state == DiskStatus::State::kEmpty) clients.repair_disk(disk, [](Result<>) {}, vacated);
+      if (state == DiskStatus::State::kEmpty) {
+        vacated ? clients.repair_disk(
+                      disk, [](Result<>) {}, true)
+                : clients.repair_disk_of_same_array(disk, [](Result<>) {});
+      }
       if (status.disks.at(disk).is_usable() || state == DiskStatus::State::kStale) {
         returned_ = !storage.blank();
       }

@@ -165,7 +165,7 @@ TEST(Repair, IsRefusedWhileAHolderMayWriteToTheOldArray) {
   ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
   cluster.present_new_disk();
   EXPECT_THAT(cluster.refusal(),
-              testing::AllOf(HasSubstr("still reaches the old disk 2"), HasSubstr(image_on(kC))));
+              testing::AllOf(HasSubstr("may be on the old array"), HasSubstr(image_on(kC))));
   EXPECT_TRUE(cluster.contents(kC).blank());
 
   ASSERT_TRUE(cluster.release(kHolder, image_on(kC)));
@@ -226,13 +226,44 @@ TEST(Repair, OfAnArrayThatNobodyReachesWaitsForNoRenewalAndNoVerdict) {
   }
 }
 
-TEST(Repair, GoesOnAtANewAddressOnceTheOldArrayIsOff) {
+// Every host has been given the new address, so none sees that the old array still runs.
+TEST(Repair, IsRefusedWhileAnImageIsOnAnOldArrayThatNoHostLists) {
+  for (const bool reloads : {false, true}) {
+    OldArray cluster;
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+    cluster.swap_disk(kC, cluster.world.blank_disk());
+    if (!reloads) cluster.world.array(kC).relink();
+    cluster.wait(5s);
+    for (const HostNumber host : cluster.world.all_hosts()) {
+      if (reloads) cluster.kill_daemon(host, 100ms);
+    }
+    cluster.wait(1min);
+
+    EXPECT_THAT(cluster.refusal(), HasSubstr("add --vacated")) << reloads;
+    EXPECT_TRUE(cluster.repair(kRival, kC, true));
+  }
+}
+
+TEST(Repair, IsRefusedWhileHostsReachAnOldLunThatIsForeignToThem) {
+  OldArray cluster;
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+  cluster.swap_disk(kC, cluster.world.blank_disk());
+  for (const SectorNo sector : {SectorNo{0}, SectorNo{1}}) cluster.corrupt(kC, sector);
+  cluster.wait(1min);
+  ASSERT_EQ(cluster.state_of(kC, kHolder), DiskState::kForeign);
+  cluster.present_new_disk();
+  EXPECT_THAT(cluster.refusal(), HasSubstr("add --vacated"));
+}
+
+// No host can tell that it is off, and not just out of its own reach.
+TEST(Repair, AtANewAddressNeedsTheOperatorsWordThatTheOldArrayIsOff) {
   OldArray cluster;
   ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
   cluster.present_new_disk();
   cluster.hide(kHolder, {kC});
   cluster.kill_host(kWitness);
-  EXPECT_TRUE(cluster.repair(kRival, kC));
+  EXPECT_THAT(cluster.refusal(), HasSubstr("add --vacated"));
+  EXPECT_TRUE(cluster.repair(kRival, kC, true));
 }
 
 TEST(Repair, WaitsUntilAHostThatHasJustReconnectedTrustsTheOtherDisks) {

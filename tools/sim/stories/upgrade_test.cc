@@ -117,7 +117,8 @@ TEST(Upgrade, CanBeKilledAfterAnyWriteAndRunAgain) {
     OldCluster cluster;
     Maintainer first(cluster.world, kWitness, {});
     if (!cluster.upon_write(first, nth, [&] { first.kill(); })) break;
-    EXPECT_EQ(cluster.open_to_old_hosts(), 3 - std::min(nth, 3U));
+    // Three writes announce the run, and the next three close the disks.
+    EXPECT_EQ(cluster.open_to_old_hosts(), 6 - std::clamp(nth, 3U, 6U));
 
     // If it got far enough, a host joins, and its grant must count too.
     cluster.world.start(kHolder);

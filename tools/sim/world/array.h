@@ -99,6 +99,9 @@ class Array {
   // one again if that is null.
   void divert(HostNumber host, std::shared_ptr<Storage> to) { paths_[host].other = std::move(to); }
   void divert(HostNumber host, const Storage& to) { divert(host, std::make_shared<Storage>(to)); }
+  // Every host's address for the disk, such as a link, is made to lead to another device.
+  void relink() { ++device_; }
+  uint64_t device() const { return device_; }
   const std::shared_ptr<Storage>& diversion(HostNumber host) const { return paths_[host].other; }
   void stall(Traffic traffic = Traffic::kAll);
   void resume(Traffic traffic = Traffic::kAll);
@@ -191,6 +194,7 @@ class Array {
   std::vector<RequestPtr> overdue_;
   uint64_t image_writes_ = 0;
   judge::IoRecord io_;
+  uint64_t device_ = 0;
 };
 
 }  // namespace tenure::sim

@@ -223,18 +223,30 @@ void Clients::repair_disk(DiskNumber disk, std::function<void(Result<>)> done, b
   context_.trace("host {} is told to repair disk {}", name_.host, disk);
   const auto repair = vacated ? &Node::repair_vacated_disk : &Node::repair_disk;
   ask([this, disk, repair, done = std::move(done)](Call call) {
-    (daemon_->node().*repair)(disk, [this, call, done](const Chore<>& repaired) {
+    (daemon_->node().*repair)(disk, wanted(call), [this, call, done](const Chore<>& repaired) {
       answer(call, [=] { done(repaired.map_error(&Setback::reason)); });
     });
   });
 }
 
+void Clients::repair_disk_of_same_array(DiskNumber disk, std::function<void(Result<>)> done) {
+  repair_disk(disk, [this, disk, done = std::move(done)](const Result<>& repaired) {
+    if (repaired || repaired.error().find("--vacated") == std::string::npos) return done(repaired);
+    repair_disk(disk, done, true);
+  });
+}
+
+Wanted Clients::wanted(Call call) const {
+  return [this, call] { return call > interrupted_; };
+}
+
 void Clients::declare_disk_gone(DiskNumber disk, std::function<void(Result<>)> done) {
   context_.trace("host {} is told that disk {} is gone", name_.host, disk);
   ask([this, disk, done = std::move(done)](Call call) {
-    daemon_->node().declare_disk_gone(disk, [this, call, done](const Chore<>& declared) {
-      answer(call, [=] { done(declared.map_error(&Setback::reason)); });
-    });
+    daemon_->node().declare_disk_gone(
+        disk, wanted(call), [this, call, done](const Chore<>& declared) {
+          answer(call, [=] { done(declared.map_error(&Setback::reason)); });
+        });
   });
 }
 

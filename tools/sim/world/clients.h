@@ -91,7 +91,11 @@ class Clients {
   void unwatch(const std::string& lease);
   void status(std::vector<std::string> leases, std::function<void(const ClusterStatus&)> done);
   void repair_disk(DiskNumber disk, std::function<void(Result<>)> done, bool vacated = false);
+  // Gives the operator's word that no image is elsewhere, if the repair asks for it.
+  void repair_disk_of_same_array(DiskNumber disk, std::function<void(Result<>)> done);
   void declare_disk_gone(DiskNumber disk, std::function<void(Result<>)> done);
+  // The operator presses Ctrl-C on those commands.
+  void interrupt_commands() { interrupted_ = last_call_; }
   // Releases everything, and takes no more calls. `ended` runs once nothing is held.
   void shut_down(Step ended);
   bool shutting_down() const { return shutting_down_; }
@@ -123,6 +127,7 @@ class Clients {
   // For a request that each new daemon gets again, until one answers.
   void ask(const std::function<void(Call)>& question);
   void answer(Call call, Step done);
+  Wanted wanted(Call call) const;
   std::vector<Kept> unknown_among(const std::vector<Kept>& kept) const;
   void take_up(const std::vector<Kept>& unknown);
   void await_releases_again();
@@ -150,6 +155,7 @@ class Clients {
   Process process_;
 
   Call last_call_ = 0;
+  Call interrupted_ = 0;
   std::map<Call, Pending> pending_;
   std::map<Call, Node::RequestId> requests_;  // The daemon's side of `pending_`.
   std::map<Call, Together::RequestId> together_;

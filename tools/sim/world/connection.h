@@ -26,6 +26,7 @@ class Connection final : public Disk {
   uint64_t connection() const override { return connected_ ? connections_ : 0; }
   void on_connection_change(std::function<void()> listener) override;
   SectorNo size() const override { return array_.size(); }
+  uint64_t device() const override { return array_.device(); }
   Duration reconnection_lag() const override { return lag_; }
   Time last_path_break() override { return path_break_; }
   std::string address() const override { return fmt::format("disk-{}", array_.number()); }

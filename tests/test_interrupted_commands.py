@@ -1,0 +1,40 @@
+"""Ctrl-C while `tenure disk gone` or `tenure disk repair` is still waiting."""
+
+import signal
+
+from small_cluster import PATIENCE, eventually
+
+REPAIR_LEASE = "tenure: disk repair"
+
+
+def disk(host):
+    return host.status()["disks"][2]
+
+
+def interrupt(host, verb):
+    """Returns once the daemon is no longer at work on it."""
+    command = host.cluster.start(
+        "env", "--default-signal=INT", host.cluster.bin_dir / "tenure", "disk", verb, "2",
+        env=host.environment)
+    eventually(lambda: host.tenure("who", REPAIR_LEASE).returncode == 0)
+    command.send_signal(signal.SIGINT)
+    assert command.wait(PATIENCE) != 0
+    eventually(lambda: host.tenure("who", REPAIR_LEASE).returncode == 1)
+
+
+def test_the_array_is_not_declared_gone(cluster):
+    cluster.format("--timers", "default")
+    alpha, _ = cluster.join("alpha", "beta")
+    cluster.stop_disk(2)
+    eventually(lambda: disk(alpha)["state"] == "unreachable")
+    interrupt(alpha, "gone")
+    assert "declared gone" not in disk(alpha)["detail"]
+
+
+def test_the_disk_is_not_adopted(cluster):
+    cluster.format("--timers", "default", "--drain", "12")
+    [alpha] = cluster.join("alpha")
+    cluster.swap_disk(2)
+    eventually(lambda: disk(alpha)["state"] == "empty")
+    interrupt(alpha, "repair")
+    assert '"blank"' in cluster.tenure("dump", cluster.disks[2], "--json").stdout
