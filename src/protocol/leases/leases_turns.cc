@@ -95,6 +95,7 @@ std::optional<Outcome> Leases::own_strays(const Lease& lease, RequestId id) cons
 bool Leases::is_superseded_by_strays(const AcquireRequest& presenter) const {
   const StrayWrites::Strays* strays = strays_ ? strays_->find(presenter.lease) : nullptr;
   return strays != nullptr && strays->holder.generation >= presenter.presents &&
+         presenter.presents != offered(presenter.lease) &&
          !(strays->holder.shared && presenter.shared);
 }
 

@@ -49,6 +49,17 @@ TEST_F(ResentWrites, SoDoesAHandover) {
   EXPECT_GE(cluster.now() - broke, kQuickestDrain);
 }
 
+TEST_F(ResentWrites, AndATakeBack) {
+  const Generation generation = cluster.acquire(kHolder, image).generation;
+  const Instant broke = break_a_path(kB);
+  cluster.clients(kHolder).offer(image, [](const std::optional<Ask>& ask) { EXPECT_TRUE(ask); });
+  cluster.wait(20ms);
+
+  const Ask present{.lease = image, .wait = 1min, .presents = generation};
+  EXPECT_THAT(cluster.await(cluster.ask(kHolder, present)), granted());
+  EXPECT_GE(cluster.now() - broke, kQuickestDrain);
+}
+
 TEST_F(ResentWrites, ABreakBeforeTheGrantOrToAnotherArrayCostsNothing) {
   break_a_path(kB);
   ASSERT_THAT(cluster.acquire(kHolder, image), granted());
