@@ -43,7 +43,8 @@ bool may_be_another_array(Disks& disks, Roster& roster, size_t place) {
   const auto uses_another = [&](HostId id) { return uses(roster.pulse(id), place); };
   const bool missed_maintenance =
       (kind == Label::Kind::kTenure || kind == Label::Kind::kVersion1) &&
-      marks.copies[place] == 0 && std::ranges::none_of(roster.live_ids(), uses_another);
+      disks[place].label().copy >= marks.copies[place] &&
+      std::ranges::none_of(roster.live_ids(), uses_another);
   return !disks[place].is_where_it_was() && !missed_maintenance && !marks.gone(place);
 }
 
