@@ -350,9 +350,9 @@ void Link::update_session() {
              label_.cluster.revision > cluster_->revision;
   }
   session_ = ours ? ++sessions_ : 0;
-  if (ours && disk_.connection() != 0) used_device_ = disk_.device();
   audited_ = vouched_for_ = false;
   session_began_ = ours ? scheduler_.now() : kNever;
+  if (ours && disk_.connection() != 0) used_device_ = disk_.device();
   channel_.allow_probes(ours);
   label_wanted_.notify();
   drain_asked_.notify();
