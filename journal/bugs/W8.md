@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 4
-- **Test:** `ParkingTest.AParkedDeviceIsFedThoughItIsUnfitToBeArmed` in `src/watchdog/devices/device_test.cc`; `install_under_systemds_watchdog`, `remove_with_nowayout`, `upgrade_a_parked_host_that_needs_a_reboot` in `tools/qemu/nowayout.py`
+- **Test:** `ParkingTest.AParkedDeviceIsFedThoughItIsUnfitToBeArmed` in `src/watchdog/devices/device_test.cc`; `install_under_systemds_watchdog`, `remove_with_nowayout`, `upgrade_a_parked_host_that_needs_a_reboot`, `upgrade_a_parked_host_with_bad_settings` in `tools/qemu/nowayout.py`
 
 ## How it showed
 
@@ -18,6 +18,7 @@ checked the set-up before it adopted.
 
 The installation is refused while process 1 has such a device. A removal leaves the feeder running until the next boot,
 and says so. A feeder adopts a parked device whatever the set-up is, and checks that when it is asked to arm.
+An upgrade leaves the old feeder running if the settings do not load.
 
 ## Cost
 

@@ -68,5 +68,13 @@ def upgrade_a_parked_host_that_needs_a_reboot(cluster: Cluster) -> str:
     return "the new feeder fed the device, and refused to arm it"
 
 
+def upgrade_a_parked_host_with_bad_settings(cluster: Cluster) -> str:
+    host = boot_and_join(cluster)
+    host.run("systemctl stop tenured; echo '[' >> /etc/tenure/tenure.toml\n"
+             "dpkg -i /share/tenure.deb")
+    expect_to_be_fed(host)
+    return "the old feeder ran on"
+
+
 STORIES = [outsiders_at_the_device, install_under_systemds_watchdog, remove_with_nowayout,
-           upgrade_a_parked_host_that_needs_a_reboot]
+           upgrade_a_parked_host_that_needs_a_reboot, upgrade_a_parked_host_with_bad_settings]
