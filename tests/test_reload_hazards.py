@@ -8,6 +8,7 @@ import signal
 import pytest
 
 from small_cluster import PATIENCE, Host, descriptors, eventually
+from test_restart import kill_daemon
 from test_users import paused
 
 
@@ -59,3 +60,28 @@ def test_a_reload_takes_the_socket_from_a_group_that_is_no_longer_named(cluster)
     settings.write_text("")
     assert host.tenure("restart").returncode == 0
     assert host.socket.stat().st_gid == os.getegid()
+
+
+@pytest.mark.parametrize("line, options", [('"db-{a,b}" = [1]', []), ("", ["--host-id", "+1"])])
+def test_a_crashed_daemon_is_succeeded_though_this_version_refuses_its_settings(
+        cluster, monkeypatch, line, options):
+    """0.2.0 accepted these. If the map is refused, none of it counts."""
+    monkeypatch.setenv("RUNTIME_DIRECTORY", str(cluster.folder))
+    cluster.format()
+    host = Host(cluster, "alpha")
+    settings = host.folder / "tenure.toml"
+    settings.write_text('[image_disks]\n"*-a" = [0]\n')
+    host.start_daemon("--config", settings)
+    eventually(lambda: host.event("joined"))
+    holder = host.hold("vm")
+    kill_daemon(host)
+    for file in [settings, cluster.folder / "settings-in-use.toml"]:
+        file.write_text(file.read_text() + line)
+
+    daemon = host.start_daemon("--config", settings, *options)
+    eventually(lambda: host.event("resumed") or daemon.poll() is not None)
+    assert host.event("resumed"), host.log()
+    host.hold("db-a")
+    assert host.status("db-a")["leases"][0]["image_disks"] == ([0, 1, 2] if line else [0])
+    assert host.tenure("restart").returncode == 69
+    assert holder.communicate(timeout=PATIENCE) == ("", "")

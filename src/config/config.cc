@@ -122,19 +122,25 @@ std::string hint_for(const std::string& name) {
 
 // An error starts with the line's number.
 // NOLINTNEXTLINE(misc-no-recursion): only into a known section.
-Result<> read_table(const toml::table& table, const std::string& prefix, Config& config) {
+Result<> read_table(const toml::table& table, const std::string& prefix, BadKeys bad_keys,
+                    Config& config) {
   for (const auto& [word, node] : table) {
     const std::string name = prefix + std::string(word.str());
     const auto line = word.source().begin.line;
     const auto inside = [&](const Key& key) { return key.name.starts_with(name + '.'); };
     if (const auto* key = std::ranges::find(kKeys, name, &Key::name); key != kKeys.end()) {
-      const Result<> read = key->read(node, config);
-      if (!read) return failure("{}: {} {}", line, name, read.error());
+      // All of it or none: a part of the map could name too few disks for an image.
+      Config draft = config;
+      const Result<> read = key->read(node, draft);
+      if (read) config = std::move(draft);
+      if (!read && bad_keys == BadKeys::kRefuse)
+        return failure("{}: {} {}", line, name, read.error());
     } else if (std::ranges::none_of(kKeys, inside)) {
+      if (bad_keys == BadKeys::kSkip) continue;
       return failure(R"({}: unknown key "{}". {})", line, name, hint_for(name));
     } else if (!node.is_table()) {
       return failure("{0}: {1} is a section: write [{1}], and its keys below", line, name);
-    } else if (Result<> read = read_table(*node.as_table(), name + '.', config); !read) {
+    } else if (Result<> read = read_table(*node.as_table(), name + '.', bad_keys, config); !read) {
       return read;
     }
   }
@@ -151,10 +157,10 @@ std::string machine_config_file() {
   return beside.is_absolute() && exists(beside, ignored) ? beside.string() : TENURE_CONFIG_FILE;
 }
 
-Result<Config> parse_config(std::string_view text, std::string_view path) {
+Result<Config> parse_config(std::string_view text, std::string_view path, BadKeys bad_keys) {
   Config config;
   try {
-    const Result<> read = read_table(toml::parse(text), "", config);
+    const Result<> read = read_table(toml::parse(text), "", bad_keys, config);
     if (!read) return failure("{}:{}", path, printable(read.error()));
   } catch (const toml::parse_error& error) {
     return failure(R"({}:{}: {}. A setting looks like key = "text", in straight quotes)", path,
@@ -163,7 +169,7 @@ Result<Config> parse_config(std::string_view text, std::string_view path) {
   return config;
 }
 
-Result<Config> load_config(const std::optional<std::string>& path) {
+Result<Config> load_config(const std::optional<std::string>& path, BadKeys bad_keys) {
   const std::string chosen = path ? *path : machine_config_file();
   std::ifstream file(chosen, std::ios::binary);
   if (!file && !path && errno == ENOENT) return Config{};
@@ -172,7 +178,7 @@ Result<Config> load_config(const std::optional<std::string>& path) {
   if (file.good()) return failure("{} is longer than {} KiB", chosen, kMaxFileBytes / 1024);
   if (!file.eof()) return failure("cannot read {}: {}", chosen, std::strerror(errno));
   text.resize(file.gcount());
-  return parse_config(text, chosen);
+  return parse_config(text, chosen, bad_keys);
 }
 
 std::vector<std::string_view> config_keys() {

@@ -34,14 +34,19 @@ struct Config {
   bool operator==(const Config&) const = default;
 };
 
+// What to do about a key that is unknown or has a bad value. One that is skipped has its default.
+enum class BadKeys { kRefuse, kSkip };
+
 // Errors start with `path` and the line.
-Result<Config> parse_config(std::string_view text, std::string_view path);
+Result<Config> parse_config(std::string_view text, std::string_view path,
+                            BadKeys bad_keys = BadKeys::kRefuse);
 
 // The file that is read if none is named.
 std::string machine_config_file();
 
 // Reads `path`. With none, it reads the machine's file, which need not exist.
-Result<Config> load_config(const std::optional<std::string>& path);
+Result<Config> load_config(const std::optional<std::string>& path,
+                           BadKeys bad_keys = BadKeys::kRefuse);
 
 // Every key, as in "watchdog.device".
 std::vector<std::string_view> config_keys();

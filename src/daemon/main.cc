@@ -38,9 +38,9 @@ std::map<std::string, LogLevel> log_levels() {
   return levels;
 }
 
-void describe(CLI::App& app, Options& options) {
+void describe(CLI::App& app, Options& options, BadKeys bad_keys) {
   app.set_version_flag("--version", TENURE_VERSION);
-  add_config_option(app, options);
+  add_config_option(app, options, bad_keys);
   app.get_option("--config")->transform([&options](const std::string& named) {
     if (!options.file.empty()) return options.file;
     options.file = named.empty() ? machine_config_file() : named;
@@ -54,7 +54,7 @@ void describe(CLI::App& app, Options& options) {
       ->capture_default_str();
   app.add_option("--name", options.name, "The name that other hosts see (default: the hostname)");
   app.add_option("--host-id", options.host_id, "The host ID to claim (default: any free one)")
-      ->transform(decimal())
+      ->transform(decimal().active(bad_keys == BadKeys::kRefuse))
       ->check(CLI::Range(HostId{1}, kMaxHostIds))
       ->option_text("N");
   app.add_option("--log-level", options.log_level, "The least that is logged to stderr")
@@ -98,7 +98,8 @@ std::optional<Options> inherited_options(int argc, char** argv, const Config* gi
   Options kept;
   kept.file = *copy;
   CLI::App app;
-  describe(app, kept);
+  // The last daemon may have been of a version that accepted more.
+  describe(app, kept, BadKeys::kSkip);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError&) {
@@ -210,7 +211,7 @@ int main(int argc, char** argv) {
   using namespace tenure;
   Options options;
   CLI::App app("Holds this host's ID and leases, and serves its clients.", "tenured");
-  describe(app, options);
+  describe(app, options, BadKeys::kRefuse);
   bool parsed = true;
   try {
     app.parse(argc, argv);
@@ -229,7 +230,8 @@ int main(int argc, char** argv) {
   EventLoop loop("tenured", log_levels().at(options.log_level));
   if (inherited) {
     loop.log(LogLevel::kWarning,
-             "the settings have been edited: keeping the last daemon's until a reload");
+             "the settings have been edited or are refused: keeping the last daemon's until a "
+             "reload, less any key that this version refuses");
   }
   if (options.vetting) {
     const Heritage own{options.socket, options.watchdog_socket};
