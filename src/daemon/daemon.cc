@@ -62,8 +62,7 @@ void Daemon::restart(Host::Refused refused) {
   restart_askers_.push_back(std::move(refused));
   if (restart_askers_.size() > 1) return;
   loop_.log(LogLevel::kInfo, "restarting, if the installed program can take over");
-  const std::optional<Cluster> cluster = host_.vitals().cluster;
-  restarting_.heritage.cluster = cluster ? cluster->id : 0;
+  restarting_.heritage.take_from(host_.vitals());
   restarting_.successor.vet(restarting_.heritage, [this](const Result<>& fit) {
     if (!fit) return refuse_restart(fit.error());
     host_.pause([this](const Result<>& paused) {

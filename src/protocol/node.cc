@@ -73,7 +73,8 @@ class Node::Impl {
     if (disks_.identified()) vitals.cluster = disks_.cluster();
     for (size_t place = 0; place < disks_.size(); ++place) {
       vitals.disks.push_back({status_of(disks_, place), disks_[place].delay(),
-                              !disks_[place].has_stray_writes(), disks_[place].traffic()});
+                              !disks_[place].has_stray_writes(), disks_[place].traffic(),
+                              disks_[place].label().copy});
     }
     if (!member_) return vitals;
     vitals.renewed = member_->expiry() - disks_.timers().expiry;

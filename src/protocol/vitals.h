@@ -33,6 +33,7 @@ struct Vitals {
     Duration delay{};       // How long a small request may be expected to take.
     bool writable = false;  // False while a failed write may still land.
     Traffic traffic;
+    uint32_t copy = 0;  // As in its label.
   };
 
   std::optional<Cluster> cluster;  // Unset until a majority of disks has answered once.

@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <cstdlib>
 #include <filesystem>
 #include <thread>
 
@@ -21,6 +22,8 @@ namespace tenure {
 namespace {
 
 constexpr std::string_view kFit = "could succeed\n";
+// Not in the option's value, which a program of another version must find equal to its own.
+constexpr const char* kCopiesVariable = "TENURE_WORKING_COPIES";
 constexpr Duration kPatienceWithDisks = 5s;
 constexpr Duration kPatienceWithProgram = 15s;
 
@@ -28,6 +31,46 @@ std::string describe(const Heritage& heritage) {
   return fmt::format("notebook format {}, socket {}, watchdog socket {}, cluster {:016x}",
                      Notebook::kFormat, heritage.socket, heritage.watchdog_socket,
                      heritage.cluster);
+}
+
+std::string word_for_copy(size_t place, uint32_t copy) {
+  return fmt::format("[{}:{}]", place, copy);
+}
+
+std::string variable_for(const Heritage& heritage) {
+  std::string variable = fmt::format("{}=", kCopiesVariable);
+  for (const auto& [place, copy] : heritage.working_copies) variable += word_for_copy(place, copy);
+  return variable;
+}
+
+// Why the host could not count on that disk for its next renewal.
+std::optional<std::string> doubt_about(const Disks& disks, size_t place) {
+  if (!disks.usable()[place]) return status_of(disks, place).detail;
+  const char* const variable = std::getenv(kCopiesVariable);
+  const std::string_view working = variable != nullptr ? variable : "";
+  if (working.empty() ||
+      working.find(word_for_copy(place, disks[place].label().copy)) != std::string::npos)
+    return std::nullopt;
+  return "the running daemon does not have it as working";
+}
+
+Result<> check_majority(const Disks& disks) {
+  std::string doubts;
+  size_t sound = 0;
+  for (size_t place = 0; place < disks.size(); ++place) {
+    const std::optional<std::string> doubt = doubt_about(disks, place);
+    if (doubt)
+      doubts += fmt::format("; disk {} ({}): {}", place, disks[place].disk().address(), *doubt);
+    sound += doubt ? 0 : 1;
+  }
+  if (sound >= disks.majority()) return {};
+  return failure("no majority of disks: {} of {} would take writes{}", sound, disks.size(), doubts);
+}
+
+Task<Result<>> find_majority(Disks& disks) {
+  Result<> identified = co_await identify(disks);
+  if (identified) co_await disks.changed().until([&] { return check_majority(disks).has_value(); });
+  co_return identified;
 }
 
 std::string read_until_closed(int pipe) {
@@ -46,7 +89,8 @@ std::string read_until_closed(int pipe) {
 Result<ClusterId> cluster_on(EventLoop& loop, const DiskList& list) {
   Disks disks(loop.scheduler(), list.pointers());
   const auto identified = loop.complete(
-      with_deadline(loop.scheduler(), loop.now() + kPatienceWithDisks, identify(disks)));
+      with_deadline(loop.scheduler(), loop.now() + kPatienceWithDisks, find_majority(disks)));
+  if (!identified && disks.identified()) return failure("{}", check_majority(disks).error());
   if (!identified) return failure("{}", trouble_with(disks).value_or("the disks did not answer"));
   return identified->map([&] { return disks.cluster().id; });
 }
@@ -71,10 +115,22 @@ Result<> check_fit(EventLoop& loop, const std::string& asked, Heritage own,
 
 }  // namespace
 
+void Heritage::take_from(const Vitals& vitals) {
+  cluster = vitals.cluster ? vitals.cluster->id : 0;
+  working_copies.clear();
+  for (size_t place = 0; place < vitals.disks.size(); ++place) {
+    if (vitals.disks[place].status.is_usable()) working_copies[place] = vitals.disks[place].copy;
+  }
+  if (!vitals.renewed || working_copies.size() < majority_of(vitals.disks.size()))
+    working_copies.clear();
+}
+
 // Only its words count, since any program can exit with 0.
 Result<> ask_if_fit(const std::string& program, std::vector<std::string> arguments,
                     const Heritage& heritage) {
   arguments.insert(arguments.begin() + 1, fmt::format("{}={}", kVetOption, describe(heritage)));
+  std::vector<std::string> environment{variable_for(heritage)};
+  for (char** entry = environ; *entry != nullptr; ++entry) environment.emplace_back(*entry);
   std::array<int, 2> ends{-1, -1};
   int error = pipe2(ends.data(), O_CLOEXEC) == 0 ? 0 : errno;
   const FileDescriptor ours(ends[0]);
@@ -88,7 +144,7 @@ Result<> ask_if_fit(const std::string& program, std::vector<std::string> argumen
   pid_t child = 0;
   if (error == 0) {
     error = posix_spawn(&child, program.c_str(), &actions, nullptr, pointers_to(arguments).data(),
-                        environ);
+                        pointers_to(environment).data());
   }
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) return failure("cannot run {}: {}", program, std::strerror(error));

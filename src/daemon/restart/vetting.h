@@ -2,12 +2,14 @@
 
 // Before a restart, the daemon runs the installed program and asks whether it could take over.
 
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "platform/event_loop.h"
 #include "protocol/layout/sector.h"
+#include "protocol/vitals.h"
 
 namespace tenure {
 
@@ -19,6 +21,12 @@ struct Heritage {
   std::string socket;
   std::string watchdog_socket;
   ClusterId cluster = 0;  // 0 until the disks have shown it.
+  // The copy of each disk that takes this host's renewals, by place. A successor needs a majority
+  // of these, since it cannot tell by reading that a disk fails writes or has been replaced. Empty
+  // if the daemon has no such majority itself.
+  std::map<size_t, uint32_t> working_copies;
+
+  void take_from(const Vitals& vitals);
 };
 
 // It blocks. `arguments` start with the program's name.
