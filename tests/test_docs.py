@@ -10,7 +10,7 @@ from conftest import ROOT
 
 MANUAL = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md")])
 # The journal tells of the past, so it may name files and options that have gone.
-JOURNAL = sorted(ROOT.glob("journal/*.md"))
+JOURNAL = sorted(ROOT.glob("journal/**/*.md"))
 
 FENCED = re.compile(r"^```.*?^```$", re.M | re.S)
 OPTION = re.compile(r"(?<![\w-])--[a-z][a-z0-9-]*")

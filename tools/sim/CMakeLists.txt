@@ -23,9 +23,7 @@ tenure_test(sim_test
 file(GLOB stories CONFIGURE_DEPENDS stories/*_test.cc)
 tenure_test(story_test SOURCES ${stories} LIBRARIES sim ZLIB::ZLIB)
 file(GLOB open_bugs CONFIGURE_DEPENDS open_bugs/*_test.cc)
-if(open_bugs)
-  tenure_test(open_bug_test SOURCES ${open_bugs} LIBRARIES sim WILL_FAIL)
-endif()
+tenure_test(open_bug_test SOURCES ${open_bugs} LIBRARIES sim WILL_FAIL)
 set_source_files_properties(stories/upgrade_test.cc PROPERTIES
   COMPILE_DEFINITIONS FORMAT1_FOLDER="${PROJECT_SOURCE_DIR}/tests/format1")
 
