@@ -84,7 +84,8 @@ Json record(const Record& record) {
 }
 
 Json pulse(const Pulse& pulse) {
-  const auto& [stamp, clock, interval, saved, acknowledged, vouches, disowned, reach] = pulse;
+  const auto& [stamp, clock, interval, saved, acknowledged, vouches, fully, disowned, reach] =
+      pulse;
   return {{"epoch", stamp.epoch},
           {"renewal", stamp.version},
           {"clock", clock},
@@ -92,6 +93,7 @@ Json pulse(const Pulse& pulse) {
           {"saved", saved},
           {"acknowledged", places_in(acknowledged)},
           {"vouches", vouches},
+          {"vouches_fully", fully},
           {"disowned", places_in(disowned)},
           {"answering", reach ? Json(places_in(reach->answering)) : Json()},
           {"in_use", reach ? Json(places_in(reach->in_use)) : Json()}};

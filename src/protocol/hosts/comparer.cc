@@ -39,6 +39,13 @@ uint32_t Comparer::count(DiskSet reached) const {
   return roster_.board().marks().compared[reached.to_ulong()];
 }
 
+// A host that reaches every disk may put its own audit off, or give up on a slow disk.
+bool Comparer::is_needed(DiskSet reached) const {
+  if (disks_.answering() != reached || !disks_.is_majority(reached)) return false;
+  const DiskSet audited = disks_.where([this](size_t d) { return disks_[d].audited(); });
+  return !disks_.is_everything(reached) || (roster_.board().has_joined() && audited != reached);
+}
+
 bool Comparer::is_overdue(const Job& job) const {
   return job.comparing_since <
          scheduler_.now() - period() - kLatenciesForAComparison * disks_.latency();
@@ -50,7 +57,7 @@ Task<> Comparer::stand_by() {
     const Duration patience = period() + std::min(3 * disks_.latency(), period());
     co_await scheduler_.sleep(patience);
     const DiskSet reached = disks_.answering();
-    if (disks_.is_everything(reached) || !disks_.is_majority(reached)) continue;
+    if (!is_needed(reached)) continue;
     const uint32_t before = marks.compared[reached.to_ulong()];
     if (co_await has_risen(reached, before, From::kOne)) continue;
     co_await scheduler_.sleep(stagger(scheduler_, roster_.live_ids().size(), patience));
@@ -73,14 +80,13 @@ Task<bool> Comparer::do_the_job(DiskSet reached) {
   comparing.spawn(compare_until_it_fails(reached, job));
   for (;;) {
     // Another host may do better. This one goes on, or on crowded disks none would ever finish.
-    while (is_overdue(job) && disks_.answering() == reached)
-      co_await scheduler_.sleep(period() / 4);
+    while (is_overdue(job) && is_needed(reached)) co_await scheduler_.sleep(period() / 4);
     Marks marks = roster_.board().marks();
     const uint32_t own = ++marks.compared[reached.to_ulong()];
     roster_.board().post(marks);
     co_await scheduler_.sleep(period() / 4 + scheduler_.random_up_to(period() / 2));
     const bool has_company = co_await has_risen(reached, own, From::kSettled);
-    if (job.failed || has_company || disks_.answering() != reached) co_return !job.failed;
+    if (job.failed || has_company || !is_needed(reached)) co_return !job.failed;
   }
 }
 

@@ -6,7 +6,8 @@
 
 namespace tenure {
 
-// While this host lacks a disk, sees to it that the disks which it does reach are compared often.
+// While this host lacks a disk or has yet to audit one, sees to it that the disks which it does
+// reach are compared often.
 //
 // The missing disk may have forgotten, and hosts that reach it may not reach ours. They trust it
 // blind after a fence time, by when what only our disks hold must be on the board. One of the hosts
@@ -28,6 +29,7 @@ class Comparer {
 
   Duration period() const { return disks_.timers().fence / 8; }
   uint32_t count(DiskSet reached) const;
+  bool is_needed(DiskSet reached) const;
   bool is_overdue(const Job& job) const;
 
   Task<> stand_by();

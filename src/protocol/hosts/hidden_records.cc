@@ -50,7 +50,7 @@ Generation HiddenRecords::highest() const {
 // A host that is hidden but has no verdict was reset before we went blind, or it would have
 // rewritten its record where we can read it.
 DiskSet HiddenRecords::drain(DiskSet wanted) {
-  DiskSet undrained;
+  DiskSet undrained = disks_.drain_since(disks_.blind_since(), wanted);
   for (const HostId id : ids()) {
     if (roster_.retired(id, roster_.newest_epoch(id))) {
       roster_.drain_for(id, wanted);

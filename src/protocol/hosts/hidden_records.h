@@ -27,6 +27,7 @@ class HiddenRecords {
   // The highest generation that such a host may have written.
   Generation highest() const;
   // Starts drain checks on those of `wanted` where such a host's writes may land, and returns them.
+  // On blind trust, there may be one of which the board does not tell.
   DiskSet drain(DiskSet wanted);
 
  private:

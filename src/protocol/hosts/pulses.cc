@@ -94,6 +94,7 @@ Task<> Pulses::keep_up(size_t place) {
     // It may vouch only for the connection that it is first sent on.
     Pulse pulse = *newest_;
     pulse.vouches = link.vouched_for();
+    pulse.vouches_fully = link.vouched_for_fully();
     ExtentBuilder out(disks_.cluster().id, sector(slot));
     encode_pulse(pulse, out);
 

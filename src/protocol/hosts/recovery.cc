@@ -44,6 +44,11 @@ DiskSet Recovery::unaudited() const {
   return disks_.usable() & disks_.where([this](size_t d) { return !disks_[d].audited(); });
 }
 
+DiskSet Recovery::unproved() const {
+  return unaudited() |
+         (disks_.usable() & disks_.where([this](size_t d) { return disks_[d].is_blind(); }));
+}
+
 Recovery::Sessions Recovery::sessions() const {
   Sessions sessions{};
   for (size_t place = 0; place < disks_.size(); ++place) sessions[place] = disks_[place].session();
@@ -102,9 +107,10 @@ Task<> Recovery::audit() {
   if (audits_first()) hurry.emplace(disks_);
   const Time began = scheduler_.now();
   const Sessions before = sessions();
-  const auto passing = [&](DiskSet read) {
-    return read & unaudited() & disks_.where([&](size_t d) { return sessions()[d] == before[d]; });
+  const auto unchanged = [&] {
+    return disks_.where([&](size_t d) { return sessions()[d] == before[d]; });
   };
+  const auto passing = [&](DiskSet read) { return read & unaudited() & unchanged(); };
   auto [reading, on_a_minority] = co_await compare_disks(audit_lane());
   if (first_audit_ == kNever) {
     co_await look_at_pulses();
@@ -114,10 +120,10 @@ Task<> Recovery::audit() {
   if (disks_.is_everything(reading.answered())) {
     // A bad sector on another disk may be the only copy of what this one forgot.
     const DiskSet damaged = co_await damaged_disks(disks_, roster_, reading);
-    const DiskSet passed =
-        passing(disks_.where([&](size_t d) { return DiskSet(damaged).reset(d).none(); }));
+    const DiskSet passed = unproved() & unchanged() &
+                           disks_.where([&](size_t d) { return DiskSet(damaged).reset(d).none(); });
     for (const size_t place : places_in(passed)) trust(place, true);
-    tasks_.spawn(vouch_once_sound(passed, std::move(on_a_minority)));
+    tasks_.spawn(vouch_once_sound(passed, std::move(on_a_minority), true));
   }
 
   const DiskSet waited = passing(reading.answered()) &
@@ -130,9 +136,9 @@ Task<> Recovery::audit() {
   if (!co_await unless(disks_.changed(), last_disk_returned, await_saved_records(saved))) co_return;
   const DiskSet passed = passing(waited);
   for (const size_t place : places_in(passed)) trust(place, false);
-  // A hidden record may come to light later. The first grant would then wait for this check.
+  // The first grant would otherwise wait for this check.
   if (passed.any()) disks_.drain_since(scheduler_.now(), reading.answered());
-  tasks_.spawn(vouch_once_sound(passed, std::move(saved)));
+  tasks_.spawn(vouch_once_sound(passed, std::move(saved), false));
 }
 
 // A few from every disk show whether the disks are those that peers use. All from one disk start
@@ -188,7 +194,7 @@ Task<> Recovery::await_saved_records(Traces& saved) {
 void Recovery::trust(size_t place, bool complete) {
   scheduler_.reached(complete ? "recovery: compared every disk" : "recovery: trusted a disk blind");
   roster_.hidden().note_audit(complete);
-  disks_[place].pass_audit();
+  disks_[place].pass_audit(complete);
 }
 
 Task<> Recovery::await_another_chance(Duration rest) {
@@ -204,7 +210,7 @@ Task<> Recovery::await_another_chance(Duration rest) {
 }
 
 // This host can trust the disks for what its roster remembers. Others have no such memory.
-Task<> Recovery::vouch_once_sound(DiskSet passed, Traces traces) {
+Task<> Recovery::vouch_once_sound(DiskSet passed, Traces traces, bool fully) {
   if (passed.none()) co_return;
   const Sessions before = sessions();
   const auto unchanged = [&] {
@@ -214,21 +220,24 @@ Task<> Recovery::vouch_once_sound(DiskSet passed, Traces traces) {
   for (const size_t place : places_in(passed))
     excused_from = std::max(excused_from, blind_trust_from(place));
   const auto needless = [&] {
-    return (unchanged() & disks_.where([&](size_t d) { return !disks_[d].vouched_for(); })).none();
+    const DiskSet vouched = disks_.where(
+        [&](size_t d) { return fully ? disks_[d].vouched_for_fully() : disks_[d].vouched_for(); });
+    return (unchanged() & ~vouched).none();
   };
   if (!co_await unless(disks_.changed(), needless,
                        await_soundness(disks_, roster_, std::move(traces), excused_from))) {
     co_return;
   }
-  for (const size_t place : places_in(unchanged())) disks_[place].vouch();
+  for (const size_t place : places_in(unchanged())) disks_[place].vouch(fully);
 }
 
 Task<> Recovery::keep_hearing_vouchers(size_t place) {
   const Link& link = disks_[place];
+  const auto wanted = [&] { return unproved()[place] && !link.stale(); };
   for (;;) {
-    co_await disks_.changed().until([&] { return unaudited()[place] && !link.stale(); });
-    const auto needless = [&, session = link.session()] {
-      return link.session() != session || link.audited() || link.stale();
+    co_await disks_.changed().until(wanted);
+    const auto needless = [&, session = link.session(), audited = link.audited()] {
+      return link.session() != session || link.audited() != audited || !wanted();
     };
     co_await unless(disks_.changed(), needless, accept_a_voucher(place));
   }
@@ -237,13 +246,14 @@ Task<> Recovery::keep_hearing_vouchers(size_t place) {
 // The voucher's word stands for the wait of blind trust, but not for what the board tells.
 Task<> Recovery::accept_a_voucher(size_t place) {
   Link& link = disks_[place];
-  const uint64_t session = link.session();
-  co_await await_voucher(disks_, roster_, place);
+  const auto before = std::pair(link.session(), link.audited());
+  const bool fully = co_await await_voucher(disks_, roster_, place);
   co_await roster_.read(disks_.layout().board(), From::kAll);
-  if (link.session() != session || link.audited() || link.stale()) co_return;
-  scheduler_.reached("recovery: took a voucher's word");
+  if (std::pair(link.session(), link.audited()) != before || link.stale()) co_return;
+  scheduler_.reached(fully ? "recovery: took a voucher's word"
+                           : "recovery: took a blind voucher's word");
   roster_.hidden().note_audit(false);
-  link.take_voucher();
+  link.take_voucher(fully);
 }
 
 Task<DiskSet> Recovery::compare_for_others(HostId first, HostId last) {
@@ -260,8 +270,8 @@ Task<DiskSet> Recovery::compare_for_others(HostId first, HostId last) {
 Task<Recovery::Comparison> Recovery::compare_disks(Lane lane) {
   const Range survey = disks_.layout().survey();
   ReadOptions options(From::kEvery, lane);
-  // Nobody compares for others while every disk answers, so the first auditors wait until a slow
-  // one could have sent a large table. Their posts must still come before blind trust.
+  // The first auditors wait until a slow disk could have sent a large table. Their posts should
+  // still come before blind trust.
   if (audits_first()) {
     options.patience =
         std::min<Duration>(survey.count * kSlowestPerSector, disks_.timers().fence * 3 / 4);

@@ -13,6 +13,8 @@ namespace tenure {
 //
 // A new connection is trusted in the first of three ways to succeed: this host compares every
 // disk, or another host vouches for it, or this host waits a fence time and trusts it blind.
+// Nothing shows that other hosts have posted in that time. So while its trust is blind, or rests on
+// the word of a host whose trust is, it drains each lease's image disks as for a hidden record.
 class Recovery {
  public:
   Recovery(Disks& disks, Roster& roster);
@@ -38,6 +40,8 @@ class Recovery {
   };
 
   DiskSet unaudited() const;
+  // Those, and the disks that are trusted only blind.
+  DiskSet unproved() const;
   Sessions sessions() const;
   Time blind_trust_from(size_t place) const;
   bool audits_first() const;
@@ -50,7 +54,7 @@ class Recovery {
   Task<> await_saved_records(Traces& saved);
   Task<> await_another_chance(Duration rest);
   void trust(size_t place, bool complete);
-  Task<> vouch_once_sound(DiskSet passed, Traces traces);
+  Task<> vouch_once_sound(DiskSet passed, Traces traces, bool fully);
   Task<> keep_hearing_vouchers(size_t place);
   Task<> accept_a_voucher(size_t place);
 

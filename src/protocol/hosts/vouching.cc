@@ -91,9 +91,13 @@ Task<> await_soundness(Disks& disks, Roster& roster, Traces traces, Time excused
 
 // The first rise may be a late write from a connection that broke. But a slot takes new contents
 // only once every earlier write to it has ended, so the second was sent after the first had landed.
-Task<> await_voucher(Disks& disks, Roster& roster, size_t place) {
+Task<bool> await_voucher(Disks& disks, Roster& roster, size_t place) {
   std::map<SectorNo, Rises> slots;
-  for (;; co_await disks.scheduler().sleep(disks.timers().renew / kLooksPerRenewal)) {
+  // A disk may be trusted blind for as long as another is away.
+  const bool audited = disks[place].audited();
+  const Duration rest = disks.timers().renew / (audited ? 1 : kLooksPerRenewal);
+  for (;; co_await disks.scheduler().sleep(rest)) {
+    bool vouched = false;
     const Range range = first_vouchers(roster, disks.layout());
     const Buffer found = co_await disks[place].read(range, Lane::kBallot);
     for (uint32_t index = 0; found && index < range.count; ++index) {
@@ -102,8 +106,11 @@ Task<> await_voucher(Disks& disks, Roster& roster, size_t place) {
       const Pulse pulse = decode_pulse(sector);
       Rises& rises = slots[range.first + index];
       rises.note(pulse.stamp);
-      if (rises.count >= 2 && pulse.stamp == rises.seen && pulse.vouches) co_return;
+      if (rises.count < 2 || pulse.stamp != rises.seen || !pulse.vouches) continue;
+      if (pulse.vouches_fully) co_return true;
+      vouched = true;
     }
+    if (vouched && !audited) co_return false;
   }
 }
 

@@ -37,8 +37,9 @@ Task<bool> has_posted_all(Disks& disks, Roster& roster, Lane lane);
 Task<> await_soundness(Disks& disks, Roster& roster, Traces traces, Time excused_from);
 
 // Returns once a host whose connection to that disk outlasted the start of this call has vouched
-// for it. Cancel it if the session ends.
-Task<> await_voucher(Disks& disks, Roster& roster, size_t place);
+// for it, and says whether fully. No less will do for a disk that is trusted blind already. Cancel
+// it if the session ends.
+Task<bool> await_voucher(Disks& disks, Roster& roster, size_t place);
 
 // The first slots of the first few IDs in use. Their hosts audit first.
 Range first_vouchers(const Roster& roster, const Layout& layout);

@@ -14,9 +14,10 @@ struct Pulse {
   Duration interval{};   // From the date of the pulse before to its own, by its host's clock.
   // The `highest` of the newest record that a majority had acknowledged by then, or 0.
   Generation saved = 0;
-  DiskSet acknowledged;  // The disks that acknowledged the pulse before, in the first slot.
-  bool vouches = false;  // For the disk that it is on: see Vouching.
-  DiskSet disowned;      // Its host's disks in these places are not its peers': see Divergence.
+  DiskSet acknowledged;        // The disks that acknowledged the pulse before, in the first slot.
+  bool vouches = false;        // For the disk that it is on: see Vouching.
+  bool vouches_fully = false;  // That word stems from a comparison of every disk.
+  DiskSet disowned;  // Its host's disks in these places are not its peers': see Divergence.
   // Unset in a daemon's first pulse, and by Tenure 0.2.0.
   struct Reach {
     DiskSet answering;  // Whatever is on them.

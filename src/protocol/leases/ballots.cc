@@ -107,6 +107,7 @@ Task<std::optional<Outcome>> Ballots::list_suspects(Bid& bid) {
   // Whoever claims from now on will see our claim, so the suspects can only get fewer.
   bid.suspects = rivals_.suspects_of(bid);
   bid.hidden = roster_.hidden().ids();
+  bid.blind_since = disks_.blind_since();
   co_return std::nullopt;
 }
 
@@ -169,6 +170,9 @@ void Ballots::leave_line(Bid& bid) {
 // A hidden record may come to light, or its ID get a new holder. Only its filter then says whether
 // the bid must wait for it, so it becomes a suspect.
 bool Ballots::reopen_for_hidden(Bid& bid) {
+  // So may one of which nothing told, and the bid then no longer drains for it.
+  if (const Time blind = disks_.blind_since(); blind < std::exchange(bid.blind_since, blind))
+    bid.suspects = rivals_.suspects_of(bid);
   std::erase_if(bid.hidden, [&](HostId id) {
     if (!roster_.hidden().contains(id)) bid.suspects.push_back(id);
     return !roster_.hidden().contains(id);

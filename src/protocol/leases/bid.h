@@ -37,6 +37,7 @@ struct Outcome {
   std::optional<Time> checks_since;
   bool unmapped = false;        // For kUndrained: nobody has said which disks have the image.
   bool unconfirmed = false;     // It names a holder by a record that may be older than the bid.
+  bool blind = false;           // For kUndrained: no holder is known, but one cannot be ruled out.
   bool partly_drained = false;  // For kUndrained: a bid with fewer disks may wait no more.
 
   bool awaits_drain() const { return kind == Kind::kUndrained || kind == Kind::kAbandoned; }
@@ -116,6 +117,7 @@ struct Bid {
   std::vector<HostId> suspects;  // May have claimed or held it when our claim became durable.
   std::vector<HostId> hidden;    // Their records could not be read then.
   bool reads_again = false;      // Once those suspects have gone, for readers that have ended.
+  Time blind_since = kLongAgo;   // As Disks said then.
   std::vector<EarlierWriter> writers;
   Time won_at;
   Time keeps_claim_until;      // Once it has won, and waits for their writes. It may be put off.

@@ -83,7 +83,10 @@ std::optional<Outcome> DrainDuties::undrained(const Bid& bid) {
   if (first) return first;
   if (const DiskSet undrained = roster_.hidden().drain(wanted); undrained.any()) {
     scheduler_.reached("ballots: waits for a hidden host's drain");
-    return Outcome{.kind = Kind::kUndrained, .undrained = undrained, .unmapped = true};
+    return Outcome{.kind = Kind::kUndrained,
+                   .undrained = undrained,
+                   .unmapped = true,
+                   .blind = roster_.hidden().ids().empty()};
   }
   return std::nullopt;
 }

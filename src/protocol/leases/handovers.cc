@@ -46,14 +46,14 @@ void Handovers::note(const std::string& lease) {
   if (open.generation == 0 && taken(lease) == 0)
     return notebook.erase(Notebook::Kind::kHandover, lease);
   notebook.put(Notebook::Kind::kHandover, lease, open.generation, taken(lease), open.user,
-               open.drained, open.date);
+               open.drained, open.date, open.made);
 }
 
 void Handovers::resume() {
   for (auto [lease, noted] : member_.notebook().inherited(Notebook::Kind::kHandover)) {
     Offer open;
     Generation owed = 0;
-    noted.get(open.generation, owed, open.user, open.drained, open.date);
+    noted.get(open.generation, owed, open.user, open.drained, open.date, open.made);
     if (open.generation != 0) offers_[lease] = open;
     if (owed != 0) debts_[lease] = owed;
     scheduler_.reached(open.generation != 0 ? "resume: kept an offer"
@@ -122,7 +122,7 @@ void Handovers::rest(const std::string& lease) {
                    .pid = strays->holder.pid,
                    .undrained = strays->undrained,
                    .connected = strays->connected});
-  } else if (const auto [generation, user, drained, date] = offer(lease); generation != 0) {
+  } else if (const auto [generation, user, drained, date, made] = offer(lease); generation != 0) {
     member_.write({.lease = lease,
                    .state = EntryState::kOffered,
                    .generation = generation,
@@ -152,6 +152,7 @@ Task<> Handovers::warn_readers(const std::string& lease) {
 void Handovers::open_offer(const std::string& lease, Offer offer) {
   offer.date = roster_.clock().next();
   offer.date -= std::min<Generation>(offer.date, kDateLag.count());
+  offer.made = scheduler_.now();
   offers_[lease] = offer;
   note(lease);
   changed_.notify();

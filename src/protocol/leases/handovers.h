@@ -27,6 +27,7 @@ class Handovers {
     uint32_t user = 0;
     DiskSet drained;  // These two are as in Entry.
     Generation date = 0;
+    Time made = kLongAgo;
   };
 
   Handovers(Disks& disks, Roster& roster, Areas& areas, Membership& member,

@@ -64,9 +64,11 @@ Task<> OfferCheck::account_for_dead(Bid& bid, HostId id) {
 Task<std::optional<Outcome>> OfferCheck::check_offer(Bid& bid) {
   const Outcome outdated{Kind::kOutdated};
   if (std::max(bid.taken, handovers_.taken(bid.lease)) >= bid.presents) co_return outdated;
+  Time offered = kLongAgo;
   if (const Handovers::Offer own = handovers_.offer(bid.lease); own.generation == bid.presents) {
     bid.drained = own.drained;
     bid.offer_date = own.date;
+    offered = own.made;
   } else {
     const HostId id = bid.giver;
     if (id == 0) co_return outdated;
@@ -84,6 +86,9 @@ Task<std::optional<Outcome>> OfferCheck::check_offer(Bid& bid) {
   // A host whose area or record we cannot read may have taken it, if it lived to see it.
   if (bid.may_be_taken || roster_.hidden().highest() > std::max(bid.presents, bid.offer_date))
     co_return Outcome{Kind::kUndrained};
+  // So may one of which a disk lost all trace. That was a fence time before it was trusted blind.
+  if (offered + disks_.timers().fence < disks_.blind_since())
+    bid.drained &= disks_.drained_since(disks_.blind_since());
   co_return std::nullopt;
 }
 

@@ -60,7 +60,10 @@ AcquireResult explain(const Outcome& refusal, const AcquireRequest& request) {
       // A live host goes on draining for its ended holder after the lease has moved on.
       return {Answer::kUnavailable, 0,
               host.generation != 0 && !refusal.checks_since ? std::optional(host) : std::nullopt,
-              fmt::format("its last holder is gone, but its writes may still land on {}{}",
+              fmt::format("{} may still land on {}{}",
+                          refusal.blind ? "this host could not compare every disk, so the writes "
+                                          "of a holder that it has not seen"
+                                        : "its last holder is gone, but its writes",
                           list_disks(refusal.undrained),
                           request.image_disks || !refusal.unmapped
                               ? ""

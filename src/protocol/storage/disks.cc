@@ -35,6 +35,10 @@ DiskSet Disks::later() const {
   return where([this](size_t d) { return links_[d].is_later(); });
 }
 
+Time Disks::blind_since() const {
+  return std::ranges::max_element(links_, {}, &Link::blind_since)->blind_since();
+}
+
 DiskSet Disks::closed() const {
   return later() |
          where([this](size_t d) { return links_[d].label().state != Label::State::kOpen; });

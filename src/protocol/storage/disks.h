@@ -43,6 +43,8 @@ class Disks {
   DiskSet trusted() const;
   // Those of a later revision. One is enough to show that all the rest have forgotten.
   DiskSet later() const;
+  // The latest Link::blind_since.
+  Time blind_since() const;
   DiskSet blank() const;
   DiskSet disowned() const {
     return where([this](size_t d) { return links_[d].disowned(); });

@@ -90,14 +90,20 @@ void Link::set_armed(bool armed) {
   if (armed && std::exchange(header_is_bad_, false)) ping();
 }
 
-void Link::take_voucher() {
-  ++vouchers_taken_;
-  pass_audit();
-  vouch();
+void Link::vouch(bool fully) {
+  vouched_fully_ = fully || (vouched_for_ && vouched_fully_);
+  vouched_for_ = audited_;
 }
 
-void Link::pass_audit() {
+void Link::take_voucher(bool fully) {
+  ++vouchers_taken_;
+  pass_audit(fully);
+  vouch(fully);
+}
+
+void Link::pass_audit(bool fully) {
   audited_ = true;
+  blind_since_ = fully ? kLongAgo : scheduler_.now();
   changed_.notify();
 }
 

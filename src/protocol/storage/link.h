@@ -43,12 +43,17 @@ class Link {
   // A disk votes in reads only once this session has been audited, and never while it is in doubt.
   bool trusted() const { return audited_ && !in_doubt(); }
   bool audited() const { return audited_; }
-  void pass_audit();
+  // `fully` is whether that rests on a comparison of every disk. If not, the disk may have lost all
+  // trace of a dead holder, whose writes can land until a drain check that begins after this time.
+  void pass_audit(bool fully);
+  Time blind_since() const { return blind_since_; }
+  bool is_blind() const { return blind_since_ != kLongAgo; }
   // Other hosts need not audit the disk while this session lasts: see Vouching.
   bool vouched_for() const { return vouched_for_ && trusted(); }
-  void vouch() { vouched_for_ = audited_; }
+  bool vouched_for_fully() const { return vouched_for() && vouched_fully_; }
+  void vouch(bool fully);
   // Passes the audit on another host's word.
-  void take_voucher();
+  void take_voucher(bool fully);
   uint64_t vouchers_taken() const { return vouchers_taken_; }
 
   bool in_doubt() const { return stale_ || unshared(); }
@@ -184,7 +189,9 @@ class Link {
   std::optional<uint64_t> used_device_;
   Time session_began_ = kNever;
   bool audited_ = false;
+  Time blind_since_ = kLongAgo;  // It outlasts the session, as what was read then does.
   bool vouched_for_ = false;
+  bool vouched_fully_ = false;
   uint64_t vouchers_taken_ = 0;
   bool stale_ = false;
   std::string unshared_with_;
