@@ -26,6 +26,8 @@
  * without read_before_blind_trust breaks one_holder
  * without rings_from_majority breaks one_holder
  * without await_named_version breaks one_holder
+ * without drain_when_blind breaks dead_holder_drained
+ * without blindness_is_passed_on breaks dead_holder_drained VOUCH=1
  * without hidden_if_behind_its_pulse breaks dead_holder_noticed
  * without old_area_clears_nobody breaks dead_holder_noticed TORN=1
  * without sound_on_majority breaks one_holder VOUCH=1
@@ -49,8 +51,9 @@ mtype = { audit, keep_what_was_seen, roll_call, read_after_each_roll_call, wait_
           read_before_blind_trust, rings_from_majority, await_named_version,
           hidden_if_behind_its_pulse, old_area_clears_nobody, sound_on_majority,
           compare_on_this_connection, sound_by_named_version, excuse_only_the_dead,
-          post_before_vouching, read_board_on_accepting, read_after_accepting };
-mtype = { one_holder, dead_holder_noticed };
+          post_before_vouching, read_board_on_accepting, read_after_accepting,
+          drain_when_blind, blindness_is_passed_on };
+mtype = { one_holder, dead_holder_noticed, dead_holder_drained };
 mtype = { won_on_an_audited_disk, won_on_blind_trust,
           blind_trust_hid_a_dead_holder, won_on_a_vouched_disk, won_past_an_excused_record };
 mtype = { WRITING, READING, EXAMINING, BLOCKED, HOLDING, DEAD };
@@ -65,6 +68,7 @@ byte called[HOSTS];          /* Those of them that its roll call is for. */
 byte answered[HOSTS];
 bool suspicious[HOSTS];      /* It has seen the record of a rival whose area may be old. */
 bool blind[HOSTS];           /* It relies on a comparison that left out a disk. */
+bool drains[HOSTS];          /* It knows that, and so drains for a holder that it cannot see. */
 bool warned[HOSTS];          /* It knows that a dead host's record is hidden. */
 bool holder_died;
 
@@ -108,7 +112,8 @@ inline note_claims_on(d) {
 inline win() {
   for (i : 0 .. HOSTS - 1) { check(one_holder, phase[i] != HOLDING) }
   end_round(HOLDING);
-  holders[h] = 0; suspicious[h] = false; blind[h] = false; warned[h] = false
+  holders[h] = 0; suspicious[h] = false; blind[h] = false; drains[h] = false;
+  warned[h] = false
 }
 
 proctype host(byte h) provided (undecided) {
@@ -120,6 +125,7 @@ proctype host(byte h) provided (undecided) {
        phase[h] = READING }
   :: d_step { round_over && !suspicious[h] ->
        check(dead_holder_noticed, !holder_died || warned[h] || may_miss);
+       check(dead_holder_drained, !holder_died || warned[h] || drains[h] && with(drain_when_blind));
        reach(won_on_an_audited_disk, session[h] == TRUSTED && !blind[h] && has(answered[h], 0));
        reach(won_on_blind_trust, blind[h] && has(answered[h], 0));
        reach(blind_trust_hid_a_dead_holder, holder_died && !warned[h]);
@@ -144,6 +150,7 @@ proctype host(byte h) provided (undecided) {
        session[h] = TRUSTED }
   :: d_step { session[h] == NEW && claiming && voucher == VOUCHING ->
        session[h] = VOUCHED; blind[h] = voucher_blind;
+       drains[h] = voucher_blind && with(blindness_is_passed_on);
        when(with(read_after_accepting), answered[h] = 0);
        warned[h] = posted && with(read_board_on_accepting) }
 
@@ -188,7 +195,7 @@ proctype link(byte h; byte d) provided (undecided) {
                !with(await_named_version)) ->
        when(with(read_before_blind_trust), note_claims_on(0); note_claims_on(d));
        warned[h] = rival_named && rival_dead && with(hidden_if_behind_its_pulse);
-       session[h] = TRUSTED; blind[h] = true }
+       session[h] = TRUSTED; blind[h] = true; drains[h] = true }
   :: d_step { d == 0 && has(called[h], d) && connected -> heard[h] = true }
   od
 }

@@ -23,19 +23,20 @@ class Notebook {
   static constexpr uint32_t kFormat = 2;
 
   enum class Kind : char {
-    kMember = 'm',    // The cluster and the host ID. Without it, nothing is held.
-    kProgress = 'p',  // Renewals, versions, and the writes in flight.
-    kPulses = 'u',    // The slots of the ring that are in use.
-    kEntries = 'e',   // By sector of the area.
-    kHandover = 'o',  // By lease: the open offer, and the offer taken.
-    kHolding = 'h',   // By lease: a grant that has not ended.
-    kShare = 's',     // By lease: how many readers and offers its entry stands for.
-    kStrays = 'd',    // By lease: the disks that must drain for holders that have ended.
-    kClient = 'c',    // By client: its processes.
-    kGrant = 'g',     // By client and number: a lease that it holds.
-    kOffer = 'f',     // By client and lease: one that it has offered.
-    kWard = 'w',      // By ward and lease: either, for a process that has a proxy.
-    kRoute = 'r',     // By disk: its address, and where that led.
+    kMember = 'm',     // The cluster and the host ID. Without it, nothing is held.
+    kProgress = 'p',   // Renewals, versions, and the writes in flight.
+    kPulses = 'u',     // The slots of the ring that are in use.
+    kSightings = 't',  // When this host saw its peers' pulses.
+    kEntries = 'e',    // By sector of the area.
+    kHandover = 'o',   // By lease: the open offer, and the offer taken.
+    kHolding = 'h',    // By lease: a grant that has not ended.
+    kShare = 's',      // By lease: how many readers and offers its entry stands for.
+    kStrays = 'd',     // By lease: the disks that must drain for holders that have ended.
+    kClient = 'c',     // By client: its processes.
+    kGrant = 'g',      // By client and number: a lease that it holds.
+    kOffer = 'f',      // By client and lease: one that it has offered.
+    kWard = 'w',       // By ward and lease: either, for a process that has a proxy.
+    kRoute = 'r',      // By disk: its address, and where that led.
   };
 
   class Keeper {

@@ -48,10 +48,14 @@ class Claim {
       progress_.notify();
       co_return;
     }
+    roster_.drain_for(id_, disks_.all());
     for (size_t place = 0; place < disks_.size(); ++place) tasks_.spawn(contend_on(place));
   }
 
   Task<> contend_on(size_t place) {
+    // A disk whose check is only a little behind may yet be needed.
+    co_await disks_.changed().until(
+        [&] { return roster_.drained(id_)[place] || !disks_.taking_writes()[place]; });
     const bool drained = roster_.drained(id_)[place] && disks_[place].session() == sessions_[place];
     // Nobody may win a half-closed epoch. Closing it everywhere lets it be retired.
     if (drained && half_closed_) {

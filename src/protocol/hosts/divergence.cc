@@ -3,6 +3,7 @@
 #include "base/in_quotes.h"
 #include "protocol/hosts/rings.h"
 #include "protocol/hosts/roster.h"
+#include "protocol/hosts/vouching.h"
 
 namespace tenure {
 namespace {
@@ -16,6 +17,55 @@ Divergence::Divergence(Disks& disks, Roster& roster)
     : disks_(disks), roster_(roster), scheduler_(disks.scheduler()) {
   for (size_t place = 0; place < disks.size(); ++place) tasks_.spawn(keep_examining(place));
   tasks_.spawn(keep_taking_sides());
+}
+
+void Divergence::resume(DiskSet disowned, HostId own_id) {
+  inherited_ = disowned & disks_.all();
+  for (const size_t place : places_in(inherited_)) {
+    disks_[place].set_unshared_with("its peers");
+    disks_[place].disown();
+    tasks_.spawn(await_company(place, own_id));
+  }
+}
+
+// A snapshot contradicts nobody once the shared disks are out of reach. So it takes a peer's pulse
+// that is seen to rise there.
+Task<> Divergence::await_company(size_t place, HostId own_id) {
+  for (std::map<HostId, Stamp> first_seen; inherited_[place];) {
+    co_await scheduler_.sleep(disks_.timers().renew / 2);
+    const Range range = first_vouchers(roster_, disks_.layout());
+    const Buffer found = co_await disks_[place].read(range, Lane::kHint);
+    for (uint32_t index = 0; found && index < range.count; ++index) {
+      const SectorView sector = sector_at(*found, index);
+      const HostId id = range.first + index - disks_.layout().pulse(1, 0) + 1;
+      if (id == own_id || !is_intact(sector, disks_.cluster().id, range.first + index)) continue;
+      const Pulse pulse = decode_pulse(sector);
+      const Stamp first = first_seen.try_emplace(id, pulse.stamp).first->second;
+      if (pulse.stamp > first && !pulse.disowned[place]) inherited_.reset(place);
+    }
+  }
+  share_if_agreed(place);
+}
+
+void Divergence::share_if_agreed(size_t place) {
+  if (witnesses_[place].empty() && !inherited_[place] && disks_[place].unshared())
+    disks_[place].set_unshared_with("");
+  changed_.notify();
+}
+
+// A restored disk lacks the last pulses of hosts that have stopped, until their verdicts. A host
+// that joins meanwhile may need it sooner. On a snapshot it would see some witness renew elsewhere.
+Task<> Divergence::look_for_a_running_witness(size_t place) {
+  const Timers& timers = disks_.timers();
+  const auto none_runs = [&] {
+    return std::ranges::all_of(witnesses_[place], [&](const auto& witness) {
+      return roster_.silence(witness.first, scheduler_.now()) >
+             (2 * timers.renew + timers.expiry) / 3;
+    });
+  };
+  if (!disks_[place].is_avoided() || !none_runs()) co_return;
+  co_await roster_.read(first_vouchers(roster_, disks_.layout()), {From::kAll, Lane::kHint});
+  if (none_runs()) disks_[place].note_uncontested();
 }
 
 std::optional<Stamp> Divergence::claim(HostId id, size_t place) const {
@@ -110,6 +160,7 @@ Task<> Divergence::keep_examining(size_t place) {
       link.set_unshared_with(
           fmt::format("host {} (ID {})", in_quotes(roster_.record(id).host_name), id));
       changed_.notify();
+      co_await look_for_a_running_witness(place);
       co_await roster_.changed().until(
           [&, claimed = claim(id, place)] { return claimed && !claim(id, place); },
           scheduler_.now() + kLookAgainEvery);
@@ -119,8 +170,7 @@ Task<> Divergence::keep_examining(size_t place) {
       const HostId other = witness.first;
       return other == id || (!claim(other, place) && !roster_.pulse(other).disowned[place]);
     });
-    if (witnesses.empty() && link.unshared()) link.set_unshared_with("");
-    changed_.notify();
+    share_if_agreed(place);
   }
 }
 

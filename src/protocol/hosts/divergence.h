@@ -23,6 +23,9 @@ class Divergence {
  public:
   Divergence(Disks& disks, Roster& roster);
 
+  // For the disks that this host's last daemon had disowned.
+  void resume(DiskSet disowned, HostId own_id);
+
   // The reading has the first slot of the ID's ring, and the roster has absorbed it.
   void look_at(const Reading& reading, HostId id);
   // Returns once each disk that has looked unshared has been examined.
@@ -34,6 +37,9 @@ class Divergence {
   // The pulse that the ID says the disk has acknowledged, if any.
   std::optional<Stamp> claim(HostId id, size_t place) const;
   Task<> keep_examining(size_t place);
+  Task<> await_company(size_t place, HostId own_id);
+  void share_if_agreed(size_t place);
+  Task<> look_for_a_running_witness(size_t place);
   bool are_most_hosts(size_t count) const;
   Task<> keep_taking_sides();
   Task<> take_sides();
@@ -44,6 +50,7 @@ class Divergence {
   Scheduler& scheduler_;
   // For each disk, the IDs whose pulses it seemed to lack, and their newest pulse then.
   std::array<std::map<HostId, Stamp>, kMaxDisks> witnesses_;
+  DiskSet inherited_;  // Disowned by the last daemon, whose witnesses are not known.
   Signal changed_{scheduler_};
   Tasks tasks_;
 };

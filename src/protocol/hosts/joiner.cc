@@ -105,7 +105,8 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
 bool Joiner::claimable(HostId id, bool half_closed) const {
   const bool open =
       half_closed ? !roster_.newest_is_closed(id) : roster_.retired(id, roster_.newest_epoch(id));
-  return open && disks_.is_majority(roster_.drained(id) & disks_.usable());
+  // A claim that is lost on a disk that takes no writes wastes the ID for a fence time.
+  return open && disks_.is_majority(roster_.drained(id) & disks_.taking_writes());
 }
 
 // A door that is closed on only a minority may be a rival's claim under way, so it comes last.

@@ -73,13 +73,6 @@ Task<> Membership::acknowledge_replacements() {
   }
 }
 
-DiskSet Membership::missed_disks() const {
-  const auto is_disabled = [this](size_t d) {
-    return disks_[d].fault().value_or(Fault()).disables;
-  };
-  return disks_.all() & (~disks_.answering() | disks_.where(is_disabled));
-}
-
 bool Membership::may_write(size_t place) const {
   return !paused_ && !withheld_[place] && live() && roster_.drained(id_)[place];
 }
@@ -169,6 +162,7 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
     date_ = sent;
     renewing_ = false;
     watchdog_.extend(date_ + timers.fence);
+    note_peers();
     commit_progress();
     scheduler_.log(LogLevel::kDebug, "renewal {} acknowledged", record_.renewal);
     on_renewal({record_.renewal, due, sent, scheduler_.now(), pulses_.holders()});
@@ -195,7 +189,7 @@ std::vector<Extent> Membership::compose(Mirror::Version version) {
     record_.vouched = std::max(record_.vouched, decode_record(sector_at(*saved.data, 0)).renewed);
   record_.stamp.version = version;
   record_.inherited = !inherited_.empty();
-  record_.misses_a_disk = missed_disks().any();
+  record_.misses_a_disk = !disks_.is_everything(disks_.taking_writes());
   record_.filter = inherited_;
   record_.replacements = roster_.board().marks().replacements();
   record_.highest = roster_.clock().next();

@@ -76,11 +76,11 @@ class Membership {
 
  private:
   void note_sectors();
+  void note_peers();
   void note_progress();
   void commit_progress();
   void restore_ledger(const Notebook& notebook);
   Task<> acknowledge_replacements();
-  DiskSet missed_disks() const;
   bool may_write(size_t place) const;
   Range area() const { return {disks_.layout().area(id_), Layout::kAreaSectors}; }
   Task<bool> live_until(Time time);

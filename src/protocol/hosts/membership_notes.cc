@@ -1,6 +1,7 @@
 // What a membership keeps in the notebook, and how a new daemon carries on from it.
 
 #include "protocol/hosts/membership.h"
+#include "protocol/hosts/sightings_notes.h"
 
 namespace tenure {
 namespace {
@@ -54,6 +55,11 @@ void Membership::commit_progress() {
   notebook_->commit();
 }
 
+// Between renewals, a note that is one pulse behind still dates the next by its interval.
+void Membership::note_peers() {
+  if (notebook_ != nullptr) note_sightings(roster_, *notebook_);
+}
+
 void Membership::note_progress() {
   const Time now = scheduler_.now();
   const Mirror::Progress& progress = mirror_.progress();
@@ -64,7 +70,7 @@ void Membership::note_progress() {
                  record_.vouched, progress.composed, progress.acknowledged, progress.unended,
                  roster_.checked(id_), inherited, roster_.board().marks().copies,
                  roster_.board().marks().admitted, progress.acknowledged_by);
-  notebook_->put(Kind::kPulses, "", pulses_.progress(), saved());
+  notebook_->put(Kind::kPulses, "", pulses_.progress(), saved(), disks_.disowned(), disowned_);
 }
 
 void Membership::resume(Notebook& notebook) {
@@ -87,6 +93,7 @@ void Membership::resume(Notebook& notebook) {
   roster_.clock().observe(record_.highest + (now - noted).count(), now);
 
   restore_ledger(notebook);
+  resume_sightings(roster_, notebook);
 
   // The last daemon's end aborted its writes, and they are over only after a drain check.
   resumed_ = now;
@@ -95,7 +102,10 @@ void Membership::resume(Notebook& notebook) {
     disks_[place].assume_unended(area());
   }
   Pulses::Progress pulses;
-  notebook.inherited(Kind::kPulses)[""].get(pulses, saved_before_);
+  DiskSet disowned;
+  notebook.inherited(Kind::kPulses)[""].get(pulses, saved_before_, disowned, disowned_);
+  // Peers go by its last pulse, which may say that it renews only on the other disks.
+  roster_.divergence().resume(disowned, id_);
   pulses_.resume(pulses);
   mirror_.resume(progress, [this](Mirror::Version version) {
     // Until it has had a version, the disk rightly shows the ID's last holder.
@@ -129,6 +139,8 @@ Task<> Membership::await_first_write() {
 
 Task<bool> Membership::pause(Time deadline) {
   paused_ = true;
+  note_peers();
+  commit_progress();
   const auto ended = [this] { return disks_.all() & ~mirror_.progress().unended; };
   co_await disks_.changed().until([&] { return (disks_.answering() & ~ended()).none(); }, deadline);
   co_return disks_.is_majority(ended() & disks_.answering());

@@ -67,7 +67,7 @@ bool Pulses::is_saved() const {
 // this host may already be relying on it.
 bool Pulses::may_write(size_t place) const {
   const Link& link = disks_[place];
-  const bool avoided = link.unshared() && !copies_[place].number;
+  const bool avoided = link.is_avoided() && !copies_[place].number;
   return link.session() != 0 && !avoided && source_.may_write(place);
 }
 

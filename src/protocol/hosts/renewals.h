@@ -14,6 +14,25 @@ namespace tenure {
 // so only the newest is in doubt: it counts only if a majority had it before its host's expiry.
 class Renewals {
  public:
+  // The same, for a notebook. Its times stay true throughout the boot.
+  struct Note {
+    uint64_t epoch;
+    uint64_t renewal;
+    std::array<Time, 4> bounds;
+    Time previous;
+    uint64_t expired;
+  };
+
+  Renewals() = default;
+  explicit Renewals(const Note& note)
+      : stamp_{static_cast<Epoch>(note.epoch), note.renewal},
+        bounds_(note.bounds),
+        previous_(note.previous),
+        expired_(note.expired != 0) {}
+  Note note() const {
+    return {stamp_.epoch, stamp_.version, bounds_, previous_, expired_ ? 1U : 0U};
+  }
+
   // The epoch that the rest is about.
   Epoch epoch() const { return stamp_.epoch; }
   // No pulse that has been seen is dated later than this.

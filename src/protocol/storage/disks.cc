@@ -27,6 +27,11 @@ DiskSet Disks::answering() const {
   return usable() & where([this](size_t d) { return !links_[d].trouble(); });
 }
 
+DiskSet Disks::taking_writes() const {
+  return answering() &
+         where([this](size_t d) { return !links_[d].fault().value_or(Fault()).disables; });
+}
+
 DiskSet Disks::trusted() const {
   return later().any() ? DiskSet() : where([this](size_t d) { return links_[d].trusted(); });
 }

@@ -36,6 +36,8 @@ class Disks {
   DiskSet usable() const;
   // Usable, and neither failing nor silent.
   DiskSet answering() const;
+  // Of those, the ones with no fault that stops this host's writes.
+  DiskSet taking_writes() const;
   DiskSet keeping_up() const {
     return where([this](size_t d) { return links_[d].keeps_up(); });
   }

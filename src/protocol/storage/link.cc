@@ -118,7 +118,13 @@ void Link::set_stale(bool stale) {
 void Link::set_unshared_with(std::string peer) {
   unshared_with_ = std::move(peer);
   disowned_ = disowned_ && unshared();
+  uncontested_ = uncontested_ && unshared();
   drain_asked_.notify();
+  changed_.notify();
+}
+
+void Link::note_uncontested() {
+  uncontested_ = unshared();
   changed_.notify();
 }
 

@@ -66,6 +66,10 @@ class Link {
   // It is this host that has the wrong disk. That holds for as long as the disk is unshared.
   bool disowned() const { return disowned_; }
   void disown() { disowned_ = unshared(); }
+  // A first pulse on an unshared disk would make peers doubt their own. That is no reason to lose
+  // it if they have been told, or if none of those that named it is running.
+  bool is_avoided() const { return unshared() && !disowned_ && !uncontested_; }
+  void note_uncontested();
 
   // A disk that has been replaced is never used again. Writes to its successor count only once no
   // host can still be using it, or two majorities might not meet.
@@ -196,6 +200,7 @@ class Link {
   bool stale_ = false;
   std::string unshared_with_;
   bool disowned_ = false;
+  bool uncontested_ = false;
 
   bool armed_ = false;
   bool header_is_bad_ = false;

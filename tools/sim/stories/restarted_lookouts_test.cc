@@ -1,0 +1,27 @@
+// A restart of every daemon, as in an upgrade, must not put off a failover that is under way.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+TEST(RestartedLookouts, KeepTheirClocksOnADeadHost) {
+  for (Duration after = 13s; after < 44s; after += 5s) {
+    SCOPED_TRACE(to_seconds(after));
+    Stage cluster;
+    cluster.wait(1min);
+    ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+    cluster.wait_for_renewal(kHolder);
+    cluster.kill_host(kHolder);
+    const Instant died = cluster.now();
+    cluster.wait(after);
+    for (const HostNumber host : {kRival, kWitness}) cluster.kill_daemon(host, 100ms);
+    cluster.wait(200ms);
+
+    EXPECT_THAT(cluster.acquire(kRival, "vm", 2min), granted());
+    EXPECT_LT(to_seconds(cluster.now() - died), 48);
+  }
+}
+
+}  // namespace
+}  // namespace tenure::sim
