@@ -103,9 +103,11 @@ std::optional<Leases::Refusal> Leases::final_refusal(RequestId id) const {
   if (!refusal) return std::nullopt;
   Outcome& outcome = refusal->outcome;
   const bool waited = request.asked.wait > 0s;
-  const bool settled = outcome.kind == Kind::kContended && !waited
-                           ? now > request.deadline + kPatienceWithRivals
-                           : refusal->stands || waited;
+  // A host that has just gone blind knows of no holder either, and its checks will soon pass.
+  const bool is_brief = outcome.kind == Kind::kContended ||
+                        (outcome.blind && (outcome.undrained & ~disks_.taking_writes()).none());
+  const bool settled = is_brief && !waited ? now > request.deadline + kPatienceWithRivals
+                                           : refusal->stands || waited;
   if (!settled) return std::nullopt;
   if (outcome.kind == Kind::kUndrained && outcome.undrained.any()) {
     outcome.undrained = ballots_->duties().still_undrained(outcome);
