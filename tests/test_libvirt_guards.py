@@ -74,9 +74,12 @@ def test_a_running_guest_keeps_its_last_lease(hosts, libvirtd, driver, path):
 
 @pytest.mark.parametrize("words", [["snapshot", "-a", "cold", "{}"], ["resize", "{}", "1G"],
                                    ["resize", "--image-opts", "driver=luks,file.filename={},a=b",
-                                    "1G"]], ids=["revert", "resize", "encrypted"])
+                                    "1G"], ["create", "-f", "qcow2", "{}", "1024K"],
+                                   ["convert", "-O", "raw", "/source", "{}"]],
+                         ids=["revert", "resize", "encrypted", "create", "convert"])
 def test_libvirts_qemu_img_rewrites_an_image_only_under_its_leases(hosts, libvirtd, path, words):
     alpha, beta = hosts
+    path.write_text("data")
     wrapper = alpha.cluster.bin_dir.parent / "libexec/tenure/libvirt/qemu-img"
     real = path.with_name("qemu-img")
     real.write_text("#!/bin/sh\necho ran; read line\n")

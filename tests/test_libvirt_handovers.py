@@ -64,6 +64,30 @@ def test_a_destination_drains_too_before_its_guest_runs(cluster, hosts, start,  
         resumed.result()
 
 
+def test_offers_open_together(cluster, hosts, start):  # noqa: F811
+    """A destination that won only one could not hand it back."""
+    alpha, beta = hosts
+    source = start(alpha, resource("other"), resource("vm", "/tenure/image-disk-1"))
+    with image_array_stalled(cluster):
+        source.pause()
+        time.sleep(2 + 2 * WRONG_RELEASE_SHOWS)
+        assert not is_offered(beta)
+    eventually(lambda: is_offered(beta))
+
+
+def test_a_source_that_ends_and_cannot_drain_still_offers(cluster, hosts, start):  # noqa: F811
+    alpha, beta = hosts
+    source = start(alpha, resource("vm"))
+    taker = RawClient(beta.socket)
+    taker.socket.settimeout(3 * PATIENCE)
+    with image_array_stalled(cluster):
+        source.pause()
+        generation = int(source.state.split(b"=")[1])
+        taker.send("acquire", 1, [["guests/vm", [0], generation]], 2 * PATIENCE * 10**6)
+        source.destroy()
+        assert taker.receive()[3][0][1] > generation
+
+
 def test_a_guest_resumes_with_no_drain_but_a_waiting_destination_never_runs(cluster, hosts):
     alpha, beta = hosts
     guest, client = cluster.start("sleep", "600"), RawClient(alpha.socket)

@@ -34,9 +34,9 @@ class Proxy {
   // The same, for a new use. A lease that gets a second use, or is listed twice, is pinned: the end
   // of one use does not show that the other has ended, so only the process's exit releases it.
   Expected<> add(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const;
-  // Offers every exclusive lease that the process holds. It returns at once, and each offer opens
-  // when its image disks have drained. Whoever presents one must first know that the process will
-  // write no more. A hold() that wins another process's offer waits for a drain too.
+  // Offers every exclusive lease that the process holds. It returns at once, and the offers open
+  // when all their image disks have drained. Whoever presents one must first know that the process
+  // will write no more. A hold() that wins another process's offer waits for a drain too.
   Expected<> offer_all() const;
   // Returns once the image disks have drained. Leases that the process lacks are ignored.
   // Refused as a whole if one is pinned.

@@ -10,6 +10,7 @@
 #include "libvirt/patience.h"
 #include "libvirt/plugs.h"
 #include "libvirt/resource.h"
+#include "libvirt/storage.h"
 #include "libvirt/uses.h"
 
 namespace tenure::libvirt {
@@ -59,12 +60,20 @@ bool looks_like_a_disks_plug(const GuestStatus& guest, const std::vector<LeaseRe
   return leases.empty() || (leases.size() == 1 && is_automatic(leases[0].name));
 }
 
-// The driver counts only the lease that is plugged in, and then fails at every resume.
+// The driver counts only what is plugged in, and then fails at every resume and reboot. It wants
+// room for a lease at each local disk, even at one that gets none.
 bool is_one_too_many(const GuestStatus& guest, const Settings& settings,
-                     const std::vector<LeaseRequest>& leases) {
+                     const std::vector<LeaseRequest>& leases, bool may_be_plug) {
   const size_t disks = std::ranges::count(guest.disks, true, &GuestStatus::Disk::local);
-  return leases.size() == 1 && guest.job != "snapshot" && image_of(guest, leases[0].name).empty() &&
-         guest.leases.size() + (settings.automatic ? disks : 0) >= SANLK_MAX_RESOURCES;
+  const size_t count = guest.leases.size() + (settings.automatic ? disks : 0);
+  if (guest.job == "snapshot" || leases.size() > 1) return false;
+  if (leases.empty()) return may_be_plug && count >= SANLK_MAX_RESOURCES;
+  const auto local = [](const std::vector<std::string>& images) {
+    return std::ranges::count_if(images, std::not_fn(is_address));
+  };
+  const bool needs_room =
+      local(guest.read_only) > local(guest.backing) || (!settings.automatic && disks > 0);
+  return image_of(guest, leases[0].name).empty() && count + needs_room >= SANLK_MAX_RESOURCES;
 }
 
 // Asks for the identity lease of each automatic one's image too.
@@ -191,10 +200,11 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
   const Settings settings = libvirtd.settings();
   const bool running = guest->state == "running";
   const bool may_be_plug = !state && looks_like_a_disks_plug(*guest, leases);
-  if (is_one_too_many(*guest, settings, leases)) {
-    return tl::make_unexpected(
-        Error{ErrorCode::kRefused,
-              "libvirt allows a guest 8 leases, and could not resume this one with more"});
+  if (is_one_too_many(*guest, settings, leases, may_be_plug)) {
+    return tl::make_unexpected(Error{
+        ErrorCode::kRefused,
+        "libvirt allows a guest 8 leases, or 7 beside a local disk that has none, and could not "
+        "resume this one with more"});
   }
   await_daemon(*guest);
   for (LeaseRequest& lease : leases) {
@@ -210,7 +220,8 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
   // A guest that is under way is not refused the volumes that it already has.
   const bool checked = guest->is_starting() || (may_be_plug && !may_need_pin);
   Expected<> done = checked ? check_drained(*guest, settings, fresh) : Expected<>();
-  if (done && may_be_plug) done = stop_sharing(leases, settings, proxy);
+  if (done && may_be_plug)
+    done = stop_sharing(leases.empty() ? unnamed_bases(*guest, settings) : leases, settings, proxy);
   if (done && (state || !running)) done = add_unasked(*guest, settings, proxy, state, leases);
   if (done) done = add_new_wholes(settings, proxy, leases);
   if (done && !running && !may_need_pin) spare_held(*guest, settings, proxy, leases);

@@ -49,6 +49,17 @@ void add_identities(const GuestStatus& guest, const Settings& settings,
   }
 }
 
+void add_handovers(const GuestStatus& guest, const Settings& settings,
+                   std::vector<LeaseRequest>& leases) {
+  for (const GuestStatus::Disk& disk : guest.disks) {
+    if (!disk.shared || (!disk.path.empty() && storage_of(disk.path, settings.root).local))
+      continue;
+    leases.push_back({.name = handover_lease(guest, disk),
+                      .image_disks = disks_to_write(guest, disk, settings),
+                      .image = disk.image()});
+  }
+}
+
 void add_shares(const GuestStatus& guest, const Settings& settings,
                 std::vector<LeaseRequest>& leases) {
   for (const std::string& image : guest.read_only) {
@@ -103,6 +114,7 @@ Result<std::vector<LeaseRequest>> leases_of(const GuestStatus& guest, const Sett
   add_identities(guest, settings, leases);
   add_shares(guest, settings, leases);
   add_wholes(settings, leases);
+  add_handovers(guest, settings, leases);
   return leases;
 }
 
@@ -157,7 +169,10 @@ Expected<std::vector<LeaseRequest>> lacking_leases(const GuestStatus& guest,
                                                    const Settings& settings,
                                                    const std::vector<Holding>& holdings) {
   return leases_of(guest, settings).map_error(as_refusal).map([&](auto leases) {
-    std::erase_if(leases, [&](const LeaseRequest& lease) { return lists(holdings, lease.name); });
+    std::erase_if(leases, [&](const LeaseRequest& lease) {
+      const auto held = std::ranges::find(holdings, lease.name, &Holding::name);
+      return held != holdings.end() && (lease.shared || !held->shared);
+    });
     return leases;
   });
 }
@@ -177,6 +192,16 @@ Expected<> take_leases(const GuestStatus& guest, const Settings& settings, const
       return hold_offers_first(std::move(leases), proxy, wait);
     });
   });
+}
+
+Expected<> take_shares(const GuestStatus& guest, const Settings& settings) {
+  const State state = parse_state(guest.lock_state).value_or(State());
+  auto shares = leases_of(guest, settings).value_or(std::vector<LeaseRequest>());
+  std::erase_if(shares, [&](const LeaseRequest& lease) {
+    return !lease.shared || std::ranges::count(state, std::pair(lease.name, kShared)) == 0;
+  });
+  if (shares.empty()) return {};
+  return name_image(Proxy(guest.pid).hold(shares, kWaitForStart), shares);
 }
 
 Expected<> name_image(Expected<> outcome, const std::vector<LeaseRequest>& leases) {

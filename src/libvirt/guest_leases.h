@@ -41,7 +41,10 @@ Result<> check_guarded(const GuestStatus& guest, const Settings& settings);
 Expected<> take_leases(const GuestStatus& guest, const Settings& settings, const Proxy& proxy,
                        std::chrono::seconds wait);
 
-// The leases that it should have, and neither holds nor offers.
+// Takes the shares that the source of a guest has, which must not lapse as it arrives.
+Expected<> take_shares(const GuestStatus& guest, const Settings& settings);
+
+// The leases that it should have, and neither holds nor offers. A share does not do for a writer.
 Expected<std::vector<LeaseRequest>> lacking_leases(const GuestStatus& guest,
                                                    const Settings& settings,
                                                    const std::vector<Holding>& holdings);

@@ -131,6 +131,7 @@ std::optional<GuestStatus> read_guest_status(const fs::path& file, const fs::pat
                     .leases = leases_among(domain.child("devices")),
                     .disks = writable_among(domain.child("devices"), pools)};
   guest.read_only = images_at(domain.child("devices"), kReadOnly, pools);
+  guest.backing = images_at(domain.child("devices"), "disk/backingStore//source", pools);
   guest.cached = images_at(domain.child("devices"), kCached, pools);
   guest.images = images_at(status, ".//disk//source | blockjobs//source", pools);
   return guest;

@@ -39,14 +39,18 @@ refuses to restore any other save. In a PID namespace, it refuses to start a gue
 
 constexpr Duration kPatienceWithDisks = 10s;
 constexpr Duration kPatienceWithPlugs = 60s;
+constexpr std::string_view kLacksAPlugs = "lacks the leases of a disk that was plugged in";
+
+void report(const std::string& guest, std::string_view trouble, const std::string& why) {
+  const std::string line = fmt::format("guest {} {}: {}", in_quotes(guest), trouble, why);
+  syslog(LOG_DAEMON | LOG_ERR, "%s", line.c_str());
+}
 
 // libvirtd waits for its hooks, and for their output to close. The parent exits with 0.
 void in_the_background(const std::string& guest, std::string_view trouble,
                        const std::function<Result<>()>& work) {
   const Result<> done = daemon(0, 0) == 0 ? work() : Result<>(failure("cannot fork"));
-  if (done) return;
-  const std::string line = fmt::format("guest {} {}: {}", in_quotes(guest), trouble, done.error());
-  syslog(LOG_DAEMON | LOG_ERR, "%s", line.c_str());
+  if (!done) report(guest, trouble, done.error());
 }
 
 bool has_arrived(const GuestStatus& guest) {
@@ -65,11 +69,13 @@ Result<> follow_migration(const Libvirtd& libvirtd, const std::string& name, pid
   }
 }
 
-// Unset if all the image disks of those leases answer.
+// Unset if all the image disks of those leases answer, or need no drain.
 std::optional<uint32_t> lost_image_disk(const Status& status) {
   for (const Status::Lease& lease : status.leases) {
     for (const uint32_t disk : lease.image_disks) {
-      if (disk < status.disks.size() && status.disks[disk].state == "unreachable") return disk;
+      if (disk < status.disks.size() && status.disks[disk].state == "unreachable" &&
+          status.disks[disk].detail != "it was declared gone")
+        return disk;
     }
   }
   return std::nullopt;
@@ -134,7 +140,10 @@ int on_started(const std::string& name) {
   const Libvirtd libvirtd;
   const std::optional<GuestStatus> guest = libvirtd.status(name);
   if (!guest || !guest->is_arriving() || !libvirtd.settings().locking) return 0;
-  const Result<> follows = check_offers_can_follow(*guest, libvirtd.settings());
+  const Settings settings = libvirtd.settings();
+  const Result<> follows = check_offers_can_follow(*guest, settings).and_then([&] {
+    return take_shares(*guest, settings).map_error(sentence_for);
+  });
   if (!follows) {
     std::cerr << kDriversRefusal << "Tenure: " << follows.error() << '\n';
     return 1;
@@ -162,39 +171,48 @@ void on_reconnect(const std::string& name) {
 void release_network_disks(const GuestStatus& before, const GuestStatus& now,
                            const Settings& settings) {
   const auto kept = leases_of(now, settings).value_or(std::vector<LeaseRequest>());
-  for (const std::string& image : before.images) {
-    if (!is_address(image) || std::ranges::count(now.images, image) != 0) continue;
-    const std::string name = identity_lease(image, settings).value_or("");
-    if (std::ranges::count(kept, name, &LeaseRequest::name) == 0)
-      (void)Proxy(now.pid).release({name});
+  for (const auto& lease : leases_of(before, settings).value_or(std::vector<LeaseRequest>())) {
+    if (is_identity(lease.name) && is_address(lease.image) &&
+        std::ranges::count(now.images, lease.image) == 0 &&
+        std::ranges::count(kept, lease.name, &LeaseRequest::name) == 0)
+      (void)Proxy(now.pid).release({lease.name});
   }
+}
+
+// It follows every change for a while, and tries again: the hook of an unplug may still be
+// releasing what a plug needs.
+Result<> follow_plugs(const Libvirtd& libvirtd, GuestStatus seen) {
+  bool owed = false;
+  bool reported = false;
+  Time next_try = kLongAgo;
+  for (const Time end = host_now() + kPatienceWithPlugs; host_now() < end;) {
+    std::this_thread::sleep_for(50ms);
+    const std::optional<GuestStatus> guest = libvirtd.status(seen.name);
+    if (!guest || guest->pid != seen.pid || kill(guest->pid, 0) != 0) break;
+    if (guest->images != seen.images) release_network_disks(seen, *guest, libvirtd.settings());
+    const auto is_new = [&](const std::string& image) {
+      return std::ranges::count(seen.images, image) == 0;
+    };
+    if (std::ranges::any_of(guest->images, is_new) || (owed && host_now() >= next_try)) {
+      const Result<> taken = protect(libvirtd, seen.name);
+      if (!taken && !std::exchange(reported, true)) report(seen.name, kLacksAPlugs, taken.error());
+      owed = !taken;
+      next_try = host_now() + 1s;
+    }
+    for (const std::string& image : guest->cached) {
+      if (is_new(image)) drop_page_cache(image);
+    }
+    seen = *guest;
+  }
+  return {};
 }
 
 // The library calls for this, since libvirt has no hook for a hot-plug. One that fails adds
 // nothing.
 void on_plug(const std::string& name) {
   const Libvirtd libvirtd;
-  const std::optional<GuestStatus> before = libvirtd.status(name);
-  if (!before) return;
-  const auto is_new = [&](const std::string& image) {
-    return std::ranges::count(before->images, image) == 0;
-  };
-  in_the_background(name, "lacks the leases of a disk that was plugged in", [&]() -> Result<> {
-    for (const Time end = host_now() + kPatienceWithPlugs; host_now() < end;) {
-      std::this_thread::sleep_for(50ms);
-      const std::optional<GuestStatus> guest = libvirtd.status(name);
-      if (!guest || guest->pid != before->pid || kill(guest->pid, 0) != 0) break;
-      if (guest->images == before->images) continue;
-      release_network_disks(*before, *guest, libvirtd.settings());
-      if (std::ranges::none_of(guest->images, is_new)) break;
-      Result<> taken = protect(libvirtd, name);
-      for (const std::string& image : guest->cached) {
-        if (is_new(image)) drop_page_cache(image);
-      }
-      return taken;
-    }
-    return {};
-  });
+  if (const std::optional<GuestStatus> before = libvirtd.status(name))
+    in_the_background(name, kLacksAPlugs, [&] { return follow_plugs(libvirtd, *before); });
 }
 
 int with_lock_manager(const auto& step, const std::string& name, const std::string& definition) {

@@ -68,6 +68,10 @@ std::vector<std::string> leases_of_wholes(const std::string& path, const Setting
   return names;
 }
 
+std::string handover_lease(const GuestStatus& guest, const GuestStatus::Disk& disk) {
+  return std::string(kIdentities) + automatic_key(guest.uuid + " " + disk.target);
+}
+
 bool is_identity(std::string_view lease) { return lease.starts_with(kIdentities); }
 
 std::vector<std::string> leases_of_image(const std::string& path, const Settings& settings) {

@@ -17,6 +17,9 @@ std::optional<std::string> identity_lease(const std::string& path, const Setting
 // The identity leases of what the image is a part of. Its user shares them, which keeps out a
 // writer of the whole, and no user of another part.
 std::vector<std::string> leases_of_wholes(const std::string& path, const Settings& settings);
+// A share is never handed over, so nothing would drain a <shareable/> disk at a migration. The
+// guest has this exclusive lease for that.
+std::string handover_lease(const GuestStatus& guest, const GuestStatus::Disk& disk);
 bool is_identity(std::string_view lease);
 // Its identity lease, after its automatic one. A writer needs them all, so any one keeps it out.
 std::vector<std::string> leases_of_image(const std::string& path, const Settings& settings);

@@ -1,5 +1,7 @@
 #include "libvirt/patience.h"
 
+#include <cerrno>
+#include <csignal>
 #include <thread>
 
 #include "base/time.h"
@@ -13,18 +15,20 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPatience = 30s;
 
-// A saved guest's lease shows as offered until its writes have ended. If this host is the holder,
-// that is the likely cause, since libvirt runs each guest only once. A claim may be the one that
-// this host has just given up.
+// A saved guest's lease shows as held until it has drained, and as offered until its writes have
+// ended. If this host is the holder, that is the likely cause, since libvirt runs each guest only
+// once. A claim may be the one that this host has just given up.
 bool is_on_its_way_out(const std::string& lease) {
   const Canceller impatience([end = Clock::now() + kWaitForStart] { return Clock::now() > end; });
   const Expected<Status> status = Client::connect().and_then(
       [&](Client client) { return client.status({lease}, &impatience); });
   if (!status || status->leases.empty()) return false;
   const Status::Lease& seen = status->leases.front();
-  const bool offered_here = seen.offered && seen.holder && seen.holder->host_id == status->host_id;
-  return offered_here || seen.state == "ending" || seen.state == "draining" ||
-         seen.state == "claimed" || seen.is_free();
+  const bool here = seen.holder && seen.holder->host_id == status->host_id;
+  const bool has_exited =
+      here && kill(static_cast<pid_t>(seen.holder->pid), 0) != 0 && errno == ESRCH;
+  return has_exited || (here && seen.offered) || seen.state == "ending" ||
+         seen.state == "draining" || seen.state == "claimed" || seen.is_free();
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "libvirt/plugs.h"
 
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <spawn.h>
 #include <sys/wait.h>
@@ -86,7 +87,11 @@ std::vector<std::string> leases_of_closed(const GuestStatus& guest, const Settin
   }
   // A path may no longer lead to what QEMU opened, as when udev moves a link to another of a LUN's
   // devices. So a writer's automatic lease goes only at the driver's word.
-  for (const GuestStatus::Disk& disk : guest.disks) kept.insert(automatic_lease(disk.path));
+  for (const GuestStatus::Disk& disk : guest.disks) {
+    kept.insert(automatic_lease(disk.path));
+    if (disk.shared && !disk.path.empty() && use_of(guest, disk.path) == Use::kNone)
+      closed.insert(handover_lease(guest, disk));
+  }
   std::vector<std::string> others = open_devices(guest);
   std::ranges::copy_if(guest.images, std::back_inserter(others), is_address);
   for (const std::string& image : others)
@@ -97,7 +102,27 @@ std::vector<std::string> leases_of_closed(const GuestStatus& guest, const Settin
   return names;
 }
 
+// The driver makes the same calls for a commit as for a plug. Only libvirtd's name for the job of
+// this thread differs.
+bool is_committing() {
+  const auto job_of = reinterpret_cast<const char* (*)()>(dlsym(RTLD_DEFAULT, "virThreadJobGet"));
+  const char* const job = job_of != nullptr ? job_of() : nullptr;
+  return job != nullptr && std::string_view(job).ends_with("DomainBlockCommit");
+}
+
 }  // namespace
+
+std::vector<LeaseRequest> unnamed_bases(const GuestStatus& guest, const Settings& settings) {
+  std::vector<LeaseRequest> leases;
+  for (const std::string& image : is_committing() ? guest.backing : std::vector<std::string>()) {
+    const auto name = identity_lease(image, settings);
+    if (!name || (settings.automatic && !is_address(image))) continue;
+    LeaseRequest& lease = leases.emplace_back(to_read(*name, image, settings));
+    lease.shared = false;
+    if (lease.image_disks == ImageDisks::none()) lease.image_disks.reset();
+  }
+  return leases;
+}
 
 Expected<> stop_sharing(const std::vector<LeaseRequest>& wanted, const Settings& settings,
                         const Proxy& proxy) {

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cctype>
 #include <cstdlib>
 #include <cstring>
 #include <iostream>
@@ -35,12 +36,18 @@ std::string path_in(const std::string& word) {
   return path;
 }
 
-// As libvirt words them: "snapshot -a NAME IMAGE" and "resize [OPTION...] IMAGE SIZE".
+// As libvirt words them: "snapshot -a NAME IMAGE", "resize [OPTION...] IMAGE SIZE",
+// "create [OPTION...] IMAGE [SIZE]" and "convert [OPTION...] SOURCE IMAGE".
 std::optional<std::string> image_rewritten_by(const std::vector<std::string>& words) {
   if (words.size() < 3) return std::nullopt;
   if (words[0] == "snapshot" && words[1] != "-l") return path_in(words.back());
   if (words[0] == "resize") return path_in(words[words.size() - 2]);
-  return std::nullopt;
+  if (words[0] != "create" && words[0] != "convert") return std::nullopt;
+  const bool sized = std::isdigit(static_cast<unsigned char>(words.back()[0])) != 0;
+  const std::string image = path_in(words[words.size() - (sized ? 2 : 1)]);
+  std::error_code missing;
+  const bool is_new = !fs::exists(image, missing) || fs::file_size(image, missing) == 0;
+  return is_new ? std::nullopt : std::optional(image);
 }
 
 // A guest with only that disk, and the <lease>s of every guest here that writes it.

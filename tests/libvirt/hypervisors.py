@@ -121,7 +121,8 @@ class Hypervisor:
             return defined if defined.returncode else self.attempt("start", name, *words[1:])
         if self.defines and words[0] == "migrate":
             words += ("--persistent",)
-        file = ["--xml" if words[0] == "migrate" else "--file", "/dev/stdin"] if xml else []
+        option = {"migrate": "--xml", "snapshot-create": "--xmlfile"}.get(words[0], "--file")
+        file = [option, "/dev/stdin"] if xml else []
         return subprocess.run(
             ["virsh", "-c", self.uri, *words, *file],
             input=xml, capture_output=True, text=True, timeout=180)

@@ -1,6 +1,7 @@
 """Commands that rewrite the image of a guest that is shut off here, and runs elsewhere."""
 
 import pytest
+from hypervisors import guest, lease
 from steps import REFUSED, start, turns, with_leases
 
 
@@ -34,3 +35,15 @@ def test_a_volume_that_is_in_use_elsewhere_is_not_overwritten(defined_site):
     sector.write_bytes(site.data.file.read_bytes()[:512])
     alpha.attempt("vol-upload", "boot", sector, "--pool", "images")
     assert turns(site.boot) == ["beta"]
+
+
+def test_a_snapshot_does_not_format_a_lun_that_another_guest_writes(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    lun = site.lun("a")
+    beta.virsh("create", xml=guest("customer", lun.disk(), lease("customer")))
+    alpha.virsh("define", xml=site.vm)
+    snapshot = ("<domainsnapshot><disks><disk name='vda' snapshot='external' type='block'>"
+                f"<driver type='qcow2'/><source dev='{lun.path}'/></disk></disks></domainsnapshot>")
+    assert REFUSED in alpha.refusal("snapshot-create", "vm", "--disk-only", "--no-metadata",
+                                    xml=snapshot)

@@ -1,5 +1,7 @@
 """Hot-plugs, reboots and external snapshots."""
 
+import time
+
 import pytest
 from hypervisors import disk, file_disk, guest, lease, network_disk
 from lab import wait_until
@@ -194,3 +196,46 @@ def test_an_image_that_another_guest_writes_cannot_be_plugged_in_read_only(defin
     beta.virsh("create", xml=guest("owner", disk(site.data)))
     start(site, alpha)
     alpha.refusal("attach-device", "vm", xml=disk(site.data, "vdb", "<readonly/>"))
+
+
+@with_leases
+def test_a_network_disk_that_is_plugged_in_again_at_once_has_its_lease(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    site.data.let_anybody_connect()
+    scsi = "<controller type='scsi' model='virtio-scsi'/>"
+    remote = network_disk(site.data).replace("vda", "sda")
+    start(site, alpha, guest("vm", disk(site.boot), scsi, lease("vm"), remote))
+    alpha.virsh("detach-device", "vm", xml=remote)
+    alpha.virsh("attach-device", "vm", xml=remote)
+    time.sleep(10)
+    assert REFUSED in beta.refusal("create", xml=guest("rival", remote, scsi, lease("rival")))
+
+
+@with_leases
+def test_a_guest_with_a_local_disk_is_refused_an_eighth_lease(defined_site):
+    site = defined_site
+    alpha = site.hosts[0]
+    start(site, alpha)
+    for number in range(2, 8):
+        alpha.virsh("attach-device", "vm", xml=lease(f"more-{number}"))
+    assert "8 leases" in alpha.refusal("attach-device", "vm", xml=lease("more-8"))
+    alpha.virsh("suspend", "vm")
+    alpha.virsh("resume", "vm")
+
+
+@pytest.mark.parametrize("last", ["writable", "read-only"])
+@with_automatic_leases
+def test_a_guest_has_seven_writable_disks_at_most_beside_a_read_only_one(defined_site, last):
+    site = defined_site
+    alpha = site.hosts[0]
+    disks = []
+    for letter in "bcdefgh":
+        path = f"/var/lib/{letter}.img"
+        alpha.file(path).write_bytes(bytes(1 << 20))
+        alpha.file(path).chmod(0o666)
+        disks.append(file_disk(path, f"vd{letter}"))
+    disks.insert(0 if last == "writable" else 7, disk(site.other, "vdz", "<readonly/>"))
+    start(site, alpha, guest("vm", disk(site.boot), *disks[:-1]))
+    assert "8 leases" in alpha.refusal("attach-device", "vm", xml=disks[-1])
+    reboot(site, alpha)

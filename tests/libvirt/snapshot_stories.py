@@ -1,8 +1,8 @@
 """External snapshots and block commits on shared images."""
 
-from hypervisors import file_disk, guest
+from hypervisors import file_disk, guest, lease, network_disk
 from steps import (REFUSED, automatic_lease, link, make_overlay, migration, start, take_snapshot,
-                   turns, with_automatic_leases)
+                   turns, with_automatic_leases, with_leases)
 
 
 @with_automatic_leases
@@ -75,3 +75,29 @@ def test_a_guest_that_gained_a_lease_in_a_pause_migrates_only_after_a_resume(def
     alpha.virsh("resume", "vm")
     alpha.virsh(*migration(beta))
     site.data.await_writes(beta)
+
+
+@with_leases
+def test_a_commit_is_refused_while_another_guest_reads_a_base_on_the_network(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    site.boot.let_anybody_connect()
+    base = ("<backingStore type='network'><format type='raw'/><source protocol='nbd' name='base'>"
+            f"<host transport='unix' socket='{site.boot.socket}'/></source><backingStore/>"
+            "</backingStore>")
+    for host, name, overlay in (alpha, "vm", site.data), (beta, "sibling", site.other):
+        make_overlay(overlay, site.boot)
+        overlay.let_anybody_connect()
+        top = network_disk(overlay).replace("'raw'", "'qcow2'").replace("<target", base + "<target")
+        top = top.replace("protocol='nbd'>", f"protocol='nbd' name='{host.name}'>", 1)
+        host.virsh("create", xml=guest(name, top, lease(name)))
+        overlay.await_writes(host)
+    before = site.boot.file.read_bytes()
+    commit = ("blockcommit", "vm", "vda", "--active", "--pivot")
+    assert REFUSED in alpha.refusal(*commit)
+    assert turns(site.boot) == [] and site.boot.file.read_bytes() == before
+
+    beta.virsh("destroy", "sibling")
+    alpha.virsh(*commit)
+    site.boot.await_writes(alpha)
+    assert REFUSED in beta.refusal("create", xml=guest("sibling", top, lease("sibling")))

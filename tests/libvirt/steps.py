@@ -142,3 +142,10 @@ def migrating(source, destination, *options, xml=None):
         yield
         destination.file("/run/waiting").unlink()
         migrated.result()
+
+
+def set_map(site, **disks):
+    """Each key is the end of a shared image's name."""
+    for host in site.hosts:
+        host.file("/etc/tenure/tenure.toml").write_text("[image_disks]\n" + "".join(
+            f'"/run/images/{image}" = [{disk}]\n' for image, disk in disks.items()))

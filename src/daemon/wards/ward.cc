@@ -14,8 +14,8 @@ using Ending = monitor::LeaseLog::Ending;
 
 // A guest that migrates while paused presents them only as its source is killed.
 constexpr Duration kOffersOutliveWard = 2s;
-// One that still waits for its drain then becomes a release, which other hosts can check instead.
-constexpr Duration kUnopenedOffersOutliveWard = 20s;
+// One that has still not opened then becomes a release.
+constexpr Duration kUnopenedOffersOutliveWard = 25s;
 
 }  // namespace
 
@@ -43,7 +43,7 @@ std::vector<Holding> Ward::holdings() const {
 
 void Ward::note_grant(const AcquireRequest& request, Generation generation) {
   Lease& lease = leases_.try_emplace(request.lease, Lease{.first_use = hold_->token}).first->second;
-  if (request.presents != 0 && lease.generation == 0) lease.use_after = hold_->asked;
+  if (request.presents != 0 && lease.generation == 0) note_handover(lease);
   lease.generation = generation;
   lease.awaited_until = kLongAgo;
   lease.image_disks = request.image_disks;
@@ -59,6 +59,7 @@ void Ward::offer_all(Answer answer) {
   for (const Holding& holding : holdings()) {
     if (!holding.shared && !holding.offered) offer(holding.name);
   }
+  open_drained_offers();
   answer({});
 }
 
@@ -149,6 +150,11 @@ void Ward::forget(const std::string& name) {
 void Ward::on_gone() {
   gone_ = true;
   gone_at_ = host_now();
+  // An offer that it won now would be lost to its giver.
+  if (hold_ && !hold_->presenting.empty()) {
+    for (const Node::RequestId request : hold_->presenting) host_.cancel(request);
+    return end_hold();
+  }
   give_up_what_is_due();
 }
 

@@ -73,6 +73,8 @@ class Ward {
     Answer answer;
     uint64_t token = 0;
     Time asked;
+    Time won = asked;  // The last of another process's offers.
+    std::vector<Node::RequestId> presenting;
     Duration wait{};
     std::vector<std::string> names;
     void (Ward::*next)() = nullptr;  // The step that waits for a drain, if one does.
@@ -97,6 +99,8 @@ class Ward {
   void offer(const std::string& name);
   void open_offer(const std::string& name);
   bool has_drained(const Lease& lease, Time since);
+  void open_drained_offers();
+  void note_handover(Lease& lease);
   void follow_drains();
   bool await_own_offers();
   void give_up(const std::string& name, const std::function<void()>& done);
@@ -116,6 +120,8 @@ class Ward {
   std::deque<std::function<void()>> changes_;
   bool gone_ = false;
   Time gone_at_;
+  bool awaits_quiet_ = false;
+  Time quiet_since_ = kNever;  // When the kernel had ended the writes of a process that has gone.
   Alarm close_offers_{loop_.io(), [this] { give_up_what_is_due(); }};
   Alarm look_at_drains_{loop_.io(), [this] { follow_drains(); }};
 };

@@ -16,12 +16,15 @@ namespace {
 constexpr Duration kLookEvery = 20ms;
 // An offer that has been won cannot be handed back, so even a hold that does not wait has this.
 constexpr Duration kLeastWaitForGiver = 20s;
+// A giver that cannot drain, and whose process has ended, opens its offers this long after its last
+// write. A taker's check begins less long before its grant, so it follows that write.
+constexpr Duration kQuietBeforeOffer = 15s;
+constexpr Duration kCheckBeforeGrant = 5s;
 
 }  // namespace
 
 void Ward::offer(const std::string& name) {
   Lease& lease = leases_.at(name);
-  if (!has_image(lease.image_disks)) return open_offer(name);
   lease.offer_after = std::max(loop_.now(), lease.awaited_until);
   note(name);
   look_at_drains_.set(loop_.now());
@@ -32,11 +35,33 @@ bool Ward::has_drained(const Lease& lease, Time since) {
          host_.drain_since(since, lease.image_disks.value_or(~DiskSet())).none();
 }
 
+// All or none: a taker that won only some could not hand them back.
+void Ward::open_drained_offers() {
+  const bool quiet = quiet_since_ <= loop_.now() - kQuietBeforeOffer;
+  std::vector<std::string> offers;
+  bool due = true;
+  for (const auto& [name, lease] : leases_) {
+    if (!lease.is_offering()) continue;
+    offers.push_back(name);
+    due &= has_drained(lease, lease.offer_after) || (quiet && lease.offer_after <= loop_.now());
+  }
+  if (due) {
+    for (const std::string& name : offers) open_offer(name);
+  } else if (gone_ && !std::exchange(awaits_quiet_, true)) {
+    peer_->on_writes_ended([this] { quiet_since_ = loop_.now(); });
+  }
+}
+
+void Ward::note_handover(Lease& lease) {
+  hold_->won = loop_.now();
+  lease.use_after = std::max(hold_->asked, hold_->won - kCheckBeforeGrant);
+}
+
 void Ward::follow_drains() {
   if (host_.expired()) return hold_ && hold_->next != nullptr ? end_hold() : void();
+  open_drained_offers();
   bool waits = false;
   for (auto& [name, lease] : leases_) {
-    if (has_drained(lease, lease.offer_after)) open_offer(name);
     if (has_drained(lease, lease.use_after)) {
       lease.use_after = kNever;
       note(name);
@@ -72,7 +97,7 @@ void Ward::await_givers_writes() {
     return lease != leases_.end() && lease->second.use_after != kNever;
   });
   if (hold_->error || gone_ || undrained == hold_->names.end()) return end_hold();
-  if (loop_.now() < hold_->asked + std::max(hold_->wait, kLeastWaitForGiver)) {
+  if (loop_.now() < std::max(hold_->asked + hold_->wait, hold_->won + kLeastWaitForGiver)) {
     hold_->next = &Ward::await_givers_writes;
     return look_at_drains_.set(loop_.now() + kLookEvery);
   }

@@ -107,7 +107,7 @@ void Ward::take_presented() {
     // So that the check runs while the giver makes its own.
     if (!leases_.contains(request.lease))
       host_.drain_since(hold_->asked, request.image_disks.value_or(~DiskSet()));
-    host_.acquire(request, [this, &request, decided](AcquireResult result) {
+    const auto on_result = [this, &request, decided](AcquireResult result) {
       if (result.outcome == AcquireResult::Outcome::kGranted) {
         note_grant(request, result.generation);
       } else {
@@ -118,7 +118,8 @@ void Ward::take_presented() {
         fail_hold(request.lease, std::move(result));
       }
       decided();
-    });
+    };
+    hold_->presenting.push_back(host_.acquire(request, on_result));
   }
   decided();
 }

@@ -25,22 +25,38 @@ bool is_probe(SectorView sector) {
   return words[1] == scramble(unscramble(words[0]) + 1);
 }
 
+// Superblocks begin a block of 4 KiB. So may an area of format 1, but with a stamp that is small.
+bool may_be_a_superblock(SectorView sector, SectorNo address) {
+  const Stamp stamp = stamp_of(sector);
+  const bool stamped = stamp.epoch - 1 < (1U << 16) && stamp.version - 1 < (uint64_t{1} << 32);
+  return address % (4096 / kSectorBytes) == 0 && !stamped;
+}
+
 }  // namespace
 
 // A disk that had format 1 keeps that format's tables here, and the probes of its upgrade. Any
 // sector is intact for one cluster ID, but two are for the same one only if we wrote them.
+// Among those tables, a lone one may also be damaged, or be from an earlier revision.
 bool starts_with_other_data(const Bytes& start) {
-  const Signpost::Kind signpost = decode_signpost(start).kind;
-  const bool posted = signpost == Signpost::Kind::kOurs || signpost == Signpost::Kind::kVersion1;
+  const Signpost signpost = decode_signpost(start);
+  const bool posted =
+      signpost.kind == Signpost::Kind::kOurs || signpost.kind == Signpost::Kind::kVersion1;
   const SectorNo end = std::min<SectorNo>(kSignatures.end(), start.size() / kSectorBytes);
-  std::map<ClusterId, size_t> writers;
+  std::map<ClusterId, std::vector<SectorNo>> writers;
   for (SectorNo address = posted ? Layout::kSignpost.end() : 0; address < end; ++address) {
     const SectorView sector = sector_at(start, address);
     if (!is_unused(sector) && !is_unreadable(sector) && !Porch::is_trace(sector, address) &&
         !is_probe(sector))
-      ++writers[cluster_of(sector, address)];
+      writers[cluster_of(sector, address)].push_back(address);
   }
-  return std::ranges::any_of(writers, [](const auto& writer) { return writer.second == 1; });
+  const auto is_lone = [](const auto& writer) { return writer.second.size() == 1; };
+  const bool has_tables =
+      posted && signpost.mended_at == 0 && !std::ranges::all_of(writers, is_lone);
+  return std::ranges::any_of(writers, [&](const auto& writer) {
+    const SectorNo address = writer.second.front();
+    return is_lone(writer) &&
+           (!has_tables || may_be_a_superblock(sector_at(start, address), address));
+  });
 }
 
 Label with_signatures(const Label& headers, const Bytes& start) {

@@ -180,6 +180,20 @@ TEST(Upgrade, ADiskThatIsLeftOutIsRepairedAfterwards) {
   EXPECT_GT(cluster.acquire(kRival, image_on(kB), 5min).generation, cluster.before);
 }
 
+TEST(Upgrade, LeavesTablesThatALaterMaintenanceTellsFromOtherData) {
+  OldCluster cluster;
+  ASSERT_TRUE(cluster.maintains());
+  const Bytes noise(kSectorBytes, 0x5a);
+  ExtentBuilder earlier(12345, 32);
+  earlier.begin_sector({1, 7});
+  cluster.contents(kA).write(32, *earlier.finish().data);
+  cluster.contents(kB).write(5, noise);
+  EXPECT_TRUE(cluster.maintains());
+
+  cluster.contents(kC).write(8, noise);
+  EXPECT_FALSE(cluster.maintains());
+}
+
 TEST(Upgrade, RefusesADiskThatHadBeenReplaced) {
   OldCluster cluster;
   Label replaced = *cluster.old_label(kC);
