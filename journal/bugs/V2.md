@@ -29,6 +29,6 @@ A form with no pause was rejected. An error that QEMU passes on to the guest lea
 
 ## Cost
 
-A migration stops the guest for one drain check, about 2 s. A resume waits for the rest of its pause's check, for up to 15 s. A guest cannot migrate while either host cannot drain its image disks. A paused guest that is destroyed on a stalled array frees its leases up to 20 s later.
+A migration stops the guest for one drain check, about 2 s. A resume waits for the rest of its pause's check, for up to 15 s. A guest cannot migrate while either host cannot drain its image disks. A paused guest that is destroyed on a stalled array frees its leases later: see [T10](T10.md).
 
 The disks and the messages are unchanged. A ward's note has more fields at its end, which other releases ignore or leave at their defaults. Between an old host and a new one, only the new one checks.

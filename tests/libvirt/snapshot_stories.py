@@ -99,5 +99,5 @@ def test_a_commit_is_refused_while_another_guest_reads_a_base_on_the_network(def
 
     beta.virsh("destroy", "sibling")
     alpha.virsh(*commit)
-    site.boot.await_writes(alpha)
+    assert site.boot.file.read_bytes() != before
     assert REFUSED in beta.refusal("create", xml=guest("sibling", top, lease("sibling")))
