@@ -178,6 +178,18 @@ def test_an_array_is_declared_gone_and_later_replaced(cluster, hosts):
     assert generation(beta) > before
 
 
+def test_status_from_the_disks_waives_no_drain_of_a_gone_array_whose_new_lun_answers(cluster, hosts):
+    alpha, beta = hosts
+    cluster.stop_disk(2)
+    eventually(lambda: beta.tenure("disk", "gone", "2").returncode == 0)
+    cluster.add_disk("disk2")
+    eventually(lambda: disk_state(alpha, 2) == disk_state(beta, 2) == "empty")
+    alpha.hold("vm", "--image-disk", "2")
+    alpha.daemon.kill()
+    eventually(lambda: [lease["state"] for lease in beta.status()["leases"]] == ["draining"])
+    assert [lease["state"] for lease in outside(cluster)["leases"]] == ["draining"]
+
+
 def test_the_drain_is_kept_until_it_is_changed(cluster):
     def drain():
         return outside(cluster)["timers"]["drain"]

@@ -33,8 +33,7 @@ DiskSet waived(const Group& group) {
   const Marks marks = group.marks();
   DiskSet gone;
   for (size_t place = 0; place < group.cluster.disks; ++place) gone[place] = marks.gone(place);
-  for (const Group::Member& member : group.members) gone.reset(member.copy->label().place);
-  return gone;
+  return gone & ~group.reached;
 }
 
 // Where the writes of the ID's dead holders may still land, as far as anybody has posted.

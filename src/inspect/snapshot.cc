@@ -190,6 +190,13 @@ void Snapshot::form_groups(HostId host_ids) {
     return std::pair(-std::ssize(group.members), group.members.front().number);
   });
   if (groups.empty()) return;
+  for (Group& group : groups) {
+    for (const Group::Member& member : group.members) group.reached.set(member.copy->label().place);
+    if (disks.size() != group.cluster.disks) continue;
+    for (size_t place = 0; place < disks.size(); ++place) {
+      if (disks[place].label().kind != Label::Kind::kUnread) group.reached.set(place);
+    }
+  }
   // However many disks are from before a maintenance, they show nothing of today's leases.
   const auto newest = std::ranges::max_element(groups, {}, [this](const Group& group) {
     return group.cluster.origin == groups.front().cluster.origin ? group.cluster.revision : 0;

@@ -45,6 +45,9 @@ class Group {
 
   Cluster cluster;
   std::vector<Member> members;
+  // The places at whose addresses anything answers. Unless every disk is listed, only members
+  // count.
+  DiskSet reached;
 
  private:
   bool copies_differ(HostId id) const;

@@ -6,6 +6,7 @@ namespace tenure {
 namespace {
 
 constexpr Duration kWritePatience = 500ms;
+constexpr Duration kTimeToReach = 10s;
 constexpr Duration kLatencyOfSlowDisks = 250ms;
 
 }  // namespace
@@ -83,6 +84,22 @@ DiskSet Disks::reached() const {
 
 void Disks::set_gone(DiskSet gone) {
   if (std::exchange(gone_, gone) != gone) changed_.notify();
+  for (const size_t place : places_in(gone & ~std::exchange(followed_, followed_ | gone)))
+    tasks_.spawn(follow_gone_disk(place));
+}
+
+Task<> Disks::follow_gone_disk(size_t place) {
+  const auto is_reached = [this, place] { return reached().test(place); };
+  for (Time tried = began_;; tried = scheduler_.now()) {
+    lately_reached_.set(place);
+    if (!co_await changed_.until(is_reached, tried + kTimeToReach)) {
+      lately_reached_.reset(place);
+      changed_.notify();
+      co_await changed_.until(is_reached);
+      lately_reached_.set(place);
+    }
+    co_await changed_.until([&] { return !is_reached(); });
+  }
 }
 
 void Disks::ping_all() {

@@ -64,8 +64,9 @@ class Disks {
   // Those that answer, whatever is on them: the images beside a blank LUN may be in use.
   DiskSet reached() const;
   // Arrays that are declared gone for good count as drained, unless they turn out to be reached.
+  // A host that is connecting to one, or has only just lost it, does not know that yet.
   DiskSet gone() const { return gone_; }
-  DiskSet waived() const { return gone_.any() ? gone_ & ~reached() : DiskSet(); }
+  DiskSet waived() const { return gone_.any() ? gone_ & ~reached() & ~lately_reached_ : DiskSet(); }
   void set_gone(DiskSet gone);
 
   // Starts drain checks on those of `wanted` that have not drained since `time`, and returns them.
@@ -110,14 +111,19 @@ class Disks {
 
  private:
   void count_hurries(int change);
+  Task<> follow_gone_disk(size_t place);
 
   Scheduler& scheduler_;
   Signal changed_{scheduler_};
   std::deque<Link> links_;
   Cluster cluster_;
   DiskSet gone_;
+  DiskSet followed_;
+  DiskSet lately_reached_;
+  const Time began_ = scheduler_.now();
   std::array<LargeRead, kMaxDisks> large_reads_;
   int hurries_ = 0;
+  Tasks tasks_;
 };
 
 }  // namespace tenure

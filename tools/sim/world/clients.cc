@@ -58,6 +58,7 @@ AcquireRequest Clients::request_for(const Ask& ask) const {
 
 void Clients::send_acquire(Call call, const AcquireRequest& request) {
   process_.send(daemon_->process(), [this, call, request] {
+    expect_answer(call, request.wait);
     requests_[call] = daemon_->acquire(request, [this, call, lease = request.lease](auto result) {
       requests_.erase(call);
       daemon_->process().send(process_, [=, this] { on_result(call, lease, result); });
@@ -70,9 +71,10 @@ void Clients::on_result(Call call, const std::string& lease, const AcquireResult
   const auto pending = pending_.extract(call);
   if (!pending) {
     // The answer crossed a cancel.
-    if (granted) send_release(lease, ImageWrites::kEnded);
+    if (granted) send_release(lease, result.generation, ImageWrites::kEnded);
     return;
   }
+  check_refusal(pending.mapped(), result);
   record(pending.mapped(), result);
   const Ask& ask = pending.mapped().ask;
   if (granted) hold(ask, result.generation);
@@ -193,15 +195,18 @@ void Clients::end(uint64_t number, ImageWrites writes) {
   if (holding.on_offer && writes == ImageWrites::kEnded) return send_offer(std::move(holding));
   context_.trace("host {} releases {}{}", name_.host, lease,
                  writes == ImageWrites::kAborted ? ", its writes aborted" : "");
-  send_release(lease, writes);
+  send_release(lease, holding.generation, writes);
   if (holding.on_offer) holding.on_offer({});
   if (holdings_.empty() && on_nothing_held_) std::exchange(on_nothing_held_, {})();
 }
 
-void Clients::send_release(const std::string& lease, ImageWrites writes) {
+void Clients::send_release(const std::string& lease, Generation generation, ImageWrites writes) {
   releasing_.insert(lease);
-  const auto act = [this, lease, writes] {
-    daemon_->release(lease, writes, [this, lease] { releasing_.extract(lease); });
+  const auto act = [this, lease, generation, writes] {
+    daemon_->release(lease, writes, [this, lease, generation] {
+      releasing_.extract(lease);
+      context_.ledger.released.emplace(std::pair(lease, generation), daemon_->process().now());
+    });
   };
   tell({.lease = lease, .held = -1, .act = act});
 }

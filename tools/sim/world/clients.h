@@ -138,6 +138,8 @@ class Clients {
   void send_acquire(Call call, const AcquireRequest& request);
   void send_acquire_all(Call first, const std::vector<AcquireRequest>& requests, Duration wait);
   void on_result(Call call, const std::string& lease, const AcquireResult& result);
+  void expect_answer(Call call, Duration wait);
+  void check_refusal(const Pending& pending, const AcquireResult& result);
   void record(const Pending& pending, const AcquireResult& result);
   void hold(const Ask& ask, Generation generation);
   Holdings::iterator find(uint64_t number);
@@ -146,7 +148,7 @@ class Clients {
   void finish(uint64_t number);
   void end(uint64_t number, ImageWrites writes);
   void send_offer(Holding holding);
-  void send_release(const std::string& lease, ImageWrites writes);
+  void send_release(const std::string& lease, Generation generation, ImageWrites writes);
 
   Context& context_;
   const BootName name_;

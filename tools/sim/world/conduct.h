@@ -42,6 +42,7 @@ class Conduct {
   Instant deadline() const { return clock_.instant_of(deadline_); }
   Instant expiry() const { return clock_.instant_of(deadline_ - timers_.fence + timers_.expiry); }
 
+  bool is_gone() const { return retired_ || !runtime_->process().alive(); }
   bool has_drained_predecessors(size_t disk) const;
   template <typename Predicate>
   bool on_a_majority(Predicate holds_for) const;

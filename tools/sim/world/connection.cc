@@ -149,6 +149,7 @@ void Connection::answer(RequestPtr request, Duration delay) {
     if (request->id <= given_up_ || request->refused) return;
     trace(*request, "answered");
     request->ended = true;
+    if (context_.now() - request->sent > kSlowAnswer) last_slow_answer_ = context_.now();
     if (request->kind == Request::Kind::kWrite) count_towards_a_drain(*request);
     complete(request->id, request->data);
   });

@@ -58,11 +58,14 @@ class Connection final : public Disk {
   Instant last_landing() const { return last_landing_; }
   Instant newest_landed_was_sent() const { return newest_landed_was_sent_; }
   bool has_unended_writes() const;
+  Instant last_slow_answer() const { return last_slow_answer_; }
   // Whether some write is neither acknowledged nor aborted, which a reset would have done.
   bool may_still_send_writes(uint64_t up_to) const;
   uint64_t last_request() const { return last_id_; }
 
  private:
+  static constexpr Duration kSlowAnswer = 150ms;
+
   using Done = std::variant<ReadDone, WriteDone>;
 
   void send(Request request, Done done);
@@ -110,6 +113,7 @@ class Connection final : public Disk {
       disk::DrainWitness(disk::DrainWitness::kWritesForAnImage),
       disk::DrainWitness(disk::DrainWitness::kWritesForItsOwn), disk::DrainWitness()};
   Instant last_landing_ = -1h;
+  Instant last_slow_answer_ = -1h;
   Instant newest_landed_was_sent_ = -1h;
 };
 

@@ -33,6 +33,8 @@ struct Ledger {
   std::map<std::string, Lease> leases;
   std::map<std::string, Readers> readers;
   std::set<std::pair<std::string, Generation>> granted;  // By a daemon, told or not.
+  // When each release returned.
+  std::map<std::pair<std::string, Generation>, Instant> released;
   // The part of each term's value that does not change, as it was first granted or seen.
   std::map<std::pair<std::string, Generation>, std::string> values;
   std::map<HostId, const Conduct*> ids;

@@ -17,6 +17,9 @@ void Conduct::offers(const std::string& name) {
   lease.holder = nullptr;
   lease.giver = this;
   lease.offered = true;
+  // A claim takes an offer only once its ballot has found it.
+  std::erase_if(lease.presenters, [](const Conduct* host) { return host->is_gone(); });
+  lease.presenter_died = false;
 }
 
 void Conduct::closes_offer(const std::string& name, Generation generation) {
@@ -41,11 +44,8 @@ void Conduct::presents_too_late(const AcquireRequest& request) {
 
 // Nobody can tell whether a presenter that has since died was granted the lease.
 bool Conduct::offer_stands(const Ledger::Lease& lease) const {
-  const auto gone = [](const Conduct* host) {
-    return host->retired_ || !host->runtime_->process().alive();
-  };
   return lease.giver != nullptr && context_.now() < lease.giver->deadline() &&
-         !lease.presenter_died && std::ranges::none_of(lease.presenters, gone);
+         !lease.presenter_died && std::ranges::none_of(lease.presenters, &Conduct::is_gone);
 }
 
 void Conduct::calls_outdated(const AcquireRequest& request) {

@@ -1,0 +1,47 @@
+// What the clients demand of their answers.
+
+#include "sim/world/clients.h"
+
+namespace tenure::sim {
+namespace {
+
+// For the attempt that is under way as a wait ends.
+constexpr Duration kLastAttempt = 15s;
+
+}  // namespace
+
+// Call it as the daemon gets the request. It is blamed only for a time in which it ran, and its
+// disks were quick or silent. If it dies, the next gets the request again.
+void Clients::expect_answer(Call call, Duration wait) {
+  Daemon& daemon = *daemon_;
+  process_.after(daemon.process().now() + wait - context_.now(), [this, call, &daemon] {
+    if (!pending_.contains(call)) return;
+    const auto time_lost = [this, &daemon] {
+      return daemon.process().time_lost() + process_.time_lost();
+    };
+    process_.after(kLastAttempt, [=, this, &daemon, began = context_.now(), lost = time_lost(),
+                                  ran = daemon.process().running()] {
+      const auto pending = pending_.find(call);
+      if (pending == pending_.end() || !daemon.process().alive()) return;
+      bool excused = !ran || time_lost() != lost;
+      for (DiskNumber disk = 0; disk < arrays_.size(); ++disk)
+        excused = excused || daemon.connection(disk).last_slow_answer() > began;
+      if (excused) return expect_answer(call, 0s);
+      context_.fail("host {} has not answered a request for {}, {} s after its wait ended",
+                    name_.host, pending->second.ask.lease, to_seconds(kLastAttempt));
+    });
+  });
+}
+
+void Clients::check_refusal(const Pending& pending, const AcquireResult& result) {
+  using Outcome = AcquireResult::Outcome;
+  if (result.outcome != Outcome::kBusy && result.outcome != Outcome::kTimeout) return;
+  if (!result.holder || result.holder->shared) return;
+  const auto released =
+      context_.ledger.released.find({pending.ask.lease, result.holder->generation});
+  if (released == context_.ledger.released.end() || released->second >= pending.asked) return;
+  context_.fail("host {} is refused {} for generation {}, which had been released", name_.host,
+                pending.ask.lease, result.holder->generation);
+}
+
+}  // namespace tenure::sim
