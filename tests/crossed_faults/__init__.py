@@ -1,0 +1,1 @@
+"""Two and three faults at once, crossed with each kind of request, in the simulator."""

@@ -1,0 +1,186 @@
+"""What the documents allow, given a run's faults."""
+
+import collections
+
+from .replay import INF, TIMERS
+
+
+class Run:
+    """What a workload did to whom, and when."""
+
+    def __init__(self, workload, history):
+        self.head, self.events = workload[0], list(enumerate(workload[1:], 2))
+        self.T = TIMERS[self.head.get("timers", "default")]
+        self.R, self.F, self.end = self.T["R"], self.T["F"], self.head["duration"]
+        self.hosts, self.disks = range(self.head["hosts"]), range(self.head.get("disks", 3))
+        self.records = collections.defaultdict(list)
+        for record in history:
+            self.records[record["ev"]].append(record)
+        self.downs = {(r["host"], r["boot"]): r for r in self.records["down"]}
+        self.skipped = {(r["line"], r.get("host")) for r in self.records["skipped"]}
+        self.outages = []  # (disk, hosts, from, to, kind)
+        self.pauses = []  # (host, from, to, kind)
+        self.losses = []  # (disk, when it began to catch up)
+        self.latency = 0
+        killed, empty = {}, {}
+        for line, e in self.events:
+            at, do, who = e["at"], e["do"], e.get("hosts", self.hosts)
+            to = at + e.get("for", INF) if at + e.get("for", INF) < self.end else INF
+            for d in e.get("disks", []):
+                if do == "kill_disk":
+                    killed.setdefault(d, at)
+                elif (
+                    do == "start_disk"
+                    and d in killed
+                    and not (e.get("state") == "snapshot" and (line, None) in self.skipped)
+                ):
+                    self.outages.append((d, who, killed.pop(d), at, "crash"))
+                    if e.get("state") == "snapshot":
+                        self.losses.append((d, at))
+                    if e.get("state") == "empty":
+                        self.losses.append((d, at))
+                        empty.setdefault(d, at)
+                elif do == "repair_disk" and d in empty and self.was_repaired(line, at):
+                    self.outages.append((d, who, empty.pop(d), at + self.F + 5, "empty"))
+                    self.losses.append((d, at))
+                elif do in ("stall", "cut"):
+                    self.outages.append((d, who, at, to, e.get("mode", "silent")))
+                elif do == "slow":
+                    self.latency = max(self.latency, e["latency_ms"] / 1000)
+            if do in ("freeze_host", "kill_daemon"):
+                self.pauses += [
+                    (h, at, to, "hang" if do == "freeze_host" else "daemon") for h in who
+                ]
+        self.outages += [
+            (d, self.hosts, at, INF, "crash") for d, at in [*killed.items(), *empty.items()]
+        ]
+        # A disk that keeps failing counts as lost for good.
+        self.flaps = False
+        for d in self.disks:
+            own = [o for o in self.outages if o[0] == d]
+            if len(own) > 4:
+                first, self.flaps = min(o[2] for o in own), True
+                self.outages = [o for o in self.outages if o[0] != d] + [
+                    (d, self.hosts, first, INF, "crash")
+                ]
+
+    def was_repaired(self, line, at):
+        """The simulator runs the command on the first member, which must be able to finish it."""
+        host = min(self.members(at), default=None)
+
+        def near(e):
+            return (
+                e["at"] < at + self.F
+                and e["at"] + e.get("for", 0) >= at
+                and host in e.get("hosts", [])
+            )
+
+        return (
+            (line, None) not in self.skipped
+            and not any(
+                near(e) for _, e in self.events if e["do"] in ("freeze_host", "kill_daemon", "cut")
+            )
+            and not any(
+                r["host"] == host and at <= r["t"] < at + self.F for r in self.records["down"]
+            )
+            and not any(
+                e["do"] == "kill_daemon" and "for" not in e and host in e["hosts"]
+                for _, e in self.events
+            )
+        )
+
+    def sound(self, host, t):
+        return {
+            d
+            for d in self.disks
+            if not any(o[0] == d and host in o[1] and o[2] <= t < o[3] for o in self.outages)
+        }
+
+    def is_majority(self, disks):
+        return 2 * len(disks) > len(self.disks)
+
+    def members(self, t):
+        return [
+            j["host"]
+            for j in self.records["joined"]
+            if j["t"] <= t < self.downs.get((j["host"], j["boot"]), {"t": INF})["t"]
+        ]
+
+    def keeps_the_minority_assumption(self):
+        for _, began in self.losses:
+            moments = [o[2] for o in self.outages] + [r["t"] for r in self.records["down"]]
+            for t in [began] + [t + 0.01 for t in moments if began <= t < began + 3 * self.F]:
+                views = [self.sound(h, t) for h in self.members(t)]
+                reached = set().union(*[v for v in views if self.is_majority(v)])
+                if not self.is_majority(
+                    reached - {d for d, at in self.losses if at <= t < at + 3 * self.F}
+                ):
+                    return False
+        return True
+
+    def can_catch_up(self):
+        """Some host must read a stale disk and a majority of the others, or every disk."""
+        lost = {d for d, _ in self.losses}
+        views = [self.sound(h, self.end) for h in self.members(self.end) or self.hosts]
+        return all(
+            any(d in v and (self.is_majority(v - lost) or len(v) == len(self.disks)) for v in views)
+            or not any(d in v for v in views)
+            and all(self.is_majority(v - lost) for v in views)
+            for d in lost
+        )
+
+    def rides_out(self, host, reset):
+        """Whether all that kept the host from renewing before a reset was short enough."""
+        marks = sorted({t for o in self.outages for t in o[2:4]} | {INF})
+        spans = [
+            (
+                a,
+                b,
+                "crash"
+                if any(o[4] == "crash" and o[2] <= a < o[3] < INF for o in self.outages)
+                else "cut",
+            )
+            for a, b in zip(marks, marks[1:])
+            if not self.is_majority(self.sound(host, a))
+        ]
+        spans += [p[1:] for p in self.pauses if p[0] == host]
+        spans = [s for s in spans if s[0] < reset and s[1] > reset - self.F - self.R]
+        if not spans:
+            return True
+        most = min(self.T[s[2]] for s in spans) - 10 * self.latency
+        return max(s[1] for s in spans) - min(s[0] for s in spans) <= most + 0.001
+
+    def due(self, host, asked, before, waits_for_deaths):
+        """When the documents have a request granted, given all that happened until `before`."""
+        F, step = self.F, 6 + 30 * self.latency
+        times = [asked + step]
+        clocks = [
+            s["t"]
+            for s in self.records["started"] + self.records["joined"]
+            if s["t"] > 0 and (s["ev"] == "started" or s["t"] < before)
+        ]
+        for d, who, began, ended, kind in self.outages:
+            if began < before:
+                times.append((began if ended == INF else ended) + step)
+                if ended < INF and (kind != "silent" or ended - began > F - 15):
+                    clocks.append(ended)
+        for h, began, ended, kind in self.pauses:
+            if began < before:
+                times.append(step + (began + F if ended - began > self.T[kind] else ended))
+                if kind == "daemon" and ended < INF:
+                    clocks.append(ended)
+        clocks += [
+            o[3] for o in self.outages if o[3] < INF and any(o[2] <= t < o[3] for t in clocks)
+        ]
+        # A new connection may wait a fence time for trust, and a new daemon for a verdict.
+        whole = all(o[3] < INF for o in self.outages if host in o[1])
+        if waits_for_deaths or not whole:
+            times += [t + F + 2 + step for t in clocks if t < before]
+        times += [t + F + 2 + step + F * (not whole) for _, t in self.losses if t < before]
+        if waits_for_deaths:
+            times += [
+                r["t"] + step + (self.R + 6 if r["why"] == "reset" else F)
+                for r in self.records["down"]
+                if r["t"] < before
+            ]
+        return max(times)
