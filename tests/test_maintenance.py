@@ -178,7 +178,7 @@ def test_an_array_is_declared_gone_and_later_replaced(cluster, hosts):
     assert generation(beta) > before
 
 
-def test_status_from_the_disks_waives_no_drain_of_a_gone_array_whose_new_lun_answers(cluster, hosts):
+def test_status_from_the_disks_waives_no_drain_if_a_new_lun_answers(cluster, hosts):
     alpha, beta = hosts
     cluster.stop_disk(2)
     eventually(lambda: beta.tenure("disk", "gone", "2").returncode == 0)
