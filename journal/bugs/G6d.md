@@ -20,7 +20,7 @@ From each check to the end of its write, a kernel timer stands ready to kill the
 that long before it writes anything but labels. That covers two runs on one machine, which are paused together and share its paths.
 
 A run on another machine, or in another boot, is refused while one is unfinished, until the operator adds `--take-over`. To be seen
-even if it stops at its first write, a run first closes only the second copy of each header, which does no harm if it is late.
+even if it stops at its first write, a run first marks only the second copy of each header, which does no harm if it is late.
 
 Two runs that start on two machines at once find each other's announcements after a drain check. They can miss each other only if
 one is held up for all of that check between its look and its announcement, and the other is then paused in its very next write.

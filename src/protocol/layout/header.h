@@ -43,7 +43,7 @@ struct Label {
   uint8_t place = 0;  // This disk's number in the cluster.
   uint32_t copy = 0;  // Higher than that of each disk that had the place before.
   State state = State::kOpen;
-  uint64_t keeper = 0;  // Tells apart the runs of maintenance that close or seal it.
+  uint64_t keeper = 0;  // Tells apart the runs of maintenance that work on it, or is 0.
 
   bool operator==(const Label&) const = default;
 };

@@ -114,8 +114,9 @@ class Maintenance {
 
   Task<Chore<>> announce() {
     for (size_t index = 0; index < bench_.size(); ++index) {
-      if (Chore<> written = co_await bench_.announce(index, closed(bench_.label(index))); !written)
-        co_return written;
+      Label label = bench_.label(index);
+      label.keeper = keeper_;
+      if (Chore<> written = co_await bench_.announce(index, label); !written) co_return written;
     }
     co_return {};
   }
@@ -252,6 +253,9 @@ class Maintenance {
     for (const Remains& disk : remains_) result_.bad_sectors += disk.bad_sectors();
     options_.on_step("no host is running, so the disks are being rewritten");
     return relabel_each([this](Label& label) {
+      // The run that sealed it may have opened a disk, which a later run must not fall behind.
+      if (label.state == State::kSealed && label.kind == Label::Kind::kTenure)
+        label.cluster.revision = result_.cluster.revision - 1;
       label.state = State::kSealed;
       label.cluster.floor = result_.cluster.floor;
     });

@@ -80,8 +80,7 @@ Task<Chore<>> Workbench::read_keepers(size_t index) {
   const Label second =
       old ? version1::decode_headers(alone).value_or(Label{}) : decode_headers(alone);
   for (const Label& label : {first, second}) {
-    if (label.state != Label::State::kOpen && label.cluster.id == first.cluster.id)
-      keepers_.push_back(label.keeper);
+    if (label.keeper != 0 && label.cluster.id == first.cluster.id) keepers_.push_back(label.keeper);
   }
   co_return {};
 }

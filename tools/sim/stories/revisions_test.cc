@@ -16,6 +16,10 @@ class Revisions : public Stage {
     return Maintainer(world, kWitness, {.without = without}).await();
   }
 
+  Label label(DiskNumber disk) {
+    return decode_headers(*contents(disk).read(Layout::kHeaders.first, 2));
+  }
+
   // Only C has had the maintenance, and no host runs.
   void restore_a_majority() {
     const std::array copies{contents(kA), contents(kB)};
@@ -59,6 +63,36 @@ TEST(LaterRevision, StopsTheGrantsOfAHostThatHasJoinedEvenIfItThenFails) {
     EXPECT_THAT(refused.reason, HasSubstr("run `tenure maintain` again"));
   }
   EXPECT_EQ(cluster.resets(), 0);
+}
+
+TEST(LaterRevision, IsNotLeftByRunsThatOpenedOnlyOneDisk) {
+  Revisions cluster;
+  cluster.kill_all();
+  for (uint32_t revision = 1; revision <= 2; ++revision) {
+    Maintainer run(cluster.world, kWitness, {});
+    ASSERT_TRUE(cluster.world.run_until(
+        [&] { return cluster.label(kA).cluster.revision == revision; }, 5min, 20us));
+    run.kill();
+    cluster.wait(1s);
+    ASSERT_EQ(cluster.label(kC).state, Label::State::kSealed);
+  }
+  ASSERT_TRUE(cluster.maintains(DiskSet().set(kA)));
+  ASSERT_TRUE(cluster.start_all());
+  EXPECT_THAT(cluster.acquire(kHolder, image_on(kB), 1min), granted());
+  EXPECT_TRUE(cluster.repair(kHolder, kA, true));
+}
+
+TEST(AbandonedMaintenance, LeavesASpareHeaderThatHostsCanJoinBy) {
+  Revisions cluster;
+  cluster.kill_all();
+  const auto spare = [&] { return *cluster.contents(kC).read(Layout::kHeaders.first + 1, 1); };
+  const Bytes before = spare();
+  Maintainer run(cluster.world, kWitness, {});
+  ASSERT_TRUE(cluster.world.run_until([&] { return spare() != before; }, 5min, 1ms));
+  run.kill();
+  for (const DiskNumber disk : {kA, kB})
+    cluster.contents(disk).write(Layout::kHeaders.first, Bytes(kSectorBytes, 0x5a));
+  EXPECT_TRUE(cluster.start_all());
 }
 
 TEST(RetiredDisk, IsStillKnownAfterTwoMaintenances) {
