@@ -80,10 +80,13 @@ def crash_during_a_reload(cluster: Cluster) -> str:
 def remove_while_the_daemon_is_down(cluster: Cluster) -> str:
     """The next daemon cannot start until the removal has been tried."""
     host = boot_a_holder(cluster)
+    gate = cluster.share("gate.conf", "[Service]\nExecStartPre=/usr/bin/flock /run/gate true\n")
+    host.run(f"install -D {gate} /run/systemd/system/tenured.service.d/gate.conf\n"
+             "systemctl daemon-reload")
     host.run("dpkg --dry-run --remove tenure")  # The real one then starts sooner.
-    removal = host.run("mount --bind /bin/false /usr/bin/tenured\n"
+    removal = host.run("exec 9>/run/gate; flock 9\n"
                        "kill -KILL $(systemctl show --value -p MainPID tenured); sleep 1\n"
-                       "timeout 20 dpkg --remove tenure || :; umount -l /usr/bin/tenured")
+                       "timeout 20 dpkg --remove tenure || :; flock -u 9")
     expect_text("Tenure stays installed", removal)
     expect_to_write_on(cluster, host)
     return "it was refused"
