@@ -85,3 +85,23 @@ def test_a_crashed_daemon_is_succeeded_though_this_version_refuses_its_settings(
     assert host.status("db-a")["leases"][0]["image_disks"] == ([0, 1, 2] if line else [0])
     assert host.tenure("restart").returncode == 69
     assert holder.communicate(timeout=PATIENCE) == ("", "")
+
+
+def test_a_reload_fails_no_question_about_a_lease(hosts, python):
+    asker = python(hosts[0], """
+        term = client.campaign("boss").term
+        print()
+        def ask():
+            try:
+                while client.leader("boss").generation == term: pass
+            except tenure.Error as error: print(error)
+            os._exit(1)
+        threading.Thread(target=ask, daemon=True).start()
+        input()
+        print(client.leader("boss").generation == term)
+        os._exit(0)
+        """)
+    assert asker.stdout.readline() == "\n"
+    for _ in range(10):
+        assert hosts[0].tenure("restart").returncode == 0
+    assert asker.communicate("\n", timeout=PATIENCE)[0] == "True\n"

@@ -22,6 +22,7 @@ constexpr Duration kPausePatience = 3s;
 constexpr Duration kOverdueRenewal = 2s;
 // Requests that outlive a daemon must not be refused because its successor is still connecting.
 constexpr Duration kTimeToReconnect = 3s;
+constexpr Duration kRestWhileReconnecting = 20ms;
 
 }  // namespace
 
@@ -250,7 +251,12 @@ class Node::Impl {
     if (member_ && !ended_)
       co_await member_->mirror().await_majority(member_->mirror().touch(),
                                                 scheduler_.now() + kStatusPatience / 3);
-    co_return co_await read_hosts_and_leases(disks_, *roster_, *areas_, leases, status);
+    for (;;) {
+      const bool read = co_await read_hosts_and_leases(disks_, *roster_, *areas_, leases, status);
+      if ((read && status.problem.empty()) || scheduler_.now() >= reconnects_until_) co_return read;
+      co_await scheduler_.sleep(kRestWhileReconnecting);
+      status = {};
+    }
   }
 
   // A host that has just connected to a blank disk trusts the others only after a fence time.
