@@ -24,7 +24,7 @@ Two facts made the search small. A filesystem that is mounted on this host canno
 mounted it. And every write to a block device, even through a mapping or a ring, sets the time on the node that it went through.
 
 The second fails for a container's or a jail's nodes. So any holder that may have had those still waits for every device that is not mounted: one that was killed, or
-that started another program. That is the price which remains.
+that started another program. [G6f](bugs/G6f.md) narrows that to the lease's arrays.
 
 ## What it costs
 

@@ -32,7 +32,9 @@ def stale(cluster):
     ["--shared", "vm", "--", "sh", "-c", "head -c3 <{};"],
 ], ids=["word", "option", "script"])
 def test_a_command_reads_the_device_that_it_names_afresh(hosts, stale, words):
-    assert hosts[0].tenure("run", *[word.format(stale) for word in words]).stdout == "new"
+    """With any image disk, the daemon would drop them all."""
+    words = [word.format(stale) for word in words]
+    assert hosts[0].tenure("run", "--image-disk=none", *words).stdout == "new"
 
 
 def test_a_lease_that_is_named_for_a_device_drops_its_cache(hosts, stale, python):

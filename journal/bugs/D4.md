@@ -16,7 +16,7 @@ Only an aborted release waited for the kernel.
 ## Fix
 
 A release or an offer says what the program can have written, and the daemon [writes that back](../whose-writes.md). The
-reproducer already passed with that change, and is now a test. Writes that leave no trace at all are D30.
+reproducer already passed with that change, and is now a test. Writes that Linux does not count are D30.
 
 ## Cost
 

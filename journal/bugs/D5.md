@@ -1,30 +1,29 @@
 # D5. A lease that returns to a host reads that host's stale cache
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_lease_that_returns_to_a_writer_shows_it_what_was_written_meanwhile`, `test_a_lease_that_returns_to_a_reader_shows_it_what_was_written_meanwhile` in `tests/alone/test_page_cache.py`; `test_a_command_reads_the_device_that_it_names_afresh` in `tests/test_stale_cache.py`
 - **Found by:** the review of release 0.2.0
-- **Known issue:** A holder can read stale data from a block device that its host had only read before, if neither the lease nor the command names that device. Name the lease for the device, or open it with `O_DIRECT`.
 
 ## How it showed
 
-Hosts A, B and A each added one to a byte, and the sum was 2. With a device that neither the lease nor the command names, the
-first test was seen to fail without the fix.
+Hosts A, B and A each added one to a byte, and the sum was 2. That reproducer now passes.
 
 ## Cause
 
 Linux keeps a device's clean pages while anything has it open.
 
-## Attempts
+## Fix
 
-Devices that a lease or a command names are dropped at the grant. The daemon now also drops those that it writes back when a
-holder ends, which covers every writer, named or not.
+Devices that a lease or a command names are dropped at the grant. That left a device that nobody names, and that anything on the
+host had read. So before the daemon sends a grant of any other lease that has an image, or of a share, it drops the pages of every
+device that is not mounted.
 
-What is left is a device that was never named and only read, by a holder or by anything else. Dropping every device at each grant
-would close that, but it must open each of thousands of devices, empties running guests' caches, and lets one stalled array hang
-every grant on the host.
+Dropping pages first sends the dirty ones, which blocks on a stalled device. Such a device has this host's writes without the
+lease, so it is not the new holder's. It is left after a second, and skipped for as long as that call is stuck.
 
 ## Cost
 
-A holder that fails drops the clean pages of every unmounted device on its host, so other programs that read through the cache
-read them again.
+The median of 400 acquires was 2.0 and 3.5 ms, against 0.35 and 0.63 ms without it, with 65 loop devices and a load of 130 on 32
+cores. It grows with the number of devices. Other programs lose their cached pages of those devices. Guests' leases, leases that
+are named for a device and exclusive ones with no image disks pay nothing.

@@ -14,12 +14,16 @@ without the fix.
 
 Linux counts nothing of such a child, and `run` looked only at the disposition that the command ended with.
 
+The original reproducer counts runs of `/bin/sync`, which the daemon no longer starts, so even its control fails. The test looks at
+the device.
+
 ## Fix
 
 `run` always asks the daemon, which goes by the times on the devices' nodes.
 
 That alone gave `true` a `sync` of the host after a restart, or after any mount that the daemon had not yet seen. So the daemon
-now dates mounts as they happen, and a run of one program says if it saw no new one. The same child under a library is D30.
+now dates mounts as they happen, and a run of one program says if it saw no new one. The holder's ledger (D6) adds a container's nodes, so
+a command of one program whose writes Linux counts as none waits for no unrelated device. The same child under a library is D30.
 
 ## Cost
 

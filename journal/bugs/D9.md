@@ -14,6 +14,9 @@ fail without the fix.
 
 A release does not say which share it means, and the daemon went by the oldest.
 
+The original reproducer counts runs of `/bin/sync`, which the daemon no longer starts, so even its control fails. The test looks at
+the device.
+
 ## Fix
 
 If one of a client's shares of a name has an image, all count as having it from the first release or offer on. Asking only whether

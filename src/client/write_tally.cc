@@ -104,6 +104,10 @@ bool WriteTally::may_have_written() const {
          later.childrens_faults != childrens_faults || may_have_uncounted_children();
 }
 
+bool WriteTally::counts_childrens_writes() const {
+  return !kernel_counts() || now().childrens_blocks != childrens_blocks;
+}
+
 wire::Written WriteTally::written() const {
   const WriteTally later = now();
   // If only a child that still runs can have written, this process's files do not matter.

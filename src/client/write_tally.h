@@ -16,6 +16,8 @@ struct WriteTally {
 
   // Whether this process or a child may have written since. It takes a few system calls.
   bool may_have_written() const;
+  // The same for only the children that it has waited for.
+  bool counts_childrens_writes() const;
   // What the daemon needs to find those writes.
   wire::Written written() const;
 

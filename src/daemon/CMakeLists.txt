@@ -4,9 +4,10 @@ add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holder
   holders/block_devices.cc holders/late_writes.cc holders/mounts.cc holders/networks.cc
   holders/lost_writes.cc holders/old_sockets.cc holders/peer.cc holders/process.cc holders/procfs.cc
   holders/mount_watch.cc holders/socket_diag.cc holders/unsent_bytes.cc holders/users.cc
-  restart/notebook_file.cc sessions/client_socket.cc
+  holders/device_arrays.cc holders/device_calls.cc holders/ledger.cc holders/own_mounts.cc
+  holders/stale_pages.cc restart/notebook_file.cc sessions/client_socket.cc
   sessions/connection.cc sessions/door.cc turns.cc)
-target_link_libraries(clients PUBLIC platform protocol wire PRIVATE PkgConfig::mnl PkgConfig::xxhash)
+target_link_libraries(clients PUBLIC config platform protocol wire PRIVATE PkgConfig::mnl PkgConfig::xxhash)
 
 add_executable(tenured daemon.cc event_file.cc host.cc lookups.cc main.cc restart/kept_routes.cc
   restart/kept_settings.cc restart/successor.cc restart/vetting.cc sessions/places.cc
@@ -17,4 +18,4 @@ add_executable(tenured daemon.cc event_file.cc host.cc lookups.cc main.cc restar
 target_link_libraries(tenured PRIVATE clients config disk_list libtenure monitor watchdog)
 
 tenure_test(clients_test SOURCES clients_test.cc holders/array_sessions_test.cc
-  holders/late_writes_test.cc holders/mounts_test.cc LIBRARIES clients)
+  holders/device_arrays_test.cc holders/late_writes_test.cc holders/mounts_test.cc LIBRARIES clients)

@@ -27,7 +27,10 @@ class Daemon {
   Daemon(EventLoop& loop, const DiskList& disks, Watchdog& watchdog, const NodeConfig& config,
          const EventFile& events, UnixAcceptor acceptor, Restarting restarting);
 
-  void set_image_map(ImageMap map) { host_.set_image_map(std::move(map)); }
+  void set_image_map(const ImageMap& map) {
+    host_.set_image_map(map);
+    server_.set_image_map(map);
+  }
   // Keeps a note of what would explain a reset, and reads those of earlier boots.
   void explain_resets(const std::string& state_dir);
   // Returns once the host has left, or cannot join.

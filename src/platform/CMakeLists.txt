@@ -1,4 +1,5 @@
-add_library(platform STATIC alarm.cc buffer_pool.cc deputy.cc disks/block_paths.cc
+add_library(platform STATIC alarm.cc buffer_pool.cc deputy.cc disks/block_paths.cc disks/mounted_devices.cc
+ 
   disks/direct_disk.cc disks/direct_file.cc disks/local_layers.cc disks/lun_guard.cc
   disks/multipath.cc disks/path_keeper.cc disks/slot_format.cc
   disks/nbd_address.cc disks/nbd_cut_watch.cc disks/nbd_disk.cc disks/nbd_link.cc disks/open_disk.cc

@@ -1,9 +1,9 @@
-"""A task that may have borrowed an ended process's memory holds up every daemon on the machine."""
+"""What a stranger does here can hold up every daemon on the machine."""
 
 import pytest
-from small_cluster import WRONG_RELEASE_SHOWS
+from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS
 from test_late_writes import turn  # noqa: F401
-from test_strangers import kill, stranger
+from test_strangers import HALF_CLOSE, alpha, kill, stranger  # noqa: F401
 from test_users import needs_root
 
 pytestmark = needs_root
@@ -16,17 +16,24 @@ if not (child := os.fork()):
 stale = open(f"/proc/{child}/status")
 os.wait()
 print()
-fill, room = ctypes.CDLL(None).getrandom, ctypes.create_string_buffer(16 << 20)
+fill, room = ctypes.CDLL(None).getrandom, ctypes.create_string_buffer(256 << 20)
 while True:
     fill(room, len(room), 0)
 """
 
 
-@pytest.mark.xfail(strict=False, reason="D14: a running task shows no stack")
 def test_a_stranger_that_is_busy_in_the_kernel_holds_up_no_lease(
         cluster, hosts, turn):  # noqa: F811
-    """It has a file of its own dead child open, and never reads it. It races the daemon's count
-    of its time outside the kernel."""
+    """It has a file of its own dead child open, and never reads it."""
     stranger(cluster, SPIN)
     kill(hosts[0].hold("vm"))
-    assert hosts[1].gets("vm", wait=WRONG_RELEASE_SHOWS + 2)
+    assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+@pytest.mark.xfail(strict=True, reason="D33: nothing shows whose descendant had a closed socket")
+def test_a_strangers_closed_socket_holds_up_no_lease(cluster, alpha, turn):  # noqa: F811
+    close = HALF_CLOSE.replace("shutdown(socket.SHUT_WR)", "close()")
+    stranger(cluster, close, under=alpha.network)
+    kill(alpha.hold("vm"))
+    done = alpha.tenure("run", "vm", "--wait", str(2 * WRONG_RELEASE_SHOWS), "--", "true")
+    assert done.returncode == 0

@@ -5,13 +5,12 @@ Nothing is stalled, but any other daemon's write-back could hide a failure.
 """
 
 import os
-import signal
 import stat
 import subprocess
 import sys
 
 import pytest
-from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, RawClient
+from small_cluster import PATIENCE, RawClient
 from test_late_writes import turn  # noqa: F401
 from test_users import needs_root
 
@@ -65,6 +64,7 @@ def test_a_block_that_ends_normally_leaves_no_write_behind(hosts, lun, python, e
         print()
         """, lun.paths[0])
     offered = holder.stdout.readline().strip()
+    assert lun.has_landed(b"old")  # The next grant, on this same kernel, would write it back.
     write_and_fsync(hosts[1], lun.paths[1], "new", *(["--take", offered] if offered else []))
     assert lun.first_bytes(3) == b"new"
 
@@ -147,63 +147,20 @@ def test_a_lease_that_returns_to_a_writer_shows_it_what_was_written_meanwhile(
     assert lun.first_bytes(1)[0] == 3
 
 
-@pytest.fixture
-def mount_point(cluster, lun):
-    folder = cluster.folder / "mounted"
-    folder.mkdir()
-    subprocess.run(["mkfs.ext4", "-q", lun.paths[0]], check=True)
-    yield folder
-    subprocess.run(["umount", "--quiet", folder], check=False)
-
-
-@pytest.mark.parametrize("device, number", [("{}", None), ('"$IMAGE"', signal.SIGKILL)],
-                         ids=["named", "unnamed and killed"])
-def test_a_file_system_that_a_command_left_mounted_keeps_the_lease(
-        hosts, lun, mount_point, device, number):
-    alpha, beta = hosts
-    alpha.environment["IMAGE"] = lun.paths[0]
-    run = alpha.start_tenure("run", "vm", "--", "sh", "-ec", f"mount {device.format(lun.paths[0])} "
-                             f"{mount_point}; false; umount {mount_point}")
-    assert f"waiting for {lun.paths[0]} to be unmounted" in run.stderr.readline()
-    if number:
-        run.send_signal(number)
-    with open(mount_point / "file", "w"):
-        subprocess.run(["umount", "--lazy", mount_point], check=True)
-        assert not beta.gets("vm", wait=WRONG_RELEASE_SHOWS)
-    assert beta.gets("vm", wait=PATIENCE)
-    assert run.wait(PATIENCE) == (-number if number else 1)
-
-
-def test_a_mount_of_another_device_holds_up_no_command_that_names_its_own(hosts, lun, mount_point):
-    run = hosts[0].start_tenure("run", "vm", "--", "sh", "-c", "echo; cat; true", lun.paths[1])
-    run.stdout.readline()
-    subprocess.run(["mount", lun.paths[0], mount_point], check=True)
-    run.stdin.close()
-    assert run.wait(PATIENCE) == 0 and hosts[1].gets("vm")
-
-
-@pytest.mark.xfail(strict=True, reason="D5: nothing tells Tenure of a device that was only read")
-def test_a_lease_that_returns_to_a_reader_shows_it_what_was_written_meanwhile(hosts, lun):
-    run_unnamed(hosts[0], lun.paths[0], "import os; open(os.environ['IMAGE'], 'rb').read(1)")
-    os.pread(lun.keepers[0], 1, 0)  # In case that release had cause to drop the page.
+@pytest.mark.parametrize("words", [["vm"], ["--shared", "vm", "--image-disk", "none"], None],
+                         ids=["command", "share", "program"])
+def test_a_lease_that_returns_to_a_reader_shows_it_what_was_written_meanwhile(
+        hosts, lun, python, words):
+    read = "import os; print(open(os.environ['IMAGE']).read(3))"
+    hosts[0].environment["IMAGE"] = lun.paths[0]
+    assert os.pread(lun.keepers[0], 3, 0) == bytes(3)
     with open(lun.file, "r+b") as other_host:
-        other_host.write(b"\1")
-    run_unnamed(hosts[0], lun.paths[0], ADD_ONE)
-    assert lun.first_bytes(1)[0] == 2
+        other_host.write(b"new")
+    reader = (hosts[0].start_tenure("run", *words, "--", sys.executable, "-c", read) if words else
+              python(hosts[0], f"with client.acquire('vm'): exec({read!r})"))
+    assert reader.stdout.readline() == "new\n"
 
 
-@pytest.mark.xfail(strict=True, reason="D6: only the keeper of `tenure run` waits for a mount")
-def test_a_file_system_that_a_program_left_mounted_keeps_the_lease(hosts, lun, mount_point, python):
-    program = python(hosts[0], """
-        with client.acquire("vm"):
-            assert os.spawnlp(os.P_WAIT, "mount", "mount", *sys.argv[1:]) == 0
-            print("mounted")
-        """, lun.paths[0], mount_point)
-    program.stdout.readline()
-    assert not hosts[1].gets("vm", wait=PATIENCE)
-
-
-@pytest.mark.xfail(strict=True, reason="D30: such a write leaves no trace on the host's nodes")
 def test_a_programs_write_through_a_node_of_its_own_lands_before_its_release(
         cluster, hosts, lun, python):
     node = cluster.folder / "node"
@@ -214,3 +171,18 @@ def test_a_programs_write_through_a_node_of_its_own_lands_before_its_release(
         """, node)
     program.wait(PATIENCE)
     assert lun.has_landed(b"old")
+
+
+@pytest.mark.parametrize("end", ["release", "offer"])
+def test_a_programs_child_counts_though_sigchld_was_ignored_only_for_a_while(
+        hosts, lun, python, end):
+    """The first round leaves nothing for Python to read, which could count as a write."""
+    program = python(hosts[0], f"""
+        for name, sys.argv[1] in [("first", os.devnull), ("second", sys.argv[1])]:
+            lease = client.acquire(name)
+            exec({HIDES_A_CHILD!r})
+            lease.{end}()
+        print("ended")
+        input()
+        """, lun.paths[0])
+    assert program.stdout.readline() == "ended\n" and lun.has_landed(b"old")

@@ -7,8 +7,11 @@ import sys
 import time
 
 import pytest
+from sanlock_driver import Guest, resource
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually
 from test_late_writes import WRITERS, image, kill_writer, start_writing, turn  # noqa: F401
+from test_lease_states import join
+from test_libvirt_library import library, library_path  # noqa: F401
 from test_users import needs_root
 
 pytestmark = needs_root
@@ -95,7 +98,65 @@ def test_a_file_system_that_was_mounted_under_the_lease_is_written_back(
     assert beta.gets("vm", wait=PATIENCE) and image.written()
 
 
-@pytest.mark.xfail(strict=True, reason="G6f: nothing shows which devices a killed holder wrote to")
+@pytest.fixture
+def mapped(cluster, image):  # noqa: F811
+    """Two hosts whose map puts the image on the array of disk 1, where a dead holder has a page."""
+    cluster.format()
+    hosts = [join(cluster, name, settings=f'[image_disks]\n"{image.path}" = [1]\n')
+             for name in ["alpha", "beta"]]
+    run, command = start_writing(hosts[0], [*WRITERS["cache"], image.path], "--image-disk", "1")
+    os.kill(run.pid, signal.SIGKILL)
+    os.kill(command, signal.SIGKILL)
+    eventually(lambda: "the page cache of" in hosts[0].tenure("status").stdout)
+    return hosts
+
+
+@pytest.mark.parametrize("run_is_killed", [True, False])
+def test_a_stalled_array_holds_up_only_the_leases_that_name_it(
+        mapped, image, run_is_killed):  # noqa: F811
+    alpha, beta = mapped
+    for lease, disks in [("both", "0,1"), ("elsewhere", "0")]:
+        holder = alpha.hold(lease, "--image-disk", disks)
+        if run_is_killed:
+            holder.kill()
+        os.kill(holder.command, signal.SIGKILL)
+    assert beta.gets("elsewhere", wait=PATIENCE)
+    assert not beta.gets("both", wait=WRONG_RELEASE_SHOWS) and not beta.gets("vm")
+    image.resume()
+    assert beta.gets("both", wait=PATIENCE) and beta.gets("vm", wait=PATIENCE)
+
+
+def test_a_stalled_array_holds_up_no_guest_of_another_even_after_a_restart(
+        cluster, mapped, image, library):  # noqa: F811
+    alpha, beta = mapped
+    guest = Guest(library, alpha.socket, cluster.start("sleep", "600"), [resource("elsewhere")])
+    guest.resume()
+    assert alpha.tenure("restart").returncode == 0
+    guest.destroy()
+    assert beta.gets("guests/elsewhere", wait=PATIENCE) and not image.written()
+
+
+def test_a_stalled_device_holds_up_no_command_that_became_another_and_wrote_nothing(
+        hosts, image):  # noqa: F811
+    kill_writer(hosts[0], [*WRITERS["cache"], image.path])
+    eventually(image.asked)
+    command = ["run", "other", "--", "sh", "-c", "exec true"]
+    # A new access time on one of their files would count as a write.
+    subprocess.run(command[3:], check=True)
+    assert hosts[0].start_tenure(*command).wait(PATIENCE) == 0
+
+
+def test_a_device_that_is_stalled_under_many_pages_holds_up_no_grant(hosts, image):  # noqa: F811
+    """Dropping its pages begins by sending them, and its queue has no room for so many."""
+    with open(image.path, "r+b") as unrelated:
+        for page in range(0, 256, 2):
+            os.pwrite(unrelated.fileno(), bytes(4096), page * 4096)
+    for lease in ["first", "second"]:
+        hosts[0].hold(lease)
+    assert image.asked() and not image.written()
+
+
+@pytest.mark.xfail(strict=True, reason="D31: nothing shows which devices a killed holder wrote to")
 def test_a_stalled_device_holds_up_no_killed_holder_that_wrote_nothing(hosts, image):  # noqa: F811
     alpha, beta = hosts
     with open(image.path, "r+b") as unrelated:

@@ -143,8 +143,10 @@ wire::Written written_by(const Job& job, const Ending& ending, const WriteTally&
   wire::Written written = before.written();
   // Any more than one plain program may have had a container's or a jail's device nodes.
   const auto outside_dev = [](const std::string& device) { return !device.starts_with("/dev/"); };
-  const bool plain =
-      alone && !ending.changed_program && std::ranges::none_of(named_devices(job), outside_dev);
+  const bool other_nodes =
+      ending.changed_program || std::ranges::any_of(named_devices(job), outside_dev);
+  // Only an uncounted child can have written then, and the holder's ledger shows where.
+  const bool plain = alone && (!other_nodes || !before.counts_childrens_writes());
   written.device_folder = plain && written.since_us != 0 ? device_folder() : 0;
   written.same_mounts = alone && ending.same_mounts;
   return written;
@@ -217,8 +219,9 @@ int carry_out(const std::string& socket, const Job& job) {
   // A leader may well start guests, and its term must not wait for them.
   if (!job.is_election && writes_to_images(job)) guests.await(ending);
   if (ending.left_running) {
-    say("tenured keeps the leases held until those processes end");
-    return ending.exit_code;
+    say("tenured keeps the leases held until then");
+    if (!job.offer || ending.exit_code != 0) return ending.exit_code;
+    return report(Error{ErrorCode::kTimeout, "no offer is made"});
   }
   if (const Expected<> ended = await_writes(client, job, ending, before); !ended) {
     say(ended.error().code == ErrorCode::kBusy

@@ -1,6 +1,6 @@
 #include "cli/run/supervise.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -17,6 +17,7 @@
 #include "cli/messages.h"
 #include "cli/run/keeper.h"
 #include "cli/run/lent_socket.h"
+#include "platform/disks/mounted_devices.h"
 #include "platform/processes.h"
 #include "platform/small_files.h"
 
@@ -111,7 +112,7 @@ class Watch {
     }
     keeper_.detach(lent->get());
     await_descendants(child);
-    await("the processes that have its socket", [&] { return !has_hung_up(*lent); });
+    await_socket(*lent);
     if (command_.writes_to_images) await_mounts();
     ending_.same_mounts = command_.mounts.newcomers().empty();
     return ending_;
@@ -134,23 +135,29 @@ class Watch {
     }
   }
 
+  // `tenure run` does not wait, since its caller may be the one to unmount them.
   void await_mounts() {
     // A leader may well mount things that are not its term's to wait for.
     const bool any = !command_.is_election && (ending_.had_grandchildren || ending_.ran_mount);
-    for (const std::string& device : command_.mounts.find(any)) {
-      await(fmt::format("{} to be unmounted (to free the leases anyway, kill -9 {})", device,
-                        getpid()),
-            [&] { return command_.mounts.still_writes(device); });
-    }
+    const std::set<dev_t> devices = command_.mounts.find(any);
+    if (devices.empty()) return;
+    std::vector<std::string> paths;
+    std::ranges::transform(devices, std::back_inserter(paths), device_path_of);
+    say(
+        fmt::format("the command has ended; waiting for {} to be unmounted (if the command did not "
+                    "mount that, kill -9 {})",
+                    fmt::join(paths, " and "), getpid()));
+    let_run_go();
+    std::ranges::for_each(devices, LeftMounts::await_end);
   }
 
   // Nothing tells whether such a writer ends well.
-  void await(const std::string& what, const std::function<bool()>& lasts) {
-    if (!lasts()) return;
-    say("the command has ended; waiting for " + what);
+  void await_socket(const FileDescriptor& lent) {
+    if (has_hung_up(lent)) return;
+    say("the command has ended; waiting for the processes that have its socket");
     ending_.writes = Writes::kAborted;
     constexpr timespec kPause{.tv_nsec = 100'000'000};
-    while (lasts()) {
+    while (!has_hung_up(lent)) {
       const int signal = sigtimedwait(&awaited_, nullptr, &kPause);
       if (signal > 0 && signal != SIGCHLD) let_run_go();
     }

@@ -13,7 +13,7 @@ namespace tenure::cli {
 struct Ending {
   int exit_code = 0;  // The command's, or 128 plus the signal that killed it.
   Writes writes = Writes::kEnded;
-  bool left_running = false;       // A signal ended the wait for what the command left.
+  bool left_running = false;       // It left a mount, or a signal ended the wait for its processes.
   bool had_grandchildren = false;  // If so, Linux may not have counted all their writes.
   bool changed_program = false;    // The command became another, as chroot and nsenter do.
   bool ran_mount = false;

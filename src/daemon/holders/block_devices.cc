@@ -4,20 +4,17 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <atomic>
-#include <csignal>
 #include <cstring>
-#include <future>
 #include <set>
 #include <sstream>
 #include <thread>
 
 #include "base/time.h"
+#include "daemon/holders/device_calls.h"
 #include "daemon/holders/procfs.h"
 #include "platform/disks/block_paths.h"
 #include "platform/small_files.h"
@@ -27,35 +24,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-fs::path folder_of(const Node& node) {
-  return fmt::format("/sys/dev/block/{}:{}", major(node.number), minor(node.number));
-}
+using device_calls::Call;
 
-// Returns the status with which `work` ended, in a process of its own. A thread that is stuck on a
-// device would hold up the daemon's exec or exit, and so get the host reset at the next restart.
-//
-// The calling thread first leaves the daemon's table of descriptors, for good. A child with a copy
-// of a disk's connection would keep it open after the daemon had aborted it. A fork would not do:
-// it can move a page from under a direct read. So `work` shares the daemon's memory, and may make
-// only system calls.
-template <typename Work>
-Result<int> in_a_process(const Work& work) {
-  sigset_t all;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, nullptr);
-  pthread_setname_np(pthread_self(), kWaitingThread);
-  if (close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0)
-    return failure("cannot close descriptors: {}", std::strerror(errno));
-  // NOLINTBEGIN(clang-analyzer-*fork,bugprone-unsafe-functions): no program does only this.
-  const pid_t child = vfork();
-  if (child == 0) _exit(work());
-  // NOLINTEND(clang-analyzer-*fork,bugprone-unsafe-functions)
-  if (child < 0) return failure("cannot start a process: {}", std::strerror(errno));
-  int status = -1;
-  waitpid(child, &status, 0);
-  if (!WIFEXITED(status)) return failure("a write-back ended with wait status {}", status);
-  return WEXITSTATUS(status);
-}
+fs::path folder_of(const Node& node) { return block_devices::folder_of(node.number); }
 
 // A loop device can pass its writes on to the cache of its file.
 bool has_second_cache(const Node& node) {
@@ -64,41 +35,54 @@ bool has_second_cache(const Node& node) {
   });
 }
 
-// Opening a drive that has no medium can make it look for one.
+// Opening a drive that has no medium can make it look for one. A line is "8 16 1048576 sdb".
+std::set<dev_t> with_a_medium() {
+  std::istringstream lines(procfs::text_of("/proc/partitions"));
+  std::set<dev_t> numbers;
+  for (std::string line; std::getline(lines, line);) {
+    uint32_t high = 0;
+    uint32_t low = 0;
+    if (std::istringstream(line) >> high >> low) numbers.insert(makedev(high, low));
+  }
+  return numbers;
+}
+
 bool is_writable(const Node& node) {
   return first_line(folder_of(node) / "size") != "0" && first_line(folder_of(node) / "ro") != "1";
 }
 
-// Runs `call` on each path's place in the list, and returns whether they all succeeded.
-template <typename Call>
-Result<bool> call_on_each(const std::vector<const char*>& paths, const Call& call,
-                          const Delay& delay_at) {
-  if (paths.empty()) return true;
-  std::atomic<size_t> place = 0;
-  const auto work = [&] {
-    while (call(place)) {
-      if (place + 1 == paths.size()) return 0;
-      ++place;
-    }
-    return 1;
-  };
-  auto status = std::async(std::launch::async, [&] { return in_a_process(work); });
-  while (status.wait_for(100ms) != std::future_status::ready) delay_at(paths[place]);
-  return status.get().map([](int code) { return code == 0; });
-}
-
 // A write that fails is left to LostWrites.
-bool write_back_one(const char* path, bool needs_flush) {
+template <bool kNeedsFlush>
+bool write_back_one(const char* path) {
   const int device = open(path, O_RDONLY | O_NONBLOCK | O_NOFOLLOW);
   if (device < 0) return errno == ENXIO || errno == ENOMEDIUM;
-  if (needs_flush) fdatasync(device);
+  if (kNeedsFlush) fdatasync(device);
   // After an error it would skip its last steps, so they are asked for apart.
   sync_file_range(device, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE);
   sync_file_range(device, 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT);
   sync_file_range(device, 0, 0, SYNC_FILE_RANGE_WAIT_AFTER);
+  close(device);
+  return true;
+}
+
+bool drop_pages_of_one(const char* path) {
+  const int device = open(path, O_RDONLY | O_NONBLOCK | O_NOFOLLOW);
+  if (device < 0) return true;
   posix_fadvise(device, 0, 0, POSIX_FADV_DONTNEED);
   close(device);
   return true;
+}
+
+bool sync_all(const char* /*unused*/) {
+  sync();
+  return true;
+}
+
+device_calls::GivesUp never_but_tell(const Delay& delay, std::string cause) {
+  return [&delay, cause = std::move(cause)](const std::string&, Duration) {
+    delay(cause);
+    return false;
+  };
 }
 
 // Any answer will do, even an error.
@@ -150,6 +134,17 @@ void add_nodes(const std::string& folder, std::vector<Node>& found) {
 
 }  // namespace
 
+fs::path folder_of(dev_t device) {
+  return fmt::format("/sys/dev/block/{}:{}", major(device), minor(device));
+}
+
+std::optional<dev_t> number_at(const std::string& path) {
+  struct stat node{};
+  if (path.starts_with("/dev/") && stat(path.c_str(), &node) == 0 && S_ISBLK(node.st_mode))
+    return node.st_rdev;
+  return std::nullopt;
+}
+
 // A few drivers' names have a folder, which sysfs writes with a "!". Without udev, the device
 // mapper makes nodes of its own.
 std::vector<Node> nodes() {
@@ -165,32 +160,41 @@ std::vector<Node> nodes() {
   return found;
 }
 
-Result<bool> write_back(const std::vector<Node>& nodes, const Delay& delay) {
-  std::vector<const char*> paths;
-  std::vector<bool> needs_flush;
+Result<bool> write_back(const std::vector<Node>& nodes,
+                        const std::function<bool(dev_t)>& is_excused, const Delay& delay) {
+  std::vector<Call> calls;
   for (const Node& node : nodes) {
     if (!is_writable(node)) continue;
-    paths.push_back(node.path.c_str());
-    needs_flush.push_back(has_second_cache(node));
+    calls.push_back(
+        {has_second_cache(node) ? write_back_one<true> : write_back_one<false>, node.path});
   }
-  return call_on_each(
-      paths, [&](size_t place) { return write_back_one(paths[place], needs_flush[place]); },
-      [&](const std::string& path) { delay("the page cache of " + path + " to be written back"); });
+  return device_calls::make_all(calls, [&](const std::string& path, Duration asleep) {
+    if (asleep > 0s && is_excused(std::ranges::find(nodes, path, &Node::path)->number)) return true;
+    delay("the page cache of " + path + " to be written back");
+    return false;
+  });
+}
+
+Result<> drop_pages(const std::vector<Node>& nodes) {
+  const std::set<dev_t> present = with_a_medium();
+  std::vector<Call> calls;
+  for (const Node& node : nodes) {
+    if (present.contains(node.number)) calls.push_back({drop_pages_of_one, node.path});
+  }
+  const auto gives_up = [](const std::string&, Duration asleep) { return asleep >= 1s; };
+  return device_calls::make_all(calls, gives_up).map([](bool) {});
 }
 
 Result<> await_path(const Node& node, const Delay& delay) {
-  const auto call = [&](size_t) { return read_a_sector(node.path.c_str()); };
-  const auto delay_at = [&](const std::string& path) { delay("what is queued for " + path); };
-  return call_on_each({node.path.c_str()}, call, delay_at).map([](bool) {});
+  return device_calls::make_all({{read_a_sector, node.path}},
+                                never_but_tell(delay, "what is queued for " + node.path))
+      .map([](bool) {});
 }
 
 Result<> sync_host(const Delay& delay) {
-  delay("the page cache to be written back");
-  const auto work = [] {
-    sync();
-    return 0;
-  };
-  return std::async(std::launch::async, [&] { return in_a_process(work); }).get().map([](int) {});
+  return device_calls::make_all({{sync_all, ""}},
+                                never_but_tell(delay, "the page cache to be written back"))
+      .map([](bool) {});
 }
 
 bool has_writes_in_flight(const Node& node) { return count_in_flight(node) != 0; }

@@ -5,6 +5,9 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,25 +16,30 @@
 
 namespace tenure::block_devices {
 
-// The name of a write-back's process, and of the thread that waits for it. That thread's sleep
-// looks uninterruptible, but an exec or an exit ends it.
-inline constexpr const char* kWaitingThread = "write-back";
-
 struct Node {
   std::string path;
   dev_t number = 0;
   uint64_t changed_us = 0;  // By the wall clock. Every kind of write through the node sets it.
 };
 
+// Its folder in sysfs.
+std::filesystem::path folder_of(dev_t device);
+// Unset unless that is a block device under /dev. Any other path could block on a file server.
+std::optional<dev_t> number_at(const std::string& path);
 // Those in /dev. It throws std::system_error if it cannot list them all.
 std::vector<Node> nodes();
 
-// Writes back their page caches and drops them, since the next holder's writes would make them
-// stale. It returns false if it may not open one. It sends nothing to a device that has no dirty
-// pages, so one that is only stalled does not hold it up.
-Result<bool> write_back(const std::vector<Node>& nodes, const Delay& delay);
+// Writes back their page caches, and returns false if it may not open one. It sends nothing to a
+// device that has no dirty pages, so one that is only stalled does not hold it up. Nor does a slow
+// one that `is_excused`.
+Result<bool> write_back(const std::vector<Node>& nodes,
+                        const std::function<bool(dev_t)>& is_excused, const Delay& delay);
 // The same for every device and every file system.
 Result<> sync_host(const Delay& delay);
+
+// Drops the clean pages of those that it may open. That blocks only on a device that is stalled
+// under this host's own writes, and so is no new holder's. Such a one is left after a second.
+Result<> drop_pages(const std::vector<Node>& nodes);
 
 // Blocks until the device answers a read. While it has no path, what is queued is not in flight.
 Result<> await_path(const Node& node, const Delay& delay);

@@ -73,7 +73,13 @@ class Search {
       if (sleep == Sleep::kBorrowing) return true;
       if (sleep == Sleep::kOther && procfs::text_of(task / "wchan") == wchan) return false;
     }
-    return may_read_the_ended(task) && !has_moved_on(task);
+    return may_read_the_ended(task) && !has_moved_on(task) && !is_seen_elsewhere(task);
+  }
+
+  // Such a task can stay in one long system call that is no read.
+  static bool is_seen_elsewhere(const fs::path& task) {
+    const std::string stack = procfs::stack_of_running(task);
+    return !stack.empty() && classify(stack) == Sleep::kOther;
   }
 
   // A file that is opened after its process has ended lends nothing, so "no" is final.
@@ -117,8 +123,8 @@ Sleep classify(std::string_view stack) {
     return own ? Sleep::kOther : Sleep::kBorrowing;
   }
   if (in({"process_vm_rw", "ptrace_access_vm"})) return Sleep::kBorrowing;
-  return in({"seq_read", "mem_r", "mem_write", "environ_read", "pagemap_read", "do_pagemap_",
-             "proc_pid_cmdline_read", "clear_refs_write", "procfs_procmap_ioctl"})
+  return in({"seq_read", "seq_lseek", "mem_r", "mem_write", "environ_read", "pagemap_read",
+             "do_pagemap_", "proc_pid_cmdline_read", "clear_refs_write", "procfs_procmap_ioctl"})
              ? Sleep::kReading
              : Sleep::kOther;
 }

@@ -21,7 +21,7 @@ enum class Sleep : uint8_t {
   kBorrowing,  // It has another process's address space, or is tearing that down.
 };
 
-// From a sleeping task's /proc/PID/stack.
+// From a task's /proc/PID/stack.
 Sleep classify(std::string_view stack);
 
 // Given an open file's path, the folder in /proc of the process that a read would borrow from.

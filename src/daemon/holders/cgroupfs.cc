@@ -14,6 +14,7 @@
 #include <sstream>
 #include <vector>
 
+#include "daemon/holders/own_mounts.h"
 #include "daemon/holders/procfs.h"
 #include "platform/file_descriptor.h"
 
@@ -44,6 +45,15 @@ Path cgroup_of(const Path& hierarchy, pid_t pid) {
     return *below.begin() == ".." ? Path() : hierarchy / below;
   }
   return {};
+}
+
+Path folder_of_twins() { return find_hierarchy() / "tenure.ledgers"; }
+Path twin_of(const Path& cgroup) { return folder_of_twins() / cgroup.filename(); }
+
+bool has_left_a_mount(const Path& cgroup) try {
+  return !own_mounts::of_holder(ledger::read(ledger_of(cgroup))).empty();
+} catch (const std::system_error&) {
+  return true;
 }
 
 // These return an errno, or 0.
@@ -129,6 +139,20 @@ Result<Path> enclose(const Path& hierarchy, pid_t pid,
   return cgroup;
 }
 
+Result<ledger::Id> keep_ledger(const Path& cgroup) try {
+  if (const ledger::Id kept = ledger_of(cgroup)) return kept;
+  mkdir(folder_of_twins().c_str(), 0755);
+  mkdir(twin_of(cgroup).c_str(), 0755);
+  return ledger::start({cgroup, twin_of(cgroup)}, own_mounts::of_host());
+} catch (const std::system_error& error) {
+  return failure("{}", error.what());
+}
+
+ledger::Id ledger_of(const Path& cgroup) {
+  const ledger::Id own = ledger::find(cgroup);
+  return own != 0 ? own : ledger::find(twin_of(cgroup));
+}
+
 bool populated(const Path& cgroup) {
   const FileDescriptor events(open((cgroup / "cgroup.events").c_str(), O_RDONLY | O_CLOEXEC));
   std::array<char, 256> text{};
@@ -150,22 +174,31 @@ std::vector<pid_t> members(const Path& cgroup) {
 void kill(const Path& cgroup) { write_number(cgroup / "cgroup.kill", 1); }
 
 bool remove(const Path& cgroup) {
-  if (populated(cgroup)) return false;
+  if (populated(cgroup) || has_left_a_mount(cgroup)) return false;
   std::vector<Path> tree = tree_of(cgroup);
   for (; tree.size() > 1; tree.pop_back()) rmdir(tree.back().c_str());
-  return rmdir(cgroup.c_str()) == 0 || errno != EBUSY;
+  if (rmdir(cgroup.c_str()) != 0 && errno == EBUSY) return false;
+  rmdir(twin_of(cgroup).c_str());
+  return true;
 }
 
 std::multimap<pid_t, Path> survey(const Path& hierarchy) {
   std::multimap<pid_t, Path> found;
+  // Listed first, so that one which is made meanwhile is not taken for an orphan.
+  const std::vector<Path> twins = cgroups_in(folder_of_twins());
   for (std::vector<Path> unvisited = cgroups_in(hierarchy); !unvisited.empty();) {
     const Path cgroup = std::move(unvisited.back());
     unvisited.pop_back();
+    if (cgroup == folder_of_twins()) continue;
     if (const pid_t holder = holder_of(cgroup)) {
       if (cgroupfs::remove(cgroup)) continue;
       found.emplace(holder, cgroup);
     }
     for (Path& inner : cgroups_in(cgroup)) unvisited.push_back(std::move(inner));
+  }
+  for (const Path& twin : twins) {
+    if (!found.contains(holder_of(twin)) && !cgroupfs::remove(twin))
+      found.emplace(holder_of(twin), twin);
   }
   return found;
 }

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "daemon/holders/ledger.h"
 
 namespace tenure::cgroupfs {
 
@@ -27,6 +28,12 @@ Path find_hierarchy();
 // its `older` children, or all of them if that is unset. The result is empty if it has exited.
 Result<Path> enclose(const Path& hierarchy, pid_t pid, const std::optional<std::set<pid_t>>& older);
 
+// Starts the cgroup's ledger, unless it has one. A service manager removes a unit's cgroups when it
+// stops, so an empty twin outside them all has the ledger too.
+Result<ledger::Id> keep_ledger(const Path& cgroup);
+// That of a cgroup or a twin.
+ledger::Id ledger_of(const Path& cgroup);
+
 // Whether any thread in or under it has yet to end. True if that cannot be told.
 bool populated(const Path& cgroup);
 
@@ -36,7 +43,7 @@ std::vector<pid_t> members(const Path& cgroup);
 // No fork can outrun this.
 void kill(const Path& cgroup);
 
-// False while it is in use.
+// False while it is in use, or its ledger shows a file system that is still mounted.
 bool remove(const Path& cgroup);
 
 // The cgroups that earlier daemons made, by holder. It removes those that are empty.

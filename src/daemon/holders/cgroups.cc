@@ -33,17 +33,28 @@ bool has_lasting_member(const std::vector<Path>& paths,
 Cgroups::Enclosure::~Enclosure() { owner_.discard(paths_); }
 
 void Cgroups::Enclosure::surround(pid_t pid, Then done) {
-  const auto record = [this, &owner = owner_, alive = lifetime_.watch()](const Result<Path>& made) {
+  const auto record = [this, &owner = owner_, alive = lifetime_.watch()](
+                          const Result<Path>& made, const Result<ledger::Id>& kept) {
     if (!alive.expired()) unknown_ = false;
-    if (!made) return owner.complain(made.error());
+    if (!made) {
+      return owner.complain(
+          "no cgroup, so a descendant that resets its limit on file locks would be lost: " +
+          made.error());
+    }
     if (made->empty()) return;
+    if (!kept)
+      owner.complain("no ledger, so a file system that it leaves mounted would be missed: " +
+                     kept.error());
+    if (!alive.expired() && kept) ledger_ = *kept;
     alive.expired() ? owner.discard({*made}) : paths_.push_back(*made);
   };
   owner_.add([this, pid, record, older = procfs::children(pid), alive = lifetime_.watch()] {
     if (alive.expired() || exited_) return IoThreads::Work();
     unknown_ = true;
     return IoThreads::Work([pid, record, older, hierarchy = owner_.hierarchy_]() -> Then {
-      return [record, made = cgroupfs::enclose(hierarchy, pid, older)] { record(made); };
+      const Result<Path> made = cgroupfs::enclose(hierarchy, pid, older);
+      const auto kept = made.value_or("").empty() ? ledger::Id() : cgroupfs::keep_ledger(*made);
+      return [record, made, kept] { record(made, kept); };
     });
   });
   owner_.add([done = lifetime_.guard(std::move(done))]() mutable {
@@ -58,6 +69,7 @@ void Cgroups::Enclosure::adopt(pid_t pid) {
     if (alive.expired()) return IoThreads::Work();
     const auto [first, last] = owner_.inherited_.equal_range(pid);
     for (auto found = first; found != last; ++found) paths_.push_back(found->second);
+    if (first != last) ledger_ = owner_.inherited_ledgers_[pid];
     unknown_ = false;
     if (killed_) kill();
     return IoThreads::Work();
@@ -77,6 +89,25 @@ void Cgroups::Enclosure::any_member(std::function<bool(pid_t)> test,
   });
 }
 
+void Cgroups::Enclosure::with_ledger(std::function<void(ledger::Id)> use) {
+  if (!unknown_ && awaiting_ledger_ == 0) return use(ledger_);
+  ++awaiting_ledger_;
+  const auto answer = [this, use = std::move(use)] {
+    --awaiting_ledger_;
+    use(ledger_);
+  };
+  owner_.add([answer = lifetime_.guard(answer)]() mutable {
+    answer();
+    return IoThreads::Work();
+  });
+}
+
+bool Cgroups::Enclosure::has_opened_devices() const try {
+  return (unknown_ && ledger_ == 0) || !ledger::read(ledger_).opened.empty();
+} catch (const std::system_error&) {
+  return true;
+}
+
 bool Cgroups::Enclosure::empty() const {
   return !unknown_ && std::ranges::none_of(paths_, cgroupfs::populated);
 }
@@ -92,7 +123,15 @@ void Cgroups::Enclosure::kill() {
 Cgroups::Cgroups(EventLoop& loop, IoThreads& threads) : loop_(loop), threads_(threads) {
   add([this] {
     return [this, hierarchy = hierarchy_]() -> Then {
-      return [this, found = cgroupfs::survey(hierarchy)] { inherited_ = found; };
+      const std::multimap<pid_t, Path> found = cgroupfs::survey(hierarchy);
+      std::map<pid_t, ledger::Id> ledgers;
+      // Later ledgers have higher IDs.
+      for (const auto& [holder, path] : found)
+        ledgers[holder] = std::max(ledgers[holder], cgroupfs::ledger_of(path));
+      return [this, found, ledgers] {
+        inherited_ = found;
+        inherited_ledgers_ = ledgers;
+      };
     };
   });
 }
@@ -136,11 +175,9 @@ void Cgroups::sweep() {
   });
 }
 
-void Cgroups::complain(const std::string& why) {
-  loop_.scheduler().log(std::exchange(complained_, true) ? LogLevel::kDebug : LogLevel::kWarning,
-                        "a holder gets no cgroup, so a descendant that resets its limit on file "
-                        "locks would be lost: {}",
-                        why);
+void Cgroups::complain(const std::string& what) {
+  loop_.log(std::exchange(complained_, true) ? LogLevel::kDebug : LogLevel::kWarning,
+            "a holder gets " + what);
 }
 
 }  // namespace tenure

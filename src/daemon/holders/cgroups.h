@@ -30,6 +30,10 @@ class Cgroups {
 
     // Hears whether `test`, which runs off the loop, holds for a process inside. True if unknown.
     void any_member(std::function<bool(pid_t)> test, std::function<void(bool)> answer);
+    // Hears it, perhaps at once, in the order of the calls. It is 0 if there is none.
+    void with_ledger(std::function<void(ledger::Id)> use);
+    // Whether it may have opened a block device for writing.
+    bool has_opened_devices() const;
     // Ask only once the holder has exited.
     bool empty() const;
     void kill();
@@ -37,6 +41,8 @@ class Cgroups {
    private:
     Cgroups& owner_;
     std::vector<cgroupfs::Path> paths_;
+    ledger::Id ledger_ = 0;
+    size_t awaiting_ledger_ = 0;
     bool exited_ = false;
     bool killed_ = false;   // A daemon that resumes too late kills before it has adopted.
     bool unknown_ = false;  // There may be a path that is not listed yet.
@@ -53,7 +59,7 @@ class Cgroups {
   void run_next();
   void discard(const std::vector<cgroupfs::Path>& paths);
   void sweep();
-  void complain(const std::string& why);
+  void complain(const std::string& what);
 
   EventLoop& loop_;
   IoThreads& threads_;
@@ -64,6 +70,7 @@ class Cgroups {
   bool complained_ = false;
   bool sweeping_ = false;
   std::multimap<pid_t, cgroupfs::Path> inherited_;
+  std::map<pid_t, ledger::Id> inherited_ledgers_;
   std::set<cgroupfs::Path> discarded_;
   Alarm sweeper_{loop_.io(), [this] { sweep(); }};
 };

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "daemon/holders/borrowers.h"
+#include "daemon/holders/device_arrays.h"
 #include "daemon/holders/file_servers.h"
 #include "daemon/holders/unsent_bytes.h"
 #include "platform/io_rings.h"
@@ -36,12 +37,10 @@ Result<> await_sockets(const Delay& delay) {
 
 }  // namespace
 
-LateWrites::LateWrites(const std::vector<std::string>& lock_disks) {
+LateWrites::LateWrites(std::vector<std::string> lock_disks) : addresses_(std::move(lock_disks)) {
   std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, no child would have a status.
-  for (const std::string& address : lock_disks) {
-    struct stat disk{};
-    if (address.starts_with("/dev/") && stat(address.c_str(), &disk) == 0 && S_ISBLK(disk.st_mode))
-      lock_disks_.push_back(disk.st_rdev);
+  for (const std::string& address : addresses_) {
+    if (const auto number = block_devices::number_at(address)) lock_disks_.push_back(*number);
   }
 }
 
@@ -55,11 +54,12 @@ Result<> LateWrites::check_visible() {
 }
 
 Result<bool> LateWrites::await(const Scope& scope, const Delay& delay) try {
-  const Reach reach = reach_of(scope.written);
-  Result<> ended = scope.runs() ? await_running(reach, scope.written, delay) : Result<>();
+  own_mounts::await_ends(own_mounts::of_holder(ledger::read(scope.ledger), scope.mounts), delay);
+  const Reach reach = reach_of(scope);
+  Result<> ended = scope.runs() ? await_running(reach, scope, delay) : Result<>();
   if (ended && scope.holder != Holder::kRunning) {
     const bool may_have_written = scope.holder == Holder::kFailed || reach.any();
-    ended = may_have_written ? await_ended(scope.written, delay) : await_sockets(delay);
+    ended = may_have_written ? await_ended(scope, delay) : await_sockets(delay);
   }
   return ended.map([&] { return reach.any(); });
 } catch (const std::system_error& error) {
@@ -72,7 +72,9 @@ void LateWrites::date_mounts() try { mounts_.read_table(); } catch (const std::s
 
 // A write leaves its time on the node that it went through. So a holder that had only the host's
 // nodes cannot have written to a device whose nodes are all older.
-LateWrites::Reach LateWrites::reach_of(const wire::Written& written) {
+LateWrites::Reach LateWrites::reach_of(const Scope& scope) {
+  const wire::Written& written = scope.written;
+  const ledger::Entries ledger = ledger::read(scope.ledger);
   const Mounts::Survey mounts = mounts_.survey(written);
   struct stat folder{};
   const bool other_nodes = stat("/dev", &folder) != 0 || written.device_folder != folder.st_dev;
@@ -83,7 +85,8 @@ LateWrites::Reach LateWrites::reach_of(const wire::Written& written) {
   for (Node& node : block_devices::nodes()) {
     const bool is_open = unseen.erase(node.number) != 0;
     const bool by_this_node = node.changed_us >= written.since_us;
-    const bool by_another = other_nodes && !mounts.local.contains(node.number);
+    const bool by_another =
+        (other_nodes || ledger.opened.contains(node.number)) && !mounts.local.contains(node.number);
     if (is_open || ((by_this_node || by_another) && !contains(lock_disks_, node.number)))
       reach.devices.push_back(std::move(node));
   }
@@ -91,18 +94,25 @@ LateWrites::Reach LateWrites::reach_of(const wire::Written& written) {
   return reach;
 }
 
-Result<> LateWrites::write_back(const Reach& reach, const Delay& delay) {
-  return block_devices::write_back(reach.devices, delay).and_then([&](bool done) {
+Result<> LateWrites::write_back(const Reach& reach, DiskSet image_disks, const Delay& delay) const {
+  std::optional<DeviceArrays> arrays;  // Only a stall makes it worth finding out.
+  const auto is_elsewhere = [&](dev_t device) {
+    if (image_disks.all()) return false;
+    if (!arrays) arrays.emplace(addresses_, image_map_);
+    return arrays->is_on_none_of(image_disks, device);
+  };
+  return block_devices::write_back(reach.devices, is_elsewhere, delay).and_then([&](bool done) {
     return done && !reach.whole_host ? Result<>() : block_devices::sync_host(delay);
   });
 }
 
 // Nothing says which requests are a running process's, but they can only be among the device's.
-Result<> LateWrites::await_running(const Reach& reach, const wire::Written& written,
-                                   const Delay& delay) {
+Result<> LateWrites::await_running(const Reach& reach, const Scope& scope,
+                                   const Delay& delay) const {
+  const wire::Written& written = scope.written;
   // If nothing is known of the holder, it may have a ring, and any device open.
   const bool asynchronous = written.asynchronous || written.since_us == 0;
-  if (Result<> cached = write_back(reach, delay); !cached) return cached;
+  if (Result<> cached = write_back(reach, scope.image_disks, delay); !cached) return cached;
   bool may_be_a_closed_rings = false;
   for (const Node& node : reach.devices) {
     if (contains(written.devices, node.number) ||
@@ -119,8 +129,8 @@ Result<> LateWrites::await_running(const Reach& reach, const wire::Written& writ
 
 // Each step can leave work for a later one. An address space keeps its rings open, a write to a
 // loop device ends in its file's cache, and a request that is given up stays in its socket.
-Result<> LateWrites::await_ended(const wire::Written& written, const Delay& delay) {
-  const auto await_cache = [&] { return write_back(reach_of(written), delay); };
+Result<> LateWrites::await_ended(const Scope& scope, const Delay& delay) {
+  const auto await_cache = [&] { return write_back(reach_of(scope), scope.image_disks, delay); };
   borrowers::await_returns(delay);
   return await_cache()
       .and_then([&] { return await_rings(delay); })

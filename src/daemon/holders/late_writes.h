@@ -9,9 +9,11 @@
 #include <vector>
 
 #include "base/result.h"
+#include "config/image_map.h"
 #include "daemon/holders/block_devices.h"
 #include "daemon/holders/delay.h"
 #include "daemon/holders/mounts.h"
+#include "daemon/holders/own_mounts.h"
 #include "wire/messages.h"
 
 namespace tenure {
@@ -27,12 +29,17 @@ class LateWrites {
     Holder holder = Holder::kFailed;
     wire::Written written;
     bool may_run = false;  // It has failed, but its rings and AIO contexts may still be open.
+    DiskSet image_disks = ~DiskSet();  // A stalled device on any other array is not waited for.
+    ledger::Id ledger = 0;
+    own_mounts::Period mounts;  // It waits for the end of those that the holder made then.
 
     bool runs() const { return may_run || holder == Holder::kRunning; }
   };
 
   // The daemon's own writes to `lock_disks` are nobody's to wait for.
-  explicit LateWrites(const std::vector<std::string>& lock_disks);
+  explicit LateWrites(std::vector<std::string> lock_disks);
+  // Call it before any wait.
+  void set_image_map(ImageMap map) { image_map_ = std::move(map); }
 
   // Fails, with the remedy, if this process cannot see them all. It then waits for those it can.
   static Result<> check_visible();
@@ -52,13 +59,14 @@ class LateWrites {
     bool any() const { return whole_host || servers || !devices.empty(); }
   };
 
-  Reach reach_of(const wire::Written& written);
-  static Result<> write_back(const Reach& reach, const Delay& delay);
-  static Result<> await_running(const Reach& reach, const wire::Written& written,
-                                const Delay& delay);
-  Result<> await_ended(const wire::Written& written, const Delay& delay);
+  Reach reach_of(const Scope& scope);
+  Result<> write_back(const Reach& reach, DiskSet image_disks, const Delay& delay) const;
+  Result<> await_running(const Reach& reach, const Scope& scope, const Delay& delay) const;
+  Result<> await_ended(const Scope& scope, const Delay& delay);
 
+  std::vector<std::string> addresses_;
   std::vector<dev_t> lock_disks_;
+  ImageMap image_map_;
   Mounts mounts_;
 };
 

@@ -4,28 +4,18 @@
 
 #include <algorithm>
 #include <optional>
-#include <sstream>
 
 #include "daemon/holders/file_servers.h"
 #include "daemon/holders/procfs.h"
 #include "platform/clock.h"
+#include "platform/disks/mounted_devices.h"
 
 namespace tenure {
 namespace {
 
-// As in "8:16".
-std::optional<dev_t> number_in(const std::string& text) {
-  std::istringstream words(text);
-  uint32_t high = 0;
-  uint32_t low = 0;
-  char colon = 0;
-  if (words >> high >> colon >> low && colon == ':') return makedev(high, low);
-  return std::nullopt;
-}
-
 // Linux has a folder in /sys/class/bdi for everything that pages are written back to.
 bool is_on_devices(const std::string& backing) {
-  const std::optional<dev_t> number = number_in(backing);
+  const std::optional<dev_t> number = device_number_in(backing);
   return number ? major(*number) != 0
                 : backing.starts_with("btrfs-") || backing.starts_with("zfs-") ||
                       backing.starts_with("mtd-");
@@ -57,7 +47,7 @@ Mounts::Survey Mounts::survey(const wire::Written& written) {
 
 bool Mounts::may_have_cached(const std::string& backing, const Table& table,
                              const wire::Written& written) const {
-  const std::optional<dev_t> number = number_in(backing);
+  const std::optional<dev_t> number = device_number_in(backing);
   if (!number || std::ranges::count(written.file_systems, *number) != 0) return true;
   const auto mount = table.find(*number);
   // It is in another namespace. Only NFS and FUSE go by a number.
@@ -69,26 +59,15 @@ bool Mounts::may_have_cached(const std::string& backing, const Table& table,
   return !mount->second.type.starts_with("fuse");
 }
 
-// A line is "36 35 8:1 / /boot rw,noatime shared:1 - ext4 /dev/sda1 rw".
 Mounts::Table Mounts::read_table() {
   const std::scoped_lock lock(mutex_);
-  std::istringstream lines(procfs::text_of(root_ / "proc/self/mountinfo"));
+  const auto lines = parse_mounts(procfs::text_of(root_ / "proc/self/mountinfo"));
   const uint64_t now = read_clock(CLOCK_REALTIME).count();
   Table table;
-  for (std::string line; std::getline(lines, line);) {
-    std::istringstream words(line);
-    std::string word;
-    std::string device;
-    words >> word >> word >> device;
-    while (words >> word && word != "-") {
-    }
-    const dev_t number = number_in(device).value_or(0);
+  for (const auto& [number, type, source, writable] : lines) {
     Mount& mount = table[number];
-    std::string source;
-    std::string options;
-    words >> mount.type >> source >> options;
-    mount.on_device = options.starts_with("rw") &&
-                      (major(number) != 0 || mount.type == "btrfs" || mount.type == "zfs");
+    mount.type = type;
+    mount.on_device = writable && (major(number) != 0 || type == "btrfs" || type == "zfs");
     const auto known = last_.find(number);
     const bool same = known != last_.end() && known->second.on_device == mount.on_device;
     mount.first_seen_us = same ? known->second.first_seen_us : now;

@@ -104,6 +104,20 @@ void Peer::once_enclosed(std::function<void()> then) {
   moving_ ? moved_.push_back(std::move(then)) : then();
 }
 
+void Peer::drop_stale_pages(std::function<void()> done) {
+  peers_.stale_pages_.drop(std::move(done));
+}
+
+Peer::Use Peer::begin_use(Duration since) {
+  auto& uses = peers_.uses_;
+  return {nullptr, [&uses, use = uses.emplace(pid(), since)](void*) { uses.erase(use); }};
+}
+
+Duration Peer::oldest_use() const {
+  const auto oldest = peers_.uses_.lower_bound({pid(), Duration::min()});
+  return oldest != peers_.uses_.end() && oldest->first == pid() ? oldest->second : Duration::max();
+}
+
 void Peer::on_exit(std::function<void()> exited) {
   process_ ? exited_.push_back(std::move(exited))
            : peers_.turns_.add(lifetime_.guard(std::move(exited)));
@@ -157,25 +171,37 @@ void Peer::find_strays(std::function<void(bool)> answer) {
   });
 }
 
-void Peer::on_writes_ended(std::function<void()> ended, Delay delay) {
-  on_writes_ended(
-      {.written = {.since_us = since_us_}}, [ended = std::move(ended)](bool) { ended(); },
-      std::move(delay));
+wire::Written Peer::written_as_a_guest() const {
+  const Duration age = procfs::duration_of(procfs::ticks_since_boot() - id_.seen + 1);
+  const uint64_t came_us = (read_clock(CLOCK_REALTIME) - age).count();
+  return {.since_us = since_us_ != 0 ? since_us_ : came_us, .same_mounts = true};
 }
 
-// Those that may have written anywhere wait for the same things, so they share the work.
-void Peer::on_writes_ended(const LateWrites::Scope& scope, std::function<void(bool)> ended,
-                           Delay delay) {
-  const bool apart = scope.runs() || scope.written.device_folder != 0;
-  if (apart && !own_writes_) {
-    own_writes_ =
-        std::make_unique<KernelWrites>(peers_.loop_, peers_.writers_threads_, peers_.late_writes_);
-  }
+void Peer::on_writes_ended(LateWrites::Scope scope, std::function<void(bool)> ended, Delay delay) {
   auto judge = [this, since_us = scope.written.since_us, ended = std::move(ended)](bool shared) {
     ended(shared && peers_.lost_writes_.any_lately(since_us, procfs::duration_of(id_.seen)));
   };
-  (apart ? *own_writes_ : peers_.kernel_writes_)
-      .await(scope, lifetime_.watch(), std::move(judge), std::move(delay));
+  enclosure_.with_ledger([this, scope = std::move(scope), judge = std::move(judge),
+                          delay = std::move(delay)](ledger::Id ledger) mutable {
+    if (scope.runs() || has_opened_devices()) scope.ledger = ledger;
+    queue_for(scope).await(scope, lifetime_.watch(), std::move(judge), std::move(delay));
+  });
+}
+
+// Those that may have written anywhere on the same arrays wait for the same things, so they share
+// the work.
+KernelWrites& Peer::queue_for(const LateWrites::Scope& scope) {
+  if (!scope.runs() && scope.written.device_folder == 0 && scope.ledger == 0) {
+    return peers_.shared_writes_
+        .try_emplace(scope.image_disks.to_ulong(), peers_.loop_, peers_.writers_threads_,
+                     peers_.late_writes_)
+        .first->second;
+  }
+  if (!own_writes_) {
+    own_writes_ =
+        std::make_unique<KernelWrites>(peers_.loop_, peers_.writers_threads_, peers_.late_writes_);
+  }
+  return *own_writes_;
 }
 
 void Peer::on_sockets_closed(std::vector<uint64_t> inodes, std::function<void()> closed) {

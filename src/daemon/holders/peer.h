@@ -3,8 +3,10 @@
 #include <sys/socket.h>
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "daemon/holders/census.h"
@@ -16,6 +18,7 @@
 #include "daemon/holders/networks.h"
 #include "daemon/holders/old_sockets.h"
 #include "daemon/holders/process.h"
+#include "daemon/holders/stale_pages.h"
 #include "daemon/holders/users.h"
 
 namespace tenure {
@@ -44,6 +47,15 @@ class Peer {
   // Runs `then`, perhaps at once, when that move is over. What the process starts earlier and then
   // orphans stays outside, so it must not hear of a grant before.
   void once_enclosed(std::function<void()> then);
+  // As in StalePages.
+  void drop_stale_pages(std::function<void()> done);
+
+  // The process may write under a lease from `since`, by CLOCK_MONOTONIC, until this is dropped.
+  using Use = std::shared_ptr<void>;
+  Use begin_use(Duration since);
+  // Of those on any of its connections. What it mounted before that is under no lease that it uses.
+  Duration oldest_use() const;
+  bool has_opened_devices() const { return enclosure_.has_opened_devices(); }
 
   // Runs when the process has exited, but never from inside this call.
   void on_exit(std::function<void()> exited);
@@ -52,12 +64,14 @@ class Peer {
   // Hears whether a descendant may run in another PID namespace. An orphan there goes to that
   // namespace's init, so the process cannot wait for it, even as a subreaper.
   void find_strays(std::function<void(bool any)> answer);
-  // Runs when the kernel has ended the writes that a failed holder can have left with it, but never
-  // from inside this call. `delay` is as in KernelWrites.
-  void on_writes_ended(std::function<void()> ended, Delay delay = [](const std::string&) {});
-  // The same for a holder that has said more. `ended` hears whether a write from this host's cache
-  // that may be the holder's has failed lately.
-  void on_writes_ended(const LateWrites::Scope& scope, std::function<void(bool failed)> ended,
+  // What is known of the writes of a holder that has said nothing.
+  wire::Written written_unseen() const { return {.since_us = since_us_}; }
+  // The same for one that mounts nothing. It needs no sync of the host, even after a restart.
+  wire::Written written_as_a_guest() const;
+  // Runs when the kernel has ended the writes that the holder can have left with it, but never from
+  // inside this call. `ended` hears whether a write from this host's cache that may be the holder's
+  // has failed lately. `delay` is as in KernelWrites.
+  void on_writes_ended(LateWrites::Scope scope, std::function<void(bool failed)> ended,
                        Delay delay);
   // As in OldSockets.
   void on_sockets_closed(std::vector<uint64_t> inodes, std::function<void()> closed);
@@ -73,6 +87,7 @@ class Peer {
   void note_exit();
   void await_empty_cgroup();
   void look_for_survivors();
+  KernelWrites& queue_for(const LateWrites::Scope& scope);
   void kill_descendants(int rounds);
   void kill(Process& process);
 
@@ -104,6 +119,8 @@ class Peers {
   Peers(EventLoop& loop, Turns& turns, Users& users,
         const std::vector<std::string>& lock_disks = {});
 
+  void set_image_map(ImageMap map) { late_writes_->set_image_map(std::move(map)); }
+
   // The process at the other end of a connection.
   Result<std::unique_ptr<Peer>> of_client(const ucred& credentials);
   // Any process. It counts as root's, so only a privileged client may name one.
@@ -125,10 +142,12 @@ class Peers {
   Cgroups cgroups_{loop_, threads_};
   std::shared_ptr<LateWrites> late_writes_;
   MountWatch mount_watch_{loop_.io(), [writes = late_writes_] { writes->date_mounts(); }};
-  KernelWrites kernel_writes_{loop_, threads_, late_writes_};
-  // Each holder that waits for a stalled device of its own keeps one.
+  // Each queue that waits for a stalled device or for a mount keeps one.
   IoThreads writers_threads_{loop_.io(), {.threads = 256, .later = 256}};
+  std::map<uint64_t, KernelWrites> shared_writes_;  // By image disks.
   LostWrites lost_writes_{loop_.io()};
+  StalePages stale_pages_{loop_};
+  std::multiset<std::pair<pid_t, Duration>> uses_;
 };
 
 }  // namespace tenure

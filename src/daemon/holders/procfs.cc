@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sched.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -10,6 +11,7 @@
 #include <ctime>
 #include <filesystem>
 #include <fstream>
+#include <future>
 #include <sstream>
 
 #include "platform/file_descriptor.h"
@@ -26,6 +28,20 @@ std::istringstream stat_from(const std::filesystem::path& task, int first) {
   std::string skipped;
   for (int field = 3; field < first; ++field) fields >> skipped;
   return fields;
+}
+
+// Unset for a real-time thread, which would not let us have it.
+std::optional<int> cpu_of(const std::filesystem::path& task) {
+  int cpu = 0;
+  int priority = 0;
+  return stat_from(task, 39) >> cpu >> priority && priority == 0 ? std::optional(cpu)
+                                                                 : std::nullopt;
+}
+
+// The lines that count the times that it has left a CPU.
+std::string switches_of(const std::filesystem::path& task) {
+  const std::string status = text_of(task / "status");
+  return status.substr(std::min(status.rfind("\nvoluntary_ctxt_switches"), status.size()));
 }
 
 // debugfs answers EIO for a file that has been removed since it was opened.
@@ -50,6 +66,10 @@ Duration duration_of(uint64_t ticks) { return Duration(1s) * ticks / sysconf(_SC
 std::optional<uint64_t> started(pid_t pid) {
   uint64_t ticks = 0;
   return stat_from(fmt::format("/proc/{}", pid), 22) >> ticks ? std::optional(ticks) : std::nullopt;
+}
+
+bool is_blocked(pid_t pid) {
+  return stat_from(fmt::format("/proc/{}", pid), 3).ignore().get() == 'D';
 }
 
 std::optional<uid_t> effective_user(pid_t pid) {
@@ -121,6 +141,20 @@ std::optional<Work> work_of(const std::filesystem::path& task) {
     if (name == "syscr:") return work;
   }
   return std::nullopt;
+}
+
+std::string stack_of_running(const std::filesystem::path& task) {
+  const auto look = [&]() -> std::string {
+    const std::optional<int> cpu = cpu_of(task);
+    cpu_set_t only{};
+    CPU_SET(cpu.value_or(CPU_SETSIZE), &only);
+    if (sched_setaffinity(0, sizeof only, &only) != 0) return "";
+    const std::string switches = switches_of(task);
+    const std::string stack = cpu_of(task) == cpu ? text_of(task / "stack") : "";
+    // If it has run meanwhile, it is on another CPU or has left one.
+    return cpu_of(task) == cpu && !switches.empty() && switches_of(task) == switches ? stack : "";
+  };
+  return std::async(std::launch::async, look).get();
 }
 
 // A line is "[<0>] exit_aio+0xe6/0x120".

@@ -22,6 +22,9 @@ Duration duration_of(uint64_t ticks);
 // In the same ticks. Keep this off the event loop: a process that is stuck in exec blocks it.
 std::optional<uint64_t> started(pid_t pid);
 
+// Whether it is in an uninterruptible sleep.
+bool is_blocked(pid_t pid);
+
 std::optional<uid_t> effective_user(pid_t pid);
 
 // Unset if the process has gone, or may not be inspected.
@@ -45,6 +48,10 @@ struct Work {
 };
 // What a thread has done so far. It can block as `started` does.
 std::optional<Work> work_of(const std::filesystem::path& task);
+
+// The stack of a thread that does not sleep, or empty if this attempt failed. Linux shows it only
+// while the thread is off its CPU, so this takes that CPU for a moment. It can block likewise.
+std::string stack_of_running(const std::filesystem::path& task);
 
 // Whether a thread's `stack` file has a function whose name starts with one of those.
 bool calls_any(std::string_view stack, std::initializer_list<std::string_view> functions);

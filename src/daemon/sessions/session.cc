@@ -107,7 +107,8 @@ void Session::on_holder_gone() {
     for (const auto& [lease, grant] : held_) host_.keep_until(lease, cause);
   });
   // They stay held and noted meanwhile, so a successor waits too, and the host cannot leave.
-  peer_->on_writes_ended(lifetime_.guard([this] { release_abandoned(); }), explain);
+  const auto ended = lifetime_.guard([this](bool) { release_abandoned(); });
+  peer_->on_writes_ended(scope_of_all({.written = peer_->written_unseen()}), ended, explain);
 }
 
 void Session::release_abandoned() {

@@ -56,6 +56,7 @@ class Session {
     std::optional<OpenTogether> together;
     std::vector<wire::Decision> unsent;
     Time asked = host_now();
+    bool reads_any_device = false;
   };
   struct Grant {
     Generation generation = 0;
@@ -66,6 +67,9 @@ class Session {
     Places::Taken places;  // Each share counts, or a user could fill the daemon's memory with them.
     bool has_image = true;
     bool has_value = false;  // Now or earlier.
+    DiskSet image_disks = ~DiskSet();
+    Duration since{};  // By CLOCK_MONOTONIC.
+    Peer::Use use;     // Unless it is ending, or has no image.
     // The client has given it up, and the kernel may still have some of its writes.
     bool ending = false;
     bool offering = false;                        // It is then to be offered, and not released.
@@ -127,6 +131,9 @@ class Session {
   Result<AcquireRequest> admit(const LeaseRequest& lease, Duration wait) const;
   std::function<void()> with_places(const std::string& lease, std::function<void()> done);
   void grant(wire::Id id, uint32_t index, const AcquireRequest& asked, Generation generation);
+  LateWrites::Scope scope_of_all(LateWrites::Scope scope) const;
+  std::optional<wire::Written> written_or_seen(std::optional<wire::Written> said) const;
+  LateWrites::Scope scope_of_ending(const Grant& grant, LateWrites::Scope scope) const;
   Grant* next_to_end(const std::string& lease);
   Grant* oldest_in_use(const std::string& lease);
   std::optional<Grant> give_up(const std::string& lease);
@@ -135,7 +142,7 @@ class Session {
   void offer_now(const std::string& lease, bool shared, wire::Done& reply,
                  const std::function<void()>& done);
   void close_offer(const std::string& lease, const std::function<void()>& done);
-  void end_after_kernel(const std::string& lease, Grant& grant, const LateWrites::Scope& scope,
+  void end_after_kernel(const std::string& lease, Grant& grant, LateWrites::Scope scope,
                         const std::shared_ptr<wire::Done>& reply,
                         const std::function<void()>& done);
   void end_grant(const std::string& lease, const Grant& grant, ImageWrites writes, bool failed,
@@ -145,7 +152,9 @@ class Session {
   void end_undecided(wire::Id id, const Error& error);
   void end_all_undecided(const Error& error);
   void queue(wire::Id id, wire::Decision decision);
-  void send_decisions(wire::Id id);
+  static bool reads_any_device(const std::string& lease, const Grant& grant);
+  void prepare_decisions(wire::Id id);
+  void send_decisions(wire::Id id, size_t most = SIZE_MAX);
   Result<> check_held(const std::vector<std::string>& leases);
   std::function<void()> answer_after(size_t steps, const std::shared_ptr<wire::Done>& reply);
   void log_end(const std::string& lease, Ending ending);

@@ -4,6 +4,7 @@
 #include <unordered_set>
 
 #include "daemon/sessions/session.h"
+#include "platform/clock.h"
 #include "protocol/repair.h"
 #include "wire/translate.h"
 
@@ -116,6 +117,9 @@ void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
   const std::string& lease = asked.lease;
   Grant made{generation, id, index, asked.shared, ++grants_made_, places_[lease]};
   made.has_image = has_image(asked.image_disks);
+  made.image_disks = asked.image_disks.value_or(~DiskSet());
+  made.since = read_clock(CLOCK_MONOTONIC);
+  if (made.has_image) made.use = peer_->begin_use(made.since);
   made.has_value = !asked.value.empty();
   note_grant(lease, held_.emplace(lease, made)->second);
   // The offer of a share stands beside new shares, and only a take-back ends it.
@@ -126,6 +130,7 @@ void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
     note_offer(lease);
   }
   host_.monitor().leases().began({lease, generation, asked.shared, peer_->pid(), peer_->uid()});
+  acquires_[id].reads_any_device |= reads_any_device(lease, made);
   queue(id, {index, generation});
 }
 
@@ -152,24 +157,44 @@ void Session::queue(wire::Id id, wire::Decision decision) {
   auto& unsent = acquires_[id].unsent;
   host_.monitor().decided(decision.error ? std::optional(decision.error->code) : std::nullopt,
                           loop_.now() - acquires_[id].asked);
-  if (unsent.empty()) {
-    turns_.add(lifetime_.guard(
-        [this, id] { peer_->once_enclosed(lifetime_.guard([this, id] { send_decisions(id); })); }));
-  }
+  if (unsent.empty()) turns_.add(lifetime_.guard([this, id] { prepare_decisions(id); }));
   unsent.push_back(std::move(decision));
 }
 
-void Session::send_decisions(wire::Id id) {
+// The library drops the pages of a device that the lease is named for.
+bool Session::reads_any_device(const std::string& lease, const Grant& grant) {
+  return (grant.has_image || grant.shared) && !lease.starts_with("/dev/");
+}
+
+// A grant that comes after the pages' drop has begun needs another.
+void Session::prepare_decisions(wire::Id id) {
+  peer_->once_enclosed(lifetime_.guard([this, id] {
+    const auto open = acquires_.find(id);
+    if (open == acquires_.end()) return;
+    if (!std::exchange(open->second.reads_any_device, false)) return send_decisions(id);
+    peer_->drop_stale_pages(lifetime_.guard(
+        [this, id, count = open->second.unsent.size()] { send_decisions(id, count); }));
+  }));
+}
+
+void Session::send_decisions(wire::Id id, size_t most) {
   const auto open = acquires_.find(id);
   if (open == acquires_.end()) return;
   host_.notebook().commit();
   // The daemon may have been frozen since the grant, so the clock is read again.
   const uint64_t valid_us = host_.time_left().count();
-  wire::Decisions reply{id, valid_us, std::exchange(open->second.unsent, {})};
+  auto& unsent = open->second.unsent;
+  const auto end = unsent.begin() + std::min(most, unsent.size());
+  wire::Decisions reply{id, valid_us, {unsent.begin(), end}};
+  unsent.erase(unsent.begin(), end);
   for (wire::Decision& decision : reply.decisions) {
     if (valid_us == 0 && !decision.error) decision = {decision.index, 0, expired_error()};
   }
-  if (open->second.undecided.empty() && !open->second.together) acquires_.erase(open);
+  if (!unsent.empty()) {
+    turns_.add(lifetime_.guard([this, id] { prepare_decisions(id); }));
+  } else if (open->second.undecided.empty() && !open->second.together) {
+    acquires_.erase(open);
+  }
   connection_.send(std::move(reply));
 }
 

@@ -47,7 +47,8 @@ void Session::note_client() {
 void Session::note_grant(const std::string& lease, const Grant& grant) {
   host_.notebook().put(Kind::kGrant, numbered(key_, grant.number), lease, grant.generation,
                        grant.request, grant.index, grant.shared, grant.number, grant.has_image,
-                       grant.ending, grant.offering, grant.has_value);
+                       grant.ending, grant.offering, grant.has_value, grant.image_disks,
+                       grant.since);
   if (!noted_) note_client();
 }
 
@@ -86,7 +87,9 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
     std::string lease;
     Grant grant;
     note.get(lease, grant.generation, grant.request, grant.index, grant.shared, grant.number,
-             grant.has_image, grant.ending, grant.offering, grant.has_value);
+             grant.has_image, grant.ending, grant.offering, grant.has_value, grant.image_disks,
+             grant.since);
+    if (grant.has_image && !grant.ending) grant.use = peer_->begin_use(grant.since);
     grants_made_ = grant.number;
     host_.claim({lease, grant.generation});
     host_.monitor().leases().began(
@@ -172,6 +175,7 @@ std::vector<bool> Session::answer_again(const wire::Acquire& request) {
         request.leases[grant.index].name != lease)
       continue;
     settled[grant.index] = true;
+    acquires_[request.id].reads_any_device |= reads_any_device(lease, grant);
     queue(request.id, {grant.index, grant.generation});
   }
   return settled;
@@ -208,7 +212,8 @@ bool Session::is_new(wire::Id id, const std::vector<std::string>& leases,
     // Waiters for the same scope are served in order, so this comes after that grant's release.
     const auto [first, end] = held_.equal_range(lease);
     if (std::any_of(first, end, [](const auto& held) { return held.second.ending; })) {
-      peer_->on_writes_ended({.may_run = true}, await, [](const std::string&) {});
+      peer_->on_writes_ended(scope_of_ending(first->second, {.may_run = true}), await,
+                             [](const std::string&) {});
     } else {
       host_.await_written(lease, step_done);
     }

@@ -4,7 +4,9 @@
 #include <unordered_set>
 
 #include "base/countdown.h"
+#include "client/write_tally.h"
 #include "daemon/sessions/session.h"
+#include "platform/clock.h"
 #include "wire/translate.h"
 
 namespace tenure {
@@ -28,6 +30,7 @@ void Session::handle(wire::Release& request) {
   const auto reply = std::make_shared<wire::Done>(id);
   const auto step_done = answer_after(request.leases.size() + request.offers.size() + 1, reply);
   const auto writes = request.writes_ended ? ImageWrites::kEnded : ImageWrites::kAborted;
+  if (request.writes_ended) request.written = written_or_seen(std::move(request.written));
   const Scope scope{
       .holder = request.writes_ended ? LateWrites::Holder::kRunning : LateWrites::Holder::kFailed,
       .written = request.written.value_or(wire::Written()),
@@ -76,6 +79,7 @@ void Session::handle(wire::Offer& request) {
 
   const auto reply = std::make_shared<wire::Done>(id);
   const auto step_done = answer_after(leases.size() + 1, reply);
+  request.written = written_or_seen(std::move(request.written));
   for (const std::string& lease : leases) {
     Grant& grant = *next_to_end(lease);
     if (request.written && grant.has_image && !grant.shared) {
@@ -113,9 +117,10 @@ void Session::handle(wire::Flush& request) {
   const auto ended = [answer](bool failed) {
     answer(failed ? std::optional(lost_write_error()) : std::nullopt);
   };
-  const Scope scope{
-      request.succeeded ? LateWrites::Holder::kSucceeded : LateWrites::Holder::kFailed,
-      std::move(request.written)};
+  Scope scope = scope_of_all(
+      {request.succeeded ? LateWrites::Holder::kSucceeded : LateWrites::Holder::kFailed,
+       std::move(request.written)});
+  scope.mounts.until = {};  // The release waits for those, and says so in the status.
   peer_->find_strays(lifetime_.guard([this, scope, answer, ended](bool any) {
     if (any) return answer(Error{ErrorCode::kBusy, "a process runs on in another PID namespace"});
     // A connection that holds nothing asks for another one.
@@ -135,10 +140,12 @@ void Session::release_now(const std::string& lease, ImageWrites writes, wire::Do
 }
 
 // The grant stays held and noted meanwhile, so a successor waits too.
-void Session::end_after_kernel(const std::string& lease, Grant& grant, const Scope& scope,
+void Session::end_after_kernel(const std::string& lease, Grant& grant, Scope scope,
                                const std::shared_ptr<wire::Done>& reply,
                                const std::function<void()>& done) {
   grant.ending = true;
+  grant.use.reset();
+  scope = scope_of_ending(grant, std::move(scope));
   note_grant(lease, grant);
   const auto writes =
       scope.holder == LateWrites::Holder::kRunning ? ImageWrites::kEnded : ImageWrites::kAborted;
@@ -152,6 +159,32 @@ void Session::end_after_kernel(const std::string& lease, Grant& grant, const Sco
   };
   const auto explain = [this, lease](const std::string& cause) { host_.keep_until(lease, cause); };
   peer_->on_writes_ended(scope, lifetime_.guard(ended), lifetime_.guard(explain));
+}
+
+// A mount that is newer than a lease which is still in use may be that lease's.
+Scope Session::scope_of_ending(const Grant& grant, Scope scope) const {
+  scope.image_disks = grant.image_disks;
+  scope.mounts = {grant.since, peer_->oldest_use()};
+  return scope;
+}
+
+Scope Session::scope_of_all(Scope scope) const {
+  if (held_.empty()) return scope;
+  scope.image_disks.reset();
+  scope.mounts.from = Duration::max();
+  for (const auto& [lease, grant] : held_) {
+    scope.image_disks |= grant.image_disks;
+    scope.mounts.from = std::min(scope.mounts.from, grant.since);
+  }
+  return scope;
+}
+
+// Linux's counts can miss a child's writes, and the libraries of release 0.2.0 say nothing.
+std::optional<wire::Written> Session::written_or_seen(std::optional<wire::Written> said) const {
+  if (said || !peer_->has_opened_devices()) return said;
+  return wire::Written{.since_us = static_cast<uint64_t>(read_clock(CLOCK_REALTIME).count()),
+                       .device_folder = device_folder(),
+                       .same_mounts = true};
 }
 
 // A write that has `failed` may yet land, so only a drain can end the grant.
@@ -174,13 +207,16 @@ void Session::resume_releases() {
   }
 }
 
-// A request does not say which share it means, so if one has an image, all count as having it.
+// A request does not say which share it means, so all count as having each one's image disks.
 Session::Grant* Session::next_to_end(const std::string& lease) {
   const auto [first, end] = held_.equal_range(lease);
-  if (std::any_of(first, end, [](const auto& held) { return held.second.has_image; })) {
-    for (auto held = first; held != end; ++held) {
-      if (!std::exchange(held->second.has_image, true)) note_grant(lease, held->second);
-    }
+  DiskSet all;
+  for (auto held = first; held != end; ++held) {
+    if (held->second.has_image) all |= held->second.image_disks;
+  }
+  for (auto held = first; held != end && all.any(); ++held) {
+    held->second.has_image = true;
+    if (std::exchange(held->second.image_disks, all) != all) note_grant(lease, held->second);
   }
   return oldest_in_use(lease);
 }

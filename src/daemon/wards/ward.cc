@@ -99,12 +99,14 @@ void Ward::give_up(const std::string& name, const std::function<void()>& done) {
   found->second.offer_after = kNever;
   note(name);
   if (!has_image(found->second.image_disks)) return close(name, done);
-  const auto ended = [this, name, done] {
+  const LateWrites::Scope scope{.written = peer_->written_as_a_guest(),
+                                .image_disks = found->second.image_disks.value_or(~DiskSet())};
+  const auto ended = [this, name, done](bool) {
     if (host_.expired()) return;
     close(name, done);
     if (is_idle()) idle_();
   };
-  peer_->on_writes_ended(ended,
+  peer_->on_writes_ended(scope, ended,
                          [this, name](const std::string& cause) { host_.keep_until(name, cause); });
 }
 

@@ -48,7 +48,8 @@ void Ward::open_drained_offers() {
   if (due) {
     for (const std::string& name : offers) open_offer(name);
   } else if (gone_ && !std::exchange(awaits_quiet_, true)) {
-    peer_->on_writes_ended([this] { quiet_since_ = loop_.now(); });
+    const auto ended = [this](bool) { quiet_since_ = loop_.now(); };
+    peer_->on_writes_ended({.written = peer_->written_as_a_guest()}, ended, [](const auto&) {});
   }
 }
 

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/image_map.h"
+
+namespace tenure {
+
+// Which of the lock disks share an array with each of this host's block devices, as things stand
+// when it is made. The map says so, or a session that leads to both.
+class DeviceArrays {
+ public:
+  // It lists all of /dev, and throws std::system_error if it cannot.
+  DeviceArrays(const std::vector<std::string>& lock_disks, const ImageMap& map);
+
+  // False if nothing shows the device's array.
+  bool is_on_none_of(DiskSet disks, dev_t device) const;
+
+ private:
+  std::map<dev_t, DiskSet> mapped_;
+  std::vector<std::filesystem::path> lock_disks_;  // In sysfs, or empty for any other kind.
+};
+
+// The part about sessions, for folders in sysfs. Unset unless each of the device's paths has one.
+std::optional<DiskSet> disks_beside(const std::filesystem::path& device,
+                                    const std::vector<std::filesystem::path>& lock_disks);
+
+}  // namespace tenure

@@ -1,0 +1,205 @@
+#include "daemon/holders/ledger.h"
+
+#include <fcntl.h>
+#include <linux/bpf.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <system_error>
+
+#include "platform/file_descriptor.h"
+
+namespace tenure::ledger {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kName = "tenure_ledger";
+constexpr uint32_t kMostEntries = 4096;
+constexpr size_t kMostPrograms = 64;  // That Linux lets a cgroup have.
+
+// Daemons of later releases read these.
+struct Key {
+  uint32_t high = 0;
+  uint32_t low = 0;
+  uint32_t mounted_before = 0;
+};
+using Nanoseconds = uint64_t;
+
+uint64_t address_of(const void* object) { return reinterpret_cast<uintptr_t>(object); }
+
+// Linux wants every other byte of the union to be zero.
+int bpf(bpf_cmd command, const auto& fill, bpf_attr* answer = nullptr) {
+  bpf_attr request;
+  std::memset(&request, 0, sizeof request);
+  fill(request);
+  const int result = static_cast<int>(syscall(SYS_bpf, command, &request, sizeof request));
+  if (answer != nullptr) *answer = request;
+  return result;
+}
+
+int on_entry(bpf_cmd command, const FileDescriptor& map, const Key* key, const void* other) {
+  return bpf(command, [&](bpf_attr& request) {
+    request.map_fd = map.get();
+    request.key = address_of(key);
+    request.value = address_of(other);
+  });
+}
+
+FileDescriptor open_by_id(bpf_cmd command, uint32_t id) {
+  return FileDescriptor(bpf(command, [&](bpf_attr& request) { request.start_id = id; }));
+}
+
+template <typename Info>
+Info describe(const FileDescriptor& object, Info info = {}) {
+  bpf(BPF_OBJ_GET_INFO_BY_FD, [&](bpf_attr& request) {
+    request.info = {static_cast<uint32_t>(object.get()), sizeof info, address_of(&info)};
+  });
+  return info;
+}
+
+FileDescriptor open_cgroup(const fs::path& cgroup) {
+  return FileDescriptor(open(cgroup.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+}
+
+struct Programs {
+  std::vector<uint32_t> ids;
+  uint32_t flags = 0;
+};
+
+Programs programs_of(const fs::path& cgroup) {
+  const FileDescriptor folder = open_cgroup(cgroup);
+  std::vector<uint32_t> ids(kMostPrograms);
+  bpf_attr answer;
+  const auto fill = [&](bpf_attr& request) {
+    request.query.target_fd = folder.get();
+    request.query.attach_type = BPF_CGROUP_DEVICE;
+    request.query.prog_ids = address_of(ids.data());
+    request.query.prog_cnt = ids.size();
+  };
+  if (bpf(BPF_PROG_QUERY, fill, &answer) != 0) return {};
+  ids.resize(answer.query.prog_cnt);
+  return {std::move(ids), answer.query.attach_flags};
+}
+
+// Ours would take the place of such a program, and so lift its limits on devices.
+bool has_one_to_override(fs::path cgroup) {
+  for (; cgroup.has_relative_path(); cgroup = cgroup.parent_path()) {
+    const Programs programs = programs_of(cgroup);
+    if (!programs.ids.empty() && (programs.flags & BPF_F_ALLOW_MULTI) == 0) return true;
+  }
+  return false;
+}
+
+// if (a block device is opened for writing) map[{major, minor, 0}] = now; return allowed;
+FileDescriptor load_program(const FileDescriptor& map) {
+  constexpr uint8_t kLoad = BPF_LDX | BPF_MEM | BPF_W;
+  constexpr uint8_t kStore = BPF_STX | BPF_MEM | BPF_W;
+  constexpr uint8_t kAnd = BPF_ALU64 | BPF_AND;
+  constexpr uint8_t kAdd = BPF_ALU64 | BPF_ADD;
+  constexpr uint8_t kSet = BPF_ALU64 | BPF_MOV;
+  constexpr uint8_t kCopy = kSet | BPF_X;
+  constexpr uint8_t kCall = BPF_JMP | BPF_CALL;
+  constexpr int kBlockWrite = BPF_DEVCG_ACC_WRITE << 16 | BPF_DEVCG_DEV_BLOCK;
+  constexpr int16_t kKeyAt = -24;
+  constexpr int16_t kValueAt = -8;
+  // Each is an operation, its target, its source, an offset and a constant.
+  const std::vector<bpf_insn> note{
+      {kLoad, BPF_REG_2, BPF_REG_1, offsetof(bpf_cgroup_dev_ctx, major), 0},
+      {kStore, BPF_REG_10, BPF_REG_2, kKeyAt, 0},
+      {kLoad, BPF_REG_2, BPF_REG_1, offsetof(bpf_cgroup_dev_ctx, minor), 0},
+      {kStore, BPF_REG_10, BPF_REG_2, kKeyAt + 4, 0},
+      {BPF_ST | BPF_MEM | BPF_W, BPF_REG_10, 0, kKeyAt + 8, 0},
+      {kCall, 0, 0, 0, BPF_FUNC_ktime_get_ns},
+      {BPF_STX | BPF_MEM | BPF_DW, BPF_REG_10, BPF_REG_0, kValueAt, 0},
+      {BPF_DW, BPF_REG_1, BPF_PSEUDO_MAP_FD, 0, map.get()},
+      {},
+      {kCopy, BPF_REG_2, BPF_REG_10, 0, 0},
+      {kAdd, BPF_REG_2, 0, 0, kKeyAt},
+      {kCopy, BPF_REG_3, BPF_REG_10, 0, 0},
+      {kAdd, BPF_REG_3, 0, 0, kValueAt},
+      {kSet, BPF_REG_4, 0, 0, BPF_ANY},
+      {kCall, 0, 0, 0, BPF_FUNC_map_update_elem}};
+  std::vector<bpf_insn> program{
+      {kLoad, BPF_REG_2, BPF_REG_1, offsetof(bpf_cgroup_dev_ctx, access_type), 0},
+      {kAnd, BPF_REG_2, 0, 0, kBlockWrite},
+      {BPF_JMP | BPF_JNE, BPF_REG_2, 0, static_cast<int16_t>(note.size()), kBlockWrite}};
+  program.insert(program.end(), note.begin(), note.end());
+  program.push_back({kSet, BPF_REG_0, 0, 0, 1});
+  program.push_back({BPF_JMP | BPF_EXIT, 0, 0, 0, 0});
+  return FileDescriptor(bpf(BPF_PROG_LOAD, [&](bpf_attr& request) {
+    request.prog_type = BPF_PROG_TYPE_CGROUP_DEVICE;
+    request.insns = address_of(program.data());
+    request.insn_cnt = program.size();
+    request.license = address_of("");
+    kName.copy(request.prog_name, kName.size());
+  }));
+}
+
+}  // namespace
+
+Result<Id> start(const std::vector<fs::path>& cgroups, const std::set<dev_t>& mounted) {
+  const auto refusal = [] { return failure("cannot use BPF: {}", std::strerror(errno)); };
+  if (std::ranges::any_of(cgroups, has_one_to_override))
+    return failure("a cgroup above it has a device program that allows no others");
+  const FileDescriptor map(bpf(BPF_MAP_CREATE, [&](bpf_attr& request) {
+    request.map_type = BPF_MAP_TYPE_HASH;
+    request.key_size = sizeof(Key);
+    request.value_size = sizeof(Nanoseconds);
+    request.max_entries = kMostEntries + mounted.size();
+    request.map_flags = BPF_F_NO_PREALLOC;
+  }));
+  if (!map) return refusal();
+  for (const dev_t device : mounted) {
+    const Key key{major(device), minor(device), 1};
+    const Nanoseconds unused = 0;
+    if (on_entry(BPF_MAP_UPDATE_ELEM, map, &key, &unused) != 0) return refusal();
+  }
+  const FileDescriptor program = load_program(map);
+  if (!program) return refusal();
+  for (const fs::path& cgroup : cgroups) {
+    const FileDescriptor folder = open_cgroup(cgroup);
+    const auto fill = [&](bpf_attr& request) {
+      request.target_fd = folder.get();
+      request.attach_bpf_fd = program.get();
+      request.attach_type = BPF_CGROUP_DEVICE;
+      request.attach_flags = BPF_F_ALLOW_MULTI;
+    };
+    // One that has been removed meanwhile needs none.
+    if (folder && bpf(BPF_PROG_ATTACH, fill) != 0 && errno != ENOENT) return refusal();
+  }
+  return describe<bpf_map_info>(map).id;
+}
+
+Id find(const fs::path& cgroup) {
+  for (const uint32_t program : programs_of(cgroup).ids) {
+    Id map = 0;
+    const auto info = describe(open_by_id(BPF_PROG_GET_FD_BY_ID, program),
+                               bpf_prog_info{.nr_map_ids = 1, .map_ids = address_of(&map)});
+    if (info.name == kName) return map;
+  }
+  return 0;
+}
+
+Entries read(Id ledger) {
+  if (ledger == 0) return {};
+  const FileDescriptor map = open_by_id(BPF_MAP_GET_FD_BY_ID, ledger);
+  Entries entries;
+  const Key* last = nullptr;
+  for (Key key; map && on_entry(BPF_MAP_GET_NEXT_KEY, map, last, &key) == 0; last = &key) {
+    Nanoseconds when = 0;
+    if (on_entry(BPF_MAP_LOOKUP_ELEM, map, &key, &when) != 0) break;
+    if (key.mounted_before != 0) {
+      entries.mounted_before.insert(makedev(key.high, key.low));
+    } else {
+      entries.opened[makedev(key.high, key.low)] = Duration(when / 1000);
+    }
+  }
+  if (errno == ENOENT) return entries;
+  throw std::system_error(errno, std::generic_category(), "cannot read a holder's ledger");
+}
+
+}  // namespace tenure::ledger

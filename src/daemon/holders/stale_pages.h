@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/result.h"
+#include "daemon/holders/mounts.h"
+#include "platform/event_loop.h"
+#include "platform/io_threads.h"
+
+namespace tenure {
+
+// Linux keeps a block device's cached pages for as long as anything has it open, whatever other
+// hosts write meanwhile. Nothing says which device a new holder will read, so this drops the pages
+// of all that are not mounted.
+class StalePages {
+ public:
+  explicit StalePages(EventLoop& loop) : loop_(loop) {}
+
+  // Runs `done` once those that are cached now have gone. Calls that come together share the work.
+  void drop(std::function<void()> done);
+
+ private:
+  void run_round();
+  void end_round(const Result<>& result);
+
+  EventLoop& loop_;
+  std::shared_ptr<Mounts> mounts_ = std::make_shared<Mounts>();
+  std::vector<std::function<void()>> next_;
+  std::vector<std::function<void()>> running_;
+  bool complained_ = false;
+  Alarm next_round_{loop_.io(), [this] { run_round(); }};
+  IoThreads thread_{loop_.io(), {.threads = 1, .later = 1}};
+};
+
+}  // namespace tenure

@@ -1,0 +1,191 @@
+"""A file system that a holder leaves mounted goes on writing, and so keeps its lease."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually
+from test_escapes import move, needs_cgroups, remove, scope  # noqa: F401
+from test_late_writes import turn  # noqa: F401
+from test_page_cache import lun  # noqa: F401
+from test_restart import crash_and_resume, kill_daemon, resume
+from test_users import needs_root
+
+pytestmark = [needs_root, needs_cgroups]
+
+
+class Volume:
+    def __init__(self, folder, device):
+        self.folder = folder / Path(device).name
+        self.device = device
+        self.folder.mkdir()
+        subprocess.run(["mkfs.ext4", "-qF", device], check=True)
+        self.mount = f"mount {device} {self.folder}"
+        self.mounts = f"assert os.system({self.mount!r}) == 0"
+
+    def unmount(self, *options):
+        subprocess.run(["umount", "--quiet", *options, self.folder], check=False)
+
+    def assert_keeps(self, other, lease="vm"):
+        """Even while it is busy after a lazy unmount."""
+        with open(self.folder / "file", "w"):
+            assert not other.gets(lease, wait=WRONG_RELEASE_SHOWS)
+            self.unmount("--lazy")
+            assert not other.gets(lease, wait=WRONG_RELEASE_SHOWS)
+        assert other.gets(lease, wait=PATIENCE)
+
+
+@pytest.fixture
+def volume(cluster, lun):  # noqa: F811
+    volume = Volume(cluster.folder, lun.paths[0])
+    yield volume
+    volume.unmount()
+
+
+def keeper_of(run):
+    """It has left a mount, and so `run` has ended."""
+    said = run.communicate(timeout=PATIENCE)[1]
+    return int(said.partition("kill -9 ")[2].partition(")")[0])
+
+
+@pytest.mark.parametrize("device", ["{}", '"$IMAGE"'], ids=["named", "unnamed"])
+def test_a_file_system_that_a_command_left_mounted_keeps_the_lease(
+        cluster, hosts, volume, scope, device):  # noqa: F811
+    """It leaves its cgroup first, as it would through a login, so only the keeper can tell."""
+    alpha, beta = hosts
+    alpha.environment["IMAGE"] = volume.device
+    run = alpha.start_tenure("run", "vm", "--", "sh", "-ec", f"echo $$ >{scope}/cgroup.procs; "
+                             f"mount {device.format(volume.device)} {volume.folder}; false")
+    cluster.adopt(keeper_of(run))
+    assert run.returncode == 1
+    volume.assert_keeps(beta)
+
+
+@pytest.mark.parametrize("how", ["lazy", "container", "loop"])
+@pytest.mark.parametrize("watcher", ["keeper", "daemon"])
+def test_a_file_system_that_lives_on_out_of_sight_keeps_the_lease(
+        cluster, hosts, lun, volume, scope, watcher, how):  # noqa: F811
+    """The keeper heeds only the device that is named, and the daemon only the cgroup."""
+    leave, named = ((f"echo $$ >{scope}/cgroup.procs", volume.device) if watcher == "keeper" else
+                    ("true", lun.paths[1]))
+    hosts[0].environment["MOUNT"] = volume.mount + " -o loop" * (how == "loop")
+    end = {"lazy": f"umount -l {volume.folder}", "container": f"umount {volume.folder}"}
+    run = hosts[0].start_tenure("run", "vm", "--", "sh", "-ec",
+                                f"{leave}; $MOUNT; echo; read go; {end.get(how, 'true')}", named)
+    run.stdout.readline()
+    user = cluster.start(*["unshare", "--mount"] * (how == "container"), "sh", "-c",
+                         "echo; exec sleep 600", stdout=subprocess.PIPE,
+                         cwd="/" if how == "container" else volume.folder)
+    user.stdout.readline()
+    print(file=run.stdin, flush=True)
+    if watcher == "keeper":
+        cluster.adopt(keeper_of(run))
+    else:
+        eventually(lambda: "which its holder mounted" in hosts[0].tenure("status").stdout)
+    assert not hosts[1].gets("vm", wait=WRONG_RELEASE_SHOWS)
+    user.kill()
+    user.wait()
+    volume.unmount()
+    assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+def test_a_run_that_leaves_a_mount_makes_no_offer(cluster, hosts, volume):
+    run = hosts[0].start_tenure("run", "vm", "--offer", "forever", "--", *volume.mount.split())
+    cluster.adopt(keeper_of(run))
+    assert run.returncode == 75
+
+
+def test_a_mount_of_another_device_holds_up_no_command_that_names_its_own(
+        hosts, lun, volume):  # noqa: F811
+    run = hosts[0].start_tenure("run", "vm", "--", "sh", "-c", "echo; cat; true", lun.paths[1])
+    run.stdout.readline()
+    subprocess.run(volume.mount.split(), check=True)
+    run.stdin.close()
+    assert run.wait(PATIENCE) == 0 and hosts[1].gets("vm")
+
+
+def test_the_mount_keeps_the_lease_when_the_keeper_is_killed(hosts, volume):
+    run = hosts[0].start_tenure("run", "vm", "--", *volume.mount.split())
+    os.kill(keeper_of(run), signal.SIGKILL)
+    eventually(lambda: "which its holder mounted" in hosts[0].tenure("status").stdout)
+    volume.assert_keeps(hosts[1])
+
+
+@pytest.mark.parametrize("end", ["release()", "release(aborted=True)", "offer()", "kill"])
+def test_a_file_system_that_a_program_left_mounted_keeps_the_lease(hosts, volume, python, end):
+    program = python(hosts[0], f"""
+        lease = client.acquire("vm")
+        {volume.mounts}
+        print("mounted")
+        {"os.kill(os.getpid(), signal.SIGKILL)" if end == "kill" else "lease." + end}
+        """)
+    assert program.stdout.readline() == "mounted\n"
+    eventually(lambda: "which its holder mounted" in hosts[0].tenure("status").stdout)
+    volume.assert_keeps(hosts[1])
+
+
+@pytest.mark.parametrize("daemon", ["runs", "is down"])
+def test_the_mount_is_remembered_when_its_holders_unit_has_gone(
+        hosts, volume, python, scope, daemon):  # noqa: F811
+    """systemd removes a unit's cgroups with its last process."""
+    alpha, beta = hosts
+    program = python(alpha, f"""
+        input()
+        lease = client.acquire("vm")
+        {volume.mounts}
+        print("mounted")
+        input()
+        """)
+    move(program.pid, scope)
+    print(file=program.stdin, flush=True)
+    assert program.stdout.readline() == "mounted\n"
+    if daemon == "is down":
+        kill_daemon(alpha)
+    program.kill()
+    program.wait()
+    eventually(lambda: remove(scope))
+    scope.mkdir()
+    resume(alpha) if daemon == "is down" else crash_and_resume(alpha)
+    volume.assert_keeps(beta)
+
+
+@pytest.mark.parametrize("second", ["client", "tenure.Client()"])
+def test_a_mount_keeps_no_lease_while_an_older_one_may_be_its_own(hosts, volume, python, second):
+    program = python(hosts[0], f"""
+        other, lease = client.acquire("other"), {second}.acquire("vm")
+        {volume.mounts}
+        other.release()
+        print("released")
+        lease.release()
+        """)
+    assert program.stdout.readline() == "released\n" and hosts[1].gets("other")
+    volume.assert_keeps(hosts[1])
+
+
+@pytest.mark.parametrize("whose", ["host", "program"])
+def test_a_mount_from_before_the_grant_keeps_no_lease(hosts, volume, python, whose):
+    """resize2fs opens a mounted device for writing."""
+    if whose == "host":
+        subprocess.run(volume.mount.split(), check=True)
+    program = python(hosts[0], f"""
+        client.acquire("vm").release()
+        {volume.mounts if whose == "program" else ""}
+        with client.acquire("vm"):
+            {f"open({volume.device!r}, 'r+b').close()" if whose == "host" else "pass"}
+        """)
+    assert program.wait(PATIENCE) == 0 and hosts[1].gets("vm")
+
+
+@pytest.mark.xfail(strict=True, reason="D32: nothing says which of two leases a mount is under")
+def test_a_mount_keeps_its_lease_though_the_program_still_has_an_older_one(hosts, volume, python):
+    program = python(hosts[0], f"""
+        other, lease = client.acquire("other"), client.acquire("vm")
+        {volume.mounts}
+        print("mounted")
+        lease.release()
+        input()
+        """)
+    program.stdout.readline()
+    assert not hosts[1].gets("vm", wait=PATIENCE)
