@@ -55,9 +55,11 @@ class Disk {
   virtual size_t slot_bytes() const { return kSectorBytes; }
   // How much longer than other disks this one can take to work again after a cut.
   virtual Duration reconnection_lag() const { return {}; }
-  // When a path to the array last broke. Multipath then sends its writes again, to any of the
-  // array's LUNs, and acknowledges them while their first copies may still land.
+  // When a connection that images on this array may use last broke. Linux then sends its writes
+  // again, and acknowledges them while their first copies may still land.
   virtual Time last_path_break() { return kLongAgo; }
+  // How many requests this host can have in flight to the array, or 0 if that is not known.
+  virtual size_t queue_depth() const { return 0; }
   // For messages: the address, and why there is no connection.
   virtual std::string address() const = 0;
   virtual std::string connection_error() const = 0;

@@ -1,6 +1,5 @@
 #include "cli/doctor/failover_checks.h"
 
-#include <map>
 #include <regex>
 #include <sstream>
 
@@ -104,31 +103,19 @@ Verdict judge_polling(const Machine& machine) {
       "Set polling_interval to 5 in multipath.conf, and raise each no_path_retry to match"};
 }
 
-// How many requests a path's session or controller takes at once, and whose limit that is.
-std::pair<fs::path, int> depth_of(const fs::path& path) {
-  std::error_code ignored;
-  const fs::path device = canonical(path / "device", ignored);
-  if (const std::optional<int> size = number_in(device / "sqsize"))
-    return {device, *size * (number_in(device / "queue_count").value_or(1) - 1)};
-  const fs::path host = transport_of(path).parent_path();
-  return {host, number_in(settings_of(host, "scsi_host") / "can_queue").value_or(0)};
-}
-
 }  // namespace
 
 void check_depth(const std::string& name, const fs::path& device, Check check) {
-  std::map<fs::path, int> depths;
-  for (const fs::path& path : paths_of(device)) depths.insert(depth_of(path));
-  int total = 0;
-  for (const auto& [owner, depth] : depths) total += depth;
+  const size_t total = depth_of(device);
   if (total == 0) return;
   const std::string summary =
       fmt::format("this host can have {} requests in flight to the array of {}", total, name);
-  if (total <= static_cast<int>(DrainCheck::kMostWrites)) return check.ok(summary);
-  check.warn(fmt::format("{}, and a drain check outlasts only {} if that serves hosts by turns",
+  if (total <= DrainCheck::kMostWrites) return check.ok(summary);
+  check.warn(fmt::format("{}, so its drain checks are longer, and that of a host with the usual "
+                         "queues outlasts only {} if the array serves hosts by turns",
                          summary, DrainCheck::kMostWrites),
-             "Lower iSCSI's cmds_max, or NVMe's --nr-io-queues and --queue-size, or set a --drain "
-             "in which the array serves that many writes of one host");
+             "Give every host the same queues. To shorten them, lower iSCSI's cmds_max, or NVMe's "
+             "--nr-io-queues and --queue-size");
 }
 
 void check_failover(const Machine& machine, const std::string& name, const fs::path& device,

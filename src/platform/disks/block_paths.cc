@@ -51,6 +51,22 @@ std::string iscsi_port_of(const fs::path& path) {
   return "";
 }
 
+size_t count_in(const fs::path& file) {
+  size_t count = 0;
+  std::ifstream(file) >> count;
+  return count;
+}
+
+// Whose limit a path is under, and that limit. One of an NVMe controller's queues takes no I/O.
+std::pair<fs::path, size_t> limit_of(const fs::path& path) {
+  std::error_code ignored;
+  const fs::path device = canonical(path / "device", ignored);
+  if (const size_t queues = count_in(device / "queue_count"); queues > 0)
+    return {device, count_in(device / "sqsize") * (queues - 1)};
+  const fs::path host = transport_of(path).parent_path();
+  return {host, count_in(host / "scsi_host" / host.filename() / "can_queue")};
+}
+
 bool set(const fs::path& setting, long value) {
   return static_cast<bool>(std::ofstream(setting) << value << std::flush);
 }
@@ -95,6 +111,14 @@ bool is_up(const fs::path& path) {
   return state == "running" || state == "live";
 }
 
+size_t depth_of(const fs::path& device) {
+  std::map<fs::path, size_t> limits;
+  for (const fs::path& path : paths_of(device)) limits.insert(limit_of(path));
+  size_t total = 0;
+  for (const auto& [owner, limit] : limits) total += limit;
+  return total;
+}
+
 PathStates::PathStates(const fs::path& device) {
   // A multipath device comes before its paths.
   for (const fs::path& layer : stack_of(device)) {
@@ -121,8 +145,6 @@ bool PathStates::lost_a_write_since(const PathStates& before) const {
 PathStates::State PathStates::state_of(const fs::path& path) {
   State state;
   state.up = is_up(path);
-  const std::string word = first_line(path / "device/state");
-  state.holds_requests = word == "blocked" || word == "resetting";
   const std::string access = first_line(path / "ana_state");
   state.accessible = access != "inaccessible" && access != "persistent-loss";
   state.controller = first_line(path / "device/cntlid");

@@ -25,6 +25,8 @@ std::filesystem::path transport_of(const std::filesystem::path& path);
 bool is_iscsi(const std::filesystem::path& path);
 // Whether its connection to the array stands.
 bool is_up(const std::filesystem::path& path);
+// How many requests the sessions, adapters or controllers of a device's paths take at once.
+size_t depth_of(const std::filesystem::path& device);
 
 // How a device's paths stood at one moment.
 //
@@ -36,7 +38,6 @@ class PathStates {
   struct State {
     std::filesystem::path lun;  // Its multipath device, or else itself.
     bool up = false;
-    bool holds_requests = false;  // It is down, and has yet to give its requests to other paths.
     bool accessible = true;  // An NVMe array can take a LUN offline on a connection that stands.
     // An NVMe array gives a new connection the old one's number only once it has ended the old one.
     std::string controller;

@@ -20,6 +20,7 @@ DirectDisk::DirectDisk(EventLoop& loop, std::string path, const DiskOptions& opt
       options_(options),
       reopen_(loop.io(), [this] { open(); }),
       threads_(loop.io(), kThreads) {
+  if (options.tend_paths) breaks_.emplace(options.sysfs, "/proc");
   open();
 }
 
@@ -108,7 +109,6 @@ void DirectDisk::on_open(Result<std::shared_ptr<const Slots>> opened) {
   }
   slots_ = std::move(*opened);
   ++connections_;
-  last_break_ = slots_->file().hides_breaks() ? loop_.now() : kLongAgo;
   opened_after_ = last_request_;
   error_.clear();
   if (options_.tend_paths && !slots_->file().device().empty()) {
@@ -125,11 +125,11 @@ void DirectDisk::on_open(Result<std::shared_ptr<const Slots>> opened) {
 // A holder may release the moment that its resent write is acknowledged, so only a new look will
 // do. One serves a whole batch of releases.
 Time DirectDisk::last_path_break() {
-  if (slots_ && slots_->file().hides_breaks() && !std::exchange(has_looked_, true)) {
-    asio::post(loop_.io(), lifetime_.guard([this] { has_looked_ = false; }));
-    last_break_ = std::max(last_break_, slots_->file().last_path_break());
+  if (breaks_ && !last_break_) {
+    last_break_ = breaks_->last_break();
+    asio::post(loop_.io(), lifetime_.guard([this] { last_break_.reset(); }));
   }
-  return last_break_;
+  return last_break_.value_or(kLongAgo);
 }
 
 bool DirectDisk::is_stuck() {
@@ -140,7 +140,6 @@ bool DirectDisk::is_stuck() {
 void DirectDisk::disconnect(const std::string& reason) {
   if (!slots_) return;
   error_ = reason;
-  if (slots_->file().hides_breaks()) last_break_ = loop_.now();
   let_go(reason);
   for (auto& [number, request] : requests_) request.doom = reason;
   // Closing can block too.

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "platform/disks/break_watch.h"
 #include "platform/disks/lun_guard.h"
 #include "platform/disks/open_disk.h"
 #include "platform/disks/path_keeper.h"
@@ -44,6 +45,7 @@ class DirectDisk final : public Disk {
   size_t slot_bytes() const override { return slots_ ? slots_->slot_bytes() : kSectorBytes; }
   Duration reconnection_lag() const override { return keeper_ ? keeper_->lag() : Duration(); }
   Time last_path_break() override;
+  size_t queue_depth() const override { return slots_ ? slots_->file().queue_depth() : 0; }
   std::string address() const override { return path_; }
   std::string connection_error() const override { return error_; }
 
@@ -76,8 +78,8 @@ class DirectDisk final : public Disk {
   uint64_t last_request_when_asked_ = 0;  // By the keeper.
   uint64_t break_logged_after_ = 0;       // One line covers all that was in flight.
 
-  Time last_break_ = loop_.now();  // Nothing is known of the time before the disk was opened.
-  bool has_looked_ = false;        // For a break, in this turn of the loop.
+  std::optional<BreakWatch> breaks_;
+  std::optional<Time> last_break_;  // As seen in this turn of the loop.
 
   uint64_t connections_ = 0;
   uint64_t opened_after_ = 0;  // The last request of the connection before.

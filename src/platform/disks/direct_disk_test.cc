@@ -256,19 +256,30 @@ TEST_F(BlockDeviceTest, AnOutageThatMultipathHidesIsAReconnection) {
   EXPECT_TRUE(read(8));
 }
 
-TEST_F(BlockDeviceTest, TellsOfABrokenPathAtOnceAndWithNoRequest) {
-  const LoopDevice device(make_file(), 512);
-  connect(device.path());
-  EXPECT_EQ(disk_->last_path_break(), kLongAgo);
-
+TEST_F(DirectDiskTest, TellsAtOnceOfABreakInAConnectionThatOnlyImagesUse) {
   const TestSysfs sys(path("sys"));
-  for (const int number : {0, 1}) sys.add_nvme_path(number);
+  sys.put("class/iscsi_session/session7/state", "LOGGED_IN");
+  connect(make_file(), {.tend_paths = true, .sysfs = path("sys")});
+  const Time before = host_now();
+  sys.put("class/iscsi_session/session7/state", "FAILED");
+  EXPECT_GT(disk_->last_path_break(), before);
+}
+
+TEST_F(BlockDeviceTest, TellsHowManyRequestsItsPathsTakeEvenIfOneComesLate) {
+  const LoopDevice device(make_file(), 512);
+  const TestSysfs sys(path("sys"));
+  const auto add_path = [&](int number) {
+    sys.put(fmt::format("nvme/nvme{}/sqsize", number), "127");
+    sys.put(fmt::format("nvme/nvme{}/queue_count", number), "9");
+    sys.add_nvme_path(number);
+  };
+  add_path(0);
   sys.link("dev/block/" + first_line("/sys/block" + device.path().substr(4) + "/dev"),
            "block/nvme0n1");
   connect(device.path(), {.sysfs = path("sys")});
-  const Time before = host_now();
-  sys.put("nvme/nvme0/state", "connecting");
-  EXPECT_GT(disk_->last_path_break(), before);
+  EXPECT_EQ(disk_->queue_depth(), 8 * 127);
+  add_path(1);
+  EXPECT_TRUE(eventually([&] { return disk_->queue_depth() == 16 * 127; }));
 }
 
 TEST_F(BlockDeviceTest, AClaimFailsOnAClaimedDevice) {

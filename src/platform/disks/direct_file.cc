@@ -12,7 +12,6 @@
 #include <algorithm>
 #include <system_error>
 
-#include "platform/clock.h"
 #include "platform/deputy.h"
 #include "platform/disks/local_layers.h"
 
@@ -106,11 +105,6 @@ Result<DirectFile> DirectFile::open(const std::string& path, const DiskOptions& 
   file.paths_ = std::make_unique<PathWatch>(file.device_);
   if (options.read_only) return file;
   return check_layers(file.device_).map([&] { return std::move(file); });
-}
-
-Time DirectFile::last_path_break() const {
-  if (nfs_) return nfs_->has_reconnected() ? host_now() : kLongAgo;
-  return hides_breaks() ? paths_->fresh()->last_break : kLongAgo;
 }
 
 IoResult DirectFile::read(uint64_t offset, std::span<uint8_t> into) const {

@@ -40,12 +40,10 @@ class DirectFile {
   // Its folder in sysfs, if it is a block device.
   const std::filesystem::path& device() const { return device_; }
 
-  // Whether Linux may hide a broken connection from every writer to this array.
-  bool hides_breaks() const { return nfs_ || (paths_ && paths_->has_paths()); }
-  // See Disk::last_path_break. Unlike the rest, it never waits for the array.
-  Time last_path_break() const;
   // Tells apart block devices, or the file systems that files are in.
   uint64_t medium() const { return device_.empty() ? identity_.device : ~identity_.instance; }
+  // See Disk::queue_depth. Unlike the rest, it never blocks.
+  size_t queue_depth() const { return paths_ ? paths_->queue_depth() : 0; }
 
   // Both fail if the path no longer leads to what was opened, as it was then, or if the array has
   // been out of reach since. A write also fails if Linux may have sent it twice, because the first

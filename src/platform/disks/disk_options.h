@@ -19,6 +19,7 @@ struct DiskOptions {
   // Bring a block device's paths back soon after a cut, and see that they lead to its LUN. With it,
   // hosts renewed 0.5 to 7.7 s after a cut; with no Tenure, a first write took 6.8 to 15.5 s. Off,
   // because it changes the host's paths: turn it on only in the daemon. See journal/multipath.md.
+  // It also turns on the watch for breaks, which only a daemon asks about.
   bool tend_paths = false;
   // For a daemon, which must be able to die or exec at any time. A file's or a device's requests
   // are then made by a deputy, and each write carries this.

@@ -56,14 +56,14 @@ Result<NfsWatch> NfsWatch::start(uint64_t mount, const fs::path& process) {
 
 // After "device 10.0.1.1:/ mounted on /srv/locks with fstype nfs4", each of the mount's transports
 // has a line such as "xprt: tcp 740 1 2 0 0", whose third number counts its connections.
-std::vector<std::string> NfsWatch::connections() const {
-  std::vector<std::string> counts;
-  std::ifstream statistics(statistics_);
-  bool ours = false;
-  for (std::string line; std::getline(statistics, line);) {
-    if (line.starts_with("device ")) ours = word_of(line, 4) == mount_point_;
-    if (ours && line.starts_with("\txprt:") && word_of(line, 1) != "udp")
-      counts.push_back(word_of(line, 4));
+std::map<std::string, std::string> nfs_connections(const fs::path& statistics) {
+  std::map<std::string, std::string> counts;
+  std::ifstream lines(statistics);
+  std::string mount_point;
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("device ")) mount_point = word_of(line, 4);
+    if (line.starts_with("\txprt:") && word_of(line, 1) != "udp")
+      counts[mount_point] += word_of(line, 4) + ' ';
   }
   return counts;
 }

@@ -2,12 +2,17 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
 
 namespace tenure {
+
+// For each NFS mount point in /proc/self/mountstats, how often each of its transports has
+// connected.
+std::map<std::string, std::string> nfs_connections(const std::filesystem::path& statistics);
 
 // A hard NFS mount sends a request again on a new connection, and gives no error. So its counts of
 // connections are all that shows that the server was away, and may have been restored.
@@ -19,11 +24,11 @@ class NfsWatch {
   bool has_reconnected() const { return connections() != connections_; }
 
  private:
-  std::vector<std::string> connections() const;
+  std::string connections() const { return nfs_connections(statistics_)[mount_point_]; }
 
   std::filesystem::path statistics_;
   std::string mount_point_;  // Escaped, as /proc has it.
-  std::vector<std::string> connections_;
+  std::string connections_;
 };
 
 // The folders on NFS in which `path` is looked up, through any links. NFS answers a lookup from its

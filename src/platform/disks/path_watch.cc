@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "platform/clock.h"
 #include "platform/processes.h"
 
 namespace tenure {
@@ -12,17 +11,6 @@ namespace {
 constexpr std::chrono::milliseconds kRecent{300};
 // A path counts an error a moment before the thread whose request was refused hears of it.
 constexpr std::chrono::milliseconds kTimeToExplain{100};
-
-bool has_a_path_broken(const PathWatch::View& last, const PathWatch::View& now) {
-  return std::ranges::any_of(last.states.all(), [&](const auto& old) {
-    const auto& [path, state] = old;
-    if (last.runs.contains(path))
-      return !now.runs.contains(path) || now.runs.at(path).up_since == now.number;
-    const auto found = now.states.all().find(path);
-    return state.holds_requests &&
-           (found == now.states.all().end() || !found->second.holds_requests);
-  });
-}
 
 }  // namespace
 
@@ -81,7 +69,8 @@ PathWatch::Look PathWatch::look() {
     run.up_since = last_->runs.at(path).up_since;
     if (old.errors == state.errors) run.sound_since = last_->runs.at(path).sound_since;
   }
-  if (last_) view.last_break = has_a_path_broken(*last_, view) ? host_now() : last_->last_break;
+  const auto is_new = [&](const auto& run) { return run.second.up_since == view.number; };
+  if (std::ranges::any_of(view.runs, is_new)) depth_ = std::max(depth_.load(), depth_of(device_));
   return last_ = std::make_shared<const View>(std::move(view));
 }
 

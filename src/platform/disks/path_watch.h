@@ -9,7 +9,6 @@
 #include <mutex>
 #include <thread>
 
-#include "base/time.h"
 #include "platform/disks/block_paths.h"
 
 namespace tenure {
@@ -35,7 +34,6 @@ class PathWatch {
     Clock::time_point began;
     PathStates states;
     std::map<std::filesystem::path, Run> runs;
-    Time last_break = kLongAgo;  // When a path was last seen to have given up its requests.
   };
   using Look = std::shared_ptr<const View>;
 
@@ -43,7 +41,8 @@ class PathWatch {
   explicit PathWatch(std::filesystem::path device,
                      Clock::duration period = std::chrono::milliseconds(250));
 
-  bool has_paths() const { return has_paths_; }
+  // The most that its paths have ever taken at once.
+  size_t queue_depth() const { return depth_; }
 
   // For before a request. An older look is as safe, but blames the request for earlier trouble.
   Look recent();
@@ -61,9 +60,10 @@ class PathWatch {
 
   const std::filesystem::path device_;
   std::atomic<uint64_t> begun_ = 0;
+  std::atomic<size_t> depth_ = 0;
   std::mutex mutex_;  // Held throughout a look.
   Look last_;
-  std::atomic<bool> has_paths_ = false;
+  bool has_paths_ = false;
   uint64_t confirmed_ = 1;  // The look before the latest request that was answered.
   bool broken_ = false;
   std::condition_variable refusal_;

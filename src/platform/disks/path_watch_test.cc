@@ -121,20 +121,6 @@ TEST_F(PathWatchTest, ALunThatIsOfflineOnStandingConnectionsEndsIt) {
   EXPECT_FALSE(stands_after_a_request());
 }
 
-TEST_F(PathWatchTest, ABreakIsDatedWhenThePathGivesUpItsRequests) {
-  watch("dm-0");
-  const auto breaks_at = [&](const char* state) {
-    const Time before = watch_->fresh()->last_break;
-    sys_.put("block/sda/device/state", state);
-    return watch_->fresh()->last_break > before;
-  };
-  EXPECT_FALSE(breaks_at("running"));
-  EXPECT_TRUE(breaks_at("blocked"));
-  EXPECT_FALSE(breaks_at("blocked"));
-  EXPECT_TRUE(breaks_at("transport-offline"));
-  EXPECT_FALSE(breaks_at("running"));
-}
-
 TEST_F(PathWatchTest, ABadSectorDoesNot) {
   watch("dm-0");
   const auto fail = [&] {

@@ -87,7 +87,7 @@ void DrainCheck::passed(size_t probes, Time sent, Time answered) {
   const Duration pause = follows ? std::min(sent - rounds_.back().answered, kLongestPause) : 0us;
   rounds_.push_back({probes, sent, answered, pause});
   round_size_ = std::min(2 * round_size_ + 1, full_round_);
-  if (rounds_.size() > kMostRoundsKept) rounds_.pop_front();
+  if (rounds_.size() > std::max(kMostRoundsKept, least_probes_)) rounds_.pop_front();
   mark_stalls();
 
   Run run;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <deque>
 #include <vector>
@@ -38,6 +39,9 @@ class DrainCheck {
   static constexpr size_t kMostWrites = 256;
 
   explicit DrainCheck(Duration drain = kDrain, Backlog backlog = Backlog::kAHosts);
+
+  // Outlasts that many writes from now on, if they are more than its backlog.
+  void outlast(size_t writes) { least_probes_ = std::max(least_probes_, writes + 1); }
 
   // How many probes the next round should have at most: fewer while some fail.
   size_t round_size() const { return round_size_; }

@@ -182,6 +182,19 @@ TEST(DrainCheck, OutlastsTwoSessionsOfWritesInAQueueThatServesHostsByTurns) {
   }
 }
 
+// As for two NVMe controllers on a host with 64 processors, with rounds that a slow disk has cut.
+TEST(DrainCheck, CountsEveryProbeOfAVeryLongCheck) {
+  constexpr size_t kWrites = 2 * 64 * 127;
+  DrainCheck check;
+  check.outlast(kWrites);
+  size_t probes = 0;
+  for (Time now = kStart; !check.drained_since(kStart); now += 10ms, probes += 8) {
+    ASSERT_LE(probes, kWrites);
+    check.passed(8, now, now + 10ms);
+  }
+  EXPECT_GT(probes, kWrites);
+}
+
 // The array works for a while, stalls, and so on. It may hold a write back for `drain` of its work.
 TEST(DrainCheck, CountsOnlyTheTimeInWhichAnArrayThatKeepsStallingWorks) {
   for (const Duration works : {50ms, 100ms, 500ms, 1500ms}) {

@@ -443,6 +443,8 @@ Task<bool> Link::probe(size_t count, Lane lane) {
     for (Drain& drain : drains_) drain.check.failed();
     co_return false;
   }
+  // No host knows how long a dead one's queues were, so it takes them to be like its own.
+  drain(Backlog::kAHosts).check.outlast(disk_.queue_depth());
   for (Drain& drain : drains_) drain.check.passed(count, sent, scheduler_.now());
   std::erase_if(strays_, [this](const Stray& stray) {
     return drain(stray.backlog).check.drained_since(stray.failed);

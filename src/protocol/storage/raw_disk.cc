@@ -138,6 +138,7 @@ Task<Result<>> RawDisk::drain(Duration least, Range scratch) {
     const size_t count = std::min<size_t>(check.round_size(), scratch.count / 4);
     const auto probes = make_probes(scheduler_, scratch, count);
     if (Result<> round = co_await write_together(probes); !round) co_return round;
+    check.outlast(disk_.queue_depth());
     check.passed(probes.size(), sent, scheduler_.now());
   }
   co_return {};

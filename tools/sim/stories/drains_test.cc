@@ -1,5 +1,6 @@
 // A takeover waits for the old holder's writes, on arrays that hide them as well as they may.
 
+#include "sim/stories/backlog.h"
 #include "sim/stories/stage.h"
 
 namespace tenure::sim {
@@ -20,25 +21,12 @@ TEST(Drains, AnArrayThatServesReadsAndHoldsWritesHasNotDrained) {
   cluster.wait(5s);
 }
 
-// Each holder has four writes in flight, so the host has as many as two iSCSI sessions allow.
 TEST(Drains, ACheckOutlastsAHostsBacklogOnAnArrayThatServesHostsByTurns) {
-  Stage cluster({.hosts = 2, .queue = disk::QueuePolicy::kFair});
-  std::vector<std::string> images;
-  for (int number = 0; images.size() < 64; ++number) {
-    const std::string name = fmt::format("vm-{}", number);
-    if (judge::image_disk(name, 3) != kB) continue;
-    ASSERT_THAT(cluster.acquire(kHolder, name), granted());
-    images.push_back(name);
-  }
-  cluster.slow({kB}, {.iops = 50, .charges_images = true}, 10min);
-  cluster.stall({kB}, 55s, Traffic::kWrites);
-  cluster.wait(3s);
-  cluster.kill_host(kHolder);
+  take_over_behind_a_backlog(256, 0);
+}
 
-  std::vector<const Story::Call*> calls;
-  for (const std::string& image : images) calls.push_back(&cluster.ask(kRival, image, 5min));
-  for (const Story::Call* call : calls) EXPECT_THAT(cluster.await(*call), granted());
-  cluster.wait(10s);
+TEST(Drains, ACheckOutlastsAsManyWritesAsItsOwnHostCouldLeave) {
+  take_over_behind_a_backlog(1024, 1024);
 }
 
 // Nothing here lingers on purpose, and nothing is helped. A request waits 1 s on average, so among

@@ -29,6 +29,7 @@ class Connection final : public Disk {
   uint64_t device() const override { return array_.device(); }
   Duration reconnection_lag() const override { return lag_; }
   Time last_path_break() override { return path_break_; }
+  size_t queue_depth() const override { return depth_; }
   std::string address() const override { return fmt::format("disk-{}", array_.number()); }
   std::string connection_error() const override { return connected_ ? "" : "connection refused"; }
 
@@ -45,6 +46,8 @@ class Connection final : public Disk {
   void sever(Duration delay);
 
   void set_reconnection_lag(Duration lag) { lag_ = lag; }
+  // It is only told of, and limits nothing.
+  void set_queue_depth(size_t depth) { depth_ = depth; }
   // By the process's own clock.
   void set_last_path_break(Time time) { path_break_ = time; }
   bool diverted() const { return diversion_ != nullptr; }
@@ -88,6 +91,7 @@ class Connection final : public Disk {
   std::function<void()> listener_ = [] {};
 
   Duration lag_{};
+  size_t depth_ = 0;
   Time path_break_ = kLongAgo;
   bool closed_ = false;
   bool connected_ = false;
