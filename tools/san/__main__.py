@@ -6,13 +6,14 @@ import sys
 
 from qemu.suite import run_suite
 from san import (accidents, crashes, cut_off_holder, guests_images, hidden_outages, main_job,
-                 outliving_writes, paths, wrong_luns)
+                 outliving_writes, paths, resent_writes, wrong_luns)
 from san.rig import San, image_for
 
 STORIES = [
     *main_job.STORIES,
     *paths.STORIES,
     *hidden_outages.STORIES,
+    *resent_writes.STORIES,
     *accidents.STORIES,
     *wrong_luns.STORIES,
     *crashes.STORIES,

@@ -88,6 +88,7 @@ def local_snapshot(san: San) -> str:
 def doctor_on_iscsi(san: San) -> str:
     [host] = san.boot(ISCSI, hosts=1)
     expect(host.findings("failover").count("ok: disk") == 3, host.findings("failover"))
+    expect_text("ok: this host can have 226 requests", host.findings("queue-depth"))
     expect("warning" not in host.findings("multipath"), host.findings("multipath"))
     queueing = host.run("multipathd show maps raw format '%w %Q' | sort").splitlines()
     expect([line.split()[1] for line in queueing] == ["8", "8", "8", "12"], f"{queueing}")
@@ -105,6 +106,7 @@ def doctor_on_iscsi(san: San) -> str:
 def doctor_on_nvme(san: San) -> str:
     [host] = san.boot(NVME, hosts=1)
     expect(host.findings("failover").count("has 2 paths") == 3, host.findings("failover"))
+    expect_text("can have 508 requests in flight", host.findings("queue-depth"))
     host.run("echo 20 > /sys/class/nvme/nvme0/ctrl_loss_tmo")
     expect_text("for good after a cut of 20 s", host.findings("failover"))
     host.run("nvme disconnect --device nvme1\n"

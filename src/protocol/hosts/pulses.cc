@@ -68,7 +68,7 @@ bool Pulses::is_saved() const {
 bool Pulses::may_write(size_t place) const {
   const Link& link = disks_[place];
   const bool avoided = link.is_avoided() && !copies_[place].number;
-  return link.session() != 0 && !avoided && source_.may_write(place);
+  return link.session() != 0 && !link.is_in_doubt() && !avoided && source_.may_write(place);
 }
 
 std::optional<size_t> Pulses::slot_to_write(size_t place) const {

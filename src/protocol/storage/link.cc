@@ -172,6 +172,7 @@ Task<Buffer> Link::read(Ranges ranges, Lane lane) {
       tally->parts.emplace_back();
       channel_.read(range, lane,
                     [this, tally, range, part = tally->parts.size() - 1](Result<Buffer> data) {
+                      if (data) look_for_garbage(range.first, **data);
                       if (!data && channel_.is_unreadable(range)) data = unreadable(range);
                       if (data) tally->parts[part] = std::move(*data);
                       // The label says whether the whole disk fails, or only those sectors.
@@ -200,6 +201,7 @@ Task<bool> Link::write(std::vector<Extent> extents, Lane lane, Contents contents
       for (Range rest = range_of(extent); rest.count > 0 && tally->ok;) {
         const Range range =
             rest.take(co_await queue().admit(lane, std::min(rest.count, kLargestWrite)));
+        while (is_in_doubt() && began.first == session_) co_await changed_.wait(kNever);
         tally->ok = tally->ok && began == std::pair(session_, drops_) &&
                     (contents == Contents::kNew ? may_write(range) : session_ != 0);
         if (!tally->ok) break;
@@ -266,6 +268,18 @@ void Link::ping() {
   label_wanted_.notify();
 }
 
+// On another LUN every sector is garbage, so the first of each read will do.
+void Link::look_for_garbage(SectorNo sector, const Bytes& data) {
+  if (!cluster_ || !cluster_->layout.front().contains(sector)) return;
+  if (is_intact(sector_at(data, 0), cluster_->id, sector)) {
+    garbled_.erase(sector);
+    return;
+  }
+  if (!garbled_.insert(sector).second) return;
+  ++doubts_;
+  ping();
+}
+
 void Link::on_connection_change() {
   for (Drain& drain : drains_) drain.check.restart();
   if (disk_.connection() == 0) channel_.note_disconnection();
@@ -318,11 +332,13 @@ Task<bool> Link::insist_on_label() {
 Task<bool> Link::ask_for_label() {
   const Time sent = scheduler_.now();
   const uint64_t connection = disk_.connection();
+  const uint64_t doubts = doubts_;
   label_asked_after_ = channel_.requests_sent();
   const auto send = [this](Range range, auto done) { channel_.read(range, Lane::kPulse, done); };
   const auto reading = co_await await_callback<Result<LabelReading>>(
       scheduler_, [&](auto done) { read_label(disk_, send, done); });
   if (connection != disk_.connection()) co_return false;
+  doubts_settled_ = std::max(doubts_settled_, doubts);
   changed_.notify();
   label_error_ = reading ? "" : reading.error();
   // With both copies unreadable, only a host that has read them on this connection knows the disk.

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 
 #include "base/scheduler.h"
 #include "protocol/disk.h"
@@ -82,6 +83,9 @@ class Link {
   bool answered_after(uint64_t request) const { return channel_.answered_after(request); }
   // Reads the label again, which leads to answered_after(requests_sent()) if the disk is there.
   void ping();
+  // A read has found garbage. The array may have given the LUN's number to another, so writes wait
+  // until the label has been read again.
+  bool is_in_doubt() const { return doubts_settled_ < doubts_; }
 
   // The ranges, one after another. Null if a read failed, or the session ended first. Sectors that
   // are known to be unreadable come with a bad checksum.
@@ -152,6 +156,7 @@ class Link {
   size_t free_slots() const;
   Lane lane_for_slots() const;
 
+  void look_for_garbage(SectorNo sector, const Bytes& data);
   void on_connection_change();
   Task<> keep_reading_label();
   bool needs_label() const;
@@ -182,6 +187,9 @@ class Link {
   Time label_changed_ = kLongAgo;
   bool later_ = false;
   std::string label_error_;
+  std::set<SectorNo> garbled_;  // Each has raised its doubt.
+  uint64_t doubts_ = 0;
+  uint64_t doubts_settled_ = 0;
   uint64_t pinged_after_ = 0;
   uint64_t label_asked_after_ = 0;
   Signal label_wanted_{scheduler_};

@@ -90,6 +90,11 @@ class Stage : public TestCluster {
   void corrupt(DiskNumber disk, SectorNo sector) {
     contents(disk).corrupt(sector, world.context().random);
   }
+  // Requests now reach a LUN that is full of `byte`, on the same connections. Returns a copy of it.
+  Storage move_lun(DiskNumber disk, uint8_t byte) {
+    contents(disk).write(0, Bytes(layout().bells().end() * kSectorBytes, byte));
+    return contents(disk);
+  }
   // Among those that hosts may write.
   std::optional<SectorNo> first_blank_sector(DiskNumber disk, const Layout& layout) {
     for (SectorNo sector = Layout::scratch().first; sector < layout.bells().end(); ++sector) {
