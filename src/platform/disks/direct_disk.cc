@@ -11,6 +11,8 @@ using Turn = IoThreads::Turn;
 
 constexpr Duration kReopenAfter = 20ms;
 constexpr Duration kRetryOpenAfter = 250ms;
+constexpr Duration kOpenBesideAfter = 1s;
+constexpr size_t kMostOpenings = 4;
 
 }  // namespace
 
@@ -90,7 +92,12 @@ void DirectDisk::let_go(const std::string& reason) {
   }
 }
 
+// Opening reads the disk. Multipath may send that read down a silent path, and then avoids that
+// path, so a daemon that must renew soon tries again beside it.
 void DirectDisk::open() {
+  if (slots_ || openings_ == kMostOpenings) return;
+  ++openings_;
+  if (options_.tend_paths) reopen_.set(loop_.now() + kOpenBesideAfter);
   threads_.run(Turn::kFirst, [this, path = path_, options = options_] {
     auto opened =
         DirectFile::open(path, options)
@@ -98,11 +105,13 @@ void DirectDisk::open() {
               return Slots::open(std::move(file), options.least_sector_bytes);
             })
             .map([](Slots slots) { return std::make_shared<const Slots>(std::move(slots)); });
-    return [this, opened = std::move(opened)] { on_open(opened); };
+    return [this, opened = std::move(opened)]() mutable { on_open(std::move(opened)); };
   });
 }
 
 void DirectDisk::on_open(Result<std::shared_ptr<const Slots>> opened) {
+  --openings_;
+  if (slots_) return close(std::move(opened).value_or(nullptr));
   if (!opened) {
     error_ = opened.error();
     return reopen_.set(loop_.now() + kRetryOpenAfter);
@@ -120,6 +129,11 @@ void DirectDisk::on_open(Result<std::shared_ptr<const Slots>> opened) {
     });
   }
   if (listener_) listener_();
+}
+
+// Closing can block too.
+void DirectDisk::close(std::shared_ptr<const Slots> slots) {
+  threads_.run(Turn::kFirst, [closing = std::move(slots)] { return nullptr; });
 }
 
 // A holder may release the moment that its resent write is acknowledged, so only a new look will
@@ -142,8 +156,7 @@ void DirectDisk::disconnect(const std::string& reason) {
   error_ = reason;
   let_go(reason);
   for (auto& [number, request] : requests_) request.doom = reason;
-  // Closing can block too.
-  threads_.run(Turn::kFirst, [closing = std::move(slots_)] { return nullptr; });
+  close(std::move(slots_));
   reopen_.set(loop_.now() + kReopenAfter);
   if (listener_) listener_();
 }

@@ -66,6 +66,7 @@ class DirectDisk final : public Disk {
 
   void open();
   void on_open(Result<std::shared_ptr<const Slots>> opened);
+  void close(std::shared_ptr<const Slots> slots);
   bool is_stuck();
   void disconnect(const std::string& reason);
 
@@ -81,6 +82,7 @@ class DirectDisk final : public Disk {
   std::optional<BreakWatch> breaks_;
   std::optional<Time> last_break_;  // As seen in this turn of the loop.
 
+  size_t openings_ = 0;  // Those under way.
   uint64_t connections_ = 0;
   uint64_t opened_after_ = 0;  // The last request of the connection before.
   std::function<void()> listener_;

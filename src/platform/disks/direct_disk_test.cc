@@ -430,6 +430,23 @@ TEST_F(FaultyDeviceTest, AnAbortedWriteThatHadNoThreadNeverLands) {
   EXPECT_EQ(*read(most * 100).value(), *sectors(1, 0));
 }
 
+// The link stands for multipath, which sends the next read down another path.
+TEST_F(FaultyDeviceTest, ADaemonOpensADiskAgainWhileItsFirstReadHangs) {
+  stall();
+  fs::create_symlink(device_->path(), path("link"));
+  use(open_disk(loop_, path("link"), {.tend_paths = true}).value());
+  ASSERT_TRUE(eventually([&] { return statistic("inflight", 0) > 0; }));
+  fs::create_symlink(make_file(), path("next"));
+  fs::rename(path("next"), path("link"));
+  ASSERT_TRUE(connects_as(1));
+
+  server_->signal(SIGCONT);
+  ASSERT_TRUE(eventually([&] { return statistic("inflight", 0) == 0; }));
+  run_for(200ms);
+  EXPECT_TRUE(write(0, sectors(1, 1)));
+  EXPECT_EQ(disk_->connection(), 1);
+}
+
 TEST_F(FaultyDeviceTest, AStalledDiskBlocksNeitherAnotherNorItsOwnDestruction) {
   stall();
   for (SectorNo sector = 0; sector < 100; ++sector) start_write(sector * 100, sectors(1, 1));
