@@ -1,0 +1,31 @@
+# G6a. An array holds one write back past the drain check
+
+- **Status:** no fix possible
+- **Rank:** 2
+- **Test:** `HeldWrites.ATakeoverWaitsForAWriteThatTheArrayHoldsBack` in `tools/sim/open_bugs/held_writes_test.cc`; `held_write` in `tools/san/accidents.py`
+- **Found by:** the review of release 0.2.0
+- **Known issue:** If an array holds one write back for longer than `drain` (2 s) while it serves others, as a throttled volume, a stuck drive or a full thin pool can, that write can land after a takeover. Format with a `--drain` above the array's longest delay, and let no thin pool queue writes.
+
+## How it showed
+
+In the simulator, an array holds a dead host's image write for two minutes and serves all else. The rival is granted the lease after 46 s, while that write can still land.
+
+## Cause
+
+The drain check takes its probes' progress as a sign of every other write's. A throttled volume, a drive that retries or a full thin pool breaks that.
+
+## Why no fix is possible
+
+Take two runs in which a holder dies. In one it has left a write that the array holds, and in the other it has not. Until that write lands, every read and write of
+every other host has the same result and timing in both, even a read of that very block. A dead host's leases must move, so in the second run some host is granted the lease at some time.
+It is then granted at the same time in the first, and the array may hold the write for longer.
+
+The holder cannot help. Even if it noted each write before sending it, a rival could only wait for a write that may never have arrived, and the lease would never move.
+Only the array can end a write, as with SCSI's preempt-and-abort, and Tenure's hosts only read and write sectors.
+
+A longer `drain` outlasts any delay that the operator can bound: `held_write` shows that on Linux's iSCSI target. The default stays at 2 s, since every
+failover, every guest's handover and every release after a holder's death waits for it.
+
+## Cost
+
+None.
