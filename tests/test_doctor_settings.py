@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from small_cluster import PATIENCE, Host
+from small_cluster import PATIENCE, Host, eventually
 
 
 def write_settings(host, disks, more=""):
@@ -31,6 +31,30 @@ def test_settings_that_the_daemon_refuses(cluster, mistake, named):
     assert daemon.wait(PATIENCE) != 0
     assert any(named in problem for problem in problems(host, cluster.disks, mistake))
     assert not any(named in problem for problem in problems(host, cluster.disks))
+
+
+@pytest.mark.parametrize("socket, named", [("no/socket", "no folder"), ("x" * 120, "bytes long")],
+                         ids=["no-folder", "too-long"])
+def test_a_socket_that_cannot_be_made(cluster, socket, named):
+    cluster.format()
+    host = Host(cluster, "alpha")
+    for name, wrong in (socket, True), ("socket", False):
+        settings = write_settings(host, cluster.disks, f'socket = "{host.folder / name}"')
+        done = cluster.tenure("doctor", "--json", "--config", settings)
+        assert wrong == any(f["level"] == "problem" and named in f["summary"]
+                            for f in json.loads(done.stdout)["findings"])
+
+
+def test_a_disk_that_is_exported_read_only(cluster):
+    cluster.format()
+    host = Host(cluster, "alpha")
+    socket, pid_file = cluster.folder / "ro", cluster.folder / "ro.pid"
+    cluster.start("nbdkit", "-f", "-r", "-U", socket, "-P", pid_file, "file",
+                  cluster.folder / "disk2")
+    eventually(pid_file.exists)
+    disks = [*cluster.disks[:2], f"nbd+unix:///?socket={socket}"]
+    assert any("export is read-only" in problem for problem in problems(host, disks))
+    assert not any("read-only" in problem for problem in problems(host, cluster.disks))
 
 
 def test_the_address_of_a_disk_that_has_been_replaced(cluster):

@@ -15,10 +15,7 @@ using Protocol = asio::local::stream_protocol;
 // Asio would leave the socket open across exec.
 template <typename Socket>
 Result<Socket> open_socket(asio::io_context& io, const std::string& path) {
-  constexpr size_t kMostBytes = sizeof(sockaddr_un::sun_path) - 1;
-  if (path.empty() || path.size() > kMostBytes) {
-    return failure("the socket path \"{}\" must be 1 to {} bytes long", path, kMostBytes);
-  }
+  if (const Result<> fits = check_socket_path(path); !fits) return failure("{}", fits.error());
   const int fd = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
   if (fd < 0) return failure("cannot make a socket for {}: {}", path, std::strerror(errno));
   return Socket(io, Protocol(), fd);
@@ -41,6 +38,12 @@ bool is_abandoned(asio::io_context& io, const std::string& path) {
 }
 
 }  // namespace
+
+Result<> check_socket_path(const std::string& path) {
+  constexpr size_t kMostBytes = sizeof(sockaddr_un::sun_path) - 1;
+  if (!path.empty() && path.size() <= kMostBytes) return {};
+  return failure("the socket path \"{}\" must be 1 to {} bytes long", path, kMostBytes);
+}
 
 Result<UnixAcceptor> listen_unix(asio::io_context& io, const std::string& path, mode_t mode) {
   auto acceptor = open_socket<UnixAcceptor>(io, path);

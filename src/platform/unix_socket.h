@@ -15,6 +15,9 @@ namespace tenure {
 using UnixSocket = asio::local::stream_protocol::socket;
 using UnixAcceptor = asio::local::stream_protocol::acceptor;
 
+// Whether a socket's address has room for it.
+Result<> check_socket_path(const std::string& path);
+
 // Listens at `path`, with the permissions `mode`. It replaces a socket that a dead process left,
 // and fails if the path is in use or is any other kind of file.
 Result<UnixAcceptor> listen_unix(asio::io_context& io, const std::string& path, mode_t mode = 0600);

@@ -124,7 +124,8 @@ Task<> look_for_stray_write(Check& check, RawDisk disk) {
 HostId check_labels(const std::vector<std::string>& disks, Findings& findings) {
   Check check(findings, "disk-identity");
   EventLoop loop("tenure", LogLevel::kError);
-  const Result<DiskList> list = DiskList::open(loop, disks, {.read_only = true});
+  const Result<DiskList> list =
+      DiskList::open(loop, disks, {.read_only = true, .check_writable = true});
   if (!list) {
     check.fail(list.error(), "Set disks in tenure.toml");
     return 0;

@@ -2,8 +2,30 @@
 
 #include "base/in_quotes.h"
 #include "cli/doctor/doctor.h"
+#include "platform/unix_socket.h"
 
 namespace tenure::doctor {
+
+namespace {
+
+// systemd makes the default's folder as it starts the daemon.
+void check_socket(const std::filesystem::path& socket, Check& check) {
+  const auto folder_of = [](const std::filesystem::path& path) {
+    return absolute(path).parent_path();
+  };
+  if (const Result<> fits = check_socket_path(socket); !fits)
+    return check.fail(fits.error(), "Change socket in tenure.toml");
+  std::error_code error;
+  const std::filesystem::path folder = folder_of(socket);
+  if (folder == folder_of(Config().socket) || is_directory(folder, error) ||
+      error == std::errc::permission_denied) {
+    return;
+  }
+  check.fail(fmt::format("there is no folder {} for the socket", in_quotes(folder.string())),
+             "Make the folder, or change socket in tenure.toml");
+}
+
+}  // namespace
 
 void check_settings(const Config& config, HostId host_ids, Findings& findings) {
   Check check(findings, "settings");
@@ -20,7 +42,8 @@ void check_settings(const Config& config, HostId host_ids, Findings& findings) {
     check.fail("there is no group " + in_quotes(*config.socket_group),
                "Add the group, or change socket_group in tenure.toml");
   }
-  if (findings.size() == before) check.ok("the map, the host ID and the socket's group are sound");
+  check_socket(config.socket, check);
+  if (findings.size() == before) check.ok("the map, the host ID and the socket are sound");
 }
 
 }  // namespace tenure::doctor

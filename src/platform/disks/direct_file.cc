@@ -85,14 +85,20 @@ Result<DirectFile> DirectFile::open(const std::string& path, const DiskOptions& 
 
   file.token_ = options.token;
   if (!device) {
+    // A user who may only read it says nothing of what root may do.
+    if (options.check_writable && ::access(path.c_str(), W_OK) != 0 &&
+        (errno != EACCES || geteuid() == 0)) {
+      return failure("it is read-only");
+    }
     Result<std::optional<NfsWatch>> nfs = watch_nfs(descriptor);
     if (!nfs) return failure("{}", nfs.error());
     file.nfs_ = std::move(*nfs);
     file.nfs_folders_ = nfs_folders_of(path);
   }
 
-  const Result<size_t> sector = device ? sector_of_device(descriptor, options.read_only)
-                                       : sector_of_file(descriptor, file.nfs_.has_value());
+  const Result<size_t> sector =
+      device ? sector_of_device(descriptor, options.read_only && !options.check_writable)
+             : sector_of_file(descriptor, file.nfs_.has_value());
   if (!sector) return failure("{}", sector.error());
   if (*sector > kAlignment) return failure("its sectors are over {} bytes", kAlignment);
   file.sector_bytes_ = *sector;

@@ -16,6 +16,9 @@ struct DiskOptions {
   size_t least_sector_bytes = kSectorBytes;
   // Ask only for the right to read. Every write then fails.
   bool read_only = false;
+  // With `read_only`, still refuse a disk that a daemon could not write to. Off, since status and
+  // dumps work on such a disk: turn it on to judge a host's set-up. See journal/bugs/T21.md.
+  bool check_writable = false;
   // Bring a block device's paths back soon after a cut, and see that they lead to its LUN. With it,
   // hosts renewed 0.5 to 7.7 s after a cut; with no Tenure, a first write took 6.8 to 15.5 s. Off,
   // because it changes the host's paths: turn it on only in the daemon. See journal/multipath.md.

@@ -35,6 +35,7 @@ NbdDisk::NbdDisk(EventLoop& loop, std::string address, std::vector<std::string> 
       address_(std::move(address)),
       uris_(std::move(uris)),
       read_only_(options.read_only),
+      must_be_writable_(!options.read_only || options.check_writable),
       token_(options.token),
       alarm_(loop.io(), [this] { on_alarm(); }) {
   open_anchor();
@@ -116,7 +117,7 @@ void NbdDisk::on_alarm() {
 std::unique_ptr<NbdLink> NbdDisk::dial(NbdLink::Events events) {
   alarm_.set(loop_.now() + handshake_patience(failures_));
   return std::make_unique<NbdLink>(loop_.io(), loop_.buffers(), uris_.front(), std::move(events),
-                                   read_only_);
+                                   !must_be_writable_);
 }
 
 void NbdDisk::retry_soon() {

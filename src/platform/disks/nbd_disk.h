@@ -62,6 +62,7 @@ class NbdDisk final : public Disk {
   std::string address_;
   std::vector<std::string> uris_;  // The one in use comes first.
   const bool read_only_;
+  const bool must_be_writable_;
   const std::shared_ptr<const WriteToken> token_;
   std::unique_ptr<NbdLink> anchor_;
   std::unique_ptr<NbdLink> carrier_;
