@@ -23,6 +23,7 @@ inline void take_over_behind_a_backlog(size_t writes, size_t depth) {
   cluster.kill_host(kHolder);
 
   std::vector<const Story::Call*> calls;
+  calls.reserve(images.size());
   for (const std::string& image : images) calls.push_back(&cluster.ask(kRival, image, 5min));
   for (const Story::Call* call : calls) EXPECT_THAT(cluster.await(*call), granted());
   cluster.wait(10s);

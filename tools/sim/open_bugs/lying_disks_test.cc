@@ -1,0 +1,35 @@
+// Two hosts share no disk that keeps its writes, and no connection breaks.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::Not;
+
+// The holder reaches A and B, and the rival A and C.
+TEST(LyingDisks, AGrantOutlivesARollbackOfTheOnlySharedDisk) {
+  Stage cluster;
+  cluster.hide(kHolder, {kC});
+  cluster.hide(kRival, {kB});
+  cluster.wait(2min);
+  const Storage old = cluster.contents(kA);
+  ASSERT_THAT(cluster.acquire(kHolder, "vm", 10s), granted());
+  cluster.wait(10ms);
+  cluster.begin_doubt(kA);
+  cluster.contents(kA) = old;
+  EXPECT_THAT(cluster.acquire(kRival, "vm"), Not(granted()));
+}
+
+TEST(LyingDisks, AHostWithNothingButSnapshotsGrantsNothing) {
+  Stage cluster;
+  cluster.wait(2min);
+  for (const DiskNumber disk : {kA, kB, kC})
+    cluster.divert({kRival}, disk, cluster.contents(disk), kForGood);
+  cluster.wait(500ms);
+  ASSERT_THAT(cluster.acquire(kHolder, "vm", 10s), granted());
+  EXPECT_THAT(cluster.acquire(kRival, "vm", 2min), Not(granted()));
+}
+
+}  // namespace
+}  // namespace tenure::sim
