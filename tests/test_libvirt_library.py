@@ -304,7 +304,8 @@ def test_guests_move_and_plug_while_both_daemons_crash_at_random(hosts, launch, 
 
     def under_crashes(step):
         with crasher.only(crashes=3):
-            step()
+            while crasher.crashes < crasher.spare_after and not crashing.done():
+                step()
 
     def plug():
         insist(guest.attach, resource(f"extra-{len(guest.resources)}"))

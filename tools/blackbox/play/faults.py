@@ -150,11 +150,12 @@ async def repair(cluster: Cluster, disk: Disk, dice: random.Random, *options: st
     deadline = now() + 10 * cluster.timers.fence
     while now() < deadline:
         if joined := cluster.joined():
-            status, _ = await dice.choice(joined).tenure("disk", "repair", disk.number, *options)
+            status, said = await dice.choice(joined).tenure("disk", "repair", disk.number, *options)
             cluster.record.note("repair", disk=disk.number, status=status)
             if status == 0 or _is_ok_for_all(cluster, disk, now() - 3):
                 return
-            if status == 2:  # A daemon that started since the loss asks if it is the same array.
+            # A daemon that started since the loss asks if it is the same array.
+            if "add --vacated" in said:
                 options = ("--vacated",)
         await asyncio.sleep(1)
 

@@ -28,7 +28,7 @@ TEST(AfterAStall, RequestsThatAreLostAreSoonSentAgain) {
 
   const Instant healed = cluster.now();
   EXPECT_THAT(cluster.await(call), granted());
-  EXPECT_LT(cluster.now(), healed + 10s + Link::kLongestLag);
+  EXPECT_LT(cluster.now(), healed + 10s);
   cluster.wait(1min);
   EXPECT_EQ(cluster.resets(), 0);
 }

@@ -232,6 +232,15 @@ TEST(Defences, ABadRecordOfAnUnusedIdStopsNoAcquireWhileADiskIsDown) {
   EXPECT_TRUE(call.granted());
 }
 
+TEST(Defences, AStatusGoesRoundADiskThatStallsUnderItsRead) {
+  Stage cluster;
+  cluster.wait(1min);
+  cluster.when(kHolder, Moment::kReadSent, [&](DiskNumber disk) { cluster.stall({disk}, 1min); });
+  const Instant asked = cluster.now();
+  EXPECT_EQ(cluster.view(kHolder, {"vm"}).problem, "");
+  EXPECT_LT(cluster.now() - asked, 1s);
+}
+
 TEST(Defences, AnAcquireGoesRoundADiskThatStallsUnderItsRead) {
   Stage cluster;
   cluster.wait(1min);

@@ -58,6 +58,24 @@ TEST(Overload, AStallBeforeABriefOneDoesNotLengthenTheRest) {
   EXPECT_LT(waited, 2s);
 }
 
+double tables_read(Stage& cluster) {
+  double bytes = 0;
+  for (const auto& disk : cluster.world.boot(kHolder)->daemon().node().vitals().disks)
+    bytes += static_cast<double>(disk.traffic.reads.bytes);
+  return bytes / kSectorBytes / cluster.layout().table().count;
+}
+
+// From how many disks a status reads the table, and the pulses, which are as large.
+double copies_per_status(Stage& cluster, Duration pause) {
+  constexpr int kCalls = 20;
+  const double before = tables_read(cluster);
+  for (int call = 0; call < kCalls; ++call) {
+    cluster.view(kHolder, {"vm"});
+    cluster.wait(pause);
+  }
+  return (tables_read(cluster) - before) / (2 * kCalls);
+}
+
 // As in a cluster that is stretched over sites.
 TEST(Overload, ABallotReadsEachTableOnceThoughOneDiskIsFarQuicker) {
   constexpr int kAcquires = 20;
@@ -82,18 +100,28 @@ TEST(Overload, ABallotReadsEachTableOnceThoughEveryDiskIsSlowWithThem) {
   cluster.wait(5s);
   cluster.slow({kA, kB, kC}, {.mib_s = 1}, 1min);
 
-  const auto tables_read = [&] {
-    double bytes = 0;
-    for (const auto& disk : cluster.world.boot(kHolder)->daemon().node().vitals().disks)
-      bytes += static_cast<double>(disk.traffic.reads.bytes);
-    return bytes / kSectorBytes / cluster.layout().table().count;
-  };
-  const double before = tables_read();
+  const double before = tables_read(cluster);
   for (int lease = 0; lease < kAcquires; ++lease) {
     time_to_acquire(cluster, std::to_string(lease));
     cluster.wait(100ms);
   }
-  EXPECT_LT(tables_read() - before, 3.5 * kAcquires);
+  EXPECT_LT(tables_read(cluster) - before, 3.5 * kAcquires);
+}
+
+// A status needs only a majority, and the third disk would answer no sooner.
+TEST(Overload, AStatusReadsTwoDisksThoughOneDiskIsFarQuicker) {
+  Stage cluster({.hosts = 800});
+  cluster.wait(5s);
+  cluster.slow({kB, kC}, {.mib_s = 60}, 2min);
+  EXPECT_LT(copies_per_status(cluster, 3s), 2.3);
+}
+
+// The disk that has not been asked always looks the better one.
+TEST(Overload, AStatusReadsTwoDisksThoughEveryDiskIsSlowWithThem) {
+  Stage cluster({.hosts = 100, .queue = disk::QueuePolicy::kTwoLane});
+  cluster.wait(5s);
+  cluster.slow({kA, kB, kC}, {.mib_s = 1}, 1min);
+  EXPECT_LT(copies_per_status(cluster, 100ms), 2.5);
 }
 
 // The holder has never written its area on C, and the rival's B has only just fallen silent.
