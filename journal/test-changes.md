@@ -235,3 +235,38 @@ These verdicts are another language model's, which wrote none of the changes. It
 | The stand-in disk holds image writes for 257 probes (`8218148`) | Too kind. | Stricter. Writes to lock space land as before. |
 | The simulator ends a write only with a long enough check (`b56e679`) | Too kind. | Stricter. Two unit tests probe for longer to match, and the old case stays for the writer's own host. It does not tell 150 probes from the score alone, as ten rounds of 15 reach both. |
 | A story of hung writes (`8a0f147`), and three restored cases (`600f3df`) | They were missing. | Stricter. Both commits only add. |
+
+## Changes since `0541cdf`
+
+These verdicts are another language model's, which wrote none of the fixes. It read every changed or removed line of the tests, rigs, models and mutations.
+It ran the old stories on the new product, and the mutations that name a changed story. It ran nothing in the SAN, QEMU or libvirt suites, nor `tests/alone`, nor Spin.
+It made the restorations itself.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `AfterAStall.RequestsThatAreLostAreSoonSentAgain` allows 1.5 s more | No, and it still passes. | **No, and now restored.** |
+| `AnAcquireGoesRoundADiskThatStallsUnderItsRead` and `AnAreaIsReadFromTheOneDiskThatBothHostsReach` allow 1.6 s | No. That wait is the cost of [P1](bugs/P1.md). | The limits are as tight as that allows. **But `read-hedges` survived**, as a ballot now asks every disk. `AStatusGoesRoundADiskThatStallsUnderItsRead` catches it, with the old limit of 1 s. |
+| `ABallotReadsEachTableOnce…` (two) allow 3.5 tables, not 2.5 | No. The cost of P1. | For ballots, yes. **Two mutations were removed though their code stays.** They are back, with two stories of a status. |
+| `ACrowdReadsFourTablesForEachGrant` | No. The cost of P1. | Yes. The margin is the same, and its mutation is caught. |
+| `ABallotWaitsOnlyBrieflyForADiskThatHasJustFallenSilent` is removed, with five mutations of second opinions | No. The cost of P1: 60 ms became 1.5 s. | Yes. That code has gone, and `ADiskThatFallsSilentCostsAHostOneWait` bounds the sum of 400 acquires. |
+| `AnAreaThatASuccessorRewrote…` and `ThatOnlyADeadPeersPulseShowed…` leave 1.5 s for a ballot; `IsNotSentWholeTables…` hides no disk | No. After P1 they no longer set their scenes. | Yes. The assertions are the same, and each still catches its mutation. |
+| `IsUsedAtFullPaceAfterALongAbsence` crashes a disk that it stalled | No. A stall now costs P1's wait. | Yes. The disk that returns is still needed, within the same 500 ms. |
+| `ADoorThatADiskReopenedGivesNoSecondWinner` has fixed IDs, and errors for a silent cut | No. After P1 the first host had not won in time. | Yes, by reading: the race is the same, and it now also demands no failures. No mutation names it, and none did. |
+| `Handover`: the receiver dies once its claim says what it takes | No. Since [L3](bugs/L3.md) its first claim takes nothing. | Yes. The outcomes are the same, and five mutations are caught. `DeadPresenter` has the earlier death. `handover.pml` follows, with the same checks. |
+| `AWriterWaitsForADeadReadersDrain…`, `LetsANewReaderOnItsHostShare…` | Yes. They demanded the grant that is [L7](bugs/L7.md). | Yes. They demand the wait, and then the grant. `shares.pml` checks more, and exempts only a new kind of writer, which has no disks. |
+| `forget_ballot.pml` no longer reaches `won_past_an_old_area` | Yes. That win was [H3](bugs/H3.md). | Stricter. It also checks that a dead holder is drained for. |
+| `Upgrade`: the floor has a step of 2^44, and disks close three writes later | No. [L2](bugs/L2.md) and [G6d](bugs/G6d.md) changed both. | Yes. Both are pinned as exactly. |
+| `Repair`: a new address needs `--vacated`, and the refusal's text | Yes. It demanded the repair that is [G6c](bugs/G6c.md). | Yes. It demands the refusal and then the repair. Another story still demands "still reaches". |
+| The simulator, the lab and the black box repair with `--vacated` | No. The cost of G6c. | The simulator, yes: only when the refusal asks for it. **The others, no, and now restored.** The lab always gave it, so the soak's repairs skipped their check under load. The black box gave it after any refusal. |
+| `test_guests_move_and_plug_while_both_daemons_crash_at_random` has three crashes in a step, and then none | No. Since [V2](bugs/V2.md) a step needs a daemon that lives for a drain check. | **Not quite, and now restored.** A step could end before its crashes. It repeats until all three have come. |
+| `test_a_guest_that_qemu_resumes_by_itself…` waits for the offer | No. The cost of V2. | Yes. A third host tries to start the guest throughout. |
+| `test_tenure_run_waits_for_no_guest_that_is_guarded_otherwise` names another lease | Yes. It demanded the release that is [V15](bugs/V15.md). | Yes, for a guest that the run does not name. |
+| libvirt's tests map `/dev/*`, and two use another image or no lock manager | No. Such starts are now refused ([V12](bugs/V12.md) and others). | Yes. The assertions are the same. The stories of unknown arrays set their own maps, and one has a new refusal. |
+| The checker does not join a stall and a later cut of writes | Yes: [M9](bugs/M9.md). | Yes. It excuses only a call that began before the cut, and four neighbouring cases must still fail. |
+| The simulator expects a status to show only the leases that it names | Yes: [N2](bugs/N2.md). | Yes. A status with no names must still show all. |
+| Seeds from 12,000 draw rarer faults | They were missing. | Stricter. The seeds that CI runs draw what they did. |
+| `chaos` takes every lease before its last power cut | Too weak, as noted above. | Stricter. The old sweep follows. |
+| `crash_with_its_deputies` has a second device, and waits for tokens, not exits | Yes. No deputy had to be idle, and one in a read cannot end. | Yes. Both cases keep every assertion. |
+| An unmapped lease is a `problem`; a disk with a file system is `foreign`; `Hello` has one more field; the mock daemon expects a `Confirm` | No. Each changed on purpose. | Yes. Each is as exact, and the old `Hello` must still decode. |
+| `TheLookAfterAWriteIsNeverAnOldOne` moves; `test_overload.py` shares a helper; CI leaves out `tests/slow` | No. | Yes. The checks are the same, and no test has moved to `tests/slow`. |
+| About 50 mutations are repointed | No. Their lines changed. | Yes, by reading. `maintenance-leaps-past-restored-disks` and `image-disks-of-predecessors`, which have a new `given` and a new test, are caught. |
