@@ -82,13 +82,50 @@ def test_a_restart_gives_a_user_no_more_places(host, published):
     assert User(host, ALICE).takes("['one more']")
 
 
-@pytest.mark.xfail(strict=True, reason="D25: the offer of a share names no user")
-def test_only_its_user_takes_the_offer_of_a_share(host):
+def offer_a_share(user):
+    generation = user("call('acquire', 1, [['base', None, 0, True]], 0)[3][0][1]").strip()
+    assert user("call('offer', 2, ['base'])") == "['done', 2, None]\n"
+    return generation
+
+
+def present(user, generation):
+    return user(f"call('acquire', 3, [['base', None, {generation}, True]], 10**7)[3][0]")
+
+
+@pytest.mark.parametrize("elsewhere", [False, True])
+def test_only_its_user_takes_the_offer_of_a_share(cluster, host, elsewhere):
     """A presenter goes ahead of the writer that keeps Bob's plain request out."""
-    alice, bob = User(host, ALICE), User(host, BOB)
-    generation = alice("call('acquire', 1, [['base', None, 0, True]], 0)[3][0][1]").strip()
-    alice("call('offer', 2, ['base'])")
-    assert "waiting" in host.start_tenure("run", "base", "-w", "60", "--", "true").stderr.readline()
-    eventually(lambda: "tenure_leases_waiting 1" in host.tenure("metrics").stdout)
+    giver = User(host, ALICE)
+    generation = offer_a_share(giver)
+    assert host.tenure("restart").returncode == 0
+    there = join(cluster, "beta") if elsewhere else host
+    alice, bob = User(there, ALICE), User(there, BOB)
+    writer = there.start_tenure("run", "base", "-w", "60", "--", "true")
+    assert "waiting" in writer.stderr.readline()
+    eventually(lambda: "tenure_leases_waiting 1" in there.tenure("metrics").stdout)
     assert bob("call('acquire', 1, [['base', None, 0, True]], 0)[3][0][1]") == "0\n"
-    assert bob(f"call('acquire', 2, [['base', None, {generation}, True]], 0)[3][0][1]") == "0\n"
+    assert "only root and the user" in present(bob, generation)
+    assert present(alice, generation).endswith("None]\n")
+
+
+def test_a_user_cannot_present_a_share_that_is_not_on_offer(host):
+    alice = User(host, ALICE)
+    generation = alice("call('acquire', 1, [['base', None, 0, True]], 0)[3][0][1]").strip()
+    assert "only root and the user" in present(User(host, BOB), generation)
+
+
+@pytest.fixture
+def two_givers(host):
+    """They keep their offers open, and share one generation."""
+    givers = [User(host, ALICE), User(host, BOB)]
+    [generation] = {offer_a_share(giver) for giver in givers}
+    yield generation
+
+
+def test_two_users_that_offer_one_share_can_each_take_it(host, two_givers):
+    assert all(present(User(host, uid), two_givers).endswith("None]\n") for uid in (ALICE, BOB))
+
+
+@pytest.mark.xfail(strict=True, reason="D25: an entry has room for one user")
+def test_a_third_user_cannot_take_a_share_that_two_offer(host, two_givers):
+    assert "only root and the user" in present(User(host, BOB + 1), two_givers)

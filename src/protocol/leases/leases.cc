@@ -146,6 +146,9 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   if (asked.presents != 0 && asked.presents == offered(name) &&
       !may_take(asked.user, handovers_->offer(name).user))
     co_return withdraw(id)(explain({Kind::kForbidden}, asked));
+  if (asked.shared && asked.presents != 0 && asked.presents == shares_->generation(name) &&
+      !shares_->may_present(name, asked.user))
+    co_return withdraw(id)(explain({Kind::kForbidden}, asked));
   Generation& ticket = requests_.at(id).ticket;
   if (ticket == 0) ticket = clock_->next();
   Bid bid(name, asked, image_disks_of(id), ticket);

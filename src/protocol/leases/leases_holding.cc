@@ -119,7 +119,7 @@ Result<Generation> Leases::offer(const std::string& name, std::function<void()> 
                                  uint32_t user) {
   if (shares_ && shares_->has_reader(name)) {
     drain_for_reader(name, ImageWrites::kEnded, done);
-    shares_->offer(name, std::move(done));
+    shares_->offer(name, user, std::move(done));
     return shares_->generation(name);
   }
   Lease* const lease = held_alone(name);

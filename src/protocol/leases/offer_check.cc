@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/leases/share_takers.h"
 #include "protocol/storage/unused.h"
 
 namespace tenure {
@@ -124,6 +125,9 @@ Task<std::optional<Outcome>> OfferCheck::presented_share(Bid& bid, HostId id) {
   if (entry == nullptr || !entry->is_a_readers() || entry->generation != bid.presents ||
       entry->is_abandoned())
     co_return std::nullopt;
+  if (entry->state == EntryState::kOfferingShare &&
+      !ShareTakers{entry->offered_by}.include(bid.user))
+    co_return Outcome{Kind::kForbidden};
   bid.drained = entry->drained;
   co_return rivals_.describe(id, *area, entry);
 }

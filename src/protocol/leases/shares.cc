@@ -35,7 +35,7 @@ void Shares::note(const std::string& lease) {
   const Share& share = find(lease);
   if (share.generation == 0) return member_.notebook().erase(Notebook::Kind::kShare, lease);
   member_.notebook().put(Notebook::Kind::kShare, lease, share.generation, share.image_disks,
-                         share.readers, share.offers, share.closing > 0);
+                         share.readers, share.offers, share.closing > 0, share.takers.code);
 }
 
 std::vector<Kept> Shares::resume() {
@@ -43,7 +43,8 @@ std::vector<Kept> Shares::resume() {
   for (auto [lease, noted] : member_.notebook().inherited(Notebook::Kind::kShare)) {
     Share& share = shares_[lease];
     bool closing = false;
-    noted.get(share.generation, share.image_disks, share.readers, share.offers, closing);
+    noted.get(share.generation, share.image_disks, share.readers, share.offers, closing,
+              share.takers.code);
     kept.insert(kept.end(), share.readers, {lease, share.generation, false});
     kept.insert(kept.end(), share.offers, {lease, share.generation, true});
     if (!closing) continue;
@@ -58,8 +59,14 @@ void Shares::release(const std::string& lease, Done done) {
   end_if_unused(lease, std::move(done));
 }
 
-void Shares::offer(const std::string& lease, Done done) {
+bool Shares::may_present(const std::string& lease, uint32_t user) const {
+  return user == 0 || (find(lease).offers > 0 && find(lease).takers.include(user));
+}
+
+void Shares::offer(const std::string& lease, uint32_t user, Done done) {
   Share& share = shares_.at(lease);
+  if (share.offers == 0) share.takers = {ShareTakers::kPrivileged};
+  share.takers.add(user);
   --share.readers;
   ++share.offers;
   show_offers(lease);
@@ -96,7 +103,9 @@ void Shares::show_offers(const std::string& lease) {
   const EntryState state =
       shares_.at(lease).offers > 0 ? EntryState::kOfferingShare : EntryState::kSharing;
   const DiskSet drained = state == EntryState::kOfferingShare ? image_disks(lease) : DiskSet();
-  if (entry.state == state && entry.drained == drained) return;
+  const uint32_t takers = state == EntryState::kOfferingShare ? find(lease).takers.code : 0;
+  if (entry.state == state && entry.drained == drained && entry.offered_by == takers) return;
+  entry.offered_by = takers;
   entry.state = state;
   entry.drained = drained;
   member_.write(entry);

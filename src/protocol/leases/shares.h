@@ -5,6 +5,7 @@
 #include <string>
 
 #include "protocol/hosts/membership.h"
+#include "protocol/leases/share_takers.h"
 
 namespace tenure {
 
@@ -31,7 +32,8 @@ class Shares {
   bool has_reader(const std::string& lease) const;
   // These two need a reader.
   void release(const std::string& lease, Done done);
-  void offer(const std::string& lease, Done done);
+  void offer(const std::string& lease, uint32_t user, Done done);
+  bool may_present(const std::string& lease, uint32_t user) const;
   // Returns false, and drops `done`, if there is no such offer.
   bool close_offer(const std::string& lease, Generation generation, Done done);
 
@@ -45,6 +47,7 @@ class Shares {
     size_t readers = 0;
     size_t offers = 0;
     size_t closing = 0;  // Offers that a majority may still show.
+    ShareTakers takers;  // While it has offers.
   };
 
   const Share& find(const std::string& lease) const;
