@@ -269,4 +269,7 @@ It made the restorations itself.
 | `crash_with_its_deputies` has a second device, and waits for tokens, not exits | Yes. No deputy had to be idle, and one in a read cannot end. | Yes. Both cases keep every assertion. |
 | An unmapped lease is a `problem`; a disk with a file system is `foreign`; `Hello` has one more field; the mock daemon expects a `Confirm` | No. Each changed on purpose. | Yes. Each is as exact, and the old `Hello` must still decode. |
 | `TheLookAfterAWriteIsNeverAnOldOne` moves; `test_overload.py` shares a helper; CI leaves out `tests/slow` | No. | Yes. The checks are the same, and no test has moved to `tests/slow`. |
+| `test_a_command_reads_the_device_that_it_names_afresh` has no image disks | Since [D5](bugs/D5.md) it could not fail, as the daemon drops every page. | Yes. It again tests the command's own defence, and another test has the daemon's. |
+| Simulator: a presenter that died before an offer no longer excuses `outdated` | Yes. It hid L3. | Stricter. Refusals are now checked too. |
+| Three mutations of holders take the ledger of devices as `given` | No. The ledger is now their backup. | Yes, by reading. Each names the same test. |
 | About 50 mutations are repointed | No. Their lines changed. | Yes, by reading. `maintenance-leaps-past-restored-disks` and `image-disks-of-predecessors`, which have a new `given` and a new test, are caught. |
