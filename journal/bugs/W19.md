@@ -17,6 +17,7 @@ Any later request is given up when others overtake it.
 ## Fix
 
 While an opening has not ended, the daemon begins another each second, with up to four at once, and uses the first that succeeds. The unit test fails under the mutation `a-hung-opening-is-tried-again`.
+The story then passed in two runs of two, which is too few to prove that this was its cause.
 
 ## Cost
 
