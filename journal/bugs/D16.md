@@ -21,5 +21,5 @@ It reads on while an acquire is open. The fix for D17 also keeps the connection 
 
 ## Cost
 
-The daemon now starts an acquire that it used to drop with its closed connection. On a machine with twice as much load as
-cores, the 3,200 calls of the reproducer left it 7 s of work, after which no lease was held.
+Closing a client waits up to 1 s for the daemon to deal with the `Abandon`. Without that wait, the reproducer left
+thousands of open connections behind, and on an overloaded machine the daemon took over 30 s to free their leases.

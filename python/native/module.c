@@ -41,7 +41,10 @@ static int to_canceller(PyObject* capsule, tenure_canceller** canceller) {
 
 // Each call keeps its capsules alive, so these never run under one.
 static void close_client(PyObject* capsule) {
-  tenure_close(PyCapsule_GetPointer(capsule, kClient));
+  tenure_client* const client = PyCapsule_GetPointer(capsule, kClient);
+  PyThreadState* const thread = PyEval_SaveThread();
+  tenure_close(client);
+  PyEval_RestoreThread(thread);
 }
 static void free_canceller(PyObject* capsule) {
   tenure_canceller_free(PyCapsule_GetPointer(capsule, kCanceller));

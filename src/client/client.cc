@@ -18,7 +18,9 @@ Client::Client(AsyncClient connection)
     : connection_(std::make_shared<SharedConnection>(std::move(connection))) {}
 Client::Client(Client&&) noexcept = default;
 Client& Client::operator=(Client&&) noexcept = default;
-Client::~Client() = default;
+Client::~Client() {
+  if (connection_) connection_->linger();
+}
 
 Expected<uint64_t> Client::acquire(const LeaseRequest& lease, Wait wait,
                                    const Canceller* canceller) {

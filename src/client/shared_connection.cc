@@ -78,6 +78,14 @@ void SharedConnection::deliver_leftovers() {
     if (!step && step.error().code == ErrorCode::kInternal) break;
   }
   delivering_ = false;
+  delivered_.notify_all();
+}
+
+// Otherwise a program could leave threads and connections behind faster than the daemon ends them.
+void SharedConnection::linger() {
+  if (getpid() != owner_) return;
+  std::unique_lock lock(mutex_);
+  delivered_.wait_for(lock, 1s, [this] { return !delivering_; });
 }
 
 Expected<> SharedConnection::Turn::wait(const std::function<bool()>& done, microseconds limit) {

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <condition_variable>
 #include <functional>
 #include <list>
 #include <memory>
@@ -70,6 +71,8 @@ class SharedConnection : public std::enable_shared_from_this<SharedConnection> {
     see_to_leftovers(turn);
     return result;
   }
+  // Gives what cancelled calls have left behind a moment to reach the daemon.
+  void linger();
 
  private:
   // One for each thread that has ever waited at the same time as the others.
@@ -89,6 +92,7 @@ class SharedConnection : public std::enable_shared_from_this<SharedConnection> {
   AsyncClient connection_;
   bool broken_ = false;
   bool delivering_ = false;
+  std::condition_variable delivered_;
   std::list<Seat> seats_;
 };
 
