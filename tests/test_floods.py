@@ -33,6 +33,7 @@ def test_requests_that_wait_for_the_disks_count_against_their_user(cluster, host
     alice("client.acquire('own')")
     for disk in cluster.disks[:2]:
         cluster.servers[disk].send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, cluster.servers[disk].pid, os.WSTOPPED)
     alice("client.send('publish', 2, 'own', 'so that there is a write to wait for')")
     alice(f"client.socket.sendall(client.{frames})")
     assert "bytes of requests" in alice("client.receive()")

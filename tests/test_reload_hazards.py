@@ -73,7 +73,7 @@ def test_a_crashed_daemon_is_succeeded_though_this_version_refuses_its_settings(
     settings.write_text('[image_disks]\n"*-a" = [0]\n')
     host.start_daemon("--config", settings)
     eventually(lambda: host.event("joined"))
-    holder = host.hold("vm")
+    holder = host.hold("vm", "--image-disk", "none")
     kill_daemon(host)
     for file in [settings, cluster.folder / "settings-in-use.toml"]:
         file.write_text(file.read_text() + line)

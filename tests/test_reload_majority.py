@@ -25,7 +25,7 @@ def reload(host, disks):
 
 
 def assert_restart_is_refused(host, cause):
-    holder, before = host.hold("vm"), resumptions(host)
+    holder, before = host.hold("vm", "--image-disk", "none"), resumptions(host)
     done = host.tenure("restart")
     assert done.returncode == 69 and cause in done.stderr, host.log()
     assert resumptions(host) == before
@@ -54,7 +54,7 @@ def test_a_disk_that_fails_writes_does_not_count(cluster, host):
     reload(host, [*cluster.disks[:2], pool])
     await_state(host, 2, "ok")
     full.touch()
-    assert host.gets("a write")
+    host.hold("a write")
     await_state(host, 2, "failing")
 
     host.configure(disks=[cluster.disks[0], cluster.add_disk("blank"), pool])
