@@ -43,7 +43,7 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
   if (bid.stage <= Stage::kQueued) {
     // A claim that stuck on a minority could not win, and would hold up those who see it.
     // Nor could one that no read can follow.
-    while (!disks_.is_majority(writable()) || !can_vote())
+    while (!disks_.is_majority(writable()) || !franchise_.can_vote())
       co_await disks_.changed().wait(scheduler_.now() + kLookAtQueuesEvery);
     bid.writers.clear();
     bid.generation = bid.joins != 0 ? bid.joins : roster_.clock().next();
@@ -119,8 +119,6 @@ bool Ballots::may_follow_a_writer(const Bid& bid) const {
   });
 }
 
-bool Ballots::can_vote() const { return disks_.is_majority(disks_.trusted() & disks_.answering()); }
-
 // The disks on which neither a failed write nor another's takeover keeps this host from its record.
 DiskSet Ballots::writable() const {
   const Range record{disks_.layout().record(member_.id())};
@@ -192,8 +190,8 @@ Task<Time> Ballots::write_then_read() {
     co_await mirror.await_the_rest(version);
     // The read counts only if the claims were durable when it started, which this roll call shows.
     const RollCall call = mirror.roll_call(version);
-    const Time read_at =
-        co_await prove_records(disks_, roster_, disks_.layout().table(), call.holders());
+    const Time read_at = co_await franchise_.watch(
+        prove_records(disks_, roster_, disks_.layout().table(), call.holders()));
     // The read may have waited minutes for the disks, and the roll call may be past answering.
     Duration patience = std::min(scheduler_.now() - read_at, kDrain) + kRollCallPatience;
     // Or it may have passed over a slow holder, which is asked only now.
@@ -262,7 +260,7 @@ Task<std::optional<Outcome>> Ballots::clear(Bid& bid, HostId id) {
 void Ballots::stand_in_line(Bid& bid) {
   const Ledger& ledger = member_.ledger();
   if (ledger.size() >= kRoomForQueues && ledger.in_line() >= kLeastPlacesInLine) return;
-  if (bid.stage < Stage::kQueued && can_vote() && handovers_.enter(bid, Stage::kQueued))
+  if (bid.stage < Stage::kQueued && franchise_.can_vote() && handovers_.enter(bid, Stage::kQueued))
     bid.stage = Stage::kQueued;
 }
 

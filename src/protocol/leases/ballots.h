@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/batcher.h"
+#include "protocol/leases/franchise.h"
 #include "protocol/leases/offer_check.h"
 
 namespace tenure {
@@ -26,12 +27,11 @@ class Ballots {
   // A bid that waits for a drain must keep out no bid that needs other disks.
   void leave_line(Bid& bid);
 
-  // Whether enough disks are trusted, and answer, for a ballot's read.
-  bool can_vote() const;
-
   // How long the bid's last write and read of the table took, or a later ballot's here.
   Duration round(const Bid& bid) const;
 
+  Franchise& franchise() { return franchise_; }
+  const Franchise& franchise() const { return franchise_; }
   Rivals& rivals() { return rivals_; }
   const DrainDuties& duties() const { return duties_; }
 
@@ -56,6 +56,7 @@ class Ballots {
   Membership& member_;
   Scheduler& scheduler_;
   DrainDuties duties_{disks_, roster_, areas_};
+  Franchise franchise_{disks_, member_};
   Rivals rivals_;
   OfferCheck offer_check_;
   Mirror::Version claims_written_by_ = 0;

@@ -11,9 +11,6 @@ namespace {
 using Kind = Outcome::Kind;
 using State = LeaseState;
 
-// Enough for the audit of a disk that has reconnected.
-constexpr Duration kKeepsClaimsWithNoVote = 2s;
-
 }  // namespace
 
 Leases::Leases(Disks& disks, Obstacle obstacle, SessionCheck check_sessions)
@@ -34,24 +31,11 @@ void Leases::open(Roster& roster, Areas& areas, Membership& member) {
   watches_.open(roster, areas, member, courtesy_->vigil());
   clock_ = &roster.clock();
   member_ = &member;
-  tasks_.spawn(notice_lost_votes());
-  for (auto& [name, lease] : leases_) lease.changed.notify();
-}
-
-// Writes count on a disk that may not vote yet. So this host's claims, and its places in line,
-// could keep others out for as long as it cannot follow them up.
-Task<> Leases::notice_lost_votes() {
-  const auto can_vote = [this] { return ballots_->can_vote(); };
-  for (;;) {
-    co_await disks_.changed().until(
-        [&] { return !can_vote() && disks_.is_majority(disks_.answering()); });
-    if (co_await disks_.changed().until(can_vote, scheduler_.now() + kKeepsClaimsWithNoVote))
-      continue;
-    sidelined_ = true;
+  const auto wake_all = [this] {
     for (auto& [name, lease] : leases_) lease.changed.notify();
-    co_await disks_.changed().until(can_vote);
-    sidelined_ = false;
-  }
+  };
+  ballots_->franchise().open(wake_all);
+  wake_all();
 }
 
 void Leases::shut(std::string reason) {
@@ -163,7 +147,7 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   if (!shut_) contender.spawn(contend(bid, lease, id, end));
   const auto is_over = [&] {
     return end || next_in_line(name, lease) != id || !lease.when_written.empty() ||
-           (sidelined_ && !ballots_->can_vote() && bid.stage >= Bid::Stage::kQueued);
+           (ballots_->franchise().is_sidelined() && bid.stage >= Bid::Stage::kQueued);
   };
   co_await lease.changed.until(is_over);
   contender.cancel();

@@ -126,7 +126,6 @@ class Leases {
 
   Lease& find_or_add(const std::string& name);
   void move(const std::string& name, Lease& lease, LeaseState next);
-  Task<> notice_lost_votes();
   Task<> serve(std::string name);
   Task<> write_state(const std::string& name, Lease& lease);
   void rest(const std::string& name, const Lease& lease);
@@ -173,7 +172,6 @@ class Leases {
   GenerationClock* clock_ = nullptr;
   Membership* member_ = nullptr;
   std::optional<std::string> shut_;
-  bool sidelined_ = false;  // It has been unable to vote for a while.
   RequestId requests_made_ = 0;
   Signal idle_{scheduler_};
   std::map<std::string, Lease> leases_;

@@ -90,6 +90,8 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
     const DiskSet missing = disks_.all() & ~(disks_.answering() & disks_.trusted());
     return unavailable(std::move(*obstacle), missing);
   }
+  if (ballots_ && ballots_->franchise().is_stuck())
+    return unavailable("this host's reads of the table of hosts fail or hang on too many disks");
   return std::nullopt;
 }
 

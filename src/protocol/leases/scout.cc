@@ -15,12 +15,13 @@ bool holds(const std::optional<Outcome>& rival) { return rival && rival->kind !=
 
 }  // namespace
 
-Scout::Scout(Disks& disks, Roster& roster, Areas& areas, Rivals& rivals)
+Scout::Scout(Disks& disks, Roster& roster, Areas& areas, Rivals& rivals, Franchise& franchise)
     : disks_(disks),
       roster_(roster),
       areas_(areas),
       rivals_(rivals),
-      glances_(disks.scheduler(), [this] { return read(disks_.layout().table()); }),
+      glances_(disks.scheduler(),
+               [this, &franchise] { return franchise.watch(read(disks_.layout().table())); }),
       board_glances_(disks.scheduler(), [this] { return read(disks_.layout().board()); }),
       likely_holders_(disks.scheduler(), [this] { return weigh_matches(); }) {}
 

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "protocol/leases/franchise.h"
 #include "protocol/leases/rivals.h"
 
 namespace tenure {
@@ -10,7 +11,7 @@ namespace tenure {
 // roster already holds, so what it finds may be out of date, and what it misses proves nothing.
 class Scout {
  public:
-  Scout(Disks& disks, Roster& roster, Areas& areas, Rivals& rivals);
+  Scout(Disks& disks, Roster& roster, Areas& areas, Rivals& rivals, Franchise& franchise);
 
   // Reads the table from one disk.
   Task<bool> glance() { return glances_.next(); }

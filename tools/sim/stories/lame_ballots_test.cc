@@ -72,5 +72,46 @@ TEST_F(HostThatCannotVote, LeavesItsPlaceInLine) {
   EXPECT_TRUE(reader.granted());
 }
 
+// C is down. kRival can write all that it has to, so it renews, but some of its reads fail.
+struct HostThatCannotRead : testing::Test {
+  HostThatCannotRead() {
+    stage.wait(2min);
+    stage.kill_disk(kC);
+    stage.wait(10s);
+  }
+  void fail_reads_of_the_table() {
+    const Range record{stage.layout().record(*stage.id_of(kHolder))};
+    stage.fail_sectors({kRival}, {kA, kB}, record, 3min, Traffic::kAll);
+  }
+  void fail_every_read() { stage.world.array(kB).fail_reads(kRival, stage.now() + 3min); }
+  const Story::Call& share(HostNumber host) {
+    return stage.ask(host, {.lease = lease, .wait = 1h, .shared = true});
+  }
+
+  Stage stage;
+  const std::string lease = image_on(kA);
+};
+
+TEST_F(HostThatCannotRead, WithdrawsItsClaimUntilItCan) {
+  fail_reads_of_the_table();
+  const Story::Call& lame = stage.ask(kRival, lease, 1h);
+  stage.wait(1s);
+  ASSERT_THAT(stage.acquire(kWitness, lease, 20s), granted());
+  ASSERT_TRUE(stage.release(kWitness, lease));
+  EXPECT_THAT(stage.await(lame), granted());
+}
+
+TEST_F(HostThatCannotRead, LeavesItsPlaceInLine) {
+  ASSERT_THAT(stage.await(share(kHolder)), granted());
+  stage.ask(kRival, lease, 1h);
+  stage.wait(5s);
+  fail_every_read();
+  stage.wait(1s);
+  ASSERT_TRUE(stage.release(kHolder, lease));
+  const Story::Call& reader = share(kWitness);
+  stage.wait(30s);
+  EXPECT_TRUE(reader.granted());
+}
+
 }  // namespace
 }  // namespace tenure::sim

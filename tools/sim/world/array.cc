@@ -152,6 +152,7 @@ bool Array::fails(const Request& request) const {
   if (request.kind == Request::Kind::kImageWrite) return false;
   const Storage& storage = request.diversion ? *request.diversion : storage_;
   const Range range{request.first, request.count};
+  if (!request.writes() && context_.now() < paths_[request.host].reads_fail_until) return true;
   for (const SectorFault& fault : paths_[request.host].sector_faults) {
     const bool applies = request.writes() || fault.traffic == Traffic::kAll;
     if (applies && context_.now() < fault.until && fault.sectors.overlaps(range)) return true;

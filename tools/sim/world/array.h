@@ -90,6 +90,7 @@ class Array {
   void cut(HostNumber host, Cut cut, Traffic traffic = Traffic::kAll);
   void mend(HostNumber host, Cut cut, Traffic traffic = Traffic::kAll);
   // Errors for the host's requests that touch those sectors.
+  void fail_reads(HostNumber host, Instant until) { paths_[host].reads_fail_until = until; }
   void fail_sectors(HostNumber host, Range sectors, Traffic traffic, Instant until) {
     paths_[host].sector_faults.push_back({sectors, traffic, until});
   }
@@ -147,6 +148,7 @@ class Array {
 
     ByKind<Cuts> cuts;
     std::vector<SectorFault> sector_faults;
+    Instant reads_fail_until{};
     Duration next_write_delay{};
     std::shared_ptr<Storage> other;
     std::vector<RequestPtr> held_requests;

@@ -1,0 +1,26 @@
+# T23. A host whose reads fail keeps its claim, and stops failovers
+
+- **Status:** fixed
+- **Rank:** 3
+- **Test:** `HostThatCannotRead.WithdrawsItsClaimUntilItCan`, `HostThatCannotRead.LeavesItsPlaceInLine` in `tools/sim/stories/lame_ballots_test.cc`
+- **Found by:** a tester of the core
+
+## How it showed
+
+One host's reads of two arrays failed or hung, either all or only the large ones, and its writes worked. It asked for a free lease, and no healthy
+host was then granted it. When it raced for a dead host's 40 leases, 7 had not moved after five fence times.
+
+## Cause
+
+It renewed, so no verdict ended its claim, whose read was retried without limit. The fix of [M5](M5.md) withdrew claims only while a majority answered
+and was not trusted.
+
+## Fix
+
+A host also withdraws its claims and places in line if it has renewed while too few disks answer its reads, or while a read of the table has
+gone on for 2 s and 200 round trips. It claims again once that read has ended, and meanwhile a wait that ends there is told why. Each story
+fails without its half of the fix. On real processes the peer is granted in all three variants, and all 40 leases move.
+
+## Cost
+
+Such a host still holds a lease up for a renewal interval and about 4 s, or longer on slow disks.
