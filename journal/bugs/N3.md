@@ -24,6 +24,9 @@ What is left is a rest between the claim's write and that read, when the host do
 fail. A presenter cannot safely pass the claim, which may win once the giver closes its offer. Making every ballot urgent would
 leave nothing to give way. Making no claims meanwhile would stop all acquires for 11 s, even on disks that are quick again.
 
+Seed 5460 showed the other kind, a presenter in a drain check of its own. That is the cost of [H6](H6.md): a host that trusts its disks blind
+makes one check at its first grant, and if that is a handover the guest is paused for those 2 s. The seeds now let the receiver make it beforehand.
+
 ## Cost
 
 A host's other ballots are urgent too for those few requests. On slow disks the refusal follows the withdrawal's write.

@@ -18,8 +18,8 @@ and was not trusted.
 ## Fix
 
 A host also withdraws its claims and places in line if it has renewed while too few disks answer its reads, or while a read of the table has
-gone on for 2 s and 200 round trips. It claims again once that read has ended, and meanwhile a wait that ends there is told why. Each story
-fails without its half of the fix. On real processes the peer is granted in all three variants, and all 40 leases move.
+gone on for 2 s and 200 round trips. It claims again once that read has ended, and meanwhile a wait that ends there is told why. The claim's story
+failed without the fix, and the line's in an earlier form. On real processes the peer is granted in all three variants, and all 40 leases move.
 
 ## Cost
 

@@ -29,7 +29,6 @@ void Recovery::hand_a_lease_over() {
   const std::string lease = random_.pick(leases);
   const Hosts hosts = random_.some(6, plan_.setup.hosts);
   const Ask ask{.lease = lease, .wait = round(), .election = is_election(lease)};
-  story_.await(story_.ask(hosts[0], ask));
 
   // With a disk lost, a new connection votes only after a fence time.
   const auto unverified = [&] {
@@ -38,7 +37,13 @@ void Recovery::hand_a_lease_over() {
                                                     &DiskStatus::state) > 0;
     return waits ? "a disk is still unverified" : "";
   };
-  if (lost_.any()) demand(unverified, round(), 1s);
+  if (lost_.any()) {
+    demand(unverified, round(), 1s);
+    // A host that trusts its disks blind pays for one drain check, at its first grant.
+    if (story_.await(story_.ask(hosts[1], ask)).outcome == AcquireResult::Outcome::kGranted)
+      story_.release(hosts[1], lease);
+  }
+  story_.await(story_.ask(hosts[0], ask));
 
   const auto arrived = [&] { return world_.boot(hosts[1])->clients().holdings().contains(lease); };
   start_handover(world_, {.from = hosts[0], .to = {hosts[1]}, .lease = lease, .wait = round()});
