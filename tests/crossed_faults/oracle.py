@@ -146,6 +146,10 @@ def judge(workload, code, output, history):
             if not is_served(host) or boot in stuck:
                 continue
             group = leases_of(e) if e.get("together") else [lease]
+            if any(
+                run.is_blind_to(host, image_disk(each, len(run.disks)), answered) for each in group
+            ):
+                continue
             others = [
                 g
                 for each in group

@@ -129,6 +129,17 @@ class Run:
             for d in lost
         )
 
+    def is_blind_to(self, host, disk, before):
+        """Whether the host has lost that disk for good, and has had to trust the others without it.
+
+        It then grants no lease that names the disk.
+        """
+        lost = [o[2] for o in self.outages if o[0] == disk and host in o[1] and o[3] == INF]
+        connected = [s["t"] for s in self.records["started"] if s["host"] == host]
+        connected += [p[2] for p in self.pauses if p[0] == host]
+        connected += [o[3] for o in self.outages if o[0] != disk and host in o[1]]
+        return bool(lost) and any(min(lost) - self.R < t < before for t in connected)
+
     def rides_out(self, host, reset):
         """Whether all that kept the host from renewing before a reset was short enough."""
         marks = sorted({t for o in self.outages for t in o[2:4]} | {INF})

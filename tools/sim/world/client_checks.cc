@@ -7,6 +7,8 @@ namespace {
 
 // For the attempt that is under way as a wait ends.
 constexpr Duration kLastAttempt = 15s;
+// After a slow answer, a host may let its requests rest for a takeover.
+constexpr Duration kHoldsBackFor = 30s;
 
 }  // namespace
 
@@ -25,7 +27,7 @@ void Clients::expect_answer(Call call, Duration wait) {
       if (pending == pending_.end() || !daemon.process().alive()) return;
       bool excused = !ran || time_lost() != lost;
       for (DiskNumber disk = 0; disk < arrays_.size(); ++disk)
-        excused = excused || daemon.connection(disk).last_slow_answer() > began;
+        excused = excused || daemon.connection(disk).last_slow_answer() > began - kHoldsBackFor;
       if (excused) return expect_answer(call, 0s);
       context_.fail("host {} has not answered a request for {}, {} s after its wait ended",
                     name_.host, pending->second.ask.lease, to_seconds(kLastAttempt));
