@@ -47,8 +47,12 @@ Path cgroup_of(const Path& hierarchy, pid_t pid) {
   return {};
 }
 
-Path folder_of_twins() { return find_hierarchy() / "tenure.ledgers"; }
-Path twin_of(const Path& cgroup) { return folder_of_twins() / cgroup.filename(); }
+Path folder_of_twins() { return find_hierarchy() / "tenure-ledgers"; }
+
+// It lacks the prefix, or a daemon of release 0.2.0 would remove it for being empty.
+Path twin_of(const Path& cgroup) {
+  return folder_of_twins() / cgroup.filename().string().substr(kPrefix.size());
+}
 
 bool has_left_a_mount(const Path& cgroup) try {
   return !own_mounts::of_holder(ledger::read(ledger_of(cgroup))).empty();
@@ -189,7 +193,6 @@ std::multimap<pid_t, Path> survey(const Path& hierarchy) {
   for (std::vector<Path> unvisited = cgroups_in(hierarchy); !unvisited.empty();) {
     const Path cgroup = std::move(unvisited.back());
     unvisited.pop_back();
-    if (cgroup == folder_of_twins()) continue;
     if (const pid_t holder = holder_of(cgroup)) {
       if (cgroupfs::remove(cgroup)) continue;
       found.emplace(holder, cgroup);
@@ -197,8 +200,9 @@ std::multimap<pid_t, Path> survey(const Path& hierarchy) {
     for (Path& inner : cgroups_in(cgroup)) unvisited.push_back(std::move(inner));
   }
   for (const Path& twin : twins) {
-    if (!found.contains(holder_of(twin)) && !cgroupfs::remove(twin))
-      found.emplace(holder_of(twin), twin);
+    const Path gone = hierarchy / (std::string(kPrefix) + twin.filename().string());
+    if (!found.contains(holder_of(gone)) && !cgroupfs::remove(gone))
+      found.emplace(holder_of(gone), gone);
   }
   return found;
 }

@@ -31,7 +31,7 @@ Result<Path> enclose(const Path& hierarchy, pid_t pid, const std::optional<std::
 // Starts the cgroup's ledger, unless it has one. A service manager removes a unit's cgroups when it
 // stops, so an empty twin outside them all has the ledger too.
 Result<ledger::Id> keep_ledger(const Path& cgroup);
-// That of a cgroup or a twin.
+// It may outlast the cgroup.
 ledger::Id ledger_of(const Path& cgroup);
 
 // Whether any thread in or under it has yet to end. True if that cannot be told.
