@@ -95,3 +95,19 @@ def test_no_command_calls_a_file_system_blank(cluster):
     [shown] = json.loads(cluster.tenure("status", "--json", f"--disk={lun}").stdout)["disks"]
     assert shown["state"] == "foreign"
     eventually(lambda: state(alpha) == "foreign")
+
+
+@pytest.mark.parametrize("sector_size", [512, 4096])
+@pytest.mark.parametrize("offset", [0, 1024, 4096, 65536])
+def test_a_superblock_is_seen_wherever_it_lies_in_a_slot(cluster, sector_size, offset):
+    luns = [cluster.folder / f"lun{number}" for number in range(3)]
+    for lun in luns:
+        with open(lun, "wb") as file:
+            file.truncate(256 << 20)
+    done = cluster.tenure("format", *luns, "--hosts=4", f"--sector-size={sector_size}", *QUICK)
+    assert done.returncode == 0, done.stderr
+    with open(luns[2], "r+b") as lun:
+        lun.seek(offset)
+        lun.write(b"somebody's superblock")
+    done = cluster.tenure("maintain", *luns)
+    assert done.returncode == 2 and "other data" in done.stderr

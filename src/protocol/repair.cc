@@ -15,12 +15,11 @@ constexpr Duration kQuickBatch = 1s;
 
 // Sectors of ours are no obstacle: an interrupted repair or a late write leaves them.
 bool holds_other_data(const Bytes& start, ClusterId cluster) {
-  const bool posted = decode_signpost(start).kind == Signpost::Kind::kOurs;
-  for (SectorNo address = posted ? Layout::kSignpost.end() : 0;
-       address < start.size() / kSectorBytes; ++address) {
+  for (SectorNo address = 0; address < start.size() / kSectorBytes; ++address) {
     const SectorView sector = sector_at(start, address);
-    if (!Layout::scratch().contains(address) && !is_unused(sector) &&
-        !is_intact(sector, cluster, address) && !Porch::is_trace(sector, address))
+    if (!Layout::scratch().contains(address) && !is_signpost(start, address) &&
+        !is_unused(sector) && !is_intact(sector, cluster, address) &&
+        !Porch::is_trace(sector, address))
       return true;
   }
   return false;

@@ -4,6 +4,8 @@
 #include <cstring>
 #include <string_view>
 
+#include "protocol/layout/sector.h"
+
 namespace tenure {
 namespace {
 
@@ -21,8 +23,12 @@ void pack(std::span<const uint8_t> sector, std::span<uint8_t> slot) {
 
 void unpack(std::span<const uint8_t> slot, std::span<uint8_t> sector) {
   std::memcpy(sector.data(), slot.last(kSectorBytes).data(), kSectorBytes);
-  // Someone else's data must not pass for a blank disk, wherever in the slot it lies.
-  if (all_zero(sector) && !all_zero(slot)) std::ranges::fill(sector, 0xff);
+  if (slot.size() == kSectorBytes) return;
+  // Someone else's data must pass neither for ours nor for none, wherever in the slot it lies.
+  const auto front = slot.first(slot.size() - kSectorBytes);
+  const bool marked = std::ranges::equal(front.first(kWideMark.size()), kWideMark);
+  if (!all_zero(front.subspan(marked ? kWideMark.size() : 0)) || (marked && all_zero(sector)))
+    std::ranges::fill(sector, kForeignByte);
 }
 
 }  // namespace

@@ -36,6 +36,10 @@ inline constexpr size_t kPayloadBytes = kSectorBytes - kFrameBytes;
 bool is_intact(SectorView sector, ClusterId cluster, SectorNo address);
 // The one cluster for which the sector is intact at that address.
 ClusterId cluster_of(SectorView sector, SectorNo address);
+
+// Fills a sector whose slot holds somebody else's data beside it.
+inline constexpr uint8_t kForeignByte = 0xee;
+
 bool is_blank(std::span<const uint8_t> bytes);
 Stamp stamp_of(SectorView sector);
 

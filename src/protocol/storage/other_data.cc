@@ -29,10 +29,19 @@ bool is_probe(SectorView sector) {
 bool may_be_a_superblock(SectorView sector, SectorNo address) {
   const Stamp stamp = stamp_of(sector);
   const bool stamped = stamp.epoch - 1 < (1U << 16) && stamp.version - 1 < (uint64_t{1} << 32);
-  return address % (4096 / kSectorBytes) == 0 && !stamped;
+  return (address % (4096 / kSectorBytes) == 0 && !stamped) ||
+         Layout::kSignpost.contains(address) ||
+         std::ranges::count(sector, kForeignByte) == kSectorBytes;
 }
 
 }  // namespace
+
+// Format 1 has its header there, and may have a bad copy of it.
+bool is_signpost(const Bytes& start, SectorNo address) {
+  return Layout::kSignpost.contains(address) &&
+         (is_intact(sector_at(start, address), 0, address) ||
+          decode_signpost(start).kind == Signpost::Kind::kVersion1);
+}
 
 // A disk that had format 1 keeps that format's tables here, and the probes of its upgrade. Any
 // sector is intact for one cluster ID, but two are for the same one only if we wrote them.
@@ -43,10 +52,10 @@ bool starts_with_other_data(const Bytes& start) {
       signpost.kind == Signpost::Kind::kOurs || signpost.kind == Signpost::Kind::kVersion1;
   const SectorNo end = std::min<SectorNo>(kSignatures.end(), start.size() / kSectorBytes);
   std::map<ClusterId, std::vector<SectorNo>> writers;
-  for (SectorNo address = posted ? Layout::kSignpost.end() : 0; address < end; ++address) {
+  for (SectorNo address = 0; address < end; ++address) {
     const SectorView sector = sector_at(start, address);
-    if (!is_unused(sector) && !is_unreadable(sector) && !Porch::is_trace(sector, address) &&
-        !is_probe(sector))
+    if (!is_signpost(start, address) && !is_unused(sector) && !is_unreadable(sector) &&
+        !Porch::is_trace(sector, address) && !is_probe(sector))
       writers[cluster_of(sector, address)].push_back(address);
   }
   const auto is_lone = [](const auto& writer) { return writer.second.size() == 1; };

@@ -9,6 +9,8 @@ namespace tenure {
 // Partition tables, volume managers and file systems all write here, and no host does.
 inline constexpr Range kSignatures{0, Layout::kPorch.first + Layout::kPorch.count};
 
+// Whether that sector is a copy of the signpost which nobody has overwritten.
+bool is_signpost(const Bytes& start, SectorNo address);
 // From sectors that begin with the disk's first. A header of ours proves nothing about these: it
 // lies where most file systems write nothing until they fill up.
 bool starts_with_other_data(const Bytes& start);
