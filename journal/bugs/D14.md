@@ -8,7 +8,7 @@
 ## How it showed
 
 A stranger half closed a full socket to a port of Ceph's, and the lease stayed held. Another kept a file of its dead child open in
-`/proc`, and looped in a long system call.
+`/proc`, and looped in a long system call. Both tests were seen to fail without the fix, and both reproducers now pass.
 
 ## Cause
 

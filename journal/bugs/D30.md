@@ -8,7 +8,7 @@
 ## How it showed
 
 A program wrote through a device node outside `/dev`, closed it and released. The page stayed dirty. So did that of a child which
-was reaped while SIGCHLD was ignored for a while.
+was reaped while SIGCHLD was ignored for a while. Both tests were seen to fail without the fix.
 
 ## Cause
 

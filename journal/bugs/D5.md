@@ -7,7 +7,8 @@
 
 ## How it showed
 
-Hosts A, B and A each added one to a byte, and the sum was 2. That reproducer now passes.
+Hosts A, B and A each added one to a byte, and the sum was 2. That reproducer now passes. The reader's test was seen to fail
+without the fix.
 
 ## Cause
 

@@ -18,7 +18,8 @@ A mount is no process, and Linux does not record who made it.
 
 Linux does ask a cgroup's device program before it opens a device for a mount. So the daemon gives each holder's cgroup one that
 only keeps a ledger, and a lease waits for the file systems on the devices that were opened under it. The kernel has the ledger, so
-a restart loses nothing. An empty twin cgroup keeps it when systemd removes the holder's.
+a restart loses nothing. An empty twin cgroup keeps it when systemd removes the holder's. With the twin named as a holder's cgroup,
+its test failed 3 times in 12 beside older daemons, which remove such cgroups when they are empty. Renamed, it passed 14 times in 14.
 
 A login or `systemd-mount` mounts from another cgroup. For those, the keeper of `tenure run` (D7) waits for what became writable
 during the command. `run` itself exits, since its caller may be the one to unmount.

@@ -8,7 +8,7 @@
 ## How it showed
 
 A killed holder with `--image-disk 0` stayed `ending` while an unrelated device with one dirty page was stalled. So with one array
-dead, no guest that stopped on that host freed its lease.
+dead, no guest that stopped on that host freed its lease. The first test was seen to fail without the fix.
 
 ## Cause
 
