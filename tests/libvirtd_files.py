@@ -20,9 +20,9 @@ if sys.argv[1]:
         sys.exit(print(library.sanlock_strerror(sock).decode()))
 print("started", flush=True)
 images = {}
-for path in map(str.strip, sys.stdin):
-    if images.pop(path, None) is None:
-        images[path] = open(path, "r+b")
+for line in map(str.strip, sys.stdin):
+    if images.pop(line, None) is None:
+        images[line] = open(line.removesuffix(" rb"), "rb" if line.endswith(" rb") else "r+b")
     print("done", flush=True)
 """
 
@@ -69,7 +69,7 @@ class Qemu:
         print(line, file=self.process.stdin, flush=True)
 
     def toggle(self, image):
-        """Opens the image, or closes it."""
+        """Opens the image, or closes it. With " rb" after its path, it is only read."""
         self.tell(image)
         assert self.process.stdout.readline() == "done\n"
 

@@ -167,3 +167,20 @@ def test_handovers_lose_nothing_while_both_daemons_crash_without_a_break(cluster
     expect(destination, guest.host, *Undrained.KEYS)
     guest.process.kill()
     eventually(lambda: destination.status()["leases"] == [])
+
+
+def test_a_destination_that_dies_in_its_drain_leaves_its_host_usable(
+        cluster, hosts, start, launch):  # noqa: F811
+    """Its requests have been decided by then, so there is none to cancel."""
+    alpha, beta = hosts
+    leases = resource("other"), resource("vm")
+    source = start(alpha, *leases)
+    source.pause()
+    expect(beta, alpha, "other", "vm", offered=True)
+    destination = launch(beta, *leases, state=source.state)
+    with ThreadPoolExecutor() as pool, image_array_stalled(cluster):
+        resumed = pool.submit(destination.resume)
+        expect(alpha, beta, "other", "vm")
+        destination.destroy()
+        assert isinstance(resumed.exception(), Refused)
+    assert beta.gets("another", wait=PATIENCE)

@@ -178,6 +178,15 @@ def test_an_earlier_save_is_restored_only_on_the_operators_word(filer, path):
     assert "lacks the date" in save.restore()
 
 
+def test_a_copy_of_an_older_save_is_not_taken_for_the_one_that_follows_it(filer, path):
+    save = Save(filer, path)
+    os.utime(filer.root / "run/libvirt/qemu/vm.pid", (1, 1))
+    save.note()
+    copied = (filer.root / "run/libvirt/qemu/vm.xml").stat().st_mtime - 0.1
+    os.utime(save.file.name, (copied, copied))
+    assert "lacks the date of the guest's last save" in save.restore()
+
+
 def test_a_save_is_noted_though_its_guests_array_is_slow_to_drain(cluster, filer, path):
     array = cluster.servers[cluster.disks[1]]
     save = Save(filer, path)

@@ -30,6 +30,7 @@ class Proxy {
   // Succeeds once the process holds every lease. One that it has offered is taken back, and fails
   // as kOutdated if somebody took it. After a failure it has taken nothing new, except that an
   // offer which it won is its own offer now. A lease that it holds cannot gain image disks.
+  // If it presents a generation that it has itself released, the lease is taken afresh.
   Expected<> hold(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const;
   // The same, for a new use. A lease that gets a second use, or is listed twice, is pinned: the end
   // of one use does not show that the other has ended, so only the process's exit releases it.
@@ -38,6 +39,8 @@ class Proxy {
   // when all their image disks have drained. Whoever presents one must first know that the process
   // will write no more. A hold() that wins another process's offer waits for a drain too.
   Expected<> offer_all() const;
+  // A hold() of every lease that it has offered, for the image disks that each has.
+  Expected<> take_back(std::chrono::microseconds wait) const;
   // Returns once the image disks have drained. Leases that the process lacks are ignored.
   // Refused as a whole if one is pinned.
   Expected<> release(const std::vector<std::string>& leases) const;

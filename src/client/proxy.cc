@@ -87,6 +87,10 @@ Expected<> Proxy::offer_all() const {
   return change(socket_path_, {.pid = pid_, .action = Action::kOfferAll});
 }
 
+Expected<> Proxy::take_back(std::chrono::microseconds wait) const {
+  return change(socket_path_, {.pid = pid_, .action = Action::kTakeBack, .wait_us = on_wire(wait)});
+}
+
 Expected<> Proxy::release(const std::vector<std::string>& leases) const {
   return release_picks(socket_path_, pid_, {views_of(leases)});
 }

@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "libvirt/arrays.h"
+#include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/patience.h"
@@ -15,9 +16,6 @@
 
 namespace tenure::libvirt {
 namespace {
-
-// Giving up costs a migration, so this rides out a stall of the disks.
-constexpr auto kWaitForResume = 30s;
 
 bool are_alike(const LeaseRequest& one, const LeaseRequest& other) {
   using Disks = std::optional<std::vector<uint32_t>>;
@@ -68,11 +66,9 @@ bool is_one_too_many(const GuestStatus& guest, const Settings& settings,
   const size_t count = guest.leases.size() + (settings.automatic ? disks : 0);
   if (guest.job == "snapshot" || leases.size() > 1) return false;
   if (leases.empty()) return may_be_plug && count >= SANLK_MAX_RESOURCES;
-  const auto local = [](const std::vector<std::string>& images) {
-    return std::ranges::count_if(images, std::not_fn(is_address));
-  };
-  const bool needs_room =
-      local(guest.read_only) > local(guest.backing) || (!settings.automatic && disks > 0);
+  const bool needs_room = std::ranges::count_if(guest.read_only, std::not_fn(is_address)) >
+                              std::ranges::count(guest.backing, true, &GuestStatus::Disk::local) ||
+                          (!settings.automatic && disks > 0);
   return image_of(guest, leases[0].name).empty() && count + needs_room >= SANLK_MAX_RESOURCES;
 }
 
@@ -119,12 +115,13 @@ Expected<> add_unasked(const GuestStatus& guest, const Settings& settings, const
   });
 }
 
-// The images that the status lacks were not looked at when QEMU started.
+// Those that the status lacks, or has only as read, were not looked at when QEMU started.
 std::vector<std::string> new_images(const GuestStatus& guest,
                                     const std::vector<LeaseRequest>& leases) {
   std::vector<std::string> images;
   for (const LeaseRequest& lease : leases) {
-    if (is_automatic(lease.name) && !lease.image.empty() && image_of(guest, lease.name).empty())
+    if (!is_automatic(lease.name) || lease.image.empty()) continue;
+    if (image_of(guest, lease.name).empty() || (!lease.shared && only_reads(guest, lease)))
       images.push_back(lease.image);
   }
   return images;
@@ -143,13 +140,13 @@ Expected<> hold(const Proxy& proxy, std::vector<LeaseRequest> leases,
                 const std::optional<State>& state, bool may_need_pin) {
   if (leases.empty()) return {};
   if (!state) {
-    return may_need_pin ? proxy.add(std::move(leases), kWaitForStart)
-                        : proxy.hold(std::move(leases), kWaitForStart);
+    return hold_through_gates(std::move(leases), proxy, kWaitForStart,
+                              may_need_pin ? &Proxy::add : &Proxy::hold);
   }
   for (LeaseRequest& lease : leases) {
     if (const uint64_t generation = generation_in(*state, lease.name)) lease.presents = generation;
   }
-  return proxy.hold(std::move(leases), kWaitForResume);
+  return hold_through_gates(std::move(leases), proxy, kWaitForResume);
 }
 
 // A resume would come with the state.
@@ -170,7 +167,7 @@ Expected<> take_afresh(const GuestStatus& guest, const Settings& settings, const
     const bool listed = std::ranges::count(leases, lease.name, &LeaseRequest::name) != 0;
     if (!listed && !only_reads(guest, lease)) leases.push_back(std::move(lease));
   }
-  const auto hold_all = [&] { return name_image(proxy.hold(leases, kWaitForResume), leases); };
+  const auto hold_all = [&] { return hold_through_gates(leases, proxy, kWaitForResume); };
   const State state = parse_state(guest.lock_state).value_or(State());
   Expected<> held = add_unasked(guest, settings, proxy, state, leases).and_then(hold_all);
   if (held || held.error().code != ErrorCode::kOutdated) return held;
@@ -221,11 +218,12 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
   const bool checked = guest->is_starting() || (may_be_plug && !may_need_pin);
   Expected<> done = checked ? check_drained(*guest, settings, fresh) : Expected<>();
   if (done && may_be_plug)
-    done = stop_sharing(leases.empty() ? unnamed_bases(*guest, settings) : leases, settings, proxy);
+    done = leases.empty() ? take_unnamed_bases(*guest, settings, proxy)
+                          : stop_sharing(leases, settings, proxy);
   if (done && (state || !running)) done = add_unasked(*guest, settings, proxy, state, leases);
   if (done) done = add_new_wholes(settings, proxy, leases);
   if (done && !running && !may_need_pin) spare_held(*guest, settings, proxy, leases);
-  if (done) done = name_image(hold(proxy, leases, state, may_need_pin), leases);
+  if (done) done = hold(proxy, leases, state, may_need_pin);
   if (!done) return done;
   if (!state) std::ranges::for_each(fresh, drop_page_cache);
   if (may_be_plug) follow_plug(libvirtd, *guest);

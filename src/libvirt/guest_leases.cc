@@ -4,6 +4,7 @@
 
 #include "base/in_quotes.h"
 #include "libvirt/arrays.h"
+#include "libvirt/gates.h"
 #include "libvirt/images.h"
 #include "libvirt/resource.h"
 #include "libvirt/storage.h"
@@ -74,8 +75,8 @@ void add_shares(const GuestStatus& guest, const Settings& settings,
 Expected<> hold_offers_first(std::vector<LeaseRequest> leases, const Proxy& proxy,
                              std::chrono::seconds wait) {
   const auto rest = std::ranges::partition(leases, &LeaseRequest::presents).begin();
-  const auto hold_rest = [&] { return proxy.hold({rest, leases.end()}, wait); };
-  return name_image(proxy.hold({leases.begin(), rest}, wait).and_then(hold_rest), leases);
+  const auto hold_rest = [&] { return hold_through_gates({rest, leases.end()}, proxy, wait); };
+  return hold_through_gates({leases.begin(), rest}, proxy, wait).and_then(hold_rest);
 }
 
 }  // namespace

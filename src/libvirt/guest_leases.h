@@ -16,6 +16,8 @@ namespace tenure::libvirt {
 
 // A guest that has just ended keeps its leases through a drain check, and its offers 2 s more.
 inline constexpr std::chrono::seconds kWaitForStart{6};
+// Giving up costs a migration, so this rides out a stall of the disks.
+inline constexpr std::chrono::seconds kWaitForResume{30};
 
 // How libvirt's driver starts a refusal. Those that it does not report itself start so too.
 inline constexpr std::string_view kDriversRefusal = "Failed to acquire lock: ";

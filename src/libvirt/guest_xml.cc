@@ -54,10 +54,15 @@ GuestStatus::Disk volume_at(const pugi::xml_node& source, const fs::path& pools)
 
 // Only where it lies.
 GuestStatus::Disk disk_at(const pugi::xml_node& source, const fs::path& pools) {
-  if (source.attribute("pool")) return volume_at(source, pools);
+  const auto with_target = [](GuestStatus::Disk disk) {
+    if (disk.address.starts_with("iscsi://"))
+      disk.servers.push_back(fs::path(disk.address).parent_path().filename());
+    return disk;
+  };
+  if (source.attribute("pool")) return with_target(volume_at(source, pools));
   if (source.attribute("protocol")) {
-    return {.address = network_address(source),
-            .servers = attributes_at(source, "host/@name | host/@socket")};
+    return with_target({.address = network_address(source),
+                        .servers = attributes_at(source, "host/@name | host/@socket")});
   }
   const std::string type = text_at(source, "../@type");
   return {.local = type != "nvme" && type != "vhostuser",
@@ -83,8 +88,6 @@ std::vector<GuestStatus::Disk> writable_among(const pugi::xml_node& devices,
     GuestStatus::Disk disk = disk_at(found.node(), pools);
     const bool empty_drive = disk.local && disk.path.empty() && !found.node().attribute("pool");
     if (empty_drive) continue;
-    if (disk.address.starts_with("iscsi://"))
-      disk.servers.push_back(fs::path(disk.address).parent_path().filename());
     disk.target = text_at(element, "target/@dev");
     disk.shared = !element.child("shareable").empty();
     disk.raw = text_at(element, "driver/@type") == "raw";
@@ -131,7 +134,10 @@ std::optional<GuestStatus> read_guest_status(const fs::path& file, const fs::pat
                     .leases = leases_among(domain.child("devices")),
                     .disks = writable_among(domain.child("devices"), pools)};
   guest.read_only = images_at(domain.child("devices"), kReadOnly, pools);
-  guest.backing = images_at(domain.child("devices"), "disk/backingStore//source", pools);
+  for (const auto& source : domain.select_nodes("devices/disk/backingStore//source")) {
+    if (GuestStatus::Disk base = disk_at(source.node(), pools); !base.image().empty())
+      guest.backing.push_back(std::move(base));
+  }
   guest.cached = images_at(domain.child("devices"), kCached, pools);
   guest.images = images_at(status, ".//disk//source | blockjobs//source", pools);
   return guest;

@@ -42,7 +42,7 @@ struct GuestStatus {
   std::vector<Lease> leases;
   std::vector<Disk> disks;             // Those that it can write.
   std::vector<std::string> read_only;  // Its other disks' images, and all backing files.
-  std::vector<std::string> backing;    // Only those backing files.
+  std::vector<Disk> backing;           // Only those backing files.
   std::vector<std::string> cached;     // The paths that it reads through this host's page cache.
   std::vector<std::string> images;     // Every one, with backing files and block jobs' targets.
 

@@ -24,6 +24,7 @@
 
 #include "libvirt/acquire.h"
 #include "libvirt/failure.h"
+#include "libvirt/guest_leases.h"
 #include "libvirt/patience.h"
 #include "libvirt/plugs.h"
 #include "libvirt/resource.h"
@@ -55,6 +56,18 @@ auto patient_if_leaving(pid_t pid, const auto& call) {
   if (!guest || !guest->is_leaving()) return outcome;
   await_daemon(*guest);
   return call();
+}
+
+// A guest can run on an open offer: QEMU resumes by itself when a migration breaks, and a resume
+// does not ask for the lease of a block copy's target. That offer's drain came before the guest's
+// latest writes, so it must not serve for the pause or the migration that asks for this list.
+Expected<std::vector<Holding>> list_for_handover(pid_t pid) {
+  const Proxy proxy(pid);
+  auto holdings = proxy.list();
+  if (!holdings || std::ranges::none_of(*holdings, &Holding::offered)) return holdings;
+  const std::optional<GuestStatus> guest = Libvirtd().status_of(pid);
+  if (!guest || guest->state != "running") return holdings;
+  return proxy.take_back(kWaitForResume).and_then([&] { return proxy.list(); });
 }
 
 // The driver skips the acquire, and lets the guest run, unless this succeeds. So it never asks the
@@ -148,7 +161,7 @@ int sanlock_inquire(int sock, int pid, uint32_t flags, int* res_count, char** re
   }
   if (flags != 0) return unsupported("sanlock_inquire with flags");
 
-  auto holdings = patient_if_leaving(pid, [pid] { return Proxy(pid).list(); });
+  auto holdings = patient_if_leaving(pid, [pid] { return list_for_handover(pid); });
   if (!holdings) return fail(holdings.error());
   State state;
   for (Holding& holding : *holdings)

@@ -35,11 +35,6 @@ void replace_all(std::string& text, std::string_view from, std::string_view to) 
     text.replace(at, from.size(), to);
 }
 
-std::string escaped(std::string name) {
-  for (const auto& [letter, entity] : kEntities) replace_all(name, letter, entity);
-  return name;
-}
-
 std::string unescaped(std::string name) {
   for (size_t i = kEntities.size(); i-- > 0;)
     replace_all(name, kEntities[i].second, kEntities[i].first);
@@ -140,10 +135,6 @@ std::vector<GuestStatus> Libvirtd::definitions() const {
     if (file.extension() == ".xml") guests.push_back(read_definition(file, pools()));
   }
   return guests;
-}
-
-fs::path Libvirtd::pid_file(const std::string& guest) const {
-  return run_ / "qemu" / (escaped(guest) + ".pid");
 }
 
 fs::path Libvirtd::status_file(const std::string& guest) const {

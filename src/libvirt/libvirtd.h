@@ -59,7 +59,6 @@ class Libvirtd {
 
   std::filesystem::path pools() const { return run_ / "storage"; }
   std::filesystem::path hook() const { return etc_ / "hooks/qemu.d/tenure"; }
-  std::filesystem::path pid_file(const std::string& guest) const;
   std::filesystem::path status_file(const std::string& guest) const;
 
   // Tenure's own files on a guest's last save: see saved_guests.h.

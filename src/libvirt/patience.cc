@@ -17,7 +17,8 @@ constexpr Duration kPatience = 30s;
 
 // A saved guest's lease shows as held until it has drained, and as offered until its writes have
 // ended. If this host is the holder, that is the likely cause, since libvirt runs each guest only
-// once. A claim may be the one that this host has just given up.
+// once. A claim may be the one that this host has just given up. A share stays one while its
+// ended reader's writes are awaited.
 bool is_on_its_way_out(const std::string& lease) {
   const Canceller impatience([end = Clock::now() + kWaitForStart] { return Clock::now() > end; });
   const Expected<Status> status = Client::connect().and_then(
@@ -27,8 +28,9 @@ bool is_on_its_way_out(const std::string& lease) {
   const bool here = seen.holder && seen.holder->host_id == status->host_id;
   const bool has_exited =
       here && kill(static_cast<pid_t>(seen.holder->pid), 0) != 0 && errno == ESRCH;
-  return has_exited || (here && seen.offered) || seen.state == "ending" ||
-         seen.state == "draining" || seen.state == "claimed" || seen.is_free();
+  return has_exited || (here && seen.offered) || !seen.waits_for.empty() ||
+         seen.state == "ending" || seen.state == "claimed" || seen.state == "draining" ||
+         seen.is_free();
 }
 
 }  // namespace

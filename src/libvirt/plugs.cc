@@ -8,8 +8,11 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <set>
 
+#include "libvirt/arrays.h"
+#include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/resource.h"
@@ -24,10 +27,20 @@ const Holding* find(const std::vector<Holding>& holdings, const std::string& nam
   return found != holdings.end() ? &*found : nullptr;
 }
 
-// A lease changes its mode only by a release. So an image's two leases change in turn, and one of
-// them keeps writers out all the time.
-Expected<> take_anew(const LeaseRequest& lease, const Proxy& proxy) {
-  return proxy.release({lease.name}).and_then([&] { return proxy.hold({lease}, kWaitForStart); });
+// A lease changes its mode only by a release, so call it behind the image's gate.
+Expected<> take_anew(const LeaseRequest& lease, const Proxy& proxy, std::chrono::seconds wait) {
+  return proxy.release({lease.name}).and_then([&] { return proxy.hold({lease}, wait); });
+}
+
+// The gates stay shut if a share cannot be had, as nothing else would keep writers out.
+Expected<> share_behind(const std::vector<LeaseRequest>& gates,
+                        const std::vector<LeaseRequest>& shares, const Proxy& proxy) {
+  Expected<> all;
+  for (const LeaseRequest& share : shares) {
+    if (Expected<> shared = take_anew(share, proxy, kWaitForResume); !shared) all = shared;
+  }
+  if (all) open_gates(gates, proxy);
+  return all;
 }
 
 // An offer is left alone, since libvirt has its generation and will present it.
@@ -39,9 +52,10 @@ Expected<> start_sharing(const std::string& image, const Settings& settings,
     return own != nullptr && !own->shared && !own->offered;
   };
   if (names.size() < 2 || !std::ranges::all_of(names, is_held)) return {};
-  return take_anew(to_read(names[1], image, settings), proxy).and_then([&] {
-    return take_anew(to_read(names[0], image, settings), proxy);
-  });
+  const std::vector shares{to_read(names[1], image, settings), to_read(names[0], image, settings)};
+  const std::vector<LeaseRequest> gates = gates_of(shares);
+  // With a writer at the gate, the leases stay exclusive.
+  return shut_gates(gates, proxy) ? share_behind(gates, shares, proxy) : Expected<>();
 }
 
 std::vector<std::string> every_lease_of(const std::string& image, const Settings& settings) {
@@ -112,16 +126,23 @@ bool is_committing() {
 
 }  // namespace
 
-std::vector<LeaseRequest> unnamed_bases(const GuestStatus& guest, const Settings& settings) {
+Expected<> take_unnamed_bases(const GuestStatus& guest, const Settings& settings,
+                              const Proxy& proxy) {
+  if (!is_committing()) return {};
+  GuestStatus writer = guest;
+  writer.disks = guest.backing;
+  if (settings.automatic) std::erase_if(writer.disks, std::mem_fn(&GuestStatus::Disk::local));
+  if (const Result<> drained = check_drained(writer, settings); !drained)
+    return tl::make_unexpected(Error{ErrorCode::kRefused, drained.error()});
   std::vector<LeaseRequest> leases;
-  for (const std::string& image : is_committing() ? guest.backing : std::vector<std::string>()) {
-    const auto name = identity_lease(image, settings);
-    if (!name || (settings.automatic && !is_address(image))) continue;
-    LeaseRequest& lease = leases.emplace_back(to_read(*name, image, settings));
-    lease.shared = false;
-    if (lease.image_disks == ImageDisks::none()) lease.image_disks.reset();
+  for (const GuestStatus::Disk& base : writer.disks) {
+    if (const auto name = identity_lease(base.image(), settings)) {
+      leases.push_back({.name = *name,
+                        .image_disks = disks_to_write(guest, base, settings),
+                        .image = base.image()});
+    }
   }
-  return leases;
+  return stop_sharing(leases, settings, proxy);
 }
 
 Expected<> stop_sharing(const std::vector<LeaseRequest>& wanted, const Settings& settings,
@@ -132,16 +153,22 @@ Expected<> stop_sharing(const std::vector<LeaseRequest>& wanted, const Settings&
   if (std::ranges::none_of(wanted, writes)) return {};
   const auto holdings = proxy.list();
   if (!holdings) return tl::make_unexpected(holdings.error());
-  std::vector<LeaseRequest> shares;
-  for (const LeaseRequest& lease : wanted) {
+  std::vector<LeaseRequest> changing;
+  std::ranges::copy_if(wanted, std::back_inserter(changing), [&](const LeaseRequest& lease) {
     const Holding* const own = find(*holdings, lease.name);
-    if (!writes(lease) || own == nullptr || !own->shared) continue;
+    return writes(lease) && own != nullptr && own->shared;
+  });
+  const std::vector<LeaseRequest> gates = gates_of(changing);
+  if (Expected<> shut = shut_gates(gates, proxy); !shut) return shut;
+  std::vector<LeaseRequest> shares;
+  for (const LeaseRequest& lease : changing) {
     shares.insert(shares.begin(), to_read(lease.name, lease.image, settings));
-    Expected<> taken = take_anew(lease, proxy);
+    Expected<> taken = take_anew(lease, proxy, kWaitForStart);
     if (taken) continue;
-    for (const LeaseRequest& share : shares) (void)take_anew(share, proxy);
+    (void)share_behind(gates, shares, proxy);
     return name_image(std::move(taken), wanted);
   }
+  open_gates(gates, proxy);
   return {};
 }
 

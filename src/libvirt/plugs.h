@@ -15,9 +15,10 @@ namespace tenure::libvirt {
 Expected<> stop_sharing(const std::vector<LeaseRequest>& wanted, const Settings& settings,
                         const Proxy& proxy);
 
-// If libvirtd is making a block commit, the leases of each backing file that the driver cannot
-// name. Any of them may be its base.
-std::vector<LeaseRequest> unnamed_bases(const GuestStatus& guest, const Settings& settings);
+// If libvirtd is making a block commit, this does the same for each backing file that the driver
+// cannot name, as any of them may be its base. It fails if no takeover would drain one.
+Expected<> take_unnamed_bases(const GuestStatus& guest, const Settings& settings,
+                              const Proxy& proxy);
 
 // The driver has released `names`, which may be none. This gives up the leases of every image that
 // QEMU has closed, and shares those that a snapshot has made backing files.

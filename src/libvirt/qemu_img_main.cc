@@ -14,6 +14,7 @@
 #include <sstream>
 
 #include "base/in_quotes.h"
+#include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/patience.h"
@@ -71,10 +72,8 @@ Result<> take_leases_of(const std::string& image) {
   const auto leases = leases_of(writer_of(image, libvirtd), settings);
   if (!leases) return failure("{}", leases.error());
   if (leases->empty()) return {};
-  const auto hold = [&] { return Proxy(getpid()).hold(*leases, kWaitForStart); };
-  return name_image(patiently(hold), *leases).map_error(sentence_for).map([&] {
-    drop_page_cache(image);
-  });
+  const auto hold = [&] { return hold_through_gates(*leases, Proxy(getpid()), kWaitForStart); };
+  return patiently(hold).map_error(sentence_for).map([&] { drop_page_cache(image); });
 }
 
 std::optional<fs::path> real_qemu_img() {

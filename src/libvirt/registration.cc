@@ -13,6 +13,7 @@
 #include "libvirt/arrays.h"
 #include "libvirt/caches.h"
 #include "libvirt/failure.h"
+#include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/patience.h"
@@ -84,7 +85,7 @@ int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
       guest->is_arriving() ? leases_for_copy(*guest, settings) : leases_of(*guest, settings);
   if (!leases) return fail({ErrorCode::kRefused, leases.error()}, kDriversRefusal);
   const Expected<> held =
-      name_image(patiently([&] { return Proxy(getpid()).hold(*leases, kWaitForStart); }), *leases);
+      patiently([&] { return hold_through_gates(*leases, Proxy(getpid()), kWaitForStart); });
   if (!held) return fail(held.error(), kDriversRefusal);
   if (const Result<> same = check_saved_images(libvirtd, *guest); !same)
     return cannot_start(same.error());

@@ -26,8 +26,6 @@ namespace fs = std::filesystem;
 
 // Where a date shows every write, the start is read only to notice a copy that kept the date.
 constexpr off_t kHashedIfDated = 256 << 20;
-// A file server dates a save by its own clock.
-constexpr Duration kClockSkew = 2s;
 
 std::optional<uint64_t> hash_of(int image, off_t bytes) {
   std::vector<char> buffer(4 << 20);
@@ -73,7 +71,9 @@ int64_t date_of(const fs::path& file) {
   return microseconds_of(fs::last_write_time(file, missing));
 }
 
-// Nothing in a save file tells it from the guest's earlier ones, so it is known by its date.
+// Nothing in a save file tells it from the guest's earlier ones, so it is known by its date. That
+// must fall within the save: any allowance for a file server's clock would let in a copy of an
+// older one, made just before.
 struct Note {
   int64_t earliest = 0;
   int64_t latest = 0;
@@ -124,10 +124,9 @@ Result<> note_saved_images(const Libvirtd& libvirtd, const std::string& name,
   const std::vector<GuestStatus::Disk> disks = unshared(guest->disks);
   if (disks.empty() || exists(libvirtd.leave_to_restore(name), ignored)) return {};
 
-  const int64_t began = std::max(date_of(libvirtd.pid_file(name)),
-                                 date_of(libvirtd.status_file(name)) - kClockSkew / 1us);
-  std::string note =
-      fmt::format("{} {}\n", began, microseconds_of(fs::file_time_type::clock::now() + kClockSkew));
+  // libvirtd last wrote the status as the save began.
+  std::string note = fmt::format("{} {}\n", date_of(libvirtd.status_file(name)),
+                                 microseconds_of(fs::file_time_type::clock::now()));
   const Settings settings = libvirtd.settings();
   if (const Expected<> taken = take_over_from(*guest, settings); !taken)
     return failure("the save cannot be noted: {}", sentence_for(taken.error()));

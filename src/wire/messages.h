@@ -130,7 +130,7 @@ struct Watch {
 // Acts on another process's leases: see tenure/proxy.h. ProcessHoldings answers kList, and Done the
 // rest.
 struct ForProcess {
-  enum class Action : uint8_t { kList, kHold, kOfferAll, kRelease, kAdd };
+  enum class Action : uint8_t { kList, kHold, kOfferAll, kRelease, kAdd, kTakeBack };
 
   Id id = 0;
   int32_t asker = 0;  // The sender's own process ID, which shows that both ends number alike.

@@ -47,3 +47,24 @@ def test_nor_does_one_that_would_read_pages_which_cannot_be_dropped(defined_site
         assert view[:512] == lun.boot_sector
         assert "keeps pages" in alpha.refusal("create", xml=xml)
     alpha.virsh("create", xml=xml)
+
+
+@with_leases
+def test_a_guest_that_qemu_resumed_by_itself_drains_at_its_next_migration(defined_site):
+    """Only the source loses its path to the array, and it still has a write that failed."""
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    array = StallingArray(site.boot, times_out=True, only_for_alpha=True)
+    start(site, alpha, guest("vm", array.disk(alpha), lease("vm")))
+    alpha.virsh("suspend", "vm")
+    alpha.virsh("qemu-monitor-command", "vm", "cont")
+    wait_until(lambda: beta.lease("guests/vm")["offered"], "the offer to open")
+    with migrating(alpha, beta, xml=guest("vm", array.disk(beta), lease("vm"))):
+        site.lab.do("cut", hosts=[0], disks=[0], for_=15)
+        array.serving.clear()
+        threading.Timer(14.5, array.serving.set).start()
+        wait_until(lambda: alpha.state("vm") == "paused", "the I/O error")
+    assert array.serving.wait(60)
+    time.sleep(2)
+    site.boot.await_writes(beta)
+    assert turns(site.boot) == ["alpha", "beta"]

@@ -239,3 +239,21 @@ def test_a_guest_has_seven_writable_disks_at_most_beside_a_read_only_one(defined
     start(site, alpha, guest("vm", disk(site.boot), *disks[:-1]))
     assert "8 leases" in alpha.refusal("attach-device", "vm", xml=disks[-1])
     reboot(site, alpha)
+
+
+@with_leases
+def test_a_guest_resumes_after_a_network_disk_is_plugged_in_again_in_its_pause(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    site.data.let_anybody_connect()
+    scsi = "<controller type='scsi' model='virtio-scsi'/>"
+    remote = network_disk(site.data).replace("vda", "sda")
+    rival = guest("rival", remote, scsi, lease("rival"))
+    start(site, alpha, guest("vm", disk(site.boot), scsi, lease("vm"), remote))
+    alpha.virsh("suspend", "vm")
+    alpha.virsh("detach-device", "vm", xml=remote)
+    beta.virsh("create", "--paused", xml=rival)
+    beta.virsh("destroy", "rival")
+    alpha.virsh("attach-device", "vm", xml=remote)
+    alpha.virsh("resume", "vm")
+    assert REFUSED in beta.refusal("create", xml=rival)

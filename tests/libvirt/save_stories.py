@@ -180,3 +180,17 @@ def test_a_saved_file_is_not_restored_once_the_guest_has_run(defined_site):
     beta.virsh("destroy", "vm")
     alpha.refusal("restore", "/var/lib/vm.saved")
     assert turns(site.boot) == ["alpha", "beta"]
+
+
+@with_leases
+def test_a_copy_of_the_last_save_is_not_taken_for_the_next(defined_site):
+    site = defined_site
+    alpha = site.hosts[0]
+    start(site, alpha)
+    alpha.virsh("save", "vm", SAVED)
+    alpha.virsh("restore", SAVED)
+    site.boot.await_writes(alpha)
+    alpha.shell(f"cp {SAVED} {SAVED}.old")
+    alpha.virsh("save", "vm", SAVED)
+    assert "lacks the date of the guest's last save" in alpha.refusal("restore", SAVED + ".old")
+    alpha.virsh("restore", SAVED)

@@ -1,8 +1,11 @@
 """External snapshots and block commits on shared images."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 from hypervisors import file_disk, guest, lease, network_disk
-from steps import (REFUSED, automatic_lease, link, make_overlay, migration, start, take_snapshot,
-                   turns, with_automatic_leases, with_leases)
+from steps import (REFUSED, automatic_lease, link, make_overlay, migration, set_map, start,
+                   take_snapshot, turns, with_automatic_leases, with_leases)
 
 
 @with_automatic_leases
@@ -101,3 +104,35 @@ def test_a_commit_is_refused_while_another_guest_reads_a_base_on_the_network(def
     alpha.virsh(*commit)
     assert site.boot.file.read_bytes() != before
     assert REFUSED in beta.refusal("create", xml=guest("sibling", top, lease("sibling")))
+
+
+@with_automatic_leases
+def test_two_commits_to_one_base_by_two_paths_are_both_refused(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    lun = site.lun("base")
+    guests = (alpha, "vm", site.data, lun.path), (beta, "sibling", site.other, lun.other_path)
+    for host, name, overlay, path in guests:
+        make_overlay(overlay, site.boot)
+        base = (f"<backingStore type='block'><format type='raw'/><source dev='{path}'/>"
+                "<backingStore/></backingStore>")
+        host.virsh("create", xml=guest(name, file_disk(overlay.path, kind="qcow2", extra=base)))
+        overlay.await_writes(host)
+    commit = "vda", "--active", "--pivot"
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(alpha.refusal, "blockcommit", "vm", *commit)
+        time.sleep(1)
+        assert REFUSED in beta.refusal("blockcommit", "sibling", *commit)
+        assert REFUSED in first.result()
+    assert alpha.guest_problems() == beta.guest_problems() == []
+
+
+def test_a_commit_is_refused_if_no_takeover_would_drain_its_base(defined_site, automatic):
+    site = defined_site
+    alpha = site.hosts[0]
+    set_map(site, data=0)
+    make_overlay(site.data, site.boot)
+    own = "" if automatic else lease("vm").replace("/image-disk-0", "")
+    alpha.virsh("create", xml=guest("vm", file_disk(site.data.path, kind="qcow2"), own))
+    assert "[image_disks]" in alpha.refusal("blockcommit", "vm", "vda", "--active", "--pivot")
+    assert turns(site.boot) == []

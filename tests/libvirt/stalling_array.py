@@ -13,9 +13,10 @@ class StallingArray:
     queued within 1.5 s, though not first. If it `times_out`, alpha's writes fail during the stall
     and land all the same, and its flushes succeed, as they do on a LUN with no volatile cache."""
 
-    def __init__(self, image, times_out=False):
+    def __init__(self, image, times_out=False, only_for_alpha=False):
         self._server = str(image.file.with_suffix(".sock"))
         self._times_out = times_out
+        self._only_for_alpha = only_for_alpha
         self.socket = str(image.file.with_suffix(".array"))
         self._listener = socket.socket(socket.AF_UNIX)
         self._listener.bind(self.socket)
@@ -60,7 +61,8 @@ class StallingArray:
             is_write = request[7] == 1
             request += stream.read(int.from_bytes(request[24:], "big") * is_write)
             if self.serving.is_set() or not is_alpha:
-                self.serving.wait()
+                if not self._only_for_alpha:
+                    self.serving.wait()
                 server.sendall(request)
                 continue
             if is_write:

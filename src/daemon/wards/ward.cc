@@ -113,10 +113,14 @@ void Ward::give_up(const std::string& name, const std::function<void()>& done) {
 // Closing an offer would free the lease with no drain, so the offer is taken back and released.
 void Ward::close(const std::string& name, const std::function<void()>& done) {
   const Lease& lease = leases_.at(name);
-  if (!lease.offered) return release_held(name, ImageWrites::kAborted, done);
+  if (!lease.offered) {
+    released_[name] = lease.generation;
+    return release_held(name, ImageWrites::kAborted, done);
+  }
 
   const auto decided = [this, name, done, offer = lease.generation](const AcquireResult& result) {
     if (result.outcome == AcquireResult::Outcome::kGranted) {
+      released_[name] = offer;
       release_held(name, ImageWrites::kAborted, done);
     } else {
       forget(name);
@@ -154,7 +158,7 @@ void Ward::on_gone() {
   gone_at_ = host_now();
   // An offer that it won now would be lost to its giver.
   if (hold_ && !hold_->presenting.empty()) {
-    for (const Node::RequestId request : hold_->presenting) host_.cancel(request);
+    for (const auto& [name, request] : hold_->presenting) host_.cancel(request);
     return end_hold();
   }
   give_up_what_is_due();

@@ -39,6 +39,7 @@ class Ward {
   // Call these only from a change.
   void hold(const std::vector<LeaseRequest>& leases, Use use, Duration wait, Answer answer);
   void offer_all(Answer answer);
+  void take_back(Duration wait, Answer answer);
   void release(const std::vector<LeaseRequest>& leases, Answer answer);
 
   // Takes up one of an earlier daemon's leases, from the rest of its note.
@@ -73,8 +74,8 @@ class Ward {
     Answer answer;
     uint64_t token = 0;
     Time asked;
-    Time won = asked;  // The last of another process's offers.
-    std::vector<Node::RequestId> presenting;
+    Time won = asked;                                   // The last of another process's offers.
+    std::map<std::string, Node::RequestId> presenting;  // Those that are undecided.
     Duration wait{};
     std::vector<std::string> names;
     void (Ward::*next)() = nullptr;  // The step that waits for a drain, if one does.
@@ -116,6 +117,9 @@ class Ward {
   std::unique_ptr<Peer> peer_;
   std::function<void()> idle_;
   std::map<std::string, Lease> leases_;
+  // The last grant of each lease that it released, and nobody took over. A manager still presents
+  // one for a device that was unplugged and plugged in again during a pause.
+  std::map<std::string, Generation> released_;
   std::optional<OpenHold> hold_;
   std::deque<std::function<void()>> changes_;
   bool gone_ = false;

@@ -59,6 +59,17 @@ void Ward::hold(const std::vector<LeaseRequest>& leases, Use use, Duration wait,
   hold_->fresh.empty() ? take_presented() : take_fresh(wait);
 }
 
+void Ward::take_back(Duration wait, Answer answer) {
+  std::vector<LeaseRequest> offers;
+  for (const Holding& holding : holdings()) {
+    if (!holding.offered) continue;
+    LeaseRequest& offer = offers.emplace_back(LeaseRequest{.name = holding.name});
+    if (const auto& disks = leases_.at(holding.name).image_disks)
+      offer.image_disks = places_in(*disks);
+  }
+  hold(offers, {}, wait, std::move(answer));
+}
+
 Expected<> Ward::plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) const {
   Result<AcquireRequest> request = host_.request_for(lease, wait, peer_->pid());
   if (!request) return refuse(lease.name, request.error());
@@ -75,6 +86,9 @@ Expected<> Ward::plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) 
       return refuse(lease.name, "it is held for other image disks");
     if (held) return {};
     request->presents = own.generation;
+  } else if (const auto last = released_.find(lease.name);
+             last != released_.end() && last->second == lease.presents) {
+    request->presents = 0;
   }
   (request->presents != 0 ? hold.presented : hold.fresh).push_back(std::move(*request));
   return {};
@@ -108,6 +122,7 @@ void Ward::take_presented() {
     if (!leases_.contains(request.lease))
       host_.drain_since(hold_->asked, request.image_disks.value_or(~DiskSet()));
     const auto on_result = [this, &request, decided](AcquireResult result) {
+      hold_->presenting.erase(request.lease);
       if (result.outcome == AcquireResult::Outcome::kGranted) {
         note_grant(request, result.generation);
       } else {
@@ -119,7 +134,7 @@ void Ward::take_presented() {
       }
       decided();
     };
-    hold_->presenting.push_back(host_.acquire(request, on_result));
+    hold_->presenting[request.lease] = host_.acquire(request, on_result);
   }
   decided();
 }

@@ -21,6 +21,8 @@ void change(Ward& ward, const wire::ForProcess& request, uint64_t token,
       return ward.hold(request.leases, {request.action == Action::kAdd, token}, wait, answer);
     case Action::kOfferAll:
       return ward.offer_all(answer);
+    case Action::kTakeBack:
+      return ward.take_back(wait, answer);
     case Action::kRelease:
       return ward.release(request.leases, answer);
     default:

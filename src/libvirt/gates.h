@@ -1,0 +1,26 @@
+#pragma once
+
+// A lease goes from shared to exclusive, or back, only by a release. For that moment a guest would
+// run on an image that anybody could write. So each identity lease has a gate: another lease, which
+// a guest holds while it changes the mode, and a writer while it takes the identity lease.
+
+#include <chrono>
+#include <vector>
+
+#include "tenure/proxy.h"
+
+namespace tenure::libvirt {
+
+using Take = decltype(&Proxy::hold);
+
+// One for each identity lease among those.
+std::vector<LeaseRequest> gates_of(const std::vector<LeaseRequest>& leases);
+Expected<> shut_gates(const std::vector<LeaseRequest>& gates, const Proxy& proxy);
+void open_gates(const std::vector<LeaseRequest>& gates, const Proxy& proxy);
+
+// Takes the leases together with the gates of those that the process takes afresh to write, and
+// then releases the gates. An error names the image.
+Expected<> hold_through_gates(std::vector<LeaseRequest> leases, const Proxy& proxy,
+                              std::chrono::seconds wait, Take take = &Proxy::hold);
+
+}  // namespace tenure::libvirt
