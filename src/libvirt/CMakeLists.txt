@@ -3,7 +3,7 @@ target_link_libraries(sanlock_text PUBLIC fmt::fmt tl::expected PRIVATE md)
 
 find_package(pugixml REQUIRED)
 add_library(guests STATIC adoption.cc arrays.cc caches.cc gates.cc guest_leases.cc guest_xml.cc
-  images.cc libvirtd.cc patience.cc save_file.cc saved_guests.cc storage.cc)
+  images.cc libvirtd.cc patience.cc rewrites.cc save_file.cc saved_guests.cc storage.cc)
 target_link_libraries(guests PUBLIC config libtenure sanlock_text
   PRIVATE platform PkgConfig::xxhash pugixml::pugixml)
 
@@ -23,6 +23,14 @@ add_executable(tenure-qemu-img qemu_img_main.cc)
 target_link_libraries(tenure-qemu-img PRIVATE guests)
 set_target_properties(tenure-qemu-img PROPERTIES
   OUTPUT_NAME qemu-img RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/tenure/libvirt)
+
+add_executable(tenure-libvirt-guard backing.cc guard_main.cc)
+target_link_libraries(tenure-libvirt-guard PRIVATE guests)
+add_library(tenure-libvirt-preload MODULE guard.cc preload.cc)
+add_dependencies(tenure-libvirt-preload tenure-libvirt-guard)
+set_target_properties(tenure-libvirt-guard tenure-libvirt-preload PROPERTIES PREFIX ""
+  RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/tenure
+  LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/tenure)
 
 tenure_test(libvirt_test SOURCES state_test.cc storage_test.cc LIBRARIES guests)
 tenure_fuzzer(state_fuzz SOURCES state_fuzz.cc LIBRARIES sanlock_text)

@@ -116,6 +116,16 @@ std::vector<std::string> images_at(const pugi::xml_node& top, const char* source
   return images;
 }
 
+void read_disks(const pugi::xml_node& devices, const fs::path& pools, GuestStatus& guest) {
+  guest.disks = writable_among(devices, pools);
+  guest.read_only = images_at(devices, kReadOnly, pools);
+  for (const auto& source : devices.select_nodes("disk/backingStore//source")) {
+    if (GuestStatus::Disk base = disk_at(source.node(), pools); !base.image().empty())
+      guest.backing.push_back(std::move(base));
+  }
+  guest.cached = images_at(devices, kCached, pools);
+}
+
 }  // namespace
 
 std::optional<GuestStatus> read_guest_status(const fs::path& file, const fs::path& pools) {
@@ -131,14 +141,8 @@ std::optional<GuestStatus> read_guest_status(const fs::path& file, const fs::pat
                     .job = status.child("job").attribute("async").value(),
                     .job_flags = status.child("job").attribute("flags").as_uint(),
                     .lock_state = status.child_value("lockstate"),
-                    .leases = leases_among(domain.child("devices")),
-                    .disks = writable_among(domain.child("devices"), pools)};
-  guest.read_only = images_at(domain.child("devices"), kReadOnly, pools);
-  for (const auto& source : domain.select_nodes("devices/disk/backingStore//source")) {
-    if (GuestStatus::Disk base = disk_at(source.node(), pools); !base.image().empty())
-      guest.backing.push_back(std::move(base));
-  }
-  guest.cached = images_at(domain.child("devices"), kCached, pools);
+                    .leases = leases_among(domain.child("devices"))};
+  read_disks(domain.child("devices"), pools, guest);
   guest.images = images_at(status, ".//disk//source | blockjobs//source", pools);
   return guest;
 }
@@ -155,6 +159,21 @@ std::vector<GuestStatus::Disk> writable_disks(const std::string& definition,
   pugi::xml_document document;
   document.load_string(definition.c_str());
   return writable_among(document.child("domain").child("devices"), pools);
+}
+
+Device read_device(const std::string& device, const fs::path& pools) {
+  pugi::xml_document document;
+  document.load_string(device.c_str());
+  // libvirt adds that itself.
+  document.select_node("disk[@device = 'cdrom']").node().append_child("readonly");
+  GuestStatus alone;
+  read_disks(document, pools, alone);
+  alone.images = images_at(document, "disk//source", pools);
+  const std::vector<std::string> overlays = images_at(
+      document,
+      "disk//source[not(@protocol or ../backingStore) and (../driver | ../format)/@type = 'qcow2']",
+      pools);
+  return {std::move(alone), overlays.empty() ? "" : overlays.front()};
 }
 
 std::string uuid_in(const std::string& definition) {

@@ -64,6 +64,14 @@ GuestStatus read_definition(const std::filesystem::path& file, const std::filesy
 std::vector<GuestStatus::Disk> writable_disks(const std::string& definition,
                                               const std::filesystem::path& pools);
 
+// A <disk> as a client writes it.
+struct Device {
+  GuestStatus alone;  // A guest that has only that. It has no images if it is another device.
+  std::string
+      overlay;  // A qcow2 file whose backing files libvirt is left to find, if there is one.
+};
+Device read_device(const std::string& device, const std::filesystem::path& pools);
+
 std::string uuid_in(const std::string& definition);
 
 // The target of the first writable disk that uses io_uring, in a guest's definition.

@@ -6,7 +6,6 @@
 
 #include <unistd.h>
 
-#include <algorithm>
 #include <cctype>
 #include <cstdlib>
 #include <cstring>
@@ -14,10 +13,8 @@
 #include <sstream>
 
 #include "base/in_quotes.h"
-#include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
-#include "libvirt/images.h"
-#include "libvirt/patience.h"
+#include "libvirt/rewrites.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -51,31 +48,6 @@ std::optional<std::string> image_rewritten_by(const std::vector<std::string>& wo
   return is_new ? std::nullopt : std::optional(image);
 }
 
-// A guest with only that disk, and the <lease>s of every guest here that writes it.
-GuestStatus writer_of(const std::string& image, const Libvirtd& libvirtd) {
-  const auto is_it = [&](const GuestStatus::Disk& disk) {
-    std::error_code missing;
-    return fs::weakly_canonical(disk.path, missing) == fs::weakly_canonical(image, missing);
-  };
-  GuestStatus writer{.disks = {{.local = true, .path = image}}};
-  for (const GuestStatus& guest : libvirtd.definitions()) {
-    if (std::ranges::any_of(guest.disks, is_it))
-      std::ranges::copy(guest.leases, std::back_inserter(writer.leases));
-  }
-  return writer;
-}
-
-Result<> take_leases_of(const std::string& image) {
-  const Libvirtd libvirtd;
-  const Settings settings = libvirtd.settings();
-  if (!settings.locking) return {};
-  const auto leases = leases_of(writer_of(image, libvirtd), settings);
-  if (!leases) return failure("{}", leases.error());
-  if (leases->empty()) return {};
-  const auto hold = [&] { return hold_through_gates(*leases, Proxy(getpid()), kWaitForStart); };
-  return patiently(hold).map_error(sentence_for).map([&] { drop_page_cache(image); });
-}
-
 std::optional<fs::path> real_qemu_img() {
   const char* const path = std::getenv("PATH");
   std::istringstream folders(path != nullptr ? path : "/usr/bin");
@@ -99,7 +71,7 @@ int main(int argc, char** argv) {
     return 127;
   }
   if (const auto image = image_rewritten_by({argv + 1, argv + argc})) {
-    if (const tenure::Result<> taken = take_leases_of(*image); !taken) {
+    if (const tenure::Result<> taken = hold_for_rewrite(*image); !taken) {
       std::cerr << kDriversRefusal << "Tenure: " << taken.error() << '\n';
       return 1;
     }

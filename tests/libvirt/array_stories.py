@@ -5,11 +5,12 @@ import time
 import pytest
 from hypervisors import disk, guest, lease, network_disk
 from lab import wait_until
-from steps import automatic_key, await_holder, migration, reboot, start
+from steps import automatic_key, await_holder, migration, reboot, set_map, start
 
 
 def test_a_stalled_array_holds_up_only_the_images_on_it(site):
     alpha, beta, _ = site.hosts
+    set_map(site, boot=0, data=1)
     elsewhere = guest("elsewhere", disk(site.data), lease("elsewhere", image_disk=1))
     start(site, alpha)
     alpha.virsh("create", xml=elsewhere)

@@ -5,8 +5,8 @@ import subprocess
 import pytest
 from hypervisors import disk, file_disk, guest, lease
 from lab import wait_until
-from steps import (FAULTS, REFUSED, add_load, always_starting, link, migration, snapshot, start,
-                   turns, with_automatic_leases)
+from steps import (FAULTS, REFUSED, add_load, always_starting, link, migrating, migration, snapshot,
+                   start, turns, with_automatic_leases)
 
 SCSI = "<controller type='scsi' model='virtio-scsi'/>"
 
@@ -122,14 +122,16 @@ def test_so_does_one_that_has_the_disk_plugged_in(automatic_site, mode):
 
 
 def test_so_does_one_that_migrates(site):
-    """QEMU sees to that."""
+    """QEMU sees to that. The page is cached late, since the hosts share a kernel, and any daemon on
+    it drops the pages of every device when one of its holders ends."""
     alpha, beta, _ = site.hosts
     lun = site.lun("a")
-    stale = lun.read(beta, 1 << 20)
-    lun.write(alpha, 1 << 20, b"new")
     alpha.virsh("create", xml=guest("vm", lun.disk(cache=""), lease("vm")))
-    assert lun.read(beta, 1 << 20) == stale
-    alpha.virsh(*migration(beta))
+    with migrating(alpha, beta):
+        stale = lun.read(beta, 1 << 20)
+        lun.write(alpha, 1 << 20, b"new")
+        assert lun.read(beta, 1 << 20) == stale
+    assert beta.state("vm") == "running"
     assert lun.read(beta, 1 << 20).startswith(b"new")
 
 

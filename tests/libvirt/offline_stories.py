@@ -1,8 +1,10 @@
 """Commands that rewrite the image of a guest that is shut off here, and runs elsewhere."""
 
+import subprocess
+
 import pytest
 from hypervisors import guest, lease
-from steps import REFUSED, start, turns, with_leases
+from steps import REFUSED, await_free, await_holder, start, turns, with_automatic_leases
 
 
 @pytest.mark.parametrize("command", [("snapshot-revert", "vm", "cold", "--running"),
@@ -24,17 +26,48 @@ def test_a_snapshot_command_leaves_alone_an_image_that_runs_elsewhere(defined_si
     alpha.virsh("snapshot-create-as", "vm", "later")
 
 
-@pytest.mark.xfail(strict=True, reason="V20: libvirtd writes a volume itself, and tells nobody")
-@with_leases
 def test_a_volume_that_is_in_use_elsewhere_is_not_overwritten(defined_site):
+    """The images show no identity, so only a definition leads from the volume to a <lease>."""
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    alpha.virsh("pool-create-as", "images", "dir", "--target", "/run/images")
+    alpha.virsh("define", xml=site.vm)
+    start(site, beta)
+    sector = alpha.file("/var/lib/sector")
+    sector.write_bytes(site.data.file.read_bytes()[:512])
+    upload = "vol-upload", "boot", sector, "--pool", "images"
+    assert REFUSED in alpha.refusal(*upload)
+    for command, *more in (["vol-wipe"], ["vol-wipe", "--algorithm", "trim"], ["vol-delete"],
+                           ["vol-resize", "1M", "--shrink"]):
+        assert REFUSED in alpha.refusal(command, site.boot.path, *more)
+    assert turns(site.boot) == ["beta"]
+
+    beta.virsh("destroy", "vm")
+    alpha.virsh(*upload)
+    start(site, beta)
+    assert turns(site.boot) == ["beta", "alpha", "beta"]
+
+
+@with_automatic_leases
+def test_a_guest_does_not_start_on_a_volume_that_is_being_uploaded(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    alpha.virsh("pool-create-as", "images", "dir", "--target", "/run/images")
+    upload = ["virsh", "-c", alpha.uri, "vol-upload", site.boot.path, "/dev/stdin"]
+    with subprocess.Popen(upload, stdin=subprocess.PIPE) as client:
+        await_holder(site, alpha, site.vm_lease)
+        assert REFUSED in beta.refusal("create", xml=site.vm)
+        client.kill()
+    await_free(beta, site.vm_lease)
+
+
+@with_automatic_leases
+def test_a_client_that_may_only_read_is_refused_before_any_lease_is_asked_for(defined_site):
     site = defined_site
     alpha, beta, _ = site.hosts
     alpha.virsh("pool-create-as", "images", "dir", "--target", "/run/images")
     start(site, beta)
-    sector = alpha.file("/var/lib/sector")
-    sector.write_bytes(site.data.file.read_bytes()[:512])
-    alpha.attempt("vol-upload", "boot", sector, "--pool", "images")
-    assert turns(site.boot) == ["beta"]
+    assert "read only access" in alpha.refusal("--readonly", "vol-wipe", site.boot.path)
 
 
 def test_a_snapshot_does_not_format_a_lun_that_another_guest_writes(defined_site):

@@ -188,14 +188,14 @@ def test_a_guest_with_a_lease_can_gain_a_disk_with_libvirts_default_settings(def
     site.hosts[0].virsh("attach-device", "vm", xml=disk(site.other, "vdb"))
 
 
-@pytest.mark.xfail(strict=True, reason="V21: libvirt tells the lock driver nothing of that image")
 @with_automatic_leases
 def test_an_image_that_another_guest_writes_cannot_be_plugged_in_read_only(defined_site):
     site = defined_site
     alpha, beta, _ = site.hosts
     beta.virsh("create", xml=guest("owner", disk(site.data)))
     start(site, alpha)
-    alpha.refusal("attach-device", "vm", xml=disk(site.data, "vdb", "<readonly/>"))
+    assert REFUSED in alpha.refusal("attach-device", "vm",
+                                    xml=disk(site.data, "vdb", "<readonly/>"))
 
 
 @with_leases

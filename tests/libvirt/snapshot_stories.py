@@ -3,9 +3,16 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from hypervisors import file_disk, guest, lease, network_disk
 from steps import (REFUSED, automatic_lease, link, make_overlay, migration, set_map, start,
                    take_snapshot, turns, with_automatic_leases, with_leases)
+
+
+def network_base(image):
+    return ("<backingStore type='network'><format type='raw'/><source protocol='nbd' name='base'>"
+            f"<host transport='unix' socket='{image.socket}'/></source><backingStore/>"
+            "</backingStore>")
 
 
 @with_automatic_leases
@@ -85,9 +92,7 @@ def test_a_commit_is_refused_while_another_guest_reads_a_base_on_the_network(def
     site = defined_site
     alpha, beta, _ = site.hosts
     site.boot.let_anybody_connect()
-    base = ("<backingStore type='network'><format type='raw'/><source protocol='nbd' name='base'>"
-            f"<host transport='unix' socket='{site.boot.socket}'/></source><backingStore/>"
-            "</backingStore>")
+    base = network_base(site.boot)
     for host, name, overlay in (alpha, "vm", site.data), (beta, "sibling", site.other):
         make_overlay(overlay, site.boot)
         overlay.let_anybody_connect()
@@ -127,12 +132,15 @@ def test_two_commits_to_one_base_by_two_paths_are_both_refused(defined_site):
     assert alpha.guest_problems() == beta.guest_problems() == []
 
 
-def test_a_commit_is_refused_if_no_takeover_would_drain_its_base(defined_site, automatic):
+@pytest.mark.parametrize("base", ["file", "network"])
+@with_automatic_leases
+def test_a_commit_is_refused_if_no_takeover_would_drain_its_base(defined_site, base):
     site = defined_site
     alpha = site.hosts[0]
     set_map(site, data=0)
     make_overlay(site.data, site.boot)
-    own = "" if automatic else lease("vm").replace("/image-disk-0", "")
-    alpha.virsh("create", xml=guest("vm", file_disk(site.data.path, kind="qcow2"), own))
+    site.boot.let_anybody_connect()
+    chain = network_base(site.boot) if base == "network" else ""
+    alpha.virsh("create", xml=guest("vm", file_disk(site.data.path, kind="qcow2", extra=chain)))
     assert "[image_disks]" in alpha.refusal("blockcommit", "vm", "vda", "--active", "--pivot")
     assert turns(site.boot) == []

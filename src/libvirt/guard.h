@@ -1,0 +1,27 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+
+namespace tenure::libvirt {
+
+// Runs tenure-libvirt-guard, which lies beside this library, for the length of one call.
+class Guard {
+ public:
+  // Returns once the call may go ahead, or is refused.
+  Guard(const char* kind, const char* subject, const std::string& xml);
+  Guard(const Guard&) = delete;
+  Guard& operator=(const Guard&) = delete;
+  ~Guard();
+
+  // Empty if the call may go ahead.
+  const std::string& refusal() const { return refusal_; }
+
+ private:
+  int channel_ = -1;
+  pid_t pid_ = 0;
+  std::string refusal_;
+};
+
+}  // namespace tenure::libvirt
