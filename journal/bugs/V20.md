@@ -1,22 +1,23 @@
 # V20. libvirt's volume commands overwrite an image that is running elsewhere
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `test_a_volume_that_is_in_use_elsewhere_is_not_overwritten` in `tests/libvirt/offline_stories.py`
-- **Known issue:** `virsh vol-wipe`, `vol-upload`, `vol-delete` and `undefine --remove-all-storage` take no lease, so they can destroy an image that a guest on another host is using. Make sure first that the guest runs nowhere.
+- **Test:** `test_a_volume_in_use_is_not_rewritten`, `test_no_guest_starts_on_a_volume_while_it_is_rewritten` in `tests/test_libvirt_preload.py`; `test_a_volume_that_is_in_use_elsewhere_is_not_overwritten`, `test_a_guest_does_not_start_on_a_volume_that_is_being_uploaded` in `tests/libvirt/offline_stories.py`
 
 ## How it showed
 
-`virsh vol-upload` wrote to the image of a guest on another host. `vol-wipe`, `vol-delete` and `undefine --remove-all-storage` take no lease either (only read).
+`virsh vol-upload` wrote to the image of a guest on another host. `vol-wipe`, `vol-delete`, `undefine --remove-all-storage` and `vol-resize --shrink` of a raw volume took no lease either.
 
 ## Cause
 
-libvirt's storage driver does that work itself. It calls no lock driver and no hook.
+libvirt's storage driver does that work itself. It calls no lock driver and no hook, and runs no program that [V1](V1.md)'s wrapper could stand for.
 
-## Attempts
+## Fix
 
-The wrapper of [V1](V1.md) needs a program that is found on the `PATH`, and there is none here. What is left is to intercept libvirtd's system calls, or to change libvirt.
+libvirtd serves each of those by a call of libvirt's public API. Its units now preload a library with functions of those names (`preload.cc`). Each has a helper hold the same leases as V1's wrapper until the call returns, or the upload's stream ends. A client that may only read is passed straight on, to be refused by libvirt.
+
+As everywhere, an image with no identity is known only by its path, or by the `<lease>` of a guest that is defined on this host.
 
 ## Cost
 
-None.
+Those commands are refused while `tenured` is down, and libvirtd must be restarted once to load the library. The paths of RBD, Gluster and `iscsi-direct` volumes were tested only with made-up ones. `pool-build` and `pool-delete` are not guarded.

@@ -45,7 +45,7 @@ void send_text(int channel, const std::string& text) {
 
 }  // namespace
 
-Guard::Guard(const char* kind, const char* subject, const std::string& xml) {
+Guard::Guard(const char* kind, const char* subject, const std::string& text) {
   const std::string path = program();
   std::array<int, 2> ends{-1, -1};
   int error = socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) == 0 ? 0 : errno;
@@ -59,7 +59,7 @@ Guard::Guard(const char* kind, const char* subject, const std::string& xml) {
     refusal_ = "cannot run " + path + ": " + std::strerror(error);
     return;
   }
-  send_text(channel_, xml);
+  send_text(channel_, text);
   for (char letter = 0; TEMP_FAILURE_RETRY(read(channel_, &letter, 1)) == 1; refusal_ += letter) {
     if (letter == '\0') return;
   }

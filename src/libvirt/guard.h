@@ -10,7 +10,7 @@ namespace tenure::libvirt {
 class Guard {
  public:
   // Returns once the call may go ahead, or is refused.
-  Guard(const char* kind, const char* subject, const std::string& xml);
+  Guard(const char* kind, const char* subject, const std::string& text);
   Guard(const Guard&) = delete;
   Guard& operator=(const Guard&) = delete;
   ~Guard();

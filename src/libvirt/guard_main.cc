@@ -1,7 +1,8 @@
 // Takes the leases for a call that libvirtd is about to make: see preload.cc.
 //
-// Its input is the call's XML and a zero byte. It answers with a zero byte if the call may go
-// ahead, and otherwise with the reason. Another zero byte then says that the call has returned.
+// Its input is the call's XML or file name, and a zero byte. It answers with a zero byte if the
+// call may go ahead, and otherwise with the reason. Another zero byte then says that the call has
+// returned.
 
 #include <algorithm>
 #include <functional>
@@ -17,6 +18,7 @@
 #include "libvirt/patience.h"
 #include "libvirt/resource.h"
 #include "libvirt/rewrites.h"
+#include "libvirt/saved_guests.h"
 #include "libvirt/storage.h"
 
 namespace tenure::libvirt {
@@ -41,6 +43,11 @@ std::string image_of_volume(const std::string& path) {
 
 Result<> guard_volume(const std::string& path) {
   return hold_for_rewrite(image_of_volume(path)).map([] { let_it_run(); });
+}
+
+Result<> follow_save(const std::string& guest, const std::string& file) {
+  const auto began = std::filesystem::file_time_type::clock::now();
+  return let_it_run() ? note_save_file(Libvirtd(), guest, file, began) : Result<>();
 }
 
 bool lists(const std::vector<LeaseRequest>& leases, const std::string& name) {
@@ -135,13 +142,16 @@ Result<> guard_plug(const std::string& name, const std::string& xml) {
 int main(int argc, char** argv) {
   using namespace tenure::libvirt;
   const std::string_view kind = argc == 3 ? argv[1] : "";
-  if (kind != "volume" && kind != "plug") {
-    std::cerr << "Usage: tenure-libvirt-guard volume PATH | plug GUEST\nOnly libvirtd runs this.\n";
+  if (kind != "volume" && kind != "plug" && kind != "save") {
+    std::cerr << "Usage: tenure-libvirt-guard volume PATH | plug GUEST | save GUEST\n"
+                 "Only libvirtd runs this.\n";
     return 2;
   }
-  std::string xml;
-  std::getline(std::cin, xml, '\0');
-  const tenure::Result<> done = kind == "plug" ? guard_plug(argv[2], xml) : guard_volume(argv[2]);
+  std::string text;
+  std::getline(std::cin, text, '\0');
+  const tenure::Result<> done = kind == "volume" ? guard_volume(argv[2])
+                                : kind == "plug" ? guard_plug(argv[2], text)
+                                                 : follow_save(argv[2], text);
   if (!done) std::cout << done.error();
   return done ? 0 : 1;
 }

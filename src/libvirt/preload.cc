@@ -1,8 +1,8 @@
 // libvirtd loads this ahead of libvirt, through LD_PRELOAD in its unit.
 //
 // libvirt tells no lock driver and no hook when it overwrites a volume, and says too little of a
-// disk that is plugged in. But libvirtd serves each request by a call of libvirt's public API. So
-// these functions stand in front of those, and have the leases taken first.
+// disk that is plugged in, or of a save. But libvirtd serves each request by a call of libvirt's
+// public API. So these functions stand in front of those, and have the leases taken first.
 
 #include <dlfcn.h>
 
@@ -96,6 +96,14 @@ int plug(void* domain, const char* xml, unsigned scope, const char* function,
   return guard.refusal().empty() ? call(function, domain, arguments...) : refuse(guard);
 }
 
+template <typename... Arguments>
+int save(void* domain, const char* file, const char* function, Arguments... arguments) {
+  if (file == nullptr || is_read_only(call<void*>("virDomainGetConnect", domain)))
+    return call(function, domain, arguments...);
+  const Guard guard("save", call<const char*>("virDomainGetName", domain), file);
+  return guard.refusal().empty() ? call(function, domain, arguments...) : refuse(guard);
+}
+
 }  // namespace
 }  // namespace tenure::libvirt
 
@@ -152,6 +160,18 @@ int virDomainAttachDeviceFlags(void* domain, const char* xml, unsigned flags) {
 
 int virDomainUpdateDeviceFlags(void* domain, const char* xml, unsigned flags) {
   return plug(domain, xml, flags, __func__, xml, flags);
+}
+
+int virDomainSave(void* domain, const char* file) { return save(domain, file, __func__, file); }
+
+int virDomainSaveFlags(void* domain, const char* file, const char* xml, unsigned flags) {
+  return save(domain, file, __func__, file, xml, flags);
+}
+
+int virDomainSaveParams(void* domain, void* parameters, int count, unsigned flags) {
+  const char* file = nullptr;
+  call("virTypedParamsGetString", parameters, count, "file", &file);
+  return save(domain, file, __func__, parameters, count, flags);
 }
 
 int virDomainBlockCopy(void* domain, const char* disk, const char* xml, void* parameters, int count,

@@ -71,9 +71,8 @@ int64_t date_of(const fs::path& file) {
   return microseconds_of(fs::last_write_time(file, missing));
 }
 
-// Nothing in a save file tells it from the guest's earlier ones, so it is known by its date. That
-// must fall within the save: any allowance for a file server's clock would let in a copy of an
-// older one, made just before.
+// Nothing in a save file tells it from the guest's earlier ones, so it is known by its date. Where
+// the file is not known, as for a managed save, that must fall within the save.
 struct Note {
   int64_t earliest = 0;
   int64_t latest = 0;
@@ -93,6 +92,13 @@ Result<> write_file(const fs::path& file, const std::string& text) {
   fs::create_directories(file.parent_path(), ignored);
   if (std::ofstream(file) << text << std::flush) return {};
   return failure("cannot write {}", in_quotes(file.native()));
+}
+
+Result<> write_note(const fs::path& file, const Note& note) {
+  std::string text = fmt::format("{} {}\n", note.earliest, note.latest);
+  for (const auto& [target, fingerprint] : note.fingerprints)
+    text += fmt::format("{} {}\n", target, fingerprint);
+  return write_file(file, text);
 }
 
 // The offers of a saved guest stay open for a moment, so nobody can come between it and us. One
@@ -125,16 +131,24 @@ Result<> note_saved_images(const Libvirtd& libvirtd, const std::string& name,
   if (disks.empty() || exists(libvirtd.leave_to_restore(name), ignored)) return {};
 
   // libvirtd last wrote the status as the save began.
-  std::string note = fmt::format("{} {}\n", date_of(libvirtd.status_file(name)),
-                                 microseconds_of(fs::file_time_type::clock::now()));
+  Note note{date_of(libvirtd.status_file(name)), microseconds_of(fs::file_time_type::clock::now())};
   const Settings settings = libvirtd.settings();
   if (const Expected<> taken = take_over_from(*guest, settings); !taken)
     return failure("the save cannot be noted: {}", sentence_for(taken.error()));
   for (const GuestStatus::Disk& disk : disks) {
     if (const std::optional<std::string> fingerprint = fingerprint_of(disk.path, settings))
-      note += fmt::format("{} {}\n", disk.target, *fingerprint);
+      note.fingerprints[disk.target] = *fingerprint;
   }
-  return write_file(libvirtd.note_of_save(name), note);
+  return write_note(libvirtd.note_of_save(name), note);
+}
+
+Result<> note_save_file(const Libvirtd& libvirtd, const std::string& guest, const fs::path& file,
+                        fs::file_time_type began) {
+  std::optional<Note> note = read_note(libvirtd.note_of_save(guest));
+  std::error_code unseen;
+  if (!note || note->latest < microseconds_of(began) || !exists(file, unseen)) return {};
+  note->earliest = note->latest = date_of(file);
+  return write_note(libvirtd.note_of_save(guest), *note);
 }
 
 Result<> begin_restore(const Libvirtd& libvirtd, const std::string& guest,

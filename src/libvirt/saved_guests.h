@@ -16,6 +16,11 @@ namespace tenure::libvirt {
 Result<> note_saved_images(const Libvirtd& libvirtd, const std::string& guest,
                            const std::string& definition);
 
+// Once a save to that file has returned. If the guest was noted after `began`, only a file with
+// just this one's date is taken for that save.
+Result<> note_save_file(const Libvirtd& libvirtd, const std::string& guest,
+                        const std::filesystem::path& file, std::filesystem::file_time_type began);
+
 // For the hook, as a restore begins. Fails unless this is the save that was noted.
 Result<> begin_restore(const Libvirtd& libvirtd, const std::string& guest,
                        const std::string& definition);

@@ -1,5 +1,6 @@
 """Saved guests, and those that revert to a snapshot."""
 
+import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -192,5 +193,20 @@ def test_a_copy_of_the_last_save_is_not_taken_for_the_next(defined_site):
     site.boot.await_writes(alpha)
     alpha.shell(f"cp {SAVED} {SAVED}.old")
     alpha.virsh("save", "vm", SAVED)
+    assert "lacks the date of the guest's last save" in alpha.refusal("restore", SAVED + ".old")
+    alpha.virsh("restore", SAVED)
+
+
+@with_leases
+def test_nor_is_one_that_is_made_during_the_next(defined_site):
+    site = defined_site
+    alpha = site.hosts[0]
+    start(site, alpha)
+    alpha.virsh("save", "vm", SAVED + ".old")
+    alpha.virsh("restore", SAVED + ".old")
+    site.boot.await_writes(alpha)
+    alpha.virsh("save", "vm", SAVED, "--running")
+    copied = alpha.file(SAVED).stat().st_mtime_ns - 10**6
+    os.utime(alpha.file(SAVED + ".old"), ns=(copied, copied))
     assert "lacks the date of the guest's last save" in alpha.refusal("restore", SAVED + ".old")
     alpha.virsh("restore", SAVED)
