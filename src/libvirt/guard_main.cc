@@ -105,15 +105,21 @@ Result<std::vector<LeaseRequest>> take_for(const GuestStatus& guest, const Guest
   if (device.images.empty()) return {};
   const Proxy proxy(guest.pid);
   await_daemon(guest);
-  return proxy.list()
-      .and_then([&](const auto& holdings) { return lacking_leases(device, settings, holdings); })
-      .and_then([&](std::vector<LeaseRequest> leases) {
-        std::erase_if(leases, [&](const LeaseRequest& lease) {
-          return comes_with_the_driver(guest, device, settings, lease);
-        });
-        const auto hold = [&] { return hold_through_gates(leases, proxy, kWaitForStart); };
-        return (leases.empty() ? Expected<>() : patiently(hold)).map([&] { return leases; });
-      })
+  const auto holdings = proxy.list();
+  if (!holdings) return failure("{}", sentence_for(holdings.error()));
+  auto leases = lacking_leases(device, settings, *holdings);
+  if (!leases) return failure("{}", sentence_for(leases.error()));
+  std::erase_if(*leases, std::bind_front(comes_with_the_driver, guest, device, settings));
+  if (leases->empty()) return {};
+  // An unplug may still be releasing one, and a second release waits for the first.
+  std::vector<std::string> unlisted;
+  for (const LeaseRequest& lease : *leases) {
+    if (std::ranges::count(*holdings, lease.name, &Holding::name) == 0)
+      unlisted.push_back(lease.name);
+  }
+  (void)proxy.release(unlisted);
+  return patiently([&] { return hold_through_gates(*leases, proxy, kWaitForStart); })
+      .map([&] { return *leases; })
       .map_error(sentence_for);
 }
 
