@@ -15,7 +15,7 @@ The unplug's hook was still releasing the lease, and the plug's hook tried once.
 
 ## Fix
 
-Each hook follows every change for a minute, and tries again while a lease is lacking. The time until it succeeds is part of [V21](V21.md). The test is the tester's story, which failed 2 of 2 times before.
+Each hook follows every change for a minute, and tries again while a lease is lacking. The plug now takes the lease itself too: see [V21](V21.md). The test is the tester's story, which failed 2 of 2 times before.
 
 ## Cost
 
