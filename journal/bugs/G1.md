@@ -24,4 +24,4 @@ Longer queues are [W17](W17.md), and a write that is held for longer than `drain
 
 ## Cost
 
-Each takeover sends at least 107 more probes to each image disk. On an array that keeps stalling, it waits until that has worked for a whole `drain`.
+Each takeover sends at least 107 more probes to each image disk. On an array that keeps stalling, it waits until that has worked for a whole `drain`: see [T32](T32.md).

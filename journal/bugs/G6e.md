@@ -28,4 +28,4 @@ and neither is a host whose disks are all on NBD.
 ## Cost
 
 After any break, or a restart of the daemon, the next release on each array takes a drain check: 2 s by default. If that array stays down, the leases that were held at the break, and
-that may write to it, move only once it is back or is declared gone. That includes leases with no entry in the map.
+that may write to it, move only once it is back or is declared gone. That includes leases with no entry in the map: see [T34](T34.md).

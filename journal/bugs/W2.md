@@ -27,4 +27,4 @@ A LUN that is restored while its sessions stand, and that fails no request, is s
 ## Cost
 
 Each request reads a few files of sysfs, or `mountstats`. After an outage that multipath used to hide, the host must verify the disk before it votes there again.
-NFS over UDP is refused, since it shows no connections.
+NFS over UDP is refused, since it shows no connections. Another program's refused query can look like an outage: see [T33](T33.md).

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from qemu.cluster import FENCE, RENEW, Host, expect
 from qemu.guest import wait_for
+from qemu.open_bugs import open_bug
 from san.paths import expect_undisturbed, is_healthy, start_holder
 from san.rig import FILES_ON_NFS, ISCSI, LINKS, NVME, San
 
@@ -88,6 +89,20 @@ def outages_on_iscsi(san: San) -> str:
     return "ended sessions and an offline LUN were reconnections, and one broken path was not"
 
 
+@open_bug("a refused query was a reconnection")
+def refused_query(san: San) -> str:
+    """T33. A monitor asks each path of disk 1 for a log page that the array does not have."""
+    [host] = san.boot(ISCSI, hosts=1)
+    host.join()
+    time.sleep(RENEW)
+    expect(NOTICED not in host.log(), f"it reconnected for nothing:\n{host.log()}")
+    host.run(f"for path in $(ls /sys/block/$(basename $(realpath {san.disks[1]}))/slaves); do\n"
+             "  sg_logs --temperature /dev/$path || true\ndone")
+    time.sleep(2 * RENEW)
+    expect(NOTICED not in host.log(), "a refused query was a reconnection")
+    return "no reconnection"
+
+
 def outage_on_nfs(san: San) -> str:
     [host] = san.boot_all_on_nfs(NVME, hosts=1)
     start_holder(san)
@@ -125,4 +140,4 @@ def leave_while_one_array_is_down(san: San) -> str:
 
 
 STORIES = [restore_while_offline, outages_on_iscsi, outage_on_nfs, rename_on_nfs,
-           leave_while_one_array_is_down]
+           leave_while_one_array_is_down, refused_query]
