@@ -16,7 +16,11 @@ By reading: other work gives way to a takeover when a disk's latency is over 150
 
 ## Attempts
 
-None.
+A trial stopped giving way once the fleet had done so for 2 s, if the disk's delay had stayed between 150 and 500 ms and within a quarter of its least.
+The slowest start and handover then took 5.7 s, and the failover 46.5 s. But `OverloadedStorm.OtherAcquiresGiveWayToIt` failed under two of the four
+queues, with none of its 20 requests granted, so it was not kept. What is left to try is a test for a queue that those arrays do not fool, and to hurry the giver's offer.
+
+The sweep of crossed faults had three late grants in 8,625 runs, each after a death beside an array that took 0.3 s. They look like this bug.
 
 ## Cost
 
