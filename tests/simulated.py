@@ -69,9 +69,9 @@ def assert_fails_over(report, leases, seconds):
     assert not report["resets"], report["resets"]
 
 
-def bench_row(bin_dir, row, queue):
+def bench_row(bin_dir, row, queue, *options):
     """The line of figures that `scripts/bench --sim` prints for the row."""
-    bench = subprocess.run([ROOT / "scripts/bench", "--sim", "--queue", queue, row],
+    bench = subprocess.run([ROOT / "scripts/bench", "--sim", "--queue", queue, *options, row],
                            env={**os.environ, "TENURE_BUILD": str(bin_dir.parent)},
                            stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     if not re.search(r" resets; (met|MISSED [^;]*)\n$", bench.stdout):

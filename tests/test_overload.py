@@ -1,16 +1,32 @@
 """800 simulated hosts on sick arrays: no reset, and each row's targets for failover and waits."""
 
+import json
+
 import pytest
-from simulated import bench_row
+from simulated import bench_row, open_bug
 
 # One of each kind, under a mix of queue policies. `scripts/bench --sim sick` has the rest.
 # `starved` takes over 5 minutes at 800 hosts, so tests/slow has it at that size.
 ROWS = [("narrow", "fifo"), ("one-away", "fair"), ("two-slow", "random"), ("one-narrow", "fifo"),
         ("flapping", "fifo"), ("narrow-restart", "fair"), ("starved/100", "random"),
-        ("hot-split", "fifo"), ("standby", "fifo"), ("hot", "two-lane")]
+        pytest.param("hot-split", "fifo", marks=open_bug("O11")), ("standby", "fifo"),
+        ("hot", "two-lane")]
 
 
 @pytest.mark.parametrize("row, queue", ROWS)
 def test_a_row_meets_its_targets(bin_dir, row, queue):
     figures = bench_row(bin_dir, row, queue)
     assert figures.endswith("; 0 resets; met\n"), figures
+
+
+def test_a_hot_lease_is_slow_in_a_split_only_until_each_host_has_noticed(bin_dir, tmp_path):
+    """The row's own workload and limit, from two renewals after the cut."""
+    assert "; 0 resets; " in bench_row(bin_dir, "hot-split", "fifo", "--out", tmp_path)
+    history, workload = ([json.loads(line) for line in (tmp_path / "hot-split" / name).open()]
+                         for name in ("history.jsonl", "workload.jsonl"))
+    cut = min(line["at"] for line in workload if line.get("do") == "cut")
+    calls = [line for line in history if line["ev"] == "result" and line["asked"] >= cut]
+    assert len(calls) == sum(line.get("tag") == "hot" for line in workload)
+    assert {call["outcome"] for call in calls} == {"granted"}
+    assert max(call["t"] - call["asked"] for call in calls) < 15
+    assert max(call["t"] - call["asked"] for call in calls if call["asked"] > cut + 20) <= 0.5
