@@ -8,7 +8,6 @@ from simulated import (assert_fails_over, fleet, images_on, least_capacity, new_
 FENCE = 44
 
 
-@open_bug("M1: a waiter that stands in for the verdict's giver drains without hurry")
 @pytest.mark.parametrize("latency", [0.9, 1.9])
 def test_a_bystander_that_lacks_the_slow_image_disk_does_not_delay_the_failover(
         bin_dir, tmp_path, latency):
@@ -23,7 +22,6 @@ def test_a_bystander_that_lacks_the_slow_image_disk_does_not_delay_the_failover(
         assert_fails_over(simulate(bin_dir, tmp_path, cluster, events), 1, FENCE + 5 + 25 * latency)
 
 
-@open_bug("P11: a waiter stands in for the verdict's giver only after a grace")
 def test_a_failover_is_on_time_when_each_host_lacks_one_array(bin_dir, tmp_path):
     names = images_on(1, 3)
     events = [*[at(1, "cut", hosts=[host], disks=[(host + 2) % 3], for_=100) for host in range(6)],

@@ -15,7 +15,6 @@ def time_to_join(bin_dir, folder, ids, latency_ms, *faults, seed=1):
         at(10, "start_host", hosts=[3]), *faults])["joins"]["worst"] or inf
 
 
-@open_bug("P12: a claim of an ID is given up after half the expiry")
 @pytest.mark.parametrize("ids, latency_ms", [(4, 1900), (800, 1500), (3000, 1000)])
 def test_a_host_joins_on_slow_arrays(bin_dir, tmp_path, ids, latency_ms):
     assert time_to_join(bin_dir, tmp_path, ids, latency_ms) < 600

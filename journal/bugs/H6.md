@@ -20,7 +20,7 @@ nothing until its own audit, which it may put off for 100 s.
 
 A host compares for others while any of its disks is unaudited. And a blind host no longer depends on that for a drain: it grants a lease only
 once each image disk has passed a check since it went blind. A flag in the pulse says whether a voucher stems from a comparison of every disk,
-and any other voucher leaves its hearer blind. A request that does not wait is given 3 s for that check, if its disks take writes.
+and any other voucher leaves its hearer blind. The checks begin at once. A request that does not wait is given 3 s for that check, if its disks take writes.
 
 What else a late post can hide is [N1](N1.md).
 

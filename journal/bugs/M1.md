@@ -1,27 +1,27 @@
 # M1. A failover crawls if the verdict's giver cannot reach the image's slow array
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_a_bystander_that_lacks_the_slow_image_disk_does_not_delay_the_failover` in `tests/test_late_failovers.py`
-- **Known issue:** If the array of a dead host's images takes 1 to 2 s for a request, and some other host cannot reach it, the leases can take 90 to 160 s to move. Mend that host's path, or have it leave.
+- **Found by:** the review of release 0.2.0
 
 ## How it showed
 
-Three simulated hosts. Array 0 is slow, a bystander is cut from it, and a holder with its image there dies. At `1df6dfe`, of 20 seeds each:
-
-| Latency | Promised | Late seeds | They took | At `f5355df` |
-| --- | --- | --- | --- | --- |
-| 0.9 s | 71.5 s | 13 | 78 to 87 s | 97 to 103 s |
-| 1.9 s | 96.5 s | 11 | 153 to 163 s | 339 to 346 s |
+Three simulated hosts. Array 0 was slow, a bystander was cut from it, and a holder with its image there died. In over half of 20 seeds the lease
+moved after 78 to 87 s at 0.9 s a request, against 71.5 s, and after 153 to 163 s at 1.9 s, against 96.5 s. Both of the review's workloads pass now.
 
 ## Cause
 
-As traced at `f5355df`: only the host that gives the verdict drains in the urgent lane. A waiter that stands in for it uses the ballots' lane, whose rounds are cut to its window.
+Only the host that gave the verdict drained in the urgent lane. A waiter stood in for it late, and in the ballots' lane, whose rounds are cut to its window.
 
-## Attempts
+## Fix
 
-Letting a waiter drain in the urgent lane gave 65 and 90 s at worst, in a trial at `f5355df`. It was not tried with 800 waiters, and is not in the product.
+A watcher that lacks a disk which a peer uses lets the others give the verdict first. A waiter checks a disk at once, and urgently, if some peer's
+pulse says that it lacks that disk. A check that is overdue is urgent too.
+
+In a fleet of over 16 hosts, waiters do neither on a slow disk, where they could crowd out the giver's check. There the fix rests on
+the giver, and so on one of its 32 or more watchers having every disk that is in use. That was not tested in a large fleet.
 
 ## Cost
 
-None so far.
+Such a watcher's verdict is 0.1 s later. Several waiters may check one disk at once.

@@ -17,9 +17,9 @@ silence and could be rolled back too.
 ## Fix
 
 A ballot writes to every disk that keeps up, and then reads every such disk in one round, even one that has no vote. So does the look at an
-ID's doors. A verdict hears every disk that answers. Second opinions are gone.
+ID's doors. A verdict hears every disk that answers [in time](T4.md). Second opinions are gone.
 
-The wait for a disk beyond the majority is bounded at 1.5 s, and a disk that is silent, crowded or too slow is then passed over. Waiting
+The wait for a disk beyond the majority is bounded at 1.5 s, and a disk that is silent, crowded or [too slow](T5.md) is passed over. Waiting
 without a bound would put every acquire and takeover at the pace of one sick array. What is left is [G6b](G6b.md).
 
 ## Cost

@@ -38,3 +38,5 @@ foreach(index RANGE 7)
   math(EXPR from "${index} * ${slice}")
   add_test(NAME Seeds.From${from} COMMAND tenure-sim seeds --from ${from} --count ${slice} --jobs 1)
 endforeach()
+# Seeds from here on also draw the rare faults.
+add_test(NAME Seeds.From12000 COMMAND tenure-sim seeds --from 12000 --count ${slice} --jobs 1)

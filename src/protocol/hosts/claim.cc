@@ -36,13 +36,12 @@ class Claim {
 
   Task<> contend() {
     // Having seen the next door open while armed, we are reset before the one after it is used.
-    const Range doors = disks_.layout().doors(id_);
     // A disk that forgets after this look may have reopened a door, so only these sessions count.
     for (size_t place = 0; place < disks_.size(); ++place)
       sessions_[place] = disks_[place].session();
-    const Reading reading = co_await roster_.read(doors, {From::kWhole, Lane::kUrgent});
     const Epoch tolerated = half_closed_ ? door_.epoch : door_.epoch - 1;
-    if (!reading.proves(doors) || roster_.newest_epoch(id_) > tolerated) {
+    const bool known = co_await look_at_doors(tolerated);
+    if (!known || roster_.newest_epoch(id_) > tolerated) {
       scheduler_.reached("claim: the door was closed");
       lost_ = disks_.all();
       progress_.notify();
@@ -50,6 +49,19 @@ class Claim {
     }
     roster_.drain_for(id_, disks_.all());
     for (size_t place = 0; place < disks_.size(); ++place) tasks_.spawn(contend_on(place));
+  }
+
+  // Returns whether the roster now has every door that is closed on a majority. A claimant writes
+  // its nonce first, so that shows how far one bad door can have got.
+  Task<bool> look_at_doors(Epoch tolerated) {
+    const Range doors = disks_.layout().doors(id_);
+    const ReadOptions options(From::kWhole, Lane::kUrgent);
+    if ((co_await roster_.read(doors, options)).proves(doors)) co_return true;
+    const SectorNo nonce = disks_.layout().nonce(id_);
+    const Reading reading = co_await roster_.read(Ranges(Range{nonce}).add(doors), options);
+    const DiskSet excused = reading.intact(nonce) & ~reading.at_least(nonce, {tolerated + 1, 0}) &
+                            (reading.intact(doors.first) | reading.intact(doors.first + 1));
+    co_return reading.proves(doors.first, excused) && reading.proves(doors.first + 1, excused);
   }
 
   Task<> contend_on(size_t place) {

@@ -20,6 +20,9 @@ constexpr Duration kLabelPoll = 1s;
 constexpr Duration kSpreadPerId = 250us;
 constexpr Duration kLongestBackOff = 2s;
 constexpr size_t kMostWatched = 64;
+constexpr int kMostRoundTrips = 20;
+// An urgent read gets at least this many sectors in each round trip.
+constexpr int64_t kSectorsInARoundTrip = 256;
 
 }  // namespace
 
@@ -223,7 +226,8 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::try_for(HostId id) {
     co_return failure("the watchdog cannot be armed: {}", armed.error());
 
   // Giving up early leaves time to disarm, so a host that never joined is not reset.
-  const Time give_up = start + timers.expiry / 2;
+  const Time give_up = start + std::clamp<Duration>(kMostRoundTrips * disks_.latency(),
+                                                    timers.expiry / 2, timers.expiry * 3 / 4);
   auto member = co_await with_deadline(scheduler_, give_up, take(id, epoch, start));
   if (member && *member) co_return std::move(*member);
   co_await stand_down();
@@ -238,7 +242,7 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   if (!co_await claim(disks_, roster_, id, epoch)) co_return nullptr;
 
   // A win on a disk that has been replaced counts for nothing.
-  co_await roster_.read(disks_.layout().table(), From::kMajority);
+  co_await roster_.read(news_of_replacements(), From::kMajority);
   if (roster_.board().marks().replacements() != replacements || roster_.missed_a_replacement())
     co_return nullptr;
 
@@ -253,6 +257,19 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   for (const Entry& bequest : entries_for(bequests)) member->write(bequest);
   if (!co_await member->establish()) co_return nullptr;
   co_return member;
+}
+
+// The table, or as much as slow disks leave time for. A new disk counts only once every live host's
+// record tells of it, so any one of those will do.
+Ranges Joiner::news_of_replacements() const {
+  const Layout& layout = disks_.layout();
+  const int64_t round_trips = disks_.timers().expiry / 16 / std::max(disks_.latency(), 1us);
+  const auto count = static_cast<HostId>(
+      std::min<int64_t>(std::max<int64_t>(round_trips, 1) * kSectorsInARoundTrip, roster_.size()));
+  const std::vector<HostId>& live = roster_.live_ids();
+  const HostId first =
+      std::min<HostId>(live.empty() ? 1 : live.front(), roster_.size() - count + 1);
+  return Ranges(layout.board()).add({layout.record(first), count});
 }
 
 // Call it once armed. Maintenance closes the cluster and then waits a fence time, so it sees this

@@ -36,6 +36,7 @@ class Joiner {
   Task<Result<>> arm(Time start);
   Task<Result<std::unique_ptr<Membership>>> try_for(HostId id);
   Task<std::unique_ptr<Membership>> take(HostId id, Epoch epoch, Time armed);
+  Ranges news_of_replacements() const;
   Task<> await_open_cluster();
 
   Disks& disks_;

@@ -18,6 +18,7 @@ constexpr uint64_t kChoresPerLookAtDoors = 8;
 constexpr int kTurnsInLatencies = 4;
 constexpr int kAdoptInLatencies = 300;
 constexpr Duration kLate = 500ms;
+constexpr Duration kLeadOfBetterPlaced = 100ms;
 
 }  // namespace
 
@@ -89,6 +90,9 @@ Task<> Lookout::keep_judging() {
     // The watchers' clocks agree closely, and on a slow disk they would all give the verdict.
     co_await scheduler_.sleep(
         stagger(scheduler_, watchers_, kTurnsInLatencies * disks_.latency_in_a_crowd()));
+    // Whoever gives a verdict drains for it, so those who can check more disks go first.
+    if ((roster_.use_of_disks().by_some & ~disks_.answering()).any())
+      co_await scheduler_.sleep(kLeadOfBetterPlaced);
     judged = began;
     co_await judge_expiries(disks_, roster_, ids);
   }

@@ -22,6 +22,8 @@ constexpr size_t kFirstAuditors = 3;
 // An urgent read gets 256 sectors at a time from a disk that takes 2 s. This leaves some room.
 constexpr Duration kSlowestPerSector = 10ms;
 
+Duration time_to_settle(const Timers& timers) { return timers.fence_with_drift() + timers.drain; }
+
 bool has_a_bad_sector(const Reading& reading, const Layout& layout, HostId id) {
   const SectorNo door = layout.doors(id).first;
   return (reading.intact(door) & reading.intact(door + 1) & reading.intact(layout.record(id))) !=
@@ -59,8 +61,7 @@ Recovery::Sessions Recovery::sessions() const {
 // end. Hosts that can reach the other disks have posted what this one lacks.
 Time Recovery::blind_trust_from(size_t place) const {
   if (disks_[place].session() == 0) return kNever;
-  const Timers& timers = disks_.timers();
-  return disks_[place].session_began() + timers.fence_with_drift() + timers.drain;
+  return disks_[place].session_began() + time_to_settle(disks_.timers());
 }
 
 // Every host sees a disk return at once, and they need not all read it at once.
@@ -136,8 +137,7 @@ Task<> Recovery::audit() {
   if (!co_await unless(disks_.changed(), last_disk_returned, await_saved_records(saved))) co_return;
   const DiskSet passed = passing(waited);
   for (const size_t place : places_in(passed)) trust(place, false);
-  // The first grant would otherwise wait for this check.
-  if (passed.any()) disks_.drain_since(scheduler_.now(), reading.answered());
+  if (passed.any()) drain_for_unseen_holders();
   tasks_.spawn(vouch_once_sound(passed, std::move(saved), false));
 }
 
@@ -197,6 +197,11 @@ void Recovery::trust(size_t place, bool complete) {
   disks_[place].pass_audit(complete);
 }
 
+// The first grant would otherwise wait for these checks.
+void Recovery::drain_for_unseen_holders() {
+  disks_.drain_since(disks_.blind_since(), disks_.answering());
+}
+
 Task<> Recovery::await_another_chance(Duration rest) {
   Time deadline = kNever;
   for (const size_t place : places_in(unaudited()))
@@ -254,6 +259,7 @@ Task<> Recovery::accept_a_voucher(size_t place) {
                            : "recovery: took a blind voucher's word");
   roster_.hidden().note_audit(false);
   link.take_voucher(fully);
+  if (!fully) drain_for_unseen_holders();
 }
 
 Task<DiskSet> Recovery::compare_for_others(HostId first, HostId last) {
@@ -273,8 +279,9 @@ Task<Recovery::Comparison> Recovery::compare_disks(Lane lane) {
   // The first auditors wait until a slow disk could have sent a large table. Their posts should
   // still come before blind trust.
   if (audits_first()) {
+    const Duration fence = disks_.timers().fence;
     options.patience =
-        std::min<Duration>(survey.count * kSlowestPerSector, disks_.timers().fence * 3 / 4);
+        std::clamp<Duration>(survey.count * kSlowestPerSector, fence / 3, fence * 3 / 4);
   }
   Comparison found{co_await roster_.read(survey, options)};
   found.on_a_minority = compare_ids(found.reading, 1, roster_.size());
@@ -370,7 +377,7 @@ Task<> Recovery::keep_healing(size_t place) {
     co_await roster_.read({disks_.layout().marks()}, {From::kOne, Lane::kHint});
     roster_.board().mend();
     if (!link.stale() || link.session() == 0 ||
-        scheduler_.now() < blind_trust_from(place) + patience)
+        scheduler_.now() < link.session_opened() + time_to_settle(disks_.timers()) + patience)
       continue;
     if (!co_await has_caught_up(place)) continue;
     scheduler_.reached("recovery: a stale disk caught up");

@@ -54,6 +54,7 @@ class Recovery {
   Task<> await_saved_records(Traces& saved);
   Task<> await_another_chance(Duration rest);
   void trust(size_t place, bool complete);
+  void drain_for_unseen_holders();
   Task<> vouch_once_sound(DiskSet passed, Traces traces, bool fully);
   Task<> keep_hearing_vouchers(size_t place);
   Task<> accept_a_voucher(size_t place);

@@ -255,13 +255,25 @@ void Roster::drain_for(HostId id, DiskSet wanted, Lane lane) {
   drains_.start(id, undrained, lane);
 }
 
-void Roster::drain_if_overdue(HostId id, DiskSet wanted, Duration grace) {
+void Roster::drain_if_overdue(HostId id, DiskSet wanted, Duration grace, Lane lane) {
   if ((wanted & disks_.all() & ~board_[id].drained).none()) return;
   const Time since = scheduler_.now() - grace;
-  drain_for(id, wanted & disks_.where([&](size_t d) {
+  const DiskSet overdue = disks_.where([&](size_t d) {
     return board_.retired_at(id) <
            since - DrainCheck::length(disks_.timers().drain, disks_[d].latency());
-  }));
+  });
+  drain_for(id, wanted & overdue, lane);
+}
+
+Roster::Use Roster::use_of_disks() const {
+  Use use;
+  for (const HostId id : live_ids()) {
+    const std::optional<Pulse::Reach>& reach = pulse(id).reach;
+    if (!reach || silence(id, scheduler_.now()) > disks_.timers().fence / 2) continue;
+    use.by_some |= reach->in_use;
+    use.not_by_all |= disks_.all() & ~reach->in_use;
+  }
+  return use;
 }
 
 std::vector<HostStatus> Roster::hosts() const {

@@ -72,7 +72,14 @@ class Roster {
   // Starts this host's own drain checks on those of `wanted` that have not, and posts the results.
   void drain_for(HostId id, DiskSet wanted, Lane lane = Lane::kBallot);
   // The same where the check of whoever gave the verdict is more than `grace` overdue.
-  void drain_if_overdue(HostId id, DiskSet wanted, Duration grace);
+  void drain_if_overdue(HostId id, DiskSet wanted, Duration grace, Lane lane = Lane::kBallot);
+  // A hint, from the pulses that this host has lately seen: the disks that some hosts use, and
+  // those that some do not.
+  struct Use {
+    DiskSet by_some;
+    DiskSet not_by_all;
+  };
+  Use use_of_disks() const;
 
   // The ID whose bad record holds up a read, for as long as it does.
   std::weak_ptr<const HostId>& awaited_record() { return awaited_record_; }

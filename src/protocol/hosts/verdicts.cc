@@ -60,6 +60,16 @@ bool may_judge(const Disks& disks, const Roster& roster, const Reading& reading)
   return !roster.divergence().has_split_from_peers();
 }
 
+// Waiting costs nothing until the first verdict is due, and may be the only way to a proof.
+std::optional<Duration> patience_with_a_slow_disk(const Disks& disks, const Roster& roster,
+                                                  const std::vector<HostId>& ids) {
+  const Time now = disks.scheduler().now();
+  if (!disks.is_majority(disks.settled(now) & disks.keeping_up())) return std::nullopt;
+  Time due = kNever;
+  for (const HostId id : ids) due = std::min(due, roster.verdict_due(id));
+  return std::max(due - now - Link::kLongestLag, Link::kLongestLag);
+}
+
 Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
   if (ids.empty()) co_return;
   // The notices tell whether another host has given the verdict already.
@@ -68,7 +78,9 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
   add_records(ranges, disks.layout(), ids);
   add_rings(ranges, disks.layout(), ids);
   // A majority can agree on a silence, if one of them has lost just what another never had.
-  const Reading reading = co_await roster.read(ranges, {From::kEvery, Lane::kUrgent});
+  ReadOptions options(From::kEvery, Lane::kUrgent);
+  options.patience = patience_with_a_slow_disk(disks, roster, ids);
+  const Reading reading = co_await roster.read(ranges, options);
   if (!may_judge(disks, roster, reading)) co_return;
   for (const HostId id : ids) {
     look_for_expiry(disks, roster, reading, id);

@@ -26,6 +26,7 @@ constexpr Duration kLate = 2s;
 constexpr Duration kLeastGrace = 150ms;
 constexpr Duration kGraceSpread = 250ms;
 constexpr int kGraceInLatencies = 6;
+constexpr size_t kMostWhoHurry = 16;
 constexpr Duration kBoardPoll = 100ms;
 constexpr Duration kCheckEvery = 1s;
 constexpr Duration kExpectVerdictEarlyBy = 3s;
@@ -63,9 +64,13 @@ Task<> Vigil::Watch::await_news(Stamp seen, Time deadline) const {
 
 Task<> Vigil::Watch::await_drain(DiskSet wanted) const {
   subject_.drains |= wanted;
+  // Whoever gave the verdict may be unable to check those.
+  Roster& roster = vigil_.roster_;
+  const DiskSet spared = vigil_.are_many() ? vigil_.disks_.slow() : DiskSet();
+  roster.drain_for(id_, wanted & roster.use_of_disks().not_by_all & ~spared, Lane::kUrgent);
   vigil_.check_if_due(id_, subject_);
   // A drain check that this host makes for another reason counts too, and brings no news.
-  while ((wanted & ~vigil_.roster_.drained(id_)).any())
+  while ((wanted & ~roster.drained(id_)).any())
     co_await subject_.changed.wait(vigil_.scheduler_.now() + kBoardPoll);
 }
 
@@ -236,6 +241,9 @@ Task<> Vigil::poll_board() {
   }
 }
 
+// On a slow disk, the checks of so many waiters would crowd each other out.
+bool Vigil::are_many() const { return roster_.live_ids().size() > kMostWhoHurry; }
+
 // On slow disks the lookouts need longer, and so does the first waiter.
 Duration Vigil::grace() const {
   const Duration slowness = kGraceInLatencies * disks_.latency_in_a_crowd();
@@ -250,8 +258,9 @@ Task<> Vigil::stand_in_for_the_lookouts() {
     const Duration grace = this->grace();
     Time next = now + kSlowPoll;
     std::vector<HostId> overdue;
+    const Lane lane = are_many() ? Lane::kBallot : Lane::kUrgent;
     for (const HostId id : due_) {
-      roster_.drain_if_overdue(id, subjects_.at(id).drains, grace);
+      roster_.drain_if_overdue(id, subjects_.at(id).drains, grace, lane);
       const Time due = roster_.verdict_due(id);
       if (due <= now - grace) overdue.push_back(id);
       if (due > now - grace && due != kNever) next = std::min(next, due + grace);

@@ -198,7 +198,7 @@ void Channel::note_failure(const Request& request, const std::string& error) {
   if (!present_fault()) ++bouts_;
   last_failure_ = now;
   last_error_ = error;
-  if (request.write) return failed_writes_.note_failure(request.range, error, now);
+  if (request.write) return failed_writes_.note_failure(request.range, error, request.sent);
   failed_reads_.note_failure(request.range, error);
 }
 

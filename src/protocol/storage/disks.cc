@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kWritePatience = 500ms;
 constexpr Duration kTimeToReach = 10s;
 constexpr Duration kLatencyOfSlowDisks = 250ms;
+constexpr int kKeepsUpIfSlowerBy = 4;
 
 }  // namespace
 
@@ -31,6 +32,16 @@ DiskSet Disks::answering() const {
 DiskSet Disks::taking_writes() const {
   return answering() &
          where([this](size_t d) { return !links_[d].fault().value_or(Fault()).disables; });
+}
+
+DiskSet Disks::keeping_up() const {
+  // Crowded arrays differ by chance, and which is the slowest keeps changing.
+  const DiskSet quick = where([this](size_t d) { return !links_[d].queue().was_slow_lately(); });
+  const auto trails = [&](const Link& link) {
+    return is_majority(usable() & quick) && link.latency() > kKeepsUpIfSlowerBy * latency() &&
+           link.queue().last_prompt() + timers().renew < scheduler_.now();
+  };
+  return where([&](size_t d) { return links_[d].keeps_up() && !trails(links_[d]); });
 }
 
 DiskSet Disks::trusted() const {

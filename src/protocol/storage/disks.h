@@ -38,9 +38,8 @@ class Disks {
   DiskSet answering() const;
   // Of those, the ones with no fault that stops this host's writes.
   DiskSet taking_writes() const;
-  DiskSet keeping_up() const {
-    return where([this](size_t d) { return links_[d].keeps_up(); });
-  }
+  // See Link::keeps_up. One that stays much slower than a quick majority does not.
+  DiskSet keeping_up() const;
   // Those that may vote in reads: see Link::trusted.
   DiskSet trusted() const;
   // Those of a later revision. One is enough to show that all the rest have forgotten.

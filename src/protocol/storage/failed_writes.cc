@@ -11,8 +11,8 @@ Range with_all_probes(Range range) {
 
 }  // namespace
 
-void FailedWrites::note_failure(Range range, std::string error, Time now) {
-  Failure failure{with_all_probes(range), std::move(error), now};
+void FailedWrites::note_failure(Range range, std::string error, Time sent) {
+  Failure failure{with_all_probes(range), std::move(error), sent};
   std::erase_if(failures_, [&](const Failure& earlier) {
     if (!earlier.range.overlaps(failure.range)) return false;
     failure.repeated = failure.repeated || earlier.repeated || earlier.others_work;

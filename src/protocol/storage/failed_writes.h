@@ -15,8 +15,8 @@ namespace tenure {
 // and fails the rest. All probes count as writes to the same sectors.
 class FailedWrites {
  public:
-  void note_failure(Range range, std::string error, Time now);
-  // Not every write is tried again, so this also forgets those that last failed before `since`.
+  void note_failure(Range range, std::string error, Time sent);
+  // Not every write is tried again, so this also forgets those last sent before `since`.
   void note_success(Range range, Time since);
   std::optional<Fault> fault() const;
 

@@ -38,6 +38,7 @@ constexpr Duration kLongestDelay = 5s;
 // A disk counts as slow for a while after such a delay, or until it gives a quick answer.
 constexpr Duration kSlow = 150ms;
 constexpr Duration kSlownessRemembered = 15s;
+constexpr Duration kPrompt = 50ms;
 // Work that gives way sends a request this often, as only an answer can show that the disk is well.
 constexpr Duration kRest = 3500ms;
 
@@ -170,7 +171,9 @@ void IoQueue::estimate(Duration delay, Time sent) {
 
 // A disk that is silent or stalled is not slow: giving way would not help it.
 void IoQueue::look_for_slowness(Duration delay) {
-  if (delay > kSlow && delay < kLongestDelay) slow_until_ = scheduler_.now() + kSlownessRemembered;
+  if (delay > kSlow && delay < kLongestDelay)
+    slow_until_ = was_slow_until_ = scheduler_.now() + kSlownessRemembered;
+  if (delay <= kPrompt) last_prompt_ = scheduler_.now();
   if (delay >= kQuick) return;
   // While the fleet gives way, a quick answer shows only that there is room for another request.
   if (!is_takeover_on()) slow_until_ = kLongAgo;

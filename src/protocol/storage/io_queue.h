@@ -57,6 +57,10 @@ class IoQueue {
   void set_fleet_epoch(Time epoch) { fleet_epoch_ = epoch; }
   // Whether the disk is slow, and whether this host has work there that could give way.
   bool is_slow() const;
+  // The same, but a quick answer does not end it.
+  bool was_slow_lately() const { return scheduler_.now() < was_slow_until_; }
+  // When it last answered so soon that waiting for it costs a ballot little.
+  Time last_prompt() const { return last_prompt_; }
   bool could_give_way() const;
   // Whether its queue has lately stayed over a second long.
   bool is_crowded() const { return scheduler_.now() < crowded_until_; }
@@ -97,6 +101,8 @@ class IoQueue {
   Duration delay_{};  // An average that rises at once.
   Time delay_changed_ = kLongAgo;
   Time slow_until_ = kLongAgo;
+  Time was_slow_until_ = kLongAgo;
+  Time last_prompt_ = scheduler_.now();
   Time long_delays_since_ = kNever;
   Time wary_until_ = kLongAgo;
   Time crowded_until_ = kLongAgo;

@@ -133,8 +133,7 @@ void Link::note_copies(uint32_t newest, uint32_t admitted) {
   const bool was_admitted = this->admitted();
   newest_copy_ = std::max(newest_copy_, newest);
   admitted_copy_ = std::max(admitted_copy_, admitted);
-  // Until now, some host may have counted its renewals on the disk that this one replaced.
-  if (session_ != 0 && !was_admitted && this->admitted()) session_began_ = scheduler_.now();
+  if (session_ != 0 && !was_admitted && this->admitted()) admitted_at_ = scheduler_.now();
   if (session_ != 0 && replaced()) {
     scheduler_.reached("link: dropped a disk that was replaced");
     update_session();

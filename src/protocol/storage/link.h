@@ -35,7 +35,10 @@ class Link {
 
   // 0 while the disk is not usable. It changes whenever the disk may have lost writes.
   uint64_t session() const { return session_; }
-  Time session_began() const { return session_began_; }
+  // Until a new disk's admission, some host may count its renewals on the one that it replaced.
+  Time session_began() const { return std::max(session_began_, admitted_at_); }
+  // The same, whenever the disk was admitted.
+  Time session_opened() const { return session_began_; }
   // Whether the address leads to a device on which this daemon has used the cluster's disk.
   bool is_where_it_was() const { return used_device_ == disk_.device(); }
   // Acts as if the connection had broken, because the disk is found to have lost writes.
@@ -119,6 +122,7 @@ class Link {
   Duration latency() const { return channel_.latency(); }
   Duration delay() const { return channel_.delay(); }
   IoQueue& queue() { return channel_.queue(); }
+  const IoQueue& queue() const { return channel_.queue(); }
   // Why the disk is not answering, or nothing if it is.
   std::optional<std::string> trouble() const;
   // A disk that lies can hide a claim from a majority. So a ballot also uses each other disk that
@@ -200,6 +204,7 @@ class Link {
   uint64_t sessions_ = 0;
   std::optional<uint64_t> used_device_;
   Time session_began_ = kNever;
+  Time admitted_at_ = kLongAgo;
   bool audited_ = false;
   Time blind_since_ = kLongAgo;  // It outlasts the session, as what was read then does.
   bool vouched_for_ = false;

@@ -71,8 +71,8 @@ Task<> Mirror::await_the_rest(Version version) {
     const Link& link = disks_[place];
     const auto is_done = [&] {
       const bool awaits_a_drain = link.has_stray_writes() && !source_.has_ended(place);
-      return has(place, version) || !link.keeps_up() || awaits_a_drain || !may_write(place) ||
-             link.fault().value_or(Fault()).disables;
+      return has(place, version) || !disks_.keeping_up()[place] || awaits_a_drain ||
+             !may_write(place) || link.fault().value_or(Fault()).disables;
     };
     const Time since = awaited_since_[place].value_or(scheduler.now());
     co_await disks_.changed().until(is_done, since + Link::kLongestLag);

@@ -70,10 +70,12 @@ class QuorumRead {
            (options_.from == From::kOne || reading_.is_intact_on_a_majority_of(counted()));
   }
 
-  // A disk that fails at once is asked again too, as long as there is time.
+  // A disk that fails gets one more try. Finding its unreadable sectors would take much longer.
   Task<> hear_the_rest() {
     if (options_.from != From::kWhole) co_return;
-    const auto awaited = [this] { return disks_.keeping_up() & ~reading_.answered(); };
+    const auto awaited = [this] {
+      return disks_.keeping_up() & ~reading_.answered() & ~failed_twice_;
+    };
     for (const Time end = scheduler_.now() + Link::kLongestLag; awaited().any();) {
       const Time now = scheduler_.now();
       if (now >= end) break;
@@ -87,7 +89,7 @@ class QuorumRead {
   // What the other disks show must be posted before a disk is trusted blind: see Recovery.
   Duration patience() const {
     if (options_.from != From::kEvery) return kWaitForTheRest;
-    return std::max(options_.patience, disks_.timers().fence / 3);
+    return options_.patience.value_or(disks_.timers().fence / 3);
   }
 
   void note_progress(Time now) {
@@ -181,7 +183,10 @@ class QuorumRead {
     if (data) {
       reading_.add(place, std::move(data));
     } else {
-      retry_at_[place] = scheduler_.now() + kRetryAfter;
+      failed_twice_[place] = failed_[place];
+      failed_.set(place);
+      if (options_.from != From::kWhole || failed_twice_[place])
+        retry_at_[place] = scheduler_.now() + kRetryAfter;
     }
     waiting_on_->notify();
   }
@@ -204,6 +209,8 @@ class QuorumRead {
   size_t answers_ = 0;
   Reading reading_;
   DiskSet pending_;
+  DiskSet failed_;
+  DiskSet failed_twice_;
   DiskSet trusted_;
   DiskSet settled_;
   std::array<Time, kMaxDisks> retry_at_{kLongAgo, kLongAgo, kLongAgo, kLongAgo, kLongAgo};

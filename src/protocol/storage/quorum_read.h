@@ -23,8 +23,8 @@ struct ReadOptions {
   DiskSet preferred;
   // The read ends early, and proves nothing, once it has a copy of every sector that is this new.
   std::optional<Stamp> enough;
-  // Once a majority has answered, kEvery waits a third of the fence time, or this if it is longer.
-  Duration patience{};
+  // Once a majority has answered, kEvery waits this long, or else a third of the fence time.
+  std::optional<Duration> patience;
 };
 
 // Reads all the ranges from the same disks. It waits for as long as it takes: a slow answer is

@@ -43,7 +43,9 @@ class Reading {
 
   // Whether the sector, taken with what the last audit saw, shows every write that was durable at
   // the start.
-  bool proves(SectorNo sector) const { return (intact(sector) & trusted_).count() >= majority_; }
+  bool proves(SectorNo sector, DiskSet excused = {}) const {
+    return ((intact(sector) | excused) & trusted_).count() >= majority_;
+  }
   bool proves(Range sectors) const;
   // Whether no disk can have a copy that it lacks.
   bool is_exhaustive(SectorNo sector, DiskSet excused = {}) const {

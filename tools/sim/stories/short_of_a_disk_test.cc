@@ -1,6 +1,6 @@
 // Hosts that have a sound majority, but only just, while something else goes wrong.
 
-#include "sim/stories/stage.h"
+#include "sim/stories/rings.h"
 
 namespace tenure::sim {
 namespace {
@@ -58,6 +58,49 @@ TEST(ShortOfADisk, AHostThatJoinsJustAfterARestoreRenewsOnThatDisk) {
     cluster.wait(3min);
     EXPECT_EQ(cluster.resets(), 0);
   }
+}
+
+TEST(ShortOfADisk, AnIdWithABadDoorIsClaimed) {
+  for (const Epoch door : {0, 1}) {
+    SCOPED_TRACE(door);
+    Stage cluster;
+    cluster.wait(1min);
+    const HostId id = cluster.id_of(kHolder).value();
+    cluster.kill_host(kHolder);
+    cluster.wait(1min);
+    cluster.corrupt(kB, cluster.layout().door(id, door));
+    cluster.kill_disk(kC);
+    cluster.world.start(kHolder, {.host_id = id});
+    EXPECT_TRUE(cluster.joins(kHolder, 2min));
+  }
+}
+
+// The bad door may be all that shows a winner who has yet to write its record. The nonce does too.
+TEST(ShortOfADisk, ABadDoorIsNotRewrittenIfALaterClaimMayHaveClosedIt) {
+  Stage cluster;
+  cluster.wait(1min);
+  const HostId id = cluster.unused_id();
+  const SectorNo nonce = cluster.layout().nonce(id);
+  const SectorNo door = cluster.layout().door(id, 1);
+  ExtentBuilder later(cluster_id(cluster), nonce);
+  cluster.contents(kB).write(nonce, *later.begin_sector({3, 1}).finish().data);
+  cluster.corrupt(kB, door);
+  const Buffer bad = cluster.contents(kB).read(door, 1);
+  cluster.kill_disk(kC);
+  cluster.reboot(kHolder, {.host_id = id});
+  EXPECT_FALSE(cluster.joins(kHolder, 3min));
+  EXPECT_EQ(*cluster.contents(kB).read(door, 1), *bad);
+}
+
+// Nothing writes that sector again, and the write is given up only long after it was sent.
+TEST(ShortOfADisk, AClaimsLostWriteDoesNotLeaveTheDiskDegraded) {
+  Stage cluster;
+  cluster.reboot(kHolder, {.host_id = cluster.unused_id()});
+  cluster.upon(kHolder, {Moment::kWriteSent, 1},
+               [&] { cluster.cut({kHolder}, {kC}, Cut::kLoseRequests, 50s, Traffic::kWrites); });
+  ASSERT_TRUE(cluster.joins(kHolder));
+  cluster.wait(75s);
+  EXPECT_EQ(cluster.state_of(kC, kHolder), DiskState::kOk);
 }
 
 }  // namespace
