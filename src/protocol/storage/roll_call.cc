@@ -33,7 +33,13 @@ void RollCall::ask() const {
 
 Task<bool> RollCall::hear_majority(Time deadline) const {
   ask();
-  co_return co_await disks_->changed().until([this] { return majority_answered(); }, deadline);
+  const auto is_hopeless = [this] {
+    return !disks_->is_majority(holders_ & disks_->where([this](size_t d) {
+      return (*disks_)[d].session() == sessions_[d];
+    }));
+  };
+  co_await disks_->changed().until([&] { return majority_answered() || is_hopeless(); }, deadline);
+  co_return majority_answered();
 }
 
 }  // namespace tenure

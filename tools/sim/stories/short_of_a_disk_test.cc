@@ -103,5 +103,18 @@ TEST(ShortOfADisk, AClaimsLostWriteDoesNotLeaveTheDiskDegraded) {
   EXPECT_EQ(cluster.state_of(kC, kHolder), DiskState::kOk);
 }
 
+// The claim was acknowledged on connections that then broke, and its read waits for new ones.
+TEST(ShortOfADisk, ARollCallOfBrokenConnectionsIsNotWaitedFor) {
+  Stage cluster;
+  cluster.wait(1min);
+  const Story::Call& call = cluster.ask(kRival, "vm", 1min);
+  cluster.upon(kRival, {Moment::kReadSent, 1}, [&] {
+    for (const DiskNumber disk : cluster.world.all_disks()) cluster.crash_disk(disk, 0ms, 3s);
+  });
+  const Instant back = cluster.now() + 3s;
+  EXPECT_THAT(cluster.await(call), granted());
+  EXPECT_LT(to_seconds(call.returned - back), 1.5);
+}
+
 }  // namespace
 }  // namespace tenure::sim
