@@ -14,7 +14,7 @@ Only the doctor looked at the cache mode.
 
 ## Fix
 
-A guest neither starts nor arrives with `cache='unsafe'`, or a cached `<shareable/>` disk, unless the image is a local file. For a block device that it writes through the cache, `mincore` must show that the drop left no page. libvirt does not show the mode of a disk that is being plugged in: that is part of [V21](V21.md).
+A guest neither starts nor arrives with `cache='unsafe'`, or a cached `<shareable/>` disk, unless the image is a local file. For a block device that it writes through the cache, `mincore` must show that the drop left no page. The mode of a disk that is being plugged in is checked too: see [V21](V21.md).
 
 ## Cost
 
