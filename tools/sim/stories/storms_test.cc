@@ -3,47 +3,10 @@
 
 #include "protocol/layout/entry.h"
 #include "protocol/layout/notices.h"
-#include "sim/stories/stage.h"
+#include "sim/stories/storm.h"
 
 namespace tenure::sim {
 namespace {
-
-using Calls = std::vector<const Story::Call*>;
-
-constexpr Duration kLongWait = 10min;
-
-class Storm : public Stage {
- public:
-  Storm(Setup setup, int leases) : Stage(setup) {
-    for (int lease = 0; lease < leases; ++lease) {
-      names.push_back(fmt::format("vm-{}", lease));
-      acquire(kHolder, names.back());
-    }
-  }
-
-  Calls race(HostNumber first, HostNumber end) {
-    Calls calls;
-    for (HostNumber host = first; host < end; ++host) {
-      for (const std::string& name : names) calls.push_back(&ask(host, name, kLongWait));
-    }
-    return calls;
-  }
-
-  // Kills the host just after a renewal. Returns how long it took for so many calls to be granted.
-  Duration fail_over(HostNumber host, const Calls& calls, size_t grants) {
-    wait_for_renewal(host);
-    kill_host(host);
-    const Instant died = now();
-    const auto is_new = [&](const Call* call) { return call->granted() && call->returned > died; };
-    world.run_until([&] { return std::cmp_equal(std::ranges::count_if(calls, is_new), grants); },
-                    2min, 100ms);
-    return now() - died;
-  }
-
-  bool reached(const std::string& branch) { return world.context().reached.contains(branch); }
-
-  std::vector<std::string> names;
-};
 
 TEST(Storm, OnNarrowDisksTheWinnersDoNotWaitForTheLosers) {
   Storm storm({.hosts = 150}, 150);
@@ -57,22 +20,8 @@ TEST(Storm, OnNarrowDisksTheWinnersDoNotWaitForTheLosers) {
 
 class OverloadedStorm : public testing::TestWithParam<disk::QueuePolicy> {};
 
-// Each host has a backlog of other ballots, which keep a winner's claim waiting for seconds.
 TEST_P(OverloadedStorm, OtherAcquiresGiveWayToIt) {
-  constexpr uint32_t kHosts = 100;
-  Storm storm({.hosts = kHosts, .queue = GetParam()}, 20);
-  const Calls calls = storm.race(1, kHosts);
-  storm.wait(5s);
-  storm.slow({kA, kB, kC}, {.iops = 625, .mib_s = 3}, kForGood);
-  storm.wait_for_renewal(kHolder);
-  storm.kill_host(kHolder);
-  for (HostNumber turn = 0; turn < 55 * 200; ++turn) {
-    storm.ask(1 + turn % (kHosts - 1), {.lease = fmt::format("job-{}", turn), .hold = 10ms});
-    storm.wait(5ms);
-  }
-
-  EXPECT_EQ(std::ranges::count_if(calls, &Story::Call::granted), 20);
-  EXPECT_EQ(storm.resets(), 0);
+  expect_a_failover_under_overload(GetParam(), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Queues, OverloadedStorm,
