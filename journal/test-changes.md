@@ -275,4 +275,5 @@ It made the restorations itself.
 | `test_a_row_meets_its_targets[hot-split-fifo]` is expected to fail | **No.** It shows a cost of P1, which is open as [O11](bugs/O11.md). | The row and its target are unchanged. A second test still demands no reset and every grant, and the old limit of every call from 20 s after the cut. |
 | Simulator: with a disk lost, the handover drill's receiver takes the lease once before | No. Since [H6](bugs/H6.md) a blind host drains before its first grant. | The limit and every check on safety are the same. The drill no longer times a blind host's first handover, which takes a drain check longer. |
 | libvirt: `test_so_does_one_that_migrates` caches its page later, and one story sets its map | Yes. Its hosts share a kernel, so since D5 any of them drops the page. | Yes. The page must be stale before the guest moves, and fresh after. |
-| About 50 mutations are repointed | No. Their lines changed. | Yes, by reading. `maintenance-leaps-past-restored-disks` and `image-disks-of-predecessors`, which have a new `given` and a new test, are caught. |
+| `OverloadedStorm.OtherAcquiresGiveWayToIt` moves into a helper | No. | Yes. Its seed, load and checks are the same. |
+| About 60 mutations are repointed | No. Their lines changed. | Yes, by reading. `maintenance-leaps-past-restored-disks` and `image-disks-of-predecessors`, which have a new `given` and a new test, are caught. |
