@@ -87,7 +87,8 @@ Task<Reading> Roster::read(Ranges ranges, ReadOptions options) {
 
 // The takeover itself is over soon after the verdict, unless the disks are slow for good.
 void Roster::announce_takeover(HostId id) {
-  if (record(id).filter.empty() || disks_.slow().none()) return;
+  // Giving way does nothing for a paused disk, and the lookouts would take turns for no reason.
+  if (record(id).filter.empty() || (disks_.slow() & disks_.answering()).none()) return;
   const Time now = scheduler_.now();
   Marks marks = board_.marks();
   // Its own clock dates the pulse alike for every lookout, however late each saw it.
