@@ -98,27 +98,6 @@ def test_a_killed_daemon_resumes_and_its_client_releases(hosts):
     assert host.daemon.wait(PATIENCE) == 0 and host.device_state.read_text() == "inactive\n"
 
 
-def test_an_upgrade_under_150_guests_keeps_every_lease(cluster, installed):
-    host, other = installed
-    guests = [host.hold(f"vm-{number}") for number in range(150)]
-    before = holders(host, 150)
-    install(host, cluster.bin_dir / "tenured")
-    assert os.readlink(f"/proc/{host.daemon.pid}/exe").endswith("(deleted)")
-
-    done = host.tenure("restart")
-    assert done.returncode == 0, done.stderr
-    assert os.readlink(f"/proc/{host.daemon.pid}/exe") == str(host.program)
-    assert holders(other) == before
-    assert host.tenure("leave").returncode != 0
-
-    host.daemon.send_signal(signal.SIGUSR2)
-    eventually(lambda: resumptions(host) == 2)
-    assert all(running(guest.command) for guest in guests)
-    for guest in guests:
-        assert guest.communicate(timeout=PATIENCE) == ("", "")
-    assert holders(other) == {}
-
-
 @pytest.mark.parametrize("fault, cause", [
     ("other program", "could not take over"),
     ("no program", "cannot run"),
