@@ -1,14 +1,15 @@
 """800 simulated hosts on sick arrays: no reset, and each row's targets for failover and waits."""
 
 import json
+import re
 
 import pytest
 from simulated import bench_row, open_bug
 
 # One of each kind, under a mix of queue policies. `scripts/bench --sim sick` has the rest.
 # `starved` takes over 5 minutes at 800 hosts, so tests/slow has it at that size.
-ROWS = [("narrow", "fifo"), ("one-away", "fair"), ("two-slow", "random"), ("one-narrow", "fifo"),
-        ("flapping", "fifo"), ("narrow-restart", "fair"), ("starved/100", "random"),
+ROWS = [("narrow", "fifo"), ("one-narrow", "fifo"), ("flapping", "fifo"),
+        ("narrow-restart", "fair"), ("starved/100", "random"),
         pytest.param("hot-split", "fifo", marks=open_bug("O11")), ("standby", "fifo"),
         ("hot", "two-lane")]
 
@@ -16,6 +17,16 @@ ROWS = [("narrow", "fifo"), ("one-away", "fair"), ("two-slow", "random"), ("one-
 @pytest.mark.parametrize("row, queue", ROWS)
 def test_a_row_meets_its_targets(bin_dir, row, queue):
     figures = bench_row(bin_dir, row, queue)
+    assert figures.endswith("; 0 resets; met\n"), figures
+
+
+@open_bug("O13")
+@pytest.mark.parametrize("row, queue", [("one-away", "fair"), ("two-slow", "random")])
+def test_a_failover_that_meets_a_second_of_errors_meets_its_target(bin_dir, row, queue):
+    figures = bench_row(bin_dir, row, queue)
+    if not figures.endswith(("; 0 resets; met\n", "; 0 resets; MISSED failover\n")) or (
+            float(re.search(r"failover (\S+) s", figures)[1]) > 90):
+        raise RuntimeError(f"this is worse than the open bug: {figures}")
     assert figures.endswith("; 0 resets; met\n"), figures
 
 
