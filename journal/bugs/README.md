@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-164 fixed, 32 open, 2 no fix possible.
+165 fixed, 38 open, 2 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -127,6 +127,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [M5](M5.md) | 3 | fixed | A host that cannot vote still claims, and keeps everybody out | `HostThatCannotVote.MakesNoClaim`, `HostThatCannotVote.WithdrawsAClaimThatItHadMade`, `HostThatCannotVote.LeavesItsPlaceInLine` in `tools/sim/stories/lame_ballots_test.cc` |
 | [M6](M6.md) | 3 | open | A dead host's failed write holds up leases until a lost array returns | `UnsavedRecord.HoldsUpNoNewName` in `tools/sim/open_bugs/unsaved_records_test.cc`; `UnsavedRecordAndOffer.HoldsUpNoLaterHandover`, `UnsavedRecordAndOffer.HoldsUpNoLaterTakeBack`, `UnsavedRecordAndOffer.HoldsUpNoLaterHandoverOnceAnAuditHasPostedIt` in `tools/sim/stories/unsaved_records_test.cc` |
 | [N2](N2.md) | 3 | fixed | A seed says that status misses a holder | `Audit.ExpectsAStatusToShowOnlyTheHoldersThatItWasAskedAbout` in `tools/sim/world/audit_test.cc` |
+| [N9](N9.md) | 3 | open | Status calls a host gone that has joined again | `test_the_seed_passes[20179]` in `tests/test_open_seeds.py` |
 | [P7](P7.md) | 3 | fixed | With one array down, names that nobody ever had are refused for good | `ReusedId.HoldsUpNoNameThatItsPredecessorNeverHad`, `ReusedId.HoldsUpNoLeaseWhoseImageWasOnAnotherArray`, `ReusedId.KeepsTheNamesThroughRestartsAndFurtherDeaths` in `tools/sim/stories/reused_ids_test.cc` |
 | [P9](P9.md) | 3 | fixed | A lease that has been granted is shown as `draining` | `Answers.ALeaseThatMayHaveBeenGrantedIsNotShownAsDraining` in `tools/sim/stories/answers_test.cc` |
 | [P10](P10.md) | 3 | fixed | A timeout can name a holder that had released before the call | `Answers.ATimeoutNamesNoHolderThatHadReleasedBeforeTheCall` in `tools/sim/stories/answers_test.cc` |
@@ -153,6 +154,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [G6i](G6i.md) | 4 | fixed | An ID with a bad door cannot be claimed while another disk is down | `ShortOfADisk.AnIdWithABadDoorIsClaimed`, `ShortOfADisk.ABadDoorIsNotRewrittenIfALaterClaimMayHaveClosedIt` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [H9](H9.md) | 4 | fixed | A disk stays stale for a fence time after a late admission | `Admission.ThatIsLateDoesNotPutOffTheDisksRecovery` in `tools/sim/stories/late_admission_test.cc` |
 | [H11](H11.md) | 4 | fixed | A roll call that can no longer succeed holds up a host's ballots | `ShortOfADisk.ARollCallOfBrokenConnectionsIsNotWaitedFor` in `tools/sim/stories/short_of_a_disk_test.cc` |
+| [H12](H12.md) | 4 | open | A host stays blind after a stalled array answers again | `StalledDisks.EndBlindTrustWhenTheyAnswerAgain` in `tools/sim/open_bugs/stalled_disks_test.cc` |
+| [H13](H13.md) | 4 | open | Each ballot waits a second for a hung array that alone has a dead host's area | `StalledDisks.AreNotAwaitedByEveryBallot` in `tools/sim/open_bugs/stalled_disks_test.cc` |
+| [H14](H14.md) | 4 | fixed | A paused array puts off a failover on another by a second | `AndAPausedArrayDoNotPutOffAFailover` in `tools/sim/stories/hung_lookouts_test.cc` |
 | [L4](L4.md) | 4 | fixed | With no fault at all, a handover from an idle host stalls until its next renewal | `DoubtedGivers.AnIdleHostThatOffersTwoLeasesHandsOverAtOnce`, `DoubtedGivers.AnIdleHostThatOffersOneLeaseAndReleasesAnotherHandsOverAtOnce`, `DoubtedGivers.AnOldOfferIsTakenAtOnceWhenTheFenceTimeIsUnderTwoRenewals` in `tools/sim/stories/doubted_givers_test.cc` |
 | [L11](L11.md) | 4 | open | While a host cannot drain for a holder that ended, its readers and handovers of that lease wait for disks that they do not need | `OwnStrays.HoldUpNoReaderThatNeedsOtherDisks`, `OwnStrays.HoldUpNoHandoverThatNeedsOtherDisks` in `tools/sim/open_bugs/own_strays_test.cc` |
 | [M1](M1.md) | 4 | fixed | A failover crawls if the verdict's giver cannot reach the image's slow array | `test_a_bystander_that_lacks_the_slow_image_disk_does_not_delay_the_failover` in `tests/test_late_failovers.py` |
@@ -162,6 +166,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [N6](N6.md) | 4 | open | The soak resets a few hosts needlessly | `test_a_soak_resets_no_host_needlessly` in `tests/slow/test_full_soaks.py` |
 | [N7](N7.md) | 4 | open | In the soak, some leases are not held again by the next calm | `test_a_soak_recovers_by_each_calm` in `tests/slow/test_full_soaks.py` |
 | [N8](N8.md) | 4 | open | In the soak, the daemons' memory grows | `test_a_soak_keeps_its_memory_flat` in `tests/slow/test_full_soaks.py` |
+| [N10](N10.md) | 4 | open | One damaged sector near the start of a disk stops every maintenance | `test_the_seed_passes[24828]` in `tests/test_open_seeds.py` |
+| [N11](N11.md) | 4 | open | A handover under random faults is late | `test_the_seed_passes[21276]` in `tests/test_open_seeds.py` |
 | [O0](O0.md) | 4 | fixed | The soak resets 770 hosts, as a replaced disk is still empty when another dies | `Repair.OutlastsAStallOfTheOtherDisksAsItPostsItsMarks`, `Repair.FillsADistantDiskSeveralWritesAtATime` in `tools/sim/stories/repairs_test.cc`; `test_each_check_can_fail` in `tests/test_soak.py` |
 | [O1](O1.md) | 4 | fixed | NBD probes starve the host's own pulse | `NbdDiskTest.AnAbortCostsASlowServerFewProbes` in `src/platform/disks/nbd_disk_test.cc` |
 | [O2](O2.md) | 4 | fixed | A pulse waits behind its host's own work | `test_a_pulse_does_not_wait_behind_its_hosts_own_work` in `tests/slow/test_crowded_arrays.py` |
@@ -175,6 +181,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [O10](O10.md) | 4 | open | A guest's backlog on an array that serves hosts by turns resets its host | `test_a_guests_backlog_does_not_reset_its_host` in `tests/slow/test_guest_backlog.py` |
 | [O11](O11.md) | 4 | open | When hosts lose an array, the waiters for a hot lease each wait for it in turn | `test_a_row_meets_its_targets[hot-split-fifo]`, `test_a_hot_lease_is_slow_in_a_split_only_until_each_host_has_noticed` in `tests/test_overload.py` |
 | [O12](O12.md) | 4 | open | On overloaded arrays with fair queues, a failover can take 90 s | `FairArrays.LetNoOverloadDelayAFailover` in `tools/sim/open_bugs/late_storms_test.cc` |
+| [O13](O13.md) | 4 | open | On slow arrays with bouts of errors, a failover is later than in 0.2.0 | `test_a_failover_that_meets_a_second_of_errors_meets_its_target` in `tests/test_overload.py` |
 | [P3](P3.md) | 4 | no fix possible | One dead array stops the failover of every lease and election that names no image disks | `UnmappedLeases.MoveWhileAnotherArrayIsDown` in `tools/sim/open_bugs/unmapped_leases_test.cc`; `test_one_map_lets_a_lease_move_while_another_array_is_lost` in `tests/test_lease_states.py` |
 | [P4](P4.md) | 4 | fixed | Under overload, real hosts take over 100 s to move a dead host's leases | `test_leases_move_when_every_peer_races_and_churn_fills_the_arrays` in `tests/slow/test_real_overload.py` |
 | [P5](P5.md) | 4 | open | With one array down, a restart of a second stops all grants for a fence time | `test_grants_go_on_when_a_second_array_restarts`, `test_a_failover_is_on_time_when_a_second_array_restarts` in `tests/test_late_failovers.py` |
