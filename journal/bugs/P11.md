@@ -1,9 +1,10 @@
 # P11. A failover is up to 4 s late if the verdict's giver cannot reach the image's array
 
-- **Status:** fixed
+- **Status:** open
 - **Rank:** 4
 - **Test:** `test_a_failover_is_on_time_when_each_host_lacks_one_array` in `tests/test_late_failovers.py`
-- **Found by:** the promise check
+- **Found by:** the promise check, and again by a tester of the core
+- **Known issue:** When the waiter and some other hosts are cut off from the array of a dead host's images, its leases can take 51 s to move, and not 47 s. Let standbys wait for a minute.
 
 ## How it showed
 
@@ -16,7 +17,7 @@ The host that gives the verdict checks the drain. If it lacked the array, a wait
 
 ## Fix
 
-That of [M1](M1.md).
+That of [M1](M1.md), which helps only if the waiter reaches the array. If it does not, the grant still waits for a third host's overdue check: real hosts took 50 to 51 s in 5 of 6 runs.
 
 ## Cost
 
