@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-164 fixed, 40 open, 2 no fix possible.
+164 fixed, 47 open, 2 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -46,6 +46,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T29](T29.md) | 1 | fixed | A guest that runs on an open offer migrates with no drain at the source | `test_a_guest_that_runs_on_an_open_offer_drains_before_its_next` in `tests/test_libvirt_changes.py`; `test_a_guest_that_qemu_resumed_by_itself_drains_at_its_next_migration` in `tests/libvirt/late_write_stories.py` |
 | [T30](T30.md) | 1 | fixed | A commit moves a guest's writes to an array that nothing drains | `test_a_commit_does_not_move_a_guests_writes_to_an_array_that_nothing_drains` in `tests/test_libvirt_changes.py`; `test_a_commit_is_refused_if_no_takeover_would_drain_its_base` in `tests/libvirt/snapshot_stories.py` |
 | [T31](T31.md) | 1 | fixed | With 4,096-byte sectors, a repair overwrites a file system | `test_a_superblock_is_seen_wherever_it_lies_in_a_slot` in `tests/test_reused_luns.py` |
+| [T41](T41.md) | 1 | open | A plain `virsh blockcopy` overwrites another guest's image that it reaches by another path | `test_a_plain_block_copy_does_not_overwrite_an_image_in_use` in `tests/libvirt/unguarded_stories.py` |
+| [T42](T42.md) | 1 | open | A live snapshot formats a network disk in use, or moves writes to an array that nothing drains | `test_a_live_snapshot_does_not_format_a_network_disk_in_use`, `test_a_live_snapshot_does_not_move_writes_to_an_array_that_nothing_drains` in `tests/libvirt/unguarded_stories.py` |
+| [T43](T43.md) | 1 | open | A backup overwrites another guest's image that it reaches by another path | `test_a_backup_does_not_overwrite_an_image_in_use` in `tests/libvirt/unguarded_stories.py` |
 | [U1](U1.md) | 1 | fixed | `disk repair` and `maintain` overwrite a file system on a LUN that was once ours | `test_an_array_that_was_declared_gone_comes_back_reused`, `test_the_repair_is_run_on_a_host_that_still_has_the_old_address`, `test_maintenance_leaves_it_alone` in `tests/test_reused_luns.py` |
 | [U2](U2.md) | 1 | fixed | Status from the disks trusts outdated disks, and advises blanking the only current one | `test_no_lease_is_shown_as_free_and_no_disk_is_to_be_blanked` in `tests/test_restored_majority.py` |
 | [U3](U3.md) | 1 | fixed | An array's drain is waived while hosts reach it | `GoneGuard.TheWaiverOfAHostThatIsCutOffHoldsForNoOther`, `GoneGuard.AWaiverThatAnOlderHostPostsIsNotBelieved` in `tools/sim/stories/gone_guard_test.cc`; `test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers` in `tests/test_upgrade.py` |
@@ -82,6 +85,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_libvirts_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_guards.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
 | [T20](T20.md) | 2 | fixed | A daemon that restarts waives a gone array's drain before it has connected | `GoneGuard.IsNotWaivedWhileAHostConnectsToAnArrayThatAnswers` in `tools/sim/stories/gone_guard_test.cc`; `test_status_from_the_disks_waives_no_drain_if_a_new_lun_answers` in `tests/test_maintenance.py` |
+| [T44](T44.md) | 2 | open | `vol-resize` without `--shrink` truncates a raw volume in use that has grown elsewhere | `test_a_resize_from_an_old_size_does_not_truncate_a_volume_in_use` in `tests/libvirt/unguarded_stories.py` |
+| [T45](T45.md) | 2 | open | `undefine --remove-all-storage` deletes a volume with no identity that is in use elsewhere | `test_an_undefine_does_not_delete_a_volume_that_is_in_use_elsewhere`, `test_the_volume_of_a_transient_guest_is_not_wiped_on_its_own_host` in `tests/libvirt/unguarded_stories.py` |
 | [T50](T50.md) | 2 | open | A host that has seen two disks as unshared goes on renewing on them | `LyingDisks.AHostThatSeesTwoUnsharedAndLosesTheThirdIsResetBeforeATakeover` in `tools/sim/open_bugs/lying_disks_test.cc` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
 | [V9](V9.md) | 2 | fixed | A migration that copies storage writes with no lease | `test_a_migration_copies_only_to_images_that_nobody_has` in `tests/test_libvirt_guards.py`; `test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use`, `test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free` in `tests/libvirt/migration_stories.py` |
@@ -199,6 +204,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T32](T32.md) | 4 | open | An array that serves in bursts delays a failover | `LateDrains.AFailoverIsOnTimeOnAnArrayThatServesInBursts` in `tools/sim/open_bugs/late_drains_test.cc` |
 | [T33](T33.md) | 4 | open | A SCSI query that the array refuses counts as a reconnection | `refused_query` in `tools/san/hidden_outages.py` |
 | [T34](T34.md) | 4 | open | On a SAN, an unmapped lease cannot be released cleanly once an array has died | `LateDrains.AnUnmappedLeaseIsReleasedCleanlyWhileAnotherArrayIsDown` in `tools/sim/open_bugs/late_drains_test.cc` |
+| [T46](T46.md) | 4 | open | A network disk stays leased after a block copy to it is aborted | `test_a_network_disk_is_free_once_a_copy_to_it_is_aborted` in `tests/libvirt/unguarded_stories.py` |
+| [T47](T47.md) | 4 | open | The old image can stay leased after a quick block copy and pivot | `test_the_old_image_is_free_after_a_quick_copy_and_pivot` in `tests/libvirt/unguarded_stories.py` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [V16](V16.md) | 4 | fixed | A crash of tenured that lasts seconds kills guests | `test_a_call_that_would_cost_the_guest_waits_for_the_daemon` in `tests/test_libvirt_guards.py`; `test_a_reboot_does_not_kill_a_guest_while_the_daemon_restarts`, `test_a_guest_survives_post_copy_while_a_daemon_restarts`, `test_a_guest_that_arrives_paused_resumes_though_its_sources_daemon_restarted` in `tests/libvirt/restart_stories.py` |
 | [V17](V17.md) | 4 | fixed | A ninth lease can be plugged in, and the guest then never resumes | `test_a_ninth_lease_cannot_be_plugged_in` in `tests/test_libvirt_guards.py`; `test_a_guest_resumes_after_every_plug_that_was_accepted` in `tests/libvirt/plug_stories.py` |
