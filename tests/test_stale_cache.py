@@ -39,7 +39,7 @@ def test_a_command_reads_the_device_that_it_names_afresh(hosts, stale, words):
 
 def test_a_lease_that_is_named_for_a_device_drops_its_cache(hosts, stale, python):
     program = python(hosts[0], """
-with client.acquire(sys.argv[1]), open(sys.argv[1]) as image:
+with client.acquire(sys.argv[1], image_disks=[]), open(sys.argv[1]) as image:
     print(image.read(3))
 """, stale)
     assert program.stdout.readline() == "new\n"

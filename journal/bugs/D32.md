@@ -11,7 +11,8 @@
 A program took two leases, mounted a device, and released the newer lease. That lease moved.
 
 By reading, the same goes for a program's mount that the ledger lacks: one that is made from another cgroup, or read-only and then
-remounted. It also goes for a kind other than ext4, XFS, F2FS and Btrfs that has left the table of mounts before the release.
+remounted. It also goes for a kind other than ext4, XFS, F2FS and Btrfs that has left the table of mounts before the release. And it
+goes for a device that others have had mounted at every one of the program's grants, and that it then unmounts and mounts again (T35).
 
 ## Cause
 

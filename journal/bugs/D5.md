@@ -26,5 +26,5 @@ lease, so it is not the new holder's. It is left after a second, and skipped for
 ## Cost
 
 The median of 400 acquires was 2.0 and 3.5 ms, against 0.35 and 0.63 ms without it, with 65 loop devices and a load of 130 on 32
-cores. It grows with the number of devices. Other programs lose their cached pages of those devices. Guests' leases, leases that
-are named for a device and exclusive ones with no image disks pay nothing.
+cores. It grows with the number of devices. Other programs lose their cached pages of those devices. Guests' leases and
+exclusive ones with no image disks pay nothing. Leases that are named for a device pay since T36.

@@ -1,5 +1,6 @@
 """A file system that a holder leaves mounted goes on writing, and so keeps its lease."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -7,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually
-from test_escapes import move, needs_cgroups, remove, scope  # noqa: F401
+from test_escapes import HIERARCHY, cgroup_of, move, needs_cgroups, remove, scope  # noqa: F401
 from test_late_writes import turn  # noqa: F401
 from test_page_cache import lun  # noqa: F401
 from test_restart import crash_and_resume, kill_daemon, resume
@@ -42,6 +43,18 @@ def volume(cluster, lun):  # noqa: F811
     volume = Volume(cluster.folder, lun.paths[0])
     yield volume
     volume.unmount()
+
+
+def proceed(process):
+    print(file=process.stdin, flush=True)
+
+
+def mount_under_a_run(host, volume, lease="vm"):
+    """It unmounts when it is told to proceed."""
+    run = host.start_tenure("run", lease, "--", "sh", "-ec",
+                            f"{volume.mount}; echo; read go; umount {volume.folder}")
+    assert run.stdout.readline() == "\n"
+    return run
 
 
 def keeper_of(run):
@@ -189,3 +202,172 @@ def test_a_mount_keeps_its_lease_though_the_program_still_has_an_older_one(hosts
         """)
     program.stdout.readline()
     assert not hosts[1].gets("vm", wait=PATIENCE)
+
+
+def test_a_mount_keeps_the_lease_of_a_holder_that_asked_while_another_had_it_mounted(
+        hosts, volume, python):
+    first = mount_under_a_run(hosts[0], volume)
+    second = python(hosts[0], f"""
+        client.acquire("earlier").release()
+        print("asked")
+        lease = client.acquire("vm", wait={PATIENCE})
+        {volume.mounts}
+        os.kill(os.getpid(), signal.SIGKILL)
+        """)
+    assert second.stdout.readline() == "asked\n"
+    proceed(first)
+    assert second.wait(PATIENCE) == -signal.SIGKILL
+    volume.assert_keeps(hosts[1])
+
+
+def test_a_mount_keeps_its_lease_though_its_device_is_opened_under_a_newer_one(
+        hosts, volume, python):
+    program = python(hosts[0], f"""
+        lease = client.acquire("vm")
+        {volume.mounts}
+        newer = client.acquire("newer")
+        open({volume.device!r}, "r+b").close()
+        print("opened")
+        lease.release()
+        input()
+        """)
+    assert program.stdout.readline() == "opened\n"
+    volume.assert_keeps(hosts[1])
+
+
+def test_a_mount_keeps_its_lease_though_another_holder_opens_its_device(hosts, volume, python):
+    program = python(hosts[0], f"""
+        lease = client.acquire("vm")
+        {volume.mounts}
+        print("mounted")
+        input()
+        """)
+    other = python(hosts[0], f"""
+        client.acquire("other").release()
+        print("asked")
+        input()
+        lease = client.acquire("other")
+        open({volume.device!r}, "r+b").close()
+        print("opened")
+        input()
+        """)
+    assert program.stdout.readline() == "mounted\n" and other.stdout.readline() == "asked\n"
+    proceed(other)
+    assert other.stdout.readline() == "opened\n"
+    program.kill()
+    volume.assert_keeps(hosts[1])
+
+
+def test_a_holder_from_a_daemon_that_kept_no_ledger_gets_one(hosts, volume, python):
+    """Its cgroup is replaced by one such as release 0.2.0 makes."""
+    alpha, beta = hosts
+    program = python(alpha, f"""
+        lease = client.acquire("vm")
+        print("held")
+        input()
+        {volume.mounts}
+        os.kill(os.getpid(), signal.SIGKILL)
+        """)
+    assert program.stdout.readline() == "held\n"
+    kill_daemon(alpha)
+    own = cgroup_of(program.pid)
+    bare = own.with_name(f"tenure-{program.pid}-00000000")
+    # Any daemon that starts removes holders' cgroups that are empty.
+    subprocess.run(["sh", "-c", f"until mkdir -p {bare} && echo {program.pid} >{bare}/cgroup.procs;"
+                    "do :; done"], check=True, timeout=PATIENCE)
+    for old in (own, HIERARCHY / "tenure-ledgers" / own.name.removeprefix("tenure-")):
+        with contextlib.suppress(FileNotFoundError):
+            old.rmdir()
+    resume(alpha)
+    assert alpha.gets("other")  # Cgroups are dealt with in order.
+    proceed(program)
+    assert program.wait(PATIENCE) == -signal.SIGKILL
+    volume.assert_keeps(beta)
+
+
+@pytest.mark.parametrize("end", ["leader.resign()", "os.kill(os.getpid(), signal.SIGKILL)"],
+                         ids=["resign", "kill"])
+def test_a_later_holders_mount_keeps_no_lease_of_one_that_has_unmounted(hosts, volume, python, end):
+    program = python(hosts[0], f"""
+        leader = client.campaign("leader")
+        with client.acquire("vm"):
+            {volume.mounts}
+            assert os.system("umount {volume.folder}") == 0
+        print("unmounted")
+        input()
+        {end}
+        input()
+        """)
+    assert program.stdout.readline() == "unmounted\n"
+    later = mount_under_a_run(hosts[0], volume)
+    proceed(program)
+    assert hosts[1].gets("leader", wait=PATIENCE)
+    proceed(later)
+    assert later.wait(PATIENCE) == 0
+
+
+def test_a_release_that_waits_for_a_mount_holds_up_no_later_one(hosts, volume, python):
+    program = python(hosts[0], f"""
+        lease = client.acquire("vm")
+        {volume.mounts}
+        threading.Thread(target=lease.release).start()
+        input()
+        client.acquire("later").release()
+        print("released")
+        input()
+        """)
+    eventually(lambda: "which its holder mounted" in hosts[0].tenure("status").stdout)
+    proceed(program)
+    assert program.stdout.readline() == "released\n" and hosts[1].gets("later")
+    volume.assert_keeps(hosts[1])
+
+
+def test_a_dead_holders_mount_keeps_no_lease_that_has_no_image(hosts, volume, python):
+    program = python(hosts[0], f"""
+        leader, lease = client.campaign("leader", image_disks=[]), client.acquire("vm")
+        shares = [client.acquire("both", shared=True, image_disks=disks) for disks in ([], None)]
+        {volume.mounts}
+        os.kill(os.getpid(), signal.SIGKILL)
+        """)
+    assert program.wait(PATIENCE) == -signal.SIGKILL
+    assert hosts[1].gets("leader", wait=PATIENCE) and not hosts[1].gets("both")
+    volume.assert_keeps(hosts[1])
+
+
+@pytest.mark.xfail(strict=True, reason="T37: a descendant's mount counts as its ancestor's too")
+def test_a_workers_mount_under_its_own_lease_keeps_no_later_lock_of_its_manager(
+        bin_dir, hosts, volume, python):
+    script = f"echo; read go; {volume.mount}; echo; read go"
+    program = python(hosts[0], f"""
+        import subprocess
+        client.acquire("earlier").release()
+        worker = subprocess.Popen([sys.argv[1], "run", "vm", "--", "sh", "-ec", {script!r}],
+                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        worker.stdout.readline()
+        with client.acquire("lock"):
+            worker.stdin.write(os.linesep.encode())
+            worker.stdout.readline()
+            print("mounted")
+        input()
+        """, bin_dir / "tenure")
+    program.stdout.readline()
+    assert hosts[1].gets("lock", wait=PATIENCE)
+
+
+@pytest.mark.xfail(strict=True, reason="T39: a read-only mount keeps no lease, and keeps its cache")
+def test_a_read_only_mount_that_was_left_behind_gives_no_later_holder_old_data(
+        cluster, hosts, lun, volume):  # noqa: F811
+    """It would do as well if the writer were refused."""
+    other = cluster.folder / "other"
+    other.mkdir()
+
+    def visit(place, command, options="rw"):
+        return hosts[place].tenure(
+            "run", "vm", "--wait", str(WRONG_RELEASE_SHOWS), "--", "sh", "-c",
+            f"mount -o {options} {lun.paths[place]} {other} && {command} {other}/file;"
+            f"umount {other}")
+
+    visit(1, "echo old >")
+    hosts[0].tenure("run", "vm", "--", "sh", "-c",
+                    f"{volume.mount} -o ro; cat {volume.folder}/file")
+    assert visit(1, "echo new >").returncode != 0 or visit(0, "cat", "ro").stdout == "new\n"

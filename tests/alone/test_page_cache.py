@@ -10,7 +10,7 @@ import subprocess
 import sys
 
 import pytest
-from small_cluster import PATIENCE, RawClient
+from small_cluster import PATIENCE, RawClient, eventually
 from test_late_writes import turn  # noqa: F401
 from test_users import needs_root
 
@@ -159,6 +159,22 @@ def test_a_lease_that_returns_to_a_reader_shows_it_what_was_written_meanwhile(
     reader = (hosts[0].start_tenure("run", *words, "--", sys.executable, "-c", read) if words else
               python(hosts[0], f"with client.acquire('vm'): exec({read!r})"))
     assert reader.stdout.readline() == "new\n"
+
+
+def test_a_lease_that_is_named_for_a_disk_shows_what_was_written_to_its_partition(hosts, lun):
+    start = 2048
+    subprocess.run(["addpart", lun.paths[0], "1", str(start), "2048"], check=True)
+    hosts[0].environment["IMAGE"] = lun.paths[0] + "p1"
+    try:
+        with open(lun.paths[0] + "p1", "rb", buffering=0) as keeper:
+            assert keeper.read(3) == bytes(3)
+            with open(lun.file, "r+b") as other_host:
+                os.pwrite(other_host.fileno(), b"new", start * 512)
+            read = hosts[0].tenure("run", lun.paths[0], "--", "sh", "-c", 'head -c3 "$IMAGE"')
+    finally:
+        # Another daemon's grant opens it for a moment.
+        eventually(lambda: subprocess.run(["delpart", lun.paths[0], "1"]).returncode == 0)
+    assert read.stdout == "new"
 
 
 def test_a_programs_write_through_a_node_of_its_own_lands_before_its_release(

@@ -143,6 +143,10 @@ Result<Path> enclose(const Path& hierarchy, pid_t pid,
   return cgroup;
 }
 
+bool has_its_holder(const Path& cgroup) {
+  return cgroup_of(find_hierarchy(), holder_of(cgroup)) == cgroup;
+}
+
 Result<ledger::Id> keep_ledger(const Path& cgroup) try {
   if (const ledger::Id kept = ledger_of(cgroup)) return kept;
   mkdir(folder_of_twins().c_str(), 0755);
@@ -155,6 +159,12 @@ Result<ledger::Id> keep_ledger(const Path& cgroup) try {
 ledger::Id ledger_of(const Path& cgroup) {
   const ledger::Id own = ledger::find(cgroup);
   return own != 0 ? own : ledger::find(twin_of(cgroup));
+}
+
+std::vector<ledger::Id> all_ledgers() {
+  std::vector<ledger::Id> ledgers;
+  for (const Path& twin : cgroups_in(folder_of_twins())) ledgers.push_back(ledger::find(twin));
+  return ledgers;
 }
 
 bool populated(const Path& cgroup) {

@@ -28,11 +28,15 @@ Path find_hierarchy();
 // its `older` children, or all of them if that is unset. The result is empty if it has exited.
 Result<Path> enclose(const Path& hierarchy, pid_t pid, const std::optional<std::set<pid_t>>& older);
 
+// Whether the process that it is named for is in it.
+bool has_its_holder(const Path& cgroup);
+
 // Starts the cgroup's ledger, unless it has one. A service manager removes a unit's cgroups when it
 // stops, so an empty twin outside them all has the ledger too.
 Result<ledger::Id> keep_ledger(const Path& cgroup);
 // It may outlast the cgroup.
 ledger::Id ledger_of(const Path& cgroup);
+std::vector<ledger::Id> all_ledgers();
 
 // Whether any thread in or under it has yet to end. True if that cannot be told.
 bool populated(const Path& cgroup);

@@ -12,6 +12,9 @@ using Then = std::function<void()>;
 
 namespace {
 
+constexpr const char* kNoLedger =
+    "no ledger, so a file system that it leaves mounted would be missed: ";
+
 // A process that has been reaped can stay listed for a moment.
 bool has_lasting_member(const std::vector<Path>& paths,
                         const std::function<bool(pid_t)>& test) try {
@@ -42,9 +45,7 @@ void Cgroups::Enclosure::surround(pid_t pid, Then done) {
           made.error());
     }
     if (made->empty()) return;
-    if (!kept)
-      owner.complain("no ledger, so a file system that it leaves mounted would be missed: " +
-                     kept.error());
+    if (!kept) owner.complain(kNoLedger + kept.error());
     if (!alive.expired() && kept) ledger_ = *kept;
     alive.expired() ? owner.discard({*made}) : paths_.push_back(*made);
   };
@@ -72,8 +73,21 @@ void Cgroups::Enclosure::adopt(pid_t pid) {
     if (first != last) ledger_ = owner_.inherited_ledgers_[pid];
     unknown_ = false;
     if (killed_) kill();
-    return IoThreads::Work();
+    return paths_.empty() || ledger_ != 0 || exited_ ? IoThreads::Work() : start_ledger();
   });
+}
+
+// Release 0.2.0 kept none.
+IoThreads::Work Cgroups::Enclosure::start_ledger() {
+  return [this, &owner = owner_, paths = paths_, alive = lifetime_.watch()]() -> Then {
+    // Any other is that of an earlier process with the same number.
+    const auto own = std::ranges::find_if(paths, cgroupfs::has_its_holder);
+    const auto kept = own == paths.end() ? ledger::Id() : cgroupfs::keep_ledger(*own);
+    return [this, &owner, alive, kept] {
+      if (!kept) return owner.complain(kNoLedger + kept.error());
+      if (!alive.expired()) ledger_ = *kept;
+    };
+  };
 }
 
 void Cgroups::Enclosure::any_member(std::function<bool(pid_t)> test,

@@ -39,6 +39,8 @@ class Cgroups {
     void kill();
 
    private:
+    IoThreads::Work start_ledger();
+
     Cgroups& owner_;
     std::vector<cgroupfs::Path> paths_;
     ledger::Id ledger_ = 0;

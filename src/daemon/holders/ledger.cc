@@ -18,14 +18,15 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kName = "tenure_ledger";
-constexpr uint32_t kMostEntries = 4096;
+constexpr uint32_t kMostEntries = 8000;
 constexpr size_t kMostPrograms = 64;  // That Linux lets a cgroup have.
 
 // Daemons of later releases read these.
+enum Kind : uint8_t { kOpened, kUnmounted, kOpenedBefore, kLooked };
 struct Key {
   uint32_t high = 0;
   uint32_t low = 0;
-  uint32_t mounted_before = 0;
+  uint32_t kind = kOpened;
 };
 using Nanoseconds = uint64_t;
 
@@ -47,6 +48,17 @@ int on_entry(bpf_cmd command, const FileDescriptor& map, const Key* key, const v
     request.key = address_of(key);
     request.value = address_of(other);
   });
+}
+
+bool put(const FileDescriptor& map, Kind kind, dev_t device, Duration when) {
+  const Key key{major(device), minor(device), kind};
+  const Nanoseconds value = when.count() * 1000;
+  return on_entry(BPF_MAP_UPDATE_ELEM, map, &key, &value) == 0;
+}
+
+void erase(const FileDescriptor& map, Kind kind, dev_t device) {
+  const Key key{major(device), minor(device), kind};
+  on_entry(BPF_MAP_DELETE_ELEM, map, &key, nullptr);
 }
 
 FileDescriptor open_by_id(bpf_cmd command, uint32_t id) {
@@ -142,6 +154,7 @@ FileDescriptor load_program(const FileDescriptor& map) {
 }  // namespace
 
 Result<Id> start(const std::vector<fs::path>& cgroups, const std::set<dev_t>& mounted) {
+  const Duration began(1);  // Before any open, and yet not "never".
   const auto refusal = [] { return failure("cannot use BPF: {}", std::strerror(errno)); };
   if (std::ranges::any_of(cgroups, has_one_to_override))
     return failure("a cgroup above it has a device program that allows no others");
@@ -154,10 +167,9 @@ Result<Id> start(const std::vector<fs::path>& cgroups, const std::set<dev_t>& mo
   }));
   if (!map) return refusal();
   for (const dev_t device : mounted) {
-    const Key key{major(device), minor(device), 1};
-    const Nanoseconds unused = 0;
-    if (on_entry(BPF_MAP_UPDATE_ELEM, map, &key, &unused) != 0) return refusal();
+    if (!put(map, kUnmounted, device, {})) return refusal();
   }
+  if (!put(map, kLooked, 0, began)) return refusal();
   const FileDescriptor program = load_program(map);
   if (!program) return refusal();
   for (const fs::path& cgroup : cgroups) {
@@ -191,15 +203,39 @@ Entries read(Id ledger) {
   const Key* last = nullptr;
   for (Key key; map && on_entry(BPF_MAP_GET_NEXT_KEY, map, last, &key) == 0; last = &key) {
     Nanoseconds when = 0;
-    if (on_entry(BPF_MAP_LOOKUP_ELEM, map, &key, &when) != 0) break;
-    if (key.mounted_before != 0) {
-      entries.mounted_before.insert(makedev(key.high, key.low));
-    } else {
-      entries.opened[makedev(key.high, key.low)] = Duration(when / 1000);
+    if (on_entry(BPF_MAP_LOOKUP_ELEM, map, &key, &when) != 0) {
+      if (errno == ENOENT) continue;  // It has just been erased.
+      break;
     }
+    const dev_t device = makedev(key.high, key.low);
+    const Duration time(when / 1000);
+    if (key.kind == kOpened) entries.opened[device] = time;
+    if (key.kind == kUnmounted) entries.unmounted[device] = time;
+    if (key.kind == kOpenedBefore) entries.opened_before[device] = time;
+    if (key.kind == kLooked) entries.looked = time;
   }
   if (errno == ENOENT) return entries;
   throw std::system_error(errno, std::generic_category(), "cannot read a holder's ledger");
+}
+
+void note_mounts(Id ledger, const std::set<dev_t>& mounted, Duration when) {
+  if (ledger == 0) return;
+  const FileDescriptor map = open_by_id(BPF_MAP_GET_FD_BY_ID, ledger);
+  if (!map && errno == ENOENT) return;
+  if (!map) throw std::system_error(errno, std::generic_category(), "cannot open a ledger");
+  const Entries entries = read(ledger);
+  for (const auto& [device, time] : entries.unmounted) {
+    if (mounted.contains(device)) continue;
+    erase(map, kOpenedBefore, device);
+    erase(map, kUnmounted, device);
+  }
+  for (const dev_t device : mounted) {
+    if (entries.unmounted.contains(device)) continue;
+    // If it is full, the last look stands, which excuses no mount wrongly.
+    if (!put(map, kUnmounted, device, entries.looked)) return;
+    if (entries.opened.contains(device)) put(map, kOpenedBefore, device, entries.opened.at(device));
+  }
+  put(map, kLooked, 0, when);
 }
 
 }  // namespace tenure::ledger

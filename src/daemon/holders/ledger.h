@@ -21,9 +21,13 @@ namespace tenure::ledger {
 
 using Id = uint32_t;  // 0 is none, and is empty.
 
+// Times are by CLOCK_MONOTONIC.
 struct Entries {
-  std::map<dev_t, Duration> opened;  // When each last was, by CLOCK_MONOTONIC.
-  std::set<dev_t> mounted_before;
+  std::map<dev_t, Duration> opened;  // When each last was.
+
+  Duration looked{};  // At the host's mounts, last. The rest is about those that it had then.
+  std::map<dev_t, Duration> unmounted;      // When each was last seen to be, or 0 if it never was.
+  std::map<dev_t, Duration> opened_before;  // The look that first saw it mounted.
 };
 
 // These two can block for as long as a move between cgroups takes.
@@ -32,5 +36,8 @@ Id find(const std::filesystem::path& cgroup);
 
 // It is empty once it has gone. This throws std::system_error if it cannot be read.
 Entries read(Id ledger);
+
+// Records that only those were mounted, at `when` or just after. It throws as `read` does.
+void note_mounts(Id ledger, const std::set<dev_t>& mounted, Duration when);
 
 }  // namespace tenure::ledger

@@ -16,11 +16,17 @@ namespace tenure::own_mounts {
 struct Period {
   Duration from{};
   Duration until = Duration::max();
+
+  bool contains(Duration time) const { return from <= time && time < until; }
 };
 
 // The devices of all that are writable.
 std::set<dev_t> of_host();
-// The devices that the holder opened in that period, and that have been mounted since it came.
+// Brings the ledgers of holders that are about to hear of a grant up to date.
+void take_stock(const std::set<ledger::Id>& ledgers);
+// The devices that the holder may have mounted in that period. This one does not block.
+std::set<dev_t> suspects(const ledger::Entries& entries, Period period);
+// Those of them that are mounted now, unless that is a later holder's doing.
 std::set<dev_t> of_holder(const ledger::Entries& entries, Period period = {});
 // Returns once each is read-only, or is unmounted everywhere and has made its last write.
 void await_ends(const std::set<dev_t>& devices, const Delay& delay);

@@ -9,6 +9,12 @@ namespace {
 // The watchdog deals with whatever outlasts these.
 constexpr int kKillRounds = 20;
 
+std::optional<std::set<dev_t>> suspects_in(const LateWrites::Scope& scope) try {
+  return own_mounts::suspects(ledger::read(scope.ledger), scope.mounts);
+} catch (const std::system_error&) {
+  return std::nullopt;
+}
+
 }  // namespace
 
 Peers::Peers(EventLoop& loop, Turns& turns, Users& users,
@@ -105,7 +111,8 @@ void Peer::once_enclosed(std::function<void()> then) {
 }
 
 void Peer::drop_stale_pages(std::function<void()> done) {
-  peers_.stale_pages_.drop(std::move(done));
+  enclosure_.with_ledger(
+      [this, done = std::move(done)](ledger::Id id) { peers_.stale_pages_.drop(id, done); });
 }
 
 Peer::Use Peer::begin_use(Duration since) {
@@ -184,24 +191,27 @@ void Peer::on_writes_ended(LateWrites::Scope scope, std::function<void(bool)> en
   enclosure_.with_ledger([this, scope = std::move(scope), judge = std::move(judge),
                           delay = std::move(delay)](ledger::Id ledger) mutable {
     if (scope.runs() || has_opened_devices()) scope.ledger = ledger;
-    queue_for(scope).await(scope, lifetime_.watch(), std::move(judge), std::move(delay));
+    const Suspects suspects = suspects_in(scope);
+    // The period of a shared round spans those of its waiters, and this widens none.
+    if (suspects && suspects->empty()) scope.mounts = {Duration::max(), {}};
+    queue_for(scope, suspects).await(scope, lifetime_.watch(), std::move(judge), std::move(delay));
   });
 }
 
 // Those that may have written anywhere on the same arrays wait for the same things, so they share
-// the work.
-KernelWrites& Peer::queue_for(const LateWrites::Scope& scope) {
+// the work. A wait for a mount may never end, so it is shared only by those with the same suspects.
+KernelWrites& Peer::queue_for(const LateWrites::Scope& scope, const Suspects& suspects) {
   if (!scope.runs() && scope.written.device_folder == 0 && scope.ledger == 0) {
     return peers_.shared_writes_
         .try_emplace(scope.image_disks.to_ulong(), peers_.loop_, peers_.writers_threads_,
                      peers_.late_writes_)
         .first->second;
   }
-  if (!own_writes_) {
-    own_writes_ =
-        std::make_unique<KernelWrites>(peers_.loop_, peers_.writers_threads_, peers_.late_writes_);
-  }
-  return *own_writes_;
+  std::erase_if(own_writes_,
+                [&](const auto& queue) { return queue.first != suspects && queue.second.idle(); });
+  return own_writes_
+      .try_emplace(suspects, peers_.loop_, peers_.writers_threads_, peers_.late_writes_)
+      .first->second;
 }
 
 void Peer::on_sockets_closed(std::vector<uint64_t> inodes, std::function<void()> closed) {

@@ -79,6 +79,7 @@ class Peer {
 
  private:
   friend class Peers;
+  using Suspects = std::optional<std::set<dev_t>>;  // As in own_mounts, if they are known.
 
   // `process` is null if it has exited.
   Peer(Peers& peers, const HolderId& id, std::unique_ptr<Process> process);
@@ -87,7 +88,7 @@ class Peer {
   void note_exit();
   void await_empty_cgroup();
   void look_for_survivors();
-  KernelWrites& queue_for(const LateWrites::Scope& scope);
+  KernelWrites& queue_for(const LateWrites::Scope& scope, const Suspects& suspects);
   void kill_descendants(int rounds);
   void kill(Process& process);
 
@@ -104,7 +105,7 @@ class Peer {
   std::vector<std::function<void()>> moved_;
   uint64_t since_us_ =
       0;  // When it came, by the wall clock, or 0 if that was to an earlier daemon.
-  std::unique_ptr<KernelWrites> own_writes_;
+  std::map<Suspects, KernelWrites> own_writes_;
   std::vector<std::function<void()>> exited_;
   std::unique_ptr<Process> survivor_;
   std::function<void()> gone_;

@@ -1,11 +1,13 @@
 #include "daemon/holders/stale_pages.h"
 
 #include "daemon/holders/block_devices.h"
+#include "daemon/holders/own_mounts.h"
 
 namespace tenure {
 namespace {
 
-Result<> drop_unmounted(Mounts& mounts) try {
+Result<> drop_unmounted(Mounts& mounts, const std::set<ledger::Id>& ledgers) try {
+  own_mounts::take_stock(ledgers);
   const Mounts::Table mounted = mounts.read_table();
   std::vector<block_devices::Node> nodes = block_devices::nodes();
   std::erase_if(nodes, [&](const auto& node) { return mounted.contains(node.number); });
@@ -16,16 +18,18 @@ Result<> drop_unmounted(Mounts& mounts) try {
 
 }  // namespace
 
-void StalePages::drop(std::function<void()> done) {
-  next_.push_back(std::move(done));
+void StalePages::drop(ledger::Id ledger, std::function<void()> done) {
+  next_.push_back({ledger, std::move(done)});
   if (running_.empty()) run_round();
 }
 
 void StalePages::run_round() {
   // A round that has begun may have passed a device before a later caller's grant.
   if (running_.empty()) running_.swap(next_);
-  thread_.run(IoThreads::Turn::kLater, [this, mounts = mounts_] {
-    return [this, result = drop_unmounted(*mounts)] { end_round(result); };
+  std::set<ledger::Id> ledgers;
+  for (const Waiter& waiter : running_) ledgers.insert(waiter.ledger);
+  thread_.run(IoThreads::Turn::kLater, [this, mounts = mounts_, ledgers] {
+    return [this, result = drop_unmounted(*mounts, ledgers)] { end_round(result); };
   });
 }
 
@@ -38,7 +42,7 @@ void StalePages::end_round(const Result<>& result) {
   complained_ = false;
   const auto finished = std::exchange(running_, {});
   if (!next_.empty()) run_round();
-  for (const auto& done : finished) done();
+  for (const Waiter& waiter : finished) waiter.done();
 }
 
 }  // namespace tenure

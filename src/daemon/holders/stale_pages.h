@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "daemon/holders/ledger.h"
 #include "daemon/holders/mounts.h"
 #include "platform/event_loop.h"
 #include "platform/io_threads.h"
@@ -19,16 +20,22 @@ class StalePages {
   explicit StalePages(EventLoop& loop) : loop_(loop) {}
 
   // Runs `done` once those that are cached now have gone. Calls that come together share the work.
-  void drop(std::function<void()> done);
+  // It also notes in the new holder's ledger what is mounted.
+  void drop(ledger::Id ledger, std::function<void()> done);
 
  private:
+  struct Waiter {
+    ledger::Id ledger = 0;
+    std::function<void()> done;
+  };
+
   void run_round();
   void end_round(const Result<>& result);
 
   EventLoop& loop_;
   std::shared_ptr<Mounts> mounts_ = std::make_shared<Mounts>();
-  std::vector<std::function<void()>> next_;
-  std::vector<std::function<void()>> running_;
+  std::vector<Waiter> next_;
+  std::vector<Waiter> running_;
   bool complained_ = false;
   Alarm next_round_{loop_.io(), [this] { run_round(); }};
   IoThreads thread_{loop_.io(), {.threads = 1, .later = 1}};

@@ -101,8 +101,12 @@ void Session::on_holder_gone() {
   if (held_.empty() || host_.expired()) return;
   loop_.scheduler().log(LogLevel::kWarning, "client {} ended without releasing {} leases",
                         peer_->pid(), held_.size());
-  if (std::ranges::none_of(held_, [](const auto& held) { return held.second.has_image; }))
-    return release_abandoned();
+  std::set<std::string> with_images;
+  for (const auto& [lease, grant] : held_) {
+    if (grant.has_image) with_images.insert(lease);
+  }
+  release_abandoned(with_images);
+  if (with_images.empty()) return;
   const auto explain = lifetime_.guard([this](const std::string& cause) {
     for (const auto& [lease, grant] : held_) host_.keep_until(lease, cause);
   });
@@ -111,14 +115,18 @@ void Session::on_holder_gone() {
   peer_->on_writes_ended(scope_of_all({.written = peer_->written_unseen()}), ended, explain);
 }
 
-void Session::release_abandoned() {
+void Session::release_abandoned(const std::set<std::string>& but) {
   if (held_.empty() || host_.expired()) return;
-  for (const auto& [lease, grant] : std::exchange(held_, {})) {
+  auto abandoned = std::exchange(held_, {});
+  for (const std::string& lease : but) {
+    while (auto kept = abandoned.extract(lease)) held_.insert(std::move(kept));
+  }
+  for (const auto& [lease, grant] : abandoned) {
     forget_grant(grant);
     release_unasked(lease, ImageWrites::kAborted);
   }
   note_client();
-  finished_();
+  if (held_.empty()) finished_();
 }
 
 void Session::log_end(const std::string& lease, Ending ending) {

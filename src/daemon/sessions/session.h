@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -87,7 +88,7 @@ class Session {
   void on_exit();
   void on_hung_up();
   void on_holder_gone();
-  void release_abandoned();
+  void release_abandoned(const std::set<std::string>& but = {});
 
   void handle(wire::Hello& hello);
   void handle(wire::Acquire& request);
@@ -152,7 +153,7 @@ class Session {
   void end_undecided(wire::Id id, const Error& error);
   void end_all_undecided(const Error& error);
   void queue(wire::Id id, wire::Decision decision);
-  static bool reads_any_device(const std::string& lease, const Grant& grant);
+  static bool reads_any_device(const Grant& grant);
   void prepare_decisions(wire::Id id);
   void send_decisions(wire::Id id, size_t most = SIZE_MAX);
   Result<> check_held(const std::vector<std::string>& leases);

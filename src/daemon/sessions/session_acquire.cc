@@ -130,7 +130,7 @@ void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
     note_offer(lease);
   }
   host_.monitor().leases().began({lease, generation, asked.shared, peer_->pid(), peer_->uid()});
-  acquires_[id].reads_any_device |= reads_any_device(lease, made);
+  acquires_[id].reads_any_device |= reads_any_device(made);
   queue(id, {index, generation});
 }
 
@@ -161,10 +161,8 @@ void Session::queue(wire::Id id, wire::Decision decision) {
   unsent.push_back(std::move(decision));
 }
 
-// The library drops the pages of a device that the lease is named for.
-bool Session::reads_any_device(const std::string& lease, const Grant& grant) {
-  return (grant.has_image || grant.shared) && !lease.starts_with("/dev/");
-}
+// Even if it is named for one: each partition and volume on a disk has a cache of its own.
+bool Session::reads_any_device(const Grant& grant) { return grant.has_image || grant.shared; }
 
 // A grant that comes after the pages' drop has begun needs another.
 void Session::prepare_decisions(wire::Id id) {

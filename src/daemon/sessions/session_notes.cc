@@ -175,7 +175,7 @@ std::vector<bool> Session::answer_again(const wire::Acquire& request) {
         request.leases[grant.index].name != lease)
       continue;
     settled[grant.index] = true;
-    acquires_[request.id].reads_any_device |= reads_any_device(lease, grant);
+    acquires_[request.id].reads_any_device |= reads_any_device(grant);
     queue(request.id, {grant.index, grant.generation});
   }
   return settled;
