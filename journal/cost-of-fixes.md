@@ -1,0 +1,32 @@
+# What the fixes of 0.3.0 cost
+
+Release 0.2.0 (`f5355df`) and `c5a032e` ran `scripts/bench` in turn, three times each, with 800 hosts as real processes on a separate machine with
+32 cores. Nothing was tuned. These are medians, and [Performance](../docs/performance.md#with-real-processes) has the method and 0.3.0's figures.
+
+| Work | 0.2.0 | 0.3.0 against it |
+| --- | --- | --- |
+| `storm`, the last lease | 46.24 s (46.14 to 46.27) | The same in one run. **Two runs recorded no failover.** |
+| `storm`, read from an array | 1,928 MiB (1,626 to 2,078) | 39% less, in that run |
+| `cold-start` | 0.66 s (0.64 to 0.72) | 24% longer, and nearly 7 times as long in one run |
+| `lone`, p50 | 3.71 ms (3.66 to 4.56) | 20% longer, within the range |
+| `lone`, p99 | 12.1 ms (11.6 to 13.2) | **240 times as long** |
+| `churn`, p50 | 8.77 ms (4.18 to 10.30) | Within the range |
+| `churn`, p99 | 18.4 ms (17.2 to 41.9) | **250 times as long** |
+| `handover`, p50 | 6.49 ms (6.36 to 6.80) | 61% longer |
+| `handover`, p99 | 21.8 ms (18.5 to 21.9) | **200 times as long** |
+| `handover`, how many took place | 697 in each run | 378 (278 to 421). None was counted as failed. |
+| The slowest of the first 60,000 grants, in nine runs | 0.045 s (0.038 to 0.214) | **270 times as long** |
+
+No run that gave figures had a reset or broke a promise. The two storms without a failover ended `scripts/bench` before it printed their resets.
+Here 0.2.0 itself missed the targets of the lone acquire, both p99s and the storm's bytes, by more than when it was released.
+
+## The stall
+
+The first grants stall for seconds, and the timed work begins meanwhile. So these runs cannot say what the fixes cost a settled cluster.
+
+- In four short storms (`tenure-lab generate storm --settle 6 --length 12`) the slowest first grant took 0.045, 12.3, 11.4 and 9.5 s.
+  All read about the same from the arrays, and none had a reset. The slow ones used 60% more CPU, and a few renewals were late.
+- In one of them the victim's daemon had logged a grant, but its client had no answer when it was killed. So the report had no failover, as in the two full storms.
+- In three more starts, `ps -eLo stat,wchan,comm` found about 70% of the running or blocked threads to be daemons in `do_rmdir`. Most others were daemons looking up paths.
+
+The likely cause is that 800 daemons contend for one folder of cgroups, which hosts with a kernel each would not. That is not proved, and it is not fixed.
