@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-164 fixed, 47 open, 2 no fix possible.
+168 fixed, 49 open, 2 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -46,6 +46,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T29](T29.md) | 1 | fixed | A guest that runs on an open offer migrates with no drain at the source | `test_a_guest_that_runs_on_an_open_offer_drains_before_its_next` in `tests/test_libvirt_changes.py`; `test_a_guest_that_qemu_resumed_by_itself_drains_at_its_next_migration` in `tests/libvirt/late_write_stories.py` |
 | [T30](T30.md) | 1 | fixed | A commit moves a guest's writes to an array that nothing drains | `test_a_commit_does_not_move_a_guests_writes_to_an_array_that_nothing_drains` in `tests/test_libvirt_changes.py`; `test_a_commit_is_refused_if_no_takeover_would_drain_its_base` in `tests/libvirt/snapshot_stories.py` |
 | [T31](T31.md) | 1 | fixed | With 4,096-byte sectors, a repair overwrites a file system | `test_a_superblock_is_seen_wherever_it_lies_in_a_slot` in `tests/test_reused_luns.py` |
+| [T35](T35.md) | 1 | fixed | A holder that waited behind another on its host loses its lease under its mount | `test_a_mount_keeps_the_lease_of_a_holder_that_asked_while_another_had_it_mounted` in `tests/alone/test_left_mounts.py` |
+| [T36](T36.md) | 1 | fixed | A lease that is named for a disk reads stale pages of its partition | `test_a_lease_that_is_named_for_a_disk_shows_what_was_written_to_its_partition` in `tests/alone/test_page_cache.py` |
+| [T38](T38.md) | 1 | fixed | A release frees a lease under its mount if the device was opened again under a newer lease | `test_a_mount_keeps_its_lease_though_its_device_is_opened_under_a_newer_one` in `tests/alone/test_left_mounts.py` |
+| [T40](T40.md) | 1 | fixed | A holder from release 0.2.0 gets no ledger at the upgrade | `test_a_holder_from_a_daemon_that_kept_no_ledger_gets_one` in `tests/alone/test_left_mounts.py` |
 | [T41](T41.md) | 1 | open | A plain `virsh blockcopy` overwrites another guest's image that it reaches by another path | `test_a_plain_block_copy_does_not_overwrite_an_image_in_use` in `tests/libvirt/unguarded_stories.py` |
 | [T42](T42.md) | 1 | open | A live snapshot formats a network disk in use, or moves writes to an array that nothing drains | `test_a_live_snapshot_does_not_format_a_network_disk_in_use`, `test_a_live_snapshot_does_not_move_writes_to_an_array_that_nothing_drains` in `tests/libvirt/unguarded_stories.py` |
 | [T43](T43.md) | 1 | open | A backup overwrites another guest's image that it reaches by another path | `test_a_backup_does_not_overwrite_an_image_in_use` in `tests/libvirt/unguarded_stories.py` |
@@ -85,6 +89,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_libvirts_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_guards.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
 | [T20](T20.md) | 2 | fixed | A daemon that restarts waives a gone array's drain before it has connected | `GoneGuard.IsNotWaivedWhileAHostConnectsToAnArrayThatAnswers` in `tools/sim/stories/gone_guard_test.cc`; `test_status_from_the_disks_waives_no_drain_if_a_new_lun_answers` in `tests/test_maintenance.py` |
+| [T39](T39.md) | 2 | open | A read-only mount that is left behind gives later holders on its host old data | `test_a_read_only_mount_that_was_left_behind_gives_no_later_holder_old_data` in `tests/alone/test_left_mounts.py` |
 | [T44](T44.md) | 2 | open | `vol-resize` without `--shrink` truncates a raw volume in use that has grown elsewhere | `test_a_resize_from_an_old_size_does_not_truncate_a_volume_in_use` in `tests/libvirt/unguarded_stories.py` |
 | [T45](T45.md) | 2 | open | `undefine --remove-all-storage` deletes a volume with no identity that is in use elsewhere | `test_an_undefine_does_not_delete_a_volume_that_is_in_use_elsewhere`, `test_the_volume_of_a_transient_guest_is_not_wiped_on_its_own_host` in `tests/libvirt/unguarded_stories.py` |
 | [T50](T50.md) | 2 | open | A host that has seen two disks as unshared goes on renewing on them | `LyingDisks.AHostThatSeesTwoUnsharedAndLosesTheThirdIsResetBeforeATakeover` in `tools/sim/open_bugs/lying_disks_test.cc` |
@@ -148,6 +153,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T24](T24.md) | 3 | fixed | A disk from a twice interrupted maintenance stops every grant when it returns | `LaterRevision.IsNotLeftByRunsThatOpenedOnlyOneDisk` in `tools/sim/stories/revisions_test.cc` |
 | [T25](T25.md) | 3 | fixed | An abandoned maintenance leaves the spare headers closed | `AbandonedMaintenance.LeavesASpareHeaderThatHostsCanJoinBy` in `tools/sim/stories/revisions_test.cc` |
 | [T28](T28.md) | 3 | fixed | A network disk that is plugged in again during a pause stops every resume | `test_a_disk_that_is_plugged_in_again_in_a_pause_needs_no_offer` in `tests/test_libvirt_changes.py`; `test_a_guest_resumes_after_a_network_disk_is_plugged_in_again_in_its_pause` in `tests/libvirt/plug_stories.py` |
+| [T37](T37.md) | 3 | open | A mount under one lease keeps unrelated leases | `test_a_workers_mount_under_its_own_lease_keeps_no_later_lock_of_its_manager` in `tests/alone/test_left_mounts.py` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/hosts/ledger_test.cc` |
