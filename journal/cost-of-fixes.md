@@ -18,7 +18,7 @@ Release 0.2.0 (`f5355df`) and `c5a032e` ran `scripts/bench` in turn, three times
 | The slowest of the first 60,000 grants, in nine runs | 0.045 s (0.038 to 0.214) | **270 times as long** |
 
 No run that gave figures had a reset or broke a promise. The two storms without a failover ended `scripts/bench` before it printed their resets.
-Here 0.2.0 itself missed the targets of the lone acquire, both p99s and the storm's bytes, by more than when it was released.
+Here 0.2.0 itself missed the targets of the lone acquire, the p99s of churn and handovers, and the storm's bytes, by more than when it was released.
 
 ## The stall
 
@@ -29,4 +29,6 @@ The first grants stall for seconds, and the timed work begins meanwhile. So thes
 - In one of them the victim's daemon had logged a grant, but its client had no answer when it was killed. So the report had no failover, as in the two full storms.
 - In three more starts, `ps -eLo stat,wchan,comm` found about 70% of the running or blocked threads to be daemons in `do_rmdir`. Most others were daemons looking up paths.
 
-The likely cause is that 800 daemons contend for one folder of cgroups, which hosts with a kernel each would not. That is not proved, and it is not fixed.
+The likely cause is that 800 daemons contend for one folder of cgroups, which hosts with a kernel each would not. That was later confirmed and fixed: see [O14](bugs/O14.md).
+On each of the three fresh machines, the first lab of 0.3.0 was quick. So look first at `cgroupfs::survey`, in which a daemon removes the
+cgroups under `tenure-ledgers` whose holders have gone: after an earlier lab, all 800 may try to remove the same ones while their grants wait.

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-168 fixed, 49 open, 2 no fix possible.
+169 fixed, 49 open, 2 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -194,6 +194,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [O11](O11.md) | 4 | open | When hosts lose an array, the waiters for a hot lease each wait for it in turn | `test_a_row_meets_its_targets[hot-split-fifo]`, `test_a_hot_lease_is_slow_in_a_split_only_until_each_host_has_noticed` in `tests/test_overload.py` |
 | [O12](O12.md) | 4 | open | On overloaded arrays with fair queues, a failover can take 90 s | `FairArrays.LetNoOverloadDelayAFailover` in `tools/sim/open_bugs/late_storms_test.cc` |
 | [O13](O13.md) | 4 | open | On slow arrays with bouts of errors, a failover is later than in 0.2.0 | `test_a_failover_that_meets_a_second_of_errors_meets_its_target` in `tests/test_overload.py` |
+| [O14](O14.md) | 4 | fixed | Hundreds of daemons on one kernel stall their first grants | `test_a_second_cold_start_meets_its_target` in `tests/slow/test_leftover_cgroups.py` |
 | [P3](P3.md) | 4 | no fix possible | One dead array stops the failover of every lease and election that names no image disks | `UnmappedLeases.MoveWhileAnotherArrayIsDown` in `tools/sim/open_bugs/unmapped_leases_test.cc`; `test_one_map_lets_a_lease_move_while_another_array_is_lost` in `tests/test_lease_states.py` |
 | [P4](P4.md) | 4 | fixed | Under overload, real hosts take over 100 s to move a dead host's leases | `test_leases_move_when_every_peer_races_and_churn_fills_the_arrays` in `tests/slow/test_real_overload.py` |
 | [P5](P5.md) | 4 | open | With one array down, a restart of a second stops all grants for a fence time | `test_grants_go_on_when_a_second_array_restarts`, `test_a_failover_is_on_time_when_a_second_array_restarts` in `tests/test_late_failovers.py` |

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <unistd.h>
@@ -12,8 +13,10 @@
 #include <fstream>
 #include <random>
 #include <sstream>
+#include <thread>
 #include <vector>
 
+#include "base/on_exit.h"
 #include "daemon/holders/own_mounts.h"
 #include "daemon/holders/procfs.h"
 #include "platform/file_descriptor.h"
@@ -110,6 +113,16 @@ bool round_up(const Path& hierarchy, const Path& cgroup, const std::set<pid_t>& 
   return moved;
 }
 
+// Daemons that share a kernel would otherwise all try to remove each leftover. The wait is
+// bounded, since anybody can take the lock.
+FileDescriptor await_turn_to_survey(const Path& hierarchy) {
+  constexpr int kTries = 100;
+  FileDescriptor lock(open(hierarchy.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  for (int tries = 0; lock && tries < kTries && flock(lock.get(), LOCK_EX | LOCK_NB) != 0; ++tries)
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  return lock;
+}
+
 }  // namespace
 
 Path find_hierarchy() {
@@ -197,6 +210,9 @@ bool remove(const Path& cgroup) {
 }
 
 std::multimap<pid_t, Path> survey(const Path& hierarchy) {
+  const FileDescriptor turn = await_turn_to_survey(hierarchy);
+  // A child that is forked meanwhile would keep the lock.
+  const OnExit unlock([&] { flock(turn.get(), LOCK_UN); });
   std::multimap<pid_t, Path> found;
   // Listed first, so that one which is made meanwhile is not taken for an orphan.
   const std::vector<Path> twins = cgroups_in(folder_of_twins());
