@@ -7,7 +7,7 @@ ROOT = Path(__file__).resolve().parent.parent
 
 
 def all_tests():
-    for path in ROOT.glob("tests/test_*.py"):
+    for path in ROOT.glob("tests/**/test_*.py"):
         yield from re.findall(r"^def (test_\w+)", path.read_text(), re.M)
     for path in [*ROOT.glob("src/**/*_test.cc"), *ROOT.glob("tools/**/*_test.cc")]:
         for names in re.findall(r"^TEST(?:_[FP])?\((\w+),\s+(\w+)\)", path.read_text(), re.M):

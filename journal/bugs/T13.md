@@ -25,3 +25,9 @@ then its only hope.
 
 A disk that does not work at its old address does not count at its new one, so some edits take two reloads. This refusal
 takes 5 s. A daemon of 0.2.0 names no disks, so the reload of an upgrade has only the check of headers and sizes.
+
+## A failure in CI
+
+`test_a_disk_that_fails_writes_does_not_count` once saw its reload accepted, 0.3 s after an earlier one, and the host reset. No log was kept. By reading, there were two ways.
+Disks that were still unverified did not count as working, and with no working majority the check is lifted. And a disk whose writes fail counted while it showed as only degraded.
+Both are closed. The failure did not repeat in 16 runs before the change, so the cause is not proved.

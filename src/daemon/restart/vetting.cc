@@ -119,7 +119,12 @@ void Heritage::take_from(const Vitals& vitals) {
   cluster = vitals.cluster ? vitals.cluster->id : 0;
   working_copies.clear();
   for (size_t place = 0; place < vitals.disks.size(); ++place) {
-    if (vitals.disks[place].status.is_usable()) working_copies[place] = vitals.disks[place].copy;
+    // One that has yet to be compared takes renewals. One whose failed write cannot drain may not.
+    const Vitals::Disk& disk = vitals.disks[place];
+    using State = DiskStatus::State;
+    if (disk.status.state == State::kOk || disk.status.state == State::kUnverified ||
+        (disk.status.is_usable() && disk.writable))
+      working_copies[place] = disk.copy;
   }
   if (!vitals.renewed || working_copies.size() < majority_of(vitals.disks.size()))
     working_copies.clear();
