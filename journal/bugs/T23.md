@@ -24,3 +24,8 @@ failed without the fix, and the line's in an earlier form. On real processes the
 ## Cost
 
 Such a host still holds a lease up for a renewal interval and about 4 s, or longer on slow disks.
+
+## A failure in CI
+
+`test_a_rival_that_sees_only_b_and_c_is_refused` was once told that its reads hang, just after a repaired disk had caught up. The read that had waited for that disk
+had yet to end. A request now gives such a read 3 s past its deadline, as it does any other attempt.

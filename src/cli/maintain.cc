@@ -102,6 +102,9 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
       ->check(CLI::Range(size_t{0}, kMaxDisks - 1))
       ->option_text("N")
       ->allow_extra_args(false);
+  // Lets a run finish what another machine or boot began; no other gain was measured. Off, because
+  // that run could wake and damage a disk. Give it once that run has exited, or its machine is
+  // powered off. See journal/bugs/G6d.md.
   command.add_flag("--take-over", arguments->take_over,
                    "An unfinished run on another machine has exited, or that is powered off");
   add_json_flag(command);

@@ -34,6 +34,9 @@ void add_job_options(CLI::App& command, const std::string& wait) {
       ->option_text("{0,1,2,3,4,none}")
       ->delimiter(',')
       ->take_all();
+  // Lets a command such as `ssh` or `docker run` be run; no other gain was measured. Off, because
+  // the service can go on writing after the lease has moved. Give it if the work ends with the
+  // command, or writes to no image. See journal/bugs/N4.md.
   command.add_flag("--allow-service")
       ->description("Run even a command that asks a service, whose work no lease covers");
 }

@@ -90,7 +90,8 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
     const DiskSet missing = disks_.all() & ~(disks_.answering() & disks_.trusted());
     return unavailable(std::move(*obstacle), missing);
   }
-  if (ballots_ && ballots_->franchise().is_stuck())
+  // A read that only waited for a disk to catch up looks stuck until it ends, a moment later.
+  if (ballots_ && ballots_->franchise().is_stuck() && now >= request.deadline + kPatienceWithRivals)
     return unavailable("this host's reads of the table of hosts fail or hang on too many disks");
   return std::nullopt;
 }
