@@ -45,6 +45,11 @@ def automatic(path):
     return resource(key, f"/var/lib/libvirt/sanlock/{key}", lockspace=lockspace)
 
 
+def named(path):
+    """What the preloaded library adds to the driver's list at a plug."""
+    return resource("image", path, lockspace="__TENURE__IMAGE__")
+
+
 class Qemu:
     def __init__(self, folder, name, process, devices):
         self.name = name

@@ -93,8 +93,8 @@ class Guest:
     def migration_state(self):
         return self._inquire()[1]
 
-    def attach(self, added):
-        self._acquire([added])
+    def attach(self, added, *naming):
+        self._acquire([added, *naming])
         self.resources.append(added)
 
     def detach(self, *removed):

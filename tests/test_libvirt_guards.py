@@ -1,10 +1,11 @@
 """What a guest is refused, and the ways in which it might come to run with no lease."""
 
 import subprocess
+import sys
 import threading
 
 import pytest
-from libvirtd_files import automatic, automatic_name, disk, lease
+from libvirtd_files import automatic, automatic_name, disk, lease, named
 from sanlock_driver import Guest, Refused, resource
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually
 from test_libvirt_guests import (AUTOMATIC, adopt, driver, findings, image,  # noqa: F401
@@ -100,11 +101,14 @@ def test_libvirts_qemu_img_rewrites_an_image_only_under_its_leases(hosts, libvir
     assert not beta.gets("guests/vm")
 
 
-def test_doctor_objects_to_a_libvirtd_that_would_find_the_plain_qemu_img(cluster, hosts, libvirtd):
+@pytest.mark.parametrize("name", ["libvirtd", "virtqemud", "virtstoraged"])
+def test_doctor_objects_to_a_libvirtd_without_the_preload(cluster, hosts, libvirtd, name):
     libvirtd.install_hook()
-    for first, problems in ("/usr/sbin", 1), ("/usr/libexec/tenure/libvirt", 0):
-        daemon = cluster.start("/bin/sleep", "600", env={"PATH": f"{first}:/usr/bin"})
-        (libvirtd.root / "run/libvirtd.pid").write_text(str(daemon.pid))
+    preload = cluster.bin_dir.parent / "libexec/tenure/tenure-libvirt-preload.so"
+    load = "import ctypes, sys; ctypes.CDLL(sys.argv[1]); input()"
+    for loaded, problems in ("libc.so.6", 1), (preload, 0):
+        daemon = cluster.start(sys.executable, "-c", load, loaded, stdin=subprocess.PIPE)
+        (libvirtd.root / f"run/{name}.pid").write_text(str(daemon.pid))
         eventually(lambda problems=problems: len(findings(hosts[0])) == problems)
 
 
@@ -158,7 +162,7 @@ def test_a_snapshot_releases_no_overlay(hosts, libvirtd, driver, tmp_path):
     qemu = libvirtd.start("vm")
     qemu.save("paused", "snapshot")
     guest = driver(qemu)
-    guest.attach(automatic(overlay))
+    guest.attach(automatic(overlay), named(overlay))
     guest.detach(*guest.resources)
     assert not hosts[1].gets(automatic_name(overlay))
 

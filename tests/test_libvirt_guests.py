@@ -6,7 +6,7 @@ import threading
 import time
 
 import pytest
-from libvirtd_files import Libvirtd, automatic, automatic_name, disk, lease
+from libvirtd_files import Libvirtd, automatic, automatic_name, disk, lease, named
 from sanlock_driver import Guest, Refused, resource
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually
 from test_lease_states import join
@@ -159,7 +159,7 @@ def test_the_map_has_an_automatic_leases_image_disks(cluster, library_path, libr
 def test_an_open_overlay_that_the_status_lacks_keeps_its_lease(hosts, libvirtd, driver, image):
     qemu, overlay = libvirtd.start("vm"), image.resolve()
     guest = driver(qemu)
-    guest.attach(automatic(overlay))
+    guest.attach(automatic(overlay), named(overlay))
     qemu.toggle(overlay)
     guest.detach(*guest.resources)
     assert holder_of(hosts[1], automatic_name(overlay)) == "alpha"

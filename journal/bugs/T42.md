@@ -1,10 +1,9 @@
 # T42. A live snapshot formats a network disk in use, or moves writes to an array that nothing drains
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 1
-- **Test:** `test_a_live_snapshot_does_not_format_a_network_disk_in_use`, `test_a_live_snapshot_does_not_move_writes_to_an_array_that_nothing_drains` in `tests/libvirt/unguarded_stories.py`
+- **Test:** `test_a_live_snapshot_does_not_format_a_network_disk_in_use`, `test_a_live_snapshot_does_not_move_writes_to_an_array_that_nothing_drains` in `tests/libvirt/overwrite_stories.py`; `test_an_overlay_or_a_copy_is_no_network_disk_that_is_in_use`, `test_so_is_one_on_an_array_that_nothing_drains` in `tests/test_libvirt_overwrites.py`
 - **Found by:** a tester of the fixes for libvirt
-- **Known issue:** A running guest's snapshot checks its overlay only if that is in `/dev` or beside the guest's images. A network overlay is formatted even if another guest writes it, and one in another folder may be on an array that no takeover waits for. Keep overlays beside their images.
 
 ## How it showed
 
@@ -16,10 +15,14 @@ An overlay on an unknown array was refused by its path beside the guest's image.
 
 [V20](V20.md)'s library does not stand in front of `virDomainSnapshotCreateXML`, and [T17](T17.md) covers only a guest that is shut off. The driver passes nothing for a network overlay, and only the MD5 of a local one's path.
 
-## Attempts
+## Fix
 
-None. The library could treat each overlay in the snapshot's XML as a plug, one that libvirt has yet to make included.
+A local overlay is named as in [T41](T41.md), even one whose name libvirt makes up. The driver hears nothing of a network disk, so the preloaded library treats each overlay in the snapshot's XML as a plug.
+
+The target of a copy or a snapshot now gets an exclusive lease even if its XML has `<readonly/>` or `<shareable/>`, which libvirt ignores there. It may not be a network disk that the guest has already.
+
+Deleting an external snapshot or a checkpoint writes to backing files as a commit does, so it now takes network bases in the same way. That was found by reading, and has no test.
 
 ## Cost
 
-None so far.
+Each snapshot runs a helper.

@@ -1,10 +1,9 @@
 # T43. A backup overwrites another guest's image that it reaches by another path
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 1
-- **Test:** `test_a_backup_does_not_overwrite_an_image_in_use` in `tests/libvirt/unguarded_stories.py`
+- **Test:** `test_a_backup_does_not_overwrite_an_image_in_use` in `tests/libvirt/overwrite_stories.py`; `test_a_backup_holds_its_target_until_it_ends` in `tests/libvirt/overwrite_stories.py`
 - **Found by:** a tester of the fixes for libvirt
-- **Known issue:** `virsh backup-begin --reuse-external` takes only the lease of its target's path, unless that is in `/dev` or beside the guest's images. So it can overwrite an image that another guest writes by another path. Let libvirt make a new target.
 
 ## How it showed
 
@@ -14,10 +13,10 @@ A backup to the image of a guest on another host was refused. By a link in anoth
 
 As for [T41](T41.md): the library does not stand in front of `virDomainBackupBegin`.
 
-## Attempts
+## Fix
 
-None. The library could treat each target and scratch file in the backup's XML as a plug.
+[T41](T41.md)'s. libvirt 9.0 allows only files and devices as a backup's targets.
 
 ## Cost
 
-None so far.
+libvirt deletes a scratch file that it made before it releases the lease. The file's identity has gone by then, so that lease stays until QEMU exits.

@@ -1,10 +1,9 @@
 # T44. `vol-resize` without `--shrink` truncates a raw volume in use that has grown elsewhere
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `test_a_resize_from_an_old_size_does_not_truncate_a_volume_in_use` in `tests/libvirt/unguarded_stories.py`
+- **Test:** `test_a_resize_from_an_old_size_does_not_truncate_a_volume_in_use` in `tests/libvirt/overwrite_stories.py`
 - **Found by:** a tester of the fixes for libvirt
-- **Known issue:** `virsh vol-resize` of a raw volume takes no lease without `--shrink`, and goes by the size that this host last saw. So it can cut off a volume that a running guest has grown. Run `virsh pool-refresh` first.
 
 ## How it showed
 
@@ -14,10 +13,10 @@ A guest on beta grew its disk from 16 to 64 MiB with `blockresize`. On alpha, `v
 
 [V20](V20.md)'s library guards a resize only if it has the flag for a shrink. libvirt wants that flag only below the size in its pool's cache, and then truncates the file.
 
-## Attempts
+## Fix
 
-None. The library could guard every resize that libvirtd does itself.
+Every resize that libvirtd does itself takes the volume's leases. libvirtd is then made to look at the volume again, so it works from the true size.
 
 ## Cost
 
-None so far.
+`vol-resize` no longer grows a raw volume that is in use, as was already so for other formats. `blockresize` does.

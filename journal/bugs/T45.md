@@ -1,10 +1,9 @@
 # T45. `undefine --remove-all-storage` deletes a volume with no identity that is in use elsewhere
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `test_an_undefine_does_not_delete_a_volume_that_is_in_use_elsewhere`, `test_the_volume_of_a_transient_guest_is_not_wiped_on_its_own_host` in `tests/libvirt/unguarded_stories.py`
+- **Test:** `test_an_undefine_does_not_delete_a_volume_that_is_in_use_elsewhere`, `test_the_volume_of_a_transient_guest_is_not_wiped_on_its_own_host` in `tests/libvirt/overwrite_stories.py`; `test_a_transient_guests_lease_guards_its_volume`, `test_so_does_that_of_a_guest_that_has_been_undefined`, `test_a_volume_that_no_lease_stands_for_is_not_rewritten` in `tests/test_libvirt_overwrites.py`
 - **Found by:** a tester of the fixes for libvirt
-- **Known issue:** Without automatic leases, a volume that has no identity is not guarded against `undefine --remove-all-storage`, nor against the volume commands if its guest is transient. Turn on automatic leases, or run `vol-delete` before `undefine`.
 
 ## How it showed
 
@@ -16,10 +15,10 @@ A guest with a `<lease>` ran on beta, and was defined on alpha too. There `vol-d
 
 Only the saved definitions lead from such a volume to a `<lease>` (`writer_of` in `rewrites.cc`). virsh removes the definition before the volumes, and a transient guest has none.
 
-## Attempts
+## Fix
 
-None. The statuses of running guests could be read too. For the undefine, the library would have to remember the definition, or each such image would need a lease by its path.
+The statuses of running guests are read too, and so is a copy of each definition that has been removed since the host booted. A shared image with no identity that none of those leads to is refused, since no lease would keep its writer out.
 
 ## Cost
 
-None so far.
+Without automatic leases, the volume commands are refused for such an image if this host knows no guest of it. A local volume of a guest that was undefined here is refused while that guest's `<lease>` is held elsewhere, until its file in `/run/libvirt/tenure/undefined` is removed.

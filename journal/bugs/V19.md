@@ -1,9 +1,8 @@
 # V19. With the default settings, no writable disk can be plugged in, snapshotted or copied
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `test_a_guest_with_a_lease_can_gain_a_disk_with_libvirts_default_settings` in `tests/libvirt/plug_stories.py`
-- **Known issue:** With libvirt's default settings, it refuses to plug in, snapshot or copy a writable disk of a running guest ("no leases specified"). Turn on automatic disk leases, which work beside `<lease>`s.
+- **Test:** `test_a_guest_with_a_lease_can_gain_a_disk_with_libvirts_default_settings` in `tests/libvirt/plug_stories.py`; `test_with_those_settings_a_lun_is_guarded_from_its_plug_to_its_unplug`, `test_and_a_guest_on_a_lun_can_be_snapshotted_committed_and_copied` in `tests/libvirt/plug_stories.py`; `test_one_with_no_identity_needs_a_lease_that_names_its_array` in `tests/test_libvirt_overwrites.py`
 
 ## How it showed
 
@@ -13,9 +12,11 @@ For a guest with a `<lease>`, each fails with "Read/write, exclusive access, dis
 
 libvirt's driver looks only at the one new image, and refuses before it calls the library.
 
-## Attempts
+## Fix
 
-Only libvirt's own settings can lift that. With `require_lease_for_disks = 0` and a switch of Tenure's own, the plug would work, but the library would be told nothing of the image. It could then refuse neither one that another guest writes, nor one on an array that nothing drains. Automatic leases give it that, and work beside `<lease>`s. A package may not edit libvirt's settings.
+[T41](T41.md)'s extra resource makes the driver's list not empty, so the driver calls the library. That applies `require_lease_for_disks` to the whole guest, as at a start, checks the array and takes the identity lease.
+
+An image with no identity is guarded only by the guest's `<lease>`s, which cannot gain image disks while they are held. It is refused unless they name its array.
 
 ## Cost
 

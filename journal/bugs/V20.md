@@ -14,10 +14,10 @@ libvirt's storage driver does that work itself. It calls no lock driver and no h
 
 ## Fix
 
-libvirtd serves each of those by a call of libvirt's public API. Its units now preload a library with functions of those names (`preload.cc`). Each has a helper hold the same leases as V1's wrapper until the call returns, or the upload's stream ends. A client that may only read is passed straight on, to be refused by libvirt.
+libvirtd serves each of those by a call of libvirt's public API. Its units now preload a library with functions of those names (`src/libvirt/preload`). Each has a helper hold the same leases as V1's wrapper until the call returns, or the upload's stream ends. A client that may only read is passed straight on, to be refused by libvirt.
 
 As everywhere, an image with no identity is known only by its path, or by the `<lease>` of a guest that is defined on this host.
 
 ## Cost
 
-Those commands are refused while `tenured` is down, and libvirtd must be restarted once to load the library. The paths of RBD, Gluster and `iscsi-direct` volumes were tested only with made-up ones. `pool-build` and `pool-delete` are not guarded.
+Those commands are refused while `tenured` is down, and libvirtd must be restarted once to load the library. The paths of RBD, Gluster and `iscsi-direct` volumes were tested only with made-up ones.

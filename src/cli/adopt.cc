@@ -49,7 +49,7 @@ int adopt_all(const std::string& socket) {
   outcomes.reserve(qemus.size());
   for (const auto& qemu : qemus)
     outcomes.push_back(
-        std::async(std::launch::async, libvirt::adopt, libvirtd, qemu.guest, socket));
+        std::async(std::launch::async, libvirt::adopt, libvirtd, qemu.guest, socket, nullptr));
 
   int exit_code = kOk;
   for (size_t i = 0; i < qemus.size(); ++i) {

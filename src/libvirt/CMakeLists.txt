@@ -24,9 +24,10 @@ target_link_libraries(tenure-qemu-img PRIVATE guests)
 set_target_properties(tenure-qemu-img PROPERTIES
   OUTPUT_NAME qemu-img RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/tenure/libvirt)
 
-add_executable(tenure-libvirt-guard backing.cc guard_main.cc)
+add_executable(tenure-libvirt-guard guard/backing.cc guard/gains.cc guard/main.cc guard/pools.cc)
 target_link_libraries(tenure-libvirt-guard PRIVATE guests)
-add_library(tenure-libvirt-preload MODULE guard.cc preload.cc)
+add_library(tenure-libvirt-preload MODULE
+  preload/calls.cc preload/guard.cc preload/guests.cc preload/naming.cc preload/volumes.cc)
 add_dependencies(tenure-libvirt-preload tenure-libvirt-guard)
 set_target_properties(tenure-libvirt-guard tenure-libvirt-preload PROPERTIES PREFIX ""
   RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/tenure

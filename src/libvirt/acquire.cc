@@ -131,9 +131,38 @@ Expected<> check_drained(const GuestStatus& guest, const Settings& settings,
                          const std::vector<std::string>& images) {
   for (const std::string& image : images) {
     const Result<> drained = check_drained(guest, {.local = true, .path = image}, settings);
-    if (!drained) return tl::make_unexpected(Error{ErrorCode::kRefused, drained.error()});
+    if (!drained) return drained.map_error(as_refusal);
   }
   return {};
+}
+
+// Nothing would show who else writes the image, nor which array has it.
+Expected<> check_found(const std::vector<LeaseRequest>& leases) {
+  if (leases.empty() || !leases[0].image.empty()) return {};
+  return tl::make_unexpected(
+      as_refusal(fmt::format("libvirt has not said which image that is. {}", kHowToGuard)));
+}
+
+// With no automatic leases, the driver asks for nothing. The image then gets what it would at a
+// start.
+Expected<> add_named(const GuestStatus& guest, const Settings& settings, const NamedImage& named,
+                     std::vector<LeaseRequest>& leases, std::vector<std::string>& fresh) {
+  if (std::ranges::count(guest.disks, named.path, &GuestStatus::Disk::path) != 0) return {};
+  const GuestStatus::Disk disk{
+      .target = named.path, .local = true, .path = named.path, .shared = named.shared};
+  const GuestStatus writer{.leases = guest.leases, .disks = {disk}};
+  Result<> sound = settings.requires_leases ? check_guarded(writer, settings) : Result<>();
+  if (sound) sound = check_drained(writer, settings);
+  if (sound && !guest.leases.empty() && lacks_identity(disk.path, settings))
+    sound = check_drained_by_leases(guest, disk, settings);
+  if (const auto identity = identity_lease(disk.path, settings)) {
+    leases.push_back({.name = *identity,
+                      .image_disks = disks_to_write(guest, disk, settings),
+                      .shared = disk.shared,
+                      .image = disk.path});
+  }
+  fresh.push_back(disk.path);
+  return sound.map_error(as_refusal);
 }
 
 Expected<> hold(const Proxy& proxy, std::vector<LeaseRequest> leases,
@@ -183,7 +212,7 @@ Expected<> take_afresh(const GuestStatus& guest, const Settings& settings, const
 }  // namespace
 
 Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<State> state,
-                   std::string_view first_path) {
+                   std::string_view first_path, const std::optional<NamedImage>& named) {
   const Proxy proxy(pid);
   const Libvirtd libvirtd;
   const std::optional<GuestStatus> guest = libvirtd.status_of(pid);
@@ -203,9 +232,10 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
         "libvirt allows a guest 8 leases, or 7 beside a local disk that has none, and could not "
         "resume this one with more"});
   }
+  const bool has_no_lease = named && leases.empty();
   await_daemon(*guest);
   for (LeaseRequest& lease : leases) {
-    lease.image = search_for_image(*guest, lease.name);
+    lease.image = named ? named->path : search_for_image(*guest, lease.name);
     lease.image_disks = disks_for(*guest, lease, settings);
   }
   if (!state && is_plugged_in_again(*guest, settings, leases, first_path))
@@ -213,13 +243,15 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
   drop_repeats(*guest, leases);
   if (running && !may_need_pin) spare_held(*guest, settings, proxy, leases);
   add_identities(settings, leases);
-  const std::vector<std::string> fresh = new_images(*guest, leases);
+  std::vector<std::string> fresh = new_images(*guest, leases);
   // A guest that is under way is not refused the volumes that it already has.
-  const bool checked = guest->is_starting() || (may_be_plug && !may_need_pin);
-  Expected<> done = checked ? check_drained(*guest, settings, fresh) : Expected<>();
+  const bool is_plug = may_be_plug && (named || !may_need_pin);
+  Expected<> done = is_plug ? check_found(leases) : Expected<>();
+  if (done && (is_plug || guest->is_starting())) done = check_drained(*guest, settings, fresh);
+  if (done && has_no_lease) done = add_named(*guest, settings, *named, leases, fresh);
   if (done && may_be_plug)
-    done = leases.empty() ? take_unnamed_bases(*guest, settings, proxy)
-                          : stop_sharing(leases, settings, proxy);
+    done = leases.empty() && !named ? take_unnamed_bases(*guest, settings, proxy)
+                                    : stop_sharing(leases, settings, proxy);
   if (done && (state || !running)) done = add_unasked(*guest, settings, proxy, state, leases);
   if (done) done = add_new_wholes(settings, proxy, leases);
   if (done && !running && !may_need_pin) spare_held(*guest, settings, proxy, leases);

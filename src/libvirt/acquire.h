@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "libvirt/named_image.h"
 #include "libvirt/state.h"
 #include "tenure/types.h"
 
@@ -15,6 +16,6 @@ namespace tenure::libvirt {
 // same for a start, a resume, a reboot and a hot-plug, and only a resume or a start has a `state`.
 // `first_path` is that of the first lease.
 Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<State> state,
-                   std::string_view first_path);
+                   std::string_view first_path, const std::optional<NamedImage>& named);
 
 }  // namespace tenure::libvirt

@@ -89,8 +89,12 @@ Expected<Protection> examine(const Libvirtd& libvirtd, const std::string& guest,
 }
 
 Expected<Protection> adopt(const Libvirtd& libvirtd, const std::string& name,
-                           const std::string& socket) {
-  const std::optional<GuestStatus> guest = libvirtd.status(name);
+                           const std::string& socket, const std::set<std::string>* images) {
+  std::optional<GuestStatus> guest = libvirtd.status(name);
+  if (guest && images != nullptr) {
+    std::erase_if(guest->disks, [&](const auto& disk) { return !images->contains(disk.image()); });
+    std::erase_if(guest->read_only, [&](const auto& image) { return !images->contains(image); });
+  }
   const Settings settings = libvirtd.settings();
   Expected<Protection> before = examine(guest, settings, socket);
   if (!before || before->kind != Kind::kLacking) return before;

@@ -2,6 +2,7 @@
 
 // Finds the guests that run without their leases, and takes those for them.
 
+#include <set>
 #include <string>
 
 #include "libvirt/libvirtd.h"
@@ -29,8 +30,10 @@ struct Protection {
 // Both need root, and fail only if the daemon cannot be asked.
 Expected<Protection> examine(const Libvirtd& libvirtd, const std::string& guest,
                              const std::string& socket);
-// QEMU is not disturbed. It gets all the leases that it lacks, or none.
+// QEMU is not disturbed. It gets all the leases that it lacks, or none. With `images`, its other
+// disks are left out: the status still lists one whose leases are being released.
 Expected<Protection> adopt(const Libvirtd& libvirtd, const std::string& guest,
-                           const std::string& socket);
+                           const std::string& socket,
+                           const std::set<std::string>* images = nullptr);
 
 }  // namespace tenure::libvirt

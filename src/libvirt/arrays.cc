@@ -179,6 +179,18 @@ Result<> check_drained(const GuestStatus& guest, const GuestStatus::Disk& disk,
   return {};
 }
 
+Result<> check_drained_by_leases(const GuestStatus& guest, const GuestStatus::Disk& disk,
+                                 const Settings& settings) {
+  const std::optional<DiskSet> named = disks_of_leases(guest, settings);
+  const std::optional<DiskSet> needed = known_disks(guest, disk, settings);
+  if (named && needed && (*needed & ~*named).none()) return {};
+  return failure(
+      "disk {} has no identity, and the guest's <lease>s do not name its array, so a takeover "
+      "might "
+      "not wait for its writes. Turn on automatic disk leases",
+      in_quotes(disk.image()));
+}
+
 Result<> check_drained(const GuestStatus& guest, const Settings& settings) {
   for (const GuestStatus::Disk& disk : guest.disks) {
     // It is checked when the driver asks for its lease, which gives its path away.

@@ -24,7 +24,12 @@ ImageDisks disks_for(const GuestStatus& guest, const LeaseRequest& lease, const 
 Result<> check_drained(const GuestStatus& guest, const GuestStatus::Disk& disk,
                        const Settings& settings);
 
-// The same, for each disk, unless the operator lets it go with no lease.
+// For an image that a guest gains, and that only its <lease>s will guard. Those are held already,
+// so it fails unless they name its array by themselves.
+Result<> check_drained_by_leases(const GuestStatus& guest, const GuestStatus::Disk& disk,
+                                 const Settings& settings);
+
+// check_drained for each disk, unless the operator lets it go with no lease.
 Result<> check_drained(const GuestStatus& guest, const Settings& settings);
 
 }  // namespace tenure::libvirt

@@ -12,8 +12,6 @@
 namespace tenure::libvirt {
 namespace {
 
-Error as_refusal(std::string why) { return {ErrorCode::kRefused, std::move(why)}; }
-
 template <typename Leases>
 bool lists(const Leases& leases, const std::string& name) {
   return std::ranges::count(leases, name, &Leases::value_type::name) != 0;
@@ -166,6 +164,11 @@ Result<> check_guarded(const GuestStatus& guest, const Settings& settings) {
   return failure("it writes to disk {}, and has no <lease>", in_quotes(own->target));
 }
 
+Result<> check_bases_named(const GuestStatus& guest) {
+  const auto hiding = std::ranges::find_if(guest.overlays, is_address, &Overlay::image);
+  return hiding == guest.overlays.end() ? Result<>() : failure("{}", hides_its_base(*hiding));
+}
+
 Expected<std::vector<LeaseRequest>> lacking_leases(const GuestStatus& guest,
                                                    const Settings& settings,
                                                    const std::vector<Holding>& holdings) {
@@ -212,6 +215,8 @@ Expected<> name_image(Expected<> outcome, const std::vector<LeaseRequest>& lease
     outcome.error().message += ". It guards " + in_quotes(lease->image);
   return outcome;
 }
+
+Error as_refusal(std::string why) { return {ErrorCode::kRefused, std::move(why)}; }
 
 std::string sentence_for(const Error& error) {
   if (error.lease.empty()) return error.message;

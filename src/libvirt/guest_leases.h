@@ -38,6 +38,9 @@ size_t count_unknown_volumes(const GuestStatus& guest);
 // Fails if the guest has a disk to itself, and nothing that would keep a second copy of it out.
 Result<> check_guarded(const GuestStatus& guest, const Settings& settings);
 
+// Fails if QEMU would find a backing file by itself, in the header of a network disk.
+Result<> check_bases_named(const GuestStatus& guest);
+
 // Takes the leases of a QEMU that is under way. A guest that was paused with a lease gets it only
 // by presenting that generation, since it must not resume if it has run elsewhere.
 Expected<> take_leases(const GuestStatus& guest, const Settings& settings, const Proxy& proxy,
@@ -57,6 +60,7 @@ void keep_exclusive(const std::vector<Holding>& holdings, const State& state, Le
 
 // An image's lease is named by a hash, so this adds its path to the error.
 Expected<> name_image(Expected<> outcome, const std::vector<LeaseRequest>& leases);
+Error as_refusal(std::string why);
 // It names the lease, if the error is about one.
 std::string sentence_for(const Error& error);
 

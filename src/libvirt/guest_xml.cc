@@ -2,6 +2,8 @@
 
 #include <pugixml.hpp>
 
+#include "base/in_quotes.h"
+
 namespace tenure::libvirt {
 namespace {
 
@@ -124,9 +126,34 @@ void read_disks(const pugi::xml_node& devices, const fs::path& pools, GuestStatu
       guest.backing.push_back(std::move(base));
   }
   guest.cached = images_at(devices, kCached, pools);
+  for (const auto& last : devices.select_nodes("disk//source[not(../backingStore)]")) {
+    const Overlay overlay{disk_at(last.node(), pools).image(),
+                          text_at(last.node(), "../driver/@type | ../format/@type")};
+    const bool is_there = !overlay.image.empty() || last.node().attribute("pool");
+    if (is_there && can_have_base(overlay.format)) guest.overlays.push_back(overlay);
+  }
+}
+
+// QEMU writes a copy or an overlay, whatever else its XML says.
+void keep_only_image(pugi::xml_node disk) {
+  for (const char* const ignored : {"readonly", "shareable", "transient"}) {
+    while (disk.remove_child(ignored)) continue;
+  }
+  disk.child("driver").remove_attribute("cache");
 }
 
 }  // namespace
+
+bool can_have_base(std::string_view format) {
+  return format == "qcow2" || format == "qcow" || format == "qed" || format == "vmdk";
+}
+
+std::string hides_its_base(const Overlay& overlay) {
+  return fmt::format(
+      "{} may have a backing file that would get no lease. Name each in <backingStore>, as "
+      "qemu-img info --backing-chain lists them, and end the chain with an empty <backingStore/>",
+      overlay.image.empty() ? "a volume" : in_quotes(overlay.image));
+}
 
 std::optional<GuestStatus> read_guest_status(const fs::path& file, const fs::path& pools) {
   pugi::xml_document document;
@@ -150,7 +177,8 @@ std::optional<GuestStatus> read_guest_status(const fs::path& file, const fs::pat
 GuestStatus read_definition(const fs::path& file, const fs::path& pools) {
   pugi::xml_document document;
   document.load_file(file.c_str(), kKeepBlanks);
-  const pugi::xml_node devices = document.child("domain").child("devices");
+  const pugi::xml_node devices =
+      document.select_node("domain/devices | domstatus/domain/devices").node();
   return {.leases = leases_among(devices), .disks = writable_among(devices, pools)};
 }
 
@@ -161,19 +189,39 @@ std::vector<GuestStatus::Disk> writable_disks(const std::string& definition,
   return writable_among(document.child("domain").child("devices"), pools);
 }
 
-Device read_device(const std::string& device, const fs::path& pools) {
+Result<Device> read_device(const std::string& xml, Gain gain, const fs::path& pools) {
   pugi::xml_document document;
-  document.load_string(device.c_str());
-  // libvirt adds that itself.
-  document.select_node("disk[@device = 'cdrom']").node().append_child("readonly");
-  GuestStatus alone;
-  read_disks(document, pools, alone);
-  alone.images = images_at(document, "disk//source", pools);
-  const std::vector<std::string> overlays = images_at(
-      document,
-      "disk//source[not(@protocol or ../backingStore) and (../driver | ../format)/@type = 'qcow2']",
-      pools);
-  return {std::move(alone), overlays.empty() ? "" : overlays.front()};
+  if (const auto parsed = document.load_string(xml.c_str()); !parsed)
+    return failure("the XML cannot be read: {}", parsed.description());
+  const pugi::xml_node devices =
+      gain == Gain::kOverlays ? document.document_element().child("disks") : document.root();
+  for (pugi::xml_node disk : devices.children("disk")) {
+    if (gain != Gain::kDisk) {
+      keep_only_image(disk);
+    } else if (text_at(disk, "@device") == "cdrom") {
+      disk.append_child("readonly");  // As libvirt does.
+    }
+  }
+  Device device;
+  if (!devices) return device;
+  read_disks(devices, pools, device.alone);
+  device.alone.images = images_at(devices, "disk//source", pools);
+  // The others get the backing files that the guest has.
+  if ((gain == Gain::kDisk || gain == Gain::kReusedCopy) && !device.alone.overlays.empty())
+    device.overlay = device.alone.overlays.front();
+  return device;
+}
+
+std::string memory_file_in(const std::string& snapshot) {
+  pugi::xml_document document;
+  document.load_string(snapshot.c_str());
+  return text_at(document, "domainsnapshot/memory/@file");
+}
+
+Pool read_pool(const std::string& xml) {
+  pugi::xml_document document;
+  document.load_string(xml.c_str());
+  return {text_at(document, "pool/@type"), attributes_at(document, "pool/source/device/@path")};
 }
 
 std::string uuid_in(const std::string& definition) {

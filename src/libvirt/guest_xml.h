@@ -5,9 +5,21 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
+#include "base/result.h"
+
 namespace tenure::libvirt {
+
+// An image that may have a backing file, of which its XML says nothing.
+struct Overlay {
+  std::string image;  // Empty for a volume whose path only libvirtd knows.
+  std::string format;
+};
+bool can_have_base(std::string_view format);
+// The refusal of one whose header cannot be read.
+std::string hides_its_base(const Overlay& overlay);
 
 // What libvirtd has saved about a guest that has a QEMU.
 struct GuestStatus {
@@ -45,6 +57,7 @@ struct GuestStatus {
   std::vector<Disk> backing;           // Only those backing files.
   std::vector<std::string> cached;     // The paths that it reads through this host's page cache.
   std::vector<std::string> images;     // Every one, with backing files and block jobs' targets.
+  std::vector<Overlay> overlays;       // libvirt has found the other backing files.
 
   bool is_starting() const { return job == "start"; }
   bool is_arriving() const { return job == "migration in"; }
@@ -58,19 +71,28 @@ struct GuestStatus {
 std::optional<GuestStatus> read_guest_status(const std::filesystem::path& file,
                                              const std::filesystem::path& pools);
 
-// Only its leases and disks. It has none if the file cannot be read.
+// Only its leases and disks, from a definition or a status. It has none if the file cannot be read.
 GuestStatus read_definition(const std::filesystem::path& file, const std::filesystem::path& pools);
 
 std::vector<GuestStatus::Disk> writable_disks(const std::string& definition,
                                               const std::filesystem::path& pools);
 
-// A <disk> as a client writes it.
+// What a client's XML would add to a guest.
+enum class Gain { kDisk, kNewCopy, kReusedCopy, kOverlays };
 struct Device {
-  GuestStatus alone;  // A guest that has only that. It has no images if it is another device.
-  std::string
-      overlay;  // A qcow2 file whose backing files libvirt is left to find, if there is one.
+  GuestStatus alone;               // A guest that has only that. It may have no images.
+  std::optional<Overlay> overlay;  // libvirt is left to find its backing files.
 };
-Device read_device(const std::string& device, const std::filesystem::path& pools);
+Result<Device> read_device(const std::string& xml, Gain gain, const std::filesystem::path& pools);
+
+// Empty if that snapshot has none.
+std::string memory_file_in(const std::string& snapshot);
+
+struct Pool {
+  std::string kind;
+  std::vector<std::string> devices;
+};
+Pool read_pool(const std::string& xml);
 
 std::string uuid_in(const std::string& definition);
 

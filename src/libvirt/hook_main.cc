@@ -153,8 +153,9 @@ int on_started(const std::string& name) {
   return 0;
 }
 
-Result<> protect(const Libvirtd& libvirtd, const std::string& name) {
-  const Expected<Protection> now = adopt(libvirtd, name, default_socket_path());
+Result<> protect(const Libvirtd& libvirtd, const std::string& name,
+                 const std::set<std::string>* images = nullptr) {
+  const Expected<Protection> now = adopt(libvirtd, name, default_socket_path(), images);
   if (!now) return failure("{}", now.error().message);
   return now->is_sound() ? Result<>() : failure("{}", now->detail);
 }
@@ -168,35 +169,50 @@ void on_reconnect(const std::string& name) {
 }
 
 // No descriptor shows that QEMU has closed one, but the status then lacks it.
-void release_network_disks(const GuestStatus& before, const GuestStatus& now,
-                           const Settings& settings) {
-  const auto kept = leases_of(now, settings).value_or(std::vector<LeaseRequest>());
-  for (const auto& lease : leases_of(before, settings).value_or(std::vector<LeaseRequest>())) {
-    if (is_identity(lease.name) && is_address(lease.image) &&
-        std::ranges::count(now.images, lease.image) == 0 &&
-        std::ranges::count(kept, lease.name, &LeaseRequest::name) == 0)
-      (void)Proxy(now.pid).release({lease.name});
+void release_network_disks(const Libvirtd& libvirtd, const GuestStatus& before) {
+  const FileDescriptor turn = libvirtd.take_turn(before.name);
+  const std::optional<GuestStatus> now = libvirtd.status_of(before.pid);
+  if (!now) return;
+  const Settings settings = libvirtd.settings();
+  const auto kept = leases_of(*now, settings).value_or(std::vector<LeaseRequest>());
+  std::set<std::string> gone;
+  for (const std::string& image : before.images) {
+    if (is_address(image) && std::ranges::count(now->images, image) == 0)
+      gone.insert(*identity_lease(image, settings));
   }
+  for (const GuestStatus::Disk& disk : before.disks) {
+    if (disk.shared && !disk.address.empty()) gone.insert(handover_lease(before, disk));
+  }
+  for (const LeaseRequest& lease : kept) gone.erase(lease.name);
+  // A LUN that is the target of a copy shares the lease of its name as a network disk.
+  for (const std::string& image : now->images) {
+    for (const std::string& whole : leases_of_wholes(image, settings)) gone.erase(whole);
+  }
+  if (!gone.empty()) (void)Proxy(now->pid).release({gone.begin(), gone.end()});
 }
 
 // It follows every change for a while, and tries again: the hook of an unplug may still be
 // releasing what a plug needs.
 Result<> follow_plugs(const Libvirtd& libvirtd, GuestStatus seen) {
-  bool owed = false;
+  std::set<std::string> owed;
   bool reported = false;
   Time next_try = kLongAgo;
   for (const Time end = host_now() + kPatienceWithPlugs; host_now() < end;) {
     std::this_thread::sleep_for(50ms);
     const std::optional<GuestStatus> guest = libvirtd.status(seen.name);
     if (!guest || guest->pid != seen.pid || kill(guest->pid, 0) != 0) break;
-    if (guest->images != seen.images) release_network_disks(seen, *guest, libvirtd.settings());
+    const auto has_gone = [&](const std::string& image) {
+      return is_address(image) && std::ranges::count(guest->images, image) == 0;
+    };
+    if (std::ranges::any_of(seen.images, has_gone)) release_network_disks(libvirtd, seen);
     const auto is_new = [&](const std::string& image) {
       return std::ranges::count(seen.images, image) == 0;
     };
-    if (std::ranges::any_of(guest->images, is_new) || (owed && host_now() >= next_try)) {
-      const Result<> taken = protect(libvirtd, seen.name);
+    std::ranges::copy_if(guest->images, std::inserter(owed, owed.end()), is_new);
+    if (std::ranges::any_of(guest->images, is_new) || (!owed.empty() && host_now() >= next_try)) {
+      const Result<> taken = protect(libvirtd, seen.name, &owed);
       if (!taken && !std::exchange(reported, true)) report(seen.name, kLacksAPlugs, taken.error());
-      owed = !taken;
+      if (taken) owed.clear();
       next_try = host_now() + 1s;
     }
     for (const std::string& image : guest->cached) {

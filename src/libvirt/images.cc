@@ -61,6 +61,10 @@ std::optional<std::string> identity_lease(const std::string& path, const Setting
   return std::string(kIdentities) + automatic_key(identity.empty() ? path : identity);
 }
 
+bool lacks_identity(const std::string& path, const Settings& settings) {
+  return !storage_of(path, settings.root).local && !identity_lease(path, settings);
+}
+
 std::vector<std::string> leases_of_wholes(const std::string& path, const Settings& settings) {
   std::vector<std::string> names;
   for (const std::string& whole : storage_of(path, settings.root).wholes)

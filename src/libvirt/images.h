@@ -14,6 +14,8 @@ namespace tenure::libvirt {
 // The lease that every path to this image leads to. Unset for a local file. Storage that shows no
 // identity is known by its path, which only automatic leases take to be the same on every host.
 std::optional<std::string> identity_lease(const std::string& path, const Settings& settings);
+// Whether other hosts may reach it, and it has no such lease.
+bool lacks_identity(const std::string& path, const Settings& settings);
 // The identity leases of what the image is a part of. Its user shares them, which keeps out a
 // writer of the whole, and no user of another part.
 std::vector<std::string> leases_of_wholes(const std::string& path, const Settings& settings);

@@ -79,6 +79,15 @@ bool all_there(int count, sanlk_resource* resources[]) {
                         std::ranges::count(std::span(resources, count), nullptr) == 0);
 }
 
+// Takes it off the list.
+std::optional<NamedImage> take_named_image(int& count, sanlk_resource* resources[]) {
+  if (count == 0 || text_of(resources[count - 1]->lockspace_name) != kNamingLockspace ||
+      resources[count - 1]->num_disks != 1)
+    return std::nullopt;
+  const sanlk_resource& last = *resources[--count];
+  return NamedImage{std::string(text_of(last.disks[0].path)), (last.flags & SANLK_RES_SHARED) != 0};
+}
+
 Result<std::vector<LeaseRequest>> to_requests(std::span<sanlk_resource*> resources) {
   std::vector<LeaseRequest> requests;
   requests.reserve(resources.size());
@@ -122,11 +131,12 @@ int sanlock_acquire(int sock, int pid, uint32_t flags, int res_count, sanlk_reso
   const std::optional<State> parsed = std::exchange(earlier, {}).parsed;
   if (flags != 0) return unsupported("sanlock_acquire with flags");
   if (!all_there(res_count, res_args)) return refuse("a resource is missing");
+  const std::optional<NamedImage> named = take_named_image(res_count, res_args);
   auto leases = to_requests(std::span(res_args, res_count));
   if (!leases) return refuse(leases.error());
   const bool has_path = res_count > 0 && res_args[0]->num_disks == 1;
   const std::string_view path = has_path ? text_of(res_args[0]->disks[0].path) : "";
-  return finish(acquire(subject(sock, pid), std::move(*leases), parsed, path));
+  return finish(acquire(subject(sock, pid), std::move(*leases), parsed, path, named));
 }
 
 int sanlock_release(int sock, int pid, uint32_t flags, int res_count, sanlk_resource* res_args[]) {
@@ -139,6 +149,7 @@ int sanlock_release(int sock, int pid, uint32_t flags, int res_count, sanlk_reso
   if (pausing) return finish(patient_if_leaving(pid, [&] { return proxy.offer_all(); }));
 
   if (!all_there(res_count, res_args)) return refuse("a resource is missing");
+  const std::optional<NamedImage> named = take_named_image(res_count, res_args);
   std::vector<std::string> names;
   names.reserve(res_count);
   for (const sanlk_resource* resource : std::span(res_args, res_count))
@@ -147,7 +158,7 @@ int sanlock_release(int sock, int pid, uint32_t flags, int res_count, sanlk_reso
   const std::optional<GuestStatus> guest = libvirtd.status_of(pid);
   if (!guest) return names.empty() ? 0 : finish(proxy.release(names));
   if (std::ranges::any_of(guest->images, is_address)) follow_plug(libvirtd, *guest);
-  return finish(release_unused(*guest, libvirtd.settings(), names, proxy));
+  return finish(release_unused(*guest, libvirtd.settings(), names, named, proxy));
 }
 
 // Offered leases are listed too: libvirt pauses twice, and keeps only the second state.

@@ -1,17 +1,23 @@
 #include "libvirt/libvirtd.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <array>
 #include <charconv>
 #include <cstdlib>
 #include <map>
 #include <regex>
 
+#include "base/in_quotes.h"
 #include "platform/small_files.h"
 
 namespace tenure::libvirt {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::string_view kUndefined = "tenure/undefined";
 
 // The settings that are one number or one string. As in libvirt, the first of a name counts.
 std::map<std::string, std::string> read_settings(const fs::path& file) {
@@ -83,14 +89,11 @@ bool Libvirtd::has_hook() const {
   return fs::exists(hook(), unreadable);
 }
 
-bool Libvirtd::has_plain_qemu_img() const {
-  for (const char* const file : {"libvirtd.pid", "virtqemud.pid"}) {
-    const std::string pid = first_line(root_ / "run" / file);
-    std::ifstream variables(fs::path("/proc") / pid / "environ");
-    for (std::string variable; std::getline(variables, variable, '\0');) {
-      const std::string first = variable.substr(0, variable.find(':'));
-      if (first.starts_with("PATH=") && !first.ends_with("/tenure/libvirt")) return true;
-    }
+bool Libvirtd::lacks_preload() const {
+  for (const char* const file : {"libvirtd.pid", "virtqemud.pid", "virtstoraged.pid"}) {
+    std::ifstream maps(fs::path("/proc") / first_line(root_ / "run" / file) / "maps");
+    const std::string mapped(std::istreambuf_iterator<char>(maps), {});
+    if (!mapped.empty() && mapped.find(kPreload) == std::string::npos) return true;
   }
   return false;
 }
@@ -129,12 +132,34 @@ std::optional<GuestStatus> Libvirtd::status_of(pid_t pid) const {
   return guest && guest->pid == pid ? guest : std::nullopt;
 }
 
-std::vector<GuestStatus> Libvirtd::definitions() const {
+std::vector<GuestStatus> Libvirtd::known_guests() const {
   std::vector<GuestStatus> guests;
-  for (const fs::path& file : entries_of(etc_ / "qemu")) {
-    if (file.extension() == ".xml") guests.push_back(read_definition(file, pools()));
+  for (const fs::path& folder : {run_ / "qemu", etc_ / "qemu", run_ / kUndefined}) {
+    for (const fs::path& file : entries_of(folder)) {
+      if (file.extension() == ".xml") guests.push_back(read_definition(file, pools()));
+    }
   }
   return guests;
+}
+
+Result<> Libvirtd::remember_definition(const std::string& guest) const {
+  const fs::path definition = etc_ / "qemu" / (guest + ".xml");
+  const fs::path copy = run_ / kUndefined / definition.filename();
+  std::error_code error;
+  if (!exists(definition, error)) return {};
+  create_directories(copy.parent_path(), error);
+  copy_file(definition, copy, fs::copy_options::overwrite_existing, error);
+  return error ? failure("cannot write {}: {}", in_quotes(copy.native()), error.message())
+               : Result<>();
+}
+
+FileDescriptor Libvirtd::take_turn(const std::string& guest) const {
+  const fs::path file = run_ / "tenure" / (guest + ".lock");
+  std::error_code there;
+  create_directories(file.parent_path(), there);
+  FileDescriptor lock(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX));
+  return lock;
 }
 
 fs::path Libvirtd::status_file(const std::string& guest) const {

@@ -10,21 +10,30 @@
 
 #include "config/config.h"
 #include "libvirt/guest_xml.h"
+#include "platform/file_descriptor.h"
 
 namespace tenure::libvirt {
 
 // From qemu.conf, qemu-sanlock.conf and tenure.toml.
 struct Settings {
   bool locking = false;  // lock_manager = "sanlock"
-  // auto_disk_leases. It lets a running guest gain, snapshot or copy a writable disk; no gain in
-  // speed was measured. It is off in libvirt, whose settings a package may not edit. Turn it on
-  // wherever guests do those things. See journal/bugs/V19.md.
+  // auto_disk_leases. It guards an image that has no identity, by its path. It is off in libvirt,
+  // whose settings a package may not edit. Turn it on wherever shared images have none, as on FUSE.
+  // See journal/bugs/T45.md.
   bool automatic = false;
   bool requires_leases = true;
   std::string lease_folder;
   Result<Config> tenure;
   std::filesystem::path root;  // Of /proc and /sys.
 };
+
+inline constexpr std::string_view kPreload = "/tenure-libvirt-preload.so";
+inline constexpr std::string_view kUnguarded =
+    "libvirtd runs without tenure-libvirt-preload.so, so its commands can overwrite an image that "
+    "is in use";
+inline constexpr std::string_view kHowToGuard =
+    "Run systemctl daemon-reload, and restart libvirtd. If you set LD_PRELOAD for it, list that "
+    "library too";
 
 class Libvirtd {
  public:
@@ -42,8 +51,8 @@ class Libvirtd {
   Settings settings() const;
   bool is_installed() const;
   bool has_hook() const;
-  // Whether it runs, and would find a qemu-img that takes no lease. Only root can tell.
-  bool has_plain_qemu_img() const;
+  // Whether one of its daemons runs without the preloaded library. Only root can tell.
+  bool lacks_preload() const;
 
   // Those that run, by name. Any user can list them.
   std::vector<Qemu> qemus() const;
@@ -54,8 +63,14 @@ class Libvirtd {
   // Only root can read it.
   std::optional<GuestStatus> status(const std::string& guest) const;
   std::optional<GuestStatus> status_of(pid_t pid) const;
-  // Of the guests that it remembers, whether they run or not.
-  std::vector<GuestStatus> definitions() const;
+  // The leases and disks of those that run, are defined, or have been since the host booted.
+  std::vector<GuestStatus> known_guests() const;
+  // virsh removes a guest's definition before its volumes.
+  Result<> remember_definition(const std::string& guest) const;
+
+  // Until the guest's status lists a new image, its leases look unused. So whoever takes or
+  // releases leases by that status first waits for this lock.
+  FileDescriptor take_turn(const std::string& guest) const;
 
   std::filesystem::path pools() const { return run_ / "storage"; }
   std::filesystem::path hook() const { return etc_ / "hooks/qemu.d/tenure"; }

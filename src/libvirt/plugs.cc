@@ -118,20 +118,22 @@ std::vector<std::string> leases_of_closed(const GuestStatus& guest, const Settin
 
 // The driver makes the same calls for a commit as for a plug. Only libvirtd's name for the job of
 // this thread differs.
-bool is_committing() {
+bool writes_to_a_base() {
   const auto job_of = reinterpret_cast<const char* (*)()>(dlsym(RTLD_DEFAULT, "virThreadJobGet"));
   const char* const job = job_of != nullptr ? job_of() : nullptr;
-  return job != nullptr && std::string_view(job).ends_with("DomainBlockCommit");
+  const std::string_view name = job != nullptr ? job : "";
+  return name.ends_with("DomainBlockCommit") || name.ends_with("DomainSnapshotDelete") ||
+         name.ends_with("DomainCheckpointDelete");
 }
 
 }  // namespace
 
 Expected<> take_unnamed_bases(const GuestStatus& guest, const Settings& settings,
                               const Proxy& proxy) {
-  if (!is_committing()) return {};
+  if (!writes_to_a_base()) return {};
   GuestStatus writer = guest;
   writer.disks = guest.backing;
-  if (settings.automatic) std::erase_if(writer.disks, std::mem_fn(&GuestStatus::Disk::local));
+  std::erase_if(writer.disks, std::mem_fn(&GuestStatus::Disk::local));
   if (const Result<> drained = check_drained(writer, settings); !drained)
     return tl::make_unexpected(Error{ErrorCode::kRefused, drained.error()});
   std::vector<LeaseRequest> leases;
@@ -173,11 +175,13 @@ Expected<> stop_sharing(const std::vector<LeaseRequest>& wanted, const Settings&
 }
 
 Expected<> release_unused(const GuestStatus& guest, const Settings& settings,
-                          const std::vector<std::string>& names, const Proxy& proxy) {
+                          const std::vector<std::string>& names,
+                          const std::optional<NamedImage>& named, const Proxy& proxy) {
   std::vector<std::string> images;
+  if (named) images.push_back(named->path);
   std::vector<std::string> unused;
   for (const std::string& name : names) {
-    if (std::string image = search_for_image(guest, name); !image.empty())
+    if (std::string image = named ? "" : search_for_image(guest, name); !image.empty())
       images.push_back(std::move(image));
     if (!is_still_used(guest, name)) unused.push_back(name);
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "libvirt/libvirtd.h"
+#include "libvirt/named_image.h"
 #include "tenure/proxy.h"
 
 namespace tenure::libvirt {
@@ -15,15 +16,16 @@ namespace tenure::libvirt {
 Expected<> stop_sharing(const std::vector<LeaseRequest>& wanted, const Settings& settings,
                         const Proxy& proxy);
 
-// If libvirtd is making a block commit, this does the same for each backing file that the driver
-// cannot name, as any of them may be its base. It fails if no takeover would drain one.
+// If libvirtd is about to write to a backing file, this does the same for each that is a network
+// disk, as libvirt does not say which. It fails if no takeover would drain one.
 Expected<> take_unnamed_bases(const GuestStatus& guest, const Settings& settings,
                               const Proxy& proxy);
 
 // The driver has released `names`, which may be none. This gives up the leases of every image that
 // QEMU has closed, and shares those that a snapshot has made backing files.
 Expected<> release_unused(const GuestStatus& guest, const Settings& settings,
-                          const std::vector<std::string>& names, const Proxy& proxy);
+                          const std::vector<std::string>& names,
+                          const std::optional<NamedImage>& named, const Proxy& proxy);
 
 // The driver says nothing of a plugged disk's backing files, nor of a read-only or a network disk.
 // So the hook is asked to wait until the status shows the change, and to make the leases follow.

@@ -36,16 +36,13 @@ std::string path_in(const std::string& word) {
 
 // As libvirt words them: "snapshot -a NAME IMAGE", "resize [OPTION...] IMAGE SIZE",
 // "create [OPTION...] IMAGE [SIZE]" and "convert [OPTION...] SOURCE IMAGE".
-std::optional<std::string> image_rewritten_by(const std::vector<std::string>& words) {
-  if (words.size() < 3) return std::nullopt;
-  if (words[0] == "snapshot" && words[1] != "-l") return path_in(words.back());
-  if (words[0] == "resize") return path_in(words[words.size() - 2]);
-  if (words[0] != "create" && words[0] != "convert") return std::nullopt;
+Result<> hold_for(const std::vector<std::string>& words) {
+  if (words.size() < 3) return {};
+  if (words[0] == "snapshot" && words[1] != "-l") return hold_for_rewrite({path_in(words.back())});
+  if (words[0] == "resize") return hold_for_rewrite({path_in(words[words.size() - 2])});
+  if (words[0] != "create" && words[0] != "convert") return {};
   const bool sized = std::isdigit(static_cast<unsigned char>(words.back()[0])) != 0;
-  const std::string image = path_in(words[words.size() - (sized ? 2 : 1)]);
-  std::error_code missing;
-  const bool is_new = !fs::exists(image, missing) || fs::file_size(image, missing) == 0;
-  return is_new ? std::nullopt : std::optional(image);
+  return hold_for_overwrite(path_in(words[words.size() - (sized ? 2 : 1)]));
 }
 
 std::optional<fs::path> real_qemu_img() {
@@ -70,11 +67,9 @@ int main(int argc, char** argv) {
     std::cerr << "Tenure: qemu-img is not installed\n";
     return 127;
   }
-  if (const auto image = image_rewritten_by({argv + 1, argv + argc})) {
-    if (const tenure::Result<> taken = hold_for_rewrite(*image); !taken) {
-      std::cerr << kDriversRefusal << "Tenure: " << taken.error() << '\n';
-      return 1;
-    }
+  if (const tenure::Result<> taken = hold_for({argv + 1, argv + argc}); !taken) {
+    std::cerr << kDriversRefusal << "Tenure: " << taken.error() << '\n';
+    return 1;
   }
   execv(real->c_str(), argv);
   std::cerr << "Tenure: cannot run " << tenure::in_quotes(real->native()) << ": "

@@ -1,5 +1,6 @@
 // The calls that libvirt's child makes just before it becomes QEMU.
 
+#include <dlfcn.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
 
@@ -39,9 +40,17 @@ std::optional<GuestStatus> await_own_status(const Libvirtd& libvirtd, const std:
   return std::nullopt;
 }
 
+// This process is a copy of libvirtd, unless it has no libvirt.
+bool lacks_preload() {
+  Dl_info found{};
+  return dladdr(dlsym(RTLD_DEFAULT, "virConnectOpenAuth"), &found) != 0 &&
+         !std::string_view(found.dli_fname).ends_with(kPreload);
+}
+
 Result<> check_definition(const GuestStatus& guest, const Settings& settings) {
   // The driver makes this check too, but not for network disks.
   Result<> sound = settings.requires_leases ? check_guarded(guest, settings) : Result<>();
+  if (sound) sound = check_bases_named(guest);
   return sound.and_then([&] { return check_drained(guest, settings); });
 }
 
@@ -76,6 +85,7 @@ int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
   const auto cannot_start = [&](const std::string& why) {
     return refuse(fmt::format("guest {} cannot start: {}", in_quotes(name), why));
   };
+  if (lacks_preload()) return cannot_start(fmt::format("{}. {}", kUnguarded, kHowToGuard));
   if (const Result<> sound = check_caches(*guest, settings); !sound)
     return cannot_start(sound.error());
   if (guest->is_arriving() && !guest->arrives_with_storage()) return 0;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/in_quotes.h"
 #include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
@@ -15,33 +16,72 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A guest with only that disk, and the <lease>s of every guest here that writes it.
-GuestStatus writer_of(const std::string& image, const Libvirtd& libvirtd) {
+std::vector<GuestStatus::Lease> leases_of_writers(const std::string& image,
+                                                  const std::vector<GuestStatus>& guests) {
   const auto is_it = [&](const GuestStatus::Disk& disk) {
     std::error_code missing;
-    return fs::weakly_canonical(disk.image(), missing) == fs::weakly_canonical(image, missing);
+    return disk.image() == image || fs::equivalent(disk.image(), image, missing);
   };
-  GuestStatus writer{.disks = {is_address(image)
-                                   ? GuestStatus::Disk{.address = image}
-                                   : GuestStatus::Disk{.local = true, .path = image}}};
-  for (const GuestStatus& guest : libvirtd.definitions()) {
+  std::vector<GuestStatus::Lease> leases;
+  for (const GuestStatus& guest : guests) {
     if (std::ranges::any_of(guest.disks, is_it))
-      std::ranges::copy(guest.leases, std::back_inserter(writer.leases));
+      std::ranges::copy(guest.leases, std::back_inserter(leases));
+  }
+  return leases;
+}
+
+// A guest with only those disks, and the <lease>s of their writers.
+Result<GuestStatus> writer_of(const std::vector<std::string>& images, const Libvirtd& libvirtd,
+                              const Settings& settings) {
+  const std::vector<GuestStatus> guests = libvirtd.known_guests();
+  GuestStatus writer;
+  for (const std::string& image : images) {
+    const std::vector<GuestStatus::Lease> leases = leases_of_writers(image, guests);
+    if (leases.empty() && settings.requires_leases && lacks_identity(image, settings)) {
+      return failure(
+          "nothing shows whether a guest on another host uses {}, as it has no identity. Turn on "
+          "automatic disk leases, or define its guest on this host",
+          in_quotes(image));
+    }
+    writer.disks.push_back(is_address(image) ? GuestStatus::Disk{.address = image}
+                                             : GuestStatus::Disk{.local = true, .path = image});
+    // Two guests may give one lease two paths.
+    std::ranges::copy_if(leases, std::back_inserter(writer.leases), [&](const auto& lease) {
+      return std::ranges::none_of(writer.leases, [&](const GuestStatus::Lease& listed) {
+        return listed.lockspace == lease.lockspace && listed.key == lease.key;
+      });
+    });
   }
   return writer;
 }
 
+Result<> hold_as(const GuestStatus& guest, const Settings& settings) {
+  return leases_of(guest, settings).and_then([](const std::vector<LeaseRequest>& leases) {
+    const auto hold = [&] { return hold_through_gates(leases, Proxy(getpid()), kWaitForStart); };
+    return leases.empty() ? Result<>() : patiently(hold).map_error(sentence_for);
+  });
+}
+
 }  // namespace
 
-Result<> hold_for_rewrite(const std::string& image) {
+Result<> hold_for_rewrite(const std::vector<std::string>& images) {
   const Libvirtd libvirtd;
   const Settings settings = libvirtd.settings();
   if (!settings.locking) return {};
-  const auto leases = leases_of(writer_of(image, libvirtd), settings);
-  if (!leases) return failure("{}", leases.error());
-  if (leases->empty()) return {};
-  const auto hold = [&] { return hold_through_gates(*leases, Proxy(getpid()), kWaitForStart); };
-  return patiently(hold).map_error(sentence_for).map([&] { drop_page_cache(image); });
+  return writer_of(images, libvirtd, settings)
+      .and_then([&](const GuestStatus& writer) { return hold_as(writer, settings); })
+      .map([&] { std::ranges::for_each(images, drop_page_cache); });
+}
+
+Result<> hold_for_overwrite(const std::string& path) {
+  std::error_code missing;
+  const bool has_data = fs::is_block_file(path, missing) ||
+                        (fs::is_regular_file(path, missing) && fs::file_size(path, missing) != 0);
+  return has_data ? hold_for_rewrite({path}) : Result<>();
+}
+
+Result<> hold_for_new_part(const std::vector<std::string>& devices) {
+  return hold_as({.read_only = devices}, Libvirtd().settings());
 }
 
 }  // namespace tenure::libvirt

@@ -1,13 +1,22 @@
 #pragma once
 
+// For work on images that no QEMU does. Each is a path, or a network disk's address.
+
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 
 namespace tenure::libvirt {
 
-// For work on an image that no QEMU does. This process takes the image's leases, and the <lease>s
-// of each guest on this host that writes it. `image` is a path, or a network disk's address.
-Result<> hold_for_rewrite(const std::string& image);
+// This process takes the images' leases, and the <lease>s of each guest that this host knows to
+// write one. It fails for an image that other hosts may reach and no lease stands for.
+Result<> hold_for_rewrite(const std::vector<std::string>& images);
+
+// The same, unless nothing is there to lose.
+Result<> hold_for_overwrite(const std::string& path);
+
+// To add a partition or a volume to those devices. It keeps out only a writer of a whole one.
+Result<> hold_for_new_part(const std::vector<std::string>& devices);
 
 }  // namespace tenure::libvirt

@@ -180,12 +180,57 @@ def test_a_network_disk_is_guarded_from_its_plug_to_its_unplug(defined_site):
     beta.virsh("create", xml=rival)
 
 
-@pytest.mark.xfail(strict=True, reason="V19: libvirt's driver refuses before it asks Tenure")
 @with_leases
 def test_a_guest_with_a_lease_can_gain_a_disk_with_libvirts_default_settings(defined_site):
     site = defined_site
     start(site, site.hosts[0])
     site.hosts[0].virsh("attach-device", "vm", xml=disk(site.other, "vdb"))
+
+
+@with_leases
+def test_with_those_settings_a_lun_is_guarded_from_its_plug_to_its_unplug(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    lun = site.lun("a")
+    scsi = "<controller type='scsi' model='virtio-scsi'/>"
+    rival = guest("rival", lun.disk(path=lun.other_path), lease("rival"))
+    start(site, alpha, guest("vm", disk(site.boot), scsi, lease("vm")))
+    alpha.virsh("attach-device", "vm", xml=lun.disk("sda"))
+    assert REFUSED in beta.refusal("create", xml=rival)
+    alpha.virsh("detach-device", "vm", xml=lun.disk("sda"))
+    beta.virsh("create", xml=rival)
+    assert REFUSED in alpha.refusal("attach-device", "vm", xml=lun.disk("sda"))
+
+
+@with_leases
+def test_and_a_guest_on_a_lun_can_be_snapshotted_committed_and_copied(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    old, top, new = (site.lun(name) for name in ("old", "top", "new"))
+
+    def is_free(lun):
+        done = beta.attempt("create", "--paused", xml=guest("rival", lun.disk(), lease("rival")))
+        assert done.returncode == 0 or REFUSED in done.stderr
+        return beta.attempt("destroy", "rival").returncode == 0
+
+    alpha.virsh("create", xml=guest("vm", old.disk(), lease("vm")))
+    alpha.virsh("snapshot-create-as", "vm", "--disk-only", "--no-metadata", "--diskspec",
+                f"vda,stype=block,file={top.path}")
+    assert not is_free(old) and not is_free(top)
+    alpha.virsh("blockcommit", "vm", "vda", "--active", "--pivot")
+    alpha.virsh("blockcopy", "vm", "vda", new.path, "--blockdev", "--raw", "--reuse-external",
+                "--transient-job", "--pivot")
+    alpha.virsh("suspend", "vm")
+    alpha.virsh("resume", "vm")
+    assert is_free(old) and is_free(top) and not is_free(new)
+    assert alpha.guest_problems() == []
+
+
+@with_leases
+def test_but_a_guest_with_no_lease_gains_no_writable_disk(defined_site):
+    site = defined_site
+    site.hosts[0].virsh("create", xml=guest("vm"))
+    assert "no <lease>" in site.hosts[0].refusal("attach-device", "vm", xml=disk(site.other))
 
 
 @with_automatic_leases

@@ -1,6 +1,5 @@
 """Images that a guest gains, and of which libvirt tells its lock driver nothing."""
 
-import pytest
 from hypervisors import disk, file_disk, guest, lease, network_disk
 from steps import (REFUSED, await_free, automatic_lease, make_overlay, start, turns,
                    with_automatic_leases, with_leases)
@@ -65,7 +64,6 @@ def test_a_plug_is_refused_for_its_cache_mode_and_one_that_fails_keeps_no_lease(
     assert turns(site.data) == []
 
 
-@pytest.mark.xfail(strict=True, reason="V21: only QEMU can read that image's header")
 @with_automatic_leases
 def test_nor_is_the_base_that_only_a_network_disks_header_names(defined_site):
     site = defined_site
@@ -77,4 +75,24 @@ def test_nor_is_the_base_that_only_a_network_disks_header_names(defined_site):
     with open(alpha.file("/etc/tenure/tenure.toml"), "a") as the_map:
         print('"nbd://*" = [0]', file=the_map)
     overlay = network_disk(site.other).replace("'raw'", "'qcow2'").replace("vda", "sda")
-    alpha.refusal("attach-device", "vm", xml=overlay)
+    assert "<backingStore>" in alpha.refusal("attach-device", "vm", xml=overlay)
+    assert "<backingStore>" in alpha.refusal("create", xml=guest("a", overlay, SCSI, lease("a")))
+
+    base = (f"<backingStore type='file'><format type='raw'/><source file='{site.data.path}'/>"
+            "<backingStore/></backingStore>")
+    overlay = overlay.replace("<target", base + "<target")
+    assert "held by host" in alpha.refusal("attach-device", "vm", xml=overlay)
+    beta.virsh("destroy", "owner")
+    alpha.virsh("attach-device", "vm", xml=overlay)
+
+
+@with_leases
+def test_a_network_disk_that_is_said_to_have_no_base_starts(defined_site):
+    site = defined_site
+    alpha = site.hosts[0]
+    site.boot.make_qcow2()
+    site.boot.let_anybody_connect()
+    alone = network_disk(site.boot).replace("'raw'", "'qcow2'")
+    xml = guest("vm", alone.replace("<target", "<backingStore/><target"), lease("vm"))
+    alpha.virsh("create", xml=xml)
+    assert alpha.guest_problems() == []

@@ -4,6 +4,7 @@
 #include "libvirt/adoption.h"
 #include "libvirt/arrays.h"
 #include "libvirt/caches.h"
+#include "libvirt/guest_leases.h"
 
 namespace tenure::doctor {
 namespace {
@@ -16,12 +17,9 @@ void check_set_up(Check& check, const libvirt::Libvirtd& libvirtd) {
   } else if (!libvirtd.has_hook()) {
     check.warn("libvirt lacks Tenure's hook, so a guest that arrives paused loses its leases",
                "Reinstall tenure-libvirt, and restart libvirtd");
-  } else if (libvirtd.has_plain_qemu_img()) {
-    check.fail(
-        "libvirtd's PATH does not start with Tenure's qemu-img, so a snapshot command can "
-        "rewrite the image of a guest that runs elsewhere",
-        "Run systemctl daemon-reload, and restart libvirtd");
   }
+  if (libvirtd.settings().locking && libvirtd.lacks_preload())
+    check.fail(std::string(libvirt::kUnguarded), std::string(libvirt::kHowToGuard));
 }
 
 // No such guest starts, but it may have been adopted, or had the disk plugged in.
@@ -44,6 +42,14 @@ void check_arrays(Check check, const libvirt::GuestStatus& guest,
   }
 }
 
+// Likewise.
+void check_bases(Check check, const libvirt::GuestStatus& guest) {
+  if (const Result<> named = libvirt::check_bases_named(guest); !named) {
+    check.fail(fmt::format("guest {}: {}", in_quotes(guest.name), named.error()),
+               "Mend its definition, and stop and start the guest");
+  }
+}
+
 }  // namespace
 
 void check_guests(const Config& config, Findings& findings) {
@@ -57,6 +63,7 @@ void check_guests(const Config& config, Findings& findings) {
     if (const auto guest = libvirtd.status(qemu.guest)) {
       check_caches({findings, "guest-cache"}, *guest, libvirtd.settings());
       check_arrays({findings, "guest-arrays"}, *guest, libvirtd.settings());
+      check_bases({findings, "guest-bases"}, *guest);
     }
     const auto now = libvirt::examine(libvirtd, qemu.guest, config.socket);
     if (!now) {

@@ -1,65 +1,33 @@
-// Takes the leases for a call that libvirtd is about to make: see preload.cc.
-//
-// Its input is the call's XML or file name, and a zero byte. It answers with a zero byte if the
-// call may go ahead, and otherwise with the reason. Another zero byte then says that the call has
-// returned.
+#include "libvirt/guard/gains.h"
 
 #include <algorithm>
 #include <functional>
-#include <iostream>
-#include <regex>
 
+#include "base/in_quotes.h"
 #include "libvirt/arrays.h"
-#include "libvirt/backing.h"
 #include "libvirt/caches.h"
 #include "libvirt/gates.h"
+#include "libvirt/guard/backing.h"
+#include "libvirt/guard/caller.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/patience.h"
-#include "libvirt/resource.h"
-#include "libvirt/rewrites.h"
-#include "libvirt/saved_guests.h"
 #include "libvirt/storage.h"
 
 namespace tenure::libvirt {
 namespace {
 
-// False if libvirtd ended in the middle of the call.
-bool let_it_run() {
-  std::cout << '\0' << std::flush;
-  return std::cin.get() == '\0';
-}
-
-// In the pools that QEMU reaches by itself, a volume's path is not a file's.
-std::string image_of_volume(const std::string& path) {
-  std::smatch found;
-  if (path.starts_with('/')) return path;
-  if (std::regex_match(path, found, std::regex(R"(ip-.*?-iscsi-(.+)-lun-(\d+))")))
-    return "iscsi://" + found.str(1) + "/" + found.str(2);
-  if (std::regex_match(path, found, std::regex(R"((\w+)[^/]*://[^/]*/([^?]+).*)")))
-    return found.str(1) + "://" + found.str(2);
-  return "rbd://" + path;
-}
-
-Result<> guard_volume(const std::string& path) {
-  return hold_for_rewrite(image_of_volume(path)).map([] { let_it_run(); });
-}
-
-Result<> follow_save(const std::string& guest, const std::string& file) {
-  const auto began = std::filesystem::file_time_type::clock::now();
-  return let_it_run() ? note_save_file(Libvirtd(), guest, file, began) : Result<>();
-}
-
 bool lists(const std::vector<LeaseRequest>& leases, const std::string& name) {
   return std::ranges::count(leases, name, &LeaseRequest::name) != 0;
 }
 
-GuestStatus with_backing_files(Device device) {
-  for (const std::string& base : backing_files_of(device.overlay)) {
-    device.alone.read_only.push_back(base);
-    device.alone.cached.push_back(base);
-  }
-  return std::move(device.alone);
+Result<GuestStatus> with_backing_files(Device device) {
+  if (!device.overlay) return std::move(device.alone);
+  return backing_files_of(*device.overlay).map([&](const std::vector<std::string>& bases) {
+    std::ranges::copy(bases, std::back_inserter(device.alone.read_only));
+    std::ranges::copy(bases, std::back_inserter(device.alone.cached));
+    return std::move(device.alone);
+  });
 }
 
 // Leaves out the images that the guest writes already, and those that libvirt has yet to make.
@@ -74,13 +42,11 @@ GuestStatus what_is_new(const GuestStatus& guest, GuestStatus device) {
   return device;
 }
 
-// The driver asks for a writer's automatic lease, and the library adds the rest if it finds the
-// path.
-bool comes_with_the_driver(const GuestStatus& guest, const GuestStatus& device,
-                           const Settings& settings, const LeaseRequest& lease) {
-  if (lease.image.empty()) return true;
-  if (!settings.automatic || is_address(lease.image) || only_reads(device, lease)) return false;
-  return is_automatic(lease.name) || !search_for_image(guest, automatic_lease(lease.image)).empty();
+// The driver asks for a writer's automatic lease, and the library adds the rest.
+bool comes_with_the_driver(const GuestStatus& device, const Settings& settings,
+                           const LeaseRequest& lease) {
+  return lease.image.empty() ||
+         (settings.automatic && !is_address(lease.image) && !only_reads(device, lease));
 }
 
 // What the call has not left in the status is given up: the leases of a plug that failed, and the
@@ -109,7 +75,7 @@ Result<std::vector<LeaseRequest>> take_for(const GuestStatus& guest, const Guest
   if (!holdings) return failure("{}", sentence_for(holdings.error()));
   auto leases = lacking_leases(device, settings, *holdings);
   if (!leases) return failure("{}", sentence_for(leases.error()));
-  std::erase_if(*leases, std::bind_front(comes_with_the_driver, guest, device, settings));
+  std::erase_if(*leases, std::bind_front(comes_with_the_driver, device, settings));
   if (leases->empty()) return {};
   // An unplug may still be releasing one, and a second release waits for the first.
   std::vector<std::string> unlisted;
@@ -123,16 +89,25 @@ Result<std::vector<LeaseRequest>> take_for(const GuestStatus& guest, const Guest
       .map_error(sentence_for);
 }
 
-Result<> guard_plug(const std::string& name, const std::string& xml) {
+}  // namespace
+
+Result<> guard_gain(const std::string& name, const std::string& xml, Gain gain) {
   const Libvirtd libvirtd;
   const Settings settings = libvirtd.settings();
+  const FileDescriptor turn = libvirtd.take_turn(name);
   const std::optional<GuestStatus> guest = libvirtd.status(name);
   if (!settings.locking || !guest) {
     let_it_run();
     return {};
   }
-  const GuestStatus device =
-      what_is_new(*guest, with_backing_files(read_device(xml, libvirtd.pools())));
+  const auto whole = read_device(xml, gain, libvirtd.pools()).and_then(with_backing_files);
+  if (!whole) return failure("{}", whole.error());
+  // QEMU's own locks would refuse a file.
+  for (const GuestStatus::Disk& disk : whole->disks) {
+    if (gain != Gain::kDisk && std::ranges::count(guest->images, disk.address) != 0)
+      return failure("the guest is using {}", in_quotes(disk.address));
+  }
+  const GuestStatus device = what_is_new(*guest, *whole);
   return check_caches(device, settings)
       .and_then([&] { return check_drained(device, settings); })
       .and_then([&] { return take_for(*guest, device, settings); })
@@ -142,22 +117,4 @@ Result<> guard_plug(const std::string& name, const std::string& xml) {
       });
 }
 
-}  // namespace
 }  // namespace tenure::libvirt
-
-int main(int argc, char** argv) {
-  using namespace tenure::libvirt;
-  const std::string_view kind = argc == 3 ? argv[1] : "";
-  if (kind != "volume" && kind != "plug" && kind != "save") {
-    std::cerr << "Usage: tenure-libvirt-guard volume PATH | plug GUEST | save GUEST\n"
-                 "Only libvirtd runs this.\n";
-    return 2;
-  }
-  std::string text;
-  std::getline(std::cin, text, '\0');
-  const tenure::Result<> done = kind == "volume" ? guard_volume(argv[2])
-                                : kind == "plug" ? guard_plug(argv[2], text)
-                                                 : follow_save(argv[2], text);
-  if (!done) std::cout << done.error();
-  return done ? 0 : 1;
-}

@@ -1,24 +1,21 @@
-"""Open bugs: commands that reach an image with none of its leases, or leave one behind."""
+"""Commands that could overwrite an image in use, or leave its lease behind."""
 
 import os
 
 import pytest
 from hypervisors import disk, file_disk, guest, lease, network_disk
-from steps import (REFUSED, link, make_overlay, set_map, start, take_snapshot, turns,
+from steps import (REFUSED, link, make_overlay, migration, set_map, start, take_snapshot, turns,
                    with_automatic_leases, with_leases)
 
+ALIAS = "/var/lib/alias"
 SCSI = "<controller type='scsi' model='virtio-scsi'/>"
-
-
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def another_path_to_an_image_in_use(site):
     beta = site.hosts[1]
     beta.virsh("create", xml=guest("owner", disk(site.data)))
     site.data.await_writes(beta)
-    return link(site, "/var/lib/alias", site.data)
+    return link(site, ALIAS, site.data)
 
 
 def plain_volume(site, host):
@@ -33,7 +30,6 @@ def plain_volume(site, host):
     return volume
 
 
-@open_bug("T41: virDomainBlockRebase is not guarded")
 @with_automatic_leases
 @pytest.mark.parametrize("defines", [False], ids=["transient"])
 def test_a_plain_block_copy_does_not_overwrite_an_image_in_use(either_site):
@@ -47,7 +43,6 @@ def test_a_plain_block_copy_does_not_overwrite_an_image_in_use(either_site):
     assert turns(site.data) == ["beta"]
 
 
-@open_bug("T42: virDomainSnapshotCreateXML is not guarded")
 @with_leases
 def test_a_live_snapshot_does_not_format_a_network_disk_in_use(defined_site):
     site = defined_site
@@ -66,7 +61,6 @@ def test_a_live_snapshot_does_not_format_a_network_disk_in_use(defined_site):
         assert image.read(4) != b"QFI\xfb"
 
 
-@open_bug("T42: virDomainSnapshotCreateXML is not guarded")
 @with_automatic_leases
 def test_a_live_snapshot_does_not_move_writes_to_an_array_that_nothing_drains(defined_site):
     site = defined_site
@@ -82,7 +76,6 @@ def test_a_live_snapshot_does_not_move_writes_to_an_array_that_nothing_drains(de
     assert "[image_disks]" in done.stderr
 
 
-@open_bug("T43: virDomainBackupBegin is not guarded")
 @with_automatic_leases
 def test_a_backup_does_not_overwrite_an_image_in_use(defined_site):
     site = defined_site
@@ -102,7 +95,76 @@ def test_a_backup_does_not_overwrite_an_image_in_use(defined_site):
     assert REFUSED in done.stderr
 
 
-@open_bug("T44: a resize takes leases only with --shrink")
+@with_automatic_leases
+def test_a_backup_holds_its_target_until_it_ends(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    owner = guest("owner", disk(site.data))
+    start(site, alpha)
+    site.data.make_qcow2()
+    job = alpha.file("/var/lib/backup.xml")
+    job.write_text("<domainbackup mode='pull'><server transport='unix' socket='/run/lock/backup'/>"
+                   f"<disks><disk name='vda'><scratch file='{link(site, ALIAS, site.data)}'/>"
+                   "</disk></disks></domainbackup>")
+    alpha.shell("mkdir -m 777 -p /run/lock")
+    alpha.virsh("backup-begin", "vm", job, "--reuse-external")
+    assert REFUSED in beta.refusal("create", xml=owner)
+    alpha.virsh("domjobabort", "vm")
+    beta.virsh("create", xml=owner)
+
+
+@pytest.mark.parametrize("command", [
+    "save vm {}", "dump vm {} --memory-only", "dump vm {}",
+    "snapshot-create-as vm --no-metadata --memspec {} --diskspec vda,snapshot=no",
+    "blockcopy vm vda {} --blockdev --raw --reuse-external",
+    "snapshot-create-as vm --no-metadata --disk-only --diskspec vda,stype=block,file={}",
+    "pool-create-as pool disk --source-dev {} --target /dev --overwrite"],
+    ids=["save", "memory", "dump", "checkpoint", "copy", "snapshot", "pool"])
+@pytest.mark.parametrize("defines", [False], ids=["transient"])
+def test_no_command_overwrites_a_lun_that_another_guest_writes(either_site, command):
+    site = either_site
+    alpha, beta, _ = site.hosts
+    lun = site.lun("a")
+    beta.virsh("create", xml=guest("customer", lun.disk(), lease("customer")))
+    start(site, alpha)
+    alpha.shell(f"ln -s {lun.path} {ALIAS}")
+    alpha.file("/etc/tenure/tenure.toml").write_text('[image_disks]\n"/*" = [0]\n')
+    assert "held by host" in alpha.refusal(*command.format(ALIAS).split())
+    assert lun.read(alpha, 0) == lun.boot_sector
+    site.boot.await_writes(alpha)
+
+
+@with_leases
+def test_a_pool_is_neither_built_on_a_lun_in_use_nor_deleted_from_it(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    lun = site.lun("a")
+    beta.virsh("create", xml=guest("customer", lun.disk(), lease("customer")))
+    alpha.virsh("pool-define-as", "disk", "disk", "--source-dev", lun.path, "--target", "/dev")
+    alpha.virsh("pool-define-as", "fs", "fs", "--source-dev", lun.other_path, "--target", "/run/fs")
+    for command in ("pool-build disk --overwrite", "pool-start disk --build", "pool-delete disk",
+                    "pool-build fs --overwrite", "pool-start fs --no-overwrite"):
+        assert "held by host" in alpha.refusal(*command.split())
+    assert lun.read(alpha, 0) == lun.boot_sector
+    alpha.virsh("pool-build", "fs")
+    beta.virsh("destroy", "customer")
+    alpha.virsh("pool-delete", "disk")
+    assert not any(lun.read(alpha, 0))
+
+
+@with_automatic_leases
+def test_no_guest_starts_or_arrives_under_a_libvirtd_that_lacks_the_preload(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    beta.file("/run/no-preload").touch()
+    beta.crash_libvirtd()
+    assert "tenure-libvirt-preload.so" in beta.refusal("create", xml=site.vm)
+    assert "tenure-libvirt-preload.so" in beta.guest_problems()[0]
+    start(site, alpha)
+    assert "tenure-libvirt-preload.so" in alpha.refusal(*migration(beta))
+    assert turns(site.boot) == ["alpha"] and alpha.guest_problems() == []
+
+
 @with_automatic_leases
 def test_a_resize_from_an_old_size_does_not_truncate_a_volume_in_use(defined_site):
     site = defined_site
@@ -114,7 +176,6 @@ def test_a_resize_from_an_old_size_does_not_truncate_a_volume_in_use(defined_sit
     assert volume.stat().st_size >= 64 << 20
 
 
-@open_bug("T45: only a saved definition leads from a volume to its <lease>")
 @with_leases
 def test_an_undefine_does_not_delete_a_volume_that_is_in_use_elsewhere(defined_site):
     site = defined_site
@@ -128,7 +189,6 @@ def test_an_undefine_does_not_delete_a_volume_that_is_in_use_elsewhere(defined_s
     assert volume.exists()
 
 
-@open_bug("T45: only a saved definition leads from a volume to its <lease>")
 @pytest.mark.parametrize("defines", [False], ids=["transient"])
 def test_the_volume_of_a_transient_guest_is_not_wiped_on_its_own_host(site):
     alpha = site.hosts[0]
@@ -139,7 +199,6 @@ def test_the_volume_of_a_transient_guest_is_not_wiped_on_its_own_host(site):
         assert image.read(4) == b"data"
 
 
-@open_bug("T46: nothing releases a network disk's lease when a copy to it ends")
 @with_leases
 def test_a_network_disk_is_free_once_a_copy_to_it_is_aborted(defined_site):
     site = defined_site
@@ -155,7 +214,6 @@ def test_a_network_disk_is_free_once_a_copy_to_it_is_aborted(defined_site):
     beta.virsh("create", xml=guest("owner", remote, lease("owner")))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="T47: a race, so it may also pass")
 @with_automatic_leases
 def test_the_old_image_is_free_after_a_quick_copy_and_pivot(defined_site):
     site = defined_site

@@ -1,13 +1,15 @@
 #pragma once
 
-#include <filesystem>
 #include <string>
 #include <vector>
+
+#include "base/result.h"
+#include "libvirt/guest_xml.h"
 
 namespace tenure::libvirt {
 
 // The backing files that the header of a qcow2 file names, and theirs, as libvirt will find them.
-// The list ends early at one that is no file, or cannot be read.
-std::vector<std::string> backing_files_of(std::filesystem::path image);
+// It fails if they cannot all be found that way.
+Result<std::vector<std::string>> backing_files_of(Overlay overlay);
 
 }  // namespace tenure::libvirt

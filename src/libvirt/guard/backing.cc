@@ -1,8 +1,10 @@
-#include "libvirt/backing.h"
+#include "libvirt/guard/backing.h"
 
+#include <cerrno>
 #include <fstream>
 
 #include "libvirt/images.h"
+#include "libvirt/storage.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -35,20 +37,27 @@ std::string_view backing_format_in(std::string_view header) {
 
 }  // namespace
 
-// A raw file's first bytes are its guest's, so only a base that is said to be qcow2 is read.
-std::vector<std::string> backing_files_of(std::filesystem::path image) {
+// A raw file's first bytes are its guest's, so it is not read. libvirt refuses a file that is
+// missing, and a base of no stated format that has a base itself.
+Result<std::vector<std::string>> backing_files_of(Overlay overlay) {
   std::vector<std::string> files;
-  while (files.size() < kLongestChain) {
+  while (files.size() < kLongestChain && can_have_base(overlay.format)) {
+    if (overlay.format != "qcow2" || overlay.image.empty() || is_address(overlay.image))
+      return failure("{}", hides_its_base(overlay));
     std::string header(kLargestCluster, '\0');
-    drop_page_cache(image);
-    std::ifstream(image).read(header.data(), std::ssize(header));
+    drop_page_cache(overlay.image);
+    std::ifstream file(overlay.image);
+    if (!file && errno == ENOENT) break;
+    file.read(header.data(), std::ssize(header));
     const uint64_t at = header.starts_with("QFI\xfb") ? number_at(header, 8, 8) : 0;
     const std::string_view name = part_of(header, at, at != 0 ? number_at(header, 16, 4) : 0);
     const bool has_protocol = name.substr(0, name.find('/')).find(':') != std::string_view::npos;
-    if (name.empty() || has_protocol) break;
-    image = image.parent_path() / name;
-    files.push_back(image);
-    if (backing_format_in(header) != "qcow2") break;
+    if (!file.is_open() || file.bad() || has_protocol)
+      return failure("{}", hides_its_base(overlay));
+    if (name.empty()) break;
+    overlay = {std::filesystem::path(overlay.image).parent_path() / name,
+               std::string(backing_format_in(header))};
+    files.push_back(overlay.image);
   }
   return files;
 }

@@ -1,4 +1,4 @@
-#include "libvirt/guard.h"
+#include "libvirt/preload/guard.h"
 
 #include <dlfcn.h>
 #include <spawn.h>
@@ -13,12 +13,6 @@
 
 namespace tenure::libvirt {
 namespace {
-
-std::string program() {
-  Dl_info library{};
-  dladdr(reinterpret_cast<void*>(&program), &library);
-  return std::filesystem::path(library.dli_fname).replace_filename("tenure-libvirt-guard");
-}
 
 // Returns 0 or an error number.
 int spawn(pid_t& pid, const std::array<const char*, 4>& words, int channel) {
@@ -45,8 +39,14 @@ void send_text(int channel, const std::string& text) {
 
 }  // namespace
 
+std::string beside_this_library(const char* name) {
+  Dl_info library{};
+  dladdr(reinterpret_cast<void*>(&spawn), &library);
+  return std::filesystem::path(library.dli_fname).replace_filename(name);
+}
+
 Guard::Guard(const char* kind, const char* subject, const std::string& text) {
-  const std::string path = program();
+  const std::string path = beside_this_library("tenure-libvirt-guard");
   std::array<int, 2> ends{-1, -1};
   int error = socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) == 0 ? 0 : errno;
   if (error == 0) {

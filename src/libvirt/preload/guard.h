@@ -6,7 +6,9 @@
 
 namespace tenure::libvirt {
 
-// Runs tenure-libvirt-guard, which lies beside this library, for the length of one call.
+std::string beside_this_library(const char* name);
+
+// Runs tenure-libvirt-guard for the length of one call.
 class Guard {
  public:
   // Returns once the call may go ahead, or is refused.

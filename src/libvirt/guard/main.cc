@@ -1,0 +1,74 @@
+// Takes the leases for a call that libvirtd is about to make: see preload/calls.h.
+//
+// Its input is the call's XML or file name, and a zero byte. It answers with a zero byte if the
+// call may go ahead, and otherwise with the reason. Another zero byte then says that the call has
+// returned.
+
+#include <regex>
+
+#include "libvirt/guard/caller.h"
+#include "libvirt/guard/gains.h"
+#include "libvirt/guard/pools.h"
+#include "libvirt/rewrites.h"
+#include "libvirt/saved_guests.h"
+
+namespace tenure::libvirt {
+namespace {
+
+constexpr std::string_view kUsage = R"(Usage: tenure-libvirt-guard volume PATH | pool CHANGE
+       tenure-libvirt-guard plug|copy|reuse|snapshot|save|dump|undefine GUEST
+Only libvirtd runs this.
+)";
+
+// In the pools that QEMU reaches by itself, a volume's path is not a file's.
+std::string image_of_volume(const std::string& path) {
+  std::smatch found;
+  if (path.starts_with('/')) return path;
+  if (std::regex_match(path, found, std::regex(R"(ip-.*?-iscsi-(.+)-lun-(\d+))")))
+    return "iscsi://" + found.str(1) + "/" + found.str(2);
+  if (std::regex_match(path, found, std::regex(R"((\w+)[^/]*://[^/]*/([^?]+).*)")))
+    return found.str(1) + "://" + found.str(2);
+  return "rbd://" + path;
+}
+
+Result<> follow_save(const std::string& guest, const std::string& file) {
+  const auto began = std::filesystem::file_time_type::clock::now();
+  return let_it_run() ? note_save_file(Libvirtd(), guest, file, began) : Result<>();
+}
+
+// Unset for a kind of call that it does not know.
+std::optional<Result<>> guard(std::string_view kind, const std::string& subject,
+                              const std::string& text) {
+  const auto run = [] { let_it_run(); };
+  if (kind == "volume") return hold_for_rewrite({image_of_volume(subject)}).map(run);
+  if (kind == "pool") return hold_for_pool(subject, text).map(run);
+  if (kind == "plug") return guard_gain(subject, text, Gain::kDisk);
+  if (kind == "copy") return guard_gain(subject, text, Gain::kNewCopy);
+  if (kind == "reuse") return guard_gain(subject, text, Gain::kReusedCopy);
+  if (kind == "snapshot") {
+    return hold_for_overwrite(memory_file_in(text)).and_then([&] {
+      return guard_gain(subject, text, Gain::kOverlays);
+    });
+  }
+  if (kind == "save")
+    return hold_for_overwrite(text).and_then([&] { return follow_save(subject, text); });
+  if (kind == "dump") return hold_for_overwrite(text).map(run);
+  if (kind == "undefine") return Libvirtd().remember_definition(subject).map(run);
+  return std::nullopt;
+}
+
+}  // namespace
+}  // namespace tenure::libvirt
+
+int main(int argc, char** argv) {
+  using namespace tenure::libvirt;
+  std::string text;
+  if (argc == 3) std::getline(std::cin, text, '\0');
+  const auto done = argc == 3 ? guard(argv[1], argv[2], text) : std::nullopt;
+  if (!done) {
+    std::cerr << kUsage;
+    return 2;
+  }
+  if (!*done) std::cout << done->error();
+  return *done ? 0 : 1;
+}

@@ -1,0 +1,23 @@
+#include "libvirt/guard/pools.h"
+
+#include "libvirt/libvirtd.h"
+#include "libvirt/rewrites.h"
+
+namespace tenure::libvirt {
+
+Result<> hold_for_pool(std::string_view change, const std::string& xml) {
+  if (!Libvirtd().settings().locking) return {};
+  const Pool pool = read_pool(xml);
+  if (pool.kind.empty()) return failure("the pool's XML cannot be read");
+  if (pool.kind == "logical" && change == "delete") {
+    return failure(
+        "that would remove every volume of the group, and none shows whether it is in use. Start "
+        "the pool, delete each with virsh vol-delete, and then run vgremove");
+  }
+  const bool writes = pool.kind == "disk" || pool.kind == "logical" || pool.kind == "zfs" ||
+                      (pool.kind == "fs" && change == "format");
+  if (!writes) return {};
+  return change == "add" ? hold_for_new_part(pool.devices) : hold_for_rewrite(pool.devices);
+}
+
+}  // namespace tenure::libvirt

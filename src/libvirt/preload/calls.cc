@@ -1,0 +1,55 @@
+#include "libvirt/preload/calls.h"
+
+#include <mutex>
+#include <set>
+
+namespace tenure::libvirt {
+namespace {
+
+// From libvirt's public headers.
+constexpr unsigned kConnectReadOnly = 1;
+constexpr int kFromLocking = 42;
+constexpr int kInternalError = 1;
+
+std::mutex mutex;
+std::set<void*> read_only_connections;
+
+[[gnu::constructor]] void prepare_for_children() {
+  // They would inherit this library, and virsh in a hook would take leases twice.
+  unsetenv("LD_PRELOAD");
+  // Tenure's qemu-img is there.
+  const char* const path = std::getenv("PATH");
+  const std::string folders = beside_this_library("libvirt") + ":" + (path ? path : "/usr/bin");
+  setenv("PATH", folders.c_str(), 1);
+}
+
+}  // namespace
+
+bool is_read_only(void* connection) {
+  const std::scoped_lock lock(mutex);
+  return read_only_connections.contains(connection);
+}
+
+// The public API cannot set an error. Without this private function, the refusal has no reason.
+bool is_refused(const Guard& guard) {
+  if (guard.refusal().empty()) return false;
+  using Report = void (*)(int, int, const char*, const char*, size_t, const char*, ...);
+  if (const auto report = reinterpret_cast<Report>(dlsym(RTLD_NEXT, "virReportErrorHelper"))) {
+    report(kFromLocking, kInternalError, __FILE_NAME__, __func__, __LINE__,
+           "Failed to acquire lock: Tenure: %s", guard.refusal().c_str());
+  }
+  return true;
+}
+
+}  // namespace tenure::libvirt
+
+using namespace tenure::libvirt;
+
+// NOLINTNEXTLINE(readability-identifier-naming): it is libvirt's.
+extern "C" void* virConnectOpenAuth(const char* name, void* auth, unsigned flags) {
+  void* const connection = call<void*>(__func__, name, auth, flags);
+  const std::scoped_lock lock(mutex);
+  read_only_connections.erase(connection);
+  if ((flags & kConnectReadOnly) != 0) read_only_connections.insert(connection);
+  return connection;
+}

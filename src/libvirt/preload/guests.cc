@@ -1,0 +1,111 @@
+// The calls by which a guest gains images, or its memory is written to a file.
+
+#include <string_view>
+
+#include "libvirt/preload/calls.h"
+
+namespace tenure::libvirt {
+namespace {
+
+// From libvirt's public headers.
+constexpr unsigned kAffectLive = 1;
+constexpr unsigned kAffectConfig = 2;
+constexpr unsigned kCopyReuses = 2;
+constexpr unsigned kRebaseIsRaw = 4;
+constexpr unsigned kRebaseCopies = 8;
+constexpr unsigned kSnapshotRedefines = 1;
+
+// With no `text`, there is nothing to guard.
+template <typename Returned = int, typename... Arguments>
+Returned guarded(const char* kind, const char* text, const char* function, void* domain,
+                 Arguments... arguments) {
+  if (text == nullptr || is_read_only(call<void*>("virDomainGetConnect", domain)))
+    return call<Returned>(function, domain, arguments...);
+  const Guard guard(kind, call<const char*>("virDomainGetName", domain), text);
+  return call_behind<Returned>(guard, function, domain, arguments...);
+}
+
+const char* if_live(const char* xml, unsigned flags) {
+  return (flags & (kAffectLive | kAffectConfig)) == kAffectConfig ? nullptr : xml;
+}
+
+const char* kind_of_copy(unsigned flags) { return (flags & kCopyReuses) != 0 ? "reuse" : "copy"; }
+
+// Unless it is raw, libvirt tells its format by its header.
+std::string as_disk(std::string_view path, bool raw) {
+  std::string xml = raw ? "<disk>" : "<disk><driver type='qcow2'/>";
+  xml += "<source file='";
+  for (const char letter : path) {
+    const bool plain = std::string_view("&<'\t\n\r").find(letter) == std::string_view::npos;
+    xml += plain ? std::string(1, letter) : "&#" + std::to_string(letter) + ";";
+  }
+  return xml + "'/></disk>";
+}
+
+}  // namespace
+}  // namespace tenure::libvirt
+
+using namespace tenure::libvirt;
+
+// NOLINTBEGIN(readability-identifier-naming,google-runtime-int): they are libvirt's.
+extern "C" {
+
+int virDomainAttachDevice(void* domain, const char* xml) {
+  return guarded("plug", xml, __func__, domain, xml);
+}
+
+int virDomainAttachDeviceFlags(void* domain, const char* xml, unsigned flags) {
+  return guarded("plug", if_live(xml, flags), __func__, domain, xml, flags);
+}
+
+int virDomainUpdateDeviceFlags(void* domain, const char* xml, unsigned flags) {
+  return guarded("plug", if_live(xml, flags), __func__, domain, xml, flags);
+}
+
+int virDomainBlockCopy(void* domain, const char* disk, const char* xml, void* parameters, int count,
+                       unsigned flags) {
+  return guarded(kind_of_copy(flags), xml, __func__, domain, disk, xml, parameters, count, flags);
+}
+
+int virDomainBlockRebase(void* domain, const char* disk, const char* path, unsigned long speed,
+                         unsigned flags) {
+  if (path == nullptr || (flags & kRebaseCopies) == 0)
+    return call(__func__, domain, disk, path, speed, flags);
+  const std::string xml = as_disk(path, (flags & kRebaseIsRaw) != 0);
+  return guarded(kind_of_copy(flags), xml.c_str(), __func__, domain, disk, path, speed, flags);
+}
+
+void* virDomainSnapshotCreateXML(void* domain, const char* xml, unsigned flags) {
+  const char* const if_made = (flags & kSnapshotRedefines) == 0 ? xml : nullptr;
+  return guarded<void*>("snapshot", if_made, __func__, domain, xml, flags);
+}
+
+int virDomainSave(void* domain, const char* file) {
+  return guarded("save", file, __func__, domain, file);
+}
+
+int virDomainSaveFlags(void* domain, const char* file, const char* xml, unsigned flags) {
+  return guarded("save", file, __func__, domain, file, xml, flags);
+}
+
+int virDomainSaveParams(void* domain, void* parameters, int count, unsigned flags) {
+  const char* file = nullptr;
+  call("virTypedParamsGetString", parameters, count, "file", &file);
+  return guarded("save", file, __func__, domain, parameters, count, flags);
+}
+
+int virDomainCoreDump(void* domain, const char* file, unsigned flags) {
+  return guarded("dump", file, __func__, domain, file, flags);
+}
+
+int virDomainCoreDumpWithFormat(void* domain, const char* file, unsigned format, unsigned flags) {
+  return guarded("dump", file, __func__, domain, file, format, flags);
+}
+
+int virDomainUndefine(void* domain) { return guarded("undefine", "", __func__, domain); }
+
+int virDomainUndefineFlags(void* domain, unsigned flags) {
+  return guarded("undefine", "", __func__, domain, flags);
+}
+}
+// NOLINTEND(readability-identifier-naming,google-runtime-int)

@@ -1,0 +1,140 @@
+// The calls by which libvirtd itself overwrites volumes and pools.
+
+#include <cstring>
+#include <map>
+#include <mutex>
+
+#include "libvirt/preload/calls.h"
+
+namespace tenure::libvirt {
+namespace {
+
+// From libvirt's public headers.
+constexpr unsigned kInactiveXml = 1;
+constexpr unsigned kCreateWithBuild = 1;
+constexpr unsigned kCreateWithFormat = 2 | 4;
+
+std::mutex mutex;
+std::map<void*, std::unique_ptr<Guard>> uploads;  // By their streams.
+
+// Unset after an error, which has been reported.
+std::unique_ptr<Guard> guard_volume(void* volume) {
+  const Text path(call<char*>("virStorageVolGetPath", volume), std::free);
+  if (!path) return nullptr;
+  auto guard = std::make_unique<Guard>("volume", path.get(), "");
+  return is_refused(*guard) ? nullptr : std::move(guard);
+}
+
+bool cannot_write(void* volume) {
+  return is_read_only(call<void*>("virStorageVolGetConnect", volume));
+}
+
+template <typename... Arguments>
+int rewrite(void* volume, const char* function, Arguments... arguments) {
+  if (cannot_write(volume)) return call(function, volume, arguments...);
+  const auto guard = guard_volume(volume);
+  return guard ? call(function, volume, arguments...) : -1;
+}
+
+// libvirtd looks at the volume afresh for this.
+Text describe(void* volume) {
+  return {call<char*>("virStorageVolGetXMLDesc", volume, 0U), std::free};
+}
+
+// qemu-img resizes the other formats, and takes the leases itself.
+bool is_resized_by_libvirtd(void* volume) {
+  const Text xml = describe(volume);
+  const char* const format = xml ? std::strstr(xml.get(), "<format ") : nullptr;
+  return format == nullptr || (std::string_view(format).starts_with("<format type='raw'") &&
+                               std::strstr(xml.get(), "<encryption") == nullptr);
+}
+
+int end_stream(const char* function, void* stream) {
+  const int result = call(function, stream);
+  const std::scoped_lock lock(mutex);
+  uploads.erase(stream);
+  return result;
+}
+
+// Null if it builds nothing.
+const char* build_at_start(unsigned flags) {
+  if ((flags & kCreateWithFormat) != 0) return "format";
+  return (flags & kCreateWithBuild) != 0 ? "build" : nullptr;
+}
+
+// A pool that is started takes on its latest definition.
+template <typename Returned = int, typename... Arguments>
+Returned change_pool(void* pool, const char* change, const char* function, Arguments... arguments) {
+  if (change == nullptr || is_read_only(call<void*>("virStoragePoolGetConnect", pool)))
+    return call<Returned>(function, pool, arguments...);
+  const unsigned which = call("virStoragePoolIsActive", pool) == 1 ? 0 : kInactiveXml;
+  const Text xml(call<char*>("virStoragePoolGetXMLDesc", pool, which), std::free);
+  return call_behind<Returned>(Guard("pool", change, xml ? xml.get() : ""), function, pool,
+                               arguments...);
+}
+
+}  // namespace
+}  // namespace tenure::libvirt
+
+using namespace tenure::libvirt;
+
+// NOLINTBEGIN(readability-identifier-naming,google-runtime-int): they are libvirt's.
+extern "C" {
+
+int virStorageVolDelete(void* volume, unsigned flags) { return rewrite(volume, __func__, flags); }
+
+int virStorageVolWipe(void* volume, unsigned flags) { return rewrite(volume, __func__, flags); }
+
+int virStorageVolWipePattern(void* volume, unsigned algorithm, unsigned flags) {
+  return rewrite(volume, __func__, algorithm, flags);
+}
+
+// libvirt truncates the file to a size that it works out from the one it last saw.
+int virStorageVolResize(void* volume, unsigned long long capacity, unsigned flags) {
+  if (cannot_write(volume) || !is_resized_by_libvirtd(volume))
+    return call(__func__, volume, capacity, flags);
+  const auto guard = guard_volume(volume);
+  return guard && describe(volume) ? call(__func__, volume, capacity, flags) : -1;
+}
+
+int virStorageVolUpload(void* volume, void* stream, unsigned long long offset,
+                        unsigned long long length, unsigned flags) {
+  if (cannot_write(volume)) return call(__func__, volume, stream, offset, length, flags);
+  auto guard = guard_volume(volume);
+  if (!guard || call(__func__, volume, stream, offset, length, flags) < 0) return -1;
+  const std::scoped_lock lock(mutex);
+  uploads[stream] = std::move(guard);
+  return 0;
+}
+
+int virStreamFinish(void* stream) { return end_stream(__func__, stream); }
+int virStreamAbort(void* stream) { return end_stream(__func__, stream); }
+
+void* virStorageVolCreateXML(void* pool, const char* xml, unsigned flags) {
+  return change_pool<void*>(pool, "add", __func__, xml, flags);
+}
+
+void* virStorageVolCreateXMLFrom(void* pool, const char* xml, void* original, unsigned flags) {
+  return change_pool<void*>(pool, "add", __func__, xml, original, flags);
+}
+
+int virStoragePoolBuild(void* pool, unsigned flags) {
+  return change_pool(pool, flags != 0 ? "format" : "build", __func__, flags);
+}
+
+int virStoragePoolCreate(void* pool, unsigned flags) {
+  return change_pool(pool, build_at_start(flags), __func__, flags);
+}
+
+void* virStoragePoolCreateXML(void* connection, const char* xml, unsigned flags) {
+  const char* const change = build_at_start(flags);
+  if (change == nullptr || xml == nullptr || is_read_only(connection))
+    return call<void*>(__func__, connection, xml, flags);
+  return call_behind<void*>(Guard("pool", change, xml), __func__, connection, xml, flags);
+}
+
+int virStoragePoolDelete(void* pool, unsigned flags) {
+  return change_pool(pool, "delete", __func__, flags);
+}
+}
+// NOLINTEND(readability-identifier-naming,google-runtime-int)

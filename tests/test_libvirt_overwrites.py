@@ -1,0 +1,168 @@
+"""Commands that could overwrite an image in use. scripts/test-libvirt has the commands."""
+
+import time
+
+import pytest
+from libvirtd_files import automatic, disk, lease, named
+from sanlock_driver import Refused, resource
+from small_cluster import WRONG_RELEASE_SHOWS, eventually
+from test_libvirt_guards import network_disk
+from test_libvirt_guests import AUTOMATIC, driver, findings, image, libvirtd  # noqa: F401
+from test_libvirt_images import UNMAPPED, await_free, filer, key, path  # noqa: F401
+from test_libvirt_library import library, library_path  # noqa: F401
+from test_libvirt_preload import HELD, Guard, overlay_of
+
+# flake8: noqa: F811
+
+QCOW2 = "<driver type='qcow2'/>"
+REMOTE = network_disk("rbd", "pool/data")
+
+
+def mirror_to(target):
+    return disk("/local", target.replace("<disk", "<mirror").replace("</disk", "</mirror"))
+
+
+def lease_count(host):
+    return len(host.status()["leases"])
+
+
+def pool(kind, device):
+    return f"<pool type='{kind}'><source><device path='{device}'/></source></pool>"
+
+
+@pytest.mark.parametrize("settings", ["", AUTOMATIC], ids=["explicit", "automatic"])
+def test_an_image_that_a_guest_gains_is_known_by_any_path(hosts, filer, driver, path, settings):
+    filer.configure(driver=settings)
+    owner = filer.start("owner", disk(path.resolve()), key("owner"))
+    guest = driver(filer.start("vm", key("vm")))
+    asked = [automatic(path)] * bool(settings) + [named(path)]
+    with pytest.raises(Refused, match=HELD):
+        guest.attach(*asked)
+    owner.process.kill()
+    owner.process.wait()
+    await_free(hosts[0], "owner")
+    guest.attach(*asked)
+    assert HELD in filer.launch("rival", disk(path.resolve()), key("rival")).outcome
+
+
+def test_one_that_libvirt_does_not_name_is_refused(filer, driver, path):
+    filer.configure(driver=AUTOMATIC)
+    with pytest.raises(Refused, match="has not said which image"):
+        driver(filer.start("vm")).attach(automatic(path))
+
+
+@pytest.mark.parametrize("settings", ["", AUTOMATIC], ids=["explicit", "automatic"])
+def test_so_is_one_on_an_array_that_nothing_drains(filer, driver, path, settings):
+    filer.configure(driver=settings)
+    filer.configure_tenure('disks = ["/a", "nbd://10.0.0.2/b", "/c"]')
+    with pytest.raises(Refused, match="has none of the disks"):
+        driver(filer.start("vm", UNMAPPED)).attach(*[automatic(path)] * bool(settings), named(path))
+
+
+def test_one_with_no_identity_needs_a_lease_that_names_its_array(libvirtd, driver, path):
+    libvirtd.mount(path.parent, "fuse", "no-identity")
+    libvirtd.configure_tenure(f'[image_disks]\n"{path}" = [1]')
+    with pytest.raises(Refused, match="has no <lease>"):
+        driver(libvirtd.start("bare")).attach(named(path))
+    with pytest.raises(Refused, match="do not name its array"):
+        driver(libvirtd.start("elsewhere", lease("elsewhere"))).attach(named(path))
+    driver(libvirtd.start("vm", key("vm"))).attach(named(path))
+
+
+@pytest.mark.parametrize("kind, xml", [
+    ("snapshot", f"<domainsnapshot><disks>{REMOTE}</disks></domainsnapshot>"),
+    ("copy", network_disk("rbd", "pool/data", extra="<readonly/>")),
+    ("reuse", network_disk("rbd", "pool/data", extra="<shareable/>"))], ids=lambda text: text[:8])
+def test_an_overlay_or_a_copy_is_no_network_disk_that_is_in_use(hosts, libvirtd, kind, xml):
+    libvirtd.start("reader", network_disk("rbd", "pool/data", extra="<readonly/>"))
+    libvirtd.start("vm", lease("vm"))
+    assert 'It guards "rbd://pool/data"' in Guard(hosts[0], kind, "vm", xml=xml).refusal
+    assert "the guest is using" in Guard(hosts[0], kind, "reader", xml=xml).refusal
+
+
+@pytest.mark.parametrize("kind, subject, text", [
+    ("save", "vm", "{}"), ("dump", "vm", "{}"),
+    ("snapshot", "vm", "<domainsnapshot><memory file='{}'/></domainsnapshot>"),
+    ("pool", "build", pool("logical", "{}")), ("pool", "format", pool("fs", "{}")),
+    ("pool", "delete", pool("disk", "{}")), ("pool", "add", pool("disk", "{}"))],
+    ids=["save", "dump", "memory", "build", "format", "delete", "add"])
+def test_neither_memory_nor_a_pool_goes_over_an_image_in_use(hosts, filer, path, kind, subject,
+                                                             text):
+    path.write_text("data")
+    filer.start("owner", disk(path), key("owner"))
+    assert HELD in Guard(hosts[0], kind, subject, xml=text.format(path)).refusal
+    path.with_name("unused").write_text("data")
+    assert Guard(hosts[0], kind, subject, xml=text.format(path.with_name("unused"))).refusal is None
+
+
+def test_a_volume_group_is_not_deleted_whole(hosts, libvirtd):
+    assert "vol-delete" in Guard(hosts[0], "pool", "delete", xml=pool("logical", "/a")).refusal
+
+
+def test_a_volume_that_no_lease_stands_for_is_not_rewritten(hosts, libvirtd, path):
+    libvirtd.mount(path.parent, "fuse", "no-identity")
+    assert "Turn on automatic disk leases" in Guard(hosts[0], "volume", path).refusal
+
+
+def test_a_transient_guests_lease_guards_its_volume(hosts, libvirtd, path):
+    libvirtd.start("vm", disk(path), lease("vm"))
+    assert HELD in Guard(hosts[0], "volume", path.resolve()).refusal
+
+
+def test_so_does_that_of_a_guest_that_has_been_undefined(hosts, libvirtd, path):
+    libvirtd.define("vm", disk(path), lease("vm"))
+    hosts[1].hold("guests/vm")
+    Guard(hosts[0], "undefine", "vm").end()
+    (libvirtd.root / "etc/libvirt/qemu/vm.xml").unlink()
+    assert "held by host beta" in Guard(hosts[0], "volume", path).refusal
+
+
+def test_a_disk_whose_base_cannot_be_found_is_refused(hosts, libvirtd, path):
+    remote = network_disk("rbd", "pool/data", extra=QCOW2)
+    assert "<backingStore>" in libvirtd.launch("new", remote, lease("new")).outcome
+    qemu = libvirtd.start("vm", lease("vm"))
+    on_network = overlay_of(path.with_name("nbd:server"), "top", "raw")
+    for xml in (remote, disk(on_network, QCOW2), disk(path, "<driver type='qed'/>"),
+                f"<disk>{QCOW2}<source pool='iscsi' volume='unit:0:0:1'/></disk>"):
+        assert "<backingStore>" in Guard(hosts[0], "plug", "vm", xml=xml).refusal
+    Guard(hosts[0], "copy", "vm", xml=remote).end()
+    Guard(hosts[0], "plug", "vm", xml=remote.replace(QCOW2, QCOW2 + "<backingStore/>")).end()
+    qemu.devices.append(remote)
+    qemu.save()
+    assert "<backingStore>" in findings(hosts[0], check="guest-bases")[0]
+
+
+@pytest.mark.parametrize("again", [False, True], ids=["once", "again"])
+def test_a_copys_network_disk_is_free_once_no_copy_needs_it(hosts, libvirtd, driver, again):
+    libvirtd.install_hook()
+    qemu = libvirtd.start("vm", lease("vm"))
+    copy = Guard(hosts[0], "copy", "vm", xml=REMOTE)
+    qemu.devices.append(mirror_to(REMOTE))
+    qemu.save()
+    copy.end()
+    eventually(lambda: lease_count(hosts[0]) == 2)
+    driver(qemu, resource("vm")).detach()
+    # The hook must wait for this call, which may be the next copy.
+    before = Guard(hosts[0], "plug", "vm", xml="<interface/>")
+    mirror = qemu.devices.pop()
+    qemu.save()
+    if again:
+        time.sleep(WRONG_RELEASE_SHOWS)
+        qemu.devices.append(mirror)
+        qemu.save()
+    before.end()
+    time.sleep(WRONG_RELEASE_SHOWS)
+    eventually(lambda: lease_count(hosts[0]) == 1 + again)
+
+
+def test_the_hook_takes_no_lease_of_an_image_that_is_on_its_way_out(hosts, libvirtd):
+    """After a quick pivot, the status has the old image while its lease is released."""
+    libvirtd.install_hook()
+    qemu = libvirtd.start("vm", lease("vm"))
+    qemu.devices.append(network_disk("rbd", "pool/old"))
+    qemu.save()
+    assert libvirtd.hook("vm", "plug").returncode == 0
+    qemu.devices.append(REMOTE)
+    qemu.save()
+    eventually(lambda: lease_count(hosts[0]) > 1)
+    libvirtd.start("next", network_disk("rbd", "pool/old"), lease("next"))
