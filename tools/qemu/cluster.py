@@ -139,6 +139,10 @@ class Rig:
         shutil.copy(deb, self._share / "tenure.deb")
         self._stopped = threading.Event()
 
+    def use_image(self, image: Image) -> None:
+        """For the hosts that have yet to boot."""
+        self._image = image
+
     def guests(self) -> Sequence[Guest]:
         return self.hosts
 
