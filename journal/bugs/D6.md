@@ -26,7 +26,7 @@ during the command. `run` itself exits, since its caller may be the one to unmou
 
 A mount namespace for each run was rejected. Services would see an empty folder where the command had mounted something, and where
 mounts do not propagate, each run would pin every other lease's file system. So was waiting for every mount that is newer than a
-grant: one mount by an administrator would keep the lease of every older holder. What is left is D32.
+grant: one mount by an administrator would keep the lease of every older holder. D32 made the rule stricter.
 
 ## Cost
 

@@ -17,8 +17,8 @@ The ledger (D6) noted what was mounted once, at the process's first request, and
 
 ## Fix
 
-Before a holder hears of a grant that has an image, the daemon brings its ledger up to date. A device is left out only if it has been
-mounted at every such look. One that is unmounted and mounted again between two looks is still missed (D32).
+Before a holder hears of a grant that has an image, the daemon brings its ledger up to date. A file system is left out only if it was
+there at that look (D32).
 
 ## Cost
 

@@ -1,10 +1,10 @@
 # T37. A mount under one lease keeps unrelated leases
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 3
 - **Test:** `test_a_workers_mount_under_its_own_lease_keeps_no_later_lock_of_its_manager` in `tests/alone/test_left_mounts.py`
 - **Found by:** a tester of holders
-- **Known issue:** A file system that a program's descendant mounts keeps the leases that the program had then, even if the descendant has a lease of its own. Start such workers as separate units, or give the program's leases no image disks.
+- **Known issue:** A file system that a program's descendant mounts under a lease of its own also keeps the leases that the program had then, unless the descendant's lease is named for the device. Name it so, or give the program's leases no image disks.
 
 ## How it showed
 
@@ -24,17 +24,18 @@ Leases stayed held, with no bound, in four cases.
 
 ## Attempts
 
-The first three are fixed. Their tests are in `tests/alone/test_left_mounts.py`.
+The first three are fixed, and so is the fourth if the worker's lease names the device (D32). Their tests are in `tests/alone/test_left_mounts.py`.
 
 1. A mount is not a holder's if another's ledger saw the device unmounted after that holder's last open, and has an open after that:
    `test_a_later_holders_mount_keeps_no_lease_of_one_that_has_unmounted`. The first fact alone is not enough, since a mount shows only
    a while after its open. So a later mount by somebody who holds no lease still keeps the old holder's.
-2. Waits share a queue only if they suspect the same devices: `test_a_release_that_waits_for_a_mount_holds_up_no_later_one`.
-3. Leases with no image are freed first: `test_a_dead_holders_mount_keeps_no_lease_that_has_no_image`. The others still share one wait.
+2. Each grant waits for its own mounts: `test_a_release_that_waits_for_a_mount_holds_up_no_later_one`.
+3. So does each of a dead holder's: `test_a_dead_holders_mount_keeps_no_lease_that_has_no_image`, `test_a_dead_holders_mount_keeps_no_lease_that_is_newer`.
 
-The fourth is open. Leaving out what an inner holder opened would free the lease of a manager that takes a volume's lease and has a
-worker mount it, if the worker has any lease of its own. That would lose data, where waiting loses only time.
+If neither lease names the device, take a manager that holds `vm` and has a worker mount the volume, while the worker holds `lock`.
+Swap the two names, and that is the fourth case. Names are only text, so the daemon must treat both alike. Freeing the manager's lease
+loses data in the one, and keeping it loses only time in the other.
 
 ## Cost
 
-Each wait reads its holder's ledger on the event loop. One that finds a mount reads every holder's, off the loop.
+Each release reads its holder's ledger on the event loop. One that finds a mount reads every holder's, off the loop.

@@ -17,7 +17,7 @@ The ledger had only the last open, so the mount seemed newer than the second lea
 
 ## Fix
 
-The look at each grant (T35) also keeps the time of the open that came before a new mount. Either time ties the mount to a lease.
+A mount keeps every older lease under which its device was opened (D32), so a later open changes nothing.
 
 ## Cost
 

@@ -1,10 +1,9 @@
 # T39. A read-only mount that is left behind gives later holders on its host old data
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `test_a_read_only_mount_that_was_left_behind_gives_no_later_holder_old_data` in `tests/alone/test_left_mounts.py`
+- **Test:** `test_a_read_only_mount_that_was_left_behind_gives_no_later_holder_old_data`, `test_a_mount_keeps_its_lease_whether_or_not_it_is_writable` in `tests/alone/test_left_mounts.py`
 - **Found by:** a tester of holders
-- **Known issue:** A file system that stays mounted read-only keeps no lease, and later holders on that host read old data from it, even through a new mount. Unmount it on every path, as with a shell's `trap`, and after making a busy one read-only.
 
 ## How it showed
 
@@ -13,15 +12,15 @@ mounted the device afresh, and read the old contents.
 
 ## Cause
 
-A read-only mount keeps no lease, and a grant drops no pages of a mounted device. A second mount shares the first one's superblock and
+A read-only mount kept no lease, and a grant drops no pages of a mounted device. A second mount shares the first one's superblock and
 caches.
 
-## Attempts
+## Fix
 
-No fix has been tried. Dropping the device's pages would leave the file system's own caches. The fix left to try is to let a read-only
-mount keep its lease. For that the ledger must note opens for reading, a share's plain release must wait, and making a busy mount
-read-only can no longer free its lease.
+A file system keeps its lease until it is unmounted, writable or not, by the rule of D32. That goes for a share's release and offer
+too. Dropping the device's pages would have left the file system's own caches.
 
 ## Cost
 
-None.
+Making a busy mount read-only no longer frees its lease. The first reader on a host to mount a device keeps its share until the last
+has unmounted it. A holder that has opened any block device reads the table of mounts once more at each release.

@@ -1,4 +1,4 @@
-"""A file system that a holder leaves mounted goes on writing, and so keeps its lease."""
+"""A file system that a holder leaves mounted goes on writing and caching, so it keeps its lease."""
 
 import contextlib
 import os
@@ -10,7 +10,7 @@ import pytest
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually
 from test_escapes import HIERARCHY, cgroup_of, move, needs_cgroups, remove, scope  # noqa: F401
 from test_late_writes import turn  # noqa: F401
-from test_page_cache import lun  # noqa: F401
+from test_page_cache import Lun, lun  # noqa: F401
 from test_restart import crash_and_resume, kill_daemon, resume
 from test_users import needs_root
 
@@ -25,9 +25,16 @@ class Volume:
         subprocess.run(["mkfs.ext4", "-qF", device], check=True)
         self.mount = f"mount {device} {self.folder}"
         self.mounts = f"assert os.system({self.mount!r}) == 0"
+        self.umount = f"umount {self.folder} && {self.detach}"
+
+    @property
+    def detach(self):
+        """Any mount namespace that was made meanwhile has a copy, until the folder is removed."""
+        return f"rmdir {self.folder} && mkdir {self.folder}"
 
     def unmount(self, *options):
         subprocess.run(["umount", "--quiet", *options, self.folder], check=False)
+        subprocess.run(["sh", "-c", self.detach], check=True)
 
     def assert_keeps(self, other, lease="vm"):
         """Even while it is busy after a lazy unmount."""
@@ -45,6 +52,19 @@ def volume(cluster, lun):  # noqa: F811
     volume.unmount()
 
 
+@pytest.fixture
+def second_volume(cluster, lun):  # noqa: F811
+    other = Lun(cluster, "second")
+    volume = Volume(cluster.folder, other.paths[0])
+    yield volume
+    volume.unmount()
+    other.close()
+
+
+def says_it_waits(host):
+    eventually(lambda: "which its holder mounted" in host.tenure("status").stdout)
+
+
 def proceed(process):
     print(file=process.stdin, flush=True)
 
@@ -52,7 +72,7 @@ def proceed(process):
 def mount_under_a_run(host, volume, lease="vm"):
     """It unmounts when it is told to proceed."""
     run = host.start_tenure("run", lease, "--", "sh", "-ec",
-                            f"{volume.mount}; echo; read go; umount {volume.folder}")
+                            f"{volume.mount}; echo; read go; {volume.umount}")
     assert run.stdout.readline() == "\n"
     return run
 
@@ -96,7 +116,7 @@ def test_a_file_system_that_lives_on_out_of_sight_keeps_the_lease(
     if watcher == "keeper":
         cluster.adopt(keeper_of(run))
     else:
-        eventually(lambda: "which its holder mounted" in hosts[0].tenure("status").stdout)
+        says_it_waits(hosts[0])
     assert not hosts[1].gets("vm", wait=WRONG_RELEASE_SHOWS)
     user.kill()
     user.wait()
@@ -119,10 +139,12 @@ def test_a_mount_of_another_device_holds_up_no_command_that_names_its_own(
     assert run.wait(PATIENCE) == 0 and hosts[1].gets("vm")
 
 
-def test_the_mount_keeps_the_lease_when_the_keeper_is_killed(hosts, volume):
+def test_the_mount_keeps_the_lease_when_the_keeper_is_killed(cluster, hosts, volume):
     run = hosts[0].start_tenure("run", "vm", "--", *volume.mount.split())
     os.kill(keeper_of(run), signal.SIGKILL)
-    eventually(lambda: "which its holder mounted" in hosts[0].tenure("status").stdout)
+    cluster.start("unshare", "--mount", "sh", "-c", "echo; exec sleep 600",
+                  stdout=subprocess.PIPE).stdout.readline()
+    says_it_waits(hosts[0])
     volume.assert_keeps(hosts[1])
 
 
@@ -135,7 +157,7 @@ def test_a_file_system_that_a_program_left_mounted_keeps_the_lease(hosts, volume
         {"os.kill(os.getpid(), signal.SIGKILL)" if end == "kill" else "lease." + end}
         """)
     assert program.stdout.readline() == "mounted\n"
-    eventually(lambda: "which its holder mounted" in hosts[0].tenure("status").stdout)
+    says_it_waits(hosts[0])
     volume.assert_keeps(hosts[1])
 
 
@@ -165,16 +187,16 @@ def test_the_mount_is_remembered_when_its_holders_unit_has_gone(
 
 
 @pytest.mark.parametrize("second", ["client", "tenure.Client()"])
-def test_a_mount_keeps_no_lease_while_an_older_one_may_be_its_own(hosts, volume, python, second):
+def test_a_mount_keeps_no_other_lease_than_the_one_that_names_it(hosts, volume, python, second):
     program = python(hosts[0], f"""
-        other, lease = client.acquire("other"), {second}.acquire("vm")
+        other, lease = client.acquire("other"), {second}.acquire({volume.device!r})
         {volume.mounts}
         other.release()
         print("released")
         lease.release()
         """)
     assert program.stdout.readline() == "released\n" and hosts[1].gets("other")
-    volume.assert_keeps(hosts[1])
+    volume.assert_keeps(hosts[1], volume.device)
 
 
 @pytest.mark.parametrize("whose", ["host", "program"])
@@ -191,17 +213,151 @@ def test_a_mount_from_before_the_grant_keeps_no_lease(hosts, volume, python, who
     assert program.wait(PATIENCE) == 0 and hosts[1].gets("vm")
 
 
-@pytest.mark.xfail(strict=True, reason="D32: nothing says which of two leases a mount is under")
-def test_a_mount_keeps_its_lease_though_the_program_still_has_an_older_one(hosts, volume, python):
+@pytest.mark.parametrize("order", ["other vm", "vm other"])
+def test_a_mount_keeps_its_lease_though_the_program_still_has_another(hosts, volume, python, order):
     program = python(hosts[0], f"""
-        other, lease = client.acquire("other"), client.acquire("vm")
+        leases = {{name: client.acquire(name) for name in {order.split()}}}
         {volume.mounts}
         print("mounted")
-        lease.release()
+        leases["vm"].release()
         input()
         """)
     program.stdout.readline()
+    volume.assert_keeps(hosts[1])
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_program_whose_leases_name_their_volumes_releases_each_by_itself(
+        hosts, volume, second_volume, python, restart):
+    program = python(hosts[0], f"""
+        first = client.acquire({second_volume.device!r})
+        lease = client.acquire({volume.device!r})
+        {second_volume.mounts}
+        {volume.mounts}
+        print("mounted")
+        input()
+        assert os.system("{second_volume.umount}") == 0
+        first.release()
+        print("released")
+        lease.release()
+        """)
+    assert program.stdout.readline() == "mounted\n"
+    if restart:
+        crash_and_resume(hosts[0])
+    proceed(program)
+    assert program.stdout.readline() == "released\n" and hosts[1].gets(second_volume.device)
+    volume.assert_keeps(hosts[1], volume.device)
+
+
+def test_a_lease_that_only_names_a_device_takes_no_mount_from_another(hosts, volume, python):
+    stranger = python(hosts[0], f"""
+        lease = client.acquire({volume.device!r})
+        print("held")
+        input()
+        """)
+    assert stranger.stdout.readline() == "held\n"
+    program = python(hosts[0], f"""
+        lease = client.acquire("vm")
+        {volume.mounts}
+        os.kill(os.getpid(), signal.SIGKILL)
+        """)
+    assert program.wait(PATIENCE) == -signal.SIGKILL
+    volume.assert_keeps(hosts[1])
+
+
+def release_after_anothers_mount(host, volume, python, name):
+    """The link comes after the grant, as that of a volume which is activated under its lease."""
+    program = python(host, f"""
+        lease = client.acquire({name!r})
+        print("held")
+        input()
+        lease.release()
+        """)
+    assert program.stdout.readline() == "held\n"
+    if name.startswith("/dev/"):
+        os.symlink(Path(volume.device).name, name)
+    subprocess.run(volume.mount.split(), check=True)
+    proceed(program)
+
+
+def test_a_mount_from_another_cgroup_keeps_the_lease_that_names_its_device(hosts, volume, python):
+    link = Path(f"/dev/tenure-test-{os.getpid()}")
+    try:
+        release_after_anothers_mount(hosts[0], volume, python, str(link))
+        volume.assert_keeps(hosts[1], str(link))
+    finally:
+        link.unlink(missing_ok=True)
+
+
+@pytest.mark.xfail(strict=True, reason="D34: nothing tells it from an administrator's mount")
+def test_a_mount_from_another_cgroup_keeps_a_lease_that_names_no_device(hosts, volume, python):
+    release_after_anothers_mount(hosts[0], volume, python, "vm")
     assert not hosts[1].gets("vm", wait=PATIENCE)
+
+
+@pytest.mark.parametrize("request_, steps, end", [
+    ("", "{0} -o ro && {0} -o remount,rw", "lease.release()"),
+    ("", "{0} && {0} -o remount,ro", "lease.release()"),
+    ("shared=True", "{0} -o ro", "lease.release()"),
+    ("shared=True", "{0} -o ro", "lease.offer()"),
+    ("shared=True, image_disks=[]", "{0} -o ro", "os.kill(os.getpid(), signal.SIGKILL)")],
+    ids=["made writable", "made read-only", "share", "offered share", "killed share"])
+def test_a_mount_keeps_its_lease_whether_or_not_it_is_writable(
+        hosts, volume, python, steps, request_, end):
+    program = python(hosts[0], f"""
+        lease = client.acquire("vm", {request_})
+        assert os.system({steps.format(volume.mount)!r}) == 0
+        print("mounted")
+        {end}
+        """)
+    assert program.stdout.readline() == "mounted\n"
+    says_it_waits(hosts[0])
+    assert not hosts[1].gets("vm", wait=WRONG_RELEASE_SHOWS)
+    volume.unmount()
+    assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+def test_a_device_that_was_mounted_at_the_grant_keeps_the_lease_once_it_is_mounted_afresh(
+        hosts, volume, python):
+    subprocess.run(volume.mount.split(), check=True)
+    program = python(hosts[0], f"""
+        lease = client.acquire("vm")
+        assert os.system("{volume.umount}") == 0
+        while os.path.exists("/sys/fs/ext4/{Path(volume.device).name}"):
+            pass
+        {volume.mounts}
+        os.kill(os.getpid(), signal.SIGKILL)
+        """)
+    assert program.wait(PATIENCE) == -signal.SIGKILL
+    volume.assert_keeps(hosts[1])
+
+
+def test_a_kind_that_sysfs_does_not_list_keeps_the_lease_after_a_lazy_unmount(
+        hosts, volume, python):
+    """It is FUSE with no server."""
+    program = python(hosts[0], f"""
+        import ctypes
+        lease = client.acquire("vm")
+        fuse = os.open("/dev/fuse", os.O_RDWR)
+        assert ctypes.CDLL(None).mount(
+            b"{volume.device}", b"{volume.folder}", b"fuseblk", 0,
+            b"fd=%d,rootmode=40000,user_id=0,group_id=0" % fuse) == 0
+        os.close(fuse)
+        print("mounted")
+        input()
+        lease.release()
+        """)
+    assert program.stdout.readline() == "mounted\n"
+    user = os.open(volume.folder, os.O_PATH)
+    try:
+        assert hosts[0].gets("other")  # So that the daemon has had a turn.
+        volume.unmount("--lazy")
+        proceed(program)
+        says_it_waits(hosts[0])
+        assert not hosts[1].gets("vm", wait=WRONG_RELEASE_SHOWS)
+    finally:
+        os.close(user)
+    assert hosts[1].gets("vm", wait=PATIENCE)
 
 
 def test_a_mount_keeps_the_lease_of_a_holder_that_asked_while_another_had_it_mounted(
@@ -292,7 +448,7 @@ def test_a_later_holders_mount_keeps_no_lease_of_one_that_has_unmounted(hosts, v
         leader = client.campaign("leader")
         with client.acquire("vm"):
             {volume.mounts}
-            assert os.system("umount {volume.folder}") == 0
+            assert os.system("{volume.umount}") == 0
         print("unmounted")
         input()
         {end}
@@ -316,7 +472,7 @@ def test_a_release_that_waits_for_a_mount_holds_up_no_later_one(hosts, volume, p
         print("released")
         input()
         """)
-    eventually(lambda: "which its holder mounted" in hosts[0].tenure("status").stdout)
+    says_it_waits(hosts[0])
     proceed(program)
     assert program.stdout.readline() == "released\n" and hosts[1].gets("later")
     volume.assert_keeps(hosts[1])
@@ -334,14 +490,28 @@ def test_a_dead_holders_mount_keeps_no_lease_that_has_no_image(hosts, volume, py
     volume.assert_keeps(hosts[1])
 
 
-@pytest.mark.xfail(strict=True, reason="T37: a descendant's mount counts as its ancestor's too")
+def test_a_dead_holders_mount_keeps_no_lease_that_is_newer(hosts, volume, python):
+    program = python(hosts[0], f"""
+        lease = client.acquire("vm")
+        {volume.mounts}
+        newer = client.acquire("newer")
+        os.kill(os.getpid(), signal.SIGKILL)
+        """)
+    assert program.wait(PATIENCE) == -signal.SIGKILL
+    assert hosts[1].gets("newer", wait=PATIENCE)
+    volume.assert_keeps(hosts[1])
+
+
+@pytest.mark.parametrize("lease", ["{}", pytest.param("vm", marks=pytest.mark.xfail(
+    strict=True, reason="T37: nothing says whose lease the mount is under"))],
+    ids=["named", "unnamed"])
 def test_a_workers_mount_under_its_own_lease_keeps_no_later_lock_of_its_manager(
-        bin_dir, hosts, volume, python):
+        bin_dir, hosts, volume, python, lease):
     script = f"echo; read go; {volume.mount}; echo; read go"
     program = python(hosts[0], f"""
         import subprocess
         client.acquire("earlier").release()
-        worker = subprocess.Popen([sys.argv[1], "run", "vm", "--", "sh", "-ec", {script!r}],
+        worker = subprocess.Popen([*sys.argv[1:], "--", "sh", "-ec", {script!r}],
                                   stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
         worker.stdout.readline()
         with client.acquire("lock"):
@@ -349,12 +519,11 @@ def test_a_workers_mount_under_its_own_lease_keeps_no_later_lock_of_its_manager(
             worker.stdout.readline()
             print("mounted")
         input()
-        """, bin_dir / "tenure")
+        """, bin_dir / "tenure", "run", lease.format(volume.device))
     program.stdout.readline()
     assert hosts[1].gets("lock", wait=PATIENCE)
 
 
-@pytest.mark.xfail(strict=True, reason="T39: a read-only mount keeps no lease, and keeps its cache")
 def test_a_read_only_mount_that_was_left_behind_gives_no_later_holder_old_data(
         cluster, hosts, lun, volume):  # noqa: F811
     """It would do as well if the writer were refused."""
@@ -365,9 +534,10 @@ def test_a_read_only_mount_that_was_left_behind_gives_no_later_holder_old_data(
         return hosts[place].tenure(
             "run", "vm", "--wait", str(WRONG_RELEASE_SHOWS), "--", "sh", "-c",
             f"mount -o {options} {lun.paths[place]} {other} && {command} {other}/file;"
-            f"umount {other}")
+            f"umount {other} && rmdir {other} && mkdir {other}")
 
     visit(1, "echo old >")
-    hosts[0].tenure("run", "vm", "--", "sh", "-c",
-                    f"{volume.mount} -o ro; cat {volume.folder}/file")
+    left = hosts[0].tenure("run", "vm", "--wait", str(PATIENCE), "--", "sh", "-c",
+                           f"{volume.mount} -o ro; cat {volume.folder}/file")
+    assert left.stdout == "old\n"
     assert visit(1, "echo new >").returncode != 0 or visit(0, "cat", "ro").stdout == "new\n"

@@ -18,8 +18,8 @@ pytestmark = needs_root
 
 
 class Lun:
-    def __init__(self, cluster):
-        self.file = cluster.folder / "lun"
+    def __init__(self, cluster, name="lun"):
+        self.file = cluster.folder / name
         self.file.touch()
         os.truncate(self.file, 16 << 20)
         self.paths = [subprocess.check_output(["losetup", "--find", "--show", self.file],
@@ -35,6 +35,10 @@ class Lun:
         with open(self.file, "rb") as file:
             return os.pread(file.fileno(), count, 0)
 
+    def close(self):
+        for keeper in self.keepers:
+            os.close(keeper)
+
     def has_landed(self, text):
         with open(self.file, "rb") as file:
             return file.read(len(text)) == text
@@ -44,8 +48,7 @@ class Lun:
 def lun(cluster, turn):  # noqa: F811
     lun = Lun(cluster)
     yield lun
-    for keeper in lun.keepers:
-        os.close(keeper)
+    lun.close()
 
 
 def write_and_fsync(host, path, text, *options):

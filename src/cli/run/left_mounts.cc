@@ -5,9 +5,11 @@
 #include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <functional>
+#include <thread>
 
+#include "base/time.h"
 #include "platform/disks/block_paths.h"
-#include "platform/disks/mounted_devices.h"
 #include "platform/small_files.h"
 
 namespace tenure::cli {
@@ -15,10 +17,10 @@ namespace {
 
 using Layers = std::vector<std::filesystem::path>;
 
-std::string mountinfo() {
+FileSystems mounted() {
   std::string text;
   std::getline(std::ifstream("/proc/self/mountinfo"), text, '\0');
-  return text;
+  return file_systems_in(text);
 }
 
 Layers layers_of(dev_t device) {
@@ -45,24 +47,32 @@ bool is_built_on(dev_t device, const std::string& named) {
 }  // namespace
 
 LeftMounts::LeftMounts(std::set<std::string> named_devices)
-    : named_devices_(std::move(named_devices)), before_(mounted_for_writing(mountinfo())) {}
+    : named_devices_(std::move(named_devices)), before_(mounted()) {}
 
-std::set<dev_t> LeftMounts::newcomers() const {
-  std::set<dev_t> devices = mounted_for_writing(mountinfo());
-  std::erase_if(devices, [&](dev_t device) { return before_.contains(device); });
-  return devices;
-}
-
-std::set<dev_t> LeftMounts::find(bool may_have_mounted) const {
-  std::set<dev_t> devices = newcomers();
-  std::erase_if(devices, [&](dev_t device) {
-    return named_devices_.empty()
-               ? !may_have_mounted
-               : std::ranges::none_of(named_devices_, std::bind_front(is_built_on, device));
+FileSystems LeftMounts::newcomers() const {
+  FileSystems found = mounted();
+  std::erase_if(found, [&](const auto& entry) {
+    return before_.contains(entry.first) && !entry.second.is_newer_than(before_.at(entry.first));
   });
-  return devices;
+  return found;
 }
 
-void LeftMounts::await_end(dev_t device) { await_unmount(device, mountinfo); }
+bool LeftMounts::any_writable() const {
+  return std::ranges::any_of(newcomers(), [](const auto& entry) { return entry.second.writable; });
+}
+
+FileSystems LeftMounts::find(bool may_have_mounted) const {
+  FileSystems found = newcomers();
+  std::erase_if(found, [&](const auto& entry) {
+    return named_devices_.empty()
+               ? !may_have_mounted || !entry.second.writable
+               : std::ranges::none_of(named_devices_, std::bind_front(is_built_on, entry.first));
+  });
+  return found;
+}
+
+void LeftMounts::await_ends(FileSystems left) {
+  for (; !left.empty(); drop_ended(left, mounted())) std::this_thread::sleep_for(100ms);
+}
 
 }  // namespace tenure::cli

@@ -114,7 +114,7 @@ class Watch {
     await_descendants(child);
     await_socket(*lent);
     if (command_.writes_to_images) await_mounts();
-    ending_.same_mounts = command_.mounts.newcomers().empty();
+    ending_.same_mounts = !command_.mounts.any_writable();
     return ending_;
   }
 
@@ -139,16 +139,16 @@ class Watch {
   void await_mounts() {
     // A leader may well mount things that are not its term's to wait for.
     const bool any = !command_.is_election && (ending_.had_grandchildren || ending_.ran_mount);
-    const std::set<dev_t> devices = command_.mounts.find(any);
-    if (devices.empty()) return;
+    const FileSystems left = command_.mounts.find(any);
+    if (left.empty()) return;
     std::vector<std::string> paths;
-    std::ranges::transform(devices, std::back_inserter(paths), device_path_of);
+    for (const auto& entry : left) paths.push_back(device_path_of(entry.first));
     say(
         fmt::format("the command has ended; waiting for {} to be unmounted (if the command did not "
                     "mount that, kill -9 {})",
                     fmt::join(paths, " and "), getpid()));
     let_run_go();
-    std::ranges::for_each(devices, LeftMounts::await_end);
+    LeftMounts::await_ends(left);
   }
 
   // Nothing tells whether such a writer ends well.

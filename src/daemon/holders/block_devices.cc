@@ -2,7 +2,9 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
@@ -17,6 +19,7 @@
 #include "daemon/holders/device_calls.h"
 #include "daemon/holders/procfs.h"
 #include "platform/disks/block_paths.h"
+#include "platform/file_descriptor.h"
 #include "platform/small_files.h"
 
 namespace tenure::block_devices {
@@ -142,6 +145,18 @@ std::optional<dev_t> number_at(const std::string& path) {
   struct stat node{};
   if (path.starts_with("/dev/") && stat(path.c_str(), &node) == 0 && S_ISBLK(node.st_mode))
     return node.st_rdev;
+  return std::nullopt;
+}
+
+std::optional<dev_t> number_within_dev(const std::string& path) {
+  constexpr std::string_view kFolder = "/dev/";
+  if (!path.starts_with(kFolder)) return std::nullopt;
+  const FileDescriptor folder(open("/dev", O_PATH | O_CLOEXEC));
+  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_XDEV};
+  const FileDescriptor file(static_cast<int>(
+      syscall(SYS_openat2, folder.get(), &path[kFolder.size()], &how, sizeof how)));
+  struct stat node{};
+  if (file && fstat(file.get(), &node) == 0 && S_ISBLK(node.st_mode)) return node.st_rdev;
   return std::nullopt;
 }
 

@@ -26,6 +26,8 @@ struct Node {
 std::filesystem::path folder_of(dev_t device);
 // Unset unless that is a block device under /dev. Any other path could block on a file server.
 std::optional<dev_t> number_at(const std::string& path);
+// The same for a client's path, which may follow no link out of /dev either.
+std::optional<dev_t> number_within_dev(const std::string& path);
 // Those in /dev. It throws std::system_error if it cannot list them all.
 std::vector<Node> nodes();
 

@@ -19,6 +19,7 @@
 #include "base/on_exit.h"
 #include "daemon/holders/own_mounts.h"
 #include "daemon/holders/procfs.h"
+#include "platform/clock.h"
 #include "platform/file_descriptor.h"
 
 namespace tenure::cgroupfs {
@@ -58,7 +59,7 @@ Path twin_of(const Path& cgroup) {
 }
 
 bool has_left_a_mount(const Path& cgroup) try {
-  return !own_mounts::of_holder(ledger::read(ledger_of(cgroup))).empty();
+  return !own_mounts::Judge().keepers({ledger_of(cgroup)}, own_mounts::of_host()).empty();
 } catch (const std::system_error&) {
   return true;
 }
@@ -164,7 +165,8 @@ Result<ledger::Id> keep_ledger(const Path& cgroup) try {
   if (const ledger::Id kept = ledger_of(cgroup)) return kept;
   mkdir(folder_of_twins().c_str(), 0755);
   mkdir(twin_of(cgroup).c_str(), 0755);
-  return ledger::start({cgroup, twin_of(cgroup)}, own_mounts::of_host());
+  const Duration now = read_clock(CLOCK_MONOTONIC);
+  return ledger::start({cgroup, twin_of(cgroup)}, own_mounts::of_host(), now);
 } catch (const std::system_error& error) {
   return failure("{}", error.what());
 }

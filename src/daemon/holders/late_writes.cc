@@ -54,7 +54,6 @@ Result<> LateWrites::check_visible() {
 }
 
 Result<bool> LateWrites::await(const Scope& scope, const Delay& delay) try {
-  own_mounts::await_ends(own_mounts::of_holder(ledger::read(scope.ledger), scope.mounts), delay);
   const Reach reach = reach_of(scope);
   Result<> ended = scope.runs() ? await_running(reach, scope, delay) : Result<>();
   if (ended && scope.holder != Holder::kRunning) {

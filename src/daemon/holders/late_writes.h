@@ -12,8 +12,8 @@
 #include "config/image_map.h"
 #include "daemon/holders/block_devices.h"
 #include "daemon/holders/delay.h"
+#include "daemon/holders/ledger.h"
 #include "daemon/holders/mounts.h"
-#include "daemon/holders/own_mounts.h"
 #include "wire/messages.h"
 
 namespace tenure {
@@ -31,7 +31,6 @@ class LateWrites {
     bool may_run = false;  // It has failed, but its rings and AIO contexts may still be open.
     DiskSet image_disks = ~DiskSet();  // A stalled device on any other array is not waited for.
     ledger::Id ledger = 0;
-    own_mounts::Period mounts;  // It waits for the end of those that the holder made then.
 
     bool runs() const { return may_run || holder == Holder::kRunning; }
   };

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <optional>
 #include <system_error>
 
 #include "platform/file_descriptor.h"
@@ -18,11 +19,11 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kName = "tenure_ledger";
-constexpr uint32_t kMostEntries = 8000;
+constexpr uint32_t kMostEntries = 16000;
 constexpr size_t kMostPrograms = 64;  // That Linux lets a cgroup have.
 
 // Daemons of later releases read these.
-enum Kind : uint8_t { kOpened, kUnmounted, kOpenedBefore, kLooked };
+enum Kind : uint8_t { kOpened, kAbsent, kLooked = 3, kRead, kFileSystem };
 struct Key {
   uint32_t high = 0;
   uint32_t low = 0;
@@ -50,10 +51,28 @@ int on_entry(bpf_cmd command, const FileDescriptor& map, const Key* key, const v
   });
 }
 
-bool put(const FileDescriptor& map, Kind kind, dev_t device, Duration when) {
+bool put(const FileDescriptor& map, Kind kind, dev_t device, uint64_t value) {
   const Key key{major(device), minor(device), kind};
-  const Nanoseconds value = when.count() * 1000;
   return on_entry(BPF_MAP_UPDATE_ELEM, map, &key, &value) == 0;
+}
+
+bool put(const FileDescriptor& map, Kind kind, dev_t device, Duration when) {
+  return put(map, kind, device, Nanoseconds(when.count() * 1000));
+}
+
+// The time goes first, and is read last, so that none is paired with a later file system.
+bool put(const FileDescriptor& map, dev_t device, const Entries::Seen& seen) {
+  const auto [serial, writable] = seen.file_system;
+  return put(map, kAbsent, device, seen.absent) &&
+         put(map, kFileSystem, device, serial * 2 + (writable ? 1 : 0));
+}
+
+// Unset if it has just been erased.
+std::optional<uint64_t> get(const FileDescriptor& map, Key key) {
+  uint64_t value = 0;
+  if (on_entry(BPF_MAP_LOOKUP_ELEM, map, &key, &value) == 0) return value;
+  if (errno == ENOENT) return std::nullopt;
+  throw std::system_error(errno, std::generic_category(), "cannot read a holder's ledger");
 }
 
 void erase(const FileDescriptor& map, Kind kind, dev_t device) {
@@ -106,7 +125,8 @@ bool has_one_to_override(fs::path cgroup) {
   return false;
 }
 
-// if (a block device is opened for writing) map[{major, minor, 0}] = now; return allowed;
+// if (a block device is opened) map[{major, minor, for writing ? kOpened : kRead}] = now;
+// return allowed;
 FileDescriptor load_program(const FileDescriptor& map) {
   constexpr uint8_t kLoad = BPF_LDX | BPF_MEM | BPF_W;
   constexpr uint8_t kStore = BPF_STX | BPF_MEM | BPF_W;
@@ -115,16 +135,18 @@ FileDescriptor load_program(const FileDescriptor& map) {
   constexpr uint8_t kSet = BPF_ALU64 | BPF_MOV;
   constexpr uint8_t kCopy = kSet | BPF_X;
   constexpr uint8_t kCall = BPF_JMP | BPF_CALL;
-  constexpr int kBlockWrite = BPF_DEVCG_ACC_WRITE << 16 | BPF_DEVCG_DEV_BLOCK;
+  constexpr uint8_t kPut = BPF_ST | BPF_MEM | BPF_W;
   constexpr int16_t kKeyAt = -24;
   constexpr int16_t kValueAt = -8;
   // Each is an operation, its target, its source, an offset and a constant.
   const std::vector<bpf_insn> note{
+      {kPut, BPF_REG_10, 0, kKeyAt + 8, kOpened},
+      {BPF_JMP | BPF_JSET, BPF_REG_3, 0, 1, BPF_DEVCG_ACC_WRITE << 16},
+      {kPut, BPF_REG_10, 0, kKeyAt + 8, kRead},
       {kLoad, BPF_REG_2, BPF_REG_1, offsetof(bpf_cgroup_dev_ctx, major), 0},
       {kStore, BPF_REG_10, BPF_REG_2, kKeyAt, 0},
       {kLoad, BPF_REG_2, BPF_REG_1, offsetof(bpf_cgroup_dev_ctx, minor), 0},
       {kStore, BPF_REG_10, BPF_REG_2, kKeyAt + 4, 0},
-      {BPF_ST | BPF_MEM | BPF_W, BPF_REG_10, 0, kKeyAt + 8, 0},
       {kCall, 0, 0, 0, BPF_FUNC_ktime_get_ns},
       {BPF_STX | BPF_MEM | BPF_DW, BPF_REG_10, BPF_REG_0, kValueAt, 0},
       {BPF_DW, BPF_REG_1, BPF_PSEUDO_MAP_FD, 0, map.get()},
@@ -137,8 +159,9 @@ FileDescriptor load_program(const FileDescriptor& map) {
       {kCall, 0, 0, 0, BPF_FUNC_map_update_elem}};
   std::vector<bpf_insn> program{
       {kLoad, BPF_REG_2, BPF_REG_1, offsetof(bpf_cgroup_dev_ctx, access_type), 0},
-      {kAnd, BPF_REG_2, 0, 0, kBlockWrite},
-      {BPF_JMP | BPF_JNE, BPF_REG_2, 0, static_cast<int16_t>(note.size()), kBlockWrite}};
+      {kCopy, BPF_REG_3, BPF_REG_2, 0, 0},
+      {kAnd, BPF_REG_2, 0, 0, BPF_DEVCG_ACC_MKNOD << 16 | BPF_DEVCG_DEV_BLOCK},
+      {BPF_JMP | BPF_JNE, BPF_REG_2, 0, static_cast<int16_t>(note.size()), BPF_DEVCG_DEV_BLOCK}};
   program.insert(program.end(), note.begin(), note.end());
   program.push_back({kSet, BPF_REG_0, 0, 0, 1});
   program.push_back({BPF_JMP | BPF_EXIT, 0, 0, 0, 0});
@@ -153,8 +176,13 @@ FileDescriptor load_program(const FileDescriptor& map) {
 
 }  // namespace
 
-Result<Id> start(const std::vector<fs::path>& cgroups, const std::set<dev_t>& mounted) {
-  const Duration began(1);  // Before any open, and yet not "never".
+Duration Entries::last_without(dev_t device, const FileSystem& file_system) const {
+  const auto found = seen.find(device);
+  const bool same = found != seen.end() && !file_system.is_newer_than(found->second.file_system);
+  return same ? found->second.absent : looked;
+}
+
+Result<Id> start(const std::vector<fs::path>& cgroups, const FileSystems& mounted, Duration when) {
   const auto refusal = [] { return failure("cannot use BPF: {}", std::strerror(errno)); };
   if (std::ranges::any_of(cgroups, has_one_to_override))
     return failure("a cgroup above it has a device program that allows no others");
@@ -162,14 +190,14 @@ Result<Id> start(const std::vector<fs::path>& cgroups, const std::set<dev_t>& mo
     request.map_type = BPF_MAP_TYPE_HASH;
     request.key_size = sizeof(Key);
     request.value_size = sizeof(Nanoseconds);
-    request.max_entries = kMostEntries + mounted.size();
+    request.max_entries = kMostEntries + 2 * mounted.size();
     request.map_flags = BPF_F_NO_PREALLOC;
   }));
   if (!map) return refusal();
-  for (const dev_t device : mounted) {
-    if (!put(map, kUnmounted, device, {})) return refusal();
+  for (const auto& [device, file_system] : mounted) {
+    if (!put(map, device, {file_system})) return refusal();
   }
-  if (!put(map, kLooked, 0, began)) return refusal();
+  if (!put(map, kLooked, 0, when)) return refusal();
   const FileDescriptor program = load_program(map);
   if (!program) return refusal();
   for (const fs::path& cgroup : cgroups) {
@@ -202,39 +230,35 @@ Entries read(Id ledger) {
   Entries entries;
   const Key* last = nullptr;
   for (Key key; map && on_entry(BPF_MAP_GET_NEXT_KEY, map, last, &key) == 0; last = &key) {
-    Nanoseconds when = 0;
-    if (on_entry(BPF_MAP_LOOKUP_ELEM, map, &key, &when) != 0) {
-      if (errno == ENOENT) continue;  // It has just been erased.
-      break;
-    }
+    const std::optional<uint64_t> value = key.kind == kAbsent ? std::nullopt : get(map, key);
+    if (!value) continue;
     const dev_t device = makedev(key.high, key.low);
-    const Duration time(when / 1000);
+    const Duration time(*value / 1000);
     if (key.kind == kOpened) entries.opened[device] = time;
-    if (key.kind == kUnmounted) entries.unmounted[device] = time;
-    if (key.kind == kOpenedBefore) entries.opened_before[device] = time;
+    if (key.kind == kRead) entries.read[device] = time;
     if (key.kind == kLooked) entries.looked = time;
+    if (key.kind != kFileSystem) continue;
+    if (const auto absent = get(map, {key.high, key.low, kAbsent}))
+      entries.seen[device] = {{*value / 2, *value % 2 != 0}, Duration(*absent / 1000)};
   }
   if (errno == ENOENT) return entries;
   throw std::system_error(errno, std::generic_category(), "cannot read a holder's ledger");
 }
 
-void note_mounts(Id ledger, const std::set<dev_t>& mounted, Duration when) {
+void note_mounts(Id ledger, const FileSystems& mounted, Duration when) {
   if (ledger == 0) return;
   const FileDescriptor map = open_by_id(BPF_MAP_GET_FD_BY_ID, ledger);
   if (!map && errno == ENOENT) return;
   if (!map) throw std::system_error(errno, std::generic_category(), "cannot open a ledger");
   const Entries entries = read(ledger);
-  for (const auto& [device, time] : entries.unmounted) {
+  for (const auto& [device, seen] : entries.seen) {
     if (mounted.contains(device)) continue;
-    erase(map, kOpenedBefore, device);
-    erase(map, kUnmounted, device);
+    erase(map, kFileSystem, device);
+    erase(map, kAbsent, device);
   }
-  for (const dev_t device : mounted) {
-    if (entries.unmounted.contains(device)) continue;
-    // If it is full, the last look stands, which excuses no mount wrongly.
-    if (!put(map, kUnmounted, device, entries.looked)) return;
-    if (entries.opened.contains(device)) put(map, kOpenedBefore, device, entries.opened.at(device));
-  }
+  // One for which there is no room passes for newer than it is.
+  for (const auto& [device, file_system] : mounted)
+    put(map, device, {file_system, entries.last_without(device, file_system)});
   put(map, kLooked, 0, when);
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
-// A list of the block devices that a cgroup's processes have opened for writing, through any node
-// or to mount them. The kernel keeps it, by way of a program for the cgroup's device controller
-// that refuses nothing. It lasts for as long as one of its cgroups does, whatever the daemon does.
+// A list of the block devices that a cgroup's processes have opened, through any node or to mount
+// them. The kernel keeps it, by way of a program for the cgroup's device controller that refuses
+// nothing. It lasts for as long as one of its cgroups does, whatever the daemon does.
 //
 // It can only add to what a holder may have written: a process can leave, or be handed a device.
 
@@ -11,11 +11,11 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
-#include <set>
 #include <vector>
 
 #include "base/result.h"
 #include "base/time.h"
+#include "platform/disks/mounted_devices.h"
 
 namespace tenure::ledger {
 
@@ -23,21 +23,31 @@ using Id = uint32_t;  // 0 is none, and is empty.
 
 // Times are by CLOCK_MONOTONIC.
 struct Entries {
-  std::map<dev_t, Duration> opened;  // When each last was.
+  struct Seen {
+    FileSystem file_system;
+    Duration absent{};  // At the last look that did not find it, or 0 if all did.
+  };
 
-  Duration looked{};  // At the host's mounts, last. The rest is about those that it had then.
-  std::map<dev_t, Duration> unmounted;      // When each was last seen to be, or 0 if it never was.
-  std::map<dev_t, Duration> opened_before;  // The look that first saw it mounted.
+  std::map<dev_t, Duration> opened;  // When each last was, for writing.
+  std::map<dev_t, Duration> read;    // The same, only for reading.
+
+  Duration looked{};           // At the host's mounts, last.
+  std::map<dev_t, Seen> seen;  // Then.
+
+  // A time at which it had yet to be mounted, or 0.
+  Duration last_without(dev_t device, const FileSystem& file_system) const;
 };
 
-// These two can block for as long as a move between cgroups takes.
-Result<Id> start(const std::vector<std::filesystem::path>& cgroups, const std::set<dev_t>& mounted);
+// `mounted` and `when` are as below. These two can block for as long as a move between cgroups
+// takes.
+Result<Id> start(const std::vector<std::filesystem::path>& cgroups, const FileSystems& mounted,
+                 Duration when);
 Id find(const std::filesystem::path& cgroup);
 
 // It is empty once it has gone. This throws std::system_error if it cannot be read.
 Entries read(Id ledger);
 
 // Records that only those were mounted, at `when` or just after. It throws as `read` does.
-void note_mounts(Id ledger, const std::set<dev_t>& mounted, Duration when);
+void note_mounts(Id ledger, const FileSystems& mounted, Duration when);
 
 }  // namespace tenure::ledger

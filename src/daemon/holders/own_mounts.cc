@@ -1,65 +1,98 @@
 #include "daemon/holders/own_mounts.h"
 
+#include <algorithm>
+
+#include "daemon/holders/block_devices.h"
 #include "daemon/holders/cgroupfs.h"
 #include "daemon/holders/procfs.h"
 #include "platform/clock.h"
-#include "platform/disks/mounted_devices.h"
 
 namespace tenure::own_mounts {
 namespace {
 
-std::string mountinfo() { return procfs::text_of("/proc/self/mountinfo"); }
-
-Duration seen_unmounted(const ledger::Entries& entries, dev_t device) {
-  return entries.unmounted.contains(device) ? entries.unmounted.at(device) : entries.looked;
+Duration time_in(const std::map<dev_t, Duration>& times, dev_t device) {
+  return times.contains(device) ? times.at(device) : Duration();
 }
 
-// That it was unmounted proves too little, since a mount shows only a while after its open.
-bool took_over(const ledger::Entries& later, const ledger::Entries& earlier, dev_t device) {
-  const Duration unmounted = seen_unmounted(later, device);
-  return earlier.opened.contains(device) && earlier.opened.at(device) < unmounted &&
-         later.opened.contains(device) && later.opened.at(device) > unmounted;
+// Release 0.2.0 noted no time with a grant.
+Duration start_of(const Claim& claim) { return std::max(claim.since, Duration(1)); }
+
+bool names(const Claim& claim, dev_t device) {
+  return block_devices::number_within_dev(claim.device) == device;
 }
 
 }  // namespace
 
-std::set<dev_t> of_host() { return mounted_for_writing(mountinfo()); }
+FileSystems of_host() { return file_systems_in(procfs::text_of("/proc/self/mountinfo")); }
 
 void take_stock(const std::set<ledger::Id>& ledgers) {
   const Duration now = read_clock(CLOCK_MONOTONIC);
-  const std::set<dev_t> mounted = of_host();
+  const FileSystems mounted = of_host();
   for (const ledger::Id ledger : ledgers) ledger::note_mounts(ledger, mounted, now);
 }
 
-std::set<dev_t> suspects(const ledger::Entries& entries, Period period) {
-  std::set<dev_t> devices;
-  for (const auto* times : {&entries.opened, &entries.opened_before}) {
-    for (const auto& [device, time] : *times) {
-      if (period.contains(time) && seen_unmounted(entries, device) != Duration())
-        devices.insert(device);
-    }
+FileSystems History::look() {
+  const std::scoped_lock lock(mutex_);
+  FileSystems listed = of_host();
+  for (const auto& [device, file_system] : listed) {
+    last_[device] = file_system;
+    left_.erase(device);
   }
-  return devices;
+  for (const auto& [device, file_system] : last_) {
+    if (!listed.contains(device)) left_.try_emplace(device, read_clock(CLOCK_MONOTONIC));
+  }
+  return listed;
 }
 
-std::set<dev_t> of_holder(const ledger::Entries& entries, Period period) {
-  std::set<dev_t> devices = suspects(entries, period);
-  if (devices.empty()) return {};
-  const std::set<dev_t> mounted = of_host();
-  std::erase_if(devices, [&](dev_t device) { return !mounted.contains(device); });
-  if (devices.empty()) return {};
-  for (const ledger::Id ledger : cgroupfs::all_ledgers()) {
-    const ledger::Entries other = ledger::read(ledger);
-    std::erase_if(devices, [&](dev_t device) { return took_over(other, entries, device); });
+FileSystems History::since(Duration time) {
+  const std::scoped_lock lock(mutex_);
+  FileSystems found = last_;
+  for (const auto& [device, left] : left_) {
+    if (left < time) found.erase(device);
   }
-  return devices;
+  return found;
 }
 
-void await_ends(const std::set<dev_t>& devices, const Delay& delay) {
-  for (const dev_t device : devices) {
-    delay(device_path_of(device) + ", which its holder mounted, to be unmounted");
-    await_unmount(device, mountinfo);
-  }
+FileSystems Judge::keepers(const Claim& claim, FileSystems mounted) {
+  std::erase_if(mounted, [&](const auto& entry) {
+    const auto& [device, file_system] = entry;
+    if (!may_be_under(claim, device, file_system)) return true;
+    return !names(claim, device) && is_anothers(claim, device, file_system);
+  });
+  return mounted;
+}
+
+const ledger::Entries& Judge::entries_of(ledger::Id ledger) {
+  if (!entries_.contains(ledger)) entries_[ledger] = ledger::read(ledger);
+  return entries_.at(ledger);
+}
+
+// A read-only mount opens its device only for reading, and is made writable with no other open.
+bool Judge::may_be_under(const Claim& claim, dev_t device, const FileSystem& file_system) {
+  const ledger::Entries& own = entries_of(claim.ledger);
+  if (own.last_without(device, file_system) < start_of(claim)) return false;
+  return time_in(own.opened, device) >= start_of(claim) ||
+         time_in(own.read, device) >= start_of(claim) || names(claim, device);
+}
+
+bool Judge::is_anothers(const Claim& claim, dev_t device, const FileSystem& file_system) {
+  // A name alone proves nothing, since any user can give one.
+  const auto is_named_for_it = [&](const Claim& other) {
+    const ledger::Entries& theirs = entries_of(other.ledger);
+    const bool opened = file_system.writable
+                            ? !other.shared && time_in(theirs.opened, device) >= start_of(other)
+                            : time_in(theirs.read, device) >= start_of(other);
+    return opened && names(other, device) && may_be_under(other, device, file_system);
+  };
+  // That it was absent proves too little, since a mount shows only a while after its open.
+  const auto came_later = [&](ledger::Id ledger) {
+    const ledger::Entries& other = entries_of(ledger);
+    const Duration absent = other.last_without(device, file_system);
+    return time_in(entries_of(claim.ledger).opened, device) < absent &&
+           time_in(other.opened, device) > std::max(absent, start_of(claim));
+  };
+  return std::ranges::any_of(named_, is_named_for_it) ||
+         (file_system.writable && std::ranges::any_of(cgroupfs::all_ledgers(), came_later));
 }
 
 }  // namespace tenure::own_mounts

@@ -9,12 +9,6 @@ namespace {
 // The watchdog deals with whatever outlasts these.
 constexpr int kKillRounds = 20;
 
-std::optional<std::set<dev_t>> suspects_in(const LateWrites::Scope& scope) try {
-  return own_mounts::suspects(ledger::read(scope.ledger), scope.mounts);
-} catch (const std::system_error&) {
-  return std::nullopt;
-}
-
 }  // namespace
 
 Peers::Peers(EventLoop& loop, Turns& turns, Users& users,
@@ -115,14 +109,27 @@ void Peer::drop_stale_pages(std::function<void()> done) {
       [this, done = std::move(done)](ledger::Id id) { peers_.stale_pages_.drop(id, done); });
 }
 
-Peer::Use Peer::begin_use(Duration since) {
-  auto& uses = peers_.uses_;
-  return {nullptr, [&uses, use = uses.emplace(pid(), since)](void*) { uses.erase(use); }};
+MountWaits::Claim Peer::claim_mounts(own_mounts::Claim claim) {
+  MountWaits::Claim added = peers_.mount_waits_.add(std::move(claim));
+  if (!added->device.empty()) with_ledger(added, [](const MountWaits::Claim&) {});
+  return added;
 }
 
-Duration Peer::oldest_use() const {
-  const auto oldest = peers_.uses_.lower_bound({pid(), Duration::min()});
-  return oldest != peers_.uses_.end() && oldest->first == pid() ? oldest->second : Duration::max();
+void Peer::on_unmounted(const MountWaits::Claim& claim, std::function<void()> ended, Delay delay) {
+  with_ledger(claim, [this, ended = std::move(ended), delay = std::move(delay)](const auto& ready) {
+    peers_.mount_waits_.await(ready, ended, delay);
+  });
+}
+
+void Peer::with_ledger(const MountWaits::Claim& claim,
+                       std::function<void(const MountWaits::Claim&)> use) {
+  const auto fill = [weak = std::weak_ptr(claim), use = std::move(use)](ledger::Id ledger) {
+    const MountWaits::Claim kept = weak.lock();
+    if (!kept) return;
+    kept->ledger = ledger;
+    use(kept);
+  };
+  once_enclosed(lifetime_.guard([this, fill] { enclosure_.with_ledger(fill); }));
 }
 
 void Peer::on_exit(std::function<void()> exited) {
@@ -191,27 +198,21 @@ void Peer::on_writes_ended(LateWrites::Scope scope, std::function<void(bool)> en
   enclosure_.with_ledger([this, scope = std::move(scope), judge = std::move(judge),
                           delay = std::move(delay)](ledger::Id ledger) mutable {
     if (scope.runs() || has_opened_devices()) scope.ledger = ledger;
-    const Suspects suspects = suspects_in(scope);
-    // The period of a shared round spans those of its waiters, and this widens none.
-    if (suspects && suspects->empty()) scope.mounts = {Duration::max(), {}};
-    queue_for(scope, suspects).await(scope, lifetime_.watch(), std::move(judge), std::move(delay));
+    queue_for(scope).await(scope, lifetime_.watch(), std::move(judge), std::move(delay));
   });
 }
 
 // Those that may have written anywhere on the same arrays wait for the same things, so they share
-// the work. A wait for a mount may never end, so it is shared only by those with the same suspects.
-KernelWrites& Peer::queue_for(const LateWrites::Scope& scope, const Suspects& suspects) {
+// the work.
+KernelWrites& Peer::queue_for(const LateWrites::Scope& scope) {
   if (!scope.runs() && scope.written.device_folder == 0 && scope.ledger == 0) {
     return peers_.shared_writes_
         .try_emplace(scope.image_disks.to_ulong(), peers_.loop_, peers_.writers_threads_,
                      peers_.late_writes_)
         .first->second;
   }
-  std::erase_if(own_writes_,
-                [&](const auto& queue) { return queue.first != suspects && queue.second.idle(); });
-  return own_writes_
-      .try_emplace(suspects, peers_.loop_, peers_.writers_threads_, peers_.late_writes_)
-      .first->second;
+  if (!own_writes_) own_writes_.emplace(peers_.loop_, peers_.writers_threads_, peers_.late_writes_);
+  return *own_writes_;
 }
 
 void Peer::on_sockets_closed(std::vector<uint64_t> inodes, std::function<void()> closed) {

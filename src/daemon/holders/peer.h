@@ -6,7 +6,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "daemon/holders/census.h"
@@ -14,6 +13,7 @@
 #include "daemon/holders/holder_id.h"
 #include "daemon/holders/kernel_writes.h"
 #include "daemon/holders/lost_writes.h"
+#include "daemon/holders/mount_waits.h"
 #include "daemon/holders/mount_watch.h"
 #include "daemon/holders/networks.h"
 #include "daemon/holders/old_sockets.h"
@@ -50,12 +50,11 @@ class Peer {
   // As in StalePages.
   void drop_stale_pages(std::function<void()> done);
 
-  // The process may write under a lease from `since`, by CLOCK_MONOTONIC, until this is dropped.
-  using Use = std::shared_ptr<void>;
-  Use begin_use(Duration since);
-  // Of those on any of its connections. What it mounted before that is under no lease that it uses.
-  Duration oldest_use() const;
+  // As in MountWaits. It fills in the ledger.
+  MountWaits::Claim claim_mounts(own_mounts::Claim claim);
+  void on_unmounted(const MountWaits::Claim& claim, std::function<void()> ended, Delay delay);
   bool has_opened_devices() const { return enclosure_.has_opened_devices(); }
+  bool has_used_devices() const { return enclosure_.has_used_devices(); }
 
   // Runs when the process has exited, but never from inside this call.
   void on_exit(std::function<void()> exited);
@@ -79,7 +78,6 @@ class Peer {
 
  private:
   friend class Peers;
-  using Suspects = std::optional<std::set<dev_t>>;  // As in own_mounts, if they are known.
 
   // `process` is null if it has exited.
   Peer(Peers& peers, const HolderId& id, std::unique_ptr<Process> process);
@@ -88,7 +86,9 @@ class Peer {
   void note_exit();
   void await_empty_cgroup();
   void look_for_survivors();
-  KernelWrites& queue_for(const LateWrites::Scope& scope, const Suspects& suspects);
+  KernelWrites& queue_for(const LateWrites::Scope& scope);
+  void with_ledger(const MountWaits::Claim& claim,
+                   std::function<void(const MountWaits::Claim&)> use);
   void kill_descendants(int rounds);
   void kill(Process& process);
 
@@ -105,7 +105,7 @@ class Peer {
   std::vector<std::function<void()>> moved_;
   uint64_t since_us_ =
       0;  // When it came, by the wall clock, or 0 if that was to an earlier daemon.
-  std::map<Suspects, KernelWrites> own_writes_;
+  std::optional<KernelWrites> own_writes_;
   std::vector<std::function<void()>> exited_;
   std::unique_ptr<Process> survivor_;
   std::function<void()> gone_;
@@ -143,12 +143,12 @@ class Peers {
   Cgroups cgroups_{loop_, threads_};
   std::shared_ptr<LateWrites> late_writes_;
   MountWatch mount_watch_{loop_.io(), [writes = late_writes_] { writes->date_mounts(); }};
-  // Each queue that waits for a stalled device or for a mount keeps one.
+  // Each queue that waits for a stalled device keeps one.
   IoThreads writers_threads_{loop_.io(), {.threads = 256, .later = 256}};
   std::map<uint64_t, KernelWrites> shared_writes_;  // By image disks.
   LostWrites lost_writes_{loop_.io()};
   StalePages stale_pages_{loop_};
-  std::multiset<std::pair<pid_t, Duration>> uses_;
+  MountWaits mount_waits_{loop_};
 };
 
 }  // namespace tenure

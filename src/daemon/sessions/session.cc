@@ -101,29 +101,47 @@ void Session::on_holder_gone() {
   if (held_.empty() || host_.expired()) return;
   loop_.scheduler().log(LogLevel::kWarning, "client {} ended without releasing {} leases",
                         peer_->pid(), held_.size());
-  std::set<std::string> with_images;
+  // They stay held and noted while they wait, so a successor waits too, and the host cannot leave.
+  const bool used_devices = peer_->has_used_devices();
+  std::vector<Numbered> free;
   for (const auto& [lease, grant] : held_) {
-    if (grant.has_image) with_images.insert(lease);
+    if (may_have_mounts(grant, used_devices)) {
+      abandon_when_unmounted(lease, grant);
+    } else {
+      (grant.has_image ? unmounted_ : free).emplace_back(lease, grant.number);
+    }
   }
-  release_abandoned(with_images);
-  if (with_images.empty()) return;
-  const auto explain = lifetime_.guard([this](const std::string& cause) {
-    for (const auto& [lease, grant] : held_) host_.keep_until(lease, cause);
-  });
-  // They stay held and noted meanwhile, so a successor waits too, and the host cannot leave.
-  const auto ended = lifetime_.guard([this](bool) { release_abandoned(); });
-  peer_->on_writes_ended(scope_of_all({.written = peer_->written_unseen()}), ended, explain);
+  abandon_after_writes();
+  release_abandoned(free);
 }
 
-void Session::release_abandoned(const std::set<std::string>& but) {
-  if (held_.empty() || host_.expired()) return;
-  auto abandoned = std::exchange(held_, {});
-  for (const std::string& lease : but) {
-    while (auto kept = abandoned.extract(lease)) held_.insert(std::move(kept));
-  }
-  for (const auto& [lease, grant] : abandoned) {
-    forget_grant(grant);
-    release_unasked(lease, ImageWrites::kAborted);
+void Session::abandon_when_unmounted(const std::string& lease, const Grant& grant) {
+  const auto ended = [this, which = Numbered(lease, grant.number), has_image = grant.has_image] {
+    if (!has_image) return release_abandoned({which});
+    if (unmounted_.empty()) turns_.add(lifetime_.guard([this] { abandon_after_writes(); }));
+    unmounted_.push_back(which);
+  };
+  const auto explain = [this, lease](const std::string& cause) { host_.keep_until(lease, cause); };
+  peer_->on_unmounted(grant.claim, lifetime_.guard(ended), lifetime_.guard(explain));
+}
+
+void Session::abandon_after_writes() {
+  if (unmounted_.empty()) return;
+  const auto grants = std::exchange(unmounted_, {});
+  const auto explain = [this, grants](const std::string& cause) {
+    for (const auto& [lease, number] : grants) {
+      if (held_.contains(lease)) host_.keep_until(lease, cause);
+    }
+  };
+  const auto ended = [this, grants](bool) { release_abandoned(grants); };
+  peer_->on_writes_ended(scope_of_all({.written = peer_->written_unseen()}), lifetime_.guard(ended),
+                         lifetime_.guard(explain));
+}
+
+void Session::release_abandoned(const std::vector<Numbered>& grants) {
+  if (grants.empty() || held_.empty() || host_.expired()) return;
+  for (const auto& [lease, number] : grants) {
+    if (take_out(lease, number)) release_unasked(lease, ImageWrites::kAborted);
   }
   note_client();
   if (held_.empty()) finished_();

@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -69,13 +68,14 @@ class Session {
     bool has_image = true;
     bool has_value = false;  // Now or earlier.
     DiskSet image_disks = ~DiskSet();
-    Duration since{};  // By CLOCK_MONOTONIC.
-    Peer::Use use;     // Unless it is ending, or has no image.
+    MountWaits::Claim claim;  // Null if no mount keeps it.
     // The client has given it up, and the kernel may still have some of its writes.
     bool ending = false;
     bool offering = false;                        // It is then to be offered, and not released.
-    std::vector<std::function<void()>> closings;  // Of that offer, before it was made.
+    std::vector<std::function<void()>> closings;  // Run when it has ended.
   };
+  using Grants = std::multimap<std::string, Grant>;
+  using Numbered = std::pair<std::string, uint64_t>;  // A grant's lease and number.
   struct OpenOffer {
     Generation generation = 0;
     bool shared = false;
@@ -88,7 +88,9 @@ class Session {
   void on_exit();
   void on_hung_up();
   void on_holder_gone();
-  void release_abandoned(const std::set<std::string>& but = {});
+  void abandon_when_unmounted(const std::string& lease, const Grant& grant);
+  void abandon_after_writes();
+  void release_abandoned(const std::vector<Numbered>& grants);
 
   void handle(wire::Hello& hello);
   void handle(wire::Acquire& request);
@@ -131,24 +133,30 @@ class Session {
   void refuse_all(wire::Id id, const std::string& lease, Error error);
   Result<AcquireRequest> admit(const LeaseRequest& lease, Duration wait) const;
   std::function<void()> with_places(const std::string& lease, std::function<void()> done);
-  void grant(wire::Id id, uint32_t index, const AcquireRequest& asked, Generation generation);
+  void grant(wire::Id id, uint32_t index, const AcquireRequest& asked, const std::string& device,
+             Generation generation);
+  void claim_mounts(Grant& grant, Duration since, const std::string& device);
   LateWrites::Scope scope_of_all(LateWrites::Scope scope) const;
   std::optional<wire::Written> written_or_seen(std::optional<wire::Written> said) const;
-  LateWrites::Scope scope_of_ending(const Grant& grant, LateWrites::Scope scope) const;
+  static bool may_have_mounts(const Grant& grant, bool used_devices);
   Grant* next_to_end(const std::string& lease);
   Grant* oldest_in_use(const std::string& lease);
+  Grant* yet_to_offer(const std::string& lease);
   std::optional<Grant> give_up(const std::string& lease);
   void release_now(const std::string& lease, ImageWrites writes, wire::Done& reply,
                    const std::function<void()>& done);
   void offer_now(const std::string& lease, bool shared, wire::Done& reply,
                  const std::function<void()>& done);
   void close_offer(const std::string& lease, const std::function<void()>& done);
-  void end_after_kernel(const std::string& lease, Grant& grant, LateWrites::Scope scope,
+  void end_after_kernel(const std::string& lease, Grant& grant, bool mounts,
+                        std::optional<LateWrites::Scope> scope, ImageWrites writes,
                         const std::shared_ptr<wire::Done>& reply,
                         const std::function<void()>& done);
   void end_grant(const std::string& lease, const Grant& grant, ImageWrites writes, bool failed,
                  wire::Done& reply, const std::function<void()>& done);
   void resume_releases();
+  static std::function<void()> with_closings(const Grant& grant, std::function<void()> done);
+  Grants::iterator find_grant(const std::string& lease, uint64_t number);
   std::optional<Grant> take_out(const std::string& lease, uint64_t number);
   void end_undecided(wire::Id id, const Error& error);
   void end_all_undecided(const Error& error);
@@ -178,7 +186,8 @@ class Session {
   std::map<wire::Id, OpenAcquire> acquires_;
   size_t open_leases_ = 0;
   // Each share is a grant of its own, and the oldest comes first.
-  std::multimap<std::string, Grant> held_;
+  Grants held_;
+  std::vector<Numbered> unmounted_;  // Abandoned, and next to wait for the holder's writes.
   // Not released yet, but perhaps taken. The client no longer writes for these.
   std::map<std::string, OpenOffer> offered_;
   Watching watches_{host_, [this](const wire::Reply& reply) { connection_.send(reply); }};

@@ -9,6 +9,15 @@
 #include "wire/translate.h"
 
 namespace tenure {
+namespace {
+
+// The notes keep it, so it is no longer than a name.
+std::string device_named_by(const LeaseRequest& lease) {
+  const std::string& path = lease.image.empty() ? lease.name : lease.image;
+  return path.starts_with("/dev/") && path.size() <= kMaxLeaseNameBytes ? path : "";
+}
+
+}  // namespace
 
 void Session::handle(wire::Acquire& request) {
   const wire::Id id = request.id;
@@ -54,7 +63,7 @@ void Session::acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases,
       continue;
     }
     // No guard is needed: a session cancels these before it finishes.
-    auto done = [this, id, index, asked = *asked,
+    auto done = [this, id, index, asked = *asked, device = device_named_by(leases[index]),
                  places = Places::take(peer_->user(), leases[index])](AcquireResult result) {
       acquires_[id].undecided.erase(index);
       --open_leases_;
@@ -62,7 +71,7 @@ void Session::acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases,
         return queue(id, {index, 0, to_error(std::move(result))});
       }
       places_[asked.lease] = places;
-      grant(id, index, asked, result.generation);
+      grant(id, index, asked, device, result.generation);
     };
     acquires_[id].undecided[index] = host_.acquire(std::move(*asked), std::move(done));
     ++open_leases_;
@@ -71,14 +80,16 @@ void Session::acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases,
 
 void Session::acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait) {
   std::vector<AcquireRequest> all;
+  std::vector<std::string> devices;
   std::vector<Places::Taken> places;
   for (const LeaseRequest& lease : leases) {
     auto asked = admit(lease, wait);
     if (!asked) return refuse_all(id, lease.name, {ErrorCode::kRefused, asked.error()});
     all.push_back(std::move(*asked));
+    devices.push_back(device_named_by(lease));
     places.push_back(Places::take(peer_->user(), lease));
   }
-  auto done = [this, id, all](Together::Outcome outcome) {
+  auto done = [this, id, all, devices](Together::Outcome outcome) {
     open_leases_ -= all.size();
     const auto places = std::exchange(acquires_[id].together, {})->places;
     if (!outcome) {
@@ -90,7 +101,7 @@ void Session::acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases, 
     }
     for (uint32_t index = 0; index < all.size(); ++index) {
       places_[all[index].lease] = places[index];
-      grant(id, index, all[index], (*outcome)[index]);
+      grant(id, index, all[index], devices[index], (*outcome)[index]);
     }
   };
   acquires_[id].together = {host_.together().acquire(std::move(all), wait, std::move(done)),
@@ -113,13 +124,12 @@ Result<AcquireRequest> Session::admit(const LeaseRequest& lease, Duration wait) 
 }
 
 void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
-                    Generation generation) {
+                    const std::string& device, Generation generation) {
   const std::string& lease = asked.lease;
   Grant made{generation, id, index, asked.shared, ++grants_made_, places_[lease]};
   made.has_image = has_image(asked.image_disks);
   made.image_disks = asked.image_disks.value_or(~DiskSet());
-  made.since = read_clock(CLOCK_MONOTONIC);
-  if (made.has_image) made.use = peer_->begin_use(made.since);
+  claim_mounts(made, read_clock(CLOCK_MONOTONIC), device);
   made.has_value = !asked.value.empty();
   note_grant(lease, held_.emplace(lease, made)->second);
   // The offer of a share stands beside new shares, and only a take-back ends it.
@@ -132,6 +142,11 @@ void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
   host_.monitor().leases().began({lease, generation, asked.shared, peer_->pid(), peer_->uid()});
   acquires_[id].reads_any_device |= reads_any_device(made);
   queue(id, {index, generation});
+}
+
+void Session::claim_mounts(Grant& grant, Duration since, const std::string& device) {
+  if (reads_any_device(grant))
+    grant.claim = peer_->claim_mounts({.since = since, .device = device, .shared = grant.shared});
 }
 
 void Session::end_undecided(wire::Id id, const Error& error) {

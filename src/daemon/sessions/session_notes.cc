@@ -45,10 +45,11 @@ void Session::note_client() {
 }
 
 void Session::note_grant(const std::string& lease, const Grant& grant) {
+  const own_mounts::Claim claim = grant.claim ? *grant.claim : own_mounts::Claim();
   host_.notebook().put(Kind::kGrant, numbered(key_, grant.number), lease, grant.generation,
                        grant.request, grant.index, grant.shared, grant.number, grant.has_image,
                        grant.ending, grant.offering, grant.has_value, grant.image_disks,
-                       grant.since);
+                       claim.since, claim.device);
   if (!noted_) note_client();
 }
 
@@ -86,10 +87,11 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
   for_each_under(grants, key, [this](Notebook::Note note) {
     std::string lease;
     Grant grant;
+    own_mounts::Claim claim;
     note.get(lease, grant.generation, grant.request, grant.index, grant.shared, grant.number,
              grant.has_image, grant.ending, grant.offering, grant.has_value, grant.image_disks,
-             grant.since);
-    if (grant.has_image && !grant.ending) grant.use = peer_->begin_use(grant.since);
+             claim.since, claim.device);
+    claim_mounts(grant, claim.since, claim.device);
     grants_made_ = grant.number;
     host_.claim({lease, grant.generation});
     host_.monitor().leases().began(
@@ -207,16 +209,12 @@ bool Session::is_new(wire::Id id, const std::vector<std::string>& leases,
   const auto reply = std::make_shared<wire::Done>(id);
   const auto step_done = answer_after(leases.size() + offers.size() + 1, reply);
   for (const std::string& lease : leases) {
-    const auto await =
-        lifetime_.guard([this, lease, step_done](bool) { host_.await_written(lease, step_done); });
-    // Waiters for the same scope are served in order, so this comes after that grant's release.
-    const auto [first, end] = held_.equal_range(lease);
-    if (std::any_of(first, end, [](const auto& held) { return held.second.ending; })) {
-      peer_->on_writes_ended(scope_of_ending(first->second, {.may_run = true}), await,
-                             [](const std::string&) {});
-    } else {
-      host_.await_written(lease, step_done);
+    const auto await = [this, lease, step_done] { host_.await_written(lease, step_done); };
+    Grant* newest = nullptr;
+    for (auto [held, end] = held_.equal_range(lease); held != end; ++held) {
+      if (held->second.ending) newest = &held->second;
     }
+    newest != nullptr ? newest->closings.push_back(lifetime_.guard(await)) : await();
   }
   for (const std::string& lease : offers) host_.await_written(lease, step_done);
   step_done();

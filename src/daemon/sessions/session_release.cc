@@ -35,12 +35,19 @@ void Session::handle(wire::Release& request) {
       .holder = request.writes_ended ? LateWrites::Holder::kRunning : LateWrites::Holder::kFailed,
       .written = request.written.value_or(wire::Written()),
       .may_run = true};
+  const bool used_devices = peer_->has_used_devices();
   for (const std::string& lease : request.leases) {
     Grant* const grant = next_to_end(lease);
     if (grant == nullptr) {
       step_done();
-    } else if (grant->has_image && (!request.writes_ended || (request.written && !grant->shared))) {
-      end_after_kernel(lease, *grant, scope, reply, step_done);
+      continue;
+    }
+    const bool mounts = may_have_mounts(*grant, used_devices);
+    const bool wrote =
+        grant->has_image && (!request.writes_ended || (request.written && !grant->shared));
+    if (mounts || wrote) {
+      end_after_kernel(lease, *grant, mounts, wrote ? std::optional(scope) : std::nullopt, writes,
+                       reply, step_done);
     } else {
       give_up(lease);
       release_now(lease, writes, *reply, step_done);
@@ -52,10 +59,10 @@ void Session::handle(wire::Release& request) {
 }
 
 void Session::close_offer(const std::string& lease, const std::function<void()>& done) {
-  if (const auto held = held_.find(lease); held != held_.end() && held->second.offering) {
-    held->second.offering = false;
-    held->second.closings.push_back(done);
-    return note_grant(lease, held->second);
+  if (Grant* const grant = yet_to_offer(lease)) {
+    grant->offering = false;
+    grant->closings.push_back(done);
+    return note_grant(lease, *grant);
   }
   const auto offer = offered_.extract(lease);
   if (offer) note_offer(lease);
@@ -74,18 +81,25 @@ void Session::handle(wire::Offer& request) {
     return refuse_if_failed(
         id, failure("a client may have {} offers that it has not released", wire::kMaxOffers));
   }
-  if (std::ranges::any_of(leases, [this](const auto& lease) { return offered_.contains(lease); }))
+  const auto is_offered = [this](const std::string& lease) {
+    return offered_.contains(lease) || yet_to_offer(lease) != nullptr;
+  };
+  if (std::ranges::any_of(leases, is_offered))
     return refuse_if_failed(id, failure("a client may offer one share of a lease at a time"));
 
   const auto reply = std::make_shared<wire::Done>(id);
   const auto step_done = answer_after(leases.size() + 1, reply);
   request.written = written_or_seen(std::move(request.written));
+  const Scope scope{LateWrites::Holder::kRunning, request.written.value_or(wire::Written())};
+  const bool used_devices = peer_->has_used_devices();
   for (const std::string& lease : leases) {
     Grant& grant = *next_to_end(lease);
-    if (request.written && grant.has_image && !grant.shared) {
+    const bool mounts = may_have_mounts(grant, used_devices);
+    const bool wrote = request.written && grant.has_image && !grant.shared;
+    if (mounts || wrote) {
       grant.offering = true;
-      end_after_kernel(lease, grant, {LateWrites::Holder::kRunning, *request.written}, reply,
-                       step_done);
+      end_after_kernel(lease, grant, mounts, wrote ? std::optional(scope) : std::nullopt,
+                       ImageWrites::kEnded, reply, step_done);
     } else {
       offer_now(lease, give_up(lease)->shared, *reply, step_done);
     }
@@ -117,10 +131,10 @@ void Session::handle(wire::Flush& request) {
   const auto ended = [answer](bool failed) {
     answer(failed ? std::optional(lost_write_error()) : std::nullopt);
   };
-  Scope scope = scope_of_all(
+  // The release waits for its mounts, and says so in the status.
+  const Scope scope = scope_of_all(
       {request.succeeded ? LateWrites::Holder::kSucceeded : LateWrites::Holder::kFailed,
        std::move(request.written)});
-  scope.mounts.until = {};  // The release waits for those, and says so in the status.
   peer_->find_strays(lifetime_.guard([this, scope, answer, ended](bool any) {
     if (any) return answer(Error{ErrorCode::kBusy, "a process runs on in another PID namespace"});
     // A connection that holds nothing asks for another one.
@@ -139,43 +153,43 @@ void Session::release_now(const std::string& lease, ImageWrites writes, wire::Do
   done();
 }
 
-// The grant stays held and noted meanwhile, so a successor waits too.
-void Session::end_after_kernel(const std::string& lease, Grant& grant, Scope scope,
+bool Session::may_have_mounts(const Grant& grant, bool used_devices) {
+  return grant.claim && (used_devices || !grant.claim->device.empty());
+}
+
+// Waits for its `mounts`, and then for the writes in `scope`. The grant stays held and noted
+// meanwhile, so a successor waits too.
+void Session::end_after_kernel(const std::string& lease, Grant& grant, bool mounts,
+                               std::optional<Scope> scope, ImageWrites writes,
                                const std::shared_ptr<wire::Done>& reply,
                                const std::function<void()>& done) {
   grant.ending = true;
-  grant.use.reset();
-  scope = scope_of_ending(grant, std::move(scope));
   note_grant(lease, grant);
-  const auto writes =
-      scope.holder == LateWrites::Holder::kRunning ? ImageWrites::kEnded : ImageWrites::kAborted;
+  if (scope) scope->image_disks = grant.image_disks;
   const auto ended = [this, lease, number = grant.number, writes, reply, done](bool failed) {
-    if (host_.expired()) reply->error = expired_error();
-    const std::optional<Grant> given = host_.expired() ? std::nullopt : take_out(lease, number);
+    if (host_.expired()) {
+      reply->error = expired_error();
+      const auto held = find_grant(lease, number);
+      return held == held_.end() ? done() : with_closings(held->second, done)();
+    }
+    const std::optional<Grant> given = take_out(lease, number);
     if (!given) return done();
     end_grant(lease, *given, writes, failed, *reply, done);
     note_client();
     if (ended_ && held_.empty()) finished_();
   };
-  const auto explain = [this, lease](const std::string& cause) { host_.keep_until(lease, cause); };
-  peer_->on_writes_ended(scope, lifetime_.guard(ended), lifetime_.guard(explain));
-}
-
-// A mount that is newer than a lease which is still in use may be that lease's.
-Scope Session::scope_of_ending(const Grant& grant, Scope scope) const {
-  scope.image_disks = grant.image_disks;
-  scope.mounts = {grant.since, peer_->oldest_use()};
-  return scope;
+  const auto explain =
+      lifetime_.guard([this, lease](const std::string& cause) { host_.keep_until(lease, cause); });
+  const auto unmounted = [this, scope, ended, explain] {
+    scope ? peer_->on_writes_ended(*scope, lifetime_.guard(ended), explain) : ended(false);
+  };
+  mounts ? peer_->on_unmounted(grant.claim, lifetime_.guard(unmounted), explain) : unmounted();
 }
 
 Scope Session::scope_of_all(Scope scope) const {
   if (held_.empty()) return scope;
   scope.image_disks.reset();
-  scope.mounts.from = Duration::max();
-  for (const auto& [lease, grant] : held_) {
-    scope.image_disks |= grant.image_disks;
-    scope.mounts.from = std::min(scope.mounts.from, grant.since);
-  }
+  for (const auto& [lease, grant] : held_) scope.image_disks |= grant.image_disks;
   return scope;
 }
 
@@ -187,23 +201,30 @@ std::optional<wire::Written> Session::written_or_seen(std::optional<wire::Writte
                        .same_mounts = true};
 }
 
+std::function<void()> Session::with_closings(const Grant& grant, std::function<void()> done) {
+  return [done = std::move(done), closings = grant.closings] {
+    done();
+    for (const auto& closed : closings) closed();
+  };
+}
+
 // A write that has `failed` may yet land, so only a drain can end the grant.
 void Session::end_grant(const std::string& lease, const Grant& grant, ImageWrites writes,
                         bool failed, wire::Done& reply, const std::function<void()>& done) {
-  if (grant.offering && !failed && !ended_) return offer_now(lease, false, reply, done);
+  const auto all_done = with_closings(grant, done);
+  if (grant.offering && !failed && !ended_) return offer_now(lease, grant.shared, reply, all_done);
   if (grant.offering && failed) reply.error = lost_write_error();
-  release_now(lease, failed ? ImageWrites::kAborted : writes, reply,
-              [done, closings = grant.closings] {
-                done();
-                for (const auto& closed : closings) closed();
-              });
+  release_now(lease, failed ? ImageWrites::kAborted : writes, reply, all_done);
 }
 
 // Those that an earlier daemon began. What their holders said of their writes is not kept.
 void Session::resume_releases() {
   const Scope scope{.may_run = true};
   for (auto& [lease, grant] : held_) {
-    if (grant.ending) end_after_kernel(lease, grant, scope, std::make_shared<wire::Done>(), [] {});
+    if (!grant.ending) continue;
+    end_after_kernel(lease, grant, grant.claim != nullptr,
+                     grant.has_image || !grant.claim ? std::optional(scope) : std::nullopt,
+                     ImageWrites::kAborted, std::make_shared<wire::Done>(), [] {});
   }
 }
 
@@ -227,11 +248,23 @@ Session::Grant* Session::oldest_in_use(const std::string& lease) {
   return found == end ? nullptr : &found->second;
 }
 
-std::optional<Session::Grant> Session::take_out(const std::string& lease, uint64_t number) {
+Session::Grant* Session::yet_to_offer(const std::string& lease) {
+  const auto [first, end] = held_.equal_range(lease);
+  const auto found =
+      std::find_if(first, end, [](const auto& held) { return held.second.offering; });
+  return found == end ? nullptr : &found->second;
+}
+
+Session::Grants::iterator Session::find_grant(const std::string& lease, uint64_t number) {
   const auto [first, end] = held_.equal_range(lease);
   const auto found =
       std::find_if(first, end, [&](const auto& held) { return held.second.number == number; });
-  if (found == end) return std::nullopt;
+  return found == end ? held_.end() : found;
+}
+
+std::optional<Session::Grant> Session::take_out(const std::string& lease, uint64_t number) {
+  const auto found = find_grant(lease, number);
+  if (found == held_.end()) return std::nullopt;
   forget_grant(found->second);
   return held_.extract(found).mapped();
 }

@@ -5,11 +5,8 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
-#include <map>
 #include <sstream>
-#include <thread>
 
-#include "base/time.h"
 #include "platform/file_descriptor.h"
 #include "platform/small_files.h"
 
@@ -28,29 +25,9 @@ std::optional<dev_t> device_of(const MountLine& mount) {
   return std::nullopt;
 }
 
-// Whether each is writable. Nothing shows that for one that is not in the table.
-std::map<dev_t, bool> mounted(const std::string& mountinfo) {
-  std::map<dev_t, bool> writable;
-  for (const MountLine& mount : parse_mounts(mountinfo)) {
-    if (const auto device = device_of(mount)) writable[*device] |= mount.writable;
-  }
-  std::vector<fs::path> folders{"/sys/fs/ext4", "/sys/fs/xfs", "/sys/fs/f2fs"};
-  for (const fs::path& pool : entries_of("/sys/fs/btrfs")) folders.push_back(pool / "devices");
-  for (const fs::path& folder : folders) {
-    for (const fs::path& entry : entries_of(folder)) {
-      const auto device =
-          device_number_in(first_line("/sys/class/block" / entry.filename() / "dev"));
-      if (device) writable.try_emplace(*device, true);
-    }
-  }
-  return writable;
-}
-
-// A file system has its device to itself until its last write, when nothing else shows it any more.
-bool is_claimed(dev_t device) {
-  const FileDescriptor claim(
-      open(device_path_of(device).c_str(), O_RDONLY | O_EXCL | O_NONBLOCK | O_CLOEXEC));
-  return !claim && errno == EBUSY;
+bool has_devices_on_it(dev_t device) {
+  const fs::path folder = fmt::format("/sys/dev/block/{}:{}", major(device), minor(device));
+  return !entries_of(folder / "holders").empty();
 }
 
 }  // namespace
@@ -87,19 +64,40 @@ std::vector<MountLine> parse_mounts(const std::string& mountinfo) {
   return mounts;
 }
 
-std::set<dev_t> mounted_for_writing(const std::string& mountinfo) {
-  std::set<dev_t> devices;
-  for (const auto& [device, writable] : mounted(mountinfo)) {
-    if (writable) devices.insert(device);
+FileSystems file_systems_in(const std::string& mountinfo) {
+  FileSystems found;
+  for (const MountLine& mount : parse_mounts(mountinfo)) {
+    if (const auto device = device_of(mount)) found[*device].writable |= mount.writable;
   }
-  return devices;
+  std::vector<fs::path> folders{"/sys/fs/ext4", "/sys/fs/xfs", "/sys/fs/f2fs"};
+  for (const fs::path& pool : entries_of("/sys/fs/btrfs")) folders.push_back(pool / "devices");
+  for (const fs::path& folder : folders) {
+    for (const fs::path& entry : entries_of(folder)) {
+      const auto device =
+          device_number_in(first_line("/sys/class/block" / entry.filename() / "dev"));
+      struct stat node{};
+      if (!device || lstat(entry.c_str(), &node) != 0) continue;
+      // Nothing shows whether one that has left the table is writable. sysfs reuses no inode
+      // number.
+      found.try_emplace(*device, FileSystem{.writable = true}).first->second.serial = node.st_ino;
+    }
+  }
+  return found;
 }
 
-void await_unmount(dev_t device, const std::function<std::string()>& read_mountinfo) {
-  for (;; std::this_thread::sleep_for(100ms)) {
-    const std::map<dev_t, bool> writable = mounted(read_mountinfo());
-    if (writable.contains(device) ? !writable.at(device) : !is_claimed(device)) return;
-  }
+bool is_unclaimed(const char* device_path) {
+  const FileDescriptor claim(open(device_path, O_RDONLY | O_EXCL | O_NONBLOCK | O_CLOEXEC));
+  return claim || errno != EBUSY;
+}
+
+void drop_ended(FileSystems& awaited, const FileSystems& mounted, bool (*unclaimed)(const char*)) {
+  std::erase_if(awaited, [&](const auto& entry) {
+    const auto& [device, old] = entry;
+    const auto now = mounted.find(device);
+    if (now == mounted.end())
+      return has_devices_on_it(device) || unclaimed(device_path_of(device).c_str());
+    return old.serial != 0 && now->second.serial > old.serial;
+  });
 }
 
 }  // namespace tenure

@@ -1,12 +1,12 @@
 #pragma once
 
-// Which block devices have a file system that may still write to them.
+// Which block devices have a file system, with its caches and its writes to come.
 
 #include <sys/types.h>
 
-#include <functional>
+#include <cstdint>
+#include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -26,10 +26,25 @@ struct MountLine {
 // `mountinfo` is the text of that file in /proc.
 std::vector<MountLine> parse_mounts(const std::string& mountinfo);
 
+struct FileSystem {
+  uint64_t serial = 0;  // Differs each time that its device is mounted afresh. 0 if it is unknown.
+  bool writable = false;
+
+  // Whether it has been mounted afresh since, or made writable.
+  bool is_newer_than(const FileSystem& earlier) const {
+    return serial != earlier.serial || (writable && !earlier.writable);
+  }
+};
+using FileSystems = std::map<dev_t, FileSystem>;
+
 // With those of ext4, XFS, F2FS and Btrfs that have left the table and live on: after a lazy
 // unmount, or in a container.
-std::set<dev_t> mounted_for_writing(const std::string& mountinfo);
-// Blocks until it is read-only, or is unmounted everywhere and has made its last write.
-void await_unmount(dev_t device, const std::function<std::string()>& read_mountinfo);
+FileSystems file_systems_in(const std::string& mountinfo);
+// A file system has its device to itself until its last write, when nothing else shows it any more.
+// This makes only system calls, which a stalled device can block.
+bool is_unclaimed(const char* device_path);
+// Takes out those that are unmounted everywhere, and have made their last write.
+void drop_ended(FileSystems& awaited, const FileSystems& mounted,
+                bool (*unclaimed)(const char* device_path) = is_unclaimed);
 
 }  // namespace tenure

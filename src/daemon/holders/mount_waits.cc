@@ -1,0 +1,88 @@
+#include "daemon/holders/mount_waits.h"
+
+#include <algorithm>
+#include <system_error>
+
+#include "daemon/holders/device_calls.h"
+
+namespace tenure {
+namespace {
+
+constexpr Duration kLookEvery = 100ms;
+
+void note_changes(own_mounts::History& history) try {
+  history.look();
+} catch (const std::system_error&) {
+  return;  // Each wait looks again, and reports it.
+}
+
+// One that is stalled counts as claimed, and holds up no other.
+bool answers_unclaimed(const char* path) {
+  bool stalled = false;
+  const auto gives_up = [&](const std::string&, Duration asleep) { return stalled = asleep > 0s; };
+  return device_calls::make_all({{is_unclaimed, path}}, gives_up).value_or(false) && !stalled;
+}
+
+}  // namespace
+
+MountWaits::MountWaits(EventLoop& loop)
+    : loop_(loop), watch_(loop.io(), [history = history_] { note_changes(*history); }) {
+  note_changes(*history_);
+}
+
+MountWaits::Claim MountWaits::add(own_mounts::Claim claim) {
+  if (claim.device.empty()) return std::make_shared<own_mounts::Claim>(std::move(claim));
+  const auto place = named_.insert(named_.end(), std::move(claim));
+  return {&*place, [this, place](void*) { named_.erase(place); }};
+}
+
+void MountWaits::await(const Claim& claim, std::function<void()> ended, Delay delay) {
+  next_.push_back({{*claim}, claim, std::move(ended), std::move(delay)});
+  if (running_.empty()) next_round_.set(kLongAgo);
+}
+
+void MountWaits::look(std::vector<Wait>& waits, own_mounts::History& history,
+                      own_mounts::Judge judge) try {
+  const FileSystems listed = history.look();
+  for (Wait& wait : waits) {
+    if (!wait.keepers) wait.keepers = judge.keepers(wait.claim, history.since(wait.claim.since));
+    drop_ended(*wait.keepers, listed, answers_unclaimed);
+    if (wait.keepers->empty()) continue;
+    wait.cause = device_path_of(wait.keepers->begin()->first) +
+                 ", which its holder mounted, to be unmounted";
+  }
+} catch (const std::system_error& error) {
+  for (Wait& wait : waits) wait.cause = std::string("proof that it left no mount: ") + error.what();
+}
+
+void MountWaits::run_round() {
+  std::erase_if(next_, [](const Waiter& waiter) { return waiter.owner.expired(); });
+  if (next_.empty() || !running_.empty()) return;
+  running_.swap(next_);
+  std::vector<Wait> waits;
+  std::ranges::transform(running_, std::back_inserter(waits), &Waiter::wait);
+  thread_.run(IoThreads::Turn::kLater,
+              [this, waits, history = history_,
+               judge = own_mounts::Judge({named_.begin(), named_.end()})]() mutable {
+                look(waits, *history, std::move(judge));
+                return [this, waits = std::move(waits)] { end_round(waits); };
+              });
+}
+
+void MountWaits::end_round(const std::vector<Wait>& waits) {
+  next_round_.set(next_.empty() ? host_now() + kLookEvery : kLongAgo);
+  std::vector<Waiter> waiters = std::exchange(running_, {});
+  for (size_t index = 0; index < waits.size(); ++index) {
+    Waiter& waiter = waiters[index];
+    if (waiter.owner.expired()) continue;
+    const std::string told = std::exchange(waiter.wait, waits[index]).cause;
+    if (waiter.wait.keepers && waiter.wait.keepers->empty()) {
+      waiter.ended();
+      continue;
+    }
+    if (waiter.wait.cause != told) waiter.delay(waiter.wait.cause);
+    next_.push_back(std::move(waiter));
+  }
+}
+
+}  // namespace tenure
