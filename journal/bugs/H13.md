@@ -1,23 +1,22 @@
 # H13. Each ballot waits a second for a hung array that alone has a dead host's area
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `StalledDisks.AreNotAwaitedByEveryBallot` in `tools/sim/open_bugs/stalled_disks_test.cc`
+- **Test:** `StalledDisks.AreNotAwaitedByEveryBallot` in `tools/sim/stories/stalled_disks_test.cc`
 - **Found by:** the seeds
-- **Known issue:** If a hung array has the only good copy of a dead host's list of leases, each acquire or handover of one of those takes 1 s longer. Restore that array.
 
 ## How it showed
 
-Seed 13248 had a late handover during the trial for [N1](N1.md). In the story, which needs no trial, a second acquire takes 1.004 s.
+Seed 13248 had a late handover during a trial for [N1](N1.md). In the story a second acquire took 1.004 s.
 
 ## Cause
 
-By reading: a majority read that finds no good copy waits 1 s for every disk that it has asked, however long that disk has been silent.
+A majority read that found no good copy waited 1 s for every disk that it had asked, however long that disk had been silent.
 
-## Attempts
+## Fix
 
-None. A read of all the disks already passes over a silent one, and the same is worth trying here.
+It still asks a silent disk, but does not wait for it, as a read of all the disks already did.
 
 ## Cost
 
-None so far.
+None.

@@ -84,8 +84,8 @@ Json record(const Record& record) {
 }
 
 Json pulse(const Pulse& pulse) {
-  const auto& [stamp, clock, interval, saved, acknowledged, vouches, fully, disowned, reach] =
-      pulse;
+  const auto& [stamp, clock, interval, saved, acknowledged, vouches, fully, disowned, reach, heard,
+               comparison] = pulse;
   return {{"epoch", stamp.epoch},
           {"renewal", stamp.version},
           {"clock", clock},
@@ -96,7 +96,10 @@ Json pulse(const Pulse& pulse) {
           {"vouches_fully", fully},
           {"disowned", places_in(disowned)},
           {"answering", reach ? Json(places_in(reach->answering)) : Json()},
-          {"in_use", reach ? Json(places_in(reach->in_use)) : Json()}};
+          {"in_use", reach ? Json(places_in(reach->in_use)) : Json()},
+          {"heard", places_in(heard)},
+          {"compared", places_in(comparison.disks)},
+          {"compared_from", comparison.began}};
 }
 
 Json entry(const Entry& entry) {

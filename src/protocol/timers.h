@@ -33,6 +33,8 @@ struct Timers {
 
   // How long an observer waits to be sure that `fence` has passed on another host.
   Duration fence_with_drift() const { return fence + drift_allowance(fence); }
+  // In that time each host renews, or is reset and its writes have had time to end.
+  Duration time_to_settle() const { return fence_with_drift() + drain; }
 
   bool operator==(const Timers&) const = default;
 };

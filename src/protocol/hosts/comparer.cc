@@ -42,8 +42,9 @@ uint32_t Comparer::count(DiskSet reached) const {
 // A host that reaches every disk may put its own audit off, or give up on a slow disk.
 bool Comparer::is_needed(DiskSet reached) const {
   if (disks_.answering() != reached || !disks_.is_majority(reached)) return false;
-  const DiskSet audited = disks_.where([this](size_t d) { return disks_[d].audited(); });
-  return !disks_.is_everything(reached) || (roster_.board().has_joined() && audited != reached);
+  const DiskSet proved =
+      disks_.where([this](size_t d) { return disks_[d].audited() && !disks_[d].is_blind(); });
+  return !disks_.is_everything(reached) || (roster_.board().has_joined() && proved != reached);
 }
 
 bool Comparer::is_overdue(const Job& job) const {
@@ -98,13 +99,12 @@ Task<> Comparer::compare_until_it_fails(DiskSet reached, Job& job) {
   // The first count must not queue behind the reads, or many more hosts would begin.
   co_await let_posts_land();
   for (Tasks checks; !job.failed;) {
-    const Time next = scheduler_.now() + period();
-    job.comparing_since = scheduler_.now();
+    const Time began = job.comparing_since = scheduler_.now();
     const DiskSet compared = co_await disks_.in_a_hurry(compare_every_block());
     job.comparing_since = kNever;
     if ((reached & ~compared).any()) job.failed = true;
-    if (!std::exchange(job.checking, true)) checks.spawn(check_posts(job));
-    co_await scheduler_.sleep(std::max(next - scheduler_.now(), 0us));
+    if (!std::exchange(job.checking, true)) checks.spawn(check_posts(job, {compared, began}));
+    co_await scheduler_.sleep(std::max(began + period() - scheduler_.now(), 0us));
   }
 }
 
@@ -129,13 +129,17 @@ Task<DiskSet> Comparer::compare_every_block() {
 }
 
 // What the next comparison posts meanwhile need not have landed.
-Task<> Comparer::check_posts(Job& job) {
+Task<> Comparer::check_posts(Job& job, Posted comparison) {
   std::vector<Notice> known;
   for (HostId id = 1; id <= roster_.size(); ++id) known.push_back(roster_.board()[id]);
   co_await let_posts_land();
   const Reading board = co_await roster_.read(disks_.layout().board(), {From::kAll, Lane::kUrgent});
   roster_.board().mend();
-  if (!disks_.is_majority(boards_showing(board, disks_.layout(), known))) job.failed = true;
+  if (!disks_.is_majority(boards_showing(board, disks_.layout(), known))) {
+    job.failed = true;
+  } else {
+    last_posted_ = comparison;
+  }
   job.checking = false;
 }
 

@@ -20,6 +20,13 @@ class Comparer {
 
   Comparer(Disks& disks, Roster& roster, Compare compare);
 
+  // The last comparison whose posts were seen on a majority.
+  struct Posted {
+    DiskSet disks;
+    Time began = kLongAgo;
+  };
+  const Posted& last_posted() const { return last_posted_; }
+
  private:
   struct Job {
     Time comparing_since = kNever;
@@ -37,13 +44,14 @@ class Comparer {
   Task<bool> do_the_job(DiskSet reached);
   Task<> compare_until_it_fails(DiskSet reached, Job& job);
   Task<DiskSet> compare_every_block();
-  Task<> check_posts(Job& job);
+  Task<> check_posts(Job& job, Posted comparison);
   Task<> let_posts_land();
 
   Disks& disks_;
   Roster& roster_;
   Scheduler& scheduler_;
   const Compare compare_;
+  Posted last_posted_;
   Tasks tasks_;
 };
 

@@ -86,6 +86,7 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
   surveyed_ = recovery_.first_audit();
   for (Duration back_off{};;) {
     co_await wait_for_an_id();
+    co_await recovery_.await_leave_to_claim();
     const Duration spread = kSpreadPerId * roster_.size() + back_off;
     co_await scheduler_.sleep(scheduler_.random_up_to(spread));
     // Hosts that boot together would all go for the same one, so each does so only once.

@@ -44,6 +44,7 @@ Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recover
     : disks_(disks),
       roster_(roster),
       watchdog_(watchdog),
+      recovery_(recovery),
       scheduler_(disks.scheduler()),
       id_(id),
       record_{.stamp = {epoch, 0}, .host_name = std::move(host_name)},
@@ -121,7 +122,9 @@ void Membership::send_pulse() {
                 .clock = roster_.clock().at(renewed_),
                 .interval = renewed_ - date_,
                 .saved = saved(),
-                .disowned = disowned_});
+                .disowned = disowned_,
+                .heard = heard_disks(disks_),
+                .comparison = recovery_.last_comparison()});
 }
 
 Task<bool> Membership::establish() {

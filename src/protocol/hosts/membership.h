@@ -92,6 +92,7 @@ class Membership {
   Disks& disks_;
   Roster& roster_;
   Watchdog& watchdog_;
+  const Recovery& recovery_;
   Scheduler& scheduler_;
   const HostId id_;
   Record record_;

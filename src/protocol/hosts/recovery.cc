@@ -22,8 +22,6 @@ constexpr size_t kFirstAuditors = 3;
 // An urgent read gets 256 sectors at a time from a disk that takes 2 s. This leaves some room.
 constexpr Duration kSlowestPerSector = 10ms;
 
-Duration time_to_settle(const Timers& timers) { return timers.fence_with_drift() + timers.drain; }
-
 bool has_a_bad_sector(const Reading& reading, const Layout& layout, HostId id) {
   const SectorNo door = layout.doors(id).first;
   return (reading.intact(door) & reading.intact(door + 1) & reading.intact(layout.record(id))) !=
@@ -61,7 +59,7 @@ Recovery::Sessions Recovery::sessions() const {
 // end. Hosts that can reach the other disks have posted what this one lacks.
 Time Recovery::blind_trust_from(size_t place) const {
   if (disks_[place].session() == 0) return kNever;
-  return disks_[place].session_began() + time_to_settle(disks_.timers());
+  return disks_[place].session_began() + disks_.timers().time_to_settle();
 }
 
 // Every host sees a disk return at once, and they need not all read it at once.
@@ -77,15 +75,24 @@ Lane Recovery::audit_lane() const {
   return audits_first() || !disks_.is_majority(disks_.trusted()) ? Lane::kBallot : Lane::kHint;
 }
 
+// A disk that was only slow or stalled returns on its old connection.
+bool Recovery::could_end_blindness() const {
+  if (unproved().none() || !disks_.is_everything(disks_.answering())) return false;
+  const auto is_older = [this](size_t d) {
+    return disks_[d].session_opened() <= last_reads_.survey;
+  };
+  return !disks_.is_everything(last_reads_.surveyed & disks_.where(is_older));
+}
+
 // An audit is dropped once vouchers have made it needless, but for the first, which fills the
 // roster.
 Task<> Recovery::keep_auditing() {
   for (;;) {
-    co_await disks_.changed().until([this] { return unaudited().any(); });
+    const auto wanted = [this] { return unaudited().any() || could_end_blindness(); };
+    co_await disks_.changed().until(wanted);
     Tasks auditing;
     auditing.spawn(audit_until_all_pass());
-    co_await disks_.changed().until(
-        [this] { return unaudited().none() && first_audit_ != kNever; });
+    co_await disks_.changed().until([&] { return !wanted() && first_audit_ != kNever; });
   }
 }
 
@@ -127,18 +134,44 @@ Task<> Recovery::audit() {
     tasks_.spawn(vouch_once_sound(passed, std::move(on_a_minority), true));
   }
 
+  last_reads_.survey = began;
+  last_reads_.surveyed = reading.answered();
+  disks_.changed().notify();
+
   const DiskSet waited = passing(reading.answered()) &
                          disks_.where([&](size_t d) { return began >= blind_trust_from(d); });
   if (waited.none()) co_return;
   Traces saved;
+  const Time rings_asked = scheduler_.now();
   const auto last_disk_returned = [this, before = disks_.answering()] {
     return !disks_.is_everything(before) && disks_.is_everything(disks_.answering());
   };
   if (!co_await unless(disks_.changed(), last_disk_returned, await_saved_records(saved))) co_return;
+  last_reads_.rings = rings_asked;
   const DiskSet passed = passing(waited);
   for (const size_t place : places_in(passed)) trust(place, false);
   if (passed.any()) drain_for_unseen_holders();
   tasks_.spawn(vouch_once_sound(passed, std::move(saved), false));
+}
+
+// A host that vouches fully for every disk knows that none has lost anything since it answered.
+Pulse::Comparison Recovery::last_comparison() const {
+  Time sound_until = kNever;
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    const Link& link = disks_[place];
+    sound_until = std::min(sound_until, link.vouched_for_fully() ? link.last_answer() : kLongAgo);
+  }
+  const auto [disks, began] =
+      std::max(comparer_.last_posted(), {disks_.all(), sound_until},
+               [](const auto& one, const auto& other) { return one.began < other.began; });
+  if (began == kLongAgo) return {};
+  return {disks, roster_.clock().at(began)};
+}
+
+Task<> Recovery::await_leave_to_claim() {
+  const Time blind_since = disks_.blind_since();
+  if (blind_since != may_claim_as_of_) co_await await_unread_disks(disks_, roster_, last_reads_);
+  may_claim_as_of_ = blind_since;
 }
 
 // A few from every disk show whether the disks are those that peers use. All from one disk start
@@ -268,7 +301,7 @@ Task<DiskSet> Recovery::compare_for_others(HostId first, HostId last) {
   ranges.add(Range::between(layout.doors(first).first, layout.doors(last).end()))
       .add(Range::between(layout.notice_page(first), layout.notice_page(last) + 1))
       .add(Range::between(layout.record(first), layout.record(last) + 1));
-  const Reading reading = co_await roster_.read(ranges, From::kEvery);
+  const Reading reading = co_await roster_.read(ranges, ReadOptions::patiently());
   compare_ids(reading, first, last);
   co_return reading.answered();
 }
@@ -277,8 +310,10 @@ Task<Recovery::Comparison> Recovery::compare_disks(Lane lane) {
   const Range survey = disks_.layout().survey();
   ReadOptions options(From::kEvery, lane);
   // The first auditors wait until a slow disk could have sent a large table. Their posts should
-  // still come before blind trust.
-  if (audits_first()) {
+  // still come before blind trust. Once that has come, there is no hurry.
+  if (unaudited().none() && unproved().any()) {
+    options = ReadOptions::patiently(lane);
+  } else if (audits_first()) {
     const Duration fence = disks_.timers().fence;
     options.patience =
         std::clamp<Duration>(survey.count * kSlowestPerSector, fence / 3, fence * 3 / 4);
@@ -377,7 +412,7 @@ Task<> Recovery::keep_healing(size_t place) {
     co_await roster_.read({disks_.layout().marks()}, {From::kOne, Lane::kHint});
     roster_.board().mend();
     if (!link.stale() || link.session() == 0 ||
-        scheduler_.now() < link.session_opened() + time_to_settle(disks_.timers()) + patience)
+        scheduler_.now() < link.session_opened() + disks_.timers().time_to_settle() + patience)
       continue;
     if (!co_await has_caught_up(place)) continue;
     scheduler_.reached("recovery: a stale disk caught up");

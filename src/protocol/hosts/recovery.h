@@ -2,6 +2,7 @@
 
 #include "protocol/hosts/comparer.h"
 #include "protocol/hosts/roster.h"
+#include "protocol/hosts/unread_disks.h"
 #include "protocol/hosts/vouching.h"
 
 namespace tenure {
@@ -27,6 +28,10 @@ class Recovery {
   // A write that was only under way looks like a loss, until a second look.
   Task<> drop_false_losses();
 
+  // See unread_disks.h.
+  Pulse::Comparison last_comparison() const;
+  Task<> await_leave_to_claim();
+
   // When this host had first read the hosts' records and pulses.
   Time first_audit() const { return first_audit_; }
   // Whether the last comparison of the disks found a bad door or record of that ID.
@@ -50,6 +55,7 @@ class Recovery {
   Task<> keep_auditing();
   Task<> audit_until_all_pass();
   Task<> audit();
+  bool could_end_blindness() const;
   Task<> look_at_pulses();
   Task<> await_saved_records(Traces& saved);
   Task<> await_another_chance(Duration rest);
@@ -76,6 +82,8 @@ class Recovery {
   Scheduler& scheduler_;
   HostId own_id_ = 0;
   Time first_audit_ = kNever;
+  LastReads last_reads_;
+  Time may_claim_as_of_ = kLongAgo;  // The Disks::blind_since that has been waited for.
   std::vector<bool> damaged_ = std::vector<bool>(roster_.size() + 1);
   Comparer comparer_{disks_, roster_, std::bind_front(&Recovery::compare_for_others, this)};
   Tasks tasks_;

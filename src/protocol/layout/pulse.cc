@@ -6,8 +6,9 @@ namespace tenure {
 namespace {
 
 std::optional<Pulse::Reach> decode_reach(FieldReader& fields) {
-  if (fields.get<uint8_t>() == 0) return std::nullopt;
-  return Pulse::Reach{fields.get_disks(), fields.get_disks()};
+  const bool counts = fields.get<uint8_t>() != 0;
+  const Pulse::Reach reach{fields.get_disks(), fields.get_disks()};
+  return counts ? std::optional(reach) : std::nullopt;
 }
 
 }  // namespace
@@ -19,8 +20,9 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   out.put_disks(pulse.acknowledged)
       .put<uint8_t>((pulse.vouches ? 1 : 0) | (pulse.vouches_fully ? 2 : 0))
       .put_disks(pulse.disowned);
-  if (pulse.reach)
-    out.put<uint8_t>(1).put_disks(pulse.reach->answering).put_disks(pulse.reach->in_use);
+  const Pulse::Reach reach = pulse.reach.value_or(Pulse::Reach());
+  out.put<uint8_t>(pulse.reach ? 1 : 0).put_disks(reach.answering).put_disks(reach.in_use);
+  out.put_disks(pulse.heard).put_disks(pulse.comparison.disks).put(pulse.comparison.began);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -33,7 +35,9 @@ Pulse decode_pulse(SectorView sector) {
           .vouches = (FieldReader(fields).get<uint8_t>() & 1) != 0,
           .vouches_fully = (fields.get<uint8_t>() & 2) != 0,
           .disowned = fields.get_disks(),
-          .reach = decode_reach(fields)};
+          .reach = decode_reach(fields),
+          .heard = fields.get_disks(),
+          .comparison = {fields.get_disks(), fields.get<Generation>()}};
 }
 
 }  // namespace tenure

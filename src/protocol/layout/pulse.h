@@ -24,6 +24,12 @@ struct Pulse {
     DiskSet in_use;
   };
   std::optional<Reach> reach;
+  // For blind joiners: see unread_disks.h. Tenure 0.2.0 names no disks in these.
+  DiskSet heard;
+  struct Comparison {
+    DiskSet disks;         // What too few of them held is on the board of a majority.
+    Generation began = 0;  // By the generation clock.
+  } comparison;
 };
 
 void encode_pulse(const Pulse& pulse, ExtentBuilder& out);

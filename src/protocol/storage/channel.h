@@ -51,6 +51,7 @@ class Channel {
   Duration longest_wait() const;
   // For how long requests have gone unanswered, with no answer to any other.
   Duration silence() const;
+  Time last_answer() const { return last_answer_; }
   // What has failed and has not worked since, or has failed again and again of late.
   std::optional<Fault> fault() const;
   bool is_unreadable(Range range) const { return failed_reads_.is_unreadable(range); }

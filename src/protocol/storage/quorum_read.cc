@@ -39,7 +39,7 @@ class QuorumRead {
       note_progress(now);
       if (satisfied()) break;
       ask_more(now);
-      if (has_enough() && (pending_.none() || now >= settle_at_)) break;
+      if (has_enough() && (awaited().none() || now >= settle_at_)) break;
       // Only a read that lacks a disk to ask cares about the disks' other news.
       waiting_on_ = asked() < wanted_ ? &disks_.changed() : &answered_;
       co_await waiting_on_->wait(next_wake(now));
@@ -56,6 +56,8 @@ class QuorumRead {
   size_t asked() const { return ((reading_.answered() | pending_) & counted()).count(); }
   size_t answers() const { return (reading_.answered() & counted()).count(); }
   bool has_enough() const { return answers() >= needed_; }
+  // A disk that has long been silent is asked, but not waited for.
+  DiskSet awaited() const { return asks_all() ? pending_ : pending_ & disks_.answering(); }
   bool is_large() const { return reading_.sectors() > kMostSmallSectors; }
   Duration least_hedge() const { return kLeastHedge + reading_.sectors() * kLeastHedgePerSector; }
 

@@ -17,6 +17,12 @@ enum class From {
 struct ReadOptions {
   ReadOptions(From from, Lane lane = Lane::kBallot, DiskSet preferred = {})
       : from(from), lane(lane), preferred(preferred) {}
+  // Every disk that keeps answering, however slowly.
+  static ReadOptions patiently(Lane lane = Lane::kBallot) {
+    ReadOptions options(From::kEvery, lane);
+    options.patience = 24h;
+    return options;
+  }
 
   From from;
   Lane lane;

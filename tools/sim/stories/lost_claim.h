@@ -1,0 +1,36 @@
+#pragma once
+
+// An epoch that only one disk shows to have been won.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+
+// The holder joins on A and B alone, and dies. B forgets it, and `hinder` keeps the witness from
+// posting that in time. The rival, which cannot reach `hidden`, then claims the same ID.
+inline void expect_a_new_epoch(Stage& cluster, const std::function<void()>& hinder,
+                               const Disks& hidden = {kA}) {
+  const HostId id = cluster.unused_id();
+  const auto epoch_of = [&](HostNumber host) {
+    return cluster.world.boot(host)->daemon().node().vitals().epoch;
+  };
+  cluster.kill_host(kHolder);
+  cluster.kill_host(kRival);
+  if (!hidden.empty()) cluster.hide(kRival, hidden);
+  cluster.wait(2min);
+  cluster.hide(kWitness, {kA, kB}, 15s);
+  const Storage old_b = cluster.contents(kB);
+  cluster.cut({kHolder}, {kC}, Cut::kErrors, kForGood, Traffic::kWrites);
+  cluster.world.start(kHolder, {.host_id = id});
+  ASSERT_TRUE(cluster.joins(kHolder, 1s));
+  const Epoch first = epoch_of(kHolder);
+  cluster.kill_host(kHolder);
+  hinder();
+  cluster.swap_disk(kB, old_b);
+
+  cluster.world.start(kRival, {.host_id = id});
+  ASSERT_TRUE(cluster.joins(kRival, 20min));
+  EXPECT_GT(epoch_of(kRival), first);
+}
+
+}  // namespace tenure::sim
