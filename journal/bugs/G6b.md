@@ -1,10 +1,10 @@
 # G6b. Two hosts share only a disk that loses writes, or one has nothing but snapshots
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 2
 - **Test:** `LyingDisks.AGrantOutlivesARollbackOfTheOnlySharedDisk`, `LyingDisks.AHostWithNothingButSnapshotsGrantsNothing` in `tools/sim/open_bugs/lying_disks_test.cc`
 - **Found by:** the review of release 0.2.0
-- **Known issue:** A lease can be granted twice if a disk loses acknowledged writes with no connection broken while it is the only one that two hosts share, or if a host is shown snapshots of every disk. Take a LUN's target offline to restore it, mend lost paths promptly, and map no snapshot of Tenure's LUNs.
+- **Known issue:** A lease can be granted twice if a disk loses acknowledged writes with no connection broken while it is the only one that two hosts share, or if two hosts share no disk because one is shown snapshots. Take a LUN's target offline to restore it, mend lost paths promptly, and map no snapshot of Tenure's LUNs.
 
 ## How it showed
 
@@ -13,20 +13,32 @@ So is a host that is shown snapshots of all three disks.
 
 ## Cause
 
-Two majorities need share only one disk, and here that disk does not keep what it acknowledged. A snapshot has the right header, and nothing else tells it from its LUN.
+Two majorities need share only one disk, and here that disk does not keep what it acknowledged. A snapshot has the right header, and nothing else that a host can read from it tells it from its LUN.
 
-## Attempts
+Ballots and verdicts use every disk that answers ([P1](P1.md)), the outages that multipath hides are seen ([W2](W2.md)), and a host that has seen a split stops counting its snapshots ([T50](T50.md)).
+That leaves only hosts that share no honest disk.
 
-Ballots and verdicts now use every disk that answers ([P1](P1.md)), and the outages that multipath hides are seen ([W2](W2.md)). That leaves only hosts that share no honest disk.
+## Why no fix is possible
 
-**If A keeps dropping the holder's writes, no fix is possible on three disks.** The rival reads just what it would if the holder had died before it asked, and B were down. There it must grant, or one lost array would stop the cluster.
-A host on snapshots of every disk likewise reads what it would after a power loss at that moment, and must go on then.
+A host acts only on what it reads, on its clock and on chance. So for each case it is enough to give a second run, with no lying disk, in which the host reads the same and must act.
 
-Two narrower cases have a fix that has not been tried:
+**Nothing but snapshots.** In the first run, R's connections break at time `t` and lead to copies from then on. In the second, the arrays restart at `t` and every other host loses power.
+R reads the same in both for ever: its own writes, and peers that stopped at `t`. In the second it must take the dead hosts' leases within about a minute, and keep its own. So it does in the first, where
+their holders run. Its peers cannot help, as they read what they would if R had died. The same holds if R has a real third disk and cannot reach it, which in the second run is a dead array.
+And it holds from the other side for a peer that lacks the one real disk of a host on two snapshots, if no third host runs: it reads what it would if that host and that array were dead.
 
-- **One rollback.** While a host lacks a disk, each grant could wait for every live peer's next renewal, which would name the lost record. Every acquire would then take 10 s or more while one array is down, and a guest's start waits 6 s.
-- **Snapshots with a WWID of their own.** The header could keep each LUN's WWID. That changes the format, and does nothing for files, NBD, or a snapshot that keeps its WWID.
+**A disk that keeps dropping one host's writes.** H reaches A and B, and R reaches A and C. A shows H its own writes, and shows R none. R reads what it would if H had died and B were down, where it must
+take over. H reads what it would if R had died and C were down, where it must not be reset.
+
+**One rollback.** H is granted on A and B, A goes back to just before that, and R asks at once. Until H next writes, R reads what it would if H had never asked and B had just died. There, any majority is
+promised to be enough, and a free lease is granted without a wait. So R grants it in both runs. Only waiting for every peer's next write could tell them apart, before every grant, whenever one array is down.
+That is 10 s, or a fence time after each death, and a guest's start waits 6 s. The loss of one array would then stop guests from starting, which is the failure that three arrays are there to prevent.
+
+## What could narrow it
+
+Neither closes it, and neither was built. The header could keep each LUN's WWID, which does nothing for files, NBD, or a snapshot that keeps its WWID. And a third host that sees a stray
+could warn the peers that cannot, which does nothing without one.
 
 ## Cost
 
-None so far.
+None.

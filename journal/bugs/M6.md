@@ -1,9 +1,8 @@
 # M6. A dead host's failed write holds up leases until a lost array returns
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `UnsavedRecord.HoldsUpNoNewName` in `tools/sim/open_bugs/unsaved_records_test.cc`; `UnsavedRecordAndOffer.HoldsUpNoLaterHandover`, `UnsavedRecordAndOffer.HoldsUpNoLaterTakeBack`, `UnsavedRecordAndOffer.HoldsUpNoLaterHandoverOnceAnAuditHasPostedIt` in `tools/sim/stories/unsaved_records_test.cc`
-- **Known issue:** If a host loses two arrays and the third then dies within a minute, hosts that start afterwards refuse even new leases that have the dead array as an image disk, as unmapped ones do. Map the leases, or run `tenure disk gone` if the array is lost for good.
+- **Test:** `UnsavedRecord.HoldsUpNoNewName`, `UnsavedRecordAndOffer.HoldsUpNoLaterHandover`, `UnsavedRecordAndOffer.HoldsUpNoLaterTakeBack`, `UnsavedRecordAndOffer.HoldsUpNoLaterHandoverOnceAnAuditHasPostedIt`, `UnsavedRecordAndOffer.HoldsUpNoLaterTakeBackOnceAnAuditHasPostedIt` in `tools/sim/stories/unsaved_records_test.cc`
 
 ## How it showed
 
@@ -13,18 +12,19 @@ image disk.
 
 ## Cause
 
-Hosts post any record that a majority lacks, since a disk may have lost it. To a host that cannot audit every disk it is then
+Hosts posted any record that a majority lacked, since a disk may have lost it. To a host that cannot audit every disk it is then
 hidden: it could cover any lease, and have taken any offer.
 
-## Attempts
+## Fix
 
-Handovers and take-backs are fixed, and their tests failed without it. An offer has a *date*, which its giver makes a floor. So
-whoever takes it writes a higher generation, and a hidden record that is no higher cannot have. That holds for a record that was
-really lost, too.
+A host that has found a majority of the disks sound, and has kept those connections, knows that they have lost nothing. If they all lack a record, it was never on a majority and nothing
+was granted on it. That host now posts only the newest record that those disks have, in a comparison and in a verdict.
 
-New names still wait if C died before it had drained for that host.
+An offer has a *date*, which its giver makes a floor. So whoever takes it writes a higher generation, and a hidden record that is no higher cannot have.
 
 ## Cost
 
-The format gains four bytes of an offer that 0.2.0 ignores. Its presenters obey the floor, and its offers have no date, so they
-wait as before.
+The format gains four bytes of an offer that 0.2.0 ignores. Its presenters obey the floor, and its offers have no date, so they wait as before.
+
+A host with new connections that reads the record on C must still post it, since to that host it is just what a grant that B has lost looks like. So does a daemon of 0.2.0.
+If C then dies before it has drained, new names on C wait for it, as they would after a real loss.

@@ -1,10 +1,9 @@
 # W18. A host whose claim of an ID fails while a write is stuck is reset
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `StuckClaims.AHostThatHasNotJoinedIsNotReset` in `tools/sim/open_bugs/stuck_claims_test.cc`
+- **Test:** `StuckClaims.AHostThatHasNotJoinedIsNotReset`, `StuckClaims.AClaimThatFailsHasSentNothingToADiskThatWasSilent` in `tools/sim/stories/stuck_claims_test.cc`
 - **Found by:** the review of release 0.2.0
-- **Known issue:** A host that is joining can be reset if one array goes away at that moment and its claim then fails. It has no leases yet. Start `tenured` before other work, and not while arrays are being restarted.
 
 ## How it showed
 
@@ -12,13 +11,15 @@ In the simulator, one array stalls for ten minutes as a host begins to claim an 
 
 ## Cause
 
-By reading: it gives the claim up after 19 s, and may not disarm while the kernel has its write. With no ID it cannot renew either. Whoever gets that ID relies on the
-claimant's writes having ended by its deadline.
+It gave the claim up after half of the expiry, and may not disarm while the kernel has its write. A claim that had won also waited for the silent disk, for as long again as it had taken.
+And a claim wrote to a disk that had stopped answering before it began.
 
-## Attempts
+## Fix
 
-None. A claimant that cannot disarm could go on trying until its expiry, which would mend this story, but not a claim that is lost to another host.
+A claim lasts three quarters of the expiry, which is 28.5 s by default, as it did on slow disks. A winner does not wait for a silent disk. A claimant writes only to disks that have answered since it armed.
+
+A claim that is lost while an array hangs in the middle of it is [H16](H16.md).
 
 ## Cost
 
-None so far.
+A claim that cannot end is given up 9.5 s later.

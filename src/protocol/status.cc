@@ -11,11 +11,18 @@ Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
   co_await roster.read(Range{disks.layout().pulse(1, 0), roster.size()}, from);
   // A disk that may have forgotten proves nothing, unless every other has answered too.
   if (from == From::kAll && !disks.is_everything(reading.answered())) co_return false;
+  // A record that cannot be read may be that of a host that has joined again.
   status.hosts = roster.hosts();
+  std::erase_if(status.hosts, [&](const HostStatus& host) {
+    const SectorNo record = disks.layout().record(host.id);
+    return host.state != HostStatus::State::kLive && !reading.proves(record) &&
+           !reading.is_exhaustive(record);
+  });
   if (const std::optional<HostId> id = co_await find_unknown_record(disks, roster, reading)) {
     status.problem = describe_unknown_record(*id);
     co_return true;
   }
+  status.hosts = roster.hosts();
   Result<std::vector<LeaseStatus>> found = co_await look_up_holders(disks, roster, areas, leases);
   if (found) {
     status.leases = std::move(*found);

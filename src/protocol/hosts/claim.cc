@@ -9,11 +9,12 @@ namespace {
 // written its nonce can read it back, and whoever writes a nonce after that finds the door closed.
 class Claim {
  public:
-  Claim(Disks& disks, Roster& roster, HostId id, Epoch epoch)
+  Claim(Disks& disks, Roster& roster, HostId id, Epoch epoch, Time armed)
       : disks_(disks),
         roster_(roster),
         scheduler_(disks.scheduler()),
         id_(id),
+        armed_(armed),
         half_closed_(roster.newest_epoch(id) >= epoch),
         door_{epoch, 0},
         nonce_{epoch, scheduler_.random()} {}
@@ -25,7 +26,7 @@ class Claim {
         [this] { return won() || !disks_.is_majority(~lost_ & disks_.all()); });
     // A door that is closed on every disk stays closed when one disk is lost.
     const Time now = scheduler_.now();
-    co_await progress_.until([this] { return (won_ | lost_) == disks_.all(); },
+    co_await progress_.until([this] { return (disks_.answering() & ~won_ & ~lost_).none(); },
                              now + (now - began) + 10ms);
     // A win on a disk that then forgot must not combine with a later win on another.
     co_return won() && co_await RollCall(disks_, won_, sessions_).hear_majority(kNever);
@@ -68,6 +69,11 @@ class Claim {
     // A disk whose check is only a little behind may yet be needed.
     co_await disks_.changed().until(
         [&] { return roster_.drained(id_)[place] || !disks_.taking_writes()[place]; });
+    // A write that stuck in a silent disk would keep a claimant that lost from disarming.
+    co_await disks_.changed().until([&] {
+      const Link& link = disks_[place];
+      return !roster_.drained(id_)[place] || link.session() == 0 || link.label_read() >= armed_;
+    });
     const bool drained = roster_.drained(id_)[place] && disks_[place].session() == sessions_[place];
     // Nobody may win a half-closed epoch. Closing it everywhere lets it be retired.
     if (drained && half_closed_) {
@@ -108,6 +114,7 @@ class Claim {
   Roster& roster_;
   Scheduler& scheduler_;
   const HostId id_;
+  const Time armed_;
   const bool half_closed_;  // A failed claim has closed this door on some disk.
   const Stamp door_;
   const Stamp nonce_;
@@ -120,8 +127,8 @@ class Claim {
 
 }  // namespace
 
-Task<bool> claim(Disks& disks, Roster& roster, HostId id, Epoch epoch) {
-  Claim claim(disks, roster, id, epoch);
+Task<bool> claim(Disks& disks, Roster& roster, HostId id, Epoch epoch, Time armed) {
+  Claim claim(disks, roster, id, epoch, armed);
   co_return co_await claim.run();
 }
 

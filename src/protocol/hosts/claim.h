@@ -8,7 +8,8 @@ namespace tenure {
 // It waits for the disks for as long as it takes.
 //
 // The watchdog must be armed from before the call until this host has joined, or has let go of its
-// writes: that bounds how late a claimant's write can land.
-Task<bool> claim(Disks& disks, Roster& roster, HostId id, Epoch epoch);
+// writes: that bounds how late a claimant's write can land. The disks must have been pinged since
+// `armed`, as it writes only to those that have answered.
+Task<bool> claim(Disks& disks, Roster& roster, HostId id, Epoch epoch, Time armed);
 
 }  // namespace tenure

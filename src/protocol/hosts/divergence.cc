@@ -133,6 +133,7 @@ Task<> Divergence::take_sides() {
   const Reading reading =
       co_await roster_.read(Range{layout.pulse(1, 0), roster_.size()}, {From::kAll, Lane::kHint});
   for (const size_t place : places_in(reading.answered() & ~disks_.disowned())) {
+    look_for_company(reading, place);
     const auto contradicts = [&](const auto& witness) {
       const auto& [id, first] = witness;
       const SectorNo sector = layout.pulse(id, 0);
@@ -146,6 +147,16 @@ Task<> Divergence::take_sides() {
   }
 }
 
+void Divergence::look_for_company(const Reading& reading, size_t place) {
+  const auto has_renewed = [&](HostId id) {
+    const SectorNo sector = disks_.layout().pulse(id, 0);
+    return reading.intact(sector)[place] &&
+           decode_pulse(reading.copy(place, sector)).clock >= split_by_[place];
+  };
+  if (are_most_hosts(std::ranges::count_if(roster_.live_ids(), has_renewed)))
+    disks_[place].note_company();
+}
+
 // One witness is enough, so the next is asked only once the first is satisfied.
 Task<> Divergence::keep_examining(size_t place) {
   Link& link = disks_[place];
@@ -157,9 +168,11 @@ Task<> Divergence::keep_examining(size_t place) {
       scheduler_.reached("divergence: a disk lacks a peer's pulse");
       // Once the peer has a verdict the disk votes again, though it may lack that peer's record.
       roster_.hidden().note_bad_record();
+      if (!link.unshared()) split_by_[place] = roster_.pulse(id).clock;
       link.set_unshared_with(
           fmt::format("host {} (ID {})", in_quotes(roster_.record(id).host_name), id));
       changed_.notify();
+      roster_.changed().notify();
       co_await look_for_a_running_witness(place);
       co_await roster_.changed().until(
           [&, claimed = claim(id, place)] { return claimed && !claim(id, place); },

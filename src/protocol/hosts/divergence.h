@@ -19,6 +19,9 @@ class Roster;
 // hosts contradict *disowns* the disk: it stops counting its writes there, and says so in its
 // pulses. Its peers then go on. With a majority disowned it grants nothing, and keeps its leases
 // while it can renew on all of the other disks.
+//
+// It may lose those before it has heard enough to disown. So once a majority is unshared, it renews
+// as if it had, until it has seen most hosts renew there too.
 class Divergence {
  public:
   Divergence(Disks& disks, Roster& roster);
@@ -43,6 +46,7 @@ class Divergence {
   bool are_most_hosts(size_t count) const;
   Task<> keep_taking_sides();
   Task<> take_sides();
+  void look_for_company(const Reading& reading, size_t place);
   Task<bool> lacks_what_is_claimed(HostId id, size_t place);
 
   Disks& disks_;
@@ -50,6 +54,8 @@ class Divergence {
   Scheduler& scheduler_;
   // For each disk, the IDs whose pulses it seemed to lack, and their newest pulse then.
   std::array<std::map<HostId, Stamp>, kMaxDisks> witnesses_;
+  // For each unshared disk, the generation clock of a pulse that came after the split.
+  std::array<Generation, kMaxDisks> split_by_{};
   DiskSet inherited_;  // Disowned by the last daemon, whose witnesses are not known.
   Signal changed_{scheduler_};
   Tasks tasks_;

@@ -20,7 +20,6 @@ constexpr Duration kLabelPoll = 1s;
 constexpr Duration kSpreadPerId = 250us;
 constexpr Duration kLongestBackOff = 2s;
 constexpr size_t kMostWatched = 64;
-constexpr int kMostRoundTrips = 20;
 // An urgent read gets at least this many sectors in each round trip.
 constexpr int64_t kSectorsInARoundTrip = 256;
 
@@ -226,9 +225,9 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::try_for(HostId id) {
   if (const Result<> armed = co_await arm(start); !armed)
     co_return failure("the watchdog cannot be armed: {}", armed.error());
 
-  // Giving up early leaves time to disarm, so a host that never joined is not reset.
-  const Time give_up = start + std::clamp<Duration>(kMostRoundTrips * disks_.latency(),
-                                                    timers.expiry / 2, timers.expiry * 3 / 4);
+  // A claim waits out a stall, as one that is given up cannot disarm while a
+  // write is stuck. Otherwise the rest of the expiry is time enough to disarm.
+  const Time give_up = start + timers.expiry * 3 / 4;
   auto member = co_await with_deadline(scheduler_, give_up, take(id, epoch, start));
   if (member && *member) co_return std::move(*member);
   co_await stand_down();
@@ -240,7 +239,7 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   const Disks::Hurry hurry(disks_);
   const uint8_t replacements = roster_.board().marks().replacements();
   co_await await_open_cluster();
-  if (!co_await claim(disks_, roster_, id, epoch)) co_return nullptr;
+  if (!co_await claim(disks_, roster_, id, epoch, armed)) co_return nullptr;
 
   // A win on a disk that has been replaced counts for nothing.
   co_await roster_.read(news_of_replacements(), From::kMajority);

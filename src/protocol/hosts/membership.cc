@@ -134,8 +134,15 @@ Task<bool> Membership::establish() {
       co_await pulses_.await_majority() && live();
 }
 
+// Peers ignore one pulse that a majority of their disks lacks, though this host may have counted it
+// on snapshots. A second shows them that, so it goes while the shared disks can still be reached.
+bool Membership::must_renew_at_once() const {
+  return disks_.is_majority(disks_.deserted()) && renewals_while_deserted_ < 2;
+}
+
 Task<bool> Membership::live_until(Time time) {
-  co_return !co_await roster_.changed().until([this] { return has_verdict(); }, time);
+  co_await roster_.changed().until([this] { return has_verdict() || must_renew_at_once(); }, time);
+  co_return !has_verdict();
 }
 
 Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal) {
@@ -151,10 +158,16 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
     pulses_.read_back();
     mirror_.read_back();
     if (!co_await live_until(due)) break;
+    // The next pulse must be able to name every disk.
+    const auto has_spread = [this] { return (disks_.answering() & ~pulses_.holders()).none(); };
+    if (must_renew_at_once() && !renewing_)
+      co_await disks_.changed().until(has_spread, scheduler_.now() + Link::kLongestLag);
     // A retry keeps its number and its date, even in another daemon.
     if (!std::exchange(renewing_, true)) {
       ++record_.renewal;
       renewed_ = scheduler_.now();
+      renewals_while_deserted_ =
+          disks_.is_majority(disks_.deserted()) ? renewals_while_deserted_ + 1 : 0;
     }
     const Time sent = renewed_;
     send_pulse();

@@ -83,6 +83,7 @@ class Membership {
   Task<> acknowledge_replacements();
   bool may_write(size_t place) const;
   Range area() const { return {disks_.layout().area(id_), Layout::kAreaSectors}; }
+  bool must_renew_at_once() const;
   Task<bool> live_until(Time time);
   void send_pulse();
   Task<> vouch_for_renewal();
@@ -102,6 +103,7 @@ class Membership {
   Time renewed_;           // When the newest renewal was, acknowledged or not.
   bool renewing_ = false;  // The newest is not acknowledged yet.
   DiskSet disowned_;       // As the pulses tell it.
+  uint64_t renewals_while_deserted_ = 0;
   DiskSet withheld_;
   bool paused_ = false;
   Notebook* notebook_ = nullptr;

@@ -70,7 +70,7 @@ void Membership::note_progress() {
                  record_.vouched, progress.composed, progress.acknowledged, progress.unended,
                  roster_.checked(id_), inherited, roster_.board().marks().copies,
                  roster_.board().marks().admitted, progress.acknowledged_by);
-  notebook_->put(Kind::kPulses, "", pulses_.progress(), saved(), disks_.disowned(), disowned_);
+  notebook_->put(Kind::kPulses, "", pulses_.progress(), saved(), disks_.deserted(), disowned_);
 }
 
 void Membership::resume(Notebook& notebook) {

@@ -58,7 +58,7 @@ Task<bool> Pulses::await_majority() {
 
 // Peers must find the pulse. If too few of this host's disks are theirs, they read all of those.
 bool Pulses::is_saved() const {
-  const DiskSet shared = disks_.all() & ~disks_.disowned();
+  const DiskSet shared = disks_.all() & ~disks_.deserted();
   return disks_.is_majority(holders() & shared) ||
          (disks_.is_majority(holders()) && (shared & ~holders()).none());
 }

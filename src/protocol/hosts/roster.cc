@@ -231,13 +231,13 @@ void Roster::log_verdict(HostId id, Epoch epoch) {
                  in_quotes(last.host_name), id, epoch, pulse(id).stamp.version);
 }
 
-void Roster::retire(HostId id) {
+void Roster::retire(HostId id, Generation highest) {
   const Epoch epoch = renewals(id).epoch();
   scheduler_.reached(epoch == record(id).stamp.epoch ? "roster: retired a silent host"
                                                      : "roster: retired a claim with no record");
   log_verdict(id, epoch);
   // If the record that its last pulse names has been lost, the notice makes it count as hidden.
-  board_.post(id, {.retired = epoch, .highest = std::max(record(id).highest, pulse(id).saved)});
+  board_.post(id, {.retired = epoch, .highest = std::max(highest, pulse(id).saved)});
   // After a power loss every joiner gives verdicts, so only a running host hurries, and only for
   // an ID that may have held leases.
   const bool hurries = board_.has_joined() && epoch == record(id).stamp.epoch && !record(id).left;

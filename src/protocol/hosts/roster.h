@@ -61,8 +61,9 @@ class Roster {
   Duration silence(HostId id, Time time) const;
   // For an ID whose host seems dead: on slow disks, has other work give way to its takeover.
   void announce_takeover(HostId id);
-  // For an ID whose silence is proved: posts the verdict, and drains for it.
-  void retire(HostId id);
+  // For an ID whose silence is proved: posts the verdict, and drains for it. `highest` is at least
+  // that of each of its records that has been on a majority.
+  void retire(HostId id, Generation highest);
 
   // The disks on which no write of the ID's retired epochs can land any more.
   DiskSet drained(HostId id) const { return drains_.drained(id); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/hosts/rings.h"
+#include "protocol/hosts/vouching.h"
 
 namespace tenure {
 namespace {
@@ -84,7 +85,8 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
   if (!may_judge(disks, roster, reading)) co_return;
   for (const HostId id : ids) {
     look_for_expiry(disks, roster, reading, id);
-    if (proves_reset(disks, roster, reading, id)) roster.retire(id);
+    if (proves_reset(disks, roster, reading, id))
+      roster.retire(id, highest_saved(disks, roster, reading, id));
   }
 }
 

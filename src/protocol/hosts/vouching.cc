@@ -51,6 +51,20 @@ DiskSet records_showing(const Reading& reading, const Layout& layout, HostId id,
   return disks;
 }
 
+Generation highest_saved(const Disks& disks, const Roster& roster, const Reading& reading,
+                         HostId id) {
+  const Record& record = roster.record(id);
+  const SectorNo sector = disks.layout().record(id);
+  const DiskSet sound = disks.where([&](size_t d) { return disks[d].vouched_for_fully(); }) &
+                        disks.settled(reading.started());
+  const DiskSet lacking = sound & reading.intact(sector) & ~reading.at_least(sector, record.stamp);
+  if (!disks.is_majority(lacking)) return record.highest;
+  Generation highest = 0;
+  for (const size_t place : places_in(lacking))
+    highest = std::max(highest, decode_record(reading.copy(place, sector)).highest);
+  return highest;
+}
+
 Task<> await_on_majority(Disks& disks, Roster& roster, Traces traces, Time excused_from) {
   Scheduler& scheduler = disks.scheduler();
   const Layout& layout = disks.layout();

@@ -71,6 +71,13 @@ DiskSet Disks::blank() const {
   return where([this](size_t d) { return links_[d].label().kind == Label::Kind::kBlank; });
 }
 
+// One restored disk is unshared too, but never a majority.
+DiskSet Disks::deserted() const {
+  const DiskSet unshared = where([this](size_t d) { return links_[d].unshared(); });
+  if (!is_majority(unshared)) return disowned();
+  return disowned() | (unshared & where([this](size_t d) { return !links_[d].has_company(); }));
+}
+
 DiskSet Disks::slow() {
   return where([this](size_t d) { return links_[d].queue().is_slow(); });
 }

@@ -50,6 +50,8 @@ class Disks {
   DiskSet disowned() const {
     return where([this](size_t d) { return links_[d].disowned(); });
   }
+  // Those on which peers may not be looking for this host's renewals: see Divergence.
+  DiskSet deserted() const;
   DiskSet slow();
   // Those last seen closed or sealed for maintenance, or with a later revision.
   DiskSet closed() const;

@@ -118,8 +118,14 @@ void Link::set_stale(bool stale) {
 void Link::set_unshared_with(std::string peer) {
   unshared_with_ = std::move(peer);
   disowned_ = disowned_ && unshared();
+  has_company_ = has_company_ && unshared();
   uncontested_ = uncontested_ && unshared();
   drain_asked_.notify();
+  changed_.notify();
+}
+
+void Link::note_company() {
+  has_company_ = unshared();
   changed_.notify();
 }
 

@@ -70,6 +70,9 @@ class Link {
   // It is this host that has the wrong disk. That holds for as long as the disk is unshared.
   bool disowned() const { return disowned_; }
   void disown() { disowned_ = unshared(); }
+  // Most hosts have renewed on it since it was found unshared, so it is the peer that has strayed.
+  bool has_company() const { return has_company_; }
+  void note_company();
   // A first pulse on an unshared disk would make peers doubt their own. That is no reason to lose
   // it if they have been told, or if none of those that named it is running.
   bool is_avoided() const { return unshared() && !disowned_ && !uncontested_; }
@@ -214,6 +217,7 @@ class Link {
   bool stale_ = false;
   std::string unshared_with_;
   bool disowned_ = false;
+  bool has_company_ = false;
   bool uncontested_ = false;
 
   bool armed_ = false;

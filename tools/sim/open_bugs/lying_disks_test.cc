@@ -31,21 +31,5 @@ TEST(LyingDisks, AHostWithNothingButSnapshotsGrantsNothing) {
   EXPECT_THAT(cluster.acquire(kRival, "vm", 2min), Not(granted()));
 }
 
-TEST(LyingDisks, AHostThatSeesTwoUnsharedAndLosesTheThirdIsResetBeforeATakeover) {
-  for (uint64_t seed = 1; seed <= 20; ++seed) {
-    Stage cluster({.seed = seed});
-    cluster.wait(2min);
-    ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
-    for (const DiskNumber disk : {kA, kB})
-      cluster.divert({kHolder}, disk, cluster.contents(disk), kForGood);
-    for (int looks = 0; looks < 120 && cluster.state_of(kA, kHolder) != DiskState::kUnshared;
-         ++looks)
-      cluster.wait(500ms);
-    cluster.hide(kHolder, {kC});
-    const bool moved = cluster.acquire(kRival, "vm", 5min).outcome == Outcome::kGranted;
-    EXPECT_TRUE(!moved || cluster.reset_at(kHolder)) << seed;
-  }
-}
-
 }  // namespace
 }  // namespace tenure::sim

@@ -31,6 +31,14 @@ TEST(LatePosts, AreAwaitedWhileTheirWritesFail) {
       cluster, [&] { cluster.fail_sectors({kWitness}, {kB, kC}, notice_pages(cluster), 5min); });
 }
 
+TEST(LatePosts, AreAwaitedWhileTheirWritesFailOnAPeerThatLacksTheRestoredDisk) {
+  Stage cluster;
+  expect_a_new_epoch(cluster, [&] {
+    cluster.hide(kWitness, {kB}, 5min);
+    cluster.fail_sectors({kWitness}, {kC}, notice_pages(cluster), 5min);
+  });
+}
+
 TEST(LatePosts, ComeFromADiskThatStaysVerySlow) {
   Stage cluster;
   expect_a_new_epoch(cluster, [&] { cluster.slow({kA}, {.latency = 30s}, kForGood); });

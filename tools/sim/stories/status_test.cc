@@ -26,6 +26,21 @@ TEST(Status, ShowsAWinnerThatIsCutOffBeforeItCanMarkItsLeaseHeld) {
   EXPECT_EQ(stage.holder_of("vm", kRival).value().generation, call.result->generation);
 }
 
+TEST(Status, CallsNoHostGoneThatHasJoinedAgainWithARecordThatCannotBeRead) {
+  Stage stage;
+  const HostId id = stage.id_of(kHolder).value();
+  stage.kill_host(kHolder);
+  stage.wait(2min);
+  stage.fail_sectors({kRival}, {kA, kB, kC}, {stage.layout().record(id)}, kForGood, Traffic::kAll);
+  stage.world.start(kHolder, {.host_id = id});
+  ASSERT_TRUE(stage.joins(kHolder));
+  stage.wait(30s);
+
+  const ClusterStatus status = stage.view(kRival);
+  EXPECT_THAT(status.problem, HasSubstr("good copy of the record"));
+  EXPECT_THAT(status.hosts, testing::Each(Field(&HostStatus::state, HostStatus::State::kLive)));
+}
+
 TEST(Status, SaysThatItCannotTellWhenAHoldersAreaIsDamaged) {
   Stage stage;
   ASSERT_THAT(stage.acquire(kHolder, "vm"), granted());

@@ -1,0 +1,21 @@
+# H16. A host that loses its claim of an ID just as an array hangs is reset
+
+- **Status:** no fix possible
+- **Rank:** 4
+- **Test:** `StuckClaims.AHostThatLosesItsClaimIsNotReset` in `tools/sim/open_bugs/stuck_claims_test.cc`
+- **Found by:** the work on W18
+- **Known issue:** A host that is joining is reset if an array hangs within the few round trips of its claim, the kernel keeps its write, and the claim then fails. It has no leases yet. Start `tenured` before other work.
+
+## How it showed
+
+In the simulator, C hangs for ten minutes as the claim's first write is sent, and B fails one. The host is reset without having joined.
+
+## Why no fix is possible
+
+On these disks a claim must write a door, which the ID's later claimants write too. If that write landed after a later one, it would reopen the door, and two hosts could win one epoch.
+So it must have ended before the ID's next epoch is used, and the other hosts, those of 0.2.0 among them, take it to have ended a fence time after they see the claim.
+A host that has lost cannot put that off, as only the ID's holder may renew it. Nor can it take back a write that a block device has. Its reset is the only thing that ends the write in time.
+
+## Cost
+
+None.

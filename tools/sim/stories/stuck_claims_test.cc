@@ -1,0 +1,40 @@
+// An array goes away with a write of a host that is claiming its ID, and the claim is held up.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+TEST(StuckClaims, AHostThatHasNotJoinedIsNotReset) {
+  Stage cluster({.hostility = {.keeps_writes = true}});
+  cluster.kill_host(kHolder);
+  cluster.wait(2min);
+  cluster.when(kHolder, Moment::kWriteSent, [&](DiskNumber) {
+    cluster.stall({kC}, 10min);
+    cluster.stall({kB}, 20s);
+  });
+  cluster.world.start(kHolder);
+  cluster.wait(5min);
+
+  EXPECT_EQ(cluster.resets(), 0);
+}
+
+TEST(StuckClaims, AClaimThatFailsHasSentNothingToADiskThatWasSilent) {
+  Stage cluster({.hostility = {.keeps_writes = true}});
+  cluster.kill_host(kHolder);
+  cluster.wait(2min);
+  const HostId id = cluster.unused_id();
+  cluster.world.start(kHolder, {.host_id = id});
+  cluster.upon(kHolder, {Moment::kReadServed, 8}, [&] { cluster.stall({kC}, 10min); });
+  cluster.upon(kHolder, {Moment::kWriteSent, 1}, [&] {
+    for (const DiskNumber disk : {kA, kB}) {
+      for (const Epoch epoch : {1, 2}) cluster.corrupt(disk, cluster.layout().door(id, epoch));
+    }
+  });
+  cluster.wait(5min);
+
+  EXPECT_EQ(cluster.resets(), 0);
+}
+
+}  // namespace
+}  // namespace tenure::sim
