@@ -20,7 +20,7 @@ def test_a_row_meets_its_targets(bin_dir, row, queue):
     assert figures.endswith("; 0 resets; met\n"), figures
 
 
-@open_bug("O13")
+@open_bug("O13", strict=False)  # Any change of schedule can hide it on this one seed.
 @pytest.mark.parametrize("row, queue", [("one-away", "fair"), ("two-slow", "random")])
 def test_a_failover_that_meets_a_second_of_errors_meets_its_target(bin_dir, row, queue):
     figures = bench_row(bin_dir, row, queue)

@@ -33,10 +33,9 @@ TEST(LatePosts, AreAwaitedWhileTheirWritesFail) {
 
 TEST(LatePosts, AreAwaitedWhileTheirWritesFailOnAPeerThatLacksTheRestoredDisk) {
   Stage cluster;
-  expect_a_new_epoch(cluster, [&] {
-    cluster.hide(kWitness, {kB}, 5min);
-    cluster.fail_sectors({kWitness}, {kC}, notice_pages(cluster), 5min);
-  });
+  cluster.hide(kWitness, {kB});
+  expect_a_new_epoch(cluster,
+                     [&] { cluster.fail_sectors({kWitness}, {kC}, notice_pages(cluster), 5min); });
 }
 
 TEST(LatePosts, ComeFromADiskThatStaysVerySlow) {
