@@ -1,5 +1,7 @@
 """Guests whose leases change under them: in a pause, a commit or a snapshot."""
 
+import hashlib
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -7,6 +9,7 @@ import pytest
 from libvirtd_files import automatic, disk, lease
 from sanlock_driver import Refused, resource
 from small_cluster import WRONG_RELEASE_SHOWS, eventually
+from test_libvirt_guards import network_disk
 from test_libvirt_guests import AUTOMATIC, driver, findings, image, libvirtd  # noqa: F401
 from test_libvirt_handovers import image_array_stalled, is_offered
 from test_libvirt_images import READ_ONLY, backed_by, filer, key, path  # noqa: F401
@@ -79,3 +82,17 @@ def test_a_commit_does_not_move_a_guests_writes_to_an_array_that_nothing_drains(
     guest = driver(filer.start("vm", backed_by(path)))
     with pytest.raises(Refused, match="has none of the disks"):
         guest.attach(automatic(path))
+
+
+def test_an_arriving_reader_outwaits_a_writer_that_tries_to_start(hosts, libvirtd):  # noqa: F811
+    """The writer's request is the earlier, and lasts longer than a start waits."""
+    alpha, beta = hosts
+    share = "__LIBVIRT__IMAGES__/" + hashlib.md5(b"rbd://pool/base").hexdigest()
+    beta.hold("--shared", share)
+    writer = alpha.start_tenure("run", share, "--wait", "forever", "--", "true")
+    eventually(lambda: alpha.tenure("run", "--shared", share, "--", "true").returncode == 75)
+    base = network_disk("rbd", "pool/base", extra=READ_ONLY)
+    libvirtd.launch("vm", base, job="migration in", lock_state=f"tenure1 {share}=shared".encode())
+    threading.Timer(8, writer.kill).start()
+    assert libvirtd.hook("vm", "started").stderr == ""
+    eventually(lambda: [held["name"] for held in alpha.status()["leases"]] == [share])

@@ -1,6 +1,8 @@
 """Commands that could overwrite an image in use. scripts/test-libvirt has the commands."""
 
+import os
 import time
+from pathlib import Path
 
 import pytest
 from libvirtd_files import automatic, disk, lease, named
@@ -69,6 +71,13 @@ def test_one_with_no_identity_needs_a_lease_that_names_its_array(libvirtd, drive
     driver(libvirtd.start("vm", key("vm"))).attach(named(path))
 
 
+def test_and_is_not_overwritten(libvirtd, driver, path):
+    libvirtd.mount(path.parent, "fuse", "no-identity")
+    path.write_text("data")
+    with pytest.raises(Refused, match="nothing shows whether another guest uses"):
+        driver(libvirtd.start("vm", lease("vm"))).attach(named(path))
+
+
 @pytest.mark.parametrize("kind, xml", [
     ("snapshot", f"<domainsnapshot><disks>{REMOTE}</disks></domainsnapshot>"),
     ("copy", network_disk("rbd", "pool/data", extra="<readonly/>")),
@@ -104,7 +113,10 @@ def test_a_volume_that_no_lease_stands_for_is_not_rewritten(hosts, libvirtd, pat
     assert "Turn on automatic disk leases" in Guard(hosts[0], "volume", path).refusal
 
 
-def test_a_transient_guests_lease_guards_its_volume(hosts, libvirtd, path):
+@pytest.mark.parametrize("make", [Path.touch, os.mkfifo], ids=["file", "node"])
+def test_a_transient_guests_lease_guards_its_volume(hosts, libvirtd, path, make):
+    path.resolve().unlink()
+    make(path.resolve())
     libvirtd.start("vm", disk(path), lease("vm"))
     assert HELD in Guard(hosts[0], "volume", path.resolve()).refusal
 

@@ -21,4 +21,4 @@ The statuses of running guests are read too, and so is a copy of each definition
 
 ## Cost
 
-Without automatic leases, the volume commands are refused for such an image if this host knows no guest of it. A local volume of a guest that was undefined here is refused while that guest's `<lease>` is held elsewhere, until its file in `/run/libvirt/tenure/undefined` is removed.
+Without automatic leases, the volume commands are refused for such an image if this host knows no guest of it. A volume of a guest that was undefined here is refused while that guest's `<lease>` is held elsewhere, until its file in `/run/libvirt/tenure/undefined` is removed.

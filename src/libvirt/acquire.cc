@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/in_quotes.h"
 #include "base/time.h"
 #include "libvirt/arrays.h"
 #include "libvirt/gates.h"
@@ -143,6 +144,19 @@ Expected<> check_found(const std::vector<LeaseRequest>& leases) {
       as_refusal(fmt::format("libvirt has not said which image that is. {}", kHowToGuard)));
 }
 
+// A plug is the operator's word that the image is this guest's, as a definition is. Any other
+// command would overwrite it.
+Result<> check_unidentified(const GuestStatus& guest, const GuestStatus::Disk& disk,
+                            const Settings& settings) {
+  if (settings.requires_leases && has_data(disk.path) && !is_plugging_a_device()) {
+    return failure(
+        "nothing shows whether another guest uses {}, as it has no identity. Turn on automatic "
+        "disk leases, or let libvirt make a new file",
+        in_quotes(disk.path));
+  }
+  return guest.leases.empty() ? Result<>() : check_drained_by_leases(guest, disk, settings);
+}
+
 // With no automatic leases, the driver asks for nothing. The image then gets what it would at a
 // start.
 Expected<> add_named(const GuestStatus& guest, const Settings& settings, const NamedImage& named,
@@ -153,8 +167,8 @@ Expected<> add_named(const GuestStatus& guest, const Settings& settings, const N
   const GuestStatus writer{.leases = guest.leases, .disks = {disk}};
   Result<> sound = settings.requires_leases ? check_guarded(writer, settings) : Result<>();
   if (sound) sound = check_drained(writer, settings);
-  if (sound && !guest.leases.empty() && lacks_identity(disk.path, settings))
-    sound = check_drained_by_leases(guest, disk, settings);
+  if (sound && lacks_identity(disk.path, settings))
+    sound = check_unidentified(guest, disk, settings);
   if (const auto identity = identity_lease(disk.path, settings)) {
     leases.push_back({.name = *identity,
                       .image_disks = disks_to_write(guest, disk, settings),

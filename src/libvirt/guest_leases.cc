@@ -205,7 +205,8 @@ Expected<> take_shares(const GuestStatus& guest, const Settings& settings) {
     return !lease.shared || std::ranges::count(state, std::pair(lease.name, kShared)) == 0;
   });
   if (shares.empty()) return {};
-  return name_image(Proxy(guest.pid).hold(shares, kWaitForStart), shares);
+  // A writer that is waiting goes first, until its start gives up.
+  return name_image(Proxy(guest.pid).hold(shares, kWaitForResume), shares);
 }
 
 Expected<> name_image(Expected<> outcome, const std::vector<LeaseRequest>& leases) {

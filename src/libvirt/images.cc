@@ -108,6 +108,12 @@ std::string search_for_image(const GuestStatus& guest, const std::string& lease)
   return found;
 }
 
+bool has_data(const std::string& path) {
+  std::error_code missing;
+  return fs::is_block_file(path, missing) ||
+         (fs::is_regular_file(path, missing) && fs::file_size(path, missing) != 0);
+}
+
 // Root may be unable to open a file on NFS, but there QEMU's own open checks the cache.
 void drop_page_cache(const std::string& path) {
   const FileDescriptor image(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));

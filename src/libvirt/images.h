@@ -31,6 +31,9 @@ std::string image_of(const GuestStatus& guest, const std::string& lease);
 // The same, but it also tries each name in /dev and beside the guest's images.
 std::string search_for_image(const GuestStatus& guest, const std::string& lease);
 
+// False for a file that is missing or empty.
+bool has_data(const std::string& path);
+
 // Forgets what this host has read of an image, which another host may since have written. Call it
 // after the grant. QEMU does the same at the end of a migration, but not at a start.
 void drop_page_cache(const std::string& path);

@@ -118,19 +118,23 @@ std::vector<std::string> leases_of_closed(const GuestStatus& guest, const Settin
 
 // The driver makes the same calls for a commit as for a plug. Only libvirtd's name for the job of
 // this thread differs.
-bool writes_to_a_base() {
+bool is_serving(std::initializer_list<std::string_view> calls) {
   const auto job_of = reinterpret_cast<const char* (*)()>(dlsym(RTLD_DEFAULT, "virThreadJobGet"));
   const char* const job = job_of != nullptr ? job_of() : nullptr;
-  const std::string_view name = job != nullptr ? job : "";
-  return name.ends_with("DomainBlockCommit") || name.ends_with("DomainSnapshotDelete") ||
-         name.ends_with("DomainCheckpointDelete");
+  return job != nullptr && std::ranges::any_of(calls, [&](std::string_view call) {
+           return std::string_view(job).ends_with(call);
+         });
 }
 
 }  // namespace
 
+bool is_plugging_a_device() {
+  return is_serving({"AttachDevice", "AttachDeviceFlags", "UpdateDeviceFlags"});
+}
+
 Expected<> take_unnamed_bases(const GuestStatus& guest, const Settings& settings,
                               const Proxy& proxy) {
-  if (!writes_to_a_base()) return {};
+  if (!is_serving({"BlockCommit", "SnapshotDelete", "CheckpointDelete"})) return {};
   GuestStatus writer = guest;
   writer.disks = guest.backing;
   std::erase_if(writer.disks, std::mem_fn(&GuestStatus::Disk::local));

@@ -11,6 +11,9 @@
 
 namespace tenure::libvirt {
 
+// Whether libvirtd is, on this thread. It is not in a copy, a backup, a snapshot or a commit.
+bool is_plugging_a_device();
+
 // A block commit writes to a backing file. This turns the guest's shares of the images in `wanted`
 // into exclusive leases, and fails if another guest reads one.
 Expected<> stop_sharing(const std::vector<LeaseRequest>& wanted, const Settings& settings,

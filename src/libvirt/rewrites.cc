@@ -20,7 +20,7 @@ std::vector<GuestStatus::Lease> leases_of_writers(const std::string& image,
                                                   const std::vector<GuestStatus>& guests) {
   const auto is_it = [&](const GuestStatus::Disk& disk) {
     std::error_code missing;
-    return disk.image() == image || fs::equivalent(disk.image(), image, missing);
+    return fs::weakly_canonical(disk.image(), missing) == fs::weakly_canonical(image, missing);
   };
   std::vector<GuestStatus::Lease> leases;
   for (const GuestStatus& guest : guests) {
@@ -74,10 +74,7 @@ Result<> hold_for_rewrite(const std::vector<std::string>& images) {
 }
 
 Result<> hold_for_overwrite(const std::string& path) {
-  std::error_code missing;
-  const bool has_data = fs::is_block_file(path, missing) ||
-                        (fs::is_regular_file(path, missing) && fs::file_size(path, missing) != 0);
-  return has_data ? hold_for_rewrite({path}) : Result<>();
+  return has_data(path) ? hold_for_rewrite({path}) : Result<>();
 }
 
 Result<> hold_for_new_part(const std::vector<std::string>& devices) {

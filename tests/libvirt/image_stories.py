@@ -96,10 +96,7 @@ def test_a_guest_that_returns_reads_what_another_host_wrote(site, mode):
     lun = site.lun("a")
     power_off = bytes.fromhex("ba0406 b80020 ef ebfe")
     xml = guest("vm", lun.disk(extra=mode, cache=""), lease("vm"))
-    lun.write(beta, 0, power_off)
-    assert lun.read(alpha, 0).startswith(power_off)
-    lun.write(beta, 0, lun.boot_sector)
-    assert lun.read(alpha, 0).startswith(power_off)
+    lun.outdate(alpha, beta, 0, power_off, lun.boot_sector)
 
     alpha.virsh("create", xml=xml)
     assert lun.read(alpha, 0) == lun.boot_sector
@@ -112,12 +109,8 @@ def test_so_does_one_that_has_the_disk_plugged_in(automatic_site, mode):
     alpha, beta, _ = site.hosts
     lun = site.lun("a")
     start(site, alpha, guest("vm", disk(site.boot), SCSI))
-    stale = lun.read(alpha, 1 << 20)
-    lun.write(beta, 1 << 20, b"new")
-    assert lun.read(alpha, 1 << 20) == stale
+    lun.outdate(alpha, beta, 1 << 20, b"old", b"new")
     alpha.virsh("attach-device", "vm", xml=lun.disk("sda", mode, cache=""))
-    if mode:
-        wait_until(lambda: lun.read(alpha, 1 << 20) != stale, "the hook to drop the cache")
     assert lun.read(alpha, 1 << 20).startswith(b"new")
 
 
@@ -128,9 +121,7 @@ def test_so_does_one_that_migrates(site):
     lun = site.lun("a")
     alpha.virsh("create", xml=guest("vm", lun.disk(cache=""), lease("vm")))
     with migrating(alpha, beta):
-        stale = lun.read(beta, 1 << 20)
-        lun.write(alpha, 1 << 20, b"new")
-        assert lun.read(beta, 1 << 20) == stale
+        lun.outdate(beta, alpha, 1 << 20, b"old", b"new")
     assert beta.state("vm") == "running"
     assert lun.read(beta, 1 << 20).startswith(b"new")
 

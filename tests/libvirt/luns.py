@@ -4,6 +4,7 @@ import os
 import subprocess
 
 from images import boot_sector
+from lab import wait_until
 
 
 class Lun:
@@ -72,6 +73,18 @@ class Lun:
 
     def write(self, host, offset, data):
         os.pwrite(self._devices[host], data, offset)
+
+    def outdate(self, reader, writer, offset, old, new):
+        """Leaves `old` in the reader's cache, and `new` on the LUN. The hosts share a kernel, and
+        any daemon on it may drop every device's pages meanwhile."""
+        def is_stale():
+            self.write(writer, offset, old)
+            os.posix_fadvise(self._devices[reader], 0, 0, os.POSIX_FADV_DONTNEED)
+            cached = self.read(reader, offset)
+            self.write(writer, offset, new)
+            return cached.startswith(old) and self.read(reader, offset) == cached
+
+        wait_until(is_stale, "a stale page")
 
     def disk(self, target="vda", extra="", path=None, cache="cache='none'"):
         return (f"<disk type='block'><driver name='qemu' type='raw' {cache}/>"

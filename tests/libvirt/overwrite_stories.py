@@ -135,6 +135,18 @@ def test_no_command_overwrites_a_lun_that_another_guest_writes(either_site, comm
 
 
 @with_leases
+def test_nor_an_image_with_no_identity(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    beta.virsh("create", xml=guest("owner", disk(site.data), lease("owner")))
+    start(site, alpha)
+    for command in ("blockcopy vm vda {} --raw --reuse-external --transient-job", "save vm {}",
+                    "snapshot-create-as vm --disk-only --reuse-external --diskspec vda,file={}"):
+        assert "it has no identity" in alpha.refusal(*command.format(site.data.path).split())
+    assert turns(site.data) == ["beta"]
+
+
+@with_leases
 def test_a_pool_is_neither_built_on_a_lun_in_use_nor_deleted_from_it(defined_site):
     site = defined_site
     alpha, beta, _ = site.hosts
