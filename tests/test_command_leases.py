@@ -1,7 +1,11 @@
 """Shares, handovers, values and JSON on the command line."""
 
+import fcntl
 import json
+import os
+import select
 import signal
+import subprocess
 
 import pytest
 
@@ -107,6 +111,23 @@ def test_a_command_gets_notice_of_a_loss_though_the_daemon_is_dead(cluster):
     host.daemon.kill()
     assert holder.stdout.readline() == "stopping\n"
     assert [event(holder)["event"] for _ in range(2)] == ["granted", "losing"]
+
+
+def test_a_command_gets_notice_of_a_loss_though_its_log_is_stalled(cluster):
+    cluster.format("--timers", "fast")
+    [host] = cluster.join("alpha")
+    unread, log = os.pipe()
+    os.write(log, bytes(fcntl.fcntl(log, fcntl.F_GETPIPE_SZ)))
+    holder = cluster.start(cluster.bin_dir / "tenure", "run", "vm", "--notice", "12", "--", "sh",
+                           "-c", "trap 'echo stopping; exit' TERM; echo up; read line",
+                           env=host.environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                           stderr=log)
+    os.close(log)
+    assert holder.stdout.readline() == "up\n"
+    host.daemon.kill()
+    assert select.select([holder.stdout], [], [], PATIENCE)[0]
+    assert holder.stdout.readline() == "stopping\n"
+    os.close(unread)
 
 
 @pytest.mark.parametrize("notice", ["18", "60"])

@@ -68,6 +68,17 @@ print(call("release", 8, ["own"], True))
     assert not hosts[1].gets("vm") and not hosts[0].event("resumed")
 
 
+@pytest.mark.parametrize("shared", [False, True])
+def test_a_process_that_drops_root_takes_back_the_offer_that_it_made_before(hosts, shared):
+    dropper = raw_program(hosts[0], f"""
+own = call("acquire", 1, [["own", None, 0, {shared}]], 10**7)[3][0][1]
+assert call("offer", 2, ["own"]) == ["done", 2, None]
+{DROP_ROOT}
+print(call("acquire", 3, [["own", None, own, {shared}]], 10**7)[3][0][2])
+""")
+    assert dropper.stdout.readline() == "None\n"
+
+
 def test_a_program_that_is_set_user_id_root_keeps_its_rights(hosts, python):
     program = python(hosts[0], f"""
         os.setresuid({ALICE}, 0, 0)

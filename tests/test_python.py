@@ -406,3 +406,20 @@ def test_a_watch_cannot_fill_the_daemons_memory_with_a_value(python, hosts):
             with raises(tenure.Refused, match="the limit is 200"):
                 client.next_leader("boss", seen, wait=1)
         """)
+
+
+def test_a_client_that_holds_nothing_outlives_a_stop_and_a_start(cluster, python):
+    cluster.format("--timers", "fast")
+    [host] = cluster.join("alpha")
+    program = python(host, f"""
+        client.acquire("a", wait={PATIENCE}).release()
+        print("released")
+        input()
+        client.acquire("a", wait={PATIENCE}).release()
+        """)
+    assert program.stdout.readline() == "released\n"
+    host.daemon.terminate()
+    assert host.daemon.wait(PATIENCE) == 0
+    host.start_daemon()
+    program.communicate("\n", timeout=2 * PATIENCE)
+    assert program.returncode == 0

@@ -120,18 +120,23 @@ Result<> Acquires::deliver(wire::Decisions& reply) {
   const wire::Packed& leases = *open->leases;
   holdings_.expect(reply.decisions.size(), granted_bytes(reply, leases));
   size_t sound = 0;
+  wire::Release ended{.writes_ended = true};
   for (auto& [index, generation, error] : reply.decisions) {
     if (index >= leases.size() || open->decided[index] || (!error && generation == 0)) break;
     open->decided[index] = true;
     ++sound;
     const wire::Packed::Item& asked = leases.item(index);
     if (!error) {
-      holdings_.add(leases.name(index), {generation, asked.shared, asked.presents, open->caller});
+      if (holdings_.add(leases.name(index),
+                        {generation, asked.shared, asked.presents, open->caller}))
+        ended.offers.emplace_back(leases.name(index));
       drop_stale_cache(leases.name(index));
       drop_stale_cache(leases.image(index));
     }
     if (error && error->lease.empty()) error->lease = leases.name(index);
   }
+  // The daemon has ended only the offers that it had when it made those grants.
+  if (!ended.offers.empty()) conversation_.ask<wire::Done>(std::move(ended), [](const auto&) {});
   open->undecided -= sound;
   if (open->undecided == 0) {
     open_.erase(reply.id);

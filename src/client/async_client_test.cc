@@ -165,6 +165,30 @@ TEST_F(AsyncClientTest, PassesOnTheDaemonsGoodbye) {
   EXPECT_THAT(answer(wire::Goodbye{"too many"}).error().message, HasSubstr("too many"));
 }
 
+TEST_F(AsyncClientTest, GoesOnWithTheNextDaemonAfterOneThatLeft) {
+  const wire::Id heard = ask({{"heard"}});
+  const wire::Id unheard = ask({{"unheard"}});
+  EXPECT_TRUE(answer(wire::Goodbye{"it has left", heard}));
+  ASSERT_EQ(results.size(), 1);
+  EXPECT_THAT(results[0].generation.error().message, HasSubstr("it has left"));
+
+  accept_after([&] { shutdown(daemon, SHUT_RDWR); });
+  expect<wire::Hello>();
+  EXPECT_EQ(expect<wire::Acquire>().id, unheard);
+}
+
+// The daemon made the grant before it read the offer, and so has not ended that.
+TEST_F(AsyncClientTest, ClosesAnOfferOfAShareThatAGrantOnItsWayEnds) {
+  answer(wire::Decisions{ask({{.name = "base", .shared = true}}), kHour, {{0, 7}}});
+  const wire::Id arriving = ask({{.name = "base", .presents = 9, .shared = true}});
+  ASSERT_TRUE(client->offer({"base"}, [](const Expected<>&) {}));
+  expect<wire::Offer>();
+  answer(wire::Decisions{arriving, kHour, {{0, 7}}});
+  const auto closing = expect<wire::Release>();
+  EXPECT_THAT(closing.offers, testing::ElementsAre("base"));
+  EXPECT_THAT(closing.leases, testing::IsEmpty());
+}
+
 TEST_F(AsyncClientTest, AGrantThatIsReadLateIsConfirmedFirst) {
   for (const uint64_t still_valid : {kHour, uint64_t{0}}) {
     results.clear();

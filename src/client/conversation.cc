@@ -36,8 +36,12 @@ const Error* Conversation::error_in(const wire::Reply& reply) {
 }
 
 Result<> Conversation::route(wire::Reply& reply) {
-  if (const auto* goodbye = std::get_if<wire::Goodbye>(&reply))
-    return failure("tenured ended the connection: {}", goodbye->reason);
+  if (const auto* goodbye = std::get_if<wire::Goodbye>(&reply)) {
+    const std::string why = "tenured ended the connection: " + goodbye->reason;
+    if (!goodbye->up_to) return failure("{}", why);
+    fail_up_to(*goodbye->up_to, {ErrorCode::kDisconnected, why});
+    return {};
+  }
   const wire::Id id = id_of(reply);
   if (id == 0 || id > last_id_) return failure("tenured answered a request that was never made");
   const auto open = open_.find(id);
@@ -49,7 +53,11 @@ Result<> Conversation::route(wire::Reply& reply) {
 
 void Conversation::break_off(const Error& error) {
   broken_ = error;
-  while (!open_.empty()) {
+  fail_up_to(last_id_, error);
+}
+
+void Conversation::fail_up_to(wire::Id last, const Error& error) {
+  while (!open_.empty() && open_.begin()->first <= last) {
     wire::Reply reply = wire::Done{open_.begin()->first, error};
     route(reply);
   }

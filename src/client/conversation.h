@@ -57,6 +57,7 @@ class Conversation {
  private:
   Result<> route(wire::Reply& reply);
   void break_off(const Error& error);
+  void fail_up_to(wire::Id last, const Error& error);
 
   DaemonLink link_;
   std::optional<Error> broken_;

@@ -139,7 +139,8 @@ Result<std::optional<wire::Reply>> DaemonLink::receive() {
       unanswered_.note(**reply);
       doors_ = {hello_.door};
     }
-    ended_ |= !reply || (*reply && std::holds_alternative<wire::Goodbye>(**reply));
+    const auto* goodbye = reply && *reply ? std::get_if<wire::Goodbye>(&**reply) : nullptr;
+    ended_ |= !reply || (goodbye != nullptr && !goodbye->up_to);
     if (!reply || *reply) return reply;
 
     std::array<char, 32 << 10> bytes;

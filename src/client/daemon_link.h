@@ -15,7 +15,7 @@
 
 namespace tenure {
 
-// The client's end of the socket. It never blocks. If the daemon goes without a goodbye, it
+// The client's end of the socket. It never blocks. If the daemon goes with no final goodbye, it
 // connects to the next one and sends again what has not been answered.
 class DaemonLink {
  public:

@@ -15,13 +15,15 @@ void Holdings::expect(size_t grants, size_t name_bytes) {
 }
 
 // The daemon ends an offer by the same rule.
-void Holdings::add(std::string_view name, const Grant& grant) {
+bool Holdings::add(std::string_view name, const Grant& grant) {
   lapsed_.forget(name, grant.caller);
   const auto offer = offers_ > 0 ? find(name, std::nullopt, true) : entries_.end();
+  bool ends_a_share = false;
   if (offer != entries_.end() && (grant.presented != 0 || !offer->second.shared)) {
     const Entry& old = offer->second;
     if (old.giver != grant.caller)
       lapsed_.add(name, {old.giver, old.generation, grant.presented == old.generation});
+    ends_a_share = old.shared;
     entries_.erase(offer);
     --offers_;
   }
@@ -32,6 +34,7 @@ void Holdings::add(std::string_view name, const Grant& grant) {
   entries_.emplace(
       names.substr(names.size() - name.size()),
       Entry{.generation = grant.generation, .arrival = arrival_, .shared = grant.shared});
+  return ends_a_share;
 }
 
 Holdings::Place Holdings::find(std::string_view name, Wanted generation, bool offered) {

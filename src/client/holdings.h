@@ -29,7 +29,8 @@ class Holdings {
 
   // Call it as grants arrive, with their number and the length of all their names.
   void expect(size_t grants, size_t name_bytes);
-  void add(std::string_view name, const Grant& grant);
+  // Returns whether that ends the offer of a share.
+  bool add(std::string_view name, const Grant& grant);
   // These make the request and forget the leases, or refuse and change nothing.
   Expected<wire::Release> release(const Picks& picks, Writes writes, Ends ends = Ends::kOfferFirst);
   Expected<wire::Offer> offer(const Picks& picks);

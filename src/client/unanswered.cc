@@ -46,6 +46,13 @@ void Unanswered::add(const wire::Request& request, std::string_view encoded, Tim
 }
 
 void Unanswered::note(const wire::Reply& reply) {
+  if (const auto* goodbye = std::get_if<wire::Goodbye>(&reply)) {
+    for (auto next = by_id_.begin(); next != by_id_.end();) {
+      const wire::Id id = (next++)->first;
+      if (id <= goodbye->up_to) close(id);
+    }
+    return;
+  }
   const auto found = by_id_.find(id_of(reply));
   if (found == by_id_.end()) return;
   Open& open = *found->second;

@@ -74,7 +74,7 @@ auto fields(OneOf<Confirmed> auto& v) { return std::tie(v.id, v.valid_us); }
 auto fields(OneOf<Done> auto& v) { return std::tie(v.id, v.error); }
 auto fields(OneOf<StatusReply> auto& v) { return std::tie(v.id, v.status); }
 auto fields(OneOf<MetricsReply> auto& v) { return std::tie(v.id, v.text); }
-auto fields(OneOf<Goodbye> auto& v) { return std::tie(v.reason); }
+auto fields(OneOf<Goodbye> auto& v) { return std::tie(v.reason, v.up_to); }
 
 template <typename T>
 concept Record = requires(T& value) { fields(value); };
@@ -84,6 +84,8 @@ template <typename T>
 constexpr size_t kOptionalFields = OneOf<T, Release, Flush> ? 2 : 0;
 template <>
 constexpr size_t kOptionalFields<Offer> = 1;
+template <>
+constexpr size_t kOptionalFields<Goodbye> = 1;
 template <>
 constexpr size_t kOptionalFields<RepairDisk> = 1;
 template <>

@@ -178,6 +178,9 @@ struct MetricsReply {
 // The daemon serves this connection no more. Its leases stay held.
 struct Goodbye {
   std::string reason;
+  // If set, it ends only the requests up to this one, and the client may go on with the next
+  // daemon.
+  std::optional<Id> up_to;
 };
 
 // A message's place in its list is its type on the wire, so add only at the end.

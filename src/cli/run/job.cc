@@ -129,8 +129,8 @@ Ending run_command(Client& client, const Job& job) {
     lookout = std::jthread([&] {
       const Expected<Loss> loss = client.await_loss(*job.notice, kWaitForever, &canceller);
       if (!loss) return;
-      say_losing(*loss);
       kill(getpid(), SIGTERM);  // It is passed on like any other.
+      say_losing(*loss);        // This can block.
     });
   });
   canceller.cancel();

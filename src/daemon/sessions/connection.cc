@@ -46,10 +46,10 @@ void Connection::send(const wire::Reply& reply) {
   count_bytes();
 }
 
-void Connection::dismiss(const std::string& why) {
+void Connection::dismiss(const std::string& why, std::optional<wire::Id> up_to) {
   if (std::exchange(dismissed_, true)) return;
   const bool idle = output_.empty();
-  wire::encode(wire::Goodbye{why}, output_);
+  wire::encode(wire::Goodbye{why, up_to}, output_);
   if (idle) write();
   end(why);
 }

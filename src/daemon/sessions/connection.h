@@ -38,7 +38,7 @@ class Connection {
   void send(const wire::Reply& reply);
   // Says goodbye, and ignores the client from now on. The socket stays open, so that it still
   // shows when the client has hung up.
-  void dismiss(const std::string& why);
+  void dismiss(const std::string& why, std::optional<wire::Id> up_to = {});  // As in Goodbye.
   void charge_to(const User& user);
   // True even while requests that the client sent before are still unread.
   bool hung_up();

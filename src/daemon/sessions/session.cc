@@ -61,13 +61,14 @@ void Session::dismiss(const std::string& why) {
     end_undecided(id, {ErrorCode::kUnavailable, why});
     send_decisions(id);
   }
-  connection_.dismiss(why);
+  connection_.dismiss(why, held_.empty() ? std::optional(last_heard_) : std::nullopt);
 }
 
 void Session::on_request(wire::Request& request) {
   if (greeted_ == std::holds_alternative<wire::Hello>(request)) {
     return connection_.dismiss("a client must say hello first, and only once");
   }
+  last_heard_ = std::max(last_heard_, id_of(request));
   const bool only_for_its_answer = std::holds_alternative<wire::Acquire>(request) ||
                                    std::holds_alternative<wire::AskStatus>(request);
   if (only_for_its_answer && connection_.hung_up()) return;

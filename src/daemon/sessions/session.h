@@ -181,6 +181,7 @@ class Session {
   std::unique_ptr<Peer> peer_;
   std::function<void()> finished_;
   bool greeted_ = false;
+  wire::Id last_heard_ = 0;
   bool ended_ = false;  // No request can come.
   bool flushing_ = false;
   std::map<wire::Id, OpenAcquire> acquires_;

@@ -119,7 +119,10 @@ Result<AcquireRequest> Session::admit(const LeaseRequest& lease, Duration wait) 
     return failure("names that start with \"{}\" are Tenure's own", kOwnLeasePrefix);
   }
   Result<AcquireRequest> request = host_.request_for(lease, wait, peer_->pid());
-  if (request) request->user = peer_->user().for_offers();
+  // It may have made the offer before it dropped root.
+  const auto offer = offered_.find(lease.name);
+  const bool takes_back = offer != offered_.end() && offer->second.generation == lease.presents;
+  if (request) request->user = takes_back ? 0 : peer_->user().for_offers();
   return request;
 }
 
