@@ -30,7 +30,7 @@ QEMU already drops it after a migration.
 | Keep the offer over the save | Void after a reboot, and it blocks a failover. |
 | Read the whole device, under its leases. Chosen. | Sound, and slow. One file lets the operator skip it. |
 
-No hook is told the save's file, and nothing in that file is unique to one save. So the restore hook finds it among libvirtd's descriptors, and goes by its date.
+No hook is told the save's file, and nothing in that file is unique to one save. So the launch finds it among its own descriptors, and goes by its date ([T48](bugs/T48.md)).
 With `--bypass-cache`, the save of a 32 MiB test guest was not found, and was refused: it seems to fit in the pipe, so that libvirtd's helper has already gone. A 2 GiB guest's is found.
 
 **Arrays with no lock disk.** The next holder could run a drain check on the image itself. But probes must be writes, and a block device has no sector that is ours: it would

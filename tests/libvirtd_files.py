@@ -7,6 +7,7 @@ import sys
 from xml.sax.saxutils import escape
 
 from sanlock_driver import resource
+from small_cluster import PATIENCE
 
 QUOTES = {"'": "&apos;", '"': "&quot;"}
 # It is libvirtd's child until it has registered. Then it opens and closes images, line by line.
@@ -50,6 +51,20 @@ def named(path):
     return resource("image", path, lockspace="__TENURE__IMAGE__")
 
 
+class Guard:
+    def __init__(self, host, *words, xml=""):
+        program = host.cluster.bin_dir.parent / "libexec/tenure/tenure-libvirt-guard"
+        self.process = host.cluster.start(program, *words, env=host.environment,
+                                          stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        print(xml, end="\0", file=self.process.stdin, flush=True)
+        first = self.process.stdout.read(1)
+        self.refusal = None if first == "\0" else first + self.process.stdout.read()
+
+    def end(self, last="\0"):
+        self.process.communicate(last, PATIENCE)
+        assert self.process.returncode == 0
+
+
 class Qemu:
     def __init__(self, folder, name, process, devices):
         self.name = name
@@ -82,7 +97,7 @@ class Qemu:
 class Libvirtd:
     def __init__(self, host, library_path):
         self.root = host.folder / "root"
-        self._host = host
+        self.host = host
         self._library_path = library_path
         self._run = self.root / "run/libvirt/qemu"
         self._run.mkdir(parents=True)
@@ -109,7 +124,7 @@ class Libvirtd:
     def install_hook(self):
         hook = self.root / "etc/libvirt/hooks/qemu.d/tenure"
         hook.parent.mkdir(parents=True)
-        hook.symlink_to(self._host.cluster.bin_dir / "tenure-libvirt-hook")
+        hook.symlink_to(self.host.cluster.bin_dir / "tenure-libvirt-hook")
 
     def add_pool(self, name, xml):
         (self.root / "run/libvirt/storage").mkdir(exist_ok=True)
@@ -120,12 +135,14 @@ class Libvirtd:
         (self.root / f"etc/libvirt/qemu/{name}.xml").write_text(
             f"<domain><devices>{''.join(devices)}</devices></domain>")
 
-    def launch(self, name, *devices, job="start", lock_state=b"", flags=0):
-        """Returns a paused QEMU, whose `outcome` is "started" or the library's complaint."""
-        process = self._host.cluster.start(
+    def launch(self, name, *devices, job="start", lock_state=b"", flags=0, incoming=None):
+        """Returns a paused QEMU, whose `outcome` is "started" or the library's complaint.
+        It is restored from the descriptor `incoming`."""
+        process = self.host.cluster.start(
             sys.executable, "-c", CHILD, self._library_path if self.locking else "",
             "-name", f"guest={name.replace(',', ',,')},debug-threads=on",
-            env=self._host.environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            *(["-incoming", "defer"] if incoming else []), pass_fds=[incoming] if incoming else [],
+            env=self.host.environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         qemu = Qemu(self._run, name, process, devices)
         qemu.tell("")
         qemu.save("paused", job, lock_state, "starting up", flags)
@@ -139,7 +156,7 @@ class Libvirtd:
         return qemu
 
     def hook(self, name, operation, *devices):
-        program = self._host.cluster.bin_dir / "tenure-libvirt-hook"
+        program = self.host.cluster.bin_dir / "tenure-libvirt-hook"
         definition = f"<domain><devices>{''.join(devices)}</devices></domain>"
         return subprocess.run([program, name, operation, "begin", "-"], input=definition, text=True,
-                              capture_output=True, env=self._host.environment)
+                              capture_output=True, env=self.host.environment)

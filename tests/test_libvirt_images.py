@@ -5,7 +5,7 @@ import signal
 import threading
 
 import pytest
-from libvirtd_files import automatic, automatic_name, disk, lease
+from libvirtd_files import Guard, automatic, automatic_name, disk, lease
 from sanlock_driver import Refused
 from small_cluster import PATIENCE, eventually
 from test_libvirt_guests import AUTOMATIC, driver, findings, image, libvirtd  # noqa: F401
@@ -116,29 +116,35 @@ def test_a_guest_writes_only_to_an_array_that_its_leases_drain(hosts, filer, pat
 
 
 class Save:
-    """The test's process stands for libvirtd, and has the file open."""
+    """A guest, and a save of it that has begun."""
 
     def __init__(self, libvirtd, path):  # noqa: F811
         self._libvirtd = libvirtd
         self._devices = disk(path), key("vm")
-        self.file = open(libvirtd.root / "vm.saved", "w")
+        self.file = libvirtd.root / "vm.saved"
         self.qemu = libvirtd.start("vm", *self._devices)
+        self.qemu.save("paused")
+        self.guard = Guard(libvirtd.host, "save", "vm", xml=str(self.file))
+        assert self.guard.refusal is None
         self.qemu.save("paused", "save")
-        print("LibvirtQemudSave <uuid></uuid>", file=self.file, flush=True)
+
+    def finish(self):
+        self.file.write_text("LibvirtQemudSave <uuid></uuid>")
+        return self.end()
+
+    def end(self):
         self.qemu.process.kill()
+        assert self._libvirtd.hook("vm", "stopped").returncode == 0
+        self.guard.end()
+        return self
 
-    def note(self):
-        return self._libvirtd.hook("vm", "stopped", *self._devices).stderr
-
-    def restore(self):
-        begun = self._libvirtd.hook("vm", "restore", *self._devices)
-        assert begun.stdout == ""
-        if begun.returncode != 0:
-            return begun.stderr
-        qemu = self._libvirtd.launch("vm", *self._devices)
+    def restore(self, file=None):
+        with open(file or self.file) as saved:
+            qemu = self._libvirtd.launch("vm", *self._devices, incoming=saved.fileno())
+        complaint = self._libvirtd.hook("vm", "started").stderr
         qemu.process.kill()
-        self.note()
-        return qemu.outcome
+        self._libvirtd.hook("vm", "stopped")
+        return qemu.outcome + complaint
 
 
 @pytest.mark.parametrize("kind, change", [("nfs4", "start"), ("nfs4", "date"), ("cifs", "end")])
@@ -146,8 +152,7 @@ def test_a_save_is_restored_only_on_the_images_that_it_left(filer, path, kind, c
     filer.mount(path.parent, kind)
     os.truncate(path, 300 << 20)
     os.utime(path, (1, 1))
-    save = Save(filer, path)
-    assert save.note() == ""
+    save = Save(filer, path).finish()
     assert save.restore() == "started"
 
     with open(path, "r+b") as file:
@@ -156,22 +161,19 @@ def test_a_save_is_restored_only_on_the_images_that_it_left(filer, path, kind, c
     os.utime(path, (1, 2 if change == "date" else 1))
     for _ in range(2):
         assert "has changed since the guest was saved" in save.restore()
-        save.note()  # A migration to this host has failed.
     assert filer.launch("vm", disk(path), key("vm")).outcome == "started"
 
 
 def test_a_guest_that_is_saved_again_is_restored_on_its_newer_images(filer, path):
-    assert Save(filer, path).note() == ""
+    Save(filer, path).finish()
     path.write_text("newer")
-    save = Save(filer, path)
-    assert save.note() == ""
+    save = Save(filer, path).finish()
     assert save.restore() == "started"
 
 
 def test_an_earlier_save_is_restored_only_on_the_operators_word(filer, path):
-    save = Save(filer, path)
-    save.note()
-    os.utime(save.file.name, (1, 1))
+    save = Save(filer, path).finish()
+    os.utime(save.file, (1, 1))
     assert "lacks the date of the guest's last save" in save.restore()
     (filer.root / "var/lib/tenure/saved-guests/vm.trusted").touch()
     assert save.restore() == "started"
@@ -179,11 +181,9 @@ def test_an_earlier_save_is_restored_only_on_the_operators_word(filer, path):
 
 
 def test_a_copy_of_an_older_save_is_not_taken_for_the_one_that_follows_it(filer, path):
-    save = Save(filer, path)
-    os.utime(filer.root / "run/libvirt/qemu/vm.pid", (1, 1))
-    save.note()
-    copied = (filer.root / "run/libvirt/qemu/vm.xml").stat().st_mtime - 0.1
-    os.utime(save.file.name, (copied, copied))
+    save = Save(filer, path).finish()
+    copied = save.file.stat().st_mtime_ns - 10**6
+    os.utime(save.file, ns=(copied, copied))
     assert "lacks the date of the guest's last save" in save.restore()
 
 
@@ -192,7 +192,7 @@ def test_a_save_is_noted_though_its_guests_array_is_slow_to_drain(cluster, filer
     save = Save(filer, path)
     array.send_signal(signal.SIGSTOP)
     threading.Timer(8, array.send_signal, [signal.SIGCONT]).start()
-    assert save.note() == ""
+    assert save.finish().restore() == "started"
 
 
 def test_a_writer_waits_for_a_reader_that_has_ended_on_a_slow_array(cluster, filer, path):
@@ -204,9 +204,42 @@ def test_a_writer_waits_for_a_reader_that_has_ended_on_a_slow_array(cluster, fil
     filer.start("writer", disk(path), key("writer"))
 
 
-def test_a_save_is_not_noted_once_another_host_has_the_lease(hosts, filer, path):
+def test_a_save_is_not_noted_once_another_host_has_had_the_lease(hosts, filer, path):
     save = Save(filer, path)
+    save.guard.process.send_signal(signal.SIGSTOP)
+    save.qemu.process.kill()
     assert hosts[1].gets("guests/vm", wait=PATIENCE)
-    hosts[1].hold("guests/vm")
-    assert "the save cannot be noted" in save.note()
+    save.guard.process.send_signal(signal.SIGCONT)
+    save.finish()
     assert "has no note" in save.restore()
+
+
+def test_a_save_that_wrote_nothing_does_not_renew_an_older_one(filer, path):
+    Save(filer, path).finish()
+    path.write_text("newer")
+    assert "has changed since the guest was saved" in Save(filer, path).end().restore()
+
+
+def test_a_restore_whose_file_was_not_found_is_stopped_before_it_runs(filer, path):
+    save = Save(filer, path).finish()
+    assert save.restore() == "started"
+    assert "restored from was not found" in save.restore(os.devnull)
+
+
+def test_a_guest_that_lacks_a_lease_is_not_saved(filer, path):
+    qemu = filer.start("vm", disk(path), key("vm"))
+    qemu.devices.append(key("added"))
+    qemu.save()
+    assert 'lacks lease "guests/added"' in Guard(filer.host, "managedsave", "vm").refusal
+
+
+def test_a_restore_that_the_library_has_not_checked_is_stopped(filer, path):
+    """As after an upgrade, until libvirtd restarts."""
+    save = Save(filer, path).finish()
+    (filer.root / "run/libvirtd.pid").write_text(str(os.getpid()))
+    filer.configure(locking=False)
+    with open(save.file) as saved:
+        filer.launch("vm", disk(path), key("vm"), incoming=saved.fileno())
+    filer.configure()
+    stopped = filer.hook("vm", "started")
+    assert stopped.returncode == 1 and "restart libvirtd" in stopped.stderr

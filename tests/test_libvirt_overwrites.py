@@ -5,14 +5,14 @@ import time
 from pathlib import Path
 
 import pytest
-from libvirtd_files import automatic, disk, lease, named
+from libvirtd_files import Guard, automatic, disk, lease, named
 from sanlock_driver import Refused, resource
 from small_cluster import WRONG_RELEASE_SHOWS, eventually
 from test_libvirt_guards import network_disk
 from test_libvirt_guests import AUTOMATIC, driver, findings, image, libvirtd  # noqa: F401
 from test_libvirt_images import UNMAPPED, await_free, filer, key, path  # noqa: F401
 from test_libvirt_library import library, library_path  # noqa: F401
-from test_libvirt_preload import HELD, Guard, overlay_of
+from test_libvirt_preload import HELD, overlay_of
 
 # flake8: noqa: F811
 

@@ -1,31 +1,15 @@
 """The program that takes leases for libvirtd's own calls. scripts/test-libvirt has the calls."""
 
 import struct
-import subprocess
 
 import pytest
-from libvirtd_files import disk, lease
-from small_cluster import PATIENCE
+from libvirtd_files import Guard, disk, lease
 from test_libvirt_guards import network_disk
 from test_libvirt_guests import image, libvirtd  # noqa: F401
 from test_libvirt_images import READ_ONLY, filer, key, path  # noqa: F401
 from test_libvirt_library import library, library_path  # noqa: F401
 
 HELD = "held by host alpha"
-
-
-class Guard:
-    def __init__(self, host, *words, xml=""):
-        program = host.cluster.bin_dir.parent / "libexec/tenure/tenure-libvirt-guard"
-        self._process = host.cluster.start(program, *words, env=host.environment,
-                                           stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        print(xml, end="\0", file=self._process.stdin, flush=True)
-        first = self._process.stdout.read(1)
-        self.refusal = None if first == "\0" else first + self._process.stdout.read()
-
-    def end(self, last="\0"):
-        self._process.communicate(last, PATIENCE)
-        assert self._process.returncode == 0
 
 
 @pytest.mark.parametrize("protocol, name, volume", [

@@ -24,7 +24,8 @@ target_link_libraries(tenure-qemu-img PRIVATE guests)
 set_target_properties(tenure-qemu-img PROPERTIES
   OUTPUT_NAME qemu-img RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/tenure/libvirt)
 
-add_executable(tenure-libvirt-guard guard/backing.cc guard/gains.cc guard/main.cc guard/pools.cc)
+add_executable(tenure-libvirt-guard
+  guard/backing.cc guard/gains.cc guard/main.cc guard/pools.cc guard/saves.cc)
 target_link_libraries(tenure-libvirt-guard PRIVATE guests)
 add_library(tenure-libvirt-preload MODULE
   preload/calls.cc preload/guard.cc preload/guests.cc preload/naming.cc preload/volumes.cc)

@@ -182,13 +182,6 @@ GuestStatus read_definition(const fs::path& file, const fs::path& pools) {
   return {.leases = leases_among(devices), .disks = writable_among(devices, pools)};
 }
 
-std::vector<GuestStatus::Disk> writable_disks(const std::string& definition,
-                                              const fs::path& pools) {
-  pugi::xml_document document;
-  document.load_string(definition.c_str());
-  return writable_among(document.child("domain").child("devices"), pools);
-}
-
 Result<Device> read_device(const std::string& xml, Gain gain, const fs::path& pools) {
   pugi::xml_document document;
   if (const auto parsed = document.load_string(xml.c_str()); !parsed)
@@ -222,12 +215,6 @@ Pool read_pool(const std::string& xml) {
   pugi::xml_document document;
   document.load_string(xml.c_str());
   return {text_at(document, "pool/@type"), attributes_at(document, "pool/source/device/@path")};
-}
-
-std::string uuid_in(const std::string& definition) {
-  pugi::xml_document document;
-  document.load_string(definition.c_str());
-  return document.child("domain").child_value("uuid");
 }
 
 std::optional<std::string> io_uring_disk(const std::string& definition) {

@@ -63,6 +63,7 @@ struct GuestStatus {
   bool is_arriving() const { return job == "migration in"; }
   // With --copy-storage-all or -inc, QEMU writes the images while the source still runs.
   bool arrives_with_storage() const { return is_arriving() && (job_flags & 0xc0) != 0; }
+  bool is_being_saved() const { return job == "save"; }
   bool is_leaving() const { return job == "migration out"; }
 };
 
@@ -73,9 +74,6 @@ std::optional<GuestStatus> read_guest_status(const std::filesystem::path& file,
 
 // Only its leases and disks, from a definition or a status. It has none if the file cannot be read.
 GuestStatus read_definition(const std::filesystem::path& file, const std::filesystem::path& pools);
-
-std::vector<GuestStatus::Disk> writable_disks(const std::string& definition,
-                                              const std::filesystem::path& pools);
 
 // What a client's XML would add to a guest.
 enum class Gain { kDisk, kNewCopy, kReusedCopy, kOverlays };
@@ -93,8 +91,6 @@ struct Pool {
   std::vector<std::string> devices;
 };
 Pool read_pool(const std::string& xml);
-
-std::string uuid_in(const std::string& definition);
 
 // The target of the first writable disk that uses io_uring, in a guest's definition.
 std::optional<std::string> io_uring_disk(const std::string& definition);

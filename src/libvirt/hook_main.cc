@@ -3,7 +3,7 @@
 // libvirt takes the leases of a guest that arrives paused only at its next resume, and by then the
 // source's offers have closed. So this waits for each incoming migration to end, and presents the
 // offers itself. It also adopts the guests that were running when the lock manager was turned on,
-// takes the leases that a hot-plug leaves out, and notes a guest's images when it is saved.
+// takes the leases that a hot-plug leaves out, and stops a restore that was not checked.
 
 #include <syslog.h>
 #include <unistd.h>
@@ -33,8 +33,8 @@ namespace {
 constexpr std::string_view kUsage = R"(Usage: tenure-libvirt-hook GUEST OPERATION STEP EXTRA
 libvirtd runs this as /etc/libvirt/hooks/qemu.d/tenure. It takes the leases of a guest that is
 paused when its migration ends, and refuses a migration that could not bring them. When libvirtd
-starts, it adopts the guests that lack their leases. It notes a guest's images when it is saved, and
-refuses to restore any other save. In a PID namespace, it refuses to start a guest that uses io_uring.
+starts, it adopts the guests that lack their leases. It stops a restore that has not been checked.
+In a PID namespace, it refuses to start a guest that uses io_uring.
 )";
 
 constexpr Duration kPatienceWithDisks = 10s;
@@ -139,8 +139,14 @@ Result<> check_offers_can_follow(const GuestStatus& guest, const Settings& setti
 int on_started(const std::string& name) {
   const Libvirtd libvirtd;
   const std::optional<GuestStatus> guest = libvirtd.status(name);
-  if (!guest || !guest->is_arriving() || !libvirtd.settings().locking) return 0;
   const Settings settings = libvirtd.settings();
+  if (!settings.locking) return 0;
+  if (!guest || !guest->is_arriving()) {
+    const Result<> vetted =
+        guest ? check_vetted(libvirtd, *guest) : failure("the guest's status cannot be read");
+    if (!vetted) std::cerr << "Tenure: " << vetted.error() << '\n';
+    return vetted ? 0 : 1;
+  }
   const Result<> follows = check_offers_can_follow(*guest, settings).and_then([&] {
     return take_shares(*guest, settings).map_error(sentence_for);
   });
@@ -231,12 +237,8 @@ void on_plug(const std::string& name) {
     in_the_background(name, kLacksAPlugs, [&] { return follow_plugs(libvirtd, *before); });
 }
 
-int with_lock_manager(const auto& step, const std::string& name, const std::string& definition) {
-  const Libvirtd libvirtd;
-  const Result<> done = libvirtd.settings().locking ? step(libvirtd, name, definition) : Result<>();
-  if (!done) std::cerr << "Tenure: " << done.error() << '\n';
-  return done ? 0 : 1;
-}
+// A later hook may deactivate the guest's volumes, and libvirtd removes its status.
+void on_stopped(const std::string& name) { Libvirtd().take_turn_to_save(name); }
 
 // The daemon is in libvirtd's PID namespace, so it sees what we see.
 int on_prepare(const std::string& definition) {
@@ -262,8 +264,7 @@ int main(int argc, char** argv) {
   const std::string definition(std::istreambuf_iterator<char>(std::cin), {});
   if (operation == "prepare") return on_prepare(definition);
   if (operation == "started") return on_started(argv[1]);
-  if (operation == "stopped") return with_lock_manager(note_saved_images, argv[1], definition);
-  if (operation == "restore") return with_lock_manager(begin_restore, argv[1], definition);
+  if (operation == "stopped") on_stopped(argv[1]);
   if (operation == "reconnect") on_reconnect(argv[1]);
   if (operation == "plug") on_plug(argv[1]);
   return 0;

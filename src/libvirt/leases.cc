@@ -48,12 +48,12 @@ pid_t subject(int sock, int pid) { return sock >= 0 ? getpid() : pid; }
 
 int finish(const Expected<>& outcome) { return outcome ? 0 : fail(outcome.error()); }
 
-// With no offer, a guest that is on its way has nowhere to run.
+// With no offer, a guest that is on its way has nowhere to run, and a save cannot be noted.
 auto patient_if_leaving(pid_t pid, const auto& call) {
   auto outcome = call();
   if (outcome || outcome.error().code != ErrorCode::kDisconnected) return outcome;
   const std::optional<GuestStatus> guest = Libvirtd().status_of(pid);
-  if (!guest || !guest->is_leaving()) return outcome;
+  if (!guest || !(guest->is_leaving() || guest->is_being_saved())) return outcome;
   await_daemon(*guest);
   return call();
 }

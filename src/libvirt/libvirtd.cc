@@ -166,12 +166,16 @@ fs::path Libvirtd::status_file(const std::string& guest) const {
   return run_ / "qemu" / (guest + ".xml");
 }
 
+fs::path Libvirtd::managed_save(const std::string& guest) const {
+  return root_ / "var/lib/libvirt/qemu/save" / (guest + ".save");
+}
+
 fs::path Libvirtd::note_of_save(const std::string& guest) const {
   return root_ / "var/lib/tenure/saved-guests" / (guest + ".images");
 }
 
-fs::path Libvirtd::sign_of_restore(const std::string& guest) const {
-  return run_ / "tenure" / (guest + ".restoring");
+fs::path Libvirtd::vetted_qemu(const std::string& guest) const {
+  return run_ / "tenure" / (guest + ".vetted");
 }
 
 fs::path Libvirtd::leave_to_restore(const std::string& guest) const {

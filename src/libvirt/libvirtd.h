@@ -71,15 +71,21 @@ class Libvirtd {
   // Until the guest's status lists a new image, its leases look unused. So whoever takes or
   // releases leases by that status first waits for this lock.
   FileDescriptor take_turn(const std::string& guest) const;
+  // Held from before a save until it is noted.
+  FileDescriptor take_turn_to_save(const std::string& guest) const {
+    return take_turn("saves/" + guest);
+  }
 
   std::filesystem::path pools() const { return run_ / "storage"; }
   std::filesystem::path hook() const { return etc_ / "hooks/qemu.d/tenure"; }
   std::filesystem::path status_file(const std::string& guest) const;
+  std::filesystem::path managed_save(const std::string& guest) const;
 
   // Tenure's own files on a guest's last save: see saved_guests.h.
   std::filesystem::path note_of_save(const std::string& guest) const;
-  std::filesystem::path sign_of_restore(const std::string& guest) const;
-  // The operator makes this one, to skip the checks of one restore, and the note for it. It
+  // It has the ID of the process that may run saved memory.
+  std::filesystem::path vetted_qemu(const std::string& guest) const;
+  // The operator makes this one, to skip the checks of the next launch, and the note for it. It
   // allows a restore that cannot be checked, and spares reading the images; that time was not
   // measured. It is absent by default, because old memory corrupts a changed image. Make it only
   // if nothing has written to the images since the save. See journal/guests-images.md.

@@ -47,7 +47,8 @@ Expected<> patiently(const std::function<Expected<>()>& hold) {
 }
 
 void await_daemon(const GuestStatus& guest) {
-  if (guest.state != "running" && !guest.is_arriving() && !guest.is_leaving()) return;
+  const bool moves = guest.is_arriving() || guest.is_leaving() || guest.is_being_saved();
+  if (guest.state != "running" && !moves) return;
   for (const auto deadline = Clock::now() + kPatience; Clock::now() < deadline;) {
     const auto listed = Proxy(guest.pid).list();
     if (listed || listed.error().code != ErrorCode::kDisconnected) return;

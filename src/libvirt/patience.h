@@ -12,7 +12,7 @@ namespace tenure::libvirt {
 Expected<> patiently(const std::function<Expected<>()>& hold);
 
 // libvirt asks only once, and kills a guest that is refused in a reboot or in post-copy. So for
-// one that runs, arrives or leaves, this waits for as long as a daemon has to come back.
+// one that runs, migrates or is being saved, this waits for as long as a daemon has to come back.
 void await_daemon(const GuestStatus& guest);
 
 }  // namespace tenure::libvirt

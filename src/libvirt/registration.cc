@@ -94,11 +94,13 @@ int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
   const auto leases =
       guest->is_arriving() ? leases_for_copy(*guest, settings) : leases_of(*guest, settings);
   if (!leases) return fail({ErrorCode::kRefused, leases.error()}, kDriversRefusal);
-  const Expected<> held =
-      patiently([&] { return hold_through_gates(*leases, Proxy(getpid()), kWaitForStart); });
-  if (!held) return fail(held.error(), kDriversRefusal);
-  if (const Result<> same = check_saved_images(libvirtd, *guest); !same)
-    return cannot_start(same.error());
+  const Result<int> taken = vet_launch(libvirtd, *guest, [&] {
+    const Expected<> held =
+        patiently([&] { return hold_through_gates(*leases, Proxy(getpid()), kWaitForStart); });
+    return held ? 0 : fail(held.error(), kDriversRefusal);
+  });
+  if (!taken) return cannot_start(taken.error());
+  if (*taken != 0) return *taken;
   std::ranges::for_each(guest->cached, drop_page_cache);
   return 0;
 }

@@ -1,6 +1,6 @@
 #include "libvirt/save_file.h"
 
-#include <vector>
+#include <map>
 
 #include "platform/small_files.h"
 
@@ -19,21 +19,32 @@ bool is_save_of(const fs::path& file, const std::string& uuid) {
          start.find("<uuid>" + uuid + "</uuid>") != std::string::npos;
 }
 
+std::string target_of(const fs::path& descriptor) {
+  std::error_code closed;
+  return read_symlink(descriptor, closed);
+}
+
+// For each pipe that is some process's output, that process's input.
+std::map<std::string, fs::path> inputs_of_pipes() {
+  std::map<std::string, fs::path> inputs;
+  for (const fs::path& process : entries_of("/proc")) {
+    const std::string output = target_of(process / "fd/1");
+    if (output.starts_with("pipe:")) inputs[output] = process / "fd/0";
+  }
+  return inputs;
+}
+
 }  // namespace
 
-std::optional<fs::path> find_save_file(pid_t libvirtd, const std::string& uuid) {
-  std::vector<fs::path> processes{fs::path("/proc") / std::to_string(libvirtd)};
-  for (const fs::path& thread : entries_of(processes.front() / "task")) {
-    std::ifstream children(thread / "children");
-    for (std::string child; children >> child;) {
-      if (first_line("/proc/" + child + "/comm").starts_with("libvirt_iohelpe"))
-        processes.emplace_back("/proc/" + child);
+std::optional<fs::path> find_own_save_file(const std::string& uuid) {
+  constexpr int kMostHelpers = 2;
+  const std::map<std::string, fs::path> inputs = inputs_of_pipes();
+  for (fs::path source : entries_of("/proc/self/fd")) {
+    for (int helpers = 0; helpers < kMostHelpers; ++helpers) {
+      if (const auto helper = inputs.find(target_of(source)); helper != inputs.end())
+        source = helper->second;
     }
-  }
-  for (const fs::path& process : processes) {
-    for (const fs::path& descriptor : entries_of(process / "fd")) {
-      if (is_save_of(descriptor, uuid)) return descriptor;
-    }
+    if (is_save_of(source, uuid)) return source;
   }
   return std::nullopt;
 }

@@ -1,15 +1,14 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <filesystem>
 #include <optional>
 #include <string>
 
 namespace tenure::libvirt {
 
-// libvirtd does not tell a hook which file it restores a guest from. But it has that file open, or
-// a helper of its has. The result is a path in /proc.
-std::optional<std::filesystem::path> find_save_file(pid_t libvirtd, const std::string& uuid);
+// For the process that is about to become a QEMU. libvirtd has given it the file to restore the
+// guest from, or a pipe from the helpers that read and unpack it. The result is a path in /proc.
+// Unset at a boot, and if those helpers have already ended.
+std::optional<std::filesystem::path> find_own_save_file(const std::string& uuid);
 
 }  // namespace tenure::libvirt

@@ -11,13 +11,11 @@
 #include <vector>
 
 #include "base/in_quotes.h"
-#include "base/time.h"
-#include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
-#include "libvirt/patience.h"
 #include "libvirt/save_file.h"
 #include "libvirt/storage.h"
 #include "platform/file_descriptor.h"
+#include "platform/small_files.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -61,28 +59,23 @@ std::vector<GuestStatus::Disk> unshared(std::vector<GuestStatus::Disk> disks) {
   return disks;
 }
 
-int64_t microseconds_of(fs::file_time_type date) {
-  return std::chrono::floor<std::chrono::microseconds>(date.time_since_epoch()).count();
-}
-
 // It is the earliest time if the file is missing.
 int64_t date_of(const fs::path& file) {
   std::error_code missing;
-  return microseconds_of(fs::last_write_time(file, missing));
+  const auto date = fs::last_write_time(file, missing).time_since_epoch();
+  return std::chrono::floor<std::chrono::microseconds>(date).count();
 }
 
-// Nothing in a save file tells it from the guest's earlier ones, so it is known by its date. Where
-// the file is not known, as for a managed save, that must fall within the save.
+// Nothing in a save file tells it from the guest's earlier ones, so it is known by its date.
 struct Note {
-  int64_t earliest = 0;
-  int64_t latest = 0;
+  int64_t date = 0;
   std::map<std::string, std::string> fingerprints;  // By the disk's target.
 };
 
 std::optional<Note> read_note(const fs::path& file) {
   Note note;
   std::ifstream words(file);
-  if (!(words >> note.earliest >> note.latest)) return std::nullopt;
+  if (!(words >> note.date)) return std::nullopt;
   for (std::string target; words >> target;) words >> note.fingerprints[target];
   return note;
 }
@@ -94,83 +87,16 @@ Result<> write_file(const fs::path& file, const std::string& text) {
   return failure("cannot write {}", in_quotes(file.native()));
 }
 
-Result<> write_note(const fs::path& file, const Note& note) {
-  std::string text = fmt::format("{} {}\n", note.earliest, note.latest);
-  for (const auto& [target, fingerprint] : note.fingerprints)
-    text += fmt::format("{} {}\n", target, fingerprint);
-  return write_file(file, text);
-}
-
-// The offers of a saved guest stay open for a moment, so nobody can come between it and us. One
-// that never ran has made none.
-Expected<> take_over_from(GuestStatus guest, const Settings& settings) {
-  const auto take = [&] { return take_leases(guest, settings, Proxy(getpid()), kWaitForStart); };
-  Expected<> taken = patiently(take);
-  if (taken || taken.error().code != ErrorCode::kOutdated) return taken;
-  guest.lock_state.clear();
-  return patiently(take);
-}
-
 Result<> refuse_restore(const Libvirtd& libvirtd, const std::string& guest, std::string_view why) {
+  std::error_code ignored;
+  fs::create_directories(libvirtd.leave_to_restore(guest).parent_path(), ignored);
   return failure(
       "{}, so its saved memory could corrupt its disks. Boot it afresh, as with virsh start "
       "--force-boot. To restore it all the same, create the file {}",
       why, in_quotes(libvirtd.leave_to_restore(guest).native()));
 }
 
-}  // namespace
-
-Result<> note_saved_images(const Libvirtd& libvirtd, const std::string& name,
-                           const std::string& /*definition*/) {
-  std::error_code ignored;
-  fs::remove(libvirtd.sign_of_restore(name), ignored);
-  const std::optional<GuestStatus> guest = libvirtd.status(name);
-  if (!guest || guest->job != "save") return {};
-  fs::remove(libvirtd.note_of_save(name), ignored);
-  const std::vector<GuestStatus::Disk> disks = unshared(guest->disks);
-  if (disks.empty() || exists(libvirtd.leave_to_restore(name), ignored)) return {};
-
-  // libvirtd last wrote the status as the save began.
-  Note note{date_of(libvirtd.status_file(name)), microseconds_of(fs::file_time_type::clock::now())};
-  const Settings settings = libvirtd.settings();
-  if (const Expected<> taken = take_over_from(*guest, settings); !taken)
-    return failure("the save cannot be noted: {}", sentence_for(taken.error()));
-  for (const GuestStatus::Disk& disk : disks) {
-    if (const std::optional<std::string> fingerprint = fingerprint_of(disk.path, settings))
-      note.fingerprints[disk.target] = *fingerprint;
-  }
-  return write_note(libvirtd.note_of_save(name), note);
-}
-
-Result<> note_save_file(const Libvirtd& libvirtd, const std::string& guest, const fs::path& file,
-                        fs::file_time_type began) {
-  std::optional<Note> note = read_note(libvirtd.note_of_save(guest));
-  std::error_code unseen;
-  if (!note || note->latest < microseconds_of(began) || !exists(file, unseen)) return {};
-  note->earliest = note->latest = date_of(file);
-  return write_note(libvirtd.note_of_save(guest), *note);
-}
-
-Result<> begin_restore(const Libvirtd& libvirtd, const std::string& guest,
-                       const std::string& definition) {
-  std::error_code ignored;
-  const bool allowed = fs::remove(libvirtd.leave_to_restore(guest), ignored);
-  fs::remove(libvirtd.sign_of_restore(guest), ignored);
-  if (allowed || unshared(writable_disks(definition, libvirtd.pools())).empty()) return {};
-  fs::create_directories(libvirtd.leave_to_restore(guest).parent_path(), ignored);
-
-  const std::optional<Note> note = read_note(libvirtd.note_of_save(guest));
-  if (!note) return refuse_restore(libvirtd, guest, "this host has no note of the guest's save");
-  const std::optional<fs::path> file = find_save_file(getppid(), uuid_in(definition));
-  if (!file || date_of(*file) < note->earliest || date_of(*file) > note->latest)
-    return refuse_restore(libvirtd, guest, "the file lacks the date of the guest's last save here");
-  return write_file(libvirtd.sign_of_restore(guest), "");
-}
-
-Result<> check_saved_images(const Libvirtd& libvirtd, const GuestStatus& guest) {
-  std::error_code ignored;
-  if (!fs::remove(libvirtd.sign_of_restore(guest.name), ignored)) return {};
-  const Note note = read_note(libvirtd.note_of_save(guest.name)).value_or(Note());
+Result<> compare_images(const Libvirtd& libvirtd, const GuestStatus& guest, const Note& note) {
   const Settings settings = libvirtd.settings();
   for (const GuestStatus::Disk& disk : unshared(guest.disks)) {
     const auto then = note.fingerprints.find(disk.target);
@@ -183,6 +109,67 @@ Result<> check_saved_images(const Libvirtd& libvirtd, const GuestStatus& guest) 
                     now ? "has" : "cannot be read from here, and may have"));
   }
   return {};
+}
+
+Result<> check_noted(const Libvirtd& libvirtd, const std::string& guest,
+                     const std::optional<Note>& note, int64_t date) {
+  if (!note) return refuse_restore(libvirtd, guest, "this host has no note of the guest's save");
+  if (date == note->date) return {};
+  return refuse_restore(libvirtd, guest, "the file lacks the date of the guest's last save here");
+}
+
+// True too if it cannot be seen.
+bool loads_memory(pid_t qemu) {
+  std::ifstream words(fmt::format("/proc/{}/cmdline", qemu));
+  bool seen = false;
+  for (std::string word; std::getline(words, word, '\0'); seen = true) {
+    if (word == "-incoming") return true;
+  }
+  return !seen;
+}
+
+}  // namespace
+
+bool needs_note(const Libvirtd& libvirtd, const GuestStatus& guest) {
+  std::error_code unseen;
+  return !unshared(guest.disks).empty() && !exists(libvirtd.leave_to_restore(guest.name), unseen);
+}
+
+Result<> note_save(const Libvirtd& libvirtd, const GuestStatus& guest, const fs::path& file) {
+  const Settings settings = libvirtd.settings();
+  std::string text = fmt::format("{}\n", date_of(file));
+  for (const GuestStatus::Disk& disk : unshared(guest.disks)) {
+    if (const std::optional<std::string> fingerprint = fingerprint_of(disk.path, settings))
+      text += fmt::format("{} {}\n", disk.target, *fingerprint);
+  }
+  return write_file(libvirtd.note_of_save(guest.name), text);
+}
+
+Result<int> vet_launch(const Libvirtd& libvirtd, const GuestStatus& guest,
+                       const std::function<int()>& take_leases) {
+  const fs::path verdict = libvirtd.vetted_qemu(guest.name);
+  const auto pass = [&] { return write_file(verdict, std::to_string(guest.pid)); };
+  const bool compares = needs_note(libvirtd, guest);
+  std::error_code ignored;
+  fs::remove(verdict, ignored);
+  fs::remove(libvirtd.leave_to_restore(guest.name), ignored);
+  if (!compares) return pass().map(take_leases);
+
+  const std::optional<fs::path> file = find_own_save_file(guest.uuid);
+  if (!file) return take_leases();
+  const std::optional<Note> note = read_note(libvirtd.note_of_save(guest.name));
+  const Result<int> taken =
+      check_noted(libvirtd, guest.name, note, date_of(*file)).map(take_leases);
+  if (!taken || *taken != 0) return taken;
+  return compare_images(libvirtd, guest, *note).and_then(pass).map([] { return 0; });
+}
+
+Result<> check_vetted(const Libvirtd& libvirtd, const GuestStatus& guest) {
+  const bool vetted = first_line(libvirtd.vetted_qemu(guest.name)) == std::to_string(guest.pid);
+  if (vetted || !loads_memory(guest.pid)) return {};
+  // After an upgrade, it also has the old lock library until it restarts.
+  if (libvirtd.lacks_preload()) return failure("{}. {}", kUnguarded, kHowToGuard);
+  return refuse_restore(libvirtd, guest.name, "the file that it is restored from was not found");
 }
 
 }  // namespace tenure::libvirt

@@ -5,6 +5,8 @@
 // compared with how they were at the save, both times under their leases. A restore that cannot be
 // checked is refused.
 
+#include <filesystem>
+#include <functional>
 #include <string>
 
 #include "base/result.h"
@@ -12,20 +14,20 @@
 
 namespace tenure::libvirt {
 
-// For the hook, whenever the guest's QEMU has ended.
-Result<> note_saved_images(const Libvirtd& libvirtd, const std::string& guest,
-                           const std::string& definition);
+// False if a restore would compare nothing.
+bool needs_note(const Libvirtd& libvirtd, const GuestStatus& guest);
 
-// Once a save to that file has returned. If the guest was noted after `began`, only a file with
-// just this one's date is taken for that save.
-Result<> note_save_file(const Libvirtd& libvirtd, const std::string& guest,
-                        const std::filesystem::path& file, std::filesystem::file_time_type began);
+// The caller must have the guest's leases, and nobody may have had them since its QEMU.
+Result<> note_save(const Libvirtd& libvirtd, const GuestStatus& guest,
+                   const std::filesystem::path& file);
 
-// For the hook, as a restore begins. Fails unless this is the save that was noted.
-Result<> begin_restore(const Libvirtd& libvirtd, const std::string& guest,
-                       const std::string& definition);
+// For the process that is about to become the guest's QEMU. `take_leases` returns 0 if it has, and
+// so does this. If the process was given a save, it fails unless that is the one which was noted,
+// and no image has changed.
+Result<int> vet_launch(const Libvirtd& libvirtd, const GuestStatus& guest,
+                       const std::function<int()>& take_leases);
 
-// Call it once a starting guest has its leases. In a restore, it fails if an image has changed.
-Result<> check_saved_images(const Libvirtd& libvirtd, const GuestStatus& guest);
+// For the hook, before the CPUs run. Fails if QEMU has loaded a save that was not vetted.
+Result<> check_vetted(const Libvirtd& libvirtd, const GuestStatus& guest);
 
 }  // namespace tenure::libvirt

@@ -9,14 +9,15 @@
 #include "libvirt/guard/caller.h"
 #include "libvirt/guard/gains.h"
 #include "libvirt/guard/pools.h"
+#include "libvirt/guard/saves.h"
+#include "libvirt/libvirtd.h"
 #include "libvirt/rewrites.h"
-#include "libvirt/saved_guests.h"
 
 namespace tenure::libvirt {
 namespace {
 
 constexpr std::string_view kUsage = R"(Usage: tenure-libvirt-guard volume PATH | pool CHANGE
-       tenure-libvirt-guard plug|copy|reuse|snapshot|save|dump|undefine GUEST
+       tenure-libvirt-guard plug|copy|reuse|snapshot|save|managedsave|dump|undefine GUEST
 Only libvirtd runs this.
 )";
 
@@ -29,11 +30,6 @@ std::string image_of_volume(const std::string& path) {
   if (std::regex_match(path, found, std::regex(R"((\w+)[^/]*://[^/]*/([^?]+).*)")))
     return found.str(1) + "://" + found.str(2);
   return "rbd://" + path;
-}
-
-Result<> follow_save(const std::string& guest, const std::string& file) {
-  const auto began = std::filesystem::file_time_type::clock::now();
-  return let_it_run() ? note_save_file(Libvirtd(), guest, file, began) : Result<>();
 }
 
 // Unset for a kind of call that it does not know.
@@ -51,7 +47,8 @@ std::optional<Result<>> guard(std::string_view kind, const std::string& subject,
     });
   }
   if (kind == "save")
-    return hold_for_overwrite(text).and_then([&] { return follow_save(subject, text); });
+    return hold_for_overwrite(text).and_then([&] { return guard_save(subject, text); });
+  if (kind == "managedsave") return guard_save(subject, Libvirtd().managed_save(subject));
   if (kind == "dump") return hold_for_overwrite(text).map(run);
   if (kind == "undefine") return Libvirtd().remember_definition(subject).map(run);
   return std::nullopt;

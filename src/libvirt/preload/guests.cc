@@ -91,7 +91,13 @@ int virDomainSaveFlags(void* domain, const char* file, const char* xml, unsigned
 int virDomainSaveParams(void* domain, void* parameters, int count, unsigned flags) {
   const char* file = nullptr;
   call("virTypedParamsGetString", parameters, count, "file", &file);
+  if (file == nullptr)
+    return guarded("managedsave", "", __func__, domain, parameters, count, flags);
   return guarded("save", file, __func__, domain, parameters, count, flags);
+}
+
+int virDomainManagedSave(void* domain, unsigned flags) {
+  return guarded("managedsave", "", __func__, domain, flags);
 }
 
 int virDomainCoreDump(void* domain, const char* file, unsigned flags) {
