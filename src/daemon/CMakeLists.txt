@@ -9,7 +9,7 @@ add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holder
   sessions/connection.cc sessions/door.cc turns.cc)
 target_link_libraries(clients PUBLIC config platform protocol wire PRIVATE PkgConfig::mnl PkgConfig::xxhash)
 
-add_executable(tenured daemon.cc event_file.cc host.cc lookups.cc main.cc restart/kept_routes.cc
+add_executable(tenured daemon.cc event_file.cc host.cc main.cc restart/kept_routes.cc
   restart/kept_settings.cc restart/successor.cc restart/vetting.cc sessions/places.cc
   sessions/server.cc sessions/session.cc sessions/session_acquire.cc sessions/session_elections.cc
   sessions/session_notes.cc sessions/session_release.cc sessions/session_reports.cc

@@ -7,7 +7,6 @@
 
 #include "config/image_map.h"
 #include "daemon/event_file.h"
-#include "daemon/lookups.h"
 #include "daemon/sessions/watched_names.h"
 #include "monitor/monitor.h"
 #include "platform/event_loop.h"
@@ -87,12 +86,8 @@ class Host {
     return node_.publish(lease, value, std::move(done));
   }
   Result<Node::WatchId> watch(const std::string& lease,
-                              std::function<void(const LeaseStatus&)> changed) {
-    return node_.watch(lease, std::move(changed));
-  }
-  // Gives the lease's status from a fresh read, or nothing.
-  void look_up(const std::string& lease, std::function<void(std::optional<LeaseStatus>)> done) {
-    lookups_.add(lease, std::move(done));
+                              std::function<void(const LeaseStatus&)> changed, FirstNews first) {
+    return node_.watch(lease, std::move(changed), first);
   }
   void unwatch(Node::WatchId watch) { node_.unwatch(watch); }
   WatchedNames& watched_names() { return watched_names_; }
@@ -133,7 +128,6 @@ class Host {
   Node node_;
   std::multiset<Kept> unclaimed_{node_.kept().begin(), node_.kept().end()};
   monitor::Monitor monitor_;
-  Lookups lookups_{loop_.scheduler(), node_};
   WatchedNames watched_names_;
   Together together_{loop_.scheduler(), node_};
 };

@@ -117,6 +117,12 @@ struct HostStatus {
   Duration silence{};  // An estimate of how long ago it last renewed. No verdict rests on it.
 };
 
+// What a new watch is told first.
+enum class FirstNews {
+  kAtHand,  // What this host knows, which may lag behind the disks.
+  kFresh,   // No older than a read of a majority that begins now, and once no claim is undecided.
+};
+
 struct LeaseStatus {
   enum class State {
     kFree,

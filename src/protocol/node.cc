@@ -384,8 +384,8 @@ Result<> Node::publish(const std::string& lease, const std::string& value,
 }
 
 Result<Node::WatchId> Node::watch(const std::string& lease,
-                                  std::function<void(const LeaseStatus&)> changed) {
-  return impl_->leases().watches().add(lease, std::move(changed));
+                                  std::function<void(const LeaseStatus&)> changed, FirstNews first) {
+  return impl_->leases().watches().add(lease, std::move(changed), first);
 }
 
 void Node::unwatch(WatchId watch) { impl_->leases().watches().remove(watch); }

@@ -96,8 +96,10 @@ class Node {
 
   // Tells who holds the lease alone: soon after the join, and then whenever the holder, generation,
   // offer or value changes. A dead holder counts until its verdict. Changes in quick succession may
-  // be told as one, but never out of order. Readers are left out.
-  Result<WatchId> watch(const std::string& lease, std::function<void(const LeaseStatus&)> changed);
+  // be told as one, but never out of order, across this host's watches and daemons. Readers are left
+  // out.
+  Result<WatchId> watch(const std::string& lease, std::function<void(const LeaseStatus&)> changed,
+                        FirstNews first = FirstNews::kAtHand);
   void unwatch(WatchId watch);
 
   // Whether this host has an ID that has not expired, by the clock as it reads now.

@@ -37,6 +37,8 @@ class Notebook {
     kOffer = 'f',      // By client and lease: one that it has offered.
     kWard = 'w',       // By ward and lease: either, for a process that has a proxy.
     kRoute = 'r',      // By disk: its address, and where that led.
+    kReported = 'n',   // By lease: the newest term that a status has shown.
+    kTold = 'v',       // By lease: the newest term and value that a watch has told of.
   };
 
   class Keeper {

@@ -25,43 +25,32 @@ Result<> Watching::add(const wire::Watch& seen, const User& user) {
         open_[seen.id] = {
             .places = std::make_shared<Charge>(user, Users::kLeases, kLeasesPerSector),
             .name = std::move(name)};
-        follow(seen);
+        follow(seen, FirstNews::kAtHand);
       });
 }
 
 // The node's watch may lag behind what the client has seen, such as its own grant. Until it has
-// caught up, only a later term is surely news.
-void Watching::follow(const wire::Watch& seen) {
+// caught up, only a fresh read can bring news.
+void Watching::follow(const wire::Watch& seen, FirstNews first) {
   // No guard is needed: a session ends these before it finishes.
   const auto changed = [this, seen](const LeaseStatus& status) {
     Leader leader = to_client(status).holder;
     const uint64_t term = leader ? leader->generation : 0;
-    bool& caught_up = open_.at(seen.id).caught_up;
+    Open& open = open_.at(seen.id);
+    const bool fresh = std::exchange(open.next_is_fresh, false);
     if (!is_news(leader, seen)) {
-      caught_up = caught_up || term == seen.generation;
-    } else if (caught_up || term > seen.generation) {
+      open.caught_up = open.caught_up || term == seen.generation;
+    } else if (fresh || open.caught_up) {
       end(seen.id, wire::LeaderReply{seen.id, std::move(leader)});
     } else {
-      look_afresh(seen);
+      host_.unwatch(std::exchange(open.watch, 0));
+      follow(seen, FirstNews::kFresh);
     }
   };
-  const Result<Node::WatchId> watch = host_.watch(seen.lease, changed);
+  const Result<Node::WatchId> watch = host_.watch(seen.lease, changed, first);
   if (!watch) return end(seen.id, wire::Done{seen.id, Error{ErrorCode::kRefused, watch.error()}});
   open_.at(seen.id).watch = *watch;
-}
-
-void Watching::look_afresh(const wire::Watch& seen) {
-  host_.unwatch(std::exchange(open_.at(seen.id).watch, 0));
-  const auto decide = [this, seen](std::optional<LeaseStatus> found) {
-    const auto open = open_.find(seen.id);
-    if (open == open_.end() || open->second.watch != 0) return;
-    // A claimant may be the leader that the client has seen.
-    if (!found || (!found->holder && !found->claimants.empty())) return follow(seen);
-    Leader leader = to_client(std::move(*found)).holder;
-    if (!is_news(leader, seen)) return follow(seen);
-    end(seen.id, wire::LeaderReply{seen.id, std::move(leader)});
-  };
-  host_.look_up(seen.lease, lifetime_.guard(decide));
+  open_.at(seen.id).next_is_fresh = first == FirstNews::kFresh;
 }
 
 void Watching::end_all(const Error& error) {

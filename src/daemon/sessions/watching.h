@@ -32,15 +32,14 @@ class Watching {
     std::shared_ptr<Charge> places;
     std::shared_ptr<void> name;
     bool caught_up = false;  // With what the client has seen.
+    bool next_is_fresh = false;
   };
 
-  void follow(const wire::Watch& seen);
-  void look_afresh(const wire::Watch& seen);
+  void follow(const wire::Watch& seen, FirstNews first);
 
   Host& host_;
   std::function<void(const wire::Reply&)> send_;
   std::map<wire::Id, Open> open_;
-  Lifetime lifetime_;
 };
 
 }  // namespace tenure

@@ -29,6 +29,7 @@ void Leases::open(Roster& roster, Areas& areas, Membership& member) {
   ballots_.emplace(disks_, roster, areas, *handovers_, member);
   courtesy_.emplace(disks_, roster, areas, *ballots_, member);
   watches_.open(roster, areas, member, courtesy_->vigil());
+  newest_terms_.keep_in(member.notebook());
   clock_ = &roster.clock();
   member_ = &member;
   const auto wake_all = [this] {

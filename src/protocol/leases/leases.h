@@ -168,7 +168,7 @@ class Leases {
   std::optional<Ballots> ballots_;
   std::optional<Courtesy> courtesy_;
   Watches watches_{disks_};
-  NewestTerms newest_terms_;
+  NewestTerms newest_terms_{Notebook::Kind::kReported};
   GenerationClock* clock_ = nullptr;
   Membership* member_ = nullptr;
   std::optional<std::string> shut_;

@@ -8,6 +8,18 @@ namespace tenure {
 
 using State = LeaseState;
 
+namespace {
+
+void leave_out_if_followed(LeaseStatus& status, NewestTerms& terms) {
+  if (!status.holder) return;
+  terms.raise(status.lease, {status.holder->generation});
+  if (status.holder->generation == terms.of(status.lease).generation) return;
+  status = {.lease = status.lease, .claimants = status.claimants};
+  if (!status.claimants.empty()) status.state = LeaseStatus::State::kClaimed;
+}
+
+}  // namespace
+
 size_t Leases::held() const {
   return std::ranges::count_if(leases_, [this](const auto& named) {
     const auto& [name, lease] = named;
@@ -32,7 +44,7 @@ LeaseCensus Leases::census() const {
 void Leases::complete(std::vector<LeaseStatus>& statuses) {
   for (LeaseStatus& status : statuses) {
     // A list of every lease would push out the elections that clients ask about.
-    if (statuses.size() <= kMaxWatchedLeases) newest_terms_.apply(status);
+    if (statuses.size() <= kMaxWatchedLeases) leave_out_if_followed(status, newest_terms_);
     const auto own = leases_.find(status.lease);
     if (own == leases_.end()) continue;
     const Lease& lease = own->second;
@@ -41,6 +53,7 @@ void Leases::complete(std::vector<LeaseStatus>& statuses) {
     if (!lease.kept_until.empty()) status.waits_for = lease.kept_until;
     if (lease.state == State::kEnding) status.state = LeaseStatus::State::kEnding;
   }
+  if (member_ != nullptr) member_->notebook().commit();
 }
 
 }  // namespace tenure

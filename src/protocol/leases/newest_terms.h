@@ -4,33 +4,37 @@
 #include <map>
 #include <string>
 
-#include "protocol/api.h"
+#include "protocol/notebook.h"
+#include "protocol/types.h"
 
 namespace tenure {
 
-// The last holder that this host has reported for each of the leases that it was asked about.
+// How far this host's reports on each lease have come, which outlasts its daemon.
 //
-// A release counts for the next holder once one disk shows it. So until it is on a majority, a
-// status that reads other disks can show the old holder again, after a later one has come and gone.
+// A release or a value can be read once one disk shows it. So until it is on a majority, a read of
+// other disks can show what came before, and a report must leave that out.
 class NewestTerms {
  public:
-  // Leaves out a holder that a later one is known to have followed.
-  void apply(LeaseStatus& status) {
-    if (!status.holder) return;
-    const auto [newest, is_new] = generations_.try_emplace(status.lease, 0);
-    newest->second = std::max(newest->second, status.holder->generation);
-    if (status.holder->generation < newest->second) {
-      status = {.lease = status.lease, .claimants = status.claimants};
-      if (!status.claimants.empty()) status.state = LeaseStatus::State::kClaimed;
-    }
-    if (is_new) oldest_first_.push_back(status.lease);
-    if (oldest_first_.size() <= kMaxLeasesPerHost) return;
-    generations_.erase(oldest_first_.front());
-    oldest_first_.pop_front();
-  }
+  struct Point {
+    Generation generation = 0;
+    Generation published = 0;  // When its value was.
+
+    auto operator<=>(const Point&) const = default;
+  };
+
+  explicit NewestTerms(Notebook::Kind kind) : kind_(kind) {}
+
+  // Call it once the host has joined or resumed. Commit the notebook before each report.
+  void keep_in(Notebook& notebook);
+
+  Point of(const std::string& lease) const;
+  // No effect unless it is later. The leases that were first reported on longest ago are forgotten.
+  void raise(const std::string& lease, Point point);
 
  private:
-  std::map<std::string, Generation> generations_;
+  const Notebook::Kind kind_;
+  Notebook* notebook_ = nullptr;
+  std::map<std::string, Point> points_;
   std::deque<std::string> oldest_first_;
 };
 

@@ -1,5 +1,6 @@
 #include "protocol/leases/sightings.h"
 
+#include <algorithm>
 #include <limits>
 #include <set>
 
@@ -15,7 +16,26 @@ bool names_a_holder(const Entry& entry) {
          (entry.state == EntryState::kHeld && !entry.is_undecided() && !entry.is_abandoned());
 }
 
+// A presenter's claim on the giver's host takes the place of the offer, which is there again if the
+// claim fails. One that has won says which offer it takes.
+bool may_hide_offer(const Entry& entry, Generation offered) {
+  return entry.is_claim() || (entry.is_undecided() && entry.taken == offered);
+}
+
 }  // namespace
+
+Sightings::Sightings(Roster& roster, Areas& areas, Vigil& vigil, NewestTerms& told,
+                     const std::string& lease)
+    : roster_(roster),
+      areas_(areas),
+      vigil_(vigil),
+      told_(told),
+      key_(LeaseKey::of(lease)),
+      status_{lease} {}
+
+bool Sightings::is_claimed() const {
+  return std::ranges::any_of(hosts_, [](const auto& host) { return host.second.claims; });
+}
 
 Task<bool> Sightings::update() {
   std::set<HostId> ids = roster_.filters().showing(key_, kStatesSeen);
@@ -30,7 +50,8 @@ Task<bool> Sightings::update() {
     settled = false;
     if (!sighting.polled) sighting.polled.emplace(vigil_, id, Vigil::Pace::kQuick);
   }
-  conclude();
+  settled = conclude() && settled;
+  told_.raise(status_.lease, newest_);
   co_return settled;
 }
 
@@ -46,6 +67,10 @@ Task<bool> Sightings::read(HostId id, Sighting& sighting) {
 
   sighting.read_for = {area->as_of.epoch, area->changes};
   sighting.newest = area->newest;
+  sighting.claims = entry != nullptr && entry->is_undecided();
+  if (const std::optional<Holder>& last = sighting.status.holder;
+      last && entry != nullptr && may_hide_offer(*entry, last->generation))
+    co_return true;
   // A claimant is polled quickly only until it has won.
   if (holds && !sighting.status.holder) sighting.polled.reset();
   sighting.status = {status_.lease};
@@ -59,9 +84,8 @@ Task<bool> Sightings::read(HostId id, Sighting& sighting) {
     if (value != nullptr) sighting.status.value = value->value;
   }
   // Whoever took an offer has had a later generation, even if this host never saw it.
-  if (entry != nullptr && entry->state != EntryState::kClaiming && entry->taken >= newest_.first &&
-      entry->taken != 0)
-    newest_ = {entry->taken + 1, 0};
+  if (entry != nullptr && !entry->is_undecided() && entry->taken != 0)
+    newest_ = std::max(newest_, {entry->taken + 1});
   if (!holds && (entry == nullptr || !entry->is_undecided() || entry->is_a_readers())) {
     sighting.polled.reset();
   } else if (!sighting.polled) {
@@ -71,26 +95,28 @@ Task<bool> Sightings::read(HostId id, Sighting& sighting) {
 }
 
 // Hosts are seen at different moments, so an old holder can still show after its successor has
-// gone.
-void Sightings::conclude() {
+// gone. Returns false if the disks show less than has been told already.
+bool Sightings::conclude() {
   const Sighting* newest = nullptr;
   for (const auto& [id, sighting] : hosts_) {
     const std::optional<Holder>& holder = sighting.status.holder;
-    if (!holder || roster_.retired(id, holder->epoch) || holder->generation < newest_.first)
+    if (!holder || roster_.retired(id, holder->epoch) || holder->generation < newest_.generation)
       continue;
-    if (holder->generation > newest_.first) newest_ = {holder->generation, 0};
+    if (holder->generation > newest_.generation) newest_ = {holder->generation};
     newest = &sighting;
   }
   if (newest == nullptr) {
+    if (status_.holder) newest_ = std::max(newest_, {status_.holder->generation + 1});
     status_ = {status_.lease};
-    return;
+    return true;
   }
   // An offer has no value, and is the last news of its generation.
   const Generation published =
       newest->status.offered ? std::numeric_limits<Generation>::max() : newest->published;
-  if (published < newest_.second) return;
-  newest_.second = published;
+  if (published < newest_.published) return false;
+  newest_.published = published;
   status_ = newest->status;
+  return true;
 }
 
 }  // namespace tenure

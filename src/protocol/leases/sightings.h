@@ -6,6 +6,7 @@
 
 #include "protocol/hosts/vigil.h"
 #include "protocol/leases/areas.h"
+#include "protocol/leases/newest_terms.h"
 
 namespace tenure {
 
@@ -13,13 +14,15 @@ namespace tenure {
 // an area only when its record says that it has changed.
 class Sightings {
  public:
-  Sightings(Roster& roster, Areas& areas, Vigil& vigil, const std::string& lease)
-      : roster_(roster), areas_(areas), vigil_(vigil), key_(LeaseKey::of(lease)), status_{lease} {}
+  Sightings(Roster& roster, Areas& areas, Vigil& vigil, NewestTerms& told,
+            const std::string& lease);
 
   // Catches up with the roster. Returns false if some area must be read again.
   Task<bool> update();
-  // Its generation never falls, and nor does its value go back.
+  // It never goes back: not to an earlier generation or value, nor to a term that has ended.
   const LeaseStatus& status() const { return status_; }
+  // Whether some host may have been granted the lease, and has not said so yet.
+  bool is_claimed() const;
   // Whether the next holder could come with no change at a host that is polled.
   bool open_to_all() const { return !status_.holder || status_.offered; }
 
@@ -29,19 +32,21 @@ class Sightings {
     Stamp newest;
     LeaseStatus status;
     Generation published = 0;
+    bool claims = false;
     std::optional<Vigil::Watch> polled;
   };
 
   Task<bool> read(HostId id, Sighting& sighting);
-  void conclude();
+  bool conclude();
 
   Roster& roster_;
   Areas& areas_;
   Vigil& vigil_;
+  NewestTerms& told_;
   const LeaseKey key_;
   std::map<HostId, Sighting> hosts_;
   LeaseStatus status_;
-  std::pair<Generation, Generation> newest_;  // The generation, and when its value was published.
+  NewestTerms::Point newest_ = told_.of(status_.lease);
 };
 
 }  // namespace tenure

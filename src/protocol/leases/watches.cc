@@ -6,6 +6,8 @@ namespace tenure {
 namespace {
 
 constexpr Duration kRestPerWatch = 200us;
+// So that no number of clients can load the disks.
+constexpr Duration kRestPerRefresh = 100ms;
 
 // A lease that has just been freed is likely to be taken soon.
 constexpr Duration kQuickestListen = 10ms;
@@ -28,13 +30,15 @@ void Watches::open(Roster& roster, Areas& areas, Membership& member, Vigil& vigi
   member_ = &member;
   vigil_ = &vigil;
   bells_.emplace(disks_, member.id());
+  told_.keep_in(member.notebook());
   tasks_.spawn(pass_on_news());
+  tasks_.spawn(keep_refreshing());
   tasks_.spawn(listen());
   tasks_.spawn(make_up_for_lost_rings());
   for (auto& [lease, subject] : subjects_) subject.note_news();
 }
 
-Result<Watches::Id> Watches::add(const std::string& lease, Callback changed) {
+Result<Watches::Id> Watches::add(const std::string& lease, Callback changed, FirstNews first) {
   if (auto named = check_lease_name(lease); !named) return tl::make_unexpected(named.error());
   if (subjects_.size() >= kMaxWatchedLeases && !subjects_.contains(lease)) {
     return failure("this host watches {} leases, or did in the last {} s, which is the limit",
@@ -44,7 +48,8 @@ Result<Watches::Id> Watches::add(const std::string& lease, Callback changed) {
   leases_[id] = lease;
   const auto [subject, is_new] =
       subjects_.try_emplace(lease, scheduler_, Bells::bell_of(LeaseKey::of(lease)));
-  subject->second.watchers[id] = {std::move(changed)};
+  Watcher& watcher = subject->second.watchers[id] = {std::move(changed)};
+  if (first == FirstNews::kFresh) watcher.awaits = refreshes_wanted_ = refreshes_begun_ + 1;
   if (is_new) tasks_.spawn(follow(lease));
   subject->second.note_news();
   added_.notify();
@@ -91,20 +96,23 @@ Task<> Watches::follow(std::string lease) {
   if (member_ != nullptr) {
     member_->set_watching(lease, true);
     co_await surveys_.next();
-    Sightings sightings(*roster_, *areas_, *vigil_, lease);
+    Sightings sightings(*roster_, *areas_, *vigil_, told_, lease);
     const auto ends = [&] {
       return subject.watchers.empty() ? subject.last_watched + kWatchLinger : kNever;
     };
     while (scheduler_.now() < ends()) {
       subject.has_news = false;
+      const uint64_t refreshes = refreshes_ended_;
       const bool settled = co_await sightings.update();
       if (sightings.open_to_all() && !subject.open_to_all) {
         opened_at_ = scheduler_.now();
         opened_.notify();
       }
       subject.open_to_all = sightings.open_to_all();
-      // A host that could not be read may be the holder.
-      if (settled || sightings.status().holder) tell(subject, sightings.status());
+      // A host that could not be read may be the holder, and so may a claimant.
+      const bool held = sightings.status().holder.has_value();
+      const bool sure = settled && (held || !sightings.is_claimed());
+      if (settled || held) tell(subject, sightings.status(), sure ? refreshes : 0);
       co_await subject.changed.until([&] { return subject.has_news; },
                                      settled ? ends() : scheduler_.now() + kRetryUnreadAfter);
     }
@@ -114,12 +122,14 @@ Task<> Watches::follow(std::string lease) {
 }
 
 // A callback may add or remove watchers, itself included.
-void Watches::tell(Subject& subject, const LeaseStatus& status) {
+void Watches::tell(Subject& subject, const LeaseStatus& status, uint64_t refreshes) {
   for (auto next = subject.watchers.begin(); next != subject.watchers.end();) {
     const Id id = next->first;
-    if (next->second.told != status) {
-      next->second.told = status;
-      const Callback changed = next->second.changed;
+    if (Watcher& watcher = next->second; watcher.awaits <= refreshes && watcher.told != status) {
+      watcher.awaits = 0;
+      watcher.told = status;
+      member_->notebook().commit();
+      const Callback changed = watcher.changed;
       changed(status);
     }
     next = subject.watchers.upper_bound(id);
@@ -132,6 +142,17 @@ Task<bool> Watches::survey() {
   co_await bells_->listen(Bells::Set().set(), From::kOne);
   co_await roster_->read(disks_.layout().table(), From::kMajority);
   co_return true;
+}
+
+Task<> Watches::keep_refreshing() {
+  for (;;) {
+    co_await added_.until([this] { return refreshes_begun_ < refreshes_wanted_; });
+    ++refreshes_begun_;
+    co_await roster_->read(disks_.layout().table(), From::kMajority);
+    ++refreshes_ended_;
+    for (auto& [lease, subject] : subjects_) subject.note_news();
+    co_await scheduler_.sleep(kRestPerRefresh);
+  }
 }
 
 Bells::Set Watches::bells_wanted() const {

@@ -25,7 +25,7 @@ class Watches {
   // Watches are silent until this is called.
   void open(Roster& roster, Areas& areas, Membership& member, Vigil& vigil);
 
-  Result<Id> add(const std::string& lease, Callback changed);
+  Result<Id> add(const std::string& lease, Callback changed, FirstNews first);
   void remove(Id id);
 
   // This host has just won the lease.
@@ -36,6 +36,7 @@ class Watches {
  private:
   struct Watcher {
     Callback changed;
+    uint64_t awaits = 0;  // It is told nothing before that many refreshes have ended.
     std::optional<LeaseStatus> told;
   };
   struct Subject {
@@ -50,8 +51,9 @@ class Watches {
   };
 
   Task<> follow(std::string lease);
-  static void tell(Subject& subject, const LeaseStatus& status);
+  void tell(Subject& subject, const LeaseStatus& status, uint64_t refreshes);
   Task<bool> survey();
+  Task<> keep_refreshing();
   Task<> pass_on_news();
 
   Bells::Set bells_wanted() const;
@@ -74,6 +76,10 @@ class Watches {
   Bells::Set rung_;
   Signal opened_{scheduler_};  // Or rung.
   Batcher<bool> surveys_;
+  uint64_t refreshes_wanted_ = 0;
+  uint64_t refreshes_begun_ = 0;
+  uint64_t refreshes_ended_ = 0;
+  NewestTerms told_{Notebook::Kind::kTold};
   Tasks tasks_;
 };
 

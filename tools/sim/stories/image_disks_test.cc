@@ -385,6 +385,9 @@ TEST(Leaders, AReleaseOnOneDiskNeverNamesItsOlderTermAgain) {
   ASSERT_EQ(stage.holder_of("leader", kWitness).value().generation, second);
   stage.release(kRival, "leader");
   EXPECT_FALSE(stage.holder_of("leader", kWitness));
+  stage.kill_daemon(kWitness, 500ms);
+  stage.wait(1s);
+  EXPECT_FALSE(stage.holder_of("leader", kWitness));
 }
 
 // The check takes eight rounds. Until it passes, another winner would only wait in this one's

@@ -110,6 +110,54 @@ TEST(Watches, AnOldHolderDoesNotComeBack) {
   EXPECT_TRUE(stage.hears(0, ""));
 }
 
+// The leader's last writes reach only A, which is then lost.
+struct WatcherThatRestarts : testing::Test {
+  WatcherThatRestarts() {
+    stage.watch();
+    stage.cut({kLeader}, {kB, kC}, Cut::kErrors, kForGood, Traffic::kWrites);
+  }
+  void lose_a_and_restart() {
+    stage.kill_host(kLeader);
+    stage.kill_disk(kA);
+    stage.kill_daemon(kWatcher, 500ms);
+    stage.wait(1s);
+  }
+
+  Election stage;
+  const Generation term = stage.elect(kLeader, "a:0");
+};
+
+TEST_F(WatcherThatRestarts, IsNotToldAnOlderValue) {
+  stage.clients(kLeader).publish("e");
+  stage.wait(1ms);
+  ASSERT_TRUE(stage.hears(term, stage.value_held(kLeader), 3s));
+  lose_a_and_restart();
+  EXPECT_FALSE(stage.hears(term, "a:0", 20s));
+  EXPECT_TRUE(stage.hears(0, "", 1min));
+}
+
+TEST_F(WatcherThatRestarts, IsNotToldOfATermThatHadEnded) {
+  stage.clients(kLeader).release("e");
+  ASSERT_TRUE(stage.hears(0, "", 3s));
+  lose_a_and_restart();
+  EXPECT_FALSE(stage.hears(term, "a:0", 20s));
+  EXPECT_TRUE(stage.hears(0, ""));
+}
+
+// The claim takes the offer's place in the giver's area, until it fails.
+TEST(Watches, AnOfferStandsWhileItsOwnHostPresentsAWrongGeneration) {
+  Election stage({.speed = {.latency = 100ms}});
+  const Generation term = stage.elect(kLeader, "");
+  stage.watch();
+  stage.clients(kLeader).offer("e", [](const std::optional<Ask>&) {});
+  stage.wait(2s);
+  for (int round = 0; round < 5; ++round) {
+    stage.ask(kLeader, {.lease = "e", .election = true, .presents = term - 1});
+    EXPECT_FALSE(stage.hears(0, "", 3100ms));
+  }
+  EXPECT_TRUE(stage.hears(term, ""));
+}
+
 // The watcher's log and the stage's checks hold each value against its term.
 TEST(Watches, NoTornWriteShowsAValueWithAnotherTerm) {
   Election stage({.speed = {.latency = 500us, .jitter = 2ms, .tearing = 1}});

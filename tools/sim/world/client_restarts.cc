@@ -69,7 +69,10 @@ std::vector<Kept> Clients::unknown_among(const std::vector<Kept>& kept) const {
 void Clients::take_up(const std::vector<Kept>& unknown) {
   requests_.clear();
   together_.clear();
-  for (auto& [lease, watch] : watches_) start_watch(lease, watch = {});
+  for (auto& [lease, watch] : watches_) {
+    watch.log.begin_again();
+    start_watch(lease, watch);
+  }
   for (const auto& [lease, generation, offered] : unknown) {
     context_.reach("sim: a restarted daemon gives up what no client knows of");
     offered ? daemon_->close_offer(lease, generation, [] {})

@@ -46,11 +46,14 @@ void WatchLog::add(Context& context, HostNumber host, const LeaseStatus& status)
                 status.holder ? status.holder->generation : 0);
   if (std::exchange(last_, status) == status)
     context.fail("host {} is told of {}, but its watch saw no change", host, status.lease);
-  if (!status.holder) return;
+  if (!status.holder) {
+    ended_ = newest_.first;
+    return;
+  }
   const Generation term = status.holder->generation;
   if (!status.offered) check_value(context, status.lease, term, status.value);
   const std::pair seen(term, status.offered ? SIZE_MAX : revision_of(status.value));
-  if (seen < std::exchange(newest_, seen))
+  if (seen < std::exchange(newest_, seen) || term <= ended_)
     context.fail("host {} is told of {}, but its watch saw newer before", host, status.lease);
 }
 

@@ -18,13 +18,16 @@ void check_value(Context& context, const std::string& lease, Generation term,
 // What one watcher has been told.
 class WatchLog {
  public:
-  // Fails the run if it is no change, or is older than what came before.
+  // Fails the run if it is no change, is older than what came before, or names a term that ended.
   void add(Context& context, HostNumber host, const LeaseStatus& status);
   // Unset until the first call.
   const std::optional<LeaseStatus>& last() const { return last_; }
+  // A new daemon may repeat the last news, but may not go back.
+  void begin_again() { last_.reset(); }
 
  private:
   std::optional<LeaseStatus> last_;
+  Generation ended_ = 0;
   std::pair<Generation, size_t> newest_;  // The term, and its value's revision.
 };
 
