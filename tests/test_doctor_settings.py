@@ -66,3 +66,19 @@ def test_the_address_of_a_disk_that_has_been_replaced(cluster):
     for host in alpha, Host(cluster, "was-down"):
         assert any("has been replaced" in problem for problem in problems(host, old))
         assert not any("has been replaced" in problem for problem in problems(host, cluster.disks))
+        assert "tenure disk repair 2" in host.tenure(
+            "doctor", "--config", write_settings(host, old)).stdout
+
+
+def test_a_host_id_that_another_host_has(cluster):
+    cluster.format()
+    alpha, beta = Host(cluster, "alpha"), Host(cluster, "beta")
+    alpha.start_daemon("--host-id", "3")
+    eventually(lambda: alpha.event("joined"))
+    taken = 'host "alpha" has host ID 3'
+    assert taken not in problems(alpha, cluster.disks, "host_id = 3")
+    assert taken in problems(beta, cluster.disks, "host_id = 3")
+    assert taken not in problems(beta, cluster.disks, "host_id = 4")
+    beta.start_daemon("--host-id", "3")
+    eventually(lambda: "waiting: host ID 3" in beta.log())
+    assert taken in problems(beta, cluster.disks, "host_id = 3")

@@ -1,5 +1,6 @@
 """A daemon that takes over reaches its disks, whatever has become of their names."""
 
+import json
 import os
 import socket
 import subprocess
@@ -71,6 +72,7 @@ def test_a_new_address_that_does_not_resolve_leaves_the_old_route(cluster, named
     spoil(named.names)
     resume(named, under=named.under, disks=[d.replace("array", "other") for d in cluster.disks])
     assert named.log().count("keeping nbd://127.0.0.1:") == 3
+    assert [disk["address"] for disk in named.status()["disks"]] == cluster.disks
     assert holder.communicate(timeout=PATIENCE) == ("", "")
 
 
@@ -78,4 +80,28 @@ def test_a_reload_looks_the_name_up_again(named):
     named.names.write_text("127.0.0.3 array.test\n127.0.0.1 array.test\n")
     assert named.tenure("restart").returncode == 0
     assert resumptions(named) == 1
+    assert b"nbd://127.0.0.3:" in notebook_of(named).read_bytes()
+
+
+def test_a_reload_uses_the_routes_that_were_vetted(cluster, named):
+    """The name is forgotten between the vetting and the new daemon's start."""
+    program, settings = named.folder / "tenured", named.folder / "tenure.toml"
+    program.symlink_to(cluster.bin_dir / "tenured")
+    settings.write_text(f"disks = {json.dumps(cluster.disks)}")
+    kill_daemon(named)
+    resume(named, "--config", disks=[settings],
+           under=[*named.under, "sh", "-c", 'shift && exec "$0" "$@"', program])
+
+    program.unlink()
+    program.write_text(f"""#!/bin/sh
+        case $1 in --could-succeed*) ;; *) : >{named.names} ;; esac
+        exec {cluster.bin_dir / "tenured"} "$@"
+        """)
+    program.chmod(0o755)
+    named.names.write_text("127.0.0.3 other.test\n127.0.0.1 other.test\n")
+    moved = [disk.replace("array", "other") for disk in cluster.disks]
+    settings.write_text(f"disks = {json.dumps(moved)}")
+    done = named.tenure("restart")
+    assert done.returncode == 0, done.stderr
+    assert [disk["address"] for disk in named.status()["disks"]] == moved
     assert b"nbd://127.0.0.3:" in notebook_of(named).read_bytes()

@@ -62,6 +62,16 @@ def test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers(clu
     assert done.returncode == 2 and "still reaches it" in done.stderr
 
 
+def test_a_disk_that_missed_it_needs_only_a_repair(cluster):
+    files = old_disks(cluster, "narrow", size=16 << 20)
+    commands = ["doctor", *files], ["status", *(f"--disk={file}" for file in files)]
+    assert "tenure maintain" in cluster.tenure(*commands[0]).stdout
+    assert cluster.tenure("maintain", *files, "--without", "2").returncode == 0
+    for command in commands:
+        advice = cluster.tenure(*command).stdout
+        assert "tenure disk repair 2" in advice and "tenure maintain" not in advice
+
+
 def test_it_changes_nothing_on_disks_that_are_too_small(cluster):
     files = old_disks(cluster, "narrow")
     before = [file.read_bytes() for file in files]

@@ -1,11 +1,13 @@
 #include "cli/doctor/doctor.h"
 
 #include <CLI/CLI.hpp>
+#include <asio/ip/host_name.hpp>
 
 #include "cli/ask_daemon.h"
 #include "cli/command.h"
 #include "cli/doctor/health_checks.h"
 #include "cli/doctor/lease_checks.h"
+#include "cli/doctor/member_checks.h"
 #include "cli/read_only_disks.h"
 #include "config/option.h"
 #include "inspect/observer.h"
@@ -22,13 +24,17 @@ struct Arguments : Config {
 void check_cluster(const Config& config, doctor::Findings& findings) {
   if (const Expected<Status> status = ask_status(config.socket, {})) {
     doctor::check_disk_health(*status, findings);
+    doctor::check_membership(*status, status->host_name, config.host_id, findings);
     return doctor::check_image_disks(*status, config.image_disks, findings);
   }
   ReadOnlyDisks disks;
   if (!disks.open(config.disks)) return;
   inspect::Observer observer(disks.loop().scheduler(), disks.pointers());
   const Status status = disks.loop().complete(observer.look({}));
-  if (!status.cluster.empty()) doctor::check_disk_health(status, findings);
+  if (status.cluster.empty()) return;
+  doctor::check_disk_health(status, findings);
+  doctor::check_membership(status, config.name.value_or(asio::ip::host_name()), config.host_id,
+                           findings);
 }
 
 }  // namespace

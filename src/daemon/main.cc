@@ -176,11 +176,12 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   node.notebook = &notebook;
   if (Result<> fits = Node::check_succession(notebook, options.disks.size()); !fits) return fits;
 
-  const auto routes = find_and_keep_routes(loop, options.disks, notebook, Successor::was_vetted());
+  const auto routes =
+      find_and_keep_routes(loop, options.disks, notebook, Successor::vetted_words());
   if (!routes) return failure("{}", routes.error());
-  const auto disks = open_disks(loop, options.disks, *routes, **notes);
+  const auto disks = open_disks(loop, routes->addresses, routes->targets, **notes);
   if (!disks) return failure("{}", disks.error());
-  ArraySessions sessions(loop, options.disks, *routes);
+  ArraySessions sessions(loop, routes->addresses, routes->targets);
   node.check_sessions = std::bind_front(&ArraySessions::check, &sessions);
 
   auto acceptor = Successor::listen(loop, options.socket);

@@ -5,6 +5,7 @@
 #include "base/words.h"
 #include "inspect/parts.h"
 #include "inspect/stray_writes.h"
+#include "protocol/storage/identify.h"
 
 namespace tenure::inspect {
 namespace {
@@ -31,7 +32,7 @@ Status::Disk as_member(const Group& group, const DiskCopy& copy, size_t listed_a
     return {disk.address, "stale", "`tenure maintain` is rewriting it", disk.latency_s};
   } else if (copy.label().copy < group.marks().copies[place]) {
     disk.state = "foreign";
-    disk.detail = group.marks().gone(place) ? "it was declared gone" : "it has been replaced";
+    disk.detail = group.marks().gone(place) ? "it was declared gone" : "it " + was_replaced(place);
   } else if (group.marks().stale(place)) {
     disk.state = "stale";
     disk.detail = "it lost writes or is new, and is catching up";
@@ -52,18 +53,29 @@ Status::Disk as_member(const Group& group, const DiskCopy& copy, size_t listed_a
   return disk;
 }
 
-Status::Disk as_stranger(const Snapshot& snapshot, const DiskCopy& copy) {
+bool is_open_on_a_majority(const Snapshot& snapshot) {
+  if (snapshot.groups.empty()) return false;
+  const Group& group = snapshot.groups.front();
+  const size_t open = std::ranges::count_if(group.members, [](const Group::Member& member) {
+    return member.copy->label().state == Label::State::kOpen;
+  });
+  return open >= majority_of(group.cluster.disks);
+}
+
+Status::Disk as_stranger(const Snapshot& snapshot, const DiskCopy& copy, size_t place) {
   Identity identity = identify(copy);
   if (identity.kind == "unreachable") return {copy.address(), "unreachable", identity.sentence};
   const Label& label = copy.label();
   if (snapshot.is_outdated(copy) && !snapshot.is_mostly_outdated() &&
       snapshot.groups.front().marks().has_replaced(label.place, label.copy)) {
-    identity.sentence = "it has been replaced";
+    identity.sentence = "it " + was_replaced(label.place);
   } else if (snapshot.is_outdated(copy)) {
     identity.sentence = fmt::format("it is from before the last maintenance: run `tenure {}`",
                                     snapshot.is_mostly_outdated()
                                         ? "maintain"
                                         : fmt::format("disk repair {}", copy.label().place));
+  } else if (label.kind == Label::Kind::kVersion1 && is_open_on_a_majority(snapshot)) {
+    identity.sentence = "it " + missed_upgrade(place);
   }
   const bool empty = copy.label().kind == Label::Kind::kBlank;
   return {copy.address(), empty ? "empty" : "foreign", identity.sentence,
@@ -124,8 +136,8 @@ std::vector<Status::Disk> disk_table(const Snapshot& snapshot) {
     Status::Disk& gap = table[number].address.empty()
                             ? table[number]
                             : *std::ranges::find(table, "", &Status::Disk::address);
-    gap = as_stranger(snapshot, snapshot.disks[number]);
     const size_t place = &gap - table.data();
+    gap = as_stranger(snapshot, snapshot.disks[number], place);
     if (group != nullptr && place < kMaxDisks && gap.state == "unreachable" &&
         group->marks().gone(place))
       gap.detail = "it was declared gone";

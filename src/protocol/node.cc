@@ -384,7 +384,8 @@ Result<> Node::publish(const std::string& lease, const std::string& value,
 }
 
 Result<Node::WatchId> Node::watch(const std::string& lease,
-                                  std::function<void(const LeaseStatus&)> changed, FirstNews first) {
+                                  std::function<void(const LeaseStatus&)> changed,
+                                  FirstNews first) {
   return impl_->leases().watches().add(lease, std::move(changed), first);
 }
 

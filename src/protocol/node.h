@@ -96,8 +96,8 @@ class Node {
 
   // Tells who holds the lease alone: soon after the join, and then whenever the holder, generation,
   // offer or value changes. A dead holder counts until its verdict. Changes in quick succession may
-  // be told as one, but never out of order, across this host's watches and daemons. Readers are left
-  // out.
+  // be told as one, but never out of order, across this host's watches and daemons. Readers are
+  // left out.
   Result<WatchId> watch(const std::string& lease, std::function<void(const LeaseStatus&)> changed,
                         FirstNews first = FirstNews::kAtHand);
   void unwatch(WatchId watch);

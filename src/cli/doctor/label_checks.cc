@@ -73,8 +73,13 @@ void judge(Check& check, const Disk& disk, size_t place, const std::vector<Resul
                                   place));
   }
   if (label.kind == Label::Kind::kVersion1) {
+    const size_t upgraded = std::ranges::count_if(labels, [](const Result<Label>& other) {
+      return other && other->kind == Label::Kind::kTenure && other->state == Label::State::kOpen;
+    });
     return check.fail(name + " has the disk format of Tenure 0.1",
-                      "Stop every host, and run: tenure maintain");
+                      upgraded >= majority_of(labels.size())
+                          ? fmt::format("Run: tenure disk repair {}", place)
+                          : "Stop every host, and run: tenure maintain");
   }
   if (label.kind == Label::Kind::kOtherVersion) {
     return check.fail(name + " has a format that this version does not know",
@@ -99,8 +104,12 @@ void judge(Check& check, const Disk& disk, size_t place, const std::vector<Resul
            (other->cluster == label.cluster || label.predates(other->cluster)) &&
            marks.at(other->cluster.id).has_replaced(place, label.copy);
   };
-  if (label.state == Label::State::kOpen && std::ranges::any_of(labels, knows_better))
-    return check.fail(name + " has been replaced", "Give this host the new disk's address");
+  if (label.state == Label::State::kOpen && std::ranges::any_of(labels, knows_better)) {
+    return check.fail(name + " has been replaced, or restored to before a repair",
+                      fmt::format("Give this host the address that the others have. If it is this "
+                                  "one, run: tenure disk repair {}",
+                                  place));
+  }
   if (!is_current(check, name, label, labels)) return;
   if (label.copy < marks.at(label.cluster.id).copies[place]) {
     return check.fail(name + " was declared gone, but it answers",

@@ -19,12 +19,31 @@ struct Search {
   std::optional<Result<Route>> found;
 };
 
+std::vector<std::string> split(const std::string& text, char separator) {
+  std::vector<std::string> parts;
+  std::istringstream rest(text);
+  for (std::string part; std::getline(rest, part, separator);) parts.push_back(part);
+  return parts;
+}
+
+std::string start_of_line(const std::string& address) {
+  return fmt::format("route\t{}\t", address);
+}
+
+// Empty if the text has none.
+Route route_in(const std::string& text, const std::string& address) {
+  const std::string start = start_of_line(address);
+  for (const std::string& line : split(text, '\n')) {
+    if (line.starts_with(start)) return split(line.substr(start.size()), '\t');
+  }
+  return {};
+}
+
 Search search_from(Notebook::Note note) {
   Search search;
   std::string route;
   note.get(search.kept_address, route);
-  std::istringstream targets(route);
-  for (std::string target; std::getline(targets, target, '\0');) search.kept.push_back(target);
+  search.kept = split(route, '\0');
   return search;
 }
 
@@ -50,30 +69,44 @@ void look_up(EventLoop& loop, const std::vector<std::string>& addresses,
 
 }  // namespace
 
-Result<std::vector<Route>> find_and_keep_routes(EventLoop& loop,
-                                                const std::vector<std::string>& addresses,
-                                                Notebook& notebook, bool reloaded) {
+std::string Routes::as_text() const {
+  std::string text;
+  for (size_t place = 0; place < addresses.size(); ++place) {
+    if (targets[place] != Route{addresses[place]})
+      text +=
+          fmt::format("{}{}\n", start_of_line(addresses[place]), fmt::join(targets[place], "\t"));
+  }
+  return text;
+}
+
+Result<Routes> find_and_keep_routes(EventLoop& loop, const std::vector<std::string>& addresses,
+                                    Notebook& notebook, const std::optional<std::string>& vetted) {
   Notebook::Notes notes = notebook.inherited(Notebook::Kind::kRoute);
   std::vector<Search> searches;
   for (const std::string& address : addresses) {
     Search& search = searches.emplace_back(search_from(notes[std::to_string(searches.size())]));
-    if (!reloaded && !search.kept.empty() && search.kept_address == address)
+    if (vetted) {
+      if (Route route = route_in(*vetted, address); !route.empty()) search.found = std::move(route);
+    } else if (!search.kept.empty() && search.kept_address == address) {
       search.found = search.kept;
+    }
   }
   look_up(loop, addresses, searches);
 
-  std::vector<Route> routes;
-  for (const Search& search : searches) {
-    const std::string& address = addresses[routes.size()];
-    const Result<Route> found = search.found.value_or(failure("no answer for {}", address));
+  Routes routes;
+  for (size_t place = 0; place < addresses.size(); ++place) {
+    const Search& search = searches[place];
+    const Result<Route> found =
+        search.found.value_or(failure("no answer for {}", addresses[place]));
     if (!found && search.kept.empty()) return failure("{}", found.error());
     if (!found) {
       loop.scheduler().log(LogLevel::kWarning, "keeping {} until a reload: {}", search.kept.front(),
                            found.error());
     }
-    const std::string key = std::to_string(routes.size());
-    const Route& route = routes.emplace_back(found.value_or(search.kept));
-    notebook.put(Notebook::Kind::kRoute, key, address,
+    const std::string& address =
+        routes.addresses.emplace_back(found ? addresses[place] : search.kept_address);
+    const Route& route = routes.targets.emplace_back(found.value_or(search.kept));
+    notebook.put(Notebook::Kind::kRoute, std::to_string(place), address,
                  fmt::to_string(fmt::join(route, std::string_view("\0", 1))));
   }
   notebook.commit();

@@ -4,6 +4,7 @@
 // whatever has become of the name servers.
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "platform/disks/open_disk.h"
@@ -11,10 +12,18 @@
 
 namespace tenure {
 
-// After a crash, an address keeps the last daemon's route. After a reload, it is looked up again,
-// and keeps that route only if the lookup fails or is slow.
-Result<std::vector<Route>> find_and_keep_routes(EventLoop& loop,
-                                                const std::vector<std::string>& addresses,
-                                                Notebook& notebook, bool reloaded);
+struct Routes {
+  std::vector<std::string> addresses;
+  std::vector<Route> targets;  // Where each leads.
+
+  // A line for each address that had to be looked up.
+  std::string as_text() const;
+};
+
+// After a reload, `vetted` has the routes that were vetted, as text. After a crash it is unset, and
+// an address keeps the last daemon's route. Any other address is looked up. If that fails or is
+// slow, the last daemon's address and route stand.
+Result<Routes> find_and_keep_routes(EventLoop& loop, const std::vector<std::string>& addresses,
+                                    Notebook& notebook, const std::optional<std::string>& vetted);
 
 }  // namespace tenure

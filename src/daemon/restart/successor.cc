@@ -18,6 +18,7 @@ namespace tenure {
 namespace {
 
 constexpr const char* kListenerVariable = "TENURE_LISTENER";
+constexpr const char* kWordsVariable = "TENURE_VETTED";
 constexpr Duration kPatienceWithThreads = 5s;
 
 // Names the uninterruptible sleep that the thread is in, if any, by how often it has slept.
@@ -55,9 +56,11 @@ Successor::Successor(EventLoop& loop, char** argv)
 }
 
 void Successor::vet(const Heritage& heritage, std::function<void(Result<>)> done) {
-  threads_.run(IoThreads::Turn::kFirst, [program = program_, arguments = arguments_, heritage,
+  threads_.run(IoThreads::Turn::kFirst, [this, program = program_, arguments = arguments_, heritage,
                                          done = std::move(done)] {
-    return [done, fit = ask_if_fit(program, arguments, heritage).and_then(check_threads)] {
+    const Result<std::string> said = ask_if_fit(program, arguments, heritage);
+    return [this, done, said, fit = said.and_then([](const auto&) { return check_threads(); })] {
+      words_ = said.value_or("");
       done(fit);
     };
   });
@@ -66,7 +69,8 @@ void Successor::vet(const Heritage& heritage, std::function<void(Result<>)> done
 Result<> Successor::exec(int listener) {
   const FileDescriptor inherited(dup(listener));
   std::string variable = fmt::format("{}={}", kListenerVariable, inherited.get());
-  std::vector<char*> environment{variable.data()};
+  std::string words = fmt::format("{}={}", kWordsVariable, words_);
+  std::vector<char*> environment{variable.data(), words.data()};
   for (char** entry = environ; *entry != nullptr; ++entry) environment.push_back(*entry);
   environment.push_back(nullptr);
 
@@ -81,11 +85,18 @@ Result<> Successor::exec(int listener) {
 
 bool Successor::was_vetted() { return std::getenv(kListenerVariable) != nullptr; }
 
+std::optional<std::string> Successor::vetted_words() {
+  if (!was_vetted()) return std::nullopt;
+  const char* const words = std::getenv(kWordsVariable);
+  return words != nullptr ? words : "";
+}
+
 Result<UnixAcceptor> Successor::listen(EventLoop& loop, const std::string& path) {
   const char* const number = std::getenv(kListenerVariable);
   FileDescriptor listener(number != nullptr ? static_cast<int>(std::strtol(number, nullptr, 10))
                                             : -1);
   unsetenv(kListenerVariable);
+  unsetenv(kWordsVariable);
   close_inherited_client_sockets(listener.get());
   // If its file has been deleted, nobody could reach it.
   if (fcntl(listener.get(), F_SETFD, FD_CLOEXEC) != 0 || access(path.c_str(), F_OK) != 0)

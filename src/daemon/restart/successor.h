@@ -24,12 +24,15 @@ class Successor {
   // The rest is for the successor.
   // Whether a daemon executed this process. Ask before listen().
   static bool was_vetted();
+  // What its program said then, or unset if none did. Likewise.
+  static std::optional<std::string> vetted_words();
   // Takes the listener that exec() left, if there is one.
   static Result<UnixAcceptor> listen(EventLoop& loop, const std::string& path);
 
  private:
   std::string program_;
   std::vector<std::string> arguments_;
+  std::string words_;  // Of the last vetting.
   IoThreads threads_;
 };
 

@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "daemon/restart/kept_routes.h"
 #include "platform/disks/disk_list.h"
 #include "platform/file_descriptor.h"
 #include "platform/processes.h"
@@ -74,7 +75,7 @@ Task<Result<>> find_majority(Disks& disks) {
 }
 
 std::string read_until_closed(int pipe) {
-  constexpr size_t kMostBytes = 1024;
+  constexpr size_t kMostBytes = 16 << 10;
   std::string said;
   std::array<char, kMostBytes> bytes;
   pollfd event{pipe, POLLIN, 0};
@@ -95,8 +96,9 @@ Result<ClusterId> cluster_on(EventLoop& loop, const DiskList& list) {
   return identified->map([&] { return disks.cluster().id; });
 }
 
-Result<> check_fit(EventLoop& loop, const std::string& asked, Heritage own,
-                   const std::vector<std::string>& disks) {
+// Returns the routes, as text.
+Result<std::string> check_fit(EventLoop& loop, const std::string& asked, Heritage own,
+                              const std::vector<std::string>& disks) {
   if (auto feeder = connect_unix(loop.io(), own.watchdog_socket); !feeder)
     return failure("{}", feeder.error());
   const std::filesystem::path folder = std::filesystem::path(own.socket).remove_filename() / ".";
@@ -105,12 +107,18 @@ Result<> check_fit(EventLoop& loop, const std::string& asked, Heritage own,
   // A daemon that has seen no cluster holds nothing, and may be waiting for better settings.
   if (asked == describe(own)) return {};
   // Opened as the daemon will open them, which shows an address that takes no durable writes.
-  const auto list = DiskList::open(loop, disks);
+  Routes routes{disks};
+  const auto list = DiskList::open(disks, [&](size_t place) {
+    return find_route(disks[place]).and_then([&](const Route& route) {
+      return open_disk(loop, disks[place], routes.targets.emplace_back(route), {});
+    });
+  });
   const auto cluster = list.and_then([&](const DiskList& open) { return cluster_on(loop, open); });
   if (!cluster) return failure("{}", cluster.error());
   own.cluster = *cluster;
   if (asked != describe(own)) return failure("it has {}, and not {}", describe(own), asked);
-  return {};
+  // A daemon of 0.2 names no copies, and reads only a short answer.
+  return std::getenv(kCopiesVariable) != nullptr ? routes.as_text() : "";
 }
 
 }  // namespace
@@ -131,8 +139,8 @@ void Heritage::take_from(const Vitals& vitals) {
 }
 
 // Only its words count, since any program can exit with 0.
-Result<> ask_if_fit(const std::string& program, std::vector<std::string> arguments,
-                    const Heritage& heritage) {
+Result<std::string> ask_if_fit(const std::string& program, std::vector<std::string> arguments,
+                               const Heritage& heritage) {
   arguments.insert(arguments.begin() + 1, fmt::format("{}={}", kVetOption, describe(heritage)));
   std::vector<std::string> environment{variable_for(heritage)};
   for (char** entry = environ; *entry != nullptr; ++entry) environment.emplace_back(*entry);
@@ -159,16 +167,16 @@ Result<> ask_if_fit(const std::string& program, std::vector<std::string> argumen
   kill(child, SIGKILL);
   // One that is stuck on a disk cannot be waited for.
   std::thread([child] { waitpid(child, nullptr, 0); }).detach();
-  if (said.ends_with(kFit)) return {};
+  if (said.ends_with(kFit)) return said;
   return failure("{} could not take over: {}", program,
                  said.empty() ? "it gave no answer" : said.substr(0, said.find('\n')));
 }
 
 bool answer_vetting(EventLoop& loop, const std::string& asked, Heritage own,
                     const std::string& host_name, const std::vector<std::string>& disks) {
-  const Result<> fit = check_host_name(host_name).and_then(
+  const Result<std::string> fit = check_host_name(host_name).and_then(
       [&] { return check_fit(loop, asked, std::move(own), disks); });
-  fmt::print("{}", fit ? std::string(kFit) : fit.error() + "\n");
+  fmt::print("{}", fit ? *fit + std::string(kFit) : fit.error() + "\n");
   std::fflush(stdout);
   return fit.has_value();
 }

@@ -29,9 +29,10 @@ struct Heritage {
   void take_from(const Vitals& vitals);
 };
 
-// It blocks. `arguments` start with the program's name.
-Result<> ask_if_fit(const std::string& program, std::vector<std::string> arguments,
-                    const Heritage& heritage);
+// It blocks. `arguments` start with the program's name. Returns what the program said, which has
+// the routes by which it found the disks.
+Result<std::string> ask_if_fit(const std::string& program, std::vector<std::string> arguments,
+                               const Heritage& heritage);
 // `asked` is the value of kVetOption, and `own` what the settings say. It writes to no disk.
 bool answer_vetting(EventLoop& loop, const std::string& asked, Heritage own,
                     const std::string& host_name, const std::vector<std::string>& disks);

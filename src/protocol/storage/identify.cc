@@ -90,6 +90,17 @@ Result<> check_revision(const Disks& disks) {
   return {};
 }
 
+std::string missed_upgrade(size_t place) {
+  return fmt::format("is from before the upgrade: run `tenure disk repair {}`", place);
+}
+
+std::string was_replaced(size_t place) {
+  return fmt::format(
+      "has been replaced, or restored to before a repair: use the address that other hosts have, "
+      "and if it is this one, run `tenure disk repair {}`",
+      place);
+}
+
 std::optional<std::string> misfit(const Disks& disks, size_t place, const Cluster& cluster) {
   const Label& label = disks[place].label();
   switch (label.kind) {
@@ -101,15 +112,14 @@ std::optional<std::string> misfit(const Disks& disks, size_t place, const Cluste
       return "is not a Tenure disk: it holds other data";
     case Label::Kind::kVersion1:
       if (!disks.identified()) return std::string(kNeedsUpgrade);
-      return fmt::format("is from before the upgrade: run `tenure disk repair {}`", place);
+      return missed_upgrade(place);
     case Label::Kind::kOtherVersion:
       return "has a disk format that this version of Tenure does not know";
     case Label::Kind::kTenure:
       break;
   }
   if (label.cluster.origin != cluster.origin) return "belongs to another cluster";
-  if (label.place == place && disks[place].replaced())
-    return "has been replaced: give this host the new disk's address";
+  if (label.place == place && disks[place].replaced()) return was_replaced(place);
   if (label.predates(cluster)) {
     return fmt::format("is from before the last maintenance: run `tenure disk repair {}`", place);
   }

@@ -385,8 +385,12 @@ TEST(Leaders, AReleaseOnOneDiskNeverNamesItsOlderTermAgain) {
   ASSERT_EQ(stage.holder_of("leader", kWitness).value().generation, second);
   stage.release(kRival, "leader");
   EXPECT_FALSE(stage.holder_of("leader", kWitness));
+
+  // Nor does a new daemon, which must first come to trust the disks without A.
+  stage.hide(kHolder, {kB, kC}, 25s);
+  stage.hide(kWitness, {kA}, 25s);
   stage.kill_daemon(kWitness, 500ms);
-  stage.wait(1s);
+  stage.wait(22s);
   EXPECT_FALSE(stage.holder_of("leader", kWitness));
 }
 
