@@ -13,6 +13,7 @@ from small_cluster import PATIENCE
 LATE_OBSERVER = """
 import sys, threading, time, tenure
 boss, eye = tenure.Client(sys.argv[1]), tenure.Client(sys.argv[2])
+other = boss.acquire("vm", image_disks=[])
 def ask():
     while True: boss.leader("meta")
 threading.Thread(target=ask, daemon=True).start()
@@ -21,7 +22,7 @@ for lead in range(0, 50, 3):
     told = [eye.next_leader("meta")]
     time.sleep(0.1)
     leadership.publish(b"b")
-    time.sleep(0.4)
+    time.sleep(0.6)
     resigning = threading.Timer(lead / 1000, leadership.release)
     resigning.start()
     while told[-1]:
