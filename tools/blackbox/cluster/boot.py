@@ -77,8 +77,8 @@ class Boot:
             [self.program, "--watchdog", self._folder / "tap", "--name", self._name,
              "--events", self._events, *options, *self.exports("locks")])
 
-    async def tenure(self, *words: object) -> tuple[int | None, str]:
-        return await self.group.run([self._programs.tenure, *words])
+    async def tenure(self, *words: object, with_errors: bool = False) -> tuple[int | None, str]:
+        return await self.group.run([self._programs.tenure, *words], with_errors)
 
     async def next_renewal(self) -> None:
         self.tap.renewed.clear()

@@ -54,7 +54,8 @@ class Group:
             setpgroup=0, file_actions=[(os.POSIX_SPAWN_DUP2, theirs, 0)])
         os.close(theirs)
 
-    def spawn(self, command: Sequence[object], stdout: int | None = None) -> Process:
+    def spawn(self, command: Sequence[object], stdout: int | None = None,
+              stderr: int | None = None) -> Process:
         """In a dead group, returns a process that has been killed."""
         if not self.alive:
             process = Process(0)
@@ -66,7 +67,7 @@ class Group:
             words[0], words, self._environment, setpgroup=self._id, setsigdef=[signal.SIGPIPE],
             file_actions=[(os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
                           (os.POSIX_SPAWN_DUP2, stdout or self._log, 1),
-                          (os.POSIX_SPAWN_DUP2, self._log, 2)])
+                          (os.POSIX_SPAWN_DUP2, stderr or self._log, 2)])
         return self._reaper.children.setdefault(pid, Process(pid))
 
     async def start(self, command: Sequence[object]) -> tuple[Process, str]:
@@ -79,9 +80,10 @@ class Group:
             lambda: asyncio.StreamReaderProtocol(reader), os.fdopen(ours))
         return process, (await reader.readline()).decode().strip()
 
-    async def run(self, command: Sequence[object]) -> tuple[int | None, str]:
+    async def run(self, command: Sequence[object],
+                  with_errors: bool = False) -> tuple[int | None, str]:
         with os.fdopen(os.memfd_create("output")) as output:
-            process = self.spawn(command, output.fileno())
+            process = self.spawn(command, output.fileno(), output.fileno() if with_errors else None)
             await process.exited.wait()
             output.seek(0)
             return process.status, output.read()

@@ -150,7 +150,8 @@ async def repair(cluster: Cluster, disk: Disk, dice: random.Random, *options: st
     deadline = now() + 10 * cluster.timers.fence
     while now() < deadline:
         if joined := cluster.joined():
-            status, said = await dice.choice(joined).tenure("disk", "repair", disk.number, *options)
+            status, said = await dice.choice(joined).tenure("disk", "repair", disk.number, *options,
+                                                            with_errors=True)
             cluster.record.note("repair", disk=disk.number, status=status)
             if status == 0 or _is_ok_for_all(cluster, disk, now() - 3):
                 return
