@@ -117,10 +117,10 @@ struct HostStatus {
   Duration silence{};  // An estimate of how long ago it last renewed. No verdict rests on it.
 };
 
-// What a new watch is told first.
+// What a new watch is told first. That it has no holder waits until no claim is undecided.
 enum class FirstNews {
   kAtHand,  // What this host knows, which may lag behind the disks.
-  kFresh,   // No older than a read of a majority that begins now, and once no claim is undecided.
+  kFresh,   // No older than a read of a majority that begins now.
 };
 
 struct LeaseStatus {

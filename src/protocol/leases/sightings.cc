@@ -33,8 +33,12 @@ Sightings::Sightings(Roster& roster, Areas& areas, Vigil& vigil, NewestTerms& to
       key_(LeaseKey::of(lease)),
       status_{lease} {}
 
-bool Sightings::is_claimed() const {
-  return std::ranges::any_of(hosts_, [](const auto& host) { return host.second.claims; });
+bool Sightings::is_sure() const {
+  return !behind_ && std::ranges::none_of(hosts_, [this](const auto& host) {
+    const auto& [id, sighting] = host;
+    if (!status_.holder) return sighting.unread || sighting.claims;
+    return sighting.unread && id == status_.holder->id;
+  });
 }
 
 Task<bool> Sightings::update() {
@@ -46,13 +50,14 @@ Task<bool> Sightings::update() {
     Sighting& sighting = hosts_[id];
     const Record& record = roster_.record(id);
     if (sighting.read_for == std::pair(record.stamp.epoch, record.changes)) continue;
-    if (co_await read(id, sighting)) continue;
+    sighting.unread = !co_await read(id, sighting);
+    if (!sighting.unread) continue;
     settled = false;
     if (!sighting.polled) sighting.polled.emplace(vigil_, id, Vigil::Pace::kQuick);
   }
-  settled = conclude() && settled;
+  conclude();
   told_.raise(status_.lease, newest_);
-  co_return settled;
+  co_return settled && !behind_;
 }
 
 Task<bool> Sightings::read(HostId id, Sighting& sighting) {
@@ -95,8 +100,9 @@ Task<bool> Sightings::read(HostId id, Sighting& sighting) {
 }
 
 // Hosts are seen at different moments, so an old holder can still show after its successor has
-// gone. Returns false if the disks show less than has been told already.
-bool Sightings::conclude() {
+// gone.
+void Sightings::conclude() {
+  behind_ = false;
   const Sighting* newest = nullptr;
   for (const auto& [id, sighting] : hosts_) {
     const std::optional<Holder>& holder = sighting.status.holder;
@@ -108,15 +114,15 @@ bool Sightings::conclude() {
   if (newest == nullptr) {
     if (status_.holder) newest_ = std::max(newest_, {status_.holder->generation + 1});
     status_ = {status_.lease};
-    return true;
+    return;
   }
   // An offer has no value, and is the last news of its generation.
   const Generation published =
       newest->status.offered ? std::numeric_limits<Generation>::max() : newest->published;
-  if (published < newest_.published) return false;
+  behind_ = published < newest_.published;
+  if (behind_) return;
   newest_.published = published;
   status_ = newest->status;
-  return true;
 }
 
 }  // namespace tenure

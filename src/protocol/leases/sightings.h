@@ -21,8 +21,9 @@ class Sightings {
   Task<bool> update();
   // It never goes back: not to an earlier generation or value, nor to a term that has ended.
   const LeaseStatus& status() const { return status_; }
-  // Whether some host may have been granted the lease, and has not said so yet.
-  bool is_claimed() const;
+  // Whether the status is as new as the roster. A host that claims the lease, or could not be read,
+  // may be the holder.
+  bool is_sure() const;
   // Whether the next holder could come with no change at a host that is polled.
   bool open_to_all() const { return !status_.holder || status_.offered; }
 
@@ -33,11 +34,12 @@ class Sightings {
     LeaseStatus status;
     Generation published = 0;
     bool claims = false;
+    bool unread = false;
     std::optional<Vigil::Watch> polled;
   };
 
   Task<bool> read(HostId id, Sighting& sighting);
-  bool conclude();
+  void conclude();
 
   Roster& roster_;
   Areas& areas_;
@@ -46,6 +48,7 @@ class Sightings {
   const LeaseKey key_;
   std::map<HostId, Sighting> hosts_;
   LeaseStatus status_;
+  bool behind_ = false;  // The disks show less than has been told already.
   NewestTerms::Point newest_ = told_.of(status_.lease);
 };
 

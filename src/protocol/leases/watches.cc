@@ -109,10 +109,8 @@ Task<> Watches::follow(std::string lease) {
         opened_.notify();
       }
       subject.open_to_all = sightings.open_to_all();
-      // A host that could not be read may be the holder, and so may a claimant.
-      const bool held = sightings.status().holder.has_value();
-      const bool sure = settled && (held || !sightings.is_claimed());
-      if (settled || held) tell(subject, sightings.status(), sure ? refreshes : 0);
+      // A host that could not be read may be the holder.
+      if (settled || sightings.status().holder) tell(subject, sightings, refreshes);
       co_await subject.changed.until([&] { return subject.has_news; },
                                      settled ? ends() : scheduler_.now() + kRetryUnreadAfter);
     }
@@ -122,11 +120,13 @@ Task<> Watches::follow(std::string lease) {
 }
 
 // A callback may add or remove watchers, itself included.
-void Watches::tell(Subject& subject, const LeaseStatus& status, uint64_t refreshes) {
+void Watches::tell(Subject& subject, const Sightings& sightings, uint64_t refreshes) {
+  const LeaseStatus& status = sightings.status();
+  const bool sure = sightings.is_sure();
   for (auto next = subject.watchers.begin(); next != subject.watchers.end();) {
     const Id id = next->first;
-    if (Watcher& watcher = next->second; watcher.awaits <= refreshes && watcher.told != status) {
-      watcher.awaits = 0;
+    Watcher& watcher = next->second;
+    if (watcher.told ? watcher.told != status : sure && watcher.awaits <= refreshes) {
       watcher.told = status;
       member_->notebook().commit();
       const Callback changed = watcher.changed;

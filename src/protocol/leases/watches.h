@@ -51,7 +51,7 @@ class Watches {
   };
 
   Task<> follow(std::string lease);
-  void tell(Subject& subject, const LeaseStatus& status, uint64_t refreshes);
+  void tell(Subject& subject, const Sightings& sightings, uint64_t refreshes);
   Task<bool> survey();
   Task<> keep_refreshing();
   Task<> pass_on_news();

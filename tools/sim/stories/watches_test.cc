@@ -156,6 +156,14 @@ TEST(Watches, AnOfferStandsWhileItsOwnHostPresentsAWrongGeneration) {
     EXPECT_FALSE(stage.hears(0, "", 3100ms));
   }
   EXPECT_TRUE(stage.hears(term, ""));
+
+  // A new daemon that first sees such a claim waits for its end.
+  stage.ask(kLeader, {.lease = "e", .election = true, .presents = term - 1});
+  stage.wait(150ms);
+  stage.freeze(kLeader, Part::kDaemon, 5s);
+  stage.kill_daemon(kWatcher, 100ms);
+  EXPECT_FALSE(stage.hears(0, "", 10s));
+  EXPECT_TRUE(stage.hears(term, ""));
 }
 
 // The watcher's log and the stage's checks hold each value against its term.
