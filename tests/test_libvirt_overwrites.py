@@ -141,7 +141,23 @@ def test_a_disk_whose_base_cannot_be_found_is_refused(hosts, libvirtd, path):
     Guard(hosts[0], "plug", "vm", xml=remote.replace(QCOW2, QCOW2 + "<backingStore/>")).end()
     qemu.devices.append(remote)
     qemu.save()
-    assert "<backingStore>" in findings(hosts[0], check="guest-bases")[0]
+    assert "<backingStore>" in findings(hosts[0], check="guest-images")[0]
+
+
+def test_a_lun_is_not_passed_through_with_no_lease(hosts, libvirtd):
+    def hostdev(unit, extra=""):
+        return ("<hostdev mode='subsystem' type='scsi'><source><adapter name='scsi_host3'/>"
+                f"<address bus='0' target='0' unit='{unit}'/></source>{extra}</hostdev>")
+
+    for unit, kind in (1, "0"), (2, "1"):
+        folder = libvirtd.root / f"sys/bus/scsi/devices/3:0:0:{unit}"
+        folder.mkdir(parents=True)
+        (folder / "type").write_text(kind + "\n")
+    libvirtd.start("vm", lease("vm"), hostdev(1, "<readonly/>"), hostdev(2))
+    remote = "<hostdev type='scsi'><source protocol='iscsi' name='iqn.a/1'/></hostdev>"
+    for name, lun in ("local", hostdev(1)), ("remote", remote):
+        assert "<disk device='lun'>" in libvirtd.launch(name, lun, lease(name)).outcome
+        assert "<disk device='lun'>" in Guard(hosts[0], "plug", "vm", xml=lun).refusal
 
 
 @pytest.mark.parametrize("again", [False, True], ids=["once", "again"])

@@ -8,6 +8,7 @@
 #include "libvirt/images.h"
 #include "libvirt/resource.h"
 #include "libvirt/storage.h"
+#include "platform/small_files.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -164,9 +165,17 @@ Result<> check_guarded(const GuestStatus& guest, const Settings& settings) {
   return failure("it writes to disk {}, and has no <lease>", in_quotes(own->target));
 }
 
-Result<> check_bases_named(const GuestStatus& guest) {
+Result<> check_images_named(const GuestStatus& guest, const Settings& settings) {
   const auto hiding = std::ranges::find_if(guest.overlays, is_address, &Overlay::image);
-  return hiding == guest.overlays.end() ? Result<>() : failure("{}", hides_its_base(*hiding));
+  if (hiding != guest.overlays.end()) return failure("{}", hides_its_base(*hiding));
+  for (const std::string& device : guest.scsi_devices) {
+    // Tapes and the like have other types.
+    const std::string type = first_line(settings.root / "sys/bus/scsi/devices" / device / "type");
+    if (!type.empty() && type != "0") continue;
+    return failure("LUN {} would get no lease as a <hostdev>. Make it a <disk device='lun'>",
+                   in_quotes(device));
+  }
+  return {};
 }
 
 Expected<std::vector<LeaseRequest>> lacking_leases(const GuestStatus& guest,

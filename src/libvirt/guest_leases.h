@@ -38,8 +38,9 @@ size_t count_unknown_volumes(const GuestStatus& guest);
 // Fails if the guest has a disk to itself, and nothing that would keep a second copy of it out.
 Result<> check_guarded(const GuestStatus& guest, const Settings& settings);
 
-// Fails if QEMU would find a backing file by itself, in the header of a network disk.
-Result<> check_bases_named(const GuestStatus& guest);
+// Fails if QEMU would reach an image that no <disk> names: a backing file in the header of a
+// network disk, or a LUN that is a <hostdev>.
+Result<> check_images_named(const GuestStatus& guest, const Settings& settings);
 
 // Takes the leases of a QEMU that is under way. A guest that was paused with a lease gets it only
 // by presenting that generation, since it must not resume if it has run elsewhere.

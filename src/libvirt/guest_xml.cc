@@ -118,6 +118,14 @@ std::vector<std::string> images_at(const pugi::xml_node& top, const char* source
   return images;
 }
 
+std::string scsi_device_at(const pugi::xml_node& source) {
+  if (text_at(source, "@protocol") == "iscsi") return network_address(source);
+  const pugi::xml_node address = source.child("address");
+  return fmt::format("{}:{}:{}:{}", text_at(source, "substring-after(adapter/@name, 'scsi_host')"),
+                     address.attribute("bus").as_uint(), address.attribute("target").as_uint(),
+                     address.attribute("unit").as_ullong());
+}
+
 void read_disks(const pugi::xml_node& devices, const fs::path& pools, GuestStatus& guest) {
   guest.disks = writable_among(devices, pools);
   guest.read_only = images_at(devices, kReadOnly, pools);
@@ -126,6 +134,8 @@ void read_disks(const pugi::xml_node& devices, const fs::path& pools, GuestStatu
       guest.backing.push_back(std::move(base));
   }
   guest.cached = images_at(devices, kCached, pools);
+  for (const auto& source : devices.select_nodes("hostdev[@type = 'scsi'][not(readonly)]/source"))
+    guest.scsi_devices.push_back(scsi_device_at(source.node()));
   for (const auto& last : devices.select_nodes("disk//source[not(../backingStore)]")) {
     const Overlay overlay{disk_at(last.node(), pools).image(),
                           text_at(last.node(), "../driver/@type | ../format/@type")};

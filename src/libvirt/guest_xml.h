@@ -58,6 +58,8 @@ struct GuestStatus {
   std::vector<std::string> cached;     // The paths that it reads through this host's page cache.
   std::vector<std::string> images;     // Every one, with backing files and block jobs' targets.
   std::vector<Overlay> overlays;       // libvirt has found the other backing files.
+  // The SCSI <hostdev>s that it can write, as in "3:0:0:1" or "iscsi://IQN/1".
+  std::vector<std::string> scsi_devices;
 
   bool is_starting() const { return job == "start"; }
   bool is_arriving() const { return job == "migration in"; }

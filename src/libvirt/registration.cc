@@ -50,7 +50,7 @@ bool lacks_preload() {
 Result<> check_definition(const GuestStatus& guest, const Settings& settings) {
   // The driver makes this check too, but not for network disks.
   Result<> sound = settings.requires_leases ? check_guarded(guest, settings) : Result<>();
-  if (sound) sound = check_bases_named(guest);
+  if (sound) sound = check_images_named(guest, settings);
   return sound.and_then([&] { return check_drained(guest, settings); });
 }
 

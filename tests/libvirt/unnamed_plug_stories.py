@@ -87,6 +87,17 @@ def test_nor_is_the_base_that_only_a_network_disks_header_names(defined_site):
 
 
 @with_leases
+def test_a_lun_is_no_hostdev(defined_site):
+    site = defined_site
+    alpha = site.hosts[0]
+    lun = ("<hostdev mode='subsystem' type='scsi'><source protocol='iscsi' name='iqn.2027-01.a/1'>"
+           "<host name='127.0.0.1'/></source></hostdev>")
+    start(site, alpha, guest("vm", disk(site.boot), SCSI, lease("vm")))
+    assert "<disk device='lun'>" in alpha.refusal("attach-device", "vm", xml=lun)
+    assert "<disk device='lun'>" in alpha.refusal("create", xml=guest("a", SCSI, lun, lease("a")))
+
+
+@with_leases
 def test_a_network_disk_that_is_said_to_have_no_base_starts(defined_site):
     site = defined_site
     alpha = site.hosts[0]

@@ -43,8 +43,9 @@ void check_arrays(Check check, const libvirt::GuestStatus& guest,
 }
 
 // Likewise.
-void check_bases(Check check, const libvirt::GuestStatus& guest) {
-  if (const Result<> named = libvirt::check_bases_named(guest); !named) {
+void check_images(Check check, const libvirt::GuestStatus& guest,
+                  const libvirt::Settings& settings) {
+  if (const Result<> named = libvirt::check_images_named(guest, settings); !named) {
     check.fail(fmt::format("guest {}: {}", in_quotes(guest.name), named.error()),
                "Mend its definition, and stop and start the guest");
   }
@@ -63,7 +64,7 @@ void check_guests(const Config& config, Findings& findings) {
     if (const auto guest = libvirtd.status(qemu.guest)) {
       check_caches({findings, "guest-cache"}, *guest, libvirtd.settings());
       check_arrays({findings, "guest-arrays"}, *guest, libvirtd.settings());
-      check_bases({findings, "guest-bases"}, *guest);
+      check_images({findings, "guest-images"}, *guest, libvirtd.settings());
     }
     const auto now = libvirt::examine(libvirtd, qemu.guest, config.socket);
     if (!now) {

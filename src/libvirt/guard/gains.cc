@@ -109,6 +109,7 @@ Result<> guard_gain(const std::string& name, const std::string& xml, Gain gain) 
   }
   const GuestStatus device = what_is_new(*guest, *whole);
   return check_caches(device, settings)
+      .and_then([&] { return check_images_named({.scsi_devices = device.scsi_devices}, settings); })
       .and_then([&] { return check_drained(device, settings); })
       .and_then([&] { return take_for(*guest, device, settings); })
       .map([&](const std::vector<LeaseRequest>& taken) {
