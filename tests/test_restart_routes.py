@@ -83,25 +83,37 @@ def test_a_reload_looks_the_name_up_again(named):
     assert b"nbd://127.0.0.3:" in notebook_of(named).read_bytes()
 
 
-def test_a_reload_uses_the_routes_that_were_vetted(cluster, named):
-    """The name is forgotten between the vetting and the new daemon's start."""
-    program, settings = named.folder / "tenured", named.folder / "tenure.toml"
-    program.symlink_to(cluster.bin_dir / "tenured")
-    settings.write_text(f"disks = {json.dumps(cluster.disks)}")
-    kill_daemon(named)
-    resume(named, "--config", disks=[settings],
-           under=[*named.under, "sh", "-c", 'shift && exec "$0" "$@"', program])
+def reload_with(host, disks, meanwhile):
+    """The shell runs `meanwhile` between the vetting and the new daemon's start."""
+    tenured = host.cluster.bin_dir / "tenured"
+    program, settings = host.folder / "tenured", host.folder / "tenure.toml"
+    program.symlink_to(tenured)
+    settings.write_text(f"disks = {json.dumps(host.cluster.disks)}")
+    kill_daemon(host)
+    resume(host, "--config", disks=[settings],
+           under=[*host.under, "env", f"RUNTIME_DIRECTORY={host.folder}",
+                  "sh", "-c", 'shift && exec "$0" "$@"', program])
 
     program.unlink()
     program.write_text(f"""#!/bin/sh
-        case $1 in --could-succeed*) ;; *) : >{named.names} ;; esac
-        exec {cluster.bin_dir / "tenured"} "$@"
+        case $1 in --could-succeed*) ;; *) {meanwhile} ;; esac
+        exec {tenured} "$@"
         """)
     program.chmod(0o755)
-    named.names.write_text("127.0.0.3 other.test\n127.0.0.1 other.test\n")
-    moved = [disk.replace("array", "other") for disk in cluster.disks]
-    settings.write_text(f"disks = {json.dumps(moved)}")
-    done = named.tenure("restart")
+    settings.write_text(f"disks = {json.dumps(disks)}")
+    done = host.tenure("restart")
     assert done.returncode == 0, done.stderr
-    assert [disk["address"] for disk in named.status()["disks"]] == moved
+    return [disk["address"] for disk in host.status()["disks"]]
+
+
+def test_a_reload_uses_the_routes_that_were_vetted(cluster, named):
+    named.names.write_text("127.0.0.3 other.test\n127.0.0.1 other.test array.test\n")
+    moved = [disk.replace("array", "other") for disk in cluster.disks]
+    assert reload_with(named, moved, f": >{named.names}") == moved
     assert b"nbd://127.0.0.3:" in notebook_of(named).read_bytes()
+
+
+def test_an_edit_that_follows_the_vetting_is_left_for_the_next_reload(cluster, named):
+    slip = f"sed -i s/array.test/127.0.0.2/g {named.folder / 'tenure.toml'}"
+    assert reload_with(named, cluster.disks, slip) == cluster.disks
+    assert "the settings have been edited" in named.log()

@@ -29,6 +29,7 @@ struct Options : Config {
   std::optional<std::string> vetting;
 
   std::string host_name() const { return name.value_or(asio::ip::host_name()); }
+  Candidate as_candidate() const { return {{socket, watchdog_socket}, host_name(), disks}; }
 };
 
 std::map<std::string, LogLevel> log_levels() {
@@ -91,10 +92,13 @@ bool watchdog_is_armed(const std::string& socket) {
   return !notebook || *notebook;
 }
 
-// The last daemon's, if this one must take over and `given` differ. Only a reload vets an edit.
-std::optional<Options> inherited_options(int argc, char** argv, const Config* given) {
+// The last daemon's, if this one must take over and `given` differ. Only a reload vets an edit, and
+// the file may have been edited again since.
+std::optional<Options> inherited_options(int argc, char** argv, const Options* given) {
   const std::optional<std::string> copy = kept_settings();
-  if (!copy || (given != nullptr && Successor::was_vetted())) return std::nullopt;
+  const std::optional<std::string> words = Successor::vetted_words();
+  if (!copy || (given != nullptr && words && given->as_candidate().was_vetted_as(*words)))
+    return std::nullopt;
   Options kept;
   kept.file = *copy;
   CLI::App app;
@@ -105,7 +109,7 @@ std::optional<Options> inherited_options(int argc, char** argv, const Config* gi
   } catch (const CLI::ParseError&) {
     return std::nullopt;
   }
-  const bool same = given != nullptr && *given == static_cast<const Config&>(kept);
+  const bool same = given != nullptr && static_cast<const Config&>(*given) == kept;
   if (kept.vetting || same || !watchdog_is_armed(kept.watchdog_socket)) return std::nullopt;
   return kept;
 }
@@ -234,12 +238,8 @@ int main(int argc, char** argv) {
              "the settings have been edited or are refused: keeping the last daemon's until a "
              "reload, less any key that this version refuses");
   }
-  if (options.vetting) {
-    const Heritage own{options.socket, options.watchdog_socket};
-    const bool fit =
-        answer_vetting(loop, *options.vetting, own, options.host_name(), options.disks);
-    return fit ? 0 : 1;
-  }
+  if (options.vetting)
+    return answer_vetting(loop, *options.vetting, options.as_candidate()) ? 0 : 1;
   const Result<> served = serve(loop, options, argv);
   if (!served) loop.log(LogLevel::kError, served.error());
   return served ? 0 : 1;

@@ -83,10 +83,8 @@ Result<> Successor::exec(int listener) {
   return failure("cannot run {}: {}", program_, std::strerror(error));
 }
 
-bool Successor::was_vetted() { return std::getenv(kListenerVariable) != nullptr; }
-
 std::optional<std::string> Successor::vetted_words() {
-  if (!was_vetted()) return std::nullopt;
+  if (std::getenv(kListenerVariable) == nullptr) return std::nullopt;
   const char* const words = std::getenv(kWordsVariable);
   return words != nullptr ? words : "";
 }

@@ -22,9 +22,7 @@ class Successor {
   Result<> exec(int listener);
 
   // The rest is for the successor.
-  // Whether a daemon executed this process. Ask before listen().
-  static bool was_vetted();
-  // What its program said then, or unset if none did. Likewise.
+  // What this program said at its vetting, if a daemon executed it. Ask before listen().
   static std::optional<std::string> vetted_words();
   // Takes the listener that exec() left, if there is one.
   static Result<UnixAcceptor> listen(EventLoop& loop, const std::string& path);

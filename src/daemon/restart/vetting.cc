@@ -1,6 +1,7 @@
 #include "daemon/restart/vetting.h"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <poll.h>
 #include <spawn.h>
 #include <sys/wait.h>
@@ -32,6 +33,11 @@ std::string describe(const Heritage& heritage) {
   return fmt::format("notebook format {}, socket {}, watchdog socket {}, cluster {:016x}",
                      Notebook::kFormat, heritage.socket, heritage.watchdog_socket,
                      heritage.cluster);
+}
+
+std::string describe(const Candidate& own) {
+  return fmt::format("settings\t{}\t{}\t{}\n", describe(own.heritage), own.host_name,
+                     fmt::join(own.disks, "\t"));
 }
 
 std::string word_for_copy(size_t place, uint32_t copy) {
@@ -117,8 +123,7 @@ Result<std::string> check_fit(EventLoop& loop, const std::string& asked, Heritag
   if (!cluster) return failure("{}", cluster.error());
   own.cluster = *cluster;
   if (asked != describe(own)) return failure("it has {}, and not {}", describe(own), asked);
-  // A daemon of 0.2 names no copies, and reads only a short answer.
-  return std::getenv(kCopiesVariable) != nullptr ? routes.as_text() : "";
+  return routes.as_text();
 }
 
 }  // namespace
@@ -172,11 +177,18 @@ Result<std::string> ask_if_fit(const std::string& program, std::vector<std::stri
                  said.empty() ? "it gave no answer" : said.substr(0, said.find('\n')));
 }
 
-bool answer_vetting(EventLoop& loop, const std::string& asked, Heritage own,
-                    const std::string& host_name, const std::vector<std::string>& disks) {
-  const Result<std::string> fit = check_host_name(host_name).and_then(
-      [&] { return check_fit(loop, asked, std::move(own), disks); });
-  fmt::print("{}", fit ? *fit + std::string(kFit) : fit.error() + "\n");
+// A daemon of 0.2 passes no words on.
+bool Candidate::was_vetted_as(const std::string& words) const {
+  return words.empty() || words.find(describe(*this)) != std::string::npos;
+}
+
+bool answer_vetting(EventLoop& loop, const std::string& asked, const Candidate& own) {
+  const Result<std::string> fit = check_host_name(own.host_name).and_then([&] {
+    return check_fit(loop, asked, own.heritage, own.disks);
+  });
+  // A daemon of 0.2 names no copies, and reads only a short answer.
+  if (fit && std::getenv(kCopiesVariable) != nullptr) fmt::print("{}{}", describe(own), *fit);
+  fmt::print("{}", fit ? std::string(kFit) : fit.error() + "\n");
   std::fflush(stdout);
   return fit.has_value();
 }

@@ -29,12 +29,21 @@ struct Heritage {
   void take_from(const Vitals& vitals);
 };
 
+// What a program's settings say, as far as a vetting judges them.
+struct Candidate {
+  Heritage heritage;
+  std::string host_name;
+  std::vector<std::string> disks;
+
+  // Whether these are the settings of which a program said `words`.
+  bool was_vetted_as(const std::string& words) const;
+};
+
 // It blocks. `arguments` start with the program's name. Returns what the program said, which has
 // the routes by which it found the disks.
 Result<std::string> ask_if_fit(const std::string& program, std::vector<std::string> arguments,
                                const Heritage& heritage);
-// `asked` is the value of kVetOption, and `own` what the settings say. It writes to no disk.
-bool answer_vetting(EventLoop& loop, const std::string& asked, Heritage own,
-                    const std::string& host_name, const std::vector<std::string>& disks);
+// `asked` is the value of kVetOption. It writes to no disk.
+bool answer_vetting(EventLoop& loop, const std::string& asked, const Candidate& own);
 
 }  // namespace tenure
