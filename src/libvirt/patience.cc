@@ -3,6 +3,7 @@
 #include <cerrno>
 #include <csignal>
 #include <thread>
+#include <utility>
 
 #include "base/time.h"
 #include "libvirt/guest_leases.h"
@@ -14,18 +15,22 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPatience = 30s;
+constexpr Duration kPatienceWithJoin = 90s;
+
+Expected<Status> look_up(const std::string& lease) {
+  const Canceller impatience([end = Clock::now() + kWaitForStart] { return Clock::now() > end; });
+  return Client::connect().and_then(
+      [&](Client client) { return client.status({lease}, &impatience); });
+}
 
 // A saved guest's lease shows as held until it has drained, and as offered until its writes have
 // ended. If this host is the holder, that is the likely cause, since libvirt runs each guest only
 // once. A claim may be the one that this host has just given up. A share stays one while its
 // ended reader's writes are awaited.
-bool is_on_its_way_out(const std::string& lease) {
-  const Canceller impatience([end = Clock::now() + kWaitForStart] { return Clock::now() > end; });
-  const Expected<Status> status = Client::connect().and_then(
-      [&](Client client) { return client.status({lease}, &impatience); });
-  if (!status || status->leases.empty()) return false;
-  const Status::Lease& seen = status->leases.front();
-  const bool here = seen.holder && seen.holder->host_id == status->host_id;
+bool is_on_its_way_out(const Status& status) {
+  if (status.leases.empty()) return false;
+  const Status::Lease& seen = status.leases.front();
+  const bool here = seen.holder && seen.holder->host_id == status.host_id;
   const bool has_exited =
       here && kill(static_cast<pid_t>(seen.holder->pid), 0) != 0 && errno == ESRCH;
   return has_exited || (here && seen.offered) || !seen.waits_for.empty() ||
@@ -36,13 +41,22 @@ bool is_on_its_way_out(const std::string& lease) {
 }  // namespace
 
 Expected<> patiently(const std::function<Expected<>()>& hold) {
-  const auto deadline = Clock::now() + kPatience;
-  for (;;) {
+  const auto began = Clock::now();
+  bool was_joining = false;
+  for (auto deadline = began + kPatience;;) {
     Expected<> held = hold();
     if (held || held.error().code == ErrorCode::kRefused ||
-        held.error().code == ErrorCode::kOutdated || Clock::now() > deadline ||
-        !is_on_its_way_out(held.error().lease))
+        held.error().code == ErrorCode::kOutdated)
       return held;
+    const Expected<Status> status = look_up(held.error().lease);
+    if (!status) return held;
+    // The last try of a host that has just joined was not a fair one.
+    const bool joining = status->state == "joining" && Clock::now() < began + kPatienceWithJoin;
+    if (std::exchange(was_joining, joining) || joining) {
+      deadline = Clock::now() + kPatience;
+    } else if (Clock::now() > deadline || !is_on_its_way_out(*status)) {
+      return held;
+    }
   }
 }
 

@@ -158,8 +158,7 @@ Result<int> vet_launch(const Libvirtd& libvirtd, const GuestStatus& guest,
   const std::optional<fs::path> file = find_own_save_file(guest.uuid);
   if (!file) return take_leases();
   const std::optional<Note> note = read_note(libvirtd.note_of_save(guest.name));
-  const Result<int> taken =
-      check_noted(libvirtd, guest.name, note, date_of(*file)).map(take_leases);
+  Result<int> taken = check_noted(libvirtd, guest.name, note, date_of(*file)).map(take_leases);
   if (!taken || *taken != 0) return taken;
   return compare_images(libvirtd, guest, *note).and_then(pass).map([] { return 0; });
 }

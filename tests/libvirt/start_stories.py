@@ -1,6 +1,7 @@
 """Starts, refused starts and failovers."""
 
 import itertools
+import time
 from concurrent.futures import ThreadPoolExecutor
 from xml.sax.saxutils import escape
 
@@ -204,3 +205,19 @@ def test_a_guest_starts_and_is_seen_whatever_its_name(defined_site, name):
     alpha.virsh("define", xml=guest(escape(name), disk(defined_site.boot), lease("vm")))
     alpha.virsh("start", name)
     assert alpha.tenure("adopt").stdout == f"{name}: already protected\n"
+
+
+@with_leases
+def test_an_autostart_waits_for_a_host_that_is_slow_to_join(defined_site):
+    site = defined_site
+    alpha = site.hosts[0]
+    alpha.virsh("define", xml=site.vm)
+    alpha.virsh("autostart", "vm")
+    site.lab.do("kill_host", hosts=[0])
+    site.lab.do("cut", hosts=[0], disks=[1, 2], mode="error", for_=50)
+    alpha.file("/run/libvirt/qemu/autostarted").unlink()
+    site.lab.do("start_host", hosts=[0])
+    alpha.boot()
+    time.sleep(50)
+    alpha.await_libvirtd()
+    site.boot.await_writes(alpha)
