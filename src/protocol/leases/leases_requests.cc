@@ -13,6 +13,9 @@ using Kind = Outcome::Kind;
 constexpr size_t kMostNamesInPlay = 4 * kMaxLeasesPerHost;
 // Ballots that only collide show no holder, so even a request that does not wait tries this long.
 constexpr Duration kPatienceWithRivals = 3s;
+// A comparison of the disks usually takes a moment, but a sector that fails can hold it up for
+// good.
+constexpr Duration kPatienceWithAudits = 12s;
 constexpr Duration kCheckObstaclesEvery = 250ms;
 
 }  // namespace
@@ -86,9 +89,11 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
     return explain({Kind::kOutdated}, request.asked);
   const Time now = scheduler_.now();
   if (now < request.deadline) return std::nullopt;
-  if (auto obstacle = obstacle_()) {
-    const DiskSet missing = disks_.all() & ~(disks_.answering() & disks_.trusted());
-    return unavailable(std::move(*obstacle), missing);
+  const DiskSet missing = disks_.all() & ~(disks_.answering() & disks_.trusted());
+  if (auto obstacle = obstacle_()) return unavailable(std::move(*obstacle), missing);
+  if (!disks_.is_majority(disks_.trusted()) && now >= request.deadline + kPatienceWithAudits) {
+    return unavailable("no majority of disks: they answer, but could not be compared in time",
+                       missing);
   }
   // A read that only waited for a disk to catch up looks stuck until it ends, a moment later.
   if (ballots_ && ballots_->franchise().is_stuck() && now >= request.deadline + kPatienceWithRivals)

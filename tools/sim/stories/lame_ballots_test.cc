@@ -72,6 +72,23 @@ TEST_F(HostThatCannotVote, LeavesItsPlaceInLine) {
   EXPECT_TRUE(reader.granted());
 }
 
+// Every disk answers, but the new daemon cannot read a sector that it must compare.
+TEST(HostThatCannotCompare, AnswersItsRequests) {
+  Stage stage;
+  stage.wait(1min);
+  const Range record{stage.layout().record(*stage.id_of(kHolder))};
+  stage.kill_host(kHolder);
+  stage.kill_host(kWitness);
+  stage.fail_sectors({kRival}, {kA, kB, kC}, record, 1min, Traffic::kAll);
+  stage.kill_daemon(kRival, 100ms);
+  stage.wait(1s);
+  const Story::Call& call = stage.ask(kRival, "vm", 1s);
+  stage.wait(14s);
+  ASSERT_TRUE(call.result);
+  EXPECT_EQ(call.result->outcome, AcquireResult::Outcome::kUnavailable);
+  EXPECT_THAT(call.result->reason, testing::HasSubstr("compared"));
+}
+
 // C is down. kRival can write all that it has to, so it renews, but some of its reads fail.
 struct HostThatCannotRead : testing::Test {
   HostThatCannotRead() {
