@@ -127,6 +127,19 @@ def test_two_users_that_offer_one_share_can_each_take_it(host, two_givers):
     assert all(present(User(host, uid), two_givers).endswith("None]\n") for uid in (ALICE, BOB))
 
 
-@pytest.mark.xfail(strict=True, reason="D25: an entry has room for one user")
 def test_a_third_user_cannot_take_a_share_that_two_offer(host, two_givers):
     assert "only root and the user" in present(User(host, BOB + 1), two_givers)
+
+
+def test_another_host_lets_only_the_two_that_offer_a_share_take_it(cluster, two_givers):
+    there = join(cluster, "beta")
+    assert "only root and the user" in present(User(there, BOB + 1), two_givers)
+    assert all(present(User(there, uid), two_givers).endswith("None]\n") for uid in (ALICE, BOB))
+
+
+def test_a_third_user_that_offers_a_share_is_told_and_can_take_it_back(host, two_givers):
+    third = User(host, BOB + 1)
+    third("call('acquire', 1, [['base', None, 0, True]], 0)")
+    assert "two other users" in third("call('offer', 2, ['base'])")
+    assert "only root and the user" in present(User(host, BOB + 2), two_givers)
+    assert present(third, two_givers).endswith("None]\n")

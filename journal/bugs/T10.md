@@ -19,4 +19,4 @@ Once the kernel has ended QEMU's writes, another host's check is as good as the 
 
 ## Cost
 
-A destination of release 0.2.0 makes no check, so nothing drains if it takes such an offer. A destination that waited over 5 s for the offer checks for 2 s more. A paused guest that is destroyed on a stalled array frees its leases after 17 s, or 25 s at most.
+A destination of release 0.2.0 makes no check, so no such offer opens while a live host runs that ([D36](D36.md)). A destination that waited over 5 s for the offer checks for 2 s more. A paused guest that is destroyed on a stalled array frees its leases after 17 s, or 25 s at most.

@@ -64,10 +64,14 @@ class Host {
                            uint32_t user = 0) {
     return node_.offer(lease, std::move(done), user);
   }
+  bool may_present_share(const std::string& lease, uint32_t user) const {
+    return node_.may_present_share(lease, user);
+  }
   bool close_offer(const std::string& lease, Generation generation, std::function<void()> done) {
     return node_.close_offer(lease, generation, std::move(done));
   }
   DiskSet drain_since(Time time, DiskSet wanted) { return node_.drain_since(time, wanted); }
+  bool peers_check_handovers(Time since) { return node_.peers_check_handovers(since); }
 
   Notebook& notebook() { return notebook_; }
   // A holder that was restored has this grant or offer of the last daemon's.

@@ -5,6 +5,7 @@
 #include "protocol/hosts/admission.h"
 #include "protocol/hosts/joiner.h"
 #include "protocol/hosts/lookout.h"
+#include "protocol/hosts/peer_releases.h"
 #include "protocol/leases/leases.h"
 #include "protocol/repair.h"
 #include "protocol/status.h"
@@ -90,6 +91,12 @@ class Node::Impl {
 
   std::vector<HostStatus> hosts() const {
     return roster_ ? roster_->hosts() : std::vector<HostStatus>();
+  }
+
+  bool peers_check_handovers(Time since) {
+    if (!member_ || ended_) return false;
+    if (!releases_) releases_.emplace(disks_, *roster_, member_->id());
+    return releases_->all_newer_since(since);
   }
 
   Task<Buffer> read(size_t disk, Range range) { return disks_[disk].read(range, Lane::kHint); }
@@ -325,6 +332,7 @@ class Node::Impl {
   std::optional<Joiner> joiner_;
   std::unique_ptr<Membership> member_;
   std::optional<Lookout> lookout_;
+  std::optional<PeerReleases> releases_;
 
   Leases leases_{disks_, [this] { return obstacle(); }, config_.check_sessions};
   Tasks life_;
@@ -373,6 +381,10 @@ Result<Generation> Node::offer(const std::string& lease, std::function<void()> d
   return impl_->leases().offer(lease, std::move(done), user);
 }
 
+bool Node::may_present_share(const std::string& lease, uint32_t user) const {
+  return impl_->leases().may_present_share(lease, user);
+}
+
 bool Node::close_offer(const std::string& lease, Generation generation,
                        std::function<void()> done) {
   return impl_->leases().close_offer(lease, generation, std::move(done));
@@ -408,6 +420,8 @@ std::vector<HostStatus> Node::hosts() const { return impl_->hosts(); }
 DiskSet Node::drain_since(Time time, DiskSet wanted) {
   return impl_->disks().drain_since(time, wanted);
 }
+
+bool Node::peers_check_handovers(Time since) { return impl_->peers_check_handovers(since); }
 
 Task<Buffer> Node::read(size_t disk, Range range) { return impl_->read(disk, range); }
 

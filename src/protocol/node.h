@@ -83,6 +83,8 @@ class Node {
   // An offered share keeps out only writers, and stays open however often it is presented.
   // `user` is as in AcquireRequest.
   Result<Generation> offer(const std::string& lease, std::function<void()> done, uint32_t user = 0);
+  // An offer of a share is in the names of only the first two unprivileged users that make one.
+  bool may_present_share(const std::string& lease, uint32_t user) const;
   // Close an offer once it has been taken, or to free the lease: until then it keeps others out.
   // The node closes a taken offer by itself, but only after some seconds. `done` is as for release.
   // Returns false, and drops `done`, if that offer is not open.
@@ -90,6 +92,9 @@ class Node {
 
   // Starts drain checks on those of `wanted` that have not drained since `time`, and returns them.
   DiskSet drain_since(Time time, DiskSet wanted);
+  // Whether it has seen since then that no live host runs release 0.2.0, whose guests take an offer
+  // with no drain check. If not, it looks again.
+  bool peers_check_handovers(Time since);
 
   // Changes the value of a lease that this host holds alone. `done` runs once it is on a majority.
   Result<> publish(const std::string& lease, const std::string& value, std::function<void()> done);

@@ -116,6 +116,11 @@ void Session::offer_now(const std::string& lease, bool shared, wire::Done& reply
     reply.error = Error{ErrorCode::kUnavailable, offered.error()};
     return done();
   }
+  if (shared && !host_.may_present_share(lease, peer_->user().for_offers())) {
+    reply.error = Error{ErrorCode::kUnavailable,
+                        "two other users on this host offer that share, so only root and they can "
+                        "take this offer: take it back, and offer it when theirs have closed"};
+  }
   offered_[lease] = {*offered, shared};
   note_offer(lease);
 }

@@ -13,7 +13,8 @@ constexpr uint64_t kTicketMask = (uint64_t{1} << kTicketBits) - 1;
 
 // An offer and an abandoned entry stand in no queue, and have other uses for the ticket's place.
 uint64_t pack_ticket(const Entry& entry) {
-  if (entry.is_open_offer()) return entry.offered_by | entry.drained.to_ullong() << 32;
+  if (entry.is_open_offer())
+    return (entry.offered_by & UINT32_MAX) | entry.drained.to_ullong() << 32;
   if (entry.is_abandoned()) return entry.undrained.to_ullong() | entry.connected.to_ullong() << 8;
   return entry.ticket & kTicketMask;
 }
@@ -33,12 +34,14 @@ void unpack_ticket(uint64_t packed, Entry& entry) {
 constexpr int kDateShift = 20;
 
 uint64_t pack_pid(const Entry& entry) {
+  if (entry.state == EntryState::kOfferingShare) return entry.pid | entry.offered_by >> 32 << 32;
   const uint64_t date = entry.state == EntryState::kOffered ? entry.ticket >> kDateShift : 0;
   return entry.pid | (date <= UINT32_MAX ? date << 32 : 0);
 }
 
 void unpack_pid(uint64_t packed, Entry& entry) {
   entry.pid = static_cast<uint32_t>(packed);
+  if (entry.state == EntryState::kOfferingShare) entry.offered_by |= packed >> 32 << 32;
   if (entry.state == EntryState::kOffered)
     entry.ticket = std::max(entry.ticket, packed >> 32 << kDateShift);
 }

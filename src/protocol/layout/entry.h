@@ -34,7 +34,7 @@ struct Entry {
   std::string_view value;  // Only in a kValue entry.
   // These two are stored in place of an open offer's ticket, which reads back as its generation
   // or its date.
-  uint32_t offered_by = 0;
+  uint64_t offered_by = 0;  // Only a share's has an upper half, which is stored beside `pid`.
   DiskSet drained;  // The giver's image disks, on which every earlier holder's writes have ended.
   Phase phase = Phase::kGranted;
   // Where its holders write, or will once it is granted.

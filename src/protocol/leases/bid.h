@@ -57,7 +57,7 @@ struct EarlierWriter {
 };
 
 // Anybody can read an offer's generation in the status, so presenting it proves no right to it.
-inline bool may_take(uint32_t user, uint32_t offered_by) { return user == 0 || user == offered_by; }
+inline bool may_take(uint32_t user, uint64_t offered_by) { return user == 0 || user == offered_by; }
 
 // One request's pursuit of a lease, from its first attempt until it is closed.
 struct Bid {

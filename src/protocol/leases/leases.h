@@ -38,6 +38,9 @@ class Leases {
   void keep_until(const std::string& name, std::string what);
 
   Result<Generation> offer(const std::string& name, std::function<void()> done, uint32_t user);
+  bool may_present_share(const std::string& name, uint32_t user) const {
+    return shares_ && shares_->may_present(name, user);
+  }
   bool close_offer(const std::string& name, Generation generation, std::function<void()> done);
 
   // `done` runs once what has been done with the lease so far is on a majority.

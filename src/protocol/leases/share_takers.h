@@ -7,15 +7,19 @@ namespace tenure {
 // Who may present a host's offers of a share, which all rest on one entry. Users are as in
 // AcquireRequest. The code is stored as the entry's `offered_by`, where 0.2.0 writes 0.
 struct ShareTakers {
-  static constexpr uint32_t kAnybody = 0;
-  static constexpr uint32_t kPrivileged = 1;
+  static constexpr uint64_t kAnybody = 0;
+  static constexpr uint64_t kPrivileged = 1;
 
-  uint32_t code = kAnybody;  // Or else one more than the user.
+  uint64_t code = kAnybody;  // Or else each half is 0, or one more than a user.
 
-  bool include(uint32_t user) const { return user == 0 || code == kAnybody || code == user + 1; }
-  // There is room for only one unprivileged user.
+  bool include(uint32_t user) const {
+    const uint64_t half = uint64_t{user} + 1;
+    return user == 0 || code == kAnybody || (code & UINT32_MAX) == half || code >> 32 == half;
+  }
+  // There is room for only two unprivileged users, so a third is left out.
   void add(uint32_t user) {
-    if (!include(user)) code = code == kPrivileged ? user + 1 : kAnybody;
+    const uint64_t half = uint64_t{user} + 1;
+    if (!include(user) && code >> 32 == 0) code = code == kPrivileged ? half : code | half << 32;
   }
 };
 

@@ -103,7 +103,7 @@ void Shares::show_offers(const std::string& lease) {
   const EntryState state =
       shares_.at(lease).offers > 0 ? EntryState::kOfferingShare : EntryState::kSharing;
   const DiskSet drained = state == EntryState::kOfferingShare ? image_disks(lease) : DiskSet();
-  const uint32_t takers = state == EntryState::kOfferingShare ? find(lease).takers.code : 0;
+  const uint64_t takers = state == EntryState::kOfferingShare ? find(lease).takers.code : 0;
   if (entry.state == state && entry.drained == drained && entry.offered_by == takers) return;
   entry.offered_by = takers;
   entry.state = state;
