@@ -16,7 +16,8 @@ And a claim wrote to a disk that had stopped answering before it began.
 
 ## Fix
 
-A claim lasts three quarters of the expiry, which is 28.5 s by default, as it did on slow disks. A winner does not wait for a silent disk. A claimant writes only to disks that have answered since it armed.
+A claim lasts three quarters of the expiry, which is 28.5 s by default, as it did on slow disks. A winner does not wait for a silent disk. A claimant writes only to disks that have answered since it armed, and
+a host with no ID posts nothing to a silent one.
 
 A claim that is lost while an array hangs in the middle of it is [H16](H16.md).
 

@@ -175,7 +175,9 @@ Task<> Board::write_due(size_t place) {
   Link& link = disks_[place];
   for (;;) {
     co_await posted_.until([&] { return due_[place]; });
-    co_await disks_.changed().until([&] { return link.may_write(disks_.layout().board()); });
+    // A write that stuck in a silent disk would keep a host with no ID from disarming.
+    co_await disks_.changed().until(
+        [&] { return link.may_write(disks_.layout().board()) && (joined_ || !link.trouble()); });
     // The pages are encoded after the wait for a turn, as a late one could hide more.
     co_await link.queue().admit(Lane::kUrgent);
     if (due_[place]) co_await link.write(take_due(place), Lane::kUrgent);

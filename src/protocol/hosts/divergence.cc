@@ -1,9 +1,9 @@
 #include "protocol/hosts/divergence.h"
 
 #include "base/in_quotes.h"
+#include "protocol/hosts/hearing.h"
 #include "protocol/hosts/rings.h"
 #include "protocol/hosts/roster.h"
-#include "protocol/hosts/vouching.h"
 
 namespace tenure {
 namespace {
@@ -31,15 +31,11 @@ void Divergence::resume(DiskSet disowned, HostId own_id) {
 // A snapshot contradicts nobody once the shared disks are out of reach. So it takes a peer's pulse
 // that is seen to rise there.
 Task<> Divergence::await_company(size_t place, HostId own_id) {
+  Hearing hearing(disks_, roster_, place);
   for (std::map<HostId, Stamp> first_seen; inherited_[place];) {
     co_await scheduler_.sleep(disks_.timers().renew / 2);
-    const Range range = first_vouchers(roster_, disks_.layout());
-    const Buffer found = co_await disks_[place].read(range, Lane::kHint);
-    for (uint32_t index = 0; found && index < range.count; ++index) {
-      const SectorView sector = sector_at(*found, index);
-      const HostId id = range.first + index - disks_.layout().pulse(1, 0) + 1;
-      if (id == own_id || !is_intact(sector, disks_.cluster().id, range.first + index)) continue;
-      const Pulse pulse = decode_pulse(sector);
+    for (const auto& [id, pulse] : co_await hearing.listen(Lane::kHint)) {
+      if (id == own_id) continue;
       const Stamp first = first_seen.try_emplace(id, pulse.stamp).first->second;
       if (pulse.stamp > first && !pulse.disowned[place]) inherited_.reset(place);
     }
@@ -64,7 +60,8 @@ Task<> Divergence::look_for_a_running_witness(size_t place) {
     });
   };
   if (!disks_[place].is_avoided() || !none_runs()) co_return;
-  co_await roster_.read(first_vouchers(roster_, disks_.layout()), {From::kAll, Lane::kHint});
+  if (!roster_.live_ids().empty())
+    co_await roster_.read(pulses_in_use(roster_, disks_.layout()), {From::kAll, Lane::kHint});
   if (none_runs()) disks_[place].note_uncontested();
 }
 

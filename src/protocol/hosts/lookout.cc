@@ -11,6 +11,7 @@ namespace tenure {
 namespace {
 
 constexpr size_t kLeastWatchers = 32;
+constexpr size_t kMostWatchers = 128;
 constexpr Duration kShortestPeriod = 250ms;
 constexpr uint64_t kSamplesPerChore = 4;
 // Doors show only claims that failed, which are in no hurry.
@@ -37,6 +38,25 @@ Lookout::Block Lookout::block(size_t number) const {
   return {start(index), start(index + 1) - start(index)};
 }
 
+bool Lookout::has_watchers_for_every_block() const {
+  std::vector<size_t> watchers(blocks_);
+  for (HostId id = 1; id <= roster_.size(); ++id)
+    watchers[id % blocks_] += roster_.verdict_due(id) != kNever ? 1 : 0;
+  return std::ranges::min(watchers) >= kLeastWatchers / 4;
+}
+
+void Lookout::choose_a_block() {
+  // A power of two changes seldom as hosts come and go.
+  const size_t hosts = std::max<size_t>(roster_.hosts_without_verdict(), 1);
+  blocks_ = std::bit_floor(std::max<size_t>(hosts / kLeastWatchers, 1));
+  // While a fleet boots, the roster knows only some parts of it.
+  if (scheduler_.now() >= began_ + disks_.timers().expiry &&
+      (ids_to_watch().size() < kLeastWatchers / 2 || !has_watchers_for_every_block())) {
+    blocks_ = 1;
+  }
+  watchers_ = std::min(hosts / blocks_, kMostWatchers);
+}
+
 std::vector<HostId> Lookout::ids_to_watch() const {
   const auto [first, count] = own_block();
   std::vector<HostId> ids;
@@ -52,10 +72,7 @@ Duration Lookout::period() const {
 
 Task<> Lookout::keep_sampling() {
   for (;;) {
-    // A power of two changes seldom as hosts come and go.
-    const size_t hosts = std::max<size_t>(roster_.hosts_without_verdict(), 1);
-    blocks_ = std::bit_floor(std::max<size_t>(hosts / kLeastWatchers, 1));
-    watchers_ = hosts / blocks_;
+    choose_a_block();
     co_await scheduler_.sleep_until(
         std::max(sampled_, scheduler_.now() - period() / 2) +
         std::max(kShortestPeriod, period() / 2 + scheduler_.random_up_to(period())));

@@ -10,6 +10,9 @@ namespace tenure {
 // one. The IDs are split into blocks with a few dozen hosts to watch each, so no block depends on
 // watchers who could all die together, and no host's work grows with the fleet. Each samples its
 // block at random times, so that together they look about kSamplesPerSecond times a second.
+//
+// A host whose block has few hosts left may be one of few survivors, and watches every ID. So do
+// all hosts if their IDs leave some block short of watchers.
 class Lookout {
  public:
   static constexpr int kSamplesPerSecond = 8;
@@ -24,6 +27,8 @@ class Lookout {
 
   Block block(size_t number) const;
   Block own_block() const { return block(own_id_); }
+  bool has_watchers_for_every_block() const;
+  void choose_a_block();
   std::vector<HostId> ids_to_watch() const;
   Duration period() const;
   bool seems_dead(HostId id, Time time) const;
@@ -41,6 +46,7 @@ class Lookout {
   Roster& roster_;
   Scheduler& scheduler_;
   const HostId own_id_;
+  const Time began_ = scheduler_.now();
   size_t blocks_ = 1;
   size_t watchers_ = 1;  // Of each block.
   uint64_t samples_ = 0;

@@ -7,6 +7,7 @@
 #include "base/in_quotes.h"
 #include "protocol/hosts/admission.h"
 #include "protocol/hosts/damage.h"
+#include "protocol/hosts/hearing.h"
 #include "protocol/hosts/rings.h"
 #include "protocol/hosts/verdicts.h"
 
@@ -174,14 +175,14 @@ Task<> Recovery::await_leave_to_claim() {
   may_claim_as_of_ = blind_since;
 }
 
-// A few from every disk show whether the disks are those that peers use. All from one disk start
-// the clock on each host that has died, for which nothing need wait.
+// Those in use, from every disk, show whether the disks are the ones that peers use. Any one peer
+// may be the only one to tell. All from one disk start the clock on each host that has died.
 Task<> Recovery::look_at_pulses() {
   if (roster_.live_ids().empty()) co_return;
   tasks_.spawn([](Roster& roster, Range pulses) -> Task<> {
     co_await roster.read(pulses, {From::kOne, Lane::kHint});
   }(roster_, {disks_.layout().pulse(1, 0), roster_.size()}));
-  co_await roster_.read(first_vouchers(roster_, disks_.layout()), {From::kAll, audit_lane()});
+  co_await roster_.read(pulses_in_use(roster_, disks_.layout()), {From::kAll, audit_lane()});
   co_await roster_.divergence().settle();
 }
 

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/backoff.h"
+#include "protocol/hosts/hearing.h"
 #include "protocol/hosts/rings.h"
 #include "protocol/hosts/verdicts.h"
 
@@ -12,8 +13,6 @@ namespace {
 constexpr Duration kFirstLook = 100ms;
 constexpr Duration kSlowestLook = 8s;
 constexpr int kLooksPerRenewal = 8;
-constexpr size_t kFirstVouchers = 8;
-constexpr HostId kMostIdsHeard = 32;
 
 // How often one slot has been seen to rise, within one epoch.
 struct Rises {
@@ -28,13 +27,6 @@ struct Rises {
 };
 
 }  // namespace
-
-Range first_vouchers(const Roster& roster, const Layout& layout) {
-  const std::vector<HostId>& live = roster.live_ids();
-  if (live.empty()) return {layout.pulse(1, 0), std::min(kMostIdsHeard, roster.size())};
-  const HostId last = live[std::min(live.size(), kFirstVouchers) - 1];
-  return {layout.pulse(live.front(), 0), std::min(last - live.front() + 1, kMostIdsHeard)};
-}
 
 DiskSet doors_showing(const Reading& reading, const Layout& layout, HostId id, const Trace& trace) {
   if (trace.door == 0) return reading.answered();
@@ -106,19 +98,15 @@ Task<> await_soundness(Disks& disks, Roster& roster, Traces traces, Time excused
 // The first rise may be a late write from a connection that broke. But a slot takes new contents
 // only once every earlier write to it has ended, so the second was sent after the first had landed.
 Task<bool> await_voucher(Disks& disks, Roster& roster, size_t place) {
-  std::map<SectorNo, Rises> slots;
+  Hearing hearing(disks, roster, place);
+  std::map<HostId, Rises> slots;
   // A disk may be trusted blind for as long as another is away.
   const bool audited = disks[place].audited();
   const Duration rest = disks.timers().renew / (audited ? 1 : kLooksPerRenewal);
   for (;; co_await disks.scheduler().sleep(rest)) {
     bool vouched = false;
-    const Range range = first_vouchers(roster, disks.layout());
-    const Buffer found = co_await disks[place].read(range, Lane::kBallot);
-    for (uint32_t index = 0; found && index < range.count; ++index) {
-      const SectorView sector = sector_at(*found, index);
-      if (!is_intact(sector, disks.cluster().id, range.first + index)) continue;
-      const Pulse pulse = decode_pulse(sector);
-      Rises& rises = slots[range.first + index];
+    for (const auto& [id, pulse] : co_await hearing.listen(Lane::kBallot)) {
+      Rises& rises = slots[id];
       rises.note(pulse.stamp);
       if (rises.count < 2 || pulse.stamp != rises.seen || !pulse.vouches) continue;
       if (pulse.vouches_fully) co_return true;

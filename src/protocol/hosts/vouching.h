@@ -46,7 +46,4 @@ Task<> await_soundness(Disks& disks, Roster& roster, Traces traces, Time excused
 // it if the session ends.
 Task<bool> await_voucher(Disks& disks, Roster& roster, size_t place);
 
-// The first slots of the first few IDs in use. Their hosts audit first.
-Range first_vouchers(const Roster& roster, const Layout& layout);
-
 }  // namespace tenure

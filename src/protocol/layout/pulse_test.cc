@@ -1,0 +1,44 @@
+#include "protocol/layout/pulse.h"
+
+#include <gtest/gtest.h>
+
+namespace tenure {
+namespace {
+
+// The fields that Tenure 0.2.0 writes and reads. It leaves the rest zero, and ignores them.
+Extent pulse_of_0_2() {
+  ExtentBuilder out(1, 9);
+  out.begin_sector({3, 4}).put<Generation>(500).put<uint32_t>(10).put<Generation>(400);
+  out.put_disks(0b011).put<uint8_t>(1).put_disks(0b100);
+  return out.finish();
+}
+
+TEST(Pulse, OfAnOlderHostNamesNoDiskAsHeardOrCompared) {
+  const Pulse pulse = decode_pulse(sector_at(*pulse_of_0_2().data, 0));
+  EXPECT_EQ(pulse.disowned, 0b100);
+  EXPECT_FALSE(pulse.reach);
+  EXPECT_TRUE(pulse.heard.none());
+  EXPECT_TRUE(pulse.comparison.disks.none());
+}
+
+TEST(Pulse, KeepsTheFieldsOfOlderHostsInPlace) {
+  constexpr size_t kChecksum = 8;
+  constexpr size_t kOldBytes = 43;
+  const Extent old = pulse_of_0_2();
+  Pulse pulse = decode_pulse(sector_at(*old.data, 0));
+  pulse.heard = 0b111;
+  pulse.comparison = {0b101, 450};
+  ExtentBuilder out(1, 9);
+  encode_pulse(pulse, out);
+  const Extent written = out.finish();
+
+  for (size_t byte = kChecksum; byte < kOldBytes; ++byte)
+    EXPECT_EQ((*written.data)[byte], (*old.data)[byte]) << byte;
+  const Pulse read = decode_pulse(sector_at(*written.data, 0));
+  EXPECT_EQ(read.heard, pulse.heard);
+  EXPECT_EQ(read.comparison.disks, pulse.comparison.disks);
+  EXPECT_EQ(read.comparison.began, pulse.comparison.began);
+}
+
+}  // namespace
+}  // namespace tenure
