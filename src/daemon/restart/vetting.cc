@@ -168,7 +168,7 @@ Result<std::string> ask_if_fit(const std::string& program, std::vector<std::stri
   if (error != 0) return failure("cannot run {}: {}", program, std::strerror(error));
 
   theirs.reset();
-  const std::string said = read_until_closed(ours.get());
+  std::string said = read_until_closed(ours.get());
   kill(child, SIGKILL);
   // One that is stuck on a disk cannot be waited for.
   std::thread([child] { waitpid(child, nullptr, 0); }).detach();
