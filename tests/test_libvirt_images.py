@@ -128,8 +128,11 @@ class Save:
         assert self.guard.refusal is None
         self.qemu.save("paused", "save")
 
-    def finish(self):
+    def write(self):
         self.file.write_text("LibvirtQemudSave <uuid></uuid>")
+
+    def finish(self):
+        self.write()
         return self.end()
 
     def end(self):
@@ -207,10 +210,11 @@ def test_a_writer_waits_for_a_reader_that_has_ended_on_a_slow_array(cluster, fil
 def test_a_save_is_not_noted_once_another_host_has_had_the_lease(hosts, filer, path):
     save = Save(filer, path)
     save.guard.process.send_signal(signal.SIGSTOP)
+    save.write()
     save.qemu.process.kill()
     assert hosts[1].gets("guests/vm", wait=PATIENCE)
     save.guard.process.send_signal(signal.SIGCONT)
-    save.finish()
+    save.end()
     assert "has no note" in save.restore()
 
 
