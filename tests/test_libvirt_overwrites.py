@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 import pytest
-from libvirtd_files import Guard, automatic, disk, lease, named
+from libvirtd_files import Guard, Libvirtd, automatic, disk, lease, named
 from sanlock_driver import Refused, resource
 from small_cluster import WRONG_RELEASE_SHOWS, eventually
 from test_libvirt_guards import network_disk
@@ -194,3 +194,20 @@ def test_the_hook_takes_no_lease_of_an_image_that_is_on_its_way_out(hosts, libvi
     qemu.save()
     eventually(lambda: lease_count(hosts[0]) > 1)
     libvirtd.start("next", network_disk("rbd", "pool/old"), lease("next"))
+
+
+@pytest.mark.parametrize("removed", [
+    True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="V42"))],
+    ids=["removed", "defined"])
+def test_an_old_definition_does_not_vouch_for_a_volume_that_is_reused(hosts, libvirtd, path,
+                                                                      library_path, removed):
+    other = Libvirtd(hosts[1], library_path)
+    for host in libvirtd, other:
+        host.mount(path.parent, "fuse", "no-identity")
+        host.configure_tenure('[image_disks]\n"/*" = [0]')
+    libvirtd.define("old", disk(path), lease("old"))
+    if removed:
+        Guard(hosts[0], "undefine", "old").end()
+        (libvirtd.root / "etc/libvirt/qemu/old.xml").unlink()
+    other.start("new", disk(path), lease("new"))
+    assert Guard(hosts[0], "volume", path).refusal is not None

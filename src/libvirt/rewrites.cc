@@ -37,7 +37,9 @@ Result<GuestStatus> writer_of(const std::vector<std::string>& images, const Libv
   GuestStatus writer;
   for (const std::string& image : images) {
     const std::vector<GuestStatus::Lease> leases = leases_of_writers(image, guests);
-    if (leases.empty() && settings.requires_leases && lacks_identity(image, settings)) {
+    // The volume of a guest that was removed may be another's by now.
+    if (settings.requires_leases && lacks_identity(image, settings) &&
+        leases_of_writers(image, libvirtd.present_guests()).empty()) {
       return failure(
           "nothing shows whether a guest on another host uses {}, as it has no identity. Turn on "
           "automatic disk leases, or define its guest on this host",
