@@ -274,14 +274,16 @@ TEST_F(NbdDiskTest, AnAbortCostsASlowServerFewProbes) {
   EXPECT_LE(reads() - before, 6);
 }
 
-TEST_F(NbdDiskTest, AsksAgainAfterProbesFail) {
+// So the first write after a bout of errors waits for no probe.
+TEST_F(NbdDiskTest, AnErrorOnTheIdleConnectionIsAnAnswer) {
   connect({"--filter=error", "memory", "64M", "error-rate=1", "error-file=" + path("failing")});
   std::ofstream(path("failing")) << "";
   disk_->abort();
   start_write(0, sectors(1, 1));
-  run_for(1s);
+  ASSERT_TRUE(outcomes_become({false}));
   std::filesystem::remove(path("failing"));
-  EXPECT_TRUE(outcomes_become({true}));
+  anchor().silent = true;
+  EXPECT_TRUE(write(0, sectors(1, 1)));
   EXPECT_EQ(changes_, std::vector<uint64_t>{1});
 }
 
