@@ -22,7 +22,7 @@ def test_a_bystander_that_lacks_the_slow_image_disk_does_not_delay_the_failover(
         assert_fails_over(simulate(bin_dir, tmp_path, cluster, events), 1, FENCE + 5 + 25 * latency)
 
 
-@pytest.mark.parametrize("array", [1, pytest.param(0, marks=open_bug("P11: the heir lacks it"))])
+@pytest.mark.parametrize("array", [1, 0])
 def test_a_failover_is_on_time_when_each_host_lacks_one_array(bin_dir, tmp_path, array):
     names = images_on(array, 3)
     events = [*[at(1, "cut", hosts=[host], disks=[(host + 2) % 3], for_=100) for host in range(6)],

@@ -4,7 +4,7 @@ from math import inf
 
 import pytest
 from lab import at
-from simulated import fleet, open_bug, simulate
+from simulated import fleet, simulate
 
 
 def time_to_join(bin_dir, folder, ids, latency_ms, *faults, seed=1):
@@ -20,7 +20,6 @@ def test_a_host_joins_on_slow_arrays(bin_dir, tmp_path, ids, latency_ms):
     assert time_to_join(bin_dir, tmp_path, ids, latency_ms) < 600
 
 
-@open_bug("O6: a large read starts again after each error")
 def test_a_second_of_errors_each_minute_does_not_double_a_join(bin_dir, tmp_path):
     errors = [at(start, "cut", hosts="all", disks=[0, 1], for_=1, mode="error")
               for start in range(30, 1200, 61)]

@@ -1,7 +1,6 @@
 """800 simulated hosts on sick arrays: no reset, and each row's targets for failover and waits."""
 
 import json
-import re
 
 import pytest
 from simulated import bench_row, open_bug
@@ -11,22 +10,12 @@ from simulated import bench_row, open_bug
 ROWS = [("narrow", "fifo"), ("one-narrow", "fifo"), ("flapping", "fifo"),
         ("narrow-restart", "fair"), ("starved/100", "random"),
         pytest.param("hot-split", "fifo", marks=open_bug("O11")), ("standby", "fifo"),
-        ("hot", "two-lane")]
+        ("hot", "two-lane"), ("one-away", "fair"), ("two-slow", "random")]
 
 
 @pytest.mark.parametrize("row, queue", ROWS)
 def test_a_row_meets_its_targets(bin_dir, row, queue):
     figures = bench_row(bin_dir, row, queue)
-    assert figures.endswith("; 0 resets; met\n"), figures
-
-
-@open_bug("O13", strict=False)  # Any change of schedule can hide it on this one seed.
-@pytest.mark.parametrize("row, queue", [("one-away", "fair"), ("two-slow", "random")])
-def test_a_failover_that_meets_a_second_of_errors_meets_its_target(bin_dir, row, queue):
-    figures = bench_row(bin_dir, row, queue)
-    if not figures.endswith(("; 0 resets; met\n", "; 0 resets; MISSED failover\n")) or (
-            float(re.search(r"failover (\S+) s", figures)[1]) > 90):
-        raise RuntimeError(f"this is worse than the open bug: {figures}")
     assert figures.endswith("; 0 resets; met\n"), figures
 
 
@@ -39,5 +28,5 @@ def test_a_hot_lease_is_slow_in_a_split_only_until_each_host_has_noticed(bin_dir
     calls = [line for line in history if line["ev"] == "result" and line["asked"] >= cut]
     assert len(calls) == sum(line.get("tag") == "hot" for line in workload)
     assert {call["outcome"] for call in calls} == {"granted"}
-    assert max(call["t"] - call["asked"] for call in calls) < 15
+    assert max(call["t"] - call["asked"] for call in calls) < 2.5
     assert max(call["t"] - call["asked"] for call in calls if call["asked"] > cut + 20) <= 0.5

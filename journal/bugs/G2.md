@@ -1,9 +1,8 @@
 # G2. On arrays that take 0.2 s, one death holds up the whole fleet's starts and migrations
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `test_one_death_on_slow_but_idle_arrays_holds_up_no_start_or_migration` in `tests/slow/test_crowded_arrays.py`
-- **Known issue:** While arrays take over 0.15 s for a request, one host's death holds up every host's new acquires for up to 25 s, and pauses a migrating guest for up to 20 s. Start and migrate no guests during such a failover.
+- **Test:** `test_one_death_on_slow_but_idle_arrays_holds_up_no_start_or_migration` in `tests/slow/test_crowded_arrays.py`; `IoQueueTest.NothingGivesWayOnceAPauseHasShownThatTheDiskHasNoQueue` in `src/protocol/storage/io_queue_test.cc`
 
 ## How it showed
 
@@ -12,16 +11,15 @@ At `f5355df` those were 29 to 32 s and 21 to 23 s.
 
 ## Cause
 
-By reading: other work gives way to a takeover when a disk's latency is over 150 ms, whether or not it has a queue. Only a handover's presenter hurries, so the giver's offer gives way too.
+Other work gave way to a takeover when a disk's latency was over 150 ms, whether or not it had a queue. Only a handover's presenter hurried, so the giver's offer gave way too.
 
-## Attempts
+## Fix
 
-A trial stopped giving way once the fleet had done so for 2 s, if the disk's delay had stayed between 150 and 500 ms and within a quarter of its least.
-The slowest start and handover then took 5.7 s, and the failover 46.5 s. But `OverloadedStorm.OtherAcquiresGiveWayToIt` failed under two of the four
-queues, with none of its 20 requests granted, so it was not kept. What is left to try is a test for a queue that those arrays do not fool, and to hurry the giver's offer.
+The first 1.5 s of giving way are a test. If the disk's delay stays within a factor of two, from before the pause until after it, and under 1.2 s, then it has no queue, and work goes on.
+A disk that was prompt in the last 15 s has one. The giver's offer is urgent. The slowest start took 3.6 s, the slowest handover 2.3 s, and the failover 46.7 s.
 
-The sweep of crossed faults had three late grants in 8,625 runs, each after a death beside an array that took 0.3 s. They look like this bug.
+An earlier trial of this seemed to fail `OverloadedStorm`, which then failed on half of all seeds: see [O12](O12.md).
 
 ## Cost
 
-None so far.
+Starts still pause for 1.5 s. Idle arrays that take over 1.2 s, or whose delays vary more than twofold, cannot be told from crowded ones, and are given way to as before.

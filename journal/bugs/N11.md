@@ -1,10 +1,9 @@
 # N11. A handover under random faults is late
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `test_the_seed_passes[21276]` in `tests/test_open_seeds.py`
+- **Test:** `RestingClaims.HoldUpNoHandover` in `tools/sim/stories/resting_claims_test.cc`
 - **Found by:** the seeds
-- **Known issue:** Rarely, a handover takes over half a second on arrays that are quick again after a fault. Give presenters a wait of several seconds.
 
 ## How it showed
 
@@ -12,12 +11,12 @@ Seed 21276, one of three that fail from 20000 to 27999. A handover had not finis
 
 ## Cause
 
-Not traced. It may be [N3](N3.md) or [H13](H13.md).
+It is [N3](N3.md). In the trace, ballots were giving way to a takeover. The giver's write of its offer was not sent, and a third host stopped after its read of the table, with its claim open.
 
 ## Fix
 
-None was tried.
+That of N3. The seed passes, but so might it after any change of schedule, so N3's story is the test that counts.
 
 ## Cost
 
-None.
+As for N3.

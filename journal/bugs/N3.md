@@ -1,9 +1,8 @@
 # N3. A claim that gives way to a takeover holds up a handover
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `RestingClaims.HoldUpNoHandover` in `tools/sim/open_bugs/resting_claims_test.cc`; `LameBallots.DoNotGiveWayOnceTheyHaveSeenAnOffer` in `tools/sim/stories/lame_ballots_test.cc`
-- **Known issue:** For about ten seconds around a host's verdict on arrays that have been slow, a handover can take some seconds longer if a third host asks for the same lease at that moment. Do not poll for a lease that is being migrated.
+- **Test:** `RestingClaims.HoldUpNoHandover` in `tools/sim/stories/resting_claims_test.cc`; `LameBallots.DoNotGiveWayOnceTheyHaveSeenAnOffer` in `tools/sim/stories/lame_ballots_test.cc`
 
 ## How it showed
 
@@ -15,18 +14,13 @@ not traced here, and in the one that was traced then, the presenter was in a dra
 While ballots give way to a takeover, each rests after any answer that is not quick, for 3.5 s with the default timers. A third
 host's ballot rested with its claim open. A presenter does not give way, but it cannot pass a claim.
 
-## Attempts
+## Fix
 
-A ballot that has read the table, and seen an offer there, is urgent until it has withdrawn. That ends the case of the seed, and
-its story failed without it.
+A ballot that must rest withdraws its claim, by a write that does not give way, and begins again after the rest: see `RightOfWay`. Any bid may be cancelled at any step, so safety is untouched.
+A ballot that has seen an offer is urgent until its withdrawal is on a majority, and so is the giver's write of the offer.
 
-What is left is a rest between the claim's write and that read, when the host does not know of the offer. Three ways to end it
-fail. A presenter cannot safely pass the claim, which may win once the giver closes its offer. Making every ballot urgent would
-leave nothing to give way. Making no claims meanwhile would stop all acquires for 11 s, even on disks that are quick again.
-
-Seed 5460 showed the other kind, a presenter in a drain check of its own. That is the cost of [H6](H6.md): a host that trusts its disks blind
-makes one check at its first grant, and if that is a handover the guest is paused for those 2 s. The seeds now let the receiver make it beforehand.
+A presenter can also be in a drain check of its own, which is the cost of [H6](H6.md): a host that trusts its disks blind makes one at its first grant.
 
 ## Cost
 
-A host's other ballots are urgent too for those few requests. On slow disks the refusal follows the withdrawal's write.
+Ballots that were under way on a crowded array lose their progress at each takeover. A claim may still rest for the 1.5 s in which its host [tests for a queue](G2.md).

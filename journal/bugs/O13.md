@@ -1,10 +1,9 @@
 # O13. On slow arrays with bouts of errors, a failover is later than in 0.2.0
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `test_a_failover_that_meets_a_second_of_errors_meets_its_target` in `tests/test_overload.py`
+- **Test:** `test_a_row_meets_its_targets` in `tests/test_overload.py`
 - **Found by:** CI
-- **Known issue:** If the array of a dead host's images is slow and fails for a second every 15 s, while another is down or slow too, its leases can take up to 80 s to move. Let standbys wait that long, and mend either array.
 
 ## How it showed
 
@@ -19,15 +18,17 @@ With seed 3, `one-away` also missed its p99 after the trouble, with 0.4 s. Each 
 
 ## Cause
 
-Only traced in part. In both runs a winner's write failed in a bout of errors, so it had to drain before it could claim. Its later requests then went out
-seconds apart, as those that give way to a takeover do, though they were the takeover's own. Drain checks and ballots are longer since [G1](G1.md) and [P1](P1.md), so
-more of them meet a bout. [O5](O5.md) is the same kind.
+A takeover was urgent only while an attempt ran. Three waiters raced, and the senior kept its claim until the others had withdrawn theirs. Those withdrawals, the
+drain checks that they needed after a bout of errors, and the senior's polls all gave way to the takeover itself, one request in 3.5 s. In `two-slow` that cost 15 s.
+A record could also be 3.5 s ahead of its area, which held up every reader.
 
 ## Fix
 
-None was built. The one to try is to keep a takeover urgent from its first claim to its last grant, drains of its own failed writes included.
-The rows keep their workloads, seeds and targets, and are expected to fail. A reset, any other miss, or a failover over 90 s still fails the suite.
+A host stays urgent from its claim until that has won, or its withdrawal is on a majority. None of its lanes gives way meanwhile. A write that has begun does not rest
+between its sectors. The rows are unchanged, and are ordinary tests again.
+
+Only the order and the pace of requests changed. A grant needs the same verdict, ballot and drain check as before, so no dead host's write can land any later.
 
 ## Cost
 
-None.
+A host whose rival hangs in mid-claim stays urgent until that rival's verdict.

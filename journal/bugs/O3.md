@@ -1,9 +1,8 @@
 # O3. One read of the table can reset its host on a fair array
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `test_a_first_read_of_the_table_resets_nobody_on_fair_arrays` in `tests/slow/test_crowded_arrays.py`
-- **Known issue:** An array that serves hosts by turns, and has only 2 IOPS and 16 KiB/s for each, can get a host reset as load begins. Give such arrays three times that.
+- **Test:** `test_a_first_read_of_the_table_resets_nobody_on_fair_arrays` in `tests/slow/test_crowded_arrays.py`; `IoQueueTest.EvenAQuickDiskGetsNoMoreThanAPulseCanWaitOut` in `src/protocol/storage/io_queue_test.cc`
 
 ## How it showed
 
@@ -15,11 +14,10 @@
 A host that has seen no slowness reads the whole table, 1,107 sectors, in one request. The array serves it at once, and then serves that host nothing until
 the others have had as much. That takes 35 s, and a renewal has 28 s to spare. With three times the capacity, seeds 1 to 4 reset nobody.
 
-## Attempts
+## Fix
 
-`0541cdf` added lulls in which the whole fleet lets the queue empty, which made it rarer. A cap of 384 sectors on every window reset nobody in three seeds at `f5355df`,
-but doubled a lone acquire's time. It is the next thing to try.
+No window is over 576 sectors, however quick the disk has been, since an array can fill at any moment. At the least capacity a host waits that out in 18 s.
 
 ## Cost
 
-None so far.
+At 800 hosts a table takes two round trips and not one, so a lone acquire takes three and not two. Larger tables take one more for every 576 IDs.

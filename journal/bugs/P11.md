@@ -1,10 +1,9 @@
 # P11. A failover is up to 4 s late if the verdict's giver cannot reach the image's array
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_a_failover_is_on_time_when_each_host_lacks_one_array` in `tests/test_late_failovers.py`
 - **Found by:** the promise check, and again by a tester of the core
-- **Known issue:** When the waiter and some other hosts are cut off from the array of a dead host's images, its leases can take 51 s to move, and not 47 s. Let standbys wait for a minute.
 
 ## How it showed
 
@@ -17,8 +16,11 @@ The host that gives the verdict checks the drain. If it lacked the array, a wait
 
 ## Fix
 
-That of [M1](M1.md), which helps only if the waiter reaches the array. If it does not, the grant still waits for a third host's overdue check: real hosts took 50 to 51 s in 5 of 6 runs.
+A waiter checks at once each disk that some peer lacks: see [M1](M1.md). So now does every watcher of the dead host, when its own judging finds the verdict. Each check begins after
+its host has seen the verdict, and is a full one, so no write of the dead host's can land after it.
+
+Their posts then wiped each other out, so a host that lacks a disk reads its post back for 0.8 s, and mends it.
 
 ## Cost
 
-As for M1.
+While hosts lack different arrays, up to 63 watchers check each quick disk at once, until one has passed.

@@ -26,6 +26,8 @@ class Batcher {
   // Makes sure of such a run, without waiting for it.
   void start() { request(); }
   bool busy() const { return busy_; }
+  // Whether anybody still waits for the run that is under way.
+  bool is_awaited() const { return running_.use_count() > 1; }
 
  private:
   struct Run {
@@ -43,6 +45,7 @@ class Batcher {
     while (next_) {
       co_await scheduler_.yield();
       const std::shared_ptr<Run> run = std::exchange(next_, nullptr);
+      running_ = run;
       run->result.emplace(co_await work_());
       run->ended.notify();
     }
@@ -52,6 +55,7 @@ class Batcher {
   Scheduler& scheduler_;
   std::function<Task<T>()> work_;
   std::shared_ptr<Run> next_;
+  std::weak_ptr<Run> running_;
   bool busy_ = false;
   std::optional<Task<>> runner_;
 };

@@ -19,7 +19,6 @@ def test_a_pulse_does_not_wait_behind_its_hosts_own_work(bin_dir, tmp_path, host
     assert not simulate(bin_dir, tmp_path, *workload)["resets"]
 
 
-@open_bug("O3: a fair array makes a host wait out the whole table that it has read")
 def test_a_first_read_of_the_table_resets_nobody_on_fair_arrays(bin_dir, tmp_path):
     for seed in range(1, 13):
         events = [least_capacity(800, ALL, 52), *new_names(range(800), 400, 10, 50, "load", seed)]
@@ -68,7 +67,6 @@ def test_hot_leases_keep_moving_on_full_arrays(bin_dir, tmp_path):
     assert hot["granted"] == hot["requests"]
 
 
-@open_bug("G2: work gives way to a takeover by latency, however idle the arrays are")
 def test_one_death_on_slow_but_idle_arrays_holds_up_no_start_or_migration(bin_dir, tmp_path):
     """A guest's start waits 6 s for its leases."""
     victim, standby, dice = 399, 398, random.Random(1)

@@ -1,6 +1,14 @@
 #include "protocol/hosts/drains.h"
 
+#include "protocol/storage/quorum_read.h"
+
 namespace tenure {
+namespace {
+
+constexpr int kLooksAfterAPost = 8;
+constexpr Duration kLookEvery = 100ms;
+
+}  // namespace
 
 Drains::Drains(Disks& disks, Board& board, std::function<void(HostId)> on_news)
     : disks_(disks), board_(board), on_news_(std::move(on_news)) {
@@ -17,26 +25,55 @@ DiskSet Drains::checked(HostId id) const {
 }
 
 void Drains::start(HostId id, DiskSet undrained, Lane lane) {
-  disks_.drain_since(board_.retired_at(id), undrained, lane);
-  draining_[id] |= undrained;
+  Check& check = draining_[id];
+  check.disks |= undrained;
+  if (lane == Lane::kUrgent) check.urgent |= undrained;
+  ask_the_links();
   started_.notify();
+}
+
+// An ID may have been retired again since its check began.
+void Drains::ask_the_links() {
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    Link::Wanted wanted;
+    for (const auto& [id, check] : draining_) {
+      if (!check.disks[place]) continue;
+      wanted.add(board_.retired_at(id), check.urgent[place] ? Lane::kUrgent : Lane::kBallot);
+    }
+    disks_[place].drain_for_the_fleet(wanted);
+  }
 }
 
 // Returns whether no check is left.
 bool Drains::post_finished() {
   const DiskSet waived = disks_.waived();
   const DiskSet newly_waived = waived & ~std::exchange(waived_, waived);
-  for (auto& [id, disks] : draining_) {
-    // The ID may have been retired again since the check began.
-    disks_.drain_since(board_.retired_at(id), disks);
+  for (auto& [id, check] : draining_) {
     const DiskSet passed = checked(id);
-    if ((disks & (passed | newly_waived)).none()) continue;
-    if (passed != board_[id].drained) board_.post(id, {board_[id].retired, passed});
-    disks &= ~passed;
+    const DiskSet done = passed & drained(id);
+    if ((check.disks & (done | newly_waived)).none()) continue;
+    if (passed != board_[id].drained) {
+      board_.post(id, {board_[id].retired, passed});
+      if (!disks_.is_everything(disks_.answering())) tasks_.spawn(keep_posted(id));
+    }
+    check.disks &= ~done;
+    check.urgent &= ~done;
     on_news_(id);
   }
-  std::erase_if(draining_, [](const auto& entry) { return entry.second.none(); });
+  std::erase_if(draining_, [](const auto& entry) { return entry.second.disks.none(); });
+  ask_the_links();
   return draining_.empty();
+}
+
+// Hosts that reach other disks finish their checks at about the same time, and each post wipes out
+// the one before.
+Task<> Drains::keep_posted(HostId id) {
+  for (int look = 0; look < kLooksAfterAPost; ++look) {
+    co_await disks_.scheduler().sleep(kLookEvery);
+    board_.absorb(
+        co_await read(disks_, disks_.layout().notice_page(id), {From::kAll, Lane::kHint}));
+    board_.mend();
+  }
 }
 
 Task<> Drains::keep_posting() {

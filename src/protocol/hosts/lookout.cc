@@ -112,6 +112,10 @@ Task<> Lookout::keep_judging() {
       co_await scheduler_.sleep(kLeadOfBetterPlaced);
     judged = began;
     co_await judge_expiries(disks_, roster_, ids);
+    for (const HostId id : ids) {
+      if (!roster_.in_use(id) && !roster_.record(id).filter.empty())
+        roster_.drain_where_some_cannot(id, disks_.answering());
+    }
   }
 }
 

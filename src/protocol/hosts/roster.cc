@@ -13,6 +13,7 @@ constexpr Duration kTakeoverLasts = 7s;
 // A forged generation must not overflow a time.
 constexpr Generation kLongestEpoch = Generation{1} << 56;
 constexpr Duration kLongestDrainThatHurries = 20s;
+constexpr size_t kMostWhoHurry = 16;
 
 // Calls `visit` for each host ID whose sectors, in the region that starts at `first`, were read.
 template <typename Visit>
@@ -108,7 +109,10 @@ void Roster::announce_takeover(HostId id) {
 Task<> Roster::prolong_takeover(HostId id) {
   for (const Time end = scheduler_.now() + kLongestDrainThatHurries; scheduler_.now() < end;) {
     co_await scheduler_.sleep(kTakeoverLasts / 4);
-    if ((disks_.answering() & ~drained(id)).none()) break;
+    // Several hosts may have given the verdict, and the first check to pass serves them all.
+    const auto is_over = [&] { return (disks_.answering() & ~drained(id)).none(); };
+    if (!is_over()) co_await read({disks_.layout().notice_page(id)}, {From::kOne, Lane::kUrgent});
+    if (is_over()) break;
     announce_takeover(id);
   }
 }
@@ -121,6 +125,7 @@ void Roster::hear_of_takeovers() {
   const Time until = now + Duration(ends - clock_.at(now));
   for (size_t place = 0; until > now && place < disks_.size(); ++place)
     disks_[place].queue().give_way(until - kTakeoverLasts - kTakeoverLead, until);
+  if (until > now) disks_.changed().notify();
 }
 
 void Roster::absorb_record(const Reading& reading, HostId id, Time now) {
@@ -254,6 +259,13 @@ void Roster::drain_for(HostId id, DiskSet wanted, Lane lane) {
   const DiskSet undrained = wanted & disks_.all() & ~board_[id].drained;
   if (undrained.none() || board_[id].retired == 0 || missed_a_replacement()) return;
   drains_.start(id, undrained, lane);
+}
+
+bool Roster::are_many() const { return live_ids().size() > kMostWhoHurry; }
+
+void Roster::drain_where_some_cannot(HostId id, DiskSet wanted) {
+  const DiskSet spared = are_many() ? disks_.slow() : DiskSet();
+  drain_for(id, wanted & use_of_disks().not_by_all & ~spared, Lane::kUrgent);
 }
 
 void Roster::drain_if_overdue(HostId id, DiskSet wanted, Duration grace, Lane lane) {

@@ -74,6 +74,10 @@ class Roster {
   void drain_for(HostId id, DiskSet wanted, Lane lane = Lane::kBallot);
   // The same where the check of whoever gave the verdict is more than `grace` overdue.
   void drain_if_overdue(HostId id, DiskSet wanted, Duration grace, Lane lane = Lane::kBallot);
+  // The same for those that some peer lacks, as whoever gave the verdict may be that peer.
+  void drain_where_some_cannot(HostId id, DiskSet wanted);
+  // On a slow disk, the checks of so many hosts would crowd each other out.
+  bool are_many() const;
   // A hint, from the pulses that this host has lately seen: the disks that some hosts use, and
   // those that some do not.
   struct Use {

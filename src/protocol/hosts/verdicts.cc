@@ -82,6 +82,15 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
   ReadOptions options(From::kEvery, Lane::kUrgent);
   options.patience = patience_with_a_slow_disk(disks, roster, ids);
   const Reading reading = co_await roster.read(ranges, options);
+  // On a crowded disk that took long enough for several hosts to give the verdict, and all would
+  // drain.
+  const auto is_due = [&](HostId id) { return roster.verdict_due(id) <= reading.started(); };
+  if (disks.yielding().any() && std::ranges::any_of(ids, is_due)) {
+    Ranges notices;
+    co_await with_deadline(
+        disks.scheduler(), disks.scheduler().now() + Link::kLongestLag,
+        roster.read(add_notices(notices, disks.layout(), ids), {From::kOne, Lane::kUrgent}));
+  }
   if (!may_judge(disks, roster, reading)) co_return;
   for (const HostId id : ids) {
     look_for_expiry(disks, roster, reading, id);

@@ -26,7 +26,6 @@ constexpr Duration kLate = 2s;
 constexpr Duration kLeastGrace = 150ms;
 constexpr Duration kGraceSpread = 250ms;
 constexpr int kGraceInLatencies = 6;
-constexpr size_t kMostWhoHurry = 16;
 constexpr Duration kBoardPoll = 100ms;
 constexpr Duration kCheckEvery = 1s;
 constexpr Duration kExpectVerdictEarlyBy = 3s;
@@ -64,10 +63,8 @@ Task<> Vigil::Watch::await_news(Stamp seen, Time deadline) const {
 
 Task<> Vigil::Watch::await_drain(DiskSet wanted) const {
   subject_.drains |= wanted;
-  // Whoever gave the verdict may be unable to check those.
   Roster& roster = vigil_.roster_;
-  const DiskSet spared = vigil_.are_many() ? vigil_.disks_.slow() : DiskSet();
-  roster.drain_for(id_, wanted & roster.use_of_disks().not_by_all & ~spared, Lane::kUrgent);
+  roster.drain_where_some_cannot(id_, wanted);
   vigil_.check_if_due(id_, subject_);
   // A drain check that this host makes for another reason counts too, and brings no news.
   while ((wanted & ~roster.drained(id_)).any())
@@ -241,9 +238,6 @@ Task<> Vigil::poll_board() {
   }
 }
 
-// On a slow disk, the checks of so many waiters would crowd each other out.
-bool Vigil::are_many() const { return roster_.live_ids().size() > kMostWhoHurry; }
-
 // On slow disks the lookouts need longer, and so does the first waiter.
 Duration Vigil::grace() const {
   const Duration slowness = kGraceInLatencies * disks_.latency_in_a_crowd();
@@ -258,7 +252,7 @@ Task<> Vigil::stand_in_for_the_lookouts() {
     const Duration grace = this->grace();
     Time next = now + kSlowPoll;
     std::vector<HostId> overdue;
-    const Lane lane = are_many() ? Lane::kBallot : Lane::kUrgent;
+    const Lane lane = roster_.are_many() ? Lane::kBallot : Lane::kUrgent;
     for (const HostId id : due_) {
       roster_.drain_if_overdue(id, subjects_.at(id).drains, grace, lane);
       const Time due = roster_.verdict_due(id);

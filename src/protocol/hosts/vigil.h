@@ -68,7 +68,6 @@ class Vigil {
   Task<> poll_the_rest();
   void check_if_due(HostId id, const Subject& subject);
   Task<> poll_board();
-  bool are_many() const;
   Duration grace() const;
   Task<> stand_in_for_the_lookouts();
 

@@ -70,7 +70,9 @@ Task<Time> Areas::refresh(HostId id) { co_return co_await host(id).refreshes.nex
 
 Task<std::shared_ptr<const Area>> Areas::fetch(HostId id) {
   Elevator::Ticket ticket(reads_, order(id));
+  const uint64_t drops = drops_;
   co_await ticket.wait();
+  if (drops != drops_ && !host(id).reads.is_awaited()) co_return nullptr;
   co_return co_await load(id);
 }
 

@@ -37,6 +37,8 @@ class Areas {
   Task<std::shared_ptr<const Area>> read(HostId id);
   // Starts on that, so that several can be under way together, unless enough are already.
   void prefetch(HostId id);
+  // Those that nobody waits for any more.
+  void drop_queued_reads() { ++drops_; }
   bool at_hand(HostId id) const;
   // Reads are made in this order, which differs from host to host. Bids that follow it share them.
   uint64_t order(HostId id) const { return scramble(salt_ + id); }
@@ -66,6 +68,7 @@ class Areas {
   const uint64_t salt_ = disks_.scheduler().random();
   // Renewals share the connections, and must never queue behind many of these reads.
   Elevator reads_{disks_.scheduler(), 12};
+  uint64_t drops_ = 0;
 
   std::map<HostId, Host> hosts_;
   std::deque<std::pair<HostId, size_t>> cache_order_;

@@ -43,7 +43,8 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
   if (bid.stage <= Stage::kQueued) {
     // A claim that stuck on a minority could not win, and would hold up those who see it.
     // Nor could one that no read can follow.
-    while (!disks_.is_majority(writable()) || !franchise_.can_vote())
+    while (!disks_.is_majority(writable()) || !franchise_.can_vote() ||
+           (!bid.urgent && way_.must_withdraw()))
       co_await disks_.changed().wait(scheduler_.now() + kLookAtQueuesEvery);
     bid.writers.clear();
     bid.generation = bid.joins != 0 ? bid.joins : roster_.clock().next();
@@ -86,12 +87,12 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
     if (obstacle) {
       if (outlasts(bid, *obstacle)) co_return *obstacle;
       withdraw(bid);
-      if (hurry && disks_.slow().any())
-        co_await member_.mirror().await_majority(member_.mirror().newest());
+      if (hurry) member_.mirror().hurry();
       co_return *obstacle;
     }
     if (bid.joins == 0) co_await win(bid);
     bid.stage = Stage::kWon;
+    bid.shown_as_won = false;
     bid.won_at = scheduler_.now();
     bid.keeps_claim_until = scheduler_.now() + kKeepsClaimFor;
   }
@@ -131,10 +132,13 @@ DiskSet Ballots::writable() const {
 // A winner whose drain is slow withdraws, as it must not keep out a bid that needs other disks.
 Outcome Ballots::undrained(Bid& bid, Outcome undrained) {
   const Time now = scheduler_.now();
-  if (!undrained.partly_drained && now < bid.won_at + kKeepsClaimAtMost)
+  // While the fleet gives way to the check, its losers would only crowd it out with new ballots.
+  const bool is_early =
+      now < bid.won_at + kKeepsClaimAtMost || (undrained.undrained & disks_.yielding()).any();
+  if (!undrained.partly_drained && is_early)
     bid.keeps_claim_until = std::max(bid.keeps_claim_until, now + kReviewClaimEvery);
   if (now < bid.keeps_claim_until && (undrained.undrained & ~disks_.answering()).none()) {
-    handovers_.enter(bid, Stage::kWon);
+    if (!std::exchange(bid.shown_as_won, true)) handovers_.enter(bid, Stage::kWon);
     return undrained;
   }
   scheduler_.reached("ballots: withdrew for a slow drain");
@@ -187,6 +191,8 @@ Task<Time> Ballots::write_then_read() {
   const Mirror::Version version = claims_written_by_;
   for (;;) {
     co_await mirror.await_majority(version);
+    Tasks watching;
+    watching.spawn(way_.stand_aside_if_a_disk_falls_silent());
     co_await mirror.await_the_rest(version);
     // The read counts only if the claims were durable when it started, which this roll call shows.
     const RollCall call = mirror.roll_call(version);

@@ -3,6 +3,7 @@
 #include "base/batcher.h"
 #include "protocol/leases/franchise.h"
 #include "protocol/leases/offer_check.h"
+#include "protocol/leases/right_of_way.h"
 
 namespace tenure {
 
@@ -32,6 +33,7 @@ class Ballots {
 
   Franchise& franchise() { return franchise_; }
   const Franchise& franchise() const { return franchise_; }
+  RightOfWay& right_of_way() { return way_; }
   Rivals& rivals() { return rivals_; }
   const DrainDuties& duties() const { return duties_; }
 
@@ -57,6 +59,7 @@ class Ballots {
   Scheduler& scheduler_;
   DrainDuties duties_{disks_, roster_, areas_};
   Franchise franchise_{disks_, member_};
+  RightOfWay way_{disks_, areas_};
   Rivals rivals_;
   OfferCheck offer_check_;
   Mirror::Version claims_written_by_ = 0;

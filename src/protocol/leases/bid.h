@@ -104,6 +104,7 @@ struct Bid {
   // image disks to the entry.
   Generation joins = 0;
   Stage stage = Stage::kIdle;
+  bool urgent = false;            // Its claim is a presenter's or a takeover's.
   bool queues = false;            // A claim that yields keeps its place in line.
   std::vector<Outcome> line;      // The waiters ahead of it when it last looked, the nearest first.
   size_t unread = 0;              // How many more may have been ahead of those.
@@ -120,6 +121,7 @@ struct Bid {
   Time blind_since = kLongAgo;   // As Disks said then.
   std::vector<EarlierWriter> writers;
   Time won_at;
+  bool shown_as_won = false;
   Time keeps_claim_until;      // Once it has won, and waits for their writes. It may be put off.
   HostId giver = 0;            // Was seen to offer the generation presented.
   DiskSet drained;             // For the giver's grant, or the share's that it joins.

@@ -51,8 +51,7 @@ Task<std::optional<Outcome>> Courtesy::look(Bid& bid, const Manner& manner) {
   // A handover is expected, and its guest is paused until it ends.
   if (bid.presents != 0 || bid.stage == Stage::kClaiming || bid.stage == Stage::kWon)
     co_return std::nullopt;
-  if (takeovers_ > 0 && !manner.takes_over)
-    co_await takeovers_ended_.until([this] { return takeovers_ == 0; });
+  if (!manner.takes_over) co_await way_.await_turn();
   if (manner.next == Next::kLookAtFront) co_return co_await look_at_front(bid, manner);
   if (manner.next == Next::kFirstLook) co_return co_await first_look(bid);
   if (manner.next != Next::kClaim) co_return co_await look_again(bid, manner);
@@ -81,7 +80,7 @@ Task<std::optional<Outcome>> Courtesy::first_look(Bid& bid) {
 
 Task<std::optional<Outcome>> Courtesy::look_at_front(Bid& bid, const Manner& manner) {
   if (auto winner = co_await front_.winner(bid, manner.rank)) co_return winner;
-  const Takeover takeover(*this);
+  const RightOfWay::Takeover takeover(way_);
   co_return co_await known_obstacle(bid);
 }
 
@@ -92,8 +91,8 @@ Task<std::optional<Outcome>> Courtesy::known_obstacle(Bid& bid) {
 
 Task<std::optional<Outcome>> Courtesy::look_again(Bid& bid, const Manner& manner) {
   if (auto obstacle = co_await known_obstacle(bid)) co_return obstacle;
-  std::optional<Takeover> takeover;
-  if (manner.takes_over) takeover.emplace(*this);
+  std::optional<RightOfWay::Takeover> takeover;
+  if (manner.takes_over) takeover.emplace(way_);
   co_await scout_.glance();
   if (auto obstacle = co_await known_obstacle(bid)) co_return obstacle;
   if (manner.next != Next::kLookPastWaiters) co_return co_await queues_.waiter_ahead(bid);

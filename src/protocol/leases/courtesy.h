@@ -19,22 +19,6 @@ class Courtesy {
  public:
   Courtesy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, Membership& member);
 
-  // While one lives, this host's ballots are urgent, and its other bids do not add to them.
-  class Takeover {
-   public:
-    explicit Takeover(Courtesy& courtesy) : courtesy_(courtesy), hurry_(courtesy.disks_) {
-      ++courtesy_.takeovers_;
-    }
-    Takeover(const Takeover&) = delete;
-    ~Takeover() {
-      if (--courtesy_.takeovers_ == 0) courtesy_.takeovers_ended_.notify();
-    }
-
-   private:
-    Courtesy& courtesy_;
-    Disks::Hurry hurry_;
-  };
-
   // Looks for a reason not to claim now.
   Task<std::optional<Outcome>> look(Bid& bid, const Manner& manner);
   // The holder, if this host knows of one and a fresh read confirms it. `likely` may be 0.
@@ -66,13 +50,12 @@ class Courtesy {
   Ballots& ballots_;
   Membership& member_;
   Scheduler& scheduler_;
+  RightOfWay& way_ = ballots_.right_of_way();
   Scout scout_;
   Front front_;
   Vigil vigil_;
   Exits exits_;
   Queues queues_;
-  size_t takeovers_ = 0;
-  Signal takeovers_ended_{scheduler_};
   size_t company_ = 0;
   Batcher<size_t> company_counts_;
 };

@@ -36,6 +36,7 @@ void Leases::open(Roster& roster, Areas& areas, Membership& member) {
     for (auto& [name, lease] : leases_) lease.changed.notify();
   };
   ballots_->franchise().open(wake_all);
+  ballots_->right_of_way().open(wake_all);
   wake_all();
 }
 
@@ -99,6 +100,8 @@ Task<> Leases::write_state(const std::string& name, Lease& lease) {
   rest(name, lease);
   const auto waiting = std::exchange(lease.when_written, {});
   if (lease.state == State::kDraining) refuse(lease, own_obstacle(name, lease));
+  // A guest is paused until its offer is taken.
+  if (lease.state == State::kOffered) member_->mirror().hurry();
   co_await member_->mirror().await_majority(member_->mirror().newest());
   if (lease.state == State::kOffered) member_->vouch();
   if (lease.state == State::kReleasing && lease.when_written.empty())
@@ -146,12 +149,21 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   requests_.at(id).unparker.cancel();
   Tasks contender;
   if (!shut_) contender.spawn(contend(bid, lease, id, end));
+  const auto yields = [&] {
+    return bid.stage == Bid::Stage::kClaiming && !bid.urgent &&
+           ballots_->right_of_way().must_withdraw();
+  };
   const auto is_over = [&] {
-    return end || next_in_line(name, lease) != id || !lease.when_written.empty() ||
+    return end || yields() || next_in_line(name, lease) != id || !lease.when_written.empty() ||
            (ballots_->franchise().is_sidelined() && bid.stage >= Bid::Stage::kQueued);
   };
   co_await lease.changed.until(is_over);
   contender.cancel();
+  if (!end && yields() && lease.when_written.empty()) {
+    scheduler_.reached("ballots: stood aside");
+    rest(name, lease);
+    member_->mirror().push();
+  }
   lease.turn = 0;
   lease.refusal_stands = false;
   if (lease.parked.contains(id)) requests_.at(id).unparker.spawn(unpark(lease, id));
@@ -167,16 +179,21 @@ Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outco
   bid.joins = shares_->generation(bid.lease);
   if (bid.joins != 0) bid.drained = shares_->image_disks(bid.lease);
   Manner manner;
+  // Rivals wait for an open claim, so an urgent one stays so until it has won or is off the disks.
+  std::optional<Disks::Hurry> hurry;
   for (;;) {
     std::optional<Outcome> rival = co_await courtesy_->look(bid, manner);
     if (bid.stage <= Bid::Stage::kQueued) lease.claim_covers = requests_made_;
-    std::optional<Disks::Hurry> hurry;
-    std::optional<Courtesy::Takeover> takeover;
-    if (!rival && bid.presents != 0) hurry.emplace(disks_);
-    if (!rival && manner.takes_over) takeover.emplace(*courtesy_);
+    bid.urgent = !rival && (bid.presents != 0 || manner.takes_over);
+    if (bid.urgent && !hurry) hurry.emplace(disks_);
+    std::optional<RightOfWay::Takeover> takeover;
+    if (!rival && manner.takes_over) takeover.emplace(ballots_->right_of_way());
     Outcome outcome = rival ? std::move(*rival) : co_await ballots_->attempt(bid);
-    hurry.reset();
     takeover.reset();
+    if (hurry && bid.stage != Bid::Stage::kClaiming) {
+      if (bid.stage != Bid::Stage::kWon) member_->mirror().hurry();
+      hurry.reset();
+    }
     if (outcome.kind == Kind::kWon || outcome.kind == Kind::kFull ||
         outcome.kind == Kind::kOutdated || outcome.kind == Kind::kForbidden) {
       end = outcome;

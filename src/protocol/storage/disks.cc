@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kWritePatience = 500ms;
 constexpr Duration kTimeToReach = 10s;
-constexpr Duration kLatencyOfSlowDisks = 250ms;
+constexpr Duration kLatencyOfSlowDisks = 600ms;
 constexpr int kKeepsUpIfSlowerBy = 4;
 
 }  // namespace
@@ -78,7 +78,11 @@ DiskSet Disks::deserted() const {
   return disowned() | (unshared & where([this](size_t d) { return !links_[d].has_company(); }));
 }
 
-DiskSet Disks::slow() {
+DiskSet Disks::yielding() const {
+  return where([this](size_t d) { return links_[d].queue().yields(); });
+}
+
+DiskSet Disks::slow() const {
   return where([this](size_t d) { return links_[d].queue().is_slow(); });
 }
 

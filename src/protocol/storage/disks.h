@@ -52,7 +52,9 @@ class Disks {
   }
   // Those on which peers may not be looking for this host's renewals: see Divergence.
   DiskSet deserted() const;
-  DiskSet slow();
+  DiskSet slow() const;
+  // Those on which the fleet gives way to a takeover: see IoQueue::yields.
+  DiskSet yielding() const;
   // Those last seen closed or sealed for maintenance, or with a later revision.
   DiskSet closed() const;
   // Those connected for a fence time before `time`, by when every live host had renewed

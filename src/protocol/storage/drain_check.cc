@@ -20,6 +20,7 @@ constexpr size_t kMostRoundsKept = 1024;
 constexpr Duration kShortestStall = 500ms;
 constexpr int kStallFactor = 32;
 constexpr size_t kNeighbours = 3;
+constexpr Duration kAtOnce = 10ms;
 
 // For each Backlog. Full rounds reach the score and the probes together. More probes come in wider
 // rounds, so that a slow disk needs no more of them, but a pulse may have to wait behind a round.
@@ -71,6 +72,11 @@ Duration DrainCheck::longest_pause(Time since) const {
   const auto stalls = std::ranges::count_if(
       rounds_, [since](const Round& round) { return round.stalled && round.sent >= since; });
   return stalls > 1 ? std::min(drain_ / kMostRoundsInADrain, kLongestPeriod) : kLongestPeriod;
+}
+
+bool DrainCheck::needs_a_sequel() const {
+  if (rounds_.empty() || interrupted_ || rounds_.back().length() <= kShortestStall) return false;
+  return rounds_.size() == 1 || rounds_.back().sent > rounds_.end()[-2].answered + kAtOnce;
 }
 
 size_t DrainCheck::round_size(size_t room) const {

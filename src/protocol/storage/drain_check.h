@@ -58,6 +58,9 @@ class DrainCheck {
   bool drained_since(Time time) const { return time <= drained_; }
   // When the next round should go, for the check since `time` to pass as soon as it can.
   Time next_round(Time time) const;
+  // Whether the last round was slow and came after a pause. Only one that follows it at once can
+  // show whether it met a stall.
+  bool needs_a_sequel() const;
   // How long a check may be expected to take, on a disk with that delay.
   static Duration length(Duration drain, Duration delay);
 

@@ -11,7 +11,10 @@ using Cost = IoQueue::Cost;
 
 // A sliver of a large request would cost the disk as much as this.
 constexpr Cost kLeastWindow = 32;
-constexpr Cost kMostWindow = 8192;
+// An array that serves hosts by turns may answer a request at once, and then serve that host
+// nothing until the others have had as much. A pulse must be able to wait that out.
+constexpr Cost kMostWindow = 576;
+static_assert(IoQueue::time_at_a_share(kMostWindow) == 18s);
 // At a tenth of that delay, it is ten times as large.
 constexpr Cost kWindowAtASecond = 128;
 constexpr Cost kUrgentWindowAtASecond = 512;
@@ -26,9 +29,10 @@ constexpr Duration kLullEvery = 14s;
 // Those delays are for the default timers, and shrink with shorter ones.
 constexpr Duration kDefaultTimeToRenew = 28s;
 
-// Few hosts can get so quick an answer at one moment, so those may send a whole table at once.
+// Few hosts can get so quick an answer at one moment, so those may fill a window at once.
 // After a slower one the window must first grow, or the whole fleet could fill the queue together.
 constexpr Duration kQuick = 10ms;
+constexpr Cost kRampIfQuick = 8192;
 constexpr Duration kRampLasts = 200ms;
 // A large answer needs this long to cross a gigabit link that it shares with another.
 constexpr Duration kTransferPerSector = 8us;
@@ -41,6 +45,7 @@ constexpr Duration kSlownessRemembered = 15s;
 constexpr Duration kPrompt = 50ms;
 // Work that gives way sends a request this often, as only an answer can show that the disk is well.
 constexpr Duration kRest = 3500ms;
+constexpr Duration kQueueEmpties = 1500ms;
 
 }  // namespace
 
@@ -53,7 +58,17 @@ bool IoQueue::is_urgent(Lane lane) const {
 }
 
 bool IoQueue::gives_way(Lane lane) const {
-  return !is_urgent(lane) && is_takeover_on() && is_slow();
+  return !hurried_ && !is_urgent(lane) && is_takeover_on() && is_slow() &&
+         (has_a_queue() || !test_.ended);
+}
+
+// A delay that stays the same while the fleet pauses is only distance, and nobody gains by a pause.
+bool IoQueue::has_a_queue() const {
+  return test_.most / 2 > test_.least || test_.most > scaled(kCrowded);
+}
+
+Time IoQueue::end_of_a_rest() const {
+  return std::min(scheduler_.now() + scaled(kRest), gives_way_until_);
 }
 
 bool IoQueue::is_takeover_on() const {
@@ -61,7 +76,12 @@ bool IoQueue::is_takeover_on() const {
 }
 
 void IoQueue::give_way(Time from, Time until) {
-  gives_way_from_ = gives_way_until_ > scheduler_.now() ? std::min(gives_way_from_, from) : from;
+  if (!is_takeover_announced()) {
+    const Time now = scheduler_.now();
+    test_ = {.emptied = std::max(from, now) + kQueueEmpties, .most = delay_};
+    if (now < last_prompt_ + kSlownessRemembered) test_.least = kPrompt;
+  }
+  gives_way_from_ = is_takeover_announced() ? std::min(gives_way_from_, from) : from;
   gives_way_until_ = until;
 }
 
@@ -137,7 +157,9 @@ Task<uint32_t> IoQueue::admit(Lane lane, uint32_t sectors) {
 
 void IoQueue::sent(Lane lane, Cost cost) {
   state(lane).in_flight += cost;
-  if (gives_way(lane)) state(lane).rests_until = scheduler_.now() + scaled(kRest);
+  if (!gives_way(lane)) return;
+  const bool testing = !has_a_queue() && scheduler_.now() < test_.emptied;
+  state(lane).rests_until = testing ? test_.emptied : end_of_a_rest();
 }
 
 void IoQueue::ended(Lane lane, Cost cost) {
@@ -150,6 +172,9 @@ void IoQueue::note_delay(uint32_t sectors, Duration took) {
   const Duration delay =
       std::clamp<Duration>(took - sectors * kTransferPerSector, 0us, kLongestDelay);
   estimate(delay, sent);
+  test_ = {test_.emptied, std::min(test_.least, delay), std::max(test_.most, delay),
+           test_.ended || sent >= test_.emptied};
+  was_quick_ = delay < kQuick;
   look_for_slowness(delay);
   look_for_a_crowd(delay, sent);
   grow_ramp(took);
@@ -198,7 +223,7 @@ void IoQueue::grow_ramp(Duration took) {
   const Cost used = in_flight();
   const Cost kept = now < ramp_ends_ ? std::min(ramp_, 4 * used) : 0;
   const double quickness = to_seconds(kQuick) / to_seconds(std::max(delay_, kQuick));
-  ramp_ = std::max({kept, 2 * used, static_cast<Cost>(kMostWindow * quickness * quickness)});
+  ramp_ = std::max({kept, 2 * used, static_cast<Cost>(kRampIfQuick * quickness * quickness)});
   ramp_ = std::min(ramp_, kMostWindow);
   ramp_ends_ = now + std::max(kRampLasts, 2 * took);
 }

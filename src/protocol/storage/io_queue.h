@@ -48,11 +48,17 @@ class IoQueue {
   // Takes the disk for a slow one until several answers have shown otherwise.
   void be_wary();
 
-  // While it is set, this host's ballots are urgent.
+  // While it is set, this host's ballots are urgent, and its polls do not give way.
   void set_hurried(bool hurried);
   // Some host's takeover will be under way between these times.
   void give_way(Time from, Time until);
   bool is_takeover_on() const;
+  bool is_takeover_announced() const { return scheduler_.now() < gives_way_until_; }
+  // Whether one is on, and giving way to it is known to help on this disk.
+  bool yields() const { return is_takeover_on() && is_slow() && has_a_queue(); }
+  // The same, and the last answer was not quick.
+  bool is_resting() const { return yields() && !was_quick_; }
+  Time end_of_a_rest() const;
   // When the clock that all hosts roughly share read 0.
   void set_fleet_epoch(Time epoch) { fleet_epoch_ = epoch; }
   // Whether the disk is slow, and whether this host has work there that could give way.
@@ -80,6 +86,7 @@ class IoQueue {
   const State& state(Lane lane) const { return lanes_[static_cast<size_t>(lane)]; }
   bool is_urgent(Lane lane) const;
   bool gives_way(Lane lane) const;
+  bool has_a_queue() const;
   Duration rest_of_lull() const;
   Duration scaled(Duration time) const;
   Cost in_flight() const;
@@ -96,8 +103,16 @@ class IoQueue {
   std::array<State, 4> lanes_;
   double haste_ = 1;
   bool hurried_ = false;
+  bool was_quick_ = false;
   Time gives_way_from_ = kLongAgo;
   Time gives_way_until_ = kLongAgo;
+  // The delays since that was announced, which show whether the disk has a queue.
+  struct Test {
+    Time emptied = kLongAgo;  // By when the fleet's pause would have shortened it.
+    Duration least = Duration::max();
+    Duration most{};
+    bool ended = false;  // A request that was sent since then has been answered.
+  } test_;
   Duration delay_{};  // An average that rises at once.
   Time delay_changed_ = kLongAgo;
   Time slow_until_ = kLongAgo;

@@ -8,6 +8,7 @@ namespace tenure {
 namespace {
 
 constexpr uint32_t kTable = 1000;
+constexpr uint32_t kWidest = 576;
 
 struct IoQueueTest : testing::Test {
   // How much of a table the lane may send at this moment.
@@ -30,9 +31,10 @@ struct IoQueueTest : testing::Test {
   IoQueue queue{env.scheduler()};
 };
 
-TEST_F(IoQueueTest, AQuickDiskGetsAWholeTableAtOnce) {
+TEST_F(IoQueueTest, EvenAQuickDiskGetsNoMoreThanAPulseCanWaitOut) {
   serve(Lane::kBallot, 1ms);
-  EXPECT_EQ(room(Lane::kBallot), kTable);
+  EXPECT_EQ(room(Lane::kBallot), kWidest);
+  EXPECT_EQ(room(Lane::kUrgent), kWidest);
 }
 
 TEST_F(IoQueueTest, ItTakesSeveralQuickAnswersToOpenTheWindowOfASlowDisk) {
@@ -40,13 +42,13 @@ TEST_F(IoQueueTest, ItTakesSeveralQuickAnswersToOpenTheWindowOfASlowDisk) {
   serve(Lane::kBallot, 1ms);
   EXPECT_LT(room(Lane::kBallot), 64);
   for (int answer = 0; answer < 10; ++answer) serve(Lane::kBallot, 1ms);
-  EXPECT_EQ(room(Lane::kBallot), kTable);
+  EXPECT_EQ(room(Lane::kBallot), kWidest);
 }
 
 TEST_F(IoQueueTest, AStallIsForgottenAsSoonAsAFewSecondsOfDelay) {
   serve(Lane::kHint, 1min);
   for (int answer = 0; answer < 15; ++answer) serve(Lane::kBallot, 1ms);
-  EXPECT_EQ(room(Lane::kBallot), kTable);
+  EXPECT_EQ(room(Lane::kBallot), kWidest);
 }
 
 TEST_F(IoQueueTest, BallotsAndHintsShareOneWindowAndPulsesNeedNone) {
@@ -102,6 +104,20 @@ TEST_F(IoQueueTest, GivingWayBeginsWhenItIsDueAndOutlastsTheQuickAnswersThatItBr
   EXPECT_GT(room(Lane::kBallot), 0);
 }
 
+TEST_F(IoQueueTest, NothingGivesWayOnceAPauseHasShownThatTheDiskHasNoQueue) {
+  env.run_for(1min);
+  serve(Lane::kBallot, 200ms);
+  queue.give_way(env.scheduler().now(), env.scheduler().now() + 10s);
+  serve(Lane::kBallot, 210ms);
+  EXPECT_EQ(room(Lane::kBallot), 0);
+  env.run_for(1500ms);
+  serve(Lane::kBallot, 190ms);
+  EXPECT_GT(room(Lane::kBallot), 0);
+  serve(Lane::kBallot, 500ms);
+  serve(Lane::kBallot, 500ms);
+  EXPECT_EQ(room(Lane::kBallot), 0) << "a queue has formed after all";
+}
+
 TEST_F(IoQueueTest, OnlyADiskThatStaysCrowdedHasLulls) {
   const auto room_in_a_lull = [&](Lane lane) {
     queue.set_fleet_epoch(env.scheduler().now());
@@ -136,7 +152,7 @@ TEST_F(IoQueueTest, AStalledDiskIsNotASlowOne) {
 TEST_F(IoQueueTest, NothingGivesWayOnAQuickDisk) {
   queue.give_way(env.scheduler().now(), env.scheduler().now() + 10s);
   serve(Lane::kBallot, 1ms);
-  EXPECT_EQ(room(Lane::kBallot), kTable);
+  EXPECT_EQ(room(Lane::kBallot), kWidest);
 }
 
 }  // namespace

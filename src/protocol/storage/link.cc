@@ -1,6 +1,7 @@
 #include "protocol/storage/link.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/backoff.h"
 #include "base/on_exit.h"
@@ -16,34 +17,17 @@ constexpr Duration kFirstRetry = 200ms;
 constexpr Duration kLongestRetry = 1s;
 constexpr Duration kFirstLabelPatience = 4s;
 constexpr Duration kLongestLabelPatience = 8s;
+constexpr Duration kWorthResuming = 2s;
+constexpr Duration kResumeWithin = 10s;
 constexpr Duration kRereadWrongLabelEvery = 1s;
 
-// Collects the answers to the requests that one read or write was split into.
-struct Tally {
-  explicit Tally(Scheduler& scheduler) : changed(scheduler) {}
-
-  void end(bool succeeded) {
-    ok = ok && succeeded;
-    if (--pending == 0) changed.notify();
-  }
-  Task<bool> await() {
-    co_await changed.until([this] { return pending == 0; });
-    co_return ok;
-  }
-
-  Signal changed;
-  size_t pending = 0;
-  bool ok = true;
-  std::vector<Buffer> parts;
-};
-
-Buffer joined(std::vector<Buffer> parts) {
-  if (parts.size() == 1) return std::move(parts.front());
+Buffer joined(const std::map<SectorNo, Buffer>& parts) {
+  if (parts.size() == 1) return parts.begin()->second;
   size_t size = 0;
-  for (const Buffer& part : parts) size += part->size();
+  for (const auto& [first, part] : parts) size += part->size();
   Bytes whole(size);
   auto next = whole.begin();
-  for (const Buffer& part : parts) next = std::ranges::copy(*part, next).out;
+  for (const auto& [first, part] : parts) next = std::ranges::copy(*part, next).out;
   return std::make_shared<const Bytes>(std::move(whole));
 }
 
@@ -60,6 +44,27 @@ Extent part_of(const Extent& extent, Range range) {
 }
 
 }  // namespace
+
+// Collects the answers to the requests that one read or write was split into.
+struct Link::Tally {
+  explicit Tally(Scheduler& scheduler) : changed(scheduler) {}
+
+  void end(bool succeeded) {
+    ok = ok && succeeded;
+    if (--pending == 0) changed.notify();
+  }
+  Task<bool> await() {
+    co_await changed.until([this] { return pending == 0; });
+    co_return ok;
+  }
+
+  Signal changed;
+  size_t pending = 0;
+  bool ok = true;
+  std::map<SectorNo, Buffer> parts;
+  std::vector<Range> missing;
+  Time progressed = kLongAgo;
+};
 
 Link::Link(Scheduler& scheduler, Disk& disk, size_t place, Signal& changed)
     : scheduler_(scheduler),
@@ -166,28 +171,51 @@ void Link::note_lag() {
   lags_until_ = scheduler_.now() + cluster_->timers.renew;
 }
 
+// On a slow disk a large read outlasts the calm between two bouts of errors. So one that has come
+// some way keeps its parts, and asks again for only those that it lacks.
 Task<Buffer> Link::read(Ranges ranges, Lane lane) {
   const uint64_t session = session_;
+  const Time began = scheduler_.now();
   const auto tally = std::make_shared<Tally>(scheduler_);
-  for (Range rest : ranges) {
-    while (rest.count > 0) {
-      const Range range = rest.take(co_await queue().admit(lane, rest.count));
-      if (!tally->ok || session != session_) co_return nullptr;
-      ++tally->pending;
-      tally->parts.emplace_back();
-      channel_.read(range, lane,
-                    [this, tally, range, part = tally->parts.size() - 1](Result<Buffer> data) {
-                      if (data) look_for_garbage(range.first, **data);
-                      if (!data && channel_.is_unreadable(range)) data = unreadable(range);
-                      if (data) tally->parts[part] = std::move(*data);
-                      // The label says whether the whole disk fails, or only those sectors.
-                      if (!data) ping();
-                      tally->end(data.has_value());
-                    });
+  const auto may_go_on = [&] {
+    return session == session_ &&
+           (tally->ok || (tally->progressed > began + kWorthResuming &&
+                          scheduler_.now() < tally->progressed + kResumeWithin));
+  };
+  for (std::vector wanted(ranges.begin(), ranges.end());;) {
+    for (Range rest : wanted) {
+      while (rest.count > 0 && tally->ok) {
+        const uint32_t room = co_await queue().admit(lane, rest.count);
+        if (!may_go_on()) co_return nullptr;
+        if (tally->ok) read_part(rest.take(room), lane, tally);
+      }
+      if (rest.count > 0) tally->missing.push_back(rest);
     }
+    if (may_go_on()) co_await tally->await();
+    if (!may_go_on()) co_return nullptr;
+    if (tally->ok) co_return joined(tally->parts);
+    scheduler_.reached("link: resumed a read");
+    co_await scheduler_.sleep(kLongestRetry);
+    wanted = std::exchange(tally->missing, {});
+    tally->ok = true;
   }
-  if (!co_await tally->await() || session != session_) co_return nullptr;
-  co_return joined(std::move(tally->parts));
+}
+
+void Link::read_part(Range range, Lane lane, const std::shared_ptr<Tally>& tally) {
+  ++tally->pending;
+  channel_.read(range, lane, [this, tally, range](Result<Buffer> data) {
+    if (data) look_for_garbage(range.first, **data);
+    if (!data && channel_.is_unreadable(range)) data = unreadable(range);
+    if (data) {
+      tally->parts[range.first] = std::move(*data);
+      tally->progressed = scheduler_.now();
+    } else {
+      tally->missing.push_back(range);
+      // The label says whether the whole disk fails, or only those sectors.
+      ping();
+    }
+    tally->end(data.has_value());
+  });
 }
 
 bool Link::has_ended(Range range) const {
@@ -212,6 +240,8 @@ Task<bool> Link::write(std::vector<Extent> extents, Lane lane, Contents contents
         if (!tally->ok) break;
         ++tally->pending;
         send_write(part_of(extent, range), lane, [tally](bool ok) { tally->end(ok); });
+        // Readers of a half-written area would wait for the rest.
+        if (queue().is_takeover_on()) lane = std::min(lane, Lane::kUrgent);
       }
     }
   }
@@ -392,11 +422,17 @@ void Link::update_session() {
   changed_.notify();
 }
 
+bool Link::Wanted::add(Time time, Lane lane) {
+  Time& wanted = since[static_cast<size_t>(lane)];
+  return std::exchange(wanted, std::max(wanted, time)) < time;
+}
+
 void Link::ask_for(Backlog backlog, Time time, Lane lane) {
-  Time& wanted = drain(backlog).wanted[static_cast<size_t>(lane)];
-  if (time <= wanted) return;
-  wanted = time;
-  drain_asked_.notify();
+  if (drain(backlog).wanted.add(time, lane)) drain_asked_.notify();
+}
+
+void Link::drain_for_the_fleet(const Wanted& wanted) {
+  if (std::exchange(for_the_fleet_, wanted) != wanted) drain_asked_.notify();
 }
 
 // The most urgent that has a check to finish.
@@ -404,7 +440,8 @@ std::optional<Link::DueDrain> Link::due_drain() const {
   for (const Lane lane : {Lane::kUrgent, Lane::kBallot, Lane::kHint}) {
     for (const Backlog backlog : kBacklogs) {
       const auto& [check, wanted] = drain(backlog);
-      const Time since = wanted[static_cast<size_t>(lane)];
+      const Time since =
+          std::max(wanted[lane], backlog == Backlog::kAHosts ? for_the_fleet_[lane] : kLongAgo);
       if (!check.drained_since(since)) return DueDrain{backlog, lane, since};
     }
   }
@@ -443,6 +480,7 @@ size_t Link::widest_round(DueDrain due) const {
 // Returns how many probes to send, or 0 if a more urgent check has come up meanwhile.
 Task<size_t> Link::await_room_for_a_round(DueDrain due) {
   const DrainCheck& check = drain(due.backlog).check;
+  if (check.needs_a_sequel() && queue().backlog(due.lane) > 0us) co_return 1;
   const size_t most = std::min(check.round_size(), widest_round(due));
   size_t fit = 0;
   const auto wait = [&]() -> Task<> {

@@ -119,6 +119,17 @@ class Link {
 
   // Probes the disk until it has drained since `time`. Few hosts may do so urgently at once.
   void drain_since(Time time, Lane lane = Lane::kBallot) { ask_for(Backlog::kAHosts, time, lane); }
+  // The same for checks that any host may make. Each call replaces the last, so that they end as
+  // soon as another's has passed.
+  struct Wanted {
+    std::array<Time, 4> since{kLongAgo, kLongAgo, kLongAgo, kLongAgo};  // By lane.
+
+    // Returns whether that is more than was wanted.
+    bool add(Time time, Lane lane);
+    Time operator[](Lane lane) const { return since[static_cast<size_t>(lane)]; }
+    bool operator==(const Wanted&) const = default;
+  };
+  void drain_for_the_fleet(const Wanted& wanted);
   bool drained_since(Time time) const { return drain(Backlog::kAHosts).check.drained_since(time); }
 
   // How long a small request may be expected to take: as it has of late, and now.
@@ -150,7 +161,7 @@ class Link {
   // The check for one backlog, and since when each lane wants it. Every round counts for all.
   struct Drain {
     DrainCheck check;
-    std::array<Time, 4> wanted{kLongAgo, kLongAgo, kLongAgo, kLongAgo};
+    Wanted wanted;
   };
   struct DueDrain {
     Backlog backlog;
@@ -158,6 +169,9 @@ class Link {
     Time since;
   };
 
+  struct Tally;
+
+  void read_part(Range range, Lane lane, const std::shared_ptr<Tally>& tally);
   void send_write(const Extent& extent, Lane lane, std::function<void(bool)> done);
   void add_stray(Range range, Backlog backlog);
   bool is_slot(Range range) const;
@@ -229,6 +243,7 @@ class Link {
   uint64_t drops_ = 0;
 
   std::array<Drain, kBacklogs.size()> drains_;
+  Wanted for_the_fleet_;
   Signal drain_asked_{scheduler_};
 
   Tasks tasks_;

@@ -39,6 +39,19 @@ void Mirror::touch_later() {
   owes_.notify();
 }
 
+void Mirror::push() {
+  if (std::exchange(pushed_, wanted_) != wanted_) pushes_.notify();
+}
+
+Lane Mirror::lane(size_t place) const {
+  return copies_[place].version < pushed_ ? Lane::kUrgent : Lane::kBallot;
+}
+
+void Mirror::hurry() {
+  urgent_ = wanted_;
+  if (!hurry_ && saved_.version < urgent_) hurry_.emplace(disks_);
+}
+
 Task<> Mirror::write_what_is_owed() {
   for (;;) {
     co_await owes_.until([this] { return owed_ > wanted_; });
@@ -135,7 +148,9 @@ Task<> Mirror::keep_up(size_t place) {
     } else {
       // The version is chosen after the wait for a turn, so that it carries every change until
       // then.
-      co_await link.queue().admit(Lane::kBallot);
+      const Lane asked = lane(place);
+      const auto admit = [&]() -> Task<> { co_await link.queue().admit(asked); };
+      if (!co_await unless(pushes_, [&] { return lane(place) != asked; }, admit())) continue;
       if (returned() || !due()) continue;
       if (composed_ < wanted_) extents_ = source_.compose(composed_ = wanted_);
       Copy copy{.version = composed_, .extents = extents_};
@@ -153,7 +168,7 @@ Task<bool> Mirror::deliver(size_t place, Copy copy, Link::Contents contents) {
   progress_.composed = composed_;
   progress_.unended.set(place);
   source_.on_progress();
-  if (!co_await link.write(copy.extents, Lane::kBallot, contents)) co_return false;
+  if (!co_await link.write(copy.extents, lane(place), contents)) co_return false;
 
   progress_.acknowledged[place] = copy.version;
   progress_.acknowledged_by[place] = link.label().copy;
@@ -175,6 +190,7 @@ void Mirror::note_saved() {
   for (const Copy& copy : copies_) {
     if (copy.version > saved_.version && disks_.is_majority(holders(copy.version))) saved_ = copy;
   }
+  if (saved_.version >= urgent_) hurry_.reset();
 }
 
 void Mirror::read_back() {

@@ -50,6 +50,10 @@ class Mirror {
   Version touch();
   // The same for a change that nobody here waits for. It goes with the next, if that comes soon.
   void touch_later();
+  // The newest version does not give way to a takeover.
+  void push();
+  // Others wait for it, so this host hurries until a majority has it, through any drain check.
+  void hurry();
   Version newest() const { return wanted_; }
   // Reads the sectors from each disk, to mend bad ones and catch a loss that broke no connection.
   void read_back();
@@ -79,6 +83,7 @@ class Mirror {
   bool may_write(size_t place) const;
   Task<> keep_up(size_t place);
   Task<bool> deliver(size_t place, Copy copy, Link::Contents contents);
+  Lane lane(size_t place) const;
   void note_progress(size_t place);
   void note_saved();
   Task<> keep_checking(size_t place);
@@ -89,6 +94,10 @@ class Mirror {
   Version wanted_ = 0;
   Version composed_ = 0;
   Version owed_ = 0;
+  Version pushed_ = 0;
+  Signal pushes_{disks_.scheduler()};
+  Version urgent_ = 0;
+  std::optional<Disks::Hurry> hurry_;
   Signal owes_{disks_.scheduler()};
   std::vector<Extent> extents_;
   std::array<Copy, kMaxDisks> copies_;  // As last acknowledged.

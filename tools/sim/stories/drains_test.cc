@@ -55,5 +55,24 @@ TEST(Drains, ACheckOutlastsWritesThatAreUnluckyInALongQueue) {
   }
 }
 
+// The array works for 40 ms in every 1.84 s, so it needs 92 s to work for `drain`. A check that
+// gives way sends its rounds seconds apart, and each of them meets a stall.
+TEST(Drains, ACheckThatRestsBetweenItsRoundsCountsNoStall) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Stage cluster({.seed = seed});
+    const std::string image = image_on(kB);
+    ASSERT_THAT(cluster.acquire(kHolder, image), granted());
+    cluster.wait_for_renewal(kHolder);
+    cluster.kill_host(kHolder);
+    const Story::Call& call = cluster.ask(kRival, image, 10min);
+    for (int burst = 0; burst < 70; ++burst) {
+      cluster.stall({kB}, 1800ms);
+      cluster.wait(1840ms);
+    }
+    EXPECT_FALSE(call.granted()) << seed;
+    EXPECT_THAT(cluster.await(call), granted());
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -83,14 +83,12 @@ TEST(Overload, ABallotReadsEachTableOnceThoughOneDiskIsFarQuicker) {
   cluster.wait(5s);
   cluster.slow({kB, kC}, {.mib_s = 60}, 1min);
 
-  int reads = 0;
-  for (uint32_t nth = 1; nth <= 4 * kAcquires; ++nth)
-    cluster.when(kHolder, Moment::kReadSent, [&](auto) { ++reads; }, nth);
+  const double before = tables_read(cluster);
   for (int lease = 0; lease < kAcquires; ++lease) {
     time_to_acquire(cluster, std::to_string(lease));
     cluster.wait(20ms);
   }
-  EXPECT_LT(reads, 3.5 * kAcquires);
+  EXPECT_LT(tables_read(cluster) - before, 3.5 * kAcquires);
 }
 
 // Small requests are still quick.

@@ -235,7 +235,16 @@ TEST(Shares, NeitherAReaderNorARefusedWriterReadsEveryReadersArea) {
   // The writer's records still name them all.
   for (const HostNumber host : stage.world.all_hosts()) stage.clients(host).release(stage.lease);
   stage.wait(100ms);
-  EXPECT_LT(stage.reads_during([&] { EXPECT_THAT(stage.write(kWriter), granted()); }), 40);
+  const auto writers_reads = [&] {
+    uint64_t reads = 0;
+    for (const auto& disk : stage.world.boot(kWriter)->daemon().node().vitals().disks) {
+      for (const uint64_t count : disk.traffic.reads.latency.counts) reads += count;
+    }
+    return reads;
+  };
+  const uint64_t before = writers_reads();
+  EXPECT_THAT(stage.write(kWriter), granted());
+  EXPECT_LT(writers_reads() - before, 35);
 }
 
 TEST(Shares, TheReadersThatAskTogetherOnOneHostNeedOneBallot) {

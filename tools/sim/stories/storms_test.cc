@@ -28,6 +28,11 @@ INSTANTIATE_TEST_SUITE_P(Queues, OverloadedStorm,
                          testing::Values(disk::QueuePolicy::kFifo, disk::QueuePolicy::kFair,
                                          disk::QueuePolicy::kRandom, disk::QueuePolicy::kTwoLane));
 
+// The drain check gets one probe through in each turn, so the winners must wait for it in peace.
+TEST(FairArrays, LetNoOverloadDelayAFailover) {
+  expect_a_failover_under_overload(disk::QueuePolicy::kFair, 4);
+}
+
 // Hosts that load a slow disk need several seconds to hear of it.
 TEST(Storm, IsAnnouncedLongBeforeTheExpiry) {
   Storm storm({}, 1);

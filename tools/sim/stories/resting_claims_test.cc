@@ -1,4 +1,4 @@
-// N3: a ballot that gives way to a takeover before it has read the table keeps its claim open.
+// A ballot that gives way to a takeover must not keep its claim open meanwhile.
 
 #include "sim/stories/takeover_stage.h"
 
