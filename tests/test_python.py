@@ -10,7 +10,8 @@ import signal
 import subprocess
 import sys
 
-from small_cluster import PATIENCE, eventually
+import pytest
+from small_cluster import PATIENCE, Host, eventually
 
 # `other` is a client of the second host.
 TWO_HOSTS = """
@@ -423,3 +424,36 @@ def test_a_client_that_holds_nothing_outlives_a_stop_and_a_start(cluster, python
     host.start_daemon()
     program.communicate("\n", timeout=2 * PATIENCE)
     assert program.returncode == 0
+
+
+@pytest.mark.parametrize("stop", [signal.SIGTERM, signal.SIGKILL], ids=["stop", "crash"])
+def test_an_offer_from_an_earlier_daemon_keeps_no_new_lease_from_its_release(cluster, python, stop):
+    cluster.format("--timers", "fast")
+    alpha, beta = cluster.join("alpha", "beta")
+    program = python(alpha, f"""
+        lease = client.acquire("x", wait={PATIENCE})
+        lease.offer()
+        print(lease.generation)
+        input()
+        client.acquire("y", wait={PATIENCE})
+        try:
+            client.release(["x", "y"])
+            print("released")
+        except tenure.Unavailable:
+            print("unavailable")
+        input()
+        """)
+    generation = program.stdout.readline().strip()
+    assert beta.tenure("run", "x", "--take", generation, "--", "true").returncode == 0
+    eventually(lambda: alpha.status("x")["leases"][0]["state"] == "free")
+    alpha.daemon.send_signal(stop)
+    alpha.daemon.wait(PATIENCE)
+    if stop == signal.SIGKILL:  # A daemon with another feeder takes nothing over.
+        successor = Host(cluster, "gamma")
+        successor.socket = alpha.socket
+        alpha = successor
+    alpha.start_daemon()
+    print(file=program.stdin, flush=True)
+    assert program.stdout.readline() == ("released\n" if stop == signal.SIGTERM else
+                                         "unavailable\n")
+    assert beta.gets("y", wait=PATIENCE)

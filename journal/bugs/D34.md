@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Test:** `test_a_mount_from_another_cgroup_keeps_a_lease_that_names_no_device` in `tests/alone/test_left_mounts.py`
 - **Found by:** a developer, while fixing D6
-- **Known issue:** A file system that a service such as `systemd-mount` mounts for a program keeps no lease, unless the lease is named for its device. Nor does one that Linux lists nowhere: a kind other than ext4, XFS, F2FS or Btrfs that only a container mounted. Unmount before releasing.
+- **Known issue:** A file system that a service such as `systemd-mount` mounts for a program, or that was read-only before the grant and is remounted writable, keeps no lease unless the lease is named for its device. Nor does one that Linux lists nowhere: a kind other than ext4, XFS, F2FS or Btrfs that only a container mounted. Unmount before releasing.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ A program took the lease `vm`, a process outside its cgroup mounted a device, an
 
 ## Cause
 
-The lease names no device, and no process of the holder's opened one.
+The lease names no device, and no process of the holder's opened one. A remount opens none either, whoever makes it (T70).
 
 ## Attempts
 

@@ -141,6 +141,7 @@ Result<std::optional<wire::Reply>> DaemonLink::receive() {
     }
     const auto* goodbye = reply && *reply ? std::get_if<wire::Goodbye>(&**reply) : nullptr;
     ended_ |= !reply || (goodbye != nullptr && !goodbye->up_to);
+    if (goodbye != nullptr) settled_ = goodbye->up_to >= hello_.resent;
     if (!reply || *reply) return reply;
 
     std::array<char, 32 << 10> bytes;
@@ -163,7 +164,7 @@ Result<> DaemonLink::lose_daemon() {
   output_.clear();
   sent_ = 0;
   watching_output_ = false;
-  hello_.resent = unanswered_.last_id();
+  hello_.resent = std::exchange(settled_, false) ? 0 : unanswered_.last_id();
   lost_ = lease_time();
   if (retry_timer_) return {};
   retry_timer_.reset(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));

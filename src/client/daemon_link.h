@@ -64,6 +64,7 @@ class DaemonLink {
   bool shut_out_ = false;
 
   bool ended_ = false;
+  bool settled_ = false;  // The daemon has left with nothing held, and no request half done.
   FileDescriptor retry_timer_;
   Unanswered::Time lost_{};
   Unanswered::Time next_try_{};

@@ -289,6 +289,27 @@ def test_a_mount_from_another_cgroup_keeps_the_lease_that_names_its_device(hosts
         link.unlink(missing_ok=True)
 
 
+def test_a_partitions_mount_from_another_cgroup_keeps_the_lease_that_names_its_disk(
+        cluster, hosts, lun, python):  # noqa: F811
+    disk = lun.paths[0]
+    subprocess.run(["addpart", disk, "1", "2048", "20480"], check=True)
+    volume = Volume(cluster.folder, f"{disk}p1")
+    try:
+        program = python(hosts[0], f"""
+            lease = client.acquire({disk!r})
+            print("held")
+            input()
+            lease.release()
+            """)
+        assert program.stdout.readline() == "held\n"
+        subprocess.run(volume.mount.split(), check=True)
+        proceed(program)
+        volume.assert_keeps(hosts[1], disk)
+    finally:
+        volume.unmount()
+        eventually(lambda: subprocess.run(["delpart", disk, "1"], check=False).returncode == 0)
+
+
 @pytest.mark.xfail(strict=True, reason="D34: nothing tells it from an administrator's mount")
 def test_a_mount_from_another_cgroup_keeps_a_lease_that_names_no_device(hosts, volume, python):
     release_after_anothers_mount(hosts[0], volume, python, "vm")

@@ -4,7 +4,9 @@ Two loop devices on one file stand for two hosts' paths to one LUN: each has a c
 Nothing is stalled, but any other daemon's write-back could hide a failure.
 """
 
+import ctypes
 import os
+import select
 import stat
 import subprocess
 import sys
@@ -205,3 +207,18 @@ def test_a_programs_child_counts_though_sigchld_was_ignored_only_for_a_while(
         input()
         """, lun.paths[0])
     assert program.stdout.readline() == "ended\n" and lun.has_landed(b"old")
+
+
+@pytest.mark.xfail(strict=True, reason="D37: only an open device's pages can be dropped")
+def test_a_grant_opens_no_device_that_nobody_has_open(hosts, lun):
+    """It has no pages, and whoever removes it at that moment finds it busy."""
+    libc, in_open = ctypes.CDLL(None), 0x20
+    subprocess.run(["addpart", lun.paths[0], "1", "2048", "20480"], check=True)
+    opens = libc.inotify_init()
+    try:
+        libc.inotify_add_watch(opens, f"{lun.paths[0]}p1".encode(), in_open)
+        assert hosts[0].gets("vm", wait=PATIENCE)
+        assert not select.select([opens], [], [], 0)[0]
+    finally:
+        os.close(opens)
+        eventually(lambda: subprocess.run(["delpart", lun.paths[0], "1"]).returncode == 0)

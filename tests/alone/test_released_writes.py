@@ -1,10 +1,12 @@
 """A holder that runs on can give up its lease with writes still in the kernel."""
 
+import signal
 import sys
 from pathlib import Path
 
 import pytest
 from small_cluster import PATIENCE, eventually
+from test_dropped_root import reload
 from test_late_writes import assert_held_until_written, image, turn  # noqa: F401
 from test_restart import crash_and_resume
 from test_users import needs_root
@@ -154,6 +156,26 @@ def test_no_offer_follows_a_write_that_failed_in_the_cache(hosts, image, python)
     program, _ = start(python, hosts[0], image, "closed", then)
     assert "has failed, and may yet land" in program.stdout.readline()
     assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+@pytest.mark.parametrize("restart", [reload, crash_and_resume])
+def test_an_offer_that_failed_says_so_after_a_restart(
+        cluster, hosts, image, python, restart):  # noqa: F811
+    """The answer waits for the drain, which a stalled array holds up."""
+    (image.folder / "fail").touch()
+    image.resume()
+    array = cluster.servers[cluster.disks[0]]
+    then = ("sys.__stdin__.readline()\n    try: lease.offer(); print('offered')\n"
+            "    except tenure.Unavailable as error: print(error)")
+    program, _ = start(python, hosts[0], image, "open", then)
+    array.send_signal(signal.SIGSTOP)
+    try:
+        print(file=program.stdin, flush=True)
+        eventually(lambda: state(hosts[0]) == "draining")
+        restart(hosts[0])
+    finally:
+        array.send_signal(signal.SIGCONT)
+    assert "page cache may have failed" in program.stdout.readline()
 
 
 OWN_NODE = [sys.executable, "-Ic", """

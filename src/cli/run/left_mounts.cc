@@ -1,21 +1,16 @@
 #include "cli/run/left_mounts.h"
 
-#include <fmt/core.h>
 #include <sys/stat.h>
-#include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <fstream>
 #include <functional>
 #include <thread>
 
 #include "base/time.h"
-#include "platform/disks/block_paths.h"
-#include "platform/small_files.h"
 
 namespace tenure::cli {
 namespace {
-
-using Layers = std::vector<std::filesystem::path>;
 
 FileSystems mounted() {
   std::string text;
@@ -23,25 +18,15 @@ FileSystems mounted() {
   return file_systems_in(text);
 }
 
-Layers layers_of(dev_t device) {
-  return stack_of(fmt::format("/sys/dev/block/{}:{}", major(device), minor(device)));
-}
-
-// Empty if it is no block device.
-Layers layers_of(const std::string& path) {
+std::optional<dev_t> device_at(const std::string& path) {
   struct stat node{};
-  return stat(path.c_str(), &node) == 0 && S_ISBLK(node.st_mode) ? layers_of(node.st_rdev)
-                                                                 : Layers();
+  if (stat(path.c_str(), &node) == 0 && S_ISBLK(node.st_mode)) return node.st_rdev;
+  return std::nullopt;
 }
 
-bool is_built_on(dev_t device, const std::string& named) {
-  Layers layers = layers_of(device);
-  for (size_t next = 0; next < layers.size(); ++next) {
-    const std::string file = first_line(layers[next] / "loop/backing_file");
-    std::ranges::move(layers_of(file), std::back_inserter(layers));
-  }
-  const Layers own = layers_of(named);
-  return !own.empty() && std::ranges::count(layers, own.front()) != 0;
+bool is_on(dev_t device, const std::string& named) {
+  const std::optional<dev_t> base = device_at(named);
+  return base && is_built_on(device, *base, device_at);
 }
 
 }  // namespace
@@ -66,7 +51,7 @@ FileSystems LeftMounts::find(bool may_have_mounted) const {
   std::erase_if(found, [&](const auto& entry) {
     return named_devices_.empty()
                ? !may_have_mounted || !entry.second.writable
-               : std::ranges::none_of(named_devices_, std::bind_front(is_built_on, entry.first));
+               : std::ranges::none_of(named_devices_, std::bind_front(is_on, entry.first));
   });
   return found;
 }

@@ -21,6 +21,11 @@ bool names(const Claim& claim, dev_t device) {
   return block_devices::number_within_dev(claim.device) == device;
 }
 
+bool covers(const Claim& claim, dev_t device) {
+  const std::optional<dev_t> base = block_devices::number_within_dev(claim.device);
+  return base && is_built_on(device, *base, block_devices::number_within_dev);
+}
+
 }  // namespace
 
 FileSystems of_host() { return file_systems_in(procfs::text_of("/proc/self/mountinfo")); }
@@ -57,7 +62,7 @@ FileSystems Judge::keepers(const Claim& claim, FileSystems mounted) {
   std::erase_if(mounted, [&](const auto& entry) {
     const auto& [device, file_system] = entry;
     if (!may_be_under(claim, device, file_system)) return true;
-    return !names(claim, device) && is_anothers(claim, device, file_system);
+    return !covers(claim, device) && is_anothers(claim, device, file_system);
   });
   return mounted;
 }
@@ -72,7 +77,7 @@ bool Judge::may_be_under(const Claim& claim, dev_t device, const FileSystem& fil
   const ledger::Entries& own = entries_of(claim.ledger);
   if (own.last_without(device, file_system) < start_of(claim)) return false;
   return time_in(own.opened, device) >= start_of(claim) ||
-         time_in(own.read, device) >= start_of(claim) || names(claim, device);
+         time_in(own.read, device) >= start_of(claim) || covers(claim, device);
 }
 
 bool Judge::is_anothers(const Claim& claim, dev_t device, const FileSystem& file_system) {

@@ -3,7 +3,7 @@
 // Which file systems keep a lease. One that stays mounted goes on writing, and serves its cache to
 // later holders. Nothing says which of a holder's leases it is under, so it keeps them all: each
 // that is older than it, and under which the holder has opened its device. If a lease names that
-// device, it keeps that lease and no others.
+// device, it keeps that lease and no others but those that name a device under it.
 //
 // These calls block, and throw as procfs::text_of does.
 

@@ -120,10 +120,12 @@ class Session {
   void carry_on(const wire::Hello& hello);
   void take_over(Session& absent);
   std::vector<bool> answer_again(const wire::Acquire& request);
+  static Error forgotten_error();
   bool names_the_forgotten(const std::vector<std::string>& leases,
                            const std::vector<std::string>& offers) const;
+  using Check = std::function<void(const std::string& lease, wire::Done& reply)>;
   bool is_new(wire::Id id, const std::vector<std::string>& leases,
-              const std::vector<std::string>& offers = {});
+              const std::vector<std::string>& offers, const Check& check = {});
 
   Result<> check_room(const std::vector<LeaseRequest>& leases,
                       const std::vector<bool>& settled) const;
@@ -147,6 +149,8 @@ class Session {
                    const std::function<void()>& done);
   void offer_now(const std::string& lease, bool shared, wire::Done& reply,
                  const std::function<void()>& done);
+  // Gives the reply an error unless that offer is open, in its user's name.
+  void check_offer(const std::string& lease, wire::Done& reply) const;
   void close_offer(const std::string& lease, const std::function<void()>& done);
   void end_after_kernel(const std::string& lease, Grant& grant, bool mounts,
                         std::optional<LateWrites::Scope> scope, ImageWrites writes,

@@ -183,6 +183,12 @@ std::vector<bool> Session::answer_again(const wire::Acquire& request) {
   return settled;
 }
 
+Error Session::forgotten_error() {
+  return {ErrorCode::kUnavailable,
+          "this daemon did not take over from the last one, whose leases stay held until its host "
+          "has been reset"};
+}
+
 // Whether those name something that the client had from a daemon whose notes are lost.
 bool Session::names_the_forgotten(const std::vector<std::string>& leases,
                                   const std::vector<std::string>& offers) const {
@@ -192,14 +198,11 @@ bool Session::names_the_forgotten(const std::vector<std::string>& leases,
 }
 
 // Returns false if it is an earlier daemon's business. If that one has done it, this only waits for
-// the disks.
+// the disks, and has `check` say how each lease's went.
 bool Session::is_new(wire::Id id, const std::vector<std::string>& leases,
-                     const std::vector<std::string>& offers) {
-  if (names_the_forgotten(leases, offers)) {
-    connection_.send(wire::Done{
-        id, Error{ErrorCode::kUnavailable,
-                  "this daemon did not take over from the last one, whose leases stay held "
-                  "until its host has been reset"}});
+                     const std::vector<std::string>& offers, const Check& check) {
+  if (names_the_forgotten(leases, {})) {
+    connection_.send(wire::Done{id, forgotten_error()});
     return false;
   }
   if (id == 0 || id > given_up_before_) {
@@ -207,9 +210,13 @@ bool Session::is_new(wire::Id id, const std::vector<std::string>& leases,
     return true;
   }
   const auto reply = std::make_shared<wire::Done>(id);
+  if (names_the_forgotten({}, offers)) reply->error = forgotten_error();
   const auto step_done = answer_after(leases.size() + offers.size() + 1, reply);
   for (const std::string& lease : leases) {
-    const auto await = [this, lease, step_done] { host_.await_written(lease, step_done); };
+    const auto await = [this, lease, reply, check, step_done] {
+      if (check) check(lease, *reply);
+      host_.await_written(lease, step_done);
+    };
     Grant* newest = nullptr;
     for (auto [held, end] = held_.equal_range(lease); held != end; ++held) {
       if (held->second.ending) newest = &held->second;

@@ -28,6 +28,7 @@ void Session::handle(wire::Release& request) {
   if (const Result<> held = check_held(request.leases); !held) return refuse_if_failed(id, held);
 
   const auto reply = std::make_shared<wire::Done>(id);
+  if (names_the_forgotten({}, request.offers)) reply->error = forgotten_error();
   const auto step_done = answer_after(request.leases.size() + request.offers.size() + 1, reply);
   const auto writes = request.writes_ended ? ImageWrites::kEnded : ImageWrites::kAborted;
   if (request.writes_ended) request.written = written_or_seen(std::move(request.written));
@@ -74,7 +75,8 @@ void Session::close_offer(const std::string& lease, const std::function<void()>&
 void Session::handle(wire::Offer& request) {
   const wire::Id id = request.id;
   if (refuse_if_expired(id)) return;
-  if (!is_new(id, request.leases)) return;
+  const auto check = std::bind_front(&Session::check_offer, this);
+  if (!is_new(id, request.leases, {}, check)) return;
   if (const Result<> held = check_held(request.leases); !held) return refuse_if_failed(id, held);
   const std::unordered_set<std::string> leases(request.leases.begin(), request.leases.end());
   if (offered_.size() + leases.size() > wire::kMaxOffers) {
@@ -116,13 +118,22 @@ void Session::offer_now(const std::string& lease, bool shared, wire::Done& reply
     reply.error = Error{ErrorCode::kUnavailable, offered.error()};
     return done();
   }
-  if (shared && !host_.may_present_share(lease, peer_->user().for_offers())) {
+  offered_[lease] = {*offered, shared};
+  note_offer(lease);
+  check_offer(lease, reply);
+}
+
+void Session::check_offer(const std::string& lease, wire::Done& reply) const {
+  const auto offer = offered_.find(lease);
+  if (offer == offered_.end()) {
+    reply.error = Error{ErrorCode::kUnavailable,
+                        "the offer is not open, and the daemon that knew why has restarted: a "
+                        "write from this host's page cache may have failed"};
+  } else if (offer->second.shared && !host_.may_present_share(lease, peer_->user().for_offers())) {
     reply.error = Error{ErrorCode::kUnavailable,
                         "two other users on this host offer that share, so only root and they can "
                         "take this offer: take it back, and offer it when theirs have closed"};
   }
-  offered_[lease] = {*offered, shared};
-  note_offer(lease);
 }
 
 void Session::handle(wire::Flush& request) {

@@ -5,8 +5,10 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
+#include <algorithm>
 #include <sstream>
 
+#include "platform/disks/block_paths.h"
 #include "platform/file_descriptor.h"
 #include "platform/small_files.h"
 
@@ -23,6 +25,10 @@ std::optional<dev_t> device_of(const MountLine& mount) {
       S_ISBLK(node.st_mode))
     return node.st_rdev;
   return std::nullopt;
+}
+
+std::vector<fs::path> layers_of(dev_t device) {
+  return stack_of(fmt::format("/sys/dev/block/{}:{}", major(device), minor(device)));
 }
 
 bool has_devices_on_it(dev_t device) {
@@ -45,6 +51,16 @@ std::string device_path_of(dev_t device) {
   std::error_code gone;
   const fs::path link = fmt::format("/sys/dev/block/{}:{}", major(device), minor(device));
   return "/dev" / read_symlink(link, gone).filename();
+}
+
+bool is_built_on(dev_t device, dev_t base, std::optional<dev_t> (*device_at)(const std::string&)) {
+  std::vector<fs::path> layers = layers_of(device);
+  for (size_t next = 0; next < layers.size(); ++next) {
+    if (const auto below = device_at(first_line(layers[next] / "loop/backing_file")))
+      std::ranges::move(layers_of(*below), std::back_inserter(layers));
+  }
+  const std::vector<fs::path> own = layers_of(base);
+  return !own.empty() && std::ranges::count(layers, own.front()) != 0;
 }
 
 // A line is "36 35 8:1 / /boot rw,noatime shared:1 - ext4 /dev/sda1 rw".

@@ -17,6 +17,10 @@ std::optional<dev_t> device_number_in(const std::string& text);
 // As in "/dev/dm-3".
 std::string device_path_of(dev_t device);
 
+// Whether it is `base`, a partition of it, or a volume or a loop device on one of those.
+// `device_at` says which a loop device's file is, if any.
+bool is_built_on(dev_t device, dev_t base, std::optional<dev_t> (*device_at)(const std::string&));
+
 struct MountLine {
   dev_t number = 0;  // Its files'.
   std::string type;

@@ -1,0 +1,24 @@
+# D37. A grant can make the removal of an idle device fail
+
+- **Status:** open
+- **Rank:** 4
+- **Test:** `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py`
+- **Found by:** a tester of holders
+- **Known issue:** A grant opens every unmounted block device for a moment, so `delpart` or `dmsetup remove` can find an idle one busy. Try again.
+
+## How it showed
+
+While one program took and released a lease without pause, 25 of 2,551 runs of `delpart` failed with "busy".
+
+## Cause
+
+Dropping a device's stale pages (D5) takes an open descriptor. A device that nobody has open has no pages, but Linux does not say which those are.
+
+## Attempts
+
+None was built. A device whose counts of reads and writes have not moved since the last drop could be passed over. But those counts can
+be switched off, and a page that was mapped at the last drop would then stay. Either gives a holder old data, which is worse.
+
+## Cost
+
+None.
