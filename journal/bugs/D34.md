@@ -1,6 +1,6 @@
 # D34. A mount that nothing shows to be a holder's
 
-- **Status:** no fix possible
+- **Status:** open
 - **Rank:** 2
 - **Test:** `test_a_mount_from_another_cgroup_keeps_a_lease_that_names_no_device` in `tests/alone/test_left_mounts.py`
 - **Found by:** a developer, while fixing D6
@@ -23,6 +23,12 @@ a writable file system, since its user can kill it.
 
 For a kind that nothing lists, the only sign is that the device is claimed. A program that has a device open with `O_EXCL` gives the
 same sign, and its release would then wait for itself. So the daemon asks only about those that it has seen mounted since it started.
+
+A second reader has named three fixes that are left to try:
+
+- Keep every older lease for a new mount only if its device shares a session, a port or a controller with one of the lease's image disks.
+- Ask whether a device in the ledger is claimed if its holder is dead, or has no descriptor on it.
+- Read the tables of mounts of the holder's containers.
 
 ## Cost
 
