@@ -1,6 +1,6 @@
 # G6b. Two hosts share only a disk that loses writes, or one has nothing but snapshots
 
-- **Status:** no fix possible
+- **Status:** open
 - **Rank:** 2
 - **Test:** `LyingDisks.AGrantOutlivesARollbackOfTheOnlySharedDisk`, `LyingDisks.AHostWithNothingButSnapshotsGrantsNothing` in `tools/sim/open_bugs/lying_disks_test.cc`
 - **Found by:** the review of release 0.2.0
@@ -18,7 +18,7 @@ Two majorities need share only one disk, and here that disk does not keep what i
 Ballots and verdicts use every disk that answers ([P1](P1.md)), the outages that multipath hides are seen ([W2](W2.md)), and a host that has seen a split stops counting its snapshots ([T50](T50.md)).
 That leaves only hosts that share no honest disk.
 
-## Why no fix is possible
+## Why it is hard
 
 A host acts only on what it reads, on its clock and on chance. So for each case it is enough to give a second run, with no lying disk, in which the host reads the same and must act.
 
@@ -34,10 +34,14 @@ take over. H reads what it would if R had died and C were down, where it must no
 promised to be enough, and a free lease is granted without a wait. So R grants it in both runs. Only waiting for every peer's next write could tell them apart, before every grant, whenever one array is down.
 That is 10 s, or a fence time after each death, and a guest's start waits 6 s. The loss of one array would then stop guests from starting, which is the failure that three arrays are there to prevent.
 
-## What could narrow it
+## Attempts
 
-Neither closes it, and neither was built. The header could keep each LUN's WWID, which does nothing for files, NBD, or a snapshot that keeps its WWID. And a third host that sees a stray
-could warn the peers that cannot, which does nothing without one.
+The first case has no fix on files and NBD. Elsewhere these runs show only that a fix must cost availability. These are left to try:
+
+- **Snapshots on real LUNs.** The header could keep each LUN's WWID, and hosts refuse another.
+- **One rollback.** A host could wait once after its own set of disks shrinks, and afterwards only for the next pulse of each peer with which it shares a single disk. With one array
+  down for everyone, all share two. A whole join that is rolled back would remain.
+- **A disk that drops one host's writes, or a stray that the judge cannot see.** A host could give no verdict on one that was last known to share only one of its disks, or of which a third host warns.
 
 ## Cost
 

@@ -28,6 +28,9 @@ one disk would leave a verdict on whichever daemon of 0.2.0 won the next epoch o
 
 Winning two epochs in a row would pass this story, but not one in which D was blind too. It was not built, as a join on arrays that take 2 s has no time for a second claim.
 
+Two refusals are left to try. A blind host could claim no ID until the unread disk is declared gone, which needs a way to declare that with no host running. Or it could first mark that disk,
+so that nobody takes records or notices from it until it has been repaired.
+
 ## Cost
 
 None so far.

@@ -1,6 +1,6 @@
 # H16. A host that loses its claim of an ID just as an array hangs is reset
 
-- **Status:** no fix possible
+- **Status:** open
 - **Rank:** 4
 - **Test:** `StuckClaims.AHostThatLosesItsClaimIsNotReset` in `tools/sim/open_bugs/stuck_claims_test.cc`
 - **Found by:** the work on W18
@@ -10,11 +10,15 @@
 
 In the simulator, C hangs for ten minutes as the claim's first write is sent, and B fails one. The host is reset without having joined.
 
-## Why no fix is possible
+## Why it is hard
 
 On these disks a claim must write a door, which the ID's later claimants write too. If that write landed after a later one, it would reopen the door, and two hosts could win one epoch.
 So it must have ended before the ID's next epoch is used, and the other hosts, those of 0.2.0 among them, take it to have ended a fence time after they see the claim.
 A host that has lost cannot put that off, as only the ID's holder may renew it. Nor can it take back a write that a block device has. Its reset is the only thing that ends the write in time.
+
+## Attempts
+
+That leaves no fix for a claim that is lost to a rival. The story has none: B is lost to one failed write. Left to try is to drain B and try it again within the same claim. A winner renews, and so outlasts the stuck write.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # P5. With one array down, a restart of a second stops all grants for a fence time
 
-- **Status:** no fix possible
+- **Status:** open
 - **Rank:** 4
 - **Test:** `test_grants_go_on_when_a_second_array_restarts`, `test_a_failover_is_on_time_when_a_second_array_restarts` in `tests/test_late_failovers.py`
 - **Known issue:** While one of three arrays is down, a restart of another, or an I/O error from it, stops grants for 46 s and can double a failover. Put off work on the other arrays until the lost one is back or replaced.
@@ -13,7 +13,7 @@ Array 0 is down, a host dies, and 42 s later array 1 restarts intact in 0.5 s. O
 
 An intact array cannot be told from one that came back old, unless a majority of the others can be read. So a new connection votes only after a blind wait, and counts for a verdict only once it is a fence time old.
 
-## Why no fix is possible
+## Why it is hard
 
 Host R reaches B and C, and A does not answer it. B restarts at time `t`. In the first run B is intact and A is dead.
 
@@ -21,9 +21,16 @@ In the second, A is cut off only from the hosts that R can see. A host H, which 
 Every write that R or its peers made is intact, so R reads the same in both runs. H runs until its fence deadline, as it must ride out a cut. So in the second run R may not grant that lease for a fence time
 after `t`, and then it cannot in the first. H could hold any lease that R sees as free.
 
-The same holds for a verdict. A host that R has seen silent may have renewed on A and B just before `t`, so its reset is certain only a fence time later.
+The same holds for a verdict, unless R had proved the expiry before `t`. Until then the silent host may have renewed on A and B.
 
 To do without the wait, Tenure would have to assume that an array which restarts forgets nothing. That gives up a promise against two writers to save a minute, after two of three arrays have failed.
+
+## Attempts
+
+None was built. Two are left to try:
+
+- A verdict could rest on an expiry that was proved on settled disks, and on the clock. That is the case in the story.
+- A joiner that lacks a disk could grant nothing until its peers must have read its record. That moves the wait to joins, and does not hold beside daemons of 0.2.0.
 
 ## Cost
 

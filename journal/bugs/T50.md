@@ -19,7 +19,7 @@ The story then showed a second cause. Peers ignore one pulse that a majority of 
 ## Fix
 
 Once a majority of its disks is unshared, a host renews as if it had disowned them: each renewal must also reach all of the others. The stray's peers see those disks as unshared too,
-so the rule ends for a host that sees most hosts renew on them since the split. That needs no third disk. A restarted daemon inherits the rule.
+so the rule ends for a host that sees most hosts renew on them since the split. That needs no third disk. A restarted daemon inherits the rule ([T69](T69.md)).
 
 The host also sends two pulses at once, which peers cannot ignore.
 

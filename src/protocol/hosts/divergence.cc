@@ -28,6 +28,25 @@ void Divergence::resume(DiskSet disowned, HostId own_id) {
   }
 }
 
+void Divergence::resume_desertion(DiskSet deserted, Generation split_by) {
+  if (deserted.none()) return;
+  split_by_.fill(split_by);
+  disks_.set_deserted_before(deserted & disks_.all());
+  tasks_.spawn(review_desertion());
+}
+
+// A look at every disk finds the split again, if it lasts. Short of one, only company will do.
+Task<> Divergence::review_desertion() {
+  const Range pulses{disks_.layout().pulse(1, 0), roster_.size()};
+  for (; disks_.deserted_before().any(); co_await scheduler_.sleep(disks_.timers().renew / 4)) {
+    const Reading reading = co_await roster_.read(pulses, From::kAll);
+    co_await settle();
+    const bool seen = disks_.is_everything(reading.answered()) && unexamined().none();
+    const auto is_cleared = [&](size_t d) { return seen || shows_company(reading, d); };
+    disks_.set_deserted_before(disks_.deserted_before() & ~disks_.where(is_cleared));
+  }
+}
+
 // A snapshot contradicts nobody once the shared disks are out of reach. So it takes a peer's pulse
 // that is seen to rise there.
 Task<> Divergence::await_company(size_t place, HostId own_id) {
@@ -87,9 +106,12 @@ void Divergence::look_at(const Reading& reading, HostId id) {
   }
 }
 
+DiskSet Divergence::unexamined() const {
+  return disks_.where([this](size_t d) { return !witnesses_[d].empty() && !disks_[d].unshared(); });
+}
+
 Task<> Divergence::settle() {
-  const auto is_open = [this](size_t d) { return !witnesses_[d].empty() && !disks_[d].unshared(); };
-  co_await changed_.until([&] { return disks_.where(is_open).none(); },
+  co_await changed_.until([this] { return unexamined().none(); },
                           scheduler_.now() + kLongestSettling);
 }
 
@@ -130,7 +152,7 @@ Task<> Divergence::take_sides() {
   const Reading reading =
       co_await roster_.read(Range{layout.pulse(1, 0), roster_.size()}, {From::kAll, Lane::kHint});
   for (const size_t place : places_in(reading.answered() & ~disks_.disowned())) {
-    look_for_company(reading, place);
+    if (shows_company(reading, place)) disks_[place].note_company();
     const auto contradicts = [&](const auto& witness) {
       const auto& [id, first] = witness;
       const SectorNo sector = layout.pulse(id, 0);
@@ -144,14 +166,13 @@ Task<> Divergence::take_sides() {
   }
 }
 
-void Divergence::look_for_company(const Reading& reading, size_t place) {
+bool Divergence::shows_company(const Reading& reading, size_t place) const {
   const auto has_renewed = [&](HostId id) {
     const SectorNo sector = disks_.layout().pulse(id, 0);
     return reading.intact(sector)[place] &&
            decode_pulse(reading.copy(place, sector)).clock >= split_by_[place];
   };
-  if (are_most_hosts(std::ranges::count_if(roster_.live_ids(), has_renewed)))
-    disks_[place].note_company();
+  return are_most_hosts(std::ranges::count_if(roster_.live_ids(), has_renewed));
 }
 
 // One witness is enough, so the next is asked only once the first is satisfied.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "protocol/storage/quorum_read.h"
@@ -28,6 +29,9 @@ class Divergence {
 
   // For the disks that this host's last daemon had disowned.
   void resume(DiskSet disowned, HostId own_id);
+  // For those that it had only found deserted. Peers are never told of a mere suspicion.
+  void resume_desertion(DiskSet deserted, Generation split_by);
+  Generation split_by() const { return std::ranges::max(split_by_); }
 
   // The reading has the first slot of the ID's ring, and the roster has absorbed it.
   void look_at(const Reading& reading, HostId id);
@@ -46,7 +50,9 @@ class Divergence {
   bool are_most_hosts(size_t count) const;
   Task<> keep_taking_sides();
   Task<> take_sides();
-  void look_for_company(const Reading& reading, size_t place);
+  bool shows_company(const Reading& reading, size_t place) const;
+  Task<> review_desertion();
+  DiskSet unexamined() const;
   Task<bool> lacks_what_is_claimed(HostId id, size_t place);
 
   Disks& disks_;

@@ -30,8 +30,9 @@ std::vector<HostId> Hearing::ids() {
     std::iota(ids.begin(), ids.end(), 1);
     return ids;
   }
-  const size_t others = live.size() - std::min(live.size(), kAtOnce);
-  if (const Time now = disks_.scheduler().now(); others > 0 && now >= turn_ends_) {
+  if (live.size() <= kAtOnce) return live;
+  const size_t others = live.size() - kAtOnce;
+  if (const Time now = disks_.scheduler().now(); now >= turn_ends_) {
     turn_ends_ = now + kRenewalsInATurn * disks_.timers().renew;
     // Each host begins elsewhere, so some host soon hears any one peer.
     const size_t step = others_from_ == 0 ? disks_.scheduler().random() % roster_.size() : 0;

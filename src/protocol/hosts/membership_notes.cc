@@ -70,7 +70,8 @@ void Membership::note_progress() {
                  record_.vouched, progress.composed, progress.acknowledged, progress.unended,
                  roster_.checked(id_), inherited, roster_.board().marks().copies,
                  roster_.board().marks().admitted, progress.acknowledged_by);
-  notebook_->put(Kind::kPulses, "", pulses_.progress(), saved(), disks_.deserted(), disowned_);
+  notebook_->put(Kind::kPulses, "", pulses_.progress(), saved(), disks_.disowned(), disowned_,
+                 disks_.deserted() & ~disks_.disowned(), roster_.divergence().split_by());
 }
 
 void Membership::resume(Notebook& notebook) {
@@ -103,9 +104,13 @@ void Membership::resume(Notebook& notebook) {
   }
   Pulses::Progress pulses;
   DiskSet disowned;
-  notebook.inherited(Kind::kPulses)[""].get(pulses, saved_before_, disowned, disowned_);
+  DiskSet deserted;
+  Generation split_by = 0;
+  notebook.inherited(Kind::kPulses)[""].get(pulses, saved_before_, disowned, disowned_, deserted,
+                                            split_by);
   // Peers go by its last pulse, which may say that it renews only on the other disks.
   roster_.divergence().resume(disowned, id_);
+  roster_.divergence().resume_desertion(deserted, split_by);
   pulses_.resume(pulses);
   mirror_.resume(progress, [this](Mirror::Version version) {
     // Until it has had a version, the disk rightly shows the ID's last holder.

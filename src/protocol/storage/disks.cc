@@ -74,8 +74,14 @@ DiskSet Disks::blank() const {
 // One restored disk is unshared too, but never a majority.
 DiskSet Disks::deserted() const {
   const DiskSet unshared = where([this](size_t d) { return links_[d].unshared(); });
-  if (!is_majority(unshared)) return disowned();
-  return disowned() | (unshared & where([this](size_t d) { return !links_[d].has_company(); }));
+  const DiskSet known = disowned() | deserted_before_;
+  if (!is_majority(unshared)) return known;
+  return known | (unshared & where([this](size_t d) { return !links_[d].has_company(); }));
+}
+
+void Disks::set_deserted_before(DiskSet disks) {
+  deserted_before_ = disks;
+  changed_.notify();
 }
 
 DiskSet Disks::yielding() const {

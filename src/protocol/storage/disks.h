@@ -52,6 +52,9 @@ class Disks {
   }
   // Those on which peers may not be looking for this host's renewals: see Divergence.
   DiskSet deserted() const;
+  // Those that the last daemon had found deserted, until this one knows better.
+  DiskSet deserted_before() const { return deserted_before_; }
+  void set_deserted_before(DiskSet disks);
   DiskSet slow() const;
   // Those on which the fleet gives way to a takeover: see IoQueue::yields.
   DiskSet yielding() const;
@@ -120,6 +123,7 @@ class Disks {
   Signal changed_{scheduler_};
   std::deque<Link> links_;
   Cluster cluster_;
+  DiskSet deserted_before_;
   DiskSet gone_;
   DiskSet followed_;
   DiskSet lately_reached_;

@@ -50,6 +50,45 @@ TEST(DesertedDisks, OutlastARestartOfTheDaemon) {
   }
 }
 
+// Neither of two hosts has most with it, so both suspect their disks for as long as the split
+// lasts.
+struct EvenSplit : testing::Test {
+  EvenSplit() {
+    cluster.wait(2min);
+    show_snapshots(cluster, kHolder);
+    cluster.wait(1min);
+    cluster.kill_daemon(kRival, 100ms);
+    cluster.wait(2min);
+  }
+
+  Stage cluster{{.hosts = 2}};
+};
+
+TEST_F(EvenSplit, ARestartOfThePeerDoesNotClearTheStray) {
+  EXPECT_EQ(cluster.state_of(kA, kHolder), DiskState::kUnshared);
+  EXPECT_THAT(cluster.acquire(kHolder, "vm", 1min), testing::Not(granted()));
+}
+
+TEST_F(EvenSplit, ARestartedPeerGoesOnOnceTheStrayIsSwitchedOff) {
+  cluster.kill_host(kHolder);
+  EXPECT_THAT(cluster.acquire(kRival, "vm", 2min), granted());
+}
+
+TEST(DesertedDisks, CostARestartedPeerThatLacksTheThirdNoReset) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    Stage cluster({.seed = seed});
+    cluster.wait(2min);
+    show_snapshots(cluster, kHolder);
+    wait_until_unshared(cluster, kRival);
+    cluster.wait(100ms);
+    cluster.hide(kRival, {kC});
+    cluster.kill_daemon(kRival, 100ms);
+    cluster.wait(1min);
+    EXPECT_FALSE(cluster.reset_at(kRival));
+  }
+}
+
 TEST(DesertedDisks, ResetOnlyTheStrayWhenTheThirdDiesForEveryone) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
