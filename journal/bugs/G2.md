@@ -16,7 +16,7 @@ Other work gave way to a takeover when a disk's latency was over 150 ms, whether
 ## Fix
 
 The first 1.5 s of giving way are a test. If the disk's delay stays within a factor of two, from before the pause until after it, and under 1.2 s, then it has no queue, and work goes on.
-A disk that was prompt in the last 15 s has one. The giver's offer is urgent. The slowest start took 3.6 s, the slowest handover 2.3 s, and the failover 46.7 s.
+A disk that was prompt in the last 15 s has one. The giver's offer is urgent. In a shorter form of the test, the slowest start took 3.6 s, the slowest handover 2.3 s, and the failover 46.7 s.
 
 An earlier trial of this seemed to fail `OverloadedStorm`, which then failed on half of all seeds: see [O12](O12.md).
 

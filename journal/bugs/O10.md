@@ -1,8 +1,9 @@
 # O10. A guest's backlog on an array that serves hosts by turns resets its host
 
-- **Status:** fixed
+- **Status:** open
 - **Rank:** 4
-- **Test:** `test_a_guests_backlog_does_not_reset_its_host` in `tests/slow/test_guest_backlog.py`; `NbdDiskTest.AnErrorOnTheIdleConnectionIsAnAnswer` in `src/platform/disks/nbd_disk_test.cc`
+- **Test:** `test_a_guests_backlog_does_not_reset_its_host` in `tests/slow/test_guest_backlog.py`
+- **Known issue:** While one array is down and another is narrow and serves hosts by turns, a host can be reset if its guests keep over ten seconds of requests queued there. Limit the guests' queues until the lost array is back.
 
 ## How it showed
 
@@ -11,15 +12,22 @@ Those filled its host's turn at the array.
 
 ## Cause
 
-A pulse waits behind all that its host has queued. An error makes the host replace its NBD connection, and it used the new one only once a read on its idle connection had succeeded. That read
-met the same bout of errors, so the host then needed three turns before it had renewed: a probe on each connection, and the pulse. With 13 s of backlog it has time for one.
+A pulse waits behind all that its host has queued, and after an error a host needs several round trips before it has renewed.
 
-## Fix
+## Attempts
 
-The server's I/O error on the idle connection counts as an answer. It shows as well as data would that the server is the process that the host first met. So the new connection is ready during the bout, and
-the first request after it is the pulse. The simulator's connections do likewise.
+`0541cdf` made the lab client's rounds start at 4 (`tools/lab/client/own_drain.cc`), and the manual now counts an array's capacity "beyond what its guests use".
+A language model that did not write that change checked it:
 
-No protocol can renew behind a backlog of half the expiry. The lab's client once built such a one with its own drain checks, and `0541cdf` made its rounds start at 4.
+- **It is as strict for safety.** The client's check needs the same score, span and number of probes before it reports a write as drained.
+- **It is a lighter load, and no fix.** With the old client and the daemons of `1df6dfe`, one of two runs at 100 hosts reset a host. With the new client neither did.
+- **The old client was wrong in one way.** It offered more than its host's share for ever, and no protocol can renew behind a queue that grows without bound. So the change stays.
+- **A bounded backlog was lost with it,** and the release's limits for slow disks allow one. The new test puts it back, on every host. On 20 real hosts with 2.5 IOPS each, a backlog of 4 reads resets nobody. One of 33, which is 13 s, reset hosts in both of two runs.
+
+One cause of those round trips is gone. After an error a host replaces its NBD connection, and it used the new one only once a read on its idle connection had succeeded. That read met the same bout,
+so the host needed three turns: a probe on each connection, and the pulse. The server's I/O error now counts as an answer, since it shows as well as data that the server is the one first met
+(`NbdDiskTest.AnErrorOnTheIdleConnectionIsAnAnswer`). **The test still reset a host** in its one run with that, 40 s in. That reset was not traced.
+The next thing to try is a spare connection that is proved beforehand, so that an abort costs no turn at all.
 
 ## Cost
 

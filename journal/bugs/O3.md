@@ -1,8 +1,9 @@
 # O3. One read of the table can reset its host on a fair array
 
-- **Status:** fixed
+- **Status:** open
 - **Rank:** 4
-- **Test:** `test_a_first_read_of_the_table_resets_nobody_on_fair_arrays` in `tests/slow/test_crowded_arrays.py`; `IoQueueTest.EvenAQuickDiskGetsNoMoreThanAPulseCanWaitOut` in `src/protocol/storage/io_queue_test.cc`
+- **Test:** `test_a_first_read_of_the_table_resets_nobody_on_fair_arrays` in `tests/slow/test_crowded_arrays.py`
+- **Known issue:** An array that serves hosts by turns, and has only 2 IOPS and 16 KiB/s for each, can get a host reset as load begins. Give such arrays three times that.
 
 ## How it showed
 
@@ -14,9 +15,11 @@
 A host that has seen no slowness reads the whole table, 1,107 sectors, in one request. The array serves it at once, and then serves that host nothing until
 the others have had as much. That takes 35 s, and a renewal has 28 s to spare. With three times the capacity, seeds 1 to 4 reset nobody.
 
-## Fix
+## Attempts
 
-No window is over 576 sectors, however quick the disk has been, since an array can fill at any moment. At the least capacity a host waits that out in 18 s.
+No window is now over 576 sectors, however quick the disk has been, since an array can fill at any moment. That left one reset in 12 seeds, on seed 11.
+Its host was answered 576 sectors at once, and sent the other 531 just before its pulse. The pulse waited out both, 28 s. So two windows must fit in a renewal's spare time.
+What is left is to lower `kMostWindow` to 384, which makes 24 s.
 
 ## Cost
 

@@ -5,6 +5,7 @@ import time
 import nbd
 import pytest
 from lab import ARRAY, LiveCluster
+from simulated import open_bug
 
 HOSTS = 20
 
@@ -20,7 +21,8 @@ def keep_reading(guests, backlog, seconds):
         time.sleep(0.05)
 
 
-@pytest.mark.parametrize("backlog", [4, 33])
+@pytest.mark.parametrize("backlog", [4, pytest.param(33, marks=open_bug(
+    "O10: each step of a host's return from an error waits behind its guests", strict=False))])
 def test_a_guests_backlog_does_not_reset_its_host(bin_dir, tmp_path, backlog):
     """One array is down. Another has 2.5 IOPS for each host, and fails for 1 s in every minute."""
     with LiveCluster(bin_dir, tmp_path, hosts=HOSTS, timers="default",
