@@ -210,3 +210,17 @@ def test_nor_is_one_that_is_made_during_the_next(defined_site):
     os.utime(alpha.file(SAVED + ".old"), ns=(copied, copied))
     assert "lacks the date of the guest's last save" in alpha.refusal("restore", SAVED + ".old")
     alpha.virsh("restore", SAVED)
+
+
+@with_leases
+def test_a_guest_is_saved_to_a_device_only_on_the_operators_word(defined_site):
+    site = defined_site
+    alpha = site.hosts[0]
+    device = site.lun("memory", size=64 << 20).path
+    start(site, alpha)
+    assert "keeps no date" in alpha.refusal("save", "vm", device)
+    assert alpha.state("vm") == "running"
+    alpha.shell(f"mkdir -p {NOTES} && touch {NOTES}/vm.trusted")
+    alpha.virsh("save", "vm", device)
+    alpha.virsh("restore", device)
+    site.boot.await_writes(alpha)

@@ -117,6 +117,12 @@ Result<> guard_save(const std::string& name, const fs::path& file) {
     let_it_run();
     return {};
   }
+  if (std::error_code missing; is_other(fs::status(file, missing))) {
+    return failure(
+        "{} is not a file and keeps no date, so its restore could not be checked. Save to a file, "
+        "or skip the check by creating {}",
+        in_quotes(file.native()), in_quotes(libvirtd.leave_to_restore(name).native()));
+  }
   if (!Libvirtd::Qemu{name, guest->pid}.runs() || guest->is_arriving() || guest->is_leaving())
     return failure("guest {} is just starting, stopping or migrating", in_quotes(name));
   const Expected<Holdings> holdings = prepare(*guest, settings);
