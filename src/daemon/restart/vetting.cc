@@ -172,6 +172,10 @@ Result<std::string> ask_if_fit(const std::string& program, std::vector<std::stri
   kill(child, SIGKILL);
   // One that is stuck on a disk cannot be waited for.
   std::thread([child] { waitpid(child, nullptr, 0); }).detach();
+  // Only 0.2 says no more than this. It would turn away every client of the sockets that it
+  // inherits.
+  if (said == kFit)
+    return failure("{} is of release 0.2, which cannot take over from this one", program);
   if (said.ends_with(kFit)) return said;
   return failure("{} could not take over: {}", program,
                  said.empty() ? "it gave no answer" : said.substr(0, said.find('\n')));
