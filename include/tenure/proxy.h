@@ -31,6 +31,7 @@ class Proxy {
   // as kOutdated if somebody took it. After a failure it has taken nothing new, except that an
   // offer which it won is its own offer now. A lease that it holds cannot gain image disks.
   // If it presents a generation that it has itself released, the lease is taken afresh.
+  // The wait for an offer is longer by twice what the cluster's drain has above 2 s.
   Expected<> hold(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const;
   // The same, for a new use. A lease that gets a second use, or is listed twice, is pinned: the end
   // of one use does not show that the other has ended, so only the process's exit releases it.

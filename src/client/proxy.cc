@@ -16,6 +16,11 @@ using Clock = std::chrono::steady_clock;
 
 // Beyond the request's own wait.
 constexpr std::chrono::seconds kPatience{30};
+// A call that lasts longer asks whether the cluster's drain is above the default, kDrain. It may
+// wait for a few such checks.
+constexpr std::chrono::seconds kUsualCall{10};
+constexpr std::chrono::seconds kDrain{2};
+constexpr int kMostDrains = 3;
 
 uint64_t on_wire(std::chrono::microseconds wait) {
   return std::clamp<std::chrono::microseconds>(wait, kNoWait, Proxy::kLongestWait).count();
@@ -29,7 +34,15 @@ Expected<Answer> call(const std::string& socket_path, wire::ForProcess request) 
   if (const Result<> opened = conversation.open_unmarked(socket_path); !opened)
     return fail(ErrorCode::kDisconnected, "{}", opened.error());
 
-  const auto deadline = Clock::now() + std::chrono::microseconds(request.wait_us) + kPatience;
+  const auto began = Clock::now();
+  const auto usual_deadline = began + std::chrono::microseconds(request.wait_us) + kPatience;
+  auto deadline = usual_deadline;
+  auto look_at_drain = began + kUsualCall;
+  const auto allow_for_drain = [&](const Expected<wire::StatusReply>& reply) {
+    if (!reply || !reply->status.timers) return;
+    const std::chrono::duration<double> drain(reply->status.timers->drain_s);
+    deadline = usual_deadline + kMostDrains * std::chrono::ceil<Clock::duration>(drain - kDrain);
+  };
   std::optional<Expected<Answer>> answer;
   request.asker = getpid();
   const auto asked =
@@ -39,8 +52,13 @@ Expected<Answer> call(const std::string& socket_path, wire::ForProcess request) 
     const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
     if (left.count() <= 0)
       return fail(ErrorCode::kTimeout, "tenured has not finished after {} s", kPatience.count());
+    if (Clock::now() >= look_at_drain) {
+      look_at_drain = Clock::time_point::max();
+      // With no name, a status costs the daemon more.
+      (void)conversation.ask<wire::StatusReply>(wire::AskStatus{0, {"drain"}}, allow_for_drain);
+    }
     pollfd readable{conversation.fd(), POLLIN, 0};
-    poll(&readable, 1, static_cast<int>(left.count()));
+    poll(&readable, 1, static_cast<int>(std::min<decltype(left)>(left, kUsualCall).count()));
     conversation.dispatch();  // An error reaches the callback.
   }
   return std::move(*answer);

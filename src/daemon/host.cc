@@ -116,6 +116,12 @@ Result<> Host::status(std::vector<std::string> leases, std::function<void(Status
   });
 }
 
+std::optional<Duration> Host::drain() {
+  if (drain_) return drain_;
+  if (const Vitals now = vitals(); now.cluster && now.renewed) drain_ = now.cluster->timers.drain;
+  return drain_;
+}
+
 std::string Host::metrics() {
   return monitor_.metrics({name_, state(), open_leases_ + together_.open_leases(),
                            loop_.dropped_log_lines(), !last_reset_.empty()});

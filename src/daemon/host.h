@@ -72,6 +72,8 @@ class Host {
   }
   DiskSet drain_since(Time time, DiskSet wanted) { return node_.drain_since(time, wanted); }
   bool peers_check_handovers(Time since) { return node_.peers_check_handovers(since); }
+  // The cluster's least time for a drain check. Unset until the host has joined.
+  std::optional<Duration> drain();
 
   Notebook& notebook() { return notebook_; }
   // A holder that was restored has this grant or offer of the last daemon's.
@@ -124,6 +126,7 @@ class Host {
   bool succeeds_;
   std::string last_reset_;
   ImageMap image_map_;
+  std::optional<Duration> drain_;
   bool expired_ = false;
   bool leaving_ = false;
   size_t open_reports_ = 0;

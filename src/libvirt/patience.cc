@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "libvirt/guest_leases.h"
+#include "protocol/timers.h"
 #include "tenure/client.h"
 
 namespace tenure::libvirt {
@@ -38,6 +39,13 @@ bool is_on_its_way_out(const Status& status) {
          seen.is_free();
 }
 
+// A saved guest's leases drain twice.
+Duration extra_drain(const Status& status) {
+  if (!status.timers) return {};
+  return std::chrono::ceil<Duration>(std::chrono::duration<double>(status.timers->drain_s)) -
+         kDrain;
+}
+
 }  // namespace
 
 Expected<> patiently(const std::function<Expected<>()>& hold) {
@@ -54,7 +62,7 @@ Expected<> patiently(const std::function<Expected<>()>& hold) {
     const bool joining = status->state == "joining" && Clock::now() < began + kPatienceWithJoin;
     if (std::exchange(was_joining, joining) || joining) {
       deadline = Clock::now() + kPatience;
-    } else if (Clock::now() > deadline || !is_on_its_way_out(*status)) {
+    } else if (Clock::now() > deadline + 2 * extra_drain(*status) || !is_on_its_way_out(*status)) {
       return held;
     }
   }

@@ -7,7 +7,6 @@ namespace {
 
 constexpr Duration kLeastRenew = 500ms;
 constexpr Duration kMostFence = 1h;
-constexpr Duration kMostDrain = 1min;
 
 // The feeder's last feed leaves room for two timeouts.
 constexpr Duration expiry_for(Duration fence, std::chrono::seconds least) {

@@ -9,6 +9,7 @@ namespace tenure {
 
 // The least that a drain check lasts, unless the cluster is formatted for longer.
 inline constexpr Duration kDrain = 2s;
+inline constexpr Duration kMostDrain = 1min;
 
 // What to add to a wait so that it is long enough by every clock. Clocks may differ by 0.1%, and
 // this allows 0.25%.

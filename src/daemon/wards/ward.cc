@@ -165,7 +165,7 @@ void Ward::on_gone() {
 }
 
 Time Ward::outlives_ward_until(const Lease& lease) const {
-  if (lease.is_offering()) return gone_at_ + kUnopenedOffersOutliveWard;
+  if (lease.is_offering()) return gone_at_ + kUnopenedOffersOutliveWard + givers_extra();
   return lease.offered ? std::max(gone_at_, lease.offered_at) + kOffersOutliveWard : gone_at_;
 }
 

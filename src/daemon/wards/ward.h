@@ -99,6 +99,10 @@ class Ward {
   void note_grant(const AcquireRequest& request, Generation generation);
   void offer(const std::string& name);
   void open_offer(const std::string& name);
+  // The times of a handover are given for the default drain, and grow by this with a longer one.
+  // Until the drain is known, a taker assumes the least and a giver the most.
+  Duration takers_extra() const { return host_.drain().value_or(kDrain) - kDrain; }
+  Duration givers_extra() const { return host_.drain().value_or(kMostDrain) - kDrain; }
   bool has_drained(const Lease& lease, Time since);
   void open_drained_offers();
   void note_handover(Lease& lease);

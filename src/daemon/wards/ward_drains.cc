@@ -39,7 +39,7 @@ bool Ward::has_drained(const Lease& lease, Time since) {
 void Ward::open_drained_offers() {
   // Nothing says which host will take them, and only its check would then follow the last write.
   const bool quiet = quiet_since_ != kNever && host_.peers_check_handovers(gone_at_) &&
-                     quiet_since_ <= loop_.now() - kQuietBeforeOffer;
+                     quiet_since_ <= loop_.now() - kQuietBeforeOffer - givers_extra();
   std::vector<std::string> offers;
   bool due = true;
   for (const auto& [name, lease] : leases_) {
@@ -57,7 +57,7 @@ void Ward::open_drained_offers() {
 
 void Ward::note_handover(Lease& lease) {
   hold_->won = loop_.now();
-  lease.use_after = std::max(hold_->asked, hold_->won - kCheckBeforeGrant);
+  lease.use_after = std::max(hold_->asked, hold_->won - kCheckBeforeGrant - takers_extra());
 }
 
 void Ward::follow_drains() {
@@ -88,7 +88,7 @@ bool Ward::await_own_offers() {
     if (loop_.now() < (begins <= hold_->asked + patience ? begins : hold_->asked) + patience)
       return true;
     own->second.offer_after = kNever;
-    own->second.awaited_until = hold_->asked + Proxy::kLongestWait;
+    own->second.awaited_until = hold_->asked + Proxy::kLongestWait + 2 * givers_extra();
     note(request.lease);
   }
   return false;
@@ -100,7 +100,8 @@ void Ward::await_givers_writes() {
     return lease != leases_.end() && lease->second.use_after != kNever;
   });
   if (hold_->error || gone_ || undrained == hold_->names.end()) return end_hold();
-  if (loop_.now() < std::max(hold_->asked + hold_->wait, hold_->won + kLeastWaitForGiver)) {
+  const Time least = hold_->won + kLeastWaitForGiver + takers_extra();
+  if (loop_.now() < std::max(hold_->asked + hold_->wait, least)) {
     hold_->next = &Ward::await_givers_writes;
     return look_at_drains_.set(loop_.now() + kLookEvery);
   }

@@ -38,7 +38,8 @@ bool Ward::has_other_use(const std::string& name, Use use) const {
 }
 
 void Ward::hold(const std::vector<LeaseRequest>& leases, Use use, Duration wait, Answer answer) {
-  OpenHold hold{.token = use.token, .asked = loop_.now(), .wait = wait};
+  // Half of the wait for an offer must outlast its drain: see await_own_offers.
+  OpenHold hold{.token = use.token, .asked = loop_.now(), .wait = wait + 2 * takers_extra()};
   std::map<std::string_view, bool> shared;
   for (const LeaseRequest& lease : leases) {
     const auto [first, is_new] = shared.emplace(lease.name, lease.shared);
@@ -90,6 +91,7 @@ Expected<> Ward::plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) 
              last != released_.end() && last->second == lease.presents) {
     request->presents = 0;
   }
+  if (request->presents != 0) request->wait = hold.wait;
   (request->presents != 0 ? hold.presented : hold.fresh).push_back(std::move(*request));
   return {};
 }

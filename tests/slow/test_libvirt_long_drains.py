@@ -1,0 +1,23 @@
+"""Guests on a cluster whose drain checks last longer than the library's usual waits."""
+
+import pytest
+from sanlock_driver import Refused, resource
+from test_libvirt_library import launch, library, library_path, start  # noqa: F401
+
+
+@pytest.mark.parametrize("then", ["migrates", "ends first", "resumes and migrates"])
+def test_a_handover_outlasts_a_long_drain(cluster, start, launch, then):  # noqa: F811
+    cluster.format("--drain", "60" if then == "migrates" else "35")
+    alpha, beta = cluster.join("alpha", "beta")
+    source = start(alpha, resource("vm"))
+    if then == "resumes and migrates":
+        source.pause()
+        source.resume()
+    source.pause()
+    if then == "ends first":
+        source.destroy()
+    launch(beta, resource("vm"), state=source.state).resume()
+    assert not alpha.gets("guests/vm")
+    if then != "ends first":
+        with pytest.raises(Refused, match="moved on"):
+            source.resume()
