@@ -46,9 +46,9 @@ def automatic(path):
     return resource(key, f"/var/lib/libvirt/sanlock/{key}", lockspace=lockspace)
 
 
-def named(path):
+def named(path, flags=0):
     """What the preloaded library adds to the driver's list at a plug."""
-    return resource("image", path, lockspace="__TENURE__IMAGE__")
+    return resource("image", path, flags, lockspace="__TENURE__IMAGE__")
 
 
 class Guard:

@@ -16,6 +16,7 @@ from test_libvirt_preload import HELD, overlay_of
 
 # flake8: noqa: F811
 
+SHARED = 4
 QCOW2 = "<driver type='qcow2'/>"
 REMOTE = network_disk("rbd", "pool/data")
 
@@ -211,3 +212,42 @@ def test_an_old_definition_does_not_vouch_for_a_volume_that_is_reused(hosts, lib
         (libvirtd.root / "etc/libvirt/qemu/old.xml").unlink()
     other.start("new", disk(path), lease("new"))
     assert Guard(hosts[0], "volume", path).refusal is not None
+
+
+@pytest.mark.parametrize("own", [False, True], ids=["copy of a shareable disk", "own disk"])
+def test_a_shareable_disk_is_not_overwritten(filer, driver, path, own):
+    path.write_text("data")
+    shareable = disk(path, "<shareable/>")
+    filer.start("peer", shareable.replace("vda", "vdb"))
+    guest = driver(filer.start("vm", key("vm"), *[shareable] * own))
+    with pytest.raises(Refused, match="other guests may share"):
+        guest.attach(named(path, 0 if own else SHARED))
+
+
+def test_a_reused_target_of_no_stated_format_has_its_base_checked(hosts, filer, path):
+    filer.start("owner", disk(path), key("owner"))
+    filer.start("vm", key("vm"))
+    target = disk(overlay_of(path, "top", "raw"))
+    assert f'It guards "{path}"' in Guard(hosts[0], "reuse", "vm", xml=target).refusal
+
+
+def test_a_copys_base_stays_leased_though_qemu_has_yet_to_open_it(hosts, filer, driver, path):
+    qemu = filer.start("vm", key("vm"))
+    top = overlay_of(path, "top", "raw")
+    target = disk(top, f"<backingStore><source file='{path}'/></backingStore>")
+    copy = Guard(hosts[0], "reuse", "vm", xml=target)
+    qemu.toggle(top)
+    qemu.devices.append(mirror_to(target))
+    qemu.save()
+    copy.end()
+    driver(qemu).detach()
+    assert "Failed to acquire lock" in filer.launch("rival", disk(path), key("rival")).outcome
+
+
+def test_an_overlay_is_free_once_a_snapshots_job_has_closed_it(filer, driver, path):
+    qemu = filer.start("vm", key("vm"))
+    qemu.save(job="snapshot")
+    guest = driver(qemu)
+    guest.attach(named(path))
+    guest.detach(*guest.resources)
+    filer.start("next", disk(path), key("next"))

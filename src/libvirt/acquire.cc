@@ -144,6 +144,18 @@ Expected<> check_found(const std::vector<LeaseRequest>& leases) {
       as_refusal(fmt::format("libvirt has not said which image that is. {}", kHowToGuard)));
 }
 
+// A share would not keep out the image's other users, and only a plug leaves their data alone. The
+// target of a copy or a snapshot is shareable if its disk is.
+Expected<> check_not_shared(const GuestStatus& guest, const NamedImage& named) {
+  const bool shared = named.shared || std::ranges::any_of(guest.disks, [&](const auto& disk) {
+                        return disk.shared && disk.path == named.path;
+                      });
+  if (!shared || is_plugging_a_device() || !has_data(named.path)) return {};
+  return tl::make_unexpected(as_refusal(fmt::format(
+      "other guests may share {}, so it is not overwritten. Let libvirt make a new file",
+      in_quotes(named.path))));
+}
+
 // A plug is the operator's word that the image is this guest's, as a definition is. Any other
 // command would overwrite it.
 Result<> check_unidentified(const GuestStatus& guest, const GuestStatus::Disk& disk,
@@ -262,6 +274,7 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
   const bool is_plug = may_be_plug && (named || !may_need_pin);
   Expected<> done = is_plug ? check_found(leases) : Expected<>();
   if (done && (is_plug || guest->is_starting())) done = check_drained(*guest, settings, fresh);
+  if (done && named) done = check_not_shared(*guest, *named);
   if (done && has_no_lease) done = add_named(*guest, settings, *named, leases, fresh);
   if (done && may_be_plug)
     done = leases.empty() && !named ? take_unnamed_bases(*guest, settings, proxy)

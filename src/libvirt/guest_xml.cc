@@ -181,6 +181,11 @@ std::optional<GuestStatus> read_guest_status(const fs::path& file, const fs::pat
                     .leases = leases_among(domain.child("devices"))};
   read_disks(domain.child("devices"), pools, guest);
   guest.images = images_at(status, ".//disk//source | blockjobs//source", pools);
+  for (const auto& copy : status.select_nodes(".//mirror[source]")) {
+    const std::string target = disk_at(copy.node().child("source"), pools).image();
+    for (std::string& base : images_at(copy.node(), "backingStore//source", pools))
+      guest.bases_of_copies.emplace_back(target, std::move(base));
+  }
   return guest;
 }
 
@@ -201,6 +206,9 @@ Result<Device> read_device(const std::string& xml, Gain gain, const fs::path& po
   for (pugi::xml_node disk : devices.children("disk")) {
     if (gain != Gain::kDisk) {
       keep_only_image(disk);
+      // libvirt then tells a file's format by its header.
+      if (gain == Gain::kReusedCopy && text_at(disk, "driver/@type | source/@protocol").empty())
+        disk.prepend_child("driver").append_attribute("type") = "qcow2";
     } else if (text_at(disk, "@device") == "cdrom") {
       disk.append_child("readonly");  // As libvirt does.
     }

@@ -60,6 +60,8 @@ struct GuestStatus {
   std::vector<Overlay> overlays;       // libvirt has found the other backing files.
   // The SCSI <hostdev>s that it can write, as in "3:0:0:1" or "iscsi://IQN/1".
   std::vector<std::string> scsi_devices;
+  // The target of a copy, and a backing file of it. QEMU may open that only at the pivot.
+  std::vector<std::pair<std::string, std::string>> bases_of_copies;
 
   bool is_starting() const { return job == "start"; }
   bool is_arriving() const { return job == "migration in"; }

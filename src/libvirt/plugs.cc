@@ -108,12 +108,21 @@ std::vector<std::string> leases_of_closed(const GuestStatus& guest, const Settin
   }
   std::vector<std::string> others = open_devices(guest);
   std::ranges::copy_if(guest.images, std::back_inserter(others), is_address);
+  for (const auto& [target, base] : guest.bases_of_copies) {
+    if (is_address(target) || use_of(guest, target) != Use::kNone) others.push_back(base);
+  }
   for (const std::string& image : others)
     std::ranges::copy(every_lease_of(image, settings), std::inserter(kept, kept.end()));
   for (const auto& lease : guest.leases) kept.insert(lease_name(lease.lockspace, lease.key));
   std::vector<std::string> names;
   std::ranges::set_difference(closed, kept, std::back_inserter(names));
   return names;
+}
+
+bool is_closed(const GuestStatus& guest, const std::string& image) {
+  std::error_code unseen;
+  (void)std::filesystem::exists(image, unseen);
+  return !unseen && use_of(guest, image) == Use::kNone;
 }
 
 // The driver makes the same calls for a commit as for a plug. Only libvirtd's name for the job of
@@ -192,8 +201,8 @@ Expected<> release_unused(const GuestStatus& guest, const Settings& settings,
   for (std::string& name : leases_of_closed(guest, settings, images)) {
     if (std::ranges::count(names, name) == 0) unused.push_back(std::move(name));
   }
-  // A snapshot closes no image, and neither the status nor a descriptor need show its overlay.
-  if (guest.job == "snapshot") unused.clear();
+  // Only its path shows whether QEMU has a snapshot's overlay open, as the status may lack it.
+  if (guest.job == "snapshot" && !(named && is_closed(guest, named->path))) unused.clear();
   Expected<> done = check_guarded_without(guest, settings, unused);
   if (done && !unused.empty()) done = release_for_good(unused, proxy);
   // A paused QEMU may have closed for writing what it will write again.

@@ -52,7 +52,8 @@ Result<std::vector<std::string>> backing_files_of(Overlay overlay) {
     const uint64_t at = header.starts_with("QFI\xfb") ? number_at(header, 8, 8) : 0;
     const std::string_view name = part_of(header, at, at != 0 ? number_at(header, 16, 4) : 0);
     const bool has_protocol = name.substr(0, name.find('/')).find(':') != std::string_view::npos;
-    if (!file.is_open() || file.bad() || has_protocol)
+    const bool is_another_kind = header.starts_with("QED") || header.starts_with("KDMV");
+    if (is_another_kind || !file.is_open() || file.bad() || has_protocol)
       return failure("{}", hides_its_base(overlay));
     if (name.empty()) break;
     overlay = {std::filesystem::path(overlay.image).parent_path() / name,
