@@ -8,7 +8,7 @@ from simulated import open_bug
 
 @pytest.mark.parametrize("seed", [
     pytest.param(seed, marks=open_bug(bug, strict=False))
-    for seed, bug in [(24828, "N10"), (34616, "H17")]])
+    for seed, bug in [(34616, "H17")]])
 def test_the_seed_passes(bin_dir, seed):
     done = subprocess.run([bin_dir / "tenure-sim", "seed", str(seed)], capture_output=True,
                           text=True)

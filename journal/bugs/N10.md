@@ -1,23 +1,27 @@
 # N10. One damaged sector near the start of a disk stops every maintenance
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `test_the_seed_passes[24828]` in `tests/test_open_seeds.py`
+- **Test:** `Maintenance.TellsDamageNearTheStartOfADiskFromOtherData` in `tools/sim/stories/maintenance_test.cc`
 - **Found by:** the seeds
-- **Known issue:** `tenure maintain` takes one damaged sector in a disk's first 128 KiB for somebody else's data, and refuses. If the LUN is still Tenure's alone, zero its first MiB.
 
 ## How it showed
 
-Seed 24828, one of three that fail from 20000 to 27999. Sector 4 of one disk was corrupt, and each run of maintenance was refused.
+Seed 24828, one of three that failed from 20000 to 27999. Sector 4 of one disk was corrupt, and each run of maintenance was refused.
 
 ## Cause
 
-It is a cost of [U1](U1.md): a lone sector there may be another program's superblock.
+It was a cost of [U1](U1.md): any lone sector there was taken for another program's superblock.
 
 ## Fix
 
-None was tried. Known signatures could tell the two apart, but would miss data of other kinds.
+While a copy of the signpost stands, two kinds of sector count as damage:
+
+- One that differs in under 4 bytes from what Tenure leaves there: zeros, the signpost, or a trace of `format`. No signature is that short.
+- One with no 8 zeros in a row, if it is the only strange sector. Every superblock has padding, and a cipher's data takes more than a sector.
+
+Seeds 1847 and 6060, which showed the bug after the fix of [W16](W16.md), pass.
 
 ## Cost
 
-None.
+Damage of another shape, such as two sectors of noise, cannot be told from data. It is still refused, with the remedy.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <map>
+#include <numeric>
 
 #include "protocol/layout/filler.h"
 #include "protocol/layout/filter.h"
@@ -34,6 +35,33 @@ bool may_be_a_superblock(SectorView sector, SectorNo address) {
          std::ranges::count(sector, kForeignByte) == kSectorBytes;
 }
 
+// It differs from something that we may have left there in too few bytes to be a signature.
+bool is_scratched(const Bytes& start, SectorNo address) {
+  constexpr int kShortestSignature = 4;
+  const auto is_near = [sector = sector_at(start, address)](SectorView ours) {
+    return std::inner_product(sector.begin(), sector.end(), ours.begin(), 0, std::plus(),
+                              std::not_equal_to()) < kShortestSignature;
+  };
+  if (Layout::kSignpost.contains(address))
+    return is_near(sector_at(*encode_signpost(decode_signpost(start).mended_at).data, address));
+  const auto is_near_trace = [&](uint64_t run) {
+    return is_near(sector_at(*Porch::trace(address, run).data, 0));
+  };
+  // A run of `format` leaves its number in neighbouring sectors.
+  const SectorNo end = std::min<SectorNo>(address + 2, start.size() / kSectorBytes);
+  for (SectorNo other = address - 1; other < end; ++other) {
+    if (is_near_trace(stamp_of(sector_at(start, other)).version)) return true;
+  }
+  return is_near_trace(0) || is_near(std::array<uint8_t, kSectorBytes>{});
+}
+
+// Every superblock has padding. Data that has none, such as a cipher's, takes more than a sector.
+bool is_noise(SectorView sector) {
+  constexpr int kShortestPadding = 8;
+  return std::ranges::search_n(sector, kShortestPadding, 0).empty() &&
+         std::ranges::count(sector, kForeignByte) != kSectorBytes;
+}
+
 }  // namespace
 
 // Format 1 has its header there, and may have a bad copy of it.
@@ -48,15 +76,20 @@ bool is_signpost(const Bytes& start, SectorNo address) {
 // Among those tables, a lone one may also be damaged, or be from an earlier revision.
 bool starts_with_other_data(const Bytes& start) {
   const Signpost signpost = decode_signpost(start);
-  const bool posted =
-      signpost.kind == Signpost::Kind::kOurs || signpost.kind == Signpost::Kind::kVersion1;
+  const bool ours = signpost.kind == Signpost::Kind::kOurs;
+  const bool posted = ours || signpost.kind == Signpost::Kind::kVersion1;
   const SectorNo end = std::min<SectorNo>(kSignatures.end(), start.size() / kSectorBytes);
   std::map<ClusterId, std::vector<SectorNo>> writers;
   for (SectorNo address = 0; address < end; ++address) {
     const SectorView sector = sector_at(start, address);
     if (!is_signpost(start, address) && !is_unused(sector) && !is_unreadable(sector) &&
-        !Porch::is_trace(sector, address) && !is_probe(sector))
+        !Porch::is_trace(sector, address) && !is_probe(sector) &&
+        !(ours && is_scratched(start, address)))
       writers[cluster_of(sector, address)].push_back(address);
+  }
+  if (ours && writers.size() == 1) {
+    const SectorNo address = writers.begin()->second.front();
+    if (!Layout::kSignpost.contains(address) && is_noise(sector_at(start, address))) return false;
   }
   const auto is_lone = [](const auto& writer) { return writer.second.size() == 1; };
   const bool has_tables =

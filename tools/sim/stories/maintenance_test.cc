@@ -342,6 +342,21 @@ TEST(Maintenance, BelievesNoSectorFromBefore) {
   EXPECT_THAT(shop.acquire(kRival, image_on(kC)), granted());
 }
 
+TEST(Maintenance, TellsDamageNearTheStartOfADiskFromOtherData) {
+  Workshop shop;
+  shop.kill_all();
+  for (const SectorNo sector : {0, 2, 3, 4, 5, 8, 128}) shop.corrupt(kA, sector);
+  shop.corrupt(kB, 1);
+  Bytes noise(kSectorBytes);
+  for (uint8_t& byte : noise) byte = shop.world.context().random.below(256);
+  shop.contents(kC).write(64, noise);
+  EXPECT_TRUE(shop.maintains());
+
+  noise.front() ^= 1;
+  shop.contents(kC).write(65, noise);
+  EXPECT_FALSE(shop.maintains()) << "that could be a cipher's data";
+}
+
 TEST(Maintenance, ChangesNothingIfADiskIsTooSmall) {
   Workshop shop;
   shop.kill_all();
