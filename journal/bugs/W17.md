@@ -1,10 +1,9 @@
 # W17. The drain check passes under the backlog of a host with long queues
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `Drains.ACheckOutlastsAsManyWritesAsItsOwnHostCouldLeave` in `tools/sim/stories/drains_test.cc`; `HeldWrites.ACheckOutlastsTheBacklogOfAHostWithLongerQueues` in `tools/sim/open_bugs/held_writes_test.cc`
+- **Test:** `Drains.ACheckOutlastsTheBacklogOfAHostWithLongerQueues`, `Drains.ACheckOutlastsAsManyWritesAsItsOwnHostCouldLeave`, `Drains.SoItDoesIfTheyGrewAfterTheLastGrant`, `Drains.SoItDoesIfTheHoldersDaemonHasRestarted`, `Drains.SoDoesTheCheckOfAMaintenance` in `tools/sim/stories/backlogs_test.cc`
 - **Found by:** the check of the manual's limits
-- **Known issue:** On a slow array that serves hosts by turns, a dead host's writes can land after a takeover if it had over 256 queued, and more than the other hosts' own paths take. Give all hosts the same queue depths (`tenure doctor` shows them), or format with a longer `--drain`.
 
 ## How it showed
 
@@ -13,19 +12,22 @@ In the simulator, a host dies with 1,024 writes queued in a slow array that serv
 ## Cause
 
 Such an array serves one abandoned write for each probe. NVMe lets a host have 127 in flight for each processor and path, and a Fibre Channel adapter thousands.
+The host that checks did not know how many the dead one could have had.
 
-## Attempts
+## Fix
 
-A check now sends more probes than its own host's paths to that array take at once. That closes the case for a fleet whose hosts are alike: the first story fails under the mutation
-`drain-outlasts-its-hosts-own-queues`. `tenure doctor` warns on each host that can have over 256 requests in flight.
+A record that shows any lease also says how many requests its host's paths take. It is thus on a majority before each grant.
+A daemon's checks outlast the most that it has seen in a record that may still matter, and its shorter checks then count no more.
 
-What is left:
+Everybody who relies on a check for a dead host has read that record: whoever gives the verdict, takes the ID, or takes a lease. A lookout that adopts a stalled check now reads it first.
+`tenure maintain` goes by the records too.
 
-- A dead host with longer queues than the one that checks, or a checker that still runs 0.2.0. Each host would have to publish its depth on the disks, which is the next thing to try.
-- Images on NFS or NBD, or on sessions that Tenure's disk does not use, whose depth is not counted.
-- A host's checks for its own failed writes, which outlast 128 on one connection. The whole fleet can need those at once, so they were not lengthened.
+The record had no byte to spare, so the number is in four bits of the filter that no state uses. Tenure 0.2.0 ignores them, and passes them on with the filter when it takes a dead host's ID.
+It does not say how long its own queues are, so a check also outlasts those of its own host. A check that a daemon of 0.2.0 makes is as short as it was, so the fix holds once every host is upgraded.
+
+The tests fail under the mutations `drain-outlasts-the-dead-hosts-queues`, `drain-outlasts-its-hosts-own-queues`, `longer-queues-are-published`, `shorter-checks-count-no-more` and `maintenance-outlasts-the-hosts-queues`.
 
 ## Cost
 
-One more round for every 33 requests of depth. Two NVMe paths on a host with 64 processors take 16,256, so a check needs 493 rounds, where it needed 8. By that count it stays at 2 s while a round takes under 4 ms,
-and takes 25 s at 50 ms. Such a host's failovers on a slow array are later than a minute, unless its queues are made shorter.
+One more round for every 33 requests of the deepest host's depth, rounded up to a power of two, on every disk. Two NVMe paths on a host with 64 processors take 16,256, so a check needs 497 rounds, where it needed 8.
+By that count it stays at 2 s while a round takes under 4 ms, and takes 25 s at 50 ms. Such a fleet's failovers on a slow array are later than a minute, unless its queues are made shorter and its daemons restarted.

@@ -80,7 +80,8 @@ Json record(const Record& record) {
           {"highest", highest},
           {"renewed", renewed},
           {"vouched", vouched},
-          {"filter_bits", filter_bits}};
+          {"filter_bits", filter_bits},
+          {"queue_depth", filter.depth()}};
 }
 
 Json pulse(const Pulse& pulse) {

@@ -111,11 +111,10 @@ void check_depth(const std::string& name, const fs::path& device, Check check) {
   const std::string summary =
       fmt::format("this host can have {} requests in flight to the array of {}", total, name);
   if (total <= DrainCheck::kMostWrites) return check.ok(summary);
-  check.warn(fmt::format("{}, so its drain checks are longer, and that of a host with the usual "
-                         "queues outlasts only {} if the array serves hosts by turns",
-                         summary, DrainCheck::kMostWrites),
-             "Give every host the same queues. To shorten them, lower iSCSI's cmds_max, or NVMe's "
-             "--nr-io-queues and --queue-size");
+  check.warn(
+      summary + ", so every host's drain checks are longer, which delays failovers on a slow array",
+      "To shorten the queues, lower iSCSI's cmds_max, or NVMe's "
+      "--nr-io-queues and --queue-size");
 }
 
 void check_failover(const Machine& machine, const std::string& name, const fs::path& device,

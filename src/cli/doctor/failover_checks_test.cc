@@ -105,7 +105,7 @@ TEST_F(Failover, ObjectsToMoreRequestsInFlightThanADrainCheckOutlasts) {
   sys_.put("nvme/nvme1/queue_count", "3");
   EXPECT_THAT(depth("nvme0n1"), HasSubstr("ok: this host can have 254"));
   sys_.put("nvme/nvme1/queue_count", "33");
-  EXPECT_THAT(depth("nvme0n1"), HasSubstr("outlasts only 256"));
+  EXPECT_THAT(depth("nvme0n1"), HasSubstr("drain checks are longer"));
 }
 
 }  // namespace

@@ -145,7 +145,7 @@ Task<> Lookout::keep_up_with_the_rest() {
                           {From::kOne, Lane::kHint});
     // On a slow disk a page looks behind to many hosts, whose late writes would set it back again.
     roster_.board().mend(chore, blocks_);
-    adopt_stalled_drains();
+    co_await adopt_stalled_drains();
     if (chore % kChoresPerLookAtDoors != 0) continue;
     const Block own = own_block();
     co_await roster_.read(Range{layout.doors(own.first).first, 2 * own.count},
@@ -191,8 +191,14 @@ Task<> Lookout::follow_late_rings(Time as_of, Lane lane) {
 }
 
 // Whoever gives a verdict also drains for it, but may die or be cut off before it is done.
-void Lookout::adopt_stalled_drains() {
+Task<> Lookout::adopt_stalled_drains() {
   const auto [first, count] = own_block();
+  // A dead host's last record says how long a check must be.
+  for (HostId id = first; id < first + count; ++id) {
+    const Notice notice = roster_.board()[id];
+    if (notice.drained != disks_.all() && roster_.record(id).highest < notice.highest)
+      co_await roster_.read(Range{disks_.layout().record(id)}, {From::kMajority, Lane::kHint});
+  }
   // A check that is in no hurry is slow on a slow disk, and the other watchers would only slow it.
   const Duration grace = 1s + stagger(scheduler_, watchers_, kAdoptInLatencies * disks_.latency());
   for (HostId id = first; id < first + count; ++id) {

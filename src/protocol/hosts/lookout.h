@@ -40,7 +40,7 @@ class Lookout {
   Task<> keep_up_with_the_rest();
   Task<> look_into_next_sample();
   Task<> follow_late_rings(Time as_of, Lane lane);
-  void adopt_stalled_drains();
+  Task<> adopt_stalled_drains();
 
   Disks& disks_;
   Roster& roster_;

@@ -86,6 +86,7 @@ class Membership {
   bool must_renew_at_once() const;
   Task<bool> live_until(Time time);
   void send_pulse();
+  bool note_depth();
   Task<> vouch_for_renewal();
   Generation saved() const;
   std::vector<Extent> compose(Mirror::Version version);
@@ -97,6 +98,7 @@ class Membership {
   Scheduler& scheduler_;
   const HostId id_;
   Record record_;
+  uint64_t depth_ = 0;  // The most requests that this host could have in flight to one array.
   Filter inherited_;
   Ledger ledger_;
   Time date_;              // When the last renewal that a majority acknowledged was first sent.

@@ -140,6 +140,10 @@ void Roster::absorb_record(const Reading& reading, HostId id, Time now) {
   clock_.observe(record.highest, now);
   host.record = std::move(record);
   note_epoch(id, epoch);
+  if (in_use(id) || board_[id].drained != disks_.all()) {
+    for (size_t place = 0; place < disks_.size(); ++place)
+      disks_[place].outlast(host.record.filter.depth());
+  }
   note_news(id);
 }
 

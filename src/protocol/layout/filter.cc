@@ -6,6 +6,15 @@
 #include <cmath>
 
 namespace tenure {
+namespace {
+
+// No filter has these states. They say how often kUsualDepth is doubled, the lowest bit first.
+constexpr std::array kDepthBits{0, 5, 11, 14};
+constexpr uint64_t kOnlyInAFullFilter = 1 << 15;
+constexpr size_t kUsualDepth = 256;
+constexpr size_t kMostDoublings = 12;
+
+}  // namespace
 
 LeaseKey LeaseKey::of(std::string_view lease) {
   const XXH128_hash_t hash = XXH3_128bits(lease.data(), lease.size());
@@ -31,6 +40,24 @@ Filter Filter::full() {
   Filter filter;
   filter.words.fill(~uint64_t{0});
   return filter;
+}
+
+size_t Filter::depth() const {
+  size_t doublings = 0;
+  for (size_t i = 0; i < kDepthBits.size(); ++i) doublings |= (words[0] >> kDepthBits[i] & 1) << i;
+  if (doublings == 0 || (words[0] & kOnlyInAFullFilter) != 0) return 0;
+  return kUsualDepth << std::min(doublings, kMostDoublings);
+}
+
+void Filter::raise_depth(size_t writes) {
+  if (writes <= std::max(depth(), kUsualDepth) || empty() || (words[0] & kOnlyInAFullFilter) != 0)
+    return;
+  const size_t doublings =
+      std::min<size_t>(std::bit_width((writes - 1) / kUsualDepth), kMostDoublings);
+  for (size_t i = 0; i < kDepthBits.size(); ++i) {
+    words[0] &= ~(uint64_t{1} << kDepthBits[i]);
+    words[0] |= (doublings >> i & 1) << kDepthBits[i];
+  }
 }
 
 double Filter::false_match_rate() const {

@@ -210,5 +210,22 @@ TEST_F(LayoutTest, AHeaderThatNoFormatCouldWriteIsOtherData) {
   }
 }
 
+// Tenure 0.2.0 goes by the states and the probes alone, and inherits the whole filter.
+TEST(Filter, KeepsADepthInBitsThatNoEntryUses) {
+  Filter entry;
+  entry.add(Filter::positions(LeaseKey::of("vm"), EntryState::kHeld));
+  for (size_t writes = 257; writes < 1'000'000; writes += writes / 3) {
+    Filter filter = entry;
+    filter.raise_depth(writes);
+    filter.raise_depth(300);
+    EXPECT_EQ(filter.depth(), std::bit_ceil(writes));
+    for (const int state : {1, 2, 3, 4, 6, 7, 8, 9, 10, 12, 13})
+      EXPECT_EQ(filter.may_have(EntryState(state)), entry.may_have(EntryState(state)));
+  }
+  entry.raise_depth(256);
+  EXPECT_EQ(entry.depth(), 0);
+  EXPECT_EQ(Filter::full().depth(), 0);
+}
+
 }  // namespace
 }  // namespace tenure

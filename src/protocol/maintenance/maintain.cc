@@ -153,7 +153,9 @@ class Maintenance {
 
   // If the drain is being lengthened, the arrays need that already.
   Task<Chore<>> drain() {
-    return bench_.drain(std::max(longest(&Timers::drain), result_.cluster.timers.drain));
+    size_t depth = 0;
+    for (const Remains& disk : remains_) depth = std::max(depth, disk.depth);
+    return bench_.drain(std::max(longest(&Timers::drain), result_.cluster.timers.drain), depth);
   }
 
   Duration longest(Duration Timers::* timer) const {

@@ -59,6 +59,7 @@ Remains decode_remains(const Label& label, const Bytes& front) {
     host.may_live = !record.left && record.stamp.epoch > notice.retired;
     host.highest = std::max({host.highest, record.highest, notice.highest});
     host.name = record.host_name;
+    remains.depth = std::max(remains.depth, record.filter.depth());
   }
   return remains;
 }

@@ -43,6 +43,7 @@ struct Remains {
   // A sealed disk has none of these.
   std::vector<Host> hosts;  // From ID 1.
   Marks marks;
+  size_t depth = 0;  // The most writes that any of the hosts may have left: see Filter::depth.
 };
 
 // The sectors that a disk's remains are decoded from.

@@ -217,12 +217,12 @@ Range Workbench::probes(size_t index) const {
                                               : Layout::scratch();
 }
 
-Task<Chore<>> Workbench::drain(Duration least) {
+Task<Chore<>> Workbench::drain(Duration least, size_t writes) {
   Result<> outcome;
   std::vector<Task<>> checks;
   checks.reserve(size());
   for (size_t index = 0; index < size(); ++index)
-    checks.push_back(drain_one(disks_[index].drain(least, probes(index)), outcome));
+    checks.push_back(drain_one(disks_[index].drain(least, probes(index), writes), outcome));
   co_await run_together(scheduler_, std::move(checks));
   co_return as(Setback::kUnavailable, std::move(outcome));
 }

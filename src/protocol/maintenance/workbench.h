@@ -44,7 +44,7 @@ class Workbench {
   Task<Chore<>> announce(size_t index, Label label);
   // Takes a sealed disk of version 1 to that label, which is sealed too.
   Task<Chore<>> convert(size_t index, Label label);
-  Task<Chore<>> drain(Duration least);
+  Task<Chore<>> drain(Duration least, size_t writes);
 
  private:
   Task<Result<Label>> read_label(size_t index);

@@ -36,6 +36,12 @@ DrainCheck::DrainCheck(Duration drain, Backlog backlog)
       full_round_(kFullRound[static_cast<size_t>(backlog)]),
       round_size_(full_round_) {}
 
+void DrainCheck::outlast(size_t writes) {
+  if (outlasts(writes)) return;
+  least_probes_ = writes + 1;
+  drained_ = kLongAgo;
+}
+
 // A frozen host learns of an answer late, so a probe was served at some time between its sending
 // and our seeing it. The span therefore leaves out the first round and the last.
 void DrainCheck::Run::prepend(const Round& round, const Round* next, bool next_is_last) {

@@ -40,8 +40,10 @@ class DrainCheck {
 
   explicit DrainCheck(Duration drain = kDrain, Backlog backlog = Backlog::kAHosts);
 
-  // Outlasts that many writes from now on, if they are more than its backlog.
-  void outlast(size_t writes) { least_probes_ = std::max(least_probes_, writes + 1); }
+  // Outlasts that many writes from now on, if they are more than before. Earlier passes then count
+  // no more.
+  void outlast(size_t writes);
+  bool outlasts(size_t writes) const { return writes < least_probes_; }
 
   // How many probes the next round should have at most: fewer while some fail.
   size_t round_size() const { return round_size_; }

@@ -435,6 +435,15 @@ void Link::drain_for_the_fleet(const Wanted& wanted) {
   if (std::exchange(for_the_fleet_, wanted) != wanted) drain_asked_.notify();
 }
 
+void Link::outlast(size_t writes) {
+  auto& [check, wanted] = drain(Backlog::kAHosts);
+  if (check.outlasts(writes)) return;
+  // Otherwise the whole fleet would repeat its last check at once.
+  for (Time& since : wanted) since = check.drained_since(since) ? kLongAgo : since;
+  check.outlast(writes);
+  changed_.notify();
+}
+
 // The most urgent that has a check to finish.
 std::optional<Link::DueDrain> Link::due_drain() const {
   for (const Lane lane : {Lane::kUrgent, Lane::kBallot, Lane::kHint}) {
@@ -502,8 +511,8 @@ Task<bool> Link::probe(size_t count, Lane lane) {
     for (Drain& drain : drains_) drain.check.failed();
     co_return false;
   }
-  // No host knows how long a dead one's queues were, so it takes them to be like its own.
-  drain(Backlog::kAHosts).check.outlast(disk_.queue_depth());
+  // A host of 0.2.0 does not say how long its queues are, so they are taken to be like our own.
+  outlast(disk_.queue_depth());
   for (Drain& drain : drains_) drain.check.passed(count, sent, scheduler_.now());
   std::erase_if(strays_, [this](const Stray& stray) {
     return drain(stray.backlog).check.drained_since(stray.failed);

@@ -130,7 +130,7 @@ Task<Result<>> RawDisk::write_together(std::vector<Extent> extents) {
   return request<void>(send, kPatience * std::max<int64_t>(mebibytes, 1));
 }
 
-Task<Result<>> RawDisk::drain(Duration least, Range scratch) {
+Task<Result<>> RawDisk::drain(Duration least, Range scratch, size_t writes) {
   const Time began = scheduler_.now();
   for (DrainCheck check(least); !check.drained_since(began);) {
     co_await scheduler_.sleep_until(check.next_round(began));
@@ -138,7 +138,7 @@ Task<Result<>> RawDisk::drain(Duration least, Range scratch) {
     const size_t count = std::min<size_t>(check.round_size(), scratch.count / 4);
     const auto probes = make_probes(scheduler_, scratch, count);
     if (Result<> round = co_await write_together(probes); !round) co_return round;
-    check.outlast(disk_.queue_depth());
+    check.outlast(std::max(writes, disk_.queue_depth()));
     check.passed(probes.size(), sent, scheduler_.now());
   }
   co_return {};

@@ -36,8 +36,8 @@ class RawDisk {
   Task<Result<>> write_all(std::vector<Extent> extents);
   // At once. It fails unless every one succeeds.
   Task<Result<>> write_together(std::vector<Extent> extents);
-  // Runs a drain check, which overwrites sectors of `scratch`.
-  Task<Result<>> drain(Duration least, Range scratch = Layout::scratch());
+  // Runs a drain check, which overwrites sectors of `scratch`, and outlasts that many `writes`.
+  Task<Result<>> drain(Duration least, Range scratch = Layout::scratch(), size_t writes = 0);
 
   template <typename... Args>
   tl::unexpected<std::string> fault(fmt::format_string<Args...> format, Args&&... args) const {

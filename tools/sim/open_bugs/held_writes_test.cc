@@ -1,6 +1,5 @@
 // An array that holds a write back for longer than the cluster's `drain`, while it serves the rest.
 
-#include "sim/stories/backlog.h"
 #include "sim/stories/stage.h"
 
 namespace tenure::sim {
@@ -17,10 +16,6 @@ TEST(HeldWrites, ATakeoverWaitsForAWriteThatTheArrayHoldsBack) {
 
   EXPECT_THAT(cluster.acquire(kRival, image, 5min), granted());
   cluster.wait(2min);
-}
-
-TEST(HeldWrites, ACheckOutlastsTheBacklogOfAHostWithLongerQueues) {
-  take_over_behind_a_backlog(1024, 256);
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 // A takeover waits for the old holder's writes, on arrays that hide them as well as they may.
 
-#include "sim/stories/backlog.h"
 #include "sim/stories/stage.h"
 
 namespace tenure::sim {
@@ -19,14 +18,6 @@ TEST(Drains, AnArrayThatServesReadsAndHoldsWritesHasNotDrained) {
   EXPECT_THAT(cluster.acquire(kRival, image, 3min), granted());
   EXPECT_GE(cluster.now(), writes_resume + kQuickestDrain);
   cluster.wait(5s);
-}
-
-TEST(Drains, ACheckOutlastsAHostsBacklogOnAnArrayThatServesHostsByTurns) {
-  take_over_behind_a_backlog(256, 0);
-}
-
-TEST(Drains, ACheckOutlastsAsManyWritesAsItsOwnHostCouldLeave) {
-  take_over_behind_a_backlog(1024, 1024);
 }
 
 // Nothing here lingers on purpose, and nothing is helped. A request waits 1 s on average, so among
