@@ -62,7 +62,7 @@ def test_the_address_of_a_disk_that_has_been_replaced(cluster):
     old = cluster.disks
     cluster.disks = [*old[:2], cluster.add_disk("new")]
     [alpha] = cluster.join("alpha")
-    assert alpha.tenure("disk", "repair", "2").returncode == 0
+    assert alpha.tenure("disk", "repair", "2", "--vacated").returncode == 0
     for host in alpha, Host(cluster, "was-down"):
         assert any("has been replaced" in problem for problem in problems(host, old))
         assert not any("has been replaced" in problem for problem in problems(host, cluster.disks))

@@ -70,7 +70,7 @@ def test_a_disk_that_has_shrunk_does_not_count(cluster, host):
 def test_a_disk_that_has_been_replaced_does_not_count(short_fence, cluster, host):
     reload(host, [cluster.disks[0], cluster.add_disk("new"), cluster.disks[2]])
     await_state(host, 1, "empty")
-    assert host.tenure("disk", "repair", "1").returncode == 0
+    assert host.tenure("disk", "repair", "1", "--vacated").returncode == 0
     time.sleep(FENCE)
     await_state(host, 1, "ok")
     cluster.stop_disk(2)

@@ -20,7 +20,7 @@ While a copy of the signpost stands, two kinds of sector count as damage:
 - One that differs in under 4 bytes from what Tenure leaves there: zeros, the signpost, or a trace of `format`. No signature is that short.
 - One with no 8 zeros in a row, if it is the only strange sector. Every superblock has padding, and a cipher's data takes more than a sector.
 
-Seeds 1847 and 6060, which showed the bug after the fix of [W16](W16.md), pass.
+Two more seeds that showed the bug on another schedule, 1847 and 6060, passed with the fix.
 
 ## Cost
 

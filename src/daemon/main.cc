@@ -153,7 +153,7 @@ Result<DiskList> open_disks(EventLoop& loop, const std::vector<std::string>& add
       if (token->has_orphans()) {
         loop.scheduler().log(LogLevel::kWarning,
                              "a write of the last daemon's is still in the kernel, so disk {} "
-                             "cannot drain until it ends",
+                             "cannot drain until it ends, or the disk is replaced",
                              place);
       }
       return open_disk(loop, addresses[place], routes[place], {.tend_paths = true, .token = token});

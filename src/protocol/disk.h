@@ -40,6 +40,10 @@ class Disk {
   // Whether this host can still send a write of an earlier daemon's, which nothing can abort. Once
   // false, it stays so.
   virtual bool has_orphaned_writes() const { return false; }
+  // The same, but for those that are bound for a disk which the present one has replaced.
+  virtual bool has_orphaned_writes_here() const { return has_orphaned_writes(); }
+  // Says which Label::copy this connection's writes go to, before the first of them.
+  virtual void note_copy(uint32_t /*copy*/) {}
 
   // 0 while there is no connection; the disk reconnects by itself. A new number means that the
   // connection broke, so the disk may have lost writes, or be another disk.

@@ -49,7 +49,11 @@ Result<> check_adoptable(const RawDisk& disk, const Bytes& start, const Label& w
 Task<Chore<>> examine(RawDisk& disk, const Label& wanted, uint32_t newest) {
   // Unreadable sectors pass for other data, which is no obstacle on a disk that bears our label.
   const Result<Buffer> start = co_await disk.read_past_errors(disk.start(wanted.cluster.layout));
-  if (!start) co_return setback(Setback::kUnavailable, start.error());
+  // A daemon whose requests are stuck on the old LUN cannot see that its address has moved.
+  if (!start)
+    co_return setback(
+        Setback::kUnavailable,
+        start.error() + ". If that address now leads to a new LUN, reload tenured first");
   co_return as(Setback::kRefused, check_adoptable(disk, **start, wanted, newest));
 }
 

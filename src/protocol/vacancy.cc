@@ -3,7 +3,6 @@
 #include "base/in_quotes.h"
 #include "protocol/hosts/rings.h"
 #include "protocol/leases/directory.h"
-#include "protocol/repair.h"
 
 namespace tenure {
 namespace {
@@ -29,10 +28,9 @@ Task<std::optional<std::string>> find_laggard(Disks& disks, Roster& roster, size
   co_return std::nullopt;
 }
 
-// Status does not say where a claimant would write.
-bool may_write_to(const LeaseStatus& status, size_t place) {
-  return !status.lease.starts_with(kOwnLeasePrefix) &&
-         ((status.image_disks | status.undrained)[place] || !status.claimants.empty());
+// A host that trusts its disks blind cannot know of every earlier holder.
+bool may_miss_a_holder(const Disks& disks, const Roster& roster, size_t place) {
+  return !disks.drained_since(disks.blind_since())[place] || !roster.hidden().ids().empty();
 }
 
 // Hosts read and write the same whether an array has come back blank with its images, or another
@@ -59,17 +57,16 @@ Task<Chore<>> look_for_images(Disks& disks, Roster& roster, Areas& areas, size_t
     co_return {};
   }
   const std::vector<std::string> every_lease;
-  const auto leases = co_await look_up_holders(disks, roster, areas, every_lease);
+  const auto leases = co_await read_directory(disks, roster, areas, every_lease);
   if (!leases) co_return setback(Setback::kUnavailable, leases.error());
-  const auto lease = std::ranges::find_if(
-      *leases, [place](const LeaseStatus& status) { return may_write_to(status, place); });
-  if (lease == leases->end()) co_return {};
+  const std::optional<std::string> lease = leases->writer_to(place);
+  if (!lease && !may_miss_a_holder(disks, roster, place)) co_return {};
   co_return setback(
       Setback::kRefused,
       fmt::format("{}, and the image of {} may be on the old array, which no takeover would wait "
                   "for after a repair. If the new LUN is on the same array, or once every image "
                   "has left the old one, add --vacated",
-                  doubt, in_quotes(lease->lease)));
+                  doubt, lease.value_or("").empty() ? "an earlier holder" : in_quotes(*lease)));
 }
 
 }  // namespace

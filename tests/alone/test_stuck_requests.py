@@ -53,9 +53,14 @@ def second_device(cluster, attach):  # noqa: F811
 
 
 @pytest.fixture
-def stuck(cluster, freezer):
+def timers():
+    return []
+
+
+@pytest.fixture
+def stuck(cluster, freezer, timers):
     """A host with a write stuck on disk 0, and the holder of its lease."""
-    cluster.format()
+    cluster.format(*timers)
     [host] = cluster.join("alpha")
     eventually(lambda: host.status()["health"] == "healthy")
     freezer.set(True)
@@ -153,3 +158,16 @@ def test_a_restart_goes_ahead_and_leaves_no_zombie(stuck, freezer):
     freezer.set(False)
     eventually(lambda: host.status()["health"] == "healthy" and not zombies())
     assert holder.communicate(timeout=PATIENCE) == ("", "")
+
+
+@pytest.mark.parametrize("timers", [["--renew=1", "--fence=16"]], ids=["quick"])
+def test_a_disk_that_replaces_the_stuck_one_drains(cluster, stuck):
+    host, _ = stuck
+    crash(host)
+    resume(host, disks=[cluster.add_disk("new"), *cluster.disks[1:]])
+    done = host.tenure("disk", "repair", "0", "--vacated")
+    assert done.returncode == 0, done.stderr
+    writer = host.hold("image", "--image-disk=0")
+    os.kill(writer.command, signal.SIGKILL)
+    writer.kill()
+    assert host.gets("image", wait=15)

@@ -34,6 +34,12 @@ class DirectDisk final : public Disk {
   bool has_orphaned_writes() const override {
     return options_.token && options_.token->has_orphans();
   }
+  bool has_orphaned_writes_here() const override {
+    return options_.token && options_.token->has_orphans_here();
+  }
+  void note_copy(uint32_t copy) override {
+    if (options_.token) options_.token->aim(copy, device());
+  }
 
   uint64_t connection() const override { return slots_ ? connections_ : 0; }
   void on_connection_change(std::function<void()> listener) override {

@@ -26,6 +26,10 @@ class NbdDisk final : public Disk {
   void abort() override;
   // The last daemon may have reached this disk as a block device.
   bool has_orphaned_writes() const override { return token_ && token_->has_orphans(); }
+  bool has_orphaned_writes_here() const override { return token_ && token_->has_orphans_here(); }
+  void note_copy(uint32_t copy) override {
+    if (token_) token_->aim(copy, device());
+  }
 
   uint64_t connection() const override { return connection_; }
   void on_connection_change(std::function<void()> listener) override {

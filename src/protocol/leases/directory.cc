@@ -4,6 +4,7 @@
 
 #include "protocol/leases/drain_duties.h"
 #include "protocol/leases/refusal.h"
+#include "protocol/repair.h"
 #include "protocol/storage/unused.h"
 
 namespace tenure {
@@ -12,13 +13,19 @@ namespace {
 constexpr size_t kReadAhead = 16;
 constexpr int kMostRereads = 3;
 
+bool has_held(const Filter& filter) {
+  return std::ranges::any_of(kHoldingStates,
+                             [&](EntryState state) { return filter.may_have(state); });
+}
+
 // Those whose filters show one of the leases, or that have any entry if none is named.
 std::vector<HostId> hosts_concerned(const Roster& roster, const std::vector<std::string>& leases) {
   std::set<HostId> ids;
   for (const std::string& lease : leases)
     ids.merge(roster.filters().showing(LeaseKey::of(lease), kHoldingStates));
   for (HostId id = 1; leases.empty() && id <= roster.size(); ++id) {
-    if (roster.record(id).area_sectors > 0) ids.insert(id);
+    const Record& record = roster.record(id);
+    if (record.area_sectors > 0 || has_held(record.filter)) ids.insert(id);
   }
   return {ids.begin(), ids.end()};
 }
@@ -146,6 +153,7 @@ void Directory::add_dead(const Holder& host, std::span<const Entry> entries, Dis
 
 void Directory::add_unknown(const Filter& filter, const std::vector<std::string>& leases,
                             DiskSet undrained) {
+  if (has_held(filter)) undrained_for_unknown_ |= undrained;
   for (const std::string& lease : leases) {
     const auto shows = [&, key = LeaseKey::of(lease)](EntryState state) {
       return filter.matches(Filter::positions(key, state));
@@ -215,8 +223,20 @@ std::vector<LeaseStatus> Directory::report(const std::vector<std::string>& lease
   return found;
 }
 
-Task<Result<std::vector<LeaseStatus>>> look_up_holders(Disks& disks, Roster& roster, Areas& areas,
-                                                       const std::vector<std::string>& leases) {
+// Status does not say where a claimant would write.
+std::optional<std::string> Directory::writer_to(size_t place) const {
+  for (const auto& [lease, status] : known_) {
+    const auto remains = remains_.find(lease);
+    const bool strays = remains != remains_.end() && remains->second.undrained[place];
+    if (!lease.starts_with(kOwnLeasePrefix) &&
+        (strays || status.image_disks[place] || !status.claimants.empty()))
+      return lease;
+  }
+  return undrained_for_unknown_[place] ? std::optional<std::string>("") : std::nullopt;
+}
+
+Task<Result<Directory>> read_directory(Disks& disks, Roster& roster, Areas& areas,
+                                       const std::vector<std::string>& leases) {
   const auto undrained = [&](HostId id) { return disks.all() & ~roster.drained(id); };
   std::vector<HostId> ids = hosts_concerned(roster, leases);
   std::erase_if(ids, [&](HostId id) { return !roster.in_use(id) && undrained(id).none(); });
@@ -236,7 +256,13 @@ Task<Result<std::vector<LeaseStatus>>> look_up_holders(Disks& disks, Roster& ros
       co_return failure("{}", describe_damage(*sector, id));
     directory.add(id, roster.record(id), *area, dead, undrained(id), leases);
   }
-  co_return directory.report(leases);
+  co_return directory;
+}
+
+Task<Result<std::vector<LeaseStatus>>> look_up_holders(Disks& disks, Roster& roster, Areas& areas,
+                                                       const std::vector<std::string>& leases) {
+  const Result<Directory> directory = co_await read_directory(disks, roster, areas, leases);
+  co_return directory.map([&](const Directory& found) { return found.report(leases); });
 }
 
 }  // namespace tenure

@@ -35,6 +35,9 @@ class Directory {
            const std::vector<std::string>& named);
   // The named leases, or all that are not free if there are no names.
   std::vector<LeaseStatus> report(const std::vector<std::string>& leases) const;
+  // A lease whose holder's writes may land on that disk, now or later. Its name is empty if it is
+  // known only by a filter.
+  std::optional<std::string> writer_to(size_t place) const;
 
  private:
   // What is left of the holders that have ended.
@@ -59,10 +62,16 @@ class Directory {
 
   std::map<std::string, LeaseStatus, std::less<>> known_;
   std::map<std::string, Remains, std::less<>> remains_;
+  DiskSet undrained_for_unknown_;
 };
 
 // Says why a status cannot be given.
 std::string describe_damage(SectorNo sector, HostId id);
+
+// Reads the areas that may show the named leases, or any lease if there are no names. The roster
+// must have just read the table.
+Task<Result<Directory>> read_directory(Disks& disks, Roster& roster, Areas& areas,
+                                       const std::vector<std::string>& leases);
 
 // Says who holds or claims the named leases, or any lease if there are no names. As for an acquire,
 // a holder counts until its verdict. The roster must have just read the table.

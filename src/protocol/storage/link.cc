@@ -415,7 +415,10 @@ void Link::update_session() {
   session_ = ours ? ++sessions_ : 0;
   audited_ = vouched_for_ = false;
   session_began_ = ours ? scheduler_.now() : kNever;
-  if (ours && disk_.connection() != 0) used_device_ = disk_.device();
+  if (ours && disk_.connection() != 0) {
+    used_device_ = disk_.device();
+    disk_.note_copy(label_.copy);
+  }
   channel_.allow_probes(ours);
   label_wanted_.notify();
   drain_asked_.notify();
@@ -459,18 +462,22 @@ std::optional<Link::DueDrain> Link::due_drain() const {
 
 // A check on a disk that peers do not share would say nothing of theirs.
 Task<> Link::keep_draining() {
-  // Probes can go round a write that is stuck on this host, so they would prove nothing yet.
-  while (disk_.has_orphaned_writes()) co_await scheduler_.sleep(kFirstRetry);
   const auto due = [this] { return session_ != 0 && !unshared() && due_drain(); };
   for (Backoff backoff(scheduler_, kFirstRetry, kLongestRetry);;) {
     co_await drain_asked_.until(due);
+    // Probes can go round a write that is stuck on this host, so they would prove nothing yet.
+    if (disk_.has_orphaned_writes_here()) {
+      co_await scheduler_.sleep(kFirstRetry);
+      continue;
+    }
+    const uint64_t session = session_;
     const auto [backlog, lane, since] = *due_drain();
     if (const Time next = drain(backlog).check.next_round(since); next > scheduler_.now()) {
       co_await drain_asked_.wait(next);
       continue;
     }
     const size_t count = co_await await_room_for_a_round(*due_drain());
-    if (count == 0 || !due()) continue;
+    if (count == 0 || session != session_ || !due()) continue;
     if (co_await probe(count, lane)) {
       backoff.reset();
     } else {

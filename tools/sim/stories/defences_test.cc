@@ -211,7 +211,7 @@ TEST(Defences, ARepairedDiskIsNeverTrustedBlind) {
   for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
   cluster.swap_disk(kB, cluster.world.blank_disk());
   ASSERT_TRUE(cluster.start_all());
-  ASSERT_TRUE(cluster.repair(kWitness, kB));
+  ASSERT_TRUE(cluster.repair(kWitness, kB, true));
   cluster.wait(2s);
   cluster.kill_disk(kA);
 

@@ -391,6 +391,32 @@ TEST_F(Replacement, WritesToTheNewDiskCountOnlyOnceEveryHostHasHeardOfIt) {
   EXPECT_TRUE(shop.release(kHolder, image_on(kC), 5s));
 }
 
+TEST(NewAddress, IsRefusedByAHostThatTrustsItsDisksBlind) {
+  Stage cluster;
+  for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
+  cluster.swap_disk(kB, cluster.world.blank_disk());
+  ASSERT_TRUE(cluster.start_all());
+  const Result<> repaired = cluster.repair(kWitness, kB);
+  ASSERT_FALSE(repaired);
+  EXPECT_THAT(repaired.error(), HasSubstr("an earlier holder"));
+}
+
+// Only ID 1's full filter tells of them.
+TEST(NewAddress, IsRefusedWhileTheHoldersBeforeAMaintenanceMayWriteToTheOldArray) {
+  Workshop shop;
+  shop.stall({kC}, 1min);
+  shop.kill_all();
+  ASSERT_TRUE(shop.maintains(without(kC)));
+  shop.swap_disk(kC, shop.world.blank_disk());
+  ASSERT_TRUE(shop.start_all());
+  shop.wait(2min);
+
+  const Result<> repaired = shop.repair(kRival, kC);
+  ASSERT_FALSE(repaired);
+  EXPECT_THAT(repaired.error(), HasSubstr("add --vacated"));
+  EXPECT_TRUE(shop.repair(kRival, kC, true));
+}
+
 TEST(Admission, DoesNotWaitForTheResetOfAHostThatReachesOneDisk) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     Workshop shop({.seed = seed});
