@@ -18,6 +18,7 @@ An array's death breaks its paths, so since the fix of [G6e](G6e.md) the release
 ## Attempts
 
 None. Dropping the wait would bring back G6e's two writers, which are worse. It could be spared where all of an array's paths broke at once and none has come back, since no write can then have been sent again and acknowledged.
+But the daemon sees only that its own LUN has been silent since before the break. An image's volume may have gone on over another session, so that rule needs each connection to be matched to its array.
 
 ## Cost
 

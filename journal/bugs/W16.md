@@ -1,32 +1,50 @@
 # W16. A write lands on another LUN that has just been given its disk's number
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 2
-- **Test:** `MovedLuns.AWriteThatIsOnItsWayMissesTheOtherLun`, `MovedLuns.AClaimThatIsBegunASecondLaterMissesTheOtherLun` in `tools/sim/open_bugs/moved_luns_test.cc`; `lun_moves_under_a_path` in `tools/san/wrong_luns.py`
+- **Test:** `MovedLuns.AWriteThatIsOnItsWayMissesTheOtherLun`, `MovedLuns.ARenewalMissesALunThatTookTheNumberDuringAStall` in `tools/sim/open_bugs/moved_luns_test.cc`; `MovedLuns.AClaimThatIsBegunASecondLaterMissesTheOtherLun`, `MovedLuns.SoDoesAReleaseAfter50Milliseconds`, `MovedLuns.SoDoesADrainCheck`, `MovedLuns.AHostThatHearsNoAnswerStillRenewsAndReleases` in `tools/sim/stories/moved_luns_test.cc`
 - **Found by:** the check of the manual's limits
-- **Known issue:** If an array gives a lock LUN's number to another LUN and no path fails in between, each host can damage some sectors of that LUN until its next read, within 10 s. After you unmap a lock LUN, wait until every host shows the disk as unreachable before you use its number again.
+- **Known issue:** If an array gives a lock LUN's number to another LUN and no path fails in between, a write that is on its way, or is sent in the next few milliseconds or while the array is silent, damages that LUN. After you unmap a lock LUN, wait until every host shows the disk as unreachable before you use its number again.
 
 ## How it showed
 
-In the simulator, the number moves while a host's write is on its way, and that write changes the other LUN.
+In the simulator, the number moves while a host's write is on its way, and that write changes the other LUN. So did a claim or a release that was begun
+later, until the host's next read, up to 10 s on: in 19 of 20 phases if begun 50 ms after the move, and in 4 of 20 after 1 s.
 
 ## Cause
 
-A write names its LUN only by a number, which the array resolves when the write arrives.
+A write names its LUN only by a number, which the array resolves when the write arrives. A host looked at the disk only before each renewal ([W15](W15.md)).
 
-## Why no whole fix is possible
+## What was fixed
 
-Whatever a host has read, the number can move after its last answer and before its next write arrives. That run and one in which nothing moves are the same to the host until it has sent the write, and in the second it
-must send it, or it could never renew. Only a command that compares and writes in one step could refuse, and Tenure's hosts only read and write sectors.
+Every write of a host's to a block device, probes included, passes a `WriteGate`. That is open for 10 ms and 16 round trips after a sector with the cluster's checksum has come from the disk.
+Otherwise the host reads the header first. A file or an NBD export stays the one that was opened, so those have no gate.
+`tenure maintain` reads the headers before each write but its probes. `tenure format` and `tenure disk repair` look only before they begin to write. The stories fail under the mutations `*-a-fresh-read`.
 
-[W15](W15.md) ends the writes at the host's next read of the disk, which is at most a renewal away. Reading before every write would shorten that, but not to nothing.
+## Why the rest cannot be
 
-A second reader, a language model that wrote none of this, checked the argument. It holds for a write that is already on its way, but not for one that is begun later.
-In the simulator, a claim or a release damaged the other LUN in 19 of 20 phases if begun 50 ms after the move, and in 4 of 20 after 1 s.
+**A write that is on its way.** Take a run in which nothing moves. The host must send a write at some time, or it could never renew. Now let the number move after the host's last answer
+before that time. The host has seen the same in both runs, so it sends the write in both. No rule on when to read, however often, tells them apart.
 
-**The fix left to try:** before any write, read the header again unless a sound sector came from that disk within the last few round trips. That leaves a window of milliseconds
-in place of up to 10 s, and costs an idle host's acquire one more round trip.
+**A write to a silent array.** A host waits 200 ms and two round trips for the header, and then writes unless it last saw garbage. To that host, an array that is stalled while its number moves is the same
+as one that takes writes and loses its answers to reads. There it must write, or it is reset, and its claims keep others from their leases.
+Waiting for good, but for late renewals, was tried: 33 of 13,500 seeds then failed, two with a reset, and a host that could not read kept its place in every line. The wait can be traded, but the first case would stay.
+
+Only the array could refuse such a write, and no means to that is general:
+
+| Means | Why not |
+| --- | --- |
+| SCSI's `COMPARE AND WRITE`, or NVMe's fused commands | They are optional, and files, NFS and NBD have none. A LUN that lacks them needs the plain write. |
+| The unit attention that a LUN change raises | Linux takes it in, and sends the same write again. |
+| A persistent reservation | It belongs to the LUN. The other LUN has none, and so accepts every write. |
+
+Every program that has the LUN open, such as a file system, has the same gap.
 
 ## Cost
 
-None.
+On block devices, an acquire or a release on an idle host takes one more round trip, for 1 KiB. The first write to a disk that has fallen silent is 200 ms late.
+On an overloaded array, the gate made no difference that 16 seeds could show: 6 failovers took over 70 s, against 5 with the gate always open.
+
+The simulator's arrays have the gate only in these stories. It was also tried on every array, with the same constants. Of 13,500 seeds, 4 then missed a deadline or had a reset, and none broke a rule of safety.
+One of those, 11847, had run out of pulse slots, and two had the open claims of [N3](N3.md); the other was not traced. One failover took 47.09 s where 47 s is allowed, 2 of 14,400 requests for a hot lease timed out,
+and `StuckClaims.AClaimThatFailsHasSentNothingToADiskThatWasSilent` had a reset. Over 20 seeds, that story has 4 with the gate and 3 without.

@@ -55,6 +55,9 @@ class Disk {
   virtual SectorNo size() const = 0;
   // Valid while connected. It differs once the address has come to lead to another device.
   virtual uint64_t device() const { return 0; }
+  // Whether requests name it by a number that an array can give to another LUN, unseen. A file or
+  // an NBD export stays the one that was opened.
+  virtual bool is_numbered() const { return false; }
   // How much of the device each sector takes.
   virtual size_t slot_bytes() const { return kSectorBytes; }
   // How much longer than other disks this one can take to work again after a cut.

@@ -265,6 +265,12 @@ TEST_F(DirectDiskTest, TellsAtOnceOfABreakInAConnectionThatOnlyImagesUse) {
   EXPECT_GT(disk_->last_path_break(), before);
 }
 
+TEST_F(BlockDeviceTest, IsNamedByANumber) {
+  const LoopDevice device(make_file(), 512);
+  connect(device.path());
+  EXPECT_TRUE(disk_->is_numbered());
+}
+
 TEST_F(BlockDeviceTest, TellsHowManyRequestsItsPathsTakeEvenIfOneComesLate) {
   const LoopDevice device(make_file(), 512);
   const TestSysfs sys(path("sys"));

@@ -86,7 +86,8 @@ Task<> Pulses::keep_up(size_t place) {
   for (;;) {
     // It goes by the clock, so a second look could find that the host has expired.
     std::optional<size_t> due;
-    while (!(due = slot_to_write(place))) {
+    while (!(due = slot_to_write(place)) || !link.gate().is_open()) {
+      if (due) co_await link.gate().knock();
       co_await disks_.changed().until([&] { return slot_to_write(place).has_value(); });
     }
     const size_t slot = *due;
@@ -137,7 +138,10 @@ Task<std::optional<uint64_t>> Pulses::deliver(size_t place, Extent pulse) {
     if (replied) co_await replies->arrived.until(acknowledged, scheduler_.now() + backoff.next());
     if (acknowledged()) break;
     scheduler_.reached(replied ? "pulses: resent after an error" : "pulses: resent after silence");
-    co_await disks_.changed().until([&] { return may_write(place); });
+    do {
+      if (!link.gate().is_open()) co_await link.gate().knock();
+      co_await disks_.changed().until([&] { return may_write(place); });
+    } while (!acknowledged() && !link.gate().is_open());
   }
   co_return replies->session;
 }

@@ -12,7 +12,7 @@ namespace tenure {
 // A write that failed may still land, so its sector can take no new contents until the disk has
 // drained. But the same bytes can do no harm. So a pulse is resent to its slot until it is
 // acknowledged, and the next goes to the first slot whose writes have all ended. A renewal thus
-// waits for no drain check, and for no other request.
+// waits for no drain check, and for no other request but briefly at the WriteGate.
 class Pulses {
  public:
   using Slots = std::bitset<Layout::kPulseSlots>;

@@ -33,9 +33,10 @@ bool is_probe(Range range) { return Layout::scratch().contains(range.first); }
 
 }  // namespace
 
-Channel::Channel(Scheduler& scheduler, Disk& disk, Signal& changed)
+Channel::Channel(Scheduler& scheduler, Disk& disk, WriteGate& gate, Signal& changed)
     : scheduler_(scheduler),
       disk_(disk),
+      gate_(gate),
       changed_(changed),
       failed_reads_(scheduler, disk, queue_, std::bind_front(&Channel::read, this)) {
   tasks_.spawn(keep_finding_losses());
@@ -184,6 +185,7 @@ void Channel::note_success(uint64_t number, const Request& request) {
   if (IoQueue::cost_of(request.range.count) == IoQueue::cost_of(1))
     latency_ = std::min({latency_ == 0us ? took : (latency_ + took) / 2, 4 * took,
                          2 * request.latency_then + kPatience});
+  gate_.set_latency(latency_);
   if (!request.write) return failed_reads_.note_success(request.range);
   failed_reads_.note_rewritten(request.range);
   last_write_answer_ = last_answer_;
@@ -210,7 +212,8 @@ Task<> Channel::keep_testing_writes() {
     const auto is_write = [](const auto& numbered) { return numbered.second.write; };
     if (!may_probe_ || last_write_answer_ >= began || std::ranges::any_of(in_flight_, is_write))
       continue;
-    write(make_probes(scheduler_, Layout::scratch(), 1).front(), Lane::kHint, [](bool) {});
+    if (co_await await_gate(kNever) && may_probe_)
+      write(make_probes(scheduler_, Layout::scratch(), 1).front(), Lane::kHint, [](bool) {});
   }
 }
 
@@ -270,6 +273,7 @@ Task<> Channel::await_proof_of_loss(uint64_t number) {
 
 // Sends a small request of the same kind, and says whether it was served by the deadline.
 Task<bool> Channel::overtake(bool write, Time deadline) {
+  if (write && !co_await await_gate(deadline)) co_return false;
   const auto served = std::make_shared<std::optional<bool>>();
   send_small(write, [this, served](bool ok) {
     *served = ok;
@@ -277,6 +281,14 @@ Task<bool> Channel::overtake(bool write, Time deadline) {
   });
   co_await activity_.until([&] { return served->has_value(); }, deadline);
   co_return served->value_or(false);
+}
+
+Task<bool> Channel::await_gate(Time deadline) {
+  while (may_probe_ && !gate_.is_open()) {
+    if (scheduler_.now() >= deadline) co_return false;
+    co_await gate_.knock(deadline);
+  }
+  co_return true;
 }
 
 void Channel::send_small(bool write, std::function<void(bool)> done) {

@@ -12,6 +12,7 @@
 #include "protocol/storage/io_queue.h"
 #include "protocol/storage/ranges.h"
 #include "protocol/storage/traffic.h"
+#include "protocol/storage/write_gate.h"
 
 namespace tenure {
 
@@ -20,10 +21,10 @@ namespace tenure {
 class Channel {
  public:
   // `changed` is notified whenever trouble starts or ends.
-  Channel(Scheduler& scheduler, Disk& disk, Signal& changed);
+  Channel(Scheduler& scheduler, Disk& disk, WriteGate& gate, Signal& changed);
 
-  // These send at once: the caller has had its turn in the queue. A read goes round unreadable
-  // sectors, unless it has no others.
+  // These send at once: the caller has had its turn in the queue, and for a write has passed the
+  // gate. A read goes round unreadable sectors, unless it has no others.
   void read(Range range, Lane lane, std::function<void(Result<Buffer>)> done);
   void write(const Extent& extent, Lane lane, std::function<void(bool)> done);
   // Fails every request in flight, as soon as this host can send nothing more of it.
@@ -83,10 +84,12 @@ class Channel {
   Task<> await_proof_of_loss(uint64_t number);
   Task<bool> overtake(bool write, Time deadline);
   Task<> keep_testing_writes();
+  Task<bool> await_gate(Time deadline);
   void send_small(bool write, std::function<void(bool)> done);
 
   Scheduler& scheduler_;
   Disk& disk_;
+  WriteGate& gate_;
   Signal& changed_;
   IoQueue queue_{scheduler_};
   bool may_probe_ = false;

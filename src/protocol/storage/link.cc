@@ -71,7 +71,7 @@ Link::Link(Scheduler& scheduler, Disk& disk, size_t place, Signal& changed)
       disk_(disk),
       place_(place),
       changed_(changed),
-      channel_(scheduler, disk, changed) {
+      channel_(scheduler, disk, gate_, changed) {
   disk_.on_connection_change([this] { on_connection_change(); });
   tasks_.spawn(keep_reading_label());
   tasks_.spawn(keep_draining());
@@ -204,7 +204,7 @@ Task<Buffer> Link::read(Ranges ranges, Lane lane) {
 void Link::read_part(Range range, Lane lane, const std::shared_ptr<Tally>& tally) {
   ++tally->pending;
   channel_.read(range, lane, [this, tally, range](Result<Buffer> data) {
-    if (data) look_for_garbage(range.first, **data);
+    if (data) recognise(range.first, **data);
     if (!data && channel_.is_unreadable(range)) data = unreadable(range);
     if (data) {
       tally->parts[range.first] = std::move(*data);
@@ -234,7 +234,7 @@ Task<bool> Link::write(std::vector<Extent> extents, Lane lane, Contents contents
       for (Range rest = range_of(extent); rest.count > 0 && tally->ok;) {
         const Range range =
             rest.take(co_await queue().admit(lane, std::min(rest.count, kLargestWrite)));
-        while (is_in_doubt() && began.first == session_) co_await changed_.wait(kNever);
+        while (!is_cleared() && began.first == session_) co_await gate_.knock();
         tally->ok = tally->ok && began == std::pair(session_, drops_) &&
                     (contents == Contents::kNew ? may_write(range) : session_ != 0);
         if (!tally->ok) break;
@@ -304,13 +304,13 @@ void Link::ping() {
 }
 
 // On another LUN every sector is garbage, so the first of each read will do.
-void Link::look_for_garbage(SectorNo sector, const Bytes& data) {
-  if (!cluster_ || !cluster_->layout.front().contains(sector)) return;
+void Link::recognise(SectorNo sector, const Bytes& data) {
+  if (!cluster_) return;
   if (is_intact(sector_at(data, 0), cluster_->id, sector)) {
     garbled_.erase(sector);
-    return;
+    return gate_.note_ours();
   }
-  if (!garbled_.insert(sector).second) return;
+  if (!cluster_->layout.front().contains(sector) || !garbled_.insert(sector).second) return;
   ++doubts_;
   ping();
 }
@@ -326,7 +326,7 @@ void Link::on_connection_change() {
 
 bool Link::needs_label() const {
   return label_.kind == Label::Kind::kUnread || !label_error_.empty() ||
-         label_asked_after_ < pinged_after_;
+         label_asked_after_ < pinged_after_ || (session_ != 0 && gate_.is_asking());
 }
 
 // If an answer is lost, the channel gives up on it.
@@ -384,6 +384,7 @@ Task<bool> Link::ask_for_label() {
   if (!reading) co_return false;
   set_label(reading->label);
   label_read_ = sent;
+  if (reading->label.kind == Label::Kind::kTenure) gate_.note_ours();
   if (reading->mend) mend_header(*reading->mend);
   co_return true;
 }
@@ -442,7 +443,7 @@ void Link::outlast(size_t writes) {
   auto& [check, wanted] = drain(Backlog::kAHosts);
   if (check.outlasts(writes)) return;
   // Otherwise the whole fleet would repeat its last check at once.
-  for (Time& since : wanted) since = check.drained_since(since) ? kLongAgo : since;
+  for (Time& since : wanted.since) since = check.drained_since(since) ? kLongAgo : since;
   check.outlast(writes);
   changed_.notify();
 }
@@ -477,6 +478,7 @@ Task<> Link::keep_draining() {
       continue;
     }
     const size_t count = co_await await_room_for_a_round(*due_drain());
+    while (count > 0 && session == session_ && !gate_.is_open()) co_await gate_.knock();
     if (count == 0 || session != session_ || !due()) continue;
     if (co_await probe(count, lane)) {
       backoff.reset();

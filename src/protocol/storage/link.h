@@ -92,6 +92,8 @@ class Link {
   // A read has found garbage. The array may have given the LUN's number to another, so writes wait
   // until the label has been read again.
   bool is_in_doubt() const { return doubts_settled_ < doubts_; }
+  // Every write passes it first. For a pulse, the caller sees to that.
+  WriteGate& gate() { return gate_; }
 
   // The ranges, one after another. Null if a read failed, or the session ended first. Sectors that
   // are known to be unreadable come with a bad checksum.
@@ -180,7 +182,8 @@ class Link {
   size_t free_slots() const;
   Lane lane_for_slots() const;
 
-  void look_for_garbage(SectorNo sector, const Bytes& data);
+  void recognise(SectorNo sector, const Bytes& data);
+  bool is_cleared() const { return !is_in_doubt() && gate_.is_open(); }
   void on_connection_change();
   Task<> keep_reading_label();
   bool needs_label() const;
@@ -203,6 +206,8 @@ class Link {
   Disk& disk_;
   const size_t place_;
   Signal& changed_;
+  Signal label_wanted_{scheduler_};
+  WriteGate gate_{scheduler_, disk_, changed_, [this] { label_wanted_.notify(); }};
   Channel channel_;
 
   std::optional<Cluster> cluster_;
@@ -216,7 +221,6 @@ class Link {
   uint64_t doubts_settled_ = 0;
   uint64_t pinged_after_ = 0;
   uint64_t label_asked_after_ = 0;
-  Signal label_wanted_{scheduler_};
   uint32_t newest_copy_ = 0;
   uint32_t admitted_copy_ = 0;
 

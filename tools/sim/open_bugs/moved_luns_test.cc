@@ -5,8 +5,10 @@
 namespace tenure::sim {
 namespace {
 
+const Setup kOnLuns{.hostility = {.numbers_luns = true}};
+
 TEST(MovedLuns, AWriteThatIsOnItsWayMissesTheOtherLun) {
-  Stage cluster;
+  Stage cluster(kOnLuns);
   cluster.wait(1min);
   std::optional<Storage> stranger;
   cluster.when(kHolder, Moment::kWriteSent,
@@ -17,18 +19,14 @@ TEST(MovedLuns, AWriteThatIsOnItsWayMissesTheOtherLun) {
   EXPECT_TRUE(cluster.contents(kC).same_contents(stranger.value()));
 }
 
-TEST(MovedLuns, AClaimThatIsBegunASecondLaterMissesTheOtherLun) {
-  for (Duration phase = 0s; phase < 10s; phase += 500ms) {
-    Stage cluster;
-    cluster.acquire(kHolder, "held");
-    cluster.wait(1min + phase);
-    const Storage stranger = cluster.move_lun(kC, 0x5a);
-    cluster.wait(1s);
-    cluster.acquire(kHolder, image_on(kB));
-    cluster.wait(30s);
+TEST(MovedLuns, ARenewalMissesALunThatTookTheNumberDuringAStall) {
+  Stage cluster(kOnLuns);
+  cluster.wait(1min);
+  cluster.stall({kC}, 15s);
+  const Storage stranger = cluster.move_lun(kC, 0x5a);
+  cluster.wait(1min);
 
-    EXPECT_TRUE(cluster.contents(kC).same_contents(stranger)) << to_seconds(phase);
-  }
+  EXPECT_TRUE(cluster.contents(kC).same_contents(stranger));
 }
 
 }  // namespace

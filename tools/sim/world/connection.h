@@ -27,6 +27,7 @@ class Connection final : public Disk {
   void on_connection_change(std::function<void()> listener) override;
   SectorNo size() const override { return array_.size(); }
   uint64_t device() const override { return array_.device(); }
+  bool is_numbered() const override { return context_.hostility.numbers_luns; }
   Duration reconnection_lag() const override { return lag_; }
   Time last_path_break() override { return path_break_; }
   size_t queue_depth() const override { return depth_; }

@@ -36,6 +36,8 @@ struct Hostility {
   bool proves_connections = false;
   // An abort stops no write on a connection that stands, as on a block device or NFS.
   bool keeps_writes = false;
+  // Arrays can give a LUN's number to another, so hosts look before they write.
+  bool numbers_luns = false;
 };
 
 // What every part of the world shares.
