@@ -31,3 +31,5 @@ The tests fail under the mutations `drain-outlasts-the-dead-hosts-queues`, `drai
 
 One more round for every 33 requests of the deepest host's depth, rounded up to a power of two, on every disk. Two NVMe paths on a host with 64 processors take 16,256, so a check needs 497 rounds, where it needed 8.
 By that count it stays at 2 s while a round takes under 4 ms, and takes 25 s at 50 ms. Such a fleet's failovers on a slow array are later than a minute, unless its queues are made shorter and its daemons restarted.
+
+Images on other connections than Tenure's disks are [W20](W20.md).

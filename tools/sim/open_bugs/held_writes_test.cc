@@ -1,6 +1,6 @@
 // An array that holds a write back for longer than the cluster's `drain`, while it serves the rest.
 
-#include "sim/stories/stage.h"
+#include "sim/stories/backlogs.h"
 
 namespace tenure::sim {
 namespace {
@@ -16,6 +16,14 @@ TEST(HeldWrites, ATakeoverWaitsForAWriteThatTheArrayHoldsBack) {
 
   EXPECT_THAT(cluster.acquire(kRival, image, 5min), granted());
   cluster.wait(2min);
+}
+
+// W20.
+TEST(HeldWrites, ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse) {
+  Backlogs cluster;
+  cluster.hold_images_for(1024);
+  cluster.die_with_a_backlog();
+  cluster.take_over();
 }
 
 }  // namespace

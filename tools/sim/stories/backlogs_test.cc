@@ -1,46 +1,11 @@
-// A host dies with many writes queued in an array that serves hosts by turns. The stage fails a
-// grant that comes while one of them can land.
+// A drain check outlasts the writes that a dead host has left queued.
 
-#include "sim/stories/stage.h"
+#include "sim/stories/backlogs.h"
+
 #include "sim/world/maintainer.h"
 
 namespace tenure::sim {
 namespace {
-
-class Backlogs : public Stage {
- public:
-  explicit Backlogs(uint32_t hosts = 2)
-      : Stage({.hosts = hosts, .queue = disk::QueuePolicy::kFair}) {}
-
-  // What the host's paths take, by its own account.
-  void set_depth(HostNumber host, size_t depth) {
-    world.boot(host)->daemon().connection(kB).set_queue_depth(depth);
-  }
-  void hold_images_for(size_t writes) {
-    constexpr size_t kWritesOfAHolder = 4;
-    for (int number = 0; images.size() < writes / kWritesOfAHolder; ++number) {
-      const std::string name = fmt::format("vm-{}", number);
-      if (judge::image_disk(name, 3) != kB) continue;
-      ASSERT_THAT(acquire(kHolder, name), granted());
-      images.push_back(name);
-    }
-  }
-  void die_with_a_backlog() {
-    slow({kB}, {.iops = 50, .charges_images = true}, 10min);
-    stall({kB}, 55s, Traffic::kWrites);
-    wait(3s);
-    kill_host(kHolder);
-  }
-  void take_over() {
-    std::vector<const Story::Call*> calls;
-    calls.reserve(images.size());
-    for (const std::string& image : images) calls.push_back(&ask(kRival, image, 5min));
-    for (const Story::Call* call : calls) EXPECT_THAT(await(*call), granted());
-    wait(10s);
-  }
-
-  std::vector<std::string> images;
-};
 
 TEST(Drains, ACheckOutlastsAHostsBacklogOnAnArrayThatServesHostsByTurns) {
   Backlogs cluster;
