@@ -527,7 +527,7 @@ def test_a_dead_holders_mount_keeps_no_lease_that_is_newer(hosts, volume, python
     strict=True, reason="T37: nothing says whose lease the mount is under"))],
     ids=["named", "unnamed"])
 def test_a_workers_mount_under_its_own_lease_keeps_no_later_lock_of_its_manager(
-        bin_dir, hosts, volume, python, lease):
+        cluster, bin_dir, hosts, volume, python, lease):
     script = f"echo; read go; {volume.mount}; echo; read go"
     program = python(hosts[0], f"""
         import subprocess
@@ -538,10 +538,10 @@ def test_a_workers_mount_under_its_own_lease_keeps_no_later_lock_of_its_manager(
         with client.acquire("lock"):
             worker.stdin.write(os.linesep.encode())
             worker.stdout.readline()
-            print("mounted")
+            print(worker.pid)
         input()
         """, bin_dir / "tenure", "run", lease.format(volume.device))
-    program.stdout.readline()
+    cluster.adopt(int(program.stdout.readline()))
     assert hosts[1].gets("lock", wait=PATIENCE)
 
 
