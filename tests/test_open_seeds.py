@@ -1,4 +1,4 @@
-"""Seeds that show open bugs. A change of schedule can hide one, so a pass is no proof of a fix."""
+"""Seeds that show open bugs, or did. A new schedule can hide one, so a pass proves no fix."""
 
 import subprocess
 
@@ -7,8 +7,8 @@ from simulated import open_bug
 
 
 @pytest.mark.parametrize("seed", [
-    pytest.param(seed, marks=open_bug(bug, strict=False))
-    for seed, bug in [(34616, "H17")]])
+    20179, 21276, 24828, 301299, 308851,
+    pytest.param(34616, marks=open_bug("H17", strict=False))])
 def test_the_seed_passes(bin_dir, seed):
     done = subprocess.run([bin_dir / "tenure-sim", "seed", str(seed)], capture_output=True,
                           text=True)

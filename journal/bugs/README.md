@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-169 fixed, 49 open, 2 no fix possible.
+239 fixed, 24 open, 6 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -19,7 +19,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D5](D5.md) | 1 | fixed | A lease that returns to a host reads that host's stale cache | `test_a_lease_that_returns_to_a_writer_shows_it_what_was_written_meanwhile`, `test_a_lease_that_returns_to_a_reader_shows_it_what_was_written_meanwhile` in `tests/alone/test_page_cache.py`; `test_a_command_reads_the_device_that_it_names_afresh` in `tests/test_stale_cache.py` |
 | [D6](D6.md) | 1 | fixed | A file system stays mounted after its lease has moved | `test_a_file_system_that_a_command_left_mounted_keeps_the_lease`, `test_a_file_system_that_a_program_left_mounted_keeps_the_lease`, `test_the_mount_keeps_the_lease_when_the_keeper_is_killed`, `test_the_mount_is_remembered_when_its_holders_unit_has_gone` in `tests/alone/test_left_mounts.py` |
 | [D26](D26.md) | 1 | fixed | `tenure run` keeps its lease for ever at the limit on connections | `test_a_run_ends_though_its_user_is_at_the_limit_on_connections`, `test_a_run_releases_though_the_sockets_file_is_gone` in `tests/test_run_endings.py` |
-| [G1](G1.md) | 1 | fixed | The drain check passes under a backlog that stock iSCSI allows | `Drains.ACheckOutlastsAHostsBacklogOnAnArrayThatServesHostsByTurns` in `tools/sim/stories/drains_test.cc`; `DrainCheck.OutlastsTwoSessionsOfWritesInAQueueThatServesHostsByTurns`, `DrainCheck.CountsOnlyTheTimeInWhichAnArrayThatKeepsStallingWorks` in `src/protocol/storage/drain_check_test.cc` |
+| [D36](D36.md) | 1 | fixed | A destination of release 0.2.0 takes an offer that nobody has drained | `test_a_source_that_cannot_drain_offers_nothing_beside_a_host_that_may_not_check` in `tests/test_libvirt_handovers.py` |
+| [G1](G1.md) | 1 | fixed | The drain check passes under a backlog that stock iSCSI allows | `Drains.ACheckOutlastsAHostsBacklogOnAnArrayThatServesHostsByTurns` in `tools/sim/stories/backlogs_test.cc`; `DrainCheck.OutlastsTwoSessionsOfWritesInAQueueThatServesHostsByTurns`, `DrainCheck.CountsOnlyTheTimeInWhichAnArrayThatKeepsStallingWorks` in `src/protocol/storage/drain_check_test.cc` |
 | [G4](G4.md) | 1 | fixed | Two tests failed CI now and then | `test_a_successor_stays_armed_even_if_the_deputies_were_killed` in `tests/alone/test_stuck_requests.py` |
 | [H1](H1.md) | 1 | fixed | An audit passes although it could not read a record | `Audit.IsNotCompletedByASectorThatCouldNotBeRead`, `Audit.IsNotCompletedByABadSector` in `tools/sim/stories/audits_test.cc` |
 | [H2](H2.md) | 1 | fixed | A read from the settled disks waits for ever for one hung disk | `SettledReads.ADeadHostsLeaseMovesWhileOneDiskHangs`, `SettledReads.AHostGetsItsIdBackWhileOneDiskHangs` in `tools/sim/stories/settled_reads_test.cc` |
@@ -29,8 +30,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L2](L2.md) | 1 | fixed | `tenure maintain` lets a generation fall | `BlindMaintenance.ExceedsAGenerationThatOnlyABadRecordAndItsPulseHad`, `BlindMaintenance.ExceedsAGenerationThatOnlyADiskThatIsLeftOutHas` in `tools/sim/stories/blind_maintenance_test.cc` |
 | [L5](L5.md) | 1 | fixed | The daemon aborts if its host expires between two looks at the clock | `ExpiryBetweenLooks.DoesNotCrashTheDaemon` in `tools/sim/stories/expiry_between_looks_test.cc` |
 | [L6](L6.md) | 1 | fixed | `tenure disk gone` succeeds while other hosts still use the array | `GoneGuard.IsRefusedWhileOtherHostsReachAnArrayThatMaintenanceLeftOut`, `GoneGuard.IsRefusedWhileAHostRenewsOnThatArrayInASpareSlot`, `GoneGuard.IsRefusedWhileAPeerReachesABlankLunOnThatArray`, `GoneGuard.IsRefusedWhileAHostDoesNotSayWhatItReaches` in `tools/sim/stories/gone_guard_test.cc`; `Repair.IsRefusedWhileTheOnlyHostOnTheOldArrayRenewsThereInASpareSlot` in `tools/sim/stories/repairs_test.cc` |
+| [L13](L13.md) | 1 | fixed | A drain check that gives way counts an array's stalls as work | `Drains.ACheckThatRestsBetweenItsRoundsCountsNoStall` in `tools/sim/stories/drains_test.cc` |
 | [M2](M2.md) | 1 | fixed | With one array down, a host that reuses an ID is refused every name | `ReusedId.DoesNotTakeItsOwnClaimForAPredecessors`, `ReusedId.DoesNotTakeItsOwnClaimForAPredecessorsWhoseAreaIsLost` in `tools/sim/stories/reused_ids_test.cc` |
-| [N1](N1.md) | 1 | open | A disk that is restored while another is very slow is trusted too soon | `LatePosts.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc`; `BlindTrust.SkipsNoDrainWhenTheOnlyCopyIsOnAVerySlowDisk` in `tools/sim/stories/blind_witnesses_test.cc` |
+| [N1](N1.md) | 1 | fixed | A disk that is restored while another is very slow is trusted too soon | `LatePosts.LetNoBlindHostClaimAnEpochAgain`, `LatePosts.AreAwaitedFromAPeerThatNeverSeesTheRestoredDisk`, `LatePosts.AreAwaitedWhileTheirWritesFail`, `LatePosts.ComeFromADiskThatStaysVerySlow`, `LatePosts.AreNotNeededByAHostThatReachesTheSlowDisk` in `tools/sim/stories/late_posts_test.cc`; `BlindTrust.SkipsNoDrainWhenTheOnlyCopyIsOnAVerySlowDisk` in `tools/sim/stories/blind_witnesses_test.cc` |
 | [N5](N5.md) | 1 | fixed | A guest's network disk has no identity, and a LUN's is not linked with its parts' | `test_a_network_disk_has_one_writer_whatever_its_key_and_server`, `test_a_network_disk_that_is_unplugged_is_free` in `tests/test_libvirt_guards.py`; `test_a_lun_has_one_writer_or_the_users_of_its_volumes` in `tests/libvirt/image_stories.py`; `test_a_network_disk_is_guarded_from_its_plug_to_its_unplug` in `tests/libvirt/plug_stories.py`; `StorageTest.APartOrAVolumeKnowsEachWholeThatItLiesIn` in `src/libvirt/storage_test.cc` |
 | [P1](P1.md) | 1 | fixed | A silent rollback gives a second grant, though the third disk would show the first | `EveryDisk.ABallotReadsTheDiskThatStillHasTheGrant`, `EveryDisk.AGrantWaitsForEachDiskThatAnswers`, `EveryDisk.ADiskThatFallsSilentCostsAHostOneWait` in `tools/sim/stories/every_disk_test.cc` |
 | [P2](P2.md) | 1 | fixed | A host on fresh snapshots grants a lease that a peer holds | `EveryDisk.OneSharedDiskKeepsAHostOnYoungSnapshotsOut` in `tools/sim/stories/every_disk_test.cc` |
@@ -50,16 +52,23 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T36](T36.md) | 1 | fixed | A lease that is named for a disk reads stale pages of its partition | `test_a_lease_that_is_named_for_a_disk_shows_what_was_written_to_its_partition` in `tests/alone/test_page_cache.py` |
 | [T38](T38.md) | 1 | fixed | A release frees a lease under its mount if the device was opened again under a newer lease | `test_a_mount_keeps_its_lease_though_its_device_is_opened_under_a_newer_one` in `tests/alone/test_left_mounts.py` |
 | [T40](T40.md) | 1 | fixed | A holder from release 0.2.0 gets no ledger at the upgrade | `test_a_holder_from_a_daemon_that_kept_no_ledger_gets_one` in `tests/alone/test_left_mounts.py` |
-| [T41](T41.md) | 1 | open | A plain `virsh blockcopy` overwrites another guest's image that it reaches by another path | `test_a_plain_block_copy_does_not_overwrite_an_image_in_use` in `tests/libvirt/unguarded_stories.py` |
-| [T42](T42.md) | 1 | open | A live snapshot formats a network disk in use, or moves writes to an array that nothing drains | `test_a_live_snapshot_does_not_format_a_network_disk_in_use`, `test_a_live_snapshot_does_not_move_writes_to_an_array_that_nothing_drains` in `tests/libvirt/unguarded_stories.py` |
-| [T43](T43.md) | 1 | open | A backup overwrites another guest's image that it reaches by another path | `test_a_backup_does_not_overwrite_an_image_in_use` in `tests/libvirt/unguarded_stories.py` |
+| [T41](T41.md) | 1 | fixed | A plain `virsh blockcopy` overwrites another guest's image that it reaches by another path | `test_a_plain_block_copy_does_not_overwrite_an_image_in_use` in `tests/libvirt/overwrite_stories.py`; `test_an_image_that_a_guest_gains_is_known_by_any_path`, `test_one_that_libvirt_does_not_name_is_refused` in `tests/test_libvirt_overwrites.py` |
+| [T42](T42.md) | 1 | fixed | A live snapshot formats a network disk in use, or moves writes to an array that nothing drains | `test_a_live_snapshot_does_not_format_a_network_disk_in_use`, `test_a_live_snapshot_does_not_move_writes_to_an_array_that_nothing_drains` in `tests/libvirt/overwrite_stories.py`; `test_an_overlay_or_a_copy_is_no_network_disk_that_is_in_use`, `test_so_is_one_on_an_array_that_nothing_drains` in `tests/test_libvirt_overwrites.py` |
+| [T43](T43.md) | 1 | fixed | A backup overwrites another guest's image that it reaches by another path | `test_a_backup_does_not_overwrite_an_image_in_use` in `tests/libvirt/overwrite_stories.py`; `test_a_backup_holds_its_target_until_it_ends` in `tests/libvirt/overwrite_stories.py` |
+| [T48](T48.md) | 1 | fixed | A second restore runs stale memory with no check | `test_a_restore_that_follows_hard_on_a_refused_one_is_checked_too`, `test_the_operators_word_lapses_at_a_boot` in `tests/libvirt/save_race_stories.py`; `test_a_restore_whose_file_was_not_found_is_stopped_before_it_runs` in `tests/test_libvirt_images.py` |
+| [T49](T49.md) | 1 | fixed | A late or repeated hook notes a save on images that have changed | `test_a_libvirtd_that_died_in_a_save_does_not_note_it_again`, `test_a_late_hook_changes_nothing_for_a_save` in `tests/libvirt/save_race_stories.py`; `test_a_save_is_not_noted_once_another_host_has_had_the_lease`, `test_a_guest_that_lacks_a_lease_is_not_saved` in `tests/test_libvirt_images.py` |
+| [T64](T64.md) | 1 | fixed | A host that boots on snapshots compares too few pulses to notice | `SparseIds.SnapshotsAreNoticedThoughTheLowestLackTheThirdDisk` in `tools/sim/stories/sparse_ids_test.cc` |
+| [T65](T65.md) | 1 | fixed | A stale save is restored between an upgrade and the restart of libvirtd | `test_a_restore_that_the_library_has_not_checked_is_stopped` in `tests/test_libvirt_images.py` |
+| [T69](T69.md) | 1 | fixed | A restart during a split makes the host with the real disks disown them | `EvenSplit.ARestartOfThePeerDoesNotClearTheStray`, `EvenSplit.ARestartedPeerGoesOnOnceTheStrayIsSwitchedOff` in `tools/sim/stories/deserted_disks_test.cc` |
+| [T72](T72.md) | 1 | fixed | One disk's pivot releases the base of another disk's copy | `test_a_copys_base_stays_leased_though_qemu_has_yet_to_open_it` in `tests/test_libvirt_overwrites.py` |
+| [T75](T75.md) | 1 | fixed | A copy with no `--format` puts a guest on a base that another guest writes | `test_a_reused_target_of_no_stated_format_has_its_base_checked` in `tests/test_libvirt_overwrites.py` |
 | [U1](U1.md) | 1 | fixed | `disk repair` and `maintain` overwrite a file system on a LUN that was once ours | `test_an_array_that_was_declared_gone_comes_back_reused`, `test_the_repair_is_run_on_a_host_that_still_has_the_old_address`, `test_maintenance_leaves_it_alone` in `tests/test_reused_luns.py` |
 | [U2](U2.md) | 1 | fixed | Status from the disks trusts outdated disks, and advises blanking the only current one | `test_no_lease_is_shown_as_free_and_no_disk_is_to_be_blanked` in `tests/test_restored_majority.py` |
 | [U3](U3.md) | 1 | fixed | An array's drain is waived while hosts reach it | `GoneGuard.TheWaiverOfAHostThatIsCutOffHoldsForNoOther`, `GoneGuard.AWaiverThatAnOlderHostPostsIsNotBelieved` in `tools/sim/stories/gone_guard_test.cc`; `test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers` in `tests/test_upgrade.py` |
 | [U4](U4.md) | 1 | fixed | Ctrl-C does not stop `disk gone` or `disk repair` | `test_the_array_is_not_declared_gone`, `test_the_disk_is_not_adopted` in `tests/test_interrupted_commands.py`; `Interrupted.NoArrayIsDeclaredGone`, `Interrupted.ARepairStopsInItsDrainCheck`, `Interrupted.ARepairStopsAsItFillsTheDisk` in `tools/sim/stories/interrupted_commands_test.cc` |
 | [U6](U6.md) | 1 | fixed | Patterns in `[image_disks]` are silently misread | `Config.MatchesTheMapsPatternsByCharacter`, `Config.RefusesPatternsThatWouldSilentlyMatchNothing` in `src/config/config_test.cc` |
 | [U9](U9.md) | 1 | fixed | Words on the command line are silently taken for something else | `test_it_is_bad_usage`, `test_a_lease_can_be_called_plus_plus` in `tests/test_misread_words.py` |
-| [V1](V1.md) | 1 | fixed | Snapshot commands rewrite an image that is running elsewhere | `test_libvirts_qemu_img_rewrites_an_image_only_under_its_leases`, `test_doctor_objects_to_a_libvirtd_that_would_find_the_plain_qemu_img` in `tests/test_libvirt_guards.py`; `test_a_snapshot_command_leaves_alone_an_image_that_runs_elsewhere` in `tests/libvirt/offline_stories.py` |
+| [V1](V1.md) | 1 | fixed | Snapshot commands rewrite an image that is running elsewhere | `test_libvirts_qemu_img_rewrites_an_image_only_under_its_leases`, `test_doctor_objects_to_a_libvirtd_without_the_preload` in `tests/test_libvirt_guards.py`; `test_a_snapshot_command_leaves_alone_an_image_that_runs_elsewhere` in `tests/libvirt/offline_stories.py` |
 | [V2](V2.md) | 1 | fixed | A write that failed at the source lands after the migration | `test_an_offer_opens_only_once_the_source_has_drained`, `test_a_destination_drains_too_before_its_guest_runs`, `test_a_guest_resumes_with_no_drain_but_a_waiting_destination_never_runs` in `tests/test_libvirt_handovers.py`; `test_a_write_that_failed_at_the_source_does_not_land_after_the_migration` in `tests/libvirt/late_write_stories.py` |
 | [V3](V3.md) | 1 | fixed | The default cache mode loses writes | `test_a_cache_mode_that_loses_writes_is_refused` in `tests/test_libvirt_guards.py`; `test_a_guest_whose_writes_would_stay_in_the_cache_does_not_start`, `test_nor_does_one_that_would_read_pages_which_cannot_be_dropped` in `tests/libvirt/late_write_stories.py`; `test_a_guest_that_returns_reads_what_another_host_wrote` in `tests/libvirt/image_stories.py` |
 | [V4](V4.md) | 1 | fixed | A backing file can be written under a running guest | `test_the_old_image_stays_guarded_after_a_snapshot_and_a_migration`, `test_a_commit_does_not_rewrite_the_base_of_another_running_guest` in `tests/libvirt/snapshot_stories.py`; `test_readers_share_an_image_and_keep_a_writer_out` in `tests/test_libvirt_images.py` |
@@ -67,6 +76,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V6](V6.md) | 1 | fixed | A running guest's lease can be taken from it | `test_a_running_guest_keeps_its_last_lease` in `tests/test_libvirt_guards.py`; `test_a_running_guest_keeps_its_only_lease`, `test_an_unplug_that_outlasts_the_librarys_wait_does_not_fail` in `tests/libvirt/plug_stories.py` |
 | [V7](V7.md) | 1 | fixed | Two paths to one image get two leases | `test_two_paths_to_one_image_keep_each_other_out`, `test_two_paths_to_one_lun_keep_each_other_out` in `tests/libvirt/image_stories.py`; `test_two_paths_and_two_keys_lead_to_one_lease` in `tests/test_libvirt_images.py` |
 | [V12](V12.md) | 1 | fixed | A dead host's write lands after the failover, on an array with none of Tenure's disks | `test_a_guests_leases_name_the_array_that_it_is_seen_on`, `test_a_lease_names_the_array_of_each_of_its_guests_disks`, `test_a_guest_does_not_start_where_nothing_shows_the_array` in `tests/test_libvirt_guards.py`; `test_a_guest_starts_only_on_an_array_that_a_takeover_would_drain`, `test_with_no_map_a_guest_fails_over_while_another_array_is_lost` in `tests/libvirt/array_stories.py` |
+| [V40](V40.md) | 1 | fixed | An old save is restored in the place of a new one | `test_an_old_file_is_not_taken_for_a_new_one_that_is_open_too`, `test_a_save_that_fails_beside_another_does_not_renew_its_old_file` in `tests/libvirt/save_race_stories.py`; `test_a_save_that_wrote_nothing_does_not_renew_an_older_one` in `tests/test_libvirt_images.py` |
 | [W1](W1.md) | 1 | fixed | A dead daemon's NFS writes stay in the kernel, and its successor disarms | `nfs_write_outlives_its_daemon`, `crash_while_nfs_has_a_write` in `tools/san/crashes.py`; `DirectDiskTest.ADaemonSendsAFileNoWriteWithoutItsToken` in `src/platform/disks/direct_disk_test.cc` |
 | [W2](W2.md) | 1 | fixed | A LUN that is taken offline, restored and brought back is taken for the same connection | `restore_while_offline`, `outages_on_iscsi`, `outage_on_nfs` in `tools/san/hidden_outages.py`; `BlockDeviceTest.AnOutageThatMultipathHidesIsAReconnection` in `src/platform/disks/direct_disk_test.cc`; `PathWatchTest.ALunThatIsOfflineOnStandingConnectionsEndsIt` in `src/platform/disks/path_watch_test.cc` |
 | [W3](W3.md) | 1 | fixed | systemd's `...WatchdogSec=default` is read as off | `Doctor.DoesNotTakeTheDevicesOwnTimeoutForOff` in `src/cli/doctor/doctor_test.cc`; `systemds_default_timeout` in `tools/qemu/devices.py` |
@@ -75,7 +85,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D9](D9.md) | 2 | fixed | An aborted release of a share can skip the wait for the kernel | `test_an_aborted_share_waits_for_the_kernel_whatever_other_shares_there_are` in `tests/alone/test_page_cache.py` |
 | [D10](D10.md) | 2 | fixed | A restart forgets that a write from the cache has failed | `test_a_restart_does_not_forget_that_a_write_from_the_cache_has_failed` in `tests/alone/test_late_writes.py` |
 | [D30](D30.md) | 2 | fixed | A program releases with a write that has left no trace | `test_a_programs_write_through_a_node_of_its_own_lands_before_its_release`, `test_a_programs_child_counts_though_sigchld_was_ignored_only_for_a_while` in `tests/alone/test_page_cache.py` |
-| [D32](D32.md) | 2 | open | A program's mount that nothing ties to its lease | `test_a_mount_keeps_its_lease_though_the_program_still_has_an_older_one` in `tests/alone/test_left_mounts.py` |
+| [D32](D32.md) | 2 | fixed | A program's mount that nothing ties to its lease | `test_a_mount_keeps_its_lease_though_the_program_still_has_another`, `test_a_mount_keeps_its_lease_whether_or_not_it_is_writable`, `test_a_mount_from_another_cgroup_keeps_the_lease_that_names_its_device`, `test_a_device_that_was_mounted_at_the_grant_keeps_the_lease_once_it_is_mounted_afresh`, `test_a_kind_that_sysfs_does_not_list_keeps_the_lease_after_a_lazy_unmount` in `tests/alone/test_left_mounts.py` |
+| [D34](D34.md) | 2 | open | A mount that nothing shows to be a holder's | `test_a_mount_from_another_cgroup_keeps_a_lease_that_names_no_device` in `tests/alone/test_left_mounts.py` |
 | [G6a](G6a.md) | 2 | no fix possible | An array holds one write back past the drain check | `HeldWrites.ATakeoverWaitsForAWriteThatTheArrayHoldsBack` in `tools/sim/open_bugs/held_writes_test.cc`; `held_write` in `tools/san/accidents.py` |
 | [G6b](G6b.md) | 2 | open | Two hosts share only a disk that loses writes, or one has nothing but snapshots | `LyingDisks.AGrantOutlivesARollbackOfTheOnlySharedDisk`, `LyingDisks.AHostWithNothingButSnapshotsGrantsNothing` in `tools/sim/open_bugs/lying_disks_test.cc` |
 | [G6c](G6c.md) | 2 | fixed | Nothing checks that the images have left an array that is replaced | `Repair.IsRefusedWhileAHolderMayWriteToTheOldArray`, `Repair.IsRefusedWhileAnImageIsOnAnOldArrayThatNoHostLists` in `tools/sim/stories/repairs_test.cc`; `ALinkThatNowLeadsToAnotherDeviceIsAReconnection` in `src/platform/disks/direct_disk_test.cc` |
@@ -84,15 +95,20 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H4](H4.md) | 2 | fixed | A new disk proves a death the moment that it is admitted | `Admission.StartsTheFenceTimeAfreshOnTheNewDisk` in `tools/sim/stories/late_admission_test.cc` |
 | [H5](H5.md) | 2 | fixed | Blind trust believes the rings of a disk that has only just forgotten | `BlindTrust.GoesOnlyByRingsOnSettledDisks` in `tools/sim/stories/blind_witnesses_test.cc` |
 | [H8](H8.md) | 2 | fixed | A restart of the daemon forgets that it disowned its snapshots | `Disowning.OutlastsARestartOfTheDaemon`, `Disowning.CostsARestartedDaemonNoResetAndEndsWithTheSnapshots` in `tools/sim/stories/disowned_restart_test.cc` |
+| [H15](H15.md) | 2 | open | A disk that is restored while another is down lets an epoch be won twice | `SilentDisks.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc` |
 | [L7](L7.md) | 2 | fixed | Two readers' writes interleave across a writer that skips their disk | `ReadersPastAWriter.WaitForAReaderThatEndedBeforeIt`, `ReadersPastAWriter.WaitForItOnItsOwnHostToo`, `ReadersPastAWriter.SeeThatItHasEndedIfTheWriterCould`, `ReadersPastAWriter.WaitForAReaderWhoseHostDiedBeforeIt`, `ReadersPastAWriter.WaitForAReaderWhoseIdHasANewHolder`, `ReadersPastAWriterInAFleet.WaitForAReaderWhoseVerdictHasNotReachedThem` in `tools/sim/stories/readers_past_a_writer_test.cc` |
 | [N4](N4.md) | 2 | fixed | `tenure run` is given a command that only asks a service | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_libvirts_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_guards.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
 | [T20](T20.md) | 2 | fixed | A daemon that restarts waives a gone array's drain before it has connected | `GoneGuard.IsNotWaivedWhileAHostConnectsToAnArrayThatAnswers` in `tools/sim/stories/gone_guard_test.cc`; `test_status_from_the_disks_waives_no_drain_if_a_new_lun_answers` in `tests/test_maintenance.py` |
-| [T39](T39.md) | 2 | open | A read-only mount that is left behind gives later holders on its host old data | `test_a_read_only_mount_that_was_left_behind_gives_no_later_holder_old_data` in `tests/alone/test_left_mounts.py` |
-| [T44](T44.md) | 2 | open | `vol-resize` without `--shrink` truncates a raw volume in use that has grown elsewhere | `test_a_resize_from_an_old_size_does_not_truncate_a_volume_in_use` in `tests/libvirt/unguarded_stories.py` |
-| [T45](T45.md) | 2 | open | `undefine --remove-all-storage` deletes a volume with no identity that is in use elsewhere | `test_an_undefine_does_not_delete_a_volume_that_is_in_use_elsewhere`, `test_the_volume_of_a_transient_guest_is_not_wiped_on_its_own_host` in `tests/libvirt/unguarded_stories.py` |
-| [T50](T50.md) | 2 | open | A host that has seen two disks as unshared goes on renewing on them | `LyingDisks.AHostThatSeesTwoUnsharedAndLosesTheThirdIsResetBeforeATakeover` in `tools/sim/open_bugs/lying_disks_test.cc` |
+| [T39](T39.md) | 2 | fixed | A read-only mount that is left behind gives later holders on its host old data | `test_a_read_only_mount_that_was_left_behind_gives_no_later_holder_old_data`, `test_a_mount_keeps_its_lease_whether_or_not_it_is_writable` in `tests/alone/test_left_mounts.py` |
+| [T44](T44.md) | 2 | fixed | `vol-resize` without `--shrink` truncates a raw volume in use that has grown elsewhere | `test_a_resize_from_an_old_size_does_not_truncate_a_volume_in_use` in `tests/libvirt/overwrite_stories.py` |
+| [T45](T45.md) | 2 | fixed | `undefine --remove-all-storage` deletes a volume with no identity that is in use elsewhere | `test_an_undefine_does_not_delete_a_volume_that_is_in_use_elsewhere`, `test_the_volume_of_a_transient_guest_is_not_wiped_on_its_own_host` in `tests/libvirt/overwrite_stories.py`; `test_a_transient_guests_lease_guards_its_volume`, `test_so_does_that_of_a_guest_that_has_been_undefined`, `test_a_volume_that_no_lease_stands_for_is_not_rewritten` in `tests/test_libvirt_overwrites.py` |
+| [T50](T50.md) | 2 | fixed | A host that has seen two disks as unshared goes on renewing on them | `LyingDisks.AHostThatSeesTwoUnsharedAndLosesTheThirdIsResetBeforeATakeover`, `DesertedDisks.OutlastARestartOfTheDaemon`, `DesertedDisks.ResetOnlyTheStrayWhenTheThirdDiesForEveryone` in `tools/sim/stories/deserted_disks_test.cc` |
+| [T54](T54.md) | 2 | fixed | `disk repair` asks for no `--vacated` if only a filter tells of a holder on the old array | `NewAddress.IsRefusedWhileTheHoldersBeforeAMaintenanceMayWriteToTheOldArray`, `NewAddress.IsRefusedByAHostThatTrustsItsDisksBlind` in `tools/sim/stories/maintenance_test.cc` |
+| [T70](T70.md) | 2 | fixed | A lease that is named for a disk moves under a mount of its partition | `test_a_partitions_mount_from_another_cgroup_keeps_the_lease_that_names_its_disk` in `tests/alone/test_left_mounts.py` |
+| [T73](T73.md) | 2 | fixed | A snapshot or a copy formats a shareable LUN that another guest uses | `test_a_shareable_disk_is_not_overwritten` in `tests/test_libvirt_overwrites.py` |
+| [T76](T76.md) | 2 | fixed | A removed definition lets a volume command overwrite another guest's image | `test_an_old_definition_does_not_vouch_for_a_volume_that_is_reused` in `tests/test_libvirt_overwrites.py` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
 | [V9](V9.md) | 2 | fixed | A migration that copies storage writes with no lease | `test_a_migration_copies_only_to_images_that_nobody_has` in `tests/test_libvirt_guards.py`; `test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use`, `test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free` in `tests/libvirt/migration_stories.py` |
 | [V10](V10.md) | 2 | fixed | A snapshot in a pause releases an overlay whose path is a link | `test_a_snapshot_releases_no_overlay` in `tests/test_libvirt_guards.py`; `test_a_paused_guest_keeps_the_lease_of_an_overlay_whose_path_is_a_link`, `test_such_a_guest_resumes_while_another_array_is_down` in `tests/libvirt/snapshot_stories.py` |
@@ -101,11 +117,16 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V14](V14.md) | 2 | fixed | A guest with ', & or < in its name is not seen | `test_a_guest_is_seen_whatever_its_name` in `tests/test_libvirt_guards.py`; `test_a_guest_starts_and_is_seen_whatever_its_name` in `tests/libvirt/start_stories.py` |
 | [V15](V15.md) | 2 | fixed | `tenure run -- virsh start` drops its lease once the lock manager is on | `test_tenure_run_keeps_its_lease_for_its_guest_under_the_lock_manager_too` in `tests/test_libvirt_guards.py`; `test_tenure_run_keeps_its_lease_on_a_host_that_has_turned_on_the_lock_manager` in `tests/libvirt/adoption_stories.py` |
 | [V20](V20.md) | 2 | fixed | libvirt's volume commands overwrite an image that is running elsewhere | `test_a_volume_in_use_is_not_rewritten`, `test_no_guest_starts_on_a_volume_while_it_is_rewritten` in `tests/test_libvirt_preload.py`; `test_a_volume_that_is_in_use_elsewhere_is_not_overwritten`, `test_a_guest_does_not_start_on_a_volume_that_is_being_uploaded` in `tests/libvirt/offline_stories.py` |
-| [V21](V21.md) | 2 | open | A backing file that libvirt is not told of gets its lease late, or never | `test_nor_is_the_base_that_only_a_network_disks_header_names` in `tests/libvirt/unnamed_plug_stories.py` |
+| [V21](V21.md) | 2 | fixed | A backing file that libvirt is not told of gets its lease late, or never | `test_nor_is_the_base_that_only_a_network_disks_header_names` in `tests/libvirt/unnamed_plug_stories.py`; `test_a_disk_whose_base_cannot_be_found_is_refused` in `tests/test_libvirt_overwrites.py` |
+| [V24](V24.md) | 2 | fixed | `save`, `dump` and the pool commands overwrite an image that another guest writes | `test_neither_memory_nor_a_pool_goes_over_an_image_in_use`, `test_a_volume_group_is_not_deleted_whole` in `tests/test_libvirt_overwrites.py`; `test_no_command_overwrites_a_lun_that_another_guest_writes`, `test_a_pool_is_neither_built_on_a_lun_in_use_nor_deleted_from_it` in `tests/libvirt/overwrite_stories.py` |
+| [V25](V25.md) | 2 | fixed | A libvirtd without the preloaded library is unguarded, and nothing says so | `test_doctor_objects_to_a_libvirtd_without_the_preload` in `tests/test_libvirt_guards.py`; `test_no_guest_starts_or_arrives_under_a_libvirtd_that_lacks_the_preload` in `tests/libvirt/overwrite_stories.py` |
+| [V28](V28.md) | 2 | fixed | A LUN that a guest gets as a SCSI `<hostdev>` has no lease | `test_a_lun_is_not_passed_through_with_no_lease` in `tests/test_libvirt_overwrites.py`; `test_a_lun_is_no_hostdev` in `tests/libvirt/unnamed_plug_stories.py` |
+| [V42](V42.md) | 2 | open | An outdated definition lets a volume command overwrite another guest's image | `test_an_old_definition_does_not_vouch_for_a_volume_that_is_reused` in `tests/test_libvirt_overwrites.py` |
 | [W10](W10.md) | 2 | fixed | On NFS, a renamed disk is not noticed at the next request | `rename_on_nfs` in `tools/san/hidden_outages.py` |
 | [W15](W15.md) | 2 | fixed | A host writes for ever to another LUN that has been given its disk's number | `MovedLuns.NoRenewalLandsOnTheOtherLun` in `tools/sim/stories/moved_luns_test.cc` |
-| [W16](W16.md) | 2 | open | A write lands on another LUN that has just been given its disk's number | `MovedLuns.AWriteThatIsOnItsWayMissesTheOtherLun`, `MovedLuns.AClaimThatIsBegunASecondLaterMissesTheOtherLun` in `tools/sim/open_bugs/moved_luns_test.cc`; `lun_moves_under_a_path` in `tools/san/wrong_luns.py` |
-| [W17](W17.md) | 2 | open | The drain check passes under the backlog of a host with long queues | `Drains.ACheckOutlastsAsManyWritesAsItsOwnHostCouldLeave` in `tools/sim/stories/drains_test.cc`; `HeldWrites.ACheckOutlastsTheBacklogOfAHostWithLongerQueues` in `tools/sim/open_bugs/held_writes_test.cc` |
+| [W16](W16.md) | 2 | no fix possible | A write lands on another LUN that has just been given its disk's number | `MovedLuns.AWriteThatIsOnItsWayMissesTheOtherLun`, `MovedLuns.ARenewalMissesALunThatTookTheNumberDuringAStall` in `tools/sim/open_bugs/moved_luns_test.cc`; `MovedLuns.AClaimThatIsBegunASecondLaterMissesTheOtherLun`, `MovedLuns.SoDoesAReleaseAfter50Milliseconds`, `MovedLuns.SoDoesADrainCheck`, `MovedLuns.AHostThatHearsNoAnswerStillRenewsAndReleases` in `tools/sim/stories/moved_luns_test.cc` |
+| [W17](W17.md) | 2 | fixed | The drain check passes under the backlog of a host with long queues | `Drains.ACheckOutlastsTheBacklogOfAHostWithLongerQueues`, `Drains.ACheckOutlastsAsManyWritesAsItsOwnHostCouldLeave`, `Drains.SoItDoesIfTheyGrewAfterTheLastGrant`, `Drains.SoItDoesIfTheHoldersDaemonHasRestarted`, `Drains.SoDoesTheCheckOfAMaintenance` in `tools/sim/stories/backlogs_test.cc` |
+| [W20](W20.md) | 2 | open | A drain check does not count the queues of connections that only images use | `HeldWrites.ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse` in `tools/sim/open_bugs/held_writes_test.cc` |
 | [D11](D11.md) | 3 | fixed | Any local user can stall the daemon with Unix sockets, or forge a holder's | `test_a_strangers_socket_name_does_not_pass_for_a_holders_old_socket` in `tests/test_strangers.py` |
 | [D12](D12.md) | 3 | fixed | Requests that wait for the disks have no limit | `test_requests_that_wait_for_the_disks_count_against_their_user` in `tests/test_floods.py` |
 | [D13](D13.md) | 3 | fixed | A status that repeats a shared name stalls the loop | `test_a_status_may_not_repeat_a_name_and_the_clients_merge_repeats` in `tests/test_floods.py` |
@@ -120,10 +141,11 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D22](D22.md) | 3 | fixed | `tenure_cancel` aborts a thread that is being cancelled | `test_tenure_cancel_is_no_point_of_thread_cancellation` in `tests/test_forks_and_threads.py` |
 | [D23](D23.md) | 3 | fixed | A wide mark gets other users' processes killed | `test_a_false_mark_gets_nobody_elses_process_killed` in `tests/test_false_marks.py` |
 | [D24](D24.md) | 3 | fixed | A flood of connections shuts root out | `test_a_full_backlog_does_not_shut_root_out` in `tests/test_floods.py` |
-| [D25](D25.md) | 3 | open | Three smaller holes in the guards | `test_a_third_user_cannot_take_a_share_that_two_offer`, `test_only_its_user_takes_the_offer_of_a_share`, `test_a_user_cannot_present_a_share_that_is_not_on_offer`, `test_a_restart_gives_a_user_no_more_places` in `tests/test_floods.py`; `test_a_reload_takes_the_socket_from_a_group_that_is_no_longer_named` in `tests/test_reload_hazards.py` |
+| [D25](D25.md) | 3 | fixed | Three smaller holes in the guards | `test_a_third_user_cannot_take_a_share_that_two_offer`, `test_another_host_lets_only_the_two_that_offer_a_share_take_it`, `test_a_third_user_that_offers_a_share_is_told_and_can_take_it_back`, `test_only_its_user_takes_the_offer_of_a_share`, `test_a_user_cannot_present_a_share_that_is_not_on_offer`, `test_a_restart_gives_a_user_no_more_places` in `tests/test_floods.py`; `test_a_reload_takes_the_socket_from_a_group_that_is_no_longer_named` in `tests/test_reload_hazards.py` |
 | [D27](D27.md) | 3 | fixed | Two classes are named `tenure::Channel` | `test_no_two_headers_define_the_same_class` in `tests/test_architecture.py` |
 | [D31](D31.md) | 3 | open | A stalled device of no known array keeps a failed holder's lease | `test_a_stalled_device_holds_up_no_killed_holder_that_wrote_nothing` in `tests/alone/test_unrelated_stalls.py` |
 | [D33](D33.md) | 3 | open | A local user can still delay the leases of ended holders | `test_a_strangers_closed_socket_holds_up_no_lease` in `tests/alone/test_busy_stranger.py` |
+| [D35](D35.md) | 3 | fixed | A process that drops root cannot take back its own offer | `test_a_process_that_drops_root_takes_back_the_offer_that_it_made_before` in `tests/test_dropped_root.py` |
 | [G3](G3.md) | 3 | fixed | A status says `healthy` while its own check of the sectors is failing | `test_the_first_status_shows_an_unreadable_sector_on_a_slow_disk` in `tests/test_disk_health.py` |
 | [G6f](G6f.md) | 3 | fixed | One stalled device keeps every failed holder's lease on its host | `test_a_stalled_array_holds_up_only_the_leases_that_name_it`, `test_a_stalled_array_holds_up_no_guest_of_another_even_after_a_restart`, `test_a_stalled_device_holds_up_no_holder_that_wrote_elsewhere`, `test_a_stalled_file_system_of_the_hosts_holds_up_no_killed_holder` in `tests/alone/test_unrelated_stalls.py`; `DisksBeside.AreKnownOnlyIfEveryPathSharesASessionWithOne` in `src/daemon/holders/device_arrays_test.cc` |
 | [G6j](G6j.md) | 3 | open | Any local user can copy a holder's mark, and keep its lease | `test_a_copied_mark_keeps_no_dead_holders_lease` in `tests/test_false_marks.py` |
@@ -136,9 +158,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [M3](M3.md) | 3 | fixed | A host with no rival loses the claim of its ID, every fence time | `ShortOfADisk.AHostGetsItsIdBackThoughOneDiskIsSlowToDrain` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [M4](M4.md) | 3 | fixed | A ballot's roll call never waits for a slow disk | `LameBallots.WaitForTheRollCallOfASlowDiskThatTheReadPassedOver` in `tools/sim/stories/lame_ballots_test.cc` |
 | [M5](M5.md) | 3 | fixed | A host that cannot vote still claims, and keeps everybody out | `HostThatCannotVote.MakesNoClaim`, `HostThatCannotVote.WithdrawsAClaimThatItHadMade`, `HostThatCannotVote.LeavesItsPlaceInLine` in `tools/sim/stories/lame_ballots_test.cc` |
-| [M6](M6.md) | 3 | open | A dead host's failed write holds up leases until a lost array returns | `UnsavedRecord.HoldsUpNoNewName` in `tools/sim/open_bugs/unsaved_records_test.cc`; `UnsavedRecordAndOffer.HoldsUpNoLaterHandover`, `UnsavedRecordAndOffer.HoldsUpNoLaterTakeBack`, `UnsavedRecordAndOffer.HoldsUpNoLaterHandoverOnceAnAuditHasPostedIt` in `tools/sim/stories/unsaved_records_test.cc` |
+| [M6](M6.md) | 3 | fixed | A dead host's failed write holds up leases until a lost array returns | `UnsavedRecord.HoldsUpNoNewName`, `UnsavedRecordAndOffer.HoldsUpNoLaterHandover`, `UnsavedRecordAndOffer.HoldsUpNoLaterTakeBack`, `UnsavedRecordAndOffer.HoldsUpNoLaterHandoverOnceAnAuditHasPostedIt`, `UnsavedRecordAndOffer.HoldsUpNoLaterTakeBackOnceAnAuditHasPostedIt` in `tools/sim/stories/unsaved_records_test.cc` |
 | [N2](N2.md) | 3 | fixed | A seed says that status misses a holder | `Audit.ExpectsAStatusToShowOnlyTheHoldersThatItWasAskedAbout` in `tools/sim/world/audit_test.cc` |
-| [N9](N9.md) | 3 | open | Status calls a host gone that has joined again | `test_the_seed_passes[20179]` in `tests/test_open_seeds.py` |
+| [N9](N9.md) | 3 | fixed | Status calls a host gone that has joined again | `Status.CallsNoHostGoneThatHasJoinedAgainWithARecordThatCannotBeRead` in `tools/sim/stories/status_test.cc` |
+| [N12](N12.md) | 3 | fixed | Requests are never answered while a new daemon cannot compare its disks | `HostThatCannotCompare.AnswersItsRequests` in `tools/sim/stories/lame_ballots_test.cc` |
 | [P7](P7.md) | 3 | fixed | With one array down, names that nobody ever had are refused for good | `ReusedId.HoldsUpNoNameThatItsPredecessorNeverHad`, `ReusedId.HoldsUpNoLeaseWhoseImageWasOnAnotherArray`, `ReusedId.KeepsTheNamesThroughRestartsAndFurtherDeaths` in `tools/sim/stories/reused_ids_test.cc` |
 | [P9](P9.md) | 3 | fixed | A lease that has been granted is shown as `draining` | `Answers.ALeaseThatMayHaveBeenGrantedIsNotShownAsDraining` in `tools/sim/stories/answers_test.cc` |
 | [P10](P10.md) | 3 | fixed | A timeout can name a holder that had released before the call | `Answers.ATimeoutNamesNoHolderThatHadReleasedBeforeTheCall` in `tools/sim/stories/answers_test.cc` |
@@ -153,54 +176,74 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T24](T24.md) | 3 | fixed | A disk from a twice interrupted maintenance stops every grant when it returns | `LaterRevision.IsNotLeftByRunsThatOpenedOnlyOneDisk` in `tools/sim/stories/revisions_test.cc` |
 | [T25](T25.md) | 3 | fixed | An abandoned maintenance leaves the spare headers closed | `AbandonedMaintenance.LeavesASpareHeaderThatHostsCanJoinBy` in `tools/sim/stories/revisions_test.cc` |
 | [T28](T28.md) | 3 | fixed | A network disk that is plugged in again during a pause stops every resume | `test_a_disk_that_is_plugged_in_again_in_a_pause_needs_no_offer` in `tests/test_libvirt_changes.py`; `test_a_guest_resumes_after_a_network_disk_is_plugged_in_again_in_its_pause` in `tests/libvirt/plug_stories.py` |
-| [T37](T37.md) | 3 | open | A mount under one lease keeps unrelated leases | `test_a_workers_mount_under_its_own_lease_keeps_no_later_lock_of_its_manager` in `tests/alone/test_left_mounts.py` |
+| [T37](T37.md) | 3 | no fix possible | A mount under one lease keeps unrelated leases | `test_a_workers_mount_under_its_own_lease_keeps_no_later_lock_of_its_manager` in `tests/alone/test_left_mounts.py` |
+| [T51](T51.md) | 3 | fixed | A save during a restart of the daemon cannot be restored | `test_a_save_rides_out_a_restart_of_the_daemon_or_a_stall` in `tests/libvirt/save_race_stories.py` |
+| [T52](T52.md) | 3 | fixed | A host hears vouchers only from the lowest 32 IDs | `SparseIds.TheLowestTakesTheWordOfAFarOne`, `SparseIds.OneHostThatKeptItsConnectionsEndsEverybodysBlindness` in `tools/sim/stories/sparse_ids_test.cc` |
+| [T53](T53.md) | 3 | fixed | Dead hosts get no verdict when nobody watches their block | `LoneSurvivor.FindsEveryOtherHostDead`, `LoneSurvivor.FindsThemDeadWhenTheyAreNumberedFromOne`, `SparseIds.ADeathIsNoticedThoughEveryIdIsAMultipleOf16` in `tools/sim/stories/sparse_ids_test.cc` |
+| [T55](T55.md) | 3 | fixed | A write that is stuck on a replaced disk keeps the new one from draining | `test_a_disk_that_replaces_the_stuck_one_drains` in `tests/alone/test_stuck_requests.py`; `WriteToken.AnOrphanConcernsEveryDiskThatMayBeTheOneItIsBoundFor` in `src/platform/disks/write_token_test.cc` |
+| [T56](T56.md) | 3 | fixed | A reload reports a disk's new address, but keeps using the old one | `test_a_reload_uses_the_routes_that_were_vetted`, `test_a_new_address_that_does_not_resolve_leaves_the_old_route` in `tests/test_restart_routes.py` |
+| [T57](T57.md) | 3 | fixed | The doctor passes a host whose ID is taken, and two remedies are wrong | `test_a_host_id_that_another_host_has`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py`; `test_a_disk_that_missed_it_needs_only_a_repair` in `tests/test_upgrade.py` |
+| [T58](T58.md) | 3 | fixed | After its daemon restarts, a watch goes back to an older value or an ended term | `WatcherThatRestarts.IsNotToldAnOlderValue`, `WatcherThatRestarts.IsNotToldOfATermThatHadEnded` in `tools/sim/stories/watches_test.cc`; `Leaders.AReleaseOnOneDiskNeverNamesItsOlderTermAgain` in `tools/sim/stories/image_disks_test.cc` |
+| [T59](T59.md) | 3 | fixed | A watch tells of a leader's end, and then names that leader again | `test_a_term_that_has_ended_is_not_told_again` in `tests/test_watches.py` |
+| [T60](T60.md) | 3 | fixed | `tenure run --offer` drops its offer when a taker on the same host only begins | `test_an_offer_stands_while_its_own_host_takes_it` in `tests/test_watches.py`; `Watches.AnOfferStandsWhileItsOwnHostPresentsAWrongGeneration` in `tools/sim/stories/watches_test.cc` |
+| [T61](T61.md) | 3 | fixed | An offer of a share that crosses a presenter's grant can never be closed | `AsyncClientTest.ClosesAnOfferOfAShareThatAGrantOnItsWayEnds` in `src/client/async_client_test.cc` |
+| [T62](T62.md) | 3 | fixed | A client fails for good after its daemon has stopped and started | `test_a_client_that_holds_nothing_outlives_a_stop_and_a_start` in `tests/test_python.py`; `AsyncClientTest.GoesOnWithTheNextDaemonAfterOneThatLeft` in `src/client/async_client_test.cc` |
+| [T66](T66.md) | 3 | fixed | With a long `--drain`, no guest can migrate, and one may be stranded | `test_a_handover_outlasts_a_long_drain` in `tests/slow/test_libvirt_long_drains.py` |
+| [T68](T68.md) | 3 | fixed | An offer that failed reports success after a restart | `test_an_offer_that_failed_says_so_after_a_restart` in `tests/alone/test_released_writes.py` |
+| [T71](T71.md) | 3 | fixed | An offer from an earlier daemon keeps a new lease from being released | `test_an_offer_from_an_earlier_daemon_keeps_no_new_lease_from_its_release` in `tests/test_python.py` |
+| [T78](T78.md) | 3 | fixed | A reload back to release 0.2.0 leaves a daemon that turns every client away | `test_a_restart_that_would_not_resume_is_refused` in `tests/test_restart.py` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/hosts/ledger_test.cc` |
 | [V18](V18.md) | 3 | fixed | After a failed migration, a source with automatic leases can never resume | `test_a_guest_whose_offers_were_used_up_resumes_only_on_the_operators_word` in `tests/test_libvirt_guards.py`; `test_a_source_whose_offer_was_used_up_resumes_once_its_lease_is_plugged_in` in `tests/libvirt/migration_stories.py` |
 | [V22](V22.md) | 3 | fixed | A destination that dies in its drain leaves its host refusing requests | `test_a_destination_that_dies_in_its_drain_leaves_its_host_usable` in `tests/test_libvirt_handovers.py` |
+| [V26](V26.md) | 3 | fixed | Debian's AppArmor profile keeps libvirtd from running Tenure's programs | `libvirt_under_apparmor` in `tools/qemu/confined.py` |
 | [W4](W4.md) | 3 | fixed | Any local user can keep a host from joining, and can get a `nowayout` host reset | `WatchdogProgram.IsNotLockedOutByWhoeverCanReadTheDevicesState` in `src/watchdog/program_test.cc`; `DeviceFacts.ADescriptorThatOnlyNamesTheDeviceIsNoUser`, `ParkingTest.AParkedDeviceIsTakenOverOnceItIsNoLongerBusy` in `src/watchdog/devices/device_test.cc`; `outsiders_at_the_device` in `tools/qemu/nowayout.py` |
-| [G2](G2.md) | 4 | open | On arrays that take 0.2 s, one death holds up the whole fleet's starts and migrations | `test_one_death_on_slow_but_idle_arrays_holds_up_no_start_or_migration` in `tests/slow/test_crowded_arrays.py` |
+| [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
+| [D50](D50.md) | 4 | fixed | Settings that are edited during a reload take effect unvetted | `test_an_edit_that_follows_the_vetting_is_left_for_the_next_reload` in `tests/test_restart_routes.py` |
+| [G2](G2.md) | 4 | fixed | On arrays that take 0.2 s, one death holds up the whole fleet's starts and migrations | `test_one_death_on_slow_but_idle_arrays_holds_up_no_start_or_migration` in `tests/slow/test_crowded_arrays.py`; `IoQueueTest.NothingGivesWayOnceAPauseHasShownThatTheDiskHasNoQueue` in `src/protocol/storage/io_queue_test.cc` |
 | [G6g](G6g.md) | 4 | fixed | A daemon that crashes while DNS is down cannot resume, and its host is reset | `test_a_crashed_daemon_needs_no_name_server` in `tests/test_restart_routes.py` |
 | [G6h](G6h.md) | 4 | open | One running host that is moved to old snapshots stops every host's acquires | `OldSnapshots.OfOneRunningHostStopNobodyElse` in `tools/sim/open_bugs/unseen_hosts_test.cc` |
 | [G6i](G6i.md) | 4 | fixed | An ID with a bad door cannot be claimed while another disk is down | `ShortOfADisk.AnIdWithABadDoorIsClaimed`, `ShortOfADisk.ABadDoorIsNotRewrittenIfALaterClaimMayHaveClosedIt` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [H9](H9.md) | 4 | fixed | A disk stays stale for a fence time after a late admission | `Admission.ThatIsLateDoesNotPutOffTheDisksRecovery` in `tools/sim/stories/late_admission_test.cc` |
 | [H11](H11.md) | 4 | fixed | A roll call that can no longer succeed holds up a host's ballots | `ShortOfADisk.ARollCallOfBrokenConnectionsIsNotWaitedFor` in `tools/sim/stories/short_of_a_disk_test.cc` |
-| [H12](H12.md) | 4 | open | A host stays blind after a stalled array answers again | `StalledDisks.EndBlindTrustWhenTheyAnswerAgain` in `tools/sim/open_bugs/stalled_disks_test.cc` |
-| [H13](H13.md) | 4 | open | Each ballot waits a second for a hung array that alone has a dead host's area | `StalledDisks.AreNotAwaitedByEveryBallot` in `tools/sim/open_bugs/stalled_disks_test.cc` |
+| [H12](H12.md) | 4 | fixed | A host stays blind after a stalled array answers again | `StalledDisks.EndBlindTrustWhenTheyAnswerAgain` in `tools/sim/stories/stalled_disks_test.cc` |
+| [H13](H13.md) | 4 | fixed | Each ballot waits a second for a hung array that alone has a dead host's area | `StalledDisks.AreNotAwaitedByEveryBallot` in `tools/sim/stories/stalled_disks_test.cc` |
 | [H14](H14.md) | 4 | fixed | A paused array puts off a failover on another by a second | `AndAPausedArrayDoNotPutOffAFailover` in `tools/sim/stories/hung_lookouts_test.cc` |
+| [H16](H16.md) | 4 | open | A host that loses its claim of an ID just as an array hangs is reset | `StuckClaims.AHostThatLosesItsClaimIsNotReset` in `tools/sim/open_bugs/stuck_claims_test.cc` |
+| [H17](H17.md) | 4 | open | A wait runs late if the daemon freezes as the request arrives | `test_the_seed_passes[34616]` in `tests/test_open_seeds.py` |
 | [L4](L4.md) | 4 | fixed | With no fault at all, a handover from an idle host stalls until its next renewal | `DoubtedGivers.AnIdleHostThatOffersTwoLeasesHandsOverAtOnce`, `DoubtedGivers.AnIdleHostThatOffersOneLeaseAndReleasesAnotherHandsOverAtOnce`, `DoubtedGivers.AnOldOfferIsTakenAtOnceWhenTheFenceTimeIsUnderTwoRenewals` in `tools/sim/stories/doubted_givers_test.cc` |
 | [L11](L11.md) | 4 | open | While a host cannot drain for a holder that ended, its readers and handovers of that lease wait for disks that they do not need | `OwnStrays.HoldUpNoReaderThatNeedsOtherDisks`, `OwnStrays.HoldUpNoHandoverThatNeedsOtherDisks` in `tools/sim/open_bugs/own_strays_test.cc` |
 | [M1](M1.md) | 4 | fixed | A failover crawls if the verdict's giver cannot reach the image's slow array | `test_a_bystander_that_lacks_the_slow_image_disk_does_not_delay_the_failover` in `tests/test_late_failovers.py` |
 | [M7](M7.md) | 4 | fixed | A read that has waited long waits as long again before it passes over a hung disk | `ShortOfADisk.AReadThatHasWaitedLongSoonPassesOverAHungDisk` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [M8](M8.md) | 4 | fixed | A host that joins just after a restore never renews on that disk | `ShortOfADisk.AHostThatJoinsJustAfterARestoreRenewsOnThatDisk` in `tools/sim/stories/short_of_a_disk_test.cc` |
-| [N3](N3.md) | 4 | open | A claim that gives way to a takeover holds up a handover | `RestingClaims.HoldUpNoHandover` in `tools/sim/open_bugs/resting_claims_test.cc`; `LameBallots.DoNotGiveWayOnceTheyHaveSeenAnOffer` in `tools/sim/stories/lame_ballots_test.cc` |
+| [N3](N3.md) | 4 | fixed | A claim that gives way to a takeover holds up a handover | `RestingClaims.HoldUpNoHandover` in `tools/sim/stories/resting_claims_test.cc`; `LameBallots.DoNotGiveWayOnceTheyHaveSeenAnOffer` in `tools/sim/stories/lame_ballots_test.cc` |
 | [N6](N6.md) | 4 | open | The soak resets a few hosts needlessly | `test_a_soak_resets_no_host_needlessly` in `tests/slow/test_full_soaks.py` |
 | [N7](N7.md) | 4 | open | In the soak, some leases are not held again by the next calm | `test_a_soak_recovers_by_each_calm` in `tests/slow/test_full_soaks.py` |
 | [N8](N8.md) | 4 | open | In the soak, the daemons' memory grows | `test_a_soak_keeps_its_memory_flat` in `tests/slow/test_full_soaks.py` |
-| [N10](N10.md) | 4 | open | One damaged sector near the start of a disk stops every maintenance | `test_the_seed_passes[24828]` in `tests/test_open_seeds.py` |
-| [N11](N11.md) | 4 | open | A handover under random faults is late | `test_the_seed_passes[21276]` in `tests/test_open_seeds.py` |
+| [N10](N10.md) | 4 | fixed | One damaged sector near the start of a disk stops every maintenance | `Maintenance.TellsDamageNearTheStartOfADiskFromOtherData` in `tools/sim/stories/maintenance_test.cc` |
+| [N11](N11.md) | 4 | fixed | A handover under random faults is late | `RestingClaims.HoldUpNoHandover` in `tools/sim/stories/resting_claims_test.cc` |
 | [O0](O0.md) | 4 | fixed | The soak resets 770 hosts, as a replaced disk is still empty when another dies | `Repair.OutlastsAStallOfTheOtherDisksAsItPostsItsMarks`, `Repair.FillsADistantDiskSeveralWritesAtATime` in `tools/sim/stories/repairs_test.cc`; `test_each_check_can_fail` in `tests/test_soak.py` |
 | [O1](O1.md) | 4 | fixed | NBD probes starve the host's own pulse | `NbdDiskTest.AnAbortCostsASlowServerFewProbes` in `src/platform/disks/nbd_disk_test.cc` |
 | [O2](O2.md) | 4 | fixed | A pulse waits behind its host's own work | `test_a_pulse_does_not_wait_behind_its_hosts_own_work` in `tests/slow/test_crowded_arrays.py` |
 | [O3](O3.md) | 4 | open | One read of the table can reset its host on a fair array | `test_a_first_read_of_the_table_resets_nobody_on_fair_arrays` in `tests/slow/test_crowded_arrays.py` |
 | [O4](O4.md) | 4 | fixed | A dead host's leases do not move when every peer races on full arrays | `test_leases_move_in_a_minute_when_every_peer_races_on_full_arrays` in `tests/slow/test_crowded_arrays.py` |
 | [O5](O5.md) | 4 | open | Within the limits for slow disks, a failover can be late or never come | `test_leases_move_while_one_array_is_down_and_a_slow_one_restarts_each_minute`, `test_leases_move_in_a_minute_on_arrays_with_the_least_capacity` in `tests/test_late_failovers.py`; `test_every_failover_on_failing_arrays_meets_its_target` in `tests/slow/test_sick_rows.py` |
-| [O6](O6.md) | 4 | open | A large read starts again after each error, so hosts are slow to join | `test_a_second_of_errors_each_minute_does_not_double_a_join` in `tests/test_late_joins.py`; `test_hosts_join_though_errors_break_into_their_long_reads` in `tests/slow/test_crowded_arrays.py` |
+| [O6](O6.md) | 4 | fixed | A large read starts again after each error, so hosts are slow to join | `test_a_second_of_errors_each_minute_does_not_double_a_join` in `tests/test_late_joins.py`; `test_hosts_join_though_errors_break_into_their_long_reads` in `tests/slow/test_crowded_arrays.py` |
 | [O7](O7.md) | 4 | open | After arrays or daemons restart, the fleet fills the arrays with its checks | `test_the_fleet_leaves_room_on_arrays_that_have_just_restarted` in `tests/slow/test_crowded_arrays.py`; `test_starved_arrays_meet_their_targets` in `tests/slow/test_sick_rows.py` |
 | [O8](O8.md) | 4 | fixed | A takeover gives way to itself | `test_a_takeover_does_not_give_way_to_itself` in `tests/slow/test_crowded_arrays.py` |
 | [O9](O9.md) | 4 | open | Hot leases collapse on full arrays | `test_hot_leases_keep_moving_on_full_arrays` in `tests/slow/test_crowded_arrays.py`; `test_a_row_meets_its_targets` in `tests/test_overload.py` |
 | [O10](O10.md) | 4 | open | A guest's backlog on an array that serves hosts by turns resets its host | `test_a_guests_backlog_does_not_reset_its_host` in `tests/slow/test_guest_backlog.py` |
-| [O11](O11.md) | 4 | open | When hosts lose an array, the waiters for a hot lease each wait for it in turn | `test_a_row_meets_its_targets[hot-split-fifo]`, `test_a_hot_lease_is_slow_in_a_split_only_until_each_host_has_noticed` in `tests/test_overload.py` |
-| [O12](O12.md) | 4 | open | On overloaded arrays with fair queues, a failover can take 90 s | `FairArrays.LetNoOverloadDelayAFailover` in `tools/sim/open_bugs/late_storms_test.cc` |
-| [O13](O13.md) | 4 | open | On slow arrays with bouts of errors, a failover is later than in 0.2.0 | `test_a_failover_that_meets_a_second_of_errors_meets_its_target` in `tests/test_overload.py` |
+| [O11](O11.md) | 4 | no fix possible | When hosts lose an array, the waiters for a hot lease each wait for it in turn | `test_a_row_meets_its_targets[hot-split-fifo]`, `test_a_hot_lease_is_slow_in_a_split_only_until_each_host_has_noticed` in `tests/test_overload.py`; `EveryDisk.TheWaitsOfALeasesRivalsForASilentDiskOverlap` in `tools/sim/stories/every_disk_test.cc` |
+| [O12](O12.md) | 4 | fixed | On overloaded arrays with fair queues, a failover can take 90 s | `FairArrays.LetNoOverloadDelayAFailover` in `tools/sim/stories/storms_test.cc` |
+| [O13](O13.md) | 4 | fixed | On slow arrays with bouts of errors, a failover is later than in 0.2.0 | `test_a_row_meets_its_targets` in `tests/test_overload.py` |
 | [O14](O14.md) | 4 | fixed | Hundreds of daemons on one kernel stall their first grants | `test_a_second_cold_start_meets_its_target` in `tests/slow/test_leftover_cgroups.py` |
 | [P3](P3.md) | 4 | no fix possible | One dead array stops the failover of every lease and election that names no image disks | `UnmappedLeases.MoveWhileAnotherArrayIsDown` in `tools/sim/open_bugs/unmapped_leases_test.cc`; `test_one_map_lets_a_lease_move_while_another_array_is_lost` in `tests/test_lease_states.py` |
 | [P4](P4.md) | 4 | fixed | Under overload, real hosts take over 100 s to move a dead host's leases | `test_leases_move_when_every_peer_races_and_churn_fills_the_arrays` in `tests/slow/test_real_overload.py` |
 | [P5](P5.md) | 4 | open | With one array down, a restart of a second stops all grants for a fence time | `test_grants_go_on_when_a_second_array_restarts`, `test_a_failover_is_on_time_when_a_second_array_restarts` in `tests/test_late_failovers.py` |
 | [P6](P6.md) | 4 | fixed | A restart of every daemon starts a failover's clock again | `RestartedLookouts.KeepTheirClocksOnADeadHost` in `tools/sim/stories/restarted_lookouts_test.cc` |
 | [P8](P8.md) | 4 | fixed | Waiters on a hot lease starve when hosts reach different majorities | `HotLease.EveryWaiterHasItsTurnWhenHostsReachDifferentMajorities` in `tools/sim/stories/hot_lease_test.cc` |
-| [P11](P11.md) | 4 | open | A failover is up to 4 s late if the verdict's giver cannot reach the image's array | `test_a_failover_is_on_time_when_each_host_lacks_one_array` in `tests/test_late_failovers.py` |
+| [P11](P11.md) | 4 | fixed | A failover is up to 4 s late if the verdict's giver cannot reach the image's array | `test_a_failover_is_on_time_when_each_host_lacks_one_array` in `tests/test_late_failovers.py` |
 | [T4](T4.md) | 4 | fixed | One slow array that holds none of the images delays a failover by up to 20 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T5](T5.md) | 4 | fixed | One array at 1 s a request makes every acquire take 4 s | `OneSlowDisk.DoesNotSetThePaceOfAcquires` in `tools/sim/stories/one_slow_disk_test.cc`; `EveryDisk.ABallotDoesNotWaitUntilAnUnreadableSectorIsFound` in `tools/sim/stories/every_disk_test.cc` |
 | [T12](T12.md) | 4 | fixed | An eighth lease can be plugged in, and a reboot then kills the guest | `test_a_guest_with_a_local_disk_is_refused_an_eighth_lease`, `test_a_guest_has_seven_writable_disks_at_most_beside_a_read_only_one` in `tests/libvirt/plug_stories.py` |
@@ -208,16 +251,21 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T14](T14.md) | 4 | fixed | After an upgrade that refuses the settings, a crash of the old daemon resets the host | `test_a_crashed_daemon_is_succeeded_though_this_version_refuses_its_settings` in `tests/test_reload_hazards.py` |
 | [T19](T19.md) | 4 | fixed | A guest cannot migrate though the lost array is declared gone | `test_a_guest_migrates_once_a_disk_that_its_lease_names_is_gone` in `tests/libvirt/switch_stories.py` |
 | [T22](T22.md) | 4 | fixed | A reload makes `leader` and `who_holds` fail with every disk healthy | `test_a_reload_fails_no_question_about_a_lease` in `tests/test_reload_hazards.py` |
-| [T32](T32.md) | 4 | open | An array that serves in bursts delays a failover | `LateDrains.AFailoverIsOnTimeOnAnArrayThatServesInBursts` in `tools/sim/open_bugs/late_drains_test.cc` |
+| [T32](T32.md) | 4 | no fix possible | An array that serves in bursts delays a failover | `LateDrains.AFailoverIsOnTimeOnAnArrayThatServesInBursts` in `tools/sim/open_bugs/late_drains_test.cc` |
 | [T33](T33.md) | 4 | open | A SCSI query that the array refuses counts as a reconnection | `refused_query` in `tools/san/hidden_outages.py` |
 | [T34](T34.md) | 4 | open | On a SAN, an unmapped lease cannot be released cleanly once an array has died | `LateDrains.AnUnmappedLeaseIsReleasedCleanlyWhileAnotherArrayIsDown` in `tools/sim/open_bugs/late_drains_test.cc` |
-| [T46](T46.md) | 4 | open | A network disk stays leased after a block copy to it is aborted | `test_a_network_disk_is_free_once_a_copy_to_it_is_aborted` in `tests/libvirt/unguarded_stories.py` |
-| [T47](T47.md) | 4 | open | The old image can stay leased after a quick block copy and pivot | `test_the_old_image_is_free_after_a_quick_copy_and_pivot` in `tests/libvirt/unguarded_stories.py` |
+| [T46](T46.md) | 4 | fixed | A network disk stays leased after a block copy to it is aborted | `test_a_network_disk_is_free_once_a_copy_to_it_is_aborted` in `tests/libvirt/overwrite_stories.py`; `test_a_copys_network_disk_is_free_once_no_copy_needs_it` in `tests/test_libvirt_overwrites.py` |
+| [T47](T47.md) | 4 | fixed | The old image can stay leased after a quick block copy and pivot | `test_the_old_image_is_free_after_a_quick_copy_and_pivot` in `tests/libvirt/overwrite_stories.py`; `test_the_hook_takes_no_lease_of_an_image_that_is_on_its_way_out` in `tests/test_libvirt_overwrites.py` |
+| [T63](T63.md) | 4 | fixed | A stalled log keeps the notice of a loss from the command | `test_a_command_gets_notice_of_a_loss_though_its_log_is_stalled` in `tests/test_command_leases.py` |
+| [T74](T74.md) | 4 | fixed | An overlay stays leased after its snapshot is deleted, or fails | `test_an_overlay_is_free_once_a_snapshots_job_has_closed_it` in `tests/test_libvirt_overwrites.py` |
+| [T77](T77.md) | 4 | fixed | A save to a block device succeeds, and cannot be restored | `test_a_guest_is_saved_to_a_device_only_on_the_operators_word` in `tests/libvirt/save_stories.py` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [V16](V16.md) | 4 | fixed | A crash of tenured that lasts seconds kills guests | `test_a_call_that_would_cost_the_guest_waits_for_the_daemon` in `tests/test_libvirt_guards.py`; `test_a_reboot_does_not_kill_a_guest_while_the_daemon_restarts`, `test_a_guest_survives_post_copy_while_a_daemon_restarts`, `test_a_guest_that_arrives_paused_resumes_though_its_sources_daemon_restarted` in `tests/libvirt/restart_stories.py` |
 | [V17](V17.md) | 4 | fixed | A ninth lease can be plugged in, and the guest then never resumes | `test_a_ninth_lease_cannot_be_plugged_in` in `tests/test_libvirt_guards.py`; `test_a_guest_resumes_after_every_plug_that_was_accepted` in `tests/libvirt/plug_stories.py` |
-| [V19](V19.md) | 4 | open | With the default settings, no writable disk can be plugged in, snapshotted or copied | `test_a_guest_with_a_lease_can_gain_a_disk_with_libvirts_default_settings` in `tests/libvirt/plug_stories.py` |
+| [V19](V19.md) | 4 | fixed | With the default settings, no writable disk can be plugged in, snapshotted or copied | `test_a_guest_with_a_lease_can_gain_a_disk_with_libvirts_default_settings` in `tests/libvirt/plug_stories.py`; `test_with_those_settings_a_lun_is_guarded_from_its_plug_to_its_unplug`, `test_and_a_guest_on_a_lun_can_be_snapshotted_committed_and_copied` in `tests/libvirt/plug_stories.py`; `test_one_with_no_identity_needs_a_lease_that_names_its_array`, `test_and_is_not_overwritten` in `tests/test_libvirt_overwrites.py` |
 | [V23](V23.md) | 4 | fixed | A start is refused after 6 s for a reader that has ended | `test_a_writer_waits_for_a_reader_whose_host_is_still_writing` in `tests/alone/test_ended_readers.py` |
+| [V27](V27.md) | 4 | fixed | A guest's migration is refused while a writer tries to start on an image that it reads | `test_an_arriving_reader_outwaits_a_writer_that_tries_to_start` in `tests/test_libvirt_changes.py`; `test_a_lun_and_a_base_stay_guarded_under_load_while_the_disks_fail` in `tests/libvirt/image_stories.py` |
+| [V41](V41.md) | 4 | fixed | A guest does not autostart on a host that is slow to join | `test_an_autostart_waits_for_a_host_that_is_slow_to_join` in `tests/libvirt/start_stories.py` |
 | [W5](W5.md) | 4 | fixed | Leaving, stopping or rebooting while one array is down resets the host | `Leaving.RenewsOnTheOtherDisksUntilAStuckWriteHasEnded` in `tools/sim/stories/leaving_test.cc`; `leave_while_one_array_is_down` in `tools/san/hidden_outages.py` |
 | [W6](W6.md) | 4 | fixed | A crashed daemon is not restarted while another unit stops | `crash_while_another_unit_stops`, `crash_during_a_stop`, `crash_during_a_reboot` in `tools/qemu/crashes.py` |
 | [W7](W7.md) | 4 | fixed | A daemon that crashes during a reload stays down for 20 s | `test_a_reload_ends_as_soon_as_the_daemon_has_crashed` in `tests/test_reload_hazards.py`; `crash_during_a_reload` in `tools/qemu/crashes.py` |
@@ -225,11 +273,12 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W9](W9.md) | 4 | fixed | `apt remove` under a holder can reset the host, or take away libvirt's library | `remove_while_the_daemon_is_down` in `tools/qemu/crashes.py`; `refused_removal_keeps_the_libvirt_package` in `tools/qemu/service.py` |
 | [W11](W11.md) | 4 | fixed | Behind a stateful firewall, a 6 s cut resets an NBD host | `NbdDiskTest.AnIdleConnectionThatHasFallenSilentIsSoonGivenUp` in `src/platform/disks/nbd_disk_test.cc` |
 | [W13](W13.md) | 4 | fixed | Under memory pressure, a host that renews on time is reset | `FeederServerTest.FeedsWhileItsLoopWaitsForTheKernel` in `src/watchdog/feeder/feeder_server_test.cc`; `pressure` in `tools/qemu/endurance.py` |
-| [W18](W18.md) | 4 | open | A host whose claim of an ID fails while a write is stuck is reset | `StuckClaims.AHostThatHasNotJoinedIsNotReset` in `tools/sim/open_bugs/stuck_claims_test.cc` |
+| [W18](W18.md) | 4 | fixed | A host whose claim of an ID fails while a write is stuck is reset | `StuckClaims.AHostThatHasNotJoinedIsNotReset`, `StuckClaims.AClaimThatFailsHasSentNothingToADiskThatWasSilent` in `tools/sim/stories/stuck_claims_test.cc` |
 | [W19](W19.md) | 4 | fixed | A daemon that restarts while one link is silent can get its host reset | `FaultyDeviceTest.ADaemonOpensADiskAgainWhileItsFirstReadHangs` in `src/platform/disks/direct_disk_test.cc`; `crash_while_a_path_hangs` in `tools/san/crashes.py` |
 | [G5](G5.md) | 5 | fixed | Fault tests were weakened, and not restored | `Generators.ChaosAsksForEveryLeaseBeforeItsLastPowerCut` in `tools/judge/generators/generators_test.cc`; `test_starved_arrays_reset_nobody`, `test_starved_arrays_meet_their_targets` in `tests/slow/test_sick_rows.py` |
 | [H10](H10.md) | 5 | fixed | A disk is shown as degraded for a write that was lost long ago | `ShortOfADisk.AClaimsLostWriteDoesNotLeaveTheDiskDegraded` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [M9](M9.md) | 5 | fixed | The checker reports a breach of promise 5 that did not happen | `Majority.PassesAWriteThatWaitedInAStallBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInFaultsThatOverlap` in `tools/judge/checks/checker_test.cc`; `test_a_claim_that_waited_in_a_stall_is_no_breach_when_writes_are_then_cut` in `tests/test_simulator.py` |
+| [T67](T67.md) | 5 | fixed | The black-box check can never add `--vacated` to a repair | `test_a_refused_repair_is_tried_again_as_the_refusal_says` in `tests/test_blackbox_repair.py` |
 | [W12](W12.md) | 5 | fixed | `scripts/test-qemu shut_down` cannot pass | `shut_down` in `tools/qemu/endurance.py` |
 | [W14](W14.md) | 5 | fixed | The SAN rig's `attach` can run before the guest has its network card | `main_job_on_nvme` in `tools/san/main_job.py` |
 
