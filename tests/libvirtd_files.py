@@ -54,7 +54,7 @@ def named(path, flags=0):
 class Guard:
     def __init__(self, host, *words, xml=""):
         program = host.cluster.bin_dir.parent / "libexec/tenure/tenure-libvirt-guard"
-        self.process = host.cluster.start(program, *words, env=host.environment,
+        self.process = host.cluster.start(program, *words, env=host.environment, process_group=0,
                                           stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         print(xml, end="\0", file=self.process.stdin, flush=True)
         first = self.process.stdout.read(1)

@@ -197,9 +197,7 @@ def test_the_hook_takes_no_lease_of_an_image_that_is_on_its_way_out(hosts, libvi
     libvirtd.start("next", network_disk("rbd", "pool/old"), lease("next"))
 
 
-@pytest.mark.parametrize("removed", [
-    True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="V42"))],
-    ids=["removed", "defined"])
+@pytest.mark.parametrize("removed", [True, False], ids=["removed", "defined"])
 def test_an_old_definition_does_not_vouch_for_a_volume_that_is_reused(hosts, libvirtd, path,
                                                                       library_path, removed):
     other = Libvirtd(hosts[1], library_path)

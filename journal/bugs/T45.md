@@ -17,7 +17,7 @@ Only the saved definitions lead from such a volume to a `<lease>` (`writer_of` i
 
 ## Fix
 
-The statuses of running guests are read too, and so is a copy of each definition that has been removed since the host booted. A shared image with no identity that none of those leads to is refused, since no lease would keep its writer out.
+The statuses of running guests are read too, and so is a copy of each definition that has been removed since the host booted. A shared image with no identity is refused, since no lease would keep its writer out: see [V42](V42.md).
 
 ## Cost
 

@@ -21,4 +21,4 @@ Two pairs of limits are kept in step, as safety rests on them. A taker's check s
 
 ## Cost
 
-A guest stands still for one drain in a migration. With a long drain, one that must fail takes longer to. An array whose checks take over 20 s more than `--drain` can still leave a guest to be [taken afresh](../../docs/libvirt.md#a-guest-that-arrives-paused).
+A guest stands still for one drain in a migration. With a long drain, one that must fail takes longer to. An array whose checks take over 20 s more than `--drain` can still strand a guest: see [V34](V34.md).

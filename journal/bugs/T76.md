@@ -15,8 +15,8 @@ The copy of the removed definition ([T45](T45.md)) counted as a `<lease>` that s
 
 ## Fix
 
-A removed definition's leases are still taken, but they no longer lift the refusal. A definition that is still there does: see [V42](V42.md).
+A removed definition's leases are still taken, but they no longer lift the refusal. Since [V42](V42.md), no definition does.
 
 ## Cost
 
-Without automatic leases, `undefine --remove-all-storage` leaves such a volume. Delete the volume first.
+Without automatic leases, `undefine --remove-all-storage` leaves such a volume.

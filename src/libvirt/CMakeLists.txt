@@ -3,7 +3,7 @@ target_link_libraries(sanlock_text PUBLIC fmt::fmt tl::expected PRIVATE md)
 
 find_package(pugixml REQUIRED)
 add_library(guests STATIC adoption.cc arrays.cc caches.cc gates.cc guest_leases.cc guest_xml.cc
-  images.cc libvirtd.cc patience.cc rewrites.cc save_file.cc saved_guests.cc storage.cc)
+  images.cc libvirtd.cc patience.cc qcow2.cc rewrites.cc save_file.cc saved_guests.cc storage.cc)
 target_link_libraries(guests PUBLIC config libtenure sanlock_text
   PRIVATE platform PkgConfig::xxhash pugixml::pugixml)
 
@@ -25,7 +25,7 @@ set_target_properties(tenure-qemu-img PROPERTIES
   OUTPUT_NAME qemu-img RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/tenure/libvirt)
 
 add_executable(tenure-libvirt-guard
-  guard/backing.cc guard/gains.cc guard/main.cc guard/pools.cc guard/saves.cc)
+  guard/gains.cc guard/helpers.cc guard/main.cc guard/pools.cc guard/saves.cc)
 target_link_libraries(tenure-libvirt-guard PRIVATE guests)
 add_library(tenure-libvirt-preload MODULE
   preload/calls.cc preload/guard.cc preload/guests.cc preload/naming.cc preload/volumes.cc)

@@ -81,6 +81,7 @@ constexpr const char* kReadOnly =
     " | disk/backingStore//source";
 constexpr const char* kCached =
     "disk[not(driver/@cache = 'none' or driver/@cache = 'directsync')]//source[not(@protocol)]";
+constexpr const char* kQcow2 = "disk//source[(../driver | ../format)/@type = 'qcow2']";
 
 std::vector<GuestStatus::Disk> writable_among(const pugi::xml_node& devices,
                                               const fs::path& pools) {
@@ -134,6 +135,7 @@ void read_disks(const pugi::xml_node& devices, const fs::path& pools, GuestStatu
       guest.backing.push_back(std::move(base));
   }
   guest.cached = images_at(devices, kCached, pools);
+  guest.in_qcow2 = images_at(devices, kQcow2, pools);
   for (const auto& source : devices.select_nodes("hostdev[@type = 'scsi'][not(readonly)]/source"))
     guest.scsi_devices.push_back(scsi_device_at(source.node()));
   for (const auto& last : devices.select_nodes("disk//source[not(../backingStore)]")) {
@@ -206,8 +208,8 @@ Result<Device> read_device(const std::string& xml, Gain gain, const fs::path& po
   for (pugi::xml_node disk : devices.children("disk")) {
     if (gain != Gain::kDisk) {
       keep_only_image(disk);
-      // libvirt then tells a file's format by its header.
-      if (gain == Gain::kReusedCopy && text_at(disk, "driver/@type | source/@protocol").empty())
+      // libvirt then tells a copy's format by its header, and takes an overlay to be qcow2.
+      if (gain != Gain::kNewCopy && text_at(disk, "driver/@type | source/@protocol").empty())
         disk.prepend_child("driver").append_attribute("type") = "qcow2";
     } else if (text_at(disk, "@device") == "cdrom") {
       disk.append_child("readonly");  // As libvirt does.

@@ -58,6 +58,7 @@ struct GuestStatus {
   std::vector<std::string> cached;     // The paths that it reads through this host's page cache.
   std::vector<std::string> images;     // Every one, with backing files and block jobs' targets.
   std::vector<Overlay> overlays;       // libvirt has found the other backing files.
+  std::vector<std::string> in_qcow2;   // Its disks' images and backing files of that format.
   // The SCSI <hostdev>s that it can write, as in "3:0:0:1" or "iscsi://IQN/1".
   std::vector<std::string> scsi_devices;
   // The target of a copy, and a backing file of it. QEMU may open that only at the pivot.

@@ -85,6 +85,12 @@ std::vector<std::string> leases_of_image(const std::string& path, const Settings
   return names;
 }
 
+std::vector<std::string> every_lease_of(const std::string& image, const Settings& settings) {
+  std::vector<std::string> names = leases_of_image(image, settings);
+  std::ranges::move(leases_of_wholes(image, settings), std::back_inserter(names));
+  return names;
+}
+
 std::string image_of(const GuestStatus& guest, const std::string& lease) {
   if (!is_automatic(lease)) return "";
   const auto found = std::ranges::find(guest.images, lease, automatic_lease);

@@ -132,22 +132,14 @@ std::optional<GuestStatus> Libvirtd::status_of(pid_t pid) const {
   return guest && guest->pid == pid ? guest : std::nullopt;
 }
 
-std::vector<GuestStatus> Libvirtd::guests_in(std::initializer_list<fs::path> folders) const {
+std::vector<GuestStatus> Libvirtd::known_guests() const {
   std::vector<GuestStatus> guests;
-  for (const fs::path& folder : folders) {
+  for (const fs::path& folder : {run_ / "qemu", etc_ / "qemu", run_ / kUndefined}) {
     for (const fs::path& file : entries_of(folder)) {
       if (file.extension() == ".xml") guests.push_back(read_definition(file, pools()));
     }
   }
   return guests;
-}
-
-std::vector<GuestStatus> Libvirtd::present_guests() const {
-  return guests_in({run_ / "qemu", etc_ / "qemu"});
-}
-
-std::vector<GuestStatus> Libvirtd::known_guests() const {
-  return guests_in({run_ / "qemu", etc_ / "qemu", run_ / kUndefined});
 }
 
 Result<> Libvirtd::remember_definition(const std::string& guest) const {

@@ -63,9 +63,7 @@ class Libvirtd {
   // Only root can read it.
   std::optional<GuestStatus> status(const std::string& guest) const;
   std::optional<GuestStatus> status_of(pid_t pid) const;
-  // The leases and disks of those that run or are defined.
-  std::vector<GuestStatus> present_guests() const;
-  // Those too that have been defined since the host booted.
+  // The leases and disks of those that run, or have been defined since the host booted.
   std::vector<GuestStatus> known_guests() const;
   // virsh removes a guest's definition before its volumes.
   Result<> remember_definition(const std::string& guest) const;
@@ -94,8 +92,6 @@ class Libvirtd {
   std::filesystem::path leave_to_restore(const std::string& guest) const;
 
  private:
-  std::vector<GuestStatus> guests_in(std::initializer_list<std::filesystem::path> folders) const;
-
   std::filesystem::path root_;
   std::filesystem::path etc_;
   std::filesystem::path run_;

@@ -58,12 +58,6 @@ Expected<> start_sharing(const std::string& image, const Settings& settings,
   return shut_gates(gates, proxy) ? share_behind(gates, shares, proxy) : Expected<>();
 }
 
-std::vector<std::string> every_lease_of(const std::string& image, const Settings& settings) {
-  std::vector<std::string> names = leases_of_image(image, settings);
-  std::ranges::move(leases_of_wholes(image, settings), std::back_inserter(names));
-  return names;
-}
-
 // A guest that runs must not be left with nothing that keeps a second copy of it out.
 Expected<> check_guarded_without(GuestStatus guest, const Settings& settings,
                                  const std::vector<std::string>& names) {

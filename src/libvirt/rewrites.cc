@@ -36,17 +36,16 @@ Result<GuestStatus> writer_of(const std::vector<std::string>& images, const Libv
   const std::vector<GuestStatus> guests = libvirtd.known_guests();
   GuestStatus writer;
   for (const std::string& image : images) {
-    const std::vector<GuestStatus::Lease> leases = leases_of_writers(image, guests);
-    // The volume of a guest that was removed may be another's by now.
-    if (settings.requires_leases && lacks_identity(image, settings) &&
-        leases_of_writers(image, libvirtd.present_guests()).empty()) {
+    // No definition vouches for it, since the volume may be another guest's by now.
+    if (settings.requires_leases && lacks_identity(image, settings)) {
       return failure(
           "nothing shows whether a guest on another host uses {}, as it has no identity. Turn on "
-          "automatic disk leases, or define its guest on this host",
+          "automatic disk leases on every host",
           in_quotes(image));
     }
     writer.disks.push_back(is_address(image) ? GuestStatus::Disk{.address = image}
                                              : GuestStatus::Disk{.local = true, .path = image});
+    const std::vector<GuestStatus::Lease> leases = leases_of_writers(image, guests);
     // Two guests may give one lease two paths.
     std::ranges::copy_if(leases, std::back_inserter(writer.leases), [&](const auto& lease) {
       return std::ranges::none_of(writer.leases, [&](const GuestStatus::Lease& listed) {

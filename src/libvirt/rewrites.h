@@ -10,7 +10,7 @@
 namespace tenure::libvirt {
 
 // This process takes the images' leases, and the <lease>s of each guest that this host knows to
-// write one. It fails for an image that other hosts may reach and no lease stands for.
+// write one. It fails for an image that other hosts may reach and that has no lease of its own.
 Result<> hold_for_rewrite(const std::vector<std::string>& images);
 
 // The same, unless nothing is there to lose.

@@ -4,12 +4,14 @@ import subprocess
 
 import pytest
 from hypervisors import guest, lease
-from steps import REFUSED, await_free, await_holder, start, turns, with_automatic_leases
+from steps import (REFUSED, await_free, await_holder, start, turns, with_automatic_leases,
+                   with_leases)
 
 
 @pytest.mark.parametrize("command", [("snapshot-revert", "vm", "cold", "--running"),
                                      ("snapshot-create-as", "vm", "another"),
                                      ("snapshot-delete", "vm", "cold")], ids=lambda words: words[0])
+@with_automatic_leases
 def test_a_snapshot_command_leaves_alone_an_image_that_runs_elsewhere(defined_site, command):
     site = defined_site
     alpha, beta, _ = site.hosts
@@ -26,8 +28,8 @@ def test_a_snapshot_command_leaves_alone_an_image_that_runs_elsewhere(defined_si
     alpha.virsh("snapshot-create-as", "vm", "later")
 
 
+@with_automatic_leases
 def test_a_volume_that_is_in_use_elsewhere_is_not_overwritten(defined_site):
-    """The images show no identity, so only a definition leads from the volume to a <lease>."""
     site = defined_site
     alpha, beta, _ = site.hosts
     alpha.virsh("pool-create-as", "images", "dir", "--target", "/run/images")
@@ -46,6 +48,39 @@ def test_a_volume_that_is_in_use_elsewhere_is_not_overwritten(defined_site):
     alpha.virsh(*upload)
     start(site, beta)
     assert turns(site.boot) == ["beta", "alpha", "beta"]
+
+
+@with_leases
+def test_an_old_definition_lets_no_command_overwrite_an_image_with_no_identity(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    alpha.virsh("pool-create-as", "images", "dir", "--target", "/run/images")
+    site.boot.make_qcow2()
+    old = site.vm.replace("type='raw'", "type='qcow2'")
+    alpha.virsh("define", xml=old)
+    start(site, beta, old.replace(lease("vm"), lease("new")))
+    sector = alpha.file("/var/lib/sector")
+    sector.write_bytes(site.data.file.read_bytes()[:512])
+    for command in ("vol-upload {} " + str(sector), "vol-wipe {}", "vol-wipe {} --algorithm trim",
+                    "vol-delete {}", "vol-resize {} 1M --shrink", "snapshot-create-as vm cold"):
+        refusal = alpha.refusal(*command.format(site.boot.path).split())
+        assert "Turn on automatic disk leases" in refusal
+    assert turns(site.boot) == ["beta"]
+
+
+@with_leases
+def test_a_lun_is_rewritten_only_once_its_guest_has_stopped(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    lun = site.lun("a")
+    beta.virsh("create", xml=guest("customer", lun.disk(), lease("customer")))
+    alpha.shell(f"mkdir /var/lib/luns && ln -s {lun.path} /var/lib/luns/a")
+    alpha.virsh("pool-create-as", "luns", "dir", "--target", "/var/lib/luns")
+    assert "held by host" in alpha.refusal("vol-wipe", "a", "--pool", "luns")
+    assert lun.read(alpha, 0) == lun.boot_sector
+    beta.virsh("destroy", "customer")
+    alpha.virsh("vol-wipe", "a", "--pool", "luns")
+    assert not any(lun.read(alpha, 0))
 
 
 @with_automatic_leases

@@ -1,6 +1,7 @@
 """Commands that could overwrite an image in use, or leave its lease behind."""
 
 import os
+import subprocess
 
 import pytest
 from hypervisors import disk, file_disk, guest, lease, network_disk
@@ -237,3 +238,23 @@ def test_the_old_image_is_free_after_a_quick_copy_and_pivot(defined_site):
     alpha.virsh("blockcopy", "vm", "vda", site.data.path, "--reuse-external", "--raw",
                 "--transient-job", "--pivot")
     beta.virsh("create", xml=guest("next", file_disk(site.other.path, kind="qcow2")))
+
+
+@with_automatic_leases
+def test_an_image_in_use_is_not_written_as_a_data_file(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    beta.virsh("create", xml=guest("owner", disk(site.data)))
+    site.data.await_writes(beta)
+    # qemu-img would empty the data file, so the header is made with another at a path as long.
+    top, stand_in = alpha.file("/var/lib/top"), "x" * len(site.data.path)
+    subprocess.run(["qemu-img", "create", "-qf", "qcow2", "-o",
+                    f"data_file={stand_in},data_file_raw=on", top, "16M"],
+                   cwd=top.parent, check=True)
+    top.write_bytes(top.read_bytes().replace(stand_in.encode(), site.data.path.encode()))
+    top.chmod(0o666)
+    rival = file_disk("/var/lib/top", "vdb", kind="qcow2")
+    assert "keeps its data in" in alpha.refusal("create", xml=guest("rival", rival))
+    start(site, alpha)
+    assert "keeps its data in" in alpha.refusal("attach-device", "vm", xml=rival)
+    assert turns(site.data) == ["beta"]

@@ -7,11 +7,11 @@
 #include "libvirt/arrays.h"
 #include "libvirt/caches.h"
 #include "libvirt/gates.h"
-#include "libvirt/guard/backing.h"
 #include "libvirt/guard/caller.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/patience.h"
+#include "libvirt/qcow2.h"
 #include "libvirt/storage.h"
 
 namespace tenure::libvirt {
@@ -23,9 +23,12 @@ bool lists(const std::vector<LeaseRequest>& leases, const std::string& name) {
 
 Result<GuestStatus> with_backing_files(Device device) {
   if (!device.overlay) return std::move(device.alone);
-  return backing_files_of(*device.overlay).map([&](const std::vector<std::string>& bases) {
-    std::ranges::copy(bases, std::back_inserter(device.alone.read_only));
-    std::ranges::copy(bases, std::back_inserter(device.alone.cached));
+  return backing_files_of(*device.overlay).map([&](const std::vector<Overlay>& bases) {
+    for (const auto& [image, format] : bases) {
+      device.alone.read_only.push_back(image);
+      device.alone.cached.push_back(image);
+      if (format == "qcow2") device.alone.in_qcow2.push_back(image);
+    }
     return std::move(device.alone);
   });
 }
@@ -62,6 +65,11 @@ void release_unplugged(const Libvirtd& libvirtd, const GuestStatus& guest,
   for (const LeaseRequest& lease : taken) {
     if (!lists(*needed, lease.name) && std::ranges::count(now->images, lease.image) == 0)
       names.push_back(lease.name);
+  }
+  // The target of a copy or a backup is no disk, and may lie in the same whole.
+  for (const std::string& image : now->images) {
+    for (const std::string& name : every_lease_of(image, libvirtd.settings()))
+      std::erase(names, name);
   }
   if (!names.empty()) (void)Proxy(guest.pid).release(names);
 }
@@ -110,6 +118,7 @@ Result<> guard_gain(const std::string& name, const std::string& xml, Gain gain) 
   const GuestStatus device = what_is_new(*guest, *whole);
   return check_caches(device, settings)
       .and_then([&] { return check_images_named({.scsi_devices = device.scsi_devices}, settings); })
+      .and_then([&] { return check_data_files(device, settings); })
       .and_then([&] { return check_drained(device, settings); })
       .and_then([&] { return take_for(*guest, device, settings); })
       .map([&](const std::vector<LeaseRequest>& taken) {

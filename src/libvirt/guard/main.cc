@@ -8,6 +8,7 @@
 
 #include "libvirt/guard/caller.h"
 #include "libvirt/guard/gains.h"
+#include "libvirt/guard/helpers.h"
 #include "libvirt/guard/pools.h"
 #include "libvirt/guard/saves.h"
 #include "libvirt/libvirtd.h"
@@ -59,6 +60,7 @@ std::optional<Result<>> guard(std::string_view kind, const std::string& subject,
 
 int main(int argc, char** argv) {
   using namespace tenure::libvirt;
+  const std::set<pid_t> before = process_group();
   std::string text;
   if (argc == 3) std::getline(std::cin, text, '\0');
   const auto done = argc == 3 ? guard(argv[1], argv[2], text) : std::nullopt;
@@ -67,5 +69,6 @@ int main(int argc, char** argv) {
     return 2;
   }
   if (!*done) std::cout << done->error();
+  if (*done && has_libvirtd_ended()) outlast_helpers(before);
   return *done ? 0 : 1;
 }

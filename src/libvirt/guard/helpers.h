@@ -1,0 +1,18 @@
+#pragma once
+
+// libvirtd has other programs write to images, such as scrub, mkfs and its I/O helper. They are in
+// its process group, as this process is, and they outlive a libvirtd that is killed.
+
+#include <sys/types.h>
+
+#include <set>
+
+namespace tenure::libvirt {
+
+// The processes of this one's group, but for guards.
+std::set<pid_t> process_group();
+
+// Returns once those that are in the group now, and were not `before`, have ended.
+void outlast_helpers(const std::set<pid_t>& before);
+
+}  // namespace tenure::libvirt

@@ -1,0 +1,98 @@
+#include "libvirt/qcow2.h"
+
+#include <cerrno>
+#include <fstream>
+
+#include "base/in_quotes.h"
+#include "libvirt/images.h"
+#include "libvirt/storage.h"
+
+namespace tenure::libvirt {
+namespace {
+
+// libvirt's limit.
+constexpr size_t kLongestChain = 200;
+// The header, its extensions and the backing file's name lie in the first cluster.
+constexpr size_t kLargestCluster = 2 << 20;
+constexpr uint64_t kBackingFormat = 0xe2792aca;
+constexpr uint64_t kDataFile = 0x44415441;
+constexpr uint64_t kHasDataFile = 4;  // Among the incompatible features.
+
+std::string_view part_of(std::string_view header, uint64_t at, uint64_t size) {
+  return header.substr(std::min<uint64_t>(at, header.size()), size);
+}
+
+uint64_t number_at(std::string_view header, uint64_t at, size_t size) {
+  uint64_t number = 0;
+  for (const unsigned char byte : part_of(header, at, size)) number = number << 8 | byte;
+  return number;
+}
+
+std::string_view extension_in(std::string_view header, uint64_t wanted) {
+  uint64_t at = number_at(header, 4, 4) == 2 ? 72 : number_at(header, 100, 4);
+  while (const uint64_t kind = number_at(header, at, 4)) {
+    const uint64_t size = number_at(header, at + 4, 4);
+    if (kind == wanted) return part_of(header, at + 8, size);
+    at += 8 + (size + 7) / 8 * 8;
+  }
+  return {};
+}
+
+// The error is an errno.
+tl::expected<std::string, int> header_of(const std::string& image) {
+  drop_page_cache(image);
+  std::ifstream file(image);
+  if (!file) return tl::make_unexpected(errno);
+  std::string header(kLargestCluster, '\0');
+  file.read(header.data(), std::ssize(header));
+  if (file.bad()) return tl::make_unexpected(EIO);
+  return header;
+}
+
+bool has_data_file(std::string_view header) {
+  return header.starts_with("QFI\xfb") && number_at(header, 4, 4) > 2 &&
+         (number_at(header, 72, 8) & kHasDataFile) != 0;
+}
+
+}  // namespace
+
+// A raw file's first bytes are its guest's, so it is not read. libvirt refuses a file that is
+// missing, and a base of no stated format that has a base itself.
+Result<std::vector<Overlay>> backing_files_of(Overlay overlay) {
+  std::vector<Overlay> files;
+  while (files.size() < kLongestChain && can_have_base(overlay.format)) {
+    if (overlay.format != "qcow2" || overlay.image.empty() || is_address(overlay.image))
+      return failure("{}", hides_its_base(overlay));
+    const auto read = header_of(overlay.image);
+    if (!read && read.error() == ENOENT) break;
+    if (!read) return failure("{}", hides_its_base(overlay));
+    const std::string_view header = *read;
+    const uint64_t at = header.starts_with("QFI\xfb") ? number_at(header, 8, 8) : 0;
+    const std::string_view name = part_of(header, at, at != 0 ? number_at(header, 16, 4) : 0);
+    const bool has_protocol = name.substr(0, name.find('/')).find(':') != std::string_view::npos;
+    const bool is_another_kind = header.starts_with("QED") || header.starts_with("KDMV");
+    if (is_another_kind || has_protocol) return failure("{}", hides_its_base(overlay));
+    if (name.empty()) break;
+    overlay = {std::filesystem::path(overlay.image).parent_path() / name,
+               std::string(extension_in(header, kBackingFormat))};
+    files.push_back(overlay);
+  }
+  return files;
+}
+
+// QEMU does not take a relative name from the image's folder, so only a full path counts as local.
+Result<> check_data_files(const GuestStatus& guest, const Settings& settings) {
+  for (const std::string& image : guest.in_qcow2) {
+    const std::string header = is_address(image) ? "" : header_of(image).value_or("");
+    if (!has_data_file(header)) continue;
+    const std::string data(extension_in(header, kDataFile));
+    if (data.starts_with('/') && storage_of(data, settings.root).local) continue;
+    return failure(
+        "{} keeps its data in {}, which would get no lease. Make them one image with qemu-img "
+        "convert",
+        in_quotes(image), in_quotes(data));
+  }
+  return {};
+}
+
+}  // namespace tenure::libvirt

@@ -1,0 +1,20 @@
+#pragma once
+
+// The other files that the header of a qcow2 image names.
+
+#include <vector>
+
+#include "base/result.h"
+#include "libvirt/libvirtd.h"
+
+namespace tenure::libvirt {
+
+// The backing files that the header of a qcow2 file names, and theirs, as libvirt will find them.
+// It fails if they cannot all be found that way.
+Result<std::vector<Overlay>> backing_files_of(Overlay overlay);
+
+// Fails if an image has an external data file that other hosts may reach. A header that cannot be
+// read passes: see journal/bugs/V30.md.
+Result<> check_data_files(const GuestStatus& guest, const Settings& settings);
+
+}  // namespace tenure::libvirt
