@@ -3,12 +3,9 @@
 import subprocess
 
 import pytest
-from simulated import open_bug
 
 
-@pytest.mark.parametrize("seed", [
-    20179, 21276, 24828, 301299, 308851,
-    pytest.param(34616, marks=open_bug("H17", strict=False))])
+@pytest.mark.parametrize("seed", [20179, 21276, 24828, 34616, 301299, 308851])
 def test_the_seed_passes(bin_dir, seed):
     done = subprocess.run([bin_dir / "tenure-sim", "seed", str(seed)], capture_output=True,
                           text=True)

@@ -1,23 +1,26 @@
 # H17. A wait runs late if the daemon freezes as the request arrives
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `test_the_seed_passes[34616]` in `tests/test_open_seeds.py`
+- **Test:** `Answers.AWaitCountsFromWhenTheDaemonTakesTheRequest` in `tools/sim/stories/answers_test.cc`
 - **Found by:** the seeds
-- **Known issue:** If the daemon of a host that has not joined freezes just as it is asked for a lease, the refusal can come later than the wait that was asked for. Cancel a call that must end on time.
 
 ## How it showed
 
-Seed 34616, the one that fails from 34000 to 37999. A host with no ID was asked to wait 38 s, and its daemon froze for 32.5 s within 20 microseconds. No answer had come 15 s after the wait should have ended.
+Seed 34616, the one that failed from 34000 to 37999. A host with no ID was asked to wait 38 s, and its daemon froze for 32.5 s within 20 microseconds. No answer had come 15 s after the wait should have ended.
+The seed's schedule has since moved. The story freezes the daemon as it takes the request, and got the same complaint.
 
 ## Cause
 
-By the trace alone: the wait seems to count from when the daemon woke and took the request. Whether the daemon or the simulator's check is wrong has not been settled.
+The simulator's check was wrong. The daemon dates a request as it takes it, and cannot tell a freeze just before that from a request that was sent later.
+The check allowed for a freeze while the request was in the socket, but started its clock a few instructions before the daemon's. A freeze between the two was held against the daemon.
 
-## Attempts
+A real caller is not left waiting: the library itself ends the call with `kTimeout` 30 s after the wait. The simulated clients have no such limit.
 
-None.
+## Fix
+
+The check starts its clock once the daemon has taken the request. The story times the answer to within 0.5 s: a freeze before the daemon reads its clock adds its own length, and one just after adds nothing.
 
 ## Cost
 
-None.
+The check also allows for a freeze in the rest of that one step of the daemon's.

@@ -44,5 +44,29 @@ TEST(Answers, ATimeoutNamesNoHolderThatHadReleasedBeforeTheCall) {
   }
 }
 
+// How long a host that cannot join takes to end a wait of 38 s, if `freeze` follows the request.
+Duration length_of_a_wait(const std::function<void(Stage&)>& freeze) {
+  Stage stage;
+  stage.reboot(kRival, {.host_id = stage.id_of(kHolder)});
+  stage.wait(10s);
+  const Instant asked = stage.now();
+  const Story::Call& call = stage.ask(kRival, "vm", 38s);
+  freeze(stage);
+  EXPECT_THAT(stage.await(call), has_outcome(Outcome::kUnavailable));
+  return call.returned - asked;
+}
+
+TEST(Answers, AWaitCountsFromWhenTheDaemonTakesTheRequest) {
+  const auto freeze = [](Stage& stage) { stage.freeze(kRival, Part::kDaemon, 32s); };
+  const auto at = [&](Moment moment) {
+    return [=](Stage& stage) { stage.upon(kRival, {moment, 1}, [&] { freeze(stage); }); };
+  };
+  const auto a_little_later = [&](Stage& stage) { stage.wait(1ms), freeze(stage); };
+  EXPECT_NEAR(to_seconds(length_of_a_wait(freeze)), 32 + 38, 0.5);
+  EXPECT_NEAR(to_seconds(length_of_a_wait(at(Moment::kAcquire))), 32 + 38, 0.5);
+  EXPECT_NEAR(to_seconds(length_of_a_wait(at(Moment::kClockRead))), 32 + 38, 0.5);
+  EXPECT_NEAR(to_seconds(length_of_a_wait(a_little_later)), 38, 0.5);
+}
+
 }  // namespace
 }  // namespace tenure::sim

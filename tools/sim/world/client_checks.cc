@@ -12,8 +12,9 @@ constexpr Duration kHoldsBackFor = 30s;
 
 }  // namespace
 
-// Call it as the daemon gets the request. It is blamed only for a time in which it ran, and its
-// disks were quick or silent. If it dies, the next gets the request again.
+// Call it once the daemon has taken the request, which is when its wait begins. It is blamed only
+// for a time in which it ran, and its disks were quick or silent. If it dies, the next gets the
+// request again.
 void Clients::expect_answer(Call call, Duration wait) {
   Daemon& daemon = *daemon_;
   process_.after(daemon.process().now() + wait - context_.now(), [this, call, &daemon] {

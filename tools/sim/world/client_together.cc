@@ -33,11 +33,11 @@ void Clients::send_acquire_all(Call first, const std::vector<AcquireRequest>& re
     }
   };
   process_.send(daemon_->process(), [=, this] {
-    expect_answer(first, wait);
     together_[first] = daemon_->together().acquire(requests, wait, [=, this](auto outcome) {
       together_.erase(first);
       daemon_->process().send(process_, [=] { on_outcome(outcome); });
     });
+    expect_answer(first, wait);
   });
 }
 

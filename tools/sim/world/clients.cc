@@ -58,11 +58,11 @@ AcquireRequest Clients::request_for(const Ask& ask) const {
 
 void Clients::send_acquire(Call call, const AcquireRequest& request) {
   process_.send(daemon_->process(), [this, call, request] {
-    expect_answer(call, request.wait);
     requests_[call] = daemon_->acquire(request, [this, call, lease = request.lease](auto result) {
       requests_.erase(call);
       daemon_->process().send(process_, [=, this] { on_result(call, lease, result); });
     });
+    expect_answer(call, request.wait);
   });
 }
 
