@@ -1,6 +1,6 @@
 // A dead receiver's ID is used again while no disk that says what it took can be read.
 
-#include "sim/stories/stage.h"
+#include "sim/stories/rings.h"
 
 namespace tenure::sim {
 namespace {
@@ -82,6 +82,34 @@ TEST(Handover, ALostDiskBarsNoIdIfTheOthersSayWhatItsLastHolderTook) {
     EXPECT_TRUE(stage.joins(kReceiver));
     EXPECT_TRUE(stage.clients(kGiver).offers().contains("paused"));
   }
+}
+
+// The offer is taken on A and B, and B forgets. Nothing on B or C tells of it but a pulse.
+TEST(Handover, AnOfferIsNotTakenAgainIfOnlyAPulseNamesTheRecordThatTookIt) {
+  Stage stage;
+  const std::string lease = image_on(kC);
+  stage.kill_host(kWitness);
+  stage.wait(2min);
+  const Generation generation = stage.acquire(kGiver, lease).generation;
+  stage.clients(kGiver).offer(lease, [](const std::optional<Ask>&) {});
+  stage.wait(1s);
+  const Ask present{.lease = lease, .wait = 30s, .presents = generation};
+  stage.hide(kGiver, {kA});
+  stage.hide(kGiver, {kB}, 2s);
+  stage.hide(kWitness, {kA});
+  stage.fail_sectors({kReceiver}, {kC}, record_of(stage, kReceiver), kForGood);
+  stage.fail_sectors({kReceiver}, {kA, kC}, notice_pages(stage), kForGood);
+  const Storage old_b = stage.contents(kB);
+  ASSERT_THAT(stage.await(stage.ask(kReceiver, present)), granted());
+  stage.hide(kReceiver, {kB});
+  stage.swap_disk(kB, old_b);
+  stage.wait(15s);
+  stage.kill_host(kReceiver);
+  stage.wait(3min);
+  stage.world.start(kWitness, {.host_id = stage.layout().host_ids});
+  ASSERT_TRUE(stage.joins(kWitness));
+
+  EXPECT_THAT(stage.await(stage.ask(kWitness, present)), testing::Not(granted()));
 }
 
 }  // namespace
