@@ -2,14 +2,17 @@
 
 - **Status:** open
 - **Rank:** 2
-- **Test:** `SilentDisks.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc`
+- **Test:** `SilentDisks.LetNoBlindHostClaimAnEpochAgain`, `SilentDisks.BringBackNoRecordThatHidesALiveHostsLeases` in `tools/sim/open_bugs/unseen_hosts_test.cc`
 - **Found by:** the work on N1
-- **Known issue:** If one array is restored while a second has answered no running host for 82 s, a host that starts then can repeat a dead host's ID and epoch, which can end in two writers once the second returns. Restore an array only while the others answer. If you could not, zero the second and repair it before hosts see it again.
+- **Known issue:** If one array is restored while a second has answered no running host for 82 s, a host that starts then can repeat a dead host's ID and epoch, which can end in two writers once some host reaches the second. Restore an array only while the others answer. If you could not, zero the second and repair it before hosts see it again.
 
 ## How it showed
 
 It is [N1](N1.md)'s story with A silent for everybody: D joins on A and B alone and dies, B is restored to before that, and Y joins on B and C with D's epoch.
-Two of three disks have failed, which breaks the Minority assumption. The story shows the repeated epoch. The two writers follow by reading.
+Two of three disks have failed, which breaks the Minority assumption. The first story shows the repeated epoch.
+
+The second shows two holders. D joins while C is down and writes its record often. Y, the only running host, cannot reach A, and takes a lease. A third host then starts and reads all three disks.
+D's record on A has the higher stamp, so it stands for Y's, and the third host is granted Y's lease at once.
 
 ## Cause
 
@@ -28,9 +31,20 @@ one disk would leave a verdict on whichever daemon of 0.2.0 won the next epoch o
 
 Winning two epochs in a row would pass this story, but not one in which D was blind too. It was not built, as a join on arrays that take 2 s has no time for a second claim.
 
-Two refusals are left to try. A blind host could claim no ID until the unread disk is declared gone, which needs a way to declare that with no host running. Or it could first mark that disk,
-so that nobody takes records or notices from it until it has been repaired.
+**Claiming no ID while a disk is unread** was built, with an exception for a disk that is declared gone. Y then stays out in both stories. But no host joins after a power loss with one array dead, and only a host
+that has joined can declare it gone. That breaks [promise A1](../../docs/promises.md) with one fault, to mend a case of two. Of 75 stories about blind hosts, 5 failed, such as `LatePosts.AreNotAwaitedForLongFromADiskThatHangsForEveryone`.
+
+**Marking the unread disk** was built too. Before it claims, a blind host raises that disk's copy number on the others, so that nobody uses it until it has been repaired. Y joins, and the second story has no second holder. But:
+
+- D marks C and Y marks A. Once the marks meet, one disk of three is left: Y was reset, and nobody could join. By reading, two hosts that each lack another path would do that with no array at fault.
+- An array that is merely late after a power loss is lost until it is repaired, so the next single fault stops the cluster. `AfterAStall.AHostThatStartedDuringItUsesTheDisk` failed, as did at least six other stories.
+
+**Giving each majority its own IDs** was worked through and not built. D and Y do differ in one input, which is the disk that each lacks. If a host that lacks a disk took only the IDs set aside for that disk, they could not meet.
+But a third of the IDs is under half the hosts, and an ID in a host's configuration could be used only with some majorities.
+
+Left to try is a mark for one ID and not for the whole disk: "this epoch was claimed without reading A". Readers would take nothing about that ID from A until its holder had read A and, if it found its own epoch there, moved to a new one.
+A would go on voting. The board now believes any one disk's copy, so every read of one disk would have to wait for that mark, and daemons of 0.2.0 would not heed it.
 
 ## Cost
 
-None so far.
+None so far: neither attempt was kept.
