@@ -287,7 +287,8 @@ Task<> Joiner::stand_down() {
   roster_.board().set_armed(false);
   if (arming_) armed_ = (co_await arming_->get()).has_value();
   arming_.reset();
-  if (armed_) co_await disarm(disks_, watchdog_);
+  // A host with no ID writes the marks unarmed too, so nobody relies on a reset to end that write.
+  if (armed_) co_await disarm(disks_, watchdog_, {disks_.layout().marks()});
   armed_ = false;
 }
 
@@ -299,8 +300,8 @@ std::string Joiner::obstacle() const {
   return fmt::format("all {} host IDs are in use, or were until lately", roster_.size());
 }
 
-Task<> disarm(Disks& disks, Watchdog& watchdog) {
-  co_await disks.let_go_of_writes();
+Task<> disarm(Disks& disks, Watchdog& watchdog, Range spared) {
+  co_await disks.let_go_of_writes(spared);
   const auto answer = std::make_shared<Answer<bool>>(disks.scheduler());
   watchdog.disarm([answer] { answer->set(true); });
   co_await answer->get();

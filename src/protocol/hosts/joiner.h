@@ -54,7 +54,7 @@ class Joiner {
   bool armed_ = false;
 };
 
-// Lets go of every write, and only then disarms.
-Task<> disarm(Disks& disks, Watchdog& watchdog);
+// Lets go of every write, and only then disarms. For `spared`, see Disks::let_go_of_writes.
+Task<> disarm(Disks& disks, Watchdog& watchdog, Range spared = {0, 0});
 
 }  // namespace tenure

@@ -44,7 +44,10 @@ class Channel {
 
   // Whether a write to any of those sectors is in flight. Probes do not count.
   bool is_writing(Range range) const;
-  bool is_writing() const { return is_writing({0, std::numeric_limits<uint32_t>::max()}); }
+  bool is_writing_outside(Range range) const {
+    return is_writing(Range::between(0, range.first)) ||
+           is_writing({range.end(), std::numeric_limits<uint32_t>::max()});
+  }
 
   Duration latency() const { return latency_; }
   Duration delay() const;

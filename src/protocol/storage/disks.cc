@@ -154,13 +154,19 @@ void Disks::count_hurries(int change) {
   for (Link& link : links_) link.queue().set_hurried(hurries_ > 0);
 }
 
-Task<> Disks::let_go_of_writes() {
+Task<> Disks::let_go_of_writes(Range spared) {
   // Healthy writes end by themselves, which spares the next writer a drain check.
   const Time patience = scheduler_.now() + kWritePatience;
-  while (where([this](size_t d) { return links_[d].is_writing(); }).any()) {
+  bool aborted = false;
+  const auto is_awaited = [&](size_t d) {
+    return aborted ? links_[d].is_writing(spared) : links_[d].is_writing();
+  };
+  while (where(is_awaited).any()) {
     for (Link& link : links_) {
       link.drop_queued_writes();
-      if (link.is_writing() && scheduler_.now() >= patience) link.abort();
+      if (!link.is_writing() || scheduler_.now() < patience) continue;
+      link.abort();
+      aborted = true;
     }
     co_await scheduler_.sleep(5ms);
   }

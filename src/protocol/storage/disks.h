@@ -80,8 +80,9 @@ class Disks {
   DiskSet drained_since(Time time) const { return waived() | checked_since(time); }
   // Without the waiver, which holds for this host alone.
   DiskSet checked_since(Time time) const;
-  // Returns once this host can send nothing more of any write made so far.
-  Task<> let_go_of_writes();
+  // Returns once this host can send nothing more of any write made so far. One to `spared` is
+  // aborted like the rest, but not waited for if the kernel keeps it.
+  Task<> let_go_of_writes(Range spared = {0, 0});
 
   void ping_all();
   // How long a small request has lately taken to reach a majority.

@@ -110,9 +110,10 @@ class Link {
   void send_pulse(const Extent& pulse, std::function<void(bool)> done);
   // For writes that a dead daemon may have left in flight.
   void assume_unended(Range range) { add_stray(range, Backlog::kOneSession); }
-  // Whether some write, other than a probe, is waiting for its turn or its answer.
-  bool is_writing() const {
-    return queued_writes_ > 0 || channel_.is_writing() || disk_.has_orphaned_writes();
+  // Whether some write is waiting for its turn or its answer. Probes do not count, nor what has
+  // been sent to `spared`.
+  bool is_writing(Range spared = {0, 0}) const {
+    return queued_writes_ > 0 || channel_.is_writing_outside(spared) || disk_.has_orphaned_writes();
   }
   // Writes that are still waiting for their turn fail instead.
   void drop_queued_writes();

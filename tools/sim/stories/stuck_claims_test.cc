@@ -36,5 +36,25 @@ TEST(StuckClaims, AClaimThatFailsHasSentNothingToADiskThatWasSilent) {
   EXPECT_EQ(cluster.resets(), 0);
 }
 
+// The joiner mends C's marks while it waits for its ID, and C hangs with that write.
+TEST(StuckClaims, AClaimThatFailsDoesNotWaitForAnEarlierWriteOfTheMarks) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    Stage cluster({.seed = seed, .hosts = 2, .hostility = {.keeps_writes = true}});
+    const HostId id = cluster.id_of(kHolder).value();
+    cluster.kill_host(kHolder);
+    cluster.corrupt(kC, cluster.layout().marks());
+    cluster.kill_host(kRival);
+    cluster.world.start(kHolder, {.host_id = id});
+    cluster.upon(kHolder, {Moment::kWriteSent, 1}, [&] { cluster.stall({kC}, 10min); });
+    cluster.upon(kHolder, {Moment::kArm, 1}, [&] {
+      for (const DiskNumber disk : {kA, kB}) cluster.corrupt(disk, cluster.layout().door(id, 2));
+    });
+    cluster.wait(5min);
+
+    EXPECT_NE(cluster.id_of(kHolder), std::nullopt) << seed;
+    EXPECT_EQ(cluster.resets(), 0) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -91,9 +91,10 @@ std::vector<uint64_t> Conduct::requests_so_far() const {
   return ids;
 }
 
-void Conduct::disarms(const std::vector<uint64_t>& requests_before) {
+void Conduct::disarms(const std::vector<uint64_t>& requests_before,
+                      std::optional<SectorNo> spared) {
   for (size_t disk = 0; disk < requests_before.size(); ++disk) {
-    if (runtime_->connections()[disk].may_still_send_writes(requests_before[disk])) {
+    if (runtime_->connections()[disk].may_still_send_writes(requests_before[disk], spared)) {
       context_.fail("host {} disarms while it has writes in flight", host_);
     }
   }

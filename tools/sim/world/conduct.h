@@ -30,7 +30,7 @@ class Conduct {
   // It has expired, or begun to leave.
   void retires() { retired_ = true; }
   std::vector<uint64_t> requests_so_far() const;
-  void disarms(const std::vector<uint64_t>& requests_before);
+  void disarms(const std::vector<uint64_t>& requests_before, std::optional<SectorNo> spared);
 
  private:
   struct Share {

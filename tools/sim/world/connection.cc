@@ -133,8 +133,9 @@ bool Connection::has_unended_writes() const {
          !std::ranges::all_of(inherited_writes_, &Request::ended);
 }
 
-bool Connection::may_still_send_writes(uint64_t up_to) const {
+bool Connection::may_still_send_writes(uint64_t up_to, std::optional<SectorNo> spared) const {
   return std::ranges::any_of(writes_, [&](const RequestPtr& write) {
+    if (write->first == spared && write->count == 1) return false;
     return !write->ended && write->id > abandoned_ && write->id <= up_to;
   });
 }

@@ -64,7 +64,7 @@ class Connection final : public Disk {
   bool has_unended_writes() const;
   Instant last_slow_answer() const { return last_slow_answer_; }
   // Whether some write is neither acknowledged nor aborted, which a reset would have done.
-  bool may_still_send_writes(uint64_t up_to) const;
+  bool may_still_send_writes(uint64_t up_to, std::optional<SectorNo> spared) const;
   uint64_t last_request() const { return last_id_; }
 
  private:

@@ -187,12 +187,25 @@ void Daemon::extend(Time deadline) {
   fence_.extend(process(), client_, deadline);
 }
 
+// A host with no ID may write the marks while it is unarmed. The node is asked only if that
+// matters, as it reads its clock to answer, which springs traps.
+std::optional<SectorNo> Daemon::sector_spared_by_a_disarm() {
+  const auto is_writing = [](const Connection& disk) {
+    return disk.may_still_send_writes(disk.last_request(), std::nullopt);
+  };
+  if (std::ranges::none_of(runtime_.connections(), is_writing)) return std::nullopt;
+  const Vitals vitals = node_->vitals();
+  if (vitals.id != 0 || !vitals.cluster) return std::nullopt;
+  return vitals.cluster->layout.marks();
+}
+
 void Daemon::disarm(std::function<void()> done) {
   context_.traps.pass(name_.host, Moment::kDisarm);
+  const std::optional<SectorNo> spared = sector_spared_by_a_disarm();
   // A frozen process runs ahead, and may go on to post on the board before this takes effect.
-  process().emit([this, sent = conduct_->requests_so_far(), done = std::move(done)] {
+  process().emit([this, spared, sent = conduct_->requests_so_far(), done = std::move(done)] {
     context_.trace("host {} disarms its watchdog", name_.host);
-    conduct_->disarms(sent);
+    conduct_->disarms(sent, spared);
     fence_.disarm(process(), client_, done);
   });
 }

@@ -65,6 +65,7 @@ class Daemon final : private Watchdog, private Notebook::Keeper {
 
   void make_node();
   void note_join(HostId id);
+  std::optional<SectorNo> sector_spared_by_a_disarm();
   void carry_on_for(const Daemon& predecessor);
   NodeEvents events();
   Together::NodeCalls watched_calls();
