@@ -37,7 +37,7 @@ that has joined can declare it gone. That breaks [promise A1](../../docs/promise
 **Marking the unread disk** was built too. Before it claims, a blind host raises that disk's copy number on the others, so that nobody uses it until it has been repaired. Y joins, and the second story has no second holder. But:
 
 - D marks C and Y marks A. Once the marks meet, one disk of three is left: Y was reset, and nobody could join. By reading, two hosts that each lack another path would do that with no array at fault.
-- An array that is merely late after a power loss is lost until it is repaired, so the next single fault stops the cluster. `AfterAStall.AHostThatStartedDuringItUsesTheDisk` failed, as did at least six other stories.
+- An array that is merely late after a power loss is lost until it is repaired, so the next single fault stops the cluster. `AfterAStall.AHostThatStartedDuringItUsesTheDisk` failed, as did 7 more of the 751 stories.
 
 **Giving each majority its own IDs** was worked through and not built. D and Y do differ in one input, which is the disk that each lacks. If a host that lacks a disk took only the IDs set aside for that disk, they could not meet.
 But a third of the IDs is under half the hosts, and an ID in a host's configuration could be used only with some majorities.
