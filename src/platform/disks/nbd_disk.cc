@@ -217,17 +217,14 @@ void NbdDisk::probe_anchor() {
   probe(*anchor_, [this] { trust_carrier(); });
 }
 
-// Any sector will do, and always reading the same one would let a bad sector shut us out. An I/O
-// error shows as well that the anchor stands, and saves a pulse two turns behind the host's guests.
+// Any sector will do, and always reading the same one would let a bad sector shut us out.
 void NbdDisk::probe(NbdLink& link, std::function<void()> answered) {
   auto done = [this, carrier = carrier_number_,
                answered = std::move(answered)](Result<Buffer> read) {
     if (read && carrier == carrier_number_ && !trusted_) answered();
   };
-  link.send(in_slots({.first = loop_.random() % size_,
-                      .read_sectors = 1,
-                      .done = std::move(done),
-                      .any_reply = &link == anchor_.get()}));
+  link.send(
+      in_slots({.first = loop_.random() % size_, .read_sectors = 1, .done = std::move(done)}));
 }
 
 void NbdDisk::trust_carrier() {

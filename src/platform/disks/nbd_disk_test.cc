@@ -274,16 +274,14 @@ TEST_F(NbdDiskTest, AnAbortCostsASlowServerFewProbes) {
   EXPECT_LE(reads() - before, 6);
 }
 
-// So the first write after a bout of errors waits for no probe.
-TEST_F(NbdDiskTest, AnErrorOnTheIdleConnectionIsAnAnswer) {
+TEST_F(NbdDiskTest, AsksAgainAfterProbesFail) {
   connect({"--filter=error", "memory", "64M", "error-rate=1", "error-file=" + path("failing")});
   std::ofstream(path("failing")) << "";
   disk_->abort();
   start_write(0, sectors(1, 1));
-  ASSERT_TRUE(outcomes_become({false}));
+  run_for(1s);
   std::filesystem::remove(path("failing"));
-  anchor().silent = true;
-  EXPECT_TRUE(write(0, sectors(1, 1)));
+  EXPECT_TRUE(outcomes_become({true}));
   EXPECT_EQ(changes_, std::vector<uint64_t>{1});
 }
 

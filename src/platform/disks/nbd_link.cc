@@ -94,7 +94,7 @@ int NbdLink::on_completion(void* user_data, int* error) {
   NbdLink& link = *sent.link;
   // A server that says this is waiting for us to hang up.
   if (*error == ESHUTDOWN) link.broken_ = "the server is shutting down";
-  if (*error != 0 && !(*error == EIO && sent.request.any_reply)) sent.error = std::strerror(*error);
+  if (*error != 0) sent.error = std::strerror(*error);
   link.finished_.splice(link.finished_.end(), link.sent_, sent.place);
   if (link.cut_watch_) link.cut_watch_->on_answer(!link.sent_.empty());
   return 1;  // Retires the command.

@@ -23,7 +23,6 @@ struct NbdRequest {
   Buffer data;  // Set for a write.
   // Gets the sectors that were read or written.
   std::function<void(Result<Buffer>)> done;
-  bool any_reply = false;  // The server's I/O error counts as success, with meaningless sectors.
 };
 
 // One NBD connection. It closes with a TCP reset, so that the kernel sends nothing more.

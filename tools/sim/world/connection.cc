@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kFirstProofPatience = 500ms;
 constexpr Duration kLongestProofPatience = 2s;
-constexpr const char* kIoError = "I/O error";
 
 // Nobody reads the scratch sectors, so a write there may land at any time and saves nothing.
 bool matters(const Request& request) {
@@ -76,8 +75,7 @@ void Connection::submit(RequestPtr request) {
   array_.submit(std::move(request));
 }
 
-// As NbdDisk does, it holds every request back until the array has answered a read, even with an
-// error.
+// As NbdDisk does, it holds every request back until the array has answered a read.
 void Connection::prove() {
   held_.clear();
   proving_ = context_.hostility.proves_connections && connected_;
@@ -88,7 +86,7 @@ void Connection::ask_for_proof(uint64_t proof, Duration patience) {
   const auto is_open = [this, proof] { return proving_ && proofs_ == proof; };
   if (!is_open()) return;
   send({.proves = true}, ReadDone([this, is_open](const Result<Buffer>& read) {
-         if ((!read && read.error() != kIoError) || !is_open()) return;
+         if (!read || !is_open()) return;
          proving_ = false;
          for (RequestPtr& request : std::exchange(held_, {})) submit(std::move(request));
        }));
@@ -161,7 +159,7 @@ void Connection::answer(RequestPtr request, Duration delay) {
 void Connection::refuse(RequestPtr request, Duration delay) {
   trace(*request, "refused");
   request->refused = true;
-  fail_later(request->id, delay, kIoError);
+  fail_later(request->id, delay, "I/O error");
 }
 
 void Connection::fail_later(uint64_t id, Duration delay, const char* why) {
