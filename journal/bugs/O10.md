@@ -24,11 +24,10 @@ A language model that did not write that change checked it:
 - **The old client was wrong in one way.** It offered more than its host's share for ever, and no protocol can renew behind a queue that grows without bound. So the change stays.
 - **A bounded backlog was lost with it,** and the release's limits for slow disks allow one. The new test puts it back, on every host. On 20 real hosts with 2.5 IOPS each, a backlog of 4 reads resets nobody. One of 33, which is 13 s, reset hosts in both of two runs.
 
-One cause of those round trips is gone. After an error a host replaces its NBD connection, and it used the new one only once a read on its idle connection had succeeded. That read met the same bout,
-so the host needed three turns: a probe on each connection, and the pulse. The server's I/O error now counts as an answer, since it shows as well as data that the server is the one first met
-(`NbdDiskTest.AnErrorOnTheIdleConnectionIsAnAnswer`). **The test still reset a host** in its one run with that, 40 s in. That reset was not traced.
+After an error a host replaces its NBD connection, and uses the new one only once a read on its idle connection has succeeded, so it needs three turns.
+Taking an error there for an answer saved two. The test still reset a host, and that change gave two holders ([T79](T79.md)), so it was undone.
 The next thing to try is a spare connection that is proved beforehand, so that an abort costs no turn at all.
 
 ## Cost
 
-Requests fail during a bout of errors, where they used to wait for its end, and each failed pulse costs a new TCP connection.
+None so far.

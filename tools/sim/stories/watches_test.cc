@@ -152,18 +152,29 @@ TEST(Watches, AnOfferStandsWhileItsOwnHostPresentsAWrongGeneration) {
   stage.clients(kLeader).offer("e", [](const std::optional<Ask>&) {});
   stage.wait(2s);
   for (int round = 0; round < 5; ++round) {
-    stage.ask(kLeader, {.lease = "e", .election = true, .presents = term - 1});
+    stage.ask(kLeader, {.lease = "e", .election = true, .presents = term + 1});
     EXPECT_FALSE(stage.hears(0, "", 3100ms));
   }
   EXPECT_TRUE(stage.hears(term, ""));
 
   // A new daemon that first sees such a claim waits for its end.
-  stage.ask(kLeader, {.lease = "e", .election = true, .presents = term - 1});
+  stage.ask(kLeader, {.lease = "e", .election = true, .presents = term + 1});
   stage.wait(150ms);
   stage.freeze(kLeader, Part::kDaemon, 5s);
   stage.kill_daemon(kWatcher, 100ms);
   EXPECT_FALSE(stage.hears(0, "", 10s));
   EXPECT_TRUE(stage.hears(term, ""));
+}
+
+TEST(Offers, ShowInStatusWhileTheirHostPresentsAnOlderGeneration) {
+  Election stage({.speed = {.latency = 20ms}});
+  const Generation term = stage.elect(kLeader, "");
+  stage.clients(kLeader).offer("e", [](const std::optional<Ask>&) {});
+  stage.wait(2s);
+  const auto& late = stage.ask(kLeader, {.lease = "e", .election = true, .presents = term - 1});
+  stage.wait(10ms);
+  EXPECT_TRUE(stage.view(kWatcher, {"e"}).leases.at(0).offered);
+  EXPECT_THAT(stage.await(late), has_outcome(Outcome::kOutdated));
 }
 
 // The watcher's log and the stage's checks hold each value against its term.
