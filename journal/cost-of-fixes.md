@@ -1,7 +1,24 @@
 # What the fixes of 0.3.0 cost
 
+Release 0.2.0 (`f5355df`) and `f906dc9` ran `scripts/bench` in turn, three times each, with 800 hosts as real processes on a separate machine with
+32 cores. Nothing was tuned, and no run had a reset. [Performance](../docs/performance.md#with-real-processes) has the method and 0.3.0's figures.
+
+| Work | 0.2.0, median and range | 0.3.0 against it |
+| --- | --- | --- |
+| `storm`, the last lease | 46.25 s (46.23 to 46.26) | The same |
+| `storm`, read from an array | 1,679 MiB (1,527 to 1,917) | 34% less |
+| `cold-start` | 0.64 s (0.62 to 0.65) | 25% longer |
+| `lone`, p50 | 3.92 ms (3.78 to 3.95) | **93% longer** |
+| `lone`, p99 | 11.8 ms (11.5 to 12.6) | 19% shorter |
+| `churn`, p50 | 5.05 ms (4.01 to 5.34) | **82% longer** |
+| `churn`, p99 | 18.6 ms (17.1 to 18.6) | 13% shorter, but 42% longer in one run |
+
+At `ab48922`, three runs of `lone` had a p50 of 4.35 ms (4.33 to 4.84) beside 0.2.0's 3.52. The likely cause of the rest is [O3](bugs/O3.md)'s cap, which splits a read of the table in two.
+
+## An earlier comparison, which met a stall
+
 Release 0.2.0 (`f5355df`) and `c5a032e` ran `scripts/bench` in turn, three times each, with 800 hosts as real processes on a separate machine with
-32 cores. Nothing was tuned. These are medians, and [Performance](../docs/performance.md#with-real-processes) has the method and 0.3.0's figures.
+32 cores. Nothing was tuned. These are medians.
 
 | Work | 0.2.0 | 0.3.0 against it |
 | --- | --- | --- |
@@ -20,7 +37,7 @@ Release 0.2.0 (`f5355df`) and `c5a032e` ran `scripts/bench` in turn, three times
 No run that gave figures had a reset or broke a promise. The two storms without a failover ended `scripts/bench` before it printed their resets.
 Here 0.2.0 itself missed the targets of the lone acquire, the p99s of churn and handovers, and the storm's bytes, by more than when it was released.
 
-## The stall
+### The stall
 
 The first grants stall for seconds, and the timed work begins meanwhile. So these runs cannot say what the fixes cost a settled cluster.
 

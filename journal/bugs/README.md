@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-239 fixed, 24 open, 6 no fix possible.
+247 fixed, 25 open, 6 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -62,6 +62,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T69](T69.md) | 1 | fixed | A restart during a split makes the host with the real disks disown them | `EvenSplit.ARestartOfThePeerDoesNotClearTheStray`, `EvenSplit.ARestartedPeerGoesOnOnceTheStrayIsSwitchedOff` in `tools/sim/stories/deserted_disks_test.cc` |
 | [T72](T72.md) | 1 | fixed | One disk's pivot releases the base of another disk's copy | `test_a_copys_base_stays_leased_though_qemu_has_yet_to_open_it` in `tests/test_libvirt_overwrites.py` |
 | [T75](T75.md) | 1 | fixed | A copy with no `--format` puts a guest on a base that another guest writes | `test_a_reused_target_of_no_stated_format_has_its_base_checked` in `tests/test_libvirt_overwrites.py` |
+| [T79](T79.md) | 1 | fixed | A restored array goes unnoticed if its NBD server fails the old connections and keeps them open | `NbdDiskTest.AsksAgainAfterProbesFail` in `src/platform/disks/nbd_disk_test.cc` |
 | [U1](U1.md) | 1 | fixed | `disk repair` and `maintain` overwrite a file system on a LUN that was once ours | `test_an_array_that_was_declared_gone_comes_back_reused`, `test_the_repair_is_run_on_a_host_that_still_has_the_old_address`, `test_maintenance_leaves_it_alone` in `tests/test_reused_luns.py` |
 | [U2](U2.md) | 1 | fixed | Status from the disks trusts outdated disks, and advises blanking the only current one | `test_no_lease_is_shown_as_free_and_no_disk_is_to_be_blanked` in `tests/test_restored_majority.py` |
 | [U3](U3.md) | 1 | fixed | An array's drain is waived while hosts reach it | `GoneGuard.TheWaiverOfAHostThatIsCutOffHoldsForNoOther`, `GoneGuard.AWaiverThatAnOlderHostPostsIsNotBelieved` in `tools/sim/stories/gone_guard_test.cc`; `test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers` in `tests/test_upgrade.py` |
@@ -95,7 +96,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H4](H4.md) | 2 | fixed | A new disk proves a death the moment that it is admitted | `Admission.StartsTheFenceTimeAfreshOnTheNewDisk` in `tools/sim/stories/late_admission_test.cc` |
 | [H5](H5.md) | 2 | fixed | Blind trust believes the rings of a disk that has only just forgotten | `BlindTrust.GoesOnlyByRingsOnSettledDisks` in `tools/sim/stories/blind_witnesses_test.cc` |
 | [H8](H8.md) | 2 | fixed | A restart of the daemon forgets that it disowned its snapshots | `Disowning.OutlastsARestartOfTheDaemon`, `Disowning.CostsARestartedDaemonNoResetAndEndsWithTheSnapshots` in `tools/sim/stories/disowned_restart_test.cc` |
-| [H15](H15.md) | 2 | open | A disk that is restored while another is down lets an epoch be won twice | `SilentDisks.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc` |
+| [H15](H15.md) | 2 | open | A disk that is restored while another is down lets an epoch be won twice | `SilentDisks.LetNoBlindHostClaimAnEpochAgain`, `SilentDisks.BringBackNoRecordThatHidesALiveHostsLeases` in `tools/sim/open_bugs/unseen_hosts_test.cc` |
 | [L7](L7.md) | 2 | fixed | Two readers' writes interleave across a writer that skips their disk | `ReadersPastAWriter.WaitForAReaderThatEndedBeforeIt`, `ReadersPastAWriter.WaitForItOnItsOwnHostToo`, `ReadersPastAWriter.SeeThatItHasEndedIfTheWriterCould`, `ReadersPastAWriter.WaitForAReaderWhoseHostDiedBeforeIt`, `ReadersPastAWriter.WaitForAReaderWhoseIdHasANewHolder`, `ReadersPastAWriterInAFleet.WaitForAReaderWhoseVerdictHasNotReachedThem` in `tools/sim/stories/readers_past_a_writer_test.cc` |
 | [N4](N4.md) | 2 | fixed | `tenure run` is given a command that only asks a service | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
@@ -121,7 +122,11 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V24](V24.md) | 2 | fixed | `save`, `dump` and the pool commands overwrite an image that another guest writes | `test_neither_memory_nor_a_pool_goes_over_an_image_in_use`, `test_a_volume_group_is_not_deleted_whole` in `tests/test_libvirt_overwrites.py`; `test_no_command_overwrites_a_lun_that_another_guest_writes`, `test_a_pool_is_neither_built_on_a_lun_in_use_nor_deleted_from_it` in `tests/libvirt/overwrite_stories.py` |
 | [V25](V25.md) | 2 | fixed | A libvirtd without the preloaded library is unguarded, and nothing says so | `test_doctor_objects_to_a_libvirtd_without_the_preload` in `tests/test_libvirt_guards.py`; `test_no_guest_starts_or_arrives_under_a_libvirtd_that_lacks_the_preload` in `tests/libvirt/overwrite_stories.py` |
 | [V28](V28.md) | 2 | fixed | A LUN that a guest gets as a SCSI `<hostdev>` has no lease | `test_a_lun_is_not_passed_through_with_no_lease` in `tests/test_libvirt_overwrites.py`; `test_a_lun_is_no_hostdev` in `tests/libvirt/unnamed_plug_stories.py` |
-| [V42](V42.md) | 2 | open | An outdated definition lets a volume command overwrite another guest's image | `test_an_old_definition_does_not_vouch_for_a_volume_that_is_reused` in `tests/test_libvirt_overwrites.py` |
+| [V29](V29.md) | 2 | fixed | A qcow2 image's external data file gets no lease | `test_no_guest_starts_with_a_data_file_that_other_hosts_reach` in `tests/test_libvirt_data_files.py`; `test_nor_does_it_gain_one` in `tests/test_libvirt_data_files.py`; `test_an_image_in_use_is_not_written_as_a_data_file` in `tests/libvirt/overwrite_stories.py` |
+| [V30](V30.md) | 2 | open | Some external data files are not noticed, and get no lease | `test_a_backup_does_not_overwrite_a_data_file_in_use` in `tests/test_libvirt_data_files.py` |
+| [V31](V31.md) | 2 | fixed | An eject gives up the share of a LUN that a copy's target lies in | `test_an_eject_leaves_the_share_of_a_lun_that_a_copy_needs` in `tests/test_libvirt_lifetimes.py` |
+| [V32](V32.md) | 2 | fixed | A program that libvirtd started goes on writing after its lease has gone | `test_an_image_stays_leased_for_a_helper_that_outlives_libvirtd` in `tests/test_libvirt_lifetimes.py` |
+| [V42](V42.md) | 2 | fixed | An outdated definition lets a volume command overwrite another guest's image | `test_an_old_definition_does_not_vouch_for_a_volume_that_is_reused` in `tests/test_libvirt_overwrites.py`; `test_an_old_definition_lets_no_command_overwrite_an_image_with_no_identity` in `tests/libvirt/offline_stories.py` |
 | [W10](W10.md) | 2 | fixed | On NFS, a renamed disk is not noticed at the next request | `rename_on_nfs` in `tools/san/hidden_outages.py` |
 | [W15](W15.md) | 2 | fixed | A host writes for ever to another LUN that has been given its disk's number | `MovedLuns.NoRenewalLandsOnTheOtherLun` in `tools/sim/stories/moved_luns_test.cc` |
 | [W16](W16.md) | 2 | no fix possible | A write lands on another LUN that has just been given its disk's number | `MovedLuns.AWriteThatIsOnItsWayMissesTheOtherLun`, `MovedLuns.ARenewalMissesALunThatTookTheNumberDuringAStall` in `tools/sim/open_bugs/moved_luns_test.cc`; `MovedLuns.AClaimThatIsBegunASecondLaterMissesTheOtherLun`, `MovedLuns.SoDoesAReleaseAfter50Milliseconds`, `MovedLuns.SoDoesADrainCheck`, `MovedLuns.AHostThatHearsNoAnswerStillRenewsAndReleases` in `tools/sim/stories/moved_luns_test.cc` |
@@ -162,6 +167,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [N2](N2.md) | 3 | fixed | A seed says that status misses a holder | `Audit.ExpectsAStatusToShowOnlyTheHoldersThatItWasAskedAbout` in `tools/sim/world/audit_test.cc` |
 | [N9](N9.md) | 3 | fixed | Status calls a host gone that has joined again | `Status.CallsNoHostGoneThatHasJoinedAgainWithARecordThatCannotBeRead` in `tools/sim/stories/status_test.cc` |
 | [N12](N12.md) | 3 | fixed | Requests are never answered while a new daemon cannot compare its disks | `HostThatCannotCompare.AnswersItsRequests` in `tools/sim/stories/lame_ballots_test.cc` |
+| [N13](N13.md) | 3 | fixed | Status loses sight of an offer while its host presents an older generation | `Offers.ShowInStatusWhileTheirHostPresentsAnOlderGeneration` in `tools/sim/stories/watches_test.cc` |
 | [P7](P7.md) | 3 | fixed | With one array down, names that nobody ever had are refused for good | `ReusedId.HoldsUpNoNameThatItsPredecessorNeverHad`, `ReusedId.HoldsUpNoLeaseWhoseImageWasOnAnotherArray`, `ReusedId.KeepsTheNamesThroughRestartsAndFurtherDeaths` in `tools/sim/stories/reused_ids_test.cc` |
 | [P9](P9.md) | 3 | fixed | A lease that has been granted is shown as `draining` | `Answers.ALeaseThatMayHaveBeenGrantedIsNotShownAsDraining` in `tools/sim/stories/answers_test.cc` |
 | [P10](P10.md) | 3 | fixed | A timeout can name a holder that had released before the call | `Answers.ATimeoutNamesNoHolderThatHadReleasedBeforeTheCall` in `tools/sim/stories/answers_test.cc` |
@@ -211,7 +217,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H13](H13.md) | 4 | fixed | Each ballot waits a second for a hung array that alone has a dead host's area | `StalledDisks.AreNotAwaitedByEveryBallot` in `tools/sim/stories/stalled_disks_test.cc` |
 | [H14](H14.md) | 4 | fixed | A paused array puts off a failover on another by a second | `AndAPausedArrayDoNotPutOffAFailover` in `tools/sim/stories/hung_lookouts_test.cc` |
 | [H16](H16.md) | 4 | open | A host that loses its claim of an ID just as an array hangs is reset | `StuckClaims.AHostThatLosesItsClaimIsNotReset` in `tools/sim/open_bugs/stuck_claims_test.cc` |
-| [H17](H17.md) | 4 | open | A wait runs late if the daemon freezes as the request arrives | `test_the_seed_passes[34616]` in `tests/test_open_seeds.py` |
+| [H17](H17.md) | 4 | fixed | A wait runs late if the daemon freezes as the request arrives | `Answers.AWaitCountsFromWhenTheDaemonTakesTheRequest` in `tools/sim/stories/answers_test.cc` |
+| [H18](H18.md) | 4 | fixed | A write that a joiner sent before it armed gets it reset | `StuckClaims.AClaimThatFailsDoesNotWaitForAnEarlierWriteOfTheMarks` in `tools/sim/stories/stuck_claims_test.cc` |
 | [L4](L4.md) | 4 | fixed | With no fault at all, a handover from an idle host stalls until its next renewal | `DoubtedGivers.AnIdleHostThatOffersTwoLeasesHandsOverAtOnce`, `DoubtedGivers.AnIdleHostThatOffersOneLeaseAndReleasesAnotherHandsOverAtOnce`, `DoubtedGivers.AnOldOfferIsTakenAtOnceWhenTheFenceTimeIsUnderTwoRenewals` in `tools/sim/stories/doubted_givers_test.cc` |
 | [L11](L11.md) | 4 | open | While a host cannot drain for a holder that ended, its readers and handovers of that lease wait for disks that they do not need | `OwnStrays.HoldUpNoReaderThatNeedsOtherDisks`, `OwnStrays.HoldUpNoHandoverThatNeedsOtherDisks` in `tools/sim/open_bugs/own_strays_test.cc` |
 | [M1](M1.md) | 4 | fixed | A failover crawls if the verdict's giver cannot reach the image's slow array | `test_a_bystander_that_lacks_the_slow_image_disk_does_not_delay_the_failover` in `tests/test_late_failovers.py` |
@@ -265,6 +272,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V19](V19.md) | 4 | fixed | With the default settings, no writable disk can be plugged in, snapshotted or copied | `test_a_guest_with_a_lease_can_gain_a_disk_with_libvirts_default_settings` in `tests/libvirt/plug_stories.py`; `test_with_those_settings_a_lun_is_guarded_from_its_plug_to_its_unplug`, `test_and_a_guest_on_a_lun_can_be_snapshotted_committed_and_copied` in `tests/libvirt/plug_stories.py`; `test_one_with_no_identity_needs_a_lease_that_names_its_array`, `test_and_is_not_overwritten` in `tests/test_libvirt_overwrites.py` |
 | [V23](V23.md) | 4 | fixed | A start is refused after 6 s for a reader that has ended | `test_a_writer_waits_for_a_reader_whose_host_is_still_writing` in `tests/alone/test_ended_readers.py` |
 | [V27](V27.md) | 4 | fixed | A guest's migration is refused while a writer tries to start on an image that it reads | `test_an_arriving_reader_outwaits_a_writer_that_tries_to_start` in `tests/test_libvirt_changes.py`; `test_a_lun_and_a_base_stay_guarded_under_load_while_the_disks_fail` in `tests/libvirt/image_stories.py` |
+| [V33](V33.md) | 4 | open | A backup's deleted scratch file keeps its lease | `test_a_backups_scratch_file_is_free_once_the_backup_ends` in `tests/test_libvirt_lifetimes.py` |
+| [V34](V34.md) | 4 | open | A slow check at the destination strands a migrating guest | `test_a_guest_runs_somewhere_after_its_destinations_check_was_too_slow` in `tests/slow/test_libvirt_long_drains.py` |
 | [V41](V41.md) | 4 | fixed | A guest does not autostart on a host that is slow to join | `test_an_autostart_waits_for_a_host_that_is_slow_to_join` in `tests/libvirt/start_stories.py` |
 | [W5](W5.md) | 4 | fixed | Leaving, stopping or rebooting while one array is down resets the host | `Leaving.RenewsOnTheOtherDisksUntilAStuckWriteHasEnded` in `tools/sim/stories/leaving_test.cc`; `leave_while_one_array_is_down` in `tools/san/hidden_outages.py` |
 | [W6](W6.md) | 4 | fixed | A crashed daemon is not restarted while another unit stops | `crash_while_another_unit_stops`, `crash_during_a_stop`, `crash_during_a_reboot` in `tools/qemu/crashes.py` |
