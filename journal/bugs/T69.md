@@ -21,3 +21,7 @@ The two are noted apart. An inherited suspicion only limits which renewals count
 ## Cost
 
 None.
+
+## A fault in the fix
+
+A resumed daemon asked which disks had its newest pulse before it had sent one, and read an empty value. Five stories aborted under the sanitizers. No disk has it then.

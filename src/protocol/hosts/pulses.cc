@@ -45,7 +45,8 @@ void Pulses::send(Pulse pulse) {
 
 bool Pulses::has_newest(size_t place) const {
   const Copy& copy = copies_[place];
-  return copy.number == newest_->stamp.version && copy.session == disks_[place].session();
+  return newest_ && copy.number == newest_->stamp.version &&
+         copy.session == disks_[place].session();
 }
 
 DiskSet Pulses::holders() const {
