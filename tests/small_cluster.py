@@ -15,6 +15,8 @@ from pathlib import Path
 import msgpack
 import pytest
 
+# With more threads, nbdkit 1.32 aborts when a client hangs up with requests in flight.
+NBDKIT = ["nbdkit", "--threads=1"]
 PATIENCE = 30
 SIZE = ["--hosts", "4"]
 # Longer than a drain check, which is all that delays the release of a dead client's lease.
@@ -98,13 +100,20 @@ class Cluster:
             file.truncate(size)
         return self.serve(path)
 
-    def serve(self, path):
+    def start_nbdkit(self, pid_file, *words):
+        """Returns the server once it listens."""
+        server = self.start(*NBDKIT, "-f", "-P", pid_file, *words, stderr=subprocess.DEVNULL)
+        eventually(Path(pid_file).exists)
+        return server
+
+    def export(self, path, *words):
+        """Serves what nbdkit's words describe, at PATH.sock. Returns the address."""
         uri = f"nbd+unix:///?socket={path}.sock"
-        self.servers[uri] = self.start(
-            "nbdkit", "-f", "--threads=1", "-U", f"{path}.sock", "-P", f"{path}.pid",
-            "--filter=fua", "file", path, "fuamode=discard", stderr=subprocess.DEVNULL)
-        eventually(Path(f"{path}.pid").exists)
+        self.servers[uri] = self.start_nbdkit(f"{path}.pid", "-U", f"{path}.sock", *words)
         return uri
+
+    def serve(self, path):
+        return self.export(path, "--filter=fua", "file", path, "fuamode=discard")
 
     def stop_disk(self, number):
         server = self.servers[self.disks[number]]

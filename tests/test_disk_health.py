@@ -5,7 +5,6 @@ import shutil
 import socket
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 from onlooker import HEADER, pulse_sector, record_sector
@@ -21,11 +20,8 @@ def with_write_errors(cluster, number):
     cluster.stop_disk(number)
     path = cluster.folder / f"disk{number}"
     switch = cluster.folder / f"fail{number}"
-    cluster.servers[cluster.disks[number]] = cluster.start(
-        "nbdkit", "-f", "-U", f"{path}.sock", "-P", f"{path}.pid", "--filter=error", "--filter=fua",
-        "file", path, "fuamode=discard", "error-pwrite=EIO", "error-pwrite-rate=1",
-        f"error-pwrite-file={switch}", stderr=subprocess.DEVNULL)
-    eventually(Path(f"{path}.pid").exists)
+    cluster.export(path, "--filter=error", "--filter=fua", "file", path, "fuamode=discard",
+                   "error-pwrite=EIO", "error-pwrite-rate=1", f"error-pwrite-file={switch}")
     return switch
 
 

@@ -48,11 +48,8 @@ def test_a_socket_that_cannot_be_made(cluster, socket, named):
 def test_a_disk_that_is_exported_read_only(cluster):
     cluster.format()
     host = Host(cluster, "alpha")
-    socket, pid_file = cluster.folder / "ro", cluster.folder / "ro.pid"
-    cluster.start("nbdkit", "-f", "-r", "-U", socket, "-P", pid_file, "file",
-                  cluster.folder / "disk2")
-    eventually(pid_file.exists)
-    disks = [*cluster.disks[:2], f"nbd+unix:///?socket={socket}"]
+    read_only = cluster.export(cluster.folder / "ro", "-r", "file", cluster.folder / "disk2")
+    disks = [*cluster.disks[:2], read_only]
     assert any("export is read-only" in problem for problem in problems(host, disks))
     assert not any("read-only" in problem for problem in problems(host, cluster.disks))
 

@@ -130,10 +130,10 @@ def test_it_reads_around_unreadable_sectors_and_past_a_short_disk(cluster, still
     readable = cluster.folder / "readable"
     readable.write_text(f"0 +\n0x0 {sector * SECTOR:#x} +\n{sector * SECTOR:#x} 0x200 -\n"
                         f"{(sector + 1) * SECTOR:#x} 0x1000000 +\n")
-    cluster.start("nbdkit", "-f", "-r", "-U", f"{still[0]}.sock", "--filter=ddrescue", "file",
-                  still[0], f"ddrescue-mapfile={readable}", stderr=subprocess.DEVNULL)
+    spoilt = cluster.export(still[0], "-r", "--filter=ddrescue", "file", still[0],
+                            f"ddrescue-mapfile={readable}")
     still[1].write_bytes(still[1].read_bytes()[:area_sector(1) * SECTOR])
-    disks = [f"nbd+unix:///?socket={still[0]}.sock", *still[1:]]
+    disks = [spoilt, *still[1:]]
     found = sectors(dump(cluster, *disks, "--disagree", "--host", "beta"))
     assert [states(each) for each in found] == [
         {0: "unreadable", 1: "ok", 2: "ok"}, {0: "ok", 1: "missing", 2: "ok"}]

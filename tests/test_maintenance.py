@@ -209,9 +209,8 @@ def test_a_run_that_is_suspended_as_it_writes_dies_before_another_could_finish(c
     cluster.stop_disk(0)
     path = cluster.folder / "disk0"
     # A MiB takes two seconds.
-    cluster.start("nbdkit", "-f", "-U", f"{path}.sock", "-P", f"{path}.pid", "--filter=rate",
-                  "--filter=fua", "file", path, "fuamode=discard", "rate=4M", "burstiness=2.5")
-    eventually(path.with_suffix(".pid").exists)
+    cluster.export(path, "--filter=rate", "--filter=fua", "file", path, "fuamode=discard",
+                   "rate=4M", "burstiness=2.5")
     areas = area_sector(1)
     overwrite(path, areas)
     run = cluster.start(cluster.bin_dir / "tenure", "maintain", cluster.disks[0],

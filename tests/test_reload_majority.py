@@ -2,7 +2,6 @@
 
 import functools
 import os
-import subprocess
 import time
 
 import pytest
@@ -45,12 +44,10 @@ def host(configured):  # noqa: F811
 
 
 def test_a_disk_that_fails_writes_does_not_count(cluster, host):
-    address, full = cluster.folder / "pool", cluster.folder / "full"
-    cluster.start("nbdkit", "-f", "--threads=1", "-U", address, "--filter=error", "--filter=fua",
-                  "file", cluster.folder / "disk2", "fuamode=discard", "error-pwrite=ENOSPC",
-                  "error-pwrite-rate=1", f"error-pwrite-file={full}", stderr=subprocess.DEVNULL)
-    eventually(address.exists)
-    pool = f"nbd+unix:///?socket={address}"
+    full = cluster.folder / "full"
+    pool = cluster.export(cluster.folder / "pool", "--filter=error", "--filter=fua", "file",
+                          cluster.folder / "disk2", "fuamode=discard", "error-pwrite=ENOSPC",
+                          "error-pwrite-rate=1", f"error-pwrite-file={full}")
     reload(host, [*cluster.disks[:2], pool])
     await_state(host, 2, "ok")
     full.touch()

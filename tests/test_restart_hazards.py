@@ -124,13 +124,8 @@ def test_the_machines_own_settings_are_kept_too(runtime_directory, cluster):
 
 @pytest.mark.parametrize("option, cause", [("--readonly", "read-only"), ("--filter=fua", "FUA")])
 def test_a_restart_onto_disks_that_take_no_writes_is_refused(cluster, configured, option, cause):
-    disks = []
-    for number in range(3):
-        address, started = cluster.folder / f"path{number}", cluster.folder / f"started{number}"
-        cluster.start("nbdkit", "-f", "--threads=1", "-U", address, "-P", started, option, "file",
-                      cluster.folder / f"disk{number}")
-        eventually(started.exists)
-        disks.append(f"nbd+unix:///?socket={address}")
+    disks = [cluster.export(cluster.folder / f"path{number}", option, "file",
+                            cluster.folder / f"disk{number}") for number in range(3)]
     configured.configure(disks=disks)
     assert_restart_is_refused(configured, cause)
 

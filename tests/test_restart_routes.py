@@ -18,10 +18,8 @@ WITH_HOSTS = 'mount --bind "$0" /etc/nsswitch.conf && mount --bind "$1" /etc/hos
 def serve_on_tcp(cluster, name):
     with socket.create_server(("127.0.0.1", 0)) as free:
         port = free.getsockname()[1]
-    pid_file = cluster.folder / f"{name}.tcp"
-    cluster.start("nbdkit", "-f", "--threads=1", "-i", "127.0.0.1", "-p", port, "-P", pid_file,
-                  "file", cluster.folder / name)
-    eventually(pid_file.exists)
+    cluster.start_nbdkit(cluster.folder / f"{name}.tcp", "-i", "127.0.0.1", "-p", port, "file",
+                         cluster.folder / name)
     return port
 
 

@@ -15,11 +15,8 @@ OVERWRITTEN = "has had its start overwritten by another program"
 
 
 def wide_server(cluster, file):
-    cluster.start("nbdkit", "-f", "--threads=1", "-U", f"{file}.sock", "-P", f"{file}.pid",
-                  "--filter=blocksize-policy", "file", file, "blocksize-minimum=4096",
-                  "blocksize-error-policy=error", stderr=subprocess.DEVNULL)
-    eventually(file.with_suffix(".pid").exists)
-    return f"nbd+unix:///?socket={file}.sock"
+    return cluster.export(file, "--filter=blocksize-policy", "file", file,
+                          "blocksize-minimum=4096", "blocksize-error-policy=error")
 
 
 @pytest.mark.parametrize("stray", [b"\0", b"\xee"], ids=["zeros", "data"])

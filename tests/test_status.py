@@ -66,10 +66,9 @@ def test_looking_needs_only_the_right_to_read_and_writes_nothing(cluster, hosts)
         file.write_bytes(cluster.start_of(f"disk{number}"))
     overwrite(files[1], HEADER)  # A host would mend this header.
     before = [(file.read_bytes(), file.stat().st_mtime_ns) for file in files]
-    uris = [f"nbd+unix:///?socket={file}.sock" for file in files]
     for file in files:
         file.chmod(0o444)
-        cluster.start("nbdkit", "-f", "-r", "-U", f"{file}.sock", "file", file)
+    uris = [cluster.export(file, "-r", "file", file) for file in files]
 
     for disks in (files, uris):
         status = outside(cluster, disks=disks)

@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 from lab import wait_until
+from small_cluster import NBDKIT
 
 
 def boot_sector(folder):
@@ -26,7 +27,7 @@ class Image:
         self.socket = file.with_suffix(".sock")
         self._log = file.with_suffix(".log")
         self._server = subprocess.Popen(
-            ["nbdkit", "--exit-with-parent", "-U", self.socket, "-P", file.with_suffix(".pid"),
+            [*NBDKIT, "--exit-with-parent", "-U", self.socket, "-P", file.with_suffix(".pid"),
              "--filter=log", "file", file, f"logfile={self._log}"], stderr=subprocess.DEVNULL)
         wait_until(file.with_suffix(".pid").exists, "nbdkit")
 
