@@ -74,6 +74,12 @@ class Lun:
     def write(self, host, offset, data):
         os.pwrite(self._devices[host], data, offset)
 
+    def sectors_written(self, host):
+        os.fsync(self._devices[host])
+        number = os.fstat(self._devices[host]).st_rdev
+        with open(f"/sys/dev/block/{os.major(number)}:{os.minor(number)}/stat") as counts:
+            return int(counts.read().split()[6])
+
     def outdate(self, reader, writer, offset, old, new):
         """Leaves `old` in the reader's cache, and `new` on the LUN. The hosts share a kernel, and
         any daemon on it may drop every device's pages meanwhile."""

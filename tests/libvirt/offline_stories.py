@@ -7,10 +7,13 @@ from hypervisors import guest, lease
 from steps import (REFUSED, await_free, await_holder, start, turns, with_automatic_leases,
                    with_leases)
 
+each_snapshot_command = pytest.mark.parametrize(
+    "command", [("snapshot-revert", "vm", "cold", "--running"),
+                ("snapshot-create-as", "vm", "another"),
+                ("snapshot-delete", "vm", "cold")], ids=lambda words: words[0])
 
-@pytest.mark.parametrize("command", [("snapshot-revert", "vm", "cold", "--running"),
-                                     ("snapshot-create-as", "vm", "another"),
-                                     ("snapshot-delete", "vm", "cold")], ids=lambda words: words[0])
+
+@each_snapshot_command
 @with_automatic_leases
 def test_a_snapshot_command_leaves_alone_an_image_that_runs_elsewhere(defined_site, command):
     site = defined_site
@@ -26,6 +29,45 @@ def test_a_snapshot_command_leaves_alone_an_image_that_runs_elsewhere(defined_si
     assert turns(site.boot) == ["alpha", "beta"]
     beta.virsh("destroy", "vm")
     alpha.virsh("snapshot-create-as", "vm", "later")
+
+
+@each_snapshot_command
+@with_leases
+def test_nor_one_with_no_identity(defined_site, command):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    site.boot.make_qcow2()
+    xml = site.vm.replace("type='raw'", "type='qcow2'")
+    alpha.virsh("define", xml=xml)
+    settings = alpha.file("/etc/libvirt/qemu-sanlock.conf")
+    settings.write_text("require_lease_for_disks = 0\n")
+    alpha.virsh("snapshot-create-as", "vm", "cold")
+    settings.write_text("")
+    start(site, beta, xml)
+    done = alpha.attempt(*command)
+    assert "it has no identity" in done.stderr or command[0] == "snapshot-delete"
+    assert turns(site.boot) == ["alpha", "beta"]
+
+
+@each_snapshot_command
+@with_leases
+def test_nor_a_lun_until_its_guest_has_stopped(defined_site, command):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    lun = site.lun("a")
+    site.boot.make_qcow2()
+    lun.write(beta, 0, site.boot.file.read_bytes())
+    xml = guest("vm", lun.disk().replace("type='raw'", "type='qcow2'"), lease("vm"))
+    alpha.virsh("define", xml=xml)
+    alpha.virsh("snapshot-create-as", "vm", "cold")
+    beta.virsh("create", xml=xml)
+    before = lun.sectors_written(alpha)
+    done = alpha.attempt(*command)
+    assert REFUSED in done.stderr or command[0] == "snapshot-delete"
+    assert lun.sectors_written(alpha) == before
+    beta.virsh("destroy", "vm")
+    alpha.virsh("snapshot-create-as", "vm", "later")
+    assert lun.sectors_written(alpha) > before
 
 
 @with_automatic_leases
@@ -76,11 +118,21 @@ def test_a_lun_is_rewritten_only_once_its_guest_has_stopped(defined_site):
     beta.virsh("create", xml=guest("customer", lun.disk(), lease("customer")))
     alpha.shell(f"mkdir /var/lib/luns && ln -s {lun.path} /var/lib/luns/a")
     alpha.virsh("pool-create-as", "luns", "dir", "--target", "/var/lib/luns")
-    assert "held by host" in alpha.refusal("vol-wipe", "a", "--pool", "luns")
-    assert lun.read(alpha, 0) == lun.boot_sector
+    sector = alpha.file("/var/lib/sector")
+    sector.write_bytes(lun.boot_sector)
+    upload = "vol-upload", "a", sector, "--pool", "luns"
+    before = lun.sectors_written(alpha)
+    assert "held by host" in alpha.refusal(*upload)
+    for command, *more in (["vol-wipe"], ["vol-wipe", "--algorithm", "trim"], ["vol-delete"],
+                           ["vol-resize", "1M", "--shrink"]):
+        assert "held by host" in alpha.refusal(command, "a", *more, "--pool", "luns")
+    assert lun.read(alpha, 0) == lun.boot_sector and lun.sectors_written(alpha) == before
     beta.virsh("destroy", "customer")
     alpha.virsh("vol-wipe", "a", "--pool", "luns")
     assert not any(lun.read(alpha, 0))
+    alpha.virsh(*upload)
+    assert lun.read(alpha, 0) == lun.boot_sector
+    beta.virsh("create", xml=guest("customer", lun.disk(), lease("customer")))
 
 
 @with_automatic_leases
