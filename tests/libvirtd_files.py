@@ -126,6 +126,12 @@ class Libvirtd:
         hook.parent.mkdir(parents=True)
         hook.symlink_to(self.host.cluster.bin_dir / "tenure-libvirt-hook")
 
+    def install_qemu_img(self, script):
+        program = self.root / "usr/bin/qemu-img"
+        program.parent.mkdir(parents=True, exist_ok=True)
+        program.write_text(f"#!/bin/sh\n{script}\n")
+        program.chmod(0o755)
+
     def add_pool(self, name, xml):
         (self.root / "run/libvirt/storage").mkdir(exist_ok=True)
         (self.root / f"run/libvirt/storage/{name}.xml").write_text(f"<poolstate>{xml}</poolstate>")

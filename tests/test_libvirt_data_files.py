@@ -1,11 +1,14 @@
 """A qcow2 image can keep its data in another file, which only its header names."""
 
+import os
 import struct
+import subprocess
 
 import pytest
-from libvirtd_files import Guard, disk, named
+from libvirtd_files import Guard, disk, lease, named
 from sanlock_driver import Refused
-from test_libvirt_guests import driver, image, libvirtd  # noqa: F401
+from test_libvirt_guards import network_disk
+from test_libvirt_guests import UNKNOWN_VOLUME, driver, findings, image, libvirtd  # noqa: F401
 from test_libvirt_images import backed_by, filer, key, path  # noqa: F401
 from test_libvirt_library import library, library_path  # noqa: F401
 from test_libvirt_overwrites import QCOW2
@@ -46,9 +49,80 @@ def test_a_local_data_file_is_allowed_by_its_full_path(filer, path):
     filer.start("vm", disk(with_data_in("/local/data", path), QCOW2), key("vm"))
 
 
-@pytest.mark.xfail(strict=True, reason="V30", raises=pytest.fail.Exception)
 def test_a_backup_does_not_overwrite_a_data_file_in_use(filer, driver, path):
     filer.start("owner", disk(path), key("owner"))
     guest = driver(filer.start("vm", key("vm")))
-    with pytest.raises(Refused):
+    with pytest.raises(Refused, match=REMEDY):
         guest.attach(named(with_data_in(path, path.with_name("target"))))
+
+
+def resize(host, libvirtd, volume, *launcher, stdin=None):
+    libvirtd.install_qemu_img("echo resized")
+    wrapper = host.cluster.bin_dir.parent / "libexec/tenure/libvirt/qemu-img"
+    done = subprocess.run([*launcher, wrapper, "resize", "--shrink", volume, "1M"],
+                          env={**host.environment, "PATH": str(libvirtd.root / "usr/bin")},
+                          stdin=stdin, text=True, capture_output=True)
+    return done.stdout + done.stderr
+
+
+def test_a_resize_does_not_truncate_a_data_file(hosts, filer, path):
+    assert REMEDY in resize(hosts[0], filer, with_data_in(path, path.with_name("top")))
+    assert resize(hosts[0], filer, with_data_in("/local/data", path)) == "resized\n"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as a file's owner")
+def test_a_header_that_root_may_not_read_is_read_as_its_owner(hosts, filer, path):
+    squashed = "/usr/bin/setpriv", "--bounding-set", "-dac_override,-dac_read_search"
+    for data, outcome in (path, REMEDY), ("/local/data", "resized"):
+        with open(with_data_in(data, path.with_name("top"))) as top:
+            os.fchown(top.fileno(), 64055, 64055)
+            os.fchmod(top.fileno(), 0o600)
+            # Its owner could not pass through the test's folders.
+            assert outcome in resize(hosts[0], filer, "/proc/self/fd/0", *squashed, stdin=top)
+
+
+def test_a_header_that_cannot_be_read_is_refused(hosts, filer, path):
+    filer.install_qemu_img("echo access denied >&2; exit 1")
+    filer.start("vm", key("vm"))
+    alone = QCOW2 + "<backingStore/>"
+    for xml, why in ((disk(path.parent, alone), "Is a directory"),
+                     (network_disk("rbd", "pool/data", extra=alone), "access denied"),
+                     (UNKNOWN_VOLUME.replace("<driver type='raw'/>", alone), "only libvirtd")):
+        for refusal in (filer.launch("new", xml, lease("new")).outcome,
+                        Guard(hosts[0], "plug", "vm", xml=xml).refusal):
+            assert "header cannot be read" in refusal and why in refusal
+
+
+@pytest.mark.parametrize("source, url", [
+    ("'nbd' name='a b'><host name='::1' port='1'/>", "nbd://[::1]:1/a%20b"),
+    ("'nbd'><host transport='unix' socket='/a&amp;b'/>", "nbd+unix:///?socket=/a%26b"),
+    ("'iscsi' name='iqn.a:b'><host name='a'/>", "iscsi://a/iqn.a:b/0"),
+    ("'http' name='/a' query='b=c'><host name='a'/>", "http://a/a?b=c"),
+    ("'rbd' name='a/b'><host name='a' port='1'/><host name='b'/><snapshot name='c'/>",
+     r"rbd:a/b@c:mon_host=a\:1")], ids=["nbd", "socket", "iscsi", "http", "rbd"])
+def test_a_network_disks_header_is_read_by_qemu_img(filer, path, source, url):
+    top, words = with_data_in(path, path.with_name("top")), path.with_name("words")
+    filer.install_qemu_img(f"printf '%s\\n' \"$@\" >{words}; cat {top}")
+    xml = f"<disk type='network'><source protocol={source}</source>{QCOW2}<backingStore/></disk>"
+    assert REMEDY in filer.launch("vm", xml, lease("vm")).outcome
+    assert f"if={url}" in words.read_text().splitlines()
+
+
+def test_only_a_target_that_is_reused_keeps_its_header(hosts, filer, path):
+    filer.install_qemu_img(f"cat {with_data_in(path, path.with_name('top'))}")
+    filer.start("vm", key("vm"))
+    target = network_disk("rbd", "pool/data")
+    snapshot = f"<domainsnapshot><disks>{target}</disks></domainsnapshot>"
+    for new, reused, xml in ("copy", "reuse", target), ("overlay", "snapshot", snapshot):
+        assert REMEDY in Guard(hosts[0], reused, "vm", xml=xml).refusal
+        Guard(hosts[0], new, "vm", xml=xml).end()
+
+
+def test_a_guest_that_runs_with_a_data_file_is_not_called_protected(hosts, filer, path):
+    filer.configure(locking=False)
+    filer.start("vm", disk(with_data_in(path, path.with_name("top")), QCOW2), key("vm"))
+    filer.configure()
+    adopted = hosts[0].tenure("adopt")
+    assert adopted.returncode == 1 and REMEDY in adopted.stdout
+    assert not hosts[1].gets("guests/vm")
+    assert REMEDY in findings(hosts[0], check="guest-images")[0]

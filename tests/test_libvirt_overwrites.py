@@ -139,6 +139,7 @@ def test_a_disk_whose_base_cannot_be_found_is_refused(hosts, libvirtd, path):
                 f"<disk>{QCOW2}<source pool='iscsi' volume='unit:0:0:1'/></disk>"):
         assert "<backingStore>" in Guard(hosts[0], "plug", "vm", xml=xml).refusal
     Guard(hosts[0], "copy", "vm", xml=remote).end()
+    libvirtd.install_qemu_img("echo a header with no data file")
     Guard(hosts[0], "plug", "vm", xml=remote.replace(QCOW2, QCOW2 + "<backingStore/>")).end()
     qemu.devices.append(remote)
     qemu.save()

@@ -11,6 +11,7 @@
 #include "libvirt/images.h"
 #include "libvirt/patience.h"
 #include "libvirt/plugs.h"
+#include "libvirt/qcow2.h"
 #include "libvirt/resource.h"
 #include "libvirt/storage.h"
 #include "libvirt/uses.h"
@@ -156,6 +157,13 @@ Expected<> check_not_shared(const GuestStatus& guest, const NamedImage& named) {
       in_quotes(named.path))));
 }
 
+// Nothing says which format the target of a backup has. The guard checks a plug's.
+Expected<> check_target(const GuestStatus& guest, const Settings& settings,
+                        const NamedImage& named) {
+  if (is_plugging_a_device() || std::ranges::count(guest.images, named.path) != 0) return {};
+  return check_data_file({.local = true, .path = named.path}, settings).map_error(as_refusal);
+}
+
 // A plug is the operator's word that the image is this guest's, as a definition is. Any other
 // command would overwrite it.
 Result<> check_unidentified(const GuestStatus& guest, const GuestStatus::Disk& disk,
@@ -275,6 +283,7 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
   Expected<> done = is_plug ? check_found(leases) : Expected<>();
   if (done && (is_plug || guest->is_starting())) done = check_drained(*guest, settings, fresh);
   if (done && named) done = check_not_shared(*guest, *named);
+  if (done && named) done = check_target(*guest, settings, *named);
   if (done && has_no_lease) done = add_named(*guest, settings, *named, leases, fresh);
   if (done && may_be_plug)
     done = leases.empty() && !named ? take_unnamed_bases(*guest, settings, proxy)

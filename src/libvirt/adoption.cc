@@ -81,6 +81,21 @@ Expected<Protection> examine(const std::optional<GuestStatus>& guest, const Sett
   return holdings.map([&](const auto& held) { return judge(*guest, settings, held); });
 }
 
+Expected<Protection> take_lacking(const std::optional<GuestStatus>& guest, const Settings& settings,
+                                  const std::string& socket) {
+  Expected<Protection> before = examine(guest, settings, socket);
+  if (!before || before->kind != Kind::kLacking) return before;
+  // Its destination has been told that there is no lease to take over, and would be kept out.
+  if (guest->is_leaving())
+    return Protection{Kind::kExposed, "it is migrating away", "Check it at its destination"};
+
+  const Expected<> taken = take_leases(*guest, settings, Proxy(guest->pid, socket), kWaitForStart);
+  return examine(guest, settings, socket).map([&](Protection after) {
+    if (after.kind == Kind::kProtected) return Protection{Kind::kAdopted};
+    return after.kind == Kind::kLacking && !taken ? explain(taken.error()) : after;
+  });
+}
+
 }  // namespace
 
 Expected<Protection> examine(const Libvirtd& libvirtd, const std::string& guest,
@@ -96,16 +111,12 @@ Expected<Protection> adopt(const Libvirtd& libvirtd, const std::string& name,
     std::erase_if(guest->read_only, [&](const auto& image) { return !images->contains(image); });
   }
   const Settings settings = libvirtd.settings();
-  Expected<Protection> before = examine(guest, settings, socket);
-  if (!before || before->kind != Kind::kLacking) return before;
-  // Its destination has been told that there is no lease to take over, and would be kept out.
-  if (guest->is_leaving())
-    return Protection{Kind::kExposed, "it is migrating away", "Check it at its destination"};
-
-  const Expected<> taken = take_leases(*guest, settings, Proxy(guest->pid, socket), kWaitForStart);
-  return examine(guest, settings, socket).map([&](Protection after) {
-    if (after.kind == Kind::kProtected) return Protection{Kind::kAdopted};
-    return after.kind == Kind::kLacking && !taken ? explain(taken.error()) : after;
+  return take_lacking(guest, settings, socket).map([&](Protection now) {
+    const bool has_all = now.kind == Kind::kProtected || now.kind == Kind::kAdopted;
+    const Result<> named =
+        has_all && images == nullptr ? check_images_named(*guest, settings) : Result<>();
+    if (named) return now;
+    return Protection{Kind::kExposed, named.error(), "Mend that, and stop and start the guest"};
   });
 }
 

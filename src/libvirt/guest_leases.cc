@@ -6,6 +6,7 @@
 #include "libvirt/arrays.h"
 #include "libvirt/gates.h"
 #include "libvirt/images.h"
+#include "libvirt/qcow2.h"
 #include "libvirt/resource.h"
 #include "libvirt/storage.h"
 #include "platform/small_files.h"
@@ -175,7 +176,7 @@ Result<> check_images_named(const GuestStatus& guest, const Settings& settings) 
     return failure("LUN {} would get no lease as a <hostdev>. Make it a <disk device='lun'>",
                    in_quotes(device));
   }
-  return {};
+  return check_data_files(guest, settings);
 }
 
 Expected<std::vector<LeaseRequest>> lacking_leases(const GuestStatus& guest,

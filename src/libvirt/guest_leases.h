@@ -39,7 +39,7 @@ size_t count_unknown_volumes(const GuestStatus& guest);
 Result<> check_guarded(const GuestStatus& guest, const Settings& settings);
 
 // Fails if QEMU would reach an image that no <disk> names: a backing file in the header of a
-// network disk, or a LUN that is a <hostdev>.
+// network disk, a data file, or a LUN that is a <hostdev>.
 Result<> check_images_named(const GuestStatus& guest, const Settings& settings);
 
 // Takes the leases of a QEMU that is under way. A guest that was paused with a lease gets it only

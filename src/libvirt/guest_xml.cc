@@ -1,6 +1,8 @@
 #include "libvirt/guest_xml.h"
 
+#include <cctype>
 #include <pugixml.hpp>
+#include <regex>
 
 #include "base/in_quotes.h"
 
@@ -34,6 +36,40 @@ std::string network_address(const pugi::xml_node& source) {
   return protocol + "://" + fs::path(name).lexically_normal().native();
 }
 
+std::string percent_encoded(std::string_view text) {
+  std::string encoded;
+  for (const unsigned char letter : text) {
+    const bool plain = std::isalnum(letter) != 0 || letter == '/' || letter == ':';
+    encoded += plain ? std::string(1, static_cast<char>(letter)) : fmt::format("%{:02X}", letter);
+  }
+  return encoded;
+}
+
+// By the first <host> of that <source>.
+std::string url_at(const pugi::xml_node& source, const std::string& protocol, std::string name) {
+  std::string server = text_at(source, "host/@name");
+  if (server.find(':') != std::string::npos) server = "[" + server + "]";
+  if (const std::string port = text_at(source, "host[1]/@port"); !port.empty())
+    server += ":" + port;
+  if (protocol == "rbd") {
+    const std::string snapshot = text_at(source, "snapshot/@name");
+    const std::string config = text_at(source, "config/@file");
+    const auto part = [](const char* start, const std::string& text) {
+      return text.empty() ? "" : start + std::regex_replace(text, std::regex(R"([:\\])"), R"(\$&)");
+    };
+    return part("rbd:", name) + part("@", snapshot) + part(":mon_host=", server) +
+           part(":conf=", config);
+  }
+  if (protocol == "iscsi" && name.find('/') == std::string::npos) name += "/0";
+  // libiscsi decodes nothing in a target's name.
+  const std::string path = protocol == "iscsi" ? name : percent_encoded(name);
+  if (const std::string socket = text_at(source, "host/@socket"); !socket.empty())
+    return fmt::format("{}+unix:///{}?socket={}", protocol, path, percent_encoded(socket));
+  const std::string query = text_at(source, "@query");
+  return fmt::format("{}://{}{}{}{}{}", protocol, server, path.starts_with('/') ? "" : "/", path,
+                     query.empty() ? "" : "?", query);
+}
+
 GuestStatus::Disk volume_at(const pugi::xml_node& source, const fs::path& pools) {
   pugi::xml_document document;
   document.load_file((pools / source.attribute("pool").value()).concat(".xml").c_str());
@@ -48,8 +84,10 @@ GuestStatus::Disk volume_at(const pugi::xml_node& source, const fs::path& pools)
   // libvirt turns these into network disks. Their names are as in "unit:0:0:1".
   if (kind == "iscsi-direct" || text_at(source, "@mode") == "direct") {
     disk.local = false;
-    disk.address = "iscsi://" + text_at(pool, "source/device/@path") + "/" +
-                   volume.substr(volume.rfind(':') + 1);
+    const std::string name =
+        text_at(pool, "source/device/@path") + "/" + volume.substr(volume.rfind(':') + 1);
+    disk.address = "iscsi://" + name;
+    disk.url = url_at(pool.child("source"), "iscsi", name);
   }
   return disk;
 }
@@ -63,8 +101,10 @@ GuestStatus::Disk disk_at(const pugi::xml_node& source, const fs::path& pools) {
   };
   if (source.attribute("pool")) return with_target(volume_at(source, pools));
   if (source.attribute("protocol")) {
-    return with_target({.address = network_address(source),
-                        .servers = attributes_at(source, "host/@name | host/@socket")});
+    return with_target(
+        {.address = network_address(source),
+         .url = url_at(source, text_at(source, "@protocol"), text_at(source, "@name")),
+         .servers = attributes_at(source, "host/@name | host/@socket")});
   }
   const std::string type = text_at(source, "../@type");
   return {.local = type != "nvme" && type != "vhostuser",
@@ -82,6 +122,7 @@ constexpr const char* kReadOnly =
 constexpr const char* kCached =
     "disk[not(driver/@cache = 'none' or driver/@cache = 'directsync')]//source[not(@protocol)]";
 constexpr const char* kQcow2 = "disk//source[(../driver | ../format)/@type = 'qcow2']";
+constexpr const char* kMayBeQcow2 = "disk//source[not((../driver | ../format)/@type != 'qcow2')]";
 
 std::vector<GuestStatus::Disk> writable_among(const pugi::xml_node& devices,
                                               const fs::path& pools) {
@@ -107,6 +148,17 @@ std::vector<GuestStatus::Lease> leases_among(const pugi::xml_node& devices) {
                       lease.child("target").attribute("path").value()});
   }
   return leases;
+}
+
+// It leaves out empty drives.
+std::vector<GuestStatus::Disk> disks_at(const pugi::xml_node& top, const char* sources,
+                                        const fs::path& pools) {
+  std::vector<GuestStatus::Disk> disks;
+  for (const auto& source : top.select_nodes(sources)) {
+    GuestStatus::Disk disk = disk_at(source.node(), pools);
+    if (!disk.image().empty() || source.node().attribute("pool")) disks.push_back(std::move(disk));
+  }
+  return disks;
 }
 
 std::vector<std::string> images_at(const pugi::xml_node& top, const char* sources,
@@ -135,7 +187,7 @@ void read_disks(const pugi::xml_node& devices, const fs::path& pools, GuestStatu
       guest.backing.push_back(std::move(base));
   }
   guest.cached = images_at(devices, kCached, pools);
-  guest.in_qcow2 = images_at(devices, kQcow2, pools);
+  guest.in_qcow2 = disks_at(devices, kQcow2, pools);
   for (const auto& source : devices.select_nodes("hostdev[@type = 'scsi'][not(readonly)]/source"))
     guest.scsi_devices.push_back(scsi_device_at(source.node()));
   for (const auto& last : devices.select_nodes("disk//source[not(../backingStore)]")) {
@@ -203,8 +255,9 @@ Result<Device> read_device(const std::string& xml, Gain gain, const fs::path& po
   pugi::xml_document document;
   if (const auto parsed = document.load_string(xml.c_str()); !parsed)
     return failure("the XML cannot be read: {}", parsed.description());
+  const bool of_snapshot = gain == Gain::kNewOverlays || gain == Gain::kReusedOverlays;
   const pugi::xml_node devices =
-      gain == Gain::kOverlays ? document.document_element().child("disks") : document.root();
+      of_snapshot ? document.document_element().child("disks") : document.root();
   for (pugi::xml_node disk : devices.children("disk")) {
     if (gain != Gain::kDisk) {
       keep_only_image(disk);
@@ -219,6 +272,11 @@ Result<Device> read_device(const std::string& xml, Gain gain, const fs::path& po
   if (!devices) return device;
   read_disks(devices, pools, device.alone);
   device.alone.images = images_at(devices, "disk//source", pools);
+  if (gain != Gain::kDisk) {
+    const bool is_formatted = gain == Gain::kNewCopy || gain == Gain::kNewOverlays;
+    device.alone.in_qcow2 = disks_at(devices, kMayBeQcow2, pools);
+    if (is_formatted) device.alone.in_qcow2.clear();
+  }
   // The others get the backing files that the guest has.
   if ((gain == Gain::kDisk || gain == Gain::kReusedCopy) && !device.alone.overlays.empty())
     device.overlay = device.alone.overlays.front();

@@ -34,6 +34,7 @@ struct GuestStatus {
     bool local = false;
     std::string path;     // Empty if it is not local, or only libvirtd knows where its volume is.
     std::string address;  // Of a network disk, as in "rbd://pool/image". It is its identity.
+    std::string url;      // How qemu-img would reach it.
     bool shared = false;
     bool raw = false;                  // QEMU writes nothing to it before the CPUs run.
     std::string cache;                 // Its cache mode. Empty for libvirt's default.
@@ -58,7 +59,7 @@ struct GuestStatus {
   std::vector<std::string> cached;     // The paths that it reads through this host's page cache.
   std::vector<std::string> images;     // Every one, with backing files and block jobs' targets.
   std::vector<Overlay> overlays;       // libvirt has found the other backing files.
-  std::vector<std::string> in_qcow2;   // Its disks' images and backing files of that format.
+  std::vector<Disk> in_qcow2;          // Its disks' images and backing files of that format.
   // The SCSI <hostdev>s that it can write, as in "3:0:0:1" or "iscsi://IQN/1".
   std::vector<std::string> scsi_devices;
   // The target of a copy, and a backing file of it. QEMU may open that only at the pivot.
@@ -81,7 +82,7 @@ std::optional<GuestStatus> read_guest_status(const std::filesystem::path& file,
 GuestStatus read_definition(const std::filesystem::path& file, const std::filesystem::path& pools);
 
 // What a client's XML would add to a guest.
-enum class Gain { kDisk, kNewCopy, kReusedCopy, kOverlays };
+enum class Gain { kDisk, kNewCopy, kReusedCopy, kNewOverlays, kReusedOverlays };
 struct Device {
   GuestStatus alone;               // A guest that has only that. It may have no images.
   std::optional<Overlay> overlay;  // libvirt is left to find its backing files.

@@ -1,10 +1,7 @@
 #include "libvirt/qcow2.h"
 
-#include <cerrno>
-#include <fstream>
-
 #include "base/in_quotes.h"
-#include "libvirt/images.h"
+#include "libvirt/headers.h"
 #include "libvirt/storage.h"
 
 namespace tenure::libvirt {
@@ -12,8 +9,6 @@ namespace {
 
 // libvirt's limit.
 constexpr size_t kLongestChain = 200;
-// The header, its extensions and the backing file's name lie in the first cluster.
-constexpr size_t kLargestCluster = 2 << 20;
 constexpr uint64_t kBackingFormat = 0xe2792aca;
 constexpr uint64_t kDataFile = 0x44415441;
 constexpr uint64_t kHasDataFile = 4;  // Among the incompatible features.
@@ -38,17 +33,6 @@ std::string_view extension_in(std::string_view header, uint64_t wanted) {
   return {};
 }
 
-// The error is an errno.
-tl::expected<std::string, int> header_of(const std::string& image) {
-  drop_page_cache(image);
-  std::ifstream file(image);
-  if (!file) return tl::make_unexpected(errno);
-  std::string header(kLargestCluster, '\0');
-  file.read(header.data(), std::ssize(header));
-  if (file.bad()) return tl::make_unexpected(EIO);
-  return header;
-}
-
 bool has_data_file(std::string_view header) {
   return header.starts_with("QFI\xfb") && number_at(header, 4, 4) > 2 &&
          (number_at(header, 72, 8) & kHasDataFile) != 0;
@@ -63,8 +47,7 @@ Result<std::vector<Overlay>> backing_files_of(Overlay overlay) {
   while (files.size() < kLongestChain && can_have_base(overlay.format)) {
     if (overlay.format != "qcow2" || overlay.image.empty() || is_address(overlay.image))
       return failure("{}", hides_its_base(overlay));
-    const auto read = header_of(overlay.image);
-    if (!read && read.error() == ENOENT) break;
+    const auto read = header_of_file(overlay.image);
     if (!read) return failure("{}", hides_its_base(overlay));
     const std::string_view header = *read;
     const uint64_t at = header.starts_with("QFI\xfb") ? number_at(header, 8, 8) : 0;
@@ -81,16 +64,27 @@ Result<std::vector<Overlay>> backing_files_of(Overlay overlay) {
 }
 
 // QEMU does not take a relative name from the image's folder, so only a full path counts as local.
-Result<> check_data_files(const GuestStatus& guest, const Settings& settings) {
-  for (const std::string& image : guest.in_qcow2) {
-    const std::string header = is_address(image) ? "" : header_of(image).value_or("");
-    if (!has_data_file(header)) continue;
-    const std::string data(extension_in(header, kDataFile));
-    if (data.starts_with('/') && storage_of(data, settings.root).local) continue;
+Result<> check_data_file(const GuestStatus::Disk& disk, const Settings& settings) {
+  const std::string image = disk.image().empty() ? "a volume" : in_quotes(disk.image());
+  const Result<std::string> header = header_of(disk, settings);
+  if (!header) {
     return failure(
-        "{} keeps its data in {}, which would get no lease. Make them one image with qemu-img "
-        "convert",
-        in_quotes(image), in_quotes(data));
+        "{} may keep its data in a file that would get no lease, and its header cannot be read: "
+        "{}. Name it by the path of a file or a device that this host can read, or make it raw",
+        image, header.error());
+  }
+  if (!has_data_file(*header)) return {};
+  const std::string data(extension_in(*header, kDataFile));
+  if (data.starts_with('/') && storage_of(data, settings.root).local) return {};
+  return failure(
+      "{} keeps its data in {}, which would get no lease. Make them one image with qemu-img "
+      "convert",
+      image, in_quotes(data));
+}
+
+Result<> check_data_files(const GuestStatus& guest, const Settings& settings) {
+  for (const GuestStatus::Disk& disk : guest.in_qcow2) {
+    if (Result<> sound = check_data_file(disk, settings); !sound) return sound;
   }
   return {};
 }

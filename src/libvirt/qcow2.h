@@ -13,8 +13,10 @@ namespace tenure::libvirt {
 // It fails if they cannot all be found that way.
 Result<std::vector<Overlay>> backing_files_of(Overlay overlay);
 
-// Fails if an image has an external data file that other hosts may reach. A header that cannot be
-// read passes: see journal/bugs/V30.md.
+// Fails if the image has an external data file that other hosts may reach, or if its header cannot
+// be read. Do not ask it of a raw disk, whose first bytes are its guest's.
+Result<> check_data_file(const GuestStatus::Disk& disk, const Settings& settings);
+// The same for each of its qcow2 images.
 Result<> check_data_files(const GuestStatus& guest, const Settings& settings);
 
 }  // namespace tenure::libvirt

@@ -39,7 +39,7 @@ std::string path_in(const std::string& word) {
 Result<> hold_for(const std::vector<std::string>& words) {
   if (words.size() < 3) return {};
   if (words[0] == "snapshot" && words[1] != "-l") return hold_for_rewrite({path_in(words.back())});
-  if (words[0] == "resize") return hold_for_rewrite({path_in(words[words.size() - 2])});
+  if (words[0] == "resize") return hold_for_resize(path_in(words[words.size() - 2]));
   if (words[0] != "create" && words[0] != "convert") return {};
   const bool sized = std::isdigit(static_cast<unsigned char>(words.back()[0])) != 0;
   return hold_for_overwrite(path_in(words[words.size() - (sized ? 2 : 1)]));

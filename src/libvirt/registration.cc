@@ -18,7 +18,6 @@
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/patience.h"
-#include "libvirt/qcow2.h"
 #include "libvirt/sanlock_api.h"
 #include "libvirt/saved_guests.h"
 #include "libvirt/storage.h"
@@ -52,7 +51,6 @@ Result<> check_definition(const GuestStatus& guest, const Settings& settings) {
   // The driver makes this check too, but not for network disks.
   Result<> sound = settings.requires_leases ? check_guarded(guest, settings) : Result<>();
   if (sound) sound = check_images_named(guest, settings);
-  if (sound) sound = check_data_files(guest, settings);
   return sound.and_then([&] { return check_drained(guest, settings); });
 }
 

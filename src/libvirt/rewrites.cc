@@ -9,6 +9,7 @@
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/patience.h"
+#include "libvirt/qcow2.h"
 #include "libvirt/storage.h"
 
 namespace tenure::libvirt {
@@ -76,6 +77,13 @@ Result<> hold_for_rewrite(const std::vector<std::string>& images) {
 
 Result<> hold_for_overwrite(const std::string& path) {
   return has_data(path) ? hold_for_rewrite({path}) : Result<>();
+}
+
+Result<> hold_for_resize(const std::string& path) {
+  const Settings settings = Libvirtd().settings();
+  return hold_for_rewrite({path}).and_then([&] {
+    return settings.locking ? check_data_file({.local = true, .path = path}, settings) : Result<>();
+  });
 }
 
 Result<> hold_for_new_part(const std::vector<std::string>& devices) {

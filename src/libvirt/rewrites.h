@@ -16,6 +16,9 @@ Result<> hold_for_rewrite(const std::vector<std::string>& images);
 // The same, unless nothing is there to lose.
 Result<> hold_for_overwrite(const std::string& path);
 
+// The same for qemu-img, which would also resize an image's data file.
+Result<> hold_for_resize(const std::string& path);
+
 // To add a partition or a volume to those devices. It keeps out only a writer of a whole one.
 Result<> hold_for_new_part(const std::vector<std::string>& devices);
 

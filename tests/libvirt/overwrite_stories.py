@@ -19,6 +19,16 @@ def another_path_to_an_image_in_use(site):
     return link(site, ALIAS, site.data)
 
 
+def keep_data_in(image, top):
+    """qemu-img would empty the data file, so the header is made with another at a path as long."""
+    stand_in = "x" * len(image.path)
+    subprocess.run(["qemu-img", "create", "-qf", "qcow2", "-o",
+                    f"data_file={stand_in},data_file_raw=on", top, "16M"],
+                   cwd=top.parent, check=True)
+    top.write_bytes(top.read_bytes().replace(stand_in.encode(), image.path.encode()))
+    top.chmod(0o666)
+
+
 def plain_volume(site, host):
     """The shared images can be neither truncated nor deleted. Every host sees this file too."""
     volume = site.boot.file.parent / "pool/volume"
@@ -246,15 +256,35 @@ def test_an_image_in_use_is_not_written_as_a_data_file(defined_site):
     alpha, beta, _ = site.hosts
     beta.virsh("create", xml=guest("owner", disk(site.data)))
     site.data.await_writes(beta)
-    # qemu-img would empty the data file, so the header is made with another at a path as long.
-    top, stand_in = alpha.file("/var/lib/top"), "x" * len(site.data.path)
-    subprocess.run(["qemu-img", "create", "-qf", "qcow2", "-o",
-                    f"data_file={stand_in},data_file_raw=on", top, "16M"],
-                   cwd=top.parent, check=True)
-    top.write_bytes(top.read_bytes().replace(stand_in.encode(), site.data.path.encode()))
-    top.chmod(0o666)
+    top = alpha.file("/var/lib/top")
+    keep_data_in(site.data, top)
     rival = file_disk("/var/lib/top", "vdb", kind="qcow2")
     assert "keeps its data in" in alpha.refusal("create", xml=guest("rival", rival))
     start(site, alpha)
     assert "keeps its data in" in alpha.refusal("attach-device", "vm", xml=rival)
+    assert turns(site.data) == ["beta"]
+
+
+def test_nor_by_a_backup_a_resize_or_a_network_disk(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    beta.virsh("create", xml=guest("owner", disk(site.data), lease("owner")))
+    start(site, alpha, guest("vm", disk(site.boot), SCSI, lease("vm")))
+    top = alpha.file("/var/lib/pool/top")
+    top.parent.mkdir()
+    keep_data_in(site.data, top)
+    job = alpha.file("/var/lib/backup.xml")
+    job.write_text("<domainbackup><disks><disk name='vda' type='file'>"
+                   "<target file='/var/lib/pool/top'/></disk></disks></domainbackup>")
+    assert "keeps its data in" in alpha.refusal("backup-begin", "vm", job, "--reuse-external")
+    alpha.virsh("pool-create-as", "pool", "dir", "--target", "/var/lib/pool")
+    assert "keeps its data in" in alpha.refusal("vol-resize", "/var/lib/pool/top", "1M", "--shrink")
+
+    with open(site.other.file, "r+b") as served:
+        served.write(top.read_bytes())
+    site.other.let_anybody_connect()
+    remote = network_disk(site.other).replace("'raw'", "'qcow2'").replace(
+        "<target dev='vda'", "<backingStore/><target dev='sda'")
+    assert "keeps its data in" in alpha.refusal("attach-device", "vm", xml=remote)
+    assert "keeps its data in" in alpha.refusal("create", xml=guest("a", remote, SCSI, lease("a")))
     assert turns(site.data) == ["beta"]

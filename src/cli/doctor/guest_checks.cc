@@ -47,7 +47,7 @@ void check_images(Check check, const libvirt::GuestStatus& guest,
                   const libvirt::Settings& settings) {
   if (const Result<> named = libvirt::check_images_named(guest, settings); !named) {
     check.fail(fmt::format("guest {}: {}", in_quotes(guest.name), named.error()),
-               "Mend its definition, and stop and start the guest");
+               "Mend that, and stop and start the guest");
   }
 }
 

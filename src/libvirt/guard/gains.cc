@@ -27,7 +27,7 @@ Result<GuestStatus> with_backing_files(Device device) {
     for (const auto& [image, format] : bases) {
       device.alone.read_only.push_back(image);
       device.alone.cached.push_back(image);
-      if (format == "qcow2") device.alone.in_qcow2.push_back(image);
+      if (format == "qcow2") device.alone.in_qcow2.push_back({.local = true, .path = image});
     }
     return std::move(device.alone);
   });
@@ -118,12 +118,13 @@ Result<> guard_gain(const std::string& name, const std::string& xml, Gain gain) 
   const GuestStatus device = what_is_new(*guest, *whole);
   return check_caches(device, settings)
       .and_then([&] { return check_images_named({.scsi_devices = device.scsi_devices}, settings); })
-      .and_then([&] { return check_data_files(device, settings); })
       .and_then([&] { return check_drained(device, settings); })
       .and_then([&] { return take_for(*guest, device, settings); })
-      .map([&](const std::vector<LeaseRequest>& taken) {
+      .and_then([&](const std::vector<LeaseRequest>& taken) {
         std::ranges::for_each(device.cached, drop_page_cache);
-        if (let_it_run()) release_unplugged(libvirtd, *guest, taken);
+        Result<> sound = check_data_files(device, settings);
+        if (!sound || let_it_run()) release_unplugged(libvirtd, *guest, taken);
+        return sound;
       });
 }
 

@@ -18,7 +18,7 @@ namespace tenure::libvirt {
 namespace {
 
 constexpr std::string_view kUsage = R"(Usage: tenure-libvirt-guard volume PATH | pool CHANGE
-       tenure-libvirt-guard plug|copy|reuse|snapshot|save|managedsave|dump|undefine GUEST
+       tenure-libvirt-guard plug|copy|reuse|overlay|snapshot|save|managedsave|dump|undefine GUEST
 Only libvirtd runs this.
 )";
 
@@ -42,9 +42,10 @@ std::optional<Result<>> guard(std::string_view kind, const std::string& subject,
   if (kind == "plug") return guard_gain(subject, text, Gain::kDisk);
   if (kind == "copy") return guard_gain(subject, text, Gain::kNewCopy);
   if (kind == "reuse") return guard_gain(subject, text, Gain::kReusedCopy);
-  if (kind == "snapshot") {
+  if (kind == "overlay" || kind == "snapshot") {
+    const Gain gain = kind == "overlay" ? Gain::kNewOverlays : Gain::kReusedOverlays;
     return hold_for_overwrite(memory_file_in(text)).and_then([&] {
-      return guard_gain(subject, text, Gain::kOverlays);
+      return guard_gain(subject, text, gain);
     });
   }
   if (kind == "save")

@@ -14,6 +14,7 @@ constexpr unsigned kCopyReuses = 2;
 constexpr unsigned kRebaseIsRaw = 4;
 constexpr unsigned kRebaseCopies = 8;
 constexpr unsigned kSnapshotRedefines = 1;
+constexpr unsigned kSnapshotReuses = 32;
 
 // With no `text`, there is nothing to guard.
 template <typename Returned = int, typename... Arguments>
@@ -77,7 +78,8 @@ int virDomainBlockRebase(void* domain, const char* disk, const char* path, unsig
 
 void* virDomainSnapshotCreateXML(void* domain, const char* xml, unsigned flags) {
   const char* const if_made = (flags & kSnapshotRedefines) == 0 ? xml : nullptr;
-  return guarded<void*>("snapshot", if_made, __func__, domain, xml, flags);
+  const char* const kind = (flags & kSnapshotReuses) != 0 ? "snapshot" : "overlay";
+  return guarded<void*>(kind, if_made, __func__, domain, xml, flags);
 }
 
 int virDomainSave(void* domain, const char* file) {

@@ -1,0 +1,95 @@
+#include "libvirt/headers.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/fsuid.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <cstring>
+
+#include "base/in_quotes.h"
+#include "base/time.h"
+#include "platform/processes.h"
+
+namespace tenure::libvirt {
+namespace {
+
+// The header, its extensions and the backing file's name lie in the first cluster.
+constexpr size_t kLargestCluster = 2 << 20;
+constexpr Duration kPatienceWithServers = 30s;
+
+// The error is an errno. This host's cache may be stale.
+tl::expected<std::string, int> start_of(const std::string& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!file) return tl::make_unexpected(errno);
+  posix_fadvise(file.get(), 0, kLargestCluster, POSIX_FADV_DONTNEED);
+  std::string start(kLargestCluster, '\0');
+  for (size_t size = 0;;) {
+    const ssize_t more = TEMP_FAILURE_RETRY(read(file.get(), &start[size], start.size() - size));
+    if (more < 0) return tl::make_unexpected(errno);
+    if (more == 0) return start.substr(0, size);
+    size += more;
+  }
+}
+
+// Only this thread changes its user.
+tl::expected<std::string, int> start_as_owner(const std::string& path) {
+  struct stat file{};
+  if (stat(path.c_str(), &file) != 0) return tl::make_unexpected(errno);
+  const gid_t group = setfsgid(file.st_gid);
+  const uid_t user = setfsuid(file.st_uid);
+  auto start = start_of(path);
+  setfsuid(user);
+  setfsgid(group);
+  return start;
+}
+
+// `errors` is a file, whose first line becomes the failure.
+Result<> run(std::vector<std::string> words, int output, int errors) {
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_adddup2(&files, output, STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&files, errors, STDERR_FILENO);
+  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  pid_t pid = 0;
+  const int error =
+      posix_spawn(&pid, words[0].c_str(), &files, nullptr, pointers_to(words).data(), environ);
+  posix_spawn_file_actions_destroy(&files);
+  if (error != 0) return failure("cannot run {}: {}", words[0], std::strerror(error));
+
+  const FileDescriptor process(open_pidfd(pid));
+  pollfd ended{.fd = process.get(), .events = POLLIN};
+  const bool in_time = TEMP_FAILURE_RETRY(poll(&ended, 1, kPatienceWithServers / 1ms)) == 1;
+  if (!in_time) kill(pid, SIGKILL);
+  int status = -1;
+  TEMP_FAILURE_RETRY(waitpid(pid, &status, 0));
+  if (!in_time) return failure("no answer in {} s", kPatienceWithServers / 1s);
+  const std::string said = start_of(fmt::format("/proc/self/fd/{}", errors)).value_or("");
+  return status == 0 ? Result<>() : failure("{}", in_quotes(said.substr(0, said.find('\n'))));
+}
+
+}  // namespace
+
+Result<std::string> header_of_file(const std::string& path) {
+  auto start = start_of(path);
+  if (!start && (start.error() == EACCES || start.error() == EPERM)) start = start_as_owner(path);
+  if (!start && start.error() != ENOENT) return failure("{}", std::strerror(start.error()));
+  return start.value_or("");
+}
+
+Result<std::string> header_of(const GuestStatus::Disk& disk, const Settings& settings) {
+  if (!disk.path.empty()) return header_of_file(disk.path);
+  if (disk.url.empty()) return failure("only libvirtd knows where it is");
+  const FileDescriptor copy(memfd_create("header", MFD_CLOEXEC));
+  const FileDescriptor errors(memfd_create("errors", MFD_CLOEXEC));
+  return run({settings.root / "usr/bin/qemu-img", "dd", "-f", "raw", "count=1",
+              fmt::format("bs={}", kLargestCluster), "if=" + disk.url, "of=/proc/self/fd/1"},
+             copy.get(), errors.get())
+      .and_then([&] { return header_of_file(fmt::format("/proc/self/fd/{}", copy.get())); });
+}
+
+}  // namespace tenure::libvirt
