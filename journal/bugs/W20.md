@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 2
-- **Test:** `HeldWrites.ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse` in `tools/sim/open_bugs/held_writes_test.cc`
+- **Test:** `HeldWrites.ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse` in `tools/sim/open_bugs/held_writes_test.cc`; `HostQueuesTest.ASessionCountsForEveryArrayUnlessItsPortalIsAnothers`, `HostQueuesTest.ADiskTellsOfSessionsThatOnlyImagesUse` in `src/platform/disks/host_queues_test.cc`; `queues_of_images` in `tools/san/accidents.py`
 - **Found by:** the fix of W17
-- **Known issue:** On a slow array that serves hosts by turns, a dead host's writes can land after a takeover if it had over 256 queued on NFS, on NBD, or on sessions that Tenure's disk does not use, as with one target for each volume. There, format with a `--drain` that covers such a backlog.
+- **Known issue:** On a slow array that serves hosts by turns, a dead host's writes can land after a takeover if it had over 256 queued on connections that Tenure cannot count: NBD, SMB, pNFS, a program's own initiator, or one made since the host's last renewal. There, format with a `--drain` that covers such a backlog.
 
 ## How it showed
 
@@ -12,12 +12,26 @@ In the simulator, a host that knows no depth for its paths dies with 1,024 write
 
 ## Cause
 
-[W17](W17.md) counts only the iSCSI sessions, adapters and NVMe controllers under Tenure's own disks.
+[W17](W17.md) counted only the iSCSI sessions, adapters and NVMe controllers under Tenure's own disks.
 
-## Attempts
+## What was fixed
 
-None. Next to try: also count every session and controller that has the same portal address, and an NFS mount's limit of requests.
+Twice a second the daemon adds up all of its host's iSCSI sessions, Fibre Channel adapters, NVMe controllers and NFS mounts, and its record gives the most for one array.
+[The manual](../../docs/safety.md#the-drain-check) has the rule. That covers one target for each volume, and images on NFS. The unit tests fail under the mutations `images-queues-count` and `unknown-portals-count`.
+Fibre Channel and SAS were tried only on made-up files, and a backlog only in the simulator.
+
+## What is left
+
+A probe says nothing of another host's queue on such an array. So a check can only outlast a number that the dead host gave beforehand, and there is none for:
+
+- **A connection with no limit that the daemon can read.** A program with its own NBD or iSCSI client may send any number of requests. Counting those in flight comes too late, as the host can die before its record says so.
+  The kernel's NBD and SMB clients and pNFS's data servers have limits, but are not counted. Nor is an NFS mount that only another mount namespace has, or anything on a host whose lock disks are all on NBD.
+- **A connection that is newer than the host's record,** which follows at the next grant or renewal.
+
+Only an operator's bound would close the first, and `--drain` is one.
 
 ## Cost
 
-None so far.
+A check takes one more round for every 33 requests, as in W17. That is 32 rounds for a fleet that is all on NFS 4.1, and 63 with images on NFS and locks on iSCSI, where both took 8.
+One writable NFS 3 mount with Linux's default limit makes it 3,972, which is 8 s at 2 ms a round and 40 s at 10 ms. `tenure doctor` names the setting that lowers it.
+A session that is logged in before its lock disk has appeared counts for every array, and the number never falls while the host runs.

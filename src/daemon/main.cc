@@ -148,6 +148,8 @@ Result<std::unique_ptr<NotebookFile>> open_notes(FeederClient& feeder, NodeConfi
 
 Result<DiskList> open_disks(EventLoop& loop, const std::vector<std::string>& addresses,
                             const std::vector<Route>& routes, const NotebookFile& notes) {
+  const auto queues =
+      std::ranges::all_of(routes, is_nbd) ? nullptr : std::make_shared<QueueWatch>(addresses);
   return DiskList::open(addresses, [&](size_t place) {
     return WriteToken::make(notes.fd(), place).and_then([&](const auto& token) {
       if (token->has_orphans()) {
@@ -156,7 +158,8 @@ Result<DiskList> open_disks(EventLoop& loop, const std::vector<std::string>& add
                              "cannot drain until it ends, or the disk is replaced",
                              place);
       }
-      return open_disk(loop, addresses[place], routes[place], {.tend_paths = true, .token = token});
+      return open_disk(loop, addresses[place], routes[place],
+                       {.tend_paths = true, .token = token, .queues = queues});
     });
   });
 }

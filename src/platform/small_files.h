@@ -17,6 +17,13 @@ inline std::string first_line(const std::filesystem::path& file) {
   return line;
 }
 
+// 0 if the file cannot be read.
+inline size_t count_in(const std::filesystem::path& file) {
+  size_t count = 0;
+  std::ifstream(file) >> count;
+  return count;
+}
+
 // In order of name. Empty if the folder cannot be read.
 inline std::vector<std::filesystem::path> entries_of(const std::filesystem::path& folder) {
   std::vector<std::filesystem::path> entries;

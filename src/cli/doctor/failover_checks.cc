@@ -105,16 +105,15 @@ Verdict judge_polling(const Machine& machine) {
 
 }  // namespace
 
-void check_depth(const std::string& name, const fs::path& device, Check check) {
-  const size_t total = depth_of(device);
+void check_depth(const std::string& name, size_t total, Check check) {
   if (total == 0) return;
   const std::string summary =
       fmt::format("this host can have {} requests in flight to the array of {}", total, name);
   if (total <= DrainCheck::kMostWrites) return check.ok(summary);
   check.warn(
       summary + ", so every host's drain checks are longer, which delays failovers on a slow array",
-      "To shorten the queues, lower iSCSI's cmds_max, or NVMe's "
-      "--nr-io-queues and --queue-size");
+      "To shorten the queues, lower iSCSI's cmds_max, or NVMe's --nr-io-queues and --queue-size. "
+      "Before NFS 4.1, lower sunrpc.tcp_max_slot_table_entries and mount again");
 }
 
 void check_failover(const Machine& machine, const std::string& name, const fs::path& device,

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "cli/doctor/failover_checks.h"
+#include "platform/disks/block_paths.h"
 #include "platform/disks/test_sysfs.h"
 #include "platform/test_support.h"
 
@@ -91,7 +92,7 @@ TEST_F(Failover, ChecksNvmesTimeouts) {
 TEST_F(Failover, ObjectsToMoreRequestsInFlightThanADrainCheckOutlasts) {
   const auto depth = [this](const std::string& device) {
     Findings findings;
-    check_depth("disk 0", sys_ / ("block/" + device), {findings, "queue-depth"});
+    check_depth("disk 0", depth_of(sys_ / ("block/" + device)), {findings, "queue-depth"});
     return (findings.at(0).level == Level::kOk ? "ok: " : "") + findings.at(0).summary;
   };
   for (const int session : {1, 2, 3}) {

@@ -8,7 +8,9 @@
 #include "cli/doctor/doctor.h"
 #include "cli/doctor/failover_checks.h"
 #include "platform/disks/block_paths.h"
+#include "platform/disks/host_queues.h"
 #include "platform/disks/local_layers.h"
+#include "platform/disks/open_disk.h"
 #include "platform/small_files.h"
 
 namespace tenure::doctor {
@@ -147,6 +149,19 @@ void check_independence(const std::vector<Path>& paths, Check check) {
   if (paths.size() > 1) check.ok("no two disks share a device");
 }
 
+void check_depths(const Machine& machine, const std::vector<std::string>& disks,
+                  const Devices& devices, Findings& findings) {
+  std::vector<HostQueues::LockDisk> locks;
+  locks.reserve(disks.size());
+  for (size_t place = 0; place < disks.size(); ++place)
+    locks.push_back({disks[place], devices[place].value_or("")});
+  const HostQueues queues(machine.root, locks);
+  for (size_t place = 0; place < disks.size(); ++place) {
+    if (!is_nbd({disks[place]}))
+      check_depth(fmt::format("disk {}", place), queues.depth(place), {findings, "queue-depth"});
+  }
+}
+
 }  // namespace
 
 Devices devices_of(const Machine& machine, const std::vector<std::string>& disks) {
@@ -174,8 +189,8 @@ void check_paths(const Machine& machine, const std::vector<std::string>& disks,
     check_queueing(machine, path, {findings, "multipath"});
     check_identity(machine, path, {findings, "multipath"});
     check_failover(machine, path.name, *devices[place], {findings, "failover"});
-    check_depth(path.name, *devices[place], {findings, "queue-depth"});
   }
+  check_depths(machine, disks, devices, findings);
   check_independence(paths, {findings, "disk-path"});
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "platform/small_files.h"
 
 namespace tenure {
@@ -51,22 +53,6 @@ std::string iscsi_port_of(const fs::path& path) {
   return "";
 }
 
-size_t count_in(const fs::path& file) {
-  size_t count = 0;
-  std::ifstream(file) >> count;
-  return count;
-}
-
-// Whose limit a path is under, and that limit. One of an NVMe controller's queues takes no I/O.
-std::pair<fs::path, size_t> limit_of(const fs::path& path) {
-  std::error_code ignored;
-  const fs::path device = canonical(path / "device", ignored);
-  if (const size_t queues = count_in(device / "queue_count"); queues > 0)
-    return {device, count_in(device / "sqsize") * (queues - 1)};
-  const fs::path host = transport_of(path).parent_path();
-  return {host, count_in(host / "scsi_host" / host.filename() / "can_queue")};
-}
-
 bool set(const fs::path& setting, long value) {
   return static_cast<bool>(std::ofstream(setting) << value << std::flush);
 }
@@ -111,11 +97,28 @@ bool is_up(const fs::path& path) {
   return state == "running" || state == "live";
 }
 
+fs::path adapter_of(const fs::path& path) {
+  std::error_code ignored;
+  fs::path device = canonical(path / "device", ignored);
+  if (has(device / "queue_count")) return device;
+  for (fs::path above = device; above.has_relative_path(); above = above.parent_path()) {
+    if (has(above / "scsi_host")) return above;
+  }
+  return {};
+}
+
+// One of an NVMe controller's queues takes no I/O.
+size_t limit_of(const fs::path& adapter) {
+  if (const size_t queues = count_in(adapter / "queue_count"); queues > 0)
+    return count_in(adapter / "sqsize") * (queues - 1);
+  return count_in(adapter / "scsi_host" / adapter.filename() / "can_queue");
+}
+
 size_t depth_of(const fs::path& device) {
-  std::map<fs::path, size_t> limits;
-  for (const fs::path& path : paths_of(device)) limits.insert(limit_of(path));
+  std::set<fs::path> adapters;
+  for (const fs::path& path : paths_of(device)) adapters.insert(adapter_of(path));
   size_t total = 0;
-  for (const auto& [owner, limit] : limits) total += limit;
+  for (const fs::path& adapter : adapters) total += limit_of(adapter);
   return total;
 }
 

@@ -1,12 +1,10 @@
 #include "platform/disks/break_watch.h"
 
 #include <algorithm>
-#include <condition_variable>
-#include <functional>
 
 #include "platform/clock.h"
 #include "platform/disks/nfs_watch.h"
-#include "platform/processes.h"
+#include "platform/repeat.h"
 #include "platform/small_files.h"
 
 namespace tenure {
@@ -19,7 +17,7 @@ BreakWatch::BreakWatch(fs::path sysfs, fs::path procfs, Duration period)
       procfs_(std::move(procfs)),
       looked_(host_now()),
       last_break_(connections_.empty() ? kLongAgo : looked_),
-      looker_(std::bind_front(&BreakWatch::keep_looking, this), period) {}
+      looker_(repeat_every(period, [this] { last_break(); })) {}
 
 Time BreakWatch::last_break() {
   const std::lock_guard lock(mutex_);
@@ -56,13 +54,6 @@ void BreakWatch::look() {
   if (blind || !std::ranges::includes(now, connections_)) last_break_ = host_now();
   connections_ = std::move(now);
   looked_ = began;
-}
-
-void BreakWatch::keep_looking(const std::stop_token& stop, Duration period) {
-  block_all_signals();
-  std::condition_variable_any stopped;
-  std::unique_lock lock(mutex_);
-  while (!stopped.wait_for(lock, stop, period, [&] { return stop.stop_requested(); })) look();
 }
 
 }  // namespace tenure

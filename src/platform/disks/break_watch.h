@@ -30,7 +30,6 @@ class BreakWatch {
 
   Connections read_connections() const;
   void look();
-  void keep_looking(const std::stop_token& stop, Duration period);
 
   const std::filesystem::path sysfs_;
   const std::filesystem::path procfs_;

@@ -146,6 +146,11 @@ Time DirectDisk::last_path_break() {
   return last_break_.value_or(kLongAgo);
 }
 
+size_t DirectDisk::queue_depth() const {
+  return std::max(slots_ ? slots_->file().queue_depth() : 0,
+                  options_.queues ? options_.queues->depth() : 0);
+}
+
 bool DirectDisk::is_stuck() {
   const uint64_t old = std::exchange(last_request_when_asked_, last_request_);
   return !slots_ || (!requests_.empty() && requests_.begin()->first <= old);

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "platform/disks/host_queues.h"
 #include "platform/disks/write_token.h"
 #include "protocol/disk.h"
 
@@ -27,6 +28,8 @@ struct DiskOptions {
   // For a daemon, which must be able to die or exec at any time. A file's or a device's requests
   // are then made by a deputy, and each write carries this.
   std::shared_ptr<const WriteToken> token;
+  // For a daemon, whose holders may have more connections to the array than the disk has.
+  std::shared_ptr<const QueueWatch> queues;
   std::filesystem::path sysfs = "/sys";
 };
 

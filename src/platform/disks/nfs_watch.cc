@@ -22,6 +22,14 @@ std::string word_of(const std::string& line, int place) {
   return words >> word ? word : "";
 }
 
+std::string option_of(const std::string& options, const std::string& name) {
+  std::istringstream list(options);
+  for (std::string option; std::getline(list, option, ',');) {
+    if (option.starts_with(name + '=')) return option.substr(name.size() + 1);
+  }
+  return "";
+}
+
 void add_folders(const fs::path& path, int links_left, std::vector<fs::path>& folders) {
   std::error_code ignored;
   fs::path reached = path.root_path();
@@ -54,16 +62,35 @@ Result<NfsWatch> NfsWatch::start(uint64_t mount, const fs::path& process) {
                  watch.statistics_.string());
 }
 
-// After "device 10.0.1.1:/ mounted on /srv/locks with fstype nfs4", each of the mount's transports
-// has a line such as "xprt: tcp 740 1 2 0 0", whose third number counts its connections.
+// After "device 10.0.1.1:/ mounted on /srv/locks with fstype nfs4" come "opts: rw,vers=4.2,..."
+// and, for each of the mount's transports, a line such as "xprt: tcp 740 1 2 0 0 9 9 0 9 0 2".
+std::map<std::string, NfsMount> nfs_mounts(const fs::path& statistics) {
+  std::map<std::string, NfsMount> mounts;
+  std::ifstream lines(statistics);
+  std::string device;
+  std::string options;
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("device ")) device = line;
+    if (line.starts_with("\topts:")) options = word_of(line, 1);
+    if (!line.starts_with("\txprt:")) continue;
+    NfsMount& mount = mounts[word_of(device, 4)];
+    const std::string source = word_of(device, 1);
+    mount.server = source.substr(0, source.find(":/"));
+    mount.version = option_of(options, "vers");
+    mount.read_only = options.starts_with("ro,");
+    NfsMount::Transport& transport =
+        mount.transports.emplace_back(word_of(line, 1), word_of(line, 2), word_of(line, 4));
+    if (transport.protocol == "tcp") std::istringstream(word_of(line, 12)) >> transport.most_slots;
+  }
+  return mounts;
+}
+
 std::map<std::string, std::string> nfs_connections(const fs::path& statistics) {
   std::map<std::string, std::string> counts;
-  std::ifstream lines(statistics);
-  std::string mount_point;
-  for (std::string line; std::getline(lines, line);) {
-    if (line.starts_with("device ")) mount_point = word_of(line, 4);
-    if (line.starts_with("\txprt:") && word_of(line, 1) != "udp")
-      counts[mount_point] += word_of(line, 4) + ' ';
+  for (const auto& [mount_point, mount] : nfs_mounts(statistics)) {
+    for (const NfsMount::Transport& transport : mount.transports) {
+      if (transport.protocol != "udp") counts[mount_point] += transport.connections + ' ';
+    }
   }
   return counts;
 }

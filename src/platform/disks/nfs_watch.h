@@ -10,6 +10,22 @@
 
 namespace tenure {
 
+struct NfsMount {
+  struct Transport {
+    std::string protocol;
+    std::string port;         // This host's.
+    std::string connections;  // How often it has connected.
+    size_t most_slots = 0;    // The most requests that it has had at once.
+  };
+
+  std::string server;
+  std::string version;
+  bool read_only = false;
+  std::vector<Transport> transports;
+};
+// Those in /proc/self/mountstats, by their mount points, which are escaped.
+std::map<std::string, NfsMount> nfs_mounts(const std::filesystem::path& statistics);
+
 // For each NFS mount point in /proc/self/mountstats, how often each of its transports has
 // connected.
 std::map<std::string, std::string> nfs_connections(const std::filesystem::path& statistics);

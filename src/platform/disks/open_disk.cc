@@ -6,6 +6,10 @@
 
 namespace tenure {
 
+bool is_nbd(const Route& route) {
+  return route.front().starts_with("nbd://") || route.front().starts_with("nbd+unix://");
+}
+
 Result<Route> find_route(const std::string& address) {
   // A device may appear later, but any other word that names nothing is a mistyped address.
   if (address.starts_with('/') || access(address.c_str(), F_OK) == 0) return Route{address};
@@ -21,9 +25,7 @@ Result<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& addr
 
 Result<std::unique_ptr<Disk>> open_disk(EventLoop& loop, const std::string& address, Route route,
                                         const DiskOptions& options) {
-  const bool is_uri =
-      route.front().starts_with("nbd://") || route.front().starts_with("nbd+unix://");
-  if (!is_uri) return std::make_unique<DirectDisk>(loop, route.front(), options);
+  if (!is_nbd(route)) return std::make_unique<DirectDisk>(loop, route.front(), options);
   if (options.least_sector_bytes > kSectorBytes) {
     return failure("{} is an NBD disk, whose sector size is its server's to choose", address);
   }

@@ -16,6 +16,7 @@ namespace tenure {
 using Route = std::vector<std::string>;
 // It may wait for a name server.
 Result<Route> find_route(const std::string& address);
+bool is_nbd(const Route& route);
 
 // `address` is nbd://HOST[:PORT][/EXPORT], nbd+unix:///[EXPORT]?socket=PATH, or the path of a file
 // or block device.

@@ -1,9 +1,8 @@
 #include "platform/disks/path_watch.h"
 
 #include <algorithm>
-#include <functional>
 
-#include "platform/processes.h"
+#include "platform/repeat.h"
 
 namespace tenure {
 namespace {
@@ -17,7 +16,7 @@ constexpr std::chrono::milliseconds kTimeToExplain{100};
 PathWatch::PathWatch(std::filesystem::path device, Clock::duration period)
     : device_(std::move(device)) {
   look();
-  if (has_paths_) looker_ = std::jthread(std::bind_front(&PathWatch::keep_looking, this), period);
+  if (has_paths_) looker_ = repeat_every(period, [this] { fresh(); });
 }
 
 PathWatch::Look PathWatch::recent() {
@@ -72,13 +71,6 @@ PathWatch::Look PathWatch::look() {
   const auto is_new = [&](const auto& run) { return run.second.up_since == view.number; };
   if (std::ranges::any_of(view.runs, is_new)) depth_ = std::max(depth_.load(), depth_of(device_));
   return last_ = std::make_shared<const View>(std::move(view));
-}
-
-void PathWatch::keep_looking(const std::stop_token& stop, Clock::duration period) {
-  block_all_signals();
-  std::condition_variable_any stopped;
-  std::unique_lock lock(mutex_);
-  while (!stopped.wait_for(lock, stop, period, [&] { return stop.stop_requested(); })) look();
 }
 
 }  // namespace tenure

@@ -55,7 +55,6 @@ class PathWatch {
 
  private:
   Look look();
-  void keep_looking(const std::stop_token& stop, Clock::duration period);
   bool has_stood(const View& view, uint64_t Run::* since) const;
 
   const std::filesystem::path device_;

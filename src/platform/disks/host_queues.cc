@@ -1,0 +1,163 @@
+#include "platform/disks/host_queues.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+#include <map>
+
+#include "platform/disks/block_paths.h"
+#include "platform/disks/nfs_watch.h"
+#include "platform/repeat.h"
+#include "platform/small_files.h"
+
+namespace tenure {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Linux's limits. A server may raise a session's slots to the first at any time.
+constexpr size_t kMostSessionSlots = 1024;
+constexpr size_t kMostTransportSlots = 65536;
+
+// The entry in class/`kind` that describes a device.
+fs::path facts_of(const fs::path& device, const char* kind) {
+  return device / kind / device.filename();
+}
+
+std::vector<fs::path> children_of(const fs::path& device, std::string_view stem) {
+  std::vector<fs::path> children = entries_of(device);
+  std::erase_if(children,
+                [&](const fs::path& one) { return !one.filename().string().starts_with(stem); });
+  return children;
+}
+
+std::set<std::string> portals_of_session(const fs::path& session) {
+  std::set<std::string> portals;
+  for (const fs::path& connection : children_of(session, "connection"))
+    portals.insert(first_line(facts_of(connection, "iscsi_connection") / "persistent_address"));
+  return portals;
+}
+
+// An NVMe controller's address is as in "traddr=10.0.1.1,trsvcid=4420".
+std::set<std::string> portals_of(const fs::path& adapter) {
+  constexpr std::string_view kKey = "traddr=";
+  if (const std::string address = first_line(adapter / "address"); address.starts_with(kKey))
+    return {address.substr(kKey.size(), address.find(',') - kKey.size())};
+  std::set<std::string> portals;
+  for (const fs::path& session : children_of(adapter, "session"))
+    portals.merge(portals_of_session(session));
+  return portals;
+}
+
+std::string driver_of(const fs::path& adapter) {
+  return first_line(adapter / "transport") +
+         first_line(facts_of(adapter, "scsi_host") / "proc_name");
+}
+
+bool is_on_a_fabric(const fs::path& adapter) {
+  const std::string port = first_line(facts_of(adapter, "fc_host") / "port_state");
+  return !portals_of(adapter).empty() || (!port.empty() && port != "Linkdown");
+}
+
+size_t slots_of(const NfsMount::Transport& transport, const fs::path& root) {
+  const std::string kind = transport.protocol == "tcp" ? "tcp_max" : transport.protocol;
+  const size_t limit = count_in(root / "proc/sys/sunrpc" / (kind + "_slot_table_entries"));
+  return std::max(limit > 0 ? limit : kMostTransportSlots, transport.most_slots);
+}
+
+// Only /dev is asked, since a look at a file can hang with its server.
+fs::path device_at(const std::string& address, const fs::path& root) {
+  struct stat node{};
+  if (!address.starts_with("/dev/") || stat(address.c_str(), &node) != 0 || !S_ISBLK(node.st_mode))
+    return {};
+  return root / fmt::format("sys/dev/block/{}:{}", major(node.st_rdev), minor(node.st_rdev));
+}
+
+}  // namespace
+
+HostQueues::HostQueues(const fs::path& root, const std::vector<LockDisk>& disks)
+    : portals_(disks.size()) {
+  add_adapters(root, disks);
+  add_nfs_mounts(root, disks);
+}
+
+// An adapter on no fabric is taken for a local one, unless a lock disk is on one of its kind.
+void HostQueues::add_adapters(const fs::path& root, const std::vector<LockDisk>& disks) {
+  std::set<fs::path> adapters;
+  std::set<std::string> drivers;
+  for (size_t disk = 0; disk < disks.size(); ++disk) {
+    for (const fs::path& path : paths_of(disks[disk].device)) {
+      const fs::path adapter = adapter_of(path);
+      portals_[disk].merge(is_iscsi(path) ? portals_of_session(transport_of(path))
+                                          : portals_of(adapter));
+      drivers.insert(driver_of(adapter));
+      adapters.insert(adapter);
+    }
+  }
+  const auto consider = [&](const fs::path& link) {
+    std::error_code gone;
+    const fs::path adapter = canonical(link, gone);
+    if (!gone && (is_on_a_fabric(adapter) || drivers.contains(driver_of(adapter))))
+      adapters.insert(adapter);
+  };
+  for (const fs::path& host : entries_of(root / "sys/class/scsi_host")) consider(host / "device");
+  std::ranges::for_each(entries_of(root / "sys/class/nvme"), consider);
+  for (const fs::path& adapter : adapters)
+    queues_.push_back({portals_of(adapter), limit_of(adapter)});
+}
+
+// Mounts of one server share their session, or else their transports.
+void HostQueues::add_nfs_mounts(const fs::path& root, const std::vector<LockDisk>& disks) {
+  std::map<std::string, Queue> queues;
+  std::map<size_t, std::string> servers;  // Of lock disks. An inner mount comes after an outer one.
+  for (const auto& [mount_point, mount] : nfs_mounts(root / "proc/self/mountstats")) {
+    for (size_t disk = 0; disk < disks.size(); ++disk) {
+      if (disks[disk].address.starts_with(mount_point + '/')) servers[disk] = mount.server;
+    }
+    if (mount.read_only) continue;
+    if (mount.version >= "4.1") {
+      queues[mount.server + ' ' + mount.version] = {{mount.server}, kMostSessionSlots};
+      continue;
+    }
+    for (size_t place = 0; const NfsMount::Transport& transport : mount.transports) {
+      queues[fmt::format("{} {} {}", mount.server, place++, transport.port)] = {
+          {mount.server}, slots_of(transport, root)};
+    }
+  }
+  for (const auto& [disk, server] : servers) portals_[disk].insert(server);
+  for (auto& [name, queue] : queues) queues_.push_back(std::move(queue));
+}
+
+bool HostQueues::may_lead_to(size_t disk, const Queue& queue) const {
+  const auto is_anothers = [&](const std::string& portal) {
+    return !portal.empty() && !portals_[disk].contains(portal) &&
+           std::ranges::any_of(portals_, [&](const Portals& own) { return own.contains(portal); });
+  };
+  return queue.portals.empty() || !std::ranges::all_of(queue.portals, is_anothers);
+}
+
+size_t HostQueues::depth(size_t disk) const {
+  size_t total = 0;
+  for (const Queue& queue : queues_) total += may_lead_to(disk, queue) ? queue.limit : 0;
+  return total;
+}
+
+QueueWatch::QueueWatch(std::vector<std::string> addresses, fs::path root, Duration period)
+    : addresses_(std::move(addresses)), root_(std::move(root)) {
+  look();
+  looker_ = repeat_every(period, [this] { look(); });
+}
+
+void QueueWatch::look() {
+  std::vector<HostQueues::LockDisk> disks;
+  disks.reserve(addresses_.size());
+  for (const std::string& address : addresses_)
+    disks.push_back({address, device_at(address, root_)});
+  const HostQueues queues(root_, disks);
+  for (size_t disk = 0; disk < disks.size(); ++disk)
+    depth_ = std::max(depth_.load(), queues.depth(disk));
+}
+
+}  // namespace tenure

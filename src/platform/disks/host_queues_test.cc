@@ -1,0 +1,123 @@
+// Against a made-up /sys and /proc. scripts/test-san counts the real connections.
+
+#include "platform/disks/host_queues.h"
+
+#include "platform/disks/open_disk.h"
+#include "platform/disks/test_sysfs.h"
+#include "platform/test_support.h"
+
+namespace tenure {
+namespace {
+
+class HostQueuesTest : public LoopTest {
+ protected:
+  // Returns its folder.
+  std::string add_adapter(const std::string& driver, int limit) {
+    const std::string name = fmt::format("host{}", ++adapters_);
+    const std::string facts = fmt::format("sys/devices/{0}/scsi_host/{0}", name);
+    root_.put(facts + "/proc_name", driver);
+    root_.put(facts + "/can_queue", std::to_string(limit));
+    root_.link(facts + "/device", "sys/devices/" + name);
+    root_.link("sys/class/scsi_host/" + name, facts);
+    return "sys/devices/" + name;
+  }
+  std::string add_session(const std::string& portal) {
+    const std::string session = add_adapter("iscsi_tcp", 113) + "/session1";
+    root_.put(session + "/iscsi_session/session1/state", "LOGGED_IN");
+    root_.put(session + "/connection1:0/iscsi_connection/connection1:0/persistent_address", portal);
+    return session;
+  }
+  std::string add_controller(const std::string& transport, const std::string& address) {
+    const std::string controller = fmt::format("sys/class/nvme/nvme{}", ++adapters_);
+    root_.put(controller + "/transport", transport);
+    root_.put(controller + "/address", address);
+    root_.put(controller + "/sqsize", "100");
+    root_.put(controller + "/queue_count", "3");
+    return controller;
+  }
+  void add_lock_disk(const std::string& lun) {
+    const std::string device = fmt::format("sys/block/disk{}", disks_.size());
+    root_.put(lun + "/state", "running");
+    root_.link(device + "/device", lun);
+    disks_.push_back({"/dev/lock", root_ / device});
+  }
+  void mount(const std::string& server, const std::string& where, const std::string& options,
+             int most_slots = 2) {
+    mounts_ += fmt::format(
+        "device {}:/ mounted on {} with fstype nfs statvers=1.1\n\topts:\t{},hard\n"
+        "\txprt:\ttcp 740 1 1 0 0 9 9 0 9 0 {} 0 0\n",
+        server, where, options, most_slots);
+    root_.put("proc/self/mountstats", mounts_);
+  }
+  size_t depth(size_t disk) const { return HostQueues(root_ / "", disks_).depth(disk); }
+
+  const TestSysfs root_{path("root")};
+  std::vector<HostQueues::LockDisk> disks_;
+  std::string mounts_;
+  int adapters_ = 0;
+};
+
+TEST_F(HostQueuesTest, ASessionCountsForEveryArrayUnlessItsPortalIsAnothers) {
+  for (const char* portal : {"10.0.0.1", "10.0.0.2"})
+    add_lock_disk(add_session(portal) + "/target/lun");
+  EXPECT_EQ(depth(0), 113);
+
+  add_session("10.0.0.1");
+  EXPECT_EQ(depth(0), 2 * 113);
+  EXPECT_EQ(depth(1), 113);
+
+  add_session("10.0.0.3");
+  EXPECT_EQ(depth(0), 3 * 113);
+  EXPECT_EQ(depth(1), 2 * 113);
+}
+
+TEST_F(HostQueuesTest, SoDoesAnNvmeController) {
+  add_lock_disk(add_controller("tcp", "traddr=10.0.0.1,trsvcid=4420"));
+  add_lock_disk(add_controller("tcp", "traddr=10.0.0.2,trsvcid=4420"));
+  add_controller("rdma", "traddr=10.0.0.1,trsvcid=4421");
+  add_controller("pcie", "0000:00:04.0");
+  EXPECT_EQ(depth(0), 400);
+  EXPECT_EQ(depth(1), 200);
+}
+
+TEST_F(HostQueuesTest, AnAdapterCountsIfItIsOnAFabricOrIsLikeALockDisks) {
+  add_lock_disk(add_adapter("mpt3sas", 1000) + "/port/end_device/target/lun");
+  add_adapter("mpt3sas", 200);
+  add_adapter("ahci", 32);
+  root_.put(add_adapter("lpfc", 4000) + "/fc_host/host4/port_state", "Online");
+  root_.put(add_adapter("lpfc", 8000) + "/fc_host/host5/port_state", "Linkdown");
+  EXPECT_EQ(depth(0), 5200);
+}
+
+TEST_F(HostQueuesTest, AnNfsServerCountsOnceForAllItsMounts) {
+  disks_ = {{"/srv/a/lock"}, {"/srv/a/b/lock"}};
+  mount("a", "/srv/a", "rw,vers=4.2");
+  mount("a", "/srv/images", "rw,vers=4.2");
+  mount("b", "/srv/a/b", "rw,vers=4.1");
+  mount("c", "/srv/installers", "ro,vers=3");
+  EXPECT_EQ(depth(0), 1024);
+  EXPECT_EQ(depth(1), 1024);
+}
+
+TEST_F(HostQueuesTest, OlderNfsHasItsTransportsLimit) {
+  disks_ = {{"/dev/lock"}};
+  mount("a", "/srv/a", "rw,vers=3");
+  EXPECT_EQ(depth(0), 65536);
+  root_.put("proc/sys/sunrpc/tcp_max_slot_table_entries", "128");
+  EXPECT_EQ(depth(0), 128);
+  mount("b", "/srv/b", "rw,vers=4.0", 900);
+  EXPECT_EQ(depth(0), 128 + 900);
+}
+
+TEST_F(HostQueuesTest, ADiskTellsOfSessionsThatOnlyImagesUse) {
+  add_session("10.0.0.1");
+  const std::string lock = path("lock");
+  const auto queues = std::make_shared<QueueWatch>(std::vector{lock}, root_ / "", 1ms);
+  const auto disk = open_disk(loop_, lock, {lock}, {.queues = queues}).value();
+  EXPECT_EQ(disk->queue_depth(), 113);
+  add_session("10.0.0.1");
+  EXPECT_TRUE(eventually([&] { return disk->queue_depth() == 2 * 113; }));
+}
+
+}  // namespace
+}  // namespace tenure
