@@ -25,6 +25,8 @@ class Proxy {
   explicit Proxy(pid_t pid, std::string socket_path = default_socket_path())
       : pid_(pid), socket_path_(std::move(socket_path)) {}
 
+  const std::string& socket_path() const { return socket_path_; }
+
   // In the order of their names.
   Expected<std::vector<Holding>> list() const;
   // Succeeds once the process holds every lease. One that it has offered is taken back, and fails

@@ -3,10 +3,10 @@ target_link_libraries(sanlock_text PUBLIC fmt::fmt tl::expected PRIVATE md)
 
 find_package(pugixml REQUIRED)
 add_library(guests STATIC adoption.cc arrays.cc caches.cc gates.cc guest_leases.cc guest_xml.cc
-  headers.cc images.cc libvirtd.cc patience.cc qcow2.cc rewrites.cc save_file.cc saved_guests.cc
-  storage.cc)
+  headers.cc images.cc libvirtd.cc overlaps.cc patience.cc qcow2.cc rewrites.cc save_file.cc
+  saved_guests.cc storage.cc)
 target_link_libraries(guests PUBLIC config libtenure sanlock_text
-  PRIVATE platform PkgConfig::xxhash pugixml::pugixml)
+  PRIVATE platform PkgConfig::xxhash pugixml::pugixml wire)
 
 # It has a folder of its own, so that no other program's search path finds it in sanlock's place.
 add_library(sanlock_client SHARED

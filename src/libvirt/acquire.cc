@@ -85,10 +85,10 @@ void add_identities(const Settings& settings, std::vector<LeaseRequest>& leases)
 }
 
 // The guest may have another part of the same whole, on other arrays.
-Expected<> add_new_wholes(const Settings& settings, const Proxy& proxy,
+Expected<> add_new_wholes(const GuestStatus& guest, const Settings& settings, const Proxy& proxy,
                           std::vector<LeaseRequest>& leases) {
   const auto parts = std::ssize(leases);
-  add_wholes(settings, leases);
+  add_wholes(guest, settings, leases);
   if (std::ssize(leases) == parts) return {};
   return proxy.list().map([&](const std::vector<Holding>& holdings) {
     const auto is_held = [&](const LeaseRequest& lease) {
@@ -111,7 +111,7 @@ Expected<> add_unasked(const GuestStatus& guest, const Settings& settings, const
     for (LeaseRequest& lease : unasked) {
       const auto own = std::ranges::find(holdings, lease.name, &Holding::name);
       if (own != holdings.end() && !(own->offered && state)) continue;
-      if (only_reads(guest, lease)) keep_exclusive(holdings, state.value_or(State()), lease);
+      if (lease.shared) keep_exclusive(holdings, state.value_or(State()), lease);
       leases.push_back(std::move(lease));
     }
   });
@@ -228,7 +228,8 @@ Expected<> take_afresh(const GuestStatus& guest, const Settings& settings, const
                        std::vector<LeaseRequest> leases) {
   for (LeaseRequest& lease : leases_of(guest, settings).value_or(std::vector<LeaseRequest>())) {
     const bool listed = std::ranges::count(leases, lease.name, &LeaseRequest::name) != 0;
-    if (!listed && !only_reads(guest, lease)) leases.push_back(std::move(lease));
+    const bool is_unasked = only_reads(guest, lease) || (lease.shared && is_identity(lease.name));
+    if (!listed && !is_unasked) leases.push_back(std::move(lease));
   }
   const auto hold_all = [&] { return hold_through_gates(leases, proxy, kWaitForResume); };
   const State state = parse_state(guest.lock_state).value_or(State());
@@ -289,7 +290,7 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
     done = leases.empty() && !named ? take_unnamed_bases(*guest, settings, proxy)
                                     : stop_sharing(leases, settings, proxy);
   if (done && (state || !running)) done = add_unasked(*guest, settings, proxy, state, leases);
-  if (done) done = add_new_wholes(settings, proxy, leases);
+  if (done) done = add_new_wholes(*guest, settings, proxy, leases);
   if (done && !running && !may_need_pin) spare_held(*guest, settings, proxy, leases);
   if (done) done = hold(proxy, leases, state, may_need_pin);
   if (!done) return done;

@@ -4,8 +4,25 @@
 
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
+#include "libvirt/overlaps.h"
 
 namespace tenure::libvirt {
+namespace {
+
+// For leases that the process has just got. One that came by an offer could not be had again.
+Expected<> keep_unless_overlapped(const std::vector<LeaseRequest>& leases, const Proxy& proxy,
+                                  std::chrono::seconds wait) {
+  Expected<> alone;
+  std::vector<std::string> names;
+  for (const LeaseRequest& lease : leases) {
+    if (alone && is_mark(lease.name)) alone = check_no_overlap(lease, proxy, wait);
+    if (lease.presents == 0) names.push_back(lease.name);
+  }
+  if (!alone) (void)proxy.release(names);
+  return alone;
+}
+
+}  // namespace
 
 // The daemon waits for leases in the order of their names, and meanwhile keeps only the earlier
 // ones. So a writer that waits for an image in use does not keep its gate.
@@ -36,7 +53,8 @@ Expected<> hold_through_gates(std::vector<LeaseRequest> leases, const Proxy& pro
   std::ranges::copy_if(leases, std::back_inserter(fresh), [](const LeaseRequest& lease) {
     return is_identity(lease.name) && !lease.shared && lease.presents == 0;
   });
-  const auto holdings = fresh.empty() ? std::vector<Holding>() : proxy.list();
+  const bool has_marks = std::ranges::any_of(leases, is_mark, &LeaseRequest::name);
+  const auto holdings = fresh.empty() && !has_marks ? std::vector<Holding>() : proxy.list();
   if (!holdings) return tl::make_unexpected(holdings.error());
   const auto is_held = [&](const LeaseRequest& lease) {
     return std::ranges::count(*holdings, lease.name, &Holding::name) != 0;
@@ -45,7 +63,10 @@ Expected<> hold_through_gates(std::vector<LeaseRequest> leases, const Proxy& pro
   std::vector<LeaseRequest> gates = gates_of(fresh);
   std::erase_if(gates, is_held);
   std::ranges::copy(gates, std::back_inserter(leases));
-  return name_image((proxy.*take)(leases, wait), leases).map([&] { open_gates(gates, proxy); });
+  if (Expected<> held = (proxy.*take)(leases, wait); !held) return name_image(held, leases);
+  open_gates(gates, proxy);
+  std::erase_if(leases, is_held);
+  return keep_unless_overlapped(leases, proxy, wait);
 }
 
 }  // namespace tenure::libvirt

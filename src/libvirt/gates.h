@@ -19,7 +19,7 @@ Expected<> shut_gates(const std::vector<LeaseRequest>& gates, const Proxy& proxy
 void open_gates(const std::vector<LeaseRequest>& gates, const Proxy& proxy);
 
 // Takes the leases together with the gates of those that the process takes afresh to write, and
-// then releases the gates. An error names the image.
+// then releases the gates. It also makes the check of overlaps.h. An error names the image.
 Expected<> hold_through_gates(std::vector<LeaseRequest> leases, const Proxy& proxy,
                               std::chrono::seconds wait, Take take = &Proxy::hold);
 

@@ -6,6 +6,7 @@
 #include "libvirt/arrays.h"
 #include "libvirt/gates.h"
 #include "libvirt/images.h"
+#include "libvirt/overlaps.h"
 #include "libvirt/qcow2.h"
 #include "libvirt/resource.h"
 #include "libvirt/storage.h"
@@ -71,6 +72,13 @@ void add_shares(const GuestStatus& guest, const Settings& settings,
   }
 }
 
+// A <shareable/> disk that was copied to a network disk has that to itself.
+bool is_needless(const LeaseRequest& lease, const std::vector<Holding>& holdings) {
+  return std::ranges::any_of(holdings, [&](const Holding& held) {
+    return !held.shared && mark_of_sharers(held.name) == lease.name;
+  });
+}
+
 // The offers come first: they close soon, and another lease may have to wait for its last holder.
 Expected<> hold_offers_first(std::vector<LeaseRequest> leases, const Proxy& proxy,
                              std::chrono::seconds wait) {
@@ -114,19 +122,25 @@ Result<std::vector<LeaseRequest>> leases_of(const GuestStatus& guest, const Sett
   }
   add_identities(guest, settings, leases);
   add_shares(guest, settings, leases);
-  add_wholes(settings, leases);
+  add_wholes(guest, settings, leases);
   add_handovers(guest, settings, leases);
   return leases;
 }
 
-void add_wholes(const Settings& settings, std::vector<LeaseRequest>& leases) {
+void add_wholes(const GuestStatus& guest, const Settings& settings,
+                std::vector<LeaseRequest>& leases) {
   for (size_t i = 0, parts = leases.size(); i < parts; ++i) {
-    if (!is_identity(leases[i].name)) continue;
-    LeaseRequest whole{
-        .image_disks = leases[i].image_disks, .shared = true, .image = leases[i].image};
-    for (const std::string& name : leases_of_wholes(whole.image, settings)) {
-      whole.name = name;
-      if (!lists(leases, name)) leases.push_back(whole);
+    const LeaseRequest part = leases[i];
+    if (!is_identity(part.name) || part.name != identity_lease(part.image, settings)) continue;
+    const auto share = [&](const std::string& name) {
+      if (lists(leases, name)) return;
+      leases.push_back(
+          {.name = name, .image_disks = part.image_disks, .shared = true, .image = part.image});
+    };
+    if (part.shared && !only_reads(guest, part)) share(mark_of_sharers(part.name));
+    for (const std::string& whole : leases_of_wholes(part.image, settings)) {
+      share(whole);
+      if (!part.shared) share(mark_of_parts(whole));
     }
   }
 }
@@ -185,7 +199,7 @@ Expected<std::vector<LeaseRequest>> lacking_leases(const GuestStatus& guest,
   return leases_of(guest, settings).map_error(as_refusal).map([&](auto leases) {
     std::erase_if(leases, [&](const LeaseRequest& lease) {
       const auto held = std::ranges::find(holdings, lease.name, &Holding::name);
-      return held != holdings.end() && (lease.shared || !held->shared);
+      return held != holdings.end() ? lease.shared || !held->shared : is_needless(lease, holdings);
     });
     return leases;
   });
@@ -200,7 +214,7 @@ Expected<> take_leases(const GuestStatus& guest, const Settings& settings, const
       if (count_unknown_volumes(guest) != 0)
         add_unknown_volumes(guest, *state, settings, holdings, leases);
       for (LeaseRequest& lease : leases) {
-        if (only_reads(guest, lease)) keep_exclusive(holdings, *state, lease);
+        if (lease.shared) keep_exclusive(holdings, *state, lease);
         lease.presents = generation_in(*state, lease.name);
       }
       return hold_offers_first(std::move(leases), proxy, wait);

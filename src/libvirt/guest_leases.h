@@ -27,8 +27,10 @@ std::string path_of_automatic(const std::string& lease, const Settings& settings
 
 // Each is listed once. It lacks the automatic leases of the volumes that have no known path.
 Result<std::vector<LeaseRequest>> leases_of(const GuestStatus& guest, const Settings& settings);
-// For each identity lease among those, the shares of what its image is a part of.
-void add_wholes(const Settings& settings, std::vector<LeaseRequest>& leases);
+// For each identity lease among those, the shares of what its image is a part of, and a writer's
+// marks: see overlaps.h.
+void add_wholes(const GuestStatus& guest, const Settings& settings,
+                std::vector<LeaseRequest>& leases);
 // A share for an image that the guest only reads. It waits for a failed writer only on an array
 // that is known to have the image, or an ISO could hold up a failover while any array is down.
 LeaseRequest to_read(std::string name, std::string image, const Settings& settings);
@@ -55,8 +57,8 @@ Expected<std::vector<LeaseRequest>> lacking_leases(const GuestStatus& guest,
                                                    const Settings& settings,
                                                    const std::vector<Holding>& holdings);
 
-// For a lease that the guest only reads. It stays exclusive if it has been so until now, as after a
-// block commit.
+// For a lease that the guest would share. It stays exclusive if it has been so until now, as after
+// a block commit, or a copy of a <shareable/> disk.
 void keep_exclusive(const std::vector<Holding>& holdings, const State& state, LeaseRequest& lease);
 
 // An image's lease is named by a hash, so this adds its path to the error.

@@ -184,7 +184,7 @@ void release_network_disks(const Libvirtd& libvirtd, const GuestStatus& before) 
   std::set<std::string> gone;
   for (const std::string& image : before.images) {
     if (is_address(image) && std::ranges::count(now->images, image) == 0)
-      gone.insert(*identity_lease(image, settings));
+      std::ranges::copy(every_lease_of(image, settings), std::inserter(gone, gone.end()));
   }
   for (const GuestStatus::Disk& disk : before.disks) {
     if (disk.shared && !disk.address.empty()) gone.insert(handover_lease(before, disk));

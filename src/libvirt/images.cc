@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/time.h"
+#include "libvirt/overlaps.h"
 #include "libvirt/resource.h"
 #include "libvirt/storage.h"
 #include "platform/file_descriptor.h"
@@ -87,7 +88,10 @@ std::vector<std::string> leases_of_image(const std::string& path, const Settings
 
 std::vector<std::string> every_lease_of(const std::string& image, const Settings& settings) {
   std::vector<std::string> names = leases_of_image(image, settings);
-  std::ranges::move(leases_of_wholes(image, settings), std::back_inserter(names));
+  if (const auto identity = identity_lease(image, settings))
+    names.push_back(mark_of_sharers(*identity));
+  for (const std::string& whole : leases_of_wholes(image, settings))
+    names.insert(names.end(), {whole, mark_of_parts(whole)});
   return names;
 }
 

@@ -25,7 +25,7 @@ std::string handover_lease(const GuestStatus& guest, const GuestStatus::Disk& di
 bool is_identity(std::string_view lease);
 // Its identity lease, after its automatic one. A writer needs them all, so any one keeps it out.
 std::vector<std::string> leases_of_image(const std::string& path, const Settings& settings);
-// Those, and the leases of its wholes.
+// Those, the leases of its wholes, and the marks of overlaps.h.
 std::vector<std::string> every_lease_of(const std::string& image, const Settings& settings);
 
 // The path that an automatic lease stands for. Empty if the status lacks it, as during a hot-plug.

@@ -1,14 +1,17 @@
 #include "libvirt/patience.h"
 
+#include <poll.h>
+
+#include <algorithm>
 #include <cerrno>
 #include <csignal>
 #include <thread>
 #include <utility>
 
 #include "base/time.h"
+#include "client/conversation.h"
 #include "libvirt/guest_leases.h"
 #include "protocol/timers.h"
-#include "tenure/client.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -17,12 +20,6 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPatience = 30s;
 constexpr Duration kPatienceWithJoin = 90s;
-
-Expected<Status> look_up(const std::string& lease) {
-  const Canceller impatience([end = Clock::now() + kWaitForStart] { return Clock::now() > end; });
-  return Client::connect().and_then(
-      [&](Client client) { return client.status({lease}, &impatience); });
-}
 
 // A saved guest's lease shows as held until it has drained, and as offered until its writes have
 // ended. If this host is the holder, that is the likely cause, since libvirt runs each guest only
@@ -39,6 +36,19 @@ bool is_on_its_way_out(const Status& status) {
          seen.is_free();
 }
 
+// A host that lost its power may join with another ID, and its old one lives for a fence time.
+bool is_rebooting(const Status& status, Clock::duration waited) {
+  if (status.state == "joining") return waited < kPatienceWithJoin;
+  if (status.leases.empty() || !status.timers) return false;
+  const auto is_old_self = [&](const LeaseHolder& host) {
+    return host.host_name == status.host_name && host.host_id != status.host_id;
+  };
+  const Status::Lease& seen = status.leases.front();
+  return (seen.holder ? is_old_self(*seen.holder)
+                      : std::ranges::any_of(seen.readers, is_old_self)) &&
+         waited < kPatienceWithJoin + std::chrono::duration<double>(status.timers->fence_s);
+}
+
 // A saved guest's leases drain twice.
 Duration extra_drain(const Status& status) {
   if (!status.timers) return {};
@@ -48,6 +58,22 @@ Duration extra_drain(const Status& status) {
 
 }  // namespace
 
+// A Client would mark this process, which may be libvirtd, and every QEMU would inherit the mark.
+std::optional<Status> look_up(const std::string& lease, const std::string& socket) {
+  std::optional<Expected<wire::StatusReply>> reply;
+  Conversation conversation;
+  const auto keep = [&](auto given) { reply = std::move(given); };
+  if (!conversation.open_unmarked(socket) ||
+      !conversation.ask<wire::StatusReply>(wire::AskStatus{0, {lease}}, keep))
+    return std::nullopt;
+  for (const auto end = Clock::now() + kWaitForStart; !reply && Clock::now() < end;) {
+    pollfd readable{.fd = conversation.fd(), .events = POLLIN};
+    poll(&readable, 1, 100);
+    conversation.dispatch();
+  }
+  return reply && *reply ? std::optional((*reply)->status) : std::nullopt;
+}
+
 Expected<> patiently(const std::function<Expected<>()>& hold) {
   const auto began = Clock::now();
   bool was_joining = false;
@@ -56,10 +82,10 @@ Expected<> patiently(const std::function<Expected<>()>& hold) {
     if (held || held.error().code == ErrorCode::kRefused ||
         held.error().code == ErrorCode::kOutdated)
       return held;
-    const Expected<Status> status = look_up(held.error().lease);
+    const std::optional<Status> status = look_up(held.error().lease, default_socket_path());
     if (!status) return held;
     // The last try of a host that has just joined was not a fair one.
-    const bool joining = status->state == "joining" && Clock::now() < began + kPatienceWithJoin;
+    const bool joining = is_rebooting(*status, Clock::now() - began);
     if (std::exchange(was_joining, joining) || joining) {
       deadline = Clock::now() + kPatience;
     } else if (Clock::now() > deadline + 2 * extra_drain(*status) || !is_on_its_way_out(*status)) {

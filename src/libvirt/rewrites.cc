@@ -8,6 +8,7 @@
 #include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
+#include "libvirt/overlaps.h"
 #include "libvirt/patience.h"
 #include "libvirt/qcow2.h"
 #include "libvirt/storage.h"
@@ -57,11 +58,9 @@ Result<GuestStatus> writer_of(const std::vector<std::string>& images, const Libv
   return writer;
 }
 
-Result<> hold_as(const GuestStatus& guest, const Settings& settings) {
-  return leases_of(guest, settings).and_then([](const std::vector<LeaseRequest>& leases) {
-    const auto hold = [&] { return hold_through_gates(leases, Proxy(getpid()), kWaitForStart); };
-    return leases.empty() ? Result<>() : patiently(hold).map_error(sentence_for);
-  });
+Result<> hold(const std::vector<LeaseRequest>& leases) {
+  const auto take = [&] { return hold_through_gates(leases, Proxy(getpid()), kWaitForStart); };
+  return leases.empty() ? Result<>() : patiently(take).map_error(sentence_for);
 }
 
 }  // namespace
@@ -71,7 +70,8 @@ Result<> hold_for_rewrite(const std::vector<std::string>& images) {
   const Settings settings = libvirtd.settings();
   if (!settings.locking) return {};
   return writer_of(images, libvirtd, settings)
-      .and_then([&](const GuestStatus& writer) { return hold_as(writer, settings); })
+      .and_then([&](const GuestStatus& writer) { return leases_of(writer, settings); })
+      .and_then(hold)
       .map([&] { std::ranges::for_each(images, drop_page_cache); });
 }
 
@@ -87,7 +87,13 @@ Result<> hold_for_resize(const std::string& path) {
 }
 
 Result<> hold_for_new_part(const std::vector<std::string>& devices) {
-  return hold_as({.read_only = devices}, Libvirtd().settings());
+  return leases_of({.read_only = devices}, Libvirtd().settings()).and_then([](auto leases) {
+    for (LeaseRequest whole : std::vector(leases)) {
+      whole.name = mark_of_parts(whole.name);
+      if (is_mark(whole.name)) leases.push_back(std::move(whole));
+    }
+    return hold(leases);
+  });
 }
 
 }  // namespace tenure::libvirt

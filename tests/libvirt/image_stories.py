@@ -3,10 +3,10 @@
 import subprocess
 
 import pytest
-from hypervisors import disk, file_disk, guest, lease
+from hypervisors import disk, file_disk, guest, lease, network_disk
 from lab import wait_until
 from steps import (FAULTS, REFUSED, add_load, always_starting, link, migrating, migration, snapshot,
-                   start, turns, with_automatic_leases)
+                   start, turns, with_automatic_leases, with_leases)
 
 SCSI = "<controller type='scsi' model='virtio-scsi'/>"
 
@@ -249,3 +249,37 @@ def test_a_lun_has_one_writer_or_the_users_of_its_volumes(defined_site):
         beta.virsh("destroy", "vm")
         gamma.virsh("create", xml=whole)
         assert REFUSED in alpha.refusal("create", xml=guest("vm", one.disk(), lease("vm")))
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["part first", "whole first"])
+def test_a_shareable_lun_and_a_volume_on_it_keep_each_other_out(defined_site, order):
+    site = defined_site
+    alpha, beta, gamma = site.hosts
+    lun = site.lun("a")
+    volume = lun.add_volume(site.hosts, "lv")
+    first, second = [volume.disk(), lun.disk(extra="<shareable/>")][::order]
+    alpha.virsh("create", xml=guest("vm", first, lease("vm")))
+    rival = guest("rival", second, lease("rival"))
+    assert REFUSED in beta.refusal("create", xml=rival)
+    alpha.virsh(*migration(gamma))
+    assert REFUSED in beta.refusal("create", xml=rival)
+    gamma.virsh("destroy", "vm")
+    beta.virsh("create", xml=rival)
+
+
+@with_leases
+def test_a_guest_resumes_and_migrates_after_a_copy_of_its_shareable_disk(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    site.data.let_anybody_connect()
+    shareable = site.lun("a").disk("vdb", "<shareable/>")
+    start(site, alpha, guest("vm", disk(site.boot), shareable, lease("vm")))
+    target = alpha.file("/var/lib/target.xml")
+    target.write_text(network_disk(site.data))
+    alpha.virsh("blockcopy", "vm", "vdb", "--xml", target, "--reuse-external", "--transient-job",
+                "--pivot")
+    alpha.virsh("suspend", "vm")
+    alpha.virsh("resume", "vm")
+    alpha.virsh(*migration(beta))
+    site.boot.await_writes(beta)
+    assert beta.guest_problems() == []

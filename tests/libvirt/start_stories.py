@@ -221,3 +221,19 @@ def test_an_autostart_waits_for_a_host_that_is_slow_to_join(defined_site):
     time.sleep(50)
     alpha.await_libvirtd()
     site.boot.await_writes(alpha)
+
+
+@pytest.mark.parametrize("hosts", [[0], [0, 1, 2]], ids=["one host", "all hosts"])
+@with_leases
+def test_an_autostart_waits_for_the_leases_of_its_hosts_last_boot(defined_site, hosts):
+    site = defined_site
+    alpha = site.hosts[0]
+    start(site, alpha)
+    alpha.virsh("autostart", "vm")
+    site.lab.do("kill_host", hosts=hosts)
+    alpha.file("/run/libvirt/qemu/autostarted").unlink()
+    site.lab.do("start_host", hosts=hosts)
+    alpha.boot()
+    time.sleep(24)  # The fence time.
+    alpha.await_libvirtd()
+    site.boot.await_writes(alpha)

@@ -1,0 +1,91 @@
+"""A <shareable/> disk is shared only with guests that have the same disk."""
+
+import hashlib
+from pathlib import Path
+
+import pytest
+from libvirtd_files import Guard, disk, lease, named
+from sanlock_driver import Refused, resource
+from small_cluster import eventually
+from test_libvirt_guards import network_disk
+from test_libvirt_guests import driver, findings, image, libvirtd  # noqa: F401
+from test_libvirt_images import READ_ONLY, path  # noqa: F401
+from test_libvirt_library import library, library_path  # noqa: F401
+from test_libvirt_overwrites import REMOTE, lease_count, pool
+
+# flake8: noqa: F811
+
+SHAREABLE = "<shareable/>"
+WHOLE = network_disk("rbd", "pool/lun", extra=SHAREABLE)
+IN_USE = "shared by host alpha"
+
+
+@pytest.fixture
+def part(libvirtd, path):
+    """A file on that disk, which this host has mapped with the number of /dev/null."""
+    libvirtd.mount(path.parent, "gfs2", "/dev/null")
+    device = libvirtd.root / "sys/dev/block/1:3/device"
+    device.mkdir(parents=True)
+    (device / "pool").write_text("pool\n")
+    (device / "name").write_text("lun\n")
+    libvirtd.configure_tenure('[image_disks]\n"/*" = [0]\n"rbd://*" = [0]')
+    return path
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["part first", "whole first"])
+def test_a_shareable_whole_and_a_writer_of_a_part_keep_each_other_out(libvirtd, part, order):
+    first, second = [disk(part), WHOLE][::order]
+    qemu = libvirtd.start("first", first, lease("first"))
+    assert IN_USE in libvirtd.launch("second", second, lease("second")).outcome
+    qemu.process.kill()
+    qemu.process.wait()
+    libvirtd.start("second", second, lease("second"))
+
+
+def test_each_kind_still_runs_beside_its_own(libvirtd, part):
+    part.with_name("other").touch()
+    writers = [libvirtd.start(file.name, disk(file), lease(file.name))
+               for file in (part, part.with_name("other"))]
+    for qemu in writers:
+        qemu.process.kill()
+        qemu.process.wait()
+    for target in "vda", "vdb":
+        libvirtd.start(target, WHOLE.replace("vda", target))
+    libvirtd.start("reader", disk(part, READ_ONLY))
+
+
+def test_no_part_is_gained_or_rewritten_under_a_shareable_whole(hosts, libvirtd, driver, part):
+    libvirtd.start("whole", WHOLE)
+    guest = driver(libvirtd.start("vm", lease("vm")))
+    with pytest.raises(Refused, match=IN_USE):
+        guest.attach(named(part))
+    identity = f"rbd://pool/lun inode {part.stat().st_ino}".encode()
+    assert hosts[1].gets("__LIBVIRT__IMAGES__/" + hashlib.md5(identity).hexdigest())
+    assert IN_USE in Guard(hosts[0], "volume", part).refusal
+    assert IN_USE in Guard(hosts[0], "pool", "add", xml=pool("disk", part)).refusal
+
+
+def test_the_whole_is_free_once_its_part_is_unplugged(hosts, libvirtd, driver, part):
+    guest = driver(libvirtd.start("vm", lease("vm")))
+    limits = Path("/proc/self/limits").read_text()
+    guest.attach(named(part))
+    assert Path("/proc/self/limits").read_text() == limits, "libvirtd has got a holder's mark"
+    libvirtd.start("other", lease("other"))
+    assert IN_USE in Guard(hosts[0], "plug", "other", xml=WHOLE).refusal
+    guest.detach(*guest.resources)
+    eventually(lambda: lease_count(hosts[0]) == 2)
+    assert Guard(hosts[0], "plug", "other", xml=WHOLE).refusal is None
+
+
+def test_a_guest_resumes_after_its_shareable_disk_was_copied(hosts, libvirtd, driver):
+    qemu = libvirtd.start("vm", lease("vm"), WHOLE)
+    copy = Guard(hosts[0], "copy", "vm", xml=REMOTE)
+    qemu.devices[1] = network_disk("rbd", "pool/data", extra=SHAREABLE)
+    qemu.save()
+    copy.end()
+    assert findings(hosts[0]) == []
+    guest = driver(qemu, resource("vm"))
+    guest.pause()
+    qemu.save("paused", lock_state=guest.state)
+    guest.resume()
+    assert "held by host alpha" in libvirtd.launch("rival", REMOTE, lease("rival")).outcome
