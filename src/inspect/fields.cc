@@ -66,28 +66,22 @@ Json record(const Record& record) {
                floor, highest, renewed, vouched, filter, host_name] = record;
   int filter_bits = 0;
   for (const uint64_t word : filter.words) filter_bits += std::popcount(word);
-  return {{"host_name", host_name},
-          {"epoch", stamp.epoch},
-          {"version", stamp.version},
-          {"renewal", renewal},
-          {"left", left},
-          {"inherited", inherited},
-          {"misses_a_disk", misses_a_disk},
-          {"replacements", replacements},
-          {"area_sectors", area_sectors},
-          {"changes", changes},
-          {"floor", floor},
-          {"highest", highest},
-          {"renewed", renewed},
-          {"vouched", vouched},
-          {"filter_bits", filter_bits},
+  return {{"host_name", host_name},       {"epoch", stamp.epoch},
+          {"tag", stamp.tag()},           {"version", stamp.count()},
+          {"renewal", renewal},           {"left", left},
+          {"inherited", inherited},       {"misses_a_disk", misses_a_disk},
+          {"replacements", replacements}, {"area_sectors", area_sectors},
+          {"changes", changes},           {"floor", floor},
+          {"highest", highest},           {"renewed", renewed},
+          {"vouched", vouched},           {"filter_bits", filter_bits},
           {"queue_depth", filter.depth()}};
 }
 
 Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, saved, acknowledged, vouches, fully, disowned, reach, heard,
-               comparison] = pulse;
+               comparison, tag] = pulse;
   return {{"epoch", stamp.epoch},
+          {"tag", tag},
           {"renewal", stamp.version},
           {"clock", clock},
           {"interval", to_seconds(interval)},
@@ -129,7 +123,8 @@ Json area(SectorView sector) {
   std::vector<Entry> entries;
   const Stamp stamp = stamp_of(sector);
   Json json{{"epoch", stamp.epoch},
-            {"version", stamp.version},
+            {"tag", stamp.tag()},
+            {"version", stamp.count()},
             {"floor", decode_entries(sector, entries)},
             {"entries", Json::array()}};
   for (const Entry& each : entries) json["entries"].push_back(entry(each));

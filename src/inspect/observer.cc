@@ -28,6 +28,22 @@ bool is_proved(const Group& group, HostId id) {
   return sound >= majority_of(group.cluster.disks);
 }
 
+// See Disputes. One look cannot settle one.
+bool is_disputed(const Group& group, HostId id) {
+  const std::vector<SectorView> copies = group.intact(group.cluster.layout.record(id));
+  return std::ranges::any_of(copies, [&](SectorView copy) {
+    const Stamp stamp = stamp_of(copy);
+    size_t successors = 0;
+    for (const Stamp other : copies | std::views::transform(stamp_of)) {
+      if (other.writer() == stamp.writer() && other > stamp) return false;
+      successors += other.writer() != stamp.writer() && other.epoch >= stamp.epoch;
+    }
+    return stamp.tag() != 0 && successors < majority_of(group.cluster.disks) &&
+           (is_retired(group, id, stamp.epoch) || group.record(id)->stamp != stamp) &&
+           !is_known_to_have_ended(decode_record(copy), group.notice(id));
+  });
+}
+
 // Arrays that are declared gone, and do not answer here.
 DiskSet waived(const Group& group) {
   const Marks marks = group.marks();
@@ -80,8 +96,8 @@ Result<std::vector<LeaseStatus>> list_leases(const Group& group, const std::vect
       if (!dead && stamp < record->stamp && group.is_damaged(sector))
         return failure("{}", describe_damage(sector, id));
       if (stamp < record->stamp) area.up_to_date = false;
-      if (stamp.epoch > epoch) area.complete = false;
-      if (stamp.epoch == epoch) decode_entries(*copy, area.entries);
+      if (stamp.writer() > record->stamp.writer()) area.complete = false;
+      if (stamp.writer() == record->stamp.writer()) decode_entries(*copy, area.entries);
     }
     directory.add(id, *record, area, dead, undrained(group, id, epoch), leases);
   }
@@ -157,6 +173,8 @@ Result<std::vector<HostStatus>> Observer::list_hosts(const Group& group) {
     if (!is_proved(group, id) && !is_retired(group, id, group.door(id)))
       return failure("{}", describe_unknown_record(id));
     if (!record || record->stamp.epoch == 0) continue;
+    if (is_disputed(group, id))
+      return failure("{}: ask a host that has joined", describe_dispute(id));
     clock_->observe(std::max(record->highest, group.pulse(id).clock), scheduler_.now());
     records.emplace(id, std::move(*record));
   }

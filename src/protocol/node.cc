@@ -230,7 +230,8 @@ class Node::Impl {
     if (auto trouble = trouble_with(disks_)) return trouble;
     if (!member_)
       return "this host has no ID: " + (joiner_ ? joiner_->obstacle() : "it is still joining");
-    if (const auto id = roster_->awaited_record().lock()) return describe_unknown_record(*id);
+    if (const auto id = roster_->awaited_record().lock())
+      return describe_unknown_record(*roster_, *id);
     return std::nullopt;
   }
 

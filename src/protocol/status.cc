@@ -15,11 +15,12 @@ Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
   status.hosts = roster.hosts();
   std::erase_if(status.hosts, [&](const HostStatus& host) {
     const SectorNo record = disks.layout().record(host.id);
-    return host.state != HostStatus::State::kLive && !reading.proves(record) &&
-           !reading.is_exhaustive(record);
+    return roster.disputes().is_open(host.id) ||
+           (host.state != HostStatus::State::kLive && !reading.proves(record) &&
+            !reading.is_exhaustive(record));
   });
   if (const std::optional<HostId> id = co_await find_unknown_record(disks, roster, reading)) {
-    status.problem = describe_unknown_record(*id);
+    status.problem = describe_unknown_record(roster, *id);
     co_return true;
   }
   status.hosts = roster.hosts();

@@ -22,7 +22,7 @@ tenure_test(sim_test
     world/storage_test.cc
   LIBRARIES sim)
 file(GLOB stories CONFIGURE_DEPENDS stories/*_test.cc)
-tenure_test(story_test SOURCES ${stories} LIBRARIES sim ZLIB::ZLIB)
+tenure_test(story_test SOURCES ${stories} LIBRARIES inspection sim ZLIB::ZLIB)
 file(GLOB open_bugs CONFIGURE_DEPENDS open_bugs/*_test.cc)
 tenure_test(open_bug_test SOURCES ${open_bugs} LIBRARIES sim WILL_FAIL)
 set_source_files_properties(stories/upgrade_test.cc PROPERTIES

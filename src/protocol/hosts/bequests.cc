@@ -17,7 +17,7 @@ Task<std::optional<Bequests>> read_bequests(Disks& disks, const Roster& roster, 
   std::vector<Entry> entries;
   for (SectorNo sector = area.first; sector < area.end(); ++sector) {
     const std::optional<SectorView> copy = reading.newest(sector);
-    if (!copy || stamp_of(*copy) < stamp || stamp_of(*copy).epoch != stamp.epoch)
+    if (!copy || stamp_of(*copy) < stamp || stamp_of(*copy).writer() != stamp.writer())
       co_return std::nullopt;
     decode_entries(*copy, entries);
   }

@@ -109,7 +109,8 @@ bool Joiner::claimable(HostId id, bool half_closed) const {
   const bool open =
       half_closed ? !roster_.newest_is_closed(id) : roster_.retired(id, roster_.newest_epoch(id));
   // A claim that is lost on a disk that takes no writes wastes the ID for a fence time.
-  return open && disks_.is_majority(roster_.drained(id) & disks_.taking_writes());
+  return open && disks_.is_majority(roster_.drained(id) & disks_.taking_writes()) &&
+         !roster_.disputes().is_open(id);
 }
 
 // A door that is closed on only a minority may be a rival's claim under way, so it comes last.
@@ -238,6 +239,7 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::try_for(HostId id) {
 Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time armed) {
   const Disks::Hurry hurry(disks_);
   const uint8_t replacements = roster_.board().marks().replacements();
+  const Time blind_since = disks_.blind_since();
   co_await await_open_cluster();
   if (!co_await claim(disks_, roster_, id, epoch, armed)) co_return nullptr;
 
@@ -247,7 +249,7 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
     co_return nullptr;
 
   const std::optional<TakenOffers> taken = co_await read_predecessor(disks_, roster_, id);
-  if (!taken) co_return nullptr;
+  if (!taken || roster_.disputes().is_open(id)) co_return nullptr;
   const Bequests bequests = (co_await read_bequests(disks_, roster_, id)).value_or(Bequests());
   auto member = std::make_unique<Membership>(disks_, roster_, watchdog_, recovery_, id, epoch,
                                              host_name_, armed);
@@ -255,7 +257,8 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
     member->write({.lease = lease, .state = EntryState::kSpent, .taken = offer.generation},
                   offer.sector);
   for (const Entry& bequest : entries_for(bequests)) member->write(bequest);
-  if (!co_await member->establish()) co_return nullptr;
+  const bool blind = std::max(blind_since, disks_.blind_since()) != kLongAgo;
+  if (!co_await member->establish(blind)) co_return nullptr;
   co_return member;
 }
 

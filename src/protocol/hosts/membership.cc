@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kSignOffPatience = 2s;
 constexpr Duration kVouchedLag = 1s;
+constexpr uint64_t kHighestTag = (1U << Stamp::kTagBits) - 1;
 // A pulse covers up the loss of the one before, so that is looked for just ahead of it. A loss in
 // between goes unseen by this host, so the gap is only as long as the disks need.
 constexpr Duration kLeastReadBackLead = 5ms;
@@ -124,10 +125,13 @@ void Membership::send_pulse() {
                 .saved = saved(),
                 .disowned = disowned_,
                 .heard = heard_disks(disks_),
-                .comparison = recovery_.last_comparison()});
+                .comparison = recovery_.last_comparison(),
+                .tag = tag()});
 }
 
-Task<bool> Membership::establish() {
+Task<bool> Membership::establish(bool claimed_blind) {
+  if (claimed_blind)
+    mirror_.start_after((1 + scheduler_.random() % kHighestTag) << Stamp::kCountBits);
   roster_.drain_for(id_, disks_.all());
   send_pulse();
   co_return co_await mirror_.await_majority(mirror_.touch(), expiry()) &&
@@ -217,6 +221,7 @@ std::vector<Extent> Membership::compose(Mirror::Version version) {
   record_.misses_a_disk = !disks_.is_everything(disks_.taking_writes());
   record_.filter = inherited_;
   record_.replacements = roster_.board().marks().replacements();
+  if (tag() != 0) roster_.clock().next();  // See Disputes::as_hearsay.
   record_.highest = roster_.clock().next();
   record_.renewed = std::max(record_.renewed, roster_.clock().at(renewed_));
   ExtentBuilder record(disks_.cluster().id, disks_.layout().record(id_));

@@ -43,7 +43,7 @@ class Membership {
   Mirror& mirror() { return mirror_; }
 
   // Returns whether the record and the first pulse reached a majority before the expiry.
-  Task<bool> establish();
+  Task<bool> establish(bool claimed_blind);
   // Returns at the expiry, or on reading its own verdict.
   Task<> keep_renewing(std::function<void(const Renewal&)> on_renewal);
 
@@ -89,6 +89,7 @@ class Membership {
   bool note_depth();
   Task<> vouch_for_renewal();
   Generation saved() const;
+  uint32_t tag() const { return Stamp{epoch(), mirror_.progress().composed}.tag(); }
   std::vector<Extent> compose(Mirror::Version version);
 
   Disks& disks_;

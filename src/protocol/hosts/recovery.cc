@@ -345,7 +345,7 @@ std::optional<Trace> Recovery::post_what_a_majority_lacks(const Reading& reading
   if (!disks_.is_majority(doors_showing(reading, layout, id, known))) notice.claimed = known.door;
   if (record.stamp.epoch != 0 &&
       !disks_.is_majority(reading.at_least(layout.record(id), record.stamp))) {
-    notice.highest = highest_saved(disks_, roster_, reading, id);
+    notice.highest = roster_.disputes().as_hearsay(id, highest_saved(disks_, roster_, reading, id));
   }
   roster_.board().note_loss(id, notice);
   if (roster_.board().learn(id, notice)) {

@@ -35,6 +35,7 @@ class Renewals {
 
   // The epoch that the rest is about.
   Epoch epoch() const { return stamp_.epoch; }
+  Stamp stamp() const { return stamp_; }
   // No pulse that has been seen is dated later than this.
   Time newest() const { return std::ranges::min(bounds_); }
   // The same, leaving out the newest while it is in doubt, or if it came too late.

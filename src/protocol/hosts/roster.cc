@@ -53,6 +53,7 @@ Task<Reading> Roster::read_past_new_marks(const Ranges& ranges, ReadOptions opti
     Reading reading = co_await tenure::read(disks_, ranges, options);
     board_.absorb(reading);
     if (std::pair(board_.marks().lost, board_.marks().copies) == before) co_return reading;
+    disputes_.review();
     scheduler_.reached("roster: read again after a new mark");
   }
 }
@@ -72,6 +73,7 @@ Task<Reading> Roster::read(Ranges ranges, ReadOptions options) {
   }
   for_each_id(reading, layout.pulse(1, 0), size(),
               [&](HostId id) { divergence_.look_at(reading, id); });
+  disputes_.review();
 
   // A grant that follows a death has a generation a fence time past the last renewal. It nearly
   // always would anyway, and those who present a dead host's offer rely on it.
@@ -129,10 +131,10 @@ void Roster::hear_of_takeovers() {
 }
 
 void Roster::absorb_record(const Reading& reading, HostId id, Time now) {
+  std::optional<Record> newer = disputes_.look_at(reading, id);
+  if (!newer) return;
   Host& host = hosts_[id];
-  const auto sector = reading.newest(disks_.layout().record(id));
-  if (!sector || stamp_of(*sector) <= host.record.stamp) return;
-  Record record = decode_record(*sector);
+  Record& record = *newer;
   const Epoch epoch = record.stamp.epoch;
   host.renewals.note_claim(epoch, now);
   if (record.filter.words != host.record.filter.words) filters_.track(id, host.record.filter);
@@ -151,7 +153,12 @@ void Roster::absorb_pulse(const Reading& reading, HostId id, size_t slot, Time n
   Host& host = hosts_[id];
   const auto sector = reading.newest(disks_.layout().pulse(id, slot));
   if (!sector || stamp_of(*sector) <= host.pulse.stamp) return;
-  host.pulse = decode_pulse(*sector);
+  const Pulse last = std::exchange(host.pulse, decode_pulse(*sector));
+  // One host's pulses must not date another's.
+  if (host.pulse.tag != last.tag && host.renewals.epoch() == host.pulse.stamp.epoch &&
+      last.stamp.epoch == host.pulse.stamp.epoch) {
+    host.renewals = {};
+  }
   host.renewals.note_pulse(host.pulse, now);
   clock_.observe(host.pulse.clock, now);
   note_epoch(id, host.pulse.stamp.epoch);
@@ -240,13 +247,23 @@ void Roster::log_verdict(HostId id, Epoch epoch) {
                  in_quotes(last.host_name), id, epoch, pulse(id).stamp.version);
 }
 
+bool Roster::has_watched_the_records_host(HostId id) const {
+  const Stamp last = record(id).stamp;
+  if (pulse(id).stamp.epoch < last.epoch) return renewals(id).stamp() == Stamp{last.epoch, 0};
+  return renewals(id).stamp() == pulse(id).stamp &&
+         Stamp::Writer(pulse(id).stamp.epoch, pulse(id).tag) == last.writer();
+}
+
 void Roster::retire(HostId id, Generation highest) {
   const Epoch epoch = renewals(id).epoch();
   scheduler_.reached(epoch == record(id).stamp.epoch ? "roster: retired a silent host"
                                                      : "roster: retired a claim with no record");
   log_verdict(id, epoch);
   // If the record that its last pulse names has been lost, the notice makes it count as hidden.
-  board_.post(id, {.retired = epoch, .highest = std::max(highest, pulse(id).saved)});
+  highest = std::max(highest, pulse(id).saved);
+  if (!has_watched_the_records_host(id)) highest = disputes_.as_hearsay(id, highest);
+  board_.post(id, {.retired = epoch, .highest = highest});
+  disputes_.review();
   // After a power loss every joiner gives verdicts, so only a running host hurries, and only for
   // an ID that may have held leases.
   const bool hurries = board_.has_joined() && epoch == record(id).stamp.epoch && !record(id).left;

@@ -4,6 +4,7 @@
 
 #include "protocol/api.h"
 #include "protocol/hosts/board.h"
+#include "protocol/hosts/disputes.h"
 #include "protocol/hosts/divergence.h"
 #include "protocol/hosts/drains.h"
 #include "protocol/hosts/filter_index.h"
@@ -40,10 +41,12 @@ class Roster {
   size_t hosts_without_verdict() const;
   const FilterIndex& filters() const { return filters_; }
   // At least every generation of a lease that no record's filter covers.
-  Generation floor() const { return std::max(floor_, board_.highest()); }
+  Generation floor() const { return std::max({floor_, board_.highest(), disputes_.floor()}); }
   GenerationClock& clock() { return clock_; }
   HiddenRecords& hidden() { return hidden_; }
   const HiddenRecords& hidden() const { return hidden_; }
+  Disputes& disputes() { return disputes_; }
+  const Disputes& disputes() const { return disputes_; }
   Divergence& divergence() { return divergence_; }
   const Divergence& divergence() const { return divergence_; }
 
@@ -114,6 +117,7 @@ class Roster {
   void absorb_doors(const Reading& reading, HostId id, Time now);
   Task<> prolong_takeover(HostId id);
   void hear_of_takeovers();
+  bool has_watched_the_records_host(HostId id) const;
   void log_verdict(HostId id, Epoch epoch);
   void note_news(HostId id);
   void note_epoch(HostId id, Epoch epoch);
@@ -133,6 +137,7 @@ class Roster {
   mutable bool live_ids_outdated_ = true;
   std::function<void(HostId)> listener_ = [](HostId) {};
   Signal changed_{scheduler_};
+  Disputes disputes_{disks_, *this};
   Divergence divergence_{disks_, *this};
   Tasks tasks_;
 };

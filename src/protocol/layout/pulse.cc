@@ -23,6 +23,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   const Pulse::Reach reach = pulse.reach.value_or(Pulse::Reach());
   out.put<uint8_t>(pulse.reach ? 1 : 0).put_disks(reach.answering).put_disks(reach.in_use);
   out.put_disks(pulse.heard).put_disks(pulse.comparison.disks).put(pulse.comparison.began);
+  out.put(pulse.tag);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -37,7 +38,8 @@ Pulse decode_pulse(SectorView sector) {
           .disowned = fields.get_disks(),
           .reach = decode_reach(fields),
           .heard = fields.get_disks(),
-          .comparison = {fields.get_disks(), fields.get<Generation>()}};
+          .comparison = {fields.get_disks(), fields.get<Generation>()},
+          .tag = fields.get<uint32_t>()};
 }
 
 }  // namespace tenure

@@ -30,6 +30,7 @@ struct Pulse {
     DiskSet disks;         // What too few of them held is on the board of a majority.
     Generation began = 0;  // By the generation clock.
   } comparison;
+  uint32_t tag = 0;  // The Stamp::tag of its host's record.
 };
 
 void encode_pulse(const Pulse& pulse, ExtentBuilder& out);

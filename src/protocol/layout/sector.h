@@ -26,6 +26,15 @@ struct Stamp {
   Epoch epoch = 0;
   uint64_t version = 0;
 
+  // The top bits of a record's or an area's version are random if its host claimed the ID blind,
+  // and otherwise 0: see Disputes.
+  static constexpr int kTagBits = 20;
+  static constexpr int kCountBits = 64 - kTagBits;
+  uint32_t tag() const { return version >> kCountBits; }
+  uint64_t count() const { return version << kTagBits >> kTagBits; }
+  using Writer = std::pair<Epoch, uint32_t>;
+  Writer writer() const { return {epoch, tag()}; }
+
   auto operator<=>(const Stamp&) const = default;
 };
 

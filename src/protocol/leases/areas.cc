@@ -17,8 +17,8 @@ Area decode_area(Reading reading, Stamp record) {
     // Every write covers the whole area, so one copy that is as new as the record is enough.
     if (stamp < record) area.up_to_date = false;
     if (stamp < record && !reading.is_exhaustive(sector)) area.complete = false;
-    if (stamp.epoch > record.epoch) area.complete = false;
-    if (copy && stamp.epoch == record.epoch)
+    if (stamp.writer() > record.writer()) area.complete = false;
+    if (copy && stamp.writer() == record.writer())
       area.floor = std::max(area.floor, decode_entries(*copy, area.entries));
   }
   area.entries.shrink_to_fit();

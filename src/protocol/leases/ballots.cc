@@ -96,6 +96,11 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
     bid.won_at = scheduler_.now();
     bid.keeps_claim_until = scheduler_.now() + kKeepsClaimFor;
   }
+  if (roster_.disputes().any_since(bid.read_at)) {
+    scheduler_.reached("ballots: began again after a dispute");
+    withdraw(bid);
+    co_return co_await attempt(bid);
+  }
   if (reopen_for_hidden(bid)) co_return co_await attempt(bid);
   if (auto obstacle = bid.presents == 0 ? duties_.undrained(bid) : std::nullopt)
     co_return undrained(bid, std::move(*obstacle));

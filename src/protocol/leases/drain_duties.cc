@@ -81,7 +81,9 @@ std::optional<Outcome> DrainDuties::undrained(const Bid& bid) {
     if (!first) first = std::move(obstacle);
   }
   if (first) return first;
-  if (const DiskSet undrained = roster_.hidden().drain(wanted); undrained.any()) {
+  const DiskSet undrained =
+      roster_.hidden().drain(wanted) | roster_.disputes().drain(bid.key, wanted);
+  if (undrained.any()) {
     scheduler_.reached("ballots: waits for a hidden host's drain");
     return Outcome{.kind = Kind::kUndrained,
                    .undrained = undrained,

@@ -42,6 +42,7 @@ bool Sightings::is_sure() const {
 }
 
 Task<bool> Sightings::update() {
+  if (roster_.disputes().any_since(kNever)) co_return false;
   std::set<HostId> ids = roster_.filters().showing(key_, kStatesSeen);
   std::erase_if(ids, [this](HostId id) { return !roster_.in_use(id); });
   std::erase_if(hosts_, [&](const auto& host) { return !ids.contains(host.first); });

@@ -46,6 +46,9 @@ class Mirror {
   // The caller tells the links which writes may not have ended.
   void resume(const Progress& progress, const std::function<Extent(Version)>& first);
 
+  // Versions go on from there. Call it before any is written.
+  void start_after(Version version) { progress_.composed = composed_ = version; }
+
   // Notes that the sectors changed. Returns the version that will carry the change.
   Version touch();
   // The same for a change that nobody here waits for. It goes with the next, if that comes soon.

@@ -1,38 +1,9 @@
 // What a host cannot tell from a disk that has forgotten.
 
-#include "sim/stories/lost_claim.h"
+#include "sim/stories/stage.h"
 
 namespace tenure::sim {
 namespace {
-
-// H15. A answers nobody for so long that it is down for everyone, while B forgets.
-TEST(SilentDisks, LetNoBlindHostClaimAnEpochAgain) {
-  Stage cluster;
-  expect_a_new_epoch(cluster, [&] { cluster.slow({kA}, {.latency = 90s}, 5min); });
-}
-
-// H15. The dead holder's last record is on A, and outranks the rival's once A is back.
-TEST(SilentDisks, BringBackNoRecordThatHidesALiveHostsLeases) {
-  Stage cluster;
-  const HostId id = cluster.unused_id();
-  for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.kill_host(host);
-  const Storage old_b = cluster.contents(kB);
-  cluster.kill_disk(kC);
-  cluster.world.start(kHolder, {.host_id = id});
-  for (int turn = 0; turn < 20; ++turn) {
-    EXPECT_THAT(cluster.acquire(kHolder, image_on(kB), 5min), granted());
-    cluster.release(kHolder, image_on(kB));
-  }
-  cluster.kill_host(kHolder);
-  cluster.start_disk(kC);
-  cluster.swap_disk(kB, old_b);
-  cluster.hide(kRival, {kA});
-  cluster.world.start(kRival, {.host_id = id});
-  EXPECT_THAT(cluster.acquire(kRival, image_on(kC), 5min), granted());
-
-  cluster.world.start(kWitness);
-  EXPECT_THAT(cluster.acquire(kWitness, image_on(kC), 2min), testing::Not(granted()));
-}
 
 // G6h. To the stray it is a restore of two arrays, and it marks both stale for everybody.
 TEST(OldSnapshots, OfOneRunningHostStopNobodyElse) {

@@ -1,0 +1,175 @@
+#include "protocol/hosts/disputes.h"
+
+#include "base/in_quotes.h"
+#include "protocol/hosts/rings.h"
+#include "protocol/hosts/verdicts.h"
+
+namespace tenure {
+namespace {
+
+constexpr int kLooksPerRenewal = 8;
+constexpr std::array kStatesOfAHolder{EntryState::kClaiming, EntryState::kHeld,
+                                      EntryState::kClaimingShare, EntryState::kSharing};
+
+// Another host's pulses may be higher, so any change counts, and not just a rise.
+using Ring = std::array<Stamp, Layout::kPulseSlots>;
+
+Ring ring_on(const Reading& reading, const Layout& layout, size_t place, HostId id,
+             Stamp::Writer writer) {
+  Ring ring;
+  for (size_t slot = 0; slot < ring.size(); ++slot) {
+    const Pulse pulse = decode_pulse(reading.copy(place, layout.pulse(id, slot)));
+    // A daemon of 0.2.0 that resumes leaves the tag out.
+    if (pulse.stamp.epoch == writer.first && (pulse.tag == writer.second || pulse.tag == 0))
+      ring[slot] = pulse.stamp;
+  }
+  return ring;
+}
+
+}  // namespace
+
+bool is_known_to_have_ended(const Record& record, const Notice& notice) {
+  return record.left || (notice.retired >= record.stamp.epoch && notice.highest == record.highest);
+}
+
+std::string describe_dispute(HostId id) {
+  return fmt::format("the disks disagree on who has ID {}", id);
+}
+
+Disputes::Disputes(Disks& disks, Roster& roster)
+    : disks_(disks), roster_(roster), scheduler_(disks.scheduler()) {}
+
+auto Disputes::claimants_of(HostId id) const -> std::ranges::subrange<Claimants::const_iterator> {
+  return {claimants_.lower_bound({id, {}}), claimants_.lower_bound({id + 1, {}})};
+}
+
+std::optional<Record> Disputes::look_at(const Reading& reading, HostId id) {
+  const SectorNo sector = disks_.layout().record(id);
+  const DiskSet intact = reading.intact(sector);
+  std::array<Stamp, kMaxDisks> stamps;
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    if (!intact[place]) continue;
+    const Stamp stamp = stamps[place] = stamp_of(reading.copy(place, sector));
+    if (stamp.tag() == 0 || ended_.contains({id, stamp.writer()})) continue;
+    Record& record = claimants_[{id, stamp.writer()}].record;
+    if (stamp > record.stamp) record = decode_record(reading.copy(place, sector));
+  }
+
+  Stamp newest = roster_.record(id).stamp;
+  std::optional<Record> taken;
+  for (const auto& [key, claimant] : claimants_of(id)) {
+    const Stamp::Writer writer = key.second;
+    const DiskSet own = disks_.where([&](size_t d) { return stamps[d].writer() == writer; });
+    // A successor writes its record only once it has no dispute.
+    if (disks_.is_majority(reading.at_least(sector, {writer.first, 0}) & ~own)) ended_.insert(key);
+    if (disks_.is_majority(own) && newest.epoch == writer.first && newest.writer() != writer) {
+      scheduler_.reached("disputes: dropped a stray record");
+      strays_.insert({id, newest.writer()});
+      newest = taken.emplace(claimant.record).stamp;
+      last_settled_ = scheduler_.now();
+    }
+  }
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    if (stamps[place] > newest && !strays_.contains({id, stamps[place].writer()}))
+      newest = taken.emplace(decode_record(reading.copy(place, sector))).stamp;
+  }
+  return taken;
+}
+
+bool Disputes::is_outranked(HostId id, Stamp stamp) const {
+  return roster_.retired(id, stamp.epoch) || roster_.record(id).stamp.writer() != stamp.writer();
+}
+
+void Disputes::review() {
+  std::erase_if(claimants_, [this](const auto& one) {
+    const auto& [key, claimant] = one;
+    if (is_known_to_have_ended(claimant.record, roster_.board()[key.first])) ended_.insert(key);
+    return ended_.contains(key);
+  });
+  for (auto& [key, claimant] : claimants_) {
+    claimant.disputed = is_outranked(key.first, claimant.record.stamp);
+    if (claimant.disputed && !std::exchange(claimant.watched, true)) tasks_.spawn(settle(key));
+  }
+}
+
+bool Disputes::is_open(HostId id) const {
+  return std::ranges::any_of(claimants_of(id), [](const auto& one) { return one.second.disputed; });
+}
+
+bool Disputes::any_since(Time time) const {
+  return last_settled_ > time ||
+         std::ranges::any_of(claimants_, [](const auto& one) { return one.second.disputed; });
+}
+
+// A record's `highest` is above all its generations, and a tagged one's rises by at least two.
+Generation Disputes::as_hearsay(HostId id, Generation highest) const {
+  return claimants_of(id).empty() || highest == 0 ? highest : highest - 1;
+}
+
+Task<> Disputes::settle(Key key) {
+  co_await scheduler_.yield();  // The review that began this must end first.
+  if (!co_await await_stillness(key)) co_return;
+  const Time reset_by = scheduler_.now();
+  // The ID's next holder would go by the drains on the board, which may be another's.
+  while (disks_.drain_since(reset_by, disks_.taking_writes() & disks_.trusted()).any())
+    co_await disks_.changed().wait(scheduler_.now() + disks_.timers().drain);
+  const auto found = claimants_.find(key);
+  if (found == claimants_.end()) co_return;
+  scheduler_.reached("disputes: saw a ring stand still");
+  floor_ = std::max(floor_, found->second.record.highest);
+  silent_.push_back({found->second.record.filter, reset_by});
+  last_settled_ = scheduler_.now();
+  ended_.insert(key);
+  claimants_.erase(found);
+  roster_.changed().notify();
+}
+
+// A host that has not been reset has written a new pulse to a majority within a fence time.
+// Returns false if the dispute has ended in another way.
+Task<bool> Disputes::await_stillness(Key key) {
+  const auto [id, writer] = key;
+  const Layout& layout = disks_.layout();
+  const Timers& timers = disks_.timers();
+  std::array<std::optional<Ring>, kMaxDisks> rings;
+  std::array<Time, kMaxDisks> since{};
+  for (bool warned = false;; co_await scheduler_.sleep(timers.renew / kLooksPerRenewal)) {
+    const std::array ids{id};
+    Ranges ranges;
+    add_rings(add_records(add_notices(ranges, layout, ids), layout, ids), layout, ids);
+    const Reading reading = co_await roster_.read(ranges, From::kEvery);
+    const auto found = claimants_.find(key);
+    if (found == claimants_.end()) co_return false;
+    Claimant& claimant = found->second;
+    if (!claimant.disputed) co_return claimant.watched = false;
+    if (!std::exchange(warned, true)) {
+      scheduler_.log(LogLevel::kWarning,
+                     "waiting: the disks disagree on whether host {} has ID {}, so nothing is "
+                     "granted until it has been silent for a fence time. If this lasts, stop it",
+                     in_quotes(claimant.record.host_name), id);
+    }
+    const DiskSet heard = whole_rings(reading, layout, id) & reading.intact(layout.record(id));
+    for (const size_t place : places_in(heard)) {
+      const Ring ring = ring_on(reading, layout, place, id, writer);
+      const std::optional<Ring> last = std::exchange(rings[place], ring);
+      if (!last) since[place] = scheduler_.now();
+      if (last && last != ring) since.fill(scheduler_.now());
+    }
+    const DiskSet still = disks_.where(
+        [&](size_t d) { return reading.started() >= since[d] + timers.fence_with_drift(); });
+    if (is_conclusive(disks_, reading, heard & still)) co_return true;
+  }
+}
+
+DiskSet Disputes::drain(const LeaseKey& lease, DiskSet wanted) {
+  DiskSet undrained;
+  for (const auto& [filter, reset_by] : silent_) {
+    const auto shows = [&](EntryState state) {
+      return filter.matches(Filter::positions(lease, state));
+    };
+    if (std::ranges::any_of(kStatesOfAHolder, shows))
+      undrained |= disks_.drain_since(reset_by, wanted);
+  }
+  return undrained;
+}
+
+}  // namespace tenure

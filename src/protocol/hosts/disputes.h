@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+#include <ranges>
+#include <set>
+
+#include "protocol/layout/notices.h"
+#include "protocol/layout/record.h"
+#include "protocol/storage/quorum_read.h"
+
+namespace tenure {
+
+class Roster;
+
+// For a blind claimant's newest record: whether it has left, or the notice is a verdict on it.
+bool is_known_to_have_ended(const Record& record, const Notice& notice);
+std::string describe_dispute(HostId id);
+
+// A blind host may win an epoch that a disk which it could not read shows as another's, or as over.
+// Whoever reads that disk later would then take the running host for dead, or miss its record.
+//
+// So a blind claimant's stamps have a random tag, and its record is never overruled on hearsay. A
+// verdict counts for it only if the notice repeats that record's `highest` exactly, which only a
+// judge that watched its own pulses does. Anything else that outranks it opens a *dispute*. The
+// ID's record is then unknown, until this host has seen the ring stand still for a fence time, or
+// a majority shows that the other record of that epoch is the stray.
+class Disputes {
+ public:
+  Disputes(Disks& disks, Roster& roster);
+
+  // The reading has the ID's record. Returns the copy that the roster should take, if any.
+  std::optional<Record> look_at(const Reading& reading, HostId id);
+  // Call it whenever the roster has learned something.
+  void review();
+
+  bool is_open(HostId id) const;
+  // Whether one has been open since then, so that the roster may have hidden a running host.
+  bool any_since(Time time) const;
+  // What to post for a record's `highest`, unless with a verdict on that very record's host.
+  Generation as_hearsay(HostId id, Generation highest) const;
+
+  // At least every generation of the hosts whose disputes have ended.
+  Generation floor() const { return floor_; }
+  // Starts drain checks on those of `wanted` where such a host may have written under that lease,
+  // and returns them.
+  DiskSet drain(const LeaseKey& lease, DiskSet wanted);
+
+ private:
+  using Key = std::pair<HostId, Stamp::Writer>;
+  struct Claimant {
+    Record record;
+    bool disputed = false;
+    bool watched = false;
+  };
+  struct Silent {
+    Filter filter;
+    Time reset_by;
+  };
+  using Claimants = std::map<Key, Claimant>;
+
+  std::ranges::subrange<Claimants::const_iterator> claimants_of(HostId id) const;
+  bool is_outranked(HostId id, Stamp stamp) const;
+  Task<> settle(Key key);
+  Task<bool> await_stillness(Key key);
+
+  Disks& disks_;
+  Roster& roster_;
+  Scheduler& scheduler_;
+  Claimants claimants_;  // Those that may be running.
+  std::set<Key> ended_;
+  std::set<Key> strays_;  // A majority has another host's record of that epoch.
+  std::vector<Silent> silent_;
+  Generation floor_ = 0;
+  Time last_settled_ = kLongAgo;
+  Tasks tasks_;
+};
+
+}  // namespace tenure

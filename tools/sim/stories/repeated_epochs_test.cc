@@ -1,0 +1,153 @@
+// A blind host wins an epoch of which only a disk that it cannot read has another account.
+
+#include "inspect/observer.h"
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::Not;
+
+class RepeatedEpochs : public testing::TestWithParam<uint64_t> {
+ protected:
+  // The holder joins while C is down, and `history` follows. Then nobody runs, and B forgets it
+  // all. The rival, which cannot reach A, takes the holder's ID and a lease.
+  void lose(const std::function<void()>& history) {
+    for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.kill_host(host);
+    const Storage old_b = cluster.contents(kB);
+    cluster.kill_disk(kC);
+    cluster.world.start(kHolder, {.host_id = id});
+    ASSERT_TRUE(cluster.joins(kHolder));
+    history();
+    for (const HostNumber host : {kHolder, kWitness}) cluster.kill_host(host);
+    cluster.start_disk(kC);
+    cluster.swap_disk(kB, old_b);
+    cluster.hide(kRival, {kA});
+    cluster.world.start(kRival, {.host_id = id});
+    ASSERT_THAT(cluster.acquire(kRival, lease, 5min), granted());
+  }
+
+  void churn() {
+    for (int turn = 0; turn < 20; ++turn) {
+      EXPECT_THAT(cluster.acquire(kHolder, image_on(kB), 5min), granted());
+      cluster.release(kHolder, image_on(kB));
+    }
+  }
+
+  void judge_the_holder() {
+    cluster.kill_host(kHolder);
+    cluster.world.start(kWitness);
+    cluster.wait(3min);
+  }
+
+  void expect_the_lease_only_after_a_reset() {
+    const Story::Call& call = cluster.ask(kWitness, lease, 10min);
+    ASSERT_THAT(cluster.await(call), granted());
+    ASSERT_TRUE(cluster.reset_at(kRival));
+    EXPECT_GT(call.returned, *cluster.reset_at(kRival) + kDrain);
+  }
+
+  Stage cluster{{.seed = GetParam(), .hostility = kHostile}};
+  const HostId id = cluster.unused_id();
+  const std::string lease = image_on(kC);
+};
+
+TEST_P(RepeatedEpochs, BringBackNoRecordThatHidesALiveHostsLeases) {
+  lose([&] { churn(); });
+  cluster.world.start(kWitness);
+  EXPECT_THAT(cluster.acquire(kWitness, lease, 2min), Not(granted()));
+  EXPECT_THAT(cluster.acquire(kWitness, image_on(kB), 2min), granted());
+  EXPECT_EQ(cluster.resets(), 0);
+}
+
+TEST_P(RepeatedEpochs, BringBackNoVerdictThatFreesALiveHostsLeases) {
+  lose([&] { judge_the_holder(); });
+  cluster.world.start(kWitness);
+  expect_the_lease_only_after_a_reset();
+}
+
+TEST_P(RepeatedEpochs, BringBackNoLaterEpochThatFreesThem) {
+  lose([&] {
+    cluster.reboot(kHolder, {.host_id = id});
+    ASSERT_TRUE(cluster.joins(kHolder));
+  });
+  cluster.world.start(kWitness);
+  expect_the_lease_only_after_a_reset();
+}
+
+TEST_P(RepeatedEpochs, BringBackNoPulsesThatMakeALiveHostSeemSilent) {
+  lose([&] { cluster.wait(30min); });
+  cluster.world.start(kWitness);
+  expect_the_lease_only_after_a_reset();
+}
+
+TEST_P(RepeatedEpochs, LetNobodyTakeALiveHostsId) {
+  lose([&] { judge_the_holder(); });
+  cluster.world.start(kWitness, {.host_id = id});
+  ASSERT_TRUE(cluster.joins(kWitness, 10min));
+  EXPECT_TRUE(cluster.reset_at(kRival));
+}
+
+TEST_P(RepeatedEpochs, AreNoticedByAHostThatReachesTheDiskLater) {
+  lose([&] { judge_the_holder(); });
+  cluster.hide(kWitness, {kA}, 5min);
+  cluster.world.start(kWitness);
+  ASSERT_TRUE(cluster.joins(kWitness));
+  expect_the_lease_only_after_a_reset();
+}
+
+TEST_P(RepeatedEpochs, LetNoStatusShowAHeldLeaseAsFree) {
+  lose([&] { judge_the_holder(); });
+  cluster.world.start(kWitness);
+  ASSERT_TRUE(cluster.joins(kWitness));
+  ASSERT_TRUE(cluster.up(kRival));
+  EXPECT_THAT(cluster.view(kWitness, {lease}).problem, HasSubstr("disagree on who has ID"));
+}
+
+TEST_P(RepeatedEpochs, LetNoStatusFromTheDisksShowAHeldLeaseAsFree) {
+  lose([&] { judge_the_holder(); });
+  Runtime& tool = cluster.world.start_tool(kWitness);
+  inspect::Observer observer(tool.scheduler(), tool.disks());
+  std::string problem;
+  const auto look = [&]() -> Task<> {
+    const std::vector leases{lease};
+    problem = (co_await observer.look(leases)).problem;
+  };
+  Task<> looking = look();
+  tool.process().run([&] { looking.start(); });
+  cluster.wait(10s);
+  tool.kill();
+  EXPECT_THAT(problem, HasSubstr("disagree on who has ID"));
+}
+
+TEST_P(RepeatedEpochs, LetNoWatchTellOfAHeldLeaseAsFree) {
+  lose([&] { judge_the_holder(); });
+  cluster.world.start(kWitness);
+  ASSERT_TRUE(cluster.joins(kWitness));
+  std::optional<bool> rival_was_up;
+  const auto note = [&](const LeaseStatus& status) {
+    if (!status.holder && !rival_was_up) rival_was_up = cluster.up(kRival);
+  };
+  ASSERT_TRUE(cluster.world.boot(kWitness)->daemon().node().watch(lease, note));
+  cluster.wait(5min);
+  EXPECT_EQ(rival_was_up, false);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RepeatedEpochs, testing::Range<uint64_t>(1, 7));
+
+// With no repeated epoch, a verdict on a blind claimant serves every host as any other does.
+TEST(BlindClaimants, LeaveTheirLeasesOnTime) {
+  Stage cluster;
+  cluster.kill_disk(kA);
+  for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.reboot(host);
+  for (const DiskNumber disk : {kB, kC})
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(disk), 5min), granted());
+  cluster.wait(2min);
+  cluster.kill_host(kHolder);
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kB), 47s), granted());
+  cluster.reboot(kWitness);
+  EXPECT_THAT(cluster.acquire(kWitness, image_on(kC), 30s), granted());
+}
+
+}  // namespace
+}  // namespace tenure::sim
