@@ -34,6 +34,20 @@ for lead in range(0, 50, 3):
         pass
 """
 
+# It makes one watch too many, and keeps the others open until its input ends.
+WATCHES_TO_THE_LIMIT = """
+import sys, threading, tenure
+clients = [tenure.Client(sys.argv[1]) for _ in range(2)]
+def watch(number):
+    try:
+        clients[number % 2].next_leader(f"election-{number}")
+    except tenure.Refused as error:
+        print(error, flush=True)
+for number in range(1025):
+    threading.Thread(target=watch, args=[number], daemon=True).start()
+sys.stdin.read()
+"""
+
 
 @pytest.fixture
 def lab(bin_dir, tmp_path):
@@ -75,3 +89,43 @@ def test_an_offer_stands_while_its_own_host_takes_it(lab, bin_dir):
 
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(hand_over, range(24)))
+
+
+def give_and_take_the_last_later(lab, bin_dir, count):
+    names = [f"volume-{number:04}" for number in range(count)]
+
+    def run(host, leases, *words):
+        return subprocess.Popen(
+            [bin_dir / "tenure", "run", "--image-disk", "none", "--wait", "60", *leases, *words],
+            text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+            env={"TENURE_SOCKET": socket_of(lab, host)})
+
+    def take(part):
+        taker = run(1, names[part], "--take", ",".join(generations[part]), "--", "/bin/true")
+        said = taker.communicate()[0]
+        assert taker.returncode == 0, said[-500:]
+
+    giver = run(0, names, "--offer", "90", "--", "/bin/printenv", "TENURE_GENERATIONS")
+    while not (generations := giver.stdout.readline().split())[0].isdigit():
+        pass
+    with ThreadPoolExecutor() as pool:
+        said = pool.submit(giver.stdout.read)
+        take(slice(-1))
+        with pytest.raises(subprocess.TimeoutExpired):
+            giver.wait(2)
+        take(slice(-1, None))
+        assert giver.wait() == 0, said.result()[-500:]
+
+
+def test_a_giver_of_many_leases_sees_them_all_taken(bin_dir, tmp_path):
+    with LiveCluster(bin_dir, tmp_path, hosts=2, timers="default") as lab:
+        give_and_take_the_last_later(lab, bin_dir, 1500)
+
+
+def test_a_giver_keeps_its_offers_if_its_host_can_watch_no_more(bin_dir, tmp_path, python_path):
+    with LiveCluster(bin_dir, tmp_path, hosts=2, timers="default") as lab, subprocess.Popen(
+        ["/usr/bin/python3", "-c", WATCHES_TO_THE_LIMIT, socket_of(lab, 0)], text=True,
+        env={"PYTHONPATH": python_path}, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+    ) as watcher:
+        assert "which is the limit" in watcher.stdout.readline()
+        give_and_take_the_last_later(lab, bin_dir, 2)

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <csignal>
 #include <cstdlib>
+#include <map>
+#include <ranges>
 #include <thread>
 
 #include "base/in_quotes.h"
@@ -173,6 +175,21 @@ Expected<> await_writes(Client& client, const Job& job, const Ending& ending,
   });
 }
 
+// Each offer's generation, by lease.
+using Offers = std::map<std::string, uint64_t>;
+
+// One read tells of them all, where each watch would need its own. If it fails, the watches tell.
+void forget_those_taken(Client& client, Offers& offers, const Canceller* canceller) {
+  if (offers.empty()) return;
+  const auto names = std::views::keys(offers);
+  const auto leases = client.who_holds({names.begin(), names.end()}, canceller);
+  if (!leases) return;
+  for (const Status::Lease& lease : *leases) {
+    if (lease.holder ? lease.holder->generation != offers.at(lease.name) : lease.claimants.empty())
+      offers.erase(lease.name);
+  }
+}
+
 // Returns once every offer has been taken.
 Expected<> hand_over(Client& client, const Job& job, const Generations& generations) {
   const std::span<const LeaseRequest> leases = held_alone(job);
@@ -180,17 +197,29 @@ Expected<> hand_over(Client& client, const Job& job, const Generations& generati
   const Deadline deadline(*job.offer);
   if (auto offered = client.offer(names_of(leases), on_signal); !offered) return offered;
   say_offered(leases, generations);
-  for (size_t i = 0; i < leases.size(); ++i) {
+  Offers offers;
+  for (size_t i = 0; i < leases.size(); ++i) offers[leases[i].name] = generations[i];
+  for (; !offers.empty(); forget_those_taken(client, offers, on_signal)) {
+    const auto [name, generation] = *offers.begin();
     // An offer has no value.
-    const LeaseHolder self{.generation = generations[i]};
-    Expected<Leader> holder = self;
-    while (holder && *holder && (*holder)->generation == self.generation)
-      holder = client.watch(leases[i].name, Leader(*holder), deadline.left(), on_signal);
-    if (holder) continue;
+    Expected<Leader> holder = LeaseHolder{.generation = generation};
+    while (holder && *holder && (*holder)->generation == generation)
+      holder = client.watch(name, Leader(*holder), deadline.left(), on_signal);
+    if (holder) {
+      offers.erase(name);
+      continue;
+    }
     Error& error = holder.error();
-    error.lease = leases[i].name;
+    // The host has no room for another watch, which is no reason to give the leases up.
+    if (error.code == ErrorCode::kRefused && deadline.left() == kNoWait)
+      error.code = ErrorCode::kTimeout;
+    if (error.code == ErrorCode::kRefused) {
+      std::this_thread::sleep_for(std::min<microseconds>(deadline.left(), std::chrono::seconds(1)));
+      continue;
+    }
+    error.lease = name;
     if (error.code == ErrorCode::kTimeout || error.code == ErrorCode::kCancelled)
-      error.message = fmt::format("{}: the offer was not seen to be taken", in_quotes(error.lease));
+      error.message = fmt::format("{}: the offer was not seen to be taken", in_quotes(name));
     return tl::make_unexpected(error);
   }
   return {};
