@@ -2,9 +2,13 @@
  *
  * The splitter is one step that takes an open door, since claim.pml shows that each disk has at
  * most one winner. Blind trust comes a fence time after the loss. By then each claim that
- * began before it is over, and some joined host has compared disks 1 and 2. An OWNER stays one, so
- * a second winner is found even if the first has died. A third host may find disk 0 sound, and
- * vouch for it. It excuses a door that a minority shows only once it could trust the disk blind.
+ * began before it is over. An OWNER stays one, so a second winner is found even if the first has
+ * died. A third host may find disk 0 sound, and vouch for it, or pass on its blind trust.
+ *
+ * A joined host compares disks 1 and 2 at any pace, posts what only one has, and says so in its
+ * pulse. A blind host waits for that or reads both itself: hosts/unread_disks.cc. It may go blind
+ * at any step of its claim. It does not wait for a disk that no running host reaches, which is the
+ * search without await_unread_disks: see journal/bugs/H15.md.
  *
  * small: HOSTS=2
  * large: HOSTS=3
@@ -13,10 +17,14 @@
  * without keep_what_was_seen breaks one_owner
  * without roll_call breaks one_owner
  * without session_of_the_look breaks one_owner
- * without compare_disks breaks one_owner
+ * without await_unread_disks breaks one_owner
+ * without leave_after_the_look breaks one_owner
+ * without voucher_says_blind breaks one_owner
+ * without compared_since_the_loss breaks one_owner
+ * without pulse_after_the_posts breaks one_owner
+ * without board_after_the_pulse breaks one_owner
  * without compare_doors breaks one_owner
  * without door_on_majority breaks one_owner
- * without read_board_on_accepting breaks one_owner
  *
  * reach won_on_an_audited_disk
  * reach won_on_blind_trust
@@ -25,22 +33,26 @@
 #include "common.inc"
 #include "forgetful.inc"
 
-mtype = { audit, keep_what_was_seen, roll_call, session_of_the_look, compare_disks, compare_doors,
-          door_on_majority, read_board_on_accepting };
+mtype = { audit, keep_what_was_seen, roll_call, session_of_the_look, await_unread_disks,
+          leave_after_the_look, voucher_says_blind, compared_since_the_loss, pulse_after_the_posts,
+          board_after_the_pulse, compare_doors, door_on_majority };
 mtype = { one_owner, won_on_an_audited_disk, won_on_blind_trust, won_on_a_vouched_disk };
 mtype = { IDLE, LOOKING, SPLITTING, CALLING, OWNER };
 
 bool closed[DISKS];
 bool recorded[DISKS];
-bool compared;
+bool compared;           /* In a comparison that a blind host would accept. */
+bool found;              /* It showed the claim. */
 bool posted;             /* The board on disks 1 and 2 says that the epoch was claimed. */
-bool vouched;
+bool told;               /* The comparer's pulse tells of that comparison. */
+bool vouched;            /* After an audit of every disk. */
 
 mtype phase[HOSTS] = IDLE;
 bool seen_closed[HOSTS];
 byte answered[HOSTS];
 byte usable[HOSTS];      /* The disks that are in the same session as before the look. */
 byte won[HOSTS];         /* In the current session. */
+bool barred[HOSTS];      /* It is blind, and has yet to get leave to claim. */
 bool blind[HOSTS];
 byte early;              /* The hosts, as bits, whose claims began before the loss, and go on. */
 hidden byte i;
@@ -50,13 +62,27 @@ hidden byte i;
 #define only_for(situation, value, otherwise) (TARGET == situation -> value : otherwise)
 
 #define closed_on(d) closed[d]
-#define may_go_blind (forgotten && early == 0 && (compared || !with(compare_disks)))
+#define may_go_blind (forgotten && early == 0)
+#define one_has(sector) (forgotten && sector[1] != sector[2])
+
+/* Comparer::compare_until_it_fails and check_posts, on a host that lacks disk 0. Before the loss,
+ * a majority has whatever was won. */
+proctype comparer() {
+  do
+  :: d_step { !compared && (forgotten || !with(compared_since_the_loss)) ->
+       compared = true;
+       found = one_has(recorded) || with(compare_doors) && one_has(closed) }
+  :: d_step { found -> posted = true }
+  :: d_step { compared && (found == posted || !with(pulse_after_the_posts)) -> told = true }
+  od
+}
 
 proctype host(byte h) {
   do
-  :: d_step { phase[h] == IDLE -> usable[h] = ALL; phase[h] = LOOKING;
+  :: d_step { phase[h] == IDLE && !barred[h] -> usable[h] = ALL; phase[h] = LOOKING;
        when(!forgotten, add(early, h)) }
-  :: d_step { phase[h] == LOOKING && is_majority(answered[h]) && !seen_closed[h] ->
+  :: d_step { phase[h] == LOOKING && is_majority(answered[h]) && !seen_closed[h] &&
+              (!barred[h] || !with(leave_after_the_look)) ->
        answered[h] = 0; phase[h] = SPLITTING }
   :: d_step { phase[h] == SPLITTING && is_majority(won[h]) -> phase[h] = CALLING }
   :: d_step { phase[h] == CALLING && roll_call_passed(won[h]) ->
@@ -65,20 +91,19 @@ proctype host(byte h) {
        reach(won_on_blind_trust, blind[h] && has(won[h], 0));
        reach(won_on_a_vouched_disk, session[h] == VOUCHED && has(won[h], 0));
        phase[h] = OWNER; remove(early, h) }
-  /* Recovery::keep_comparing, on a host that lacks disk 0. */
-  :: d_step { forgotten ->
-       compared = true;
-       raise(posted, recorded[1] ^ recorded[2]);
-       when(with(compare_doors), raise(posted, closed[1] ^ closed[2])) }
+  /* await_unread_disks */
+  :: d_step { barred[h] && told ->
+       when(with(board_after_the_pulse), see(posted)); barred[h] = false }
+  :: d_step { barred[h] -> see(closed[1] | closed[2]); barred[h] = false }
+  :: d_step { barred[h] && !with(await_unread_disks) -> see(posted); barred[h] = false }
   :: d_step { session[h] == BROKEN -> session[h] = NEW; remove(usable[h], 0); remove(won[h], 0) }
   :: d_step { session[h] == NEW ->
        when(with(keep_what_was_seen), see(closed[1] | closed[2]));
        session[h] = TRUSTED }
   :: d_step { session[h] == NEW && vouched ->
-       when(with(read_board_on_accepting), see(posted));
        answered[h] = 0; session[h] = only_for(won_on_a_vouched_disk, VOUCHED, TRUSTED) }
-  :: d_step { may_go_blind -> vouched = true }
-  /* Until then, the voucher compares every disk. */
+  :: d_step { session[h] == NEW && may_go_blind ->
+       see(posted); answered[h] = 0; session[h] = TRUSTED; barred[h] = with(voucher_says_blind) }
   :: d_step { forgotten &&
               (!ANY_DISK(closed_on) || MAJORITY(closed_on) || !with(door_on_majority)) ->
        vouched = true }
@@ -99,13 +124,14 @@ proctype link(byte h; byte d) {
   :: d_step { d != 0 && session[h] == NEW && may_go_blind ->
        see(closed[0] | closed[d] | recorded[d]);
        see(posted);
-       session[h] = TRUSTED; blind[h] = only_for(won_on_blind_trust, true, false) }
+       session[h] = TRUSTED; barred[h] = true; blind[h] = only_for(won_on_blind_trust, true, false) }
   od
 }
 
 init {
   byte d;
   atomic {
+    run comparer();
     for (i : 0 .. HOSTS - 1) {
       run host(i);
       for (d : 0 .. DISKS - 1) { run link(i, d) }

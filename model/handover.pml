@@ -167,7 +167,8 @@ inline grant() {
 
 proctype host(byte h) {
   do
-  /* A claim that presents no generation, or any, even one to come. Its guess may be far too low. */
+  /* A claim that presents no generation, or any, even one to come. Its guess may be far too low,
+   * or the generation of the offer that it covers. */
   :: atomic { me.phase == IDLE && attempts < ATTEMPTS && has_room ->
        me.presents = (me.offer > 0 -> 1 : 0);
        do :: me.presents <= last_granted -> me.presents++ :: break od;
@@ -176,6 +177,7 @@ proctype host(byte h) {
        me.phase = WRITING;
        if
        :: d_step { me.presents > 0 -> claim(1); skip }
+       :: d_step { me.offer > 0 -> claim(me.offer); skip }
        :: d_step { true -> claim(last_granted + 1); skip }
        fi }
   :: d_step { me.phase == WRITING -> await_majority(); me.phase = READING }

@@ -17,6 +17,8 @@ An attempt at [O10](O10.md) took an I/O error on the idle connection as proof th
 
 That change was undone, and the test that it had replaced is back. The tester's script then passed.
 
+The test fails with the fix undone, which is the mutation `anchor-error-proves-nothing`.
+
 ## Cost
 
 None, as O10 was open either way.

@@ -9,9 +9,10 @@ namespace {
 // written its nonce can read it back, and whoever writes a nonce after that finds the door closed.
 class Claim {
  public:
-  Claim(Disks& disks, Roster& roster, HostId id, Epoch epoch, Time armed)
+  Claim(Disks& disks, Roster& roster, const Recovery& recovery, HostId id, Epoch epoch, Time armed)
       : disks_(disks),
         roster_(roster),
+        recovery_(recovery),
         scheduler_(disks.scheduler()),
         id_(id),
         armed_(armed),
@@ -41,7 +42,8 @@ class Claim {
     for (size_t place = 0; place < disks_.size(); ++place)
       sessions_[place] = disks_[place].session();
     const Epoch tolerated = half_closed_ ? door_.epoch : door_.epoch - 1;
-    const bool known = co_await look_at_doors(tolerated);
+    // The look may have waited for a disk to be trusted blind, and then proves nothing yet.
+    const bool known = co_await look_at_doors(tolerated) && recovery_.has_leave_to_claim();
     if (!known || roster_.newest_epoch(id_) > tolerated) {
       scheduler_.reached("claim: the door was closed");
       lost_ = disks_.all();
@@ -112,6 +114,7 @@ class Claim {
 
   Disks& disks_;
   Roster& roster_;
+  const Recovery& recovery_;
   Scheduler& scheduler_;
   const HostId id_;
   const Time armed_;
@@ -127,8 +130,9 @@ class Claim {
 
 }  // namespace
 
-Task<bool> claim(Disks& disks, Roster& roster, HostId id, Epoch epoch, Time armed) {
-  Claim claim(disks, roster, id, epoch, armed);
+Task<bool> claim(Disks& disks, Roster& roster, const Recovery& recovery, HostId id, Epoch epoch,
+                 Time armed) {
+  Claim claim(disks, roster, recovery, id, epoch, armed);
   co_return co_await claim.run();
 }
 

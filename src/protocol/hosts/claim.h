@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/hosts/recovery.h"
 #include "protocol/hosts/roster.h"
 
 namespace tenure {
@@ -10,6 +11,7 @@ namespace tenure {
 // The watchdog must be armed from before the call until this host has joined, or has let go of its
 // writes: that bounds how late a claimant's write can land. The disks must have been pinged since
 // `armed`, as it writes only to those that have answered.
-Task<bool> claim(Disks& disks, Roster& roster, HostId id, Epoch epoch, Time armed);
+Task<bool> claim(Disks& disks, Roster& roster, const Recovery& recovery, HostId id, Epoch epoch,
+                 Time armed);
 
 }  // namespace tenure

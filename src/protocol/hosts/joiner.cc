@@ -241,7 +241,7 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   const uint8_t replacements = roster_.board().marks().replacements();
   const Time blind_since = disks_.blind_since();
   co_await await_open_cluster();
-  if (!co_await claim(disks_, roster_, id, epoch, armed)) co_return nullptr;
+  if (!co_await claim(disks_, roster_, recovery_, id, epoch, armed)) co_return nullptr;
 
   // A win on a disk that has been replaced counts for nothing.
   co_await roster_.read(news_of_replacements(), From::kMajority);

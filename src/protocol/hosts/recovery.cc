@@ -175,6 +175,10 @@ Task<> Recovery::await_leave_to_claim() {
   may_claim_as_of_ = blind_since;
 }
 
+bool Recovery::has_leave_to_claim() const {
+  return disks_.blind_since() == kLongAgo || disks_.blind_since() == may_claim_as_of_;
+}
+
 // Those in use, from every disk, show whether the disks are the ones that peers use. Any one peer
 // may be the only one to tell. All from one disk start the clock on each host that has died.
 Task<> Recovery::look_at_pulses() {

@@ -31,6 +31,8 @@ class Recovery {
   // See unread_disks.h.
   Pulse::Comparison last_comparison() const;
   Task<> await_leave_to_claim();
+  // It ends as soon as another disk is trusted blind.
+  bool has_leave_to_claim() const;
 
   // When this host had first read the hosts' records and pulses.
   Time first_audit() const { return first_audit_; }

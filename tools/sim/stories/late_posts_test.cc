@@ -17,6 +17,22 @@ TEST(LatePosts, LetNoBlindHostClaimAnEpochAgain) {
   }
 }
 
+// The rival has long been waiting for the ID, so its claim begins before it trusts B blind.
+TEST(LatePosts, AreAwaitedByAHostThatGoesBlindDuringItsClaim) {
+  for (Duration later = 1s; later < 40s; later += 4s) {
+    SCOPED_TRACE(to_seconds(later));
+    Stage cluster;
+    const HostId id = cluster.id_of(kHolder).value();
+    cluster.reboot(kRival, {.host_id = id});
+    cluster.wait(2min);
+    cluster.hide(kRival, {kA});
+    cluster.freeze(kRival, Part::kDaemon, 2min + later);
+    cluster.kill_host(kHolder);
+    cluster.wait(2min);
+    expect_a_new_epoch_of(id, cluster, [&] { cluster.slow({kA}, {.latency = 30s}, 5min); });
+  }
+}
+
 TEST(LatePosts, AreAwaitedFromAPeerThatNeverSeesTheRestoredDisk) {
   Stage cluster;
   expect_a_new_epoch(cluster, [&] {

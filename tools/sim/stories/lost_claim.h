@@ -7,17 +7,11 @@
 namespace tenure::sim {
 
 // The holder joins on A and B alone, and dies. B forgets it, and `hinder` keeps the witness from
-// posting that in time. The rival, which cannot reach `hidden`, then claims the same ID.
-inline void expect_a_new_epoch(Stage& cluster, const std::function<void()>& hinder,
-                               const Disks& hidden = {kA}) {
-  const HostId id = cluster.unused_id();
+// posting that in time. The rival then claims the same ID.
+inline void expect_a_new_epoch_of(HostId id, Stage& cluster, const std::function<void()>& hinder) {
   const auto epoch_of = [&](HostNumber host) {
     return cluster.world.boot(host)->daemon().node().vitals().epoch;
   };
-  cluster.kill_host(kHolder);
-  cluster.kill_host(kRival);
-  if (!hidden.empty()) cluster.hide(kRival, hidden);
-  cluster.wait(2min);
   cluster.hide(kWitness, {kA, kB}, 15s);
   const Storage old_b = cluster.contents(kB);
   cluster.cut({kHolder}, {kC}, Cut::kErrors, kForGood, Traffic::kWrites);
@@ -28,9 +22,20 @@ inline void expect_a_new_epoch(Stage& cluster, const std::function<void()>& hind
   hinder();
   cluster.swap_disk(kB, old_b);
 
-  cluster.world.start(kRival, {.host_id = id});
+  if (!cluster.up(kRival)) cluster.world.start(kRival, {.host_id = id});
   ASSERT_TRUE(cluster.joins(kRival, 20min));
   EXPECT_GT(epoch_of(kRival), first);
+}
+
+// The same for an unused ID, and a rival that starts afterwards and cannot reach `hidden`.
+inline void expect_a_new_epoch(Stage& cluster, const std::function<void()>& hinder,
+                               const Disks& hidden = {kA}) {
+  const HostId id = cluster.unused_id();
+  cluster.kill_host(kHolder);
+  cluster.kill_host(kRival);
+  if (!hidden.empty()) cluster.hide(kRival, hidden);
+  cluster.wait(2min);
+  expect_a_new_epoch_of(id, cluster, hinder);
 }
 
 }  // namespace tenure::sim
