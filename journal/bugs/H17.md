@@ -21,6 +21,9 @@ A real caller is not left waiting: the library itself ends the call with `kTimeo
 
 The check starts its clock once the daemon has taken the request. The story times the answer to within 0.5 s: a freeze before the daemon reads its clock adds its own length, and one just after adds nothing.
 
+A second reader, a language model that did not write this, found the old check wrong as described. No daemon can answer for a freeze before its first look at the clock. But the new check was looser than that needs: it also
+excused a freeze in the rest of that step. It now counts from the daemon's first reading of its clock after it has the request, and the story also freezes it at the second.
+
 ## Cost
 
-The check also allows for a freeze in the rest of that one step of the daemon's.
+None.

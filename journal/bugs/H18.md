@@ -20,6 +20,10 @@ A host with no ID still tries to abort a write of the marks, but disarms even if
 
 A stuck write of the claim itself is [H16](H16.md). A write that an earlier daemon left in the kernel still keeps its successor armed, as its sectors are not known.
 
+A second reader, a language model that did not write this, found the old check wrong for that sector. A host with no ID may send the same write a moment after it disarms, in 0.2.0 too, so waiting for it proved nothing.
+Readers merge the copies of the marks, and mend one that a late write has set back. The exemption is for a write of that one sector. It rested on the node's own word that it had no ID, and now also
+on the simulator's record that the host has never joined.
+
 ## Cost
 
 None.

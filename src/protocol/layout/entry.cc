@@ -54,6 +54,7 @@ void unpack_state(uint8_t packed, Entry& entry) {
     entry.state = state;
   if (state == EntryState::kHeld || state == EntryState::kSharing)
     entry.phase = static_cast<Phase>(packed >> kPhaseShift & 3);
+  if (state == EntryState::kClaiming) entry.covers = static_cast<Covers>(packed >> kPhaseShift & 3);
   entry.has_value = (packed & kHasValue) != 0;
 }
 
@@ -89,6 +90,7 @@ void begin_entry_sector(Stamp stamp, Generation floor, size_t count, ExtentBuild
 void encode_entry(const Entry& entry, ExtentBuilder& out) {
   out.put<uint8_t>(static_cast<uint8_t>(entry.state) |
                    static_cast<uint8_t>(entry.phase) << kPhaseShift |
+                   static_cast<uint8_t>(entry.covers) << kPhaseShift |
                    (entry.taken != 0 ? kHasTaken : 0) | (entry.has_value ? kHasValue : 0))
       .put(entry.generation)
       .put<uint64_t>(pack_ticket(entry) | entry.image_disks.to_ullong() << kTicketBits)

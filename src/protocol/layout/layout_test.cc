@@ -113,7 +113,7 @@ TEST_F(LayoutTest, EntriesThatFillASectorComeBackAsWritten) {
   const auto fields = [](const Entry& e) {
     return std::tie(e.lease, e.state, e.generation, e.ticket, e.taken, e.has_value, e.value,
                     e.offered_by, e.drained, e.phase, e.image_disks, e.pid, e.undrained,
-                    e.connected);
+                    e.connected, e.covers);
   };
   for (int round = 0; round < kRounds; ++round) {
     const std::string names = text(kMaxLeaseNameBytes);
@@ -140,6 +140,7 @@ TEST_F(LayoutTest, EntriesThatFillASectorComeBackAsWritten) {
       }
       if (last.state == EntryState::kHeld || last.state == EntryState::kSharing)
         last.phase = static_cast<Phase>(below(4));
+      if (last.state == EntryState::kClaiming) last.covers = static_cast<Covers>(round % 3);
       if (last.is_abandoned()) {
         last.ticket = last.generation;
         last.undrained = word();

@@ -109,7 +109,8 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
 
 // Call it after a read of the table. Returns a reader that is in the way, if any.
 Task<std::optional<Outcome>> Ballots::list_suspects(Bid& bid) {
-  if (auto silent = co_await find_silent_reader(disks_, roster_, rivals_, bid)) co_return silent;
+  if (auto silent = co_await find_silent_reader(disks_, roster_, areas_, rivals_, bid))
+    co_return silent;
   // Whoever claims from now on will see our claim, so the suspects can only get fewer.
   bid.suspects = rivals_.suspects_of(bid);
   bid.hidden = roster_.hidden().ids();
@@ -196,6 +197,8 @@ Task<Time> Ballots::write_then_read() {
   const Mirror::Version version = claims_written_by_;
   for (;;) {
     co_await mirror.await_majority(version);
+    std::optional<Disks::Hurry> hurry;
+    if (way_.might_rest_on_a_minority()) hurry.emplace(disks_);
     Tasks watching;
     watching.spawn(way_.stand_aside_if_a_disk_falls_silent());
     co_await mirror.await_the_rest(version);

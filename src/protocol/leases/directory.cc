@@ -34,6 +34,16 @@ Holder holder_of(const Holder& host, const Entry& entry) {
   return {host.id, host.epoch, host.host_name, entry.generation, entry.is_a_readers(), entry.pid};
 }
 
+// As Handovers::rest would write it.
+Entry covered_by(const Entry& claim) {
+  const bool is_ending = claim.covers == Covers::kEnding;
+  return {.lease = claim.lease,
+          .state = is_ending ? EntryState::kHeld : EntryState::kOffered,
+          .generation = claim.generation,
+          .phase = is_ending ? Phase::kEnding : Phase::kGranted,
+          .image_disks = claim.image_disks};
+}
+
 bool lacks_a_value(const Area& area) {
   return std::ranges::any_of(area.entries, [&](const Entry& entry) {
     return entry.has_value && find_value(area.entries, entry) == nullptr;
@@ -122,6 +132,8 @@ void Directory::add(HostId id, const Record& record, const Area& area, bool dead
 }
 
 void Directory::add_live(const Holder& holder, const Entry& entry, std::span<const Entry> entries) {
+  if (entry.covers != Covers::kNothing)
+    return add_holding(holder, covered_by(entry), nullptr, status_of(entry.lease));
   if (entry.is_undecided()) return status_of(entry.lease).claimants.push_back(holder);
   if (!entry.is_abandoned() && entry.state != EntryState::kClosing)
     return add_holding(holder, entry, find_value(entries, entry), status_of(entry.lease));

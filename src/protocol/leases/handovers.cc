@@ -46,14 +46,15 @@ void Handovers::note(const std::string& lease) {
   if (open.generation == 0 && taken(lease) == 0)
     return notebook.erase(Notebook::Kind::kHandover, lease);
   notebook.put(Notebook::Kind::kHandover, lease, open.generation, taken(lease), open.user,
-               open.drained, open.date, open.made);
+               open.drained, open.date, open.made, open.pid);
 }
 
 void Handovers::resume() {
   for (auto [lease, noted] : member_.notebook().inherited(Notebook::Kind::kHandover)) {
     Offer open;
     Generation owed = 0;
-    noted.get(open.generation, owed, open.user, open.drained, open.date, open.made);
+    if (const Entry* entry = member_.ledger().find(lease)) open.pid = entry->pid;
+    noted.get(open.generation, owed, open.user, open.drained, open.date, open.made, open.pid);
     if (open.generation != 0) offers_[lease] = open;
     if (owed != 0) debts_[lease] = owed;
     scheduler_.reached(open.generation != 0 ? "resume: kept an offer"
@@ -69,7 +70,9 @@ bool Handovers::enter(const Bid& bid, Bid::Stage stage) {
   }
   const StrayWrites::Strays* strays = strays_.find(bid.lease);
   if (in_line && strays != nullptr) return false;
-  const Generation generation = in_line ? 0 : bid.generation;
+  const Offer open = offer(bid.lease);
+  const bool covers = open.generation != 0 && !bid.found_offer;
+  const Generation generation = in_line ? 0 : covers ? open.generation : bid.generation;
   // A claim may win and its host die before it writes again, so the claim says what it takes. But
   // the caller is not believed: the claim says so only once the ballot has found the offer.
   const Generation takes = bid.found_offer ? bid.presents : 0;
@@ -78,9 +81,10 @@ bool Handovers::enter(const Bid& bid, Bid::Stage stage) {
       bid.lease, bid.state_at(stage), generation, bid.ticket, std::max(taken(bid.lease), takes),
       has_value};
   if (stage == Bid::Stage::kWon) entry.phase = Phase::kTaking;
-  entry.pid = bid.pid;
+  if (covers) entry.covers = strays != nullptr ? Covers::kEnding : Covers::kOffer;
+  entry.pid = covers ? open.pid : bid.pid;
   // It also answers for the entry that it replaces. A giver may be writing still: see Ward.
-  entry.image_disks = bid.image_disks | offer(bid.lease).drained;
+  entry.image_disks = bid.image_disks | open.drained;
   if (strays != nullptr) entry.image_disks |= strays->image_disks;
   if (!member_.write(entry)) return false;
   return !has_value || member_.write({.lease = bid.lease,
@@ -99,10 +103,10 @@ void Handovers::add_image_disks(const Bid& reader) {
 
 void Handovers::rest(const std::string& lease) {
   const StrayWrites::Strays* strays = strays_.find(lease);
-  if (strays != nullptr && offer(lease).generation != 0) {
+  const Offer open = offer(lease);
+  if (strays != nullptr && open.generation != 0) {
     // An offer cannot tell a presenter of earlier holders' writes, so until they have ended it
     // shows as a holding, and only this host can take it.
-    const Offer open = offer(lease);
     member_.write({.lease = lease,
                    .state = EntryState::kHeld,
                    .generation = open.generation,
@@ -110,7 +114,7 @@ void Handovers::rest(const std::string& lease) {
                    .taken = taken(lease),
                    .phase = Phase::kEnding,
                    .image_disks = open.drained | strays->image_disks,
-                   .pid = member_.ledger().find(lease)->pid});
+                   .pid = open.pid});
   } else if (strays != nullptr) {
     member_.write({.lease = lease,
                    .state = strays->holder.shared ? EntryState::kSharing : EntryState::kHeld,
@@ -122,16 +126,16 @@ void Handovers::rest(const std::string& lease) {
                    .pid = strays->holder.pid,
                    .undrained = strays->undrained,
                    .connected = strays->connected});
-  } else if (const auto [generation, user, drained, date, made] = offer(lease); generation != 0) {
+  } else if (open.generation != 0) {
     member_.write({.lease = lease,
                    .state = EntryState::kOffered,
-                   .generation = generation,
-                   .ticket = std::max(generation, date),
+                   .generation = open.generation,
+                   .ticket = std::max(open.generation, open.date),
                    .taken = taken(lease),
-                   .offered_by = user,
-                   .drained = drained,
-                   .image_disks = drained,
-                   .pid = member_.ledger().find(lease)->pid});
+                   .offered_by = open.user,
+                   .drained = open.drained,
+                   .image_disks = open.drained,
+                   .pid = open.pid});
   } else if (debts_.contains(lease)) {
     member_.write({lease, EntryState::kSpent, 0, 0, taken(lease)});
   } else {
@@ -153,6 +157,7 @@ void Handovers::open_offer(const std::string& lease, Offer offer) {
   offer.date = roster_.clock().next();
   offer.date -= std::min<Generation>(offer.date, kDateLag.count());
   offer.made = scheduler_.now();
+  offer.pid = member_.ledger().find(lease)->pid;
   offers_[lease] = offer;
   note(lease);
   changed_.notify();

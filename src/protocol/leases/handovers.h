@@ -28,6 +28,7 @@ class Handovers {
     DiskSet drained;  // These two are as in Entry.
     Generation date = 0;
     Time made = kLongAgo;
+    uint32_t pid = 0;
   };
 
   Handovers(Disks& disks, Roster& roster, Areas& areas, Membership& member,

@@ -131,9 +131,6 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   // A lease is never shared and on offer to a writer at once.
   if (lease.state == (asked.shared ? State::kOffered : State::kShared))
     co_return withdraw(id)(explain({Kind::kOutdated}, asked));
-  // Its claim would take the place of the later offer, which reports would then lack.
-  if (asked.presents != 0 && asked.presents < offered(name))
-    co_return withdraw(id)(explain({Kind::kOutdated, member_->as_holder(offered(name))}, asked));
   if (asked.presents != 0 && asked.presents == offered(name) &&
       !may_take(asked.user, handovers_->offer(name).user))
     co_return withdraw(id)(explain({Kind::kForbidden}, asked));

@@ -50,6 +50,11 @@ Task<> RightOfWay::stand_aside_if_a_disk_falls_silent() {
   }(scheduler_));
 }
 
+bool RightOfWay::might_rest_on_a_minority() const {
+  return disks_[0].queue().is_takeover_on() && (disks_.keeping_up() & disks_.slow()).any() &&
+         disks_.is_majority(disks_.usable() & ~disks_.slow());
+}
+
 void RightOfWay::open(std::function<void()> on_clearing) {
   on_clearing_ = std::move(on_clearing);
   tasks_.spawn(keep_yielding());

@@ -30,6 +30,10 @@ class RightOfWay {
   // Run it beside a ballot's round.
   Task<> stand_aside_if_a_disk_falls_silent();
 
+  // A round waits for every disk that keeps up. This says whether it might have to rest on one of
+  // those although a majority is quick, and so had better be urgent.
+  bool might_rest_on_a_minority() const;
+
   // `on_clearing` tells when must_withdraw() becomes true.
   void open(std::function<void()> on_clearing);
   bool must_withdraw() const;

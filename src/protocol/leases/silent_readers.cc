@@ -6,8 +6,8 @@
 
 namespace tenure {
 
-Task<std::optional<Outcome>> find_silent_reader(Disks& disks, Roster& roster, const Rivals& rivals,
-                                                const Bid& bid) {
+Task<std::optional<Outcome>> find_silent_reader(Disks& disks, Roster& roster, Areas& areas,
+                                                const Rivals& rivals, const Bid& bid) {
   if (!bid.shared || bid.drains().none()) co_return std::nullopt;
   const Time now = disks.scheduler().now();
   const Timers& timers = disks.timers();
@@ -30,11 +30,18 @@ Task<std::optional<Outcome>> find_silent_reader(Disks& disks, Roster& roster, co
   Ranges rings;
   co_await roster.read(add_rings(rings, layout, ids), From::kMajority);
   if (!keep_silent(timers.expiry)) co_return std::nullopt;
-  // A late write can take a verdict off the board.
-  disks.scheduler().reached("ballots: a reader may be dead");
-  const Record& record = roster.record(ids.front());
-  co_return Outcome{
-      Outcome::Kind::kContended, {ids.front(), record.stamp.epoch, record.host_name}, record.stamp};
+  for (const HostId id : ids) {
+    // Its filter may match by chance, or for an earlier holder of its ID.
+    const std::shared_ptr<const Area> area = co_await areas.read(id);
+    const Record& record = roster.record(id);
+    const bool is_current = area->complete && area->up_to_date && area->as_of == record.stamp;
+    if (is_current && area->find(bid.lease) == nullptr) continue;
+    // A late write can take a verdict off the board.
+    disks.scheduler().reached("ballots: a reader may be dead");
+    co_return Outcome{
+        Outcome::Kind::kContended, {id, record.stamp.epoch, record.host_name}, record.stamp};
+  }
+  co_return std::nullopt;
 }
 
 }  // namespace tenure

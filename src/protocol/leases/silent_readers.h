@@ -9,7 +9,7 @@ namespace tenure {
 // renew of late, and returns a kContended for one that has expired and shows none.
 //
 // Call it after the ballot's read of the table, and before the suspects are listed.
-Task<std::optional<Outcome>> find_silent_reader(Disks& disks, Roster& roster, const Rivals& rivals,
-                                                const Bid& bid);
+Task<std::optional<Outcome>> find_silent_reader(Disks& disks, Roster& roster, Areas& areas,
+                                                const Rivals& rivals, const Bid& bid);
 
 }  // namespace tenure

@@ -58,13 +58,14 @@ Duration length_of_a_wait(const std::function<void(Stage&)>& freeze) {
 
 TEST(Answers, AWaitCountsFromWhenTheDaemonTakesTheRequest) {
   const auto freeze = [](Stage& stage) { stage.freeze(kRival, Part::kDaemon, 32s); };
-  const auto at = [&](Moment moment) {
-    return [=](Stage& stage) { stage.upon(kRival, {moment, 1}, [&] { freeze(stage); }); };
+  const auto at = [&](Moment moment, uint32_t nth = 1) {
+    return [=](Stage& stage) { stage.upon(kRival, {moment, nth}, [&] { freeze(stage); }); };
   };
   const auto a_little_later = [&](Stage& stage) { stage.wait(1ms), freeze(stage); };
   EXPECT_NEAR(to_seconds(length_of_a_wait(freeze)), 32 + 38, 0.5);
   EXPECT_NEAR(to_seconds(length_of_a_wait(at(Moment::kAcquire))), 32 + 38, 0.5);
   EXPECT_NEAR(to_seconds(length_of_a_wait(at(Moment::kClockRead))), 32 + 38, 0.5);
+  EXPECT_NEAR(to_seconds(length_of_a_wait(at(Moment::kClockRead, 2))), 38, 0.5);
   EXPECT_NEAR(to_seconds(length_of_a_wait(a_little_later)), 38, 0.5);
 }
 

@@ -145,6 +145,19 @@ TEST(ReadersPastAWriterInAFleet, WaitForAReaderWhoseVerdictHasNotReachedThem) {
     EXPECT_THAT(stage.await(*call), has_outcome(Outcome::kUnavailable));
 }
 
+// The ID's filter still shows its last holder's share, as C has yet to drain.
+TEST_F(ReadersPastAWriter, AwaitNoVerdictOnASilentHostThatHasNoShare) {
+  const std::optional<HostId> id = stage.id_of(kHolder);
+  stage.stall({kC}, kForGood);
+  stage.reboot(kHolder, {.host_id = id});
+  ASSERT_TRUE(stage.joins(kHolder));
+  stage.wait(1min);
+  stage.wait_for_renewal(kHolder);
+  stage.kill_host(kHolder);
+  stage.wait(stage.world.setup().timers.expiry + 2s);
+  EXPECT_THAT(share(kWitness, 1s), granted());
+}
+
 // Its share has kept writers out since before the death.
 TEST_F(ReadersPastAWriter, DoNotWaitOnAHostThatHasSharedAllAlong) {
   ASSERT_THAT(share(kWitness), granted());

@@ -11,5 +11,25 @@ TEST(RestingClaims, HoldUpNoHandover) {
     DuringATakeover(later).expect_a_prompt_handover_past_a_claim({Moment::kWriteSent, 1});
 }
 
+// C is well again, but never so quick that this ends the rest. A ballot waits for it all the same.
+TEST(RestingClaims, DoNotRestOnOneDiskOfThree) {
+  constexpr HostNumber kDead = 3;
+  for (Duration later = 0s; later < 5s; later += 500ms) {
+    Stage stage({.hosts = 4, .speed = {.latency = 15ms}});
+    ASSERT_THAT(stage.acquire(kDead, "other"), granted());
+    stage.wait(1min);
+    stage.wait_for_renewal(kDead);
+    stage.kill_host(kDead);
+    stage.slow({kC}, {.latency = 200ms}, 43s);
+    stage.wait(44s + later);
+    const Generation generation = stage.acquire(kHolder, "vm").generation;
+    stage.clients(kHolder).offer("vm", [](const auto&) {});
+    stage.ask(kWitness, "vm");
+    const auto& call = stage.ask(kRival, {.lease = "vm", .wait = 1min, .presents = generation});
+    stage.wait(500ms);
+    EXPECT_TRUE(call.granted()) << to_seconds(later);
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim

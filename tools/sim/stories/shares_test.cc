@@ -244,6 +244,8 @@ TEST(Shares, NeitherAReaderNorARefusedWriterReadsEveryReadersArea) {
   };
   const uint64_t before = writers_reads();
   EXPECT_THAT(stage.write(kWriter), granted());
+  // Its ballot reads the table from each disk.
+  EXPECT_GE(writers_reads() - before, 3);
   EXPECT_LT(writers_reads() - before, 35);
 }
 

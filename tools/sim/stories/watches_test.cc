@@ -166,17 +166,6 @@ TEST(Watches, AnOfferStandsWhileItsOwnHostPresentsAWrongGeneration) {
   EXPECT_TRUE(stage.hears(term, ""));
 }
 
-TEST(Offers, ShowInStatusWhileTheirHostPresentsAnOlderGeneration) {
-  Election stage({.speed = {.latency = 20ms}});
-  const Generation term = stage.elect(kLeader, "");
-  stage.clients(kLeader).offer("e", [](const std::optional<Ask>&) {});
-  stage.wait(2s);
-  const auto& late = stage.ask(kLeader, {.lease = "e", .election = true, .presents = term - 1});
-  stage.wait(10ms);
-  EXPECT_TRUE(stage.view(kWatcher, {"e"}).leases.at(0).offered);
-  EXPECT_THAT(stage.await(late), has_outcome(Outcome::kOutdated));
-}
-
 // The watcher's log and the stage's checks hold each value against its term.
 TEST(Watches, NoTornWriteShowsAValueWithAnotherTerm) {
   Election stage({.speed = {.latency = 500us, .jitter = 2ms, .tearing = 1}});

@@ -12,12 +12,12 @@ constexpr Duration kHoldsBackFor = 30s;
 
 }  // namespace
 
-// Call it once the daemon has taken the request, which is when its wait begins. It is blamed only
+// A wait begins at the daemon's first look at its clock after it has the request. It is blamed only
 // for a time in which it ran, and its disks were quick or silent. If it dies, the next gets the
 // request again.
-void Clients::expect_answer(Call call, Duration wait) {
+void Clients::expect_answer(Call call, Instant wait_ends) {
   Daemon& daemon = *daemon_;
-  process_.after(daemon.process().now() + wait - context_.now(), [this, call, &daemon] {
+  process_.after(wait_ends - context_.now(), [this, call, &daemon] {
     if (!pending_.contains(call)) return;
     const auto time_lost = [this, &daemon] {
       return daemon.process().time_lost() + process_.time_lost();
@@ -29,7 +29,7 @@ void Clients::expect_answer(Call call, Duration wait) {
       bool excused = !ran || time_lost() != lost;
       for (DiskNumber disk = 0; disk < arrays_.size(); ++disk)
         excused = excused || daemon.connection(disk).last_slow_answer() > began - kHoldsBackFor;
-      if (excused) return expect_answer(call, 0s);
+      if (excused) return expect_answer(call, daemon.process().now());
       context_.fail("host {} has not answered a request for {}, {} s after its wait ended",
                     name_.host, pending->second.ask.lease, to_seconds(kLastAttempt));
     });

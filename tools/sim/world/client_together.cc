@@ -33,11 +33,12 @@ void Clients::send_acquire_all(Call first, const std::vector<AcquireRequest>& re
     }
   };
   process_.send(daemon_->process(), [=, this] {
-    together_[first] = daemon_->together().acquire(requests, wait, [=, this](auto outcome) {
+    const auto done = [=, this](Together::Outcome outcome) {
       together_.erase(first);
       daemon_->process().send(process_, [=] { on_outcome(outcome); });
-    });
-    expect_answer(first, wait);
+    };
+    const auto take = [&] { together_[first] = daemon_->together().acquire(requests, wait, done); };
+    expect_answer(first, daemon_->first_clock_read_of(take) + wait);
   });
 }
 

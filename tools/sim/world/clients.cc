@@ -47,7 +47,8 @@ AcquireRequest Clients::request_for(const Ask& ask) const {
                          .wait = ask.wait,
                          .presents = ask.presents,
                          .shared = ask.shared,
-                         .value = ask.value};
+                         .value = ask.value,
+                         .pid = ask.pid};
   if (ask.election && !ask.write_every) {
     request.image_disks = DiskSet();
   } else if (ask.names_disk) {
@@ -58,11 +59,12 @@ AcquireRequest Clients::request_for(const Ask& ask) const {
 
 void Clients::send_acquire(Call call, const AcquireRequest& request) {
   process_.send(daemon_->process(), [this, call, request] {
-    requests_[call] = daemon_->acquire(request, [this, call, lease = request.lease](auto result) {
+    const auto done = [this, call, lease = request.lease](AcquireResult result) {
       requests_.erase(call);
       daemon_->process().send(process_, [=, this] { on_result(call, lease, result); });
-    });
-    expect_answer(call, request.wait);
+    };
+    const auto take = [&] { requests_[call] = daemon_->acquire(request, done); };
+    expect_answer(call, daemon_->first_clock_read_of(take) + request.wait);
   });
 }
 

@@ -22,6 +22,7 @@ struct Ask {
   Generation presents = 0;
   bool shared = false;
   std::string value;
+  uint32_t pid = 0;
   bool only_grants = false;  // Whether the history leaves out a refusal.
   judge::Line line = 0;
   std::function<void(const AcquireResult&)> done;  // Runs in the clients' process.
@@ -138,7 +139,7 @@ class Clients {
   void send_acquire(Call call, const AcquireRequest& request);
   void send_acquire_all(Call first, const std::vector<AcquireRequest>& requests, Duration wait);
   void on_result(Call call, const std::string& lease, const AcquireResult& result);
-  void expect_answer(Call call, Duration wait);
+  void expect_answer(Call call, Instant wait_ends);
   void check_refusal(const Pending& pending, const AcquireResult& result);
   void record(const Pending& pending, const AcquireResult& result);
   void hold(const Ask& ask, Generation generation);

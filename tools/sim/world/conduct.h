@@ -23,6 +23,9 @@ class Conduct {
   void grants(const AcquireRequest& request, Generation generation, Instant asked);
   void releases(const std::string& lease, ImageWrites writes);
   void offers(const std::string& lease);
+  void has_offered(const std::string& lease, Generation generation);
+  // The generation of the lease's offer, if it has returned, stands, and has had no presenter.
+  std::optional<Generation> untouched_offer(const std::string& lease) const;
   void closes_offer(const std::string& lease, Generation generation);
   void presents(const AcquireRequest& request);
   void presents_too_late(const AcquireRequest& request);

@@ -144,7 +144,10 @@ void Daemon::release(const std::string& lease, ImageWrites writes, Step done) {
 void Daemon::offer(const std::string& lease) {
   context_.traps.pass(name_.host, Moment::kRelease);
   conduct_->offers(lease);
-  const Result<Generation> begun = node_->offer(lease, [] {});
+  const auto done = [this, lease, generation = context_.ledger.leases[lease].generation] {
+    process().emit([=, this] { conduct_->has_offered(lease, generation); });
+  };
+  const Result<Generation> begun = node_->offer(lease, done);
   if (!begun) context_.fail("host {} refused to offer {}: {}", name_.host, lease, begun.error());
 }
 
@@ -187,13 +190,13 @@ void Daemon::extend(Time deadline) {
   fence_.extend(process(), client_, deadline);
 }
 
-// A host with no ID may write the marks while it is unarmed. The node is asked only if that
-// matters, as it reads its clock to answer, which springs traps.
+// A host that has never joined may write the marks while it is unarmed. The node is asked only if
+// that matters, as it reads its clock to answer, which springs traps.
 std::optional<SectorNo> Daemon::sector_spared_by_a_disarm() {
   const auto is_writing = [](const Connection& disk) {
     return disk.may_still_send_writes(disk.last_request(), std::nullopt);
   };
-  if (std::ranges::none_of(runtime_.connections(), is_writing)) return std::nullopt;
+  if (id_ || std::ranges::none_of(runtime_.connections(), is_writing)) return std::nullopt;
   const Vitals vitals = node_->vitals();
   if (vitals.id != 0 || !vitals.cluster) return std::nullopt;
   return vitals.cluster->layout.marks();

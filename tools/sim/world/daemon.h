@@ -38,6 +38,7 @@ class Daemon final : private Watchdog, private Notebook::Keeper {
   std::optional<HostId> id() const { return id_; }
   Instant joined_at() const { return joined_at_; }
   // It has joined, and has not died, expired or begun to leave.
+  Instant first_clock_read_of(const Step& step) { return runtime_.first_clock_read_of(step); }
   bool member() const { return id_ && member_; }
   // Why the node gave up joining, if it did.
   const std::string& fatal_error() const { return fatal_error_; }

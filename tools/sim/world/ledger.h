@@ -19,6 +19,8 @@ struct Ledger {
     Instant aborted = -1h;            // When a holder last died with its writes in flight.
     Generation generation = 0;        // The last granted. The rest is about that one.
     bool offered = false;
+    bool offer_returned = false;
+    bool presented = false;
     bool taken = false;              // By a daemon that may have frozen before it could say so.
     const Conduct* giver = nullptr;  // Null once its client has closed the offer.
     std::vector<const Conduct*> presenters;

@@ -22,6 +22,18 @@ void Conduct::offers(const std::string& name) {
   lease.presenter_died = false;
 }
 
+void Conduct::has_offered(const std::string& name, Generation generation) {
+  Ledger::Lease& lease = context_.ledger.leases[name];
+  if (lease.generation == generation && lease.giver == this) lease.offer_returned = true;
+}
+
+std::optional<Generation> Conduct::untouched_offer(const std::string& name) const {
+  const Ledger::Lease& lease = context_.ledger.leases[name];
+  if (!lease.offer_returned || lease.presented || is_gone() || context_.now() >= deadline())
+    return std::nullopt;
+  return lease.generation;
+}
+
 void Conduct::closes_offer(const std::string& name, Generation generation) {
   if (Share& share = shares_[name]; share.offers > 0 && share.generation == generation) {
     --share.offers;
@@ -34,6 +46,7 @@ void Conduct::closes_offer(const std::string& name, Generation generation) {
 void Conduct::presents(const AcquireRequest& request) {
   Ledger::Lease& lease = context_.ledger.leases[request.lease];
   if (!request.shared && request.presents >= lease.generation) lease.presenters.push_back(this);
+  if (!request.shared && request.presents == lease.generation) lease.presented = true;
 }
 
 // A presenter may win, freeze past its expiry, and so never hand out the grant.

@@ -27,7 +27,14 @@ void Runtime::take_turn() {
 
 Time Runtime::now() {
   context_.traps.pass(host_, Moment::kClockRead);
+  first_clock_read_ = std::min(first_clock_read_, process_.now());
   return clock_.read(process_.now());
+}
+
+Instant Runtime::first_clock_read_of(const Step& step) {
+  first_clock_read_ = kForever;
+  step();
+  return std::min(first_clock_read_, process_.now());
 }
 
 void Runtime::wake_at(Time when) {

@@ -27,6 +27,8 @@ class Runtime final : public Env {
   std::deque<Connection>& connections() { return connections_; }
   std::vector<Disk*> disks();
 
+  // Runs the step, and returns the true time at which it first read its clock.
+  Instant first_clock_read_of(const Step& step);
   void kill();
 
  private:
@@ -39,6 +41,7 @@ class Runtime final : public Env {
   Scheduler scheduler_;
   Alarm wake_;
   std::deque<Connection> connections_;
+  Instant first_clock_read_ = kForever;
   uint64_t turns_ = 0;
   Instant counted_from_ = context_.now();
 };

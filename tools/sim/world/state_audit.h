@@ -17,6 +17,7 @@ class StateAudit {
   StateAudit(World& world, const std::vector<std::string>& named) : world_(&world) {
     for (const std::string& lease : named) {
       if (const std::optional<Generation> writer = straggler(lease)) stragglers_[lease] = *writer;
+      if (const std::optional<Generation> offered = offer(lease)) offers_[lease] = *offered;
     }
   }
 
@@ -25,6 +26,7 @@ class StateAudit {
       if (lease.lease.starts_with(kOwnLeasePrefix)) continue;
       if (lease.holder) check_granted(lease.lease, *lease.holder);
       for (const Holder& reader : lease.readers) check_granted(lease.lease, reader);
+      check_offered(lease);
       const auto before = stragglers_.find(lease.lease);
       if (before == stragglers_.end() || before->second != straggler(lease.lease)) continue;
       world_->context().reach("sim: status is asked while a write may still land");
@@ -40,6 +42,20 @@ class StateAudit {
         .straggler_before({lease, std::numeric_limits<Generation>::max()});
   }
 
+  std::optional<Generation> offer(const std::string& lease) const {
+    const Conduct* giver = world_->context().ledger.leases[lease].giver;
+    return giver != nullptr ? giver->untouched_offer(lease) : std::nullopt;
+  }
+
+  void check_offered(const LeaseStatus& lease) const {
+    const auto before = offers_.find(lease.lease);
+    if (before == offers_.end() || before->second != offer(lease.lease)) return;
+    world_->context().reach("sim: status is asked while an offer stands");
+    if (lease.offered && lease.holder->generation == before->second) return;
+    world_->context().fail("status misses the offer of {}, generation {}", lease.lease,
+                           before->second);
+  }
+
   void check_granted(const std::string& lease, const Holder& holder) const {
     if (world_->context().ledger.granted.contains({lease, holder.generation})) return;
     world_->context().fail("status says that {} holds {}, but generation {} was never granted",
@@ -48,6 +64,7 @@ class StateAudit {
 
   World* world_;
   std::map<std::string, Generation> stragglers_;
+  std::map<std::string, Generation> offers_;
 };
 
 }  // namespace tenure::sim
