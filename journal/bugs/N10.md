@@ -22,6 +22,8 @@ While a copy of the signpost stands, two kinds of sector count as damage:
 
 Two more seeds that showed the bug on another schedule, 1847 and 6060, passed with the fix.
 
+Seed 10313, under a first form of [T64](T64.md)'s fix, was this bug too: sector 1 was corrupt, as in the test. The test fails with either rule undone, which are the mutations `scratch-is-no-other-data` and `noise-is-no-other-data`.
+
 ## Cost
 
 Damage of another shape, such as two sectors of noise, cannot be told from data. It is still refused, with the remedy.

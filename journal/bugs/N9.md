@@ -17,6 +17,8 @@ The asking host got errors from that ID's record. Its status said so as its prob
 
 Such a status lists a host as dead or left only if it has just read that record from enough disks.
 
+The test fails with the fix undone, which is the mutation `unread-record-is-not-gone`.
+
 ## Cost
 
 None.

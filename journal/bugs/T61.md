@@ -20,6 +20,8 @@ the library forgot an offer that was sent in between, and the daemon kept it.
 When the library forgets the offer of a share, it also tells the daemon to close it. Every release of the daemon ignores that for
 an offer that has ended.
 
+The test fails with the fix undone, which is the mutation `forgotten-offer-is-closed`.
+
 ## Cost
 
 One more request for each such grant.

@@ -18,6 +18,8 @@ A daemon that ends says goodbye, and the library took every goodbye as final.
 A daemon's last goodbye to a client that holds nothing names the last request that it read. The library fails those up to that one,
 and sends the rest to the next daemon.
 
+The unit test fails with the fix undone in the library, which is the mutation `client-outlives-a-goodbye`.
+
 ## Cost
 
 `Goodbye` has one more field. A library or a daemon of release 0.2.0 ignores or lacks it, and behaves as before.

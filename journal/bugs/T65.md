@@ -19,6 +19,8 @@ The hook stops a restore that the library has not vetted ([T48](T48.md)), and sa
 
 A save of 0.2.0 stays refused. Its note was made with no lease held, and covers only the start of a block device ([V5](V5.md)). The manual and the changelog now say so.
 
+The test fails with the fix undone, which is the mutation `libvirt-an-old-library-restores-nothing`.
+
 ## Cost
 
 An upgrade interrupts libvirtd's jobs. Guests that 0.2.0 saved must be restored before it, or on the operator's word.

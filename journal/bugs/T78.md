@@ -17,6 +17,8 @@ By reading, it inherits sockets that now carry their senders' credentials, and t
 
 The vetting refuses a program that answers as 0.2 does, without saying which settings it judged.
 
+The test fails with the fix undone, which is the mutation `restart-refuses-release-0-2`.
+
 ## Cost
 
 A host can go back to 0.2.0 only by leaving the cluster first.
