@@ -8,7 +8,7 @@
 ## How it showed
 
 It is [N1](N1.md)'s story, but the second claimant has long been waiting for the ID, and sleeps through the first one's short life. It joined with the dead host's epoch, at 1 of the story's 10 moments.
-[H15](H15.md) shows how that can end in two holders. `scripts/model --trace leave_after_the_look` shows the shortest run.
+Before [H15](H15.md)'s fix that could end in two holders, as it still can with a daemon of 0.2.0. `scripts/model --trace leave_after_the_look` shows the shortest run.
 
 ## Cause
 
