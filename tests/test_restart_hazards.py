@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import signal
 import socket
@@ -93,6 +94,27 @@ def test_settings_that_were_reloaded_outlast_a_crash(runtime_directory, cluster,
     crash_and_resume(configured)
 
     assert [disk["address"] for disk in configured.status()["disks"]] == disks
+
+
+def test_an_edit_that_is_made_as_a_daemon_starts_is_not_taken_for_its_settings(
+        runtime_directory, cluster):
+    """A pipe stands in for the file until the daemon has opened it."""
+    cluster.format()
+    host = Host(cluster, "alpha")
+    settings = host.folder / "tenure.toml"
+    os.mkfifo(settings)
+    host.start_daemon("--config", disks=[settings])
+    with open(settings, "w") as opened:
+        settings.unlink()
+        settings.write_text('disks = ["/a", "/b", "/c"]')
+        opened.write(f"disks = {json.dumps(cluster.disks)}")
+    eventually(lambda: host.event("joined"))
+    holder = host.hold("vm")
+    kill_daemon(host)
+    resume(host, "--config", disks=[settings])
+
+    assert [disk["address"] for disk in host.status()["disks"]] == cluster.disks
+    assert holder.communicate(timeout=PATIENCE) == ("", "")
 
 
 def test_a_daemon_with_nothing_to_resume_goes_by_its_settings(runtime_directory, configured):

@@ -169,7 +169,8 @@ Result<Config> parse_config(std::string_view text, std::string_view path, BadKey
   return config;
 }
 
-Result<Config> load_config(const std::optional<std::string>& path, BadKeys bad_keys) {
+Result<Config> load_config(const std::optional<std::string>& path, BadKeys bad_keys,
+                           std::string* source) {
   const std::string chosen = path ? *path : machine_config_file();
   std::ifstream file(chosen, std::ios::binary);
   if (!file && !path && errno == ENOENT) return Config{};
@@ -178,6 +179,7 @@ Result<Config> load_config(const std::optional<std::string>& path, BadKeys bad_k
   if (file.good()) return failure("{} is longer than {} KiB", chosen, kMaxFileBytes / 1024);
   if (!file.eof()) return failure("cannot read {}: {}", chosen, std::strerror(errno));
   text.resize(file.gcount());
+  if (source != nullptr) *source = text;
   return parse_config(text, chosen, bad_keys);
 }
 

@@ -44,9 +44,10 @@ Result<Config> parse_config(std::string_view text, std::string_view path,
 // The file that is read if none is named.
 std::string machine_config_file();
 
-// Reads `path`. With none, it reads the machine's file, which need not exist.
+// Reads `path`. With none, it reads the machine's file, which need not exist. `source` is given the
+// text that was parsed.
 Result<Config> load_config(const std::optional<std::string>& path,
-                           BadKeys bad_keys = BadKeys::kRefuse);
+                           BadKeys bad_keys = BadKeys::kRefuse, std::string* source = nullptr);
 
 // Every key, as in "watchdog.device".
 std::vector<std::string_view> config_keys();

@@ -8,16 +8,17 @@ namespace tenure {
 
 // Adds --config, and makes parsing `command` load the file into `config`. CLI11 sets options in the
 // order of their adding, so one that is added later and bound to a field overrides the file.
+// `source` is as in load_config.
 inline void add_config_option(CLI::App& command, Config& config,
-                              BadKeys bad_keys = BadKeys::kRefuse) {
-  const auto load = [&command, &config, bad_keys](const std::string& path) {
+                              BadKeys bad_keys = BadKeys::kRefuse, std::string* source = nullptr) {
+  const auto load = [&command, &config, bad_keys, source](const std::string& path) {
     // CLI11 also forces this on the subcommands that were not given, and before it prints help.
     if (!command.parsed()) return;
     for (const CLI::App* app = &command; app != nullptr; app = app->get_parent()) {
       if (app->get_help_ptr()->count() > 0) return;
     }
     Result<Config> loaded =
-        load_config(path.empty() ? std::nullopt : std::optional(path), bad_keys);
+        load_config(path.empty() ? std::nullopt : std::optional(path), bad_keys, source);
     if (!loaded) throw CLI::ConfigError(loaded.error());
     config = std::move(*loaded);
   };

@@ -23,7 +23,8 @@ namespace tenure {
 namespace {
 
 struct Options : Config {
-  std::string file;  // Of the settings. If it is set before parsing, it overrides --config.
+  std::string file;    // If it is set before parsing, it overrides --config.
+  std::string source;  // The text of the settings, as they were parsed.
   std::string events;
   std::optional<std::string> state_dir;
   std::optional<std::string> vetting;
@@ -41,11 +42,9 @@ std::map<std::string, LogLevel> log_levels() {
 
 void describe(CLI::App& app, Options& options, BadKeys bad_keys) {
   app.set_version_flag("--version", TENURE_VERSION);
-  add_config_option(app, options, bad_keys);
+  add_config_option(app, options, bad_keys, &options.source);
   app.get_option("--config")->transform([&options](const std::string& named) {
-    if (!options.file.empty()) return options.file;
-    options.file = named.empty() ? machine_config_file() : named;
-    return named;
+    return options.file.empty() ? named : options.file;
   });
   app.add_option("disk", options.disks, "Paths or NBD URIs, in the order given to tenure format");
   add_socket_option(app, options, "Where clients connect");
@@ -202,7 +201,7 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
     if (!setting && !node.succeeds) return setting;
     if (!setting) loop.log(LogLevel::kError, setting.error());
   }
-  if (const Result<> kept = keep_settings(options.file); !kept)
+  if (const Result<> kept = keep_settings(options.source); !kept)
     loop.log(LogLevel::kWarning, kept.error());
   Successor successor(loop, argv);
   Daemon daemon(loop, *disks, **watchdog, node, events, std::move(*acceptor),

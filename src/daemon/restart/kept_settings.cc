@@ -5,9 +5,6 @@
 
 #include <cstdlib>
 #include <cstring>
-#include <filesystem>
-#include <fstream>
-#include <sstream>
 
 #include "platform/file_descriptor.h"
 
@@ -18,14 +15,6 @@ std::optional<std::string> path_of_copy() {
   const char* const folder = std::getenv("RUNTIME_DIRECTORY");
   if (folder == nullptr || *folder == '\0') return std::nullopt;
   return std::string(folder) + "/settings-in-use.toml";
-}
-
-// A pipe cannot be read a second time.
-std::string text_of(const std::string& file) {
-  std::ostringstream text;
-  std::error_code ignored;
-  if (std::filesystem::is_regular_file(file, ignored)) text << std::ifstream(file).rdbuf();
-  return text.str();
 }
 
 bool replace(const std::string& path, const std::string& text) {
@@ -42,9 +31,9 @@ std::optional<std::string> kept_settings() {
   return copy && access(copy->c_str(), F_OK) == 0 ? copy : std::nullopt;
 }
 
-Result<> keep_settings(const std::string& file) {
+Result<> keep_settings(const std::string& text) {
   const std::optional<std::string> copy = path_of_copy();
-  if (!copy || file == *copy || replace(*copy, text_of(file))) return {};
+  if (!copy || replace(*copy, text)) return {};
   const int error = errno;
   unlink(copy->c_str());
   return failure("cannot copy the settings to {}: {}", *copy, std::strerror(error));

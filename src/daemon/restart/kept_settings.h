@@ -13,7 +13,7 @@ namespace tenure {
 // In $RUNTIME_DIRECTORY, which systemd keeps in memory. Unset if there is no copy.
 std::optional<std::string> kept_settings();
 
-// Replaces the copy with one of `file`, which need not exist. After a failure there is none.
-Result<> keep_settings(const std::string& file);
+// Replaces the copy. After a failure there is none.
+Result<> keep_settings(const std::string& text);
 
 }  // namespace tenure
