@@ -25,7 +25,7 @@ A file system's age comes from the look that each grant takes. Its folder's inod
 the next. The daemon also remembers what has left the table of mounts, and asks whether its device is still claimed.
 
 Each grant now waits for its own mounts, apart from the wait for writes. So the periods, the queues by suspects and the second time of
-T38 are gone. What is left is D34.
+T38 are gone. D34 did the rest.
 
 ## Cost
 

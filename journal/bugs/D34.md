@@ -1,35 +1,38 @@
 # D34. A mount that nothing shows to be a holder's
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `test_a_mount_from_another_cgroup_keeps_a_lease_that_names_no_device` in `tests/alone/test_left_mounts.py`
+- **Test:** `test_a_mount_from_another_cgroup_keeps_a_lease_that_names_no_device` in `tests/alone/test_left_mounts.py`; `test_a_services_mount_keeps_the_lease`, `test_so_does_a_remount`, `test_it_keeps_that_of_a_command_of_one_program`, `test_it_keeps_that_of_a_holder_that_died_while_no_daemon_ran`, `test_a_kind_that_nothing_lists_keeps_the_lease_from_a_container`, `test_it_keeps_the_lease_after_a_lazy_unmount_and_a_restart` in `tests/alone/test_others_mounts.py`
 - **Found by:** a developer, while fixing D6
-- **Known issue:** A file system that a service such as `systemd-mount` mounts for a program, or that was read-only before the grant and is remounted writable, keeps no lease unless the lease is named for its device. Nor does one that Linux lists nowhere: a kind other than ext4, XFS, F2FS or Btrfs that only a container mounted. Unmount before releasing.
 
 ## How it showed
 
-A program took the lease `vm`, a process outside its cgroup mounted a device, and the program released. The lease moved.
+A program took the lease `vm`, a process outside its cgroup mounted a device, and the program released. The lease moved. So it did
+after a remount, and under a kind of file system that only a container had mounted and that sysfs does not list.
 
 ## Cause
 
-The lease names no device, and no process of the holder's opened one. A remount opens none either, whoever makes it (T70).
+The daemon kept a lease only for a mount that it could tie to the holder, and could list. A service's mount and a remount open no
+device in the holder's cgroup (T70).
 
-## Attempts
+## Fix
 
-The daemon sees the same calls when an administrator, a container manager or an automounter mounts something of its own during the
-lease. To keep the lease here, it must keep every older lease on the host for each such mount, with no end. Then no lease would move
-from a host that mounts anything. A name removes the doubt, and is heeded (D32). The keeper of `tenure run` takes the other side for
-a writable file system, since its user can kill it.
+The burden of proof is reversed. A new file system keeps every older lease that has image disks, unless something shows that it is
+not that lease's: the lease or its command names other devices, the device is on another array, or another holder mounted it.
+A read-only loop device on a file is left out too, or each update of a package would keep them all.
 
-For a kind that nothing lists, the only sign is that the device is claimed. A program that has a device open with `O_EXCL` gives the
-same sign, and its release would then wait for itself. So the daemon asks only about those that it has seen mounted since it started.
+`quotactl` finds a file system of any kind by its device, in any mount namespace, and opens nothing. The daemon asks it about every
+device that nothing lists. A claim on the device was not used as the sign: swap and a program's `O_EXCL` give the same.
 
-A second reader has named three fixes that are left to try:
-
-- Keep every older lease for a new mount only if its device shares a session, a port or a controller with one of the lease's image disks.
-- Ask whether a device in the ledger is claimed if its holder is dead, or has no descriptor on it.
-- Read the tables of mounts of the holder's containers.
+A holder's ledger, which dates the mounts, now stays for as long as any newer file system does.
 
 ## Cost
 
-None.
+A mount by an administrator or an automounter holds up the release or failover of each older lease on that host that names no
+device, until it is unmounted. That includes elections with the default image disks, and no guest's lease.
+
+Every release and offer of a lease with image disks now looks at the mounts, off the event loop. On a host with an unmounted block
+device, that and each grant start one more process. Neither was timed.
+
+`test_a_file_system_that_was_mounted_under_the_lease_is_written_back` asked for a release under such a mount. Its command now names
+another device, and its assertions are unchanged.

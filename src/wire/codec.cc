@@ -55,7 +55,7 @@ auto fields(OneOf<Release> auto& v) {
   return std::tie(v.id, v.leases, v.writes_ended, v.offers, v.written);
 }
 auto fields(OneOf<Offer> auto& v) { return std::tie(v.id, v.leases, v.written); }
-auto fields(OneOf<Flush> auto& v) { return std::tie(v.id, v.written, v.succeeded); }
+auto fields(OneOf<Flush> auto& v) { return std::tie(v.id, v.written, v.succeeded, v.devices); }
 auto fields(OneOf<AskStatus> auto& v) { return std::tie(v.id, v.leases); }
 auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk, v.vacated); }
 auto fields(OneOf<DeclareDiskGone> auto& v) { return std::tie(v.id, v.disk); }
@@ -81,7 +81,9 @@ concept Record = requires(T& value) { fields(value); };
 
 // How many of a type's last fields a sender may leave out.
 template <typename T>
-constexpr size_t kOptionalFields = OneOf<T, Release, Flush> ? 2 : 0;
+constexpr size_t kOptionalFields = OneOf<T, Release> ? 2 : 0;
+template <>
+constexpr size_t kOptionalFields<Flush> = 3;
 template <>
 constexpr size_t kOptionalFields<Offer> = 1;
 template <>

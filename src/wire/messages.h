@@ -96,6 +96,7 @@ struct Flush {
   Id id = 0;
   Written written;
   bool succeeded = false;
+  std::vector<uint64_t> devices;  // The block devices that the command and its leases name.
 };
 struct RepairDisk {
   Id id = 0;

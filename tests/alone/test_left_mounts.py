@@ -310,10 +310,9 @@ def test_a_partitions_mount_from_another_cgroup_keeps_the_lease_that_names_its_d
         eventually(lambda: subprocess.run(["delpart", disk, "1"], check=False).returncode == 0)
 
 
-@pytest.mark.xfail(strict=True, reason="D34: nothing tells it from an administrator's mount")
 def test_a_mount_from_another_cgroup_keeps_a_lease_that_names_no_device(hosts, volume, python):
     release_after_anothers_mount(hosts[0], volume, python, "vm")
-    assert not hosts[1].gets("vm", wait=PATIENCE)
+    volume.assert_keeps(hosts[1])
 
 
 @pytest.mark.parametrize("request_, steps, end", [

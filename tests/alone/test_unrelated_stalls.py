@@ -85,11 +85,12 @@ def test_a_stalled_file_system_of_the_hosts_holds_up_no_killed_holder(
 
 
 def test_a_file_system_that_was_mounted_under_the_lease_is_written_back(
-        hosts, image, file_system):  # noqa: F811
+        hosts, image, healthy, file_system):  # noqa: F811
+    """The command names another device, or the mount itself would keep the lease."""
     alpha, beta = hosts
     time.sleep(0.1)  # So that the clock of file times shows mkfs as earlier than the grant.
     write = "import os; print(os.getpid(), flush=True); open(input(), 'a').write('x')"
-    run, _ = start_writing(alpha, [sys.executable, "-c", write])
+    run, _ = start_writing(alpha, [sys.executable, "-c", write, healthy])
     file = file_system()
     image.stall()
     print(file, file=run.stdin, flush=True)

@@ -159,7 +159,8 @@ wire::Written written_by(const Job& job, const Ending& ending, const WriteTally&
 Expected<> await_writes(Client& client, const Job& job, const Ending& ending,
                         const WriteTally& before) {
   const wire::Flush request{.written = written_by(job, ending, before),
-                            .succeeded = ending.writes == Writes::kEnded};
+                            .succeeded = ending.writes == Writes::kEnded,
+                            .devices = numbers_of(named_devices(job))};
   return SharedConnection::of(client).use(nullptr, [&](Turn& turn) -> Expected<> {
     const auto answer = std::make_shared<std::optional<Expected<>>>();
     const auto answered = [&] { return answer->has_value(); };

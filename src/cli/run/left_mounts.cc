@@ -60,4 +60,12 @@ void LeftMounts::await_ends(FileSystems left) {
   for (; !left.empty(); drop_ended(left, mounted())) std::this_thread::sleep_for(100ms);
 }
 
+std::vector<uint64_t> numbers_of(const std::set<std::string>& devices) {
+  std::vector<uint64_t> numbers;
+  for (const std::string& path : devices) {
+    if (const std::optional<dev_t> number = device_at(path)) numbers.push_back(*number);
+  }
+  return numbers;
+}
+
 }  // namespace tenure::cli

@@ -2,6 +2,7 @@
 
 #include <set>
 #include <string>
+#include <vector>
 
 #include "platform/disks/mounted_devices.h"
 
@@ -30,5 +31,8 @@ class LeftMounts {
   std::set<std::string> named_devices_;
   FileSystems before_;
 };
+
+// Of those paths that lead to block devices.
+std::vector<uint64_t> numbers_of(const std::set<std::string>& devices);
 
 }  // namespace tenure::cli

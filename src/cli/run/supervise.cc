@@ -144,8 +144,8 @@ class Watch {
     std::vector<std::string> paths;
     for (const auto& entry : left) paths.push_back(device_path_of(entry.first));
     say(
-        fmt::format("the command has ended; waiting for {} to be unmounted (if the command did not "
-                    "mount that, kill -9 {})",
+        fmt::format("the command has ended; waiting for {} to be unmounted (to leave that wait to "
+                    "the daemon, kill -9 {})",
                     fmt::join(paths, " and "), getpid()));
     let_run_go();
     LeftMounts::await_ends(left);

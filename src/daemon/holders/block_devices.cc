@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <linux/openat2.h>
+#include <sys/quota.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -51,7 +52,7 @@ std::set<dev_t> with_a_medium() {
 }
 
 bool is_writable(const Node& node) {
-  return first_line(folder_of(node) / "size") != "0" && first_line(folder_of(node) / "ro") != "1";
+  return first_line(folder_of(node) / "size") != "0" && !is_read_only(node.number);
 }
 
 // A write that fails is left to LostWrites.
@@ -74,6 +75,19 @@ bool drop_pages_of_one(const char* path) {
   posix_fadvise(device, 0, 0, POSIX_FADV_DONTNEED);
   close(device);
   return true;
+}
+
+// quotactl finds a file system by its device. It waits while one is being mounted or unmounted.
+int quota_error_of(const char* path) {
+  uint32_t format = 0;
+  const auto command = static_cast<int>(QCMD(unsigned{Q_GETFMT}, USRQUOTA));
+  return quotactl(command, path, 0, reinterpret_cast<caddr_t>(&format)) == 0 ? 0 : errno;
+}
+
+// The first is for a file system with quotas off, and the second for a kind that has none.
+bool has_no_file_system(const char* path) {
+  const int error = quota_error_of(path);
+  return error != ESRCH && error != ENOSYS && error != 0;
 }
 
 bool sync_all(const char* /*unused*/) {
@@ -173,6 +187,32 @@ std::vector<Node> nodes() {
   std::vector<Node> found;
   for (const std::string& folder : folders) add_nodes(folder, found);
   return found;
+}
+
+std::vector<dev_t> with_file_systems(const FileSystems& known) {
+  static const bool kCanAsk = quota_error_of("/dev/null") == ENOTBLK;
+  if (!kCanAsk) return {};
+  const std::set<dev_t> present = with_a_medium();
+  std::vector<Node> asked = nodes();
+  std::erase_if(asked, [&](const Node& node) {
+    return known.contains(node.number) || !present.contains(node.number);
+  });
+  std::vector<Call> calls;
+  for (const Node& node : asked) calls.push_back({has_no_file_system, node.path});
+  const Result<std::set<std::string>> paths = device_calls::ask_all(calls);
+  if (!paths) throw std::system_error(EAGAIN, std::generic_category(), paths.error());
+  std::vector<dev_t> found;
+  for (const Node& node : asked) {
+    if (paths->contains(node.path)) found.push_back(node.number);
+  }
+  return found;
+}
+
+bool is_read_only(dev_t device) { return first_line(folder_of(device) / "ro") == "1"; }
+
+bool is_package(dev_t device) {
+  const std::string file = first_line(folder_of(device) / "loop/backing_file");
+  return is_read_only(device) && !file.empty() && !number_within_dev(file);
 }
 
 Result<bool> write_back(const std::vector<Node>& nodes,

@@ -13,6 +13,7 @@
 
 #include "base/result.h"
 #include "daemon/holders/delay.h"
+#include "platform/disks/mounted_devices.h"
 
 namespace tenure::block_devices {
 
@@ -30,6 +31,13 @@ std::optional<dev_t> number_at(const std::string& path);
 std::optional<dev_t> number_within_dev(const std::string& path);
 // Those in /dev. It throws std::system_error if it cannot list them all.
 std::vector<Node> nodes();
+
+// The devices, other than those `known`, that have a file system of any kind, in any mount
+// namespace or in none. It opens none of them, and throws likewise.
+std::vector<dev_t> with_file_systems(const FileSystems& known);
+bool is_read_only(dev_t device);
+// Whether it is a read-only loop device on a file, as an installed package or a CD's image is.
+bool is_package(dev_t device);
 
 // Writes back their page caches, and returns false if it may not open one. It sends nothing to a
 // device that has no dirty pages, so one that is only stalled does not hold it up. Nor does a slow

@@ -59,7 +59,7 @@ Path twin_of(const Path& cgroup) {
 }
 
 bool has_left_a_mount(const Path& cgroup) try {
-  return !own_mounts::Judge().keepers({ledger_of(cgroup)}, own_mounts::of_host()).empty();
+  return own_mounts::any_newer_than(ledger_of(cgroup));
 } catch (const std::system_error&) {
   return true;
 }

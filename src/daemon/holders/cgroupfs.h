@@ -47,7 +47,7 @@ std::vector<pid_t> members(const Path& cgroup);
 // No fork can outrun this.
 void kill(const Path& cgroup);
 
-// False while it is in use, or its ledger shows a file system that is still mounted.
+// False while it is in use, or a file system that is newer than its ledger is still mounted.
 bool remove(const Path& cgroup);
 
 // The cgroups that earlier daemons made, by holder. It removes those that are empty.

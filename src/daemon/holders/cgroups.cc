@@ -122,13 +122,6 @@ bool Cgroups::Enclosure::has_opened_devices() const try {
   return true;
 }
 
-bool Cgroups::Enclosure::has_used_devices() const try {
-  const ledger::Entries entries = ledger::read(ledger_);
-  return (unknown_ && ledger_ == 0) || !entries.opened.empty() || !entries.read.empty();
-} catch (const std::system_error&) {
-  return true;
-}
-
 bool Cgroups::Enclosure::empty() const {
   return !unknown_ && std::ranges::none_of(paths_, cgroupfs::populated);
 }

@@ -34,8 +34,6 @@ class Cgroups {
     void with_ledger(std::function<void(ledger::Id)> use);
     // Whether it may have opened a block device for writing.
     bool has_opened_devices() const;
-    // The same, for reading too.
-    bool has_used_devices() const;
     // Ask only once the holder has exited.
     bool empty() const;
     void kill();

@@ -30,11 +30,6 @@ struct Run {
 // So that a stalled device gets no new process at each wait.
 class StuckPaths {
  public:
-  static StuckPaths& all() {
-    static auto* const kAll = new StuckPaths;  // Threads may still use it at the exit.
-    return *kAll;
-  }
-
   void add(const std::string& path, const std::shared_ptr<Run>& run) {
     const std::scoped_lock lock(mutex_);
     std::erase_if(runs_, [](const auto& entry) { return entry.second.expired(); });
@@ -82,8 +77,8 @@ Result<bool> in_a_process(Run& run) {
   return WEXITSTATUS(status) == 0;
 }
 
-// Leaves in `calls` those after one that is given up.
-Result<bool> make_some(std::vector<Call>& calls, const GivesUp& gives_up) {
+// Leaves in `calls` those after one that is given up or returns false.
+Result<bool> make_some(std::vector<Call>& calls, const GivesUp& gives_up, StuckPaths& stuck) {
   const auto run = std::make_shared<Run>();
   run->calls.swap(calls);
   std::future<Result<bool>> result = run->result.get_future();
@@ -94,23 +89,44 @@ Result<bool> make_some(std::vector<Call>& calls, const GivesUp& gives_up) {
     asleep = same_call && procfs::is_blocked(run->process) ? asleep + kLookEvery : Duration();
     if (!gives_up(run->calls[place].path, asleep)) continue;
     run->given_up = true;
-    StuckPaths::all().add(run->calls[place].path, run);
+    stuck.add(run->calls[place].path, run);
     calls.assign(run->calls.begin() + place + 1, run->calls.end());
     return true;
   }
-  return result.get();
+  Result<bool> succeeded = result.get();
+  calls.assign(run->calls.begin() + run->place + 1, run->calls.end());
+  return succeeded;
 }
 
 }  // namespace
 
 Result<bool> make_all(const std::vector<Call>& calls, const GivesUp& gives_up) {
+  static auto* const kStuck = new StuckPaths;  // Threads may still use it at the exit.
   std::vector<Call> left = calls;
   std::erase_if(left, [&](const Call& call) {
-    return StuckPaths::all().contains(call.path) && gives_up(call.path, Duration::max());
+    return kStuck->contains(call.path) && gives_up(call.path, Duration::max());
   });
   Result<bool> succeeded = true;
-  while (!left.empty() && succeeded.value_or(false)) succeeded = make_some(left, gives_up);
+  while (!left.empty() && succeeded.value_or(false)) succeeded = make_some(left, gives_up, *kStuck);
   return succeeded;
+}
+
+Result<std::set<std::string>> ask_all(const std::vector<Call>& calls) {
+  static auto* const kStuck = new StuckPaths;
+  std::set<std::string> paths;
+  std::vector<Call> left;
+  for (const Call& call : calls)
+    kStuck->contains(call.path) ? void(paths.insert(call.path)) : left.push_back(call);
+  const auto gives_up = [&](const std::string& path, Duration asleep) {
+    if (asleep > 0s) paths.insert(path);
+    return asleep > 0s;
+  };
+  for (const std::vector<Call> asked = left; !left.empty();) {
+    const Result<bool> answer = make_some(left, gives_up, *kStuck);
+    if (!answer) return failure("{}", answer.error());
+    if (!*answer) paths.insert(asked[asked.size() - left.size() - 1].path);
+  }
+  return paths;
 }
 
 }  // namespace tenure::device_calls

@@ -6,6 +6,7 @@
 // exec or exit, and so get the host reset at the next restart.
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -30,5 +31,9 @@ using GivesUp = std::function<bool(const std::string& path, Duration asleep)>;
 
 // Makes them in order, and returns false at the first that does.
 Result<bool> make_all(const std::vector<Call>& calls, const GivesUp& gives_up);
+
+// Makes them all, and returns the paths of those that return false or stay asleep. The calls are
+// questions, which do not wait for what holds up those of `make_all`.
+Result<std::set<std::string>> ask_all(const std::vector<Call>& calls);
 
 }  // namespace tenure::device_calls

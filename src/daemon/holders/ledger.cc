@@ -84,6 +84,13 @@ FileDescriptor open_by_id(bpf_cmd command, uint32_t id) {
   return FileDescriptor(bpf(command, [&](bpf_attr& request) { request.start_id = id; }));
 }
 
+// Closed if it has gone.
+FileDescriptor open_ledger(Id ledger) {
+  FileDescriptor map = open_by_id(BPF_MAP_GET_FD_BY_ID, ledger);
+  if (map || errno == ENOENT) return map;
+  throw std::system_error(errno, std::generic_category(), "cannot open a ledger");
+}
+
 template <typename Info>
 Info describe(const FileDescriptor& object, Info info = {}) {
   bpf(BPF_OBJ_GET_INFO_BY_FD, [&](bpf_attr& request) {
@@ -247,9 +254,8 @@ Entries read(Id ledger) {
 
 void note_mounts(Id ledger, const FileSystems& mounted, Duration when) {
   if (ledger == 0) return;
-  const FileDescriptor map = open_by_id(BPF_MAP_GET_FD_BY_ID, ledger);
-  if (!map && errno == ENOENT) return;
-  if (!map) throw std::system_error(errno, std::generic_category(), "cannot open a ledger");
+  const FileDescriptor map = open_ledger(ledger);
+  if (!map) return;
   const Entries entries = read(ledger);
   for (const auto& [device, seen] : entries.seen) {
     if (mounted.contains(device)) continue;
@@ -260,6 +266,11 @@ void note_mounts(Id ledger, const FileSystems& mounted, Duration when) {
   for (const auto& [device, file_system] : mounted)
     put(map, device, {file_system, entries.last_without(device, file_system)});
   put(map, kLooked, 0, when);
+}
+
+void note_unmount(Id ledger, dev_t device) {
+  if (ledger == 0) return;
+  if (const FileDescriptor map = open_ledger(ledger)) erase(map, kFileSystem, device);
 }
 
 }  // namespace tenure::ledger

@@ -49,5 +49,7 @@ Entries read(Id ledger);
 
 // Records that only those were mounted, at `when` or just after. It throws as `read` does.
 void note_mounts(Id ledger, const FileSystems& mounted, Duration when);
+// Records that the device has been unmounted since. It throws likewise.
+void note_unmount(Id ledger, dev_t device);
 
 }  // namespace tenure::ledger

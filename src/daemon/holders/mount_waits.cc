@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <system_error>
 
+#include "daemon/holders/device_arrays.h"
 #include "daemon/holders/device_calls.h"
 
 namespace tenure {
@@ -25,8 +26,10 @@ bool answers_unclaimed(const char* path) {
 
 }  // namespace
 
-MountWaits::MountWaits(EventLoop& loop)
-    : loop_(loop), watch_(loop.io(), [history = history_] { note_changes(*history); }) {
+MountWaits::MountWaits(EventLoop& loop, std::vector<std::string> lock_disks)
+    : loop_(loop),
+      lock_disks_(std::move(lock_disks)),
+      watch_(loop.io(), [history = history_] { note_changes(*history); }) {
   note_changes(*history_);
 }
 
@@ -43,16 +46,31 @@ void MountWaits::await(const Claim& claim, std::function<void()> ended, Delay de
 
 void MountWaits::look(std::vector<Wait>& waits, own_mounts::History& history,
                       own_mounts::Judge judge) try {
-  const FileSystems listed = history.look();
+  const FileSystems listed = own_mounts::with_unlisted(history.look());
   for (Wait& wait : waits) {
-    if (!wait.keepers) wait.keepers = judge.keepers(wait.claim, history.since(wait.claim.since));
+    if (!wait.keepers) {
+      FileSystems suspects = listed;
+      suspects.merge(history.since(wait.claim.since));
+      wait.keepers = judge.keepers(wait.claim, std::move(suspects));
+    }
     drop_ended(*wait.keepers, listed, answers_unclaimed);
     if (wait.keepers->empty()) continue;
     wait.cause = device_path_of(wait.keepers->begin()->first) +
-                 ", which its holder mounted, to be unmounted";
+                 ", which its holder mounted or may have had mounted, to be unmounted";
   }
 } catch (const std::system_error& error) {
   for (Wait& wait : waits) wait.cause = std::string("proof that it left no mount: ") + error.what();
+}
+
+own_mounts::Judge MountWaits::make_judge() const {
+  // Only a new mount makes it worth finding out.
+  auto is_elsewhere = [lock_disks = lock_disks_, map = image_map_,
+                       arrays = std::optional<DeviceArrays>()](DiskSet disks,
+                                                               dev_t device) mutable {
+    if (!arrays) arrays.emplace(lock_disks, map);
+    return arrays->is_on_none_of(disks, device);
+  };
+  return {{named_.begin(), named_.end()}, std::move(is_elsewhere)};
 }
 
 void MountWaits::run_round() {
@@ -62,8 +80,7 @@ void MountWaits::run_round() {
   std::vector<Wait> waits;
   std::ranges::transform(running_, std::back_inserter(waits), &Waiter::wait);
   thread_.run(IoThreads::Turn::kLater,
-              [this, waits, history = history_,
-               judge = own_mounts::Judge({named_.begin(), named_.end()})]() mutable {
+              [this, waits, history = history_, judge = make_judge()]() mutable {
                 look(waits, *history, std::move(judge));
                 return [this, waits = std::move(waits)] { end_round(waits); };
               });

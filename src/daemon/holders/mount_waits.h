@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "config/image_map.h"
 #include "daemon/holders/delay.h"
 #include "daemon/holders/mount_watch.h"
 #include "daemon/holders/own_mounts.h"
@@ -21,7 +22,9 @@ class MountWaits {
  public:
   using Claim = std::shared_ptr<own_mounts::Claim>;
 
-  explicit MountWaits(EventLoop& loop);
+  MountWaits(EventLoop& loop, std::vector<std::string> lock_disks);
+  // Call it before any wait.
+  void set_image_map(ImageMap map) { image_map_ = std::move(map); }
 
   // For as long as it exists, it takes the mounts of the device that it names from other claims.
   Claim add(own_mounts::Claim claim);
@@ -42,10 +45,13 @@ class MountWaits {
   };
 
   static void look(std::vector<Wait>& waits, own_mounts::History& history, own_mounts::Judge judge);
+  own_mounts::Judge make_judge() const;
   void run_round();
   void end_round(const std::vector<Wait>& waits);
 
   EventLoop& loop_;
+  std::vector<std::string> lock_disks_;
+  ImageMap image_map_;
   std::shared_ptr<own_mounts::History> history_ = std::make_shared<own_mounts::History>();
   MountWatch watch_;
   std::list<own_mounts::Claim> named_;

@@ -22,13 +22,50 @@ bool names(const Claim& claim, dev_t device) {
 }
 
 bool covers(const Claim& claim, dev_t device) {
+  const auto is_under_it = [device](dev_t base) {
+    return is_built_on(device, base, block_devices::number_within_dev);
+  };
   const std::optional<dev_t> base = block_devices::number_within_dev(claim.device);
-  return base && is_built_on(device, *base, block_devices::number_within_dev);
+  return (base && is_under_it(*base)) || std::ranges::any_of(claim.of_command, is_under_it);
 }
+
+// A read-only mount opens its device only for reading, and is made writable with no other open.
+bool has_used(const ledger::Entries& own, const Claim& claim, dev_t device) {
+  return time_in(own.opened, device) >= start_of(claim) ||
+         time_in(own.read, device) >= start_of(claim);
+}
+
+// One with no serial number may have been mounted afresh while the daemon was not looking.
+bool may_be_newer(const ledger::Entries& own, const Claim& claim, dev_t device,
+                  const FileSystem& file_system) {
+  if (own.last_without(device, file_system) >= start_of(claim)) return true;
+  if (file_system.serial != 0) return false;
+  return time_in(own.opened, device) >= start_of(claim) || covers(claim, device) ||
+         (!file_system.writable && has_used(own, claim, device) &&
+          !block_devices::is_package(device));
+}
+
+FileSystems listed_now() { return file_systems_in(procfs::text_of("/proc/self/mountinfo")); }
 
 }  // namespace
 
-FileSystems of_host() { return file_systems_in(procfs::text_of("/proc/self/mountinfo")); }
+FileSystems with_unlisted(FileSystems listed) {
+  for (const dev_t device : block_devices::with_file_systems(listed))
+    listed[device].writable = !block_devices::is_read_only(device);
+  return listed;
+}
+
+FileSystems of_host() { return with_unlisted(listed_now()); }
+
+bool any_newer_than(ledger::Id ledger) {
+  if (ledger == 0) return false;
+  const ledger::Entries own = ledger::read(ledger);
+  return std::ranges::any_of(of_host(), [&](const auto& entry) {
+    const auto& [device, file_system] = entry;
+    return may_be_newer(own, {}, device, file_system) &&
+           (has_used(own, {}, device) || !block_devices::is_package(device));
+  });
+}
 
 void take_stock(const std::set<ledger::Id>& ledgers) {
   const Duration now = read_clock(CLOCK_MONOTONIC);
@@ -38,13 +75,17 @@ void take_stock(const std::set<ledger::Id>& ledgers) {
 
 FileSystems History::look() {
   const std::scoped_lock lock(mutex_);
-  FileSystems listed = of_host();
+  FileSystems listed = listed_now();
   for (const auto& [device, file_system] : listed) {
     last_[device] = file_system;
     left_.erase(device);
   }
   for (const auto& [device, file_system] : last_) {
-    if (!listed.contains(device)) left_.try_emplace(device, read_clock(CLOCK_MONOTONIC));
+    if (listed.contains(device) || left_.contains(device)) continue;
+    if (file_system.serial == 0) {
+      for (const ledger::Id ledger : cgroupfs::all_ledgers()) ledger::note_unmount(ledger, device);
+    }
+    left_[device] = read_clock(CLOCK_MONOTONIC);
   }
   return listed;
 }
@@ -72,12 +113,13 @@ const ledger::Entries& Judge::entries_of(ledger::Id ledger) {
   return entries_.at(ledger);
 }
 
-// A read-only mount opens its device only for reading, and is made writable with no other open.
 bool Judge::may_be_under(const Claim& claim, dev_t device, const FileSystem& file_system) {
   const ledger::Entries& own = entries_of(claim.ledger);
-  if (own.last_without(device, file_system) < start_of(claim)) return false;
-  return time_in(own.opened, device) >= start_of(claim) ||
-         time_in(own.read, device) >= start_of(claim) || covers(claim, device);
+  if (!may_be_newer(own, claim, device, file_system)) return false;
+  if (has_used(own, claim, device) || covers(claim, device)) return true;
+  const bool names_none = claim.device.empty() && claim.of_command.empty();
+  return names_none && claim.image_disks.any() && !block_devices::is_package(device) &&
+         !is_elsewhere_(claim.image_disks, device);
 }
 
 bool Judge::is_anothers(const Claim& claim, dev_t device, const FileSystem& file_system) {
@@ -94,10 +136,12 @@ bool Judge::is_anothers(const Claim& claim, dev_t device, const FileSystem& file
     const ledger::Entries& other = entries_of(ledger);
     const Duration absent = other.last_without(device, file_system);
     return time_in(entries_of(claim.ledger).opened, device) < absent &&
-           time_in(other.opened, device) > std::max(absent, start_of(claim));
+           time_in(file_system.writable ? other.opened : other.read, device) >
+               std::max(absent, start_of(claim));
   };
+  const bool can_tell = file_system.writable || !has_used(entries_of(claim.ledger), claim, device);
   return std::ranges::any_of(named_, is_named_for_it) ||
-         (file_system.writable && std::ranges::any_of(cgroupfs::all_ledgers(), came_later));
+         (can_tell && std::ranges::any_of(cgroupfs::all_ledgers(), came_later));
 }
 
 }  // namespace tenure::own_mounts

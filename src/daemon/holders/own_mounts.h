@@ -1,14 +1,15 @@
 #pragma once
 
 // Which file systems keep a lease. One that stays mounted goes on writing, and serves its cache to
-// later holders. Nothing says which of a holder's leases it is under, so it keeps them all: each
-// that is older than it, and under which the holder has opened its device. If a lease names that
-// device, it keeps that lease and no others but those that name a device under it.
+// later holders. Nothing says which lease it is under, and a service may have mounted it for any
+// holder. So it keeps every lease that is older than it, unless something shows that it is not that
+// lease's: the lease names another device, or is on another array, or another holder mounted it.
 //
 // These calls block, and throw as procfs::text_of does.
 
 #include <sys/types.h>
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <set>
@@ -16,6 +17,7 @@
 #include <vector>
 
 #include "daemon/holders/ledger.h"
+#include "protocol/types.h"
 
 namespace tenure::own_mounts {
 
@@ -25,9 +27,19 @@ struct Claim {
   Duration since{};    // By CLOCK_MONOTONIC.
   std::string device;  // The path under /dev that the lease names, if any.
   bool shared = false;
+  DiskSet image_disks;
+  std::vector<dev_t> of_command;  // The devices that the command of `tenure run` named.
 };
 
+// Whether a device is known to be on an array that has none of those disks.
+using IsElsewhere = std::function<bool(DiskSet, dev_t)>;
+
+// In any mount namespace, or in none.
 FileSystems of_host();
+// Adds those that no table and no folder of sysfs lists.
+FileSystems with_unlisted(FileSystems listed);
+// Whether one of them may keep a lease of that ledger's holder.
+bool any_newer_than(ledger::Id ledger);
 // Brings the ledgers of holders that are about to hear of a grant up to date.
 void take_stock(const std::set<ledger::Id>& ledgers);
 
@@ -49,7 +61,8 @@ class History {
 class Judge {
  public:
   // `named` are the host's claims that name a device.
-  explicit Judge(std::vector<Claim> named = {}) : named_(std::move(named)) {}
+  Judge(std::vector<Claim> named, IsElsewhere is_elsewhere)
+      : named_(std::move(named)), is_elsewhere_(std::move(is_elsewhere)) {}
 
   // Those of them that keep its lease.
   FileSystems keepers(const Claim& claim, FileSystems mounted);
@@ -60,6 +73,7 @@ class Judge {
   bool is_anothers(const Claim& claim, dev_t device, const FileSystem& file_system);
 
   std::vector<Claim> named_;
+  IsElsewhere is_elsewhere_;
   std::map<ledger::Id, ledger::Entries> entries_;
 };
 

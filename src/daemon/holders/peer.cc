@@ -16,7 +16,8 @@ Peers::Peers(EventLoop& loop, Turns& turns, Users& users,
     : loop_(loop),
       turns_(turns),
       users_(users),
-      late_writes_(std::make_shared<LateWrites>(lock_disks)) {
+      late_writes_(std::make_shared<LateWrites>(lock_disks)),
+      mount_waits_(loop, lock_disks) {
   if (const Result<> visible = LateWrites::check_visible(); !visible)
     loop_.log(LogLevel::kWarning, visible.error());
 }

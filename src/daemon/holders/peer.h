@@ -54,7 +54,6 @@ class Peer {
   MountWaits::Claim claim_mounts(own_mounts::Claim claim);
   void on_unmounted(const MountWaits::Claim& claim, std::function<void()> ended, Delay delay);
   bool has_opened_devices() const { return enclosure_.has_opened_devices(); }
-  bool has_used_devices() const { return enclosure_.has_used_devices(); }
 
   // Runs when the process has exited, but never from inside this call.
   void on_exit(std::function<void()> exited);
@@ -120,7 +119,10 @@ class Peers {
   Peers(EventLoop& loop, Turns& turns, Users& users,
         const std::vector<std::string>& lock_disks = {});
 
-  void set_image_map(ImageMap map) { late_writes_->set_image_map(std::move(map)); }
+  void set_image_map(const ImageMap& map) {
+    late_writes_->set_image_map(map);
+    mount_waits_.set_image_map(map);
+  }
 
   // The process at the other end of a connection.
   Result<std::unique_ptr<Peer>> of_client(const ucred& credentials);
@@ -148,7 +150,7 @@ class Peers {
   std::map<uint64_t, KernelWrites> shared_writes_;  // By image disks.
   LostWrites lost_writes_{loop_.io()};
   StalePages stale_pages_{loop_};
-  MountWaits mount_waits_{loop_};
+  MountWaits mount_waits_;
 };
 
 }  // namespace tenure

@@ -17,7 +17,7 @@ class Server {
   // `disks` are the addresses of the lock disks.
   Server(EventLoop& loop, Host& host, UnixAcceptor acceptor, const std::vector<std::string>& disks);
 
-  void set_image_map(ImageMap map) { peers_.set_image_map(std::move(map)); }
+  void set_image_map(const ImageMap& map) { peers_.set_image_map(map); }
   // Adopts the last daemon's holders, and releases what none of them had. Call it first.
   Result<> restore();
   void stop_holders();

@@ -103,16 +103,14 @@ void Session::on_holder_gone() {
   loop_.scheduler().log(LogLevel::kWarning, "client {} ended without releasing {} leases",
                         peer_->pid(), held_.size());
   // They stay held and noted while they wait, so a successor waits too, and the host cannot leave.
-  const bool used_devices = peer_->has_used_devices();
   std::vector<Numbered> free;
   for (const auto& [lease, grant] : held_) {
-    if (may_have_mounts(grant, used_devices)) {
+    if (grant.claim) {
       abandon_when_unmounted(lease, grant);
     } else {
-      (grant.has_image ? unmounted_ : free).emplace_back(lease, grant.number);
+      free.emplace_back(lease, grant.number);
     }
   }
-  abandon_after_writes();
   release_abandoned(free);
 }
 

@@ -140,7 +140,6 @@ class Session {
   void claim_mounts(Grant& grant, Duration since, const std::string& device);
   LateWrites::Scope scope_of_all(LateWrites::Scope scope) const;
   std::optional<wire::Written> written_or_seen(std::optional<wire::Written> said) const;
-  static bool may_have_mounts(const Grant& grant, bool used_devices);
   Grant* next_to_end(const std::string& lease);
   Grant* oldest_in_use(const std::string& lease);
   Grant* yet_to_offer(const std::string& lease);
@@ -152,7 +151,7 @@ class Session {
   // Gives the reply an error unless that offer is open, in its user's name.
   void check_offer(const std::string& lease, wire::Done& reply) const;
   void close_offer(const std::string& lease, const std::function<void()>& done);
-  void end_after_kernel(const std::string& lease, Grant& grant, bool mounts,
+  void end_after_kernel(const std::string& lease, Grant& grant,
                         std::optional<LateWrites::Scope> scope, ImageWrites writes,
                         const std::shared_ptr<wire::Done>& reply,
                         const std::function<void()>& done);

@@ -149,7 +149,11 @@ void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
 
 void Session::claim_mounts(Grant& grant, Duration since, const std::string& device) {
   if (reads_any_device(grant))
-    grant.claim = peer_->claim_mounts({.since = since, .device = device, .shared = grant.shared});
+    grant.claim =
+        peer_->claim_mounts({.since = since,
+                             .device = device,
+                             .shared = grant.shared,
+                             .image_disks = grant.has_image ? grant.image_disks : DiskSet()});
 }
 
 void Session::end_undecided(wire::Id id, const Error& error) {

@@ -36,19 +36,17 @@ void Session::handle(wire::Release& request) {
       .holder = request.writes_ended ? LateWrites::Holder::kRunning : LateWrites::Holder::kFailed,
       .written = request.written.value_or(wire::Written()),
       .may_run = true};
-  const bool used_devices = peer_->has_used_devices();
   for (const std::string& lease : request.leases) {
     Grant* const grant = next_to_end(lease);
     if (grant == nullptr) {
       step_done();
       continue;
     }
-    const bool mounts = may_have_mounts(*grant, used_devices);
     const bool wrote =
         grant->has_image && (!request.writes_ended || (request.written && !grant->shared));
-    if (mounts || wrote) {
-      end_after_kernel(lease, *grant, mounts, wrote ? std::optional(scope) : std::nullopt, writes,
-                       reply, step_done);
+    if (grant->claim) {
+      end_after_kernel(lease, *grant, wrote ? std::optional(scope) : std::nullopt, writes, reply,
+                       step_done);
     } else {
       give_up(lease);
       release_now(lease, writes, *reply, step_done);
@@ -93,14 +91,12 @@ void Session::handle(wire::Offer& request) {
   const auto step_done = answer_after(leases.size() + 1, reply);
   request.written = written_or_seen(std::move(request.written));
   const Scope scope{LateWrites::Holder::kRunning, request.written.value_or(wire::Written())};
-  const bool used_devices = peer_->has_used_devices();
   for (const std::string& lease : leases) {
     Grant& grant = *next_to_end(lease);
-    const bool mounts = may_have_mounts(grant, used_devices);
     const bool wrote = request.written && grant.has_image && !grant.shared;
-    if (mounts || wrote) {
+    if (grant.claim) {
       grant.offering = true;
-      end_after_kernel(lease, grant, mounts, wrote ? std::optional(scope) : std::nullopt,
+      end_after_kernel(lease, grant, wrote ? std::optional(scope) : std::nullopt,
                        ImageWrites::kEnded, reply, step_done);
     } else {
       offer_now(lease, give_up(lease)->shared, *reply, step_done);
@@ -148,6 +144,11 @@ void Session::handle(wire::Flush& request) {
     answer(failed ? std::optional(lost_write_error()) : std::nullopt);
   };
   // The release waits for its mounts, and says so in the status.
+  constexpr size_t kMostDevices = 256;
+  for (const auto& [lease, grant] : held_) {
+    if (grant.claim && request.devices.size() <= kMostDevices)
+      grant.claim->of_command.assign(request.devices.begin(), request.devices.end());
+  }
   const Scope scope = scope_of_all(
       {request.succeeded ? LateWrites::Holder::kSucceeded : LateWrites::Holder::kFailed,
        std::move(request.written)});
@@ -169,15 +170,10 @@ void Session::release_now(const std::string& lease, ImageWrites writes, wire::Do
   done();
 }
 
-bool Session::may_have_mounts(const Grant& grant, bool used_devices) {
-  return grant.claim && (used_devices || !grant.claim->device.empty());
-}
-
-// Waits for its `mounts`, and then for the writes in `scope`. The grant stays held and noted
+// Waits for its mounts, and then for the writes in `scope`. The grant stays held and noted
 // meanwhile, so a successor waits too.
-void Session::end_after_kernel(const std::string& lease, Grant& grant, bool mounts,
-                               std::optional<Scope> scope, ImageWrites writes,
-                               const std::shared_ptr<wire::Done>& reply,
+void Session::end_after_kernel(const std::string& lease, Grant& grant, std::optional<Scope> scope,
+                               ImageWrites writes, const std::shared_ptr<wire::Done>& reply,
                                const std::function<void()>& done) {
   grant.ending = true;
   note_grant(lease, grant);
@@ -199,7 +195,7 @@ void Session::end_after_kernel(const std::string& lease, Grant& grant, bool moun
   const auto unmounted = [this, scope, ended, explain] {
     scope ? peer_->on_writes_ended(*scope, lifetime_.guard(ended), explain) : ended(false);
   };
-  mounts ? peer_->on_unmounted(grant.claim, lifetime_.guard(unmounted), explain) : unmounted();
+  grant.claim ? peer_->on_unmounted(grant.claim, lifetime_.guard(unmounted), explain) : unmounted();
 }
 
 Scope Session::scope_of_all(Scope scope) const {
@@ -238,7 +234,7 @@ void Session::resume_releases() {
   const Scope scope{.may_run = true};
   for (auto& [lease, grant] : held_) {
     if (!grant.ending) continue;
-    end_after_kernel(lease, grant, grant.claim != nullptr,
+    end_after_kernel(lease, grant,
                      grant.has_image || !grant.claim ? std::optional(scope) : std::nullopt,
                      ImageWrites::kAborted, std::make_shared<wire::Done>(), [] {});
   }

@@ -85,7 +85,7 @@ FileSystems file_systems_in(const std::string& mountinfo) {
   for (const MountLine& mount : parse_mounts(mountinfo)) {
     if (const auto device = device_of(mount)) found[*device].writable |= mount.writable;
   }
-  std::vector<fs::path> folders{"/sys/fs/ext4", "/sys/fs/xfs", "/sys/fs/f2fs"};
+  std::vector<fs::path> folders{"/sys/fs/ext4", "/sys/fs/xfs", "/sys/fs/f2fs", "/sys/fs/erofs"};
   for (const fs::path& pool : entries_of("/sys/fs/btrfs")) folders.push_back(pool / "devices");
   for (const fs::path& folder : folders) {
     for (const fs::path& entry : entries_of(folder)) {

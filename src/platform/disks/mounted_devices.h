@@ -41,7 +41,7 @@ struct FileSystem {
 };
 using FileSystems = std::map<dev_t, FileSystem>;
 
-// With those of ext4, XFS, F2FS and Btrfs that have left the table and live on: after a lazy
+// With those of ext4, XFS, F2FS, EROFS and Btrfs that have left the table and live on: after a lazy
 // unmount, or in a container.
 FileSystems file_systems_in(const std::string& mountinfo);
 // A file system has its device to itself until its last write, when nothing else shows it any more.

@@ -1,0 +1,213 @@
+"""A service can mount a file system for a holder, and Linux lists some kinds nowhere."""
+
+import ctypes
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from small_cluster import PATIENCE, eventually
+from test_escapes import needs_cgroups
+from test_late_writes import turn  # noqa: F401
+from test_lease_states import join
+from test_left_mounts import proceed, says_it_waits, volume  # noqa: F401
+from test_page_cache import lun  # noqa: F401
+from test_restart import crash_and_resume, kill_daemon, resume
+from test_users import needs_root
+
+pytestmark = [needs_root, needs_cgroups]
+
+KILL = "os.kill(os.getpid(), signal.SIGKILL)"
+
+
+def mount_unlisted(device, folder, flags=0):
+    """FUSE with no server stands for FAT: sysfs lists neither."""
+    fuse = os.open("/dev/fuse", os.O_RDWR)
+    assert ctypes.CDLL(None).mount(device.encode(), bytes(folder), b"fuseblk", flags,
+                                   b"fd=%d,rootmode=40000,user_id=0,group_id=0" % fuse) == 0
+    os.close(fuse)
+
+
+def mounting_unlisted(volume, flags=0):  # noqa: F811
+    """The same, as a line of a program's."""
+    return (f"sys.path.append({str(Path(__file__).parent)!r}); import pathlib; "
+            f"sys.path.append({str(Path(__file__).parents[1])!r}); import test_others_mounts; "
+            f"test_others_mounts.mount_unlisted({volume.device!r}, "
+            f"pathlib.Path({str(volume.folder)!r}), {flags})")
+
+
+def hold(host, python, request='"vm"', then="pass", end="lease.release()"):
+    """The program takes each step when it is told to proceed."""
+    program = python(host, f"""
+        lease = client.acquire({request})
+        print("held")
+        input()
+        {then}
+        print("done")
+        input()
+        {end}
+        input()
+        """)
+    assert program.stdout.readline() == "held\n"
+    return program
+
+
+def step(program):
+    proceed(program)
+    assert program.stdout.readline() == "done\n"
+
+
+def finish(program):
+    step(program)
+    proceed(program)
+
+
+def mount(volume, options="rw"):  # noqa: F811
+    subprocess.run([*volume.mount.split(), "-o", options], check=True)
+
+
+def assert_kept_until(hosts, unmount):
+    says_it_waits(hosts[0])
+    assert not hosts[1].gets("vm")
+    unmount()
+    assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+def await_unclaimed(device):
+    def is_unclaimed():
+        try:
+            return os.close(os.open(device, os.O_RDONLY | os.O_EXCL)) is None
+        except OSError:
+            return False
+
+    eventually(is_unclaimed)
+
+
+@pytest.mark.parametrize("request_, options, end", [
+    ('"vm"', "rw", "lease.offer(); lease.release()"),
+    ('"vm"', "rw", KILL),
+    ('"vm", shared=True', "ro", "lease.release()")], ids=["offer", "kill", "share"])
+def test_a_services_mount_keeps_the_lease(
+        hosts, volume, python, request_, options, end):  # noqa: F811
+    program = hold(hosts[0], python, request_, end=end)
+    mount(volume, options)
+    finish(program)
+    assert_kept_until(hosts, volume.unmount)
+
+
+def test_so_does_a_remount(hosts, volume, python):  # noqa: F811
+    mount(volume, "ro")
+    program = hold(hosts[0], python)
+    mount(volume, "remount,rw")
+    finish(program)
+    assert_kept_until(hosts, volume.unmount)
+
+
+def test_it_keeps_that_of_a_command_of_one_program(hosts, volume):  # noqa: F811
+    run = hosts[0].hold("vm")
+    mount(volume)
+    run.stdin.close()
+    assert_kept_until(hosts, volume.unmount)
+
+
+def test_it_keeps_that_of_a_holder_that_died_while_no_daemon_ran(
+        hosts, volume, python):  # noqa: F811
+    program = hold(hosts[0], python)
+    kill_daemon(hosts[0])
+    mount(volume)
+    program.kill()
+    program.wait()
+    resume(hosts[0])
+    assert_kept_until(hosts, volume.unmount)
+
+
+def test_it_keeps_none_that_is_for_another_device_or_array(
+        cluster, lun, volume, python):  # noqa: F811
+    cluster.format()
+    hosts = [join(cluster, name, settings=f'[image_disks]\n"{volume.device}" = [1]\n')
+             for name in ["alpha", "beta"]]
+    spared = {lun.paths[1]: None, "elsewhere": [0], "none": []}
+    programs = [hold(hosts[0], python, f"{name!r}, image_disks={disks}")
+                for name, disks in {**spared, "vm": [0, 1]}.items()]
+    mount(volume)
+    for program in programs:
+        finish(program)
+    assert all(hosts[1].gets(name, wait=PATIENCE) for name in spared)
+    assert_kept_until(hosts, volume.unmount)
+
+
+def test_a_package_keeps_no_lease(hosts, lun, volume, python):  # noqa: F811
+    program = hold(hosts[0], python)
+    package = shutil.copy(lun.file, lun.file.with_name("package"))
+    subprocess.run(["mount", "-o", "ro,loop", package, volume.folder], check=True)
+    finish(program)
+    assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+def test_a_later_readers_mount_keeps_no_lease_of_one_that_never_opened_it(
+        hosts, volume, python):  # noqa: F811
+    program = hold(hosts[0], python)
+    step(hold(hosts[0], python, '"base", shared=True',
+              f"assert os.system('{volume.mount} -o ro') == 0"))
+    finish(program)
+    assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+def test_a_kind_that_nothing_lists_keeps_the_lease_from_a_container(
+        hosts, volume, python):  # noqa: F811
+    enter = ("import ctypes; libc = ctypes.CDLL(None); assert libc.unshare(0x20000) == 0; "
+             "assert os.system('mount --make-rprivate /') == 0; ")
+    program = hold(hosts[0], python, then=enter + mounting_unlisted(volume))
+    finish(program)
+    assert_kept_until(hosts, program.kill)
+
+
+def test_it_keeps_the_lease_after_a_lazy_unmount_and_a_restart(hosts, volume, python):  # noqa: F811
+    program = hold(hosts[0], python, then=mounting_unlisted(volume))
+    step(program)
+    user = os.open(volume.folder, os.O_PATH)
+    try:
+        volume.unmount("--lazy")
+        crash_and_resume(hosts[0])
+        program.kill()
+        says_it_waits(hosts[0])
+        assert not hosts[1].gets("vm")
+    finally:
+        os.close(user)
+    assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+def test_it_keeps_no_lease_that_is_newer(hosts, volume, python):  # noqa: F811
+    """Though its holder reads every device, as blkid does."""
+    mount_unlisted(volume.device, volume.folder)
+    finish(hold(hosts[0], python, then=f"open({volume.device!r}, 'rb').close()"))
+    assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+@pytest.mark.parametrize("flags", [0, 1], ids=["writable", "read-only"])
+def test_it_keeps_the_lease_once_its_holder_has_mounted_it_afresh(
+        hosts, volume, python, flags):  # noqa: F811
+    """The daemon sees neither step."""
+    mount_unlisted(volume.device, volume.folder, flags)
+    program = hold(hosts[0], python, then=mounting_unlisted(volume, flags))
+    kill_daemon(hosts[0])
+    volume.unmount()
+    await_unclaimed(volume.device)
+    step(program)
+    program.kill()
+    resume(hosts[0])
+    assert_kept_until(hosts, volume.unmount)
+
+
+def test_it_keeps_the_lease_once_a_service_has_mounted_it_afresh(
+        hosts, volume, python):  # noqa: F811
+    mount_unlisted(volume.device, volume.folder)
+    assert hosts[0].gets("other")  # A release looks at the mounts.
+    program = hold(hosts[0], python)
+    volume.unmount()
+    await_unclaimed(volume.device)
+    assert hosts[0].gets("other")
+    mount_unlisted(volume.device, volume.folder)
+    finish(program)
+    assert_kept_until(hosts, volume.unmount)
