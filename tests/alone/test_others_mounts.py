@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from small_cluster import PATIENCE, eventually
-from test_escapes import needs_cgroups
+from test_escapes import HIERARCHY, cgroup_of, move, needs_cgroups, scope  # noqa: F401
 from test_late_writes import turn  # noqa: F401
 from test_lease_states import join
 from test_left_mounts import proceed, says_it_waits, volume  # noqa: F401
@@ -119,6 +119,25 @@ def test_it_keeps_that_of_a_holder_that_died_while_no_daemon_ran(
     program.kill()
     program.wait()
     resume(hosts[0])
+    assert_kept_until(hosts, volume.unmount)
+
+
+@pytest.mark.parametrize("restart", [False, True], ids=["closed connection", "restart"])
+def test_it_keeps_that_of_a_holder_that_has_left_its_cgroup(
+        hosts, volume, python, scope, restart):  # noqa: F811
+    program = hold(hosts[0], python, then="with tenure.Client() as second: "
+                                          "second.acquire('other').release()")
+    step(program)
+    move(program.pid, scope)
+    if restart:
+        crash_and_resume(hosts[0])
+    # Its ledger is discarded later than the program's.
+    later = hosts[0].hold("later")
+    swept = HIERARCHY / "tenure-ledgers" / cgroup_of(later.pid).name.removeprefix("tenure-")
+    later.stdin.close()
+    eventually(lambda: not swept.exists())
+    mount(volume)
+    proceed(program)
     assert_kept_until(hosts, volume.unmount)
 
 

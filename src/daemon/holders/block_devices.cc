@@ -198,6 +198,7 @@ std::vector<dev_t> with_file_systems(const FileSystems& known) {
     return known.contains(node.number) || !present.contains(node.number);
   });
   std::vector<Call> calls;
+  calls.reserve(asked.size());
   for (const Node& node : asked) calls.push_back({has_no_file_system, node.path});
   const Result<std::set<std::string>> paths = device_calls::ask_all(calls);
   if (!paths) throw std::system_error(EAGAIN, std::generic_category(), paths.error());

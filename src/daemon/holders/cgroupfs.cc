@@ -211,7 +211,10 @@ bool remove(const Path& cgroup) {
   return true;
 }
 
-std::multimap<pid_t, Path> survey(const Path& hierarchy) {
+std::multimap<pid_t, Path> survey(const Path& hierarchy, const std::set<pid_t>& spared) {
+  const auto removes = [&](const Path& cgroup) {
+    return !spared.contains(holder_of(cgroup)) && cgroupfs::remove(cgroup);
+  };
   const FileDescriptor turn = await_turn_to_survey(hierarchy);
   // A child that is forked meanwhile would keep the lock.
   const OnExit unlock([&] { flock(turn.get(), LOCK_UN); });
@@ -222,15 +225,14 @@ std::multimap<pid_t, Path> survey(const Path& hierarchy) {
     const Path cgroup = std::move(unvisited.back());
     unvisited.pop_back();
     if (const pid_t holder = holder_of(cgroup)) {
-      if (cgroupfs::remove(cgroup)) continue;
+      if (removes(cgroup)) continue;
       found.emplace(holder, cgroup);
     }
     for (Path& inner : cgroups_in(cgroup)) unvisited.push_back(std::move(inner));
   }
   for (const Path& twin : twins) {
     const Path gone = hierarchy / (std::string(kPrefix) + twin.filename().string());
-    if (!found.contains(holder_of(gone)) && !cgroupfs::remove(gone))
-      found.emplace(holder_of(gone), gone);
+    if (!found.contains(holder_of(gone)) && !removes(gone)) found.emplace(holder_of(gone), gone);
   }
   return found;
 }

@@ -50,7 +50,8 @@ void kill(const Path& cgroup);
 // False while it is in use, or a file system that is newer than its ledger is still mounted.
 bool remove(const Path& cgroup);
 
-// The cgroups that earlier daemons made, by holder. It removes those that are empty.
-std::multimap<pid_t, Path> survey(const Path& hierarchy);
+// The cgroups that earlier daemons made, by holder. It removes those that are empty, except the
+// `spared` holders'.
+std::multimap<pid_t, Path> survey(const Path& hierarchy, const std::set<pid_t>& spared);
 
 }  // namespace tenure::cgroupfs

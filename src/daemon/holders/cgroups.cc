@@ -33,7 +33,15 @@ bool has_lasting_member(const std::vector<Path>& paths,
 
 }  // namespace
 
-Cgroups::Enclosure::~Enclosure() { owner_.discard(paths_); }
+Cgroups::Enclosure::~Enclosure() {
+  for (const Path& path : paths_) owner_.taken_.erase(owner_.taken_.find(path));
+  owner_.discard(paths_);
+}
+
+void Cgroups::Enclosure::take(const Path& path) {
+  paths_.push_back(path);
+  owner_.taken_.insert(path);
+}
 
 void Cgroups::Enclosure::surround(pid_t pid, Then done) {
   const auto record = [this, &owner = owner_, alive = lifetime_.watch()](
@@ -47,7 +55,7 @@ void Cgroups::Enclosure::surround(pid_t pid, Then done) {
     if (made->empty()) return;
     if (!kept) owner.complain(kNoLedger + kept.error());
     if (!alive.expired() && kept) ledger_ = *kept;
-    alive.expired() ? owner.discard({*made}) : paths_.push_back(*made);
+    alive.expired() ? owner.discard({*made}) : take(*made);
   };
   owner_.add([this, pid, record, older = procfs::children(pid), alive = lifetime_.watch()] {
     if (alive.expired() || exited_) return IoThreads::Work();
@@ -65,11 +73,12 @@ void Cgroups::Enclosure::surround(pid_t pid, Then done) {
 }
 
 void Cgroups::Enclosure::adopt(pid_t pid) {
+  owner_.adopted_.insert(pid);
   unknown_ = true;
   owner_.add([this, pid, alive = lifetime_.watch()] {
     if (alive.expired()) return IoThreads::Work();
     const auto [first, last] = owner_.inherited_.equal_range(pid);
-    for (auto found = first; found != last; ++found) paths_.push_back(found->second);
+    for (auto found = first; found != last; ++found) take(found->second);
     if (first != last) ledger_ = owner_.inherited_ledgers_[pid];
     unknown_ = false;
     if (killed_) kill();
@@ -135,9 +144,10 @@ void Cgroups::Enclosure::kill() {
 }
 
 Cgroups::Cgroups(EventLoop& loop, IoThreads& threads) : loop_(loop), threads_(threads) {
+  start_.set(kLongAgo);
   add([this] {
-    return [this, hierarchy = hierarchy_]() -> Then {
-      const std::multimap<pid_t, Path> found = cgroupfs::survey(hierarchy);
+    return [this, hierarchy = hierarchy_, adopted = adopted_]() -> Then {
+      const std::multimap<pid_t, Path> found = cgroupfs::survey(hierarchy, adopted);
       std::map<pid_t, ledger::Id> ledgers;
       // Later ledgers have higher IDs.
       for (const auto& [holder, path] : found)
@@ -164,11 +174,15 @@ void Cgroups::run_next() {
     threads_.run(IoThreads::Turn::kLater, [this, work = std::move(work)]() -> Then {
       return [this, then = work()] {
         then();
-        running_ = false;
-        run_next();
+        end_job();
       };
     });
   }
+}
+
+void Cgroups::end_job() {
+  running_ = false;
+  run_next();
 }
 
 void Cgroups::discard(const std::vector<Path>& paths) {
@@ -178,6 +192,7 @@ void Cgroups::discard(const std::vector<Path>& paths) {
 
 void Cgroups::sweep() {
   add([this] {
+    std::erase_if(discarded_, [this](const Path& path) { return taken_.contains(path); });
     return [this, paths = std::exchange(discarded_, {})]() -> Then {
       std::vector<Path> in_use;
       std::ranges::remove_copy_if(paths, std::back_inserter(in_use), cgroupfs::remove);

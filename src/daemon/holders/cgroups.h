@@ -25,7 +25,7 @@ class Cgroups {
     void surround(pid_t pid, std::function<void()> done);
     // The process has exited, so its number must not be used any more.
     void stop_surrounding() { exited_ = true; }
-    // Takes over what an earlier daemon made for it.
+    // Takes over what an earlier daemon made for it. Call it before the loop runs.
     void adopt(pid_t pid);
 
     // Hears whether `test`, which runs off the loop, holds for a process inside. True if unknown.
@@ -39,6 +39,7 @@ class Cgroups {
     void kill();
 
    private:
+    void take(const cgroupfs::Path& path);
     IoThreads::Work start_ledger();
 
     Cgroups& owner_;
@@ -59,6 +60,7 @@ class Cgroups {
 
   void add(Job job);
   void run_next();
+  void end_job();
   void discard(const std::vector<cgroupfs::Path>& paths);
   void sweep();
   void complain(const std::string& what);
@@ -68,12 +70,16 @@ class Cgroups {
   cgroupfs::Path hierarchy_ = cgroupfs::find_hierarchy();
   // In order, so that a holder is enclosed before one that it starts.
   std::deque<Job> jobs_;
-  bool running_ = false;
+  bool running_ = true;  // Nothing starts until the last daemon's holders have been adopted.
   bool complained_ = false;
   bool sweeping_ = false;
+  std::set<pid_t> adopted_;
   std::multimap<pid_t, cgroupfs::Path> inherited_;
   std::map<pid_t, ledger::Id> inherited_ledgers_;
+  // Even an empty one stays while an enclosure has it, as its ledger dates the mounts.
+  std::multiset<cgroupfs::Path> taken_;
   std::set<cgroupfs::Path> discarded_;
+  Alarm start_{loop_.io(), [this] { end_job(); }};
   Alarm sweeper_{loop_.io(), [this] { sweep(); }};
 };
 
