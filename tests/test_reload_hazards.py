@@ -8,7 +8,8 @@ import signal
 import pytest
 
 from small_cluster import PATIENCE, Host, descriptors, eventually
-from test_restart import kill_daemon
+from test_restart import kill_daemon, resume
+from test_restart_hazards import configured, runtime_directory  # noqa: F401
 from test_users import paused
 
 
@@ -105,3 +106,62 @@ def test_a_reload_fails_no_question_about_a_lease(hosts, python):
     for _ in range(10):
         assert hosts[0].tenure("restart").returncode == 0
     assert asker.communicate("\n", timeout=PATIENCE)[0] == "True\n"
+
+
+@pytest.fixture
+def held_reload(runtime_directory, cluster, configured):  # noqa: F811
+    """A reload whose vetting has read the settings, and lasts until the file `held` has gone."""
+    host, tenured = configured, cluster.bin_dir / "tenured"
+    program, host.held = host.folder / "tenured", host.folder / "held"
+    program.symlink_to(tenured)
+    kill_daemon(host)
+    host.start_daemon = lambda: Host.start_daemon(
+        host, "--config", disks=[host.folder / "tenure.toml"],
+        under=["sh", "-c", 'shift && exec "$0" "$@"', program])
+    resume(host)
+    program.unlink()
+    program.write_text(f"""#!/bin/sh
+        case $1 in --could-succeed*) ;; *) exec {tenured} "$@" ;; esac
+        {tenured} "$@"
+        rm {program} && ln -s {tenured} {program} && touch {host.held}
+        while [ -e {host.held} ]; do sleep 0.05; done
+        """)
+    program.chmod(0o755)
+    first = host.start_tenure("restart")
+    eventually(host.held.exists)
+    return first
+
+
+def reload_meanwhile(host):
+    """Returns its exit status. It opens the pidfd once it has sent its request."""
+    second = host.start_tenure("restart")
+    eventually(lambda: any("pidfd" in target for target in descriptors(second.pid).values()))
+    host.held.unlink()
+    return second.wait(PATIENCE)
+
+
+def addresses(host):
+    return [disk["address"] for disk in host.status()["disks"]]
+
+
+@pytest.mark.parametrize("by", ["command", "signal"])
+def test_a_reload_that_is_asked_for_during_another_takes_the_edit(
+        cluster, configured, held_reload, by):  # noqa: F811
+    moved = cluster.folder / "moved"
+    moved.symlink_to(cluster.folder / "disk0.sock")
+    disks = [f"nbd+unix:///?socket={moved}", *cluster.disks[1:]]
+    configured.configure(disks=disks)
+    if by == "command":
+        assert reload_meanwhile(configured) == 0 and addresses(configured) == disks
+    else:
+        configured.daemon.send_signal(signal.SIGUSR2)
+        configured.status()  # So that the daemon has had a turn.
+        configured.held.unlink()
+        eventually(lambda: addresses(configured) == disks)
+    assert held_reload.wait(PATIENCE) == 0
+
+
+def test_it_is_refused_if_the_edit_is_bad(cluster, configured, held_reload):  # noqa: F811
+    (configured.folder / "tenure.toml").write_text("[")
+    assert reload_meanwhile(configured) == 69 and held_reload.wait(PATIENCE) == 0
+    assert addresses(configured) == cluster.disks

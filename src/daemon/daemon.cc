@@ -22,10 +22,12 @@ Daemon::Daemon(EventLoop& loop, const DiskList& disks, Watchdog& watchdog, const
       events_(events),
       restarting_(std::move(restarting)),
       listener_(acceptor.native_handle()),
-      host_(loop, disks.pointers(), watchdog, config, events,
-            {.expired = [this] { server_.stop_holders(); },
-             .ended = [this](Result<> outcome) { end(std::move(outcome)); },
-             .restart = [this](Host::Refused refused) { restart(std::move(refused)); }}),
+      host_(
+          loop, disks.pointers(), watchdog, config, events,
+          {.expired = [this] { server_.stop_holders(); },
+           .ended = [this](Result<> outcome) { end(std::move(outcome)); },
+           .restart = std::bind_front(&Daemon::restart, this),
+           .has_restarted_for = std::bind_front(&Successor::was_run_for, &restarting_.successor)}),
       server_(loop, host_, std::move(acceptor), addresses_of(disks)) {}
 
 void Daemon::explain_resets(const std::string& state_dir) {
@@ -49,7 +51,7 @@ void Daemon::await_signal() {
   signals_.async_wait([this](const asio::error_code& error, int signal) {
     if (error) return;
     if (signal == SIGUSR2) {
-      restart([](const std::string&) {});
+      restart("", [](const std::string&) {});
     } else if (const Result<> leaving = host_.leave([] {}); !leaving) {
       loop_.scheduler().log(LogLevel::kWarning, "refusing to stop: {}", leaving.error());
     }
@@ -57,10 +59,13 @@ void Daemon::await_signal() {
   });
 }
 
-// Those who ask during a restart share its outcome.
-void Daemon::restart(Host::Refused refused) {
-  restart_askers_.push_back(std::move(refused));
-  if (restart_askers_.size() > 1) return;
+void Daemon::restart(std::string request, Host::Refused refused) {
+  late_askers_.push_back({std::move(request), std::move(refused)});
+  if (restart_askers_.empty()) begin_restart();
+}
+
+void Daemon::begin_restart() {
+  restart_askers_.swap(late_askers_);
   loop_.log(LogLevel::kInfo, "restarting, if the installed program can take over");
   restarting_.heritage.take_from(host_.vitals());
   restarting_.successor.vet(restarting_.heritage, [this](const Result<>& fit) {
@@ -84,15 +89,21 @@ Result<> Daemon::check_notebook() const {
 void Daemon::exec() {
   loop_.flush_log();
   host_.notebook().commit();
-  const Result<> replaced =
-      check_notebook().and_then([this] { return restarting_.successor.exec(listener_); });
+  std::string requests;
+  for (const Asker& asker : restart_askers_) requests += asker.request;
+  // The late clients ask the successor themselves.
+  const bool again =
+      std::erase_if(late_askers_, [](const Asker& asker) { return asker.request.empty(); }) != 0;
+  const Result<> replaced = check_notebook().and_then(
+      [&] { return restarting_.successor.exec(listener_, requests, again); });
   host_.unpause();
   refuse_restart(replaced.error());
 }
 
 void Daemon::refuse_restart(const std::string& why) {
   loop_.scheduler().log(LogLevel::kWarning, "refusing to restart: {}", why);
-  for (const Host::Refused& refused : std::exchange(restart_askers_, {})) refused(why);
+  for (const Asker& asker : std::exchange(restart_askers_, {})) asker.refused(why);
+  if (restart_askers_.empty() && !late_askers_.empty()) begin_restart();
 }
 
 void Daemon::end(Result<> outcome) {

@@ -37,8 +37,14 @@ class Daemon {
   Result<> run();
 
  private:
+  struct Asker {
+    std::string request;  // Empty for a signal.
+    Host::Refused refused;
+  };
+
   void await_signal();
-  void restart(Host::Refused refused);
+  void restart(std::string request, Host::Refused refused);
+  void begin_restart();
   Result<> check_notebook() const;
   void exec();
   void refuse_restart(const std::string& why);
@@ -47,7 +53,8 @@ class Daemon {
   EventLoop& loop_;
   const EventFile& events_;
   Restarting restarting_;
-  std::vector<Host::Refused> restart_askers_;
+  std::vector<Asker> restart_askers_;
+  std::vector<Asker> late_askers_;  // They may have made an edit that the vetting has not seen.
   const int listener_;
   Host host_;
   Server server_;

@@ -30,8 +30,10 @@ class Host {
     std::function<void()> expired;
     // The host has left, or cannot join. Nothing is held.
     std::function<void(Result<>)> ended;
-    // Replaces the daemon, or says why not.
-    std::function<void(Refused)> restart;
+    // Replaces the daemon for the request that has that name, or says why not.
+    std::function<void(std::string, Refused)> restart;
+    // Whether an earlier daemon was replaced for it.
+    std::function<bool(const std::string&)> has_restarted_for;
   };
 
   // Each one reads the disks, which renewals need too.
@@ -82,7 +84,12 @@ class Host {
   void await_written(const std::string& lease, std::function<void()> done) {
     node_.await_written(lease, std::move(done));
   }
-  void restart(Refused refused) const { handlers_.restart(std::move(refused)); }
+  void restart(std::string request, Refused refused) const {
+    handlers_.restart(std::move(request), std::move(refused));
+  }
+  bool has_restarted_for(const std::string& request) const {
+    return handlers_.has_restarted_for(request);
+  }
   void pause(std::function<void(Result<>)> done) { node_.pause(std::move(done)); }
   void unpause() { node_.unpause(); }
 

@@ -19,6 +19,8 @@ namespace {
 
 constexpr const char* kListenerVariable = "TENURE_LISTENER";
 constexpr const char* kWordsVariable = "TENURE_VETTED";
+constexpr const char* kAnsweredVariable = "TENURE_ANSWERED";
+constexpr size_t kMostAnsweredBytes = 32 << 10;
 constexpr Duration kPatienceWithThreads = 5s;
 
 // Names the uninterruptible sleep that the thread is in, if any, by how often it has slept.
@@ -53,6 +55,12 @@ Successor::Successor(EventLoop& loop, char** argv)
     // NOLINTNEXTLINE(performance-no-int-to-ptr): that is how the kernel gives it.
     : program_(reinterpret_cast<const char*>(getauxval(AT_EXECFN))), threads_(loop.io()) {
   for (; *argv != nullptr; ++argv) arguments_.emplace_back(*argv);
+  if (const char* const answered = std::getenv(kAnsweredVariable)) answered_ = answered;
+  unsetenv(kAnsweredVariable);
+}
+
+bool Successor::was_run_for(const std::string& request) const {
+  return !answered_ || answered_->find(request) != std::string::npos;
 }
 
 void Successor::vet(const Heritage& heritage, std::function<void(Result<>)> done) {
@@ -66,15 +74,19 @@ void Successor::vet(const Heritage& heritage, std::function<void(Result<>)> done
   });
 }
 
-Result<> Successor::exec(int listener) {
+Result<> Successor::exec(int listener, const std::string& requests, bool again) {
   const FileDescriptor inherited(dup(listener));
   std::string variable = fmt::format("{}={}", kListenerVariable, inherited.get());
   std::string words = fmt::format("{}={}", kWordsVariable, words_);
-  std::vector<char*> environment{variable.data(), words.data()};
+  // A client can take longer to come back than the next restart does.
+  std::string answered = fmt::format("{}={:.{}}", kAnsweredVariable,
+                                     requests + answered_.value_or(""), kMostAnsweredBytes);
+  std::vector<char*> environment{variable.data(), words.data(), answered.data()};
   for (char** entry = environ; *entry != nullptr; ++entry) environment.push_back(*entry);
   environment.push_back(nullptr);
 
   hold_back_signals(true);
+  if (again) raise(SIGUSR2);
   pass_on_client_sockets(listener, true);
   execve(program_.c_str(), pointers_to(arguments_).data(), environment.data());
   const int error = errno;

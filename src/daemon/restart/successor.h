@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,11 +20,14 @@ class Successor {
   // Asks it whether it could resume, and makes sure that nothing would hold up an exec.
   void vet(const Heritage& heritage, std::function<void(Result<>)> done);
   // Returns only if it fails. Clients that connect meanwhile wait in the backlog of `listener`.
-  Result<> exec(int listener);
+  // `requests` are the names of those that it answers. With `again`, it gets a signal to restart.
+  Result<> exec(int listener, const std::string& requests, bool again);
 
   // The rest is for the successor.
   // What this program said at its vetting, if a daemon executed it. Ask before listen().
   static std::optional<std::string> vetted_words();
+  // Whether a daemon was replaced to answer that request.
+  bool was_run_for(const std::string& request) const;
   // Takes the listener that exec() left, if there is one.
   static Result<UnixAcceptor> listen(EventLoop& loop, const std::string& path);
 
@@ -31,6 +35,8 @@ class Successor {
   std::string program_;
   std::vector<std::string> arguments_;
   std::string words_;  // Of the last vetting.
+  // The requests that the last restarts answered. Unset after a crash, or after release 0.2.0.
+  std::optional<std::string> answered_;
   IoThreads threads_;
 };
 

@@ -228,14 +228,16 @@ bool Session::is_new(wire::Id id, const std::vector<std::string>& leases,
   return false;
 }
 
-// The client sends it again to the successor, whose answer is the success.
+// The client sends it again to the successor, whose answer is the success. One that came too late
+// for the vetting needs a restart of its own.
 void Session::handle(wire::Restart& request) {
   const wire::Id id = request.id;
   if (const Result<> allowed = check_privileged(); !allowed) return refuse_if_failed(id, allowed);
-  if (id <= resent_)
+  const std::string name = fmt::format("[{}:{}]", peer_->pid(), id);
+  if (id <= resent_ && host_.has_restarted_for(name))
     return host_.await_written("",
                                lifetime_.guard([this, id] { connection_.send(wire::Done{id}); }));
-  host_.restart(lifetime_.guard([this, id](const std::string& why) {
+  host_.restart(name, lifetime_.guard([this, id](const std::string& why) {
     connection_.send(wire::Done{id, Error{ErrorCode::kUnavailable, why}});
   }));
 }
