@@ -8,8 +8,7 @@
 ## How it showed
 
 A program took a lease and was moved to another cgroup, as a login does. Its empty cgroup was removed with its ledger, after a restart
-of the daemon or once the program had closed a second connection. With no ledger, no later mount keeps its lease, even one that is
-named for the device.
+of the daemon or once the program had closed a second connection. After the restart, its lease moved under a later mount.
 
 ## Cause
 

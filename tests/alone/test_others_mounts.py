@@ -74,6 +74,10 @@ def assert_kept_until(hosts, unmount):
     assert hosts[1].gets("vm", wait=PATIENCE)
 
 
+def twin_of(holder):
+    return HIERARCHY / "tenure-ledgers" / cgroup_of(holder.pid).name.removeprefix("tenure-")
+
+
 def await_unclaimed(device):
     def is_unclaimed():
         try:
@@ -127,15 +131,17 @@ def test_it_keeps_that_of_a_holder_that_has_left_its_cgroup(
         hosts, volume, python, scope, restart):  # noqa: F811
     program = hold(hosts[0], python, then="with tenure.Client() as second: "
                                           "second.acquire('other').release()")
+    twin = twin_of(program)
     step(program)
     move(program.pid, scope)
     if restart:
         crash_and_resume(hosts[0])
     # Its ledger is discarded later than the program's.
     later = hosts[0].hold("later")
-    swept = HIERARCHY / "tenure-ledgers" / cgroup_of(later.pid).name.removeprefix("tenure-")
+    swept = twin_of(later)
     later.stdin.close()
     eventually(lambda: not swept.exists())
+    assert twin.exists()  # Linux frees a ledger some time after its last cgroup.
     mount(volume)
     proceed(program)
     assert_kept_until(hosts, volume.unmount)
