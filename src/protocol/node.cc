@@ -74,7 +74,7 @@ class Node::Impl {
     Vitals vitals{.verdicts = roster_ ? roster_->verdicts() : 0};
     if (disks_.identified()) vitals.cluster = disks_.cluster();
     for (size_t place = 0; place < disks_.size(); ++place) {
-      vitals.disks.push_back({status_of(disks_, place), disks_[place].delay(),
+      vitals.disks.push_back({disk_status(place), disks_[place].delay(),
                               !disks_[place].has_stray_writes(), disks_[place].traffic(),
                               disks_[place].label().copy});
     }
@@ -235,6 +235,15 @@ class Node::Impl {
     return std::nullopt;
   }
 
+  // The usual drain is over before anybody could act on the news.
+  DiskStatus disk_status(size_t place) const {
+    DiskStatus status = status_of(disks_, place);
+    if (!status.is_usable() || !member_ || disks_.timers().drain <= kDrain ||
+        !member_->draining()[place])
+      return status;
+    return {status.address, DiskStatus::State::kDegraded, describe_own_drain(disks_)};
+  }
+
   Task<> report(std::vector<std::string> leases, std::function<void(ClusterStatus)> done) {
     co_await scheduler_.yield();
     ClusterStatus status;
@@ -250,7 +259,7 @@ class Node::Impl {
     if (disks_.identified()) status.timers = disks_.timers();
     status.host_ids = disks_.layout().host_ids;
     for (size_t place = 0; place < disks_.size(); ++place)
-      status.disks.push_back(status_of(disks_, place));
+      status.disks.push_back(disk_status(place));
     done(std::move(status));
   }
 

@@ -122,6 +122,11 @@ Task<std::optional<Together::Refusal>> Together::take(std::shared_ptr<Call> call
     if (call->kept == end) continue;
     Refusal refusal = call->refusal(end);
     if (waiting || !call->waits || refusal.result.outcome == Ending::kRefused) co_return refusal;
+    // Another attempt could run as far past the deadline again.
+    if (scheduler_.now() >= call->deadline) {
+      if (refusal.result.outcome == Ending::kBusy) refusal.result.outcome = Ending::kTimeout;
+      co_return refusal;
+    }
     scheduler_.reached("together: waited for one of several");
     give_back(call, call->kept);
   }

@@ -79,6 +79,13 @@ bool Membership::may_write(size_t place) const {
   return !paused_ && !withheld_[place] && live() && roster_.drained(id_)[place];
 }
 
+DiskSet Membership::draining() const {
+  return disks_.where([this](size_t d) {
+    return disks_[d].has_stray_writes({disks_.layout().record(id_)}) ||
+           disks_[d].has_stray_writes(area());
+  });
+}
+
 bool Membership::write(const Entry& entry, size_t sector) {
   const bool confirms = confirms_claim(ledger_.find(entry.lease), entry);
   if (!ledger_.put(entry, sector)) return false;

@@ -41,6 +41,8 @@ class Membership {
   // Writes again if the record, now on a majority, vouches for much less than it could.
   void vouch();
   Mirror& mirror() { return mirror_; }
+  // The disks on which its entries cannot change until a write that failed has drained.
+  DiskSet draining() const;
 
   // Returns whether the record and the first pulse reached a majority before the expiry.
   Task<bool> establish(bool claimed_blind);

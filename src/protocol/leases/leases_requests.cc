@@ -4,6 +4,7 @@
 
 #include "protocol/leases/leases.h"
 #include "protocol/leases/refusal.h"
+#include "protocol/storage/disk_status.h"
 
 namespace tenure {
 namespace {
@@ -13,8 +14,8 @@ using Kind = Outcome::Kind;
 constexpr size_t kMostNamesInPlay = 4 * kMaxLeasesPerHost;
 // Ballots that only collide show no holder, so even a request that does not wait tries this long.
 constexpr Duration kPatienceWithRivals = 3s;
-// A comparison of the disks usually takes a moment, but a sector that fails can hold it up for
-// good.
+// A comparison of the disks, or a drain check, usually takes a moment. But a sector that fails can
+// hold the one up for good, and the other can be set to a minute.
 constexpr Duration kPatienceWithAudits = 12s;
 constexpr Duration kCheckObstaclesEvery = 250ms;
 
@@ -95,6 +96,10 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
     return unavailable("no majority of disks: they answer, but could not be compared in time",
                        missing);
   }
+  const DiskSet draining = member_ != nullptr ? member_->draining() : DiskSet();
+  if (draining.any() && !disks_.is_majority(disks_.usable() & ~missing & ~draining) &&
+      now >= request.deadline + kPatienceWithAudits)
+    return unavailable("no majority of disks: on some, " + describe_own_drain(disks_), draining);
   // A read that only waited for a disk to catch up looks stuck until it ends, a moment later.
   if (ballots_ && ballots_->franchise().is_stuck() && now >= request.deadline + kPatienceWithRivals)
     return unavailable("this host's reads of the table of hosts fail or hang on too many disks");

@@ -42,6 +42,13 @@ DiskStatus status_of(const Disks& disks, size_t place) {
   return {address, State::kUnverified, "newly connected, and not yet compared with the others"};
 }
 
+std::string describe_own_drain(const Disks& disks) {
+  return fmt::format(
+      "this host can change no lease until a write that failed has drained, which takes {:g} "
+      "s or more",
+      to_seconds(disks.timers().drain));
+}
+
 std::optional<std::string> trouble_with(const Disks& disks) {
   if (awaits_maintenance(disks)) return std::string(kClosedForMaintenance);
   if (const Result<> current = check_revision(disks); !current) return current.error();

@@ -11,6 +11,8 @@
 namespace tenure {
 
 DiskStatus status_of(const Disks& disks, size_t place);
+// For a disk in Membership::draining.
+std::string describe_own_drain(const Disks& disks);
 // Why a majority cannot be used now, or nothing if it can.
 std::optional<std::string> trouble_with(const Disks& disks);
 // Why a renewal may have missed a majority, which can be a fault that has only just ended.

@@ -218,10 +218,13 @@ void Link::read_part(Range range, Lane lane, const std::shared_ptr<Tally>& tally
   });
 }
 
+bool Link::has_stray_writes(Range range) const {
+  return std::ranges::any_of(strays_,
+                             [range](const Stray& stray) { return stray.range.overlaps(range); });
+}
+
 bool Link::has_ended(Range range) const {
-  return !channel_.is_writing(range) && std::ranges::none_of(strays_, [range](const Stray& stray) {
-    return stray.range.overlaps(range);
-  });
+  return !channel_.is_writing(range) && !has_stray_writes(range);
 }
 
 Task<bool> Link::write(std::vector<Extent> extents, Lane lane, Contents contents) {

@@ -153,6 +153,7 @@ class Link {
   // What fails on a disk that does answer, if anything.
   std::optional<Fault> fault() const { return channel_.fault(); }
   bool has_stray_writes() const { return !strays_.empty(); }
+  bool has_stray_writes(Range range) const;
   const Traffic& traffic() const { return channel_.traffic(); }
 
  private:

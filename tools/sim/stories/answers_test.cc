@@ -69,5 +69,32 @@ TEST(Answers, AWaitCountsFromWhenTheDaemonTakesTheRequest) {
   EXPECT_NEAR(to_seconds(length_of_a_wait(a_little_later)), 38, 0.5);
 }
 
+// The daemon dies with a write in flight, so its successor's entries must wait out the drain.
+TEST(Answers, ComeAndNameTheCauseDuringALongDrain) {
+  Timers timers = *Timers::profile("default");
+  timers.drain = 1min;
+  Stage stage({.timers = timers});
+  stage.wait(2min);
+  ASSERT_THAT(stage.acquire(kHolder, "old"), granted());
+  stage.stall({kA, kB, kC}, 600ms);
+  stage.clients(kHolder).release("old");
+  stage.wait(100ms);
+  stage.kill_daemon(kHolder, 1s);
+  stage.wait(2s);
+
+  const Instant asked = stage.now();
+  const AcquireResult refusal = stage.acquire(kHolder, "vm", 6s);
+  EXPECT_THAT(refusal, has_outcome(Outcome::kUnavailable));
+  EXPECT_THAT(refusal.reason, HasSubstr("drained, which takes 60 s"));
+  EXPECT_LT(stage.now() - asked, 19s);
+  const DiskStatus disk = stage.view(kHolder).disks.at(kA);
+  EXPECT_EQ(disk.state, DiskState::kDegraded);
+  EXPECT_THAT(disk.detail, HasSubstr("drained"));
+
+  EXPECT_THAT(stage.acquire(kHolder, "vm", 1min), granted());
+  stage.wait(5s);
+  EXPECT_EQ(stage.state_of(kA, kHolder), DiskState::kOk);
+}
+
 }  // namespace
 }  // namespace tenure::sim

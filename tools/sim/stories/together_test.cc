@@ -97,6 +97,29 @@ TEST(Together, TakesADeadHostsLeasesInOneFailover) {
   EXPECT_LT(stage.now() - died, stage.world.setup().timers.fence + 3s);
 }
 
+// The new daemon cannot read a sector that it must compare, so each attempt runs 12 s over.
+TEST(Together, BeginsNoSecondAttemptAfterItsWait) {
+  Sets stage;
+  stage.wait(1min);
+  const Range record{stage.layout().record(*stage.id_of(kHolder))};
+  stage.kill_host(kHolder);
+  stage.kill_host(kWitness);
+  stage.fail_sectors({kRival}, {kA, kB, kC}, record, 1min, Traffic::kAll);
+  stage.kill_daemon(kRival, 100ms);
+  stage.wait(1s);
+  const Instant asked = stage.now();
+  EXPECT_THAT(stage.results_of(stage.ask_all(kRival, {"a", "b"}, 1s)),
+              Each(has_outcome(Outcome::kUnavailable)));
+  EXPECT_LT(stage.now() - asked, 14s);
+}
+
+TEST(Together, EndsAsATimeoutIfItsWaitEndsDuringItsFirstAttempt) {
+  Sets stage;
+  ASSERT_THAT(stage.acquire(kHolder, "a"), granted());
+  EXPECT_THAT(stage.results_of(stage.ask_all(kRival, {"a", "b"}, 1us)),
+              Each(has_outcome(Outcome::kTimeout)));
+}
+
 TEST(Together, RefusesANameThatIsListedTwice) {
   Sets stage;
   EXPECT_THAT(stage.results_of(stage.ask_all(kHolder, {"a", "b", "a"}, kForGood)),
