@@ -1,5 +1,6 @@
 """Any user can give a process any mark."""
 
+import os
 import resource
 import signal
 import subprocess
@@ -9,7 +10,8 @@ from pathlib import Path
 import pytest
 
 from small_cluster import PATIENCE, eventually
-from test_strangers import kill, stranger
+from test_escapes import needs_cgroups, scope  # noqa: F401
+from test_strangers import AS_A_STRANGER, kill, stranger
 from test_users import ALICE, GROUP, join, needs_root
 
 pytestmark = needs_root
@@ -54,6 +56,25 @@ def test_a_false_mark_gets_nobody_elses_process_killed(cluster, mark, victim):
     eventually(lambda: host.event("expired"))
     with pytest.raises(subprocess.TimeoutExpired):
         bystander.wait(2)
+
+
+@needs_cgroups
+def test_a_descendant_that_looks_just_like_a_stranger_keeps_the_lease(
+        cluster, hosts, python, scope):  # noqa: F811
+    """A login gives it another user, session and cgroup."""
+    login = ["sh", "-c", f'echo $$ >{scope}/cgroup.procs && exec "$@"', "-", "setsid",
+             *AS_A_STRANGER, "sh", "-c", "echo $$; exec sleep 600"]
+    holder = python(hosts[0], """
+        import subprocess
+        lease = client.acquire("vm", image_disks=[])
+        subprocess.run(sys.argv[1:])
+        """, *login)
+    descendant = cluster.adopt(holder.stdout.readline())
+    holder.kill()
+    eventually(lambda: "keeps its leases held" in hosts[0].log() or hosts[1].gets("vm"))
+    assert not hosts[1].gets("vm")
+    os.kill(descendant, signal.SIGKILL)
+    assert hosts[1].gets("vm", wait=PATIENCE)
 
 
 @pytest.mark.xfail(strict=True, reason="G6j: a copied mark cannot be told from an inherited one")

@@ -9,7 +9,8 @@ import time
 import pytest
 from sanlock_driver import Guest, resource
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually
-from test_late_writes import WRITERS, image, kill_writer, start_writing, turn  # noqa: F401
+from test_late_writes import (WRITERS, assert_held_until_written, image,  # noqa: F401
+                              kill_writer, start_writing, turn)
 from test_lease_states import join
 from test_libvirt_library import library, library_path  # noqa: F401
 from test_users import needs_root
@@ -155,6 +156,17 @@ def test_a_device_that_is_stalled_under_many_pages_holds_up_no_grant(hosts, imag
     for lease in ["first", "second"]:
         hosts[0].hold(lease)
     assert image.asked() and not image.written()
+
+
+def test_it_holds_up_one_that_wrote_through_a_descriptor_that_it_was_handed(
+        cluster, hosts, image):  # noqa: F811
+    """The holder opened nothing, and its node is none of the host's."""
+    with open(image.make_node(), "r+b") as handed:
+        run = cluster.start(cluster.bin_dir / "tenure", "run", "vm", "--image-disk", "0", "--",
+                            "sh", "-c", "printf x >&0; echo; kill -9 $$", stdin=handed,
+                            stdout=subprocess.PIPE, env=hosts[0].environment)
+    assert run.stdout.readline() == "\n"
+    assert_held_until_written(hosts[1], image)
 
 
 @pytest.mark.xfail(strict=True, reason="D31: nothing shows which devices a killed holder wrote to")

@@ -7,7 +7,10 @@ import sys
 
 import pytest
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually
+from test_escapes import needs_cgroups, scope  # noqa: F401
 from test_late_writes import start_writing, turn  # noqa: F401
+from test_strangers import AS_A_STRANGER
+from test_users import needs_root
 
 NBD = 10809
 
@@ -23,8 +26,8 @@ sys.stdin.read()
 """
 
 
-def kill_a_sender(host, server):
-    command = [sys.executable, "-c", FILL_A_SOCKET, *server.getsockname()[:2]]
+def kill_a_sender(host, server, under=()):
+    command = [*under, sys.executable, "-c", FILL_A_SOCKET, *server.getsockname()[:2]]
     run, sender = start_writing(host, command)
     run.kill()
     os.kill(sender, signal.SIGKILL)
@@ -41,6 +44,18 @@ def test_a_lease_waits_until_a_storage_server_has_all_that_was_sent(hosts):
             while link.recv(1 << 20):
                 pass
             assert beta.gets("vm", wait=PATIENCE)
+
+
+@needs_root
+@needs_cgroups
+@pytest.mark.usefixtures("turn")
+def test_so_it_does_for_a_descendant_that_looks_just_like_a_stranger(hosts, scope):  # noqa: F811
+    """A login gives it another user and cgroup, which are all that its socket shows of it."""
+    login = ["sh", "-c", f'cd / && echo $$ >{scope}/cgroup.procs && exec "$@"', "-", *AS_A_STRANGER]
+    with socket.create_server(("127.84.69.78", NBD)) as server:
+        kill_a_sender(hosts[0], server, login)
+        assert not hosts[1].gets("vm", wait=WRONG_RELEASE_SHOWS)
+    assert hosts[1].gets("vm", wait=PATIENCE)
 
 
 @pytest.mark.usefixtures("turn")
