@@ -3,6 +3,7 @@
 import signal
 
 from small_cluster import PATIENCE, eventually
+from test_restart import TokenClient
 
 REPAIR_LEASE = "tenure: disk repair"
 
@@ -38,3 +39,16 @@ def test_the_disk_is_not_adopted(cluster):
     eventually(lambda: disk(alpha)["state"] == "empty")
     interrupt(alpha, "repair")
     assert '"blank"' in cluster.tenure("dump", cluster.disks[2], "--json").stdout
+
+
+def test_a_repair_that_is_sent_again_does_not_say_that_nothing_changed(cluster):
+    """The client stands for one whose daemon was replaced before it could answer."""
+    refused, unavailable = 4, 3
+    cluster.format()
+    [host] = cluster.join("alpha")
+    cluster.swap_disk(2)
+    eventually(lambda: host.tenure("disk", "repair", "2").returncode == 0)
+    client = TokenClient(host, resent=1)
+    for request, code in [(1, unavailable), (2, refused)]:
+        client.send("repair", request, 2)
+        assert client.receive()[2][0] == code
