@@ -18,8 +18,12 @@ Nothing shows that the device is not the holder's image.
 
 ## Attempts
 
-G6f covers the devices whose array is known. The holder's ledger (D6) cannot clear the others: it lacks a device that was handed to
-the holder, or that a descendant opened in a container's cgroup, and a wrong guess would lose data.
+G6f covers the devices whose array is known. A daemon was built that also passes over a stalled device that is not in the holder's
+ledger (D6). The test passed. But `test_it_holds_up_one_that_wrote_through_a_descriptor_that_it_was_handed` then failed: the lease
+moved while the holder's page was still to be written. That loses data, so it was dropped.
+
+In both tests another process opens the device, and Linux does not record who dirtied a page. Left to try are two narrower rules: a
+device that has taken no write since before the grant, and one on a bus that no second host can share.
 
 ## Cost
 

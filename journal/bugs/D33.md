@@ -18,7 +18,15 @@ Both are just what an ended holder can leave. A descendant of root's can be any 
 
 ## Attempts
 
-D14 excludes those that can be told apart. A limit on the wait would free a lease while its bytes are still to be sent.
+D14 excludes those that can be told apart. A daemon was built that also leaves out a closed socket of any user's but root's. The test
+passed. But `test_so_it_does_for_a_descendant_that_looks_just_like_a_stranger` then failed: the lease moved while a killed
+descendant's bytes were still to be sent. So it was dropped.
+
+A socket shows only the user and the cgroup of its maker, and in those two tests neither is the holder's. So no rule that waits can
+be right in both, and a limit on the wait would free a lease while its bytes are still to be sent. Destroying the socket would be
+safe for the lease, but would lose the data of a program that has nothing to do with Tenure.
+
+Left to try is to pass over sockets that were closed before the grant. That would not stop a user who closes one later.
 
 ## Cost
 

@@ -16,8 +16,10 @@ Dropping a device's stale pages (D5) takes an open descriptor. A device that nob
 
 ## Attempts
 
-None was built. A device whose counts of reads and writes have not moved since the last drop could be passed over. But those counts can
-be switched off, and a page that was mapped at the last drop would then stay. Either gives a holder old data, which is worse.
+A daemon was built that passes over a device whose counts of reads and writes have not moved since the last drop. The test passed,
+but only because its partition is new. A device that has been used since the last grant is still opened, and that is the one that a
+program removes. The counts can also be switched off, and by reading, a page that was mapped at the last drop would stay for good.
+Either gives a holder old data, which is worse, so it was dropped.
 
 ## Cost
 

@@ -16,8 +16,16 @@ A copy cannot be told from a descendant that has changed its user and its cgroup
 
 ## Attempts
 
-None was built. Counting only the holder's own user would free leases under such descendants, which is worse. The kernel's process
-connector could follow every fork, but it misses those made while the daemon restarts.
+A daemon was built that counts a marked process only if it is root's or the holder's user's. The test passed. But
+`test_a_descendant_that_looks_just_like_a_stranger_keeps_the_lease` then failed: the lease moved under a descendant that had logged
+in as another user. That is two writers, so it was dropped.
+
+No rule on a process's present state can do better. A stranger can take a new session and have itself adopted by init, and a login
+gives a descendant any user and cgroup. Only a record of forks can tell them apart. Two were considered, and not built:
+
+- The kernel's process connector loses forks while the daemon restarts, and whenever a user forks faster than it reads.
+- A BPF program on every fork, pinned across restarts, is left to try. It must also account for the children that a client forks
+  between taking its mark and being accepted, and a miss gives two writers.
 
 ## Cost
 
