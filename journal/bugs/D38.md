@@ -18,6 +18,7 @@ Only a folder in sysfs told one mount of a device from the next, so the second p
 
 EROFS has such a folder, which is now read. For the other kinds, the daemon strikes a file system from every ledger when it sees it
 leave the table. It also takes one for new if the lease names its device, or the holder has opened that as the mount would have.
+What is left is D40.
 
 ## Cost
 

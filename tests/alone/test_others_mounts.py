@@ -1,9 +1,11 @@
 """A service can mount a file system for a holder, and Linux lists some kinds nowhere."""
 
+import contextlib
 import ctypes
 import os
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -11,7 +13,7 @@ from small_cluster import PATIENCE, eventually
 from test_escapes import HIERARCHY, cgroup_of, move, needs_cgroups, scope  # noqa: F401
 from test_late_writes import turn  # noqa: F401
 from test_lease_states import join
-from test_left_mounts import proceed, says_it_waits, volume  # noqa: F401
+from test_left_mounts import Volume, proceed, says_it_waits, volume  # noqa: F401
 from test_page_cache import lun  # noqa: F401
 from test_restart import crash_and_resume, kill_daemon, resume
 from test_users import needs_root
@@ -67,11 +69,21 @@ def mount(volume, options="rw"):  # noqa: F811
     subprocess.run([*volume.mount.split(), "-o", options], check=True)
 
 
-def assert_kept_until(hosts, unmount):
+def assert_kept_until(hosts, unmount, lease="vm"):
     says_it_waits(hosts[0])
-    assert not hosts[1].gets("vm")
+    assert not hosts[1].gets(lease)
     unmount()
-    assert hosts[1].gets("vm", wait=PATIENCE)
+    assert hosts[1].gets(lease, wait=PATIENCE)
+
+
+@contextlib.contextmanager
+def unseen_by(hosts):
+    """Any daemon on this machine notes an unmount in every ledger."""
+    for host in hosts:
+        kill_daemon(host)
+    yield
+    for host in hosts:
+        resume(host)
 
 
 def twin_of(holder):
@@ -162,6 +174,36 @@ def test_it_keeps_none_that_is_for_another_device_or_array(
     assert_kept_until(hosts, volume.unmount)
 
 
+@pytest.fixture
+def partition(cluster, lun):  # noqa: F811
+    """A holder opens the device that it names, and not that one's partitions."""
+    disk = lun.paths[0]
+    subprocess.run(["addpart", disk, "1", "2048", "20480"], check=True)
+    part = Volume(cluster.folder, f"{disk}p1")
+    yield part
+    part.unmount()
+    eventually(lambda: subprocess.run(["delpart", disk, "1"], check=False).returncode == 0)
+
+
+@pytest.mark.parametrize("target, folder", [(0, "/dev"), (1, "/dev"), (0, "/run")],
+                         ids=["its own", "another", "by way of another folder"])
+def test_a_name_may_be_an_absolute_link(
+        hosts, lun, partition, python, target, folder):  # noqa: F811
+    link, hop = Path(f"/dev/tenure-test-{os.getpid()}"), Path(folder, f"tenure-hop-{os.getpid()}")
+    try:
+        hop.symlink_to(lun.paths[target])
+        link.symlink_to(hop)
+        program = hold(hosts[0], python, repr(str(link)))
+        mount(partition)
+        finish(program)
+        if target == 0:
+            assert_kept_until(hosts, partition.unmount, str(link))
+        assert hosts[1].gets(str(link), wait=PATIENCE)
+    finally:
+        hop.unlink(missing_ok=True)
+        link.unlink(missing_ok=True)
+
+
 def test_a_package_keeps_no_lease(hosts, lun, volume, python):  # noqa: F811
     program = hold(hosts[0], python)
     package = shutil.copy(lun.file, lun.file.with_name("package"))
@@ -213,15 +255,13 @@ def test_it_keeps_no_lease_that_is_newer(hosts, volume, python):  # noqa: F811
 @pytest.mark.parametrize("flags", [0, 1], ids=["writable", "read-only"])
 def test_it_keeps_the_lease_once_its_holder_has_mounted_it_afresh(
         hosts, volume, python, flags):  # noqa: F811
-    """The daemon sees neither step."""
     mount_unlisted(volume.device, volume.folder, flags)
     program = hold(hosts[0], python, then=mounting_unlisted(volume, flags))
-    kill_daemon(hosts[0])
-    volume.unmount()
-    await_unclaimed(volume.device)
-    step(program)
-    program.kill()
-    resume(hosts[0])
+    with unseen_by(hosts):
+        volume.unmount()
+        await_unclaimed(volume.device)
+        step(program)
+        program.kill()
     assert_kept_until(hosts, volume.unmount)
 
 
@@ -236,3 +276,24 @@ def test_it_keeps_the_lease_once_a_service_has_mounted_it_afresh(
     mount_unlisted(volume.device, volume.folder)
     finish(program)
     assert_kept_until(hosts, volume.unmount)
+
+
+@pytest.mark.xfail(strict=True, reason="D40: nothing tells it from one that has stayed mounted")
+def test_even_in_a_container(cluster, hosts, volume, python):  # noqa: F811
+    def start_container():
+        container = cluster.start(
+            "unshare", "--mount", sys.executable, "-uc",
+            f"import sys; {mounting_unlisted(volume)}; print(); input()",
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert container.stdout.readline() == "\n"
+        return container
+
+    first = start_container()
+    program = hold(hosts[0], python)
+    first.kill()
+    await_unclaimed(volume.device)
+    second = start_container()
+    finish(program)
+    moved = hosts[1].gets("vm", wait=PATIENCE)
+    second.kill()
+    assert not moved

@@ -2,16 +2,15 @@
 
 #include <dirent.h>
 #include <fcntl.h>
-#include <linux/openat2.h>
 #include <sys/quota.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <deque>
 #include <set>
 #include <sstream>
 #include <thread>
@@ -20,7 +19,6 @@
 #include "daemon/holders/device_calls.h"
 #include "daemon/holders/procfs.h"
 #include "platform/disks/block_paths.h"
-#include "platform/file_descriptor.h"
 #include "platform/small_files.h"
 
 namespace tenure::block_devices {
@@ -162,16 +160,28 @@ std::optional<dev_t> number_at(const std::string& path) {
   return std::nullopt;
 }
 
+// RESOLVE_NO_XDEV would refuse an absolute link, which passes through the root.
 std::optional<dev_t> number_within_dev(const std::string& path) {
-  constexpr std::string_view kFolder = "/dev/";
-  if (!path.starts_with(kFolder)) return std::nullopt;
-  const FileDescriptor folder(open("/dev", O_PATH | O_CLOEXEC));
-  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_XDEV};
-  const FileDescriptor file(static_cast<int>(
-      syscall(SYS_openat2, folder.get(), &path[kFolder.size()], &how, sizeof how)));
+  constexpr int kMostSteps = 256;
+  struct stat top{};
+  if (!path.starts_with("/dev/") || stat("/dev", &top) != 0) return std::nullopt;
+  const fs::path whole = path;
+  std::deque<fs::path> parts(whole.begin(), whole.end());
+  fs::path folder;
   struct stat node{};
-  if (file && fstat(file.get(), &node) == 0 && S_ISBLK(node.st_mode)) return node.st_rdev;
-  return std::nullopt;
+  for (int step = 0; !parts.empty() && step < kMostSteps; ++step) {
+    const fs::path next = (folder / parts.front()).lexically_normal();
+    parts.pop_front();
+    const bool is_root = next == "/";
+    if (!is_root && next != "/dev" && !next.native().starts_with("/dev/")) return std::nullopt;
+    if (lstat(next.c_str(), &node) != 0 || (!is_root && node.st_dev != top.st_dev))
+      return std::nullopt;
+    std::error_code no_link;
+    const fs::path target = read_symlink(next, no_link);
+    parts.insert(parts.begin(), target.begin(), target.end());
+    if (no_link) folder = next;
+  }
+  return parts.empty() && S_ISBLK(node.st_mode) ? std::optional(node.st_rdev) : std::nullopt;
 }
 
 // A few drivers' names have a folder, which sysfs writes with a "!". Without udev, the device

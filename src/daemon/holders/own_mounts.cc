@@ -117,7 +117,8 @@ bool Judge::may_be_under(const Claim& claim, dev_t device, const FileSystem& fil
   const ledger::Entries& own = entries_of(claim.ledger);
   if (!may_be_newer(own, claim, device, file_system)) return false;
   if (has_used(own, claim, device) || covers(claim, device)) return true;
-  const bool names_none = claim.device.empty() && claim.of_command.empty();
+  const bool names_none =
+      !block_devices::number_within_dev(claim.device) && claim.of_command.empty();
   return names_none && claim.image_disks.any() && !block_devices::is_package(device) &&
          !is_elsewhere_(claim.image_disks, device);
 }
