@@ -9,6 +9,9 @@ from xml.sax.saxutils import escape
 from sanlock_driver import resource
 from small_cluster import PATIENCE
 
+# As on a server that squashes root, whose files are QEMU's user's.
+SQUASHED = "/usr/bin/setpriv", "--bounding-set", "-dac_override,-dac_read_search"
+QEMUS_USER = 64055
 QUOTES = {"'": "&apos;", '"': "&quot;"}
 # It is libvirtd's child until it has registered. Then it opens and closes images, line by line.
 CHILD = """
@@ -35,6 +38,12 @@ def lease(key):
 
 def disk(path, extra=""):
     return f"<disk type='file'><source file='{path}'/><target dev='vda'/>{extra}</disk>"
+
+
+def as_domain(parts):
+    """All but an <os> are devices."""
+    firmware = "".join(part for part in parts if part.startswith("<os>"))
+    return f"{firmware}<devices>{''.join(parts).replace(firmware, '')}</devices>"
 
 
 def automatic_name(path):
@@ -80,7 +89,7 @@ class Qemu:
               <lockstate>{lock_state.decode()}</lockstate>
               <job type='none' async='{job}' flags='{flags:#x}'/>
               <domain>
-                <name>{escape(self.name)}</name><devices>{"".join(self.devices)}</devices>
+                <name>{escape(self.name)}</name>{as_domain(self.devices)}
               </domain>
             </domstatus>""")
         new.rename(self._file)
@@ -98,6 +107,7 @@ class Libvirtd:
     def __init__(self, host, library_path):
         self.root = host.folder / "root"
         self.host = host
+        self.launcher = []  # It comes before each QEMU's command.
         self._library_path = library_path
         self._run = self.root / "run/libvirt/qemu"
         self._run.mkdir(parents=True)
@@ -139,13 +149,14 @@ class Libvirtd:
     def define(self, name, *devices):
         (self.root / "etc/libvirt/qemu").mkdir(exist_ok=True)
         (self.root / f"etc/libvirt/qemu/{name}.xml").write_text(
-            f"<domain><devices>{''.join(devices)}</devices></domain>")
+            f"<domain>{as_domain(devices)}</domain>")
 
     def launch(self, name, *devices, job="start", lock_state=b"", flags=0, incoming=None):
         """Returns a paused QEMU, whose `outcome` is "started" or the library's complaint.
         It is restored from the descriptor `incoming`."""
         process = self.host.cluster.start(
-            sys.executable, "-c", CHILD, self._library_path if self.locking else "",
+            *self.launcher, sys.executable, "-c", CHILD,
+            self._library_path if self.locking else "",
             "-name", f"guest={name.replace(',', ',,')},debug-threads=on",
             *(["-incoming", "defer"] if incoming else []), pass_fds=[incoming] if incoming else [],
             env=self.host.environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE)

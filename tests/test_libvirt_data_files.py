@@ -1,11 +1,11 @@
-"""A qcow2 image can keep its data in another file, which only its header names."""
+"""A qcow2 image or a VMDK can keep its data in another file, which only its header names."""
 
 import os
 import struct
 import subprocess
 
 import pytest
-from libvirtd_files import Guard, disk, lease, named
+from libvirtd_files import QEMUS_USER, SQUASHED, Guard, disk, lease, named
 from sanlock_driver import Refused
 from test_libvirt_guards import network_disk
 from test_libvirt_guests import UNKNOWN_VOLUME, driver, findings, image, libvirtd  # noqa: F401
@@ -72,13 +72,12 @@ def test_a_resize_does_not_truncate_a_data_file(hosts, filer, path):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as a file's owner")
 def test_a_header_that_root_may_not_read_is_read_as_its_owner(hosts, filer, path):
-    squashed = "/usr/bin/setpriv", "--bounding-set", "-dac_override,-dac_read_search"
     for data, outcome in (path, REMEDY), ("/local/data", "resized"):
         with open(with_data_in(data, path.with_name("top"))) as top:
-            os.fchown(top.fileno(), 64055, 64055)
+            os.fchown(top.fileno(), QEMUS_USER, QEMUS_USER)
             os.fchmod(top.fileno(), 0o600)
             # Its owner could not pass through the test's folders.
-            assert outcome in resize(hosts[0], filer, "/proc/self/fd/0", *squashed, stdin=top)
+            assert outcome in resize(hosts[0], filer, "/proc/self/fd/0", *SQUASHED, stdin=top)
 
 
 def test_a_header_that_cannot_be_read_is_refused(hosts, filer, path):
@@ -126,3 +125,17 @@ def test_a_guest_that_runs_with_a_data_file_is_not_called_protected(hosts, filer
     assert adopted.returncode == 1 and REMEDY in adopted.stdout
     assert not hosts[1].gets("guests/vm")
     assert REMEDY in findings(hosts[0], check="guest-images")[0]
+
+
+def test_a_vmdks_extent_is_a_data_file(hosts, filer, path):
+    top, vmdk = path.with_name("top"), "<driver type='vmdk'/><backingStore/>"
+    filer.start("vm", key("vm"))
+    descriptor = b'createType="vmfs"\nRW 1 VMFS "/local/a b"\n RW 1 VMFS "%s"\n'
+    for header in descriptor % path.name.encode(), b"KDMV" + bytes(16):
+        top.write_bytes(header)
+        assert REMEDY in filer.launch("new", disk(top, vmdk), key("new")).outcome
+        assert REMEDY in Guard(hosts[0], "plug", "vm", xml=disk(top, vmdk)).refusal
+    for name, header in (("local", descriptor % b"/local/c"),
+                         ("sparse", b"KDMV" + bytes(8) + b"\1" + bytes(7) + descriptor % b"a")):
+        path.with_name(name).write_bytes(header)
+        filer.start(name, disk(path.with_name(name), vmdk), key(name))

@@ -5,7 +5,7 @@ import signal
 import threading
 
 import pytest
-from libvirtd_files import Guard, automatic, automatic_name, disk, lease
+from libvirtd_files import QEMUS_USER, SQUASHED, Guard, automatic, automatic_name, disk, lease
 from sanlock_driver import Refused
 from small_cluster import PATIENCE, eventually
 from test_libvirt_guests import AUTOMATIC, driver, findings, image, libvirtd  # noqa: F401
@@ -171,6 +171,15 @@ def test_a_guest_that_is_saved_again_is_restored_on_its_newer_images(filer, path
     Save(filer, path).finish()
     path.write_text("newer")
     save = Save(filer, path).finish()
+    assert save.restore() == "started"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as a file's owner")
+def test_a_save_that_root_may_not_read_is_restored(filer, path):
+    save = Save(filer, path).finish()
+    os.chown(save.file, QEMUS_USER, QEMUS_USER)
+    save.file.chmod(0o600)
+    filer.launcher = SQUASHED
     assert save.restore() == "started"
 
 

@@ -7,7 +7,7 @@ import pytest
 from libvirtd_files import Guard, disk, lease, named
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually
 from test_libvirt_guests import driver, image, libvirtd  # noqa: F401
-from test_libvirt_images import READ_ONLY, filer, key, path  # noqa: F401
+from test_libvirt_images import READ_ONLY, backed_by, filer, key, path  # noqa: F401
 from test_libvirt_library import library, library_path  # noqa: F401
 from test_libvirt_overwrites import lease_count, mirror_to
 from test_libvirt_preload import HELD
@@ -53,9 +53,7 @@ def test_an_image_stays_leased_for_a_helper_that_outlives_libvirtd(cluster, host
     filer.start("vm", disk(path), key("vm"))
 
 
-@pytest.mark.parametrize("deleted", [
-    False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="V33"))],
-    ids=["kept", "deleted"])
+@pytest.mark.parametrize("deleted", [False, True], ids=["kept", "deleted"])
 def test_a_backups_scratch_file_is_free_once_the_backup_ends(hosts, filer, driver, path, deleted):
     guest = driver(filer.start("vm", key("vm")))
     scratch = path.with_name("scratch")
@@ -66,3 +64,28 @@ def test_a_backups_scratch_file_is_free_once_the_backup_ends(hosts, filer, drive
         scratch.unlink()
     guest.detach(*guest.resources)
     eventually(lambda: lease_count(hosts[0]) == 1)
+
+
+def test_an_image_that_is_open_stays_leased_though_its_link_is_deleted(filer, driver, path):
+    qemu = filer.start("vm", key("vm"))
+    guest = driver(qemu)
+    guest.attach(named(path))
+    qemu.toggle(path)
+    file = path.resolve()
+    path.unlink()
+    guest.detach(*guest.resources)
+    assert HELD in filer.launch("rival", disk(file), key("rival")).outcome
+
+
+@pytest.mark.parametrize("plugged", [True, False], ids=["plugged", "failed"])
+def test_an_unplug_leaves_the_share_of_a_base_that_a_plug_counts_on(hosts, filer, driver, path,
+                                                                    plugged):
+    qemu = filer.start("vm", key("vm"), backed_by(path))
+    next_disk = backed_by(path).replace("/overlay", "/next")
+    plug = Guard(hosts[0], "plug", "vm", xml=next_disk)
+    driver(qemu).detach()
+    qemu.devices[1:] = [next_disk] * plugged
+    qemu.save()
+    plug.end()
+    rival = filer.launch("rival", disk(path), key("rival")).outcome
+    assert "shared by host alpha" in rival if plugged else rival == "started"

@@ -9,6 +9,7 @@
 #include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
+#include "libvirt/notes.h"
 #include "libvirt/patience.h"
 #include "libvirt/plugs.h"
 #include "libvirt/qcow2.h"
@@ -294,6 +295,7 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
   if (done && !running && !may_need_pin) spare_held(*guest, settings, proxy, leases);
   if (done) done = hold(proxy, leases, state, may_need_pin);
   if (!done) return done;
+  if (named) note_identity(libvirtd, *guest, named->path);
   if (!state) std::ranges::for_each(fresh, drop_page_cache);
   if (may_be_plug) follow_plug(libvirtd, *guest);
   return {};

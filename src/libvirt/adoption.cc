@@ -108,6 +108,7 @@ Expected<Protection> adopt(const Libvirtd& libvirtd, const std::string& name,
   std::optional<GuestStatus> guest = libvirtd.status(name);
   if (guest && images != nullptr) {
     std::erase_if(guest->disks, [&](const auto& disk) { return !images->contains(disk.image()); });
+    guest->firmware.clear();
     std::erase_if(guest->read_only, [&](const auto& image) { return !images->contains(image); });
   }
   const Settings settings = libvirtd.settings();

@@ -109,7 +109,7 @@ ImageDisks disks_for_element(const GuestStatus& guest, const LeaseRequest& lease
                              const Settings& settings) {
   DiskSet written;
   bool all_known = !guest.disks.empty();
-  for (const GuestStatus::Disk& disk : guest.disks) {
+  for (const GuestStatus::Disk& disk : all_written(guest, settings)) {
     const std::optional<DiskSet> known = known_disks(guest, disk, settings);
     written |= known.value_or(DiskSet());
     all_known = all_known && known;
@@ -124,6 +124,14 @@ ImageDisks disks_for_element(const GuestStatus& guest, const LeaseRequest& lease
 }
 
 }  // namespace
+
+std::vector<GuestStatus::Disk> all_written(const GuestStatus& guest, const Settings& settings) {
+  std::vector<GuestStatus::Disk> disks = guest.disks;
+  std::ranges::copy_if(guest.firmware, std::back_inserter(disks), [&](const auto& file) {
+    return !storage_of(file.image(), settings.root).local;
+  });
+  return disks;
+}
 
 ImageDisks disks_to_write(const GuestStatus& guest, const GuestStatus::Disk& disk,
                           const Settings& settings) {
@@ -192,7 +200,7 @@ Result<> check_drained_by_leases(const GuestStatus& guest, const GuestStatus::Di
 }
 
 Result<> check_drained(const GuestStatus& guest, const Settings& settings) {
-  for (const GuestStatus::Disk& disk : guest.disks) {
+  for (const GuestStatus::Disk& disk : all_written(guest, settings)) {
     // It is checked when the driver asks for its lease, which gives its path away.
     const bool comes_later = settings.automatic && disk.local && disk.path.empty();
     const bool waived =

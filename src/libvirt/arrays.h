@@ -10,6 +10,9 @@
 
 namespace tenure::libvirt {
 
+// Its disks, and those of its firmware's files that other hosts may reach.
+std::vector<GuestStatus::Disk> all_written(const GuestStatus& guest, const Settings& settings);
+
 // For the leases of an image that the guest writes. Unset if its array is not known.
 ImageDisks disks_to_write(const GuestStatus& guest, const GuestStatus::Disk& disk,
                           const Settings& settings);

@@ -4,13 +4,13 @@
 
 #include "base/in_quotes.h"
 #include "libvirt/arrays.h"
+#include "libvirt/devices.h"
 #include "libvirt/gates.h"
 #include "libvirt/images.h"
 #include "libvirt/overlaps.h"
 #include "libvirt/qcow2.h"
 #include "libvirt/resource.h"
 #include "libvirt/storage.h"
-#include "platform/small_files.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -41,7 +41,7 @@ void add_unknown_volumes(const GuestStatus& guest, const State& state, const Set
 
 void add_identities(const GuestStatus& guest, const Settings& settings,
                     std::vector<LeaseRequest>& leases) {
-  for (const GuestStatus::Disk& disk : guest.disks) {
+  for (const GuestStatus::Disk& disk : all_written(guest, settings)) {
     const auto name = disk.image().empty() ? std::nullopt : identity_lease(disk.image(), settings);
     if (!name || lists(leases, *name)) continue;
     leases.push_back({.name = *name,
@@ -180,17 +180,21 @@ Result<> check_guarded(const GuestStatus& guest, const Settings& settings) {
   return failure("it writes to disk {}, and has no <lease>", in_quotes(own->target));
 }
 
+// Only the automatic lease of a writer gives such a path away.
+Result<> check_volumes(const GuestStatus& guest, const Settings& settings) {
+  const bool writes_one = !settings.automatic && count_unknown_volumes(guest) != 0;
+  if (!settings.requires_leases || !(writes_one || guest.reads_unknown_volume)) return {};
+  return failure(
+      "a volume whose path only libvirtd knows would get no lease of its own. Make it a <disk "
+      "type='block'>, with the path that virsh vol-path shows");
+}
+
 Result<> check_images_named(const GuestStatus& guest, const Settings& settings) {
   const auto hiding = std::ranges::find_if(guest.overlays, is_address, &Overlay::image);
   if (hiding != guest.overlays.end()) return failure("{}", hides_its_base(*hiding));
-  for (const std::string& device : guest.scsi_devices) {
-    // Tapes and the like have other types.
-    const std::string type = first_line(settings.root / "sys/bus/scsi/devices" / device / "type");
-    if (!type.empty() && type != "0") continue;
-    return failure("LUN {} would get no lease as a <hostdev>. Make it a <disk device='lun'>",
-                   in_quotes(device));
-  }
-  return check_data_files(guest, settings);
+  return check_volumes(guest, settings)
+      .and_then([&] { return check_devices(guest, settings); })
+      .and_then([&] { return check_data_files(guest, settings); });
 }
 
 Expected<std::vector<LeaseRequest>> lacking_leases(const GuestStatus& guest,

@@ -40,8 +40,11 @@ size_t count_unknown_volumes(const GuestStatus& guest);
 // Fails if the guest has a disk to itself, and nothing that would keep a second copy of it out.
 Result<> check_guarded(const GuestStatus& guest, const Settings& settings);
 
-// Fails if QEMU would reach an image that no <disk> names: a backing file in the header of a
-// network disk, a data file, or a LUN that is a <hostdev>.
+// Fails if it has a volume that cannot be found, and so would get no identity lease.
+Result<> check_volumes(const GuestStatus& guest, const Settings& settings);
+
+// Fails if QEMU would reach an image that no <disk> names: such a volume, a backing file in the
+// header of a network disk, a data file, or a device of devices.h.
 Result<> check_images_named(const GuestStatus& guest, const Settings& settings);
 
 // Takes the leases of a QEMU that is under way. A guest that was paused with a lease gets it only

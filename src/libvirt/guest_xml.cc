@@ -121,8 +121,12 @@ constexpr const char* kReadOnly =
     " | disk/backingStore//source";
 constexpr const char* kCached =
     "disk[not(driver/@cache = 'none' or driver/@cache = 'directsync')]//source[not(@protocol)]";
-constexpr const char* kQcow2 = "disk//source[(../driver | ../format)/@type = 'qcow2']";
-constexpr const char* kMayBeQcow2 = "disk//source[not((../driver | ../format)/@type != 'qcow2')]";
+constexpr const char* kHeaded =
+    "disk//source[(../driver | ../format)/@type[. = 'qcow2' or . = 'vmdk']]";
+constexpr const char* kMayBeHeaded =
+    "disk//source[not((../driver | ../format)/@type[. != 'qcow2' and . != 'vmdk'])]";
+constexpr const char* kLogs =
+    "*/log/@file | *[@type = 'file']/source/@path | audio[@type = 'file']/@path";
 
 std::vector<GuestStatus::Disk> writable_among(const pugi::xml_node& devices,
                                               const fs::path& pools) {
@@ -187,15 +191,35 @@ void read_disks(const pugi::xml_node& devices, const fs::path& pools, GuestStatu
       guest.backing.push_back(std::move(base));
   }
   guest.cached = images_at(devices, kCached, pools);
-  guest.in_qcow2 = disks_at(devices, kQcow2, pools);
+  guest.headed = disks_at(devices, kHeaded, pools);
+  guest.reads_unknown_volume = std::ranges::any_of(
+      disks_at(devices, kReadOnly, pools), [](const auto& disk) { return disk.image().empty(); });
   for (const auto& source : devices.select_nodes("hostdev[@type = 'scsi'][not(readonly)]/source"))
     guest.scsi_devices.push_back(scsi_device_at(source.node()));
+  guest.adapters = attributes_at(devices, "hostdev[@type = 'scsi_host']/source/@wwpn");
+  for (const auto& address : devices.select_nodes("hostdev[@type = 'pci']/source/address")) {
+    const auto part = [&](const char* name) { return address.node().attribute(name).as_uint(); };
+    guest.adapters.push_back(fmt::format("{:04x}:{:02x}:{:02x}.{:x}", part("domain"), part("bus"),
+                                         part("slot"), part("function")));
+  }
+  for (const auto& path : devices.select_nodes("memory/source/path"))
+    guest.memories.emplace_back(path.node().child_value());
   for (const auto& last : devices.select_nodes("disk//source[not(../backingStore)]")) {
     const Overlay overlay{disk_at(last.node(), pools).image(),
                           text_at(last.node(), "../driver/@type | ../format/@type")};
     const bool is_there = !overlay.image.empty() || last.node().attribute("pool");
     if (is_there && can_have_base(overlay.format)) guest.overlays.push_back(overlay);
   }
+}
+
+std::vector<GuestStatus::Disk> firmware_of(const pugi::xml_node& domain, const fs::path& pools) {
+  std::vector<GuestStatus::Disk> files = disks_at(domain, "os/nvram/source", pools);
+  for (const auto& found :
+       domain.select_nodes("os/nvram | os/loader[@type = 'pflash' and not(@readonly = 'yes')]")) {
+    if (const std::string path = found.node().child_value(); path.starts_with('/'))
+      files.push_back({.local = true, .path = path});
+  }
+  return files;
 }
 
 // QEMU writes a copy or an overlay, whatever else its XML says.
@@ -235,6 +259,11 @@ std::optional<GuestStatus> read_guest_status(const fs::path& file, const fs::pat
                     .leases = leases_among(domain.child("devices"))};
   read_disks(domain.child("devices"), pools, guest);
   guest.images = images_at(status, ".//disk//source | blockjobs//source", pools);
+  guest.firmware = firmware_of(domain, pools);
+  for (const GuestStatus::Disk& file : guest.firmware) {
+    guest.images.push_back(file.image());
+    if (file.local) guest.cached.push_back(file.path);
+  }
   for (const auto& copy : status.select_nodes(".//mirror[source]")) {
     const std::string target = disk_at(copy.node().child("source"), pools).image();
     for (std::string& base : images_at(copy.node(), "backingStore//source", pools))
@@ -243,12 +272,20 @@ std::optional<GuestStatus> read_guest_status(const fs::path& file, const fs::pat
   return guest;
 }
 
-GuestStatus read_definition(const fs::path& file, const fs::path& pools) {
+GuestStatus read_definition(const std::string& xml, const fs::path& pools) {
   pugi::xml_document document;
-  document.load_file(file.c_str(), kKeepBlanks);
-  const pugi::xml_node devices =
-      document.select_node("domain/devices | domstatus/domain/devices").node();
-  return {.leases = leases_among(devices), .disks = writable_among(devices, pools)};
+  document.load_string(xml.c_str(), kKeepBlanks);
+  const pugi::xml_node domain = document.select_node("domain | domstatus/domain").node();
+  return {.leases = leases_among(domain.child("devices")),
+          .disks = writable_among(domain.child("devices"), pools),
+          .firmware = firmware_of(domain, pools)};
+}
+
+std::vector<std::string> logs_in(const std::string& xml) {
+  pugi::xml_document document;
+  document.load_string(xml.c_str());
+  const pugi::xml_node devices = document.child("domain").child("devices");
+  return attributes_at(devices ? devices : document.root(), kLogs);
 }
 
 Result<Device> read_device(const std::string& xml, Gain gain, const fs::path& pools) {
@@ -274,8 +311,8 @@ Result<Device> read_device(const std::string& xml, Gain gain, const fs::path& po
   device.alone.images = images_at(devices, "disk//source", pools);
   if (gain != Gain::kDisk) {
     const bool is_formatted = gain == Gain::kNewCopy || gain == Gain::kNewOverlays;
-    device.alone.in_qcow2 = disks_at(devices, kMayBeQcow2, pools);
-    if (is_formatted) device.alone.in_qcow2.clear();
+    device.alone.headed = disks_at(devices, kMayBeHeaded, pools);
+    if (is_formatted) device.alone.headed.clear();
   }
   // The others get the backing files that the guest has.
   if ((gain == Gain::kDisk || gain == Gain::kReusedCopy) && !device.alone.overlays.empty())

@@ -59,9 +59,14 @@ struct GuestStatus {
   std::vector<std::string> cached;     // The paths that it reads through this host's page cache.
   std::vector<std::string> images;     // Every one, with backing files and block jobs' targets.
   std::vector<Overlay> overlays;       // libvirt has found the other backing files.
-  std::vector<Disk> in_qcow2;          // Its disks' images and backing files of that format.
+  std::vector<Disk> headed;            // Its qcow2 and VMDK images, which can name data files.
+  std::vector<Disk> firmware;          // Its NVRAM, and a loader that it can write.
+  bool reads_unknown_volume = false;   // One whose path only libvirtd knows.
   // The SCSI <hostdev>s that it can write, as in "3:0:0:1" or "iscsi://IQN/1".
   std::vector<std::string> scsi_devices;
+  // Its PCI and vhost-scsi <hostdev>s, as in "0000:03:00.0" or "naa.5001".
+  std::vector<std::string> adapters;
+  std::vector<std::string> memories;  // The files of its NVDIMMs and the like.
   // The target of a copy, and a backing file of it. QEMU may open that only at the pivot.
   std::vector<std::pair<std::string, std::string>> bases_of_copies;
 
@@ -78,8 +83,12 @@ struct GuestStatus {
 std::optional<GuestStatus> read_guest_status(const std::filesystem::path& file,
                                              const std::filesystem::path& pools);
 
-// Only its leases and disks, from a definition or a status. It has none if the file cannot be read.
-GuestStatus read_definition(const std::filesystem::path& file, const std::filesystem::path& pools);
+// Only its leases, disks and firmware, from a definition or a status. It has none if that cannot be
+// read.
+GuestStatus read_definition(const std::string& xml, const std::filesystem::path& pools);
+
+// The files that the consoles of a definition, or a device, are written to.
+std::vector<std::string> logs_in(const std::string& xml);
 
 // What a client's XML would add to a guest.
 enum class Gain { kDisk, kNewCopy, kReusedCopy, kNewOverlays, kReusedOverlays };

@@ -20,6 +20,7 @@
 #include "libvirt/adoption.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
+#include "libvirt/rewrites.h"
 #include "libvirt/saved_guests.h"
 #include "libvirt/state.h"
 #include "libvirt/storage.h"
@@ -34,7 +35,8 @@ constexpr std::string_view kUsage = R"(Usage: tenure-libvirt-hook GUEST OPERATIO
 libvirtd runs this as /etc/libvirt/hooks/qemu.d/tenure. It takes the leases of a guest that is
 paused when its migration ends, and refuses a migration that could not bring them. When libvirtd
 starts, it adopts the guests that lack their leases. It stops a restore that has not been checked.
-In a PID namespace, it refuses to start a guest that uses io_uring.
+It refuses to start a guest whose console's log is an image in use, or, in a PID namespace, one
+that uses io_uring.
 )";
 
 constexpr Duration kPatienceWithDisks = 10s;
@@ -242,6 +244,10 @@ void on_stopped(const std::string& name) { Libvirtd().take_turn_to_save(name); }
 
 // The daemon is in libvirtd's PID namespace, so it sees what we see.
 int on_prepare(const std::string& definition) {
+  if (const Result<> held = hold_for_logs(definition); !held) {
+    std::cerr << kDriversRefusal << "Tenure: " << held.error() << '\n';
+    return 1;
+  }
   const std::optional<std::string> disk = io_uring_disk(definition);
   if (!disk || io_rings::visible()) return 0;
   std::cerr << "Tenure: disk " << in_quotes(*disk)

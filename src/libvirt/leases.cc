@@ -158,7 +158,7 @@ int sanlock_release(int sock, int pid, uint32_t flags, int res_count, sanlk_reso
   const std::optional<GuestStatus> guest = libvirtd.status_of(pid);
   if (!guest) return names.empty() ? 0 : finish(proxy.release(names));
   if (std::ranges::any_of(guest->images, is_address)) follow_plug(libvirtd, *guest);
-  return finish(release_unused(*guest, libvirtd.settings(), names, named, proxy));
+  return finish(release_unused(libvirtd, *guest, names, named, proxy));
 }
 
 // Offered leases are listed too: libvirt pauses twice, and keeps only the second state.

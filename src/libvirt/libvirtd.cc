@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <map>
 #include <regex>
+#include <sstream>
 
 #include "base/in_quotes.h"
 #include "platform/small_files.h"
@@ -39,6 +40,12 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 5> kEntities
 void replace_all(std::string& text, std::string_view from, std::string_view to) {
   for (size_t at = text.find(from); at != std::string::npos; at = text.find(from, at + to.size()))
     text.replace(at, from.size(), to);
+}
+
+std::string text_of(const fs::path& file) {
+  std::ostringstream text;
+  text << std::ifstream(file).rdbuf();
+  return text.str();
 }
 
 std::string unescaped(std::string name) {
@@ -136,10 +143,14 @@ std::vector<GuestStatus> Libvirtd::known_guests() const {
   std::vector<GuestStatus> guests;
   for (const fs::path& folder : {run_ / "qemu", etc_ / "qemu", run_ / kUndefined}) {
     for (const fs::path& file : entries_of(folder)) {
-      if (file.extension() == ".xml") guests.push_back(read_definition(file, pools()));
+      if (file.extension() == ".xml") guests.push_back(read_definition(text_of(file), pools()));
     }
   }
   return guests;
+}
+
+GuestStatus Libvirtd::definition(const std::string& guest) const {
+  return read_definition(text_of(etc_ / "qemu" / (guest + ".xml")), pools());
 }
 
 Result<> Libvirtd::remember_definition(const std::string& guest) const {
@@ -160,6 +171,13 @@ FileDescriptor Libvirtd::take_turn(const std::string& guest) const {
   FileDescriptor lock(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX));
   return lock;
+}
+
+fs::path Libvirtd::notes(std::string_view kind) const {
+  fs::path folder = run_ / "tenure" / kind;
+  std::error_code there;
+  create_directories(folder, there);
+  return folder;
 }
 
 fs::path Libvirtd::status_file(const std::string& guest) const {

@@ -65,6 +65,7 @@ class Libvirtd {
   std::optional<GuestStatus> status_of(pid_t pid) const;
   // The leases and disks of those that run, or have been defined since the host booted.
   std::vector<GuestStatus> known_guests() const;
+  GuestStatus definition(const std::string& guest) const;
   // virsh removes a guest's definition before its volumes.
   Result<> remember_definition(const std::string& guest) const;
 
@@ -80,6 +81,9 @@ class Libvirtd {
   std::filesystem::path hook() const { return etc_ / "hooks/qemu.d/tenure"; }
   std::filesystem::path status_file(const std::string& guest) const;
   std::filesystem::path managed_save(const std::string& guest) const;
+
+  // It makes the folder: see notes.h.
+  std::filesystem::path notes(std::string_view kind) const;
 
   // Tenure's own files on a guest's last save: see saved_guests.h.
   std::filesystem::path note_of_save(const std::string& guest) const;

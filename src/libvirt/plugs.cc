@@ -15,6 +15,7 @@
 #include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
+#include "libvirt/notes.h"
 #include "libvirt/resource.h"
 #include "libvirt/storage.h"
 #include "libvirt/uses.h"
@@ -181,9 +182,11 @@ Expected<> stop_sharing(const std::vector<LeaseRequest>& wanted, const Settings&
   return {};
 }
 
-Expected<> release_unused(const GuestStatus& guest, const Settings& settings,
+Expected<> release_unused(const Libvirtd& libvirtd, const GuestStatus& guest,
                           const std::vector<std::string>& names,
                           const std::optional<NamedImage>& named, const Proxy& proxy) {
+  const Settings settings = libvirtd.settings();
+  const Coming coming = read_coming(libvirtd, guest.name);
   std::vector<std::string> images;
   if (named) images.push_back(named->path);
   std::vector<std::string> unused;
@@ -194,6 +197,14 @@ Expected<> release_unused(const GuestStatus& guest, const Settings& settings,
   }
   for (std::string& name : leases_of_closed(guest, settings, images)) {
     if (std::ranges::count(names, name) == 0) unused.push_back(std::move(name));
+  }
+  if (named) {
+    for (std::string& name : leases_of_deleted(libvirtd, guest, named->path)) {
+      if (std::ranges::count(unused, name) == 0) unused.push_back(std::move(name));
+    }
+  }
+  for (const std::string& image : coming.images) {
+    for (const std::string& name : every_lease_of(image, settings)) std::erase(unused, name);
   }
   // Only its path shows whether QEMU has a snapshot's overlay open, as the status may lack it.
   if (guest.job == "snapshot" && !(named && is_closed(guest, named->path))) unused.clear();

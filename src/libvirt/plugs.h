@@ -26,7 +26,7 @@ Expected<> take_unnamed_bases(const GuestStatus& guest, const Settings& settings
 
 // The driver has released `names`, which may be none. This gives up the leases of every image that
 // QEMU has closed, and shares those that a snapshot has made backing files.
-Expected<> release_unused(const GuestStatus& guest, const Settings& settings,
+Expected<> release_unused(const Libvirtd& libvirtd, const GuestStatus& guest,
                           const std::vector<std::string>& names,
                           const std::optional<NamedImage>& named, const Proxy& proxy);
 

@@ -1,5 +1,8 @@
 #include "libvirt/qcow2.h"
 
+#include <limits>
+#include <sstream>
+
 #include "base/in_quotes.h"
 #include "libvirt/headers.h"
 #include "libvirt/storage.h"
@@ -38,6 +41,27 @@ bool has_data_file(std::string_view header) {
          (number_at(header, 72, 8) & kHasDataFile) != 0;
 }
 
+// A VMDK's descriptor has a line like this for each: RW 32768 VMFS "name". One that lies inside a
+// sparse file of no capacity is not searched.
+std::vector<std::string> extents_in(std::string_view header, const std::string& image) {
+  if (header.starts_with("KDMV") && number_at(header, 12, 8) == 0) return {"other extents"};
+  std::istringstream lines(std::string(header.substr(0, header.find('\0'))));
+  if (lines.str().find("createType") == std::string::npos) return {};
+  std::vector<std::string> files;
+  for (std::string word; lines >> word;) {
+    if (word != "RW" || !lines.ignore(std::numeric_limits<std::streamsize>::max(), '"')) continue;
+    std::getline(lines, word, '"');
+    files.push_back(std::filesystem::path(image).parent_path() / word);
+  }
+  return files;
+}
+
+// QEMU does not take a qcow2 file's relative name from the image's folder.
+std::vector<std::string> data_files_in(std::string_view header, const std::string& image) {
+  if (has_data_file(header)) return {std::string(extension_in(header, kDataFile))};
+  return extents_in(header, image);
+}
+
 }  // namespace
 
 // A raw file's first bytes are its guest's, so it is not read. libvirt refuses a file that is
@@ -63,7 +87,6 @@ Result<std::vector<Overlay>> backing_files_of(Overlay overlay) {
   return files;
 }
 
-// QEMU does not take a relative name from the image's folder, so only a full path counts as local.
 Result<> check_data_file(const GuestStatus::Disk& disk, const Settings& settings) {
   const std::string image = disk.image().empty() ? "a volume" : in_quotes(disk.image());
   const Result<std::string> header = header_of(disk, settings);
@@ -73,17 +96,18 @@ Result<> check_data_file(const GuestStatus::Disk& disk, const Settings& settings
         "{}. Name it by the path of a file or a device that this host can read, or make it raw",
         image, header.error());
   }
-  if (!has_data_file(*header)) return {};
-  const std::string data(extension_in(*header, kDataFile));
-  if (data.starts_with('/') && storage_of(data, settings.root).local) return {};
-  return failure(
-      "{} keeps its data in {}, which would get no lease. Make them one image with qemu-img "
-      "convert",
-      image, in_quotes(data));
+  for (const std::string& data : data_files_in(*header, disk.image())) {
+    if (data.starts_with('/') && storage_of(data, settings.root).local) continue;
+    return failure(
+        "{} keeps its data in {}, which would get no lease. Make them one image with qemu-img "
+        "convert",
+        image, in_quotes(data));
+  }
+  return {};
 }
 
 Result<> check_data_files(const GuestStatus& guest, const Settings& settings) {
-  for (const GuestStatus::Disk& disk : guest.in_qcow2) {
+  for (const GuestStatus::Disk& disk : guest.headed) {
     if (Result<> sound = check_data_file(disk, settings); !sound) return sound;
   }
   return {};

@@ -86,6 +86,20 @@ Result<> hold_for_resize(const std::string& path) {
   });
 }
 
+// With image disks, an array that is down would keep the guest from its next start.
+Result<> hold_for_logs(const std::string& xml) {
+  const Settings settings = Libvirtd().settings();
+  GuestStatus writer;
+  for (const std::string& log : logs_in(xml)) {
+    if (settings.locking && has_data(log) && identity_lease(log, settings))
+      writer.disks.push_back({.local = true, .path = log});
+  }
+  return leases_of(writer, settings).and_then([](std::vector<LeaseRequest> leases) {
+    for (LeaseRequest& lease : leases) lease.image_disks = ImageDisks::none();
+    return hold(leases);
+  });
+}
+
 Result<> hold_for_new_part(const std::vector<std::string>& devices) {
   return leases_of({.read_only = devices}, Libvirtd().settings()).and_then([](auto leases) {
     for (LeaseRequest whole : std::vector(leases)) {

@@ -19,6 +19,10 @@ Result<> hold_for_overwrite(const std::string& path);
 // The same for qemu-img, which would also resize an image's data file.
 Result<> hold_for_resize(const std::string& path);
 
+// libvirtd empties a console's log before QEMU starts. This process takes the leases of each log in
+// that XML which could be another guest's image.
+Result<> hold_for_logs(const std::string& xml);
+
 // To add a partition or a volume to those devices. It keeps out only a writer of a whole one.
 Result<> hold_for_new_part(const std::vector<std::string>& devices);
 

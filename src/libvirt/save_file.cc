@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "libvirt/headers.h"
 #include "platform/small_files.h"
 
 namespace tenure::libvirt {
@@ -13,8 +14,7 @@ namespace fs = std::filesystem;
 bool is_save_of(const fs::path& file, const std::string& uuid) {
   std::error_code closed;
   if (!is_regular_file(file, closed) || file_size(file, closed) == 0) return false;
-  std::string start(4096, '\0');
-  std::ifstream(file).read(start.data(), std::ssize(start));
+  const std::string start = header_of_file(file).value_or("").substr(0, 4096);
   return start.starts_with("LibvirtQemudSave") &&
          start.find("<uuid>" + uuid + "</uuid>") != std::string::npos;
 }

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/resource.h"
@@ -48,6 +50,15 @@ Use use_by_descriptors(const GuestStatus& guest, const std::string& lease,
 
 Use use_of(const GuestStatus& guest, const std::string& image) {
   return use_by_descriptors(guest, automatic_lease(image), image);
+}
+
+bool has_open(const GuestStatus& guest, dev_t device, ino_t inode) {
+  const auto descriptors = descriptors_of(guest);
+  return descriptors.empty() || std::ranges::any_of(descriptors, [&](const fs::path& descriptor) {
+           struct stat file{};
+           return stat(descriptor.c_str(), &file) == 0 && file.st_dev == device &&
+                  file.st_ino == inode;
+         });
 }
 
 std::vector<std::string> open_devices(const GuestStatus& guest) {

@@ -16,6 +16,9 @@ enum class Use { kNone, kReads, kWrites };
 // What QEMU has that image open for, by any path.
 Use use_of(const GuestStatus& guest, const std::string& image);
 
+// The same for a file that may have been deleted.
+bool has_open(const GuestStatus& guest, dev_t device, ino_t inode);
+
 // QEMU's descriptors of block devices, as paths in /proc.
 std::vector<std::string> open_devices(const GuestStatus& guest);
 

@@ -6,12 +6,15 @@
 #include "base/in_quotes.h"
 #include "libvirt/arrays.h"
 #include "libvirt/caches.h"
+#include "libvirt/devices.h"
 #include "libvirt/gates.h"
 #include "libvirt/guard/caller.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
+#include "libvirt/notes.h"
 #include "libvirt/patience.h"
 #include "libvirt/qcow2.h"
+#include "libvirt/rewrites.h"
 #include "libvirt/storage.h"
 
 namespace tenure::libvirt {
@@ -27,7 +30,7 @@ Result<GuestStatus> with_backing_files(Device device) {
     for (const auto& [image, format] : bases) {
       device.alone.read_only.push_back(image);
       device.alone.cached.push_back(image);
-      if (format == "qcow2") device.alone.in_qcow2.push_back({.local = true, .path = image});
+      if (format == "qcow2") device.alone.headed.push_back({.local = true, .path = image});
     }
     return std::move(device.alone);
   });
@@ -116,16 +119,37 @@ Result<> guard_gain(const std::string& name, const std::string& xml, Gain gain) 
       return failure("the guest is using {}", in_quotes(disk.address));
   }
   const GuestStatus device = what_is_new(*guest, *whole);
-  return check_caches(device, settings)
-      .and_then([&] { return check_images_named({.scsi_devices = device.scsi_devices}, settings); })
-      .and_then([&] { return check_drained(device, settings); })
-      .and_then([&] { return take_for(*guest, device, settings); })
-      .and_then([&](const std::vector<LeaseRequest>& taken) {
-        std::ranges::for_each(device.cached, drop_page_cache);
-        Result<> sound = check_data_files(device, settings);
-        if (!sound || let_it_run()) release_unplugged(libvirtd, *guest, taken);
-        return sound;
-      });
+  note_coming(libvirtd, name, device.read_only);
+  Result<> done = check_caches(device, settings)
+                      .and_then([&] { return check_volumes(device, settings); })
+                      .and_then([&] { return check_devices(device, settings); })
+                      .and_then([&] { return hold_for_logs(xml); })
+                      .and_then([&] { return check_drained(device, settings); })
+                      .and_then([&] { return take_for(*guest, device, settings); })
+                      .and_then([&](const std::vector<LeaseRequest>& taken) {
+                        std::ranges::for_each(device.cached, drop_page_cache);
+                        Result<> sound = check_data_files(device, settings);
+                        if (!sound || let_it_run()) release_unplugged(libvirtd, *guest, taken);
+                        return sound;
+                      });
+  note_coming(libvirtd, name, {});
+  return done;
+}
+
+// Such a disk's other users could not be kept out while it is written, and libvirt copies one only
+// if it is named.
+Result<> check_copied(const std::string& targets, const std::string& definition) {
+  const Libvirtd libvirtd;
+  const Settings settings = libvirtd.settings();
+  for (const GuestStatus::Disk& disk : read_definition(definition, libvirtd.pools()).disks) {
+    const bool is_named = ("," + targets + ",").find("," + disk.target + ",") != std::string::npos;
+    const bool is_local = !disk.path.empty() && storage_of(disk.path, settings.root).local;
+    if (!settings.locking || !is_named || !disk.shared || is_local) continue;
+    return failure(
+        "other guests may share disk {}, so it is not overwritten. Leave it out of --migrate-disks",
+        in_quotes(disk.target));
+  }
+  return {};
 }
 
 }  // namespace tenure::libvirt

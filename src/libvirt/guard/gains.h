@@ -11,4 +11,7 @@ namespace tenure::libvirt {
 // and lets the call run.
 Result<> guard_gain(const std::string& guest, const std::string& xml, Gain gain);
 
+// For a guest that is about to arrive with a copy of the disks in `targets`, as in "vda,vdb".
+Result<> check_copied(const std::string& targets, const std::string& definition);
+
 }  // namespace tenure::libvirt

@@ -6,21 +6,34 @@
 
 #include <regex>
 
+#include "libvirt/arrays.h"
 #include "libvirt/guard/caller.h"
 #include "libvirt/guard/gains.h"
 #include "libvirt/guard/helpers.h"
 #include "libvirt/guard/pools.h"
 #include "libvirt/guard/saves.h"
+#include "libvirt/images.h"
 #include "libvirt/libvirtd.h"
 #include "libvirt/rewrites.h"
 
 namespace tenure::libvirt {
 namespace {
 
-constexpr std::string_view kUsage = R"(Usage: tenure-libvirt-guard volume PATH | pool CHANGE
+constexpr std::string_view kUsage =
+    R"(Usage: tenure-libvirt-guard volume PATH | pool CHANGE | arrive DISKS
        tenure-libvirt-guard plug|copy|reuse|overlay|snapshot|save|managedsave|dump|undefine GUEST
+       tenure-libvirt-guard undefine-nvram GUEST | reset-nvram PATH
 Only libvirtd runs this.
 )";
+
+// A local file is no other host's.
+Result<> hold_for_firmware(const std::vector<GuestStatus::Disk>& files) {
+  std::vector<std::string> paths;
+  for (const GuestStatus::Disk& file : all_written({.firmware = files}, Libvirtd().settings())) {
+    if (has_data(file.path)) paths.push_back(file.path);
+  }
+  return paths.empty() ? Result<>() : hold_for_rewrite(paths);
+}
 
 // In the pools that QEMU reaches by itself, a volume's path is not a file's.
 std::string image_of_volume(const std::string& path) {
@@ -53,6 +66,13 @@ std::optional<Result<>> guard(std::string_view kind, const std::string& subject,
   if (kind == "managedsave") return guard_save(subject, Libvirtd().managed_save(subject));
   if (kind == "dump") return hold_for_overwrite(text).map(run);
   if (kind == "undefine") return Libvirtd().remember_definition(subject).map(run);
+  if (kind == "undefine-nvram") {
+    return hold_for_firmware(Libvirtd().definition(subject).firmware)
+        .and_then([&] { return Libvirtd().remember_definition(subject); })
+        .map(run);
+  }
+  if (kind == "reset-nvram") return hold_for_firmware({{.local = true, .path = subject}}).map(run);
+  if (kind == "arrive") return check_copied(subject, text).map(run);
   return std::nullopt;
 }
 

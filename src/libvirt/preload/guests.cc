@@ -1,5 +1,8 @@
-// The calls by which a guest gains images, or its memory is written to a file.
+// The calls by which a guest gains images, its memory is written to a file, or its NVRAM is
+// removed.
 
+#include <array>
+#include <span>
 #include <string_view>
 
 #include "libvirt/preload/calls.h"
@@ -15,6 +18,13 @@ constexpr unsigned kRebaseIsRaw = 4;
 constexpr unsigned kRebaseCopies = 8;
 constexpr unsigned kSnapshotRedefines = 1;
 constexpr unsigned kSnapshotReuses = 32;
+constexpr unsigned kUndefineNvram = 4;
+constexpr int kString = 7;
+struct TypedParameter {
+  std::array<char, 80> name;
+  int type;
+  alignas(long long) const char* text;  // NOLINT(google-runtime-int): its union has one.
+};
 
 // With no `text`, there is nothing to guard.
 template <typename Returned = int, typename... Arguments>
@@ -113,7 +123,34 @@ int virDomainCoreDumpWithFormat(void* domain, const char* file, unsigned format,
 int virDomainUndefine(void* domain) { return guarded("undefine", "", __func__, domain); }
 
 int virDomainUndefineFlags(void* domain, unsigned flags) {
-  return guarded("undefine", "", __func__, domain, flags);
+  const char* const kind = (flags & kUndefineNvram) != 0 ? "undefine-nvram" : "undefine";
+  return guarded(kind, "", __func__, domain, flags);
+}
+
+// This is private to libvirt. The only file that it makes for another user is an NVRAM, which
+// --reset-nvram replaces before any lease is asked for.
+int virFileRewrite(const char* path, mode_t mode, uid_t user, gid_t group, void* write,
+                   const void* data) {
+  if (user == static_cast<uid_t>(-1)) return call(__func__, path, mode, user, group, write, data);
+  return call_behind(Guard("reset-nvram", path, ""), __func__, path, mode, user, group, write,
+                     data);
+}
+
+// So is this, the first call at a migration's destination that names the disks to copy.
+int virDomainMigratePrepare3Params(void* connection, TypedParameter* parameters, int count,
+                                   const char* cookie, int size, char** reply, int* reply_size,
+                                   char** uri, unsigned flags) {
+  std::string disks;
+  std::string xml;
+  for (const TypedParameter& parameter : std::span(parameters, count)) {
+    const std::string_view name = parameter.type == kString ? parameter.name.data() : "";
+    if (name == "migrate_disks") disks += std::string(parameter.text) + ",";
+    if (name == "destination_xml") xml = parameter.text;
+  }
+  if (!disks.empty() && !is_read_only(connection) &&
+      is_refused(Guard("arrive", disks.c_str(), xml)))
+    return -1;
+  return call(__func__, connection, parameters, count, cookie, size, reply, reply_size, uri, flags);
 }
 }
 // NOLINTEND(readability-identifier-naming,google-runtime-int)

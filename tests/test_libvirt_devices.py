@@ -1,0 +1,109 @@
+"""What a guest can write besides a <disk> with a path."""
+
+import pytest
+from libvirtd_files import Guard, disk, lease
+from sanlock_driver import resource
+from test_libvirt_guards import network_disk
+from test_libvirt_guests import (AUTOMATIC, UNKNOWN_VOLUME, driver, findings, image,  # noqa: F401
+                                 libvirtd)
+from test_libvirt_images import READ_ONLY, UNMAPPED, filer, key, path  # noqa: F401
+from test_libvirt_library import library, library_path  # noqa: F401
+from test_libvirt_preload import HELD
+
+# flake8: noqa: F811
+
+NVRAM = "<os><nvram>{}</nvram></os>"
+
+
+@pytest.mark.parametrize("firmware", [
+    NVRAM, "<os><nvram type='file'><source file='{}'/></nvram></os>",
+    "<os><loader type='pflash' readonly='no'>{}</loader></os>"], ids=["path", "source", "loader"])
+def test_an_nvram_has_one_writer(filer, path, firmware):
+    filer.start("vm", firmware.format(path), key("vm"))
+    assert HELD in filer.launch("clone", firmware.format(path), key("clone")).outcome
+
+
+def test_its_lease_follows_a_pause_and_outlasts_an_unplug(hosts, filer, driver, path):
+    qemu = filer.start("vm", NVRAM.format(path), key("vm"))
+    qemu.toggle(path)
+    guest = driver(qemu, resource("vm", "/tenure/image-disk-1"))
+    guest.detach()
+    guest.pause()
+    assert guest.state.count(b"=") == 2
+    qemu.save("paused", lock_state=guest.state)
+    guest.resume()
+    assert [held["state"] for held in hosts[0].status()["leases"]] == ["held"] * 2
+
+
+def test_its_array_must_be_known_unless_it_is_local(filer, path):
+    filer.configure_tenure('disks = ["/a", "nbd://10.0.0.2/b", "/c"]')
+    assert "has none of the disks" in filer.launch("vm", NVRAM.format(path), UNMAPPED).outcome
+    filer.start("vm", NVRAM.format("/local/nvram"), UNMAPPED)
+
+
+def test_an_nvram_in_use_is_neither_reset_nor_removed(hosts, filer, path):
+    path.write_text("variables")
+    filer.define("vm", NVRAM.format(path))
+    assert Guard(hosts[0], "undefine", "vm").refusal is None
+    qemu = filer.start("vm", NVRAM.format(path), key("vm"))
+    assert HELD in Guard(hosts[0], "reset-nvram", path).refusal
+    assert HELD in Guard(hosts[0], "undefine-nvram", "vm").refusal
+    qemu.process.kill()
+    qemu.process.wait()
+    Guard(hosts[0], "undefine-nvram", "vm").end()
+
+
+@pytest.mark.parametrize("console", ["<serial type='file'><source path='{}'/></serial>",
+                                     "<serial type='pty'><log file='{}'/></serial>"],
+                         ids=["file", "log"])
+def test_a_consoles_log_is_no_image_in_use(hosts, filer, path, console):
+    for file in path, path.with_name("log"):
+        file.write_text("data")
+    filer.start("vm", disk(path), key("vm"))
+    refused = filer.hook("new", "prepare", console.format(path))
+    assert refused.returncode == 1 and HELD in refused.stderr
+    assert HELD in Guard(hosts[0], "plug", "vm", xml=console.format(path)).refusal
+    assert filer.hook("new", "prepare", console.format(path.with_name("log"))).returncode == 0
+
+
+def pci_device(libvirtd, bus, kind):
+    folder = libvirtd.root / f"sys/bus/pci/devices/0000:{bus}:00.1"
+    folder.mkdir(parents=True)
+    (folder / "class").write_text(kind + "\n")
+    return (f"<hostdev type='pci'><source><address domain='0x0000' bus='0x{bus}' slot='0x00' "
+            "function='0x1'/></source></hostdev>")
+
+
+def test_a_device_that_can_have_no_lease_is_refused(hosts, filer, path):
+    memory = "<memory model='nvdimm'><source><path>{}</path></source></memory>"
+    filer.start("vm", key("vm"), pci_device(filer, "01", "0x030000"), memory.format("/local"))
+    for device, why in ((pci_device(filer, "3b", "0x0c0400"), "LUNs behind adapter"),
+                        ("<hostdev type='scsi_host'><source wwpn='naa.1'/></hostdev>", "naa.1"),
+                        (memory.format(path), "persistent memory")):
+        assert why in filer.launch("new", device, key("new")).outcome
+        assert why in Guard(hosts[0], "plug", "vm", xml=device).refusal
+
+
+@pytest.mark.parametrize("settings, extra", [("", ""), ("", READ_ONLY), (AUTOMATIC, READ_ONLY)],
+                         ids=["writer", "reader", "automatic reader"])
+def test_so_is_a_volume_whose_path_is_never_told(hosts, libvirtd, settings, extra):
+    libvirtd.configure(driver=settings)
+    volume = UNKNOWN_VOLUME.replace("</disk>", extra + "</disk>")
+    assert "virsh vol-path" in libvirtd.launch("new", volume, lease("new")).outcome
+    qemu = libvirtd.start("vm", lease("vm"))
+    assert "virsh vol-path" in Guard(hosts[0], "plug", "vm", xml=volume).refusal
+    qemu.devices.append(volume)
+    qemu.save()
+    assert "virsh vol-path" in findings(hosts[0], check="guest-images")[0]
+
+
+def test_a_migration_copies_onto_no_shareable_disk_that_other_hosts_reach(hosts, filer, path):
+    def refusal(named, device):
+        xml = f"<domain><devices>{device}</devices></domain>"
+        return Guard(hosts[0], "arrive", named, xml=xml).refusal
+
+    shareable = "<shareable/>"
+    for device in disk(path, shareable), network_disk("rbd", "pool/data", extra=shareable):
+        assert "--migrate-disks" in refusal("vdb,vda,", device)
+        assert refusal("vdaa,", device) is None
+    assert refusal("vda,", disk(path)) is refusal("vda,", disk("/local", shareable)) is None
