@@ -250,3 +250,13 @@ def test_an_overlay_is_free_once_a_snapshots_job_has_closed_it(filer, driver, pa
     guest.attach(named(path))
     guest.detach(*guest.resources)
     filer.start("next", disk(path), key("next"))
+
+
+def test_a_guest_that_is_shut_off_here_gets_no_snapshot_while_it_runs_elsewhere(hosts, filer, path):
+    filer.define("vm", disk(path), key("vm"))
+    snapshot = Guard(hosts[0], "overlay", "vm", xml="<domainsnapshot/>")
+    assert snapshot.refusal is None
+    # An internal snapshot's qemu-img takes the leases while the guard still runs.
+    filer.start("elsewhere", disk(path), key("other"))
+    snapshot.end()
+    assert HELD in Guard(hosts[0], "overlay", "vm", xml="<domainsnapshot/>").refusal

@@ -244,8 +244,8 @@ void on_stopped(const std::string& name) { Libvirtd().take_turn_to_save(name); }
 
 // The daemon is in libvirtd's PID namespace, so it sees what we see.
 int on_prepare(const std::string& definition) {
-  if (const Result<> held = hold_for_logs(definition); !held) {
-    std::cerr << kDriversRefusal << "Tenure: " << held.error() << '\n';
+  if (const Result<> unused = check_logs(definition); !unused) {
+    std::cerr << kDriversRefusal << "Tenure: " << unused.error() << '\n';
     return 1;
   }
   const std::optional<std::string> disk = io_uring_disk(definition);

@@ -63,6 +63,20 @@ Result<> hold(const std::vector<LeaseRequest>& leases) {
   return leases.empty() ? Result<>() : patiently(take).map_error(sentence_for);
 }
 
+// It takes that guest's leases for a moment. With image disks, they would wait for a drain.
+Result<> check_unused(const GuestStatus& guest, const Settings& settings) {
+  return leases_of(guest, settings).and_then([](std::vector<LeaseRequest> leases) {
+    std::vector<std::string> names;
+    for (LeaseRequest& lease : leases) {
+      lease.image_disks = ImageDisks::none();
+      names.push_back(lease.name);
+    }
+    return hold(leases).map([&] {
+      if (!names.empty()) (void)Proxy(getpid()).release(names);
+    });
+  });
+}
+
 }  // namespace
 
 Result<> hold_for_rewrite(const std::vector<std::string>& images) {
@@ -86,18 +100,23 @@ Result<> hold_for_resize(const std::string& path) {
   });
 }
 
-// With image disks, an array that is down would keep the guest from its next start.
-Result<> hold_for_logs(const std::string& xml) {
+Result<> check_logs(const std::string& xml) {
   const Settings settings = Libvirtd().settings();
   GuestStatus writer;
   for (const std::string& log : logs_in(xml)) {
     if (settings.locking && has_data(log) && identity_lease(log, settings))
       writer.disks.push_back({.local = true, .path = log});
   }
-  return leases_of(writer, settings).and_then([](std::vector<LeaseRequest> leases) {
-    for (LeaseRequest& lease : leases) lease.image_disks = ImageDisks::none();
-    return hold(leases);
-  });
+  return check_unused(writer, settings);
+}
+
+Result<> check_runs_nowhere(const std::string& guest) {
+  const Libvirtd libvirtd;
+  const Settings settings = libvirtd.settings();
+  if (!settings.locking || libvirtd.status(guest)) return {};
+  GuestStatus defined = libvirtd.definition(guest);
+  std::erase_if(defined.disks, [](const GuestStatus::Disk& disk) { return disk.shared; });
+  return check_unused(defined, settings);
 }
 
 Result<> hold_for_new_part(const std::vector<std::string>& devices) {

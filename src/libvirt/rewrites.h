@@ -19,9 +19,12 @@ Result<> hold_for_overwrite(const std::string& path);
 // The same for qemu-img, which would also resize an image's data file.
 Result<> hold_for_resize(const std::string& path);
 
-// libvirtd empties a console's log before QEMU starts. This process takes the leases of each log in
-// that XML which could be another guest's image.
-Result<> hold_for_logs(const std::string& xml);
+// libvirtd empties a console's log before QEMU starts. Fails if a log in that XML is in use as an
+// image.
+Result<> check_logs(const std::string& xml);
+
+// Fails if the guest is shut off here, and its leases or images are in use.
+Result<> check_runs_nowhere(const std::string& guest);
 
 // To add a partition or a volume to those devices. It keeps out only a writer of a whole one.
 Result<> hold_for_new_part(const std::vector<std::string>& devices);

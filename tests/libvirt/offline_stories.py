@@ -31,9 +31,20 @@ def test_a_snapshot_command_leaves_alone_an_image_that_runs_elsewhere(defined_si
     alpha.virsh("snapshot-create-as", "vm", "later")
 
 
+def test_no_external_snapshot_is_made_of_a_guest_that_runs_elsewhere(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    alpha.virsh("define", xml=site.vm)
+    start(site, beta)
+    snapshot = "snapshot-create-as", "vm", "--disk-only", "--diskspec", "vda,file=/var/lib/overlay"
+    assert "held by host" in alpha.refusal(*snapshot)
+    beta.virsh("destroy", "vm")
+    alpha.virsh(*snapshot)
+
+
 @each_snapshot_command
 @with_leases
-def test_nor_one_with_no_identity(defined_site, command):
+def test_a_snapshot_command_leaves_alone_one_with_no_identity(defined_site, command):
     site = defined_site
     alpha, beta, _ = site.hosts
     site.boot.make_qcow2()
@@ -45,7 +56,7 @@ def test_nor_one_with_no_identity(defined_site, command):
     settings.write_text("")
     start(site, beta, xml)
     done = alpha.attempt(*command)
-    assert "it has no identity" in done.stderr or command[0] == "snapshot-delete"
+    assert REFUSED in done.stderr or command[0] == "snapshot-delete"
     assert turns(site.boot) == ["alpha", "beta"]
 
 

@@ -57,9 +57,9 @@ std::optional<Result<>> guard(std::string_view kind, const std::string& subject,
   if (kind == "reuse") return guard_gain(subject, text, Gain::kReusedCopy);
   if (kind == "overlay" || kind == "snapshot") {
     const Gain gain = kind == "overlay" ? Gain::kNewOverlays : Gain::kReusedOverlays;
-    return hold_for_overwrite(memory_file_in(text)).and_then([&] {
-      return guard_gain(subject, text, gain);
-    });
+    return check_runs_nowhere(subject)
+        .and_then([&] { return hold_for_overwrite(memory_file_in(text)); })
+        .and_then([&] { return guard_gain(subject, text, gain); });
   }
   if (kind == "save")
     return hold_for_overwrite(text).and_then([&] { return guard_save(subject, text); });
