@@ -8,7 +8,8 @@ import pytest
 from libvirtd_files import QEMUS_USER, SQUASHED, Guard, disk, lease, named
 from sanlock_driver import Refused
 from test_libvirt_guards import network_disk
-from test_libvirt_guests import UNKNOWN_VOLUME, driver, findings, image, libvirtd  # noqa: F401
+from test_libvirt_guests import (AUTOMATIC, UNKNOWN_VOLUME, driver, findings, image,  # noqa: F401
+                                 libvirtd)
 from test_libvirt_images import backed_by, filer, key, path  # noqa: F401
 from test_libvirt_library import library, library_path  # noqa: F401
 from test_libvirt_overwrites import QCOW2
@@ -81,6 +82,7 @@ def test_a_header_that_root_may_not_read_is_read_as_its_owner(hosts, filer, path
 
 
 def test_a_header_that_cannot_be_read_is_refused(hosts, filer, path):
+    filer.configure(driver=AUTOMATIC)
     filer.install_qemu_img("echo access denied >&2; exit 1")
     filer.start("vm", key("vm"))
     alone = QCOW2 + "<backingStore/>"
