@@ -1,5 +1,6 @@
 """Guests while libvirtd or tenured is down, and after it has restarted."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -111,3 +112,20 @@ def test_a_guest_that_arrives_paused_resumes_though_its_sources_daemon_restarted
         site.lab.do("kill_daemon", hosts=[0], for_=4)
     site.lab.wait_for("resumed")
     beta.virsh("resume", "vm")
+
+
+@pytest.mark.xfail(strict=True, reason="V49", raises=AssertionError)
+@with_leases
+def test_a_guest_is_still_known_if_libvirtd_dies_in_a_pivot(defined_site):
+    site = defined_site
+    alpha = site.hosts[0]
+    old, new = site.lun("a"), site.lun("b")
+    alpha.virsh("create", xml=guest("vm", old.disk(), lease("vm")))
+    alpha.virsh("blockcopy", "vm", "vda", new.path, "--blockdev", "--raw", "--reuse-external",
+                "--transient-job", "--wait")
+    site.lab.do("stall", disks=[0], for_=20)
+    with ThreadPoolExecutor() as pool:
+        pool.submit(alpha.attempt, "blockjob", "vm", "vda", "--pivot")
+        time.sleep(5)
+        alpha.crash_libvirtd()
+    assert alpha.state("vm") == "running"
