@@ -6,16 +6,24 @@
 namespace tenure {
 
 Task<std::optional<std::string>> Canvass::ask(std::vector<HostId> ids) {
-  for (awaited_ = std::move(ids); !awaited_.empty();) {
-    Ranges ranges;
-    add_rings(add_notices(ranges, disks_.layout(), awaited_), disks_.layout(), awaited_);
-    co_await roster_.read(ranges, From::kMajority);
-    for (const HostId id : awaited_) {
-      if (has_answered(id) && question_(roster_.pulse(id)) == true) co_return name_of(id);
-    }
-    std::erase_if(awaited_, [&](HostId id) { return has_answered(id) || has_ended(id); });
-    if (!awaited_.empty()) co_await disks_.scheduler().sleep(disks_.timers().renew / 4);
+  std::optional<std::string> host = co_await glance(std::move(ids));
+  while (!host && !is_complete()) {
+    co_await disks_.scheduler().sleep(disks_.timers().renew / 4);
+    host = co_await glance(awaited_);
   }
+  co_return host;
+}
+
+Task<std::optional<std::string>> Canvass::glance(std::vector<HostId> ids) {
+  awaited_ = std::move(ids);
+  if (awaited_.empty()) co_return std::nullopt;
+  Ranges ranges;
+  add_rings(add_notices(ranges, disks_.layout(), awaited_), disks_.layout(), awaited_);
+  co_await roster_.read(ranges, From::kMajority);
+  for (const HostId id : awaited_) {
+    if (has_answered(id) && question_(roster_.pulse(id)) == true) co_return name_of(id);
+  }
+  std::erase_if(awaited_, [&](HostId id) { return has_answered(id) || has_ended(id); });
   co_return std::nullopt;
 }
 
@@ -28,10 +36,12 @@ std::string Canvass::awaited() const {
 
 // A pulse tells of the one before it, which must also be later than the first that was seen.
 bool Canvass::has_answered(HostId id) {
-  const Stamp now = roster_.pulse(id).stamp;
+  const Pulse& pulse = roster_.pulse(id);
+  const Stamp now = pulse.stamp;
   const Stamp first = first_seen_.try_emplace(id, now).first->second;
-  return now > Stamp{first.epoch, first.version + 1} && now.version > 0 &&
-         question_(roster_.pulse(id)).has_value();
+  const bool is_news = now > Stamp{first.epoch, first.version + 1} ||
+                       (since_ && pulse.clock > *since_ + pulse.interval.count());
+  return is_news && now.version > 0 && question_(pulse).has_value();
 }
 
 std::string Canvass::name_of(HostId id) const {

@@ -14,12 +14,16 @@ class Canvass {
   // Whether a pulse says that its host does, if it says either.
   using Question = std::function<std::optional<bool>(const Pulse&)>;
 
-  // A host is waited for until its verdict.
-  Canvass(Disks& disks, Roster& roster, Question question)
-      : disks_(disks), roster_(roster), question_(std::move(question)) {}
+  // A host is waited for until its verdict. What it has seen since `since`, by the generation
+  // clock, is an answer already.
+  Canvass(Disks& disks, Roster& roster, Question question, std::optional<Generation> since = {})
+      : disks_(disks), roster_(roster), question_(std::move(question)), since_(since) {}
 
   // Names one of the hosts that does, if any.
   Task<std::optional<std::string>> ask(std::vector<HostId> ids);
+  // The same, of those that have answered already.
+  Task<std::optional<std::string>> glance(std::vector<HostId> ids);
+  bool is_complete() const { return awaited_.empty(); }
   // Names one that has yet to answer.
   std::string awaited() const;
 
@@ -31,6 +35,7 @@ class Canvass {
   Disks& disks_;
   Roster& roster_;
   const Question question_;
+  const std::optional<Generation> since_;
   std::vector<HostId> awaited_;
   std::map<HostId, Stamp> first_seen_;
 };

@@ -21,12 +21,6 @@ class LostArray : public Stage {
     contents(disk) = world.blank_disk();
     world.context().destroyed.set(disk);
   }
-  Result<> declare_gone(HostNumber host, DiskNumber disk) {
-    const auto result = std::make_shared<std::optional<Result<>>>();
-    clients(host).declare_disk_gone(disk, [result](Result<> done) { *result = std::move(done); });
-    world.run_until([&] { return result->has_value(); }, 10min);
-    return result->value_or(failure("the command did not return"));
-  }
 };
 
 TEST(Gone, LetsAnImageMoveThatWaitedForItsDrain) {

@@ -381,7 +381,7 @@ struct Replacement : testing::Test {
 
 TEST_F(Replacement, WritesToTheNewDiskCountOnlyOnceEveryHostHasHeardOfIt) {
   shop.freeze(kForgotten, Part::kWholeHost, 9s);
-  ASSERT_TRUE(shop.repair(kRival, kC));
+  ASSERT_TRUE(shop.repair(kRival, kC, true));
   shop.hide(kHolder, {kA}, 25s);
 
   // The forgotten host could read disk A and the old disk, and find the lease still held.
@@ -434,7 +434,7 @@ TEST(Admission, DoesNotWaitForTheResetOfAHostThatReachesOneDisk) {
 }
 
 TEST_F(Replacement, TheOldDiskIsNeverUsedAgain) {
-  ASSERT_TRUE(shop.repair(kRival, kC));
+  ASSERT_TRUE(shop.repair(kRival, kC, true));
   EXPECT_THAT(shop.view(kForgotten).disks[kC].detail, HasSubstr("has been replaced"));
   EXPECT_TRUE(shop.heals(kC));
 
@@ -448,7 +448,7 @@ TEST_F(Replacement, AClaimThatBeganBeforeCannotWinOnTheOldDisk) {
   shop.reboot(kForgotten);
   shop.freeze_at(kForgotten, {Moment::kArm, 1}, 8s);
   shop.hide(kForgotten, {kB});
-  ASSERT_TRUE(shop.repair(kRival, kC));
+  ASSERT_TRUE(shop.repair(kRival, kC, true));
   EXPECT_FALSE(shop.joins(kForgotten));
 }
 

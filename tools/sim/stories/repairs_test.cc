@@ -146,10 +146,13 @@ class OldArray : public Stage {
  public:
   explicit OldArray(const Setup& setup = {}) : Stage(setup) { wait(2min); }
 
-  // Unless it reloads, its old address now leads to the new disk.
-  void present_new_disk(bool reloads = true) {
+  void divert_others() {
     for (const HostNumber host : {kHolder, kWitness}) world.array(kC).divert(host, contents(kC));
     swap_disk(kC, world.blank_disk());
+  }
+  // Unless it reloads, its old address now leads to the new disk.
+  void present_new_disk(bool reloads = true) {
+    divert_others();
     wait(5s);
     if (reloads) kill_daemon(kRival, 100ms);
     wait(reloads ? 1s : 20s);
@@ -213,17 +216,54 @@ TEST(Repair, GoesOnUnderLeasesThatAreElsewhereOrOnTheOperatorsWord) {
   }
 }
 
-TEST(Repair, OfAnArrayThatNobodyReachesWaitsForNoRenewalAndNoVerdict) {
-  for (const bool with_a_death : {false, true}) {
+TEST(Repair, IsRefusedBeforeTheOtherHostsHaveSaidWhatTheyReach) {
+  for (const Duration pause : {2s, 5s, 8s, 11s, 14s, 17s}) {
     OldArray cluster;
     ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
-    if (with_a_death) cluster.kill_host(kWitness);
-    cluster.swap_disk(kC, cluster.world.blank_disk());
-    cluster.wait(5s);
-    const Instant began = cluster.now();
-    EXPECT_TRUE(cluster.repair(kRival, kC));
-    EXPECT_LT(cluster.now() - began, 5s);
+    cluster.divert_others();
+    cluster.wait(pause);
+    EXPECT_THAT(cluster.refusal(), HasSubstr("still reaches")) << pause.count();
   }
+}
+
+TEST(Repair, IsRefusedIfAnArrayThatWasDeclaredGoneMayBeBack) {
+  for (const bool reloads : {false, true}) {
+    OldArray cluster;
+    cluster.kill_disk(kC);
+    ASSERT_TRUE(cluster.declare_gone(kWitness, kC));
+    cluster.start_disk(kC);
+    cluster.wait(10s);
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+    cluster.present_new_disk(reloads);
+    EXPECT_THAT(cluster.refusal(), HasSubstr("add --vacated")) << reloads;
+    EXPECT_TRUE(cluster.repair(kRival, kC, true));
+  }
+}
+
+// How long the repair of an array that has come back blank takes, if it is begun after `pause`.
+Duration time_repair(DiskNumber image, bool vacated, bool with_a_death, Duration pause = 5s) {
+  OldArray cluster;
+  EXPECT_THAT(cluster.acquire(kHolder, image_on(image)), granted());
+  if (with_a_death) cluster.kill_host(kWitness);
+  cluster.swap_disk(kC, cluster.world.blank_disk());
+  cluster.wait(pause);
+  const Instant began = cluster.now();
+  EXPECT_TRUE(cluster.repair(kRival, kC, vacated));
+  return cluster.now() - began;
+}
+
+TEST(Repair, WaitsForNoRenewalAndNoVerdictIfNoImageIsAtStake) {
+  for (const bool with_a_death : {false, true}) {
+    EXPECT_LT(time_repair(kB, false, with_a_death), 5s);
+    EXPECT_LT(time_repair(kC, true, with_a_death), 5s);
+  }
+}
+
+TEST(Repair, WaitsForEachHostOnlyUntilItHasSpokenOrDied) {
+  const Timers timers = *Timers::profile("default");
+  EXPECT_LT(time_repair(kC, false, false), 2 * timers.renew + 5s);
+  EXPECT_LT(time_repair(kC, false, false, 2 * timers.renew + 5s), 5s);
+  EXPECT_LT(time_repair(kC, false, true), timers.fence + 5s);
 }
 
 // Every host has been given the new address, so none sees that the old array still runs.

@@ -115,6 +115,12 @@ class Stage : public TestCluster {
     world.run_until([&] { return result->has_value(); }, 10min);
     return result->value_or(failure("the repair did not return"));
   }
+  Result<> declare_gone(HostNumber host, DiskNumber disk) {
+    const auto result = std::make_shared<std::optional<Result<>>>();
+    clients(host).declare_disk_gone(disk, [result](Result<> done) { *result = std::move(done); });
+    world.run_until([&] { return result->has_value(); }, 10min);
+    return result->value_or(failure("the command did not return"));
+  }
 
   // What the host's status says.
   ClusterStatus view(HostNumber host, std::vector<std::string> leases = {}) {
