@@ -59,7 +59,8 @@ def bring_back_b(lab, how):
     lab.do("start_disk", disks=[B], state="snapshot" if how == "old" else "empty")
     if how == "repaired":
         wait_until(lambda: state_of(lab, WITNESS, B) == "empty", "B to show as empty")
-        repair = lab.run(WITNESS, "tenure", "disk", "repair", str(B))
+        # Otherwise it would wait to hear from hosts that cannot renew without B.
+        repair = lab.run(WITNESS, "tenure", "disk", "repair", str(B), "--vacated")
         assert repair.returncode == 0, repair.stderr
 
 

@@ -27,8 +27,9 @@ stake, and with `--vacated`. The other bounds each wait, and keeps the 5 s for a
 Four more stories repaired within 5 s of a swap, and now pass `--vacated`, with the same timing and assertions. In three, `Replacement.*`, a host does
 still use the old array. In `GrantOnAAndB.SurvivesBComingBackEmptyWhichTakesAnOperator` a host needs the new disk for its majority, and cannot outlast the wait.
 
-Refusing at once, and not waiting, was tried too. It broke the procedure of 0.2.0, a repair as soon as the blank LUN shows, which
-`tests/test_disks_that_forget.py` follows.
+So do two hosts in `bring_back_b` of `tests/test_disks_that_forget.py`, which passes it too. The lab's `repair_disk` now always does, as its manual said.
+
+Refusing at once, and not waiting, was tried too. It refuses every script that repairs as soon as the blank LUN shows, as the manual of 0.2.0 allows.
 
 ## Cost
 

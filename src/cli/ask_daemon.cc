@@ -12,7 +12,7 @@
 namespace tenure::cli {
 namespace {
 
-// The daemon itself gives the disks 3 s.
+// The daemon itself gives the disks 3 s, or 14 s if they are slow.
 constexpr int kStatusSeconds = 15;
 // Within Prometheus's default timeout.
 constexpr int kMetricsSeconds = 5;

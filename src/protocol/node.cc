@@ -17,6 +17,8 @@ namespace {
 
 constexpr Duration kLeavePatience = 2s;
 constexpr Duration kStatusPatience = 3s;
+// While slow disks keep answering. The command gives up on the daemon after 15 s.
+constexpr Duration kStatusPatienceWithSlowDisks = 14s;
 constexpr Duration kRepairPatience = 10s;
 constexpr Duration kAdmissionPatience = 2s;
 constexpr Duration kPausePatience = 3s;
@@ -244,14 +246,27 @@ class Node::Impl {
     return {status.address, DiskStatus::State::kDegraded, describe_own_drain(disks_)};
   }
 
+  bool is_slowly_served() const {
+    return disks_.is_majority(disks_.answering()) && (disks_.slow() & disks_.answering()).any();
+  }
+
   Task<> report(std::vector<std::string> leases, std::function<void(ClusterStatus)> done) {
     co_await scheduler_.yield();
     ClusterStatus status;
-    const Time deadline = scheduler_.now() + kStatusPatience;
-    if (!roster_ ||
-        co_await with_deadline(scheduler_, deadline, read_status(leases, status)) != true) {
+    const Wanted worth_waiting = [this, began = scheduler_.now()] {
+      return scheduler_.now() - began <
+             (is_slowly_served() ? kStatusPatienceWithSlowDisks : kStatusPatience);
+    };
+    bool read = false;
+    const auto reading = [&]() -> Task<Chore<>> {
+      read = co_await read_status(leases, status);
+      co_return {};
+    };
+    if (roster_) std::ignore = co_await while_wanted(scheduler_, worth_waiting, reading());
+    if (!read) {
       status.problem = trouble_with(disks_).value_or(
-          "the disks did not answer in time, or a host's record is damaged");
+          is_slowly_served() ? "the disks are too slow to be read in time"
+                             : "the disks did not answer in time, or a host's record is damaged");
     }
     if (expiry() != kLongAgo) status.own_id = member_->id();
     if (member_) status.own_entries = member_->ledger().size();

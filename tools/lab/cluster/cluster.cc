@@ -276,23 +276,19 @@ void Cluster::freeze_hosts(const Event& event, Duration due) {
 }
 
 // As an operator would, it tries the next host if this one is cut off or dies meanwhile.
-// The array stays the same, which a daemon that has only just started must be told.
-void Cluster::repair(const Event& event, judge::DiskNumber disk, Done done, HostNumber first,
-                     bool vacated) {
-  constexpr int kRefused = 2;
+// The array stays the same, which the daemon cannot always know.
+void Cluster::repair(const Event& event, judge::DiskNumber disk, Done done, HostNumber first) {
   for (HostNumber number = first; number < description_.hosts && !shut_down_; ++number) {
     Host* at = host(number);
     if (at == nullptr || !at->joined() || at->frozen()) continue;
-    std::vector<std::string> words{"disk", "repair", std::to_string(disk)};
-    if (vacated) words.emplace_back("--vacated");
+    const std::vector<std::string> words{"disk", "repair", std::to_string(disk), "--vacated"};
     return at->run_tool(words, [=, this, &event](int code) {
       if (code == 0) {
         bench_.say("line {} has repaired disk {}", event.line, disk);
         return done();
       }
-      if (code == kRefused && !vacated) return repair(event, disk, done, number, true);
       bench_.say("{}", exit_error("tenure disk repair", code, at->file("tenure.log")).what());
-      repair(event, disk, done, number + 1, vacated);
+      repair(event, disk, done, number + 1);
     });
   }
   bench_.records.write(judge::SkippedRecord{now(), event.line});

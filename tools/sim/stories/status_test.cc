@@ -26,6 +26,28 @@ TEST(Status, ShowsAWinnerThatIsCutOffBeforeItCanMarkItsLeaseHeld) {
   EXPECT_EQ(stage.holder_of("vm", kRival).value().generation, call.result->generation);
 }
 
+TEST(Status, IsGivenOnTheSlowestDisksThatAHostOutlasts) {
+  for (const Duration latency : {300ms, 1000ms, 1900ms}) {
+    Stage stage;
+    ASSERT_THAT(stage.acquire(kHolder, "vm"), granted());
+    stage.slow({kA, kB, kC}, {.latency = latency}, 3min);
+    stage.wait(1min);
+    const ClusterStatus status = stage.view(kRival, {"vm"});
+    ASSERT_EQ(status.problem, "") << latency.count();
+    EXPECT_TRUE(status.leases.at(0).holder);
+  }
+}
+
+TEST(Status, DoesNotWaitForSlowDisksThatHaveStopped) {
+  Stage stage;
+  stage.slow({kA, kB, kC}, {.latency = 1s}, 3min);
+  stage.wait(1min);
+  stage.hide(kRival, {kA, kB}, 10s);
+  const Instant asked = stage.now();
+  EXPECT_THAT(stage.view(kRival).problem, testing::HasSubstr("no majority"));
+  EXPECT_LT(stage.now() - asked, 6s);
+}
+
 TEST(Status, CallsNoHostGoneThatHasJoinedAgainWithARecordThatCannotBeRead) {
   Stage stage;
   const HostId id = stage.id_of(kHolder).value();

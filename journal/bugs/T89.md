@@ -1,0 +1,26 @@
+# T89. On slow arrays, `status`, `who` and `leader` give no answer
+
+- **Status:** open
+- **Rank:** 4
+- **Test:** `SlowReports.AreGivenOfALargeTable` in `tools/sim/open_bugs/slow_reports_test.cc`; `Status.IsGivenOnTheSlowestDisksThatAHostOutlasts` in `tools/sim/stories/status_test.cc`
+- **Found by:** a tester of the core
+- **Known issue:** In a cluster that is formatted for 800 hosts, `status`, `who` and `leader` fail as unavailable while the arrays take half a second or more for a request. Leases still work. Format for no more hosts than you need.
+
+## How it showed
+
+With the table of 800 hosts on idle arrays of 0.3 s, every report failed, and blamed a damaged record. With 4 hosts that began at 1 s.
+
+## Cause
+
+A report had a fixed 3 s. It writes its host's record, and reads the table, the pulses and the areas, through a window that is small on a slow disk.
+
+## Fix
+
+In part. While a majority answers and one of them is slow, a report has 14 s, which the command's own patience allows, and its failure names the slowness. A small
+cluster now reports at 1.9 s a request. On real processes with the large table, `leader` took 4 to 6 s at 0.3 s, and 9 to 16 s at 0.5 s. At 1 s, a trial with 25 s was not enough.
+
+Left to try: read only the records that a named lease's filter could be in, and no pulses for `who` and `leader`.
+
+## Cost
+
+On slow disks, a report that fails takes 14 s, and not 3.
