@@ -19,6 +19,12 @@ def test_a_row_meets_its_targets(bin_dir, row, queue):
     assert figures.endswith("; 0 resets; met\n"), figures
 
 
+def test_so_does_one_on_luns(bin_dir):
+    """tests/slow has the others."""
+    figures = bench_row(bin_dir, "one-narrow", "fifo", "--luns")
+    assert figures.endswith("; 0 resets; met\n"), figures
+
+
 def test_a_hot_lease_is_slow_in_a_split_only_until_each_host_has_noticed(bin_dir, tmp_path):
     """The row's own workload and limit, from two renewals after the cut."""
     assert "; 0 resets; " in bench_row(bin_dir, "hot-split", "fifo", "--out", tmp_path)

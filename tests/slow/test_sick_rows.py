@@ -2,6 +2,7 @@
 
 import functools
 
+import pytest
 from simulated import bench_row, open_bug
 
 figures = functools.cache(bench_row)
@@ -21,3 +22,10 @@ def test_every_failover_on_failing_arrays_meets_its_target(bin_dir):
     for row in "two-slow", "one-away", "slow-then-away", "flapping":
         for queue in "two-lane", "random", "fair", "fifo":
             assert figures(bin_dir, row, queue).endswith("; met\n")
+
+
+@pytest.mark.parametrize("row, queue", [
+    ("narrow", "fifo"), ("flapping", "fifo"), ("narrow-restart", "fair"), ("starved/100", "random"),
+    ("standby", "fifo"), ("hot", "two-lane"), ("one-away", "fair"), ("two-slow", "random")])
+def test_a_row_meets_its_targets_on_luns(bin_dir, row, queue):
+    assert figures(bin_dir, row, queue, "--luns").endswith("; 0 resets; met\n")

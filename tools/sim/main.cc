@@ -61,7 +61,8 @@ int run_seeds(const SweepOptions& options) {
   Stopwatch::time_point reported = start;
   const Totals totals = sweep(options, [&](uint64_t seed, const auto& result, const auto& so_far) {
     if (!result.failures.empty()) {
-      std::cout << fmt::format("tenure-sim seed {} --trace  # {}\n", seed, result.failures.front())
+      std::cout << fmt::format("tenure-sim seed {}{} --trace  # {}\n", seed,
+                               options.luns ? " --luns" : "", result.failures.front())
                 << std::flush;
     }
     if (Stopwatch::now() - reported < 30s) return;
@@ -78,7 +79,7 @@ int report(const std::vector<std::string>& failures) {
 }
 
 int run_one_seed(const Arguments& arguments) {
-  const SeedResult result = run_seed(arguments.seed, {arguments.tracing()});
+  const SeedResult result = run_seed(arguments.seed, {arguments.tracing(), arguments.sweep.luns});
   std::cout << fmt::format("seed {} {} after {:.1f} simulated seconds, with {} grants\n",
                            arguments.seed, result.failures.empty() ? "passed" : "failed",
                            to_seconds(result.simulated), result.grants);
@@ -93,7 +94,7 @@ Result<int> run_workload(const Arguments& arguments) {
   std::filesystem::create_directories(arguments.out, error);
   if (error) return failure("{}: {}", arguments.out.string(), error.message());
 
-  const Result<Replayed> replayed = replay(*workload, arguments.tracing());
+  const Result<Replayed> replayed = replay(*workload, arguments.tracing(), arguments.sweep.luns);
   if (!replayed) return tl::make_unexpected(replayed.error());
   const std::filesystem::path path = arguments.out / "history.jsonl";
   std::ofstream file(path);
@@ -127,6 +128,8 @@ int run(int argc, char** argv) {
   disk::add_queue_option(*replay, arguments.queue,
                          "The disks' queue policy, in place of the workload's");
 
+  for (CLI::App* command : {seeds, seed, replay})
+    command->add_flag("--luns", arguments.sweep.luns, "The disks are block devices, not NBD");
   for (CLI::App* command : {seed, replay}) {
     command->add_flag("--trace", arguments.trace, "Print faults, requests, results and logs");
     command->add_flag("--trace-io", arguments.trace_io, "Add disk requests and debug logs");

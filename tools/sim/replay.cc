@@ -34,7 +34,10 @@ Part part_of(judge::Frozen frozen) {
   return frozen == judge::Frozen::kDaemon ? Part::kDaemon : Part::kClients;
 }
 
-Setup setup_for(const judge::Workload& workload, Tracing tracing) {
+// 5 s is the recovery_tmo that multipathd gives iSCSI.
+constexpr Hostility kOnLuns{.keeps_writes = true, .kernel_patience = 5s, .numbers_luns = true};
+
+Setup setup_for(const judge::Workload& workload, Tracing tracing, bool luns) {
   const judge::Cluster& cluster = workload.cluster;
   return {.seed = cluster.seed,
           .hosts = cluster.hosts,
@@ -42,7 +45,7 @@ Setup setup_for(const judge::Workload& workload, Tracing tracing) {
           .timers = cluster.timers,
           .speed = speed_of(cluster.disk),
           .queue = cluster.queue,
-          .hostility = {.proves_connections = true},
+          .hostility = luns ? kOnLuns : Hostility{.proves_connections = true},
           .tracing = tracing};
 }
 
@@ -57,8 +60,8 @@ void count_from(Instant origin, judge::History& history) {
 
 class Replayer {
  public:
-  Replayer(const judge::Workload& workload, Tracing tracing)
-      : workload_(workload), world_(setup_for(workload, tracing)), faults_(world_) {}
+  Replayer(const judge::Workload& workload, Tracing tracing, bool luns)
+      : workload_(workload), world_(setup_for(workload, tracing, luns)), faults_(world_) {}
 
   Result<Replayed> run() {
     if (auto started = start_cluster(); !started) return tl::make_unexpected(started.error());
@@ -268,8 +271,8 @@ class Replayer {
 
 }  // namespace
 
-Result<Replayed> replay(const judge::Workload& workload, Tracing tracing) {
-  return Replayer(workload, tracing).run();
+Result<Replayed> replay(const judge::Workload& workload, Tracing tracing, bool luns) {
+  return Replayer(workload, tracing, luns).run();
 }
 
 }  // namespace tenure::sim

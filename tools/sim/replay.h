@@ -17,6 +17,7 @@ struct Replayed {
 };
 
 // Runs a workload as the lab would, in virtual time. Fails if it cannot be run.
-Result<Replayed> replay(const judge::Workload& workload, Tracing tracing = {});
+// With `luns`, its disks are block devices, whose kernel keeps an aborted write for 5 s.
+Result<Replayed> replay(const judge::Workload& workload, Tracing tracing = {}, bool luns = false);
 
 }  // namespace tenure::sim

@@ -56,7 +56,8 @@ def make_workload(row: Row, extra: list[str]) -> list[Json]:
     return lines
 
 
-def measure(program: Path, name: str, queue: str, seed: int, out: Path) -> bool:
+def measure(program: Path, options: list[str], name: str, queue: str, seed: int,
+            out: Path) -> bool:
     row, extra = row_named(name)
     label = name if queue == "fifo" else f"{name} ({queue})"
     folder = out / (name if queue == "fifo" else f"{name}-{queue}").replace("/", "-")
@@ -64,8 +65,9 @@ def measure(program: Path, name: str, queue: str, seed: int, out: Path) -> bool:
     workload = make_workload(row, [*extra, "--queue", queue, "--seed", str(seed)])
     (folder / "workload.jsonl").write_text("".join(json.dumps(line) + "\n" for line in workload))
     with open(folder / "lab.log", "w") as log:
-        process = subprocess.Popen([program, "run", folder / "workload.jsonl", "--out", folder],
-                                   stdout=log, stderr=log)
+        process = subprocess.Popen(
+            [program, "run", folder / "workload.jsonl", "--out", folder, *options],
+            stdout=log, stderr=log)
         has_daemons = row.show is usual.idle and program.name != "tenure-sim"
         daemons = measure_daemons(folder) if has_daemons else "no real daemons"
         status = process.wait()
@@ -99,11 +101,14 @@ def parse_arguments() -> argparse.Namespace:
     player.add_argument("--sim", action="store_true", help="replay them in the simulator")
     parser.add_argument("--queue", choices=[*QUEUES, "all"], default="fifo",
                         help="the order in which the arrays serve requests (default: fifo)")
+    parser.add_argument("--luns", action="store_true", help="on block devices, with --sim")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=1, help="runs at once, with --sim")
     arguments = parser.parse_args()
     if arguments.jobs < 1 or (arguments.jobs > 1 and not arguments.sim):
         parser.error("--jobs must be 1, or more with --sim: real runs would slow each other")
+    if arguments.luns and not arguments.sim:
+        parser.error("--luns needs --sim")
     return arguments
 
 
@@ -120,8 +125,9 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(arguments.jobs) as pool:
         out = (arguments.out or Path(scratch)).resolve()
         runs = [(name, queue) for name in names for queue in queues]
-        passed = list(pool.map(lambda run: measure(program, run[0], run[1], arguments.seed, out),
-                               runs))
+        options = ["--luns"] if arguments.luns else []
+        passed = list(pool.map(
+            lambda run: measure(program, options, run[0], run[1], arguments.seed, out), runs))
     return 0 if all(passed) else 1
 
 

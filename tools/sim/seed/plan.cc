@@ -73,6 +73,12 @@ Plan make_plan(uint64_t seed, Tracing tracing) {
   return plan;
 }
 
+void put_on_luns(Setup& setup) {
+  setup.hostility.numbers_luns = true;
+  setup.hostility.keeps_writes = true;
+  setup.hostility.kernel_patience = Random(setup.seed).any_scale(1s, setup.timers.fence);
+}
+
 std::string describe(const Plan& plan) {
   const Setup& setup = plan.setup;
   return fmt::format(

@@ -27,6 +27,8 @@ struct Plan {
 };
 
 Plan make_plan(uint64_t seed, Tracing tracing);
+// Makes the disks block devices: hosts look before they write, and cannot abort a write.
+void put_on_luns(Setup& setup);
 std::string describe(const Plan& plan);
 
 bool is_election(std::string_view lease);

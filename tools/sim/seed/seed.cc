@@ -44,7 +44,8 @@ void play(World& world, Story& story, const Plan& plan) {
 }  // namespace
 
 SeedResult run_seed(uint64_t seed, const SeedOptions& options) {
-  const Plan plan = make_plan(seed, options.tracing);
+  Plan plan = make_plan(seed, options.tracing);
+  if (options.luns) put_on_luns(plan.setup);
   World world(plan.setup);
   Story story(world);
   Context& context = world.context();

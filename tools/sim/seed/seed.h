@@ -10,6 +10,7 @@ namespace tenure::sim {
 
 struct SeedOptions {
   Tracing tracing;
+  bool luns = false;  // See put_on_luns.
 };
 
 struct SeedResult {

@@ -31,7 +31,7 @@ Totals sweep(const SweepOptions& options,
     while (started < options.count && totals.failed < options.most_failures) {
       in_progress = options.from + started++;
       lock.unlock();
-      const SeedResult result = run_seed(*in_progress, {});
+      const SeedResult result = run_seed(*in_progress, {.luns = options.luns});
       lock.lock();
       add(totals, result);
       each(*in_progress, result, totals);

@@ -12,6 +12,7 @@ struct SweepOptions {
   uint64_t from = 0;
   uint64_t count = 1000;
   uint32_t jobs = 1;
+  bool luns = false;
   uint64_t most_failures = 20;  // No more seeds are started after this many.
 };
 

@@ -69,6 +69,9 @@ bool endurable(const std::vector<Trouble>& troubles, const Setup& setup) {
 }
 
 bool reset_called_for(const Setup& setup, const Faults& faults, Boot& boot) {
+  // Only the reset ends that write in time: see journal/bugs/H16.md, whose story has no such
+  // excuse.
+  if (setup.hostility.kernel_patience && boot.was_reset_in_a_stuck_claim()) return true;
   const Instant reset = *boot.reset_at();
   const Instant window = reset - setup.timers.fence - setup.timers.renew - kDrain;
   const bool settled = boot.daemon().id() && boot.daemon().joined_at() <= window;

@@ -73,7 +73,10 @@ void Boot::power_off(judge::Why why) {
     context_.fail("host {} has left, but its watchdog is still armed", host());
   }
   up_ = false;
-  if (why == judge::Why::kReset) reset_at_ = context_.now();
+  if (why == judge::Why::kReset) {
+    reset_at_ = context_.now();
+    stuck_claim_ = !daemon().id() && daemon().is_writing();
+  }
   fence_.power_off();
   daemon().kill();
   clients().kill();

@@ -134,7 +134,7 @@ bool Connection::has_unended_writes() const {
 bool Connection::may_still_send_writes(uint64_t up_to, std::optional<SectorNo> spared) const {
   return std::ranges::any_of(writes_, [&](const RequestPtr& write) {
     if (write->first == spared && write->count == 1) return false;
-    return !write->ended && write->id > abandoned_ && write->id <= up_to;
+    return !write->ended && !write->abandoned && write->id <= up_to;
   });
 }
 
@@ -159,6 +159,9 @@ void Connection::answer(RequestPtr request, Duration delay) {
 void Connection::refuse(RequestPtr request, Duration delay) {
   trace(*request, "refused");
   request->refused = true;
+  // The kernel sends no more of a write that it has given back.
+  if (context_.hostility.keeps_writes && request->writes())
+    process_.after(delay, [this, request] { abandon(request); });
   fail_later(request->id, delay, "I/O error");
 }
 
@@ -185,14 +188,18 @@ void Connection::count_towards_a_drain(const Request& write) {
 }
 
 void Connection::abort() {
-  if (context_.hostility.keeps_writes && connected_) {
-    for (const auto& [id, done] : waiting_) {
-      if (std::holds_alternative<ReadDone>(done)) fail_later(id, 10us, "aborted");
-    }
-    return;
+  const Hostility& hostility = context_.hostility;
+  if (!hostility.keeps_writes || !connected_) return give_up(last_id_);
+  for (const auto& [id, done] : waiting_) {
+    if (std::holds_alternative<ReadDone>(done)) fail_later(id, 10us, "aborted");
   }
-  given_up_ = last_id_;
-  process_.emit([this, up_to = last_id_] {
+  if (hostility.kernel_patience)
+    process_.after(*hostility.kernel_patience, [this, up_to = last_id_] { give_up(up_to); });
+}
+
+void Connection::give_up(uint64_t up_to) {
+  given_up_ = std::max(given_up_, up_to);
+  process_.emit([this, up_to] {
     if (context_.tracing.io) context_.trace("host {} aborts on disk {}", host_, array_.number());
     abandon_writes(up_to);
     for (const auto& [id, done] : waiting_) {
@@ -204,9 +211,12 @@ void Connection::abort() {
 
 void Connection::abandon_writes(uint64_t up_to) {
   for (const RequestPtr& write : writes_) {
-    if (!write->ended && write->id > abandoned_ && write->id <= up_to) array_.abandon(write);
+    if (write->id <= up_to) abandon(write);
   }
-  abandoned_ = std::max(abandoned_, up_to);
+}
+
+void Connection::abandon(const RequestPtr& write) {
+  if (!write->ended && !std::exchange(write->abandoned, true)) array_.abandon(write);
 }
 
 void Connection::on_connection_change(std::function<void()> listener) {

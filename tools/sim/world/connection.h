@@ -81,7 +81,9 @@ class Connection final : public Disk {
   void complete(uint64_t id, Result<Buffer> result);
   void fail_later(uint64_t id, Duration delay, const char* why);
   void count_towards_a_drain(const Request& write);
+  void give_up(uint64_t up_to);
   void abandon_writes(uint64_t up_to);
+  void abandon(const RequestPtr& write);
   void notice_break();
   void trace(const Request& request, std::string_view what) const;
 
@@ -106,8 +108,7 @@ class Connection final : public Disk {
   std::vector<RequestPtr> held_;  // Until the connection is proved.
 
   uint64_t last_id_ = 0;
-  uint64_t given_up_ = 0;   // Requests up to this one get no answer.
-  uint64_t abandoned_ = 0;  // Writes up to this one are the array's to end.
+  uint64_t given_up_ = 0;  // Requests up to this one get no answer.
   std::map<uint64_t, Done> waiting_;
   std::vector<RequestPtr> writes_;  // All that matter and have not ended, and some that have.
 

@@ -36,6 +36,8 @@ struct Hostility {
   bool proves_connections = false;
   // An abort stops no write on a connection that stands, as on a block device or NFS.
   bool keeps_writes = false;
+  // How long after such an abort the kernel gives the writes up by itself. Unset: never.
+  std::optional<Duration> kernel_patience;
   // Arrays can give a LUN's number to another, so hosts look before they write.
   bool numbers_luns = false;
 };

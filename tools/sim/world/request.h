@@ -49,6 +49,7 @@ struct Request {
 
   bool deliverable = false;   // It has left the host, has not been lost, and is yet to be served.
   bool queued = false;        // It is in the array's queue, or in a stall's backlog.
+  bool abandoned = false;     // Its sender has let go, so it is the array's to end.
   bool lingering = false;     // It waits for the last moment.
   bool unaided = false;       // It was abandoned in the queue, and has yet to have its turn.
   bool overdue = false;       // It was unaided when a drain check could pass.
