@@ -57,6 +57,19 @@ Task<bool> Pulses::await_majority() {
   return disks_.changed().until([this] { return is_saved(); }, source_.expiry());
 }
 
+bool Pulses::has_just_run_short() const {
+  DiskSet spare;
+  bool spoilt = false;
+  for (const size_t place : places_in(disks_.answering())) {
+    Slots ended;
+    for (size_t slot = 0; slot < ended.size(); ++slot)
+      ended[slot] = disks_[place].has_ended({sector(slot)});
+    spare[place] = ended.count() > 1;
+    spoilt |= !spare[place] && has_newest(place) && !ended[progress_.disks[place].slot];
+  }
+  return spoilt && !disks_.is_majority(spare);
+}
+
 // Peers must find the pulse. If too few of this host's disks are theirs, they read all of those.
 bool Pulses::is_saved() const {
   const DiskSet shared = disks_.all() & ~disks_.deserted();

@@ -49,6 +49,8 @@ class Pulses {
   DiskSet holders() const;
   // Returns whether a majority did so before the expiry.
   Task<bool> await_majority();
+  // Whether the newest pulse has cost a slot, and too few disks could lose another and still renew.
+  bool has_just_run_short() const;
 
   // Checks that each disk still has its pulse, to catch a loss that broke no connection.
   void read_back();

@@ -1,0 +1,24 @@
+# T87. With a long `drain`, a bout of write errors resets hosts
+
+- **Status:** fixed
+- **Rank:** 4
+- **Test:** `LongDrains.ArraysThatFlapForAsLongAsAStallIsRiddenOutResetNobody`, `LongDrains.AHostRenewsAsUsualAgainOnceItsLastSlotHasTakenAPulse` in `tools/sim/stories/long_drains_test.cc`
+- **Found by:** a tester of the core
+
+## How it showed
+
+With `fast` timers and `--drain 30`, 16 s of errors and work by turns reset 3 of 6 real hosts, long after the arrays were well again. The first test had up to 4 resets among 8 hosts.
+
+## Cause
+
+A pulse that meets an error is sent again and counts, but its slot is lost until a drain check has passed. Four such renewals used up the ring, and the first slot came back only after the expiry.
+
+## Fix
+
+If `drain` is over four renewal intervals, a host whose renewal has just left it one slot keeps that slot back. It renews once it has another, or once the longest bout that it must ride out is over.
+A pulse that meets no error leaves its slot free, so the host then renews as usual. Refusing such a `drain` would have left clusters that have it as they were.
+
+## Cost
+
+That renewal is up to 15 s after the last with `fast`, and 25 s with the default timers. A new stall that meets it is ridden out only for a renewal interval.
+A host still has four slots for each `drain`, so errors that go on for longer than the timers ride out can use them up. Nothing changes at the default `drain`, unless hosts renew more often than twice a second.

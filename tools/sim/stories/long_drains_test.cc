@@ -1,0 +1,53 @@
+// The cluster's `drain` is so long that a slot whose pulse failed is lost for many renewals.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+Timers with_drain(std::string_view profile, Duration drain) {
+  Timers timers = *Timers::profile(profile);
+  timers.drain = drain;
+  return timers;
+}
+
+TEST(LongDrains, ArraysThatFlapForAsLongAsAStallIsRiddenOutResetNobody) {
+  for (const Timers& timers :
+       {with_drain("fast", 20s), with_drain("fast", 1min), with_drain("patient", 1min)}) {
+    SCOPED_TRACE(fmt::format("{} s, {} s", to_seconds(timers.fence), to_seconds(timers.drain)));
+    Stage cluster({.hosts = 8, .timers = timers});
+    cluster.wait(2min);
+    const Instant end = cluster.now() + timers.expiry - timers.renew - 3s;
+    while (cluster.now() + 500ms < end) {
+      cluster.cut(cluster.world.all_hosts(), {kA, kB, kC}, Cut::kErrors, 500ms, Traffic::kWrites);
+      cluster.wait(1s);
+    }
+    cluster.wait(3min);
+    EXPECT_EQ(cluster.resets(), 0);
+  }
+}
+
+// Each of the next renewals meets a brief error.
+void spoil_renewals(Stage& cluster, int count) {
+  for (int spoilt = 0; spoilt < count; ++spoilt) {
+    cluster.wait_for_renewal(kHolder);
+    cluster.wait(1900ms);
+    cluster.cut({kHolder}, {kA, kB, kC}, Cut::kErrors, 200ms, Traffic::kWrites);
+  }
+}
+
+TEST(LongDrains, AHostRenewsAsUsualAgainOnceItsLastSlotHasTakenAPulse) {
+  Stage cluster({.timers = with_drain("fast", 1min)});
+  cluster.wait(2min);
+  spoil_renewals(cluster, 3);
+  cluster.wait(20s);
+  cluster.wait_for_renewal(kHolder);
+  const Instant renewed = cluster.now();
+  cluster.wait_for_renewal(kHolder);
+  EXPECT_LT(cluster.now() - renewed, 3s);
+  cluster.wait(2min);
+  EXPECT_EQ(cluster.resets(), 0);
+}
+
+}  // namespace
+}  // namespace tenure::sim
