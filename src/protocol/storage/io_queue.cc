@@ -43,6 +43,7 @@ constexpr Duration kLongestDelay = 5s;
 constexpr Duration kSlow = 150ms;
 constexpr Duration kSlownessRemembered = 15s;
 constexpr Duration kPrompt = 50ms;
+constexpr int kAnswersToGetUsed = 16;
 // Work that gives way sends a request this often, as only an answer can show that the disk is well.
 constexpr Duration kRest = 3500ms;
 constexpr Duration kQueueEmpties = 1500ms;
@@ -174,7 +175,7 @@ void IoQueue::note_delay(uint32_t sectors, Duration took) {
   estimate(delay, sent);
   test_ = {test_.emptied, std::min(test_.least, delay), std::max(test_.most, delay),
            test_.ended || sent >= test_.emptied};
-  was_quick_ = delay < kQuick;
+  was_quick_ = is_quick(delay);
   look_for_slowness(delay);
   look_for_a_crowd(delay, sent);
   grow_ramp(took);
@@ -194,12 +195,19 @@ void IoQueue::estimate(Duration delay, Time sent) {
   }
 }
 
+// A far array is never quicker than its distance allows, though it has no queue.
+bool IoQueue::is_quick(Duration delay) const {
+  return delay < std::clamp<Duration>(2 * usual_delay_, kQuick, kSlow);
+}
+
 // A disk that is silent or stalled is not slow: giving way would not help it.
 void IoQueue::look_for_slowness(Duration delay) {
   if (delay > kSlow && delay < kLongestDelay)
     slow_until_ = was_slow_until_ = scheduler_.now() + kSlownessRemembered;
   if (delay <= kPrompt) last_prompt_ = scheduler_.now();
-  if (delay >= kQuick) return;
+  if (!is_slow() && delay <= kSlow)
+    usual_delay_ = std::min(delay, usual_delay_ + (delay - usual_delay_) / kAnswersToGetUsed);
+  if (!was_quick_) return;
   // While the fleet gives way, a quick answer shows only that there is room for another request.
   if (!is_takeover_on()) slow_until_ = kLongAgo;
   for (State& lane : lanes_) lane.rests_until = kLongAgo;

@@ -94,6 +94,7 @@ class IoQueue {
   Cost window(Lane lane) const;
   uint32_t room(Lane lane, uint32_t sectors) const;
   void estimate(Duration delay, Time sent);
+  bool is_quick(Duration delay) const;
   void look_for_slowness(Duration delay);
   void look_for_a_crowd(Duration delay, Time sent);
   void grow_ramp(Duration took);
@@ -115,6 +116,7 @@ class IoQueue {
   } test_;
   Duration delay_{};  // An average that rises at once.
   Time delay_changed_ = kLongAgo;
+  Duration usual_delay_{};  // Of the times when it is not slow. It falls at once.
   Time slow_until_ = kLongAgo;
   Time was_slow_until_ = kLongAgo;
   Time last_prompt_ = scheduler_.now();

@@ -1,0 +1,22 @@
+// W22. The arrays' delays vary more than twofold, so they look crowded.
+
+#include "sim/stories/idle_arrays.h"
+
+namespace tenure::sim {
+namespace {
+
+TEST(JitteryArrays, ServeStartsAndStatusDuringATakeover) {
+  IdleArrays cluster(100ms, 200ms);
+  cluster.kill_host(kHolder);
+  cluster.expect_service(70s);
+}
+
+TEST(JitteryArrays, HoldNothingUpForAHostThatHasComeBack) {
+  IdleArrays cluster(100ms, 200ms);
+  cluster.wait(2s);
+  cluster.kill_daemon(kHolder, 27s);
+  cluster.expect_service(70s);
+}
+
+}  // namespace
+}  // namespace tenure::sim
