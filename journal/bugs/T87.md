@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 4
-- **Test:** `LongDrains.ArraysThatFlapForAsLongAsAStallIsRiddenOutResetNobody`, `LongDrains.AHostRenewsAsUsualAgainOnceItsLastSlotHasTakenAPulse` in `tools/sim/stories/long_drains_test.cc`
+- **Test:** `LongDrains.ArraysThatFlapForAsLongAsAStallIsRiddenOutResetNobody`, `LongDrains.NorDoErrorsThatBreakTheConnections`, `LongDrains.AHostRenewsAsUsualAgainOnceItsLastSlotHasTakenAPulse` in `tools/sim/stories/long_drains_test.cc`
 - **Found by:** a tester of the core
 
 ## How it showed
@@ -15,10 +15,12 @@ A pulse that meets an error is sent again and counts, but its slot is lost until
 
 ## Fix
 
-If `drain` is over four renewal intervals, a host whose renewal has just left it one slot keeps that slot back. It renews once it has another, or once the longest bout that it must ride out is over.
+If `drain` is over 2 s and two renewal intervals, a disk's last slot is kept back after the loss of the third. It is used once there is another, or the longest bout that the host must ride out is over, and at the latest 3 s before the expiry.
 A pulse that meets no error leaves its slot free, so the host then renews as usual. Refusing such a `drain` would have left clusters that have it as they were.
+
+A first fix put off the renewal instead. It passed the first test, but real hosts were still reset: an error can end the connection, and each new one is sent the pulse again.
 
 ## Cost
 
-That renewal is up to 15 s after the last with `fast`, and 25 s with the default timers. A new stall that meets it is ridden out only for a renewal interval.
-A host still has four slots for each `drain`, so errors that go on for longer than the timers ride out can use them up. Nothing changes at the default `drain`, unless hosts renew more often than twice a second.
+That renewal is acknowledged up to 15 s after the last with `fast`, and 25 s with the default timers. A new stall that meets it may reset the host.
+A host still has four slots for each `drain`, so errors that go on for longer than the timers ride out can use them up. Nothing changes at the default `drain`.

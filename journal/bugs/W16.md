@@ -45,6 +45,6 @@ Every program that has the LUN open, such as a file system, has the same gap.
 On block devices, an acquire or a release on an idle host takes one more round trip, for 1 KiB. The first write to a disk that has fallen silent is 200 ms late.
 On an overloaded array, the gate made no difference that 16 seeds could show: 6 failovers took over 70 s, against 5 with the gate always open.
 
-The simulator's arrays have the gate only in these stories. It was also tried on every array, with the same constants. Of 13,500 seeds, 4 then missed a deadline or had a reset, and none broke a rule of safety.
-One of those, 11847, had run out of pulse slots, and two had the open claims of [N3](N3.md); the other was not traced. One failover took 47.09 s where 47 s is allowed, 2 of 14,400 requests for a hot lease timed out,
-and `StuckClaims.AClaimThatFailsHasSentNothingToADiskThatWasSilent` had a reset. Over 20 seeds, that story has 4 with the gate and 3 without.
+`tenure-sim --luns` has the gate, and writes that the kernel keeps. `ctest` runs 4,500 seeds with it, and the timed rows are in `tests/test_overload.py` and `tests/slow/test_sick_rows.py`.
+With the gate alone, at `db3ccd6`, all 13,500 seeds and every row of `tests/test_overload.py` had their usual results. Five stories did not: four script a fault by the order of a host's requests, and one failover took 49.13 s where its story allows 49 s.
+With kept writes too, 9 of 10,000 seeds had a reset. The five that were traced were hosts that had armed and not joined, as in [H16](H16.md), and `--luns` excuses just those.

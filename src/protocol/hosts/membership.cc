@@ -8,8 +8,6 @@ namespace {
 constexpr Duration kSignOffPatience = 2s;
 constexpr Duration kVouchedLag = 1s;
 constexpr uint64_t kHighestTag = (1U << Stamp::kTagBits) - 1;
-// A host rides out a stall of the expiry, less a renewal interval and this.
-constexpr Duration kTimeToRecover = 3s;
 // A pulse covers up the loss of the one before, so that is looked for just ahead of it. A loss in
 // between goes unseen by this host, so the gap is only as long as the disks need.
 constexpr Duration kLeastReadBackLead = 5ms;
@@ -158,21 +156,6 @@ Task<bool> Membership::live_until(Time time) {
   co_return !has_verdict();
 }
 
-// A slot whose pulse failed is lost until a drain check has passed. If that outlasts a turn of the
-// ring, the last slot waits until any errors that the host must ride out are over. Returns whether
-// it has waited.
-Task<bool> Membership::spare_the_last_slot() {
-  const Timers& timers = disks_.timers();
-  const auto may_renew = [this] { return !pulses_.has_just_run_short() || must_renew_at_once(); };
-  if (timers.drain <= int{Layout::kPulseSlots} * renewal_interval(disks_) || renewing_ ||
-      may_renew())
-    co_return false;
-  scheduler_.reached("pulses: spared the last slot");
-  co_await disks_.changed().until([&] { return may_renew() || has_verdict(); },
-                                  expiry() - timers.renew - kTimeToRecover);
-  co_return true;
-}
-
 Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal) {
   const Timers& timers = disks_.timers();
   Tasks chores;
@@ -183,7 +166,6 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
   // The first interval is cut short at random, to spread out hosts that booted together.
   Time due = resumed() ? resumed_ : date_ + scheduler_.random_up_to(renewal_interval(disks_));
   while (co_await live_until(due - read_back_lead(disks_))) {
-    if (co_await spare_the_last_slot()) due = scheduler_.now() + read_back_lead(disks_);
     pulses_.read_back();
     mirror_.read_back();
     if (!co_await live_until(due)) break;

@@ -87,7 +87,6 @@ class Membership {
   Range area() const { return {disks_.layout().area(id_), Layout::kAreaSectors}; }
   bool must_renew_at_once() const;
   Task<bool> live_until(Time time);
-  Task<bool> spare_the_last_slot();
   void send_pulse();
   bool note_depth();
   Task<> vouch_for_renewal();

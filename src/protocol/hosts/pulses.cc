@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kFirstRetry = 200ms;
 constexpr Duration kLongestRetry = 800ms;
 constexpr Duration kLeastSilence = 500ms;
+// A host rides out errors for the expiry, less a renewal interval and this.
+constexpr Duration kTimeToRecover = 3s;
 // The other slots are seldom written, so a bad one would stay. It would hold up this host's
 // verdict.
 constexpr size_t kCheckWholeRingOneIn = 8;
@@ -57,19 +59,6 @@ Task<bool> Pulses::await_majority() {
   return disks_.changed().until([this] { return is_saved(); }, source_.expiry());
 }
 
-bool Pulses::has_just_run_short() const {
-  DiskSet spare;
-  bool spoilt = false;
-  for (const size_t place : places_in(disks_.answering())) {
-    Slots ended;
-    for (size_t slot = 0; slot < ended.size(); ++slot)
-      ended[slot] = disks_[place].has_ended({sector(slot)});
-    spare[place] = ended.count() > 1;
-    spoilt |= !spare[place] && has_newest(place) && !ended[progress_.disks[place].slot];
-  }
-  return spoilt && !disks_.is_majority(spare);
-}
-
 // Peers must find the pulse. If too few of this host's disks are theirs, they read all of those.
 bool Pulses::is_saved() const {
   const DiskSet shared = disks_.all() & ~disks_.deserted();
@@ -86,12 +75,35 @@ bool Pulses::may_write(size_t place) const {
 }
 
 std::optional<size_t> Pulses::slot_to_write(size_t place) const {
-  if (!newest_ || !may_write(place)) return std::nullopt;
+  if (!newest_ || !may_write(place) || spares_last_slot_until(place)) return std::nullopt;
   for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
     const bool wanted = !has_newest(place) || copies_[place].bad[slot];
     if (wanted && disks_[place].has_ended({sector(slot)})) return slot;
   }
   return std::nullopt;
+}
+
+// A slot whose pulse failed is lost until a drain check has passed. If that may outlast the ring,
+// the last slot waits until any errors that the host must ride out are over.
+std::optional<Time> Pulses::spares_last_slot_until(size_t place) const {
+  const Timers& timers = disks_.timers();
+  if (timers.drain <= std::max(kDrain, 2 * timers.renew)) return std::nullopt;
+  size_t ended = 0;
+  for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot)
+    ended += disks_[place].has_ended({sector(slot)}) ? 1 : 0;
+  if (ended != 1) return std::nullopt;
+  const Time bout_ends = copies_[place].lost_a_slot + timers.expiry - timers.renew;
+  const Time until = std::min(source_.expiry(), bout_ends) - kTimeToRecover;
+  return scheduler_.now() < until ? std::optional(until) : std::nullopt;
+}
+
+Task<> Pulses::await_a_slot(size_t place) {
+  for (;;) {
+    const std::optional<Time> spared = spares_last_slot_until(place);
+    if (!spared && slot_to_write(place)) co_return;
+    if (spared) scheduler_.reached("pulses: spared the last slot");
+    co_await disks_.changed().wait(spared.value_or(kNever));
+  }
 }
 
 Task<> Pulses::keep_up(size_t place) {
@@ -102,7 +114,7 @@ Task<> Pulses::keep_up(size_t place) {
     std::optional<size_t> due;
     while (!(due = slot_to_write(place)) || !link.gate().is_open()) {
       if (due) co_await link.gate().knock();
-      co_await disks_.changed().until([&] { return slot_to_write(place).has_value(); });
+      co_await await_a_slot(place);
     }
     const size_t slot = *due;
     if (slot > 0) scheduler_.reached("pulses: used a spare slot");
@@ -117,6 +129,7 @@ Task<> Pulses::keep_up(size_t place) {
     source_.on_progress();
     const std::optional<uint64_t> session = co_await deliver(place, out.finish());
     copies_[place].bad.reset(slot);
+    if (!link.has_ended({sector(slot)})) copies_[place].lost_a_slot = scheduler_.now();
     if (session != link.session()) continue;
 
     copies_[place].number = pulse.stamp.version;

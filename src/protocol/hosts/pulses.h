@@ -49,8 +49,6 @@ class Pulses {
   DiskSet holders() const;
   // Returns whether a majority did so before the expiry.
   Task<bool> await_majority();
-  // Whether the newest pulse has cost a slot, and too few disks could lose another and still renew.
-  bool has_just_run_short() const;
 
   // Checks that each disk still has its pulse, to catch a loss that broke no connection.
   void read_back();
@@ -62,6 +60,7 @@ class Pulses {
     bool unchecked = false;
     size_t checks = 0;
     Slots bad;
+    Time lost_a_slot = kLongAgo;
   };
 
   SectorNo sector(size_t slot) const { return disks_.layout().pulse(id_, slot); }
@@ -69,6 +68,8 @@ class Pulses {
   bool is_saved() const;
   bool may_write(size_t place) const;
   std::optional<size_t> slot_to_write(size_t place) const;
+  std::optional<Time> spares_last_slot_until(size_t place) const;
+  Task<> await_a_slot(size_t place);
   Task<> keep_up(size_t place);
   Task<std::optional<uint64_t>> deliver(size_t place, Extent pulse);
   Time resend_at(size_t place) const;

@@ -27,6 +27,22 @@ TEST(LongDrains, ArraysThatFlapForAsLongAsAStallIsRiddenOutResetNobody) {
   }
 }
 
+// As over NBD, an error that also meets a read ends the connection, and with it the drain check.
+TEST(LongDrains, NorDoErrorsThatBreakTheConnections) {
+  for (Duration phase = 0s; phase < 2s; phase += 250ms) {
+    Stage cluster({.hosts = 8, .timers = with_drain("fast", 30s)});
+    cluster.wait(2min + phase);
+    for (int bout = 0; bout < 7; ++bout) {
+      cluster.cut(cluster.world.all_hosts(), {kA, kB, kC}, Cut::kErrors, 500ms);
+      cluster.wait(450ms);
+      cluster.blip(cluster.world.all_hosts(), {kA, kB, kC});
+      cluster.wait(1550ms);
+    }
+    cluster.wait(2min);
+    EXPECT_EQ(cluster.resets(), 0) << to_seconds(phase);
+  }
+}
+
 // Each of the next renewals meets a brief error.
 void spoil_renewals(Stage& cluster, int count) {
   for (int spoilt = 0; spoilt < count; ++spoilt) {
