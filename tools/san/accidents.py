@@ -134,7 +134,7 @@ def queues_of_images(san: San) -> str:
         wait_for(f"a record that says {published}", lambda: re.search(
             rf'"queue_depth": ?{published}\b', host.run("tenure dump --json")))
 
-    expect_depths(226 + 1024, 226, 226, published=2048)
+    expect_depths(226 + 128, 226, 226, published=512)
     san.array.run(EMPTY_TARGET)
     host.run("node='iscsiadm -m node -T iqn.2027-01.test:volume -p 10.0.1.11'\n"
              "$node --op new; $node --login\n"

@@ -118,7 +118,11 @@ void HostQueues::add_nfs_mounts(const fs::path& root, const std::vector<LockDisk
     }
     if (mount.read_only) continue;
     if (mount.version >= "4.1") {
-      queues[mount.server + ' ' + mount.version] = {{mount.server}, kMostSessionSlots};
+      size_t slots = 0;
+      for (const NfsMount::Transport& transport : mount.transports)
+        slots += slots_of(transport, root);
+      queues[mount.server + ' ' + mount.version] = {{mount.server},
+                                                    std::min(slots, kMostSessionSlots)};
       continue;
     }
     for (size_t place = 0; const NfsMount::Transport& transport : mount.transports) {

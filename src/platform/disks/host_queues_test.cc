@@ -97,6 +97,8 @@ TEST_F(HostQueuesTest, AnNfsServerCountsOnceForAllItsMounts) {
   mount("c", "/srv/installers", "ro,vers=3");
   EXPECT_EQ(depth(0), 1024);
   EXPECT_EQ(depth(1), 1024);
+  root_.put("proc/sys/sunrpc/tcp_max_slot_table_entries", "128");
+  EXPECT_EQ(depth(0), 128);
 }
 
 TEST_F(HostQueuesTest, OlderNfsHasItsTransportsLimit) {
