@@ -18,7 +18,8 @@ Since the fix of [W2](W2.md), a connection ends if every path's count of errors 
 ## Attempts
 
 None. Counting an error only on a path that carried a read or a write would be unsafe: multipathd's own checks can fail every path first, so that Tenure's request only waits, and W2 would be back.
-The next thing to try is dm-multipath's own count of each path's failures.
+dm-multipath's own count of failures was weighed, and not tried. It does not rise for an error that multipathd's check takes in, such as a LUN's standby or a reset's unit attention,
+and on an idle host those are the only sign of an outage. Linux's counts do not tell them from a refused query, so that would need each error's sense data, from the kernel's tracing.
 
 ## Cost
 

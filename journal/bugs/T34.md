@@ -19,6 +19,7 @@ An array's death breaks its paths, so since the fix of [G6e](G6e.md) the release
 
 None. Dropping the wait would bring back G6e's two writers, which are worse. It could be spared where all of an array's paths broke at once and none has come back, since no write can then have been sent again and acknowledged.
 But the daemon sees only that its own LUN has been silent since before the break. An image's volume may have gone on over another session, so that rule needs each connection to be matched to its array.
+`HostQueues` now does that, but it is not enough: paths are found dead some seconds apart, and the last may have acknowledged a resent write in between. The rule must also show that no write on that array succeeded after the first break.
 
 ## Cost
 

@@ -34,5 +34,5 @@ Only an operator's bound would close the first, and `--drain` is one.
 
 A check takes one more round for every 33 requests, as in W17. That is 32 rounds for a fleet that is all on NFS 4.1, and 63 with images on NFS and locks on iSCSI, where both took 8.
 One writable NFS 3 mount with Linux's default limit makes it 3,972, which is 8 s at 2 ms a round and 40 s at 10 ms. `tenure doctor` names the setting that lowers both.
-In starved guests with NFS's default, the check of `direct_write_to_nfs` took 40 s, and one of 8 rounds took 5 s. The SAN's hosts now have that setting.
+In starved guests with NFS's default, the check of `direct_write_to_nfs` took 40 s, and one of 8 rounds took 5 s. The failover of `main_job_on_nfs` took 93.8 s, where it had taken 49.1 s. The SAN's hosts now have that setting.
 A session that is logged in before its lock disk has appeared counts for every array, and the number never falls while the host runs.
