@@ -41,8 +41,10 @@ bool Recovery::demand(const Complaint& complaint, Duration limit, Duration perio
 }
 
 void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
+  // A lost write is a fault until the kernel gives it up, and its abort may wait for another's.
+  const Duration kept = 2 * plan_.setup.hostility.kernel_patience.value_or(0s);
   const auto calm = [&] {
-    return world_.now() > story_.calm_at() && (contents.idle() || contents.catching_up());
+    return world_.now() - kept > story_.calm_at() && (contents.idle() || contents.catching_up());
   };
   world_.run_until(calm, 1h, 100ms);
   if (world_.halted()) return;
