@@ -23,6 +23,7 @@ class DiskCopy {
   Task<> read(Range range);
 
   Scheduler& scheduler() const { return scheduler_; }
+  std::string wwid() const { return disk_.wwid(); }
   std::string address() const { return disk_.address(); }
   // Why the disk was given up on, if it was.
   const std::string& problem() const { return problem_; }

@@ -28,6 +28,9 @@ Status::Disk as_member(const Group& group, const DiskCopy& copy, size_t listed_a
   if (copy.size() < group.cluster.layout.sectors()) {
     disk.state = "foreign";
     disk.detail = "it is smaller than its format";
+  } else if (copy.label().was_copied_to(copy.wwid())) {
+    disk.state = "foreign";
+    disk.detail = "it " + was_copied(copy.label());
   } else if (copy.label().state == Label::State::kSealed) {
     return {disk.address, "stale", "`tenure maintain` is rewriting it", disk.latency_s};
   } else if (copy.label().copy < group.marks().copies[place]) {

@@ -24,11 +24,6 @@ fs::path resolved(const fs::path& path) {
   return unreadable ? path : target;
 }
 
-std::string wwid_of_lun(const fs::path& device) {
-  const std::string nvme = first_line(device / "wwid");
-  return nvme.empty() ? first_line(device / "device/wwid") : nvme;
-}
-
 // A multipath device is known by its paths' WWID, so that it and each of them are one image.
 // NOLINTNEXTLINE(misc-no-recursion): only down the layers of one device.
 std::string identity_of_device(const fs::path& device) {

@@ -58,6 +58,9 @@ class Disk {
   // Whether requests name it by a number that an array can give to another LUN, unseen. A file or
   // an NBD export stays the one that was opened.
   virtual bool is_numbered() const { return false; }
+  // Valid while connected. The array's own name for the LUN, such as "naa.6001...", which every
+  // host is told and no snapshot shares. Empty if it has none.
+  virtual std::string wwid() const { return ""; }
   // How much of the device each sector takes.
   virtual size_t slot_bytes() const { return kSectorBytes; }
   // How much longer than other disks this one can take to work again after a cut.

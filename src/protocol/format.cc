@@ -88,7 +88,7 @@ Task<Result<>> write_all(Scheduler& scheduler, std::vector<RawDisk>& targets, Cl
   for (RawDisk& disk : targets) writers.push_back(write_body(disk, body, result));
   co_await run_together(scheduler, std::move(writers));
   for (size_t place = 0; result && place < targets.size(); ++place)
-    result = co_await targets[place].write(encode_headers(cluster, place));
+    result = co_await targets[place].write(encode_headers(cluster, place, targets[place].wwid()));
   co_return result;
 }
 

@@ -104,8 +104,8 @@ Task<Chore<>> write_fresh(RawDisk& disk, const Label& label, Marks marks) {
 
 Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t place, bool vacated,
                          Wanted wanted) {
-  const Label label{Label::Kind::kTenure, disks.cluster(), static_cast<uint8_t>(place),
-                    roster.board().marks().next_copy(place)};
+  Label label{Label::Kind::kTenure, disks.cluster(), static_cast<uint8_t>(place),
+              roster.board().marks().next_copy(place)};
   const uint32_t newest = roster.board().marks().copies[place];
   RawDisk disk(disks.scheduler(), disks[place].disk(), place);
   const auto prepare = [&]() -> Task<Chore<>> {
@@ -121,6 +121,7 @@ Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t plac
   // This takes longest, and fails on a full pool, so the old disk is dropped only afterwards.
   if (done) done = co_await fill(disks.scheduler(), disk, disks.layout(), wanted);
   if (done) done = co_await post_marks(disks, roster, label);
+  label.wwid = disk.wwid();
   if (done) done = co_await write_fresh(disk, label, roster.board().marks());
   disks[place].ping();
   co_return done;

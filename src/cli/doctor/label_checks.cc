@@ -99,6 +99,10 @@ void judge(Check& check, const Disk& disk, size_t place, const std::vector<Resul
         fmt::format("{} was formatted as disk {} of {}", name, label.place, label.cluster.disks),
         "List each disk once, in the order given to `tenure format`");
   }
+  if (label.was_copied_to(disk.wwid())) {
+    return check.fail(fmt::format("{} is a snapshot or a clone of the LUN {}", name, label.wwid),
+                      "Map that LUN in its place");
+  }
   const auto knows_better = [&](const Result<Label>& other) {
     return other && other->kind == Label::Kind::kTenure &&
            (other->cluster == label.cluster || label.predates(other->cluster)) &&

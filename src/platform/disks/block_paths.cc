@@ -4,6 +4,10 @@
 
 #include <set>
 
+#include <algorithm>
+#include <array>
+#include <set>
+
 #include "platform/small_files.h"
 
 namespace tenure {
@@ -12,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kReconnectSeconds = 2;
+constexpr std::array kUniqueKinds{"naa.", "eui.", "uuid."};
 
 bool has(const fs::path& path) {
   std::error_code ignored;
@@ -76,6 +81,24 @@ bool is_multipath(const fs::path& device) {
 std::string wwid_of(const fs::path& multipath) {
   const std::string uuid = first_line(multipath / "dm/uuid");
   return uuid.substr(uuid.find('-') + 1);
+}
+
+std::string wwid_of_lun(const fs::path& device) {
+  const std::string nvme = first_line(device / "wwid");
+  return nvme.empty() ? first_line(device / "device/wwid") : nvme;
+}
+
+std::string unique_wwid_of(const fs::path& device) {
+  std::set<std::string> wwids;
+  for (const fs::path& layer : stack_of(device)) {
+    // kpartx names a partition "part2-mpath-...".
+    if (first_line(layer / "dm/uuid").find("mpath-") != std::string::npos) continue;
+    if (!entries_of(layer / "slaves").empty()) return "";
+    wwids.insert(wwid_of_lun(layer));
+  }
+  wwids.erase("");  // A path that is down may not say.
+  const auto is_kind = [&](const char* kind) { return wwids.begin()->starts_with(kind); };
+  return wwids.size() == 1 && std::ranges::any_of(kUniqueKinds, is_kind) ? *wwids.begin() : "";
 }
 
 std::vector<fs::path> paths_of(const fs::path& device) {

@@ -17,6 +17,11 @@ std::vector<std::filesystem::path> stack_of(const std::filesystem::path& device)
 // Whether one of those is dm-multipath's.
 bool is_multipath(const std::filesystem::path& device);
 std::string wwid_of(const std::filesystem::path& multipath);
+// As the kernel gives it for one SCSI or NVMe device.
+std::string wwid_of_lun(const std::filesystem::path& device);
+// The WWID of the LUN that the device is, or is a partition or the multipath map of, if that is of
+// a kind that is unique in the world. A volume that can move between LUNs has none.
+std::string unique_wwid_of(const std::filesystem::path& device);
 
 // The folders of the SCSI and NVMe devices at the bottom of that stack: one for each path.
 std::vector<std::filesystem::path> paths_of(const std::filesystem::path& device);

@@ -27,6 +27,21 @@ class BlockPaths : public LoopTest {
   const TestSysfs sys_{path("sys")};
 };
 
+TEST_F(BlockPaths, OnlyALunWithAUniqueNameHasAWwid) {
+  sys_.put("block/dm-0/dm/uuid", "mpath-36001");
+  sys_.put("block/sda/device/wwid", "naa.6001");
+  EXPECT_EQ(unique_wwid_of(sys_ / "block/sda"), "naa.6001");
+  EXPECT_EQ(unique_wwid_of(sys_ / "block/dm-0"), "naa.6001");
+  sys_.put("block/nvme0n1/wwid", "uuid.1");
+  EXPECT_EQ(unique_wwid_of(sys_ / "block/nvme0n1"), "uuid.1");
+
+  sys_.put("block/dm-1/dm/uuid", "LVM-1");
+  sys_.link("block/dm-1/slaves/dm-0", "block/dm-0");
+  EXPECT_EQ(unique_wwid_of(sys_ / "block/dm-1"), "");
+  sys_.put("block/sdb/device/wwid", "t10.QEMU HARDDISK");
+  EXPECT_EQ(unique_wwid_of(sys_ / "block/sdb"), "");
+}
+
 TEST_F(BlockPaths, WritesOnSoundPathsHaveEnded) {
   EXPECT_FALSE(loses_a_write("dm-0", [&] { sys_.count_writes("block/sda", 1); }));
   EXPECT_FALSE(loses_a_write("nvme0n1", [&] { sys_.count_writes("nvme/nvme3/nvme0c3n1", 1); }));

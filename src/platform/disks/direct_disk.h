@@ -49,6 +49,7 @@ class DirectDisk final : public Disk {
   SectorNo size() const override { return slots_ ? slots_->size() : 0; }
   uint64_t device() const override { return slots_ ? slots_->file().medium() : 0; }
   bool is_numbered() const override { return slots_ && !slots_->file().device().empty(); }
+  std::string wwid() const override { return slots_ ? slots_->file().wwid() : ""; }
   size_t slot_bytes() const override { return slots_ ? slots_->slot_bytes() : kSectorBytes; }
   Duration reconnection_lag() const override { return keeper_ ? keeper_->lag() : Duration(); }
   Time last_path_break() override;

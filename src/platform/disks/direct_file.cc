@@ -108,6 +108,7 @@ Result<DirectFile> DirectFile::open(const std::string& path, const DiskOptions& 
   if (!device) return file;
   file.device_ = options.sysfs /
                  fmt::format("dev/block/{}:{}", major(identity->device), minor(identity->device));
+  file.wwid_ = unique_wwid_of(file.device_);
   file.paths_ = std::make_unique<PathWatch>(file.device_);
   if (options.read_only) return file;
   return check_layers(file.device_).map([&] { return std::move(file); });

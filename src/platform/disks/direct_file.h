@@ -39,6 +39,8 @@ class DirectFile {
 
   // Its folder in sysfs, if it is a block device.
   const std::filesystem::path& device() const { return device_; }
+  // See Disk::wwid.
+  const std::string& wwid() const { return wwid_; }
 
   // Tells apart block devices, or the file systems that files are in.
   uint64_t medium() const { return device_.empty() ? identity_.device : ~identity_.instance; }
@@ -72,6 +74,7 @@ class DirectFile {
   FileDescriptor file_;
   Identity identity_;
   std::filesystem::path device_;
+  std::string wwid_;
   std::unique_ptr<PathWatch> paths_;
   std::optional<NfsWatch> nfs_;
   std::vector<std::filesystem::path> nfs_folders_;

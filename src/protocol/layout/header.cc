@@ -44,6 +44,7 @@ Label decode_header(const Bytes& sectors, size_t copy) {
   label.state = static_cast<Label::State>(fields.get<uint8_t>());
   label.keeper = fields.get<uint64_t>();
   cluster.timers.drain = Duration(fields.get<uint32_t>());
+  label.wwid = fields.get_text();
   return is_sound(label) ? label : Label{Label::Kind::kOtherData};
 }
 
@@ -54,8 +55,16 @@ bool Label::predates(const Cluster& current) const {
          cluster.revision <= current.revision && (cluster != current || state == State::kSealed);
 }
 
-Extent encode_headers(const Cluster& cluster, size_t place) {
-  return encode_headers({Label::Kind::kTenure, cluster, static_cast<uint8_t>(place)});
+// One LUN can have names of several kinds, as over SCSI and NVMe.
+bool Label::was_copied_to(std::string_view lun) const {
+  return !wwid.empty() && lun != wwid && lun.starts_with(wwid.substr(0, wwid.find('.') + 1));
+}
+
+Extent encode_headers(const Cluster& cluster, size_t place, std::string wwid) {
+  return encode_headers({.kind = Label::Kind::kTenure,
+                         .cluster = cluster,
+                         .place = static_cast<uint8_t>(place),
+                         .wwid = std::move(wwid)});
 }
 
 Extent encode_headers(const Label& label) {
@@ -72,7 +81,7 @@ Extent encode_headers(const Label& label) {
     out.put(cluster.layout.host_ids);
     out.put(cluster.origin).put(cluster.revision).put(cluster.floor);
     out.put(label.copy).put(label.state).put(label.keeper);
-    out.put<uint32_t>(cluster.timers.drain.count());
+    out.put<uint32_t>(cluster.timers.drain.count()).put_text(label.wwid);
   }
   return out.finish();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "protocol/layout/layout.h"
@@ -36,6 +37,8 @@ struct Label {
 
   // Whether it is a disk of that cluster that maintenance has left behind.
   bool predates(const Cluster& current) const;
+  // Whether it was written to another LUN than this, which is then a snapshot or a clone.
+  bool was_copied_to(std::string_view lun) const;
 
   Kind kind = Kind::kUnread;
   // The rest is for kTenure.
@@ -44,6 +47,7 @@ struct Label {
   uint32_t copy = 0;  // Higher than that of each disk that had the place before.
   State state = State::kOpen;
   uint64_t keeper = 0;  // Tells apart the runs of maintenance that work on it, or is 0.
+  std::string wwid;     // Of the LUN that it was written to, or empty: see Disk::wwid.
 
   bool operator==(const Label&) const = default;
 };
@@ -54,7 +58,7 @@ inline constexpr std::string_view kNeedsUpgrade =
 
 Extent encode_headers(const Label& label);
 // For an open disk that is the first in its place.
-Extent encode_headers(const Cluster& cluster, size_t place);
+Extent encode_headers(const Cluster& cluster, size_t place, std::string wwid = "");
 // Either copy of the header will do.
 Label decode_headers(const Bytes& sectors);
 // A copy is also bad if it is another revision's.

@@ -198,6 +198,9 @@ Task<Chore<>> Workbench::announce(size_t index, Label label) {
 }
 
 Task<Chore<>> Workbench::relabel(size_t index, Label label) {
+  // No host of the old revision runs any more, so this is how a cluster moves to copies of its
+  // LUNs.
+  if (label.cluster.id != labels_[index].cluster.id) label.wwid = disks_[index].wwid();
   const Chore<> written = co_await write(index, headers_for(index, label));
   if (written) labels_[index] = label;
   co_return written;

@@ -39,7 +39,7 @@ Result<> check_labels(const Disks& disks) {
   const DiskSet unlabelled = disks.blank() | disks.where([&](size_t d) {
     const Label& label = disks[d].label();
     return label.kind == Label::Kind::kOtherData || label.kind == Label::Kind::kVersion1 ||
-           label.predates(cluster) ||
+           label.predates(cluster) || disks[d].is_a_copy() ||
            (label.cluster == cluster && label.place == d && cluster.disks == disks.size() &&
             disks[d].disk().size() < cluster.layout.sectors());
   });
@@ -101,6 +101,13 @@ std::string was_replaced(size_t place) {
       place);
 }
 
+std::string was_copied(const Label& label) {
+  return fmt::format(
+      "is a snapshot or a clone of the LUN {}: map that one. To move to the copy for good, zero it "
+      "and run `tenure disk repair {}`, or stop every host and run `tenure maintain`",
+      label.wwid, label.place);
+}
+
 std::optional<std::string> misfit(const Disks& disks, size_t place, const Cluster& cluster) {
   const Label& label = disks[place].label();
   switch (label.kind) {
@@ -134,6 +141,7 @@ std::optional<std::string> misfit(const Disks& disks, size_t place, const Cluste
     return fmt::format("was formatted as disk {}: list each disk once, in that order", label.place);
   }
   if (disks[place].disk().size() < cluster.layout.sectors()) return "is smaller than its format";
+  if (disks[place].is_a_copy()) return was_copied(label);
   return std::nullopt;
 }
 

@@ -24,5 +24,6 @@ std::optional<std::string> misfit(const Disks& disks, size_t place, const Cluste
 // Two such reasons.
 std::string missed_upgrade(size_t place);
 std::string was_replaced(size_t place);
+std::string was_copied(const Label& label);
 
 }  // namespace tenure

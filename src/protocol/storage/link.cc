@@ -401,7 +401,7 @@ void Link::mend_header(const Extent& headers) {
 
 void Link::set_label(const Label& label) {
   const auto identity = [](const Label& l) {
-    return std::tuple(l.kind, l.cluster, l.place, l.copy, l.state == Label::State::kSealed);
+    return std::tuple(l.kind, l.cluster, l.place, l.copy, l.state == Label::State::kSealed, l.wwid);
   };
   if (identity(std::exchange(label_, label)) == identity(label)) return;
   label_changed_ = scheduler_.now();
@@ -411,7 +411,7 @@ void Link::set_label(const Label& label) {
 void Link::update_session() {
   const bool ours = label_.kind == Label::Kind::kTenure && label_.cluster == cluster_ &&
                     label_.place == place_ && disk_.size() >= cluster_->layout.sectors() &&
-                    label_.state != Label::State::kSealed && !replaced();
+                    label_.state != Label::State::kSealed && !replaced() && !is_a_copy();
   if (label_.kind != Label::Kind::kUnread) {
     later_ = cluster_ && label_.cluster.origin == cluster_->origin &&
              label_.cluster.revision > cluster_->revision;

@@ -82,6 +82,8 @@ class Link {
   // host can still be using it, or two majorities might not meet.
   void note_copies(uint32_t newest, uint32_t admitted);
   bool replaced() const { return label_.copy < newest_copy_; }
+  // Nor is a snapshot or a clone, if the array says which LUN it is.
+  bool is_a_copy() const { return label_.was_copied_to(disk_.wwid()); }
   bool admitted() const { return label_.copy <= admitted_copy_; }
 
   // Requests are numbered, so that an answer can show the session alive after some moment.

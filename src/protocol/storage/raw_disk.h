@@ -21,6 +21,7 @@ class RawDisk {
   // Requests fail once this connection is gone.
   Task<Result<>> connect();
   SectorNo size() const { return disk_.size(); }
+  std::string wwid() const { return disk_.wwid(); }
   Result<> check_size(const Layout& layout) const;
 
   Task<Result<Buffer>> read(Range range);

@@ -28,6 +28,10 @@ class Connection final : public Disk {
   SectorNo size() const override { return array_.size(); }
   uint64_t device() const override { return array_.device(); }
   bool is_numbered() const override { return context_.hostility.numbers_luns; }
+  std::string wwid() const override {
+    if (!context_.hostility.names_luns) return "";
+    return fmt::format("naa.{}-{}{}", array_.number(), device(), diverted() ? "-copy" : "");
+  }
   Duration reconnection_lag() const override { return lag_; }
   Time last_path_break() override { return path_break_; }
   size_t queue_depth() const override { return depth_; }

@@ -40,6 +40,8 @@ struct Hostility {
   std::optional<Duration> kernel_patience;
   // Arrays can give a LUN's number to another, so hosts look before they write.
   bool numbers_luns = false;
+  // Each LUN has a WWID, and a snapshot another. Files and NBD exports have none.
+  bool names_luns = false;
 };
 
 // What every part of the world shares.
