@@ -1,6 +1,6 @@
 # H16. A host that loses its claim of an ID just as an array hangs is reset
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 4
 - **Test:** `StuckClaims.AHostThatLosesItsClaimIsNotReset` in `tools/sim/open_bugs/stuck_claims_test.cc`
 - **Found by:** the work on W18
@@ -8,7 +8,7 @@
 
 ## How it showed
 
-In the simulator, C hangs for ten minutes as the claim's first write is sent, and B fails one. The host is reset without having joined.
+In the simulator, C hangs for ten minutes as the claim's first write is sent, and a rival closes the door on B. The host is reset without having joined.
 
 ## Why it is hard
 
@@ -18,7 +18,7 @@ A host that has lost cannot put that off, as only the ID's holder may renew it. 
 
 ## Attempts
 
-That leaves no fix for a claim that is lost to a rival. The story has none: B is lost to one failed write. Left to try is to drain B and try it again within the same claim. A winner renews, and so outlasts the stuck write.
+That leaves no fix for a claim that is lost to a rival. One that was lost to a failed write is now tried again: [H22](H22.md).
 
 ## Cost
 

@@ -100,9 +100,18 @@ class Claim {
     co_return co_await read(link, nonce) == nonce_&& link.session() == session;
   }
 
+  // A claimant that loses is reset if a write is stuck on another disk, so one error must not cost
+  // it this one. A late copy of a nonce could make two winners, so the first must have ended.
   Task<bool> write(Link& link, SectorNo sector, Stamp stamp) {
-    return link.write({ExtentBuilder(disks_.cluster().id, sector).begin_sector(stamp).finish()},
-                      Lane::kUrgent);
+    const uint64_t session = link.session();
+    const std::vector extents{
+        ExtentBuilder(disks_.cluster().id, sector).begin_sector(stamp).finish()};
+    if (co_await link.write(extents, Lane::kUrgent)) co_return true;
+    const auto is_over = [&] { return link.session() != session || link.has_ended({sector}); };
+    co_await disks_.changed().until(is_over, armed_ + disks_.timers().expiry / 4);
+    if (link.session() != session) co_return false;
+    scheduler_.reached("claim: sent a write again");
+    co_return co_await link.write(extents, Lane::kUrgent);
   }
 
   Task<std::optional<Stamp>> read(Link& link, SectorNo sector) {
