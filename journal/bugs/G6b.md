@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 2
-- **Test:** `LyingDisks.AGrantOutlivesARollbackOfTheOnlySharedDisk`, `LyingDisks.AHostWithNothingButSnapshotsGrantsNothing` in `tools/sim/open_bugs/lying_disks_test.cc`
+- **Test:** `LyingDisks.AGrantOutlivesARollbackOfTheOnlySharedDisk`, `LyingDisks.AHolderOutlivesASplitOfTheOnlySharedDisk`, `LyingDisks.AHostWithNothingButSnapshotsGrantsNothing` in `tools/sim/open_bugs/lying_disks_test.cc`
 - **Found by:** the review of release 0.2.0
-- **Known issue:** A lease can be granted twice if a disk loses acknowledged writes with no connection broken while it is the only one that two hosts share, or if two hosts share no disk because one is shown snapshots. Take a LUN's target offline to restore it, mend lost paths promptly, and map no snapshot of Tenure's LUNs.
+- **Known issue:** A lease can be granted twice if a disk loses acknowledged writes with no connection broken while it is the only one that two hosts share, or if two hosts share no disk because one is shown snapshots of files, NBD exports, or LUNs that no `tenure maintain` or `tenure format` of this release has named. Take a LUN's target offline to restore it, mend lost paths promptly, and map no snapshot of Tenure's LUNs.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ So is a host that is shown snapshots of all three disks.
 Two majorities need share only one disk, and here that disk does not keep what it acknowledged. A snapshot has the right header, and nothing else that a host can read from it tells it from its LUN.
 
 Ballots and verdicts use every disk that answers ([P1](P1.md)), the outages that multipath hides are seen ([W2](W2.md)), and a host that has seen a split stops counting its snapshots ([T50](T50.md)).
-That leaves only hosts that share no honest disk.
+A snapshot of a LUN with a WWID is refused ([H20](H20.md)), and a verdict is left to a peer that hears more ([H21](H21.md)). That leaves only hosts that share no honest disk.
 
 ## Why it is hard
 
@@ -36,12 +36,16 @@ That is 10 s, or a fence time after each death, and a guest's start waits 6 s. T
 
 ## Attempts
 
-The first case has no fix on files and NBD. Elsewhere these runs show only that a fix must cost availability. These are left to try:
+The first case has no fix on files and NBD. For the others, these runs show only that a fix must cost availability. Both were built, passed their stories, and were not kept.
 
-- **Snapshots on real LUNs.** The header could keep each LUN's WWID, and hosts refuse another.
-- **One rollback.** A host could wait once after its own set of disks shrinks, and afterwards only for the next pulse of each peer with which it shares a single disk. With one array
-  down for everyone, all share two. A whole join that is rolled back would remain.
-- **A disk that drops one host's writes, or a stray that the judge cannot see.** A host could give no verdict on one that was last known to share only one of its disks, or of which a third host warns.
+**Waiting for peers.** Before its read, a ballot waited for two more pulses of each peer with which it shares one disk, and for the record that they name. Each such grant then took 10 to 20 s,
+where a guest's start waits 6 s, and none came while that peer could not renew there. Of 814 stories 12 failed, such as `HotLease.EveryWaiterHasItsTurnWhenHostsReachDifferentMajorities`.
+It was also no whole fix. If both hosts lose their paths just before the grant, each still believes that the other has every disk. To close that, every grant in the fleet would have to stop for two renewals whenever an array is lost.
+
+**No verdict from one shared disk.** A host that lacks B loses its majority when A dies, and its last pulse names A and C. Every judge then shares only C with it, so none of its leases moves until A returns or is declared gone.
+Nor can a blind host join, if it needs that verdict. Two stories failed, and 4 of 600 seeds. The part that leaves a verdict to a better placed peer is kept, as H21.
+
+Left to try: hosts that share one disk could renew much more often, so that the wait fits into a guest's start. And a ballot could wait for a slow disk, where passing it over would leave one disk shared with some peer.
 
 ## Cost
 

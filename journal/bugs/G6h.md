@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `OldSnapshots.OfOneRunningHostStopNobodyElse` in `tools/sim/open_bugs/unseen_hosts_test.cc`
 - **Found by:** the review of release 0.2.0
-- **Known issue:** If a running host is shown old snapshots of most of the disks, every host's acquires stop for a little over a fence time. Map no snapshot of Tenure's LUNs to a host.
+- **Known issue:** If a running host is shown old snapshots of most of the disks, and their headers name no WWID, every host's acquires stop for a little over a fence time. Map no snapshot of Tenure's LUNs to a host.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ That host sees just what a restore of both arrays would show it. It marks them s
 
 ## Attempts
 
-None was built. The host could hold its mark back until it knows that the disks are shared, or its peers could ignore a mark while their own writes
+On LUNs whose headers name a WWID, the snapshots are refused: [H20](H20.md). For other disks nothing was built. The host could hold its mark back until it knows that the disks are shared, or its peers could ignore a mark while their own writes
 are intact. Either would let a disk that really has lost writes vote for longer, which risks two writers to save a minute.
 
 ## Cost

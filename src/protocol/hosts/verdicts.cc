@@ -49,9 +49,24 @@ void look_for_expiry(const Disks& disks, Roster& roster, const Reading& reading,
     renewals.note_expiry();
 }
 
+// One disk may be dropping the host's writes, or be shown to it as a snapshot. A judge that hears
+// no other of that host's disks leaves the verdict to a running peer that uses more of them.
+bool has_a_better_judge(const Disks& disks, const Roster& roster, DiskSet heard, HostId id) {
+  const auto disks_of = [&](HostId host) {
+    return roster.pulse(host).reach.value_or(Pulse::Reach()).in_use;
+  };
+  const DiskSet used = disks_of(id);
+  if ((used & heard).count() > 1 || roster.record(id).left) return false;
+  return std::ranges::any_of(roster.live_ids(), [&](HostId peer) {
+    return (disks_of(peer) & used).count() > 1 && peer != id &&
+           roster.silence(peer, disks.scheduler().now()) < disks.timers().expiry;
+  });
+}
+
 bool proves_reset(const Disks& disks, const Roster& roster, const Reading& reading, HostId id) {
+  const DiskSet heard = heard_of(disks, reading, id);
   return roster.renewals(id).has_expired() && reading.started() >= roster.verdict_due(id) &&
-         is_conclusive(disks, reading, heard_of(disks, reading, id));
+         is_conclusive(disks, reading, heard) && !has_a_better_judge(disks, roster, heard, id);
 }
 
 bool may_judge(const Disks& disks, const Roster& roster, const Reading& reading) {

@@ -21,6 +21,19 @@ TEST(LyingDisks, AGrantOutlivesARollbackOfTheOnlySharedDisk) {
   EXPECT_THAT(cluster.acquire(kRival, "vm"), Not(granted()));
 }
 
+// The same hosts. Only the holder sees what it writes to A.
+TEST(LyingDisks, AHolderOutlivesASplitOfTheOnlySharedDisk) {
+  Stage cluster;
+  cluster.kill_host(kWitness);
+  cluster.hide(kHolder, {kC});
+  cluster.hide(kRival, {kB});
+  cluster.wait(2min);
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 1min), granted());
+  cluster.begin_doubt(kA);
+  cluster.divert({kHolder}, kA, cluster.contents(kA), kForGood);
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 5min), Not(granted()));
+}
+
 TEST(LyingDisks, AHostWithNothingButSnapshotsGrantsNothing) {
   Stage cluster;
   cluster.wait(2min);
