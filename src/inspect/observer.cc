@@ -33,14 +33,16 @@ bool is_disputed(const Group& group, HostId id) {
   const std::vector<SectorView> copies = group.intact(group.cluster.layout.record(id));
   return std::ranges::any_of(copies, [&](SectorView copy) {
     const Stamp stamp = stamp_of(copy);
+    if (stamp.tag() == 0) return false;
     size_t successors = 0;
-    for (const Stamp other : copies | std::views::transform(stamp_of)) {
-      if (other.writer() == stamp.writer() && other > stamp) return false;
-      successors += other.writer() != stamp.writer() && other.epoch >= stamp.epoch;
+    for (const SectorView other : copies) {
+      const bool own = stamp_of(other).writer() == stamp.writer();
+      if (own && is_known_to_have_ended(decode_record(other), group.notice(id))) return false;
+      successors += !own && stamp_of(other).epoch >= stamp.epoch;
     }
-    return stamp.tag() != 0 && successors < majority_of(group.cluster.disks) &&
-           (is_retired(group, id, stamp.epoch) || group.record(id)->stamp != stamp) &&
-           !is_known_to_have_ended(decode_record(copy), group.notice(id));
+    return successors < majority_of(group.cluster.disks) &&
+           (is_retired(group, id, stamp.epoch) ||
+            group.record(id)->stamp.writer() != stamp.writer());
   });
 }
 

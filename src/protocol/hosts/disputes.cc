@@ -53,6 +53,11 @@ std::optional<Record> Disputes::look_at(const Reading& reading, HostId id) {
     if (stamp.tag() == 0 || ended_.contains({id, stamp.writer()})) continue;
     Record& record = claimants_[{id, stamp.writer()}].record;
     if (stamp > record.stamp) record = decode_record(reading.copy(place, sector));
+    // A verdict names an earlier version if the last never reached a majority.
+    if (roster_.retired(id, stamp.epoch) &&
+        is_known_to_have_ended(decode_record(reading.copy(place, sector)), roster_.board()[id])) {
+      ended_.insert({id, stamp.writer()});
+    }
   }
 
   Stamp newest = roster_.record(id).stamp;
@@ -116,11 +121,15 @@ Task<> Disputes::settle(Key key) {
   const auto found = claimants_.find(key);
   if (found == claimants_.end()) co_return;
   scheduler_.reached("disputes: saw a ring stand still");
-  floor_ = std::max(floor_, found->second.record.highest);
-  silent_.push_back({found->second.record.filter, reset_by});
+  const Record record = std::move(found->second.record);
+  floor_ = std::max(floor_, record.highest);
+  silent_.push_back({record.filter, reset_by});
   last_settled_ = scheduler_.now();
   ended_.insert(key);
   claimants_.erase(found);
+  // The verdict then names it, unless it names something higher, and spares other hosts the wait.
+  if (roster_.retired(key.first, record.stamp.epoch))
+    roster_.board().post(key.first, {.highest = record.highest});
   roster_.changed().notify();
 }
 

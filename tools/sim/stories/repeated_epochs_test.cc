@@ -8,6 +8,21 @@ namespace {
 
 using testing::Not;
 
+std::string problem_on_the_disks(Stage& cluster, const std::string& lease) {
+  Runtime& tool = cluster.world.start_tool(kWitness);
+  inspect::Observer observer(tool.scheduler(), tool.disks());
+  std::string problem;
+  const auto look = [&]() -> Task<> {
+    const std::vector leases{lease};
+    problem = (co_await observer.look(leases)).problem;
+  };
+  Task<> looking = look();
+  tool.process().run([&] { looking.start(); });
+  cluster.wait(10s);
+  tool.kill();
+  return problem;
+}
+
 class RepeatedEpochs : public testing::TestWithParam<uint64_t> {
  protected:
   // The holder joins while C is down, and `history` follows. Then nobody runs, and B forgets it
@@ -106,18 +121,7 @@ TEST_P(RepeatedEpochs, LetNoStatusShowAHeldLeaseAsFree) {
 
 TEST_P(RepeatedEpochs, LetNoStatusFromTheDisksShowAHeldLeaseAsFree) {
   lose([&] { judge_the_holder(); });
-  Runtime& tool = cluster.world.start_tool(kWitness);
-  inspect::Observer observer(tool.scheduler(), tool.disks());
-  std::string problem;
-  const auto look = [&]() -> Task<> {
-    const std::vector leases{lease};
-    problem = (co_await observer.look(leases)).problem;
-  };
-  Task<> looking = look();
-  tool.process().run([&] { looking.start(); });
-  cluster.wait(10s);
-  tool.kill();
-  EXPECT_THAT(problem, HasSubstr("disagree on who has ID"));
+  EXPECT_THAT(problem_on_the_disks(cluster, lease), HasSubstr("disagree on who has ID"));
 }
 
 TEST_P(RepeatedEpochs, LetNoWatchTellOfAHeldLeaseAsFree) {
@@ -147,6 +151,22 @@ TEST(BlindClaimants, LeaveTheirLeasesOnTime) {
   EXPECT_THAT(cluster.acquire(kRival, image_on(kB), 47s), granted());
   cluster.reboot(kWitness);
   EXPECT_THAT(cluster.acquire(kWitness, image_on(kC), 30s), granted());
+}
+
+TEST(BlindClaimants, LeaveNoDisputeIfTheirLastRecordIsOnOneDisk) {
+  Stage cluster;
+  cluster.kill_disk(kC);
+  for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.reboot(host);
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 5min), granted());
+  cluster.start_disk(kC);
+  cluster.wait(3min);
+  cluster.hide(kHolder, {kB, kC});
+  cluster.ask(kHolder, "other");
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 47s), granted());
+
+  cluster.reboot(kWitness);
+  EXPECT_THAT(cluster.acquire(kWitness, "new", 5s), granted());
+  EXPECT_EQ(problem_on_the_disks(cluster, "new"), "");
 }
 
 }  // namespace
