@@ -50,7 +50,8 @@ void look_for_expiry(const Disks& disks, Roster& roster, const Reading& reading,
 }
 
 // One disk may be dropping the host's writes, or be shown to it as a snapshot. A judge that hears
-// no other of that host's disks leaves the verdict to a running peer that uses more of them.
+// no other of that host's disks leaves the verdict to a running peer that uses more of them. A disk
+// with a bad sector counts as heard, since no peer could read more there.
 bool has_a_better_judge(const Disks& disks, const Roster& roster, DiskSet heard, HostId id) {
   const auto disks_of = [&](HostId host) {
     return roster.pulse(host).reach.value_or(Pulse::Reach()).in_use;
@@ -66,7 +67,8 @@ bool has_a_better_judge(const Disks& disks, const Roster& roster, DiskSet heard,
 bool proves_reset(const Disks& disks, const Roster& roster, const Reading& reading, HostId id) {
   const DiskSet heard = heard_of(disks, reading, id);
   return roster.renewals(id).has_expired() && reading.started() >= roster.verdict_due(id) &&
-         is_conclusive(disks, reading, heard) && !has_a_better_judge(disks, roster, heard, id);
+         is_conclusive(disks, reading, heard) &&
+         !has_a_better_judge(disks, roster, reading.answered(), id);
 }
 
 bool may_judge(const Disks& disks, const Roster& roster, const Reading& reading) {
