@@ -30,4 +30,4 @@ If the other disk answers nobody, two arrays have failed at once. That is [H15](
 A pulse has ten more bytes, which 0.2.0 ignores. A peer that runs 0.2.0 names no disks, so nobody waits for it.
 
 Only a blind joiner waits, and it logs why. If one array hangs and another restarts, it joins 82 to 102 s after the hang, and not 46 s after the restart.
-If an array is very slow, it waits for one whole comparison. One that keeps answering, but never for long enough to be compared, keeps it out until that array is mended or taken offline.
+If an array is very slow, it waits for one whole comparison: see [T93](T93.md). One that keeps answering, but never for long enough to be compared, keeps it out until that array is mended or taken offline.

@@ -8,6 +8,8 @@ namespace tenure {
 namespace {
 
 constexpr int kLooksPerRenewal = 8;
+// Less than the largest window. It is even, so that an ID's doors are read together.
+constexpr uint32_t kSectorsPerBlock = 512;
 
 // Whatever a disk had lost when it was trusted blind, it had lost by then.
 Time latest_loss(const Disks& disks) {
@@ -36,6 +38,34 @@ std::optional<std::string> who_reaches(const Disks& disks, const Roster& roster,
   return std::nullopt;
 }
 
+// A slow disk's window is small for the sake of renewals, and the survey would take a hundred round
+// trips. That is needless if every running host can renew without those disks.
+DiskSet needed_by_nobody(const Disks& disks, const Roster& roster, DiskSet wanted) {
+  const DiskSet slow = wanted & ~disks.keeping_up();
+  const DiskSet others = disks.answering() & ~slow & ~roster.use_of_disks().not_by_all;
+  return disks.is_majority(others) ? slow : DiskSet();
+}
+
+// A read of the survey, block by block.
+struct Pass {
+  Time began = kLongAgo;
+  DiskSet answered;  // For every block so far.
+  Range rest{0, 0};
+};
+
+// Stops at the end, or before a block that none of `wanted` gives.
+Task<> read_on(Disks& disks, Roster& roster, Pass& pass, DiskSet wanted) {
+  while (pass.rest.count > 0) {
+    ReadOptions options = ReadOptions::patiently();
+    options.unpaced = needed_by_nobody(disks, roster, wanted);
+    Range rest = pass.rest;
+    const Reading block = co_await roster.read(rest.take(kSectorsPerBlock), options);
+    if ((pass.answered & block.answered() & wanted).none()) break;
+    pass.answered &= block.answered();
+    pass.rest = rest;
+  }
+}
+
 }  // namespace
 
 // A lost request is given up after one fence time, and the next then has an expiry.
@@ -48,6 +78,7 @@ Task<> await_unread_disks(Disks& disks, Roster& roster, LastReads last) {
   Scheduler& scheduler = disks.scheduler();
   const Layout& layout = disks.layout();
   Backoff backoff(scheduler, disks.timers().renew / kLooksPerRenewal, disks.timers().renew);
+  Pass pass;
   for (bool warned = false; disks.blind_since() != kLongAgo;) {
     if (last.rings < latest_loss(disks) + disks.timers().expiry || warned) {
       Ranges ranges;
@@ -73,9 +104,12 @@ Task<> await_unread_disks(Disks& disks, Roster& roster, LastReads last) {
     }
     co_await scheduler.sleep(backoff.next());
     if ((unread & disks.answering()).none()) continue;
-    const Reading survey = co_await roster.read(layout.survey(), ReadOptions::patiently());
-    last.survey = survey.started();
-    last.surveyed = survey.answered();
+    if (pass.rest.count == 0 || (pass.answered & unread & disks.answering()).none())
+      pass = {scheduler.now(), disks.all(), layout.survey()};
+    co_await read_on(disks, roster, pass, unread);
+    if (pass.rest.count > 0) continue;
+    last.survey = pass.began;
+    last.surveyed = pass.answered;
   }
 }
 

@@ -178,7 +178,8 @@ class QuorumRead {
     trusted_[place] = disks_.trusted()[place];
     settled_[place] = disks_.settled(reading_.started())[place];
     const Time sent = scheduler_.now();
-    Buffer data = co_await disks_[place].read(reading_.ranges(), options_.lane);
+    const Lane lane = options_.unpaced[place] ? Lane::kPulse : options_.lane;
+    Buffer data = co_await disks_[place].read(reading_.ranges(), lane);
     if (data && is_large())
       disks_.last_large_read(place) = {scheduler_.now(), scheduler_.now() - sent};
     pending_.reset(place);
