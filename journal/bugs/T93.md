@@ -30,3 +30,5 @@ N1's wait remains, and is now seven round trips. On real processes, in one run e
 In the simulator, 800 hosts joined after 94 s with the first.
 
 While some running host needs the slow array for its majority, joiners are as slow as before. Their log names the remedy. A peer that runs 0.2.0 does not say which disks it uses, and is taken to use them all.
+
+A daemon that has reloaded does not claim an ID, and is not helped. Beside the array that takes 3 s, its first grant took 107 s before and after this fix, and 70 s with 0.2.0.
