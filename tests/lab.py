@@ -41,10 +41,13 @@ def wait_until(condition, what, seconds=60):
 
 
 def is_running(pid):
+    """Its files stay open until its last thread has ended, which may not be the first."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] not in "ZX"
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     except (FileNotFoundError, ProcessLookupError):
         return False
+    state, threads = fields[0], int(fields[17])
+    return state not in "ZX" or threads > 1
 
 
 class History:

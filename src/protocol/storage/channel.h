@@ -39,6 +39,10 @@ class Channel {
   size_t requests_in_flight() const { return in_flight_.size(); }
   uint64_t requests_sent() const { return requests_; }
   bool answered_after(uint64_t request) const { return newest_answered_ > request; }
+  // Whether it was aborted for the sake of a write that failed, on a disk that still serves reads.
+  bool aborted_for_an_error(uint64_t request) const {
+    return request <= doomed_up_to_ && given_up_ == kNever && !failed_reads_.fault();
+  }
   // Has `changed` notified once answered_after(requests_sent()).
   void listen() { listened_after_ = requests_; }
 

@@ -154,7 +154,8 @@ void Link::note_copies(uint32_t newest, uint32_t admitted) {
 
 std::optional<std::string> Link::trouble() const {
   if (disk_.connection() == 0) return "not connected: " + disk_.connection_error();
-  if (!label_error_.empty() && !answered_after(label_asked_after_)) return label_error_;
+  if (!label_error_.empty() && !label_aborted_ && !answered_after(label_asked_after_))
+    return label_error_;
   const Duration silence = channel_.silence();
   if (silence < kSilenceIsTrouble + channel_.latency()) return std::nullopt;
   return fmt::format("no answer for {:.0f} s", to_seconds(silence));
@@ -379,6 +380,7 @@ Task<bool> Link::ask_for_label() {
   doubts_settled_ = std::max(doubts_settled_, doubts);
   changed_.notify();
   label_error_ = reading ? "" : reading.error();
+  label_aborted_ = channel_.aborted_for_an_error(label_asked_after_ + 1);
   // With both copies unreadable, only a host that has read them on this connection knows the disk.
   if (!reading && channel_.is_unreadable(Layout::kHeaders) && session_ != 0 &&
       label_.state == Label::State::kOpen) {

@@ -220,6 +220,7 @@ class Link {
   Time label_changed_ = kLongAgo;
   bool later_ = false;
   std::string label_error_;
+  bool label_aborted_ = false;  // Then that error says nothing about the disk.
   std::set<SectorNo> garbled_;  // Each has raised its doubt.
   uint64_t doubts_ = 0;
   uint64_t doubts_settled_ = 0;

@@ -36,8 +36,8 @@ void Array::keep_port() {
   const int fd = socket(site_.endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
   port_keeper_.assign(site_.endpoint.protocol(), or_throw(fd, "make a socket"));
   port_keeper_.set_option(asio::socket_base::reuse_address(site_.endpoint.port() != 0));
-  or_throw(bind(fd, site_.endpoint.data(), site_.endpoint.size()),
-           fmt::format("serve a disk at {}", fmt::streamed(site_.endpoint)));
+  const std::string aim = fmt::format("serve a disk at {}", fmt::streamed(site_.endpoint));
+  or_throw(bind(fd, site_.endpoint.data(), site_.endpoint.size()), aim);
   port_keeper_.set_option(asio::socket_base::reuse_address(true));
   site_.endpoint = port_keeper_.local_endpoint();
 }

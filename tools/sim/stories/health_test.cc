@@ -37,6 +37,23 @@ struct Health : testing::Test {
 
 using testing::ElementsAre;
 
+// The failed write aborts every request, and among them a read of the header.
+TEST_F(Health, ADiskIsNotUnreachableForWhatThisHostAborted) {
+  std::set<DiskState> states;
+  for (Duration lead = 0us; lead < 3ms; lead += 100us) {
+    cluster.cut({kHolder}, {kA}, Cut::kErrors, 1s, Traffic::kWrites);
+    cluster.ask(kHolder, fmt::format("vm-{}", lead.count()));
+    cluster.wait(lead);
+    cluster.clients(kHolder).status({}, [](const ClusterStatus&) {});
+    cluster.ask(kHolder, fmt::format("other-{}", lead.count()));
+    for (const Instant end = cluster.now() + 1s; cluster.now() < end; cluster.wait(100us))
+      states.insert(seen(kA, kHolder).state);
+    cluster.wait(1min);
+  }
+  EXPECT_THAT(states, testing::Contains(DiskState::kFailing));
+  EXPECT_THAT(states, testing::Not(testing::Contains(DiskState::kUnreachable)));
+}
+
 TEST_F(Health, ADiskThatFailsEveryWriteIsFailingUntilOneSucceeds) {
   cluster.cut({kHolder}, {kA}, Cut::kErrors, 3min, Traffic::kWrites);
   cluster.wait(11s);
