@@ -47,6 +47,11 @@ class Roster {
   const HiddenRecords& hidden() const { return hidden_; }
   Disputes& disputes() { return disputes_; }
   const Disputes& disputes() const { return disputes_; }
+  // Starts drain checks on those of `wanted` where a host that no record shows may have written
+  // under that lease, and returns them.
+  DiskSet drain_for_the_unknown(const LeaseKey& lease, DiskSet wanted) {
+    return hidden_.drain(wanted) | disputes_.drain(lease, wanted);
+  }
   Divergence& divergence() { return divergence_; }
   const Divergence& divergence() const { return divergence_; }
 

@@ -81,8 +81,7 @@ std::optional<Outcome> DrainDuties::undrained(const Bid& bid) {
     if (!first) first = std::move(obstacle);
   }
   if (first) return first;
-  const DiskSet undrained =
-      roster_.hidden().drain(wanted) | roster_.disputes().drain(bid.key, wanted);
+  const DiskSet undrained = roster_.drain_for_the_unknown(bid.key, wanted);
   if (undrained.any()) {
     scheduler_.reached("ballots: waits for a hidden host's drain");
     return Outcome{.kind = Kind::kUndrained,

@@ -10,12 +10,13 @@ TEST(SparedSlots, LeaveAHostItsMarginForAStall) {
   timers.drain = 40s;
   Stage cluster({.timers = timers});
   cluster.wait(2min);
+  cluster.wait_for_renewal(kHolder);
+  cluster.wait(1750ms);
   for (int spoilt = 0; spoilt < 3; ++spoilt) {
-    cluster.wait_for_renewal(kHolder);
-    cluster.wait(1900ms);
-    cluster.cut({kHolder}, {kA, kB, kC}, Cut::kErrors, 200ms, Traffic::kWrites);
+    cluster.cut({kHolder}, {kA, kB, kC}, Cut::kErrors, 500ms, Traffic::kWrites);
+    cluster.wait(timers.renew);
   }
-  cluster.wait(13s);
+  cluster.wait(12s);
   cluster.stall({kA, kB, kC}, 8s);
   cluster.wait(1min);
   EXPECT_EQ(cluster.resets(), 0);

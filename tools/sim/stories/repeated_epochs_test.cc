@@ -96,6 +96,17 @@ TEST_P(RepeatedEpochs, BringBackNoPulsesThatMakeALiveHostSeemSilent) {
   expect_the_lease_only_after_a_reset();
 }
 
+// The dispute ends without the image's disk, whose drain is then left to the claim.
+TEST_P(RepeatedEpochs, LeaveADrainThatIsAwaitedWithoutSpinning) {
+  lose([&] { judge_the_holder(); });
+  cluster.kill_host(kRival);
+  cluster.world.start(kWitness);
+  cluster.wait(20s);
+  cluster.cut({kWitness}, {kC}, Cut::kErrors, 4min, Traffic::kWrites);
+  EXPECT_THAT(cluster.acquire(kWitness, lease, 3min), Not(granted()));
+  EXPECT_THAT(cluster.acquire(kWitness, lease, 3min), granted());
+}
+
 TEST_P(RepeatedEpochs, LetNobodyTakeALiveHostsId) {
   lose([&] { judge_the_holder(); });
   cluster.world.start(kWitness, {.host_id = id});
