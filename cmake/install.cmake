@@ -52,6 +52,7 @@ install_unit(tenured.service)
 install_unit(tenure-watchdog.service)
 install_unit(tenure-metrics.service)
 install(PROGRAMS packaging/systemd/feeder-is-armed packaging/systemd/revive-daemon
+  packaging/systemd/stop-daemon
   DESTINATION lib/tenure)
 install(FILES packaging/systemd/system.conf RENAME tenure.conf DESTINATION lib/systemd/system.conf.d)
 install(FILES packaging/systemd/sleep.conf RENAME tenure.conf DESTINATION lib/systemd/sleep.conf.d)

@@ -24,7 +24,7 @@ A read-only loop device on a file is left out too, or each update of a package w
 `quotactl` finds a file system of any kind by its device, in any mount namespace, and opens nothing. The daemon asks it about every
 device that nothing lists. A claim on the device was not used as the sign: swap and a program's `O_EXCL` give the same.
 
-A holder's ledger, which dates the mounts, now stays for as long as any newer file system does.
+T100 to T105 followed from it.
 
 ## Cost
 

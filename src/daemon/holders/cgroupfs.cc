@@ -203,7 +203,7 @@ std::vector<pid_t> members(const Path& cgroup) {
 void kill(const Path& cgroup) { write_number(cgroup / "cgroup.kill", 1); }
 
 bool remove(const Path& cgroup) {
-  if (populated(cgroup) || has_left_a_mount(cgroup)) return false;
+  if (populated(cgroup)) return false;
   std::vector<Path> tree = tree_of(cgroup);
   for (; tree.size() > 1; tree.pop_back()) rmdir(tree.back().c_str());
   if (rmdir(cgroup.c_str()) != 0 && errno == EBUSY) return false;
@@ -213,7 +213,8 @@ bool remove(const Path& cgroup) {
 
 std::multimap<pid_t, Path> survey(const Path& hierarchy, const std::set<pid_t>& spared) {
   const auto removes = [&](const Path& cgroup) {
-    return !spared.contains(holder_of(cgroup)) && cgroupfs::remove(cgroup);
+    return !spared.contains(holder_of(cgroup)) && !populated(cgroup) && !has_left_a_mount(cgroup) &&
+           cgroupfs::remove(cgroup);
   };
   const FileDescriptor turn = await_turn_to_survey(hierarchy);
   // A child that is forked meanwhile would keep the lock.

@@ -47,11 +47,11 @@ std::vector<pid_t> members(const Path& cgroup);
 // No fork can outrun this.
 void kill(const Path& cgroup);
 
-// False while it is in use, or a file system that is newer than its ledger is still mounted.
+// False while it is in use.
 bool remove(const Path& cgroup);
 
 // The cgroups that earlier daemons made, by holder. It removes those that are empty, except the
-// `spared` holders'.
+// `spared` holders' and those whose ledger is older than a file system: a lease may need that.
 std::multimap<pid_t, Path> survey(const Path& hierarchy, const std::set<pid_t>& spared);
 
 }  // namespace tenure::cgroupfs

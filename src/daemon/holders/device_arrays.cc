@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "daemon/holders/block_devices.h"
+#include "daemon/holders/local_devices.h"
 #include "daemon/holders/procfs.h"
 #include "platform/disks/block_paths.h"
 
@@ -19,6 +20,11 @@ fs::path session_of(const fs::path& path) {
   if (path.filename().string().starts_with("nvme")) return canonical(path / "device", gone);
   const fs::path transport = transport_of(path);
   return is_iscsi(path) || transport.filename().string().starts_with("rport-") ? transport : "";
+}
+
+// A file, or a server's Unix socket.
+bool is_on_this_machine(const std::string& address) {
+  return address.find("://") == std::string::npos || address.find("+unix://") != std::string::npos;
 }
 
 DiskSet disks_through(const fs::path& session, const std::vector<fs::path>& lock_disks) {
@@ -51,6 +57,7 @@ DeviceArrays::DeviceArrays(const std::vector<std::string>& lock_disks, const Ima
   for (const std::string& address : lock_disks) {
     const std::optional<dev_t> number = block_devices::number_at(address);
     lock_disks_.push_back(number ? block_devices::folder_of(*number) : "");
+    looks_deceive_ |= number ? is_local_device(lock_disks_.back()) : is_on_this_machine(address);
   }
   struct stat top{};
   stat("/dev", &top);
@@ -71,6 +78,11 @@ bool DeviceArrays::is_on_none_of(DiskSet disks, dev_t device) const {
   DiskSet known = disks_beside(block_devices::folder_of(device), lock_disks_).value_or(DiskSet());
   if (const auto mapped = mapped_.find(device); mapped != mapped_.end()) known |= mapped->second;
   return known.any() && (known & disks).none();
+}
+
+bool DeviceArrays::is_local(dev_t device) const {
+  return !looks_deceive_ && !mapped_.contains(device) &&
+         is_local_device(block_devices::folder_of(device));
 }
 
 }  // namespace tenure

@@ -21,8 +21,11 @@ class DeviceArrays {
 
   // False if nothing shows the device's array.
   bool is_on_none_of(DiskSet disks, dev_t device) const;
+  // Whether no other host can reach it. Never if a lock disk looks local, since hosts share that.
+  bool is_local(dev_t device) const;
 
  private:
+  bool looks_deceive_ = false;
   std::map<dev_t, DiskSet> mapped_;
   std::vector<std::filesystem::path> lock_disks_;  // In sysfs, or empty for any other kind.
 };

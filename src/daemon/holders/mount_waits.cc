@@ -34,9 +34,8 @@ MountWaits::MountWaits(EventLoop& loop, std::vector<std::string> lock_disks)
 }
 
 MountWaits::Claim MountWaits::add(own_mounts::Claim claim) {
-  if (claim.device.empty()) return std::make_shared<own_mounts::Claim>(std::move(claim));
-  const auto place = named_.insert(named_.end(), std::move(claim));
-  return {&*place, [this, place](void*) { named_.erase(place); }};
+  const auto place = claims_.insert(claims_.end(), std::move(claim));
+  return {&*place, [this, place](void*) { claims_.erase(place); }};
 }
 
 void MountWaits::await(const Claim& claim, std::function<void()> ended, Delay delay) {
@@ -47,13 +46,23 @@ void MountWaits::await(const Claim& claim, std::function<void()> ended, Delay de
 void MountWaits::look(std::vector<Wait>& waits, own_mounts::History& history,
                       own_mounts::Judge judge) try {
   const FileSystems listed = own_mounts::with_unlisted(history.look());
+  judge.set_arrivals(history.arrivals());
+  // Each is asked about once, however many leases it keeps.
+  std::map<std::pair<dev_t, uint64_t>, bool> ended;
+  const auto has_ended = [&](const auto& keeper) {
+    const auto [known, is_first] = ended.try_emplace({keeper.first, keeper.second.serial});
+    if (!is_first) return known->second;
+    FileSystems awaited{keeper};
+    drop_ended(awaited, listed, answers_unclaimed);
+    return known->second = awaited.empty();
+  };
   for (Wait& wait : waits) {
     if (!wait.keepers) {
       FileSystems suspects = listed;
       suspects.merge(history.since(wait.claim.since));
       wait.keepers = judge.keepers(wait.claim, std::move(suspects));
     }
-    drop_ended(*wait.keepers, listed, answers_unclaimed);
+    std::erase_if(*wait.keepers, has_ended);
     if (wait.keepers->empty()) continue;
     wait.cause = device_path_of(wait.keepers->begin()->first) +
                  ", which its holder mounted or may have had mounted, to be unmounted";
@@ -68,9 +77,15 @@ own_mounts::Judge MountWaits::make_judge() const {
                        arrays = std::optional<DeviceArrays>()](DiskSet disks,
                                                                dev_t device) mutable {
     if (!arrays) arrays.emplace(lock_disks, map);
-    return arrays->is_on_none_of(disks, device);
+    return arrays->is_on_none_of(disks, device) || arrays->is_local(device);
   };
-  return {{named_.begin(), named_.end()}, std::move(is_elsewhere)};
+  // A holder's oldest lease stands for the rest of those that name no device.
+  std::set<ledger::Id> listed;
+  std::vector<own_mounts::Claim> claims;
+  std::ranges::copy_if(claims_, std::back_inserter(claims), [&](const own_mounts::Claim& claim) {
+    return !claim.device.empty() || listed.insert(claim.ledger).second;
+  });
+  return {std::move(claims), std::move(is_elsewhere)};
 }
 
 void MountWaits::run_round() {

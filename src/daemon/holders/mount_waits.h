@@ -26,7 +26,7 @@ class MountWaits {
   // Call it before any wait.
   void set_image_map(ImageMap map) { image_map_ = std::move(map); }
 
-  // For as long as it exists, it takes the mounts of the device that it names from other claims.
+  // For as long as it exists, it takes its own mounts from other claims.
   Claim add(own_mounts::Claim claim);
   // Runs `ended`, never from inside this call, unless the claim has gone by then.
   void await(const Claim& claim, std::function<void()> ended, Delay delay);
@@ -54,7 +54,7 @@ class MountWaits {
   ImageMap image_map_;
   std::shared_ptr<own_mounts::History> history_ = std::make_shared<own_mounts::History>();
   MountWatch watch_;
-  std::list<own_mounts::Claim> named_;
+  std::list<own_mounts::Claim> claims_;
   std::vector<Waiter> next_;
   std::vector<Waiter> running_;
   Alarm next_round_{loop_.io(), [this] { run_round(); }};

@@ -10,6 +10,9 @@
 namespace tenure::own_mounts {
 namespace {
 
+// From the open of its device until the daemon sees it. A slower one counts as nobody's.
+constexpr Duration kLongestMount = 10s;
+
 Duration time_in(const std::map<dev_t, Duration>& times, dev_t device) {
   return times.contains(device) ? times.at(device) : Duration();
 }
@@ -77,6 +80,9 @@ FileSystems History::look() {
   const std::scoped_lock lock(mutex_);
   FileSystems listed = listed_now();
   for (const auto& [device, file_system] : listed) {
+    const auto last = last_.find(device);
+    if (last == last_.end() || left_.contains(device) || file_system.is_newer_than(last->second))
+      arrivals_[device] = read_clock(CLOCK_MONOTONIC);
     last_[device] = file_system;
     left_.erase(device);
   }
@@ -99,6 +105,11 @@ FileSystems History::since(Duration time) {
   return found;
 }
 
+std::map<dev_t, Duration> History::arrivals() {
+  const std::scoped_lock lock(mutex_);
+  return arrivals_;
+}
+
 FileSystems Judge::keepers(const Claim& claim, FileSystems mounted) {
   std::erase_if(mounted, [&](const auto& entry) {
     const auto& [device, file_system] = entry;
@@ -119,8 +130,13 @@ bool Judge::may_be_under(const Claim& claim, dev_t device, const FileSystem& fil
   if (has_used(own, claim, device) || covers(claim, device)) return true;
   const bool names_none =
       !block_devices::number_within_dev(claim.device) && claim.of_command.empty();
-  return names_none && claim.image_disks.any() && !block_devices::is_package(device) &&
-         !is_elsewhere_(claim.image_disks, device);
+  return names_none && claim.image_disks.any() && !is_unrelated(claim.image_disks, device);
+}
+
+bool Judge::is_unrelated(DiskSet disks, dev_t device) {
+  const auto [known, is_first] = unrelated_.try_emplace({disks.to_ulong(), device});
+  if (is_first) known->second = block_devices::is_package(device) || is_elsewhere_(disks, device);
+  return known->second;
 }
 
 bool Judge::is_anothers(const Claim& claim, dev_t device, const FileSystem& file_system) {
@@ -133,16 +149,18 @@ bool Judge::is_anothers(const Claim& claim, dev_t device, const FileSystem& file
     return opened && names(other, device) && may_be_under(other, device, file_system);
   };
   // That it was absent proves too little, since a mount shows only a while after its open.
-  const auto came_later = [&](ledger::Id ledger) {
-    const ledger::Entries& other = entries_of(ledger);
-    const Duration absent = other.last_without(device, file_system);
+  const auto came_later = [&](const Claim& other) {
+    const ledger::Entries& theirs = entries_of(other.ledger);
+    const Duration absent = theirs.last_without(device, file_system);
+    const Duration opened = time_in(file_system.writable ? theirs.opened : theirs.read, device);
+    const Duration seen = time_in(arrivals_, device);
     return time_in(entries_of(claim.ledger).opened, device) < absent &&
-           time_in(file_system.writable ? other.opened : other.read, device) >
-               std::max(absent, start_of(claim));
+           opened > std::max({absent, start_of(claim), seen - kLongestMount}) && opened <= seen &&
+           may_be_under(other, device, file_system);
   };
   const bool can_tell = file_system.writable || !has_used(entries_of(claim.ledger), claim, device);
-  return std::ranges::any_of(named_, is_named_for_it) ||
-         (can_tell && std::ranges::any_of(cgroupfs::all_ledgers(), came_later));
+  return std::ranges::any_of(claims_, is_named_for_it) ||
+         (can_tell && std::ranges::any_of(claims_, came_later));
 }
 
 }  // namespace tenure::own_mounts

@@ -112,7 +112,7 @@ void Peer::drop_stale_pages(std::function<void()> done) {
 
 MountWaits::Claim Peer::claim_mounts(own_mounts::Claim claim) {
   MountWaits::Claim added = peers_.mount_waits_.add(std::move(claim));
-  if (!added->device.empty()) with_ledger(added, [](const MountWaits::Claim&) {});
+  with_ledger(added, [](const MountWaits::Claim&) {});
   return added;
 }
 

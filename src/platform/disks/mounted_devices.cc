@@ -6,6 +6,8 @@
 #include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <fstream>
+#include <set>
 #include <sstream>
 
 #include "platform/disks/block_paths.h"
@@ -34,6 +36,35 @@ std::vector<fs::path> layers_of(dev_t device) {
 bool has_devices_on_it(dev_t device) {
   const fs::path folder = fmt::format("/sys/dev/block/{}:{}", major(device), minor(device));
   return !entries_of(folder / "holders").empty();
+}
+
+void add_mounts(const std::string& mountinfo, FileSystems& found) {
+  for (const MountLine& mount : parse_mounts(mountinfo)) {
+    if (const auto device = device_of(mount)) found[*device].writable |= mount.writable;
+  }
+}
+
+FileSystems in_all_tables() {
+  FileSystems found;
+  std::set<fs::path> namespaces;
+  for (const fs::path& process : entries_of("/proc")) {
+    std::error_code no_process;
+    const fs::path name = read_symlink(process / "ns/mnt", no_process);
+    if (no_process || !namespaces.insert(name).second) continue;
+    std::string text;
+    std::getline(std::ifstream(process / "mountinfo"), text, '\0');
+    add_mounts(text, found);
+  }
+  return found;
+}
+
+// Of one that is not in the caller's table. True if nothing shows it.
+bool is_writable(const fs::path& entry, dev_t device, std::optional<FileSystems>& elsewhere) {
+  const fs::path kind = entry.parent_path().filename();
+  if (kind == "erofs") return false;
+  if (kind == "ext4") return first_line("/proc/fs/ext4" / entry.filename() / "options") != "ro";
+  if (!elsewhere) elsewhere = in_all_tables();
+  return !elsewhere->contains(device) || elsewhere->at(device).writable;
 }
 
 }  // namespace
@@ -82,9 +113,8 @@ std::vector<MountLine> parse_mounts(const std::string& mountinfo) {
 
 FileSystems file_systems_in(const std::string& mountinfo) {
   FileSystems found;
-  for (const MountLine& mount : parse_mounts(mountinfo)) {
-    if (const auto device = device_of(mount)) found[*device].writable |= mount.writable;
-  }
+  add_mounts(mountinfo, found);
+  std::optional<FileSystems> elsewhere;
   std::vector<fs::path> folders{"/sys/fs/ext4", "/sys/fs/xfs", "/sys/fs/f2fs", "/sys/fs/erofs"};
   for (const fs::path& pool : entries_of("/sys/fs/btrfs")) folders.push_back(pool / "devices");
   for (const fs::path& folder : folders) {
@@ -93,9 +123,9 @@ FileSystems file_systems_in(const std::string& mountinfo) {
           device_number_in(first_line("/sys/class/block" / entry.filename() / "dev"));
       struct stat node{};
       if (!device || lstat(entry.c_str(), &node) != 0) continue;
-      // Nothing shows whether one that has left the table is writable. sysfs reuses no inode
-      // number.
-      found.try_emplace(*device, FileSystem{.writable = true}).first->second.serial = node.st_ino;
+      const auto [place, is_hidden] = found.try_emplace(*device);
+      if (is_hidden) place->second.writable = is_writable(entry, *device, elsewhere);
+      place->second.serial = node.st_ino;  // sysfs reuses no inode number.
     }
   }
   return found;

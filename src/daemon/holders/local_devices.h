@@ -1,0 +1,13 @@
+#pragma once
+
+// Storage that no other host can reach. A SAS or RAID adapter and a virtual machine's disk can lead
+// to an array, so they do not count.
+
+#include <filesystem>
+
+namespace tenure {
+
+// `device` is a folder in sysfs. It asks no file server, and throws as procfs::text_of does.
+bool is_local_device(const std::filesystem::path& device);
+
+}  // namespace tenure

@@ -1,0 +1,168 @@
+"""What shows that a file system is not a lease's, and what it costs to find out."""
+
+import ctypes
+import os
+import shutil
+import subprocess
+
+import pytest
+from conftest import ROOT
+from small_cluster import PATIENCE, eventually
+from test_escapes import needs_cgroups
+from test_late_writes import turn  # noqa: F401
+from test_lease_states import arrays  # noqa: F401
+from test_left_mounts import Volume, says_it_waits, volume  # noqa: F401
+from test_others_mounts import assert_kept_until, finish, hold, mount, step, twin_of
+from test_page_cache import lun  # noqa: F401
+from test_users import needs_root
+
+pytestmark = [needs_root, needs_cgroups]
+
+ENTER_A_CONTAINER = ("import ctypes; assert ctypes.CDLL(None).unshare(0x20000) == 0; "
+                     "assert os.system('mount --make-rprivate /') == 0")
+
+
+def moves_at_once(hosts):
+    def waits():
+        return "which its holder mounted" in hosts[0].tenure("status", "vm").stdout
+
+    eventually(lambda: waits() or hosts[1].gets("vm"))
+    return not waits()
+
+
+def test_a_local_device_keeps_no_lease(cluster, arrays, volume, python):  # noqa: F811
+    """Elsewhere the lock disks are on this machine, and so its files count as shared."""
+    kind = subprocess.check_output(["findmnt", "-no", "FSTYPE", "-T", cluster.folder], text=True)
+    if kind.strip() not in ("ext4", "xfs", "tmpfs"):
+        pytest.skip("the loop device's file is not known to be local")
+    cluster.format()
+    alpha, beta = cluster.join("alpha", "beta")
+    program = hold(alpha, python)
+    mount(volume)
+    program.kill()
+    assert beta.gets("vm", wait=PATIENCE)
+
+
+@pytest.mark.parametrize("state", ["stopping", "running"])
+def test_only_a_shutdown_unmounts_what_keeps_the_daemon_from_stopping(
+        cluster, hosts, volume, python, state):  # noqa: F811
+    alpha = hosts[0]
+    asked, systemctl = cluster.folder / "asked", cluster.folder / "systemctl"
+    systemctl.write_text(f"#!/bin/sh\necho >>{asked}; echo {state}\n")
+    systemctl.chmod(0o755)
+    program = hold(alpha, python)
+    mount(volume)
+    program.kill()
+    says_it_waits(alpha)
+    stop = cluster.start(ROOT / "packaging/systemd/stop-daemon", cluster.bin_dir / "tenure", "0",
+                         env={**alpha.environment, "MAINPID": str(alpha.daemon.pid),
+                              "PATH": f"{cluster.folder}:{os.environ['PATH']}"})
+    if state == "stopping":
+        eventually(lambda: not volume.folder.is_mount())
+    else:
+        eventually(lambda: asked.exists() and len(asked.read_text()) > 1)
+        assert volume.folder.is_mount() and alpha.daemon.poll() is None
+    volume.unmount()
+    assert alpha.daemon.wait(PATIENCE) == 0 and stop.wait(PATIENCE) == 0
+
+
+def test_a_mount_keeps_no_ledger_that_no_lease_needs(hosts, volume):  # noqa: F811
+    run = hosts[0].hold("job", "--image-disk", "none")
+    twin = twin_of(run)
+    assert twin.exists()
+    mount(volume)
+    run.stdin.close()
+    eventually(lambda: not twin.exists())
+
+
+def test_a_past_mounts_device_is_not_opened_for_each_lease(hosts, volume, python):  # noqa: F811
+    count, opens_and_closes, event_size = 300, 0x30, 16
+    program = python(hosts[0], f"""
+        leases = [client.acquire(f"vm{{number}}") for number in range({count})]
+        print("held")
+        input()
+        """)
+    assert program.stdout.readline() == "held\n"
+    mount(volume)
+    assert hosts[0].gets("other")  # A release looks at the mounts.
+    volume.unmount()
+    libc = ctypes.CDLL(None)
+    with open(libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC), "rb", buffering=0) as events:
+        assert libc.inotify_add_watch(
+            events.fileno(), volume.device.encode(), opens_and_closes) > 0
+        program.kill()
+        assert all(hosts[1].gets(f"vm{number}", wait=PATIENCE) for number in (0, 99, count - 1))
+        assert 0 < len(events.read(1 << 20)) // (2 * event_size) < count
+
+
+@pytest.mark.parametrize("image_disks, when", [
+    (None, "after"), ([], "before"),
+    pytest.param(None, "before", marks=pytest.mark.xfail(
+        strict=True, reason="T100: a ledger does not tell a mount from another open"))],
+    ids=["after", "before, with no image", "before"])
+def test_a_bystanders_open_takes_over_no_services_mount(
+        hosts, volume, python, image_disks, when):  # noqa: F811
+    agent = hold(hosts[0], python, f'"inventory", image_disks={image_disks}',
+                 f"open({volume.device!r}, 'r+b').close()")
+    program = hold(hosts[0], python)
+    if when == "before":
+        step(agent)
+    mount(volume)
+    if when == "after":
+        assert hosts[0].gets("other")  # A release looks at the mounts.
+        step(agent)
+    program.kill()
+    assert not moves_at_once(hosts)
+    assert_kept_until(hosts, volume.unmount)
+
+
+@pytest.fixture(params=["ext4", "xfs"])
+def either_kind(request, cluster, lun):  # noqa: F811
+    """Only ext4 says by itself whether it is writable."""
+    if not shutil.which(f"mkfs.{request.param}"):
+        pytest.skip(f"needs mkfs.{request.param}")
+    made = Volume(cluster.folder, lun.paths[0])
+    if request.param == "xfs":
+        os.truncate(lun.file, 300 << 20)
+        subprocess.run(["losetup", "--set-capacity", made.device], check=True)
+        subprocess.run(["mkfs.xfs", "-qf", made.device], check=True)
+    yield made
+    made.unmount()
+
+
+def test_a_remount_in_a_container_keeps_the_lease(hosts, either_kind, python):
+    program = python(hosts[0], f"""
+        {ENTER_A_CONTAINER}
+        assert os.system("{either_kind.mount} -o ro") == 0
+        lease = client.acquire({either_kind.device!r})
+        assert os.system("mount -o remount,rw {either_kind.folder}") == 0
+        lease.release()
+        input()
+        """)
+    assert_kept_until(hosts, program.kill, either_kind.device)
+
+
+def test_an_older_read_only_one_that_lives_on_in_a_container_keeps_none(
+        cluster, hosts, either_kind, python):
+    mount(either_kind, "ro")
+    container = cluster.start("unshare", "--mount", "sh", "-c", "echo; exec sleep 600",
+                              stdout=subprocess.PIPE)
+    container.stdout.readline()
+    program = hold(hosts[0], python)
+    subprocess.run(["umount", either_kind.folder], check=True)
+    finish(program)
+    assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+@pytest.mark.parametrize("either_kind", ["ext4", pytest.param("xfs", marks=pytest.mark.xfail(
+    strict=True, reason="T102: nothing shows that it is still read-only"))], indirect=True)
+def test_nor_after_a_lazy_unmount(hosts, either_kind, python):
+    mount(either_kind, "ro")
+    user = os.open(either_kind.folder, os.O_PATH)
+    try:
+        program = hold(hosts[0], python)
+        either_kind.unmount("--lazy")
+        finish(program)
+        assert moves_at_once(hosts)
+    finally:
+        os.close(user)
