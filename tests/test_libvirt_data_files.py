@@ -96,11 +96,12 @@ def test_a_header_that_cannot_be_read_is_refused(hosts, filer, path):
 
 @pytest.mark.parametrize("source, url", [
     ("'nbd' name='a b'><host name='::1' port='1'/>", "nbd://[::1]:1/a%20b"),
+    ("'nbd' name='/a'><host name='a'/>", "nbd://a//a"),
     ("'nbd'><host transport='unix' socket='/a&amp;b'/>", "nbd+unix:///?socket=/a%26b"),
     ("'iscsi' name='iqn.a:b'><host name='a'/>", "iscsi://a/iqn.a:b/0"),
     ("'http' name='/a' query='b=c'><host name='a'/>", "http://a/a?b=c"),
     ("'rbd' name='a/b'><host name='a' port='1'/><host name='b'/><snapshot name='c'/>",
-     r"rbd:a/b@c:mon_host=a\:1")], ids=["nbd", "socket", "iscsi", "http", "rbd"])
+     r"rbd:a/b@c:mon_host=a\:1")], ids=["nbd", "slash", "socket", "iscsi", "http", "rbd"])
 def test_a_network_disks_header_is_read_by_qemu_img(filer, path, source, url):
     top, words = with_data_in(path, path.with_name("top")), path.with_name("words")
     filer.install_qemu_img(f"printf '%s\\n' \"$@\" >{words}; cat {top}")
@@ -141,3 +142,25 @@ def test_a_vmdks_extent_is_a_data_file(hosts, filer, path):
                          ("sparse", b"KDMV" + bytes(8) + b"\1" + bytes(7) + descriptor % b"a")):
         path.with_name(name).write_bytes(header)
         filer.start(name, disk(path.with_name(name), vmdk), key(name))
+
+
+@pytest.mark.parametrize("source, why", [
+    ("file='{}'><slices><slice type='storage' offset='512' size='512'/></slices>", "<slice>"),
+    ("protocol='iscsi' name='iqn.a/1'><initiator><iqn name='iqn.b'/></initiator>", "<initiator>"),
+    ("pool='direct' volume='unit:0:0:1'>", "<initiator>")], ids=["slice", "initiator", "pool"])
+def test_no_other_header_is_taken_for_the_one_that_qemu_reads(hosts, filer, path, source, why):
+    filer.install_qemu_img("echo the header of another LUN")
+    filer.add_pool("direct", "<pool type='iscsi-direct'><source><device path='iqn.a'/>"
+                             "<initiator><iqn name='iqn.b'/></initiator></source></pool>")
+    path.write_bytes(bytes(512) + with_data_in(path.with_name("data"), path).read_bytes())
+    filer.start("vm", key("vm"))
+    xml = f"<disk><source {source.format(path)}</source>{QCOW2}<backingStore/></disk>"
+    assert why in filer.launch("new", xml, key("new")).outcome
+    assert why in Guard(hosts[0], "plug", "vm", xml=xml).refusal
+    filer.start("raw", xml.replace("qcow2", "raw"), key("raw"))
+
+
+def test_an_nbd_server_that_takes_one_connection_is_named_as_the_cause(filer, path):
+    filer.install_qemu_img(f"mkdir {path.with_name('connected')}")
+    xml = network_disk("nbd", "vm", extra=QCOW2 + "<backingStore/>")
+    assert "--persistent" in filer.launch("vm", xml, key("vm")).outcome

@@ -260,3 +260,15 @@ def test_a_guest_that_is_shut_off_here_gets_no_snapshot_while_it_runs_elsewhere(
     filer.start("elsewhere", disk(path), key("other"))
     snapshot.end()
     assert HELD in Guard(hosts[0], "overlay", "vm", xml="<domainsnapshot/>").refusal
+
+
+def test_a_volume_that_is_not_active_here_is_not_taken_for_a_local_file(hosts, libvirtd):
+    assert "lvchange" in (Guard(hosts[0], "volume", "/dev/no-such-group/vm").refusal or "")
+
+
+def test_a_pool_does_not_mount_an_image_in_use(hosts, filer, path):
+    filer.start("owner", disk(path), key("owner"))
+    for change in "start", "start-and-build":
+        assert HELD in (Guard(hosts[0], "pool", change, xml=pool("fs", path)).refusal or "")
+    Guard(hosts[0], "pool", "start", xml=pool("disk", path)).end()
+    assert HELD in Guard(hosts[0], "pool", "start-and-build", xml=pool("disk", path)).refusal

@@ -89,3 +89,14 @@ def test_a_guest_resumes_after_its_shareable_disk_was_copied(hosts, libvirtd, dr
     qemu.save("paused", lock_state=guest.state)
     guest.resume()
     assert "held by host alpha" in libvirtd.launch("rival", REMOTE, lease("rival")).outcome
+
+
+def test_a_guest_with_a_shareable_whole_and_a_part_is_told_so(hosts, libvirtd, part):
+    whole, remedy = WHOLE.replace("vda", "vdb"), "Make both <shareable/>, or neither"
+    assert remedy in libvirtd.launch("both", whole, disk(part), lease("both")).outcome
+    qemu = libvirtd.start("vm", disk(part), lease("vm"))
+    assert remedy in Guard(hosts[0], "plug", "vm", xml=whole).refusal
+    assert IN_USE in libvirtd.launch("whole", whole, lease("whole")).outcome
+    qemu.process.kill()
+    qemu.process.wait()
+    libvirtd.start("neither", whole.replace(SHAREABLE, ""), disk(part), lease("neither"))

@@ -66,8 +66,15 @@ std::string url_at(const pugi::xml_node& source, const std::string& protocol, st
   if (const std::string socket = text_at(source, "host/@socket"); !socket.empty())
     return fmt::format("{}+unix:///{}?socket={}", protocol, path, percent_encoded(socket));
   const std::string query = text_at(source, "@query");
-  return fmt::format("{}://{}{}{}{}{}", protocol, server, path.starts_with('/') ? "" : "/", path,
+  // A slash at the start of an NBD export is part of its name.
+  const bool has_slash = path.starts_with('/') && protocol != "nbd";
+  return fmt::format("{}://{}{}{}{}{}", protocol, server, has_slash ? "" : "/", path,
                      query.empty() ? "" : "?", query);
+}
+
+// An array may show each initiator another LUN under one number.
+std::string detour_in(const pugi::xml_node& source) {
+  return text_at(source, "name(slices/slice | initiator[iqn])");
 }
 
 GuestStatus::Disk volume_at(const pugi::xml_node& source, const fs::path& pools) {
@@ -88,27 +95,29 @@ GuestStatus::Disk volume_at(const pugi::xml_node& source, const fs::path& pools)
         text_at(pool, "source/device/@path") + "/" + volume.substr(volume.rfind(':') + 1);
     disk.address = "iscsi://" + name;
     disk.url = url_at(pool.child("source"), "iscsi", name);
+    disk.detour = detour_in(pool.child("source"));
   }
   return disk;
 }
 
 // Only where it lies.
 GuestStatus::Disk disk_at(const pugi::xml_node& source, const fs::path& pools) {
-  const auto with_target = [](GuestStatus::Disk disk) {
-    if (disk.address.starts_with("iscsi://"))
-      disk.servers.push_back(fs::path(disk.address).parent_path().filename());
-    return disk;
-  };
-  if (source.attribute("pool")) return with_target(volume_at(source, pools));
-  if (source.attribute("protocol")) {
-    return with_target(
-        {.address = network_address(source),
-         .url = url_at(source, text_at(source, "@protocol"), text_at(source, "@name")),
-         .servers = attributes_at(source, "host/@name | host/@socket")});
+  GuestStatus::Disk disk;
+  if (source.attribute("pool")) {
+    disk = volume_at(source, pools);
+  } else if (source.attribute("protocol")) {
+    disk = {.address = network_address(source),
+            .url = url_at(source, text_at(source, "@protocol"), text_at(source, "@name")),
+            .servers = attributes_at(source, "host/@name | host/@socket")};
+  } else {
+    const std::string type = text_at(source, "../@type");
+    disk = {.local = type != "nvme" && type != "vhostuser",
+            .path = text_at(source, "@file | @dev | @dir")};
   }
-  const std::string type = text_at(source, "../@type");
-  return {.local = type != "nvme" && type != "vhostuser",
-          .path = text_at(source, "@file | @dev | @dir")};
+  if (disk.address.starts_with("iscsi://"))
+    disk.servers.push_back(fs::path(disk.address).parent_path().filename());
+  if (disk.detour.empty()) disk.detour = detour_in(source);
+  return disk;
 }
 
 // QEMU opens a transient disk for writing until libvirt has made its overlay, which is that QEMU's

@@ -35,6 +35,7 @@ struct GuestStatus {
     std::string path;     // Empty if it is not local, or only libvirtd knows where its volume is.
     std::string address;  // Of a network disk, as in "rbd://pool/image". It is its identity.
     std::string url;      // How qemu-img would reach it.
+    std::string detour;   // An element by which QEMU sees other bytes than those at either.
     bool shared = false;
     bool raw = false;                  // QEMU writes nothing to it before the CPUs run.
     std::string cache;                 // Its cache mode. Empty for libvirt's default.

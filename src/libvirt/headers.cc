@@ -72,6 +72,15 @@ Result<> run(std::vector<std::string> words, int output, int errors) {
   return status == 0 ? Result<>() : failure("{}", in_quotes(said.substr(0, said.find('\n'))));
 }
 
+Result<std::string> header_at(const std::string& url, const Settings& settings) {
+  const FileDescriptor copy(memfd_create("header", MFD_CLOEXEC));
+  const FileDescriptor errors(memfd_create("errors", MFD_CLOEXEC));
+  return run({settings.root / "usr/bin/qemu-img", "dd", "-f", "raw", "count=1",
+              fmt::format("bs={}", kLargestCluster), "if=" + url, "of=/proc/self/fd/1"},
+             copy.get(), errors.get())
+      .and_then([&] { return header_of_file(fmt::format("/proc/self/fd/{}", copy.get())); });
+}
+
 }  // namespace
 
 Result<std::string> header_of_file(const std::string& path) {
@@ -82,14 +91,14 @@ Result<std::string> header_of_file(const std::string& path) {
 }
 
 Result<std::string> header_of(const GuestStatus::Disk& disk, const Settings& settings) {
+  if (!disk.detour.empty()) return failure("its source has the element <{}>", disk.detour);
   if (!disk.path.empty()) return header_of_file(disk.path);
   if (disk.url.empty()) return failure("only libvirtd knows where it is");
-  const FileDescriptor copy(memfd_create("header", MFD_CLOEXEC));
-  const FileDescriptor errors(memfd_create("errors", MFD_CLOEXEC));
-  return run({settings.root / "usr/bin/qemu-img", "dd", "-f", "raw", "count=1",
-              fmt::format("bs={}", kLargestCluster), "if=" + disk.url, "of=/proc/self/fd/1"},
-             copy.get(), errors.get())
-      .and_then([&] { return header_of_file(fmt::format("/proc/self/fd/{}", copy.get())); });
+  Result<std::string> header = header_at(disk.url, settings);
+  // By default qemu-nbd exits with its first client, and QEMU's error would not say why.
+  if (header && disk.url.starts_with("nbd") && !header_at(disk.url, settings))
+    return failure("its server took only one connection, as qemu-nbd does without --persistent");
+  return header;
 }
 
 }  // namespace tenure::libvirt

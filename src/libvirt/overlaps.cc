@@ -1,5 +1,8 @@
 #include "libvirt/overlaps.h"
 
+#include <algorithm>
+
+#include "base/in_quotes.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/patience.h"
@@ -29,6 +32,13 @@ Expected<> check_no_overlap(const LeaseRequest& mark, const Proxy& proxy,
       {.name = mark.name.ends_with(kParts) ? mark_of_sharers(whole) : mark_of_parts(whole),
        .image_disks = ImageDisks::none(),
        .image = mark.image}};
+  const auto held = proxy.list();
+  if (held && std::ranges::count(*held, other[0].name, &Holding::name) != 0) {
+    return tl::make_unexpected(as_refusal(fmt::format(
+        "with {}, the guest would have a <shareable/> disk and a part of it that is not. Make both "
+        "<shareable/>, or neither",
+        in_quotes(mark.image))));
+  }
   const std::optional<Status> seen = look_up(other[0].name, proxy.socket_path());
   if (seen && seen->problem.empty() && seen->leases.size() == 1 && seen->leases[0].is_free())
     return {};

@@ -38,6 +38,12 @@ Result<GuestStatus> writer_of(const std::vector<std::string>& images, const Libv
   const std::vector<GuestStatus> guests = libvirtd.known_guests();
   GuestStatus writer;
   for (const std::string& image : images) {
+    if (std::error_code missing; image.starts_with("/dev/") && !fs::exists(image, missing)) {
+      return failure(
+          "nothing shows whether a guest on another host uses {}, as this host has no such "
+          "device. If it is a logical volume, activate it with lvchange",
+          in_quotes(image));
+    }
     // No definition vouches for it, since the volume may be another guest's by now.
     if (settings.requires_leases && lacks_identity(image, settings)) {
       return failure(

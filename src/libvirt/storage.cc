@@ -24,11 +24,18 @@ fs::path resolved(const fs::path& path) {
   return unreadable ? path : target;
 }
 
+// Linux shows only the first block of an extended partition. To wipe or delete that loses the
+// logical partitions, so it stands for its whole LUN.
+bool is_extended(const fs::path& partition) {
+  const std::set<std::string> sectors_of_a_block{"1", "2", "4", "8"};
+  return sectors_of_a_block.contains(first_line(partition / "size"));
+}
+
 // A multipath device is known by its paths' WWID, so that it and each of them are one image.
 // NOLINTNEXTLINE(misc-no-recursion): only down the layers of one device.
 std::string identity_of_device(const fs::path& device) {
-  const auto part_of = [](const std::string& whole, const std::string& number) {
-    return whole.empty() ? "" : whole + " part " + number;
+  const auto part_of = [&](const std::string& whole, const std::string& number) {
+    return whole.empty() || is_extended(device) ? whole : whole + " part " + number;
   };
   if (const std::string number = first_line(device / "partition"); !number.empty())
     return part_of(identity_of_device(resolved(device).parent_path()), number);

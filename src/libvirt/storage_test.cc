@@ -78,6 +78,21 @@ TEST_F(StorageTest, APartOrAVolumeKnowsEachWholeThatItLiesIn) {
   EXPECT_EQ(of("dm-2").wholes, (Wholes{"iscsi://iqn.a/sda", "naa.6001", "naa.6001 part 2"}));
 }
 
+TEST_F(StorageTest, AnExtendedPartitionStandsForItsWholeLun) {
+  add_scsi("sda", "naa.6001", "rport-1:0-0");
+  add_dm("dm-0", "mpath-36001", {"sda"});
+  add_dm("dm-1", "part2-mpath-36001", {"dm-0"});
+  sys_.put("block/sda/sda2/partition", "2");
+  for (const std::string part : {"dm-1", "sda/sda2"}) {
+    for (const char* sectors : {"2", "8"}) {
+      sys_.put("block/" + part + "/size", sectors);
+      EXPECT_EQ(of(part).identity, "naa.6001");
+    }
+    sys_.put("block/" + part + "/size", "2048");
+    EXPECT_EQ(of(part).identity, "naa.6001 part 2");
+  }
+}
+
 TEST_F(StorageTest, NvmeIsOnAnArrayOnlyOverAFabric) {
   sys_.add_nvme_path(0);
   sys_.put("block/nvme0n1/wwid", "uuid.1");

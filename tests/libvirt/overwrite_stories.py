@@ -166,7 +166,8 @@ def test_a_pool_is_neither_built_on_a_lun_in_use_nor_deleted_from_it(defined_sit
     alpha.virsh("pool-define-as", "disk", "disk", "--source-dev", lun.path, "--target", "/dev")
     alpha.virsh("pool-define-as", "fs", "fs", "--source-dev", lun.other_path, "--target", "/run/fs")
     for command in ("pool-build disk --overwrite", "pool-start disk --build", "pool-delete disk",
-                    "pool-build fs --overwrite", "pool-start fs --no-overwrite"):
+                    "pool-build fs --overwrite", "pool-start fs --no-overwrite", "pool-start fs",
+                    "pool-start fs --build"):
         assert "held by host" in alpha.refusal(*command.split())
     assert lun.read(alpha, 0) == lun.boot_sector
     alpha.virsh("pool-build", "fs")

@@ -14,6 +14,9 @@ Result<> hold_for_pool(std::string_view change, const std::string& xml) {
         "that would remove every volume of the group, and none shows whether it is in use. Start "
         "the pool, delete each with virsh vol-delete, and then run vgremove");
   }
+  // A share, as other hosts' guests may rightly have files in a cluster file system.
+  if (pool.kind == "fs" && change.starts_with("start")) return hold_for_new_part(pool.devices);
+  if (change == "start") return {};
   const bool writes = pool.kind == "disk" || pool.kind == "logical" || pool.kind == "zfs" ||
                       (pool.kind == "fs" && change == "format");
   if (!writes) return {};

@@ -56,16 +56,15 @@ int end_stream(const char* function, void* stream) {
   return result;
 }
 
-// Null if it builds nothing.
-const char* build_at_start(unsigned flags) {
+const char* change_at_start(unsigned flags) {
   if ((flags & kCreateWithFormat) != 0) return "format";
-  return (flags & kCreateWithBuild) != 0 ? "build" : nullptr;
+  return (flags & kCreateWithBuild) != 0 ? "start-and-build" : "start";
 }
 
 // A pool that is started takes on its latest definition.
 template <typename Returned = int, typename... Arguments>
 Returned change_pool(void* pool, const char* change, const char* function, Arguments... arguments) {
-  if (change == nullptr || is_read_only(call<void*>("virStoragePoolGetConnect", pool)))
+  if (is_read_only(call<void*>("virStoragePoolGetConnect", pool)))
     return call<Returned>(function, pool, arguments...);
   const unsigned which = call("virStoragePoolIsActive", pool) == 1 ? 0 : kInactiveXml;
   const Text xml(call<char*>("virStoragePoolGetXMLDesc", pool, which), std::free);
@@ -123,14 +122,14 @@ int virStoragePoolBuild(void* pool, unsigned flags) {
 }
 
 int virStoragePoolCreate(void* pool, unsigned flags) {
-  return change_pool(pool, build_at_start(flags), __func__, flags);
+  return change_pool(pool, change_at_start(flags), __func__, flags);
 }
 
 void* virStoragePoolCreateXML(void* connection, const char* xml, unsigned flags) {
-  const char* const change = build_at_start(flags);
-  if (change == nullptr || xml == nullptr || is_read_only(connection))
+  if (xml == nullptr || is_read_only(connection))
     return call<void*>(__func__, connection, xml, flags);
-  return call_behind<void*>(Guard("pool", change, xml), __func__, connection, xml, flags);
+  return call_behind<void*>(Guard("pool", change_at_start(flags), xml), __func__, connection, xml,
+                            flags);
 }
 
 int virStoragePoolDelete(void* pool, unsigned flags) {
