@@ -79,6 +79,9 @@ def test_a_header_that_root_may_not_read_is_read_as_its_owner(hosts, filer, path
             os.fchmod(top.fileno(), 0o600)
             # Its owner could not pass through the test's folders.
             assert outcome in resize(hosts[0], filer, "/proc/self/fd/0", *SQUASHED, stdin=top)
+            # Nor may it look at another user's descriptors, as those of a restore's helper.
+            helpers = f"/proc/{os.getpid()}/fd/{top.fileno()}"
+            assert outcome in resize(hosts[0], filer, helpers, *SQUASHED)
 
 
 def test_a_header_that_cannot_be_read_is_refused(hosts, filer, path):

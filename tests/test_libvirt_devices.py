@@ -3,6 +3,7 @@
 import pytest
 from libvirtd_files import Guard, disk, lease
 from sanlock_driver import resource
+from small_cluster import eventually
 from test_libvirt_guards import network_disk
 from test_libvirt_guests import (AUTOMATIC, UNKNOWN_VOLUME, driver, findings, image,  # noqa: F401
                                  libvirtd)
@@ -53,9 +54,34 @@ def test_an_nvram_in_use_is_neither_reset_nor_removed(hosts, filer, path):
     Guard(hosts[0], "undefine-nvram", "vm").end()
 
 
-@pytest.mark.parametrize("console", ["<serial type='file'><source path='{}'/></serial>",
-                                     "<serial type='pty'><log file='{}'/></serial>"],
-                         ids=["file", "log"])
+def test_nor_is_the_one_that_libvirt_picks(hosts, filer):
+    nvram = filer.root / "var/lib/libvirt/qemu/nvram/vm_VARS.fd"
+    nvram.parent.mkdir(parents=True)
+    nvram.write_text("variables")
+    filer.mount(nvram.parent)
+    filer.configure_tenure('[image_disks]\n"/*" = [0]')
+    filer.define("vm", "<os firmware='efi'/>")
+    filer.start("elsewhere", NVRAM.format(nvram), lease("vm"))
+    assert HELD in (Guard(hosts[0], "undefine-nvram", "vm").refusal or "")
+
+
+def test_a_migration_is_refused_early_if_another_guest_has_the_nvram(hosts, filer, path):
+    clone = filer.start("clone", NVRAM.format(path), key("clone"))
+    hosts[1].hold("guests/vm")
+    filer.launch("vm", NVRAM.format(path), key("vm"), job="migration in",
+                 lock_state=b"tenure1 guests/vm=1000000000")
+    assert "another guest on host alpha writes" in filer.hook("vm", "started").stderr
+    clone.process.kill()
+    eventually(lambda: filer.hook("vm", "started").returncode == 0)
+
+
+@pytest.mark.parametrize("console", [
+    "<serial type='file'><source path='{}'/></serial>",
+    "<serial type='pty'><log file='{}'/></serial>",
+    "<serial type='unix'><source mode='bind' path='{}'/></serial>",
+    "<rng><backend model='egd' type='file'><source path='{}'/></backend></rng>",
+    "<graphics type='vnc'><listen type='socket' socket='{}'/></graphics>"],
+    ids=["file", "log", "socket", "rng", "vnc"])
 def test_a_consoles_log_is_no_image_in_use(hosts, filer, path, console):
     for file in path, path.with_name("log"):
         file.write_text("data")

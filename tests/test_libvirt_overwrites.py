@@ -9,7 +9,8 @@ from libvirtd_files import Guard, Libvirtd, automatic, disk, lease, named
 from sanlock_driver import Refused, resource
 from small_cluster import WRONG_RELEASE_SHOWS, eventually
 from test_libvirt_guards import network_disk
-from test_libvirt_guests import AUTOMATIC, driver, findings, image, libvirtd  # noqa: F401
+from test_libvirt_guests import (AUTOMATIC, UNKNOWN_VOLUME, driver, findings, image,  # noqa: F401
+                                 libvirtd)
 from test_libvirt_images import UNMAPPED, await_free, filer, key, path  # noqa: F401
 from test_libvirt_library import library, library_path  # noqa: F401
 from test_libvirt_preload import HELD, overlay_of
@@ -272,3 +273,23 @@ def test_a_pool_does_not_mount_an_image_in_use(hosts, filer, path):
         assert HELD in (Guard(hosts[0], "pool", change, xml=pool("fs", path)).refusal or "")
     Guard(hosts[0], "pool", "start", xml=pool("disk", path)).end()
     assert HELD in Guard(hosts[0], "pool", "start-and-build", xml=pool("disk", path)).refusal
+
+
+def test_a_snapshot_is_refused_if_nothing_shows_where_its_guest_runs(hosts, libvirtd):
+    libvirtd.configure(driver=AUTOMATIC)
+    libvirtd.define("vm", UNKNOWN_VOLUME)
+    assert "vol-path" in (Guard(hosts[0], "overlay", "vm", xml="<domainsnapshot/>").refusal or "")
+    libvirtd.define("vm", UNKNOWN_VOLUME, lease("vm"))
+    Guard(hosts[0], "overlay", "vm", xml="<domainsnapshot/>").end()
+
+
+@pytest.mark.parametrize("settings", ["", AUTOMATIC], ids=["explicit", "automatic"])
+def test_a_template_gets_a_snapshot_beside_readers_but_no_writer(hosts, filer, path, settings):
+    filer.configure(driver=settings)
+    filer.define("template", disk(path), key("template"))
+    filer.start("reader", disk(path, "<readonly/>"))
+    snapshot = Guard(hosts[0], "overlay", "template", xml="<domainsnapshot/>")
+    assert snapshot.refusal is None
+    snapshot.end()
+    filer.start("writer", disk(path, "<shareable/>"))
+    assert "shared by" in Guard(hosts[0], "overlay", "template", xml="<domainsnapshot/>").refusal

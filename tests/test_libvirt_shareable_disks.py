@@ -100,3 +100,9 @@ def test_a_guest_with_a_shareable_whole_and_a_part_is_told_so(hosts, libvirtd, p
     qemu.process.kill()
     qemu.process.wait()
     libvirtd.start("neither", whole.replace(SHAREABLE, ""), disk(part), lease("neither"))
+
+
+def test_a_whole_gets_no_snapshot_while_a_part_of_it_is_written(hosts, libvirtd, part):
+    libvirtd.define("vm", WHOLE.replace(SHAREABLE, ""), lease("vm"))
+    libvirtd.start("part", disk(part), lease("part"))
+    assert IN_USE in Guard(hosts[0], "overlay", "vm", xml="<domainsnapshot/>").refusal

@@ -135,7 +135,7 @@ constexpr const char* kHeaded =
 constexpr const char* kMayBeHeaded =
     "disk//source[not((../driver | ../format)/@type[. != 'qcow2' and . != 'vmdk'])]";
 constexpr const char* kLogs =
-    "*/log/@file | *[@type = 'file']/source/@path | audio[@type = 'file']/@path";
+    ".//log/@file | .//source/@path | graphics//@socket | audio[@type = 'file']/@path";
 
 std::vector<GuestStatus::Disk> writable_among(const pugi::xml_node& devices,
                                               const fs::path& pools) {

@@ -88,7 +88,7 @@ std::optional<GuestStatus> read_guest_status(const std::filesystem::path& file,
 // read.
 GuestStatus read_definition(const std::string& xml, const std::filesystem::path& pools);
 
-// The files that the consoles of a definition, or a device, are written to.
+// The files that the consoles and the like of a definition, or a device, write or replace.
 std::vector<std::string> logs_in(const std::string& xml);
 
 // What a client's XML would add to a guest.

@@ -35,13 +35,14 @@ tl::expected<std::string, int> start_of(const std::string& path) {
   }
 }
 
-// Only this thread changes its user.
+// Only this thread changes its user. The owner may be unable to follow the path, as into /proc.
 tl::expected<std::string, int> start_as_owner(const std::string& path) {
+  const FileDescriptor found(open(path.c_str(), O_PATH | O_CLOEXEC));
   struct stat file{};
-  if (stat(path.c_str(), &file) != 0) return tl::make_unexpected(errno);
+  if (!found || fstat(found.get(), &file) != 0) return tl::make_unexpected(errno);
   const gid_t group = setfsgid(file.st_gid);
   const uid_t user = setfsuid(file.st_uid);
-  auto start = start_of(path);
+  auto start = start_of(fmt::format("/proc/self/fd/{}", found.get()));
   setfsuid(user);
   setfsgid(group);
   return start;

@@ -121,12 +121,18 @@ Result<> check_offers_can_follow(const GuestStatus& guest, const Settings& setti
   // them since. Such a guest would arrive with no lease.
   for (const Status::Lease& lease : status->leases) {
     if (!lease.holder || lease.holder->generation <= generation_in(state, lease.name)) continue;
-    // A new definition may add a lease, which is then taken at the switch, if it can be.
     const auto is_with_it = [&](const Status::Lease& sent) {
       return generation_in(state, sent.name) != 0 && sent.holder &&
              sent.holder->host_id == lease.holder->host_id;
     };
-    if (!state.empty() && std::ranges::none_of(status->leases, is_with_it)) continue;
+    if (!state.empty() && std::ranges::none_of(status->leases, is_with_it)) {
+      // A new definition may add a <lease>, which is then taken at the switch, if it can be. But
+      // the source may need an image's too, and could then not resume.
+      const bool is_own = guest.arrives_with_storage() && lease.holder->host_id == status->host_id;
+      if (!is_identity(lease.name) || is_own) continue;
+      return failure("another guest on host {} writes one of its images, and has lease {}",
+                     lease.holder->host_name, in_quotes(lease.name));
+    }
     return failure(
         "lease {} has been taken since the guest was paused, so it could not follow. Resume the "
         "guest "

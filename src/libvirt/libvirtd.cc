@@ -188,6 +188,10 @@ fs::path Libvirtd::managed_save(const std::string& guest) const {
   return root_ / "var/lib/libvirt/qemu/save" / (guest + ".save");
 }
 
+fs::path Libvirtd::default_nvram(const std::string& guest) const {
+  return root_ / "var/lib/libvirt/qemu/nvram" / (guest + "_VARS.fd");
+}
+
 fs::path Libvirtd::note_of_save(const std::string& guest) const {
   return root_ / "var/lib/tenure/saved-guests" / (guest + ".images");
 }

@@ -81,6 +81,8 @@ class Libvirtd {
   std::filesystem::path hook() const { return etc_ / "hooks/qemu.d/tenure"; }
   std::filesystem::path status_file(const std::string& guest) const;
   std::filesystem::path managed_save(const std::string& guest) const;
+  // A definition does not name it if libvirt picks the firmware.
+  std::filesystem::path default_nvram(const std::string& guest) const;
 
   // It makes the folder: see notes.h.
   std::filesystem::path notes(std::string_view kind) const;

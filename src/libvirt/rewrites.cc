@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/in_quotes.h"
 #include "libvirt/gates.h"
@@ -69,18 +70,33 @@ Result<> hold(const std::vector<LeaseRequest>& leases) {
   return leases.empty() ? Result<>() : patiently(take).map_error(sentence_for);
 }
 
-// It takes that guest's leases for a moment. With image disks, they would wait for a drain.
-Result<> check_unused(const GuestStatus& guest, const Settings& settings) {
-  return leases_of(guest, settings).and_then([](std::vector<LeaseRequest> leases) {
-    std::vector<std::string> names;
-    for (LeaseRequest& lease : leases) {
-      lease.image_disks = ImageDisks::none();
-      names.push_back(lease.name);
-    }
-    return hold(leases).map([&] {
-      if (!names.empty()) (void)Proxy(getpid()).release(names);
-    });
+// It takes them for a moment. With image disks, they would wait for a drain.
+Result<> check_unused(std::vector<LeaseRequest> leases) {
+  std::vector<std::string> names;
+  for (LeaseRequest& lease : leases) {
+    lease.image_disks = ImageDisks::none();
+    names.push_back(lease.name);
+  }
+  return hold(leases).map([&] {
+    if (!names.empty()) (void)Proxy(getpid()).release(names);
   });
+}
+
+// The same, but an image may have readers. Its other sharers have one of its marks.
+Result<> check_unwritten(std::vector<LeaseRequest> leases) {
+  std::vector<LeaseRequest> marks;
+  for (LeaseRequest& lease : leases) {
+    if (lease.image.empty() || std::exchange(lease.shared, true) || !is_identity(lease.name))
+      continue;
+    for (const auto mark_of : {mark_of_parts, mark_of_sharers})
+      marks.push_back({.name = mark_of(lease.name), .image = lease.image});
+  }
+  Result<> unwritten = check_unused(leases);
+  for (const LeaseRequest& mark : marks) {
+    if (unwritten)
+      unwritten = check_no_overlap(mark, Proxy(getpid()), kWaitForStart).map_error(sentence_for);
+  }
+  return unwritten;
 }
 
 }  // namespace
@@ -113,7 +129,7 @@ Result<> check_logs(const std::string& xml) {
     if (settings.locking && has_data(log) && identity_lease(log, settings))
       writer.disks.push_back({.local = true, .path = log});
   }
-  return check_unused(writer, settings);
+  return leases_of(writer, settings).and_then(check_unused);
 }
 
 Result<> check_runs_nowhere(const std::string& guest) {
@@ -122,7 +138,12 @@ Result<> check_runs_nowhere(const std::string& guest) {
   if (!settings.locking || libvirtd.status(guest)) return {};
   GuestStatus defined = libvirtd.definition(guest);
   std::erase_if(defined.disks, [](const GuestStatus::Disk& disk) { return disk.shared; });
-  return check_unused(defined, settings);
+  if (settings.requires_leases && defined.leases.empty() && count_unknown_volumes(defined) != 0) {
+    return failure(
+        "nothing shows whether the guest runs on another host. Give it a <lease>, or make its "
+        "volume a <disk type='block'>, with the path that virsh vol-path shows");
+  }
+  return leases_of(defined, settings).and_then(check_unwritten);
 }
 
 Result<> hold_for_new_part(const std::vector<std::string>& devices) {

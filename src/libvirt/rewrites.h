@@ -23,7 +23,7 @@ Result<> hold_for_resize(const std::string& path);
 // image.
 Result<> check_logs(const std::string& xml);
 
-// Fails if the guest is shut off here, and its leases or images are in use.
+// Fails if the guest is shut off here, and its leases are held or its images written.
 Result<> check_runs_nowhere(const std::string& guest);
 
 // To add a partition or a volume to those devices. It keeps out only a writer of a whole one.

@@ -67,7 +67,9 @@ std::optional<Result<>> guard(std::string_view kind, const std::string& subject,
   if (kind == "dump") return hold_for_overwrite(text).map(run);
   if (kind == "undefine") return Libvirtd().remember_definition(subject).map(run);
   if (kind == "undefine-nvram") {
-    return hold_for_firmware(Libvirtd().definition(subject).firmware)
+    std::vector<GuestStatus::Disk> files = Libvirtd().definition(subject).firmware;
+    if (files.empty()) files.push_back({.local = true, .path = Libvirtd().default_nvram(subject)});
+    return hold_for_firmware(files)
         .and_then([&] { return Libvirtd().remember_definition(subject); })
         .map(run);
   }

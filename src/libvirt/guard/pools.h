@@ -8,7 +8,8 @@
 namespace tenure::libvirt {
 
 // This process takes the leases of the devices that a change of that pool writes. The change is
-// "build", "format" (a build that may make a file system), "delete", or "add" (of a volume).
+// "start", "start-and-build", "build", "format" (a build that may make a file system), "delete", or
+// "add" (of a volume).
 Result<> hold_for_pool(std::string_view change, const std::string& xml);
 
 }  // namespace tenure::libvirt
