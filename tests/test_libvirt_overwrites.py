@@ -293,3 +293,20 @@ def test_a_template_gets_a_snapshot_beside_readers_but_no_writer(hosts, filer, p
     snapshot.end()
     filer.start("writer", disk(path, "<shareable/>"))
     assert "shared by" in Guard(hosts[0], "overlay", "template", xml="<domainsnapshot/>").refusal
+
+
+def test_a_logical_partition_is_deleted_only_with_its_whole_lun_in_hand(hosts, filer, path):
+    filer.start("reader", disk(path, "<readonly/>"))
+    dos = pool("disk", path)
+    gpt = dos.replace("</source>", "<format type='gpt'/></source>")
+    for name, xml, refused in ("p5", dos, 1), ("p11", dos, 1), ("p4", dos, 0), ("p6", gpt, 0):
+        path.with_name(name).touch()
+        guard = Guard(hosts[0], "delete", path.with_name(name), xml=xml)
+        assert "shared by" in guard.refusal if refused else guard.refusal is None
+
+
+@pytest.mark.xfail(strict=True, reason="V55")
+def test_no_guest_starts_on_a_device_that_a_pool_has_mounted(hosts, filer, path):
+    Guard(hosts[0], "pool", "start", xml=pool("fs", path)).end()
+    filer.add_pool("mounted", pool("fs", path))
+    assert filer.launch("vm", disk(path), key("vm")).outcome != "started"

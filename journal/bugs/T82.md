@@ -15,7 +15,7 @@ The fix of [V41](V41.md) waits only while the daemon is joining. The old ID look
 
 ## Fix
 
-A start also waits while the lease is with another ID that has this host's name, for up to 90 s and a fence time.
+A start also waits while the lease is with another ID that has this host's name, for up to 90 s and a fence time. With that undone, both cases of the story failed: the autostart was refused as held by its own host.
 
 ## Cost
 

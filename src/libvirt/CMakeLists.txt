@@ -29,7 +29,7 @@ add_executable(tenure-libvirt-guard
   guard/gains.cc guard/helpers.cc guard/main.cc guard/pools.cc guard/saves.cc)
 target_link_libraries(tenure-libvirt-guard PRIVATE guests)
 add_library(tenure-libvirt-preload MODULE
-  preload/calls.cc preload/guard.cc preload/guests.cc preload/naming.cc preload/volumes.cc)
+  preload/calls.cc preload/guard.cc preload/guests.cc preload/naming.cc preload/sockets.cc preload/volumes.cc)
 add_dependencies(tenure-libvirt-preload tenure-libvirt-guard)
 set_target_properties(tenure-libvirt-guard tenure-libvirt-preload PROPERTIES PREFIX ""
   RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/tenure

@@ -338,7 +338,8 @@ std::string memory_file_in(const std::string& snapshot) {
 Pool read_pool(const std::string& xml) {
   pugi::xml_document document;
   document.load_string(xml.c_str());
-  return {text_at(document, "pool/@type"), attributes_at(document, "pool/source/device/@path")};
+  return {text_at(document, "pool/@type"), attributes_at(document, "pool/source/device/@path"),
+          text_at(document, "pool/source/format/@type")};
 }
 
 std::optional<std::string> io_uring_disk(const std::string& definition) {

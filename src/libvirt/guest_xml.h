@@ -105,6 +105,7 @@ std::string memory_file_in(const std::string& snapshot);
 struct Pool {
   std::string kind;
   std::vector<std::string> devices;
+  std::string format;
 };
 Pool read_pool(const std::string& xml);
 

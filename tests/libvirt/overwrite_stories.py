@@ -289,3 +289,35 @@ def test_nor_by_a_backup_a_resize_or_a_network_disk(defined_site):
     assert "keeps its data in" in alpha.refusal("attach-device", "vm", xml=remote)
     assert "keeps its data in" in alpha.refusal("create", xml=guest("a", remote, SCSI, lease("a")))
     assert turns(site.data) == ["beta"]
+
+
+@with_leases
+def test_nor_by_a_header_in_a_slice(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    beta.virsh("create", xml=guest("owner", disk(site.data), lease("owner")))
+    start(site, alpha, guest("vm", disk(site.boot), SCSI, lease("vm")))
+    top = alpha.file("/var/lib/top")
+    keep_data_in(site.data, top)
+    top.write_bytes(bytes(1 << 20) + top.read_bytes().ljust(4 << 20, b"\0"))
+    sliced = ("<disk type='file'><driver name='qemu' type='qcow2'/><source file='/var/lib/top'>"
+              f"<slices><slice type='storage' offset='{1 << 20}' size='{4 << 20}'/></slices>"
+              "</source><target dev='sda'/></disk>")
+    assert "<slice>" in alpha.refusal("attach-device", "vm", xml=sliced)
+    assert "<slice>" in alpha.refusal("create", xml=guest("a", sliced, SCSI, lease("a")))
+    assert turns(site.data) == ["beta"]
+
+
+@with_leases
+def test_a_refused_start_removes_no_image_at_the_path_of_a_socket(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    lun = site.lun("a")
+    beta.virsh("create", xml=guest("owner", lun.disk(), lease("owner")))
+    serial = "<serial type='unix'><source mode='bind' path='{}'/></serial>"
+    assert REFUSED in alpha.refusal("create", xml=guest("vm", serial.format(lun.path)))
+    alpha.shell(f"test -L {lun.path}")
+    alpha.virsh("create", xml=guest("other", serial.format("/run/socket")))
+    assert alpha.file("/run/socket").is_socket()
+    alpha.virsh("destroy", "other")
+    assert not alpha.file("/run/socket").exists()

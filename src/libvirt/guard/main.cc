@@ -20,7 +20,7 @@ namespace tenure::libvirt {
 namespace {
 
 constexpr std::string_view kUsage =
-    R"(Usage: tenure-libvirt-guard volume PATH | pool CHANGE | arrive DISKS
+    R"(Usage: tenure-libvirt-guard volume|delete PATH | pool CHANGE | arrive DISKS
        tenure-libvirt-guard plug|copy|reuse|overlay|snapshot|save|managedsave|dump|undefine GUEST
        tenure-libvirt-guard undefine-nvram GUEST | reset-nvram PATH
 Only libvirtd runs this.
@@ -51,6 +51,7 @@ std::optional<Result<>> guard(std::string_view kind, const std::string& subject,
                               const std::string& text) {
   const auto run = [] { let_it_run(); };
   if (kind == "volume") return hold_for_rewrite({image_of_volume(subject)}).map(run);
+  if (kind == "delete") return hold_for_deletion(image_of_volume(subject), text).map(run);
   if (kind == "pool") return hold_for_pool(subject, text).map(run);
   if (kind == "plug") return guard_gain(subject, text, Gain::kDisk);
   if (kind == "copy") return guard_gain(subject, text, Gain::kNewCopy);

@@ -1,5 +1,7 @@
 #include "libvirt/guard/pools.h"
 
+#include <regex>
+
 #include "libvirt/libvirtd.h"
 #include "libvirt/rewrites.h"
 
@@ -21,6 +23,17 @@ Result<> hold_for_pool(std::string_view change, const std::string& xml) {
                       (pool.kind == "fs" && change == "format");
   if (!writes) return {};
   return change == "add" ? hold_for_new_part(pool.devices) : hold_for_rewrite(pool.devices);
+}
+
+// In a DOS table, the later logical partitions would get other numbers, and so other identities
+// than their guests hold.
+Result<> hold_for_deletion(const std::string& image, const std::string& xml) {
+  const Pool pool = read_pool(xml);
+  const bool is_primary = std::regex_search(image, std::regex(R"(\D[1-4]$)"));
+  std::vector<std::string> images{image};
+  if (pool.kind == "disk" && pool.format != "gpt" && !is_primary)
+    images.insert(images.end(), pool.devices.begin(), pool.devices.end());
+  return hold_for_rewrite(images);
 }
 
 }  // namespace tenure::libvirt

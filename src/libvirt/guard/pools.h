@@ -12,4 +12,7 @@ namespace tenure::libvirt {
 // "add" (of a volume).
 Result<> hold_for_pool(std::string_view change, const std::string& xml);
 
+// The same for the deletion of a volume from that pool.
+Result<> hold_for_deletion(const std::string& image, const std::string& xml);
+
 }  // namespace tenure::libvirt

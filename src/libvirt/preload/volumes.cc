@@ -18,10 +18,11 @@ std::mutex mutex;
 std::map<void*, std::unique_ptr<Guard>> uploads;  // By their streams.
 
 // Unset after an error, which has been reported.
-std::unique_ptr<Guard> guard_volume(void* volume) {
+std::unique_ptr<Guard> guard_volume(void* volume, const char* kind = "volume",
+                                    const char* text = "") {
   const Text path(call<char*>("virStorageVolGetPath", volume), std::free);
   if (!path) return nullptr;
-  auto guard = std::make_unique<Guard>("volume", path.get(), "");
+  auto guard = std::make_unique<Guard>(kind, path.get(), text);
   return is_refused(*guard) ? nullptr : std::move(guard);
 }
 
@@ -39,6 +40,14 @@ int rewrite(void* volume, const char* function, Arguments... arguments) {
 // libvirtd looks at the volume afresh for this.
 Text describe(void* volume) {
   return {call<char*>("virStorageVolGetXMLDesc", volume, 0U), std::free};
+}
+
+Text describe_pool_of(void* volume) {
+  void* const pool = call<void*>("virStoragePoolLookupByVolume", volume);
+  if (pool == nullptr) return {nullptr, std::free};
+  Text xml(call<char*>("virStoragePoolGetXMLDesc", pool, 0U), std::free);
+  call("virStoragePoolFree", pool);
+  return xml;
 }
 
 // qemu-img resizes the other formats, and takes the leases itself.
@@ -80,7 +89,12 @@ using namespace tenure::libvirt;
 // NOLINTBEGIN(readability-identifier-naming,google-runtime-int): they are libvirt's.
 extern "C" {
 
-int virStorageVolDelete(void* volume, unsigned flags) { return rewrite(volume, __func__, flags); }
+int virStorageVolDelete(void* volume, unsigned flags) {
+  if (cannot_write(volume)) return call(__func__, volume, flags);
+  const Text pool = describe_pool_of(volume);
+  const auto guard = pool ? guard_volume(volume, "delete", pool.get()) : nullptr;
+  return guard ? call(__func__, volume, flags) : -1;
+}
 
 int virStorageVolWipe(void* volume, unsigned flags) { return rewrite(volume, __func__, flags); }
 
