@@ -58,6 +58,7 @@ install(FILES packaging/systemd/system.conf RENAME tenure.conf DESTINATION lib/s
 install(FILES packaging/systemd/sleep.conf RENAME tenure.conf DESTINATION lib/systemd/sleep.conf.d)
 install(FILES packaging/systemd/sysusers.conf RENAME tenure.conf DESTINATION lib/sysusers.d)
 install(FILES packaging/watchdog/modprobe.conf RENAME tenure.conf DESTINATION lib/modprobe.d)
+install(FILES packaging/nfs.conf RENAME 10-tenure-nfs.conf DESTINATION lib/modprobe.d)
 install(PROGRAMS packaging/watchdog/reload-watchdog-drivers DESTINATION lib/tenure)
 # Not into /etc, where it would replace the operator's.
 install(FILES packaging/tenure.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/tenure)

@@ -26,13 +26,12 @@ A probe says nothing of another host's queue on such an array. So a check can on
 
 - **A connection with no limit that the daemon can read.** A program with its own NBD or iSCSI client may send any number of requests. Counting those in flight comes too late, as the host can die before its record says so.
   The kernel's NBD and SMB clients and pNFS's data servers have limits, but are not counted. Nor is an NFS mount that only another mount namespace has, or anything on a host whose lock disks are all on NBD.
+  An NFS transport that is not connected, or any before Linux 5.15, counts as the present setting, which may be lower than its own ([W24](W24.md)).
 - **A connection that is newer than the host's record,** which follows at the next grant or renewal.
 
 Only an operator's bound would close the first, and `--drain` is one.
 
 ## Cost
 
-A check takes one more round for every 33 requests, as in W17. That is 32 rounds for a fleet that is all on NFS 4.1, and 63 with images on NFS and locks on iSCSI, where both took 8.
-One writable NFS 3 mount with Linux's default limit makes it 3,972, which is 8 s at 2 ms a round and 40 s at 10 ms. `tenure doctor` names the setting that lowers both.
-In starved guests with NFS's default, the check of `direct_write_to_nfs` took 40 s, and one of 8 rounds took 5 s. The failover of `main_job_on_nfs` took 93.8 s, where it had taken 49.1 s. The SAN's hosts now have that setting.
+A check takes one more round for every 33 requests, as in W17. [W23](W23.md) has what that means on NFS.
 A session that is logged in before its lock disk has appeared counts for every array, and the number never falls while the host runs.

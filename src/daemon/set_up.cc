@@ -3,6 +3,7 @@
 #include "daemon/holders/late_writes.h"
 #include "daemon/holders/old_sockets.h"
 #include "daemon/holders/unsent_bytes.h"
+#include "platform/disks/nfs_slots.h"
 #include "platform/shell.h"
 #include "watchdog/systemd.h"
 
@@ -19,6 +20,11 @@ Result<> check_systemd() {
   return {};
 }
 
+Result<> check_nfs() {
+  return check_nfs_slots("/").map_error(
+      [](const std::string& why) { return why + ". " + kNfsSlotsRemedy; });
+}
+
 }  // namespace
 
 Result<> check_set_up(FeederClient& feeder, bool resumes) {
@@ -28,6 +34,7 @@ Result<> check_set_up(FeederClient& feeder, bool resumes) {
   return LateWrites::check_visible()
       .and_then(unsent_bytes::check_visible)
       .and_then(OldSockets::check_visible)
+      .and_then(check_nfs)
       .and_then([&] { return resumes ? Result<>() : check_systemd(); });
 }
 

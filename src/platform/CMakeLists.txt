@@ -1,5 +1,6 @@
 add_library(platform STATIC alarm.cc buffer_pool.cc deputy.cc disks/block_paths.cc
   disks/break_watch.cc disks/direct_disk.cc disks/direct_file.cc disks/host_queues.cc
+  disks/nfs_slots.cc
   disks/local_layers.cc
   disks/lun_guard.cc disks/mounted_devices.cc disks/multipath.cc disks/path_keeper.cc
   disks/slot_format.cc

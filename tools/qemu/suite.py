@@ -12,7 +12,6 @@ from pathlib import Path
 from typing import TypeVar
 
 from qemu.cluster import Rig
-from qemu.guest import Failure
 from qemu.image import Image, install_host_packages
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -37,7 +36,7 @@ def play(story: Callable[[R], str], make_rig: Callable[[Path], R]) -> bool:
     rig = make_rig(folder)
     try:
         figures = story(rig)
-    except (Failure, OSError):
+    except Exception:  # One story's mistake must not end the others.
         print(f"FAILED {story.__name__}: its files are in {folder}\n{traceback.format_exc()}",
               flush=True)
         save_journals(rig, folder)

@@ -134,7 +134,7 @@ def queues_of_images(san: San) -> str:
         wait_for(f"a record that says {published}", lambda: re.search(
             rf'"queue_depth": ?{published}\b', host.run("tenure dump --json")))
 
-    expect_depths(226 + 128, 226, 226, published=512)
+    expect_depths(226 + 1024, 226, 226, published=2048)
     san.array.run(EMPTY_TARGET)
     host.run("node='iscsiadm -m node -T iqn.2027-01.test:volume -p 10.0.1.11'\n"
              "$node --op new; $node --login\n"
@@ -144,5 +144,22 @@ def queues_of_images(san: San) -> str:
     return "each session and mount counted for its own array, and the record followed"
 
 
+def nfs_with_default_slots(san: San) -> str:
+    """The setting has been lowered since the mount was made."""
+    [host] = san.boot(ISCSI, nfs=True, hosts=1)
+    expect_text("tcp_max_slot_table_entries=128", host.run("modprobe --showconfig | grep sunrpc"))
+    slots = "sysctl sunrpc.tcp_max_slot_table_entries"
+    expect_text("= 128", host.run(slots))
+    remount = "umount /srv/images; mount -t nfs4 -o vers=4.0 10.0.1.1:/ /srv/images"
+    host.run(f"{slots}=65536; {remount}; {slots}=128")
+    expect_text("problem: the NFS mount /srv/images has 65536 slots", host.findings("queue-depth"))
+    host.attempt("systemctl start --no-block tenured")
+    wait_for("the refusal", lambda: "refusing to join: the NFS mount /srv/images" in host.log())
+    host.run(f"systemctl stop tenured; {remount}")
+    host.join()
+    expect_text("354 requests in flight", host.findings("queue-depth"))
+    return "the host was refused until it had mounted again"
+
+
 STORIES = [stray_partition_table, full_thin_pool, held_write, local_snapshot, doctor_on_iscsi,
-           doctor_on_nvme, queues_of_images]
+           doctor_on_nvme, queues_of_images, nfs_with_default_slots]

@@ -77,8 +77,9 @@ def kill_in_its_last_write(san: San, cause: str) -> None:
     time.sleep(WRONG_RELEASE_SHOWS)
     expect(len(san.writes_of(holder)) == 1, "the last write was not held back")
     expect(not san.writes_of(rival), "the lease has moved, with the last write still to land")
-    [lease] = [lease for lease in holder.status()["leases"] if lease["name"] == "vm"]
-    expect(cause in lease.get("waits_for", ""), f"status says {lease}")
+    status = holder.status()
+    leases = [lease for lease in status.get("leases", []) if lease["name"] == "vm"]
+    expect(len(leases) == 1 and cause in leases[0].get("waits_for", ""), f"status says {status}")
 
 
 def expect_move_after_the_write(san: San, mend: Callable[[Host], object]) -> str:

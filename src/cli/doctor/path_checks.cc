@@ -10,6 +10,7 @@
 #include "platform/disks/block_paths.h"
 #include "platform/disks/host_queues.h"
 #include "platform/disks/local_layers.h"
+#include "platform/disks/nfs_slots.h"
 #include "platform/disks/open_disk.h"
 #include "platform/small_files.h"
 
@@ -155,6 +156,8 @@ void check_depths(const Machine& machine, const std::vector<std::string>& disks,
   locks.reserve(disks.size());
   for (size_t place = 0; place < disks.size(); ++place)
     locks.push_back({disks[place], devices[place].value_or("")});
+  if (const Result<> bounded = check_nfs_slots(machine.root); !bounded)
+    Check{findings, "queue-depth"}.fail(bounded.error(), kNfsSlotsRemedy);
   const HostQueues queues(machine.root, locks);
   for (size_t place = 0; place < disks.size(); ++place) {
     if (!is_nbd({disks[place]}))

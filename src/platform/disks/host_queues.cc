@@ -8,7 +8,7 @@
 #include <map>
 
 #include "platform/disks/block_paths.h"
-#include "platform/disks/nfs_watch.h"
+#include "platform/disks/nfs_slots.h"
 #include "platform/repeat.h"
 #include "platform/small_files.h"
 
@@ -17,9 +17,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Linux's limits. A server may raise a session's slots to the first at any time.
+// Linux's limit. A server may raise a session's slots to it at any time.
 constexpr size_t kMostSessionSlots = 1024;
-constexpr size_t kMostTransportSlots = 65536;
 
 // The entry in class/`kind` that describes a device.
 fs::path facts_of(const fs::path& device, const char* kind) {
@@ -59,12 +58,6 @@ std::string driver_of(const fs::path& adapter) {
 bool is_on_a_fabric(const fs::path& adapter) {
   const std::string port = first_line(facts_of(adapter, "fc_host") / "port_state");
   return !portals_of(adapter).empty() || (!port.empty() && port != "Linkdown");
-}
-
-size_t slots_of(const NfsMount::Transport& transport, const fs::path& root) {
-  const std::string kind = transport.protocol == "tcp" ? "tcp_max" : transport.protocol;
-  const size_t limit = count_in(root / "proc/sys/sunrpc" / (kind + "_slot_table_entries"));
-  return std::max(limit > 0 ? limit : kMostTransportSlots, transport.most_slots);
 }
 
 // Only /dev is asked, since a look at a file can hang with its server.
@@ -117,12 +110,8 @@ void HostQueues::add_nfs_mounts(const fs::path& root, const std::vector<LockDisk
       if (disks[disk].address.starts_with(mount_point + '/')) servers[disk] = mount.server;
     }
     if (mount.read_only) continue;
-    if (mount.version >= "4.1") {
-      size_t slots = 0;
-      for (const NfsMount::Transport& transport : mount.transports)
-        slots += slots_of(transport, root);
-      queues[mount.server + ' ' + mount.version] = {{mount.server},
-                                                    std::min(slots, kMostSessionSlots)};
+    if (has_a_session(mount)) {
+      queues[mount.server + ' ' + mount.version] = {{mount.server}, kMostSessionSlots};
       continue;
     }
     for (size_t place = 0; const NfsMount::Transport& transport : mount.transports) {

@@ -2,6 +2,9 @@
 
 #include "platform/disks/host_queues.h"
 
+#include <gmock/gmock.h>
+
+#include "platform/disks/nfs_slots.h"
 #include "platform/disks/open_disk.h"
 #include "platform/disks/test_sysfs.h"
 #include "platform/test_support.h"
@@ -48,6 +51,11 @@ class HostQueuesTest : public LoopTest {
         "\txprt:\ttcp 740 1 1 0 0 9 9 0 9 0 {} 0 0\n",
         server, where, options, most_slots);
     root_.put("proc/self/mountstats", mounts_);
+  }
+  void show_transport(int port, int slots) const {
+    root_.put(
+        fmt::format("sys/kernel/sunrpc/xprt-switches/switch-{0}/xprt-{0}-tcp/xprt_info", port),
+        fmt::format("max_num_slots={}\nmin_num_slots=2\nsrc_port={}", slots, port));
   }
   size_t depth(size_t disk) const { return HostQueues(root_ / "", disks_).depth(disk); }
 
@@ -98,7 +106,7 @@ TEST_F(HostQueuesTest, AnNfsServerCountsOnceForAllItsMounts) {
   EXPECT_EQ(depth(0), 1024);
   EXPECT_EQ(depth(1), 1024);
   root_.put("proc/sys/sunrpc/tcp_max_slot_table_entries", "128");
-  EXPECT_EQ(depth(0), 128);
+  EXPECT_EQ(depth(0), 1024);
 }
 
 TEST_F(HostQueuesTest, OlderNfsHasItsTransportsLimit) {
@@ -109,6 +117,33 @@ TEST_F(HostQueuesTest, OlderNfsHasItsTransportsLimit) {
   EXPECT_EQ(depth(0), 128);
   mount("b", "/srv/b", "rw,vers=4.0", 900);
   EXPECT_EQ(depth(0), 128 + 900);
+}
+
+TEST_F(HostQueuesTest, ATransportKeepsTheSlotsThatItWasMadeWith) {
+  disks_ = {{"/dev/lock"}};
+  mount("a", "/srv/a", "rw,vers=3");
+  show_transport(740, 4000);
+  show_transport(741, 9000);
+  root_.put("proc/sys/sunrpc/tcp_max_slot_table_entries", "128");
+  EXPECT_EQ(depth(0), 4000);
+}
+
+TEST_F(HostQueuesTest, AWritableMountWithLinuxsDefaultSlotsIsRefused) {
+  root_.put("proc/sys/sunrpc/tcp_max_slot_table_entries", "65536");
+  mount("a", "/srv/installers", "ro,vers=3");
+  mount("c", "/srv/with-a-session", "rw,vers=4.1");
+  EXPECT_TRUE(check_nfs_slots(root_ / ""));
+
+  mount("b", "/srv/images", "rw,vers=4.0");
+  const Result<> refused = check_nfs_slots(root_ / "");
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error(), testing::HasSubstr("/srv/images has 65536 slots"));
+
+  show_transport(740, 65536);
+  root_.put("proc/sys/sunrpc/tcp_max_slot_table_entries", "128");
+  EXPECT_FALSE(check_nfs_slots(root_ / ""));
+  show_transport(740, 128);
+  EXPECT_TRUE(check_nfs_slots(root_ / ""));
 }
 
 TEST_F(HostQueuesTest, ADiskTellsOfSessionsThatOnlyImagesUse) {

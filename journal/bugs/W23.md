@@ -1,0 +1,39 @@
+# W23. One host's NFS mount lengthens every host's drain checks
+
+- **Status:** open
+- **Rank:** 4
+- **Test:** `LongChecks.AFailoverTakesAboutAMinuteThoughAHostHasAnNfsSession` in `tools/sim/open_bugs/long_checks_test.cc`; `HostQueuesTest.AWritableMountWithLinuxsDefaultSlotsIsRefused` in `src/platform/disks/host_queues_test.cc`; `nfs_with_default_slots` in `tools/san/accidents.py`
+- **Found by:** the SAN suite, after the fix of W20
+- **Known issue:** One writable mount of NFS 4.1 or later on any host makes every drain check take 32 or 63 rounds, and not 8, or more with several servers. That adds to failovers once a round of writes takes over 30 ms: one took 75 s at 0.6 s. On such arrays mount with `vers=4.0` or `vers=3`, or read-only.
+
+## How it showed
+
+In starved guests on NFS 4.2, the failover of `main_job_on_nfs` took 93.8 s, where it had taken 49.1 s. In `direct_write_to_nfs` the lease moved 44.5 s after the write, and the limit is 5 s.
+
+## Cause
+
+Since [W20](W20.md), a check outlasts all that any host's NFS mounts can have in flight. That is 1,024 requests from NFS 4.1 on, which beside two iSCSI sessions makes 63 rounds.
+Before 4.1, Linux's default is 65,536, which makes 3,972.
+
+## What was fixed
+
+For NFS 3 and 4.0 the number is bounded, and still counted in full. The package sets 128 slots, at once and for later boots, unless the operator has chosen a number. That makes 16 rounds beside two iSCSI sessions.
+A daemon with a real watchdog refuses to join while such a mount is writable and has the default, and names the remedy. The doctor calls it a problem.
+The unit test fails under the mutation `default-nfs-slots-are-refused`.
+
+## What is left
+
+From NFS 4.1 on, the server says how many slots a session has, and may raise them to 1,024 in any reply. These ways to count fewer give up W20's safety, and two writers are worse than a late failover:
+
+- **The transport's setting.** Linux ignores it there: see [W25](W25.md).
+- **The most that has been in flight.** A backlog builds when the array stalls, which is also when a host cannot renew its record and is reset.
+- **Only the mounts that hold images.** A holder opens its image after the grant, and need not name it.
+
+Left to try: wider rounds on a disk that is slow but has no queue, and a finer number in the record, where 1,250 is now rounded up to 2,048.
+
+A host whose older mounts have the default also lengthens the checks if it is upgraded in place, when it only logs a warning, or if its operator sets the default again and mounts after it has joined.
+A daemon keeps the longest check that it has needed until it restarts.
+
+## Cost
+
+Each transport of NFS 3 or 4.0 takes at most 128 requests at once. A host with older mounts of those versions must mount again or reboot before it joins.

@@ -1,0 +1,21 @@
+# W26. On starved hosts or slow disks, an ended holder's lease takes over 5 s to move
+
+- **Status:** no fix possible
+- **Rank:** 5
+- **Test:** `LongChecks.AnEndedHoldersLeaseMovesWithinFiveSecondsOnSlowDisks` in `tools/sim/open_bugs/long_checks_test.cc`; `aio_with_a_reader` in `tools/san/outliving_writes.py`
+- **Found by:** the SAN suite
+- **Known issue:** While a write to the lock disks takes a second, a killed holder's lease moves after 15 to 20 s, and not 3. Nothing is lost.
+
+## How it showed
+
+With half a core for each guest, `aio_with_a_reader` moved its lease 7.6 and 20.7 s after the last write, and its limit is 5 s. With cores to spare, it took 3.2 s.
+
+## Cause
+
+In the later run the logs show 13.0 s from the holder's end to the end of the drain check, and 3.3 s more to the rival's grant. Plain renewals on both hosts waited 1 to 2 s for the disks at that time.
+In the earlier one, the check and the grant took 5.3 s together.
+
+## Why no fix is possible
+
+Only writes that are answered one after another show that a queue has drained, and the release and the rival's ballot must follow them. So the time is a multiple of the disks' latency, and no fixed limit holds for all disks.
+[The manual](../../docs/safety.md#the-drain-check) gives about 12 times the latency for the check, which is what these took.
