@@ -2,13 +2,14 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `LongChecks.AFailoverTakesAboutAMinuteThoughAHostHasAnNfsSession` in `tools/sim/open_bugs/long_checks_test.cc`; `HostQueuesTest.AWritableMountWithLinuxsDefaultSlotsIsRefused` in `src/platform/disks/host_queues_test.cc`; `nfs_with_default_slots` in `tools/san/accidents.py`
+- **Test:** `LongChecks.AFailoverTakesAboutAMinuteThoughAHostHasAnNfsSession` in `tools/sim/open_bugs/long_checks_test.cc`; `direct_write_to_nfs` in `tools/san/outliving_writes.py`; `HostQueuesTest.AWritableMountWithLinuxsDefaultSlotsIsRefused` in `src/platform/disks/host_queues_test.cc`; `nfs_with_default_slots` in `tools/san/accidents.py`
 - **Found by:** the SAN suite, after the fix of W20
 - **Known issue:** One writable mount of NFS 4.1 or later on any host makes every drain check take 32 or 63 rounds, and not 8, or more with several servers. That adds to failovers once a round of writes takes over 30 ms: one took 75 s at 0.6 s. On such arrays mount with `vers=4.0` or `vers=3`, or read-only.
 
 ## How it showed
 
 In starved guests on NFS 4.2, the failover of `main_job_on_nfs` took 93.8 s, where it had taken 49.1 s. In `direct_write_to_nfs` the lease moved 44.5 s after the write, and the limit is 5 s.
+With cores to spare, those took 54.8 and 10.1 s. Counted as 128, which is [unsafe](W25.md), they took 47.6 and 2.9 s.
 
 ## Cause
 

@@ -4,7 +4,7 @@
 - **Rank:** 5
 - **Test:** `LongChecks.AnEndedHoldersLeaseMovesWithinFiveSecondsOnSlowDisks` in `tools/sim/open_bugs/long_checks_test.cc`; `aio_with_a_reader` in `tools/san/outliving_writes.py`
 - **Found by:** the SAN suite
-- **Known issue:** While a write to the lock disks takes a second, a killed holder's lease moves after 15 to 20 s, and not 3. Nothing is lost.
+- **Known issue:** While a write to the lock disks takes a second, a killed holder's lease can take 30 s to move, and not 3. Nothing is lost.
 
 ## How it showed
 
@@ -18,4 +18,4 @@ In the earlier one, the check and the grant took 5.3 s together.
 ## Why no fix is possible
 
 Only writes that are answered one after another show that a queue has drained, and the release and the rival's ballot must follow them. So the time is a multiple of the disks' latency, and no fixed limit holds for all disks.
-[The manual](../../docs/safety.md#the-drain-check) gives about 12 times the latency for the check, which is what these took.
+[The manual](../../docs/safety.md#the-drain-check) gives about 12 times the latency for the check, and a ballot takes several more. In the simulator, with 1 s on every disk, the lease moves after 30 s.

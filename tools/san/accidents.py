@@ -5,6 +5,7 @@ import time
 
 from qemu.cluster import expect, expect_text, writer
 from qemu.guest import wait_for
+from san.outliving_writes import MOUNT_NFS_4_0
 from san.paths import NO_PINGS, expect_undisturbed, is_healthy, start_holder
 from san.rig import IMAGE, ISCSI, LOCKS, LUN_SECTORS, NVME, San
 
@@ -150,12 +151,11 @@ def nfs_with_default_slots(san: San) -> str:
     expect_text("tcp_max_slot_table_entries=128", host.run("modprobe --showconfig | grep sunrpc"))
     slots = "sysctl sunrpc.tcp_max_slot_table_entries"
     expect_text("= 128", host.run(slots))
-    remount = "umount /srv/images; mount -t nfs4 -o vers=4.0 10.0.1.1:/ /srv/images"
-    host.run(f"{slots}=65536; {remount}; {slots}=128")
+    host.run(f"{slots}=65536{MOUNT_NFS_4_0}{slots}=128")
     expect_text("problem: the NFS mount /srv/images has 65536 slots", host.findings("queue-depth"))
     host.attempt("systemctl start --no-block tenured")
     wait_for("the refusal", lambda: "refusing to join: the NFS mount /srv/images" in host.log())
-    host.run(f"systemctl stop tenured; {remount}")
+    host.run(f"systemctl stop tenured{MOUNT_NFS_4_0}")
     host.join()
     expect_text("354 requests in flight", host.findings("queue-depth"))
     return "the host was refused until it had mounted again"

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from qemu.cluster import FENCE, Host, expect
 from qemu.guest import wait_for
+from qemu.open_bugs import open_bug
 from san.rig import ISCSI, San
 
 WRONG_RELEASE_SHOWS = 12.0
@@ -34,6 +35,10 @@ mount -o remount,sync /srv/images
 printf '[images]\npath = /srv/images\nread only = no\noplocks = no\n' > /etc/samba/smb.conf
 printf 'test\ntest\n' | smbpasswd -as root
 systemctl start smbd
+"""
+MOUNT_NFS_4_0 = """
+source=$(findmnt -no SOURCE /srv/images); umount /srv/images
+mount -t nfs4 -o vers=4.0 $source /srv/images
 """
 MOUNT_SMB = """
 server=$(findmnt -no SOURCE /srv/images | cut -d: -f1); umount /srv/images
@@ -143,16 +148,28 @@ def success_with_a_mapped_write_to_nfs(san: San) -> str:
     return expect_move_after_the_write(san, stop_dropping)
 
 
-def direct_write_to_nfs(san: San) -> str:
+def kill_in_a_direct_write_to_nfs(san: San) -> str:
     def mend(host: Host) -> None:
         host.run(KEEP_BUSY)
         stop_dropping(host)
 
-    san.boot(ISCSI, nfs=True)
     holder, _ = start(san, "direct")
     drop(holder, 2049)
     kill_in_its_last_write(san, "a write to the NFS server 10.0.1.1")
     return expect_move_after_the_write(san, mend)
+
+
+@open_bug("s after the write")
+def direct_write_to_nfs(san: San) -> str:
+    """W23: a session of NFS 4.2 makes the drain check too long."""
+    san.boot(ISCSI, nfs=True)
+    return kill_in_a_direct_write_to_nfs(san)
+
+
+def direct_write_to_nfs_4_0(san: San) -> str:
+    for host in san.boot(ISCSI, nfs=True):
+        host.run(MOUNT_NFS_4_0)
+    return kill_in_a_direct_write_to_nfs(san)
 
 
 def direct_write_to_smb(san: San) -> str:
@@ -218,6 +235,7 @@ def forced_reboot_that_hangs(san: San) -> str:
     return f"reset {reset - cut:.1f} s after the cut, the rival wrote at {taken.after - cut:.1f} s"
 
 
-STORIES = [aio_with_a_reader, direct_write_to_nfs, direct_write_to_smb, discard_on_nfs,
+STORIES = [aio_with_a_reader, direct_write_to_nfs, direct_write_to_nfs_4_0,
+           direct_write_to_smb, discard_on_nfs,
            dead_mount_with_no_write, release_with_queued_aio, success_with_a_cached_write,
            success_with_a_mapped_write_to_nfs, forced_reboot_that_hangs]
