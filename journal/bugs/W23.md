@@ -10,6 +10,7 @@
 
 In starved guests on NFS 4.2, the failover of `main_job_on_nfs` took 93.8 s, where it had taken 49.1 s. In `direct_write_to_nfs` the lease moved 44.5 s after the write, and the limit is 5 s.
 With cores to spare, those took 54.8 and 10.1 s. Counted as 128, which is [unsafe](W25.md), they took 47.6 and 2.9 s.
+`main_job_all_on_nfs` failed over in 80.5 s, where it took 43.5 s before W20, and `dead_mount_with_no_write` moved its lease in 11.5 s, where it took 5.0 s.
 
 ## Cause
 
