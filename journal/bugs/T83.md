@@ -18,7 +18,7 @@ proof that nobody used the old disk.
 
 ## Fix
 
-The repair canvasses the hosts, as `disk gone` does: each must have answered, or have a verdict. It waits only if some image may be on that array.
+The repair canvasses the hosts, as `disk gone` does: each must have answered. It waits only if some image may be on that array. [T120](T120.md) made the question stricter.
 
 `Repair.OfAnArrayThatNobodyReachesWaitsForNoRenewalAndNoVerdict` demanded the bug: a repair within 5 s, with an image at stake, at a moment at
 which the repairing host has read just what it reads in the case above. Two tests replace it. One keeps the 5 s wherever no image is at
@@ -33,5 +33,5 @@ Refusing at once, and not waiting, was tried too. It refuses every script that r
 
 ## Cost
 
-A repair without `--vacated` that is begun at once takes up to two renewals longer, or a fence time if a host has just died. A host that has
-lost a second disk, and that so prompt a repair would have saved, is now saved only by one with `--vacated`.
+A repair without `--vacated` that is begun at once takes up to two renewals longer. That can reset a host: [T122](T122.md).
+The soak and the crossed faults use the lab, so they no longer reach this guard. The seeds and the black-box check do.

@@ -17,7 +17,7 @@ renews on a disk that is gone.
 
 ## Fix
 
-The declaration excuses nothing. While an image may be on that array, a blank LUN in a gone disk's place needs `--vacated`, at any address.
+The declaration excuses nothing. While an image may be on that array, a repair in a gone disk's place needs `--vacated`, at any address.
 
 ## Cost
 

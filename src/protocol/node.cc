@@ -253,9 +253,14 @@ class Node::Impl {
   Task<> report(std::vector<std::string> leases, std::function<void(ClusterStatus)> done) {
     co_await scheduler_.yield();
     ClusterStatus status;
-    const Wanted worth_waiting = [this, began = scheduler_.now()] {
-      return scheduler_.now() - began <
-             (is_slowly_served() ? kStatusPatienceWithSlowDisks : kStatusPatience);
+    // Only one at a time may take long, or their reads would crowd out the ballots.
+    const auto self = std::make_shared<const Time>(scheduler_.now());
+    const Wanted worth_waiting = [&] {
+      const Duration taken = scheduler_.now() - *self;
+      if (taken < kStatusPatience) return true;
+      if (patient_report_.expired()) patient_report_ = self;
+      return patient_report_.lock() == self && is_slowly_served() &&
+             taken < kStatusPatienceWithSlowDisks;
     };
     bool read = false;
     const auto reading = [&]() -> Task<Chore<>> {
@@ -342,6 +347,7 @@ class Node::Impl {
   Watchdog& watchdog_;
   const NodeConfig config_;
   const NodeEvents events_;
+  std::weak_ptr<const Time> patient_report_;
   Notebook own_notebook_;
   Notebook& notebook_ = config_.notebook != nullptr ? *config_.notebook : own_notebook_;
   std::vector<Kept> kept_;

@@ -8,9 +8,25 @@ namespace tenure {
 namespace {
 
 constexpr Duration kClocksDiffer = 1s;
+constexpr Duration kTimeForAPulse = 5s;
 
 bool uses(const Pulse& pulse, size_t place) {
   return pulse.acknowledged[place] || (pulse.reach && pulse.reach->in_use[place]);
+}
+
+// Only a host that gets answers at that address, and does not use them, has the new LUN there.
+bool may_have_the_old_disk(const Pulse& pulse, size_t place) {
+  return uses(pulse, place) || !pulse.reach || !pulse.reach->answering[place];
+}
+
+// Such a host can no longer say where its address led.
+std::optional<std::string> find_undrained_host(Roster& roster, size_t place) {
+  for (HostId id = 1; id <= roster.size(); ++id) {
+    const Record& record = roster.record(id);
+    if (!roster.in_use(id) && !record.left && !record.filter.empty() && !roster.drained(id)[place])
+      return "host " + in_quotes(record.host_name);
+  }
+  return std::nullopt;
 }
 
 // A host that trusts its disks blind cannot know of every earlier holder.
@@ -28,7 +44,7 @@ bool may_be_another_array(Disks& disks, Roster& roster, size_t place) {
   const bool missed_maintenance = is_labelled && disks[place].label().copy >= marks.copies[place] &&
                                   std::ranges::none_of(roster.live_ids(), uses_another);
   // No host renews on a disk that is gone, so no pulse would tell that its array is back.
-  if (marks.gone(place) && !is_labelled) return true;
+  if (marks.gone(place)) return true;
   return !disks[place].is_where_it_was() && !missed_maintenance;
 }
 
@@ -43,36 +59,47 @@ Task<Chore<std::optional<std::string>>> find_image(Disks& disks, Roster& roster,
   co_return lease.value_or("").empty() ? "an earlier holder" : in_quotes(*lease);
 }
 
+// Why the new disk may be on another array than the old, going by this host and by `laggard`.
+std::optional<std::string> find_doubt(Disks& disks, Roster& roster, size_t place,
+                                      std::optional<std::string> laggard) {
+  if (!laggard) laggard = find_undrained_host(roster, place);
+  if (laggard) return fmt::format("{} may still have the old disk {}", *laggard, place);
+  if (!may_be_another_array(disks, roster, place)) return std::nullopt;
+  return fmt::format("this daemon has not used disk {} where the new one is", place);
+}
+
 // The hosts are waited for only if there is an image to lose.
 Task<Chore<>> look_for_images(Disks& disks, Roster& roster, Areas& areas, size_t place) {
   co_await roster.read(disks.layout().table(), From::kMajority);
   Canvass canvass(
-      disks, roster, [place](const Pulse& pulse) { return uses(pulse, place); },
+      disks, roster, [place](const Pulse& pulse) { return may_have_the_old_disk(pulse, place); },
       roster.clock().at(disks[place].label_changed() + kClocksDiffer));
   std::optional<std::string> laggard = co_await canvass.glance(roster.live_ids());
-  const bool is_elsewhere = may_be_another_array(disks, roster, place);
-  if (!laggard && !is_elsewhere && canvass.is_complete()) co_return {};
+  std::optional<std::string> doubt = find_doubt(disks, roster, place, laggard);
+  if (!doubt && canvass.is_complete()) co_return {};
 
   const auto image = co_await find_image(disks, roster, areas, place);
   if (!image) co_return tl::unexpected(image.error());
   if (!*image) co_return {};
-  if (!laggard && !is_elsewhere) laggard = co_await canvass.ask(roster.live_ids());
-  if (!laggard && !is_elsewhere) co_return {};
-  const std::string doubt =
-      laggard ? fmt::format("{} still reaches the old disk {}", *laggard, place)
-              : fmt::format("this daemon has not used disk {} where the new one is", place);
+  if (!doubt) {
+    const Time deadline = disks.scheduler().now() + 2 * disks.timers().renew + kTimeForAPulse;
+    const auto heard =
+        co_await with_deadline(disks.scheduler(), deadline, canvass.ask(roster.live_ids()));
+    doubt = find_doubt(disks, roster, place, heard.value_or(canvass.awaited()));
+  }
+  if (!doubt) co_return {};
   co_return setback(
       Setback::kRefused,
       fmt::format("{}, and the image of {} may be on the old array, which no takeover would wait "
                   "for after a repair. If the new LUN is on the same array, or once every image "
                   "has left the old one, add --vacated",
-                  doubt, **image));
+                  *doubt, **image));
 }
 
 }  // namespace
 
 Task<Chore<>> check_vacated(Disks& disks, Roster& roster, Areas& areas, size_t place) {
-  // A fence time for the reads, and another for a silent host's verdict.
+  // A fence time for the reads, and as long again for the hosts' word.
   const Time deadline = disks.scheduler().now() + 2 * disks.timers().fence;
   const auto found = co_await with_deadline(disks.scheduler(), deadline,
                                             look_for_images(disks, roster, areas, place));

@@ -93,7 +93,7 @@ TEST(Gone, IsNotWaivedWhileItAnswersAgain) {
 
   EXPECT_THAT(cluster.acquire(kRival, image_on(kC), 3min), testing::Not(granted()));
   EXPECT_THAT(cluster.view(kRival).disks[kC].detail, HasSubstr("tenure disk repair 2"));
-  ASSERT_TRUE(cluster.repair(kWitness, kC));
+  ASSERT_TRUE(cluster.repair(kWitness, kC, true));
   EXPECT_THAT(cluster.acquire(kRival, image_on(kC), 3min), granted());
 }
 

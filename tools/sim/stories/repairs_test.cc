@@ -185,7 +185,7 @@ TEST(Repair, IsRefusedWhileTheOnlyHostOnTheOldArrayLacksAnother) {
     cluster.hide(kWitness, {kC});
     cluster.hide(kHolder, {kA});
     cluster.wait(1min);
-    EXPECT_THAT(cluster.refusal(), HasSubstr("still reaches"));
+    EXPECT_THAT(cluster.refusal(), HasSubstr("may still have the old disk"));
   }
 }
 
@@ -193,7 +193,7 @@ TEST(Repair, IsRefusedIfOnlyThisHostsPathLeadsToTheNewDisk) {
   OldArray cluster;
   ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
   cluster.present_new_disk(false);
-  EXPECT_THAT(cluster.refusal(), HasSubstr("still reaches"));
+  EXPECT_THAT(cluster.refusal(), HasSubstr("may still have the old disk"));
 }
 
 TEST(Repair, IsRefusedWhileTheOldArrayHasNotDrainedADeadHolder) {
@@ -204,7 +204,7 @@ TEST(Repair, IsRefusedWhileTheOldArrayHasNotDrainedADeadHolder) {
   cluster.present_new_disk(false);
   cluster.kill_host(kHolder);
   cluster.wait(1min);
-  EXPECT_THAT(cluster.refusal(), HasSubstr("still reaches"));
+  EXPECT_THAT(cluster.refusal(), HasSubstr("may still have the old disk"));
 }
 
 TEST(Repair, GoesOnUnderLeasesThatAreElsewhereOrOnTheOperatorsWord) {
@@ -222,8 +222,44 @@ TEST(Repair, IsRefusedBeforeTheOtherHostsHaveSaidWhatTheyReach) {
     ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
     cluster.divert_others();
     cluster.wait(pause);
-    EXPECT_THAT(cluster.refusal(), HasSubstr("still reaches")) << pause.count();
+    EXPECT_THAT(cluster.refusal(), HasSubstr("may still have the old disk")) << pause.count();
   }
+}
+
+TEST(Repair, IsRefusedWhileTheOldArrayHangsForTheOtherHosts) {
+  OldArray cluster;
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+  cluster.hide(kHolder, {kC});
+  cluster.hide(kWitness, {kC});
+  cluster.present_new_disk(false);
+  EXPECT_THAT(cluster.refusal(), HasSubstr("add --vacated"));
+}
+
+TEST(Repair, IsRefusedIfTheHostThatUsedTheOldArrayHasDied) {
+  for (const Duration pause : {5s, 30s, 120s}) {
+    OldArray cluster;
+    cluster.kill_host(kWitness);
+    cluster.wait(2min);
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+    cluster.kill_host(kHolder);
+    cluster.divert_others();
+    cluster.wait(pause);
+    const Instant began = cluster.now();
+    EXPECT_THAT(cluster.refusal(), HasSubstr("add --vacated")) << pause.count();
+    EXPECT_LT(cluster.now() - began, 30s);
+  }
+}
+
+TEST(Repair, IsRefusedOnACopyOfADiskThatWasDeclaredGone) {
+  OldArray cluster;
+  cluster.kill_disk(kC);
+  ASSERT_TRUE(cluster.declare_gone(kWitness, kC));
+  cluster.start_disk(kC);
+  cluster.wait(10s);
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+  cluster.world.array(kC).divert(kRival, cluster.contents(kC));
+  cluster.wait(1min);
+  EXPECT_THAT(cluster.refusal(), HasSubstr("add --vacated"));
 }
 
 TEST(Repair, IsRefusedIfAnArrayThatWasDeclaredGoneMayBeBack) {
@@ -259,11 +295,10 @@ TEST(Repair, WaitsForNoRenewalAndNoVerdictIfNoImageIsAtStake) {
   }
 }
 
-TEST(Repair, WaitsForEachHostOnlyUntilItHasSpokenOrDied) {
+TEST(Repair, WaitsForEachHostOnlyUntilItHasSpoken) {
   const Timers timers = *Timers::profile("default");
   EXPECT_LT(time_repair(kC, false, false), 2 * timers.renew + 5s);
   EXPECT_LT(time_repair(kC, false, false, 2 * timers.renew + 5s), 5s);
-  EXPECT_LT(time_repair(kC, false, true), timers.fence + 5s);
 }
 
 // Every host has been given the new address, so none sees that the old array still runs.
@@ -382,7 +417,7 @@ TEST(Repair, IsRefusedWhileTheOnlyHostOnTheOldArrayRenewsThereInASpareSlot) {
   const Range slot{cluster.layout().pulse(*cluster.id_of(kHolder), 0)};
   cluster.fail_sectors({kHolder}, {kC}, slot, kForGood);
   cluster.wait(1min);
-  EXPECT_THAT(cluster.refusal(), HasSubstr("still reaches"));
+  EXPECT_THAT(cluster.refusal(), HasSubstr("may still have the old disk"));
 }
 
 }  // namespace

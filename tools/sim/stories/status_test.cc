@@ -38,6 +38,22 @@ TEST(Status, IsGivenOnTheSlowestDisksThatAHostOutlasts) {
   }
 }
 
+TEST(Status, ThatIsPolledOnSlowDisksLeavesRoomForAcquires) {
+  World world({.hosts = 800});
+  Story story(world);
+  for (const HostNumber host : {kHolder, kRival}) world.start(host);
+  story.wait(1min);
+  story.slow({kA, kB, kC}, {.latency = 350ms}, kForGood);
+  const auto poll_for = [&](Duration length) {
+    for (const Instant end = story.now() + length; story.now() < end; story.wait(200ms))
+      world.boots(kRival).back().clients().status({"vm"}, [](const ClusterStatus&) {});
+  };
+  poll_for(30s);
+  const Story::Call& call = story.ask(kRival, "other", 20s);
+  poll_for(20s);
+  EXPECT_TRUE(call.granted());
+}
+
 TEST(Status, DoesNotWaitForSlowDisksThatHaveStopped) {
   Stage stage;
   stage.slow({kA, kB, kC}, {.latency = 1s}, 3min);
