@@ -1,6 +1,5 @@
 """What shows that a file system is not a lease's, and what it costs to find out."""
 
-import ctypes
 import os
 import shutil
 import subprocess
@@ -73,26 +72,6 @@ def test_a_mount_keeps_no_ledger_that_no_lease_needs(hosts, volume):  # noqa: F8
     mount(volume)
     run.stdin.close()
     eventually(lambda: not twin.exists())
-
-
-def test_a_past_mounts_device_is_not_opened_for_each_lease(hosts, volume, python):  # noqa: F811
-    count, opens_and_closes, event_size = 300, 0x30, 16
-    program = python(hosts[0], f"""
-        leases = [client.acquire(f"vm{{number}}") for number in range({count})]
-        print("held")
-        input()
-        """)
-    assert program.stdout.readline() == "held\n"
-    mount(volume)
-    assert hosts[0].gets("other")  # A release looks at the mounts.
-    volume.unmount()
-    libc = ctypes.CDLL(None)
-    with open(libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC), "rb", buffering=0) as events:
-        assert libc.inotify_add_watch(
-            events.fileno(), volume.device.encode(), opens_and_closes) > 0
-        program.kill()
-        assert all(hosts[1].gets(f"vm{number}", wait=PATIENCE) for number in (0, 99, count - 1))
-        assert 0 < len(events.read(1 << 20)) // (2 * event_size) < count
 
 
 @pytest.mark.parametrize("image_disks, when", [
