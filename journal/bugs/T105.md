@@ -17,8 +17,8 @@ The daemon started a process to probe each device for each lease.
 
 Each round asks about each file system once. The reproducer then took 2.4 s.
 
-The test failed once in 13 runs on a shared machine, with 896 opens. Other daemons open every device at each grant, but it was not
-shown that they were the cause.
+The test needs a machine with no other daemon, since each grant opens every device. It failed twice in 14 runs on a shared one, where
+an unused loop device then got 1,760 opens in 4 s.
 
 ## Cost
 
