@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-247 fixed, 25 open, 6 no fix possible.
+310 fixed, 32 open, 9 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -78,6 +78,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V7](V7.md) | 1 | fixed | Two paths to one image get two leases | `test_two_paths_to_one_image_keep_each_other_out`, `test_two_paths_to_one_lun_keep_each_other_out` in `tests/libvirt/image_stories.py`; `test_two_paths_and_two_keys_lead_to_one_lease` in `tests/test_libvirt_images.py` |
 | [V12](V12.md) | 1 | fixed | A dead host's write lands after the failover, on an array with none of Tenure's disks | `test_a_guests_leases_name_the_array_that_it_is_seen_on`, `test_a_lease_names_the_array_of_each_of_its_guests_disks`, `test_a_guest_does_not_start_where_nothing_shows_the_array` in `tests/test_libvirt_guards.py`; `test_a_guest_starts_only_on_an_array_that_a_takeover_would_drain`, `test_with_no_map_a_guest_fails_over_while_another_array_is_lost` in `tests/libvirt/array_stories.py` |
 | [V40](V40.md) | 1 | fixed | An old save is restored in the place of a new one | `test_an_old_file_is_not_taken_for_a_new_one_that_is_open_too`, `test_a_save_that_fails_beside_another_does_not_renew_its_old_file` in `tests/libvirt/save_race_stories.py`; `test_a_save_that_wrote_nothing_does_not_renew_an_older_one` in `tests/test_libvirt_images.py` |
+| [V44](V44.md) | 1 | fixed | A volume of a disk, iSCSI, SCSI or multipath pool has no identity lease | `test_so_is_a_volume_whose_path_is_never_told` in `tests/test_libvirt_devices.py` |
 | [W1](W1.md) | 1 | fixed | A dead daemon's NFS writes stay in the kernel, and its successor disarms | `nfs_write_outlives_its_daemon`, `crash_while_nfs_has_a_write` in `tools/san/crashes.py`; `DirectDiskTest.ADaemonSendsAFileNoWriteWithoutItsToken` in `src/platform/disks/direct_disk_test.cc` |
 | [W2](W2.md) | 1 | fixed | A LUN that is taken offline, restored and brought back is taken for the same connection | `restore_while_offline`, `outages_on_iscsi`, `outage_on_nfs` in `tools/san/hidden_outages.py`; `BlockDeviceTest.AnOutageThatMultipathHidesIsAReconnection` in `src/platform/disks/direct_disk_test.cc`; `PathWatchTest.ALunThatIsOfflineOnStandingConnectionsEndsIt` in `src/platform/disks/path_watch_test.cc` |
 | [W3](W3.md) | 1 | fixed | systemd's `...WatchdogSec=default` is read as off | `Doctor.DoesNotTakeTheDevicesOwnTimeoutForOff` in `src/cli/doctor/doctor_test.cc`; `systemds_default_timeout` in `tools/qemu/devices.py` |
@@ -87,17 +88,24 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D10](D10.md) | 2 | fixed | A restart forgets that a write from the cache has failed | `test_a_restart_does_not_forget_that_a_write_from_the_cache_has_failed` in `tests/alone/test_late_writes.py` |
 | [D30](D30.md) | 2 | fixed | A program releases with a write that has left no trace | `test_a_programs_write_through_a_node_of_its_own_lands_before_its_release`, `test_a_programs_child_counts_though_sigchld_was_ignored_only_for_a_while` in `tests/alone/test_page_cache.py` |
 | [D32](D32.md) | 2 | fixed | A program's mount that nothing ties to its lease | `test_a_mount_keeps_its_lease_though_the_program_still_has_another`, `test_a_mount_keeps_its_lease_whether_or_not_it_is_writable`, `test_a_mount_from_another_cgroup_keeps_the_lease_that_names_its_device`, `test_a_device_that_was_mounted_at_the_grant_keeps_the_lease_once_it_is_mounted_afresh`, `test_a_kind_that_sysfs_does_not_list_keeps_the_lease_after_a_lazy_unmount` in `tests/alone/test_left_mounts.py` |
-| [D34](D34.md) | 2 | open | A mount that nothing shows to be a holder's | `test_a_mount_from_another_cgroup_keeps_a_lease_that_names_no_device` in `tests/alone/test_left_mounts.py` |
+| [D34](D34.md) | 2 | fixed | A mount that nothing shows to be a holder's | `test_a_mount_from_another_cgroup_keeps_a_lease_that_names_no_device` in `tests/alone/test_left_mounts.py`; `test_a_services_mount_keeps_the_lease`, `test_so_does_a_remount`, `test_it_keeps_that_of_a_command_of_one_program`, `test_it_keeps_that_of_a_holder_that_died_while_no_daemon_ran`, `test_a_kind_that_nothing_lists_keeps_the_lease_from_a_container`, `test_it_keeps_the_lease_after_a_lazy_unmount_and_a_restart` in `tests/alone/test_others_mounts.py` |
+| [D38](D38.md) | 2 | fixed | A file system with no serial number looks old once it is mounted afresh | `test_it_keeps_the_lease_once_its_holder_has_mounted_it_afresh`, `test_it_keeps_the_lease_once_a_service_has_mounted_it_afresh` in `tests/alone/test_others_mounts.py` |
+| [D39](D39.md) | 2 | fixed | A holder that has left its cgroup loses its ledger | `test_it_keeps_that_of_a_holder_that_has_left_its_cgroup` in `tests/alone/test_others_mounts.py` |
+| [D40](D40.md) | 2 | open | A service's second mount of FAT can pass for the first | `test_even_in_a_container` in `tests/alone/test_others_mounts.py` |
 | [G6a](G6a.md) | 2 | no fix possible | An array holds one write back past the drain check | `HeldWrites.ATakeoverWaitsForAWriteThatTheArrayHoldsBack` in `tools/sim/open_bugs/held_writes_test.cc`; `held_write` in `tools/san/accidents.py` |
-| [G6b](G6b.md) | 2 | open | Two hosts share only a disk that loses writes, or one has nothing but snapshots | `LyingDisks.AGrantOutlivesARollbackOfTheOnlySharedDisk`, `LyingDisks.AHostWithNothingButSnapshotsGrantsNothing` in `tools/sim/open_bugs/lying_disks_test.cc` |
+| [G6b](G6b.md) | 2 | open | Two hosts share only a disk that loses writes, or one has nothing but snapshots | `LyingDisks.AGrantOutlivesARollbackOfTheOnlySharedDisk`, `LyingDisks.AHolderOutlivesASplitOfTheOnlySharedDisk`, `LyingDisks.AHostWithNothingButSnapshotsGrantsNothing` in `tools/sim/open_bugs/lying_disks_test.cc` |
 | [G6c](G6c.md) | 2 | fixed | Nothing checks that the images have left an array that is replaced | `Repair.IsRefusedWhileAHolderMayWriteToTheOldArray`, `Repair.IsRefusedWhileAnImageIsOnAnOldArrayThatNoHostLists` in `tools/sim/stories/repairs_test.cc`; `ALinkThatNowLeadsToAnotherDeviceIsAReconnection` in `src/platform/disks/direct_disk_test.cc` |
 | [G6d](G6d.md) | 2 | fixed | A suspended `tenure maintain` that wakes can damage a disk | `test_a_run_that_is_suspended_as_it_writes_dies_before_another_could_finish` in `tests/test_maintenance.py`; `PausedMaintenance.LeavesTheOnlyDiskWhole`, `PausedMaintenance.IsTakenOverOnTheOperatorsWord`, `PausedMaintenance.HostsMendItsLateAnnouncement` in `tools/sim/stories/paused_maintenance_test.cc` |
 | [G6e](G6e.md) | 2 | fixed | Multipath resends an image's write, and the first copy lands after the lease has moved | `ResentWrites.AReleaseWaitsForADrainSinceThePathBroke`, `ResentWrites.SoDoesAHandover` in `tools/sim/stories/resent_writes_test.cc`; `BreakWatchTest.SeesEachKindOfConnectionBreak` in `src/platform/disks/break_watch_test.cc`; `release_after_a_break_on_iscsi`, `release_after_a_break_on_nvme` in `tools/san/resent_writes.py` |
 | [H4](H4.md) | 2 | fixed | A new disk proves a death the moment that it is admitted | `Admission.StartsTheFenceTimeAfreshOnTheNewDisk` in `tools/sim/stories/late_admission_test.cc` |
 | [H5](H5.md) | 2 | fixed | Blind trust believes the rings of a disk that has only just forgotten | `BlindTrust.GoesOnlyByRingsOnSettledDisks` in `tools/sim/stories/blind_witnesses_test.cc` |
 | [H8](H8.md) | 2 | fixed | A restart of the daemon forgets that it disowned its snapshots | `Disowning.OutlastsARestartOfTheDaemon`, `Disowning.CostsARestartedDaemonNoResetAndEndsWithTheSnapshots` in `tools/sim/stories/disowned_restart_test.cc` |
-| [H15](H15.md) | 2 | open | A disk that is restored while another is down lets an epoch be won twice | `SilentDisks.LetNoBlindHostClaimAnEpochAgain`, `SilentDisks.BringBackNoRecordThatHidesALiveHostsLeases` in `tools/sim/open_bugs/unseen_hosts_test.cc` |
+| [H15](H15.md) | 2 | fixed | A disk that is restored while another is down lets an epoch be won twice | `RepeatedEpochs.BringBackNoRecordThatHidesALiveHostsLeases`, `RepeatedEpochs.BringBackNoVerdictThatFreesALiveHostsLeases`, `RepeatedEpochs.BringBackNoLaterEpochThatFreesThem`, `RepeatedEpochs.BringBackNoPulsesThatMakeALiveHostSeemSilent`, `RepeatedEpochs.LetNobodyTakeALiveHostsId` in `tools/sim/stories/repeated_epochs_test.cc` |
+| [H19](H19.md) | 2 | no fix possible | A disk that is restored while another is down lets a generation fall | `SilentDisks.LetNoGenerationFall`, `SilentDisks.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc` |
+| [H20](H20.md) | 2 | fixed | A host with nothing but snapshots of LUNs grants leases that others hold | `NamedLuns.AHostWithNothingButSnapshotsGrantsNothing`, `NamedLuns.AHostThatBootsOnSnapshotsDoesNotJoin` in `tools/sim/stories/named_luns_test.cc`; `BlockPaths.OnlyALunWithAUniqueNameHasAWwid` in `src/platform/disks/block_paths_test.cc` |
+| [H21](H21.md) | 2 | fixed | A verdict rests on one disk, though a peer hears the host on another | `LoneWitness.GivesNoVerdictWhileAPeerHearsMore` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [L7](L7.md) | 2 | fixed | Two readers' writes interleave across a writer that skips their disk | `ReadersPastAWriter.WaitForAReaderThatEndedBeforeIt`, `ReadersPastAWriter.WaitForItOnItsOwnHostToo`, `ReadersPastAWriter.SeeThatItHasEndedIfTheWriterCould`, `ReadersPastAWriter.WaitForAReaderWhoseHostDiedBeforeIt`, `ReadersPastAWriter.WaitForAReaderWhoseIdHasANewHolder`, `ReadersPastAWriterInAFleet.WaitForAReaderWhoseVerdictHasNotReachedThem` in `tools/sim/stories/readers_past_a_writer_test.cc` |
+| [L17](L17.md) | 2 | fixed | A host that goes blind during its claim wins an epoch that has been won | `LatePosts.AreAwaitedByAHostThatGoesBlindDuringItsClaim` in `tools/sim/stories/late_posts_test.cc` |
 | [N4](N4.md) | 2 | fixed | `tenure run` is given a command that only asks a service | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_libvirts_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_guards.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
@@ -110,6 +118,17 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T70](T70.md) | 2 | fixed | A lease that is named for a disk moves under a mount of its partition | `test_a_partitions_mount_from_another_cgroup_keeps_the_lease_that_names_its_disk` in `tests/alone/test_left_mounts.py` |
 | [T73](T73.md) | 2 | fixed | A snapshot or a copy formats a shareable LUN that another guest uses | `test_a_shareable_disk_is_not_overwritten` in `tests/test_libvirt_overwrites.py` |
 | [T76](T76.md) | 2 | fixed | A removed definition lets a volume command overwrite another guest's image | `test_an_old_definition_does_not_vouch_for_a_volume_that_is_reused` in `tests/test_libvirt_overwrites.py` |
+| [T80](T80.md) | 2 | fixed | A `<shareable/>` LUN is written beside a guest that has a volume on it | `test_a_shareable_whole_and_a_writer_of_a_part_keep_each_other_out` in `tests/test_libvirt_shareable_disks.py`; `test_no_part_is_gained_or_rewritten_under_a_shareable_whole` in `tests/test_libvirt_shareable_disks.py`; `test_a_shareable_lun_and_a_volume_on_it_keep_each_other_out` in `tests/libvirt/image_stories.py` |
+| [T83](T83.md) | 2 | fixed | A prompt `disk repair` asks for no `--vacated` while other hosts use the old array | `Repair.IsRefusedBeforeTheOtherHostsHaveSaidWhatTheyReach` in `tools/sim/stories/repairs_test.cc` |
+| [T84](T84.md) | 2 | fixed | After `disk gone`, a repair on another array never asks for `--vacated` | `Repair.IsRefusedIfAnArrayThatWasDeclaredGoneMayBeBack` in `tools/sim/stories/repairs_test.cc` |
+| [T91](T91.md) | 2 | fixed | A lease that is named for an absolute link names no device | `test_a_name_may_be_an_absolute_link` in `tests/alone/test_others_mounts.py` |
+| [T100](T100.md) | 2 | open | Another holder's open passes for a service's mount | `test_a_bystanders_open_takes_over_no_services_mount` in `tests/alone/test_mount_evidence.py` |
+| [T101](T101.md) | 2 | fixed | A remount in a container keeps no lease | `test_a_remount_in_a_container_keeps_the_lease` in `tests/alone/test_mount_evidence.py` |
+| [T106](T106.md) | 2 | fixed | A qcow2 image in a `<slice>` writes another guest's disk as its data file | `test_no_other_header_is_taken_for_the_one_that_qemu_reads` in `tests/test_libvirt_data_files.py`; `test_nor_by_a_header_in_a_slice` in `tests/libvirt/overwrite_stories.py` |
+| [T108](T108.md) | 2 | fixed | `undefine --nvram` removes the NVRAM in use of a guest whose firmware libvirt picks | `test_nor_is_the_one_that_libvirt_picks` in `tests/test_libvirt_devices.py` |
+| [T113](T113.md) | 2 | fixed | A start empties or removes an image in use, as a character device's file or socket | `test_a_consoles_log_is_no_image_in_use` in `tests/test_libvirt_devices.py`; `test_a_refused_start_removes_no_image_at_the_path_of_a_socket` in `tests/libvirt/overwrite_stories.py` |
+| [T120](T120.md) | 2 | fixed | `disk repair` takes a host's silence for proof that it has left the old array | `Repair.IsRefusedWhileTheOldArrayHangsForTheOtherHosts`, `Repair.IsRefusedIfTheHostThatUsedTheOldArrayHasDied` in `tools/sim/stories/repairs_test.cc` |
+| [T121](T121.md) | 2 | fixed | After `disk gone`, a copy of the old LUN on another array needs no `--vacated` | `Repair.IsRefusedOnACopyOfADiskThatWasDeclaredGone` in `tools/sim/stories/repairs_test.cc` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
 | [V9](V9.md) | 2 | fixed | A migration that copies storage writes with no lease | `test_a_migration_copies_only_to_images_that_nobody_has` in `tests/test_libvirt_guards.py`; `test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use`, `test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free` in `tests/libvirt/migration_stories.py` |
 | [V10](V10.md) | 2 | fixed | A snapshot in a pause releases an overlay whose path is a link | `test_a_snapshot_releases_no_overlay` in `tests/test_libvirt_guards.py`; `test_a_paused_guest_keeps_the_lease_of_an_overlay_whose_path_is_a_link`, `test_such_a_guest_resumes_while_another_array_is_down` in `tests/libvirt/snapshot_stories.py` |
@@ -123,15 +142,29 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V25](V25.md) | 2 | fixed | A libvirtd without the preloaded library is unguarded, and nothing says so | `test_doctor_objects_to_a_libvirtd_without_the_preload` in `tests/test_libvirt_guards.py`; `test_no_guest_starts_or_arrives_under_a_libvirtd_that_lacks_the_preload` in `tests/libvirt/overwrite_stories.py` |
 | [V28](V28.md) | 2 | fixed | A LUN that a guest gets as a SCSI `<hostdev>` has no lease | `test_a_lun_is_not_passed_through_with_no_lease` in `tests/test_libvirt_overwrites.py`; `test_a_lun_is_no_hostdev` in `tests/libvirt/unnamed_plug_stories.py` |
 | [V29](V29.md) | 2 | fixed | A qcow2 image's external data file gets no lease | `test_no_guest_starts_with_a_data_file_that_other_hosts_reach` in `tests/test_libvirt_data_files.py`; `test_nor_does_it_gain_one` in `tests/test_libvirt_data_files.py`; `test_an_image_in_use_is_not_written_as_a_data_file` in `tests/libvirt/overwrite_stories.py` |
-| [V30](V30.md) | 2 | open | Some external data files are not noticed, and get no lease | `test_a_backup_does_not_overwrite_a_data_file_in_use` in `tests/test_libvirt_data_files.py` |
+| [V30](V30.md) | 2 | fixed | Some external data files are not noticed, and get no lease | `test_a_backup_does_not_overwrite_a_data_file_in_use` in `tests/test_libvirt_data_files.py`; `test_a_resize_does_not_truncate_a_data_file` in `tests/test_libvirt_data_files.py`; `test_a_header_that_root_may_not_read_is_read_as_its_owner` in `tests/test_libvirt_data_files.py`; `test_a_header_that_cannot_be_read_is_refused` in `tests/test_libvirt_data_files.py`; `test_a_network_disks_header_is_read_by_qemu_img` in `tests/test_libvirt_data_files.py`; `test_a_guest_that_runs_with_a_data_file_is_not_called_protected` in `tests/test_libvirt_data_files.py`; `test_nor_by_a_backup_a_resize_or_a_network_disk` in `tests/libvirt/overwrite_stories.py` |
 | [V31](V31.md) | 2 | fixed | An eject gives up the share of a LUN that a copy's target lies in | `test_an_eject_leaves_the_share_of_a_lun_that_a_copy_needs` in `tests/test_libvirt_lifetimes.py` |
 | [V32](V32.md) | 2 | fixed | A program that libvirtd started goes on writing after its lease has gone | `test_an_image_stays_leased_for_a_helper_that_outlives_libvirtd` in `tests/test_libvirt_lifetimes.py` |
+| [V35](V35.md) | 2 | fixed | A guest's NVRAM has no lease | `test_an_nvram_has_one_writer` in `tests/test_libvirt_devices.py`; `test_an_nvram_in_use_is_neither_reset_nor_removed` in `tests/test_libvirt_devices.py`; `test_an_nvram_stays_its_guests_through_a_pause_and_a_migration` in `tests/libvirt/device_stories.py` |
+| [V36](V36.md) | 2 | fixed | A console's log can overwrite an image in use | `test_a_consoles_log_is_no_image_in_use` in `tests/test_libvirt_devices.py`; `test_a_console_is_not_logged_to_a_lun_in_use` in `tests/libvirt/device_stories.py` |
+| [V37](V37.md) | 2 | fixed | Storage behind an adapter that is passed through has no lease | `test_a_device_that_can_have_no_lease_is_refused` in `tests/test_libvirt_devices.py` |
 | [V42](V42.md) | 2 | fixed | An outdated definition lets a volume command overwrite another guest's image | `test_an_old_definition_does_not_vouch_for_a_volume_that_is_reused` in `tests/test_libvirt_overwrites.py`; `test_an_old_definition_lets_no_command_overwrite_an_image_with_no_identity` in `tests/libvirt/offline_stories.py` |
+| [V43](V43.md) | 2 | fixed | An unplug releases the base that a plug is about to read | `test_an_unplug_leaves_the_share_of_a_base_that_a_plug_counts_on` in `tests/test_libvirt_lifetimes.py` |
+| [V45](V45.md) | 2 | fixed | A migration copies a `<shareable/>` disk over an image in use | `test_a_migration_copies_onto_no_shareable_disk_that_other_hosts_reach` in `tests/test_libvirt_devices.py`; `test_a_migration_does_not_copy_a_shareable_disk_onto_a_lun_in_use` in `tests/libvirt/device_stories.py` |
+| [V46](V46.md) | 2 | fixed | A VMDK's extent gets no lease | `test_a_vmdks_extent_is_a_data_file` in `tests/test_libvirt_data_files.py`; `test_an_image_in_use_is_not_written_as_a_vmdks_extent` in `tests/libvirt/device_stories.py` |
+| [V50](V50.md) | 2 | fixed | A logical volume that is not active here counts as a local file | `test_a_volume_that_is_not_active_here_is_not_taken_for_a_local_file` in `tests/test_libvirt_overwrites.py` |
+| [V51](V51.md) | 2 | fixed | `pool-start` mounts a LUN that a guest writes | `test_a_pool_does_not_mount_an_image_in_use` in `tests/test_libvirt_overwrites.py`; `test_a_pool_is_neither_built_on_a_lun_in_use_nor_deleted_from_it` in `tests/libvirt/overwrite_stories.py` |
+| [V52](V52.md) | 2 | fixed | An extended partition is deleted with the logical ones that guests use | `AnExtendedPartitionStandsForItsWholeLun` in `src/libvirt/storage_test.cc` |
+| [V54](V54.md) | 2 | fixed | A qcow2 header on iSCSI is read under another initiator's name | `test_no_other_header_is_taken_for_the_one_that_qemu_reads` in `tests/test_libvirt_data_files.py` |
+| [V55](V55.md) | 2 | open | A guest starts on a device that a pool has mounted | `test_no_guest_starts_on_a_device_that_a_pool_has_mounted` in `tests/test_libvirt_overwrites.py` |
+| [V56](V56.md) | 2 | fixed | The deletion of a logical partition gives those in use other identities | `test_a_logical_partition_is_deleted_only_with_its_whole_lun_in_hand` in `tests/test_libvirt_overwrites.py` |
 | [W10](W10.md) | 2 | fixed | On NFS, a renamed disk is not noticed at the next request | `rename_on_nfs` in `tools/san/hidden_outages.py` |
 | [W15](W15.md) | 2 | fixed | A host writes for ever to another LUN that has been given its disk's number | `MovedLuns.NoRenewalLandsOnTheOtherLun` in `tools/sim/stories/moved_luns_test.cc` |
 | [W16](W16.md) | 2 | no fix possible | A write lands on another LUN that has just been given its disk's number | `MovedLuns.AWriteThatIsOnItsWayMissesTheOtherLun`, `MovedLuns.ARenewalMissesALunThatTookTheNumberDuringAStall` in `tools/sim/open_bugs/moved_luns_test.cc`; `MovedLuns.AClaimThatIsBegunASecondLaterMissesTheOtherLun`, `MovedLuns.SoDoesAReleaseAfter50Milliseconds`, `MovedLuns.SoDoesADrainCheck`, `MovedLuns.AHostThatHearsNoAnswerStillRenewsAndReleases` in `tools/sim/stories/moved_luns_test.cc` |
 | [W17](W17.md) | 2 | fixed | The drain check passes under the backlog of a host with long queues | `Drains.ACheckOutlastsTheBacklogOfAHostWithLongerQueues`, `Drains.ACheckOutlastsAsManyWritesAsItsOwnHostCouldLeave`, `Drains.SoItDoesIfTheyGrewAfterTheLastGrant`, `Drains.SoItDoesIfTheHoldersDaemonHasRestarted`, `Drains.SoDoesTheCheckOfAMaintenance` in `tools/sim/stories/backlogs_test.cc` |
-| [W20](W20.md) | 2 | open | A drain check does not count the queues of connections that only images use | `HeldWrites.ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse` in `tools/sim/open_bugs/held_writes_test.cc` |
+| [W20](W20.md) | 2 | open | A drain check does not count the queues of connections that only images use | `HeldWrites.ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse` in `tools/sim/open_bugs/held_writes_test.cc`; `HostQueuesTest.ASessionCountsForEveryArrayUnlessItsPortalIsAnothers`, `HostQueuesTest.ADiskTellsOfSessionsThatOnlyImagesUse` in `src/platform/disks/host_queues_test.cc`; `queues_of_images` in `tools/san/accidents.py` |
+| [W24](W24.md) | 2 | fixed | Lowering the NFS slots after mounting shortens the drain check, and not the queue | `HostQueuesTest.ATransportKeepsTheSlotsThatItWasMadeWith` in `src/platform/disks/host_queues_test.cc`; `nfs_with_default_slots` in `tools/san/accidents.py` |
+| [W25](W25.md) | 2 | fixed | An NFS 4.1 session is counted by a setting that Linux ignores for it | `HostQueuesTest.AnNfsServerCountsOnceForAllItsMounts` in `src/platform/disks/host_queues_test.cc`; `queues_of_images` in `tools/san/accidents.py` |
 | [D11](D11.md) | 3 | fixed | Any local user can stall the daemon with Unix sockets, or forge a holder's | `test_a_strangers_socket_name_does_not_pass_for_a_holders_old_socket` in `tests/test_strangers.py` |
 | [D12](D12.md) | 3 | fixed | Requests that wait for the disks have no limit | `test_requests_that_wait_for_the_disks_count_against_their_user` in `tests/test_floods.py` |
 | [D13](D13.md) | 3 | fixed | A status that repeats a shared name stalls the loop | `test_a_status_may_not_repeat_a_name_and_the_clients_merge_repeats` in `tests/test_floods.py` |
@@ -154,12 +187,15 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [G3](G3.md) | 3 | fixed | A status says `healthy` while its own check of the sectors is failing | `test_the_first_status_shows_an_unreadable_sector_on_a_slow_disk` in `tests/test_disk_health.py` |
 | [G6f](G6f.md) | 3 | fixed | One stalled device keeps every failed holder's lease on its host | `test_a_stalled_array_holds_up_only_the_leases_that_name_it`, `test_a_stalled_array_holds_up_no_guest_of_another_even_after_a_restart`, `test_a_stalled_device_holds_up_no_holder_that_wrote_elsewhere`, `test_a_stalled_file_system_of_the_hosts_holds_up_no_killed_holder` in `tests/alone/test_unrelated_stalls.py`; `DisksBeside.AreKnownOnlyIfEveryPathSharesASessionWithOne` in `src/daemon/holders/device_arrays_test.cc` |
 | [G6j](G6j.md) | 3 | open | Any local user can copy a holder's mark, and keep its lease | `test_a_copied_mark_keeps_no_dead_holders_lease` in `tests/test_false_marks.py` |
+| [G8](G8.md) | 3 | fixed | Status calls a disk unreachable for a request that the host itself aborted | `Health.ADiskIsNotUnreachableForWhatThisHostAborted` in `tools/sim/stories/health_test.cc` |
 | [H7](H7.md) | 3 | fixed | A host with no watchdog can put back the header from before a maintenance | `LateHeader.DoesNotUndoAMaintenance`, `LateHeader.LeavesDisksThatMaintenanceCanMend` in `tools/sim/stories/late_header_test.cc` |
+| [H31](H31.md) | 3 | fixed | After a dispute, a claim that awaits a drain spins for ever | `RepeatedEpochs.LeaveADrainThatIsAwaitedWithoutSpinning` in `tools/sim/stories/repeated_epochs_test.cc` |
 | [L3](L3.md) | 3 | fixed | A presenter that dies makes a held lease show as free, and kills a later offer | `DeadPresenter.NeverMakesStatusShowAHeldLeaseAsFree`, `DeadPresenter.NeverMakesAWatchSayThatNobodyLeads`, `DeadPresenter.DoesNotUseUpAnOfferThatIsMadeAfterItsVerdict` in `tools/sim/stories/dead_presenters_test.cc` |
 | [L8](L8.md) | 3 | fixed | A watcher does not hear of a leader whose ring was lost | `LostRings.ALeaderWhoseWritesFailForAMomentIsHeardOfOnceItHasRecovered`, `LostRings.ALeaderWhoseDaemonRestartsIsHeardOfOnceItHasResumed` in `tools/sim/stories/lost_rings_test.cc` |
 | [L9](L9.md) | 3 | fixed | A writer that waits for a live host's drain keeps readers out for the whole outage | `DrainWaiters.AWriterThatWaitsForALiveHostsDrainLetsAReaderPass` in `tools/sim/stories/drain_waiters_test.cc` |
 | [L10](L10.md) | 3 | fixed | Requests on one host with different image disks starve, hang, and get each other's refusals | `DrainWaiters.AReaderThatWasPassedOverEndsAtItsDeadline`, `PatientDrainWaiters.OneWhoseDiskHasDrainedIsGrantedOnSlowDisksToo`, `DrainWaiters.OneThatDoesNotWaitIsNotRefusedForAnothersDisks`, `DrainWaiters.TheEndedHoldersOwnHostIsGrantedIfItNeedsNoUndrainedDisk`, `HolderOverStrays.EndsNoDutyByItsRelease`, `HolderOverStrays.EndsNoDutyByAnOffer` in `tools/sim/stories/drain_waiters_test.cc` |
 | [L12](L12.md) | 3 | fixed | A take-back of an offer that is long gone waits for a lost array | `DrainWaiters.APresenterOnTheEndedHoldersOwnHostHearsThatItIsTooLate` in `tools/sim/stories/drain_waiters_test.cc` |
+| [L16](L16.md) | 3 | fixed | `tenure run --offer` gives up on offers that were taken, or that still had time | `test_a_giver_of_many_leases_sees_them_all_taken`, `test_a_giver_keeps_its_offers_if_its_host_can_watch_no_more` in `tests/test_watches.py` |
 | [M3](M3.md) | 3 | fixed | A host with no rival loses the claim of its ID, every fence time | `ShortOfADisk.AHostGetsItsIdBackThoughOneDiskIsSlowToDrain` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [M4](M4.md) | 3 | fixed | A ballot's roll call never waits for a slow disk | `LameBallots.WaitForTheRollCallOfASlowDiskThatTheReadPassedOver` in `tools/sim/stories/lame_ballots_test.cc` |
 | [M5](M5.md) | 3 | fixed | A host that cannot vote still claims, and keeps everybody out | `HostThatCannotVote.MakesNoClaim`, `HostThatCannotVote.WithdrawsAClaimThatItHadMade`, `HostThatCannotVote.LeavesItsPlaceInLine` in `tools/sim/stories/lame_ballots_test.cc` |
@@ -167,7 +203,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [N2](N2.md) | 3 | fixed | A seed says that status misses a holder | `Audit.ExpectsAStatusToShowOnlyTheHoldersThatItWasAskedAbout` in `tools/sim/world/audit_test.cc` |
 | [N9](N9.md) | 3 | fixed | Status calls a host gone that has joined again | `Status.CallsNoHostGoneThatHasJoinedAgainWithARecordThatCannotBeRead` in `tools/sim/stories/status_test.cc` |
 | [N12](N12.md) | 3 | fixed | Requests are never answered while a new daemon cannot compare its disks | `HostThatCannotCompare.AnswersItsRequests` in `tools/sim/stories/lame_ballots_test.cc` |
-| [N13](N13.md) | 3 | fixed | Status loses sight of an offer while its host presents an older generation | `Offers.ShowInStatusWhileTheirHostPresentsAnOlderGeneration` in `tools/sim/stories/watches_test.cc` |
+| [N13](N13.md) | 3 | fixed | Status loses sight of an offer while its own host presents a generation | `CoveredOffer.ShowsInStatusUntilTheBallotIsWon`, `CoveredOffer.IsStillTheGiversOnceThePresenterHasGone`, `CoveredOffer.IsStillTheGiversAfterItsDaemonDiesInTheBallot` in `tools/sim/stories/covered_offers_test.cc` |
 | [P7](P7.md) | 3 | fixed | With one array down, names that nobody ever had are refused for good | `ReusedId.HoldsUpNoNameThatItsPredecessorNeverHad`, `ReusedId.HoldsUpNoLeaseWhoseImageWasOnAnotherArray`, `ReusedId.KeepsTheNamesThroughRestartsAndFurtherDeaths` in `tools/sim/stories/reused_ids_test.cc` |
 | [P9](P9.md) | 3 | fixed | A lease that has been granted is shown as `draining` | `Answers.ALeaseThatMayHaveBeenGrantedIsNotShownAsDraining` in `tools/sim/stories/answers_test.cc` |
 | [P10](P10.md) | 3 | fixed | A timeout can name a holder that had released before the call | `Answers.ATimeoutNamesNoHolderThatHadReleasedBeforeTheCall` in `tools/sim/stories/answers_test.cc` |
@@ -198,15 +234,30 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T68](T68.md) | 3 | fixed | An offer that failed reports success after a restart | `test_an_offer_that_failed_says_so_after_a_restart` in `tests/alone/test_released_writes.py` |
 | [T71](T71.md) | 3 | fixed | An offer from an earlier daemon keeps a new lease from being released | `test_an_offer_from_an_earlier_daemon_keeps_no_new_lease_from_its_release` in `tests/test_python.py` |
 | [T78](T78.md) | 3 | fixed | A reload back to release 0.2.0 leaves a daemon that turns every client away | `test_a_restart_that_would_not_resume_is_refused` in `tests/test_restart.py` |
+| [T81](T81.md) | 3 | fixed | A guest cannot resume after its `<shareable/>` disk was copied to a network disk | `test_a_guest_resumes_after_its_shareable_disk_was_copied` in `tests/test_libvirt_shareable_disks.py`; `test_a_guest_resumes_and_migrates_after_a_copy_of_its_shareable_disk` in `tests/libvirt/image_stories.py` |
+| [T85](T85.md) | 3 | fixed | A reload that overlaps another succeeds without taking the edit | `test_a_reload_that_is_asked_for_during_another_takes_the_edit`, `test_it_is_refused_if_the_edit_is_bad` in `tests/test_reload_hazards.py` |
+| [T86](T86.md) | 3 | fixed | Calls go unanswered during a long drain, while status says healthy | `Answers.ComeAndNameTheCauseDuringALongDrain` in `tools/sim/stories/answers_test.cc` |
+| [T90](T90.md) | 3 | fixed | A blind claimant whose last record is on one disk leaves a dispute for good | `BlindClaimants.LeaveNoDisputeIfTheirLastRecordIsOnOneDisk` in `tools/sim/stories/repeated_epochs_test.cc` |
+| [T92](T92.md) | 3 | fixed | A repair that succeeded before a restart says that nothing was written | `test_a_repair_that_is_sent_again_does_not_say_that_nothing_changed` in `tests/test_interrupted_commands.py` |
+| [T102](T102.md) | 3 | open | Unmounting an old read-only file system keeps leases | `test_nor_after_a_lazy_unmount`, `test_an_older_read_only_one_that_lives_on_in_a_container_keeps_none` in `tests/alone/test_mount_evidence.py` |
+| [T103](T103.md) | 3 | fixed | A local mount holds up a failover and a shutdown | `test_a_local_device_keeps_no_lease`, `test_only_a_shutdown_unmounts_what_keeps_the_daemon_from_stopping` in `tests/alone/test_mount_evidence.py`; `LocalDevices.AreThoseWhoseEveryPartIsOnABusThatNoOtherHostHas` in `src/daemon/holders/local_devices_test.cc` |
+| [T104](T104.md) | 3 | fixed | Ended holders' ledgers pile up while mounts overlap | `test_a_mount_keeps_no_ledger_that_no_lease_needs` in `tests/alone/test_mount_evidence.py` |
+| [T105](T105.md) | 3 | fixed | Past mounts delay a dead holder's leases | `test_a_past_mounts_device_is_not_opened_for_each_lease` in `tests/slow/test_past_mounts.py` |
+| [T109](T109.md) | 3 | fixed | A migration stops a guest whose NVRAM another guest holds, and it cannot resume | `test_a_migration_is_refused_early_if_another_guest_has_the_nvram` in `tests/test_libvirt_devices.py` |
+| [T110](T110.md) | 3 | fixed | A compressed save on a server that squashes root cannot be restored | `test_a_header_that_root_may_not_read_is_read_as_its_owner` in `tests/test_libvirt_data_files.py` |
+| [T111](T111.md) | 3 | fixed | A snapshot is made of a guest that runs elsewhere on a volume with no known path | `test_a_snapshot_is_refused_if_nothing_shows_where_its_guest_runs` in `tests/test_libvirt_overwrites.py` |
+| [T123](T123.md) | 3 | fixed | Polled reports on slow arrays crowd out acquires and failovers | `Status.ThatIsPolledOnSlowDisksLeavesRoomForAcquires` in `tools/sim/stories/status_test.cc` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/hosts/ledger_test.cc` |
 | [V18](V18.md) | 3 | fixed | After a failed migration, a source with automatic leases can never resume | `test_a_guest_whose_offers_were_used_up_resumes_only_on_the_operators_word` in `tests/test_libvirt_guards.py`; `test_a_source_whose_offer_was_used_up_resumes_once_its_lease_is_plugged_in` in `tests/libvirt/migration_stories.py` |
 | [V22](V22.md) | 3 | fixed | A destination that dies in its drain leaves its host refusing requests | `test_a_destination_that_dies_in_its_drain_leaves_its_host_usable` in `tests/test_libvirt_handovers.py` |
 | [V26](V26.md) | 3 | fixed | Debian's AppArmor profile keeps libvirtd from running Tenure's programs | `libvirt_under_apparmor` in `tools/qemu/confined.py` |
+| [V39](V39.md) | 3 | fixed | A save on a server that squashes root cannot be restored | `test_a_save_that_root_may_not_read_is_restored` in `tests/test_libvirt_images.py` |
+| [V48](V48.md) | 3 | fixed | An external snapshot is made of a guest that runs on another host | `test_a_guest_that_is_shut_off_here_gets_no_snapshot_while_it_runs_elsewhere` in `tests/test_libvirt_overwrites.py`; `test_no_external_snapshot_is_made_of_a_guest_that_runs_elsewhere` in `tests/libvirt/offline_stories.py` |
 | [W4](W4.md) | 3 | fixed | Any local user can keep a host from joining, and can get a `nowayout` host reset | `WatchdogProgram.IsNotLockedOutByWhoeverCanReadTheDevicesState` in `src/watchdog/program_test.cc`; `DeviceFacts.ADescriptorThatOnlyNamesTheDeviceIsNoUser`, `ParkingTest.AParkedDeviceIsTakenOverOnceItIsNoLongerBusy` in `src/watchdog/devices/device_test.cc`; `outsiders_at_the_device` in `tools/qemu/nowayout.py` |
 | [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
-| [D50](D50.md) | 4 | fixed | Settings that are edited during a reload take effect unvetted | `test_an_edit_that_follows_the_vetting_is_left_for_the_next_reload` in `tests/test_restart_routes.py` |
+| [D50](D50.md) | 4 | fixed | Settings that are edited during a reload take effect unvetted | `test_an_edit_that_follows_the_vetting_is_left_for_the_next_reload` in `tests/test_restart_routes.py`; `test_an_edit_that_is_made_as_a_daemon_starts_is_not_taken_for_its_settings` in `tests/test_restart_hazards.py` |
 | [G2](G2.md) | 4 | fixed | On arrays that take 0.2 s, one death holds up the whole fleet's starts and migrations | `test_one_death_on_slow_but_idle_arrays_holds_up_no_start_or_migration` in `tests/slow/test_crowded_arrays.py`; `IoQueueTest.NothingGivesWayOnceAPauseHasShownThatTheDiskHasNoQueue` in `src/protocol/storage/io_queue_test.cc` |
 | [G6g](G6g.md) | 4 | fixed | A daemon that crashes while DNS is down cannot resume, and its host is reset | `test_a_crashed_daemon_needs_no_name_server` in `tests/test_restart_routes.py` |
 | [G6h](G6h.md) | 4 | open | One running host that is moved to old snapshots stops every host's acquires | `OldSnapshots.OfOneRunningHostStopNobodyElse` in `tools/sim/open_bugs/unseen_hosts_test.cc` |
@@ -216,11 +267,16 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H12](H12.md) | 4 | fixed | A host stays blind after a stalled array answers again | `StalledDisks.EndBlindTrustWhenTheyAnswerAgain` in `tools/sim/stories/stalled_disks_test.cc` |
 | [H13](H13.md) | 4 | fixed | Each ballot waits a second for a hung array that alone has a dead host's area | `StalledDisks.AreNotAwaitedByEveryBallot` in `tools/sim/stories/stalled_disks_test.cc` |
 | [H14](H14.md) | 4 | fixed | A paused array puts off a failover on another by a second | `AndAPausedArrayDoNotPutOffAFailover` in `tools/sim/stories/hung_lookouts_test.cc` |
-| [H16](H16.md) | 4 | open | A host that loses its claim of an ID just as an array hangs is reset | `StuckClaims.AHostThatLosesItsClaimIsNotReset` in `tools/sim/open_bugs/stuck_claims_test.cc` |
+| [H16](H16.md) | 4 | no fix possible | A host that loses its claim of an ID just as an array hangs is reset | `StuckClaims.AHostThatLosesItsClaimIsNotReset` in `tools/sim/open_bugs/stuck_claims_test.cc` |
 | [H17](H17.md) | 4 | fixed | A wait runs late if the daemon freezes as the request arrives | `Answers.AWaitCountsFromWhenTheDaemonTakesTheRequest` in `tools/sim/stories/answers_test.cc` |
 | [H18](H18.md) | 4 | fixed | A write that a joiner sent before it armed gets it reset | `StuckClaims.AClaimThatFailsDoesNotWaitForAnEarlierWriteOfTheMarks` in `tools/sim/stories/stuck_claims_test.cc` |
+| [H22](H22.md) | 4 | fixed | One failed write loses a claim of an ID, and an array that hangs then resets the host | `StuckClaims.AHostWhoseWriteToASecondDiskFailsIsNotReset` in `tools/sim/stories/stuck_claims_test.cc` |
+| [H30](H30.md) | 4 | open | Beside a slow array, a reloaded fleet grants nothing for longer than it did | `SlowReloads.GrantAgainAsSoonAsTheLastReleaseDid` in `tools/sim/open_bugs/slow_reloads_test.cc` |
 | [L4](L4.md) | 4 | fixed | With no fault at all, a handover from an idle host stalls until its next renewal | `DoubtedGivers.AnIdleHostThatOffersTwoLeasesHandsOverAtOnce`, `DoubtedGivers.AnIdleHostThatOffersOneLeaseAndReleasesAnotherHandsOverAtOnce`, `DoubtedGivers.AnOldOfferIsTakenAtOnceWhenTheFenceTimeIsUnderTwoRenewals` in `tools/sim/stories/doubted_givers_test.cc` |
 | [L11](L11.md) | 4 | open | While a host cannot drain for a holder that ended, its readers and handovers of that lease wait for disks that they do not need | `OwnStrays.HoldUpNoReaderThatNeedsOtherDisks`, `OwnStrays.HoldUpNoHandoverThatNeedsOtherDisks` in `tools/sim/open_bugs/own_strays_test.cc` |
+| [L14](L14.md) | 4 | fixed | A handover waits for a claim that rests on one disk of three | `RestingClaims.DoNotRestOnOneDiskOfThree` in `tools/sim/stories/resting_claims_test.cc` |
+| [L15](L15.md) | 4 | fixed | A reader waits for the verdict on a host that has no share | `ReadersPastAWriter.AwaitNoVerdictOnASilentHostThatHasNoShare` in `tools/sim/stories/readers_past_a_writer_test.cc` |
+| [L18](L18.md) | 4 | fixed | A call for all or none runs twice as far past its wait | `Together.BeginsNoSecondAttemptAfterItsWait` in `tools/sim/stories/together_test.cc` |
 | [M1](M1.md) | 4 | fixed | A failover crawls if the verdict's giver cannot reach the image's slow array | `test_a_bystander_that_lacks_the_slow_image_disk_does_not_delay_the_failover` in `tests/test_late_failovers.py` |
 | [M7](M7.md) | 4 | fixed | A read that has waited long waits as long again before it passes over a hung disk | `ShortOfADisk.AReadThatHasWaitedLongSoonPassesOverAHungDisk` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [M8](M8.md) | 4 | fixed | A host that joins just after a restore never renews on that disk | `ShortOfADisk.AHostThatJoinsJustAfterARestoreRenewsOnThatDisk` in `tools/sim/stories/short_of_a_disk_test.cc` |
@@ -266,15 +322,27 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T63](T63.md) | 4 | fixed | A stalled log keeps the notice of a loss from the command | `test_a_command_gets_notice_of_a_loss_though_its_log_is_stalled` in `tests/test_command_leases.py` |
 | [T74](T74.md) | 4 | fixed | An overlay stays leased after its snapshot is deleted, or fails | `test_an_overlay_is_free_once_a_snapshots_job_has_closed_it` in `tests/test_libvirt_overwrites.py` |
 | [T77](T77.md) | 4 | fixed | A save to a block device succeeds, and cannot be restored | `test_a_guest_is_saved_to_a_device_only_on_the_operators_word` in `tests/libvirt/save_stories.py` |
+| [T82](T82.md) | 4 | fixed | After a power loss, a guest's autostart is refused for its own host's last boot | `test_an_autostart_waits_for_the_leases_of_its_hosts_last_boot` in `tests/libvirt/start_stories.py` |
+| [T87](T87.md) | 4 | fixed | With a long `drain`, a bout of write errors resets hosts | `LongDrains.ArraysThatFlapForAsLongAsAStallIsRiddenOutResetNobody`, `LongDrains.NorDoErrorsThatBreakTheConnections`, `LongDrains.AHostRenewsAsUsualAgainOnceItsLastSlotHasTakenAPulse` in `tools/sim/stories/long_drains_test.cc` |
+| [T88](T88.md) | 4 | fixed | On idle arrays of over 10 ms, one hiccup near a death stops the fleet's starts and reports | `Hiccups.NearADeathStopNoWorkOnIdleArrays` in `tools/sim/stories/idle_arrays_test.cc` |
+| [T89](T89.md) | 4 | open | On slow arrays, `status`, `who` and `leader` give no answer | `SlowReports.AreGivenOfALargeTable` in `tools/sim/open_bugs/slow_reports_test.cc`; `Status.IsGivenOnTheSlowestDisksThatAHostOutlasts` in `tools/sim/stories/status_test.cc` |
+| [T93](T93.md) | 4 | fixed | One slow array keeps every host from joining for minutes after a power loss | `SlowJoins.TakeFewRoundTripsAfterAPowerLoss`, `SlowJoins.TakeFewRoundTripsBesideBlindPeers`, `SlowJoins.MissNoEpochOrGenerationThatOnlyTheSlowDiskShows`, `SlowJoins.LeaveRoomForAHostThatNeedsTheSlowDisk` in `tools/sim/stories/slow_joins_test.cc` |
+| [T98](T98.md) | 4 | open | With a long `drain`, three write errors leave a host no margin | `SparedSlots.LeaveAHostItsMarginForAStall` in `tools/sim/open_bugs/long_drains_test.cc` |
+| [T107](T107.md) | 4 | fixed | The read of a header stops a guest whose qcow2 image is on NBD | `test_a_network_disks_header_is_read_by_qemu_img` in `tests/test_libvirt_data_files.py`; `test_an_nbd_server_that_takes_one_connection_is_named_as_the_cause` in `tests/test_libvirt_data_files.py` |
+| [T112](T112.md) | 4 | fixed | A template gets no external snapshot while other guests read it | `test_a_template_gets_a_snapshot_beside_readers_but_no_writer` in `tests/test_libvirt_overwrites.py`; `test_a_whole_gets_no_snapshot_while_a_part_of_it_is_written` in `tests/test_libvirt_shareable_disks.py` |
+| [T122](T122.md) | 4 | open | A repair waits for the word of a host that only the repair could save | `UrgentRepairs.SaveAHostThatHasLostASecondDisk` in `tools/sim/open_bugs/urgent_repairs_test.cc` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [V16](V16.md) | 4 | fixed | A crash of tenured that lasts seconds kills guests | `test_a_call_that_would_cost_the_guest_waits_for_the_daemon` in `tests/test_libvirt_guards.py`; `test_a_reboot_does_not_kill_a_guest_while_the_daemon_restarts`, `test_a_guest_survives_post_copy_while_a_daemon_restarts`, `test_a_guest_that_arrives_paused_resumes_though_its_sources_daemon_restarted` in `tests/libvirt/restart_stories.py` |
 | [V17](V17.md) | 4 | fixed | A ninth lease can be plugged in, and the guest then never resumes | `test_a_ninth_lease_cannot_be_plugged_in` in `tests/test_libvirt_guards.py`; `test_a_guest_resumes_after_every_plug_that_was_accepted` in `tests/libvirt/plug_stories.py` |
 | [V19](V19.md) | 4 | fixed | With the default settings, no writable disk can be plugged in, snapshotted or copied | `test_a_guest_with_a_lease_can_gain_a_disk_with_libvirts_default_settings` in `tests/libvirt/plug_stories.py`; `test_with_those_settings_a_lun_is_guarded_from_its_plug_to_its_unplug`, `test_and_a_guest_on_a_lun_can_be_snapshotted_committed_and_copied` in `tests/libvirt/plug_stories.py`; `test_one_with_no_identity_needs_a_lease_that_names_its_array`, `test_and_is_not_overwritten` in `tests/test_libvirt_overwrites.py` |
 | [V23](V23.md) | 4 | fixed | A start is refused after 6 s for a reader that has ended | `test_a_writer_waits_for_a_reader_whose_host_is_still_writing` in `tests/alone/test_ended_readers.py` |
 | [V27](V27.md) | 4 | fixed | A guest's migration is refused while a writer tries to start on an image that it reads | `test_an_arriving_reader_outwaits_a_writer_that_tries_to_start` in `tests/test_libvirt_changes.py`; `test_a_lun_and_a_base_stay_guarded_under_load_while_the_disks_fail` in `tests/libvirt/image_stories.py` |
-| [V33](V33.md) | 4 | open | A backup's deleted scratch file keeps its lease | `test_a_backups_scratch_file_is_free_once_the_backup_ends` in `tests/test_libvirt_lifetimes.py` |
+| [V33](V33.md) | 4 | fixed | A backup's deleted scratch file keeps its lease | `test_a_backups_scratch_file_is_free_once_the_backup_ends` in `tests/test_libvirt_lifetimes.py`; `test_an_image_that_is_open_stays_leased_though_its_link_is_deleted` in `tests/test_libvirt_lifetimes.py` |
 | [V34](V34.md) | 4 | open | A slow check at the destination strands a migrating guest | `test_a_guest_runs_somewhere_after_its_destinations_check_was_too_slow` in `tests/slow/test_libvirt_long_drains.py` |
 | [V41](V41.md) | 4 | fixed | A guest does not autostart on a host that is slow to join | `test_an_autostart_waits_for_a_host_that_is_slow_to_join` in `tests/libvirt/start_stories.py` |
+| [V47](V47.md) | 4 | open | A start waits only 6 s for a reader that has ended on another host | `test_so_does_a_writer_on_another_host` in `tests/alone/test_ended_readers.py` |
+| [V49](V49.md) | 4 | open | A libvirtd that dies as a block job ends loses its guest | `test_a_guest_is_still_known_if_libvirtd_dies_in_a_pivot` in `tests/libvirt/restart_stories.py` |
+| [V53](V53.md) | 4 | fixed | A guest with a `<shareable/>` LUN and a part of it is refused with no cause | `test_a_guest_with_a_shareable_whole_and_a_part_is_told_so` in `tests/test_libvirt_shareable_disks.py` |
 | [W5](W5.md) | 4 | fixed | Leaving, stopping or rebooting while one array is down resets the host | `Leaving.RenewsOnTheOtherDisksUntilAStuckWriteHasEnded` in `tools/sim/stories/leaving_test.cc`; `leave_while_one_array_is_down` in `tools/san/hidden_outages.py` |
 | [W6](W6.md) | 4 | fixed | A crashed daemon is not restarted while another unit stops | `crash_while_another_unit_stops`, `crash_during_a_stop`, `crash_during_a_reboot` in `tools/qemu/crashes.py` |
 | [W7](W7.md) | 4 | fixed | A daemon that crashes during a reload stays down for 20 s | `test_a_reload_ends_as_soon_as_the_daemon_has_crashed` in `tests/test_reload_hazards.py`; `crash_during_a_reload` in `tools/qemu/crashes.py` |
@@ -284,11 +352,16 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W13](W13.md) | 4 | fixed | Under memory pressure, a host that renews on time is reset | `FeederServerTest.FeedsWhileItsLoopWaitsForTheKernel` in `src/watchdog/feeder/feeder_server_test.cc`; `pressure` in `tools/qemu/endurance.py` |
 | [W18](W18.md) | 4 | fixed | A host whose claim of an ID fails while a write is stuck is reset | `StuckClaims.AHostThatHasNotJoinedIsNotReset`, `StuckClaims.AClaimThatFailsHasSentNothingToADiskThatWasSilent` in `tools/sim/stories/stuck_claims_test.cc` |
 | [W19](W19.md) | 4 | fixed | A daemon that restarts while one link is silent can get its host reset | `FaultyDeviceTest.ADaemonOpensADiskAgainWhileItsFirstReadHangs` in `src/platform/disks/direct_disk_test.cc`; `crash_while_a_path_hangs` in `tools/san/crashes.py` |
+| [W22](W22.md) | 4 | open | On idle arrays that are slow and uneven, a takeover stops starts and reports, even if nobody has died | `JitteryArrays.ServeStartsAndStatusDuringATakeover`, `JitteryArrays.HoldNothingUpForAHostThatHasComeBack` in `tools/sim/open_bugs/idle_arrays_test.cc` |
+| [W23](W23.md) | 4 | open | One host's NFS mount lengthens every host's drain checks | `LongChecks.AFailoverTakesAboutAMinuteThoughAHostHasAnNfsSession` in `tools/sim/open_bugs/long_checks_test.cc`; `direct_write_to_nfs` in `tools/san/outliving_writes.py`; `HostQueuesTest.AWritableMountWithLinuxsDefaultSlotsIsRefused` in `src/platform/disks/host_queues_test.cc`; `nfs_with_default_slots` in `tools/san/accidents.py` |
 | [G5](G5.md) | 5 | fixed | Fault tests were weakened, and not restored | `Generators.ChaosAsksForEveryLeaseBeforeItsLastPowerCut` in `tools/judge/generators/generators_test.cc`; `test_starved_arrays_reset_nobody`, `test_starved_arrays_meet_their_targets` in `tests/slow/test_sick_rows.py` |
+| [G7](G7.md) | 5 | fixed | A test's disk server died now and then, and failed CI | `test_a_disk_outlives_clients_that_hang_up`, `test_only_the_rig_starts_an_nbdkit_that_listens` in `tests/test_rig.py` |
+| [G9](G9.md) | 5 | fixed | A test restarted a disk whose last process still had the port | `test_a_process_runs_until_its_last_thread_ends` in `tests/test_rig.py` |
 | [H10](H10.md) | 5 | fixed | A disk is shown as degraded for a write that was lost long ago | `ShortOfADisk.AClaimsLostWriteDoesNotLeaveTheDiskDegraded` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [M9](M9.md) | 5 | fixed | The checker reports a breach of promise 5 that did not happen | `Majority.PassesAWriteThatWaitedInAStallBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInFaultsThatOverlap` in `tools/judge/checks/checker_test.cc`; `test_a_claim_that_waited_in_a_stall_is_no_breach_when_writes_are_then_cut` in `tests/test_simulator.py` |
 | [T67](T67.md) | 5 | fixed | The black-box check can never add `--vacated` to a repair | `test_a_refused_repair_is_tried_again_as_the_refusal_says` in `tests/test_blackbox_repair.py` |
 | [W12](W12.md) | 5 | fixed | `scripts/test-qemu shut_down` cannot pass | `shut_down` in `tools/qemu/endurance.py` |
 | [W14](W14.md) | 5 | fixed | The SAN rig's `attach` can run before the guest has its network card | `main_job_on_nvme` in `tools/san/main_job.py` |
+| [W26](W26.md) | 5 | no fix possible | On starved hosts or slow disks, an ended holder's lease takes over 5 s to move | `LongChecks.AnEndedHoldersLeaseMovesWithinFiveSecondsOnSlowDisks` in `tools/sim/open_bugs/long_checks_test.cc`; `aio_with_a_reader` in `tools/san/outliving_writes.py` |
 
 <!-- End of the list. -->
