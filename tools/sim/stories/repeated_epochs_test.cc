@@ -1,7 +1,8 @@
 // A blind host wins an epoch of which only a disk that it cannot read has another account.
 
+#include "sim/stories/repeated_epochs.h"
+
 #include "inspect/observer.h"
-#include "sim/stories/stage.h"
 
 namespace tenure::sim {
 namespace {
@@ -22,50 +23,6 @@ std::string problem_on_the_disks(Stage& cluster, const std::string& lease) {
   tool.kill();
   return problem;
 }
-
-class RepeatedEpochs : public testing::TestWithParam<uint64_t> {
- protected:
-  // The holder joins while C is down, and `history` follows. Then nobody runs, and B forgets it
-  // all. The rival, which cannot reach A, takes the holder's ID and a lease.
-  void lose(const std::function<void()>& history) {
-    for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.kill_host(host);
-    const Storage old_b = cluster.contents(kB);
-    cluster.kill_disk(kC);
-    cluster.world.start(kHolder, {.host_id = id});
-    ASSERT_TRUE(cluster.joins(kHolder));
-    history();
-    for (const HostNumber host : {kHolder, kWitness}) cluster.kill_host(host);
-    cluster.start_disk(kC);
-    cluster.swap_disk(kB, old_b);
-    cluster.hide(kRival, {kA});
-    cluster.world.start(kRival, {.host_id = id});
-    ASSERT_THAT(cluster.acquire(kRival, lease, 5min), granted());
-  }
-
-  void churn() {
-    for (int turn = 0; turn < 20; ++turn) {
-      EXPECT_THAT(cluster.acquire(kHolder, image_on(kB), 5min), granted());
-      cluster.release(kHolder, image_on(kB));
-    }
-  }
-
-  void judge_the_holder() {
-    cluster.kill_host(kHolder);
-    cluster.world.start(kWitness);
-    cluster.wait(3min);
-  }
-
-  void expect_the_lease_only_after_a_reset() {
-    const Story::Call& call = cluster.ask(kWitness, lease, 10min);
-    ASSERT_THAT(cluster.await(call), granted());
-    ASSERT_TRUE(cluster.reset_at(kRival));
-    EXPECT_GT(call.returned, *cluster.reset_at(kRival) + kDrain);
-  }
-
-  Stage cluster{{.seed = GetParam(), .hostility = kHostile}};
-  const HostId id = cluster.unused_id();
-  const std::string lease = image_on(kC);
-};
 
 TEST_P(RepeatedEpochs, BringBackNoRecordThatHidesALiveHostsLeases) {
   lose([&] { churn(); });

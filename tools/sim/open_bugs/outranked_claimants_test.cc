@@ -1,0 +1,97 @@
+// A blind claimant has stopped, and another host's record or verdict stands in for its own.
+
+#include "sim/stories/repeated_epochs.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::Not;
+
+class OutrankedClaimants : public RepeatedEpochs {
+ protected:
+  void use_a_later_epoch() {
+    cluster.reboot(kHolder, {.host_id = id});
+    ASSERT_TRUE(cluster.joins(kHolder));
+  }
+
+  // The rival dies with a write in B, which serves reads and holds writes.
+  void die_with_a_held_write() {
+    ASSERT_THAT(cluster.acquire(kRival, image_on(kB), 5min), granted());
+    cluster.stall({kB}, 10min, Traffic::kWrites);
+    cluster.wait(1s);
+    cluster.kill_host(kRival);
+  }
+
+  void expect_the_lease_only_after_a_drain() {
+    cluster.world.start(kWitness, {.host_id = id + 1});
+    EXPECT_THAT(cluster.acquire(kWitness, image_on(kB), 2min), Not(granted()));
+    EXPECT_THAT(cluster.acquire(kWitness, image_on(kB), 15min), granted());
+  }
+
+  // The rival takes the witness's offer and dies, and then the witness reaches A.
+  Generation take_an_offer() {
+    cluster.hide(kWitness, {kA}, 5min);
+    const Instant returns = cluster.now() + 5min;
+    cluster.world.start(kWitness, {.host_id = id + 1});
+    const Generation offered = cluster.acquire(kWitness, "vm", 4min).generation;
+    cluster.clients(kWitness).offer("vm", [](const std::optional<Ask>& ask) { EXPECT_TRUE(ask); });
+    cluster.wait(returns - cluster.now() - 200ms);
+    EXPECT_THAT(present(kRival, offered), granted());
+    cluster.kill_host(kRival);
+    return offered;
+  }
+
+  AcquireResult present(HostNumber host, Generation generation) {
+    return cluster.await(cluster.ask(host, {.lease = "vm", .wait = 2min, .presents = generation}));
+  }
+};
+
+// T94.
+TEST_P(OutrankedClaimants, LetNoGenerationFall) {
+  lose([&] { use_a_later_epoch(); });
+  cluster.wait(30min);
+  const Generation first = cluster.acquire(kRival, "vm", 1min).generation;
+  cluster.world.boot(kRival)->stop();
+  ASSERT_TRUE(cluster.world.run_until([&] { return !cluster.up(kRival); }, 5min));
+  cluster.world.start(kWitness);
+  EXPECT_GT(cluster.acquire(kWitness, "vm", 5min).generation, first);
+}
+
+// T95.
+TEST_P(OutrankedClaimants, AreDrainedOnceTheirIdIsUsedAgain) {
+  lose([&] { judge_the_holder(); });
+  die_with_a_held_write();
+  cluster.world.start(kHolder, {.host_id = id});
+  ASSERT_TRUE(cluster.joins(kHolder));
+  expect_the_lease_only_after_a_drain();
+}
+
+TEST_P(OutrankedClaimants, AreDrainedOnceAnotherHostHasSettledTheDispute) {
+  lose([&] { judge_the_holder(); });
+  cluster.wait(10min);
+  die_with_a_held_write();
+  cluster.world.start(kHolder, {.host_id = id + 2});
+  cluster.wait(3min);
+  expect_the_lease_only_after_a_drain();
+}
+
+TEST_P(OutrankedClaimants, BequeathTheirLeasesToTheNextHolderOfTheId) {
+  lose([&] { use_a_later_epoch(); });
+  die_with_a_held_write();
+  cluster.world.start(kHolder, {.host_id = id});
+  ASSERT_TRUE(cluster.joins(kHolder));
+  expect_the_lease_only_after_a_drain();
+}
+
+// T97.
+TEST_P(OutrankedClaimants, KeepTheOffersThatTheyTook) {
+  lose([&] { use_a_later_epoch(); });
+  const Generation offered = take_an_offer();
+  cluster.wait(3min);
+  EXPECT_THAT(present(kWitness, offered), has_outcome(Outcome::kOutdated));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OutrankedClaimants, testing::Range<uint64_t>(1, 4));
+
+}  // namespace
+}  // namespace tenure::sim
