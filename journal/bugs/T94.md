@@ -1,10 +1,9 @@
 # T94. A stray record of a later epoch hides a blind claimant's generations
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `OutrankedClaimants.LetNoGenerationFall` in `tools/sim/open_bugs/outranked_claimants_test.cc`
+- **Test:** `OutrankedClaimants.LetNoGenerationFall` in `tools/sim/stories/outranked_claimants_test.cc`
 - **Found by:** a tester of H15's fix
-- **Known issue:** If one array is restored while a second is down, a host joins then, and the second returns, a lease that the host had can be granted with a lower generation. Restore an array only while the others answer.
 
 ## How it showed
 
@@ -13,3 +12,11 @@ In [H15](H15.md)'s story, A has a later epoch of Y's ID. Y takes a lease and lea
 ## Cause
 
 The roster keeps only the record with the highest stamp. Y's `highest` was taken in only at the end of a dispute, and a host that has left opens none.
+
+## Fix
+
+Whenever a claim ends while the roster shows another host's record, and no majority shows a successor, `Disputes` keeps the claimant's record and raises the floor by its `highest`. It does so too however a dispute ends.
+
+## Cost
+
+None.

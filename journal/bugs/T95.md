@@ -1,10 +1,9 @@
 # T95. A stray host's drains are taken for a blind claimant's
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `OutrankedClaimants.AreDrainedOnceTheirIdIsUsedAgain`, `OutrankedClaimants.AreDrainedOnceAnotherHostHasSettledTheDispute`, `OutrankedClaimants.BequeathTheirLeasesToTheNextHolderOfTheId` in `tools/sim/open_bugs/outranked_claimants_test.cc`
+- **Test:** `OutrankedClaimants.AreDrainedOnceTheirIdIsUsedAgain`, `OutrankedClaimants.AreDrainedOnceAnotherHostHasSettledTheDispute`, `OutrankedClaimants.BequeathTheirLeasesToTheNextHolderOfTheId` in `tools/sim/stories/outranked_claimants_test.cc`
 - **Found by:** a tester of H15's fix
-- **Known issue:** If one array is restored while a second is down, a host joins then, and the second returns, that host's queued write can land after its lease has moved. Restore an array only while the others answer.
 
 ## How it showed
 
@@ -13,3 +12,12 @@ In [H15](H15.md)'s story, Y dies with a write in B, which serves reads and holds
 ## Cause
 
 Only the daemon that settled the dispute kept the duty to drain. Later readers went by the `drained` bits of the verdict on the stray host. If the stray's record outranked Y's, the successor also inherited the wrong filter.
+
+## Fix
+
+Each host that sees the claim end in a dispute, or behind another record, keeps the duty to drain. It names the record in the verdict only if it has itself checked each disk that the notice calls drained.
+A joiner that has not drained every disk since then leaves the epoch that it wins unused, and the verdict on that epoch clears the bits. It inherits both filters.
+
+## Cost
+
+If some disk has not drained after a dispute, a joiner that wants that ID waits one more fence time, and each new daemon may settle the dispute again.

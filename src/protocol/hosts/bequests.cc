@@ -8,6 +8,7 @@ Task<std::optional<Bequests>> read_bequests(Disks& disks, const Roster& roster, 
   const Record& record = roster.record(id);
   if (roster.drained(id) == disks.all() || roster.hidden().contains(id) || record.area_sectors == 0)
     co_return std::nullopt;
+  if (roster.disputes().outranked_filter(id)) co_return std::nullopt;
   const Range area{disks.layout().area(id), record.area_sectors};
   const Stamp stamp = record.stamp;
   const bool inherited = record.inherited;

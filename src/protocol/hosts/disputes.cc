@@ -3,6 +3,7 @@
 #include "base/in_quotes.h"
 #include "protocol/hosts/rings.h"
 #include "protocol/hosts/verdicts.h"
+#include "protocol/layout/entry.h"
 
 namespace tenure {
 namespace {
@@ -66,7 +67,10 @@ std::optional<Record> Disputes::look_at(const Reading& reading, HostId id) {
     const Stamp::Writer writer = key.second;
     const DiskSet own = disks_.where([&](size_t d) { return stamps[d].writer() == writer; });
     // A successor writes its record only once it has no dispute.
-    if (disks_.is_majority(reading.at_least(sector, {writer.first, 0}) & ~own)) ended_.insert(key);
+    if (disks_.is_majority(reading.at_least(sector, {writer.first, 0}) & ~own)) {
+      ended_.insert(key);
+      claimants_.at(key).succeeded = true;
+    }
     if (disks_.is_majority(own) && newest.epoch == writer.first && newest.writer() != writer) {
       scheduler_.reached("disputes: dropped a stray record");
       strays_.insert({id, newest.writer()});
@@ -89,7 +93,11 @@ void Disputes::review() {
   std::erase_if(claimants_, [this](const auto& one) {
     const auto& [key, claimant] = one;
     if (is_known_to_have_ended(claimant.record, roster_.board()[key.first])) ended_.insert(key);
-    return ended_.contains(key);
+    if (!ended_.contains(key)) return false;
+    const bool hidden = roster_.record(key.first).stamp.writer() != key.second;
+    if (claimant.disputed || (hidden && !claimant.succeeded))
+      keep(key.first, claimant.record, scheduler_.now());
+    return true;
   });
   for (auto& [key, claimant] : claimants_) {
     claimant.disputed = is_outranked(key.first, claimant.record.stamp);
@@ -111,6 +119,12 @@ Generation Disputes::as_hearsay(HostId id, Generation highest) const {
   return claimants_of(id).empty() || highest == 0 ? highest : highest - 1;
 }
 
+void Disputes::keep(HostId id, const Record& record, Time reset_by) {
+  floor_ = std::max(floor_, record.highest);
+  silent_.push_back(
+      {id, record, reset_by, roster_.record(id).stamp.writer(), roster_.newest_epoch(id)});
+}
+
 Task<> Disputes::settle(Key key) {
   co_await scheduler_.yield();  // The review that began this must end first.
   if (!co_await await_stillness(key)) co_return;
@@ -122,13 +136,14 @@ Task<> Disputes::settle(Key key) {
   if (found == claimants_.end()) co_return;
   scheduler_.reached("disputes: saw a ring stand still");
   const Record record = std::move(found->second.record);
-  floor_ = std::max(floor_, record.highest);
-  silent_.push_back({record.filter, reset_by});
+  keep(key.first, record, reset_by);
   last_settled_ = scheduler_.now();
   ended_.insert(key);
   claimants_.erase(found);
   // The verdict then names it, unless it names something higher, and spares other hosts the wait.
-  if (roster_.retired(key.first, record.stamp.epoch))
+  // They would believe its drains too.
+  const DiskSet doubted = roster_.board()[key.first].drained & ~disks_.drained_since(reset_by);
+  if (roster_.retired(key.first, record.stamp.epoch) && doubted.none())
     roster_.board().post(key.first, {.highest = record.highest});
   roster_.changed().notify();
 }
@@ -171,14 +186,63 @@ Task<bool> Disputes::await_stillness(Key key) {
 
 DiskSet Disputes::drain(const LeaseKey& lease, DiskSet wanted) {
   DiskSet undrained;
-  for (const auto& [filter, reset_by] : silent_) {
+  for (const Silent& host : silent_) {
     const auto shows = [&](EntryState state) {
-      return filter.matches(Filter::positions(lease, state));
+      return host.record.filter.matches(Filter::positions(lease, state));
     };
     if (std::ranges::any_of(kStatesOfAHolder, shows))
-      undrained |= disks_.drain_since(reset_by, wanted);
+      undrained |= disks_.drain_since(host.reset_by, wanted);
   }
   return undrained;
+}
+
+bool Disputes::Silent::may_have_taken(const LeaseKey& lease, Generation offer) const {
+  return record.highest > offer &&
+         record.filter.matches(Filter::positions(lease, EntryState::kSpent));
+}
+
+bool Disputes::may_have_taken(const LeaseKey& lease, Generation offer) const {
+  return std::ranges::any_of(silent_,
+                             [&](const Silent& host) { return host.may_have_taken(lease, offer); });
+}
+
+Task<bool> Disputes::has_taken(std::string lease, Generation offer) {
+  for (size_t i = 0; i < silent_.size(); ++i) {
+    const Silent host = silent_[i];
+    if (!host.may_have_taken(LeaseKey::of(lease), offer) || host.record.area_sectors == 0) continue;
+    const Range area{disks_.layout().area(host.id), host.record.area_sectors};
+    const Reading reading = co_await read(disks_, area, From::kAll);
+    std::vector<Entry> entries;
+    for (SectorNo sector = area.first; sector < area.end(); ++sector) {
+      for (const size_t place : places_in(reading.intact(sector))) {
+        const SectorView copy = reading.copy(place, sector);
+        if (stamp_of(copy).writer() == host.record.stamp.writer()) decode_entries(copy, entries);
+      }
+    }
+    const auto took = [&](const Entry& entry) {
+      return entry.lease == lease && entry.taken >= offer;
+    };
+    if (std::ranges::any_of(entries, took)) co_return true;
+  }
+  co_return false;
+}
+
+std::optional<Filter> Disputes::outranked_filter(HostId id) const {
+  const Stamp::Writer shown = roster_.record(id).stamp.writer();
+  std::optional<Filter> filter;
+  for (const Silent& host : silent_) {
+    if (host.id != id || host.shown != shown || host.record.stamp.writer() == shown) continue;
+    if (!filter) filter.emplace();
+    *filter |= host.record.filter;
+  }
+  return filter;
+}
+
+bool Disputes::doubts_drains(HostId id) const {
+  return std::ranges::any_of(silent_, [&](const Silent& host) {
+    return host.id == id && !host.record.left && !roster_.retired(id, host.newest_epoch + 1) &&
+           disks_.drained_since(host.reset_by) != disks_.all();
+  });
 }
 
 }  // namespace tenure

@@ -39,11 +39,19 @@ class Disputes {
   // What to post for a record's `highest`, unless with a verdict on that very record's host.
   Generation as_hearsay(HostId id, Generation highest) const;
 
-  // At least every generation of the hosts whose disputes have ended.
+  // At least every generation of the claimants that were outranked, and have stopped.
   Generation floor() const { return floor_; }
   // Starts drain checks on those of `wanted` where such a host may have written under that lease,
   // and returns them.
   DiskSet drain(const LeaseKey& lease, DiskSet wanted);
+  // Whether such a host may have taken that offer, and whether its area shows that it did.
+  bool may_have_taken(const LeaseKey& lease, Generation offer) const;
+  Task<bool> has_taken(std::string lease, Generation offer);
+
+  // For the ID's next holder. The filter of such hosts, if the roster's record is a stray.
+  std::optional<Filter> outranked_filter(HostId id) const;
+  // Whether the ID's notice may tell of drains from before such a host stopped.
+  bool doubts_drains(HostId id) const;
 
  private:
   using Key = std::pair<HostId, Stamp::Writer>;
@@ -51,15 +59,22 @@ class Disputes {
     Record record;
     bool disputed = false;
     bool watched = false;
+    bool succeeded = false;
   };
   struct Silent {
-    Filter filter;
+    HostId id;
+    Record record;
     Time reset_by;
+    Stamp::Writer shown;  // Whose record the roster had then.
+    Epoch newest_epoch;
+
+    bool may_have_taken(const LeaseKey& lease, Generation offer) const;
   };
   using Claimants = std::map<Key, Claimant>;
 
   std::ranges::subrange<Claimants::const_iterator> claimants_of(HostId id) const;
   bool is_outranked(HostId id, Stamp stamp) const;
+  void keep(HostId id, const Record& record, Time reset_by);
   Task<> settle(Key key);
   Task<bool> await_stillness(Key key);
 

@@ -22,6 +22,7 @@ bool confirms_claim(const Entry* old, const Entry& entry) {
 // A hidden record could cover any lease. A dead host's offers are void.
 Filter filter_to_inherit(const Roster& roster, HostId id) {
   Filter filter = roster.hidden().contains(id) ? Filter::full() : roster.record(id).filter;
+  filter |= roster.disputes().outranked_filter(id).value_or(Filter());
   filter.rule_out(EntryState::kOffered);
   return filter;
 }

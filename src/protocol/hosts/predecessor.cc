@@ -20,6 +20,8 @@ Task<> read_record(Disks& disks, Roster& roster, HostId id) {
 // Returns nothing if a disk that cannot be read may tell of more.
 Task<std::optional<TakenOffers>> read_taken_offers(Disks& disks, const Roster& roster, HostId id) {
   if (roster.hidden().contains(id)) co_return std::nullopt;
+  const std::optional<Filter> outranked = roster.disputes().outranked_filter(id);
+  if (outranked && outranked->may_have(EntryState::kSpent)) co_return std::nullopt;
   const Record& record = roster.record(id);
   TakenOffers offers;
   if (!record.filter.may_have(EntryState::kSpent) || record.area_sectors == 0) co_return offers;
