@@ -70,7 +70,8 @@ TEST_P(OutrankedClaimants, AreDrainedOnceAnotherHostHasSettledTheDispute) {
   lose([&] { judge_the_holder(); });
   cluster.wait(10min);
   die_with_a_held_write();
-  cluster.world.start(kHolder, {.host_id = id + 2});
+  cluster.world.start(kHolder, {.host_id = (id + 1) % cluster.layout().host_ids + 1});
+  ASSERT_TRUE(cluster.joins(kHolder));
   cluster.wait(3min);
   expect_the_lease_only_after_a_drain();
 }
