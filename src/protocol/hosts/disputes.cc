@@ -116,7 +116,10 @@ bool Disputes::any_since(Time time) const {
 
 // A record's `highest` is above all its generations, and a tagged one's rises by at least two.
 Generation Disputes::as_hearsay(HostId id, Generation highest) const {
-  return claimants_of(id).empty() || highest == 0 ? highest : highest - 1;
+  const bool names_a_kept_record = std::ranges::any_of(
+      silent_, [&](const Silent& host) { return host.id == id && host.record.highest == highest; });
+  const bool may_name = names_a_kept_record || !claimants_of(id).empty();
+  return may_name && highest != 0 ? highest - 1 : highest;
 }
 
 void Disputes::keep(HostId id, const Record& record, Time reset_by) {

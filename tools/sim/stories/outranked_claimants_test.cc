@@ -92,7 +92,7 @@ TEST_P(OutrankedClaimants, KeepTheOffersThatTheyTook) {
   EXPECT_THAT(present(kWitness, offered), has_outcome(Outcome::kOutdated));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, OutrankedClaimants, testing::Range<uint64_t>(1, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, OutrankedClaimants, testing::Range<uint64_t>(1, 13));
 
 }  // namespace
 }  // namespace tenure::sim
