@@ -2,9 +2,9 @@
 
 - **Status:** no fix possible
 - **Rank:** 3
-- **Test:** `test_a_workers_mount_under_its_own_lease_keeps_no_later_lock_of_its_manager` in `tests/alone/test_left_mounts.py`
+- **Test:** `test_a_workers_mount_under_its_own_lease_keeps_no_later_lock_of_its_manager`, `test_a_later_holders_mount_keeps_no_lease_of_one_that_has_unmounted` in `tests/alone/test_left_mounts.py`; `test_a_later_readers_mount_keeps_no_lease_of_one_that_never_opened_it` in `tests/alone/test_others_mounts.py`
 - **Found by:** a tester of holders
-- **Known issue:** A file system that a program's descendant mounts under a lease of its own also keeps the leases that the program had then, unless the descendant's lease is named for the device. Name it so, or give the program's leases no image disks.
+- **Known issue:** A file system that is mounted under a lease that is not named for its device also keeps the host's older leases that name no device. Name it so, or give those leases no image disks.
 
 ## How it showed
 
@@ -24,11 +24,10 @@ Leases stayed held, with no bound, in four cases.
 
 ## Attempts
 
-The first three are fixed, and so is the fourth if the worker's lease names the device (D32). Their tests are in `tests/alone/test_left_mounts.py`.
+The second and third are fixed, and so are the others if the mounter's lease names the device (D32). Their tests are in `tests/alone/test_left_mounts.py`.
 
-1. A mount is not a holder's if another's ledger saw the device unmounted after that holder's last open, and has an open after that:
-   `test_a_later_holders_mount_keeps_no_lease_of_one_that_has_unmounted`. The first fact alone is not enough, since a mount shows only
-   a while after its open. So a later mount by somebody who holds no lease still keeps the old holder's.
+1. Another holder's later open was taken for its mount. That gave two writers ([T100](T100.md)): the ledgers are the same if that open was a mere look, and a
+   service mounted the volume for the first holder. So the daemon must keep the lease in both.
 2. Each grant waits for its own mounts: `test_a_release_that_waits_for_a_mount_holds_up_no_later_one`.
 3. So does each of a dead holder's: `test_a_dead_holders_mount_keeps_no_lease_that_has_no_image`, `test_a_dead_holders_mount_keeps_no_lease_that_is_newer`.
 

@@ -461,6 +461,7 @@ def test_a_holder_from_a_daemon_that_kept_no_ledger_gets_one(hosts, volume, pyth
     volume.assert_keeps(beta)
 
 
+@pytest.mark.xfail(strict=True, reason="T37: a ledger does not tell a mount from another open")
 @pytest.mark.parametrize("end", ["leader.resign()", "os.kill(os.getpid(), signal.SIGKILL)"],
                          ids=["resign", "kill"])
 def test_a_later_holders_mount_keeps_no_lease_of_one_that_has_unmounted(hosts, volume, python, end):

@@ -74,11 +74,8 @@ def test_a_mount_keeps_no_ledger_that_no_lease_needs(hosts, volume):  # noqa: F8
     eventually(lambda: not twin.exists())
 
 
-@pytest.mark.parametrize("image_disks, when", [
-    (None, "after"), ([], "before"),
-    pytest.param(None, "before", marks=pytest.mark.xfail(
-        strict=True, reason="T100: a ledger does not tell a mount from another open"))],
-    ids=["after", "before, with no image", "before"])
+@pytest.mark.parametrize("image_disks, when", [(None, "after"), ([], "before"), (None, "before")],
+                         ids=["after", "before, with no image", "before"])
 def test_a_bystanders_open_takes_over_no_services_mount(
         hosts, volume, python, image_disks, when):  # noqa: F811
     agent = hold(hosts[0], python, f'"inventory", image_disks={image_disks}',

@@ -212,6 +212,7 @@ def test_a_package_keeps_no_lease(hosts, lun, volume, python):  # noqa: F811
     assert hosts[1].gets("vm", wait=PATIENCE)
 
 
+@pytest.mark.xfail(strict=True, reason="T37: a ledger does not tell a mount from another open")
 def test_a_later_readers_mount_keeps_no_lease_of_one_that_never_opened_it(
         hosts, volume, python):  # noqa: F811
     program = hold(hosts[0], python)

@@ -46,7 +46,6 @@ void MountWaits::await(const Claim& claim, std::function<void()> ended, Delay de
 void MountWaits::look(std::vector<Wait>& waits, own_mounts::History& history,
                       own_mounts::Judge judge) try {
   const FileSystems listed = own_mounts::with_unlisted(history.look());
-  judge.set_arrivals(history.arrivals());
   // Each is asked about once, however many leases it keeps.
   std::map<std::pair<dev_t, uint64_t>, bool> ended;
   const auto has_ended = [&](const auto& keeper) {
@@ -79,12 +78,9 @@ own_mounts::Judge MountWaits::make_judge() const {
     if (!arrays) arrays.emplace(lock_disks, map);
     return arrays->is_on_none_of(disks, device) || arrays->is_local(device);
   };
-  // A holder's oldest lease stands for the rest of those that name no device.
-  std::set<ledger::Id> listed;
   std::vector<own_mounts::Claim> claims;
-  std::ranges::copy_if(claims_, std::back_inserter(claims), [&](const own_mounts::Claim& claim) {
-    return !claim.device.empty() || listed.insert(claim.ledger).second;
-  });
+  std::ranges::copy_if(claims_, std::back_inserter(claims),
+                       [](const own_mounts::Claim& claim) { return !claim.device.empty(); });
   return {std::move(claims), std::move(is_elsewhere)};
 }
 

@@ -10,9 +10,6 @@
 namespace tenure::own_mounts {
 namespace {
 
-// From the open of its device until the daemon sees it. A slower one counts as nobody's.
-constexpr Duration kLongestMount = 10s;
-
 Duration time_in(const std::map<dev_t, Duration>& times, dev_t device) {
   return times.contains(device) ? times.at(device) : Duration();
 }
@@ -80,9 +77,6 @@ FileSystems History::look() {
   const std::scoped_lock lock(mutex_);
   FileSystems listed = listed_now();
   for (const auto& [device, file_system] : listed) {
-    const auto last = last_.find(device);
-    if (last == last_.end() || left_.contains(device) || file_system.is_newer_than(last->second))
-      arrivals_[device] = read_clock(CLOCK_MONOTONIC);
     last_[device] = file_system;
     left_.erase(device);
   }
@@ -105,16 +99,11 @@ FileSystems History::since(Duration time) {
   return found;
 }
 
-std::map<dev_t, Duration> History::arrivals() {
-  const std::scoped_lock lock(mutex_);
-  return arrivals_;
-}
-
 FileSystems Judge::keepers(const Claim& claim, FileSystems mounted) {
   std::erase_if(mounted, [&](const auto& entry) {
     const auto& [device, file_system] = entry;
     if (!may_be_under(claim, device, file_system)) return true;
-    return !covers(claim, device) && is_anothers(claim, device, file_system);
+    return !covers(claim, device) && is_anothers(device, file_system);
   });
   return mounted;
 }
@@ -139,7 +128,8 @@ bool Judge::is_unrelated(DiskSet disks, dev_t device) {
   return known->second;
 }
 
-bool Judge::is_anothers(const Claim& claim, dev_t device, const FileSystem& file_system) {
+// A ledger does not tell a mount from another open, so the other lease must name the device too.
+bool Judge::is_anothers(dev_t device, const FileSystem& file_system) {
   // A name alone proves nothing, since any user can give one.
   const auto is_named_for_it = [&](const Claim& other) {
     const ledger::Entries& theirs = entries_of(other.ledger);
@@ -148,19 +138,7 @@ bool Judge::is_anothers(const Claim& claim, dev_t device, const FileSystem& file
                             : time_in(theirs.read, device) >= start_of(other);
     return opened && names(other, device) && may_be_under(other, device, file_system);
   };
-  // That it was absent proves too little, since a mount shows only a while after its open.
-  const auto came_later = [&](const Claim& other) {
-    const ledger::Entries& theirs = entries_of(other.ledger);
-    const Duration absent = theirs.last_without(device, file_system);
-    const Duration opened = time_in(file_system.writable ? theirs.opened : theirs.read, device);
-    const Duration seen = time_in(arrivals_, device);
-    return time_in(entries_of(claim.ledger).opened, device) < absent &&
-           opened > std::max({absent, start_of(claim), seen - kLongestMount}) && opened <= seen &&
-           may_be_under(other, device, file_system);
-  };
-  const bool can_tell = file_system.writable || !has_used(entries_of(claim.ledger), claim, device);
-  return std::ranges::any_of(claims_, is_named_for_it) ||
-         (can_tell && std::ranges::any_of(claims_, came_later));
+  return std::ranges::any_of(claims_, is_named_for_it);
 }
 
 }  // namespace tenure::own_mounts

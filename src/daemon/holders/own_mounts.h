@@ -50,14 +50,11 @@ class History {
   FileSystems look();
   // With those that have left the list since that time.
   FileSystems since(Duration time);
-  // When each device's last was first listed, or first seen to be writable.
-  std::map<dev_t, Duration> arrivals();
 
  private:
   std::mutex mutex_;
   FileSystems last_;                // Of each device.
   std::map<dev_t, Duration> left_;  // When each that is not listed now was first missed.
-  std::map<dev_t, Duration> arrivals_;
 };
 
 // Judges claims, and reads each ledger once.
@@ -66,7 +63,6 @@ class Judge {
   // `claims` are those of the host's that may take a mount from another.
   Judge(std::vector<Claim> claims, IsElsewhere is_elsewhere)
       : claims_(std::move(claims)), is_elsewhere_(std::move(is_elsewhere)) {}
-  void set_arrivals(std::map<dev_t, Duration> arrivals) { arrivals_ = std::move(arrivals); }
 
   // Those of them that keep its lease.
   FileSystems keepers(const Claim& claim, FileSystems mounted);
@@ -75,10 +71,9 @@ class Judge {
   const ledger::Entries& entries_of(ledger::Id ledger);
   bool may_be_under(const Claim& claim, dev_t device, const FileSystem& file_system);
   bool is_unrelated(DiskSet disks, dev_t device);
-  bool is_anothers(const Claim& claim, dev_t device, const FileSystem& file_system);
+  bool is_anothers(dev_t device, const FileSystem& file_system);
 
   std::vector<Claim> claims_;
-  std::map<dev_t, Duration> arrivals_;
   std::map<std::pair<uint64_t, dev_t>, bool> unrelated_;
   IsElsewhere is_elsewhere_;
   std::map<ledger::Id, ledger::Entries> entries_;
