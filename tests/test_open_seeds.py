@@ -10,3 +10,8 @@ def test_the_seed_passes(bin_dir, seed):
     done = subprocess.run([bin_dir / "tenure-sim", "seed", str(seed)], capture_output=True,
                           text=True)
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L19")
+def test_status_on_a_host_with_no_id_shows_an_offer(bin_dir):
+    test_the_seed_passes(bin_dir, 9304608)

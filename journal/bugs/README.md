@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-310 fixed, 32 open, 9 no fix possible.
+314 fixed, 33 open, 9 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -122,7 +122,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T83](T83.md) | 2 | fixed | A prompt `disk repair` asks for no `--vacated` while other hosts use the old array | `Repair.IsRefusedBeforeTheOtherHostsHaveSaidWhatTheyReach` in `tools/sim/stories/repairs_test.cc` |
 | [T84](T84.md) | 2 | fixed | After `disk gone`, a repair on another array never asks for `--vacated` | `Repair.IsRefusedIfAnArrayThatWasDeclaredGoneMayBeBack` in `tools/sim/stories/repairs_test.cc` |
 | [T91](T91.md) | 2 | fixed | A lease that is named for an absolute link names no device | `test_a_name_may_be_an_absolute_link` in `tests/alone/test_others_mounts.py` |
-| [T100](T100.md) | 2 | open | Another holder's open passes for a service's mount | `test_a_bystanders_open_takes_over_no_services_mount` in `tests/alone/test_mount_evidence.py` |
+| [T94](T94.md) | 2 | fixed | A stray record of a later epoch hides a blind claimant's generations | `OutrankedClaimants.LetNoGenerationFall` in `tools/sim/stories/outranked_claimants_test.cc` |
+| [T95](T95.md) | 2 | fixed | A stray host's drains are taken for a blind claimant's | `OutrankedClaimants.AreDrainedOnceTheirIdIsUsedAgain`, `OutrankedClaimants.AreDrainedOnceAnotherHostHasSettledTheDispute`, `OutrankedClaimants.BequeathTheirLeasesToTheNextHolderOfTheId` in `tools/sim/stories/outranked_claimants_test.cc` |
+| [T97](T97.md) | 2 | fixed | A stray record hides that a blind claimant took an offer | `OutrankedClaimants.KeepTheOffersThatTheyTook` in `tools/sim/stories/outranked_claimants_test.cc` |
+| [T100](T100.md) | 2 | fixed | Another holder's open passes for a service's mount | `test_a_bystanders_open_takes_over_no_services_mount` in `tests/alone/test_mount_evidence.py` |
 | [T101](T101.md) | 2 | fixed | A remount in a container keeps no lease | `test_a_remount_in_a_container_keeps_the_lease` in `tests/alone/test_mount_evidence.py` |
 | [T106](T106.md) | 2 | fixed | A qcow2 image in a `<slice>` writes another guest's disk as its data file | `test_no_other_header_is_taken_for_the_one_that_qemu_reads` in `tests/test_libvirt_data_files.py`; `test_nor_by_a_header_in_a_slice` in `tests/libvirt/overwrite_stories.py` |
 | [T108](T108.md) | 2 | fixed | `undefine --nvram` removes the NVRAM in use of a guest whose firmware libvirt picks | `test_nor_is_the_one_that_libvirt_picks` in `tests/test_libvirt_devices.py` |
@@ -196,6 +199,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L10](L10.md) | 3 | fixed | Requests on one host with different image disks starve, hang, and get each other's refusals | `DrainWaiters.AReaderThatWasPassedOverEndsAtItsDeadline`, `PatientDrainWaiters.OneWhoseDiskHasDrainedIsGrantedOnSlowDisksToo`, `DrainWaiters.OneThatDoesNotWaitIsNotRefusedForAnothersDisks`, `DrainWaiters.TheEndedHoldersOwnHostIsGrantedIfItNeedsNoUndrainedDisk`, `HolderOverStrays.EndsNoDutyByItsRelease`, `HolderOverStrays.EndsNoDutyByAnOffer` in `tools/sim/stories/drain_waiters_test.cc` |
 | [L12](L12.md) | 3 | fixed | A take-back of an offer that is long gone waits for a lost array | `DrainWaiters.APresenterOnTheEndedHoldersOwnHostHearsThatItIsTooLate` in `tools/sim/stories/drain_waiters_test.cc` |
 | [L16](L16.md) | 3 | fixed | `tenure run --offer` gives up on offers that were taken, or that still had time | `test_a_giver_of_many_leases_sees_them_all_taken`, `test_a_giver_keeps_its_offers_if_its_host_can_watch_no_more` in `tests/test_watches.py` |
+| [L19](L19.md) | 3 | open | Status shows a lease as ending after its offer has returned | `test_status_on_a_host_with_no_id_shows_an_offer` in `tests/test_open_seeds.py` |
 | [M3](M3.md) | 3 | fixed | A host with no rival loses the claim of its ID, every fence time | `ShortOfADisk.AHostGetsItsIdBackThoughOneDiskIsSlowToDrain` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [M4](M4.md) | 3 | fixed | A ballot's roll call never waits for a slow disk | `LameBallots.WaitForTheRollCallOfASlowDiskThatTheReadPassedOver` in `tools/sim/stories/lame_ballots_test.cc` |
 | [M5](M5.md) | 3 | fixed | A host that cannot vote still claims, and keeps everybody out | `HostThatCannotVote.MakesNoClaim`, `HostThatCannotVote.WithdrawsAClaimThatItHadMade`, `HostThatCannotVote.LeavesItsPlaceInLine` in `tools/sim/stories/lame_ballots_test.cc` |
@@ -218,7 +222,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T24](T24.md) | 3 | fixed | A disk from a twice interrupted maintenance stops every grant when it returns | `LaterRevision.IsNotLeftByRunsThatOpenedOnlyOneDisk` in `tools/sim/stories/revisions_test.cc` |
 | [T25](T25.md) | 3 | fixed | An abandoned maintenance leaves the spare headers closed | `AbandonedMaintenance.LeavesASpareHeaderThatHostsCanJoinBy` in `tools/sim/stories/revisions_test.cc` |
 | [T28](T28.md) | 3 | fixed | A network disk that is plugged in again during a pause stops every resume | `test_a_disk_that_is_plugged_in_again_in_a_pause_needs_no_offer` in `tests/test_libvirt_changes.py`; `test_a_guest_resumes_after_a_network_disk_is_plugged_in_again_in_its_pause` in `tests/libvirt/plug_stories.py` |
-| [T37](T37.md) | 3 | no fix possible | A mount under one lease keeps unrelated leases | `test_a_workers_mount_under_its_own_lease_keeps_no_later_lock_of_its_manager` in `tests/alone/test_left_mounts.py` |
+| [T37](T37.md) | 3 | no fix possible | A mount under one lease keeps unrelated leases | `test_a_workers_mount_under_its_own_lease_keeps_no_later_lock_of_its_manager`, `test_a_later_holders_mount_keeps_no_lease_of_one_that_has_unmounted` in `tests/alone/test_left_mounts.py`; `test_a_later_readers_mount_keeps_no_lease_of_one_that_never_opened_it` in `tests/alone/test_others_mounts.py` |
 | [T51](T51.md) | 3 | fixed | A save during a restart of the daemon cannot be restored | `test_a_save_rides_out_a_restart_of_the_daemon_or_a_stall` in `tests/libvirt/save_race_stories.py` |
 | [T52](T52.md) | 3 | fixed | A host hears vouchers only from the lowest 32 IDs | `SparseIds.TheLowestTakesTheWordOfAFarOne`, `SparseIds.OneHostThatKeptItsConnectionsEndsEverybodysBlindness` in `tools/sim/stories/sparse_ids_test.cc` |
 | [T53](T53.md) | 3 | fixed | Dead hosts get no verdict when nobody watches their block | `LoneSurvivor.FindsEveryOtherHostDead`, `LoneSurvivor.FindsThemDeadWhenTheyAreNumberedFromOne`, `SparseIds.ADeathIsNoticedThoughEveryIdIsAMultipleOf16` in `tools/sim/stories/sparse_ids_test.cc` |
@@ -239,6 +243,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T86](T86.md) | 3 | fixed | Calls go unanswered during a long drain, while status says healthy | `Answers.ComeAndNameTheCauseDuringALongDrain` in `tools/sim/stories/answers_test.cc` |
 | [T90](T90.md) | 3 | fixed | A blind claimant whose last record is on one disk leaves a dispute for good | `BlindClaimants.LeaveNoDisputeIfTheirLastRecordIsOnOneDisk` in `tools/sim/stories/repeated_epochs_test.cc` |
 | [T92](T92.md) | 3 | fixed | A repair that succeeded before a restart says that nothing was written | `test_a_repair_that_is_sent_again_does_not_say_that_nothing_changed` in `tests/test_interrupted_commands.py` |
+| [T96](T96.md) | 3 | open | Taking arrays down one at a time opens a dispute about a host that left | `RollingArrays.OpenNoDisputeAboutAHostThatLeft` in `tools/sim/open_bugs/rolling_arrays_test.cc` |
 | [T102](T102.md) | 3 | open | Unmounting an old read-only file system keeps leases | `test_nor_after_a_lazy_unmount`, `test_an_older_read_only_one_that_lives_on_in_a_container_keeps_none` in `tests/alone/test_mount_evidence.py` |
 | [T103](T103.md) | 3 | fixed | A local mount holds up a failover and a shutdown | `test_a_local_device_keeps_no_lease`, `test_only_a_shutdown_unmounts_what_keeps_the_daemon_from_stopping` in `tests/alone/test_mount_evidence.py`; `LocalDevices.AreThoseWhoseEveryPartIsOnABusThatNoOtherHostHas` in `src/daemon/holders/local_devices_test.cc` |
 | [T104](T104.md) | 3 | fixed | Ended holders' ledgers pile up while mounts overlap | `test_a_mount_keeps_no_ledger_that_no_lease_needs` in `tests/alone/test_mount_evidence.py` |
