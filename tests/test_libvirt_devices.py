@@ -1,5 +1,8 @@
 """What a guest can write besides a <disk> with a path."""
 
+import fcntl
+from urllib.parse import quote
+
 import pytest
 from libvirtd_files import Guard, disk, lease
 from sanlock_driver import resource
@@ -80,8 +83,11 @@ def test_a_migration_is_refused_early_if_another_guest_has_the_nvram(hosts, file
     "<serial type='pty'><log file='{}'/></serial>",
     "<serial type='unix'><source mode='bind' path='{}'/></serial>",
     "<rng><backend model='egd' type='file'><source path='{}'/></backend></rng>",
-    "<graphics type='vnc'><listen type='socket' socket='{}'/></graphics>"],
-    ids=["file", "log", "socket", "rng", "vnc"])
+    "<graphics type='vnc'><listen type='socket' socket='{}'/></graphics>",
+    "<interface type='user'><backend type='passt' logFile='{}'/></interface>",
+    "<audio type='oss'><output dev='{}'/></audio>",
+    "<tpm><backend type='passthrough'><device path='{}'/></backend></tpm>"],
+    ids=["file", "log", "socket", "rng", "vnc", "passt", "oss", "tpm"])
 def test_a_consoles_log_is_no_image_in_use(hosts, filer, path, console):
     for file in path, path.with_name("log"):
         file.write_text("data")
@@ -90,6 +96,39 @@ def test_a_consoles_log_is_no_image_in_use(hosts, filer, path, console):
     assert refused.returncode == 1 and HELD in refused.stderr
     assert HELD in Guard(hosts[0], "plug", "vm", xml=console.format(path)).refusal
     assert filer.hook("new", "prepare", console.format(path.with_name("log"))).returncode == 0
+
+
+@pytest.mark.parametrize("device", [
+    "<serial type='file'><source path='{}'/></serial>",
+    "<memory model='nvdimm'><source><path>{}</path></source></memory>"], ids=["log", "nvdimm"])
+def test_nor_one_that_only_qemus_own_lock_guards(libvirtd, path, device):
+    path.write_text("data")
+    with open(path, "rb") as held:
+        fcntl.lockf(held, fcntl.LOCK_SH, 1, 100)
+        assert "QEMU has open" in libvirtd.hook("new", "prepare", device.format(path)).stderr
+    assert libvirtd.hook("new", "prepare", device.format(path)).returncode == 0
+
+
+def test_a_devices_socket_replaces_no_image_that_lacks_an_identity(libvirtd, path):
+    libvirtd.mount(path.parent, "fuse", "no-identity")
+    serial = f"<serial type='unix'><source mode='bind' path='{path}'/></serial>"
+    assert libvirtd.hook("new", "prepare", serial).returncode == 0
+    path.write_text("data")
+    assert "a socket would replace" in libvirtd.hook("new", "prepare", serial).stderr
+
+
+def test_the_socket_of_a_backup_or_a_migration_replaces_no_data(hosts, libvirtd, path):
+    def refusals(socket):
+        backup = f"<domainbackup><server transport='unix' socket='{socket}'/></domainbackup>"
+        uris = "unix:{}", "unix://{}", "unix://beta{}?a=/b", "unix://{}#c"
+        guards = [Guard(hosts[0], "listen", uri.format(quote(str(socket)))) for uri in uris]
+        return [guard.refusal for guard in [*guards, Guard(hosts[0], "backup", "vm", xml=backup)]]
+
+    used = path.with_name("vm 100%41?")
+    assert refusals(used) == [None] * 5
+    used.write_text("data")
+    assert all(f'would replace "{used}"' in (refusal or "") for refusal in refusals(used))
+    assert Guard(hosts[0], "backup", "vm", xml="<domainbackup/>").refusal is None
 
 
 def pci_device(libvirtd, bus, kind):

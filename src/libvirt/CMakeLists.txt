@@ -3,8 +3,8 @@ target_link_libraries(sanlock_text PUBLIC fmt::fmt tl::expected PRIVATE md)
 
 find_package(pugixml REQUIRED)
 add_library(guests STATIC adoption.cc arrays.cc caches.cc devices.cc gates.cc guest_leases.cc
-  guest_xml.cc headers.cc images.cc libvirtd.cc notes.cc overlaps.cc patience.cc qcow2.cc
-  rewrites.cc save_file.cc saved_guests.cc storage.cc uses.cc)
+  guest_xml.cc headers.cc images.cc libvirtd.cc notes.cc outputs.cc overlaps.cc patience.cc
+  qcow2.cc rewrites.cc save_file.cc saved_guests.cc storage.cc uses.cc)
 target_link_libraries(guests PUBLIC config libtenure sanlock_text
   PRIVATE platform PkgConfig::xxhash pugixml::pugixml wire)
 

@@ -134,8 +134,23 @@ constexpr const char* kHeaded =
     "disk//source[(../driver | ../format)/@type[. = 'qcow2' or . = 'vmdk']]";
 constexpr const char* kMayBeHeaded =
     "disk//source[not((../driver | ../format)/@type[. != 'qcow2' and . != 'vmdk'])]";
-constexpr const char* kLogs =
-    ".//log/@file | .//source/@path | graphics//@socket | audio[@type = 'file']/@path";
+constexpr const char* kOutputs =
+    ".//log/@file | .//source/@path | graphics//@socket | audio[@type = 'file']/@path"
+    " | audio/output/@dev | interface/backend/@logFile | tpm/backend/device/@path"
+    " | memory/source/path/text()";
+constexpr const char* kSockets =
+    ".//source[@mode = 'bind' or @mode = 'server']/@path | graphics//@socket";
+
+// In a definition, or in one device's XML.
+std::vector<std::string> paths_in_devices(const std::string& xml, const char* query) {
+  pugi::xml_document document;
+  document.load_string(xml.c_str());
+  const pugi::xml_node devices = document.child("domain").child("devices");
+  std::vector<std::string> paths;
+  for (const auto& found : (devices ? devices : document.root()).select_nodes(query))
+    paths.emplace_back(found.attribute() ? found.attribute().value() : found.node().value());
+  return paths;
+}
 
 std::vector<GuestStatus::Disk> writable_among(const pugi::xml_node& devices,
                                               const fs::path& pools) {
@@ -290,11 +305,18 @@ GuestStatus read_definition(const std::string& xml, const fs::path& pools) {
           .firmware = firmware_of(domain, pools)};
 }
 
-std::vector<std::string> logs_in(const std::string& xml) {
+std::vector<std::string> outputs_in(const std::string& xml) {
+  return paths_in_devices(xml, kOutputs);
+}
+
+std::vector<std::string> sockets_in(const std::string& xml) {
+  return paths_in_devices(xml, kSockets);
+}
+
+std::string socket_of_backup(const std::string& backup) {
   pugi::xml_document document;
-  document.load_string(xml.c_str());
-  const pugi::xml_node devices = document.child("domain").child("devices");
-  return attributes_at(devices ? devices : document.root(), kLogs);
+  document.load_string(backup.c_str());
+  return text_at(document, "domainbackup/server/@socket");
 }
 
 Result<Device> read_device(const std::string& xml, Gain gain, const fs::path& pools) {

@@ -89,7 +89,11 @@ std::optional<GuestStatus> read_guest_status(const std::filesystem::path& file,
 GuestStatus read_definition(const std::string& xml, const std::filesystem::path& pools);
 
 // The files that the consoles and the like of a definition, or a device, write or replace.
-std::vector<std::string> logs_in(const std::string& xml);
+std::vector<std::string> outputs_in(const std::string& xml);
+// Only the sockets among them that the guest listens on.
+std::vector<std::string> sockets_in(const std::string& xml);
+// Empty if that backup is not served on a Unix socket.
+std::string socket_of_backup(const std::string& backup);
 
 // What a client's XML would add to a guest.
 enum class Gain { kDisk, kNewCopy, kReusedCopy, kNewOverlays, kReusedOverlays };

@@ -20,7 +20,7 @@
 #include "libvirt/adoption.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
-#include "libvirt/rewrites.h"
+#include "libvirt/outputs.h"
 #include "libvirt/saved_guests.h"
 #include "libvirt/state.h"
 #include "libvirt/storage.h"
@@ -250,7 +250,7 @@ void on_stopped(const std::string& name) { Libvirtd().take_turn_to_save(name); }
 
 // The daemon is in libvirtd's PID namespace, so it sees what we see.
 int on_prepare(const std::string& definition) {
-  if (const Result<> unused = check_logs(definition); !unused) {
+  if (const Result<> unused = check_outputs(definition); !unused) {
     std::cerr << kDriversRefusal << "Tenure: " << unused.error() << '\n';
     return 1;
   }

@@ -122,12 +122,11 @@ Result<> hold_for_resize(const std::string& path) {
   });
 }
 
-Result<> check_logs(const std::string& xml) {
+Result<> check_not_in_use(const std::vector<std::string>& paths) {
   const Settings settings = Libvirtd().settings();
   GuestStatus writer;
-  for (const std::string& log : logs_in(xml)) {
-    if (settings.locking && has_data(log) && identity_lease(log, settings))
-      writer.disks.push_back({.local = true, .path = log});
+  for (const std::string& path : paths) {
+    if (identity_lease(path, settings)) writer.disks.push_back({.local = true, .path = path});
   }
   return leases_of(writer, settings).and_then(check_unused);
 }

@@ -19,9 +19,8 @@ Result<> hold_for_overwrite(const std::string& path);
 // The same for qemu-img, which would also resize an image's data file.
 Result<> hold_for_resize(const std::string& path);
 
-// libvirtd empties a console's log before QEMU starts. Fails if a log in that XML is in use as an
-// image.
-Result<> check_logs(const std::string& xml);
+// Takes the leases of those that have an identity lease, for a moment.
+Result<> check_not_in_use(const std::vector<std::string>& paths);
 
 // Fails if the guest is shut off here, and its leases are held or its images written.
 Result<> check_runs_nowhere(const std::string& guest);

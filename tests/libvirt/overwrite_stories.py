@@ -321,3 +321,37 @@ def test_a_refused_start_removes_no_image_at_the_path_of_a_socket(defined_site):
     assert alpha.file("/run/socket").is_socket()
     alpha.virsh("destroy", "other")
     assert not alpha.file("/run/socket").exists()
+
+
+@pytest.mark.parametrize("maker", ["backup", "migration", "p2p", "disks"])
+@with_leases
+def test_no_socket_of_a_job_replaces_an_image_in_use(defined_site, maker):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    volume = plain_volume(site, alpha)
+    volume.parent.chmod(0o777)
+    beta.virsh("create", xml=guest("owner", file_disk(volume), lease("owner")))
+    start(site, alpha)
+    target = volume.with_name("target")
+    subprocess.run(["qemu-img", "create", "-qf", "qcow2", target, "16M"], check=True)
+    target.chmod(0o666)
+
+    def attempt(path):
+        if maker == "backup":
+            job = alpha.file("/var/lib/backup.xml")
+            job.write_text(f"<domainbackup mode='pull'><server transport='unix' socket='{path}'/>"
+                           f"<disks><disk name='vda'><scratch file='{target}'/></disk></disks>"
+                           "</domainbackup>")
+            return alpha.attempt("backup-begin", "vm", job, "--reuse-external")
+        if maker == "disks":
+            copy = migration(beta, "--live", "--copy-storage-all", "--disks-uri", f"unix://{path}")
+            return alpha.attempt(*copy, xml=guest("vm", file_disk(target, kind="qcow2"),
+                                                  lease("vm")))
+        return alpha.attempt("migrate", "vm", beta.uri, "--unsafe", "--live", "--migrateuri",
+                             f"unix://{path}", *["--p2p"] * (maker == "p2p"))
+
+    refused = attempt(volume)
+    assert volume.is_file() and volume.stat().st_size == 16 << 20
+    assert f'{REFUSED}a socket would replace "{volume}"' in refused.stderr
+    done = attempt(volume.with_name("socket"))
+    assert done.returncode == 0, done.stderr

@@ -12,9 +12,9 @@
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/notes.h"
+#include "libvirt/outputs.h"
 #include "libvirt/patience.h"
 #include "libvirt/qcow2.h"
-#include "libvirt/rewrites.h"
 #include "libvirt/storage.h"
 
 namespace tenure::libvirt {
@@ -123,7 +123,7 @@ Result<> guard_gain(const std::string& name, const std::string& xml, Gain gain) 
   Result<> done = check_caches(device, settings)
                       .and_then([&] { return check_volumes(device, settings); })
                       .and_then([&] { return check_devices(device, settings); })
-                      .and_then([&] { return check_logs(xml); })
+                      .and_then([&] { return check_outputs(xml); })
                       .and_then([&] { return check_drained(device, settings); })
                       .and_then([&] { return take_for(*guest, device, settings); })
                       .and_then([&](const std::vector<LeaseRequest>& taken) {

@@ -14,6 +14,7 @@
 #include "libvirt/guard/saves.h"
 #include "libvirt/images.h"
 #include "libvirt/libvirtd.h"
+#include "libvirt/outputs.h"
 #include "libvirt/rewrites.h"
 
 namespace tenure::libvirt {
@@ -22,7 +23,7 @@ namespace {
 constexpr std::string_view kUsage =
     R"(Usage: tenure-libvirt-guard volume|delete PATH | pool CHANGE | arrive DISKS
        tenure-libvirt-guard plug|copy|reuse|overlay|snapshot|save|managedsave|dump|undefine GUEST
-       tenure-libvirt-guard undefine-nvram GUEST | reset-nvram PATH
+       tenure-libvirt-guard undefine-nvram GUEST | reset-nvram PATH | backup GUEST | listen URI
 Only libvirtd runs this.
 )";
 
@@ -76,6 +77,8 @@ std::optional<Result<>> guard(std::string_view kind, const std::string& subject,
   }
   if (kind == "reset-nvram") return hold_for_firmware({{.local = true, .path = subject}}).map(run);
   if (kind == "arrive") return check_copied(subject, text).map(run);
+  if (kind == "listen") return check_socket_of(subject).map(run);
+  if (kind == "backup") return check_new_socket(socket_of_backup(text)).map(run);
   return std::nullopt;
 }
 

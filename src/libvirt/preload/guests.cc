@@ -1,5 +1,5 @@
-// The calls by which a guest gains images, its memory is written to a file, or its NVRAM is
-// removed.
+// The calls by which a guest gains images, its memory is written to a file, its NVRAM is removed,
+// or its QEMU makes a socket.
 
 #include <array>
 #include <span>
@@ -41,6 +41,12 @@ const char* if_live(const char* xml, unsigned flags) {
 }
 
 const char* kind_of_copy(unsigned flags) { return (flags & kCopyReuses) != 0 ? "reuse" : "copy"; }
+
+// At a migration's destination.
+bool may_listen(void* connection, const char* uri) {
+  return uri == nullptr || !std::string_view(uri).starts_with("unix:") ||
+         is_read_only(connection) || !is_refused(Guard("listen", uri, ""));
+}
 
 // Unless it is raw, libvirt tells its format by its header.
 std::string as_disk(std::string_view path, bool raw) {
@@ -90,6 +96,10 @@ void* virDomainSnapshotCreateXML(void* domain, const char* xml, unsigned flags) 
   const char* const if_made = (flags & kSnapshotRedefines) == 0 ? xml : nullptr;
   const char* const kind = (flags & kSnapshotReuses) != 0 ? "snapshot" : "overlay";
   return guarded<void*>(kind, if_made, __func__, domain, xml, flags);
+}
+
+int virDomainBackupBegin(void* domain, const char* xml, const char* checkpoint, unsigned flags) {
+  return guarded("backup", xml, __func__, domain, xml, checkpoint, flags);
 }
 
 int virDomainSave(void* domain, const char* file) {
@@ -146,11 +156,29 @@ int virDomainMigratePrepare3Params(void* connection, TypedParameter* parameters,
     const std::string_view name = parameter.type == kString ? parameter.name.data() : "";
     if (name == "migrate_disks") disks += std::string(parameter.text) + ",";
     if (name == "destination_xml") xml = parameter.text;
+    if ((name == "migrate_uri" || name == "disks_uri") && !may_listen(connection, parameter.text))
+      return -1;
   }
   if (!disks.empty() && !is_read_only(connection) &&
       is_refused(Guard("arrive", disks.c_str(), xml)))
     return -1;
   return call(__func__, connection, parameters, count, cookie, size, reply, reply_size, uri, flags);
+}
+
+// Older clients call these in its place.
+int virDomainMigratePrepare3(void* connection, const char* cookie, int size, char** reply,
+                             int* reply_size, const char* wanted, char** uri, unsigned long flags,
+                             const char* name, unsigned long speed, const char* xml) {
+  if (!may_listen(connection, wanted)) return -1;
+  return call(__func__, connection, cookie, size, reply, reply_size, wanted, uri, flags, name,
+              speed, xml);
+}
+
+int virDomainMigratePrepare2(void* connection, char** reply, int* reply_size, const char* wanted,
+                             char** uri, unsigned long flags, const char* name, unsigned long speed,
+                             const char* xml) {
+  if (!may_listen(connection, wanted)) return -1;
+  return call(__func__, connection, reply, reply_size, wanted, uri, flags, name, speed, xml);
 }
 }
 // NOLINTEND(readability-identifier-naming,google-runtime-int)
