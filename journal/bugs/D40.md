@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 2
-- **Test:** `test_even_in_a_container` in `tests/alone/test_others_mounts.py`
+- **Test:** `test_even_in_a_container`, `test_even_while_no_daemon_runs` in `tests/alone/test_others_mounts.py`
 - **Found by:** a developer, while fixing D38
-- **Known issue:** A file system other than ext4, XFS, F2FS, EROFS or Btrfs that was already mounted at the grant keeps no lease if a service unmounts it and mounts it again in the same way out of the daemon's sight: in a container, or while the daemon restarts. Name the lease for the device.
+- **Known issue:** A file system other than ext4, XFS, F2FS, EROFS or Btrfs that was already mounted at the grant keeps no lease if a service unmounts it and mounts it again in the same way while the daemon restarts. Name the lease for the device.
 
 ## How it showed
 

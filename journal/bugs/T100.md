@@ -17,7 +17,7 @@ Any open by another holder, at any time, counted as its mount. A ledger does not
 ## Fix
 
 The inference is deleted. A mount is another holder's only if that holder's lease names the device. A first attempt counted only an open in the 10 s
-before the mount, which left an open just before it.
+before the mount, which left an open just before it. [D42](D42.md) did the rest.
 
 ## Cost
 

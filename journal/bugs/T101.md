@@ -17,7 +17,7 @@ A file system that was not in the daemon's table was taken for writable from the
 ## Fix
 
 Its state is now read: for ext4 from `/proc/fs/ext4`, and for XFS, F2FS and Btrfs from the table of each process's mount namespace.
-EROFS is never writable.
+EROFS is never writable. [D41](D41.md) did the rest.
 
 ## Cost
 

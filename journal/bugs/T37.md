@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Test:** `test_a_workers_mount_under_its_own_lease_keeps_no_later_lock_of_its_manager`, `test_a_later_holders_mount_keeps_no_lease_of_one_that_has_unmounted` in `tests/alone/test_left_mounts.py`; `test_a_later_readers_mount_keeps_no_lease_of_one_that_never_opened_it` in `tests/alone/test_others_mounts.py`
 - **Found by:** a tester of holders
-- **Known issue:** A file system that is mounted under a lease that is not named for its device also keeps the host's older leases that name no device. Name it so, or give those leases no image disks.
+- **Known issue:** A file system that one holder mounts also keeps other holders' older leases on that host that name no device, and its own unless one of them is named for the device. Name leases for their devices, or give them no image disks.
 
 ## How it showed
 
@@ -24,10 +24,12 @@ Leases stayed held, with no bound, in four cases.
 
 ## Attempts
 
-The second and third are fixed, and so are the others if the mounter's lease names the device (D32). Their tests are in `tests/alone/test_left_mounts.py`.
+The second and third are fixed, and so is the fourth if the worker's lease names the device (D32). Their tests are in `tests/alone/test_left_mounts.py`.
 
-1. Another holder's later open was taken for its mount. That gave two writers ([T100](T100.md)): the ledgers are the same if that open was a mere look, and a
-   service mounted the volume for the first holder. So the daemon must keep the lease in both.
+1. Another holder's later open was taken for its mount. That gave two writers ([T100](T100.md), [D42](D42.md)). Knowing who called `mount`
+   would not help. Let the later holder be a service that has a lease of its own, and that the leader has asked, over a socket, to mount
+   the volume which the election guards. Each process then makes the same calls to Tenure and to the mount as in the first case, and freeing
+   the election gives two writers. Only what the programs mean differs, so the daemon must keep the lease in both.
 2. Each grant waits for its own mounts: `test_a_release_that_waits_for_a_mount_holds_up_no_later_one`.
 3. So does each of a dead holder's: `test_a_dead_holders_mount_keeps_no_lease_that_has_no_image`, `test_a_dead_holders_mount_keeps_no_lease_that_is_newer`.
 

@@ -461,7 +461,7 @@ def test_a_holder_from_a_daemon_that_kept_no_ledger_gets_one(hosts, volume, pyth
     volume.assert_keeps(beta)
 
 
-@pytest.mark.xfail(strict=True, reason="T37: a ledger does not tell a mount from another open")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T37: it may be for the first holder")
 @pytest.mark.parametrize("end", ["leader.resign()", "os.kill(os.getpid(), signal.SIGKILL)"],
                          ids=["resign", "kill"])
 def test_a_later_holders_mount_keeps_no_lease_of_one_that_has_unmounted(hosts, volume, python, end):
@@ -524,7 +524,7 @@ def test_a_dead_holders_mount_keeps_no_lease_that_is_newer(hosts, volume, python
 
 
 @pytest.mark.parametrize("lease", ["{}", pytest.param("vm", marks=pytest.mark.xfail(
-    strict=True, reason="T37: nothing says whose lease the mount is under"))],
+    strict=True, raises=AssertionError, reason="T37: nothing says whose lease the mount is under"))],
     ids=["named", "unnamed"])
 def test_a_workers_mount_under_its_own_lease_keeps_no_later_lock_of_its_manager(
         cluster, bin_dir, hosts, volume, python, lease):

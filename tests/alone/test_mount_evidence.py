@@ -10,8 +10,9 @@ from small_cluster import PATIENCE, eventually
 from test_escapes import needs_cgroups
 from test_late_writes import turn  # noqa: F401
 from test_lease_states import arrays  # noqa: F401
-from test_left_mounts import Volume, says_it_waits, volume  # noqa: F401
-from test_others_mounts import assert_kept_until, finish, hold, mount, step, twin_of
+from test_left_mounts import Volume, says_it_waits, second_volume, volume  # noqa: F401
+from test_others_mounts import (assert_kept_until, finish, hold, mount, mounting_unlisted,
+                                moves_at_once, step, twin_of)
 from test_page_cache import lun  # noqa: F401
 from test_users import needs_root
 
@@ -19,14 +20,6 @@ pytestmark = [needs_root, needs_cgroups]
 
 ENTER_A_CONTAINER = ("import ctypes; assert ctypes.CDLL(None).unshare(0x20000) == 0; "
                      "assert os.system('mount --make-rprivate /') == 0")
-
-
-def moves_at_once(hosts):
-    def waits():
-        return "which its holder mounted" in hosts[0].tenure("status", "vm").stdout
-
-    eventually(lambda: waits() or hosts[1].gets("vm"))
-    return not waits()
 
 
 def test_a_local_device_keeps_no_lease(cluster, arrays, volume, python):  # noqa: F811
@@ -92,6 +85,20 @@ def test_a_bystanders_open_takes_over_no_services_mount(
     assert_kept_until(hosts, volume.unmount)
 
 
+@pytest.mark.parametrize("access, options, shared", [("r+b", "rw", False), ("rb", "ro", True)],
+                         ids=["writer", "reader"])
+def test_nor_does_that_of_one_whose_lease_names_the_device(
+        hosts, volume, python, access, options, shared):  # noqa: F811
+    agent = hold(hosts[0], python, f"{volume.device!r}, shared={shared}",
+                 f"open({volume.device!r}, {access!r}).close()")
+    program = hold(hosts[0], python)
+    step(agent)
+    mount(volume, options)
+    program.kill()
+    assert not moves_at_once(hosts)
+    assert_kept_until(hosts, volume.unmount)
+
+
 @pytest.fixture(params=["ext4", "xfs"])
 def either_kind(request, cluster, lun):  # noqa: F811
     """Only ext4 says by itself whether it is writable."""
@@ -118,6 +125,36 @@ def test_a_remount_in_a_container_keeps_the_lease(hosts, either_kind, python):
     assert_kept_until(hosts, program.kill, either_kind.device)
 
 
+@pytest.mark.parametrize("either_kind, place", [
+    ("xfs", "jail"), ("xfs", "thread"), ("ext4", "unlisted")], indirect=["either_kind"])
+def test_so_does_one_that_no_process_shows(cluster, hosts, either_kind, python, place):
+    """A table has nothing from outside its process's root, and a thread can have its own."""
+    device, folder = either_kind.device.encode(), bytes(either_kind.folder)
+    (cluster.folder / "jail").mkdir()
+    container = python(hosts[0], f"""
+        import ctypes
+        def serve():
+            {ENTER_A_CONTAINER}
+            {mounting_unlisted(either_kind, 1) if place == "unlisted" else
+             f"assert ctypes.CDLL(None).mount({device}, {folder}, b'xfs', 1, None) == 0"}
+            os.chdir({folder}) if {place != "unlisted"} else None
+            os.chroot(sys.argv[1]) if {place == "jail"} else None
+            print("read-only")
+            input()
+            target = {folder if place == "unlisted" else b"."}
+            assert ctypes.CDLL(None).mount(None, target, None, 32, None) == 0
+            print("done")
+            input()
+        threading.Thread(target=serve).start() if {place == "thread"} else serve()
+        """, cluster.folder / "jail")
+    assert container.stdout.readline() == "read-only\n"
+    program = hold(hosts[0], python)
+    step(container)
+    finish(program)
+    assert not moves_at_once(hosts)
+    assert_kept_until(hosts, container.kill)
+
+
 def test_an_older_read_only_one_that_lives_on_in_a_container_keeps_none(
         cluster, hosts, either_kind, python):
     mount(either_kind, "ro")
@@ -128,6 +165,19 @@ def test_an_older_read_only_one_that_lives_on_in_a_container_keeps_none(
     subprocess.run(["umount", either_kind.folder], check=True)
     finish(program)
     assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+def test_nor_does_an_older_pool_of_which_the_table_names_one_device(
+        hosts, volume, second_volume, python):  # noqa: F811
+    if not shutil.which("mkfs.btrfs"):
+        pytest.skip("needs mkfs.btrfs")
+    for part, file in [(volume, "lun"), (second_volume, "second")]:
+        os.truncate(part.folder.with_name(file), 300 << 20)
+        subprocess.run(["losetup", "--set-capacity", part.device], check=True)
+    subprocess.run(["mkfs.btrfs", "-qf", volume.device, second_volume.device], check=True)
+    mount(volume, f"device={second_volume.device}")
+    finish(hold(hosts[0], python))
+    assert moves_at_once(hosts)
 
 
 @pytest.mark.parametrize("either_kind", ["ext4", pytest.param("xfs", marks=pytest.mark.xfail(

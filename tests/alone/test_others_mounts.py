@@ -69,6 +69,14 @@ def mount(volume, options="rw"):  # noqa: F811
     subprocess.run([*volume.mount.split(), "-o", options], check=True)
 
 
+def moves_at_once(hosts):
+    def waits():
+        return "which its holder mounted" in hosts[0].tenure("status", "vm").stdout
+
+    eventually(lambda: waits() or hosts[1].gets("vm"))
+    return not waits()
+
+
 def assert_kept_until(hosts, unmount, lease="vm"):
     says_it_waits(hosts[0])
     assert not hosts[1].gets(lease)
@@ -212,7 +220,7 @@ def test_a_package_keeps_no_lease(hosts, lun, volume, python):  # noqa: F811
     assert hosts[1].gets("vm", wait=PATIENCE)
 
 
-@pytest.mark.xfail(strict=True, reason="T37: a ledger does not tell a mount from another open")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T37: it may be for the first holder")
 def test_a_later_readers_mount_keeps_no_lease_of_one_that_never_opened_it(
         hosts, volume, python):  # noqa: F811
     program = hold(hosts[0], python)
@@ -279,7 +287,20 @@ def test_it_keeps_the_lease_once_a_service_has_mounted_it_afresh(
     assert_kept_until(hosts, volume.unmount)
 
 
-@pytest.mark.xfail(strict=True, reason="D40: nothing tells it from one that has stayed mounted")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="D40: it passes for the first")
+@pytest.mark.parametrize("flags", [0, 1], ids=["writable", "read-only"])
+def test_even_while_no_daemon_runs(hosts, volume, python, flags):  # noqa: F811
+    mount_unlisted(volume.device, volume.folder, flags)
+    program = hold(hosts[0], python)
+    with unseen_by(hosts):
+        volume.unmount()
+        await_unclaimed(volume.device)
+        mount_unlisted(volume.device, volume.folder, flags)
+    program.kill()
+    assert not moves_at_once(hosts)
+    assert_kept_until(hosts, volume.unmount)
+
+
 def test_even_in_a_container(cluster, hosts, volume, python):  # noqa: F811
     def start_container():
         container = cluster.start(
@@ -295,6 +316,5 @@ def test_even_in_a_container(cluster, hosts, volume, python):  # noqa: F811
     await_unclaimed(volume.device)
     second = start_container()
     finish(program)
-    moved = hosts[1].gets("vm", wait=PATIENCE)
-    second.kill()
-    assert not moved
+    assert not moves_at_once(hosts)
+    assert_kept_until(hosts, second.kill)

@@ -32,7 +32,10 @@ bool is_on(dev_t device, const std::string& named) {
 }  // namespace
 
 LeftMounts::LeftMounts(std::set<std::string> named_devices)
-    : named_devices_(std::move(named_devices)), before_(mounted()) {}
+    : named_devices_(std::move(named_devices)), before_(mounted()) {
+  // Most users can see into no container. The daemon judges those that stay out of sight.
+  for (auto& [device, file_system] : before_) file_system.unseen = false;
+}
 
 FileSystems LeftMounts::newcomers() const {
   FileSystems found = mounted();

@@ -32,6 +32,8 @@ class Cgroups {
     void any_member(std::function<bool(pid_t)> test, std::function<void(bool)> answer);
     // Hears it, perhaps at once, in the order of the calls. It is 0 if there is none.
     void with_ledger(std::function<void(ledger::Id)> use);
+    // Empty if it has none, or may have that of an earlier process with the same number.
+    cgroupfs::Path only_path() const { return paths_.size() == 1 ? paths_[0] : cgroupfs::Path(); }
     // Whether it may have opened a block device for writing.
     bool has_opened_devices() const;
     // Ask only once the holder has exited.

@@ -62,9 +62,9 @@ bool put(const FileDescriptor& map, Kind kind, dev_t device, Duration when) {
 
 // The time goes first, and is read last, so that none is paired with a later file system.
 bool put(const FileDescriptor& map, dev_t device, const Entries::Seen& seen) {
-  const auto [serial, writable] = seen.file_system;
+  const FileSystem& state = seen.file_system;
   return put(map, kAbsent, device, seen.absent) &&
-         put(map, kFileSystem, device, serial * 2 + (writable ? 1 : 0));
+         put(map, kFileSystem, device, state.serial * 2 + (state.is_surely_writable() ? 1 : 0));
 }
 
 // Unset if it has just been erased.

@@ -29,6 +29,12 @@ bool covers(const Claim& claim, dev_t device) {
   return (base && is_under_it(*base)) || std::ranges::any_of(claim.of_command, is_under_it);
 }
 
+bool is_within(const Claim& inner, const Claim& outer) {
+  if (inner.ledger == outer.ledger) return true;
+  return !outer.cgroup.empty() &&
+         std::ranges::mismatch(outer.cgroup, inner.cgroup).in1 == outer.cgroup.end();
+}
+
 // A read-only mount opens its device only for reading, and is made writable with no other open.
 bool has_used(const ledger::Entries& own, const Claim& claim, dev_t device) {
   return time_in(own.opened, device) >= start_of(claim) ||
@@ -50,8 +56,10 @@ FileSystems listed_now() { return file_systems_in(procfs::text_of("/proc/self/mo
 }  // namespace
 
 FileSystems with_unlisted(FileSystems listed) {
-  for (const dev_t device : block_devices::with_file_systems(listed))
-    listed[device].writable = !block_devices::is_read_only(device);
+  for (const dev_t device : block_devices::with_file_systems(listed)) {
+    const bool may_be_writable = !block_devices::is_read_only(device);
+    listed[device] = {.writable = may_be_writable, .unseen = may_be_writable};
+  }
   return listed;
 }
 
@@ -103,7 +111,7 @@ FileSystems Judge::keepers(const Claim& claim, FileSystems mounted) {
   std::erase_if(mounted, [&](const auto& entry) {
     const auto& [device, file_system] = entry;
     if (!may_be_under(claim, device, file_system)) return true;
-    return !covers(claim, device) && is_anothers(device, file_system);
+    return !covers(claim, device) && is_under_another(claim, device, file_system);
   });
   return mounted;
 }
@@ -128,10 +136,11 @@ bool Judge::is_unrelated(DiskSet disks, dev_t device) {
   return known->second;
 }
 
-// A ledger does not tell a mount from another open, so the other lease must name the device too.
-bool Judge::is_anothers(dev_t device, const FileSystem& file_system) {
-  // A name alone proves nothing, since any user can give one.
+// Only the holder, or one that it has started, can say which of their leases guards a device. A
+// stranger's open may have been a mere look, while a service mounted the device for this holder.
+bool Judge::is_under_another(const Claim& claim, dev_t device, const FileSystem& file_system) {
   const auto is_named_for_it = [&](const Claim& other) {
+    if (!is_within(other, claim)) return false;
     const ledger::Entries& theirs = entries_of(other.ledger);
     const bool opened = file_system.writable
                             ? !other.shared && time_in(theirs.opened, device) >= start_of(other)

@@ -3,12 +3,14 @@
 // Which file systems keep a lease. One that stays mounted goes on writing, and serves its cache to
 // later holders. Nothing says which lease it is under, and a service may have mounted it for any
 // holder. So it keeps every lease that is older than it, unless something shows that it is not that
-// lease's: the lease names another device, or is on another array, or another holder mounted it.
+// lease's: the lease names another device, or is on another array, or its holder has another lease
+// that names this device.
 //
 // These calls block, and throw as procfs::text_of does.
 
 #include <sys/types.h>
 
+#include <filesystem>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -24,8 +26,9 @@ namespace tenure::own_mounts {
 // A grant under which its holder may mount something.
 struct Claim {
   ledger::Id ledger = 0;
-  Duration since{};    // By CLOCK_MONOTONIC.
-  std::string device;  // The path under /dev that the lease names, if any.
+  std::filesystem::path cgroup;  // The holder's, if it has just one.
+  Duration since{};              // By CLOCK_MONOTONIC.
+  std::string device;            // The path under /dev that the lease names, if any.
   bool shared = false;
   DiskSet image_disks;
   std::vector<dev_t> of_command;  // The devices that the command of `tenure run` named.
@@ -71,7 +74,7 @@ class Judge {
   const ledger::Entries& entries_of(ledger::Id ledger);
   bool may_be_under(const Claim& claim, dev_t device, const FileSystem& file_system);
   bool is_unrelated(DiskSet disks, dev_t device);
-  bool is_anothers(dev_t device, const FileSystem& file_system);
+  bool is_under_another(const Claim& claim, dev_t device, const FileSystem& file_system);
 
   std::vector<Claim> claims_;
   std::map<std::pair<uint64_t, dev_t>, bool> unrelated_;

@@ -124,10 +124,11 @@ void Peer::on_unmounted(const MountWaits::Claim& claim, std::function<void()> en
 
 void Peer::with_ledger(const MountWaits::Claim& claim,
                        std::function<void(const MountWaits::Claim&)> use) {
-  const auto fill = [weak = std::weak_ptr(claim), use = std::move(use)](ledger::Id ledger) {
+  const auto fill = [this, weak = std::weak_ptr(claim), use = std::move(use)](ledger::Id ledger) {
     const MountWaits::Claim kept = weak.lock();
     if (!kept) return;
     kept->ledger = ledger;
+    kept->cgroup = enclosure_.only_path();
     use(kept);
   };
   once_enclosed(lifetime_.guard([this, fill] { enclosure_.with_ledger(fill); }));

@@ -50,7 +50,7 @@ class Peer {
   // As in StalePages.
   void drop_stale_pages(std::function<void()> done);
 
-  // As in MountWaits. It fills in the ledger.
+  // As in MountWaits. It fills in the ledger and the cgroup.
   MountWaits::Claim claim_mounts(own_mounts::Claim claim);
   void on_unmounted(const MountWaits::Claim& claim, std::function<void()> ended, Delay delay);
   bool has_opened_devices() const { return enclosure_.has_opened_devices(); }

@@ -18,6 +18,7 @@ namespace tenure {
 namespace {
 
 namespace fs = std::filesystem;
+using Paths = std::vector<fs::path>;
 
 // Btrfs numbers its files apart from its devices. A source outside /dev could be on a file server.
 std::optional<dev_t> device_of(const MountLine& mount) {
@@ -44,27 +45,49 @@ void add_mounts(const std::string& mountinfo, FileSystems& found) {
   }
 }
 
+// A process's table has only what is under its root.
 FileSystems in_all_tables() {
   FileSystems found;
-  std::set<fs::path> namespaces;
+  std::set<std::pair<fs::path, fs::path>> views;
   for (const fs::path& process : entries_of("/proc")) {
     std::error_code no_process;
-    const fs::path name = read_symlink(process / "ns/mnt", no_process);
-    if (no_process || !namespaces.insert(name).second) continue;
+    const std::pair view{read_symlink(process / "ns/mnt", no_process),
+                         read_symlink(process / "root", no_process)};
+    if (no_process || views.contains(view)) continue;
     std::string text;
-    std::getline(std::ifstream(process / "mountinfo"), text, '\0');
+    if (std::getline(std::ifstream(process / "mountinfo"), text, '\0')) views.insert(view);
     add_mounts(text, found);
   }
   return found;
 }
 
-// Of one that is not in the caller's table. True if nothing shows it.
-bool is_writable(const fs::path& entry, dev_t device, std::optional<FileSystems>& elsewhere) {
+// `entry` is named for it, as those under /sys/fs are.
+std::optional<dev_t> device_of(const fs::path& entry) {
+  return device_number_in(first_line("/sys/class/block" / entry.filename() / "dev"));
+}
+
+// A table names only one of a Btrfs pool's devices.
+std::optional<bool> is_writable_in(const FileSystems& table, const fs::path& entry) {
+  const fs::path folder = entry.parent_path();
+  for (const fs::path& part : folder.filename() == "devices" ? entries_of(folder) : Paths{entry}) {
+    const auto found = table.find(device_of(part).value_or(0));
+    if (found != table.end()) return found->second.writable;
+  }
+  return std::nullopt;
+}
+
+// Unset if nothing shows it.
+std::optional<bool> is_writable(const fs::path& entry, const FileSystems& table,
+                                std::optional<FileSystems>& elsewhere) {
+  if (const std::optional<bool> shown = is_writable_in(table, entry)) return shown;
   const fs::path kind = entry.parent_path().filename();
   if (kind == "erofs") return false;
-  if (kind == "ext4") return first_line("/proc/fs/ext4" / entry.filename() / "options") != "ro";
+  if (kind == "ext4") {
+    const std::string state = first_line("/proc/fs/ext4" / entry.filename() / "options");
+    return state.empty() ? std::nullopt : std::optional(state != "ro");
+  }
   if (!elsewhere) elsewhere = in_all_tables();
-  return !elsewhere->contains(device) || elsewhere->at(device).writable;
+  return is_writable_in(*elsewhere, entry);
 }
 
 }  // namespace
@@ -112,20 +135,20 @@ std::vector<MountLine> parse_mounts(const std::string& mountinfo) {
 }
 
 FileSystems file_systems_in(const std::string& mountinfo) {
-  FileSystems found;
-  add_mounts(mountinfo, found);
+  FileSystems table;
+  add_mounts(mountinfo, table);
+  FileSystems found = table;
   std::optional<FileSystems> elsewhere;
   std::vector<fs::path> folders{"/sys/fs/ext4", "/sys/fs/xfs", "/sys/fs/f2fs", "/sys/fs/erofs"};
   for (const fs::path& pool : entries_of("/sys/fs/btrfs")) folders.push_back(pool / "devices");
   for (const fs::path& folder : folders) {
     for (const fs::path& entry : entries_of(folder)) {
-      const auto device =
-          device_number_in(first_line("/sys/class/block" / entry.filename() / "dev"));
+      const std::optional<dev_t> device = device_of(entry);
       struct stat node{};
       if (!device || lstat(entry.c_str(), &node) != 0) continue;
-      const auto [place, is_hidden] = found.try_emplace(*device);
-      if (is_hidden) place->second.writable = is_writable(entry, *device, elsewhere);
-      place->second.serial = node.st_ino;  // sysfs reuses no inode number.
+      const std::optional<bool> writable = is_writable(entry, table, elsewhere);
+      // sysfs reuses no inode number.
+      found[*device] = {node.st_ino, writable.value_or(true), !writable.has_value()};
     }
   }
   return found;
