@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 import pytest
-from libvirtd_files import Guard, Libvirtd, automatic, disk, lease, named
+from libvirtd_files import Guard, Libvirtd, automatic, automatic_name, disk, lease, named
 from sanlock_driver import Refused, resource
 from small_cluster import WRONG_RELEASE_SHOWS, eventually
 from test_libvirt_guards import network_disk
@@ -305,8 +305,40 @@ def test_a_logical_partition_is_deleted_only_with_its_whole_lun_in_hand(hosts, f
         assert "shared by" in guard.refusal if refused else guard.refusal is None
 
 
-@pytest.mark.xfail(strict=True, reason="V55")
-def test_no_guest_starts_on_a_device_that_a_pool_has_mounted(hosts, filer, path):
-    Guard(hosts[0], "pool", "start", xml=pool("fs", path)).end()
-    filer.add_pool("mounted", pool("fs", path))
-    assert filer.launch("vm", disk(path), key("vm")).outcome != "started"
+@pytest.mark.parametrize("source", ["LABEL=a", "UUID=1", "PARTUUID=1", "PARTLABEL=a", "sdb"])
+def test_a_pool_names_its_devices_by_their_paths(hosts, libvirtd, source):
+    for kind, change in ("fs", "start"), ("fs", "format"), ("zfs", "build"), ("disk", "delete"):
+        refusal = Guard(hosts[0], "pool", change, xml=pool(kind, source)).refusal
+        assert "is no full path" in (refusal or "")
+    assert "cannot find" in Guard(hosts[0], "pool", "start", xml=pool("fs", "/" + source)).refusal
+    Guard(hosts[0], "pool", "add", xml=pool("iscsi", source)).end()
+
+
+def test_a_pool_does_not_mount_an_image_that_a_guest_reads(hosts, filer, path):
+    filer.start("reader", disk(path, "<readonly/>"))
+    assert "shared by" in (Guard(hosts[0], "pool", "start", xml=pool("fs", path)).refusal or "")
+
+
+def test_nor_a_device_of_this_hosts_own(hosts, libvirtd):
+    libvirtd.start("reader", disk("/dev/zero", "<readonly/>"))
+    refusal = Guard(hosts[0], "pool", "start", xml=pool("fs", "/dev/zero")).refusal
+    assert 'guest "reader" is using' in (refusal or "")
+
+
+def test_nor_one_whose_writer_has_only_the_lease_of_its_path(hosts, filer, path):
+    filer.configure(driver=AUTOMATIC)
+    hosts[1].hold(automatic_name(path))
+    assert "held by host beta" in Guard(hosts[0], "pool", "start", xml=pool("fs", path)).refusal
+
+
+@pytest.mark.parametrize("kind, start", [
+    ("gfs2", b""), ("auto", bytes(65536) + b"\x01\x16\x19\x70"), ("auto", bytes(8192) + b"OCFSV2"),
+    ("ext4", bytes(8192) + b"OCFSV2")], ids=["named", "gfs2", "ocfs2", "ext4"])
+def test_only_a_cluster_file_system_is_mounted_twice(hosts, filer, path, kind, start):
+    path.write_bytes(start)
+    xml = pool("fs", path).replace("</source>", f"<format type='{kind}'/></source>")
+    first, second = (Guard(hosts[0], "pool", "start", xml=xml) for _ in range(2))
+    assert first.refusal is None
+    assert HELD in (second.refusal or "") if kind == "ext4" else second.refusal is None
+    writer = filer.launch("vm", disk(path, "<shareable/>"), key("vm"))
+    assert "Failed to acquire lock" in writer.outcome

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-317 fixed, 33 open, 9 no fix possible.
+319 fixed, 32 open, 9 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -161,9 +161,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V51](V51.md) | 2 | fixed | `pool-start` mounts a LUN that a guest writes | `test_a_pool_does_not_mount_an_image_in_use` in `tests/test_libvirt_overwrites.py`; `test_a_pool_is_neither_built_on_a_lun_in_use_nor_deleted_from_it` in `tests/libvirt/overwrite_stories.py` |
 | [V52](V52.md) | 2 | fixed | An extended partition is deleted with the logical ones that guests use | `AnExtendedPartitionStandsForItsWholeLun` in `src/libvirt/storage_test.cc` |
 | [V54](V54.md) | 2 | fixed | A qcow2 header on iSCSI is read under another initiator's name | `test_no_other_header_is_taken_for_the_one_that_qemu_reads` in `tests/test_libvirt_data_files.py` |
-| [V55](V55.md) | 2 | open | A guest starts on a device that a pool has mounted | `test_no_guest_starts_on_a_device_that_a_pool_has_mounted` in `tests/test_libvirt_overwrites.py` |
+| [V55](V55.md) | 2 | fixed | A guest starts on a device that a pool has mounted | `test_no_guest_starts_on_a_device_that_a_pool_has_mounted` in `tests/alone/test_mounted_pools.py`; `test_no_pool_mounts_a_lun_that_a_guest_reads` in `tests/libvirt/overwrite_stories.py` |
 | [V56](V56.md) | 2 | fixed | The deletion of a logical partition gives those in use other identities | `test_a_logical_partition_is_deleted_only_with_its_whole_lun_in_hand` in `tests/test_libvirt_overwrites.py` |
 | [V57](V57.md) | 2 | fixed | The socket of a backup or a migration replaces an image in use | `test_the_socket_of_a_backup_or_a_migration_replaces_no_data` in `tests/test_libvirt_devices.py`; `test_no_socket_of_a_job_replaces_an_image_in_use` in `tests/libvirt/overwrite_stories.py` |
+| [V58](V58.md) | 2 | fixed | `pool-start` mounts a LUN in use by its label, or beside a reader | `test_a_pool_names_its_devices_by_their_paths` in `tests/test_libvirt_overwrites.py`; `test_a_pool_does_not_mount_an_image_that_a_guest_reads` in `tests/test_libvirt_overwrites.py`; `test_no_pool_mounts_a_lun_that_a_guest_reads` in `tests/libvirt/overwrite_stories.py` |
 | [W10](W10.md) | 2 | fixed | On NFS, a renamed disk is not noticed at the next request | `rename_on_nfs` in `tools/san/hidden_outages.py` |
 | [W15](W15.md) | 2 | fixed | A host writes for ever to another LUN that has been given its disk's number | `MovedLuns.NoRenewalLandsOnTheOtherLun` in `tools/sim/stories/moved_luns_test.cc` |
 | [W16](W16.md) | 2 | no fix possible | A write lands on another LUN that has just been given its disk's number | `MovedLuns.AWriteThatIsOnItsWayMissesTheOtherLun`, `MovedLuns.ARenewalMissesALunThatTookTheNumberDuringAStall` in `tools/sim/open_bugs/moved_luns_test.cc`; `MovedLuns.AClaimThatIsBegunASecondLaterMissesTheOtherLun`, `MovedLuns.SoDoesAReleaseAfter50Milliseconds`, `MovedLuns.SoDoesADrainCheck`, `MovedLuns.AHostThatHearsNoAnswerStillRenewsAndReleases` in `tools/sim/stories/moved_luns_test.cc` |

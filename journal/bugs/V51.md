@@ -15,7 +15,7 @@ Only a start that formats was guarded, but a mount writes too.
 
 ## Fix
 
-The start shares the device's leases, which keeps out its writers but not the guests with files in a cluster file system on it. The other order is [V55](V55.md).
+The start shares the device's leases, which keeps out its writers but not the guests with files in a cluster file system on it. The other order is [V55](V55.md), and [V58](V58.md) has the rest.
 
 ## Cost
 

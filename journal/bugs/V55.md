@@ -1,10 +1,9 @@
 # V55. A guest starts on a device that a pool has mounted
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `test_no_guest_starts_on_a_device_that_a_pool_has_mounted` in `tests/test_libvirt_overwrites.py`
+- **Test:** `test_no_guest_starts_on_a_device_that_a_pool_has_mounted` in `tests/alone/test_mounted_pools.py`; `test_no_pool_mounts_a_lun_that_a_guest_reads` in `tests/libvirt/overwrite_stories.py`
 - **Found by:** a review of the driver
-- **Known issue:** A file system pool holds no lease once it has started, and takes none at an autostart. Do not give a guest a device that a pool on any host mounts.
 
 ## How it showed
 
@@ -16,8 +15,14 @@ It is the rest of [V51](V51.md). The guard lasts for one call, and the mount out
 
 ## Fix
 
-None has been built. Left to try: a process that holds the share for as long as the device is mounted. But its host would be reset when the lease is lost.
+The daemon already keeps a client's lease for as long as the device that it names stays mounted. It does not do so for a proxy's, which the guard took. So the guard now takes the device's leases as a client. They then outlast the guard, libvirtd and a restart of the daemon, and no process has to stay.
+
+The preloaded library stands in front of the mount itself, in libvirt's table of back ends, so an autostart is guarded too. The test now mounts a device, as the fix looks at real mounts. The story has the autostart.
 
 ## Cost
 
-None yet.
+- A host with such a pool holds a lease. So it is reset if it loses its disks, cannot leave before `pool-destroy`, and shuts down 90 s later. That includes a drive behind a SAS or RAID adapter, which may be an array's.
+- A pool's autostart waits for `tenured` to join, and fails if it does not.
+- The lease shows as `ending`, so a guest that wants it waits 30 s for its refusal.
+- A mount that is older than the start keeps no lease: one from `/etc/fstab`, or by a pool that was started before the upgrade. Nor does one of a local drive that is not in the map.
+- The library depends on the start of one private structure of libvirt's.

@@ -26,10 +26,11 @@ set_target_properties(tenure-qemu-img PROPERTIES
   OUTPUT_NAME qemu-img RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/tenure/libvirt)
 
 add_executable(tenure-libvirt-guard
-  guard/gains.cc guard/helpers.cc guard/main.cc guard/pools.cc guard/saves.cc)
-target_link_libraries(tenure-libvirt-guard PRIVATE guests)
+  guard/gains.cc guard/helpers.cc guard/main.cc guard/mounts.cc guard/pools.cc guard/saves.cc)
+target_link_libraries(tenure-libvirt-guard PRIVATE clients guests)
 add_library(tenure-libvirt-preload MODULE
-  preload/calls.cc preload/guard.cc preload/guests.cc preload/naming.cc preload/sockets.cc preload/volumes.cc)
+  preload/calls.cc preload/guard.cc preload/guests.cc preload/naming.cc preload/pools.cc
+  preload/sockets.cc preload/volumes.cc)
 add_dependencies(tenure-libvirt-preload tenure-libvirt-guard)
 set_target_properties(tenure-libvirt-guard tenure-libvirt-preload PROPERTIES PREFIX ""
   RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/tenure

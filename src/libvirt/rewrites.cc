@@ -46,12 +46,8 @@ Result<GuestStatus> writer_of(const std::vector<std::string>& images, const Libv
           in_quotes(image));
     }
     // No definition vouches for it, since the volume may be another guest's by now.
-    if (settings.requires_leases && lacks_identity(image, settings)) {
-      return failure(
-          "nothing shows whether a guest on another host uses {}, as it has no identity. Turn on "
-          "automatic disk leases on every host",
-          in_quotes(image));
-    }
+    if (const Result<> known = check_has_identity(image, settings); !known)
+      return failure("{}", known.error());
     writer.disks.push_back(is_address(image) ? GuestStatus::Disk{.address = image}
                                              : GuestStatus::Disk{.local = true, .path = image});
     const std::vector<GuestStatus::Lease> leases = leases_of_writers(image, guests);
@@ -100,6 +96,14 @@ Result<> check_unwritten(std::vector<LeaseRequest> leases) {
 }
 
 }  // namespace
+
+Result<> check_has_identity(const std::string& image, const Settings& settings) {
+  if (!settings.requires_leases || !lacks_identity(image, settings)) return {};
+  return failure(
+      "nothing shows whether a guest on another host uses {}, as it has no identity. Turn on "
+      "automatic disk leases on every host",
+      in_quotes(image));
+}
 
 Result<> hold_for_rewrite(const std::vector<std::string>& images) {
   const Libvirtd libvirtd;

@@ -6,11 +6,16 @@
 #include <vector>
 
 #include "base/result.h"
+#include "libvirt/libvirtd.h"
 
 namespace tenure::libvirt {
 
+// Fails for one that other hosts may reach and that has no lease of its own, unless the operator
+// lets disks go with no lease.
+Result<> check_has_identity(const std::string& image, const Settings& settings);
+
 // This process takes the images' leases, and the <lease>s of each guest that this host knows to
-// write one. It fails for an image that other hosts may reach and that has no lease of its own.
+// write one. It makes that check first.
 Result<> hold_for_rewrite(const std::vector<std::string>& images);
 
 // The same, unless nothing is there to lose.

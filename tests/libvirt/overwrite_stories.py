@@ -355,3 +355,27 @@ def test_no_socket_of_a_job_replaces_an_image_in_use(defined_site, maker):
     assert f'{REFUSED}a socket would replace "{volume}"' in refused.stderr
     done = attempt(volume.with_name("socket"))
     assert done.returncode == 0, done.stderr
+
+
+@with_leases
+def test_no_pool_mounts_a_lun_that_a_guest_reads(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    lun = site.lun("a")
+    alpha.shell(f"mkfs.ext4 -qF -L tenure-a {lun.path}; mkdir /run/fs")
+    beta.virsh("create", xml=guest("reader", lun.disk(extra="<readonly/>")))
+    before = lun.sectors_written(alpha)
+    where = "fs", "--target", "/run/fs", "--source-dev"
+    assert "no full path" in alpha.refusal("pool-create-as", "label", *where, "LABEL=tenure-a")
+    alpha.virsh("pool-define-as", "pool", *where, lun.path, "--source-format", "ext4")
+    assert "shared by" in alpha.refusal("pool-start", "pool")
+    alpha.virsh("pool-autostart", "pool")
+    alpha.file("/run/libvirt/storage/autostarted").unlink(missing_ok=True)
+    alpha.crash_libvirtd()
+    assert "Failed to autostart storage pool 'pool'" in alpha.log()
+    assert lun.sectors_written(alpha) == before
+
+    beta.virsh("destroy", "reader")
+    alpha.virsh("pool-start", "pool", "--overwrite")
+    alpha.shell("mountpoint /run/fs")
+    alpha.virsh("pool-destroy", "pool")

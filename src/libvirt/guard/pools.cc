@@ -2,6 +2,8 @@
 
 #include <regex>
 
+#include "base/in_quotes.h"
+#include "libvirt/guard/mounts.h"
 #include "libvirt/libvirtd.h"
 #include "libvirt/rewrites.h"
 
@@ -16,12 +18,21 @@ Result<> hold_for_pool(std::string_view change, const std::string& xml) {
         "that would remove every volume of the group, and none shows whether it is in use. Start "
         "the pool, delete each with virsh vol-delete, and then run vgremove");
   }
-  // A share, as other hosts' guests may rightly have files in a cluster file system.
-  if (pool.kind == "fs" && change.starts_with("start")) return hold_for_new_part(pool.devices);
-  if (change == "start") return {};
-  const bool writes = pool.kind == "disk" || pool.kind == "logical" || pool.kind == "zfs" ||
-                      (pool.kind == "fs" && change == "format");
-  if (!writes) return {};
+  const bool mounts = pool.kind == "fs" && change.starts_with("start");
+  const bool has_volumes = pool.kind == "disk" || pool.kind == "logical" || pool.kind == "zfs";
+  const bool writes = has_volumes ? change != "start" : pool.kind == "fs" && change == "format";
+  if (!mounts && !writes) return {};
+  // mount takes a tag, such as LABEL=data, and zpool a name in /dev.
+  for (const std::string& device : pool.devices) {
+    if (device.starts_with('/')) continue;
+    return failure(
+        "the pool's source {} is no full path, so nothing shows whether a guest uses it. Name the "
+        "device by a path, such as its link in /dev/disk",
+        in_quotes(device));
+  }
+  // libvirt refuses any other number.
+  if (mounts)
+    return pool.devices.size() == 1 ? hold_for_mount(pool.devices[0], pool.format) : Result<>();
   return change == "add" ? hold_for_new_part(pool.devices) : hold_for_rewrite(pool.devices);
 }
 

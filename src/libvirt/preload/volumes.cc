@@ -1,4 +1,4 @@
-// The calls by which libvirtd itself overwrites volumes and pools.
+// The calls by which libvirtd itself overwrites volumes.
 
 #include <cstring>
 #include <map>
@@ -8,11 +8,6 @@
 
 namespace tenure::libvirt {
 namespace {
-
-// From libvirt's public headers.
-constexpr unsigned kInactiveXml = 1;
-constexpr unsigned kCreateWithBuild = 1;
-constexpr unsigned kCreateWithFormat = 2 | 4;
 
 std::mutex mutex;
 std::map<void*, std::unique_ptr<Guard>> uploads;  // By their streams.
@@ -65,22 +60,6 @@ int end_stream(const char* function, void* stream) {
   return result;
 }
 
-const char* change_at_start(unsigned flags) {
-  if ((flags & kCreateWithFormat) != 0) return "format";
-  return (flags & kCreateWithBuild) != 0 ? "start-and-build" : "start";
-}
-
-// A pool that is started takes on its latest definition.
-template <typename Returned = int, typename... Arguments>
-Returned change_pool(void* pool, const char* change, const char* function, Arguments... arguments) {
-  if (is_read_only(call<void*>("virStoragePoolGetConnect", pool)))
-    return call<Returned>(function, pool, arguments...);
-  const unsigned which = call("virStoragePoolIsActive", pool) == 1 ? 0 : kInactiveXml;
-  const Text xml(call<char*>("virStoragePoolGetXMLDesc", pool, which), std::free);
-  return call_behind<Returned>(Guard("pool", change, xml ? xml.get() : ""), function, pool,
-                               arguments...);
-}
-
 }  // namespace
 }  // namespace tenure::libvirt
 
@@ -122,32 +101,5 @@ int virStorageVolUpload(void* volume, void* stream, unsigned long long offset,
 
 int virStreamFinish(void* stream) { return end_stream(__func__, stream); }
 int virStreamAbort(void* stream) { return end_stream(__func__, stream); }
-
-void* virStorageVolCreateXML(void* pool, const char* xml, unsigned flags) {
-  return change_pool<void*>(pool, "add", __func__, xml, flags);
-}
-
-void* virStorageVolCreateXMLFrom(void* pool, const char* xml, void* original, unsigned flags) {
-  return change_pool<void*>(pool, "add", __func__, xml, original, flags);
-}
-
-int virStoragePoolBuild(void* pool, unsigned flags) {
-  return change_pool(pool, flags != 0 ? "format" : "build", __func__, flags);
-}
-
-int virStoragePoolCreate(void* pool, unsigned flags) {
-  return change_pool(pool, change_at_start(flags), __func__, flags);
-}
-
-void* virStoragePoolCreateXML(void* connection, const char* xml, unsigned flags) {
-  if (xml == nullptr || is_read_only(connection))
-    return call<void*>(__func__, connection, xml, flags);
-  return call_behind<void*>(Guard("pool", change_at_start(flags), xml), __func__, connection, xml,
-                            flags);
-}
-
-int virStoragePoolDelete(void* pool, unsigned flags) {
-  return change_pool(pool, "delete", __func__, flags);
-}
 }
 // NOLINTEND(readability-identifier-naming,google-runtime-int)
