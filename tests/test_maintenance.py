@@ -97,7 +97,8 @@ def test_a_disk_that_missed_it_votes_only_after_a_repair(cluster, hosts):
     assert "tenure disk repair 2" in host.status()["disks"][2]["detail"]
     assert generation(host, "--image-disk", "0") > before
     assert host.tenure("run", "vm-2", "--image-disk", "2", "--", "true").returncode == 69
-    assert host.tenure("disk", "repair", "2").returncode == 0
+    assert "add --vacated" in host.tenure("disk", "repair", "2").stderr
+    assert host.tenure("disk", "repair", "2", "--vacated").returncode == 0
     assert generation(host, "--image-disk", "2") > before
 
 

@@ -1,24 +1,24 @@
 # L19. Status shows a lease as ending after its offer has returned
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_status_on_a_host_with_no_id_shows_an_offer` in `tests/test_open_seeds.py`
+- **Test:** `OfferOverStrays.ShowsInStatusOnEveryHost` in `tools/sim/stories/covered_offers_test.cc`
 - **Found by:** the seeds
-- **Known issue:** While a disk is being replaced, status can show a lease that has just been offered as `ending`, with the right holder and generation. Ask again.
 
 ## How it showed
 
-Seed 9304608, the only failure among 100,000 from 9300000. A disk had been wiped and repaired, and the giver had another disk in its place. A host that
-had no ID was asked for its status after the offer had returned, and said that the lease waited for its holder's writes.
+Seed 9304608, the only failure among 100,000 from 9300000. A host was asked for its status after an offer had returned, and said that the lease
+waited for its holder's writes.
 
 ## Cause
 
-Not traced. That is the entry that the giver writes just before its offer.
+An earlier holder on the giver's host had ended with writes on a disk that the host could not drain. The giver needed only other disks, so it was granted,
+and its offer returned. Such an offer is stored as a holding that is ending, to keep presenters out: see [L11](L11.md). Status could not tell it from one.
 
 ## Fix
 
-None has been tried.
+The entry now says that it is an offer. Status shows `offered`, and `waits_for` names the earlier writes. Ballots ignore the bit.
 
 ## Cost
 
-None.
+One spare bit of an entry. A daemon of 0.2.0 ignores it, and shows `ending`.

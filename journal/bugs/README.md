@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-319 fixed, 32 open, 9 no fix possible.
+322 fixed, 31 open, 9 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -108,6 +108,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H21](H21.md) | 2 | fixed | A verdict rests on one disk, though a peer hears the host on another | `LoneWitness.GivesNoVerdictWhileAPeerHearsMore` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [L7](L7.md) | 2 | fixed | Two readers' writes interleave across a writer that skips their disk | `ReadersPastAWriter.WaitForAReaderThatEndedBeforeIt`, `ReadersPastAWriter.WaitForItOnItsOwnHostToo`, `ReadersPastAWriter.SeeThatItHasEndedIfTheWriterCould`, `ReadersPastAWriter.WaitForAReaderWhoseHostDiedBeforeIt`, `ReadersPastAWriter.WaitForAReaderWhoseIdHasANewHolder`, `ReadersPastAWriterInAFleet.WaitForAReaderWhoseVerdictHasNotReachedThem` in `tools/sim/stories/readers_past_a_writer_test.cc` |
 | [L17](L17.md) | 2 | fixed | A host that goes blind during its claim wins an epoch that has been won | `LatePosts.AreAwaitedByAHostThatGoesBlindDuringItsClaim` in `tools/sim/stories/late_posts_test.cc` |
+| [L20](L20.md) | 2 | fixed | `disk repair` forgets an undrained holder once its host ID is used again | `UnheardWriters.CountOnceTheirIdIsUsedAgain`, `UnheardWriters.CountOnceTheirSuccessorHasLeft`, `UnheardWriters.CountIfTheirHostHasLeft`, `Repair.IsRefusedAtTheOldAddressByAHostThatTrustsItsDisksBlind` in `tools/sim/stories/unheard_writers_test.cc`; `OutrankedClaimants.AreNotForgottenByARepair` in `tools/sim/stories/outranked_claimants_test.cc` |
+| [L21](L21.md) | 2 | fixed | A backup of a disk that is restored on another array needs no `--vacated` | `NewAddress.IsRefusedThoughItsLunHasOnlyMissedAMaintenance` in `tools/sim/stories/maintenance_test.cc` |
 | [N4](N4.md) | 2 | fixed | `tenure run` is given a command that only asks a service | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_libvirts_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_guards.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
@@ -203,7 +205,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L10](L10.md) | 3 | fixed | Requests on one host with different image disks starve, hang, and get each other's refusals | `DrainWaiters.AReaderThatWasPassedOverEndsAtItsDeadline`, `PatientDrainWaiters.OneWhoseDiskHasDrainedIsGrantedOnSlowDisksToo`, `DrainWaiters.OneThatDoesNotWaitIsNotRefusedForAnothersDisks`, `DrainWaiters.TheEndedHoldersOwnHostIsGrantedIfItNeedsNoUndrainedDisk`, `HolderOverStrays.EndsNoDutyByItsRelease`, `HolderOverStrays.EndsNoDutyByAnOffer` in `tools/sim/stories/drain_waiters_test.cc` |
 | [L12](L12.md) | 3 | fixed | A take-back of an offer that is long gone waits for a lost array | `DrainWaiters.APresenterOnTheEndedHoldersOwnHostHearsThatItIsTooLate` in `tools/sim/stories/drain_waiters_test.cc` |
 | [L16](L16.md) | 3 | fixed | `tenure run --offer` gives up on offers that were taken, or that still had time | `test_a_giver_of_many_leases_sees_them_all_taken`, `test_a_giver_keeps_its_offers_if_its_host_can_watch_no_more` in `tests/test_watches.py` |
-| [L19](L19.md) | 3 | open | Status shows a lease as ending after its offer has returned | `test_status_on_a_host_with_no_id_shows_an_offer` in `tests/test_open_seeds.py` |
+| [L19](L19.md) | 3 | fixed | Status shows a lease as ending after its offer has returned | `OfferOverStrays.ShowsInStatusOnEveryHost` in `tools/sim/stories/covered_offers_test.cc` |
 | [M3](M3.md) | 3 | fixed | A host with no rival loses the claim of its ID, every fence time | `ShortOfADisk.AHostGetsItsIdBackThoughOneDiskIsSlowToDrain` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [M4](M4.md) | 3 | fixed | A ballot's roll call never waits for a slow disk | `LameBallots.WaitForTheRollCallOfASlowDiskThatTheReadPassedOver` in `tools/sim/stories/lame_ballots_test.cc` |
 | [M5](M5.md) | 3 | fixed | A host that cannot vote still claims, and keeps everybody out | `HostThatCannotVote.MakesNoClaim`, `HostThatCannotVote.WithdrawsAClaimThatItHadMade`, `HostThatCannotVote.LeavesItsPlaceInLine` in `tools/sim/stories/lame_ballots_test.cc` |

@@ -19,33 +19,40 @@ bool may_have_the_old_disk(const Pulse& pulse, size_t place) {
   return uses(pulse, place) || !pulse.reach || !pulse.reach->answering[place];
 }
 
-// Such a host can no longer say where its address led.
-std::optional<std::string> find_undrained_host(Roster& roster, size_t place) {
+// Whether the ID's record covers a holder that was not drained on that disk, and whose host can no
+// longer say where its address led.
+bool has_unheard_holder(const Roster& roster, HostId id, size_t place) {
+  const Record& record = roster.record(id);
+  if (!has_held(record.filter)) return false;
+  const bool undrained = !roster.drained(id)[place];
+  return roster.in_use(id) ? record.left || (record.inherited && undrained) : undrained;
+}
+
+// Whether some earlier holder may be in no record that this host goes by.
+bool may_miss_a_holder(const Disks& disks, const Roster& roster, size_t place) {
+  return !disks.drained_since(disks.blind_since())[place] || !roster.hidden().ids().empty() ||
+         roster.disputes().undrained()[place];
+}
+
+std::optional<std::string> find_unheard_holder(const Disks& disks, const Roster& roster,
+                                               size_t place) {
   for (HostId id = 1; id <= roster.size(); ++id) {
+    if (!has_unheard_holder(roster, id, place)) continue;
     const Record& record = roster.record(id);
-    if (!roster.in_use(id) && !record.left && !record.filter.empty() && !roster.drained(id)[place])
-      return "host " + in_quotes(record.host_name);
+    return record.inherited || record.area_sectors == 0 ? "an earlier holder"
+                                                        : "host " + in_quotes(record.host_name);
   }
+  if (may_miss_a_holder(disks, roster, place)) return "an earlier holder";
   return std::nullopt;
 }
 
-// A host that trusts its disks blind cannot know of every earlier holder.
-bool may_miss_a_holder(const Disks& disks, const Roster& roster, size_t place) {
-  return !disks.drained_since(disks.blind_since())[place] || !roster.hidden().ids().empty();
-}
-
 // Hosts read and write the same whether an array has come back blank with its images, or another
-// stands in its stead. Only the address, or a label that no repair has outdated, tells them apart.
+// stands in its stead. Only the address tells them apart, as a label can be copied.
 bool may_be_another_array(Disks& disks, Roster& roster, size_t place) {
   const Marks& marks = roster.board().marks();
-  const Label::Kind kind = disks[place].label().kind;
-  const auto uses_another = [&](HostId id) { return uses(roster.pulse(id), place); };
-  const bool is_labelled = kind == Label::Kind::kTenure || kind == Label::Kind::kVersion1;
-  const bool missed_maintenance = is_labelled && disks[place].label().copy >= marks.copies[place] &&
-                                  std::ranges::none_of(roster.live_ids(), uses_another);
   // No host renews on a disk that is gone, so no pulse would tell that its array is back.
   if (marks.gone(place)) return true;
-  return !disks[place].is_where_it_was() && !missed_maintenance;
+  return !disks[place].is_where_it_was();
 }
 
 // Whose image may be on that disk's array, if anybody's.
@@ -62,7 +69,7 @@ Task<Chore<std::optional<std::string>>> find_image(Disks& disks, Roster& roster,
 // Why the new disk may be on another array than the old, going by this host and by `laggard`.
 std::optional<std::string> find_doubt(Disks& disks, Roster& roster, size_t place,
                                       std::optional<std::string> laggard) {
-  if (!laggard) laggard = find_undrained_host(roster, place);
+  if (!laggard) laggard = find_unheard_holder(disks, roster, place);
   if (laggard) return fmt::format("{} may still have the old disk {}", *laggard, place);
   if (!may_be_another_array(disks, roster, place)) return std::nullopt;
   return fmt::format("this daemon has not used disk {} where the new one is", place);
@@ -70,7 +77,7 @@ std::optional<std::string> find_doubt(Disks& disks, Roster& roster, size_t place
 
 // The hosts are waited for only if there is an image to lose.
 Task<Chore<>> look_for_images(Disks& disks, Roster& roster, Areas& areas, size_t place) {
-  co_await roster.read(disks.layout().table(), From::kMajority);
+  co_await prove_records(disks, roster, disks.layout().table());
   Canvass canvass(
       disks, roster, [place](const Pulse& pulse) { return may_have_the_old_disk(pulse, place); },
       roster.clock().at(disks[place].label_changed() + kClocksDiffer));
@@ -85,6 +92,8 @@ Task<Chore<>> look_for_images(Disks& disks, Roster& roster, Areas& areas, size_t
     const Time deadline = disks.scheduler().now() + 2 * disks.timers().renew + kTimeForAPulse;
     const auto heard =
         co_await with_deadline(disks.scheduler(), deadline, canvass.ask(roster.live_ids()));
+    // A host that has ended meanwhile was not waited for.
+    co_await prove_records(disks, roster, disks.layout().table());
     doubt = find_doubt(disks, roster, place, heard.value_or(canvass.awaited()));
   }
   if (!doubt) co_return {};

@@ -199,6 +199,16 @@ DiskSet Disputes::drain(const LeaseKey& lease, DiskSet wanted) {
   return undrained;
 }
 
+DiskSet Disputes::undrained() const {
+  DiskSet undrained;
+  for (const Silent& host : silent_) {
+    const auto shows = [&](EntryState state) { return host.record.filter.may_have(state); };
+    if (std::ranges::any_of(kStatesOfAHolder, shows))
+      undrained |= disks_.all() & ~disks_.drained_since(host.reset_by);
+  }
+  return undrained;
+}
+
 bool Disputes::Silent::may_have_taken(const LeaseKey& lease, Generation offer) const {
   return record.highest > offer &&
          record.filter.matches(Filter::positions(lease, EntryState::kSpent));

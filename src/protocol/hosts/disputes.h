@@ -44,6 +44,8 @@ class Disputes {
   // Starts drain checks on those of `wanted` where such a host may have written under that lease,
   // and returns them.
   DiskSet drain(const LeaseKey& lease, DiskSet wanted);
+  // The same under any lease, with no check started.
+  DiskSet undrained() const;
   // Whether such a host may have taken that offer, and whether its area shows that it did.
   bool may_have_taken(const LeaseKey& lease, Generation offer) const;
   Task<bool> has_taken(std::string lease, Generation offer);

@@ -24,10 +24,11 @@ enum class Phase : uint8_t {
 
 // What a presenter's claim stands in the place of, on the giver's host, until its ballot is won.
 // Such a claim cannot have been granted, so it keeps the offer's generation and process ID.
+// A holding in Phase::kEnding has kOffer if it waits only for earlier holders' writes.
 enum class Covers : uint8_t {
   kNothing = 0,
   kOffer = 1,
-  kEnding = 2,  // An offer that shows as a holding, until earlier writes have ended.
+  kEnding = 2,  // An offer that shows as a holding, until its giver's writes have ended.
 };
 
 struct Entry {
@@ -51,7 +52,7 @@ struct Entry {
   // These two are stored in place of an abandoned entry's ticket, in the same way.
   DiskSet undrained;  // Those of `image_disks` on which its writes may still land.
   DiskSet connected;  // Those of `undrained` to which its host may still deliver some.
-  Covers covers = Covers::kNothing;  // Stored in place of a claim's phase.
+  Covers covers = Covers::kNothing;  // A claim's is stored in place of its phase.
 
   bool is_abandoned() const { return phase == Phase::kAbandoned; }
   bool has_ended() const { return phase == Phase::kEnding || is_abandoned(); }

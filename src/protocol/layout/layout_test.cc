@@ -141,6 +141,7 @@ TEST_F(LayoutTest, EntriesThatFillASectorComeBackAsWritten) {
       if (last.state == EntryState::kHeld || last.state == EntryState::kSharing)
         last.phase = static_cast<Phase>(below(4));
       if (last.state == EntryState::kClaiming) last.covers = static_cast<Covers>(round % 3);
+      if (last.state == EntryState::kHeld) last.covers = static_cast<Covers>(round % 2);
       if (last.is_abandoned()) {
         last.ticket = last.generation;
         last.undrained = word();

@@ -13,11 +13,6 @@ namespace {
 constexpr size_t kReadAhead = 16;
 constexpr int kMostRereads = 3;
 
-bool has_held(const Filter& filter) {
-  return std::ranges::any_of(kHoldingStates,
-                             [&](EntryState state) { return filter.may_have(state); });
-}
-
 // Those whose filters show one of the leases, or that have any entry if none is named.
 std::vector<HostId> hosts_concerned(const Roster& roster, const std::vector<std::string>& leases) {
   std::set<HostId> ids;
@@ -62,6 +57,11 @@ std::optional<SectorNo> damaged_sector(const Area& area) {
 }
 
 }  // namespace
+
+bool has_held(const Filter& filter) {
+  return std::ranges::any_of(kHoldingStates,
+                             [&](EntryState state) { return filter.may_have(state); });
+}
 
 std::string describe_damage(SectorNo sector, HostId id) {
   return fmt::format("no disk has a good copy of sector {}, in the area of ID {}", sector, id);
@@ -132,7 +132,7 @@ void Directory::add(HostId id, const Record& record, const Area& area, bool dead
 }
 
 void Directory::add_live(const Holder& holder, const Entry& entry, std::span<const Entry> entries) {
-  if (entry.covers != Covers::kNothing)
+  if (entry.is_claim() && entry.covers != Covers::kNothing)
     return add_holding(holder, covered_by(entry), nullptr, status_of(entry.lease));
   if (entry.is_undecided()) return status_of(entry.lease).claimants.push_back(holder);
   if (!entry.is_abandoned() && entry.state != EntryState::kClosing)
@@ -185,10 +185,12 @@ void Directory::add_holding(Holder host, const Entry& entry, const Entry* value,
   }
   std::erase_if(status.readers, [&](const Holder& r) { return r.generation < host.generation; });
   if (!status.readers.empty()) return;
+  const bool covers_offer = entry.covers == Covers::kOffer;
   if (entry.phase == Phase::kEnding)
-    status.waits_for = fmt::format("host {} to see its holder's writes end", host.host_name);
+    status.waits_for = fmt::format("host {} to see {} writes end", host.host_name,
+                                   covers_offer ? "earlier" : "its holder's");
   status.holder = std::move(host);
-  status.offered = entry.is_offer();
+  status.offered = entry.is_offer() || covers_offer;
   status.image_disks = entry.image_disks;
   if (value != nullptr) status.value = value->value;
 }

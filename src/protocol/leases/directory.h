@@ -15,6 +15,7 @@ namespace tenure {
 inline constexpr std::array kHoldingStates{EntryState::kHeld, EntryState::kSharing,
                                            EntryState::kClaiming, EntryState::kClaimingShare,
                                            EntryState::kSpent};
+bool has_held(const Filter& filter);
 
 // Leaves out what its record's filter denies. A sector that is behind its record may be left over
 // from when the area was last this large.

@@ -17,6 +17,11 @@ Value find_or_zero(const std::map<std::string, Value>& map, const std::string& l
   return found != map.end() ? found->second : Value();
 }
 
+// Whether a giver that wrote to those disks has yet to be told that its offer is made.
+bool is_ending(const StrayWrites::Strays* strays, DiskSet image_disks) {
+  return strays != nullptr && (strays->undrained & image_disks).any();
+}
+
 }  // namespace
 
 Handovers::Handovers(Disks& disks, Roster& roster, Areas& areas, Membership& member,
@@ -81,7 +86,7 @@ bool Handovers::enter(const Bid& bid, Bid::Stage stage) {
       bid.lease, bid.state_at(stage), generation, bid.ticket, std::max(taken(bid.lease), takes),
       has_value};
   if (stage == Bid::Stage::kWon) entry.phase = Phase::kTaking;
-  if (covers) entry.covers = strays != nullptr ? Covers::kEnding : Covers::kOffer;
+  if (covers) entry.covers = is_ending(strays, open.drained) ? Covers::kEnding : Covers::kOffer;
   entry.pid = covers ? open.pid : bid.pid;
   // It also answers for the entry that it replaces. A giver may be writing still: see Ward.
   entry.image_disks = bid.image_disks | open.drained;
@@ -114,7 +119,8 @@ void Handovers::rest(const std::string& lease) {
                    .taken = taken(lease),
                    .phase = Phase::kEnding,
                    .image_disks = open.drained | strays->image_disks,
-                   .pid = open.pid});
+                   .pid = open.pid,
+                   .covers = is_ending(strays, open.drained) ? Covers::kNothing : Covers::kOffer});
   } else if (strays != nullptr) {
     member_.write({.lease = lease,
                    .state = strays->holder.shared ? EntryState::kSharing : EntryState::kHeld,

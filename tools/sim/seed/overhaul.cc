@@ -135,7 +135,7 @@ void Overhaul::bring_back(DiskNumber disk) {
   // Requests for its images must wait meanwhile.
   take_leases(any_host());
   world_.run_until(std::max(world_.now(), story_.calm_at()) + 5s);
-  world_.boot(any_host())->clients().repair_disk(disk, [](Result<>) {});
+  world_.boot(any_host())->clients().repair_disk_of_same_array(disk, [](Result<>) {});
 }
 
 }  // namespace tenure::sim

@@ -61,5 +61,26 @@ TEST_P(CoveredOffer, IsStillTheGiversAfterItsDaemonDiesInTheBallot) {
   expect_the_offer();
 }
 
+// L19: an unmapped holder has ended there, and array C is down.
+TEST(OfferOverStrays, ShowsInStatusOnEveryHost) {
+  Stage stage;
+  const std::string name = image_on(kA);
+  stage.wait(2min);
+  stage.await(stage.ask(kHolder, {.lease = name, .names_disk = false}));
+  stage.stall({kC}, kForGood);
+  stage.clients(kHolder).crash_holder(name);
+  stage.wait(1min);
+  const Generation generation = stage.acquire(kHolder, name).generation;
+  bool returned = false;
+  stage.clients(kHolder).offer(name, [&](const std::optional<Ask>&) { returned = true; });
+  ASSERT_TRUE(stage.world.run_until([&] { return returned; }, 5s));
+  for (const HostNumber host : {kHolder, kWitness}) {
+    const LeaseStatus lease = stage.view(host, {name}).leases.at(0);
+    EXPECT_EQ(lease.state, State::kOffered);
+    EXPECT_EQ(lease.holder.value_or(Holder()).generation, generation);
+    EXPECT_THAT(lease.waits_for, HasSubstr("earlier writes"));
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -89,7 +89,7 @@ TEST(Maintenance, ADiskThatWasLeftOutForBadSectorsIsTakenBack) {
   ASSERT_TRUE(Maintainer(shop.world, kWitness, {.without = DiskSet().set(kC)}).await());
   shop.contents(kC).spoil(0);
   ASSERT_TRUE(shop.start_all());
-  EXPECT_TRUE(shop.repair(kRival, kC));
+  EXPECT_TRUE(shop.repair(kRival, kC, true));
   EXPECT_TRUE(shop.contents(kC).can_read(Layout::kSignpost));
 }
 
@@ -249,7 +249,7 @@ TEST(Maintenance, ADiskThatIsLeftOutMustDrainAndBeRepairedBeforeItsImagesMove) {
   EXPECT_FALSE(waiting.result);
   EXPECT_THAT(shop.view(kRival).disks[kC].detail, HasSubstr("tenure disk repair 2"));
 
-  ASSERT_TRUE(shop.repair(kHolder, kC));
+  ASSERT_TRUE(shop.repair(kHolder, kC, true));
   EXPECT_GT(shop.await(waiting).generation, shop.before);
   EXPECT_TRUE(shop.heals(kC));
 }
@@ -409,6 +409,24 @@ TEST(NewAddress, IsRefusedWhileTheHoldersBeforeAMaintenanceMayWriteToTheOldArray
   ASSERT_TRUE(shop.maintains(without(kC)));
   shop.swap_disk(kC, shop.world.blank_disk());
   ASSERT_TRUE(shop.start_all());
+  shop.wait(2min);
+
+  const Result<> repaired = shop.repair(kRival, kC);
+  ASSERT_FALSE(repaired);
+  EXPECT_THAT(repaired.error(), HasSubstr("add --vacated"));
+  EXPECT_TRUE(shop.repair(kRival, kC, true));
+}
+
+// L21: it may be a backup, on another array.
+TEST(NewAddress, IsRefusedThoughItsLunHasOnlyMissedAMaintenance) {
+  Workshop shop;
+  const Storage backup = shop.contents(kC);
+  shop.kill_all();
+  ASSERT_TRUE(shop.maintains({}));
+  ASSERT_TRUE(shop.start_all());
+  ASSERT_THAT(shop.acquire(kHolder, image_on(kC), 2min), granted());
+  shop.swap_disk(kC, backup);
+  shop.world.array(kC).relink();
   shop.wait(2min);
 
   const Result<> repaired = shop.repair(kRival, kC);

@@ -84,6 +84,19 @@ TEST_P(OutrankedClaimants, BequeathTheirLeasesToTheNextHolderOfTheId) {
   expect_the_lease_only_after_a_drain();
 }
 
+// L20.
+TEST_P(OutrankedClaimants, AreNotForgottenByARepair) {
+  lose([&] { use_a_later_epoch(); });
+  die_with_a_held_write();
+  cluster.world.start(kHolder, {.host_id = id % cluster.layout().host_ids + 1});
+  ASSERT_TRUE(cluster.joins(kHolder));
+  cluster.wait(3min);
+  cluster.swap_disk(kB, cluster.world.blank_disk());
+  cluster.wait(10min);
+  const Result<> repaired = cluster.repair(kHolder, kB);
+  EXPECT_THAT(repaired ? "" : repaired.error(), HasSubstr("add --vacated"));
+}
+
 // T97.
 TEST_P(OutrankedClaimants, KeepTheOffersThatTheyTook) {
   lose([&] { use_a_later_epoch(); });

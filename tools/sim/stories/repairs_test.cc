@@ -1,6 +1,6 @@
 // Hosts that have different disks in one place.
 
-#include "sim/stories/stage.h"
+#include "sim/stories/old_array.h"
 
 namespace tenure::sim {
 namespace {
@@ -141,28 +141,6 @@ TEST(HiddenReplacement, KeepsNoHostOutIfOnlyADeadHostsRecordTellsOfIt) {
   EXPECT_TRUE(cluster.start_all(3min));
 }
 
-// The rival has the new address of disk C, and the others still use the old array.
-class OldArray : public Stage {
- public:
-  explicit OldArray(const Setup& setup = {}) : Stage(setup) { wait(2min); }
-
-  void divert_others() {
-    for (const HostNumber host : {kHolder, kWitness}) world.array(kC).divert(host, contents(kC));
-    swap_disk(kC, world.blank_disk());
-  }
-  // Unless it reloads, its old address now leads to the new disk.
-  void present_new_disk(bool reloads = true) {
-    divert_others();
-    wait(5s);
-    if (reloads) kill_daemon(kRival, 100ms);
-    wait(reloads ? 1s : 20s);
-  }
-  std::string refusal() {
-    const Result<> repaired = repair(kRival, kC);
-    return repaired ? "" : repaired.error();
-  }
-};
-
 TEST(Repair, IsRefusedWhileAHolderMayWriteToTheOldArray) {
   OldArray cluster;
   ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
@@ -292,6 +270,24 @@ TEST(Repair, WaitsForNoRenewalAndNoVerdictIfNoImageIsAtStake) {
   for (const bool with_a_death : {false, true}) {
     EXPECT_LT(time_repair(kB, false, with_a_death), 5s);
     EXPECT_LT(time_repair(kC, true, with_a_death), 5s);
+  }
+}
+
+TEST(Repair, WaitsForNoHostThatDiedAndWasDrained) {
+  for (const bool reuses_its_id : {false, true}) {
+    OldArray cluster;
+    const HostId id = *cluster.id_of(kWitness);
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+    ASSERT_THAT(cluster.acquire(kWitness, "unmapped"), granted());
+    cluster.kill_host(kWitness);
+    cluster.wait(1min);
+    if (reuses_its_id) cluster.world.start(kWitness, {.host_id = id});
+    cluster.wait(30s);
+    cluster.swap_disk(kC, cluster.world.blank_disk());
+    cluster.wait(25s);
+    const Instant began = cluster.now();
+    EXPECT_EQ(cluster.refusal(), "") << reuses_its_id;
+    EXPECT_LT(cluster.now() - began, 5s);
   }
 }
 
