@@ -15,9 +15,10 @@ Any majority could give a verdict, even one that had only one of the host's disk
 
 ## Fix
 
-A judge that hears only one of the disks that the host last used leaves the verdict to any running peer that uses two of them. If it knows of no such peer, it still judges: see [G6b](G6b.md).
+A judge that hears only one of the disks that the host last used gives no verdict while a running peer that uses two of them says that it sees the host renew. If no peer does, it still judges: see [G6b](G6b.md).
+At first it left the verdict to any such peer, which caused [H33](H33.md).
 
 ## Cost
 
-If that peer stops too, the verdict waits until it has been silent for the expiry, which is 38 s. If it runs and gives no verdict, as when it cannot write notices, the host's leases wait until the judge's path is mended.
+The verdict can wait for that peer's next pulse, or for the expiry, which is 38 s, if it stops too.
 Daemons of 0.2.0 do not say which disks they use, so the rule passes them over.

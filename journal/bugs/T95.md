@@ -17,7 +17,7 @@ Only the daemon that settled the dispute kept the duty to drain. Later readers w
 
 Each host that sees the claim end in a dispute, or behind another record, keeps the duty to drain. It names the record in the verdict only if it has itself checked each disk that the notice calls drained.
 Its comparisons of the disks do not name it either: at first they did, and 5 of 12 seeds still failed.
-A joiner that has not drained every disk since then leaves the epoch that it wins unused, and the verdict on that epoch clears the bits. It inherits both filters.
+A joiner that has not drained every disk since then leaves the epoch that it wins unused, and the verdict on that epoch clears the bits. It inherits both filters. [H32](H32.md) is the same with the verdict first.
 
 ## Cost
 

@@ -36,11 +36,12 @@ Json header(SectorView sector, SectorNo address) {
 }
 
 Json notice(const Notice& notice) {
-  const auto& [retired, drained, claimed, highest] = notice;
+  const auto& [retired, drained, claimed, highest, names_a_claimant] = notice;
   return {{"retired", retired},
           {"drained", places_in(drained)},
           {"claimed", claimed},
-          {"highest", highest}};
+          {"highest", highest},
+          {"names_a_claimant", names_a_claimant}};
 }
 
 Json marks(const Marks& marks) {
@@ -79,7 +80,7 @@ Json record(const Record& record) {
 
 Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, saved, acknowledged, vouches, fully, disowned, reach, heard,
-               comparison, tag] = pulse;
+               comparison, tag, sees] = pulse;
   return {{"epoch", stamp.epoch},
           {"tag", tag},
           {"renewal", stamp.version},
@@ -94,7 +95,8 @@ Json pulse(const Pulse& pulse) {
           {"in_use", reach ? Json(places_in(reach->in_use)) : Json()},
           {"heard", places_in(heard)},
           {"compared", places_in(comparison.disks)},
-          {"compared_from", comparison.began}};
+          {"compared_from", comparison.began},
+          {"hosts_seen", sees.count()}};
 }
 
 Json entry(const Entry& entry) {

@@ -25,7 +25,7 @@ bool Board::learn(HostId id, const Notice& notice) {
   Notice& known = pages_[page_of(id)].notices[Layout::place_in_notice_page(id)];
   const Notice before = known;
   known.merge(notice);
-  if (known.retired > before.retired) retired_at_[id] = disks_.scheduler().now();
+  if (!known.has_the_verdict_of(before)) retired_at_[id] = disks_.scheduler().now();
   highest_ = std::max(highest_, known.highest);
   if (known == before) return false;
   on_news_(id);

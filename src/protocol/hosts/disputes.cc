@@ -1,5 +1,7 @@
 #include "protocol/hosts/disputes.h"
 
+#include <ranges>
+
 #include "base/in_quotes.h"
 #include "protocol/hosts/rings.h"
 #include "protocol/hosts/verdicts.h"
@@ -27,6 +29,11 @@ Ring ring_on(const Reading& reading, const Layout& layout, size_t place, HostId 
   return ring;
 }
 
+template <typename ByKey>
+auto of_id(ByKey& hosts, HostId id) {
+  return std::ranges::subrange(hosts.lower_bound({id, {}}), hosts.lower_bound({id + 1, {}}));
+}
+
 }  // namespace
 
 bool is_known_to_have_ended(const Record& record, const Notice& notice) {
@@ -39,10 +46,6 @@ std::string describe_dispute(HostId id) {
 
 Disputes::Disputes(Disks& disks, Roster& roster)
     : disks_(disks), roster_(roster), scheduler_(disks.scheduler()) {}
-
-auto Disputes::claimants_of(HostId id) const -> std::ranges::subrange<Claimants::const_iterator> {
-  return {claimants_.lower_bound({id, {}}), claimants_.lower_bound({id + 1, {}})};
-}
 
 std::optional<Record> Disputes::look_at(const Reading& reading, HostId id) {
   const SectorNo sector = disks_.layout().record(id);
@@ -61,13 +64,21 @@ std::optional<Record> Disputes::look_at(const Reading& reading, HostId id) {
     }
   }
 
+  const auto copies_of = [&](Stamp::Writer writer) {
+    return disks_.where([&](size_t d) { return stamps[d].writer() == writer; });
+  };
+  // A successor writes its record only once it has no dispute.
+  const auto is_succeeded = [&](Stamp::Writer writer) {
+    return disks_.is_majority(reading.at_least(sector, {writer.first, 0}) & ~copies_of(writer));
+  };
+  for (auto& [key, host] : of_id(silent_, id)) host.succeeded |= is_succeeded(key.second);
+
   Stamp newest = roster_.record(id).stamp;
   std::optional<Record> taken;
-  for (const auto& [key, claimant] : claimants_of(id)) {
+  for (const auto& [key, claimant] : of_id(claimants_, id)) {
     const Stamp::Writer writer = key.second;
-    const DiskSet own = disks_.where([&](size_t d) { return stamps[d].writer() == writer; });
-    // A successor writes its record only once it has no dispute.
-    if (disks_.is_majority(reading.at_least(sector, {writer.first, 0}) & ~own)) {
+    const DiskSet own = copies_of(writer);
+    if (is_succeeded(writer)) {
       ended_.insert(key);
       claimants_.at(key).succeeded = true;
     }
@@ -94,19 +105,43 @@ void Disputes::review() {
     const auto& [key, claimant] = one;
     if (is_known_to_have_ended(claimant.record, roster_.board()[key.first])) ended_.insert(key);
     if (!ended_.contains(key)) return false;
-    const bool hidden = roster_.record(key.first).stamp.writer() != key.second;
-    if (claimant.disputed || (hidden && !claimant.succeeded))
-      keep(key.first, claimant.record, scheduler_.now());
+    const Record& record = claimant.record;
+    if (claimant.disputed) {
+      keep(key, record, scheduler_.now());
+    } else if (!claimant.succeeded) {
+      keep(key, record, scheduler_.now(),
+           record.left ? record.highest : roster_.board()[key.first].highest);
+    }
     return true;
   });
+  // A successor has taken over its generations, its offers and its duty to drain.
+  std::erase_if(silent_, [](const auto& one) { return one.second.succeeded && one.second.named; });
+  for (auto& [key, host] : silent_) follow(key, host);
   for (auto& [key, claimant] : claimants_) {
     claimant.disputed = is_outranked(key.first, claimant.record.stamp);
     if (claimant.disputed && !std::exchange(claimant.watched, true)) tasks_.spawn(settle(key));
   }
 }
 
+// The board and the roster speak for that host only while they show its own verdict and record.
+void Disputes::follow(Key key, Silent& host) {
+  const auto [id, writer] = key;
+  if (host.outranked) return;
+  const bool retired = roster_.retired(id, writer.first);
+  const bool named = roster_.board()[id].highest == host.named;
+  if (retired && named) {
+    roster_.board().learn(id, {.highest = *host.named, .names_a_claimant = true});
+    host.drained |= roster_.board()[id].drained;
+  }
+  if (!host.named || (retired && !named) || roster_.record(id).stamp.writer() != writer) {
+    host.outranked = roster_.newest_epoch(id);
+    floor_ = std::max(floor_, host.record.highest);
+  }
+}
+
 bool Disputes::is_open(HostId id) const {
-  return std::ranges::any_of(claimants_of(id), [](const auto& one) { return one.second.disputed; });
+  return std::ranges::any_of(of_id(claimants_, id),
+                             [](const auto& one) { return one.second.disputed; });
 }
 
 bool Disputes::any_since(Time time) const {
@@ -116,16 +151,15 @@ bool Disputes::any_since(Time time) const {
 
 // A record's `highest` is above all its generations, and a tagged one's rises by at least two.
 Generation Disputes::as_hearsay(HostId id, Generation highest) const {
-  const bool names_a_kept_record = std::ranges::any_of(
-      silent_, [&](const Silent& host) { return host.id == id && host.record.highest == highest; });
-  const bool may_name = names_a_kept_record || !claimants_of(id).empty();
+  const bool names_a_kept_record = std::ranges::any_of(of_id(silent_, id), [&](const auto& one) {
+    return one.second.outranked && one.second.record.highest == highest;
+  });
+  const bool may_name = names_a_kept_record || !of_id(claimants_, id).empty();
   return may_name && highest != 0 ? highest - 1 : highest;
 }
 
-void Disputes::keep(HostId id, const Record& record, Time reset_by) {
-  floor_ = std::max(floor_, record.highest);
-  silent_.push_back(
-      {id, record, reset_by, roster_.record(id).stamp.writer(), roster_.newest_epoch(id)});
+void Disputes::keep(Key key, const Record& record, Time reset_by, std::optional<Generation> named) {
+  follow(key, silent_[key] = {record, reset_by, named});
 }
 
 Task<> Disputes::settle(Key key) {
@@ -139,15 +173,16 @@ Task<> Disputes::settle(Key key) {
   if (found == claimants_.end()) co_return;
   scheduler_.reached("disputes: saw a ring stand still");
   const Record record = std::move(found->second.record);
-  keep(key.first, record, reset_by);
+  keep(key, record, reset_by);
   last_settled_ = scheduler_.now();
   ended_.insert(key);
   claimants_.erase(found);
   // The verdict then names it, unless it names something higher, and spares other hosts the wait.
   // They would believe its drains too.
-  const DiskSet doubted = roster_.board()[key.first].drained & ~disks_.drained_since(reset_by);
+  const Notice notice = roster_.board()[key.first];
+  const DiskSet doubted = notice.drained & ~disks_.drained_since(reset_by);
   if (roster_.retired(key.first, record.stamp.epoch) && doubted.none())
-    roster_.board().post(key.first, {.highest = record.highest});
+    roster_.board().post(key.first, {notice.retired, notice.drained, 0, record.highest, true});
   roster_.changed().notify();
 }
 
@@ -189,12 +224,12 @@ Task<bool> Disputes::await_stillness(Key key) {
 
 DiskSet Disputes::drain(const LeaseKey& lease, DiskSet wanted) {
   DiskSet undrained;
-  for (const Silent& host : silent_) {
+  for (const auto& [key, host] : silent_) {
     const auto shows = [&](EntryState state) {
       return host.record.filter.matches(Filter::positions(lease, state));
     };
-    if (std::ranges::any_of(kStatesOfAHolder, shows))
-      undrained |= disks_.drain_since(host.reset_by, wanted);
+    if (host.outranked && std::ranges::any_of(kStatesOfAHolder, shows))
+      undrained |= disks_.drain_since(host.reset_by, wanted & ~host.drained);
   }
   return undrained;
 }
@@ -210,26 +245,28 @@ DiskSet Disputes::undrained() const {
 }
 
 bool Disputes::Silent::may_have_taken(const LeaseKey& lease, Generation offer) const {
-  return record.highest > offer &&
+  return outranked && record.highest > offer &&
          record.filter.matches(Filter::positions(lease, EntryState::kSpent));
 }
 
 bool Disputes::may_have_taken(const LeaseKey& lease, Generation offer) const {
-  return std::ranges::any_of(silent_,
-                             [&](const Silent& host) { return host.may_have_taken(lease, offer); });
+  return std::ranges::any_of(
+      silent_, [&](const auto& one) { return one.second.may_have_taken(lease, offer); });
 }
 
 Task<bool> Disputes::has_taken(std::string lease, Generation offer) {
-  for (size_t i = 0; i < silent_.size(); ++i) {
-    const Silent host = silent_[i];
-    if (!host.may_have_taken(LeaseKey::of(lease), offer) || host.record.area_sectors == 0) continue;
-    const Range area{disks_.layout().area(host.id), host.record.area_sectors};
+  std::vector<std::pair<Key, Range>> areas;
+  for (const auto& [key, host] : silent_) {
+    if (host.may_have_taken(LeaseKey::of(lease), offer) && host.record.area_sectors > 0)
+      areas.emplace_back(key, Range{disks_.layout().area(key.first), host.record.area_sectors});
+  }
+  for (const auto& [key, area] : areas) {
     const Reading reading = co_await read(disks_, area, From::kAll);
     std::vector<Entry> entries;
     for (SectorNo sector = area.first; sector < area.end(); ++sector) {
       for (const size_t place : places_in(reading.intact(sector))) {
         const SectorView copy = reading.copy(place, sector);
-        if (stamp_of(copy).writer() == host.record.stamp.writer()) decode_entries(copy, entries);
+        if (stamp_of(copy).writer() == key.second) decode_entries(copy, entries);
       }
     }
     const auto took = [&](const Entry& entry) {
@@ -243,8 +280,8 @@ Task<bool> Disputes::has_taken(std::string lease, Generation offer) {
 std::optional<Filter> Disputes::outranked_filter(HostId id) const {
   const Stamp::Writer shown = roster_.record(id).stamp.writer();
   std::optional<Filter> filter;
-  for (const Silent& host : silent_) {
-    if (host.id != id || host.shown != shown || host.record.stamp.writer() == shown) continue;
+  for (const auto& [key, host] : of_id(silent_, id)) {
+    if (host.succeeded || key.second == shown) continue;
     if (!filter) filter.emplace();
     *filter |= host.record.filter;
   }
@@ -252,9 +289,10 @@ std::optional<Filter> Disputes::outranked_filter(HostId id) const {
 }
 
 bool Disputes::doubts_drains(HostId id) const {
-  return std::ranges::any_of(silent_, [&](const Silent& host) {
-    return host.id == id && !host.record.left && !roster_.retired(id, host.newest_epoch + 1) &&
-           disks_.drained_since(host.reset_by) != disks_.all();
+  return std::ranges::any_of(of_id(silent_, id), [&](const auto& one) {
+    const Silent& host = one.second;
+    return host.outranked && !host.record.left && !roster_.retired(id, *host.outranked + 1) &&
+           (host.drained | disks_.drained_since(host.reset_by)) != disks_.all();
   });
 }
 

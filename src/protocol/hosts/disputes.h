@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <ranges>
 #include <set>
 
 #include "protocol/layout/notices.h"
@@ -63,30 +62,31 @@ class Disputes {
     bool watched = false;
     bool succeeded = false;
   };
+  // A claimant that has stopped. A stray's record or verdict may yet take the place of its own.
   struct Silent {
-    HostId id;
     Record record;
     Time reset_by;
-    Stamp::Writer shown;  // Whose record the roster had then.
-    Epoch newest_epoch;
+    std::optional<Generation> named;  // The `highest` of its own verdict, unless it was disputed.
+    DiskSet drained;                  // As that verdict said.
+    std::optional<Epoch> outranked;   // The ID's newest epoch when that came about.
+    bool succeeded = false;
 
     bool may_have_taken(const LeaseKey& lease, Generation offer) const;
   };
-  using Claimants = std::map<Key, Claimant>;
 
-  std::ranges::subrange<Claimants::const_iterator> claimants_of(HostId id) const;
   bool is_outranked(HostId id, Stamp stamp) const;
-  void keep(HostId id, const Record& record, Time reset_by);
+  void follow(Key key, Silent& host);
+  void keep(Key key, const Record& record, Time reset_by, std::optional<Generation> named = {});
   Task<> settle(Key key);
   Task<bool> await_stillness(Key key);
 
   Disks& disks_;
   Roster& roster_;
   Scheduler& scheduler_;
-  Claimants claimants_;  // Those that may be running.
+  std::map<Key, Claimant> claimants_;  // Those that may be running.
   std::set<Key> ended_;
   std::set<Key> strays_;  // A majority has another host's record of that epoch.
-  std::vector<Silent> silent_;
+  std::map<Key, Silent> silent_;
   Generation floor_ = 0;
   Time last_settled_ = kLongAgo;
   Tasks tasks_;

@@ -53,7 +53,8 @@ bool Drains::post_finished() {
     const DiskSet done = passed & drained(id);
     if ((check.disks & (done | newly_waived)).none()) continue;
     if (passed != board_[id].drained) {
-      board_.post(id, {board_[id].retired, passed});
+      board_.post(
+          id, {.retired = board_[id].retired, .drained = passed, .highest = board_[id].highest});
       if (!disks_.is_everything(disks_.answering())) tasks_.spawn(keep_posted(id));
     }
     check.disks &= ~done;

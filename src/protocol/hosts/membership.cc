@@ -1,6 +1,7 @@
 #include "protocol/hosts/membership.h"
 
 #include "protocol/hosts/doors.h"
+#include "protocol/hosts/witnesses.h"
 
 namespace tenure {
 namespace {
@@ -134,7 +135,8 @@ void Membership::send_pulse() {
                 .disowned = disowned_,
                 .heard = heard_disks(disks_),
                 .comparison = recovery_.last_comparison(),
-                .tag = tag()});
+                .tag = tag(),
+                .sees = hosts_seen(disks_, roster_)});
 }
 
 Task<bool> Membership::establish(bool claimed_blind) {
@@ -182,6 +184,8 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
           disks_.is_majority(disks_.deserted()) ? renewals_while_deserted_ + 1 : 0;
     }
     const Time sent = renewed_;
+    // A verdict on a stray holder of the ID can take drains off the board.
+    roster_.drain_for(id_, disks_.all() & ~roster_.drained(id_));
     send_pulse();
     // Presenters go by the record, which must not look like a dead host's.
     if (ledger_.has_offers()) chores.spawn(vouch_for_renewal());

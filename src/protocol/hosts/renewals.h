@@ -42,6 +42,8 @@ class Renewals {
   Time last_counted() const { return std::min(newest(), previous_); }
   bool doubts_newest() const { return previous_ != kNever && !expired_; }
   bool has_expired() const { return expired_; }
+  // The disks that have answered the reads which proved that.
+  DiskSet heard_at_expiry() const { return expired_ ? heard_at_expiry_ : DiskSet(); }
 
   // Renewal 0 is dated before the claim, so a record or a closed door will do to start the clock.
   void note_claim(Epoch epoch, Time now) {
@@ -65,7 +67,10 @@ class Renewals {
   // One of these, for a read that started after the expiry: a majority may have had the newest
   // pulse in time, or a majority lacked every pulse after those that count.
   void accept_newest() { previous_ = kNever; }
-  void note_expiry() { expired_ = true; }
+  void note_expiry(DiskSet heard = {}) {
+    heard_at_expiry_ = expired_ ? heard_at_expiry_ | heard : heard;
+    expired_ = true;
+  }
 
  private:
   void start(Stamp stamp, Time now) {
@@ -79,6 +84,7 @@ class Renewals {
   std::array<Time, 4> bounds_{kNever, kNever, kNever, kNever};
   Time previous_ = kNever;
   bool expired_ = false;
+  DiskSet heard_at_expiry_;
 };
 
 }  // namespace tenure

@@ -4,6 +4,7 @@
 
 #include "protocol/hosts/rings.h"
 #include "protocol/hosts/vouching.h"
+#include "protocol/hosts/witnesses.h"
 
 namespace tenure {
 namespace {
@@ -39,36 +40,21 @@ void look_for_expiry(const Disks& disks, Roster& roster, const Reading& reading,
     const DiskSet lacking = lacking_newest_pulse(disks, roster, reading, id) & heard;
     if (disks.is_majority(lacking & reading.settled()) && lacking != heard) {
       disks.scheduler().reached("roster: ignored a renewal on a minority");
-      return renewals.note_expiry();
+      return renewals.note_expiry(reading.answered());
     }
     // The connections may be old enough to tell by the time of the verdict.
     if (disks.is_majority(lacking) && reading.started() < roster.verdict_due(id)) return;
     renewals.accept_newest();  // That moves the deadline.
   }
   if (reading.started() >= roster.expiry_due(id) && is_conclusive(disks, reading, heard))
-    renewals.note_expiry();
-}
-
-// One disk may be dropping the host's writes, or be shown to it as a snapshot. A judge that hears
-// no other of that host's disks leaves the verdict to a running peer that uses more of them. A disk
-// with a bad sector counts as heard, since no peer could read more there.
-bool has_a_better_judge(const Disks& disks, const Roster& roster, DiskSet heard, HostId id) {
-  const auto disks_of = [&](HostId host) {
-    return roster.pulse(host).reach.value_or(Pulse::Reach()).in_use;
-  };
-  const DiskSet used = disks_of(id);
-  if ((used & heard).count() > 1 || roster.record(id).left) return false;
-  return std::ranges::any_of(roster.live_ids(), [&](HostId peer) {
-    return (disks_of(peer) & used).count() > 1 && peer != id &&
-           roster.silence(peer, disks.scheduler().now()) < disks.timers().expiry;
-  });
+    renewals.note_expiry(reading.answered());
 }
 
 bool proves_reset(const Disks& disks, const Roster& roster, const Reading& reading, HostId id) {
   const DiskSet heard = heard_of(disks, reading, id);
   return roster.renewals(id).has_expired() && reading.started() >= roster.verdict_due(id) &&
          is_conclusive(disks, reading, heard) &&
-         !has_a_better_judge(disks, roster, reading.answered(), id);
+         !is_overruled_by_a_peer(disks, roster, reading.answered(), id);
 }
 
 bool may_judge(const Disks& disks, const Roster& roster, const Reading& reading) {
@@ -108,6 +94,7 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
         disks.scheduler(), disks.scheduler().now() + Link::kLongestLag,
         roster.read(add_notices(notices, disks.layout(), ids), {From::kOne, Lane::kUrgent}));
   }
+  co_await hear_other_witnesses(disks, roster, reading.answered(), ids);
   if (!may_judge(disks, roster, reading)) co_return;
   for (const HostId id : ids) {
     look_for_expiry(disks, roster, reading, id);

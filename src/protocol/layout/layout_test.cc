@@ -161,7 +161,7 @@ TEST_F(LayoutTest, EntriesThatFillASectorComeBackAsWritten) {
 
 TEST_F(LayoutTest, NoticesAndMarksComeBackAsWritten) {
   NoticePage page;
-  for (Notice& notice : page) notice = {word(), below(32), word(), random()};
+  for (Notice& notice : page) notice = {word(), below(32), word(), random(), below(2) == 1};
   encode_notices(page, out);
   EXPECT_EQ(decode_notices(finish()), page);
 
@@ -185,6 +185,18 @@ TEST_F(LayoutTest, NoticesMergeAlikeInAnyOrder) {
     ASSERT_EQ(merged(merged(n[0], n[1]), n[2]), merged(n[0], merged(n[1], n[2])));
   }
   EXPECT_EQ(merged({.retired = 1, .drained = 0b111}, {.retired = 2, .drained = 0b001}).drained, 1);
+}
+
+TEST_F(LayoutTest, AVerdictOnABlindClaimantTakesNoDrainOfAnotherVerdict) {
+  const Notice own{.retired = 1, .drained = 0b100, .highest = 9, .names_a_claimant = true};
+  for (const Epoch epoch : {1, 2}) {
+    const Notice stray{.retired = epoch, .drained = 0b011, .highest = 5};
+    for (auto [merged, other] : {std::pair(own, stray), std::pair(stray, own)}) {
+      merged.merge(other);
+      EXPECT_EQ(merged.drained, epoch == 1 ? own.drained : DiskSet());
+      EXPECT_TRUE(merged.names_a_claimant);
+    }
+  }
 }
 
 TEST_F(LayoutTest, EitherCopyOfTheHeaderNamesTheDisk) {

@@ -2,19 +2,27 @@
 
 #include <algorithm>
 #include <numeric>
+#include <tuple>
 
 namespace tenure {
 
 static_assert(Layout::kNoticesPerPage * (4 + 1 + 4 + 8) <= kPayloadBytes);
 
+// In the byte of the drains, above the disks.
+constexpr uint8_t kNamesAClaimant = 0x80;
+
+bool Notice::has_the_verdict_of(const Notice& earlier) const {
+  return earlier.retired == retired && (earlier.highest == highest || !names_a_claimant);
+}
+
 void Notice::merge(const Notice& other) {
-  if (other.retired > retired) {
-    retired = other.retired;
-    drained.reset();
-  }
-  if (other.retired == retired) drained |= other.drained;
+  const Notice own = *this;
+  retired = std::max(retired, other.retired);
   claimed = std::max(claimed, other.claimed);
-  highest = std::max(highest, other.highest);
+  std::tie(highest, names_a_claimant) = std::max(std::pair(own.highest, own.names_a_claimant),
+                                                 std::pair(other.highest, other.names_a_claimant));
+  if (!has_the_verdict_of(own)) drained.reset();
+  if (has_the_verdict_of(other)) drained |= other.drained;
 }
 
 uint8_t Marks::replacements() const { return std::reduce(copies.begin(), copies.end()) % 32; }
@@ -65,7 +73,9 @@ Marks decode_marks(SectorView sector) {
 void encode_notices(const NoticePage& page, ExtentBuilder& out) {
   out.begin_sector();
   for (const Notice& notice : page) {
-    out.put(notice.retired).put_disks(notice.drained).put(notice.claimed).put(notice.highest);
+    const uint8_t flag = notice.names_a_claimant ? kNamesAClaimant : 0;
+    out.put(notice.retired).put<uint8_t>(notice.drained.to_ulong() | flag);
+    out.put(notice.claimed).put(notice.highest);
   }
 }
 
@@ -73,8 +83,10 @@ NoticePage decode_notices(SectorView sector) {
   FieldReader fields(sector);
   NoticePage page;
   for (Notice& notice : page) {
-    notice = {fields.get<Epoch>(), fields.get_disks(), fields.get<Epoch>(),
-              fields.get<Generation>()};
+    const auto retired = fields.get<Epoch>();
+    const auto drained = fields.get<uint8_t>();
+    notice = {retired, drained, fields.get<Epoch>(), fields.get<Generation>(),
+              (drained & kNamesAClaimant) != 0};
   }
   return page;
 }

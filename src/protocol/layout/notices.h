@@ -17,7 +17,12 @@ struct Notice {
   // These two stand in for doors and records that too few disks hold.
   Epoch claimed = 0;       // Somebody has tried for this epoch.
   Generation highest = 0;  // A record with this `highest` was written.
+  // That `highest` came with the verdict on a blind claimant. Another host may have had its epoch,
+  // so only drains that come with the same `highest` are known to be later than its end.
+  bool names_a_claimant = false;
 
+  // Whether `earlier`, which has been merged into this, had its drains after the same verdict.
+  bool has_the_verdict_of(const Notice& earlier) const;
   void merge(const Notice& other);
   bool operator==(const Notice&) const = default;
 };

@@ -11,6 +11,21 @@ std::optional<Pulse::Reach> decode_reach(FieldReader& fields) {
   return counts ? std::optional(reach) : std::nullopt;
 }
 
+constexpr size_t kWordBits = 64;
+
+void encode_hosts(Pulse::Hosts hosts, ExtentBuilder& out) {
+  for (size_t first = 0; first < hosts.size(); first += kWordBits, hosts >>= kWordBits)
+    out.put<uint64_t>((hosts & Pulse::Hosts(UINT64_MAX)).to_ullong());
+}
+
+Pulse::Hosts decode_hosts(FieldReader& fields) {
+  Pulse::Hosts hosts;
+  for (size_t first = 0; first < hosts.size(); first += kWordBits) {
+    if (const auto word = fields.get<uint64_t>()) hosts |= Pulse::Hosts(word) << first;
+  }
+  return hosts;
+}
+
 }  // namespace
 
 void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
@@ -24,6 +39,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   out.put<uint8_t>(pulse.reach ? 1 : 0).put_disks(reach.answering).put_disks(reach.in_use);
   out.put_disks(pulse.heard).put_disks(pulse.comparison.disks).put(pulse.comparison.began);
   out.put(pulse.tag);
+  encode_hosts(pulse.sees, out);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -39,7 +55,8 @@ Pulse decode_pulse(SectorView sector) {
           .reach = decode_reach(fields),
           .heard = fields.get_disks(),
           .comparison = {fields.get_disks(), fields.get<Generation>()},
-          .tag = fields.get<uint32_t>()};
+          .tag = fields.get<uint32_t>(),
+          .sees = decode_hosts(fields)};
 }
 
 }  // namespace tenure

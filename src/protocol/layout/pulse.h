@@ -31,6 +31,9 @@ struct Pulse {
     Generation began = 0;  // By the generation clock.
   } comparison;
   uint32_t tag = 0;  // The Stamp::tag of its host's record.
+  // The hosts that it has seen renew within a fence time: see witnesses.h. 0.2.0 names none.
+  using Hosts = std::bitset<2048>;
+  Hosts sees;
 };
 
 void encode_pulse(const Pulse& pulse, ExtentBuilder& out);

@@ -19,6 +19,7 @@ TEST(Pulse, OfAnOlderHostNamesNoDiskAsHeardOrCompared) {
   EXPECT_FALSE(pulse.reach);
   EXPECT_TRUE(pulse.heard.none());
   EXPECT_TRUE(pulse.comparison.disks.none());
+  EXPECT_TRUE(pulse.sees.none());
 }
 
 TEST(Pulse, KeepsTheFieldsOfOlderHostsInPlace) {
@@ -28,6 +29,7 @@ TEST(Pulse, KeepsTheFieldsOfOlderHostsInPlace) {
   Pulse pulse = decode_pulse(sector_at(*old.data, 0));
   pulse.heard = 0b111;
   pulse.comparison = {0b101, 450};
+  pulse.sees.set(0).set(64).set(2047);
   ExtentBuilder out(1, 9);
   encode_pulse(pulse, out);
   const Extent written = out.finish();
@@ -38,6 +40,7 @@ TEST(Pulse, KeepsTheFieldsOfOlderHostsInPlace) {
   EXPECT_EQ(read.heard, pulse.heard);
   EXPECT_EQ(read.comparison.disks, pulse.comparison.disks);
   EXPECT_EQ(read.comparison.began, pulse.comparison.began);
+  EXPECT_EQ(read.sees, pulse.sees);
 }
 
 }  // namespace

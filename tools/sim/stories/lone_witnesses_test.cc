@@ -38,5 +38,55 @@ TEST_F(LoneWitness, JudgesOnceThatPeerHasStoppedToo) {
   EXPECT_THAT(cluster.acquire(kRival, lease, 47s), granted());
 }
 
+// H33. Each judge stops waiting for B, and each says that it uses B.
+class SlowSecondDisk : public testing::TestWithParam<Duration> {};
+
+TEST_P(SlowSecondDisk, KeepsNoDeadHostsLease) {
+  Stage cluster;
+  cluster.hide(kHolder, {kC});
+  cluster.wait(2min);
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 1min), granted());
+  cluster.slow({kB}, {.latency = GetParam()}, kForGood);
+  cluster.wait(1min);
+  cluster.kill_host(kHolder);
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), GetParam() <= 3s ? 49s : 60s), granted());
+}
+
+INSTANTIATE_TEST_SUITE_P(Latencies, SlowSecondDisk, testing::Values(2s, 2500ms, 3s, 8s));
+
+// Each host watches a part of so large a fleet, and only one host uses both of the holder's disks.
+class LoneWitnessesOfAFleet : public testing::TestWithParam<uint64_t> {
+ protected:
+  static constexpr HostNumber kHosts = 140;
+
+  void cut_paths(bool of_the_whole_fleet) {
+    cluster.hide(kHolder, {kC});
+    for (HostNumber host = kRival; host < (of_the_whole_fleet ? kHosts : kWitness); ++host) {
+      if (host != kWitness) cluster.hide(host, {kB});
+    }
+    cluster.wait(2min);
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 1min), granted());
+  }
+
+  Stage cluster{{.seed = GetParam(), .hosts = kHosts}};
+};
+
+TEST_P(LoneWitnessesOfAFleet, TakeADeadHostsLease) {
+  cut_paths(true);
+  cluster.kill_host(kHolder);
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 60s), granted());
+}
+
+TEST_P(LoneWitnessesOfAFleet, GiveNoVerdictWhileAPeerHearsMore) {
+  cut_paths(false);
+  cluster.begin_doubt(kA);
+  cluster.divert({kHolder}, kA, cluster.contents(kA), kForGood);
+  const Story::Call& call = cluster.ask(kRival, image_on(kA), 2min);
+  cluster.await(call);
+  EXPECT_TRUE(!call.granted() || cluster.reset_at(kHolder).value_or(kForever) < call.returned);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LoneWitnessesOfAFleet, testing::Range<uint64_t>(1, 5));
+
 }  // namespace
 }  // namespace tenure::sim

@@ -24,8 +24,32 @@ class OutrankedClaimants : public RepeatedEpochs {
 
   void expect_the_lease_only_after_a_drain() {
     cluster.world.start(kWitness, {.host_id = id + 1});
-    EXPECT_THAT(cluster.acquire(kWitness, image_on(kB), 2min), Not(granted()));
-    EXPECT_THAT(cluster.acquire(kWitness, image_on(kB), 15min), granted());
+    expect_a_drain_on(kWitness);
+  }
+
+  // The rival cannot renew, and is reset with a write in B. The witness gives the verdict,
+  // and only then does A return.
+  void judge_before_the_stray_shows() {
+    cluster.kill_disk(kA);
+    cluster.world.start(kWitness, {.host_id = id + 1});
+    ASSERT_TRUE(cluster.joins(kWitness));
+    ASSERT_THAT(cluster.acquire(kRival, image_on(kB), 5min), granted());
+    cluster.wait(1min);
+    cluster.wait_for_renewal(kRival);
+    cluster.wait(1s);
+    cluster.fail_sectors({kRival}, {kB, kC}, cluster.layout().pulses(), 1min);
+    cluster.wait(35s);
+    cluster.stall({kB}, 10min, Traffic::kWrites);
+    cluster.wait(13s);
+    ASSERT_TRUE(cluster.reset_at(kRival));
+    cluster.start_disk(kA);
+    cluster.wait(1min);
+    ASSERT_TRUE(cluster.up(kWitness));
+  }
+
+  void expect_a_drain_on(HostNumber host) {
+    EXPECT_THAT(cluster.acquire(host, image_on(kB), 2min), Not(granted()));
+    EXPECT_THAT(cluster.acquire(host, image_on(kB), 15min), granted());
   }
 
   // The rival takes the witness's offer and dies, and then the witness reaches A.
@@ -106,6 +130,39 @@ TEST_P(OutrankedClaimants, KeepTheOffersThatTheyTook) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OutrankedClaimants, testing::Range<uint64_t>(1, 13));
+
+// H32. The seed also picks the stray: its epoch may be later, and its generations higher.
+class JudgedClaimants : public OutrankedClaimants {
+ protected:
+  JudgedClaimants() {
+    const uint64_t kind = GetParam() % 4;
+    lose([&] {
+      if (kind == 1) cluster.wait(1h);
+      if (kind >= 2) use_a_later_epoch();
+      if (kind != 2) judge_the_holder();
+    });
+    cluster.wait(10min);
+    judge_before_the_stray_shows();
+  }
+};
+
+TEST_P(JudgedClaimants, AreDrainedByTheirJudge) { expect_a_drain_on(kWitness); }
+
+TEST_P(JudgedClaimants, AreDrainedByANewHost) {
+  cluster.world.start(kHolder, {.host_id = (id + 1) % cluster.layout().host_ids + 1});
+  ASSERT_TRUE(cluster.joins(kHolder));
+  expect_a_drain_on(kHolder);
+}
+
+TEST_P(JudgedClaimants, AreDrainedOnceTheirIdIsUsedAgain) {
+  cluster.world.start(kHolder, {.host_id = id});
+  ASSERT_TRUE(cluster.joins(kHolder));
+  cluster.kill_daemon(kWitness, 100ms);
+  cluster.wait(1s);
+  expect_a_drain_on(kWitness);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, JudgedClaimants, testing::Range<uint64_t>(1, 13));
 
 }  // namespace
 }  // namespace tenure::sim
