@@ -236,10 +236,10 @@ DiskSet Disputes::drain(const LeaseKey& lease, DiskSet wanted) {
 
 DiskSet Disputes::undrained() const {
   DiskSet undrained;
-  for (const Silent& host : silent_) {
+  for (const auto& [key, host] : silent_) {
     const auto shows = [&](EntryState state) { return host.record.filter.may_have(state); };
-    if (std::ranges::any_of(kStatesOfAHolder, shows))
-      undrained |= disks_.all() & ~disks_.drained_since(host.reset_by);
+    if (host.outranked && std::ranges::any_of(kStatesOfAHolder, shows))
+      undrained |= disks_.all() & ~host.drained & ~disks_.drained_since(host.reset_by);
   }
   return undrained;
 }
