@@ -2,6 +2,7 @@
 
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -11,6 +12,7 @@ from small_cluster import WRONG_RELEASE_SHOWS, eventually
 from test_libvirt_guards import network_disk
 from test_libvirt_guests import (AUTOMATIC, UNKNOWN_VOLUME, driver, findings, image,  # noqa: F401
                                  libvirtd)
+from test_libvirt_handovers import image_array_stalled
 from test_libvirt_images import UNMAPPED, await_free, filer, key, path  # noqa: F401
 from test_libvirt_library import library, library_path  # noqa: F401
 from test_libvirt_preload import HELD, overlay_of
@@ -242,6 +244,29 @@ def test_a_copys_base_stays_leased_though_qemu_has_yet_to_open_it(hosts, filer, 
     copy.end()
     driver(qemu).detach()
     assert "Failed to acquire lock" in filer.launch("rival", disk(path), key("rival")).outcome
+
+
+@pytest.mark.parametrize("settings", ["", AUTOMATIC], ids=["explicit", "automatic"])
+def test_the_end_of_a_block_job_waits_for_no_drain(cluster, libvirtd, driver, path, settings):
+    """Until the release returns, libvirt could not read the status that it has saved."""
+    libvirtd.configure(driver=settings)
+    libvirtd.mount(path.parent)
+    libvirtd.configure_tenure('[image_disks]\n"/*" = [0]')
+    qemu = libvirtd.start("vm", lease("vm"))
+    guest = driver(qemu)
+    target = [automatic(path)] * bool(settings) + [named(path)]
+    guest.attach(*target)
+    qemu.devices.append(mirror_to(disk(path)).replace("<mirror", "<mirror job=''"))
+    qemu.save()
+    with ThreadPoolExecutor() as threads, image_array_stalled(cluster):
+        threads.submit(guest.detach, target[0]).result(timeout=20)  # A release gives up at 30 s.
+    guest.attach(*target)
+    time.sleep(WRONG_RELEASE_SHOWS)
+    assert HELD in libvirtd.launch("rival", disk(path), lease("rival")).outcome
+    guest.detach(target[0])
+    guest.attach(*target)
+    guest.detach(target[0])
+    libvirtd.start("rival", disk(path), lease("rival"))
 
 
 def test_an_overlay_is_free_once_a_snapshots_job_has_closed_it(filer, driver, path):

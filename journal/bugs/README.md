@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-324 fixed, 31 open, 9 no fix possible.
+326 fixed, 29 open, 9 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -353,8 +353,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V33](V33.md) | 4 | fixed | A backup's deleted scratch file keeps its lease | `test_a_backups_scratch_file_is_free_once_the_backup_ends` in `tests/test_libvirt_lifetimes.py`; `test_an_image_that_is_open_stays_leased_though_its_link_is_deleted` in `tests/test_libvirt_lifetimes.py` |
 | [V34](V34.md) | 4 | open | A slow check at the destination strands a migrating guest | `test_a_guest_runs_somewhere_after_its_destinations_check_was_too_slow` in `tests/slow/test_libvirt_long_drains.py` |
 | [V41](V41.md) | 4 | fixed | A guest does not autostart on a host that is slow to join | `test_an_autostart_waits_for_a_host_that_is_slow_to_join` in `tests/libvirt/start_stories.py` |
-| [V47](V47.md) | 4 | open | A start waits only 6 s for a reader that has ended on another host | `test_so_does_a_writer_on_another_host` in `tests/alone/test_ended_readers.py` |
-| [V49](V49.md) | 4 | open | A libvirtd that dies as a block job ends loses its guest | `test_a_guest_is_still_known_if_libvirtd_dies_in_a_pivot` in `tests/libvirt/restart_stories.py` |
+| [V47](V47.md) | 4 | fixed | A start waits only 6 s for a reader that has ended on another host | `test_so_does_a_writer_on_another_host` in `tests/alone/test_ended_readers.py` |
+| [V49](V49.md) | 4 | fixed | A libvirtd that dies as a block job ends loses its guest | `test_a_guest_is_still_known_if_libvirtd_dies_in_a_pivot` in `tests/libvirt/restart_stories.py`; `test_the_end_of_a_block_job_waits_for_no_drain` in `tests/test_libvirt_overwrites.py` |
 | [V53](V53.md) | 4 | fixed | A guest with a `<shareable/>` LUN and a part of it is refused with no cause | `test_a_guest_with_a_shareable_whole_and_a_part_is_told_so` in `tests/test_libvirt_shareable_disks.py` |
 | [W5](W5.md) | 4 | fixed | Leaving, stopping or rebooting while one array is down resets the host | `Leaving.RenewsOnTheOtherDisksUntilAStuckWriteHasEnded` in `tools/sim/stories/leaving_test.cc`; `leave_while_one_array_is_down` in `tools/san/hidden_outages.py` |
 | [W6](W6.md) | 4 | fixed | A crashed daemon is not restarted while another unit stops | `crash_while_another_unit_stops`, `crash_during_a_stop`, `crash_during_a_reboot` in `tools/qemu/crashes.py` |

@@ -1,10 +1,9 @@
 # V47. A start waits only 6 s for a reader that has ended on another host
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_so_does_a_writer_on_another_host` in `tests/alone/test_ended_readers.py`
 - **Found by:** a test that failed once
-- **Known issue:** If a guest that read an image has just ended, and its host's `sync` takes over 6 s, a writer's start on another host is refused as "shared by" that host. Start it again.
 
 ## How it showed
 
@@ -16,8 +15,8 @@ It is the rest of [V23](V23.md). While a host awaits its ended reader's writes, 
 
 ## Fix
 
-None has been built. Left to try: mark the share's entry as ending, as a writer's is, which changes the protocol. To wait 30 s for every share would be worse: a writer that waits holds up new readers, and so their starts and migrations.
+A writer that is refused for a reader on another host now watches the lease for the rest of its 30 s, and asks again if those readers go. It only reads the status meanwhile, so it holds up no new reader. To mark the share as ending would have changed the protocol.
 
 ## Cost
 
-None yet.
+A start, or a command that overwrites an image, is refused after 30 s and not 6 s if a guest on another host still shares that image.

@@ -1,10 +1,9 @@
 # V49. A libvirtd that dies as a block job ends loses its guest
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `test_a_guest_is_still_known_if_libvirtd_dies_in_a_pivot` in `tests/libvirt/restart_stories.py`
+- **Test:** `test_a_guest_is_still_known_if_libvirtd_dies_in_a_pivot` in `tests/libvirt/restart_stories.py`; `test_the_end_of_a_block_job_waits_for_no_drain` in `tests/test_libvirt_overwrites.py`
 - **Found by:** a tester of libvirt
-- **Known issue:** If libvirtd is killed in the 2 s after a block job's pivot or abort, it comes back with the guest shut off, while QEMU runs on and keeps its leases. Shut the guest down from inside, or kill its QEMU. After a pivot, give its definition the new image before you start it.
 
 ## How it showed
 
@@ -16,8 +15,8 @@ libvirt 9.0 saves a status that it cannot read back, releases the old image, and
 
 ## Fix
 
-None has been built. Left to try: have the hook make that release in the background. A plug or a copy that follows must then wait for it. That narrows the window to what libvirt has by itself.
+While the status is the one that libvirt cannot read, the library only begins the release, and the daemon finishes it. A plug or a copy that wants such a lease again waits for that. What is left of the instant is libvirt's own, and a few calls to the daemon.
 
 ## Cost
 
-None yet.
+A pivot or an abort returns about 2 s before the old image is free. A start or a command that wants it waits.

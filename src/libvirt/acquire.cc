@@ -213,6 +213,21 @@ Expected<> hold(const Proxy& proxy, std::vector<LeaseRequest> leases,
   return hold_through_gates(std::move(leases), proxy, kWaitForResume);
 }
 
+// The end of a block job may still be releasing some, and a second release waits for the first.
+Expected<> hold_after_releases(const Proxy& proxy, const std::vector<LeaseRequest>& leases,
+                               bool may_need_pin) {
+  Expected<> held = hold(proxy, leases, std::nullopt, may_need_pin);
+  for (size_t left = leases.size(); left > 0 && !held; --left) {
+    const std::string lease = held.error().lease;
+    const auto holdings = proxy.list();
+    if (held.error().code != ErrorCode::kRefused || !holdings ||
+        std::ranges::count(*holdings, lease, &Holding::name) != 0 || !proxy.release({lease}))
+      break;
+    held = hold(proxy, leases, std::nullopt, may_need_pin);
+  }
+  return held;
+}
+
 // A resume would come with the state.
 bool is_plugged_in_again(const GuestStatus& guest, const Settings& settings,
                          const std::vector<LeaseRequest>& leases, std::string_view path) {
@@ -293,7 +308,10 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
   if (done && (state || !running)) done = add_unasked(*guest, settings, proxy, state, leases);
   if (done) done = add_new_wholes(*guest, settings, proxy, leases);
   if (done && !running && !may_need_pin) spare_held(*guest, settings, proxy, leases);
-  if (done) done = hold(proxy, leases, state, may_need_pin);
+  if (done) {
+    done = named && !state ? hold_after_releases(proxy, leases, may_need_pin)
+                           : hold(proxy, leases, state, may_need_pin);
+  }
   if (!done) return done;
   if (named) note_identity(libvirtd, *guest, named->path);
   if (!state) std::ranges::for_each(fresh, drop_page_cache);

@@ -70,6 +70,8 @@ struct GuestStatus {
   std::vector<std::string> memories;  // The files of its NVDIMMs and the like.
   // The target of a copy, and a backing file of it. QEMU may open that only at the pivot.
   std::vector<std::pair<std::string, std::string>> bases_of_copies;
+  // A block job is ending, and a libvirtd that started now could not read this status.
+  bool is_in_limbo = false;
 
   bool is_starting() const { return job == "start"; }
   bool is_arriving() const { return job == "migration in"; }

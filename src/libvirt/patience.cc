@@ -56,6 +56,24 @@ Duration extra_drain(const Status& status) {
          kDrain;
 }
 
+// Only a reader's own host knows whether it has ended.
+bool is_shared_elsewhere(const Status& status) {
+  return !status.leases.empty() &&
+         std::ranges::any_of(status.leases.front().readers, [&](const LeaseHolder& reader) {
+           return reader.host_id != status.host_id;
+         });
+}
+
+// It only looks, since a writer that waits in the daemon holds up new readers.
+bool outlast_readers(const std::string& lease, Clock::time_point deadline) {
+  while (Clock::now() < deadline) {
+    std::this_thread::sleep_for(500ms);
+    const std::optional<Status> status = look_up(lease, default_socket_path());
+    if (!status || !is_shared_elsewhere(*status)) return status.has_value();
+  }
+  return false;
+}
+
 }  // namespace
 
 // A Client would mark this process, which may be libvirtd, and every QEMU would inherit the mark.
@@ -88,9 +106,12 @@ Expected<> patiently(const std::function<Expected<>()>& hold) {
     const bool joining = is_rebooting(*status, Clock::now() - began);
     if (std::exchange(was_joining, joining) || joining) {
       deadline = Clock::now() + kPatience;
-    } else if (Clock::now() > deadline + 2 * extra_drain(*status) || !is_on_its_way_out(*status)) {
-      return held;
+      continue;
     }
+    const auto end = deadline + 2 * extra_drain(*status);
+    if (Clock::now() > end) return held;
+    if (is_on_its_way_out(*status)) continue;
+    if (!is_shared_elsewhere(*status) || !outlast_readers(held.error().lease, end)) return held;
   }
 }
 

@@ -10,7 +10,10 @@
 #include <array>
 #include <functional>
 #include <set>
+#include <thread>
 
+#include "base/time.h"
+#include "client/conversation.h"
 #include "libvirt/arrays.h"
 #include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
@@ -22,6 +25,8 @@
 
 namespace tenure::libvirt {
 namespace {
+
+constexpr int kLooksAtRelease = 200;
 
 const Holding* find(const std::vector<Holding>& holdings, const std::string& name) {
   const auto found = std::ranges::find(holdings, name, &Holding::name);
@@ -79,6 +84,29 @@ Expected<> release_for_good(const std::vector<std::string>& names, const Proxy& 
     Expected<> done = proxy.release(names);
     return done || done.error().code == ErrorCode::kRefused ? done : Expected<>();
   });
+}
+
+// Returns once the daemon has begun. The request then goes with its connection, and is never sent
+// again, so it cannot end a later grant.
+Expected<> begin_release(std::vector<std::string> names, pid_t pid) {
+  const Proxy proxy(pid);
+  const auto before = proxy.list();
+  if (!before) return tl::make_unexpected(before.error());
+  std::erase_if(names, [&](const std::string& name) { return find(*before, name) == nullptr; });
+  if (names.empty()) return {};
+  wire::ForProcess request{.pid = pid, .action = wire::ForProcess::Action::kRelease};
+  request.asker = getpid();
+  for (const std::string& name : names) request.leases.push_back({.name = name});
+  Conversation conversation;
+  if (conversation.open_unmarked(proxy.socket_path()))
+    (void)conversation.ask<wire::Done>(std::move(request), [](const auto&) {});
+  const auto has_begun = [&](const std::vector<Holding>& holdings) {
+    return std::ranges::none_of(names, [&](const auto& name) { return find(holdings, name); });
+  };
+  for (int looks = 0; looks < kLooksAtRelease; ++looks, std::this_thread::sleep_for(5ms)) {
+    if (proxy.list().map(has_begun).value_or(false)) return {};
+  }
+  return release_for_good(names, proxy);
 }
 
 // The status still lists a disk that is being unplugged. It lacks one whose plug has failed.
@@ -209,7 +237,8 @@ Expected<> release_unused(const Libvirtd& libvirtd, const GuestStatus& guest,
   // Only its path shows whether QEMU has a snapshot's overlay open, as the status may lack it.
   if (guest.job == "snapshot" && !(named && is_closed(guest, named->path))) unused.clear();
   Expected<> done = check_guarded_without(guest, settings, unused);
-  if (done && !unused.empty()) done = release_for_good(unused, proxy);
+  if (done && !unused.empty())
+    done = guest.is_in_limbo ? begin_release(unused, guest.pid) : release_for_good(unused, proxy);
   // A paused QEMU may have closed for writing what it will write again.
   for (const std::string& image : images) {
     if (!done || guest.state != "running" || use_of(guest, image) != Use::kReads) continue;

@@ -2,7 +2,6 @@
 
 import threading
 
-import pytest
 from libvirtd_files import Libvirtd, disk
 from small_cluster import eventually
 from test_late_writes import WRITERS, image, kill_writer, turn  # noqa: F401
@@ -36,7 +35,6 @@ def test_a_writer_waits_for_a_reader_whose_host_is_still_writing(
     libvirtd.start("writer", disk(shared), key("writer"))
 
 
-@pytest.mark.xfail(strict=True, reason="V47", raises=AssertionError)
 def test_so_does_a_writer_on_another_host(
         cluster, hosts, libvirtd, library_path, image):  # noqa: F811
     other = Libvirtd(hosts[1], library_path)

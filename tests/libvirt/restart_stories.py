@@ -114,7 +114,6 @@ def test_a_guest_that_arrives_paused_resumes_though_its_sources_daemon_restarted
     beta.virsh("resume", "vm")
 
 
-@pytest.mark.xfail(strict=True, reason="V49", raises=AssertionError)
 @with_leases
 def test_a_guest_is_still_known_if_libvirtd_dies_in_a_pivot(defined_site):
     site = defined_site
@@ -129,3 +128,18 @@ def test_a_guest_is_still_known_if_libvirtd_dies_in_a_pivot(defined_site):
         time.sleep(5)
         alpha.crash_libvirtd()
     assert alpha.state("vm") == "running"
+
+
+def test_a_guest_is_copied_back_and_forth_at_once(defined_site):
+    """The release of each old image is still under way."""
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    old, new = site.lun("a"), site.lun("b")
+    alpha.virsh("create", xml=guest("vm", old.disk(), lease("vm")))
+    copy = "blockcopy vm vda {} --blockdev --raw --reuse-external --transient-job {}"
+    steps = (new, "--finish"), (new, "--pivot"), (old, "--pivot")
+    for target, end in steps:
+        alpha.virsh(*copy.format(target.path, end).split())
+    beta.virsh("create", xml=guest("next", new.disk(), lease("next")))
+    assert "held by host" in beta.refusal("create", xml=guest("rival", old.disk(), lease("rival")))
+    assert alpha.guest_problems() == []
