@@ -1,10 +1,9 @@
 # D40. A service's second mount of FAT can pass for the first
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_even_in_a_container`, `test_even_while_no_daemon_runs` in `tests/alone/test_others_mounts.py`
 - **Found by:** a developer, while fixing D38
-- **Known issue:** A file system other than ext4, XFS, F2FS, EROFS or Btrfs that was already mounted at the grant keeps no lease if a service unmounts it and mounts it again in the same way while the daemon restarts. Name the lease for the device.
 
 ## How it showed
 
@@ -15,12 +14,15 @@ the lease moved. So it did when the host's own mount was replaced while no daemo
 
 Nothing that the daemon reads differs from a file system that has stayed mounted since before the grant, and so is the host's own.
 
-## Attempts
+## Fix
 
-D38 covers a holder's own mount, a named device, and an unmount that the daemon sees. Taking all such file systems for new after
-a restart would let `/boot/efi` keep every lease on the host. Left to try is the unique ID that Linux 6.8 gives each mount. Older
-kernels reuse their IDs at once.
+The ledger keeps the ID of its oldest mount, from `listmount` and `statmount`. Linux 6.8 and later never reuse that ID, and 6.12 and later
+show it for every mount namespace. One that has no such ID and is not in the daemon's table always counts as new ([D41](D41.md)).
+
+Debian 12's own kernel, 6.1, has neither call. So there the containers are covered by that strict rule, and the restart is not
+([D43](D43.md)).
 
 ## Cost
 
-None.
+Such a file system also counts as new if its oldest mount goes while a bind mount stays, or if a daemon starts in a new mount namespace.
+The packaged unit makes none. On a host that has one, as `/boot/efi` is, each look makes one more system call for each mount. That was not timed.

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-326 fixed, 29 open, 9 no fix possible.
+326 fixed, 30 open, 9 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -92,9 +92,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D34](D34.md) | 2 | fixed | A mount that nothing shows to be a holder's | `test_a_mount_from_another_cgroup_keeps_a_lease_that_names_no_device` in `tests/alone/test_left_mounts.py`; `test_a_services_mount_keeps_the_lease`, `test_so_does_a_remount`, `test_it_keeps_that_of_a_command_of_one_program`, `test_it_keeps_that_of_a_holder_that_died_while_no_daemon_ran`, `test_a_kind_that_nothing_lists_keeps_the_lease_from_a_container`, `test_it_keeps_the_lease_after_a_lazy_unmount_and_a_restart` in `tests/alone/test_others_mounts.py` |
 | [D38](D38.md) | 2 | fixed | A file system with no serial number looks old once it is mounted afresh | `test_it_keeps_the_lease_once_its_holder_has_mounted_it_afresh`, `test_it_keeps_the_lease_once_a_service_has_mounted_it_afresh` in `tests/alone/test_others_mounts.py` |
 | [D39](D39.md) | 2 | fixed | A holder that has left its cgroup loses its ledger | `test_it_keeps_that_of_a_holder_that_has_left_its_cgroup` in `tests/alone/test_others_mounts.py` |
-| [D40](D40.md) | 2 | open | A service's second mount of FAT can pass for the first | `test_even_in_a_container`, `test_even_while_no_daemon_runs` in `tests/alone/test_others_mounts.py` |
+| [D40](D40.md) | 2 | fixed | A service's second mount of FAT can pass for the first | `test_even_in_a_container`, `test_even_while_no_daemon_runs` in `tests/alone/test_others_mounts.py` |
 | [D41](D41.md) | 2 | fixed | A remount that no table shows keeps no lease | `test_so_does_one_that_no_process_shows`, `test_nor_does_an_older_pool_of_which_the_table_names_one_device` in `tests/alone/test_mount_evidence.py` |
 | [D42](D42.md) | 2 | fixed | A bystander's lease on a device takes over a service's mount | `test_nor_does_that_of_one_whose_lease_names_the_device` in `tests/alone/test_mount_evidence.py` |
+| [D43](D43.md) | 2 | open | Before Linux 6.8, a service's second mount of FAT can pass for the first | `test_even_while_no_daemon_runs[old kernel]` in `tests/alone/test_others_mounts.py` |
 | [G6a](G6a.md) | 2 | no fix possible | An array holds one write back past the drain check | `HeldWrites.ATakeoverWaitsForAWriteThatTheArrayHoldsBack` in `tools/sim/open_bugs/held_writes_test.cc`; `held_write` in `tools/san/accidents.py` |
 | [G6b](G6b.md) | 2 | open | Two hosts share only a disk that loses writes, or one has nothing but snapshots | `LyingDisks.AGrantOutlivesARollbackOfTheOnlySharedDisk`, `LyingDisks.AHolderOutlivesASplitOfTheOnlySharedDisk`, `LyingDisks.AHostWithNothingButSnapshotsGrantsNothing` in `tools/sim/open_bugs/lying_disks_test.cc` |
 | [G6c](G6c.md) | 2 | fixed | Nothing checks that the images have left an array that is replaced | `Repair.IsRefusedWhileAHolderMayWriteToTheOldArray`, `Repair.IsRefusedWhileAnImageIsOnAnOldArrayThatNoHostLists` in `tools/sim/stories/repairs_test.cc`; `ALinkThatNowLeadsToAnotherDeviceIsAReconnection` in `src/platform/disks/direct_disk_test.cc` |
@@ -252,8 +253,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T90](T90.md) | 3 | fixed | A blind claimant whose last record is on one disk leaves a dispute for good | `BlindClaimants.LeaveNoDisputeIfTheirLastRecordIsOnOneDisk` in `tools/sim/stories/repeated_epochs_test.cc` |
 | [T92](T92.md) | 3 | fixed | A repair that succeeded before a restart says that nothing was written | `test_a_repair_that_is_sent_again_does_not_say_that_nothing_changed` in `tests/test_interrupted_commands.py` |
 | [T96](T96.md) | 3 | open | Taking arrays down one at a time opens a dispute about a host that left | `RollingArrays.OpenNoDisputeAboutAHostThatLeft` in `tools/sim/open_bugs/rolling_arrays_test.cc` |
-| [T102](T102.md) | 3 | open | Unmounting an old read-only file system keeps leases | `test_nor_after_a_lazy_unmount`, `test_an_older_read_only_one_that_lives_on_in_a_container_keeps_none` in `tests/alone/test_mount_evidence.py` |
-| [T103](T103.md) | 3 | fixed | A local mount holds up a failover and a shutdown | `test_a_local_device_keeps_no_lease`, `test_only_a_shutdown_unmounts_what_keeps_the_daemon_from_stopping` in `tests/alone/test_mount_evidence.py`; `LocalDevices.AreThoseWhoseEveryPartIsOnABusThatNoOtherHostHas` in `src/daemon/holders/local_devices_test.cc` |
+| [T102](T102.md) | 3 | open | Unmounting an old read-only file system keeps leases | `test_nor_after_a_lazy_unmount`, `test_an_older_read_only_one_that_lives_on_in_a_container_keeps_none`, `test_quotactl_shows_the_state_of_one_that_nothing_else_does` in `tests/alone/test_mount_evidence.py` |
+| [T103](T103.md) | 3 | open | A local mount holds up a failover and a shutdown | `test_a_local_device_keeps_no_lease`, `test_nor_does_one_that_is_not_known_to_be_local`, `test_only_a_shutdown_unmounts_what_keeps_the_daemon_from_stopping` in `tests/alone/test_mount_evidence.py`; `LocalDevices.AreThoseWhoseEveryPartIsOnABusThatNoOtherHostHas` in `src/daemon/holders/local_devices_test.cc` |
 | [T104](T104.md) | 3 | fixed | Ended holders' ledgers pile up while mounts overlap | `test_a_mount_keeps_no_ledger_that_no_lease_needs` in `tests/alone/test_mount_evidence.py` |
 | [T105](T105.md) | 3 | fixed | Past mounts delay a dead holder's leases | `test_a_past_mounts_device_is_not_opened_for_each_lease` in `tests/slow/test_past_mounts.py` |
 | [T109](T109.md) | 3 | fixed | A migration stops a guest whose NVRAM another guest holds, and it cannot resume | `test_a_migration_is_refused_early_if_another_guest_has_the_nvram` in `tests/test_libvirt_devices.py` |

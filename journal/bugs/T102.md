@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 3
-- **Test:** `test_nor_after_a_lazy_unmount`, `test_an_older_read_only_one_that_lives_on_in_a_container_keeps_none` in `tests/alone/test_mount_evidence.py`
+- **Test:** `test_nor_after_a_lazy_unmount`, `test_an_older_read_only_one_that_lives_on_in_a_container_keeps_none`, `test_quotactl_shows_the_state_of_one_that_nothing_else_does` in `tests/alone/test_mount_evidence.py`
 - **Found by:** a tester of D34's fix
-- **Known issue:** After `umount -l` of a read-only filesystem other than ext4 or EROFS, the host's leases that name no device wait until its last user has closed it. End that user.
+- **Known issue:** After `umount -l` of a filesystem other than ext4, EROFS, or XFS or F2FS on a kernel with their quotas, the host's leases that name no device wait until its last user has closed it. Before Linux 6.12, so they do while a kind that Linux does not date, such as FAT, is mounted only in a container. End that user.
 
 ## How it showed
 
@@ -17,8 +17,12 @@ One that had left the table was taken for writable, and so for remounted.
 ## Attempts
 
 T101's fix ends that for ext4 and EROFS, and for XFS, F2FS and Btrfs while any process's table has them. Of one that is in no table,
-nothing shows the state. Taking it for unchanged would miss a remount just before a lazy unmount, which gives two writers.
+the daemon asks `quotactl`, whose `Q_XQUOTASYNC` fails for one that is read-only, even with quotas off. Only kinds that are built with
+quotas answer. The test has ext4 answer, since its kernel's XFS has none.
+
+Nothing shows the state of the rest. Taking it for unchanged misses a remount, which gives two writers ([D41](D41.md)). So it keeps newer
+leases too, and so does one that was writable.
 
 ## Cost
 
-None.
+While a file system's state is unseen, each look at the mounts starts up to two more processes.

@@ -1,9 +1,10 @@
 # T103. A local mount holds up a failover and a shutdown
 
-- **Status:** fixed
+- **Status:** open
 - **Rank:** 3
-- **Test:** `test_a_local_device_keeps_no_lease`, `test_only_a_shutdown_unmounts_what_keeps_the_daemon_from_stopping` in `tests/alone/test_mount_evidence.py`; `LocalDevices.AreThoseWhoseEveryPartIsOnABusThatNoOtherHostHas` in `src/daemon/holders/local_devices_test.cc`
+- **Test:** `test_a_local_device_keeps_no_lease`, `test_nor_does_one_that_is_not_known_to_be_local`, `test_only_a_shutdown_unmounts_what_keeps_the_daemon_from_stopping` in `tests/alone/test_mount_evidence.py`; `LocalDevices.AreThoseWhoseEveryPartIsOnABusThatNoOtherHostHas` in `src/daemon/holders/local_devices_test.cc`
 - **Found by:** a tester of D34's fix
+- **Known issue:** A mount of a SAS, RAID or virtual disk that only this host has keeps its older leases that name no device, and so holds up their failover until it is unmounted. So does a mount of any disk if the lock disks are on this machine. Name leases for their devices, or give them no image disks.
 
 ## How it showed
 
@@ -14,7 +15,7 @@ Somebody mounted a loop device on a local file. A leader was killed, and no othe
 D34's fix excused only a device that was known to be on another array. And systemd unmounts local file systems only after the
 daemon has stopped.
 
-## Fix
+## Attempts
 
 A device that is known to be local keeps no lease whose holder has neither named nor opened it. Nothing counts as local if a lock
 disk looks so, since the hosts then share such things. That is so in the first reproducer, whose lock disks are Unix sockets, so the
@@ -23,8 +24,12 @@ test has them on TCP.
 In a shutdown, the unit's `stop-daemon` unmounts the idle file systems that keep leases, after 90 s. It was tested with a stand-in
 for `systemctl`, and not under systemd.
 
+The first reproducer still fails, and so would a disk behind a SAS or RAID adapter, or a virtual one. The host sees the same whether or
+not a second host is cabled to it. Passing over such a mount is what `test_a_services_mount_keeps_the_lease` forbids, with the same steps.
+Left to try is a setting in which the operator lists the host's own disks.
+
 ## Cost
 
-D34's cost stays for a disk that may be shared: one behind a SAS or RAID adapter, or a virtual one. A shutdown with such a mount
+A shutdown with a mount of a disk that may be shared
 takes 90 s more, and waits for as long as a process uses it. A cloud's shared volume that passes for NVMe on PCIe counts as local
 unless a lock disk is one too, or the map has it.

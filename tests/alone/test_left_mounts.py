@@ -524,7 +524,7 @@ def test_a_dead_holders_mount_keeps_no_lease_that_is_newer(hosts, volume, python
 
 
 @pytest.mark.parametrize("lease", ["{}", pytest.param("vm", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="T37: nothing says whose lease the mount is under"))],
+    strict=True, raises=AssertionError, reason="T37: nothing says whose lease it is under"))],
     ids=["named", "unnamed"])
 def test_a_workers_mount_under_its_own_lease_keeps_no_later_lock_of_its_manager(
         cluster, bin_dir, hosts, volume, python, lease):

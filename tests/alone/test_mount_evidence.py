@@ -1,5 +1,6 @@
 """What shows that a file system is not a lease's, and what it costs to find out."""
 
+import ctypes
 import os
 import shutil
 import subprocess
@@ -33,6 +34,15 @@ def test_a_local_device_keeps_no_lease(cluster, arrays, volume, python):  # noqa
     mount(volume)
     program.kill()
     assert beta.gets("vm", wait=PATIENCE)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T103: it may be shared")
+def test_nor_does_one_that_is_not_known_to_be_local(hosts, volume, python):  # noqa: F811
+    """With lock disks on this machine, it is judged as a SAS, RAID or virtual disk is."""
+    program = hold(hosts[0], python)
+    mount(volume)
+    program.kill()
+    assert moves_at_once(hosts)
 
 
 @pytest.mark.parametrize("state", ["stopping", "running"])
@@ -180,10 +190,11 @@ def test_nor_does_an_older_pool_of_which_the_table_names_one_device(
     assert moves_at_once(hosts)
 
 
-@pytest.mark.parametrize("either_kind", ["ext4", pytest.param("xfs", marks=pytest.mark.xfail(
-    strict=True, reason="T102: nothing shows that it is still read-only"))], indirect=True)
-def test_nor_after_a_lazy_unmount(hosts, either_kind, python):
+def test_nor_after_a_lazy_unmount(request, hosts, either_kind, python):
     mount(either_kind, "ro")
+    if request.node.callspec.id == "xfs" and not os.path.exists("/proc/fs/xfs/xqm"):
+        request.applymarker(pytest.mark.xfail(
+            strict=True, raises=AssertionError, reason="T102: this XFS is built without quotas"))
     user = os.open(either_kind.folder, os.O_PATH)
     try:
         program = hold(hosts[0], python)
@@ -191,4 +202,32 @@ def test_nor_after_a_lazy_unmount(hosts, either_kind, python):
         finish(program)
         assert moves_at_once(hosts)
     finally:
+        os.close(user)
+
+
+def make_writable(root):
+    """Even one that is mounted nowhere."""
+    libc, fspick, fsconfig, empty_path, reconfigure = ctypes.CDLL(None), 433, 431, 8, 7
+    with open(libc.syscall(fspick, root, b"", empty_path), "rb") as settings:
+        assert libc.syscall(fsconfig, settings.fileno(), 0, b"rw", None, 0) == 0
+        assert libc.syscall(fsconfig, settings.fileno(), reconfigure, None, None, 0) == 0
+
+
+@pytest.mark.parametrize("before, after", [("ro", "ro"), ("rw", "rw"), ("ro", "rw")])
+def test_quotactl_shows_the_state_of_one_that_nothing_else_does(
+        hosts, volume, python, before, after):  # noqa: F811
+    """With its file in /proc covered, ext4 stands for an XFS that is built with quotas."""
+    options = f"/proc/fs/ext4/{os.path.basename(volume.device)}/options"
+    mount(volume, before)
+    user = os.open(volume.folder, os.O_PATH)
+    try:
+        volume.unmount("--lazy")
+        subprocess.run(["mount", "--bind", os.devnull, options], check=True)
+        program = hold(hosts[0], python)
+        if before != after:
+            make_writable(user)
+        finish(program)
+        assert moves_at_once(hosts) == (before == after)
+    finally:
+        subprocess.run(["umount", "--lazy", options], check=False)
         os.close(user)

@@ -2,10 +2,14 @@
 
 import contextlib
 import ctypes
+import errno
 import os
+import re
 import shutil
+import struct
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -21,6 +25,7 @@ from test_users import needs_root
 pytestmark = [needs_root, needs_cgroups]
 
 KILL = "os.kill(os.getpid(), signal.SIGKILL)"
+LISTMOUNT = 458
 
 
 def mount_unlisted(device, folder, flags=0):
@@ -287,21 +292,55 @@ def test_it_keeps_the_lease_once_a_service_has_mounted_it_afresh(
     assert_kept_until(hosts, volume.unmount)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="D40: it passes for the first")
-@pytest.mark.parametrize("flags", [0, 1], ids=["writable", "read-only"])
-def test_even_while_no_daemon_runs(hosts, volume, python, flags):  # noqa: F811
-    mount_unlisted(volume.device, volume.folder, flags)
-    program = hold(hosts[0], python)
-    with unseen_by(hosts):
-        volume.unmount()
-        await_unclaimed(volume.device)
-        mount_unlisted(volume.device, volume.folder, flags)
-    program.kill()
-    assert not moves_at_once(hosts)
-    assert_kept_until(hosts, volume.unmount)
+def hide_listmount():
+    """From this thread and what it starts, as before Linux 6.8."""
+    load_number, if_equal, answer, fail, allow = 0x20, 0x15, 0x06, 0x50000, 0x7FFF0000
+    steps = [(load_number, 0, 0, 0), (if_equal, 0, 1, LISTMOUNT),
+             (answer, 0, 0, fail | errno.ENOSYS), (answer, 0, 0, allow)]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+    set_seccomp, to_filter = 22, 2
+    program = struct.pack("HP", len(steps), ctypes.addressof(code))
+    if ctypes.CDLL(None).prctl(set_seccomp, to_filter, program, 0, 0) != 0:
+        raise OSError("cannot filter system calls")
 
 
-def test_even_in_a_container(cluster, hosts, volume, python):  # noqa: F811
+@pytest.mark.parametrize("old_kernel", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="D43: Linux reuses its mounts' IDs at once"))],
+    ids=["unique IDs", "old kernel"])
+def test_even_while_no_daemon_runs(hosts, volume, python, old_kernel):  # noqa: F811
+    libc = ctypes.CDLL(None, use_errno=True)
+    libc.syscall(LISTMOUNT, None, None, 0, 0)
+    if not old_kernel and ctypes.get_errno() == errno.ENOSYS:
+        pytest.skip("needs Linux 6.8")
+
+    def in_a_namespace():
+        """No other daemon on the machine sees its table change."""
+        assert libc.unshare(0x20000) == 0
+        subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+        if old_kernel:
+            hide_listmount()
+        for host in hosts:
+            crash_and_resume(host)
+        mount_unlisted(volume.device, volume.folder)
+        stayed, program = hold(hosts[0], python, '"other"'), hold(hosts[0], python)
+        crash_and_resume(hosts[0])
+        finish(stayed)
+        if not hosts[1].gets("other", wait=PATIENCE):
+            pytest.fail("one that stayed mounted passes for new")
+        with unseen_by(hosts):
+            volume.unmount()
+            await_unclaimed(volume.device)
+            mount_unlisted(volume.device, volume.folder)
+        finish(program)
+        assert not moves_at_once(hosts)
+        assert_kept_until(hosts, volume.unmount)
+
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(in_a_namespace).result()
+
+
+@pytest.mark.parametrize("replaced", [True, False])
+def test_even_in_a_container(cluster, hosts, volume, python, replaced):  # noqa: F811
     def start_container():
         container = cluster.start(
             "unshare", "--mount", sys.executable, "-uc",
@@ -312,6 +351,12 @@ def test_even_in_a_container(cluster, hosts, volume, python):  # noqa: F811
 
     first = start_container()
     program = hold(hosts[0], python)
+    if not replaced:
+        if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 12):
+            pytest.skip("needs Linux 6.12")
+        finish(program)
+        assert moves_at_once(hosts)
+        return
     first.kill()
     await_unclaimed(volume.device)
     second = start_container()

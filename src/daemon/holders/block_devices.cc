@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <linux/dqblk_xfs.h>
 #include <sys/quota.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
@@ -49,6 +50,10 @@ std::set<dev_t> with_a_medium() {
   return numbers;
 }
 
+bool is_read_only(dev_t device) {
+  return first_line(block_devices::folder_of(device) / "ro") == "1";
+}
+
 bool is_writable(const Node& node) {
   return first_line(folder_of(node) / "size") != "0" && !is_read_only(node.number);
 }
@@ -76,9 +81,9 @@ bool drop_pages_of_one(const char* path) {
 }
 
 // quotactl finds a file system by its device. It waits while one is being mounted or unmounted.
-int quota_error_of(const char* path) {
+int quota_error_of(const char* path, unsigned question = Q_GETFMT) {
   uint32_t format = 0;
-  const auto command = static_cast<int>(QCMD(unsigned{Q_GETFMT}, USRQUOTA));
+  const auto command = static_cast<int>(QCMD(question, USRQUOTA));
   return quotactl(command, path, 0, reinterpret_cast<caddr_t>(&format)) == 0 ? 0 : errno;
 }
 
@@ -86,6 +91,18 @@ int quota_error_of(const char* path) {
 bool has_no_file_system(const char* path) {
   const int error = quota_error_of(path);
   return error != ESRCH && error != ENOSYS && error != 0;
+}
+
+// Despite its name, that request only fails for one that is read-only, even with quotas off.
+template <int kError>
+bool has_state(const char* path) {
+  return quota_error_of(path, Q_XQUOTASYNC) == kError;
+}
+
+bool answers_yes(const Call& question) {
+  const Result<std::set<std::string>> others = device_calls::ask_all({question});
+  if (!others) throw std::system_error(EAGAIN, std::generic_category(), others.error());
+  return others->empty();
 }
 
 bool sync_all(const char* /*unused*/) {
@@ -219,7 +236,16 @@ std::vector<dev_t> with_file_systems(const FileSystems& known) {
   return found;
 }
 
-bool is_read_only(dev_t device) { return first_line(folder_of(device) / "ro") == "1"; }
+void ask_about_unseen(FileSystems& mounted) {
+  for (auto& [device, file_system] : mounted) {
+    if (!file_system.unseen) continue;
+    const std::string path = device_path_of(device);
+    const bool writable = answers_yes({has_state<0>, path});
+    if (!writable && !answers_yes({has_state<EROFS>, path})) continue;
+    file_system.writable = writable;
+    file_system.unseen = false;
+  }
+}
 
 bool is_package(dev_t device) {
   const std::string file = first_line(folder_of(device) / "loop/backing_file");

@@ -35,7 +35,8 @@ std::vector<Node> nodes();
 // The devices, other than those `known`, that have a file system of any kind, in any mount
 // namespace or in none. It opens none of them, and throws likewise.
 std::vector<dev_t> with_file_systems(const FileSystems& known);
-bool is_read_only(dev_t device);
+// Fills in the states that are unseen, of the kinds that can have quotas. It throws likewise.
+void ask_about_unseen(FileSystems& mounted);
 // Whether it is a read-only loop device on a file, as an installed package or a CD's image is.
 bool is_package(dev_t device);
 

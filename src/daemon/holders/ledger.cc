@@ -23,7 +23,7 @@ constexpr uint32_t kMostEntries = 16000;
 constexpr size_t kMostPrograms = 64;  // That Linux lets a cgroup have.
 
 // Daemons of later releases read these.
-enum Kind : uint8_t { kOpened, kAbsent, kLooked = 3, kRead, kFileSystem };
+enum Kind : uint8_t { kOpened, kAbsent, kLooked = 3, kRead, kFileSystem, kMount };
 struct Key {
   uint32_t high = 0;
   uint32_t low = 0;
@@ -63,7 +63,7 @@ bool put(const FileDescriptor& map, Kind kind, dev_t device, Duration when) {
 // The time goes first, and is read last, so that none is paired with a later file system.
 bool put(const FileDescriptor& map, dev_t device, const Entries::Seen& seen) {
   const FileSystem& state = seen.file_system;
-  return put(map, kAbsent, device, seen.absent) &&
+  return put(map, kAbsent, device, seen.absent) && put(map, kMount, device, state.oldest_mount) &&
          put(map, kFileSystem, device, state.serial * 2 + (state.is_surely_writable() ? 1 : 0));
 }
 
@@ -197,7 +197,7 @@ Result<Id> start(const std::vector<fs::path>& cgroups, const FileSystems& mounte
     request.map_type = BPF_MAP_TYPE_HASH;
     request.key_size = sizeof(Key);
     request.value_size = sizeof(Nanoseconds);
-    request.max_entries = kMostEntries + 2 * mounted.size();
+    request.max_entries = kMostEntries + 3 * mounted.size();
     request.map_flags = BPF_F_NO_PREALLOC;
   }));
   if (!map) return refusal();
@@ -245,8 +245,11 @@ Entries read(Id ledger) {
     if (key.kind == kRead) entries.read[device] = time;
     if (key.kind == kLooked) entries.looked = time;
     if (key.kind != kFileSystem) continue;
+    const FileSystem state{.serial = *value / 2,
+                           .writable = *value % 2 != 0,
+                           .oldest_mount = get(map, {key.high, key.low, kMount}).value_or(0)};
     if (const auto absent = get(map, {key.high, key.low, kAbsent}))
-      entries.seen[device] = {{*value / 2, *value % 2 != 0}, Duration(*absent / 1000)};
+      entries.seen[device] = {state, Duration(*absent / 1000)};
   }
   if (errno == ENOENT) return entries;
   throw std::system_error(errno, std::generic_category(), "cannot read a holder's ledger");
@@ -259,8 +262,7 @@ void note_mounts(Id ledger, const FileSystems& mounted, Duration when) {
   const Entries entries = read(ledger);
   for (const auto& [device, seen] : entries.seen) {
     if (mounted.contains(device)) continue;
-    erase(map, kFileSystem, device);
-    erase(map, kAbsent, device);
+    for (const Kind kind : {kFileSystem, kMount, kAbsent}) erase(map, kind, device);
   }
   // One for which there is no room passes for newer than it is.
   for (const auto& [device, file_system] : mounted)

@@ -4,6 +4,7 @@
 
 #include "daemon/holders/block_devices.h"
 #include "daemon/holders/cgroupfs.h"
+#include "daemon/holders/mount_ids.h"
 #include "daemon/holders/procfs.h"
 #include "platform/clock.h"
 
@@ -56,10 +57,13 @@ FileSystems listed_now() { return file_systems_in(procfs::text_of("/proc/self/mo
 }  // namespace
 
 FileSystems with_unlisted(FileSystems listed) {
+  block_devices::ask_about_unseen(listed);
   for (const dev_t device : block_devices::with_file_systems(listed)) {
-    const bool may_be_writable = !block_devices::is_read_only(device);
-    listed[device] = {.writable = may_be_writable, .unseen = may_be_writable};
+    // Nothing dates it either, so even one on a read-only device may be new.
+    const bool may_change = !block_devices::is_package(device);
+    listed[device] = {.writable = may_change, .unseen = may_change};
   }
+  add_mount_ids(listed);
   return listed;
 }
 

@@ -39,7 +39,7 @@ using IsElsewhere = std::function<bool(DiskSet, dev_t)>;
 
 // In any mount namespace, or in none.
 FileSystems of_host();
-// Adds those that no table and no folder of sysfs lists.
+// Adds those that no table and no folder of sysfs lists, and the states that none shows.
 FileSystems with_unlisted(FileSystems listed);
 // Whether one of them may keep a lease of that ledger's holder.
 bool any_newer_than(ledger::Id ledger);

@@ -34,11 +34,14 @@ struct FileSystem {
   uint64_t serial = 0;  // Differs each time that its device is mounted afresh. 0 if it is unknown.
   bool writable = false;
   bool unseen = false;  // Nothing shows whether it is writable, so `writable` is set.
+  // Stands in for `serial`, if it is known. The file system can outlive that mount.
+  uint64_t oldest_mount = 0;
 
   bool is_surely_writable() const { return writable && !unseen; }
   // Whether it may have been mounted afresh since, or made writable.
   bool is_newer_than(const FileSystem& earlier) const {
-    return serial != earlier.serial || (writable && !earlier.is_surely_writable());
+    return serial != earlier.serial || oldest_mount != earlier.oldest_mount ||
+           (writable && !earlier.is_surely_writable());
   }
 };
 using FileSystems = std::map<dev_t, FileSystem>;
