@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_a_past_mounts_device_is_not_opened_for_each_lease` in `tests/slow/test_past_mounts.py`
+- **Test:** `test_a_past_mounts_device_is_not_opened_for_each_lease` in `tests/alone/test_mount_evidence.py`
 - **Found by:** a tester of D34's fix
 
 ## How it showed
@@ -17,8 +17,8 @@ The daemon started a process to probe each device for each lease.
 
 Each round asks about each file system once. The reproducer then took 2.4 s.
 
-The test needs a machine with no other daemon, since each grant opens every device. It failed twice in 14 runs on a shared one, where
-an unused loop device then got 1,760 opens in 4 s.
+The test first counted every daemon's opens, and so failed twice in 14 runs on a shared machine. Its daemon now has a device node of its
+own, and only the opens through that count.
 
 ## Cost
 

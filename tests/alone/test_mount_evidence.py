@@ -3,6 +3,7 @@
 import ctypes
 import os
 import shutil
+import stat
 import subprocess
 
 import pytest
@@ -12,9 +13,10 @@ from test_escapes import needs_cgroups
 from test_late_writes import turn  # noqa: F401
 from test_lease_states import arrays  # noqa: F401
 from test_left_mounts import Volume, says_it_waits, second_volume, volume  # noqa: F401
-from test_others_mounts import (assert_kept_until, finish, hold, mount, mounting_unlisted,
-                                moves_at_once, step, twin_of)
+from test_others_mounts import (assert_kept_until, finish, hold, in_a_namespace, mount,
+                                mounting_unlisted, moves_at_once, step, twin_of)
 from test_page_cache import lun  # noqa: F401
+from test_restart import crash_and_resume
 from test_users import needs_root
 
 pytestmark = [needs_root, needs_cgroups]
@@ -75,6 +77,34 @@ def test_a_mount_keeps_no_ledger_that_no_lease_needs(hosts, volume):  # noqa: F8
     mount(volume)
     run.stdin.close()
     eventually(lambda: not twin.exists())
+
+
+def test_a_past_mounts_device_is_not_opened_for_each_lease(
+        cluster, hosts, volume, python):  # noqa: F811
+    """Every daemon's grants open it, so the first host has a node of its own for it."""
+    count, opens_and_closes, event_size = 300, 0x30, 16
+    libc, node = ctypes.CDLL(None), cluster.folder / "node"
+    os.mknod(node, stat.S_IFBLK | 0o600, os.stat(volume.device).st_rdev)
+
+    def restart_with_that_node():
+        subprocess.run(["mount", "--bind", node, volume.device], check=True)
+        crash_and_resume(hosts[0])
+
+    in_a_namespace(restart_with_that_node)
+    program = python(hosts[0], f"""
+        leases = [client.acquire(f"vm{{number}}") for number in range({count})]
+        print("held")
+        input()
+        """)
+    assert program.stdout.readline() == "held\n"
+    mount(volume)
+    assert hosts[0].gets("other")  # A release looks at the mounts.
+    volume.unmount()
+    with open(libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC), "rb", buffering=0) as events:
+        assert libc.inotify_add_watch(events.fileno(), bytes(node), opens_and_closes) > 0
+        program.kill()
+        assert all(hosts[1].gets(f"vm{number}", wait=PATIENCE) for number in (0, 99, count - 1))
+        assert 0 < len(events.read(1 << 20)) // (2 * event_size) < count
 
 
 @pytest.mark.parametrize("image_disks, when", [(None, "after"), ([], "before"), (None, "before")],

@@ -292,6 +292,17 @@ def test_it_keeps_the_lease_once_a_service_has_mounted_it_afresh(
     assert_kept_until(hosts, volume.unmount)
 
 
+def in_a_namespace(steps):
+    """Runs them in a thread. Only the daemons that it starts see its mounts in their tables."""
+    def enter():
+        assert ctypes.CDLL(None).unshare(0x20000) == 0
+        subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+        steps()
+
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(enter).result()
+
+
 def hide_listmount():
     """From this thread and what it starts, as before Linux 6.8."""
     load_number, if_equal, answer, fail, allow = 0x20, 0x15, 0x06, 0x50000, 0x7FFF0000
@@ -313,10 +324,7 @@ def test_even_while_no_daemon_runs(hosts, volume, python, old_kernel):  # noqa: 
     if not old_kernel and ctypes.get_errno() == errno.ENOSYS:
         pytest.skip("needs Linux 6.8")
 
-    def in_a_namespace():
-        """No other daemon on the machine sees its table change."""
-        assert libc.unshare(0x20000) == 0
-        subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+    def steps():
         if old_kernel:
             hide_listmount()
         for host in hosts:
@@ -335,8 +343,7 @@ def test_even_while_no_daemon_runs(hosts, volume, python, old_kernel):  # noqa: 
         assert not moves_at_once(hosts)
         assert_kept_until(hosts, volume.unmount)
 
-    with ThreadPoolExecutor(1) as thread:
-        thread.submit(in_a_namespace).result()
+    in_a_namespace(steps)
 
 
 @pytest.mark.parametrize("replaced", [True, False])
