@@ -172,3 +172,22 @@ def test_a_migration_copies_onto_no_shareable_disk_that_other_hosts_reach(hosts,
         assert "--migrate-disks" in refusal("vdb,vda,", device)
         assert refusal("vdaa,", device) is None
     assert refusal("vda,", disk(path)) is refusal("vda,", disk("/local", shareable)) is None
+
+
+def test_a_paused_guest_leaves_only_with_offers_of_its_own(hosts, libvirtd, driver):
+    """QEMU would abort if it has not run since it arrived."""
+    def refusal(name):
+        return Guard(hosts[0], "leave", name).refusal
+
+    arrived = libvirtd.launch("new", lease("new"), job="migration in")
+    arrived.save("paused", lock_state=b"tenure1 guests/new=7")
+    assert "Resume the guest before it migrates again" in refusal("new")
+    arrived.save("paused", "migration out", b"tenure1 guests/new=7", "post-copy failed")
+    assert refusal("new") is None
+
+    qemu = libvirtd.start("vm", lease("vm"))
+    assert refusal("vm") is None
+    guest = driver(qemu, resource("vm"))
+    guest.pause()
+    qemu.save("paused", lock_state=guest.state + b" guests/unplugged=7")
+    assert refusal("vm") is None

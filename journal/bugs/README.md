@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-326 fixed, 30 open, 9 no fix possible.
+327 fixed, 30 open, 9 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -269,6 +269,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V26](V26.md) | 3 | fixed | Debian's AppArmor profile keeps libvirtd from running Tenure's programs | `libvirt_under_apparmor` in `tools/qemu/confined.py` |
 | [V39](V39.md) | 3 | fixed | A save on a server that squashes root cannot be restored | `test_a_save_that_root_may_not_read_is_restored` in `tests/test_libvirt_images.py` |
 | [V48](V48.md) | 3 | fixed | An external snapshot is made of a guest that runs on another host | `test_a_guest_that_is_shut_off_here_gets_no_snapshot_while_it_runs_elsewhere` in `tests/test_libvirt_overwrites.py`; `test_no_external_snapshot_is_made_of_a_guest_that_runs_elsewhere` in `tests/libvirt/offline_stories.py` |
+| [V59](V59.md) | 3 | fixed | A guest that arrived paused dies if it migrates on before it has its leases | `test_a_paused_guest_leaves_only_with_offers_of_its_own` in `tests/test_libvirt_devices.py`; `test_so_does_one_whose_leases_have_yet_to_follow` in `tests/libvirt/migration_stories.py` |
 | [W4](W4.md) | 3 | fixed | Any local user can keep a host from joining, and can get a `nowayout` host reset | `WatchdogProgram.IsNotLockedOutByWhoeverCanReadTheDevicesState` in `src/watchdog/program_test.cc`; `DeviceFacts.ADescriptorThatOnlyNamesTheDeviceIsNoUser`, `ParkingTest.AParkedDeviceIsTakenOverOnceItIsNoLongerBusy` in `src/watchdog/devices/device_test.cc`; `outsiders_at_the_device` in `tools/qemu/nowayout.py` |
 | [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
 | [D50](D50.md) | 4 | fixed | Settings that are edited during a reload take effect unvetted | `test_an_edit_that_follows_the_vetting_is_left_for_the_next_reload` in `tests/test_restart_routes.py`; `test_an_edit_that_is_made_as_a_daemon_starts_is_not_taken_for_its_settings` in `tests/test_restart_hazards.py` |

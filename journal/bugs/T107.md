@@ -15,7 +15,7 @@ Both came with [V30](V30.md). QEMU drops the first slash of an NBD URL's path, a
 
 ## Fix
 
-The URL always gets that slash. An NBD header is read twice, and a failure of the second read is a refusal that names `--persistent`.
+The URL always gets that slash, and that guest starts. The other is only refused with its cause: an NBD header is read twice, and a failure of the second read is a refusal that names `--persistent`.
 
 ## Cost
 

@@ -15,7 +15,7 @@ The destination left any lease that the source had not sent to be taken at the s
 
 ## Fix
 
-The destination refuses before the guest is stopped, if another guest holds the identity lease of an image that this one writes.
+It is a refusal. The destination makes it before the guest is stopped, if another guest holds the identity lease of an image that this one writes. If both guests are on one host, the message speaks of a pause, and not of the other guest.
 
 ## Cost
 

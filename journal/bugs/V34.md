@@ -16,7 +16,11 @@ The destination takes the offer before its own check has ended. Once it gives up
 
 ## Fix
 
-None has been built. Left to try: a destination that never got its grant offers the lease back for the generation that it presented, or takes the offer only once its check has ended. Both change the handover.
+None has been built. Three were weighed against the code.
+
+- Take the offer only once the check has ended. A guest that arrives paused has 2 s to present, which is less than a check. And the check must begin within 5 s of the grant, so a slow one would be needed twice, and the second could still fail.
+- Let the destination wait for as long as the array does. If only its own path has failed, the migration then never ends.
+- Offer the lease back for the generation that was presented. That would close it, and is left to try. It changes what an offer means on the disks, which daemons of release 0.2.0 also read.
 
 ## Cost
 

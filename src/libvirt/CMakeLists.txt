@@ -26,7 +26,8 @@ set_target_properties(tenure-qemu-img PROPERTIES
   OUTPUT_NAME qemu-img RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/tenure/libvirt)
 
 add_executable(tenure-libvirt-guard
-  guard/gains.cc guard/helpers.cc guard/main.cc guard/mounts.cc guard/pools.cc guard/saves.cc)
+  guard/departures.cc guard/gains.cc guard/helpers.cc guard/main.cc guard/mounts.cc guard/pools.cc
+  guard/saves.cc)
 target_link_libraries(tenure-libvirt-guard PRIVATE clients guests)
 add_library(tenure-libvirt-preload MODULE
   preload/calls.cc preload/guard.cc preload/guests.cc preload/naming.cc preload/pools.cc

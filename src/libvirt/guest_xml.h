@@ -73,6 +73,10 @@ struct GuestStatus {
   // A block job is ending, and a libvirtd that started now could not read this status.
   bool is_in_limbo = false;
 
+  // Not just for the length of a job. A guest that has arrived paused is so.
+  bool stays_paused() const {
+    return state == "paused" && (reason == "user" || reason == "ioerror");
+  }
   bool is_starting() const { return job == "start"; }
   bool is_arriving() const { return job == "migration in"; }
   // With --copy-storage-all or -inc, QEMU writes the images while the source still runs.

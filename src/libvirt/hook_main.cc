@@ -55,15 +55,11 @@ void in_the_background(const std::string& guest, std::string_view trouble,
   if (!done) report(guest, trouble, done.error());
 }
 
-bool has_arrived(const GuestStatus& guest) {
-  return guest.reason == "user" || guest.reason == "ioerror";
-}
-
 Result<> follow_migration(const Libvirtd& libvirtd, const std::string& name, pid_t pid) {
   for (;; std::this_thread::sleep_for(50ms)) {
     const std::optional<GuestStatus> guest = libvirtd.status(name);
     if (!guest || guest->state != "paused" || guest->pid != pid || kill(pid, 0) != 0) return {};
-    if (!has_arrived(*guest)) continue;
+    if (!guest->stays_paused()) continue;
     const Expected<> taken =
         take_leases(*guest, libvirtd.settings(), Proxy(pid), Proxy::kLongestWait);
     if (taken || taken.error().code != ErrorCode::kDisconnected)

@@ -192,6 +192,18 @@ def test_a_guest_that_arrived_paused_migrates_again_only_after_a_resume(site):
     assert site.boot.writers() == ["alpha", "beta", "gamma"]
 
 
+@pytest.mark.parametrize("how", [[], ["--p2p"]], ids=["direct", "p2p"])
+def test_so_does_one_whose_leases_have_yet_to_follow(defined_site, how):
+    site = defined_site
+    alpha, beta, gamma = site.hosts
+    start(site, alpha)
+    beta.hook.unlink()
+    alpha.virsh(*migration(beta, "--live", "--suspend"))
+    refusal = beta.refusal(*migration(gamma, "--live", *how))
+    assert beta.attempt("domstate", "vm").stdout.strip() == "paused"
+    assert "Resume the guest before it migrates again" in refusal
+
+
 def test_with_no_hook_it_resumes_only_once_its_lease_is_plugged_in_again(site):
     alpha, beta, _ = site.hosts
     beta.hook.unlink()

@@ -8,6 +8,7 @@
 
 #include "libvirt/arrays.h"
 #include "libvirt/guard/caller.h"
+#include "libvirt/guard/departures.h"
 #include "libvirt/guard/gains.h"
 #include "libvirt/guard/helpers.h"
 #include "libvirt/guard/pools.h"
@@ -21,7 +22,7 @@ namespace tenure::libvirt {
 namespace {
 
 constexpr std::string_view kUsage =
-    R"(Usage: tenure-libvirt-guard volume|delete PATH | pool CHANGE | arrive DISKS
+    R"(Usage: tenure-libvirt-guard volume|delete PATH | pool CHANGE | arrive DISKS | leave GUEST
        tenure-libvirt-guard plug|copy|reuse|overlay|snapshot|save|managedsave|dump|undefine GUEST
        tenure-libvirt-guard undefine-nvram GUEST | reset-nvram PATH | backup GUEST | listen URI
 Only libvirtd runs this.
@@ -77,6 +78,7 @@ std::optional<Result<>> guard(std::string_view kind, const std::string& subject,
   }
   if (kind == "reset-nvram") return hold_for_firmware({{.local = true, .path = subject}}).map(run);
   if (kind == "arrive") return check_copied(subject, text).map(run);
+  if (kind == "leave") return check_may_leave(subject).map(run);
   if (kind == "listen") return check_socket_of(subject).map(run);
   if (kind == "backup") return check_new_socket(socket_of_backup(text)).map(run);
   return std::nullopt;

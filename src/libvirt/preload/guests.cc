@@ -1,5 +1,5 @@
 // The calls by which a guest gains images, its memory is written to a file, its NVRAM is removed,
-// or its QEMU makes a socket.
+// its QEMU makes a socket, or it migrates.
 
 #include <array>
 #include <span>
@@ -19,6 +19,8 @@ constexpr unsigned kRebaseCopies = 8;
 constexpr unsigned kSnapshotRedefines = 1;
 constexpr unsigned kSnapshotReuses = 32;
 constexpr unsigned kUndefineNvram = 4;
+constexpr unsigned kMigratePeerToPeer = 2;
+constexpr unsigned kMigrateOffline = 1024;
 constexpr int kString = 7;
 struct TypedParameter {
   std::array<char, 80> name;
@@ -42,7 +44,14 @@ const char* if_live(const char* xml, unsigned flags) {
 
 const char* kind_of_copy(unsigned flags) { return (flags & kCopyReuses) != 0 ? "reuse" : "copy"; }
 
-// At a migration's destination.
+// At a migration's source.
+bool may_leave(void* domain, unsigned flags) {
+  return (flags & kMigrateOffline) != 0 ||
+         is_read_only(call<void*>("virDomainGetConnect", domain)) ||
+         !is_refused(Guard("leave", call<const char*>("virDomainGetName", domain), ""));
+}
+
+// At its destination.
 bool may_listen(void* connection, const char* uri) {
   return uri == nullptr || !std::string_view(uri).starts_with("unix:") ||
          is_read_only(connection) || !is_refused(Guard("listen", uri, ""));
@@ -144,6 +153,20 @@ int virFileRewrite(const char* path, mode_t mode, uid_t user, gid_t group, void*
   if (user == static_cast<uid_t>(-1)) return call(__func__, path, mode, user, group, write, data);
   return call_behind(Guard("reset-nvram", path, ""), __func__, path, mode, user, group, write,
                      data);
+}
+
+// So are these, the first calls at a migration's source without and with --p2p.
+char* virDomainMigrateBegin3Params(void* domain, void* parameters, int count, char** reply,
+                                   int* reply_size, unsigned flags) {
+  if (!may_leave(domain, flags)) return nullptr;
+  return call<char*>(__func__, domain, parameters, count, reply, reply_size, flags);
+}
+
+int virDomainMigratePerform3Params(void* domain, const char* peer, void* parameters, int count,
+                                   const char* cookie, int size, char** reply, int* reply_size,
+                                   unsigned flags) {
+  if ((flags & kMigratePeerToPeer) != 0 && !may_leave(domain, flags)) return -1;
+  return call(__func__, domain, peer, parameters, count, cookie, size, reply, reply_size, flags);
 }
 
 // So is this, the first call at a migration's destination that names the disks to copy.

@@ -1,0 +1,33 @@
+#include "libvirt/guard/departures.h"
+
+#include <algorithm>
+
+#include "base/in_quotes.h"
+#include "libvirt/guest_leases.h"
+#include "libvirt/resource.h"
+#include "libvirt/state.h"
+
+namespace tenure::libvirt {
+
+Result<> check_may_leave(const std::string& name) {
+  const Libvirtd libvirtd;
+  const Settings settings = libvirtd.settings();
+  const std::optional<GuestStatus> guest = libvirtd.status(name);
+  if (!settings.locking || !guest || !guest->stays_paused() || guest->is_leaving()) return {};
+  const auto needed = leases_of(*guest, settings).value_or(std::vector<LeaseRequest>());
+  const auto holdings = Proxy(guest->pid).list();
+  for (const auto& [lease, generation] : parse_state(guest->lock_state).value_or(State())) {
+    const bool is_needed = std::ranges::count(needed, lease, &LeaseRequest::name) != 0 ||
+                           (is_automatic(lease) && count_unknown_volumes(*guest) != 0);
+    if (generation == kShared || !is_needed) continue;
+    if (!holdings) return failure("{}", sentence_for(holdings.error()));
+    if (std::ranges::count(*holdings, lease, &Holding::name) != 0) continue;
+    return failure(
+        "the guest is paused and lacks lease {}, so that could not follow. Resume the guest before "
+        "it migrates again.",
+        in_quotes(lease));
+  }
+  return {};
+}
+
+}  // namespace tenure::libvirt
