@@ -9,7 +9,7 @@ import subprocess
 
 import pytest
 
-from small_cluster import PATIENCE
+from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS
 
 SHOW = ["--", "sh", "-c", "echo $TENURE_GENERATIONS$TENURE_TERM; exec cat"]
 
@@ -82,6 +82,19 @@ def test_an_offer_that_is_not_taken_ends_in_a_release(hosts):
     assert hosts[1].tenure("who", "vm").stdout.startswith("vm: offered by alpha")
     giver.terminate()
     assert giver.wait(PATIENCE) == 128 + signal.SIGTERM and hosts[1].gets("vm")
+
+
+def test_an_ignored_signal_ends_no_offer(cluster, hosts):
+    giver = cluster.start("env", "--ignore-signal=HUP", cluster.bin_dir / "tenure", "run", "vm",
+                          "--offer", "forever", "--", "setsid", "--fork", "cat",
+                          env=hosts[0].environment, stdin=subprocess.PIPE, stderr=subprocess.PIPE)
+    assert "left running" in giver.stderr.readline()
+    giver.send_signal(signal.SIGHUP)
+    assert not hosts[1].gets("vm", wait=WRONG_RELEASE_SHOWS) and giver.poll() is None
+    giver.stdin.close()
+    assert any("--take" in line for line in giver.stderr)
+    giver.send_signal(signal.SIGHUP)
+    assert not hosts[1].gets("vm", wait=WRONG_RELEASE_SHOWS) and giver.poll() is None
 
 
 def test_observers_read_each_leaders_value_with_its_term(hosts):

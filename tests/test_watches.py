@@ -34,6 +34,24 @@ for lead in range(0, 50, 3):
         pass
 """
 
+# Each name is new to the observer's host, so that nothing is at hand.
+POLLER = """
+import sys, tenure
+boss, eye = tenure.Client(sys.argv[1]), tenure.Client(sys.argv[2])
+for wait in 0, 0.05:
+    name = f"meta-{wait}"
+    with boss.campaign(name, b"old", image_disks=[]):
+        old = boss.leader(name)
+    leadership = boss.campaign(name, b"new", image_disks=[])
+    leadership.publish(b"newer")
+    new = eye.next_leader(name, old, wait=wait)
+    assert (new.generation, new.value) == (leadership.term, b"newer"), new
+    try:
+        sys.exit(f"it is told again of {eye.next_leader(name, new, wait=wait)}")
+    except tenure.Timeout as timeout:
+        assert "has not changed" in str(timeout), timeout
+"""
+
 # It makes one watch too many, and keeps the others open until its input ends.
 WATCHES_TO_THE_LIMIT = """
 import sys, threading, tenure
@@ -129,3 +147,11 @@ def test_a_giver_keeps_its_offers_if_its_host_can_watch_no_more(bin_dir, tmp_pat
     ) as watcher:
         assert "which is the limit" in watcher.stdout.readline()
         give_and_take_the_last_later(lab, bin_dir, 2)
+
+
+def test_a_wait_that_is_shorter_than_a_read_still_hears_of_a_change(lab, python_path):
+    lab.do("slow", disks=[0, 1, 2], latency_ms=100, for_=600)
+    done = subprocess.run(
+        ["/usr/bin/python3", "-c", POLLER, socket_of(lab, 0), socket_of(lab, 1)],
+        env={"PYTHONPATH": python_path}, capture_output=True, text=True, timeout=4 * PATIENCE)
+    assert done.returncode == 0, done.stderr

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-327 fixed, 30 open, 9 no fix possible.
+329 fixed, 30 open, 9 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -261,6 +261,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T110](T110.md) | 3 | fixed | A compressed save on a server that squashes root cannot be restored | `test_a_header_that_root_may_not_read_is_read_as_its_owner` in `tests/test_libvirt_data_files.py` |
 | [T111](T111.md) | 3 | fixed | A snapshot is made of a guest that runs elsewhere on a volume with no known path | `test_a_snapshot_is_refused_if_nothing_shows_where_its_guest_runs` in `tests/test_libvirt_overwrites.py` |
 | [T123](T123.md) | 3 | fixed | Polled reports on slow arrays crowd out acquires and failovers | `Status.ThatIsPolledOnSlowDisksLeavesRoomForAcquires` in `tools/sim/stories/status_test.cc` |
+| [T124](T124.md) | 3 | fixed | A watch with a short wait never hears of a change | `test_a_wait_that_is_shorter_than_a_read_still_hears_of_a_change` in `tests/test_watches.py` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/hosts/ledger_test.cc` |
@@ -346,6 +347,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T107](T107.md) | 4 | fixed | The read of a header stops a guest whose qcow2 image is on NBD | `test_a_network_disks_header_is_read_by_qemu_img` in `tests/test_libvirt_data_files.py`; `test_an_nbd_server_that_takes_one_connection_is_named_as_the_cause` in `tests/test_libvirt_data_files.py` |
 | [T112](T112.md) | 4 | fixed | A template gets no external snapshot while other guests read it | `test_a_template_gets_a_snapshot_beside_readers_but_no_writer` in `tests/test_libvirt_overwrites.py`; `test_a_whole_gets_no_snapshot_while_a_part_of_it_is_written` in `tests/test_libvirt_shareable_disks.py` |
 | [T122](T122.md) | 4 | open | A repair waits for the word of a host that only the repair could save | `UrgentRepairs.SaveAHostThatHasLostASecondDisk` in `tools/sim/open_bugs/urgent_repairs_test.cc` |
+| [T125](T125.md) | 4 | fixed | `nohup tenure run --offer` gives its offer up at a hang-up | `test_an_ignored_signal_ends_no_offer` in `tests/test_command_leases.py` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [V16](V16.md) | 4 | fixed | A crash of tenured that lasts seconds kills guests | `test_a_call_that_would_cost_the_guest_waits_for_the_daemon` in `tests/test_libvirt_guards.py`; `test_a_reboot_does_not_kill_a_guest_while_the_daemon_restarts`, `test_a_guest_survives_post_copy_while_a_daemon_restarts`, `test_a_guest_that_arrives_paused_resumes_though_its_sources_daemon_restarted` in `tests/libvirt/restart_stories.py` |
 | [V17](V17.md) | 4 | fixed | A ninth lease can be plugged in, and the guest then never resumes | `test_a_ninth_lease_cannot_be_plugged_in` in `tests/test_libvirt_guards.py`; `test_a_guest_resumes_after_every_plug_that_was_accepted` in `tests/libvirt/plug_stories.py` |

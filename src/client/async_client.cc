@@ -122,12 +122,7 @@ Expected<> AsyncClient::publish(std::string lease, uint64_t generation, std::str
 
 Expected<AsyncClient::RequestId> AsyncClient::watch(std::string election, const Leader& seen,
                                                     OnLeader changed) {
-  const auto on_answer = [changed = std::move(changed)](Expected<wire::LeaderReply> answer) {
-    changed(
-        std::move(answer).map([](wire::LeaderReply&& reply) { return std::move(reply.leader); }));
-  };
-  wire::Watch request{0, std::move(election), seen ? seen->generation : 0, seen ? seen->value : ""};
-  return impl_->conversation.ask<wire::LeaderReply>(std::move(request), on_answer);
+  return impl_->watch(std::move(election), seen, /*once=*/false, std::move(changed));
 }
 
 std::vector<std::string> AsyncClient::held() const { return impl_->holdings.held(); }

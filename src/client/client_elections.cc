@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "client/core.h"
 #include "client/lease_time.h"
 #include "client/shared_connection.h"
 #include "tenure/client.h"
@@ -34,18 +35,25 @@ Expected<> Client::publish(std::string election, std::string value, const Cancel
   });
 }
 
+// A wait can be shorter than the host's first look at the disks, so that look is finished.
 Expected<Leader> Client::watch(std::string election, const Leader& seen, Wait wait,
                                const Canceller* canceller) {
+  constexpr Wait kLongestLook = std::chrono::seconds(12);
   return connection_->use(canceller, [&](SharedConnection::Turn& turn) {
-    AsyncClient::RequestId request = 0;
-    const auto start = [&](auto done) {
-      return turn->watch(std::move(election), seen, done).map([&](auto id) { request = id; });
+    const auto ask = [&](bool once, Wait limit) {
+      AsyncClient::RequestId request = 0;
+      const auto start = [&](auto done) {
+        return turn.core().watch(election, seen, once, done).map([&](auto id) { request = id; });
+      };
+      Expected<Leader> leader = turn.await<Leader>(start, limit);
+      turn->abandon(request);
+      return leader;
     };
-    Expected<Leader> leader = turn.await<Leader>(start, std::clamp(wait, kNoWait, kWaitForever));
-    turn->abandon(request);
-    if (!leader && leader.error().code == ErrorCode::kTimeout)
-      leader.error().message = "the leader has not changed";
-    return leader;
+    if (wait > kNoWait) {
+      Expected<Leader> leader = ask(/*once=*/false, std::min(wait, kWaitForever));
+      if (leader || leader.error().code != ErrorCode::kTimeout) return leader;
+    }
+    return ask(/*once=*/true, kLongestLook);
   });
 }
 

@@ -35,6 +35,16 @@ class AsyncClient::Impl {
         [&](wire::Offer&& request) { return call(std::move(request), std::move(done)); });
   }
 
+  Expected<RequestId> watch(std::string election, const Leader& seen, bool once, OnLeader changed) {
+    const auto on_answer = [changed = std::move(changed)](Expected<wire::LeaderReply> answer) {
+      changed(
+          std::move(answer).map([](wire::LeaderReply&& reply) { return std::move(reply.leader); }));
+    };
+    wire::Watch request{0, std::move(election), seen ? seen->generation : 0,
+                        seen ? seen->value : "", once};
+    return conversation.ask<wire::LeaderReply>(std::move(request), on_answer);
+  }
+
   Conversation conversation;
   Holdings holdings;
   Acquires acquires{conversation, holdings};

@@ -61,7 +61,7 @@ auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk, v.vacated
 auto fields(OneOf<DeclareDiskGone> auto& v) { return std::tie(v.id, v.disk); }
 auto fields(OneOf<Abandon> auto& v) { return std::tie(v.kept, v.id, v.decided); }
 auto fields(OneOf<Publish> auto& v) { return std::tie(v.id, v.lease, v.value); }
-auto fields(OneOf<Watch> auto& v) { return std::tie(v.id, v.lease, v.generation, v.value); }
+auto fields(OneOf<Watch> auto& v) { return std::tie(v.id, v.lease, v.generation, v.value, v.once); }
 auto fields(OneOf<LeaderReply> auto& v) { return std::tie(v.id, v.leader); }
 auto fields(OneOf<ForProcess> auto& v) {
   return std::tie(v.id, v.asker, v.pid, v.action, v.leases, v.wait_us);

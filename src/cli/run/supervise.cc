@@ -36,6 +36,13 @@ sigset_t signals_passed_on() {
   return set;
 }
 
+// One that our caller ignores, as `nohup` does, is still passed on, but ends nothing of ours.
+bool is_heeded(int signal) {
+  struct sigaction action{};
+  sigaction(signal, nullptr, &action);
+  return action.sa_handler != SIG_IGN;
+}
+
 // Returns 0 or an errno.
 int spawn(std::vector<std::string>& command, const sigset_t& mask, pid_t& child) {
   const std::vector<char*> argv = pointers_to(command);
@@ -127,7 +134,7 @@ class Watch {
       siginfo_t signal{};
       if (sigwaitinfo(&awaited_, &signal) < 0 || signal.si_signo == SIGCHLD) continue;
       if (!child) {
-        let_run_go();
+        if (is_heeded(signal.si_signo)) let_run_go();
       } else if (!is_from_keyboard(signal) || getpgid(*child) != group_) {
         // The terminal sends its own to the whole process group.
         kill(*child, signal.si_signo);
@@ -159,7 +166,7 @@ class Watch {
     constexpr timespec kPause{.tv_nsec = 100'000'000};
     while (!has_hung_up(lent)) {
       const int signal = sigtimedwait(&awaited_, nullptr, &kPause);
-      if (signal > 0 && signal != SIGCHLD) let_run_go();
+      if (signal > 0 && signal != SIGCHLD && is_heeded(signal)) let_run_go();
     }
   }
 
@@ -191,7 +198,8 @@ Ending supervise(Command command, const std::function<void()>& started) {
 bool signal_pending() {
   sigset_t pending;
   sigpending(&pending);
-  return std::ranges::any_of(kPassedOn, [&](int signal) { return sigismember(&pending, signal); });
+  return std::ranges::any_of(
+      kPassedOn, [&](int signal) { return sigismember(&pending, signal) && is_heeded(signal); });
 }
 
 const Canceller* cancel_on_signals() {
@@ -201,7 +209,9 @@ const Canceller* cancel_on_signals() {
     last_signal = signal;
     signal_canceller->cancel();
   };
-  for (const int signal : kPassedOn) sigaction(signal, &action, nullptr);
+  for (const int signal : kPassedOn) {
+    if (is_heeded(signal)) sigaction(signal, &action, nullptr);
+  }
   const sigset_t set = signals_passed_on();
   sigprocmask(SIG_UNBLOCK, &set, nullptr);
   return signal_canceller;

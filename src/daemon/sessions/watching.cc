@@ -25,6 +25,8 @@ Result<> Watching::add(const wire::Watch& seen, const User& user) {
         open_[seen.id] = {
             .places = std::make_shared<Charge>(user, Users::kLeases, kLeasesPerSector),
             .name = std::move(name)};
+        if (seen.once && host_.time_left() == Duration::zero())
+          return time_out(seen.id, "this host has not joined, so it cannot see the leader");
         follow(seen, FirstNews::kAtHand);
       });
 }
@@ -39,6 +41,7 @@ void Watching::follow(const wire::Watch& seen, FirstNews first) {
     Open& open = open_.at(seen.id);
     const bool fresh = std::exchange(open.next_is_fresh, false);
     if (!is_news(leader, seen)) {
+      if (seen.once) return time_out(seen.id, "the leader has not changed");
       open.caught_up = open.caught_up || term == seen.generation;
     } else if (fresh || open.caught_up) {
       end(seen.id, wire::LeaderReply{seen.id, std::move(leader)});
@@ -51,6 +54,10 @@ void Watching::follow(const wire::Watch& seen, FirstNews first) {
   if (!watch) return end(seen.id, wire::Done{seen.id, Error{ErrorCode::kRefused, watch.error()}});
   open_.at(seen.id).watch = *watch;
   open_.at(seen.id).next_is_fresh = first == FirstNews::kFresh;
+}
+
+void Watching::time_out(wire::Id id, std::string why) {
+  end(id, wire::Done{id, Error{ErrorCode::kTimeout, std::move(why)}});
 }
 
 void Watching::end_all(const Error& error) {

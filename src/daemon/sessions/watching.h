@@ -36,6 +36,7 @@ class Watching {
   };
 
   void follow(const wire::Watch& seen, FirstNews first);
+  void time_out(wire::Id id, std::string why);
 
   Host& host_;
   std::function<void(const wire::Reply&)> send_;
