@@ -90,8 +90,8 @@ class AsyncClient {
 
   // The leases that this client holds and has not offered, in no order.
   std::vector<std::string> held() const;
-  // How long they are sure to stand, by what the daemon last said. Call refresh() whenever half of
-  // it has passed. If it runs out all the same, the leases are lost.
+  // How long they are sure to stand, by what the daemon last said. Call refresh() every second to
+  // hear of each renewal. If it runs out all the same, take the leases for lost.
   std::chrono::microseconds time_left() const;
   Expected<> refresh(OnDone done);
 

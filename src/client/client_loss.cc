@@ -15,7 +15,8 @@ using Turn = SharedConnection::Turn;
 // What the client knows may just be old, so the daemon always gets this long to answer.
 constexpr microseconds kLeastPatience = 500ms;
 constexpr microseconds kShortestNap = 20ms;
-constexpr microseconds kIdleNap = 1s;
+// A renewal during a nap stays unknown if the daemon then dies.
+constexpr microseconds kLongestNap = 1s;
 
 Expected<> refresh(Turn& turn, microseconds patience) {
   return turn.await<void>([&](auto done) { return turn->refresh(done); }, patience);
@@ -46,7 +47,8 @@ Expected<Loss> Client::await_loss(Wait notice, Wait wait, const Canceller* cance
       const bool at_risk = slack() <= 0us;
       if (at_risk && !turn->held().empty()) return Loss{turn->held(), turn->time_left()};
       if (lease_time() >= deadline) return fail(ErrorCode::kTimeout, "no lease was lost");
-      const microseconds nap = at_risk ? kIdleNap : std::max(slack() / 2, kShortestNap);
+      const microseconds nap =
+          at_risk ? kLongestNap : std::clamp(slack() / 2, kShortestNap, kLongestNap);
       step = turn.wait([] { return false; }, std::min(nap, deadline - lease_time()));
       if (ends_the_wait(step)) return tl::make_unexpected(step.error());
     }

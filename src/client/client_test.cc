@@ -1,6 +1,7 @@
 #include "tenure/client.h"
 
 #include <gmock/gmock.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <unistd.h>
@@ -117,6 +118,21 @@ TEST_F(ClientTest, ASilentDaemonCannotKeepALossFromTheHolder) {
   const Loss loss = client->await_loss(notice).value();
   EXPECT_THAT(loss.leases, ElementsAre("vm"));
   EXPECT_LE(loss.time_left, notice);
+}
+
+// Otherwise a daemon that crashes leaves the client with the expiry of an older renewal.
+TEST_F(ClientTest, AWaitForALossKeepsAskingHoweverMuchTimeIsLeft) {
+  auto grant = std::async(std::launch::async, [&] { return client->acquire({"vm"}); });
+  answer(wire::Decisions{expect<wire::Acquire>().id, kHour, {{0, 7}}});
+  ASSERT_TRUE(grant.get());
+  auto loss = std::async(std::launch::async, [&] {
+    return client->await_loss(kDefaultNotice, std::chrono::seconds(15));
+  });
+  answer(wire::Confirmed{expect<wire::Confirm>().id, kHour});
+  pollfd asks_again{daemon.get(), POLLIN, 0};
+  EXPECT_EQ(poll(&asks_again, 1, 10'000), 1);
+  answer(wire::Confirmed{expect<wire::Confirm>().id, 0});
+  EXPECT_THAT(loss.get().value().leases, ElementsAre("vm"));
 }
 
 TEST_F(ClientTest, AGoodbyeWakesEveryWaiter) {
