@@ -260,7 +260,9 @@ def test_the_end_of_a_block_job_waits_for_no_drain(cluster, libvirtd, driver, pa
     qemu.save()
     with ThreadPoolExecutor() as threads, image_array_stalled(cluster):
         threads.submit(guest.detach, target[0]).result(timeout=20)  # A release gives up at 30 s.
-    guest.attach(*target)
+        again = threads.submit(guest.attach, *target)
+        time.sleep(7)  # A plug waits 6 s for a lease that is held.
+    again.result()
     time.sleep(WRONG_RELEASE_SHOWS)
     assert HELD in libvirtd.launch("rival", disk(path), lease("rival")).outcome
     guest.detach(target[0])

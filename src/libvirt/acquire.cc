@@ -213,19 +213,19 @@ Expected<> hold(const Proxy& proxy, std::vector<LeaseRequest> leases,
   return hold_through_gates(std::move(leases), proxy, kWaitForResume);
 }
 
-// The end of a block job may still be releasing some, and a second release waits for the first.
-Expected<> hold_after_releases(const Proxy& proxy, const std::vector<LeaseRequest>& leases,
-                               bool may_need_pin) {
-  Expected<> held = hold(proxy, leases, std::nullopt, may_need_pin);
-  for (size_t left = leases.size(); left > 0 && !held; --left) {
-    const std::string lease = held.error().lease;
-    const auto holdings = proxy.list();
-    if (held.error().code != ErrorCode::kRefused || !holdings ||
-        std::ranges::count(*holdings, lease, &Holding::name) != 0 || !proxy.release({lease}))
-      break;
-    held = hold(proxy, leases, std::nullopt, may_need_pin);
+// The end of a block job may still be releasing some, and a second release waits for the first. One
+// of the last pause is unlisted too if it has moved on, which the daemon must keep in mind.
+void await_releases(const GuestStatus& guest, const Proxy& proxy,
+                    const std::vector<LeaseRequest>& leases) {
+  const auto holdings = proxy.list();
+  const State paused = parse_state(guest.lock_state).value_or(State());
+  std::vector<std::string> unlisted;
+  for (const LeaseRequest& lease : leases) {
+    if (holdings && std::ranges::count(*holdings, lease.name, &Holding::name) == 0 &&
+        generation_in(paused, lease.name) == 0)
+      unlisted.push_back(lease.name);
   }
-  return held;
+  if (!unlisted.empty()) (void)proxy.release(unlisted);
 }
 
 // A resume would come with the state.
@@ -308,10 +308,8 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
   if (done && (state || !running)) done = add_unasked(*guest, settings, proxy, state, leases);
   if (done) done = add_new_wholes(*guest, settings, proxy, leases);
   if (done && !running && !may_need_pin) spare_held(*guest, settings, proxy, leases);
-  if (done) {
-    done = named && !state ? hold_after_releases(proxy, leases, may_need_pin)
-                           : hold(proxy, leases, state, may_need_pin);
-  }
+  if (done && named) await_releases(*guest, proxy, leases);
+  if (done) done = hold(proxy, leases, state, may_need_pin);
   if (!done) return done;
   if (named) note_identity(libvirtd, *guest, named->path);
   if (!state) std::ranges::for_each(fresh, drop_page_cache);
