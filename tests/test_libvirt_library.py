@@ -397,6 +397,59 @@ def test_an_unplug_that_is_sent_again_still_waits_for_the_drain(cluster, hosts, 
     assert beta.gets("vm")
 
 
+@pytest.mark.parametrize("kind", ["fresh", "won", "taken back"])
+@pytest.mark.parametrize("overtaken", [False, True], ids=["alone", "overtaken"])
+def test_a_hold_that_fails_across_a_restart_takes_nothing(cluster, hosts, kind, overtaken):
+    """Unless another call has been told meanwhile that the process holds the lease."""
+    alpha, beta = hosts
+    guest, giver = cluster.start("sleep", "600"), RawClient(beta.socket)
+    asked = [["vm", []], ["never offered", [], giver.acquire("never offered")]]
+
+    def send(action, leases, wait, **hello):
+        client = TokenClient(alpha, **hello)
+        client.send("for process", 1, os.getpid(), guest.pid, action, leases, wait * 10**6)
+        return client
+
+    def holdings():
+        return {name: offered for name, _, _, offered in send(0, [], 0, token=8).receive()[2]}
+
+    if kind == "won":
+        asked[0].append(giver.acquire("vm"))
+        giver.send("offer", 2, ["vm"])
+        assert giver.receive()[2] is None
+    if kind == "taken back":
+        assert send(HOLD, asked[:1], PATIENCE, token=8).receive()[2] is None
+        assert send(OFFER_ALL, [], 0, token=8).receive()[2] is None
+    first = send(HOLD, asked, 60)
+    eventually(lambda: holdings() == {"vm": False})
+    crash_and_resume(alpha)
+    first.close()
+    if overtaken:
+        assert send(HOLD, asked[:1], PATIENCE, token=8).receive()[2] is None
+    assert send(HOLD, asked, 0, resent=1).receive()[2] is not None
+    assert holdings() == ({"vm": False} if overtaken else {} if kind == "fresh" else {"vm": True})
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_process_may_present_its_only_lease_once_it_has_released_it(cluster, hosts, restart):
+    alpha = hosts[0]
+    guest = cluster.start("sleep", "600")
+
+    def ask(action, generation=0):
+        client = RawClient(alpha.socket)
+        client.send("for process", 1, os.getpid(), guest.pid, action, [["vm", [], generation]],
+                    30_000_000)
+        return client.receive()[2]
+
+    assert ask(HOLD) is None
+    old = alpha.status("vm")["leases"][0]["holder"]["generation"]
+    assert ask(RELEASE) is None
+    if restart:
+        crash_and_resume(alpha)
+    assert ask(HOLD, old) is None
+    assert alpha.status("vm")["leases"][0]["holder"]["generation"] > old
+
+
 def test_a_proxys_release_of_an_old_generation_spares_the_new_one(cluster, hosts):
     alpha, beta = hosts
     guest, client = cluster.start("sleep", "600"), RawClient(alpha.socket)

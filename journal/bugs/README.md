@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-330 fixed, 30 open, 9 no fix possible.
+333 fixed, 30 open, 9 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -196,6 +196,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D31](D31.md) | 3 | open | A stalled device of no known array keeps a failed holder's lease | `test_a_stalled_device_holds_up_no_killed_holder_that_wrote_nothing` in `tests/alone/test_unrelated_stalls.py` |
 | [D33](D33.md) | 3 | open | A local user can still delay the leases of ended holders | `test_a_strangers_closed_socket_holds_up_no_lease` in `tests/alone/test_busy_stranger.py` |
 | [D35](D35.md) | 3 | fixed | A process that drops root cannot take back its own offer | `test_a_process_that_drops_root_takes_back_the_offer_that_it_made_before` in `tests/test_dropped_root.py` |
+| [D44](D44.md) | 3 | fixed | A share stays held for a client that has given up everything | `test_the_end_of_a_share_leaves_the_one_that_is_on_its_way` in `tests/test_crossed_shares.py`; `AsyncClientTest.SaysWhichShareItEnds` in `src/client/async_client_test.cc` |
+| [D45](D45.md) | 3 | fixed | A proxy's hold that fails across a restart keeps what it took | `test_a_hold_that_fails_across_a_restart_takes_nothing` in `tests/test_libvirt_library.py` |
+| [D46](D46.md) | 3 | fixed | A process cannot present its only lease once it has released it | `test_a_process_may_present_its_only_lease_once_it_has_released_it` in `tests/test_libvirt_library.py` |
 | [G3](G3.md) | 3 | fixed | A status says `healthy` while its own check of the sectors is failing | `test_the_first_status_shows_an_unreadable_sector_on_a_slow_disk` in `tests/test_disk_health.py` |
 | [G6f](G6f.md) | 3 | fixed | One stalled device keeps every failed holder's lease on its host | `test_a_stalled_array_holds_up_only_the_leases_that_name_it`, `test_a_stalled_array_holds_up_no_guest_of_another_even_after_a_restart`, `test_a_stalled_device_holds_up_no_holder_that_wrote_elsewhere`, `test_a_stalled_file_system_of_the_hosts_holds_up_no_killed_holder` in `tests/alone/test_unrelated_stalls.py`; `DisksBeside.AreKnownOnlyIfEveryPathSharesASessionWithOne` in `src/daemon/holders/device_arrays_test.cc` |
 | [G6j](G6j.md) | 3 | open | Any local user can copy a holder's mark, and keep its lease | `test_a_copied_mark_keeps_no_dead_holders_lease` in `tests/test_false_marks.py` |

@@ -127,8 +127,9 @@ Result<> Acquires::deliver(wire::Decisions& reply) {
     ++sound;
     const wire::Packed::Item& asked = leases.item(index);
     if (!error) {
-      if (holdings_.add(leases.name(index),
-                        {generation, asked.shared, asked.presents, open->caller}))
+      if (holdings_.add(
+              leases.name(index),
+              {generation, asked.shared, asked.presents, open->caller, {reply.id, index}}))
         ended.offers.emplace_back(leases.name(index));
       drop_stale_cache(leases.name(index));
       drop_stale_cache(leases.image(index));

@@ -113,6 +113,17 @@ TEST_F(AsyncClientTest, ReleasesAnOfferApartFromAHoldingUntilItIsTakenBack) {
   EXPECT_FALSE(client->release({"a"}, Writes::kEnded, ignore));
 }
 
+TEST_F(AsyncClientTest, SaysWhichShareItEnds) {
+  const auto ignore = [](const Expected<>&) {};
+  ask({{.name = "a", .shared = true}});
+  const wire::Id id = ask({{.name = "b", .shared = true}, {.name = "a", .shared = true}});
+  answer(wire::Decisions{id, kHour, {{0, 7}, {1, 7}}});
+  ASSERT_TRUE(client->offer({"b"}, ignore));
+  EXPECT_THAT(expect<wire::Offer>().origins, testing::ElementsAre(wire::Origin{id, 0}));
+  ASSERT_TRUE(client->release({"b", "a"}, Writes::kEnded, ignore));
+  EXPECT_THAT(expect<wire::Release>().origins, testing::ElementsAre(wire::Origin{id, 1}));
+}
+
 TEST_F(AsyncClientTest, AClosedSocketIsNeverSuccess) {
   answer(wire::Decisions{ask({{"a"}, {"b"}}), kHour, {{0, 7}}});
   std::optional<Expected<>> released;

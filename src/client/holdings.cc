@@ -31,9 +31,10 @@ bool Holdings::add(std::string_view name, const Grant& grant) {
   if (!arrival_ || arrival_->names.capacity() - arrival_->names.size() < name.size())
     expect(1, name.size());
   const std::string_view names = arrival_->names.append(name);
-  entries_.emplace(
-      names.substr(names.size() - name.size()),
-      Entry{.generation = grant.generation, .arrival = arrival_, .shared = grant.shared});
+  entries_.emplace(names.substr(names.size() - name.size()), Entry{.generation = grant.generation,
+                                                                   .arrival = arrival_,
+                                                                   .origin = grant.origin,
+                                                                   .shared = grant.shared});
   return ends_a_share;
 }
 
@@ -113,6 +114,15 @@ std::optional<wire::Written> Holdings::written_under(const std::vector<Place>& p
   return written;
 }
 
+std::vector<wire::Origin> Holdings::origins_of(const std::vector<Place>& places) {
+  std::vector<wire::Origin> origins;
+  if (std::ranges::none_of(places, [](Place place) { return place->second.shared; })) return {};
+  for (const Place place : places) {
+    if (!place->second.offered) origins.push_back(place->second.origin);
+  }
+  return origins;
+}
+
 void Holdings::forget_writes() {
   const WriteTally tally = WriteTally::now();
   for (auto& [name, entry] : entries_) entry.arrival->tally = tally;
@@ -126,7 +136,8 @@ Expected<wire::Release> Holdings::release(const Picks& picks, Writes writes, End
     const auto held = std::make_shared<wire::Packed>(places.size());
     wire::Release request{.writes_ended = writes == Writes::kEnded,
                           .packed = held,
-                          .written = written_under(places, writes)};
+                          .written = written_under(places, writes),
+                          .origins = origins_of(places)};
     for (const Place place : places) {
       if (place->second.offered) {
         request.offers.emplace_back(place->first);
@@ -163,14 +174,16 @@ Expected<wire::Offer> Holdings::offer(const Picks& picks) {
   }
   const auto pick = std::bind_front(&Holdings::pick_to_offer, this);
   return pick_all(picks, pick).map([&](const std::vector<Place>& places) {
-    std::optional<wire::Written> written = written_under(places, Writes::kEnded);
+    wire::Offer request{.leases = {picks.names.begin(), picks.names.end()},
+                        .written = written_under(places, Writes::kEnded),
+                        .origins = origins_of(places)};
     for (const Place place : places) {
       place->second.offered = true;
       place->second.giver = picks.caller;
       lapsed_.forget(place->first, picks.caller);
     }
     offers_ += places.size();
-    return wire::Offer{0, {picks.names.begin(), picks.names.end()}, std::move(written)};
+    return request;
   });
 }
 

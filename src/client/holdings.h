@@ -25,6 +25,7 @@ class Holdings {
     bool shared = false;
     uint64_t presented = 0;
     Caller caller = kAnyCaller;
+    wire::Origin origin;
   };
 
   // Call it as grants arrive, with their number and the length of all their names.
@@ -58,6 +59,7 @@ class Holdings {
     uint64_t generation = 0;
     Caller giver = kAnyCaller;  // Of an offer.
     std::shared_ptr<Arrival> arrival;
+    wire::Origin origin;
     bool shared = false;
     bool offered = false;
     bool picked = false;  // By an earlier name of the call that is being checked.
@@ -78,6 +80,7 @@ class Holdings {
   Expected<std::vector<Place>> pick_all(const Picks& picks, Pick pick);
   static std::optional<wire::Written> written_under(const std::vector<Place>& places,
                                                     Writes writes);
+  static std::vector<wire::Origin> origins_of(const std::vector<Place>& places);
   tl::unexpected<Error> not_held(std::string_view name, Wanted generation);
 
   Entries entries_;

@@ -36,6 +36,7 @@ class Notebook {
     kGrant = 'g',      // By client and number: a lease that it holds.
     kOffer = 'f',      // By client and lease: one that it has offered.
     kWard = 'w',       // By ward and lease: either, for a process that has a proxy.
+    kReleased = 'x',   // By ward and lease: the last grant that it has released.
     kRoute = 'r',      // By disk: its address, and where that led.
     kReported = 'n',   // By lease: the newest term that a status has shown.
     kTold = 'v',       // By lease: the newest term and value that a watch has told of.

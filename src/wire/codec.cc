@@ -51,10 +51,11 @@ auto fields(OneOf<Written> auto& v) {
   return std::tie(v.since_us, v.device_folder, v.devices, v.file_systems, v.asynchronous,
                   v.same_mounts);
 }
+auto fields(OneOf<Origin> auto& v) { return std::tie(v.request, v.index); }
 auto fields(OneOf<Release> auto& v) {
-  return std::tie(v.id, v.leases, v.writes_ended, v.offers, v.written);
+  return std::tie(v.id, v.leases, v.writes_ended, v.offers, v.written, v.origins);
 }
-auto fields(OneOf<Offer> auto& v) { return std::tie(v.id, v.leases, v.written); }
+auto fields(OneOf<Offer> auto& v) { return std::tie(v.id, v.leases, v.written, v.origins); }
 auto fields(OneOf<Flush> auto& v) { return std::tie(v.id, v.written, v.succeeded, v.devices); }
 auto fields(OneOf<AskStatus> auto& v) { return std::tie(v.id, v.leases); }
 auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk, v.vacated); }
@@ -81,11 +82,11 @@ concept Record = requires(T& value) { fields(value); };
 
 // How many of a type's last fields a sender may leave out.
 template <typename T>
-constexpr size_t kOptionalFields = OneOf<T, Release> ? 2 : 0;
+constexpr size_t kOptionalFields = OneOf<T, Release> ? 3 : 0;
 template <>
 constexpr size_t kOptionalFields<Flush> = 3;
 template <>
-constexpr size_t kOptionalFields<Offer> = 1;
+constexpr size_t kOptionalFields<Offer> = 2;
 template <>
 constexpr size_t kOptionalFields<Goodbye> = 1;
 template <>

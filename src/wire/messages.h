@@ -62,6 +62,14 @@ struct Written {
   bool asynchronous = false;           // It has an io_uring ring or an AIO context.
   bool same_mounts = false;            // It has seen that no file system became writable.
 };
+// Which of a client's shares of a lease it means: the Acquire that was granted it, and its place
+// there.
+struct Origin {
+  Id request = 0;
+  uint32_t index = 0;
+
+  bool operator==(const Origin&) const = default;
+};
 struct Release {
   Id id = 0;
   std::vector<std::string> leases;
@@ -70,11 +78,13 @@ struct Release {
   std::vector<std::string> offers;
   std::shared_ptr<const Packed> packed;  // As in Acquire.
   std::optional<Written> written;        // Unset if it has written nothing under these grants.
+  std::vector<Origin> origins;           // Of each of `leases`, or empty if none is shared.
 };
 struct Offer {
   Id id = 0;
   std::vector<std::string> leases;
   std::optional<Written> written;  // As in Release.
+  std::vector<Origin> origins;     // The same.
 };
 struct AskStatus {
   Id id = 0;

@@ -140,7 +140,8 @@ class Session {
   void claim_mounts(Grant& grant, Duration since, const std::string& device);
   LateWrites::Scope scope_of_all(LateWrites::Scope scope) const;
   std::optional<wire::Written> written_or_seen(std::optional<wire::Written> said) const;
-  Grant* next_to_end(const std::string& lease);
+  Grant* next_to_end(const std::string& lease, const std::vector<wire::Origin>& origins,
+                     size_t place);
   Grant* oldest_in_use(const std::string& lease);
   Grant* yet_to_offer(const std::string& lease);
   std::optional<Grant> give_up(const std::string& lease);

@@ -36,8 +36,8 @@ void Session::handle(wire::Release& request) {
       .holder = request.writes_ended ? LateWrites::Holder::kRunning : LateWrites::Holder::kFailed,
       .written = request.written.value_or(wire::Written()),
       .may_run = true};
-  for (const std::string& lease : request.leases) {
-    Grant* const grant = next_to_end(lease);
+  for (size_t place = 0; const std::string& lease : request.leases) {
+    Grant* const grant = next_to_end(lease, request.origins, place++);
     if (grant == nullptr) {
       step_done();
       continue;
@@ -76,7 +76,7 @@ void Session::handle(wire::Offer& request) {
   const auto check = std::bind_front(&Session::check_offer, this);
   if (!is_new(id, request.leases, {}, check)) return;
   if (const Result<> held = check_held(request.leases); !held) return refuse_if_failed(id, held);
-  const std::unordered_set<std::string> leases(request.leases.begin(), request.leases.end());
+  std::unordered_set<std::string> leases(request.leases.begin(), request.leases.end());
   if (offered_.size() + leases.size() > wire::kMaxOffers) {
     return refuse_if_failed(
         id, failure("a client may have {} offers that it has not released", wire::kMaxOffers));
@@ -91,8 +91,10 @@ void Session::handle(wire::Offer& request) {
   const auto step_done = answer_after(leases.size() + 1, reply);
   request.written = written_or_seen(std::move(request.written));
   const Scope scope{LateWrites::Holder::kRunning, request.written.value_or(wire::Written())};
-  for (const std::string& lease : leases) {
-    Grant& grant = *next_to_end(lease);
+  for (size_t place = 0; place < request.leases.size(); ++place) {
+    const std::string& lease = request.leases[place];
+    if (leases.erase(lease) == 0) continue;
+    Grant& grant = *next_to_end(lease, request.origins, place);
     const bool wrote = request.written && grant.has_image && !grant.shared;
     if (grant.claim) {
       grant.offering = true;
@@ -240,8 +242,11 @@ void Session::resume_releases() {
   }
 }
 
-// A request does not say which share it means, so all count as having each one's image disks.
-Session::Grant* Session::next_to_end(const std::string& lease) {
+// A caller does not say which share it means, so all count as having each one's image disks, and
+// the oldest ends. If the client has yet to hear of that one, the one that it has given up stands
+// for it.
+Session::Grant* Session::next_to_end(const std::string& lease,
+                                     const std::vector<wire::Origin>& origins, size_t place) {
   const auto [first, end] = held_.equal_range(lease);
   DiskSet all;
   for (auto held = first; held != end; ++held) {
@@ -251,7 +256,17 @@ Session::Grant* Session::next_to_end(const std::string& lease) {
     held->second.has_image = true;
     if (std::exchange(held->second.image_disks, all) != all) note_grant(lease, held->second);
   }
-  return oldest_in_use(lease);
+  Grant* const oldest = oldest_in_use(lease);
+  for (auto held = first; held != end && place < origins.size(); ++held) {
+    Grant& named = held->second;
+    if (named.ending || &named == oldest ||
+        origins[place] != wire::Origin{named.request, named.index})
+      continue;
+    std::swap(named.request, oldest->request);
+    std::swap(named.index, oldest->index);
+    note_grant(lease, named);
+  }
+  return oldest;
 }
 
 Session::Grant* Session::oldest_in_use(const std::string& lease) {

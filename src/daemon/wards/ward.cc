@@ -50,6 +50,8 @@ void Ward::note_grant(const AcquireRequest& request, Generation generation) {
   lease.shared = request.shared;
   lease.offered = false;
   lease.outdated = false;
+  lease.taken_by = hold_->token;
+  lease.was_offer = request.presents != 0;
   note(request.lease);
   host_.monitor().leases().began(
       {request.lease, generation, request.shared, peer_->pid(), peer_->uid()});
@@ -114,13 +116,13 @@ void Ward::give_up(const std::string& name, const std::function<void()>& done) {
 void Ward::close(const std::string& name, const std::function<void()>& done) {
   const Lease& lease = leases_.at(name);
   if (!lease.offered) {
-    released_[name] = lease.generation;
+    note_release(name, lease.generation);
     return release_held(name, ImageWrites::kAborted, done);
   }
 
   const auto decided = [this, name, done, offer = lease.generation](const AcquireResult& result) {
     if (result.outcome == AcquireResult::Outcome::kGranted) {
-      released_[name] = offer;
+      note_release(name, offer);
       release_held(name, ImageWrites::kAborted, done);
     } else {
       forget(name);
@@ -156,6 +158,8 @@ void Ward::forget(const std::string& name) {
 void Ward::on_gone() {
   gone_ = true;
   gone_at_ = host_now();
+  for (const auto& [name, generation] : std::exchange(released_, {}))
+    host_.notebook().erase(Notebook::Kind::kReleased, key_of(name));
   // An offer that it won now would be lost to its giver.
   if (hold_ && !hold_->presenting.empty()) {
     for (const auto& [name, request] : hold_->presenting) host_.cancel(request);

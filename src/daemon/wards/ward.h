@@ -31,7 +31,7 @@ class Ward {
   Ward(EventLoop& loop, Host& host, std::unique_ptr<Peer> peer, std::function<void()> idle);
 
   Peer& peer() { return *peer_; }
-  bool is_idle() const { return leases_.empty() && !hold_; }
+  bool is_idle() const { return leases_.empty() && !hold_ && released_.empty(); }
   std::vector<Holding> holdings() const;
 
   // Runs `change` once no hold is open, in order. Returns false if too many are waiting.
@@ -39,11 +39,12 @@ class Ward {
   // Call these only from a change.
   void hold(const std::vector<LeaseRequest>& leases, Use use, Duration wait, Answer answer);
   void offer_all(Answer answer);
-  void take_back(Duration wait, Answer answer);
+  void take_back(uint64_t token, Duration wait, Answer answer);
   void release(const std::vector<LeaseRequest>& leases, Answer answer);
 
   // Takes up one of an earlier daemon's leases, from the rest of its note.
   void restore(const std::string& name, Notebook::Note rest);
+  void restore_release(const std::string& name, Notebook::Note rest);
   // The host has expired.
   void stop();
 
@@ -56,7 +57,10 @@ class Ward {
     bool outdated = false;  // The offer was taken. That is kept in mind, so that it stays refused.
     bool pinned = false;
     bool closing = false;  // It will be released, once its writes have ended and any offer is back.
-    uint64_t first_use = 0;                      // The token of the call that took it.
+    uint64_t first_use = 0;  // The token of the call that took it.
+    // The token of the hold that last took it, until some hold succeeds: see undo_earlier_attempt.
+    uint64_t taken_by = 0;
+    bool was_offer = false;                      // Before that hold.
     std::vector<std::function<void()>> repeats;  // Of its release, while it is closing.
     // Each is kNever, or the time since which its image disks must drain.
     Time offer_after = kNever;  // Before an offer that has been asked for is opened.
@@ -91,11 +95,14 @@ class Ward {
   void await_givers_writes();
   void fail_hold(const std::string& lease, AcquireResult refusal);
   void undo_hold();
+  void undo_earlier_attempt(uint64_t token);
   void end_hold();
   void run_changes();
 
   // Call it after each change to one of `leases_`.
   void note(const std::string& name);
+  std::string key_of(const std::string& name) const;
+  void note_release(const std::string& name, Generation generation);
   void note_grant(const AcquireRequest& request, Generation generation);
   void offer(const std::string& name);
   void open_offer(const std::string& name);

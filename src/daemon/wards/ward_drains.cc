@@ -88,6 +88,8 @@ bool Ward::await_own_offers() {
     if (loop_.now() < (begins <= hold_->asked + patience ? begins : hold_->asked) + patience)
       return true;
     own->second.offer_after = kNever;
+    own->second.taken_by = hold_->token;
+    own->second.was_offer = true;
     own->second.awaited_until = hold_->asked + Proxy::kLongestWait + 2 * givers_extra();
     note(request.lease);
   }

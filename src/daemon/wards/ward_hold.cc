@@ -40,27 +40,30 @@ bool Ward::has_other_use(const std::string& name, Use use) const {
 void Ward::hold(const std::vector<LeaseRequest>& leases, Use use, Duration wait, Answer answer) {
   // Half of the wait for an offer must outlast its drain: see await_own_offers.
   OpenHold hold{.token = use.token, .asked = loop_.now(), .wait = wait + 2 * takers_extra()};
+  const auto fail = [&](const Expected<>& refusal) {
+    undo_earlier_attempt(use.token);
+    answer(refusal);
+  };
   std::map<std::string_view, bool> shared;
   for (const LeaseRequest& lease : leases) {
     const auto [first, is_new] = shared.emplace(lease.name, lease.shared);
     if (first->second != lease.shared)
-      return answer(refuse(lease.name, "it is listed as both shared and exclusive"));
+      return fail(refuse(lease.name, "it is listed as both shared and exclusive"));
     if (!is_new || (use.is_new && has_other_use(lease.name, use)))
       hold.used_twice.push_back(lease.name);
     hold.names.push_back(lease.name);
     const Expected<> planned = is_new ? plan(lease, wait, hold) : Expected<>();
-    if (!planned) return answer(tl::make_unexpected(planned.error()));
+    if (!planned) return fail(planned);
   }
   const size_t wanted = hold.fresh.size() + hold.presented.size();
-  if (const Result<> room = host_.check_room(wanted); !room)
-    return answer(refuse("", room.error()));
+  if (const Result<> room = host_.check_room(wanted); !room) return fail(refuse("", room.error()));
 
   hold.answer = std::move(answer);
   hold_ = std::move(hold);
   hold_->fresh.empty() ? take_presented() : take_fresh(wait);
 }
 
-void Ward::take_back(Duration wait, Answer answer) {
+void Ward::take_back(uint64_t token, Duration wait, Answer answer) {
   std::vector<LeaseRequest> offers;
   for (const Holding& holding : holdings()) {
     if (!holding.offered) continue;
@@ -68,7 +71,7 @@ void Ward::take_back(Duration wait, Answer answer) {
     if (const auto& disks = leases_.at(holding.name).image_disks)
       offer.image_disks = places_in(*disks);
   }
-  hold(offers, {}, wait, std::move(answer));
+  hold(offers, {.token = token}, wait, std::move(answer));
 }
 
 Expected<> Ward::plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) const {
@@ -156,6 +159,16 @@ void Ward::undo_hold() {
     if (lease != leases_.end() && !lease->second.offered && !lease->second.is_offering())
       offer(request.lease);
   }
+  undo_earlier_attempt(hold_->token);
+}
+
+// What the call took before the daemon restarted, and it was sent again.
+void Ward::undo_earlier_attempt(uint64_t token) {
+  for (const Holding& holding : holdings()) {
+    const Lease& lease = leases_.at(holding.name);
+    if (token == 0 || lease.taken_by != token || holding.offered) continue;
+    lease.was_offer ? offer(holding.name) : release_held(holding.name, ImageWrites::kEnded, [] {});
+  }
 }
 
 void Ward::end_hold() {
@@ -167,6 +180,10 @@ void Ward::end_hold() {
     if (error) break;
     leases_.at(name).pinned = true;
     note(name);
+  }
+  // The process may now use any lease that it holds.
+  for (auto& [name, lease] : leases_) {
+    if (!error && std::exchange(lease.taken_by, 0) != 0) note(name);
   }
   const OpenHold ended = *std::exchange(hold_, std::nullopt);
   host_.monitor().decided(ended.error ? std::optional(ended.error->code) : std::nullopt,

@@ -4,16 +4,32 @@
 
 namespace tenure {
 
+std::string Ward::key_of(const std::string& name) const {
+  return peer_->id().to_string() + '\n' + name;
+}
+
 void Ward::note(const std::string& name) {
   const std::string holder = peer_->id().to_string();
-  const std::string key = holder + '\n' + name;
+  const std::string key = key_of(name);
   const auto found = leases_.find(name);
   if (found == leases_.end()) return host_.notebook().erase(Notebook::Kind::kWard, key);
   const Lease& lease = found->second;
   host_.notebook().put(Notebook::Kind::kWard, key, holder, name, lease.generation,
                        lease.image_disks.has_value(), lease.image_disks.value_or(DiskSet()),
                        lease.shared, lease.offered, lease.pinned, lease.closing, lease.first_use,
-                       lease.offer_after, lease.use_after, lease.awaited_until, lease.outdated);
+                       lease.offer_after, lease.use_after, lease.awaited_until, lease.outdated,
+                       lease.taken_by, lease.was_offer);
+}
+
+void Ward::note_release(const std::string& name, Generation generation) {
+  if (gone_) return;
+  released_[name] = generation;
+  host_.notebook().put(Notebook::Kind::kReleased, key_of(name), peer_->id().to_string(), name,
+                       generation);
+}
+
+void Ward::restore_release(const std::string& name, Notebook::Note rest) {
+  rest.get(released_[name]);
 }
 
 void Ward::restore(const std::string& name, Notebook::Note rest) {
@@ -23,7 +39,7 @@ void Ward::restore(const std::string& name, Notebook::Note rest) {
   bool closing = false;
   rest.get(lease.generation, names_disks, image_disks, lease.shared, lease.offered, lease.pinned,
            closing, lease.first_use, lease.offer_after, lease.use_after, lease.awaited_until,
-           lease.outdated);
+           lease.outdated, lease.taken_by, lease.was_offer);
   if (names_disks) lease.image_disks = image_disks;
   host_.claim({name, lease.generation, lease.offered});
   if (!lease.offered) {
@@ -36,18 +52,20 @@ void Ward::restore(const std::string& name, Notebook::Note rest) {
 
 Result<> Wards::restore() {
   std::map<std::string, Ward*> restored;
-  for (auto [key, note] : host_.notebook().inherited(Notebook::Kind::kWard)) {
-    std::string holder;
-    std::string name;
-    note.get(holder, name);
-    Ward*& ward = restored[holder];
-    if (ward == nullptr) {
-      const std::optional<HolderId> id = HolderId::parse(holder);
-      auto peer = id ? peers_.adopt(*id) : failure("the notebook's \"{}\" is no process", holder);
-      if (!peer) return failure("{}", peer.error());
-      ward = &add(std::move(*peer));
+  for (const auto kind : {Notebook::Kind::kReleased, Notebook::Kind::kWard}) {
+    for (auto [key, note] : host_.notebook().inherited(kind)) {
+      std::string holder;
+      std::string name;
+      note.get(holder, name);
+      Ward*& ward = restored[holder];
+      if (ward == nullptr) {
+        const std::optional<HolderId> id = HolderId::parse(holder);
+        auto peer = id ? peers_.adopt(*id) : failure("the notebook's \"{}\" is no process", holder);
+        if (!peer) return failure("{}", peer.error());
+        ward = &add(std::move(*peer));
+      }
+      kind == Notebook::Kind::kWard ? ward->restore(name, note) : ward->restore_release(name, note);
     }
-    ward->restore(name, note);
   }
   return {};
 }

@@ -22,7 +22,7 @@ void change(Ward& ward, const wire::ForProcess& request, uint64_t token,
     case Action::kOfferAll:
       return ward.offer_all(answer);
     case Action::kTakeBack:
-      return ward.take_back(wait, answer);
+      return ward.take_back(token, wait, answer);
     case Action::kRelease:
       return ward.release(request.leases, answer);
     default:
