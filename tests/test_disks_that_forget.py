@@ -59,8 +59,7 @@ def bring_back_b(lab, how):
     lab.do("start_disk", disks=[B], state="snapshot" if how == "old" else "empty")
     if how == "repaired":
         wait_until(lambda: state_of(lab, WITNESS, B) == "empty", "B to show as empty")
-        # Otherwise it would wait to hear from hosts that cannot renew without B.
-        repair = lab.run(WITNESS, "tenure", "disk", "repair", str(B), "--vacated")
+        repair = lab.run(WITNESS, "tenure", "disk", "repair", str(B))
         assert repair.returncode == 0, repair.stderr
 
 

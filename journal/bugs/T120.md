@@ -17,7 +17,9 @@ A host that got no answer at the address counted as not using the old disk, and 
 
 Every live host must say that it gets answers there, and does not use them. A dead host that held leases must have been drained on that disk. The wait for a silent host ends in a refusal.
 
-The refusal now says "may still have the old disk", and the stories match those words. The case with a death left `Repair.WaitsForEachHostOnlyUntilItHasSpoken`, as it demanded this bug.
+The refusal now says "may still have the old disk", and the stories match those words. The case with a death left `Repair.WaitsForEachHostOnlyUntilItHasSpoken`, as it demanded this bug. `Repair.WaitsForNoHostThatDiedAndWasDrained` has what was right in it.
+
+[L20](L20.md) has the holders that this missed.
 
 ## Cost
 

@@ -1,10 +1,9 @@
 # T122. A repair waits for the word of a host that only the repair could save
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `UrgentRepairs.SaveAHostThatHasLostASecondDisk` in `tools/sim/open_bugs/urgent_repairs_test.cc`
+- **Test:** `UrgentRepairs.SaveAHostThatHasLostASecondDisk`, `UrgentRepairs.SaveItThoughTheArrayWasDownAtItsLastRenewal` in `tools/sim/stories/urgent_repairs_test.cc`
 - **Found by:** a tester of T83's fix
-- **Known issue:** A host that has no majority without the disk under repair is reset while a plain `tenure disk repair` waits to hear from it. If the new LUN is on the same array, add `--vacated`, which does not wait.
 
 ## How it showed
 
@@ -16,10 +15,13 @@ A host with no majority sends no new pulse, so it cannot say what it reaches. It
 
 ## Fix
 
-None. The wait now ends in a refusal after 25 s, which is still too late. Refusing at once would fail every prompt repair. T83 gave two writers, so its fix stays.
+A host that finds a disk which answers, and which it cannot use, says so at once: it writes its newest pulse again, with the same number and date, to the disks that it has.
+The repair takes that word from any copy, unless the pulse is older than the repairing daemon's use of the old disk. So a prompt repair is as quick as it was before T83.
 
-Left to try: let a host with no majority say what it reaches on the disk that it has.
+`GrantOnAAndB.SurvivesBComingBackEmptyWhichTakesAnOperator` and `bring_back_b` repair without `--vacated` again, and the lab adds it only after a refusal.
 
 ## Cost
 
-None.
+Each host writes one more pulse when a disk turns up blank or foreign. The format is unchanged.
+
+A host that is silent, or runs 0.2.0, still makes a plain repair wait and then refuse, as [T120](T120.md) demands. So does one that has no majority for its daemon's first pulse.

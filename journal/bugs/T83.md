@@ -27,11 +27,10 @@ stake, and with `--vacated`. The other bounds each wait, and keeps the 5 s for a
 Four more stories repaired within 5 s of a swap, and now pass `--vacated`, with the same timing and assertions. In three, `Replacement.*`, a host does
 still use the old array. In `GrantOnAAndB.SurvivesBComingBackEmptyWhichTakesAnOperator` a host needs the new disk for its majority, and cannot outlast the wait.
 
-So do two hosts in `bring_back_b` of `tests/test_disks_that_forget.py`, which passes it too. The lab's `repair_disk` now always does, as its manual said.
+So do two hosts in `bring_back_b` of `tests/test_disks_that_forget.py`, which passes it too. Since [T122](T122.md) was fixed, those two do without it again.
 
 Refusing at once, and not waiting, was tried too. It refuses every script that repairs as soon as the blank LUN shows, as the manual of 0.2.0 allows.
 
 ## Cost
 
-A repair without `--vacated` that is begun at once takes up to two renewals longer. That can reset a host: [T122](T122.md).
-The soak and the crossed faults use the lab, so they no longer reach this guard. The seeds and the black-box check do.
+A repair without `--vacated` waits up to two renewals for a host that has not seen the new disk. At first it waited for every host, which could reset one: [T122](T122.md).

@@ -10,13 +10,9 @@ namespace {
 constexpr Duration kClocksDiffer = 1s;
 constexpr Duration kTimeForAPulse = 5s;
 
-bool uses(const Pulse& pulse, size_t place) {
-  return pulse.acknowledged[place] || (pulse.reach && pulse.reach->in_use[place]);
-}
-
 // Only a host that gets answers at that address, and does not use them, has the new LUN there.
 bool may_have_the_old_disk(const Pulse& pulse, size_t place) {
-  return uses(pulse, place) || !pulse.reach || !pulse.reach->answering[place];
+  return !pulse.reach || pulse.reach->in_use[place] || !pulse.reach->answering[place];
 }
 
 // Whether the ID's record covers a holder that was not drained on that disk, and whose host can no
@@ -81,6 +77,9 @@ Task<Chore<>> look_for_images(Disks& disks, Roster& roster, Areas& areas, size_t
   Canvass canvass(
       disks, roster, [place](const Pulse& pulse) { return may_have_the_old_disk(pulse, place); },
       roster.clock().at(disks[place].label_changed() + kClocksDiffer));
+  // An earlier word may be about the time before the old disk was itself adopted.
+  if (disks[place].is_where_it_was())
+    canvass.take_denials(roster.clock().at(disks[place].first_used() + kClocksDiffer));
   std::optional<std::string> laggard = co_await canvass.glance(roster.live_ids());
   std::optional<std::string> doubt = find_doubt(disks, roster, place, laggard);
   if (!doubt && canvass.is_complete()) co_return {};

@@ -19,7 +19,8 @@ Task<std::optional<std::string>> Canvass::glance(std::vector<HostId> ids) {
   if (awaited_.empty()) co_return std::nullopt;
   Ranges ranges;
   add_rings(add_notices(ranges, disks_.layout(), awaited_), disks_.layout(), awaited_);
-  co_await roster_.read(ranges, From::kMajority);
+  const Reading reading = co_await roster_.read(ranges, From::kMajority);
+  std::erase_if(awaited_, [&](HostId id) { return has_denied(reading, id); });
   for (const HostId id : awaited_) {
     if (has_answered(id) && question_(roster_.pulse(id)) == true) co_return name_of(id);
   }
@@ -42,6 +43,20 @@ bool Canvass::has_answered(HostId id) {
   const bool is_news = now > Stamp{first.epoch, first.version + 1} ||
                        (since_ && pulse.clock > *since_ + pulse.interval.count());
   return is_news && now.version > 0 && question_(pulse).has_value();
+}
+
+bool Canvass::has_denied(const Reading& rings, HostId id) const {
+  const Pulse& newest = roster_.pulse(id);
+  if (!denials_since_ || newest.clock <= *denials_since_ ||
+      newest.stamp.epoch != roster_.record(id).stamp.epoch)
+    return false;
+  for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
+    const SectorNo sector = disks_.layout().pulse(id, slot);
+    for (const size_t place : places_in(rings.at_least(sector, newest.stamp))) {
+      if (question_(decode_pulse(rings.copy(place, sector))) == false) return true;
+    }
+  }
+  return false;
 }
 
 std::string Canvass::name_of(HostId id) const {

@@ -19,6 +19,9 @@ class Canvass {
   Canvass(Disks& disks, Roster& roster, Question question, std::optional<Generation> since = {})
       : disks_(disks), roster_(roster), question_(std::move(question)), since_(since) {}
 
+  // A denial in any copy of a host's newest pulse is an answer too, if that is dated after `since`.
+  void take_denials(Generation since) { denials_since_ = since; }
+
   // Names one of the hosts that does, if any.
   Task<std::optional<std::string>> ask(std::vector<HostId> ids);
   // The same, of those that have answered already.
@@ -29,6 +32,7 @@ class Canvass {
 
  private:
   bool has_answered(HostId id);
+  bool has_denied(const Reading& rings, HostId id) const;
   bool has_ended(HostId id) const { return !roster_.in_use(id) || roster_.record(id).left; }
   std::string name_of(HostId id) const;
 
@@ -36,6 +40,7 @@ class Canvass {
   Roster& roster_;
   const Question question_;
   const std::optional<Generation> since_;
+  std::optional<Generation> denials_since_;
   std::vector<HostId> awaited_;
   std::map<HostId, Stamp> first_seen_;
 };

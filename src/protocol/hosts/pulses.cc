@@ -14,6 +14,8 @@ constexpr Duration kTimeToRecover = 3s;
 // verdict.
 constexpr size_t kCheckWholeRingOneIn = 8;
 
+DiskSet unusable_by(const Pulse& pulse) { return pulse.reach.value_or(Pulse::Reach()).unusable(); }
+
 }  // namespace
 
 Pulses::Pulses(Disks& disks, HostId id, Source source)
@@ -22,6 +24,7 @@ Pulses::Pulses(Disks& disks, HostId id, Source source)
     tasks_.spawn(keep_checking(place));
     tasks_.spawn(keep_up(place));
   }
+  tasks_.spawn(keep_telling());
 }
 
 void Pulses::resume(const Progress& progress) {
@@ -43,6 +46,22 @@ void Pulses::send(Pulse pulse) {
   }
   newest_ = pulse;
   disks_.changed().notify();
+}
+
+// A repair waits for this word, and a host that needs the new disk sends no next pulse without it.
+Task<> Pulses::keep_telling() {
+  const auto untold = [this] {
+    if (!newest_ || !newest_->reach) return DiskSet();
+    const DiskSet unused = disks_.all() & ~disks_.usable() & ~unusable_by(*newest_);
+    return unused.any() ? unused & disks_.reached() : unused;
+  };
+  for (;;) {
+    co_await disks_.changed().until([&] { return untold().any(); });
+    const DiskSet news = untold();
+    newest_->reach->answering |= news;
+    newest_->reach->in_use &= ~news;
+    disks_.changed().notify();
+  }
 }
 
 bool Pulses::has_newest(size_t place) const {
@@ -77,7 +96,8 @@ bool Pulses::may_write(size_t place) const {
 std::optional<size_t> Pulses::slot_to_write(size_t place) const {
   if (!newest_ || !may_write(place) || spares_last_slot_until(place)) return std::nullopt;
   for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
-    const bool wanted = !has_newest(place) || copies_[place].bad[slot];
+    const bool wanted = !has_newest(place) || copies_[place].bad[slot] ||
+                        copies_[place].unusable != unusable_by(*newest_);
     if (wanted && disks_[place].has_ended({sector(slot)})) return slot;
   }
   return std::nullopt;
@@ -134,6 +154,7 @@ Task<> Pulses::keep_up(size_t place) {
 
     copies_[place].number = pulse.stamp.version;
     copies_[place].session = *session;
+    copies_[place].unusable = unusable_by(pulse);
     noted = {{}, pulse.stamp.version, static_cast<uint32_t>(slot), link.label().copy};
     for (size_t other = 0; other < Layout::kPulseSlots; ++other)
       noted.unended[other] = !link.has_ended({sector(other)});

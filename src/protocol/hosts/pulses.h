@@ -60,6 +60,7 @@ class Pulses {
     bool unchecked = false;
     size_t checks = 0;
     Slots bad;
+    DiskSet unusable;  // As it says.
     Time lost_a_slot = kLongAgo;
   };
 
@@ -71,6 +72,7 @@ class Pulses {
   std::optional<Time> spares_last_slot_until(size_t place) const;
   Task<> await_a_slot(size_t place);
   Task<> keep_up(size_t place);
+  Task<> keep_telling();
   Task<std::optional<uint64_t>> deliver(size_t place, Extent pulse);
   Time resend_at(size_t place) const;
   Task<> keep_checking(size_t place);

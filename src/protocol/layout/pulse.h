@@ -22,6 +22,8 @@ struct Pulse {
   struct Reach {
     DiskSet answering;  // Whatever is on them.
     DiskSet in_use;
+
+    DiskSet unusable() const { return answering & ~in_use; }
   };
   std::optional<Reach> reach;
   // For blind joiners: see unread_disks.h. Tenure 0.2.0 names no disks in these.

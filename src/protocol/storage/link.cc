@@ -423,6 +423,7 @@ void Link::update_session() {
   session_began_ = ours ? scheduler_.now() : kNever;
   if (ours && disk_.connection() != 0) {
     used_device_ = disk_.device();
+    if (std::exchange(used_copy_, label_.copy) != label_.copy) first_used_ = scheduler_.now();
     disk_.note_copy(label_.copy);
   }
   channel_.allow_probes(ours);

@@ -41,6 +41,8 @@ class Link {
   Time session_opened() const { return session_began_; }
   // Whether the address leads to a device on which this daemon has used the cluster's disk.
   bool is_where_it_was() const { return used_device_ == disk_.device(); }
+  // When it began to use the last disk that it had in this place.
+  Time first_used() const { return first_used_; }
   // Acts as if the connection had broken, because the disk is found to have lost writes.
   void restart_session() { update_session(); }
 
@@ -232,6 +234,8 @@ class Link {
   uint64_t session_ = 0;
   uint64_t sessions_ = 0;
   std::optional<uint64_t> used_device_;
+  std::optional<uint32_t> used_copy_;
+  Time first_used_ = kNever;
   Time session_began_ = kNever;
   Time admitted_at_ = kLongAgo;
   bool audited_ = false;

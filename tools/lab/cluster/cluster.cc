@@ -182,7 +182,8 @@ void Cluster::apply(const Event& event, Duration due, Done done) {
       return arrays_.change(event, done);
     case Action::kRepairDisk:
       return arrays_.in_turn([this, &event, done](Done next) {
-        for_all(event.disks, [&](auto disk, Done over) { repair(event, disk, over); }, done);
+        for_all(
+            event.disks, [&](auto disk, Done over) { repair(event, disk, over); }, done);
         next();
       });
     case Action::kHandover:
@@ -276,19 +277,23 @@ void Cluster::freeze_hosts(const Event& event, Duration due) {
 }
 
 // As an operator would, it tries the next host if this one is cut off or dies meanwhile.
-// The array stays the same, which the daemon cannot always know.
-void Cluster::repair(const Event& event, judge::DiskNumber disk, Done done, HostNumber first) {
+// The array stays the same, which a daemon that has only just started must be told.
+void Cluster::repair(const Event& event, judge::DiskNumber disk, Done done, HostNumber first,
+                     bool vacated) {
+  constexpr int kRefused = 2;
   for (HostNumber number = first; number < description_.hosts && !shut_down_; ++number) {
     Host* at = host(number);
     if (at == nullptr || !at->joined() || at->frozen()) continue;
-    const std::vector<std::string> words{"disk", "repair", std::to_string(disk), "--vacated"};
+    std::vector<std::string> words{"disk", "repair", std::to_string(disk)};
+    if (vacated) words.emplace_back("--vacated");
     return at->run_tool(words, [=, this, &event](int code) {
       if (code == 0) {
         bench_.say("line {} has repaired disk {}", event.line, disk);
         return done();
       }
+      if (code == kRefused && !vacated) return repair(event, disk, done, number, true);
       bench_.say("{}", exit_error("tenure disk repair", code, at->file("tenure.log")).what());
-      repair(event, disk, done, number + 1);
+      repair(event, disk, done, number + 1, vacated);
     });
   }
   bench_.records.write(judge::SkippedRecord{now(), event.line});

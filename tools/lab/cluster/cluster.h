@@ -54,7 +54,7 @@ class Cluster {
   void kill_daemons(const judge::Event& event, Duration due);
   void freeze_hosts(const judge::Event& event, Duration due);
   void repair(const judge::Event& event, judge::DiskNumber disk, Done done,
-              judge::HostNumber first = 0);
+              judge::HostNumber first = 0, bool vacated = false);
 
   Bench& bench_;
   const judge::Cluster& description_;

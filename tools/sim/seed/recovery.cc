@@ -22,6 +22,13 @@ void trace_disks_in_trouble(World& world) {
   }
 }
 
+bool keeps_a_write(World& world, Instant sent_by) {
+  return std::ranges::any_of(world.hosts_up(), [&](HostNumber host) {
+    return std::ranges::any_of(world.boot(host)->daemon().kept_writes(),
+                               [&](const RequestPtr& write) { return write->sent <= sent_by; });
+  });
+}
+
 }  // namespace
 
 // The time to notice a death, declare it, drain, and claim what it left.
@@ -44,7 +51,10 @@ void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
   // A lost write is a fault until the kernel gives it up, and its abort may wait for another's.
   const Duration kept = 2 * plan_.setup.hostility.kernel_patience.value_or(0s);
   const auto calm = [&] {
-    return world_.now() - kept > story_.calm_at() && (contents.idle() || contents.catching_up());
+    const Instant ended = story_.calm_at();
+    const bool lasts =
+        world_.now() - kept <= ended && (world_.now() <= ended || keeps_a_write(world_, ended));
+    return !lasts && (contents.idle() || contents.catching_up());
   };
   world_.run_until(calm, 1h, 100ms);
   if (world_.halted()) return;

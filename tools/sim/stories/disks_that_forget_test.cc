@@ -54,7 +54,7 @@ TEST_F(GrantOnAAndB, SurvivesBComingBackEmptyWhichTakesAnOperator) {
   EXPECT_TRUE(cluster.contents(kB).blank());
 
   cluster.hide(kHolder, {kB}, 10s);
-  ASSERT_TRUE(cluster.repair(kWitness, kB, true));
+  ASSERT_TRUE(cluster.repair(kWitness, kB));
   EXPECT_EQ(cluster.acquire(kRival, "vm", 3min).outcome, Outcome::kTimeout);
   EXPECT_EQ(cluster.state_of(kB, kRival), DiskState::kOk);
 }

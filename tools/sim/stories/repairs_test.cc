@@ -293,7 +293,7 @@ TEST(Repair, WaitsForNoHostThatDiedAndWasDrained) {
 
 TEST(Repair, WaitsForEachHostOnlyUntilItHasSpoken) {
   const Timers timers = *Timers::profile("default");
-  EXPECT_LT(time_repair(kC, false, false), 2 * timers.renew + 5s);
+  EXPECT_LT(time_repair(kC, false, false), 5s);
   EXPECT_LT(time_repair(kC, false, false, 2 * timers.renew + 5s), 5s);
 }
 

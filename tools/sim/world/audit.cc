@@ -68,10 +68,17 @@ bool endurable(const std::vector<Trouble>& troubles, const Setup& setup) {
   return false;
 }
 
+// Only the reset ends that write in time: see journal/bugs/H16.md, whose story has no such excuse.
+bool was_stuck_in_a_claim(const Setup& setup, Boot& boot) {
+  const Layout layout{host_ids_for(setup.hosts)};
+  const Range claims = Range::between(layout.nonce(1), layout.board().first);
+  return setup.hostility.kernel_patience && !boot.daemon().id() &&
+         std::ranges::any_of(boot.stuck_at_reset(),
+                             [&](SectorNo at) { return claims.contains(at); });
+}
+
 bool reset_called_for(const Setup& setup, const Faults& faults, Boot& boot) {
-  // Only the reset ends that write in time: see journal/bugs/H16.md, whose story has no such
-  // excuse.
-  if (setup.hostility.kernel_patience && boot.was_reset_in_a_stuck_claim()) return true;
+  if (was_stuck_in_a_claim(setup, boot)) return true;
   const Instant reset = *boot.reset_at();
   const Instant window = reset - setup.timers.fence - setup.timers.renew - kDrain;
   const bool settled = boot.daemon().id() && boot.daemon().joined_at() <= window;

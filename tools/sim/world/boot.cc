@@ -75,7 +75,7 @@ void Boot::power_off(judge::Why why) {
   up_ = false;
   if (why == judge::Why::kReset) {
     reset_at_ = context_.now();
-    stuck_claim_ = !daemon().id() && daemon().is_writing();
+    for (const RequestPtr& write : daemon().kept_writes()) stuck_.push_back(write->first);
   }
   fence_.power_off();
   daemon().kill();

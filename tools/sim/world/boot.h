@@ -33,8 +33,8 @@ class Boot {
   bool cloned() const { return !options_.name.starts_with(kOwnName); }
   // When its watchdog fired. The history does not show that for a host that was leaving.
   std::optional<Instant> reset_at() const { return reset_at_; }
-  // Whether it had no ID then, and a write that it could not take back.
-  bool was_reset_in_a_stuck_claim() const { return stuck_claim_; }
+  // Where each write began that it could not take back then.
+  const std::vector<SectorNo>& stuck_at_reset() const { return stuck_; }
   bool member() { return daemon().member(); }
 
   Fence& fence() { return fence_; }
@@ -66,7 +66,7 @@ class Boot {
   bool clients_ended_ = false;
   bool up_ = true;
   std::optional<Instant> reset_at_;
-  bool stuck_claim_ = false;
+  std::vector<SectorNo> stuck_;
   bool down_recorded_ = false;
 };
 

@@ -132,9 +132,9 @@ bool Connection::has_unended_writes() const {
 }
 
 bool Connection::may_still_send_writes(uint64_t up_to, std::optional<SectorNo> spared) const {
-  return std::ranges::any_of(writes_, [&](const RequestPtr& write) {
+  return std::ranges::any_of(kept_writes(), [&](const RequestPtr& write) {
     if (write->first == spared && write->count == 1) return false;
-    return !write->ended && !write->abandoned && write->id <= up_to;
+    return write->id <= up_to;
   });
 }
 

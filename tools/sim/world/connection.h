@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <ranges>
 #include <variant>
 #include <vector>
 
@@ -55,6 +56,11 @@ class Connection final : public Disk {
   void set_queue_depth(size_t depth) { depth_ = depth; }
   // By the process's own clock.
   void set_last_path_break(Time time) { path_break_ = time; }
+  // The writes that this host may still send.
+  auto kept_writes() const {
+    return std::views::filter(
+        writes_, [](const RequestPtr& write) { return !write->ended && !write->abandoned; });
+  }
   bool diverted() const { return diversion_ != nullptr; }
 
   // For the array.

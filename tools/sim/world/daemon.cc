@@ -190,16 +190,17 @@ void Daemon::extend(Time deadline) {
   fence_.extend(process(), client_, deadline);
 }
 
-bool Daemon::is_writing() {
-  return std::ranges::any_of(runtime_.connections(), [](const Connection& disk) {
-    return disk.may_still_send_writes(disk.last_request(), std::nullopt);
-  });
+std::vector<RequestPtr> Daemon::kept_writes() {
+  std::vector<RequestPtr> writes;
+  for (const Connection& disk : runtime_.connections())
+    std::ranges::copy(disk.kept_writes(), std::back_inserter(writes));
+  return writes;
 }
 
 // A host that has never joined may write the marks while it is unarmed. The node is asked only if
 // that matters, as it reads its clock to answer, which springs traps.
 std::optional<SectorNo> Daemon::sector_spared_by_a_disarm() {
-  if (id_ || !is_writing()) return std::nullopt;
+  if (id_ || kept_writes().empty()) return std::nullopt;
   const Vitals vitals = node_->vitals();
   if (vitals.id != 0 || !vitals.cluster) return std::nullopt;
   return vitals.cluster->layout.marks();

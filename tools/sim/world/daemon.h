@@ -31,8 +31,8 @@ class Daemon final : private Watchdog, private Notebook::Keeper {
 
   Process& process() { return runtime_.process(); }
   Connection& connection(DiskNumber disk) { return runtime_.connections().at(disk); }
+  std::vector<RequestPtr> kept_writes();
   // The disk tells of that from now on. No write is lost or sent again.
-  bool is_writing();
   void break_a_path(DiskNumber disk) { connection(disk).set_last_path_break(runtime_.now()); }
 
   // Set once it has joined, and kept when it dies.
