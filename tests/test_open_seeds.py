@@ -10,3 +10,7 @@ def test_the_seed_passes(bin_dir, seed):
     done = subprocess.run([bin_dir / "tenure-sim", "seed", str(seed)], capture_output=True,
                           text=True)
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+def test_a_disk_that_is_damaged_during_its_repair_is_emptied(bin_dir):
+    subprocess.run([bin_dir / "tenure-sim", "seed", "2858", "--luns"], check=True)

@@ -206,12 +206,13 @@ Hosts ContentFaults::members_with_the_right(DiskNumber disk) {
 }
 
 bool ContentFaults::has_no_header(DiskNumber disk) {
-  const Buffer headers =
-      world_.array(disk).storage().read(Layout::kHeaders.first, Layout::kHeaders.count);
-  return decode_headers(*headers).kind == Label::Kind::kOtherData;
+  Storage& storage = world_.array(disk).storage();
+  const Buffer headers = storage.read(Layout::kHeaders.first, Layout::kHeaders.count);
+  const Buffer signpost = storage.read(Layout::kSignpost.first, Layout::kSignpost.count);
+  return with_signpost(decode_headers(*headers), *signpost).kind == Label::Kind::kOtherData;
 }
 
-// With both headers bad a disk may be somebody else's, so the operator empties it for a repair.
+// With no good header a damaged disk may be somebody else's, so the operator empties it.
 void ContentFaults::wipe(DiskNumber disk) {
   if (context_.now() <= faults_.calm_at() || !watch_->assumption_holds()) return;
   context_.trace("disk {} has no header left, and is wiped", disk);
