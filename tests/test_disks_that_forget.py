@@ -59,7 +59,8 @@ def bring_back_b(lab, how):
     lab.do("start_disk", disks=[B], state="snapshot" if how == "old" else "empty")
     if how == "repaired":
         wait_until(lambda: state_of(lab, WITNESS, B) == "empty", "B to show as empty")
-        repair = lab.run(WITNESS, "tenure", "disk", "repair", str(B))
+        # The holder is dead or cut from B, so it cannot say which array its address leads to.
+        repair = lab.run(WITNESS, "tenure", "disk", "repair", str(B), "--vacated")
         assert repair.returncode == 0, repair.stderr
 
 

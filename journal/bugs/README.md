@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-333 fixed, 30 open, 9 no fix possible.
+335 fixed, 29 open, 9 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -350,7 +350,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T98](T98.md) | 4 | open | With a long `drain`, three write errors leave a host no margin | `SparedSlots.LeaveAHostItsMarginForAStall` in `tools/sim/open_bugs/long_drains_test.cc` |
 | [T107](T107.md) | 4 | fixed | The read of a header stops a guest whose qcow2 image is on NBD | `test_a_network_disks_header_is_read_by_qemu_img` in `tests/test_libvirt_data_files.py`; `test_an_nbd_server_that_takes_one_connection_is_named_as_the_cause` in `tests/test_libvirt_data_files.py` |
 | [T112](T112.md) | 4 | fixed | A template gets no external snapshot while other guests read it | `test_a_template_gets_a_snapshot_beside_readers_but_no_writer` in `tests/test_libvirt_overwrites.py`; `test_a_whole_gets_no_snapshot_while_a_part_of_it_is_written` in `tests/test_libvirt_shareable_disks.py` |
-| [T122](T122.md) | 4 | open | A repair waits for the word of a host that only the repair could save | `UrgentRepairs.SaveAHostThatHasLostASecondDisk` in `tools/sim/open_bugs/urgent_repairs_test.cc` |
+| [T122](T122.md) | 4 | fixed | A repair waits for the word of a host that only the repair could save | `UrgentRepairs.SaveAHostThatHasLostASecondDisk`, `UrgentRepairs.SaveItThoughTheArrayWasDownAtItsLastRenewal` in `tools/sim/stories/urgent_repairs_test.cc` |
 | [T125](T125.md) | 4 | fixed | `nohup tenure run --offer` gives its offer up at a hang-up | `test_an_ignored_signal_ends_no_offer` in `tests/test_command_leases.py` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [V16](V16.md) | 4 | fixed | A crash of tenured that lasts seconds kills guests | `test_a_call_that_would_cost_the_guest_waits_for_the_daemon` in `tests/test_libvirt_guards.py`; `test_a_reboot_does_not_kill_a_guest_while_the_daemon_restarts`, `test_a_guest_survives_post_copy_while_a_daemon_restarts`, `test_a_guest_that_arrives_paused_resumes_though_its_sources_daemon_restarted` in `tests/libvirt/restart_stories.py` |
@@ -379,6 +379,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [G7](G7.md) | 5 | fixed | A test's disk server died now and then, and failed CI | `test_a_disk_outlives_clients_that_hang_up`, `test_only_the_rig_starts_an_nbdkit_that_listens` in `tests/test_rig.py` |
 | [G9](G9.md) | 5 | fixed | A test restarted a disk whose last process still had the port | `test_a_process_runs_until_its_last_thread_ends` in `tests/test_rig.py` |
 | [H10](H10.md) | 5 | fixed | A disk is shown as degraded for a write that was lost long ago | `ShortOfADisk.AClaimsLostWriteDoesNotLeaveTheDiskDegraded` in `tools/sim/stories/short_of_a_disk_test.cc` |
+| [L22](L22.md) | 5 | fixed | The seeds' operator leaves a disk whose signpost went bad during its repair | `test_a_disk_that_is_damaged_during_its_repair_is_emptied` in `tests/test_open_seeds.py` |
 | [M9](M9.md) | 5 | fixed | The checker reports a breach of promise 5 that did not happen | `Majority.PassesAWriteThatWaitedInAStallBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInFaultsThatOverlap` in `tools/judge/checks/checker_test.cc`; `test_a_claim_that_waited_in_a_stall_is_no_breach_when_writes_are_then_cut` in `tests/test_simulator.py` |
 | [T67](T67.md) | 5 | fixed | The black-box check can never add `--vacated` to a repair | `test_a_refused_repair_is_tried_again_as_the_refusal_says` in `tests/test_blackbox_repair.py` |
 | [W12](W12.md) | 5 | fixed | `scripts/test-qemu shut_down` cannot pass | `shut_down` in `tools/qemu/endurance.py` |

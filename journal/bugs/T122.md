@@ -18,10 +18,11 @@ A host with no majority sends no new pulse, so it cannot say what it reaches. It
 A host that finds a disk which answers, and which it cannot use, says so at once: it writes its newest pulse again, with the same number and date, to the disks that it has.
 The repair takes that word from any copy, unless the pulse is older than the repairing daemon's use of the old disk. So a prompt repair is as quick as it was before T83.
 
-`GrantOnAAndB.SurvivesBComingBackEmptyWhichTakesAnOperator` and `bring_back_b` repair without `--vacated` again, and the lab adds it only after a refusal.
+`GrantOnAAndB.SurvivesBComingBackEmptyWhichTakesAnOperator` repairs without `--vacated` again, and the lab adds it only after a refusal.
+`bring_back_b` was tried without it, and failed. It keeps it, as its holder is dead or cut from that array.
 
 ## Cost
 
 Each host writes one more pulse when a disk turns up blank or foreign. The format is unchanged.
 
-A host that is silent, or runs 0.2.0, still makes a plain repair wait and then refuse, as [T120](T120.md) demands. So does one that has no majority for its daemon's first pulse.
+A host that is silent, or runs 0.2.0, still makes a plain repair wait and then refuse, as [T120](T120.md) demands. So does one that lost its majority at its daemon's first pulse, or within a second of the repairing daemon's first use of the old disk.

@@ -27,7 +27,7 @@ stake, and with `--vacated`. The other bounds each wait, and keeps the 5 s for a
 Four more stories repaired within 5 s of a swap, and now pass `--vacated`, with the same timing and assertions. In three, `Replacement.*`, a host does
 still use the old array. In `GrantOnAAndB.SurvivesBComingBackEmptyWhichTakesAnOperator` a host needs the new disk for its majority, and cannot outlast the wait.
 
-So do two hosts in `bring_back_b` of `tests/test_disks_that_forget.py`, which passes it too. Since [T122](T122.md) was fixed, those two do without it again.
+So do two hosts in `bring_back_b` of `tests/test_disks_that_forget.py`, which passes it too. Since [T122](T122.md) was fixed, the story does without it again, and the lab tries without it first.
 
 Refusing at once, and not waiting, was tried too. It refuses every script that repairs as soon as the blank LUN shows, as the manual of 0.2.0 allows.
 
