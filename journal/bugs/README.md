@@ -257,7 +257,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T92](T92.md) | 3 | fixed | A repair that succeeded before a restart says that nothing was written | `test_a_repair_that_is_sent_again_does_not_say_that_nothing_changed` in `tests/test_interrupted_commands.py` |
 | [T96](T96.md) | 3 | open | Taking arrays down one at a time opens a dispute about a host that left | `RollingArrays.OpenNoDisputeAboutAHostThatLeft` in `tools/sim/open_bugs/rolling_arrays_test.cc` |
 | [T102](T102.md) | 3 | open | Unmounting an old read-only file system keeps leases | `test_nor_after_a_lazy_unmount`, `test_an_older_read_only_one_that_lives_on_in_a_container_keeps_none`, `test_quotactl_shows_the_state_of_one_that_nothing_else_does` in `tests/alone/test_mount_evidence.py` |
-| [T103](T103.md) | 3 | open | A local mount holds up a failover and a shutdown | `test_a_local_device_keeps_no_lease`, `test_nor_does_one_that_is_not_known_to_be_local`, `test_only_a_shutdown_unmounts_what_keeps_the_daemon_from_stopping` in `tests/alone/test_mount_evidence.py`; `LocalDevices.AreThoseWhoseEveryPartIsOnABusThatNoOtherHostHas` in `src/daemon/holders/local_devices_test.cc` |
+| [T103](T103.md) | 3 | open | A local mount holds up a failover and a shutdown | `test_a_local_device_keeps_no_lease`, `test_nor_does_one_that_is_not_known_to_be_local`, `test_only_a_shutdown_unmounts_what_keeps_the_daemon_from_stopping` in `tests/alone/test_mount_evidence.py`; `LocalDevices.AreThoseWhoseEveryPartIsOnABusThatNoOtherHostHas` in `src/platform/disks/local_devices_test.cc` |
 | [T104](T104.md) | 3 | fixed | Ended holders' ledgers pile up while mounts overlap | `test_a_mount_keeps_no_ledger_that_no_lease_needs` in `tests/alone/test_mount_evidence.py` |
 | [T105](T105.md) | 3 | fixed | Past mounts delay a dead holder's leases | `test_a_past_mounts_device_is_not_opened_for_each_lease` in `tests/alone/test_mount_evidence.py` |
 | [T109](T109.md) | 3 | fixed | A migration stops a guest whose NVRAM another guest holds, and it cannot resume | `test_a_migration_is_refused_early_if_another_guest_has_the_nvram` in `tests/test_libvirt_devices.py` |

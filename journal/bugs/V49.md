@@ -15,7 +15,7 @@ libvirt 9.0 saves a status that it cannot read back, releases the old image, and
 
 ## Fix
 
-While the status is the one that libvirt cannot read, the library only begins the release, and the daemon finishes it. A plug or a copy that wants such a lease again waits for that. What is left of the instant is libvirt's own, and a few calls to the daemon.
+While the status is the one that libvirt cannot read, the library only begins the release, and the daemon finishes it. A plug, a copy or a resume that wants such a lease again waits for that. A resume did not at first, and `test_a_guest_resumes_and_migrates_after_a_copy_of_its_shareable_disk` failed 18 times in 20. What is left of the instant is libvirt's own, and a few calls to the daemon.
 
 ## Cost
 

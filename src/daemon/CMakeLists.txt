@@ -5,7 +5,7 @@ add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holder
   holders/lost_writes.cc holders/old_sockets.cc holders/peer.cc holders/process.cc holders/procfs.cc
   holders/mount_watch.cc holders/socket_diag.cc holders/unsent_bytes.cc holders/users.cc
   holders/device_arrays.cc holders/device_calls.cc holders/ledger.cc holders/own_mounts.cc
-  holders/local_devices.cc holders/mount_ids.cc
+  holders/mount_ids.cc
   holders/mount_waits.cc holders/stale_pages.cc restart/notebook_file.cc sessions/client_socket.cc
   sessions/connection.cc sessions/door.cc turns.cc)
 target_link_libraries(clients PUBLIC config platform protocol wire PRIVATE PkgConfig::mnl PkgConfig::xxhash)
@@ -19,5 +19,5 @@ add_executable(tenured daemon.cc event_file.cc host.cc main.cc restart/kept_rout
 target_link_libraries(tenured PRIVATE clients config disk_list libtenure monitor watchdog)
 
 tenure_test(clients_test SOURCES clients_test.cc holders/array_sessions_test.cc
-  holders/device_arrays_test.cc holders/late_writes_test.cc holders/local_devices_test.cc
+  holders/device_arrays_test.cc holders/late_writes_test.cc
   holders/mounts_test.cc LIBRARIES clients)

@@ -28,7 +28,7 @@ set_target_properties(tenure-qemu-img PROPERTIES
 add_executable(tenure-libvirt-guard
   guard/departures.cc guard/gains.cc guard/helpers.cc guard/main.cc guard/mounts.cc guard/pools.cc
   guard/saves.cc)
-target_link_libraries(tenure-libvirt-guard PRIVATE clients guests)
+target_link_libraries(tenure-libvirt-guard PRIVATE guests platform)
 add_library(tenure-libvirt-preload MODULE
   preload/calls.cc preload/guard.cc preload/guests.cc preload/naming.cc preload/pools.cc
   preload/sockets.cc preload/volumes.cc)

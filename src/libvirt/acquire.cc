@@ -215,10 +215,11 @@ Expected<> hold(const Proxy& proxy, std::vector<LeaseRequest> leases,
 
 // The end of a block job may still be releasing some, and a second release waits for the first. One
 // of the last pause is unlisted too if it has moved on, which the daemon must keep in mind.
-void await_releases(const GuestStatus& guest, const Proxy& proxy,
+void await_releases(const GuestStatus& guest, const std::optional<State>& state, const Proxy& proxy,
                     const std::vector<LeaseRequest>& leases) {
+  if (leases.empty() || guest.is_starting() || guest.is_arriving()) return;
   const auto holdings = proxy.list();
-  const State paused = parse_state(guest.lock_state).value_or(State());
+  const State paused = state.value_or(parse_state(guest.lock_state).value_or(State()));
   std::vector<std::string> unlisted;
   for (const LeaseRequest& lease : leases) {
     if (holdings && std::ranges::count(*holdings, lease.name, &Holding::name) == 0 &&
@@ -308,7 +309,7 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
   if (done && (state || !running)) done = add_unasked(*guest, settings, proxy, state, leases);
   if (done) done = add_new_wholes(*guest, settings, proxy, leases);
   if (done && !running && !may_need_pin) spare_held(*guest, settings, proxy, leases);
-  if (done && named) await_releases(*guest, proxy, leases);
+  if (done) await_releases(*guest, state, proxy, leases);
   if (done) done = hold(proxy, leases, state, may_need_pin);
   if (!done) return done;
   if (named) note_identity(libvirtd, *guest, named->path);

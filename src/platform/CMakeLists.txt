@@ -1,7 +1,7 @@
 add_library(platform STATIC alarm.cc buffer_pool.cc deputy.cc disks/block_paths.cc
   disks/break_watch.cc disks/direct_disk.cc disks/direct_file.cc disks/host_queues.cc
   disks/nfs_slots.cc
-  disks/local_layers.cc
+  disks/local_devices.cc disks/local_layers.cc
   disks/lun_guard.cc disks/mounted_devices.cc disks/multipath.cc disks/path_keeper.cc
   disks/slot_format.cc
   disks/nbd_address.cc disks/nbd_cut_watch.cc disks/nbd_disk.cc disks/nbd_link.cc disks/open_disk.cc
@@ -12,7 +12,7 @@ target_link_libraries(platform PUBLIC base asio PRIVATE PkgConfig::nbd)
 
 tenure_test(platform_test SOURCES buffer_pool_test.cc deputy_test.cc disks/block_paths_test.cc
   disks/break_watch_test.cc disks/direct_disk_test.cc disks/host_queues_test.cc
-  disks/nfs_watch_test.cc disks/path_watch_test.cc
+  disks/local_devices_test.cc disks/nfs_watch_test.cc disks/path_watch_test.cc
   disks/lun_guard_test.cc disks/nbd_disk_test.cc disks/path_keeper_test.cc
   event_loop_test.cc log_queue_test.cc LIBRARIES disk_client platform)
 target_compile_definitions(platform_test PRIVATE TENURE_DISK="$<TARGET_FILE:tenure-disk>")

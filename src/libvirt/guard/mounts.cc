@@ -10,7 +10,6 @@
 #include <functional>
 
 #include "base/in_quotes.h"
-#include "daemon/holders/local_devices.h"
 #include "libvirt/arrays.h"
 #include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
@@ -20,6 +19,7 @@
 #include "libvirt/resource.h"
 #include "libvirt/rewrites.h"
 #include "libvirt/storage.h"
+#include "platform/disks/local_devices.h"
 #include "tenure/client.h"
 
 namespace tenure::libvirt {

@@ -1,4 +1,4 @@
-#include "daemon/holders/local_devices.h"
+#include "platform/disks/local_devices.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "daemon/holders/local_devices.h"
+#include "platform/disks/local_devices.h"
 
 #include <fcntl.h>
 #include <linux/openat2.h>
@@ -8,8 +8,8 @@
 
 #include <algorithm>
 #include <set>
+#include <sstream>
 
-#include "daemon/holders/procfs.h"
 #include "platform/disks/block_paths.h"
 #include "platform/disks/mounted_devices.h"
 #include "platform/file_descriptor.h"
@@ -33,8 +33,9 @@ bool is_local_file(const std::string& path) {
     return mount.number == makedev(node.stx_dev_major, node.stx_dev_minor) &&
            kKinds.contains(mount.type);
   };
-  return S_ISREG(node.stx_mode) &&
-         std::ranges::any_of(parse_mounts(procfs::text_of("/proc/self/mountinfo")), has_it);
+  std::ostringstream mounts;
+  mounts << std::ifstream("/proc/self/mountinfo").rdbuf();
+  return S_ISREG(node.stx_mode) && std::ranges::any_of(parse_mounts(mounts.str()), has_it);
 }
 
 bool is_local_bus(const std::string& name) {

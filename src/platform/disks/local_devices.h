@@ -7,7 +7,7 @@
 
 namespace tenure {
 
-// `device` is a folder in sysfs. It asks no file server, and throws as procfs::text_of does.
+// `device` is a folder in sysfs. It asks no file server. What cannot be read is not local.
 bool is_local_device(const std::filesystem::path& device);
 
 }  // namespace tenure
