@@ -30,7 +30,8 @@ def test_a_stranger_that_is_busy_in_the_kernel_holds_up_no_lease(
     assert hosts[1].gets("vm", wait=PATIENCE)
 
 
-@pytest.mark.xfail(strict=True, reason="D33: nothing shows whose descendant had a closed socket")
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="D33: nothing shows whose descendant had a closed socket")
 def test_a_strangers_closed_socket_holds_up_no_lease(cluster, alpha, turn):  # noqa: F811
     close = HALF_CLOSE.replace("shutdown(socket.SHUT_WR)", "close()")
     stranger(cluster, close, under=alpha.network)

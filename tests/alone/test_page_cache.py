@@ -209,7 +209,8 @@ def test_a_programs_child_counts_though_sigchld_was_ignored_only_for_a_while(
     assert program.stdout.readline() == "ended\n" and lun.has_landed(b"old")
 
 
-@pytest.mark.xfail(strict=True, reason="D37: only an open device's pages can be dropped")
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="D37: only an open device's pages can be dropped")
 def test_a_grant_opens_no_device_that_nobody_has_open(hosts, lun):
     """It has no pages, and whoever removes it at that moment finds it busy."""
     libc, in_open = ctypes.CDLL(None), 0x20

@@ -169,7 +169,8 @@ def test_it_holds_up_one_that_wrote_through_a_descriptor_that_it_was_handed(
     assert_held_until_written(hosts[1], image)
 
 
-@pytest.mark.xfail(strict=True, reason="D31: nothing shows which devices a killed holder wrote to")
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="D31: nothing shows which devices a killed holder wrote to")
 def test_a_stalled_device_holds_up_no_killed_holder_that_wrote_nothing(hosts, image):  # noqa: F811
     alpha, beta = hosts
     with open(image.path, "r+b") as unrelated:
