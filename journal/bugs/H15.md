@@ -31,7 +31,7 @@ Two other fixes were built first, and dropped:
 
 - The format is still 2. A pulse has four more bytes, and a blind claimant's versions start high. Daemons of 0.2.0 ignore both, so one that reads A can still be misled.
 - If A brings back a verdict, a later epoch or higher pulses, Y is reset. Hosts that have seen it grant nothing until a fence time after Y's last renewal.
-- A dispute can also open with no repeated epoch: if a blind claimant dies while writing its record, and the verdict names a version that is only on a disk which the reader cannot reach. That reader then grants nothing for a fence time.
+- A dispute can also open with no repeated epoch: if a blind claimant dies while writing its record, and the verdict names a version that is only on a disk which the reader cannot reach. That reader then grants nothing for a fence time. See also [H34](H34.md) and [H35](H35.md).
 - If the verdict names a higher record than Y's, each new daemon has that wait, and status from the disks refuses, until the ID is used again.
 - A generation can still fall: [H19](H19.md).
 - Two claimants draw the same tag once in a million times.

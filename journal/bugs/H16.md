@@ -1,6 +1,6 @@
 # H16. A host that loses its claim of an ID just as an array hangs is reset
 
-- **Status:** no fix possible
+- **Status:** open
 - **Rank:** 4
 - **Test:** `StuckClaims.AHostThatLosesItsClaimIsNotReset` in `tools/sim/open_bugs/stuck_claims_test.cc`
 - **Found by:** the work on W18
@@ -18,7 +18,10 @@ A host that has lost cannot put that off, as only the ID's holder may renew it. 
 
 ## Attempts
 
-That leaves no fix for a claim that is lost to a rival. One that was lost to a failed write is now tried again: [H22](H22.md).
+That leaves no fix, in disk format 2 and beside daemons of 0.2.0, for a claim that is lost to a rival. One that was lost to a failed write is now tried again: [H22](H22.md).
+
+The argument does not hold for another format, and none has been tried. A claim could write only sectors that no later claim relies on, or a loser could have somewhere to say that it still has a write in flight, which would keep the ID from its next epoch.
+Either needs every host stopped for the upgrade, to spare a host with no leases a reset.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # H19. A disk that is restored while another is down lets a generation fall
 
-- **Status:** no fix possible
+- **Status:** open
 - **Rank:** 2
 - **Test:** `SilentDisks.LetNoGenerationFall`, `SilentDisks.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc`
 - **Found by:** the work on H15
@@ -11,12 +11,22 @@
 In the simulator, D joins on A and B while C is down, is granted generation 1,799,011,443, and dies. B is restored to before that, C returns, and Y joins without A.
 Y is granted the same lease with generation 46,132,282. It can also repeat D's epoch, which [H15](H15.md) made harmless.
 
-## Why no fix is possible
+## Why it is hard
 
-Two of three disks have failed, and neither B nor C has a trace of D. Y reads exactly what it would if D had never started, A were dead and B had only restarted. There it must grant, or no
-cluster would start after a power loss with one array dead. So whatever generation it picks there, it picks here. D may have started from the same contents, and run for any time, so its generation can be higher.
+Two of three disks have failed, and neither B nor C has a trace of D. Y reads exactly what it would if D had never started, A were dead and B had only restarted. Whatever generation it picks there, it picks here.
+D may have started from the same contents, and run for any time, so its generation can be higher.
 
-Only a clock that hosts share across a power loss could order the two, and [promise S20](../../docs/promises.md) is that a wrong wall clock breaks nothing. A refusal to start was built for H15: no host can then declare the array gone.
+So there is no fix for a host that must grant there unattended, and that acts only on the disks, its own monotonic clock and chance. It must, by [promise A2](../../docs/promises.md): a cluster that loses power with one array dead starts by itself.
+The argument says nothing of a fix that gives up either condition.
+
+## Attempts
+
+A plain refusal to start was built for H15, and dropped: no host can then declare the array gone. Two fixes have not been tried.
+
+- **A refusal that an operator can override.** Y would grant nothing until somebody says that no array was restored, or gives a floor. That closes the bug wherever the operator knows.
+  But Y cannot tell a restore from a restart, so every power loss with an array down would keep all guests off until then, and so would a restart of every daemon.
+- **A floor from the wall clock.** A blind host with no running peer would start its generations at twice the wall time, which is above D's if both clocks were about right.
+  It is no fix where they were not. The generation clock also dates silences, offers and comparisons, so those would need a clock of their own, or a wrong wall clock could break [promise S20](../../docs/promises.md).
 
 ## Cost
 

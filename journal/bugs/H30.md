@@ -1,10 +1,9 @@
 # H30. Beside a slow array, a reloaded fleet grants nothing for longer than it did
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `SlowReloads.GrantAgainAsSoonAsTheLastReleaseDid` in `tools/sim/open_bugs/slow_reloads_test.cc`
+- **Test:** `SlowReloads.GrantAgainAsSoonAsTheLastReleaseDid` in `tools/sim/stories/slow_reloads_test.cc`
 - **Found by:** a tester of the core
-- **Known issue:** If every daemon reloads while one array takes seconds for a request, no lease is granted for up to two minutes. Reload or upgrade a few hosts at a time, or take that array offline first.
 
 ## How it showed
 
@@ -13,12 +12,12 @@ It is the rest of [T93](T93.md).
 
 ## Cause
 
-Not traced.
+The first auditors wait up to 33 s for a slow disk's survey. Blind trust takes an audit that begins 46 s after the connection, so the second audit ran past that time, and the third waited in full again.
 
 ## Fix
 
-None yet.
+While a host trusts no majority, an audit waits for a slow disk only until that time, and the audit that follows for a third of the fence time, as other hosts' do.
 
 ## Cost
 
-None.
+A disk whose survey takes 15 to 33 s has the first audit's wait to answer in, and less in the next two. If it misses them, the host is blind until it has read that disk.

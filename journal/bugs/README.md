@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-335 fixed, 29 open, 9 no fix possible.
+339 fixed, 30 open, 7 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -105,7 +105,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H5](H5.md) | 2 | fixed | Blind trust believes the rings of a disk that has only just forgotten | `BlindTrust.GoesOnlyByRingsOnSettledDisks` in `tools/sim/stories/blind_witnesses_test.cc` |
 | [H8](H8.md) | 2 | fixed | A restart of the daemon forgets that it disowned its snapshots | `Disowning.OutlastsARestartOfTheDaemon`, `Disowning.CostsARestartedDaemonNoResetAndEndsWithTheSnapshots` in `tools/sim/stories/disowned_restart_test.cc` |
 | [H15](H15.md) | 2 | fixed | A disk that is restored while another is down lets an epoch be won twice | `RepeatedEpochs.BringBackNoRecordThatHidesALiveHostsLeases`, `RepeatedEpochs.BringBackNoVerdictThatFreesALiveHostsLeases`, `RepeatedEpochs.BringBackNoLaterEpochThatFreesThem`, `RepeatedEpochs.BringBackNoPulsesThatMakeALiveHostSeemSilent`, `RepeatedEpochs.LetNobodyTakeALiveHostsId` in `tools/sim/stories/repeated_epochs_test.cc` |
-| [H19](H19.md) | 2 | no fix possible | A disk that is restored while another is down lets a generation fall | `SilentDisks.LetNoGenerationFall`, `SilentDisks.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc` |
+| [H19](H19.md) | 2 | open | A disk that is restored while another is down lets a generation fall | `SilentDisks.LetNoGenerationFall`, `SilentDisks.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc` |
 | [H20](H20.md) | 2 | fixed | A host with nothing but snapshots of LUNs grants leases that others hold | `NamedLuns.AHostWithNothingButSnapshotsGrantsNothing`, `NamedLuns.AHostThatBootsOnSnapshotsDoesNotJoin` in `tools/sim/stories/named_luns_test.cc`; `BlockPaths.OnlyALunWithAUniqueNameHasAWwid` in `src/platform/disks/block_paths_test.cc` |
 | [H21](H21.md) | 2 | fixed | A verdict rests on one disk, though a peer hears the host on another | `LoneWitness.GivesNoVerdictWhileAPeerHearsMore` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H32](H32.md) | 2 | fixed | A stray host's drains count for a blind claimant that already has its verdict | `JudgedClaimants.AreDrainedByTheirJudge`, `JudgedClaimants.AreDrainedByANewHost`, `JudgedClaimants.AreDrainedOnceTheirIdIsUsedAgain` in `tools/sim/stories/outranked_claimants_test.cc` |
@@ -205,6 +205,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [G8](G8.md) | 3 | fixed | Status calls a disk unreachable for a request that the host itself aborted | `Health.ADiskIsNotUnreachableForWhatThisHostAborted` in `tools/sim/stories/health_test.cc` |
 | [H7](H7.md) | 3 | fixed | A host with no watchdog can put back the header from before a maintenance | `LateHeader.DoesNotUndoAMaintenance`, `LateHeader.LeavesDisksThatMaintenanceCanMend` in `tools/sim/stories/late_header_test.cc` |
 | [H31](H31.md) | 3 | fixed | After a dispute, a claim that awaits a drain spins for ever | `RepeatedEpochs.LeaveADrainThatIsAwaitedWithoutSpinning` in `tools/sim/stories/repeated_epochs_test.cc` |
+| [H34](H34.md) | 3 | fixed | A blind claimant's last record lands after its verdict, and opens a dispute | `LateRecords.OpenNoDisputeForALaterDaemon` in `tools/sim/stories/late_records_test.cc` |
+| [H35](H35.md) | 3 | open | A dispute opens while the only array that shows a blind claimant's successor is down | `StrandedRecords.OpenNoDisputeWhileAnotherArrayIsDown` in `tools/sim/open_bugs/stranded_records_test.cc` |
 | [L3](L3.md) | 3 | fixed | A presenter that dies makes a held lease show as free, and kills a later offer | `DeadPresenter.NeverMakesStatusShowAHeldLeaseAsFree`, `DeadPresenter.NeverMakesAWatchSayThatNobodyLeads`, `DeadPresenter.DoesNotUseUpAnOfferThatIsMadeAfterItsVerdict` in `tools/sim/stories/dead_presenters_test.cc` |
 | [L8](L8.md) | 3 | fixed | A watcher does not hear of a leader whose ring was lost | `LostRings.ALeaderWhoseWritesFailForAMomentIsHeardOfOnceItHasRecovered`, `LostRings.ALeaderWhoseDaemonRestartsIsHeardOfOnceItHasResumed` in `tools/sim/stories/lost_rings_test.cc` |
 | [L9](L9.md) | 3 | fixed | A writer that waits for a live host's drain keeps readers out for the whole outage | `DrainWaiters.AWriterThatWaitsForALiveHostsDrainLetsAReaderPass` in `tools/sim/stories/drain_waiters_test.cc` |
@@ -255,7 +257,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T86](T86.md) | 3 | fixed | Calls go unanswered during a long drain, while status says healthy | `Answers.ComeAndNameTheCauseDuringALongDrain` in `tools/sim/stories/answers_test.cc` |
 | [T90](T90.md) | 3 | fixed | A blind claimant whose last record is on one disk leaves a dispute for good | `BlindClaimants.LeaveNoDisputeIfTheirLastRecordIsOnOneDisk` in `tools/sim/stories/repeated_epochs_test.cc` |
 | [T92](T92.md) | 3 | fixed | A repair that succeeded before a restart says that nothing was written | `test_a_repair_that_is_sent_again_does_not_say_that_nothing_changed` in `tests/test_interrupted_commands.py` |
-| [T96](T96.md) | 3 | open | Taking arrays down one at a time opens a dispute about a host that left | `RollingArrays.OpenNoDisputeAboutAHostThatLeft` in `tools/sim/open_bugs/rolling_arrays_test.cc` |
+| [T96](T96.md) | 3 | fixed | Taking arrays down one at a time opens a dispute about a host that left | `RollingArrays.OpenNoDisputeAboutAHostThatLeft`, `RollingArrays.OpenNoDisputeAfterReloadsAndFurtherHoldersOfTheId`, `RestoredArray.OpensNoDisputeAboutAHostThatLeft` in `tools/sim/stories/rolling_arrays_test.cc` |
 | [T102](T102.md) | 3 | open | Unmounting an old read-only file system keeps leases | `test_nor_after_a_lazy_unmount`, `test_an_older_read_only_one_that_lives_on_in_a_container_keeps_none`, `test_quotactl_shows_the_state_of_one_that_nothing_else_does` in `tests/alone/test_mount_evidence.py` |
 | [T103](T103.md) | 3 | open | A local mount holds up a failover and a shutdown | `test_a_local_device_keeps_no_lease`, `test_nor_does_one_that_is_not_known_to_be_local`, `test_only_a_shutdown_unmounts_what_keeps_the_daemon_from_stopping` in `tests/alone/test_mount_evidence.py`; `LocalDevices.AreThoseWhoseEveryPartIsOnABusThatNoOtherHostHas` in `src/platform/disks/local_devices_test.cc` |
 | [T104](T104.md) | 3 | fixed | Ended holders' ledgers pile up while mounts overlap | `test_a_mount_keeps_no_ledger_that_no_lease_needs` in `tests/alone/test_mount_evidence.py` |
@@ -287,11 +289,12 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H12](H12.md) | 4 | fixed | A host stays blind after a stalled array answers again | `StalledDisks.EndBlindTrustWhenTheyAnswerAgain` in `tools/sim/stories/stalled_disks_test.cc` |
 | [H13](H13.md) | 4 | fixed | Each ballot waits a second for a hung array that alone has a dead host's area | `StalledDisks.AreNotAwaitedByEveryBallot` in `tools/sim/stories/stalled_disks_test.cc` |
 | [H14](H14.md) | 4 | fixed | A paused array puts off a failover on another by a second | `AndAPausedArrayDoNotPutOffAFailover` in `tools/sim/stories/hung_lookouts_test.cc` |
-| [H16](H16.md) | 4 | no fix possible | A host that loses its claim of an ID just as an array hangs is reset | `StuckClaims.AHostThatLosesItsClaimIsNotReset` in `tools/sim/open_bugs/stuck_claims_test.cc` |
+| [H16](H16.md) | 4 | open | A host that loses its claim of an ID just as an array hangs is reset | `StuckClaims.AHostThatLosesItsClaimIsNotReset` in `tools/sim/open_bugs/stuck_claims_test.cc` |
 | [H17](H17.md) | 4 | fixed | A wait runs late if the daemon freezes as the request arrives | `Answers.AWaitCountsFromWhenTheDaemonTakesTheRequest` in `tools/sim/stories/answers_test.cc` |
 | [H18](H18.md) | 4 | fixed | A write that a joiner sent before it armed gets it reset | `StuckClaims.AClaimThatFailsDoesNotWaitForAnEarlierWriteOfTheMarks` in `tools/sim/stories/stuck_claims_test.cc` |
 | [H22](H22.md) | 4 | fixed | One failed write loses a claim of an ID, and an array that hangs then resets the host | `StuckClaims.AHostWhoseWriteToASecondDiskFailsIsNotReset` in `tools/sim/stories/stuck_claims_test.cc` |
-| [H30](H30.md) | 4 | open | Beside a slow array, a reloaded fleet grants nothing for longer than it did | `SlowReloads.GrantAgainAsSoonAsTheLastReleaseDid` in `tools/sim/open_bugs/slow_reloads_test.cc` |
+| [H30](H30.md) | 4 | fixed | Beside a slow array, a reloaded fleet grants nothing for longer than it did | `SlowReloads.GrantAgainAsSoonAsTheLastReleaseDid` in `tools/sim/stories/slow_reloads_test.cc` |
+| [H36](H36.md) | 4 | fixed | Blind joiners crowd out a daemon of 0.2.0 that needs the slow array | `SlowJoins.LeaveRoomForAHostOfTheLastRelease` in `tools/sim/stories/slow_joins_test.cc` |
 | [L4](L4.md) | 4 | fixed | With no fault at all, a handover from an idle host stalls until its next renewal | `DoubtedGivers.AnIdleHostThatOffersTwoLeasesHandsOverAtOnce`, `DoubtedGivers.AnIdleHostThatOffersOneLeaseAndReleasesAnotherHandsOverAtOnce`, `DoubtedGivers.AnOldOfferIsTakenAtOnceWhenTheFenceTimeIsUnderTwoRenewals` in `tools/sim/stories/doubted_givers_test.cc` |
 | [L11](L11.md) | 4 | open | While a host cannot drain for a holder that ended, its readers and handovers of that lease wait for disks that they do not need | `OwnStrays.HoldUpNoReaderThatNeedsOtherDisks`, `OwnStrays.HoldUpNoHandoverThatNeedsOtherDisks` in `tools/sim/open_bugs/own_strays_test.cc` |
 | [L14](L14.md) | 4 | fixed | A handover waits for a claim that rests on one disk of three | `RestingClaims.DoNotRestOnOneDiskOfThree` in `tools/sim/stories/resting_claims_test.cc` |

@@ -29,6 +29,6 @@ The first two tests fail without the fix. The others each fail with one of its m
 N1's wait remains, and is now seven round trips. On real processes, in one run each, all three hosts joined after 92 s with an array that takes 3 s, and after 137 s with one that takes 8 s.
 In the simulator, 800 hosts joined after 94 s with the first.
 
-While some running host needs the slow array for its majority, joiners are as slow as before. Their log names the remedy. A peer that runs 0.2.0 does not say which disks it uses, and is taken to use them all.
+While some running host needs the slow array for its majority, joiners are as slow as before. Their log names the remedy. A peer that runs 0.2.0 is taken to use the disks that acknowledged its last pulse: [H36](H36.md).
 
-A daemon that has reloaded does not claim an ID, and is not helped. Beside the array that takes 3 s, its first grant took 107 s before and after this fix, and 70 s with 0.2.0.
+A daemon that has reloaded does not claim an ID, and is not helped. That was [H30](H30.md).

@@ -80,7 +80,11 @@ Json record(const Record& record) {
 
 Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, saved, acknowledged, vouches, fully, disowned, reach, heard,
-               comparison, tag, sees] = pulse;
+               comparison, tag, sees, forerunners] = pulse;
+  Json claimants = Json::array();
+  for (const Pulse::Forerunner one : forerunners) {
+    if (one.tag != 0) claimants.push_back({{"epoch", one.epoch}, {"tag", one.tag}});
+  }
   return {{"epoch", stamp.epoch},
           {"tag", tag},
           {"renewal", stamp.version},
@@ -96,7 +100,8 @@ Json pulse(const Pulse& pulse) {
           {"heard", places_in(heard)},
           {"compared", places_in(comparison.disks)},
           {"compared_from", comparison.began},
-          {"hosts_seen", sees.count()}};
+          {"hosts_seen", sees.count()},
+          {"forerunners", claimants}};
 }
 
 Json entry(const Entry& entry) {

@@ -33,7 +33,7 @@ bool is_disputed(const Group& group, HostId id) {
   const std::vector<SectorView> copies = group.intact(group.cluster.layout.record(id));
   return std::ranges::any_of(copies, [&](SectorView copy) {
     const Stamp stamp = stamp_of(copy);
-    if (stamp.tag() == 0) return false;
+    if (stamp.tag() == 0 || group.pulse(id).follows(stamp.writer())) return false;
     size_t successors = 0;
     for (const SectorView other : copies) {
       const bool own = stamp_of(other).writer() == stamp.writer();

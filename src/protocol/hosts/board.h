@@ -34,6 +34,8 @@ class Board {
 
   // Learns it, and tells the disks.
   void post(HostId id, const Notice& notice);
+  // For a verdict on a blind claimant: names a later record of the same host, and keeps the drains.
+  void rename(HostId id, Generation highest);
   // A loss is a notice of what too few disks hold. Others must hear it before they trust one blind.
   const Notice& loss(HostId id) const {
     return pages_[page_of(id)].losses[Layout::place_in_notice_page(id)];

@@ -29,6 +29,11 @@ Ring ring_on(const Reading& reading, const Layout& layout, size_t place, HostId 
   return ring;
 }
 
+// Its drains can then be believed.
+bool has_own_verdict(const Record& record, const Notice& notice) {
+  return notice.highest == record.highest && notice.names_a_claimant;
+}
+
 template <typename ByKey>
 auto of_id(ByKey& hosts, HostId id) {
   return std::ranges::subrange(hosts.lower_bound({id, {}}), hosts.lower_bound({id + 1, {}}));
@@ -55,13 +60,13 @@ std::optional<Record> Disputes::look_at(const Reading& reading, HostId id) {
     if (!intact[place]) continue;
     const Stamp stamp = stamps[place] = stamp_of(reading.copy(place, sector));
     if (stamp.tag() == 0 || ended_.contains({id, stamp.writer()})) continue;
-    Record& record = claimants_[{id, stamp.writer()}].record;
-    if (stamp > record.stamp) record = decode_record(reading.copy(place, sector));
+    Claimant& claimant = claimants_[{id, stamp.writer()}];
+    if (stamp > claimant.record.stamp) claimant.record = decode_record(reading.copy(place, sector));
     // A verdict names an earlier version if the last never reached a majority.
-    if (roster_.retired(id, stamp.epoch) &&
-        is_known_to_have_ended(decode_record(reading.copy(place, sector)), roster_.board()[id])) {
-      ended_.insert({id, stamp.writer()});
-    }
+    if (!roster_.retired(id, stamp.epoch)) continue;
+    const Record copy = decode_record(reading.copy(place, sector));
+    if (is_known_to_have_ended(copy, roster_.board()[id])) ended_.insert({id, stamp.writer()});
+    claimant.judged = has_own_verdict(copy, roster_.board()[id]);
   }
 
   const auto copies_of = [&](Stamp::Writer writer) {
@@ -71,7 +76,17 @@ std::optional<Record> Disputes::look_at(const Reading& reading, HostId id) {
   const auto is_succeeded = [&](Stamp::Writer writer) {
     return disks_.is_majority(reading.at_least(sector, {writer.first, 0}) & ~copies_of(writer));
   };
-  for (auto& [key, host] : of_id(silent_, id)) host.succeeded |= is_succeeded(key.second);
+  const Notice& notice = roster_.board()[id];
+  for (auto& [key, host] : of_id(silent_, id)) {
+    host.succeeded |= is_succeeded(key.second);
+    if (!host.named || host.named == notice.highest || !notice.names_a_claimant) continue;
+    // Its judge may have named a later record.
+    for (const size_t place : places_in(copies_of(key.second))) {
+      Record record = decode_record(reading.copy(place, sector));
+      if (record.highest == notice.highest)
+        host = {std::move(record), host.reset_by, notice.highest, host.drained, {}, host.succeeded};
+    }
+  }
 
   Stamp newest = roster_.record(id).stamp;
   std::optional<Record> taken;
@@ -100,13 +115,21 @@ bool Disputes::is_outranked(HostId id, Stamp stamp) const {
   return roster_.retired(id, stamp.epoch) || roster_.record(id).stamp.writer() != stamp.writer();
 }
 
+bool Disputes::shows_a_successor_of(Key key) const {
+  const Pulse& pulse = roster_.pulse(key.first);
+  return pulse.follows(key.second) && pulse.writer() == roster_.record(key.first).stamp.writer();
+}
+
 void Disputes::review() {
   std::erase_if(claimants_, [this](const auto& one) {
     const auto& [key, claimant] = one;
     if (is_known_to_have_ended(claimant.record, roster_.board()[key.first])) ended_.insert(key);
+    if (roster_.pulse(key.first).follows(key.second)) ended_.insert(key);
     if (!ended_.contains(key)) return false;
+    if (shows_a_successor_of(key)) return true;
     const Record& record = claimant.record;
-    if (claimant.disputed) {
+    const bool judged = claimant.judged || has_own_verdict(record, roster_.board()[key.first]);
+    if (claimant.disputed && !judged) {
       keep(key, record, scheduler_.now());
     } else if (!claimant.succeeded) {
       keep(key, record, scheduler_.now(),
@@ -160,6 +183,42 @@ Generation Disputes::as_hearsay(HostId id, Generation highest) const {
 
 void Disputes::keep(Key key, const Record& record, Time reset_by, std::optional<Generation> named) {
   follow(key, silent_[key] = {record, reset_by, named});
+}
+
+// The verdict may name an earlier version than the roster's.
+void Disputes::note_verdict(HostId id) {
+  const Key key{id, roster_.record(id).stamp.writer()};
+  if (!claimants_.contains(key)) return;
+  ended_.insert(key);
+  review();
+  tasks_.spawn(name_late_records(key));
+}
+
+// The host's last write may land until a disk has drained, and take the place of the record that
+// the verdict names. Every later reader would then open a dispute.
+Task<> Disputes::name_late_records(Key key) {
+  const auto [id, writer] = key;
+  const SectorNo sector = disks_.layout().record(id);
+  for (DiskSet looked_at; looked_at != disks_.all();) {
+    co_await roster_.changed().until(
+        [&] { return !silent_.contains(key) || (roster_.drained(key.first) & ~looked_at).any(); });
+    if (!silent_.contains(key)) co_return;
+    looked_at |= roster_.drained(id);
+    const Reading reading = co_await roster_.read({sector}, {From::kAll, Lane::kUrgent});
+    const auto found = silent_.find(key);
+    if (found == silent_.end() || found->second.outranked) co_return;
+    Silent& host = found->second;
+    for (const size_t place : places_in(reading.intact(sector))) {
+      const Record record = decode_record(reading.copy(place, sector));
+      if (record.stamp.writer() != writer || record.highest <= host.named ||
+          !disks_.is_majority(reading.at_least(sector, record.stamp)))
+        continue;
+      scheduler_.reached("disputes: named a record that landed late");
+      host.record = record;
+      host.named = record.highest;
+      roster_.board().rename(id, record.highest);
+    }
+  }
 }
 
 Task<> Disputes::settle(Key key) {
@@ -286,6 +345,17 @@ std::optional<Filter> Disputes::outranked_filter(HostId id) const {
     *filter |= host.record.filter;
   }
   return filter;
+}
+
+Pulse::Forerunners Disputes::forerunners(HostId id) const {
+  std::set<Stamp::Writer, std::greater<>> known;
+  for (const auto& [of, writer] : of_id(ended_, id)) known.insert(writer);
+  for (const auto [epoch, tag] : roster_.pulse(id).forerunners) known.emplace(epoch, tag);
+  Pulse::Forerunners latest;
+  auto next = known.begin();
+  for (size_t i = 0; i < latest.size() && next != known.end(); ++i, ++next)
+    latest[i] = {next->first, next->second};
+  return latest;
 }
 
 bool Disputes::doubts_drains(HostId id) const {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/layout/notices.h"
+#include "protocol/layout/pulse.h"
 #include "protocol/layout/record.h"
 #include "protocol/storage/quorum_read.h"
 
@@ -22,7 +23,8 @@ std::string describe_dispute(HostId id);
 // verdict counts for it only if the notice repeats that record's `highest` exactly, which only a
 // judge that watched its own pulses does. Anything else that outranks it opens a *dispute*. The
 // ID's record is then unknown, until this host has seen the ring stand still for a fence time, or
-// a majority shows that the other record of that epoch is the stray.
+// a majority shows that the other record of that epoch is the stray, or a later holder's pulse
+// names the claimant as ended.
 class Disputes {
  public:
   Disputes(Disks& disks, Roster& roster);
@@ -31,6 +33,8 @@ class Disputes {
   std::optional<Record> look_at(const Reading& reading, HostId id);
   // Call it whenever the roster has learned something.
   void review();
+  // This host has watched the host of the ID's record, and the notice is its verdict on that.
+  void note_verdict(HostId id);
 
   bool is_open(HostId id) const;
   // Whether one has been open since then, so that the roster may have hidden a running host.
@@ -51,6 +55,7 @@ class Disputes {
 
   // For the ID's next holder. The filter of such hosts, if the roster's record is a stray.
   std::optional<Filter> outranked_filter(HostId id) const;
+  Pulse::Forerunners forerunners(HostId id) const;
   // Whether the ID's notice may tell of drains from before such a host stopped.
   bool doubts_drains(HostId id) const;
 
@@ -60,6 +65,7 @@ class Disputes {
     Record record;
     bool disputed = false;
     bool watched = false;
+    bool judged = false;  // By a verdict on an earlier version of its record.
     bool succeeded = false;
   };
   // A claimant that has stopped. A stray's record or verdict may yet take the place of its own.
@@ -75,8 +81,10 @@ class Disputes {
   };
 
   bool is_outranked(HostId id, Stamp stamp) const;
+  bool shows_a_successor_of(Key key) const;
   void follow(Key key, Silent& host);
   void keep(Key key, const Record& record, Time reset_by, std::optional<Generation> named = {});
+  Task<> name_late_records(Key key);
   Task<> settle(Key key);
   Task<bool> await_stillness(Key key);
 

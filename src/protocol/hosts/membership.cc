@@ -52,6 +52,7 @@ Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recover
       id_(id),
       record_{.stamp = {epoch, 0}, .host_name = std::move(host_name)},
       inherited_(filter_to_inherit(roster, id)),
+      forerunners_(roster.disputes().forerunners(id)),
       ledger_(std::max(roster.floor(), roster.record(id).highest)),
       date_(armed),
       renewed_(scheduler_.now()),
@@ -136,7 +137,8 @@ void Membership::send_pulse() {
                 .heard = heard_disks(disks_),
                 .comparison = recovery_.last_comparison(),
                 .tag = tag(),
-                .sees = hosts_seen(disks_, roster_)});
+                .sees = hosts_seen(disks_, roster_),
+                .forerunners = forerunners_});
 }
 
 Task<bool> Membership::establish(bool claimed_blind) {

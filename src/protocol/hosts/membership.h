@@ -103,6 +103,7 @@ class Membership {
   Record record_;
   uint64_t depth_ = 0;  // The most requests that this host could have in flight to one array.
   Filter inherited_;
+  Pulse::Forerunners forerunners_;
   Ledger ledger_;
   Time date_;              // When the last renewal that a majority acknowledged was first sent.
   Time renewed_;           // When the newest renewal was, acknowledged or not.

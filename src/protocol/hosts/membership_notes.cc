@@ -71,7 +71,8 @@ void Membership::note_progress() {
                  roster_.checked(id_), inherited, roster_.board().marks().copies,
                  roster_.board().marks().admitted, progress.acknowledged_by, depth_);
   notebook_->put(Kind::kPulses, "", pulses_.progress(), saved(), disks_.disowned(), disowned_,
-                 disks_.deserted() & ~disks_.disowned(), roster_.divergence().split_by());
+                 disks_.deserted() & ~disks_.disowned(), roster_.divergence().split_by(),
+                 forerunners_);
 }
 
 void Membership::resume(Notebook& notebook) {
@@ -107,7 +108,7 @@ void Membership::resume(Notebook& notebook) {
   DiskSet deserted;
   Generation split_by = 0;
   notebook.inherited(Kind::kPulses)[""].get(pulses, saved_before_, disowned, disowned_, deserted,
-                                            split_by);
+                                            split_by, forerunners_);
   // Peers go by its last pulse, which may say that it renews only on the other disks.
   roster_.divergence().resume(disowned, id_);
   roster_.divergence().resume_desertion(deserted, split_by);

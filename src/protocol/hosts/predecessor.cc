@@ -10,6 +10,9 @@ namespace {
 
 Task<> read_record(Disks& disks, Roster& roster, HostId id) {
   const Reading reading = co_await roster.read({disks.layout().record(id)}, From::kMajority);
+  // Its pulses name the forerunners that this host's must name in turn.
+  if (roster.pulse(id).stamp.epoch < roster.record(id).stamp.epoch)
+    co_await roster.read({disks.layout().pulse(id, 0)}, From::kMajority);
   if (reading.proves(reading.range())) co_return;
   // The verdict on the board says how much a bad sector may be hiding.
   disks.scheduler().reached("join: the predecessor's record is bad");

@@ -63,6 +63,12 @@ Time Recovery::blind_trust_from(size_t place) const {
   return disks_[place].session_began() + disks_.timers().time_to_settle();
 }
 
+Time Recovery::next_blind_trust() const {
+  Time next = kNever;
+  for (const size_t place : places_in(unaudited())) next = std::min(next, blind_trust_from(place));
+  return next;
+}
+
 // Every host sees a disk return at once, and they need not all read it at once.
 Duration Recovery::spread() const { return scheduler_.random_up_to(kSpreadPerId * roster_.size()); }
 
@@ -241,9 +247,7 @@ void Recovery::drain_for_unseen_holders() {
 }
 
 Task<> Recovery::await_another_chance(Duration rest) {
-  Time deadline = kNever;
-  for (const size_t place : places_in(unaudited()))
-    deadline = std::min(deadline, blind_trust_from(place));
+  const Time deadline = next_blind_trust();
   const auto all_answer = [this] { return disks_.is_everything(disks_.answering()); };
   // If they all seemed to answer and the audit failed anyway, one is slow, so there is no hurry.
   if (!all_answer()) rest = kShortestRest;
@@ -322,6 +326,12 @@ Task<Recovery::Comparison> Recovery::compare_disks(Lane lane) {
     const Duration fence = disks_.timers().fence;
     options.patience =
         std::clamp<Duration>(survey.count * kSlowestPerSector, fence / 3, fence * 3 / 4);
+    // Blind trust takes an audit that begins after its time, and nothing is granted until that
+    // ends.
+    if (!disks_.is_majority(disks_.trusted())) {
+      const Duration left = next_blind_trust() - scheduler_.now();
+      options.patience = std::min(*options.patience, left > 0us ? left : fence / 3);
+    }
   }
   Comparison found{co_await roster_.read(survey, options)};
   found.on_a_minority = compare_ids(found.reading, 1, roster_.size());

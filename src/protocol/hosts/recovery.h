@@ -51,6 +51,7 @@ class Recovery {
   DiskSet unproved() const;
   Sessions sessions() const;
   Time blind_trust_from(size_t place) const;
+  Time next_blind_trust() const;
   bool audits_first() const;
   Lane audit_lane() const;
 

@@ -250,8 +250,7 @@ void Roster::log_verdict(HostId id, Epoch epoch) {
 bool Roster::has_watched_the_records_host(HostId id) const {
   const Stamp last = record(id).stamp;
   if (pulse(id).stamp.epoch < last.epoch) return renewals(id).stamp() == Stamp{last.epoch, 0};
-  return renewals(id).stamp() == pulse(id).stamp &&
-         Stamp::Writer(pulse(id).stamp.epoch, pulse(id).tag) == last.writer();
+  return renewals(id).stamp() == pulse(id).stamp && pulse(id).writer() == last.writer();
 }
 
 void Roster::retire(HostId id, Generation highest) {
@@ -263,6 +262,7 @@ void Roster::retire(HostId id, Generation highest) {
   highest = std::max(highest, pulse(id).saved);
   if (!has_watched_the_records_host(id)) highest = disputes_.as_hearsay(id, highest);
   board_.post(id, {.retired = epoch, .highest = highest});
+  if (has_watched_the_records_host(id) && board_[id].highest == highest) disputes_.note_verdict(id);
   disputes_.review();
   // After a power loss every joiner gives verdicts, so only a running host hurries, and only for
   // an ID that may have held leases.

@@ -26,7 +26,18 @@ Pulse::Hosts decode_hosts(FieldReader& fields) {
   return hosts;
 }
 
+Pulse::Forerunners decode_forerunners(FieldReader& fields) {
+  Pulse::Forerunners forerunners;
+  for (auto& forerunner : forerunners) forerunner = {fields.get<Epoch>(), fields.get<uint32_t>()};
+  return forerunners;
+}
+
 }  // namespace
+
+bool Pulse::follows(Stamp::Writer claimant) const {
+  return std::ranges::any_of(
+      forerunners, [&](Forerunner one) { return Stamp::Writer(one.epoch, one.tag) == claimant; });
+}
 
 void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   // An interval that came out too short would bring a verdict forward.
@@ -40,6 +51,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   out.put_disks(pulse.heard).put_disks(pulse.comparison.disks).put(pulse.comparison.began);
   out.put(pulse.tag);
   encode_hosts(pulse.sees, out);
+  for (const auto [epoch, tag] : pulse.forerunners) out.put(epoch).put(tag);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -56,7 +68,8 @@ Pulse decode_pulse(SectorView sector) {
           .heard = fields.get_disks(),
           .comparison = {fields.get_disks(), fields.get<Generation>()},
           .tag = fields.get<uint32_t>(),
-          .sees = decode_hosts(fields)};
+          .sees = decode_hosts(fields),
+          .forerunners = decode_forerunners(fields)};
 }
 
 }  // namespace tenure

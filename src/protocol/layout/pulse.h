@@ -36,6 +36,17 @@ struct Pulse {
   // The hosts that it has seen renew within a fence time: see witnesses.h. 0.2.0 names none.
   using Hosts = std::bitset<2048>;
   Hosts sees;
+  // Blind claimants of the ID that had ended before its host joined, the latest first. A disk that
+  // was away may still have one's record. 0.2.0 names none.
+  struct Forerunner {
+    Epoch epoch = 0;
+    uint32_t tag = 0;
+  };
+  using Forerunners = std::array<Forerunner, 16>;
+  Forerunners forerunners{};
+
+  Stamp::Writer writer() const { return {stamp.epoch, tag}; }
+  bool follows(Stamp::Writer claimant) const;
 };
 
 void encode_pulse(const Pulse& pulse, ExtentBuilder& out);

@@ -30,6 +30,7 @@ TEST(Pulse, KeepsTheFieldsOfOlderHostsInPlace) {
   pulse.heard = 0b111;
   pulse.comparison = {0b101, 450};
   pulse.sees.set(0).set(64).set(2047);
+  pulse.forerunners.back() = {2, 77};
   ExtentBuilder out(1, 9);
   encode_pulse(pulse, out);
   const Extent written = out.finish();
@@ -41,6 +42,8 @@ TEST(Pulse, KeepsTheFieldsOfOlderHostsInPlace) {
   EXPECT_EQ(read.comparison.disks, pulse.comparison.disks);
   EXPECT_EQ(read.comparison.began, pulse.comparison.began);
   EXPECT_EQ(read.sees, pulse.sees);
+  EXPECT_TRUE(read.follows({2, 77}));
+  EXPECT_FALSE(read.follows({2, 78}));
 }
 
 }  // namespace

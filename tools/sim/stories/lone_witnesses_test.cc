@@ -54,15 +54,22 @@ TEST_P(SlowSecondDisk, KeepsNoDeadHostsLease) {
 
 INSTANTIATE_TEST_SUITE_P(Latencies, SlowSecondDisk, testing::Values(2s, 2500ms, 3s, 8s));
 
-// Each host watches a part of so large a fleet, and only one host uses both of the holder's disks.
+// Each host watches a part of so large a fleet.
 class LoneWitnessesOfAFleet : public testing::TestWithParam<uint64_t> {
  protected:
   static constexpr HostNumber kHosts = 140;
 
-  void cut_paths(bool of_the_whole_fleet) {
+  // Lookouts watch the quarter of the IDs that their own ID, modulo 4, picks.
+  bool watches(HostNumber host, HostNumber other) {
+    const auto start = [&](HostId quarter) { return 1 + quarter * cluster.layout().host_ids / 4; };
+    const HostId quarter = *cluster.id_of(host) % 4;
+    return cluster.id_of(other) >= start(quarter) && cluster.id_of(other) < start(quarter + 1);
+  }
+
+  void cut_paths(const std::function<bool(HostNumber)>& lacks_b) {
     cluster.hide(kHolder, {kC});
-    for (HostNumber host = kRival; host < (of_the_whole_fleet ? kHosts : kWitness); ++host) {
-      if (host != kWitness) cluster.hide(host, {kB});
+    for (HostNumber host = kRival; host < kHosts; ++host) {
+      if (host == kRival || lacks_b(host)) cluster.hide(host, {kB});
     }
     cluster.wait(2min);
     ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 1min), granted());
@@ -72,13 +79,14 @@ class LoneWitnessesOfAFleet : public testing::TestWithParam<uint64_t> {
 };
 
 TEST_P(LoneWitnessesOfAFleet, TakeADeadHostsLease) {
-  cut_paths(true);
+  cut_paths([](HostNumber host) { return host != kWitness; });
   cluster.kill_host(kHolder);
   EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 60s), granted());
 }
 
 TEST_P(LoneWitnessesOfAFleet, GiveNoVerdictWhileAPeerHearsMore) {
-  cut_paths(false);
+  // The rival samples the pulse of nobody who sees the holder renew.
+  cut_paths([&](HostNumber host) { return watches(kRival, host) && watches(host, kHolder); });
   cluster.begin_doubt(kA);
   cluster.divert({kHolder}, kA, cluster.contents(kA), kForGood);
   const Story::Call& call = cluster.ask(kRival, image_on(kA), 2min);

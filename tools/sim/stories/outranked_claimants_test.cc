@@ -129,6 +129,21 @@ TEST_P(OutrankedClaimants, KeepTheOffersThatTheyTook) {
   EXPECT_THAT(present(kWitness, offered), has_outcome(Outcome::kOutdated));
 }
 
+// The rival has offered a share, and runs until the witness's dispute has it reset.
+TEST_P(OutrankedClaimants, LeaveNoShareToPresentOrToWriteBeside) {
+  lose([&] { use_a_later_epoch(); });
+  Ask share{.lease = image_on(kB), .wait = 5min, .shared = true};
+  share.presents = cluster.await(cluster.ask(kRival, share)).generation;
+  ASSERT_NE(share.presents, 0);
+  cluster.clients(kRival).offer(share.lease, [](const auto& ask) { EXPECT_TRUE(ask); });
+  cluster.world.start(kWitness, {.host_id = id + 1});
+  cluster.world.start(kHolder, {.host_id = (id + 1) % cluster.layout().host_ids + 1});
+  const Story::Call& writer = cluster.ask(kHolder, share.lease, 10min);
+  EXPECT_THAT(cluster.await(cluster.ask(kWitness, share)), has_outcome(Outcome::kOutdated));
+  ASSERT_THAT(cluster.await(writer), granted());
+  EXPECT_GT(writer.returned, cluster.reset_at(kRival).value_or(kForever));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, OutrankedClaimants, testing::Range<uint64_t>(1, 13));
 
 // H32. The seed also picks the stray: its epoch may be later, and its generations higher.
@@ -137,7 +152,10 @@ class JudgedClaimants : public OutrankedClaimants {
   JudgedClaimants() {
     const uint64_t kind = GetParam() % 4;
     lose([&] {
-      if (kind == 1) cluster.wait(1h);
+      if (kind == 1) {
+        cluster.wait(1h);
+        EXPECT_THAT(cluster.acquire(kHolder, image_on(kA), 1min), granted());
+      }
       if (kind >= 2) use_a_later_epoch();
       if (kind != 2) judge_the_holder();
     });

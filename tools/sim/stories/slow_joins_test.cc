@@ -1,6 +1,7 @@
 // A blind joiner reads the whole survey from a slow disk. With a large table that must not take
 // long, miss anything, or crowd out a host that needs that disk.
 
+#include "protocol/layout/pulse.h"
 #include "sim/stories/stage.h"
 
 namespace tenure::sim {
@@ -92,16 +93,44 @@ TEST(SlowJoins, MissNoEpochOrGenerationThatOnlyTheSlowDiskShows) {
   }
 }
 
-TEST(SlowJoins, LeaveRoomForAHostThatNeedsTheSlowDisk) {
-  Stage cluster({.hosts = 200});
+void expect_room_for_the_holder(Stage& cluster, double mib_s) {
   ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
   cluster.hide(kHolder, {kB});
   for (HostNumber host = kRival; host < 200; ++host) cluster.kill_host(host);
   cluster.wait(2min);
-  cluster.slow({kA}, {.mib_s = 0.9}, kForGood);
+  cluster.slow({kA}, {.mib_s = mib_s}, kForGood);
 
   EXPECT_TRUE(cluster.start_all());
   EXPECT_FALSE(cluster.reset_at(kHolder));
+}
+
+TEST(SlowJoins, LeaveRoomForAHostThatNeedsTheSlowDisk) {
+  Stage cluster({.hosts = 200});
+  expect_room_for_the_holder(cluster, 0.9);
+}
+
+// As with 0.2.0, the holder's pulses do not say which disks it uses.
+void keep_blanking_its_reach(Stage& cluster, HostId id) {
+  cluster.when(kHolder, Moment::kWriteLanded, [&cluster, id](DiskNumber disk) {
+    Storage& contents = cluster.contents(disk);
+    const ClusterId of = decode_headers(*contents.read(Layout::kHeaders.first, 2)).cluster.id;
+    for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
+      const SectorNo sector = cluster.layout().pulse(id, slot);
+      Pulse pulse = decode_pulse(sector_at(*contents.read(sector, 1), 0));
+      pulse.reach.reset();
+      ExtentBuilder out(of, sector);
+      encode_pulse(pulse, out);
+      contents.write(sector, *out.finish().data);
+    }
+    keep_blanking_its_reach(cluster, id);
+  });
+}
+
+// H36.
+TEST(SlowJoins, LeaveRoomForAHostOfTheLastRelease) {
+  Stage cluster({.hosts = 200});
+  keep_blanking_its_reach(cluster, *cluster.id_of(kHolder));
+  expect_room_for_the_holder(cluster, 0.7);
 }
 
 }  // namespace

@@ -15,6 +15,7 @@ TEST(SlowReloads, GrantAgainAsSoonAsTheLastReleaseDid) {
   for (const HostNumber host : {kHolder, kRival, kWitness}) story.kill_daemon(host, 100ms);
   story.wait(1s);
   EXPECT_THAT(story.acquire(kHolder, image_on(kC), 70s), granted());
+  EXPECT_THAT(story.failures(), testing::IsEmpty());
 }
 
 }  // namespace
