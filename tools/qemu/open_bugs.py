@@ -10,7 +10,7 @@ R = TypeVar("R")
 
 
 def open_bug(complaint: str) -> Callable[[Callable[[R], str]], Callable[[R], str]]:
-    """The story passes only if it fails with that complaint."""
+    """The story, or its last step, passes only if it fails with that complaint."""
     def mark(story: Callable[[R], str]) -> Callable[[R], str]:
         @functools.wraps(story)
         def inverted(rig: R) -> str:
@@ -19,7 +19,7 @@ def open_bug(complaint: str) -> Callable[[Callable[[R], str]], Callable[[R], str
             except Failure as failure:
                 if complaint not in str(failure):
                     raise
-                return f"it failed as expected: {complaint}"
+                return f"it failed as expected: {failure}"
             raise Failure("the bug no longer shows, so remove the story's mark")
         return inverted
     return mark

@@ -87,16 +87,26 @@ def kill_in_its_last_write(san: San, cause: str) -> None:
     expect(len(leases) == 1 and cause in leases[0].get("waits_for", ""), f"status says {status}")
 
 
-def expect_move_after_the_write(san: San, mend: Callable[[Host], object]) -> str:
+def await_safe_move(san: San, mend: Callable[[Host], object]) -> float:
+    """Returns how long after the holder's last write the rival wrote."""
     holder, rival = san.hosts
     mend(holder)
     landed = wait_for("the last write", lambda: san.writes_of(holder)[1:])[0]
     gap = san.first_write(rival).before - landed.after
     time.sleep(3)
     san.expect_no_interleaving()
+    for host in san.hosts:
+        host.expect_no_reset()
+    return gap
+
+
+def expect_in_time(gap: float) -> str:
     expect(gap < MOVES_WITHIN, f"the lease moved {gap:.1f} s after the write")
-    holder.expect_no_reset()
     return f"held until the write landed, and the rival wrote {gap:.1f} s later"
+
+
+def expect_move_after_the_write(san: San, mend: Callable[[Host], object]) -> str:
+    return expect_in_time(await_safe_move(san, mend))
 
 
 def aio_with_a_reader(san: San) -> str:
@@ -148,7 +158,7 @@ def success_with_a_mapped_write_to_nfs(san: San) -> str:
     return expect_move_after_the_write(san, stop_dropping)
 
 
-def kill_in_a_direct_write_to_nfs(san: San) -> str:
+def kill_in_a_direct_write_to_nfs(san: San) -> float:
     def mend(host: Host) -> None:
         host.run(KEEP_BUSY)
         stop_dropping(host)
@@ -156,20 +166,20 @@ def kill_in_a_direct_write_to_nfs(san: San) -> str:
     holder, _ = start(san, "direct")
     drop(holder, 2049)
     kill_in_its_last_write(san, "a write to the NFS server 10.0.1.1")
-    return expect_move_after_the_write(san, mend)
+    return await_safe_move(san, mend)
 
 
-@open_bug("s after the write")
 def direct_write_to_nfs(san: San) -> str:
     """W23: a session of NFS 4.2 makes the drain check too long."""
     san.boot(ISCSI, nfs=True)
-    return kill_in_a_direct_write_to_nfs(san)
+    gap = kill_in_a_direct_write_to_nfs(san)
+    return open_bug("s after the write")(expect_in_time)(gap)
 
 
 def direct_write_to_nfs_4_0(san: San) -> str:
     for host in san.boot(ISCSI, nfs=True):
         host.run(MOUNT_NFS_4_0)
-    return kill_in_a_direct_write_to_nfs(san)
+    return expect_in_time(kill_in_a_direct_write_to_nfs(san))
 
 
 def direct_write_to_smb(san: San) -> str:
