@@ -20,9 +20,9 @@ Result<> check_systemd() {
   return {};
 }
 
-Result<> check_nfs() {
-  return check_nfs_slots("/").map_error(
-      [](const std::string& why) { return why + ". " + kNfsSlotsRemedy; });
+Result<> check_nfs(bool resumes) {
+  return check_nfs_slots("/", resumes ? Wake([](const auto&) {}) : wake_servers)
+      .map_error([](const std::string& why) { return why + ". " + kNfsSlotsRemedy; });
 }
 
 }  // namespace
@@ -34,7 +34,7 @@ Result<> check_set_up(FeederClient& feeder, bool resumes) {
   return LateWrites::check_visible()
       .and_then(unsent_bytes::check_visible)
       .and_then(OldSockets::check_visible)
-      .and_then(check_nfs)
+      .and_then([&] { return check_nfs(resumes); })
       .and_then([&] { return resumes ? Result<>() : check_systemd(); });
 }
 

@@ -7,7 +7,7 @@ namespace tenure {
 // Fails, with the remedy, unless this host is set up as safety needs. With a stand-in watchdog it
 // is a test's host, and needs nothing.
 //
-// A daemon that `resumes` has a renewal to make, so it does not wait for systemd's answers.
+// A daemon that `resumes` has a renewal to make, so it waits for neither systemd nor a server.
 Result<> check_set_up(FeederClient& feeder, bool resumes);
 
 }  // namespace tenure

@@ -1,7 +1,7 @@
 add_library(platform STATIC alarm.cc buffer_pool.cc deputy.cc disks/block_paths.cc
   disks/break_watch.cc disks/direct_disk.cc disks/direct_file.cc disks/host_queues.cc
-  disks/nfs_slots.cc
   disks/local_devices.cc disks/local_layers.cc
+  disks/nfs_slots.cc disks/server_mounts.cc
   disks/lun_guard.cc disks/mounted_devices.cc disks/multipath.cc disks/path_keeper.cc
   disks/slot_format.cc
   disks/nbd_address.cc disks/nbd_cut_watch.cc disks/nbd_disk.cc disks/nbd_link.cc disks/open_disk.cc

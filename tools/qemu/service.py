@@ -1,6 +1,8 @@
 """The package under a real systemd, from its installation to its removal."""
 
 import shutil
+import subprocess
+import time
 
 from qemu.cluster import I6300ESB, Cluster, Host, expect, expect_text
 from qemu.guest import wait_for
@@ -82,4 +84,26 @@ def refused_removal_keeps_the_libvirt_package(cluster: Cluster) -> str:
     return "nothing was removed until the lease was released"
 
 
-STORIES = [life_of_the_package, refused_removal_keeps_the_libvirt_package]
+def shut_down_with_a_mount(cluster: Cluster) -> str:
+    """An idle file system on a disk that may be shared keeps the lease of a killed holder."""
+    volume = cluster.file("volume")
+    subprocess.run(["mke2fs", "-qt", "ext4", volume, "16M"], stdout=subprocess.DEVNULL, check=True)
+    [host] = cluster.boot([*I6300ESB, "-drive", f"file={volume},format=raw,if=none,id=volume",
+                           "-device", "virtio-blk-pci,drive=volume,serial=volume"])
+    host.join()
+    host.want_image()
+    cluster.first_write(host)
+    host.run("mount --mkdir /dev/disk/by-id/virtio-volume /srv/volume\n"
+             "systemctl kill --signal KILL writer")
+    wait_for("the lease to wait", lambda: "to be unmounted" in host.run("tenure status"))
+    began = time.time()
+    host.start("systemctl reboot")
+    rebooted = wait_for("the reboot", lambda: host.monitor.times_of("RESET", began), 400)[0]
+    host.expect_no_reset()
+    expect(rebooted > began + 90, "other services did not get their 90 s")
+    host.wait_until_up()
+    expect_text("left the cluster", host.run("journalctl -b -1 -o cat -u tenured"))
+    return f"it was unmounted, and the host left and rebooted after {rebooted - began:.0f} s"
+
+
+STORIES = [life_of_the_package, refused_removal_keeps_the_libvirt_package, shut_down_with_a_mount]

@@ -6,7 +6,7 @@ import sys
 
 from qemu.suite import run_suite
 from san import (accidents, crashes, cut_off_holder, guests_images, hidden_outages, main_job,
-                 outliving_writes, paths, resent_writes, wrong_luns)
+                 outliving_writes, paths, queues, resent_writes, wrong_luns)
 from san.rig import San, image_for
 
 STORIES = [
@@ -15,6 +15,7 @@ STORIES = [
     *hidden_outages.STORIES,
     *resent_writes.STORIES,
     *accidents.STORIES,
+    *queues.STORIES,
     *wrong_luns.STORIES,
     *crashes.STORIES,
     *outliving_writes.STORIES,

@@ -1,11 +1,9 @@
 """What others do to a LUN or a host's settings. Each story returns what it showed."""
 
-import re
 import time
 
 from qemu.cluster import expect, expect_text, writer
 from qemu.guest import wait_for
-from san.outliving_writes import MOUNT_NFS_4_0
 from san.paths import NO_PINGS, expect_undisturbed, is_healthy, start_holder
 from san.rig import IMAGE, ISCSI, LOCKS, LUN_SECTORS, NVME, San
 
@@ -17,12 +15,6 @@ dmsetup create pool --table \
   '0 122880 thin-pool /dev/mapper/metadata /dev/mapper/data 128 0 1 error_if_no_space'
 for volume in 0 1 2 3; do dmsetup message pool 0 create_thin $volume; done
 dmsetup create neighbour --table '0 262144 thin /dev/mapper/pool 3'
-"""
-EMPTY_TARGET = """
-group=/sys/kernel/config/target/iscsi/iqn.2027-01.test:volume/tpgt_1
-mkdir -p $group/np/10.0.1.11:3260
-echo 0 > $group/attrib/authentication
-echo 1 | tee $group/attrib/generate_node_acls $group/enable
 """
 
 
@@ -123,43 +115,5 @@ def doctor_on_nvme(san: San) -> str:
     return "it passes the defaults, and names a short ctrl_loss_tmo and a long keep-alive"
 
 
-def queues_of_images(san: San) -> str:
-    """The image is on NFS at array 0's address. Later the host makes more connections."""
-    [host] = san.boot(ISCSI, nfs=True, hosts=1)
-    start_holder(san)
-
-    def expect_depths(*depths: int, published: int) -> None:
-        for disk, depth in enumerate(depths):
-            expect_text(f"{depth} requests in flight to the array of disk {disk}",
-                        host.findings("queue-depth"))
-        wait_for(f"a record that says {published}", lambda: re.search(
-            rf'"queue_depth": ?{published}\b', host.run("tenure dump --json")))
-
-    expect_depths(226 + 1024, 226, 226, published=2048)
-    san.array.run(EMPTY_TARGET)
-    host.run("node='iscsiadm -m node -T iqn.2027-01.test:volume -p 10.0.1.11'\n"
-             "$node --op new; $node --login\n"
-             "sysctl sunrpc.tcp_max_slot_table_entries=2000\n"
-             "mount --mkdir -t nfs4 -o vers=4.0 10.0.2.1:/ /srv/old")
-    expect_depths(226 + 1024 + 2000, 339, 226, published=4096)
-    return "each session and mount counted for its own array, and the record followed"
-
-
-def nfs_with_default_slots(san: San) -> str:
-    """The setting has been lowered since the mount was made."""
-    [host] = san.boot(ISCSI, nfs=True, hosts=1)
-    expect_text("tcp_max_slot_table_entries=128", host.run("modprobe --showconfig | grep sunrpc"))
-    slots = "sysctl sunrpc.tcp_max_slot_table_entries"
-    expect_text("= 128", host.run(slots))
-    host.run(f"{slots}=65536{MOUNT_NFS_4_0}{slots}=128")
-    expect_text("problem: the NFS mount /srv/images has 65536 slots", host.findings("queue-depth"))
-    host.attempt("systemctl start --no-block tenured")
-    wait_for("the refusal", lambda: "refusing to join: the NFS mount /srv/images" in host.log())
-    host.run(f"systemctl stop tenured{MOUNT_NFS_4_0}")
-    host.join()
-    expect_text("354 requests in flight", host.findings("queue-depth"))
-    return "the host was refused until it had mounted again"
-
-
 STORIES = [stray_partition_table, full_thin_pool, held_write, local_snapshot, doctor_on_iscsi,
-           doctor_on_nvme, queues_of_images, nfs_with_default_slots]
+           doctor_on_nvme]

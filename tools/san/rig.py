@@ -22,7 +22,8 @@ FILES_ON_NFS = [f"/srv/images/{lock}" for lock in LOCKS]
 SETTINGS = "/etc/tenure/tenure.toml"
 
 PACKAGES = ["iproute2", "nftables", "dmsetup", "e2fsprogs", "fdisk", "python3", "open-iscsi",
-            "multipath-tools", "sg3-utils", "nvme-cli", "nfs-kernel-server", "samba"]
+            "multipath-tools", "sg3-utils", "nvme-cli", "nfs-kernel-server", "samba", "nbdkit",
+            "nbd-client"]
 
 # Each guest starts only the services of its part. multipath.conf has what the manual asks for, and
 # the package brings the rest.

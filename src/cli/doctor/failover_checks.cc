@@ -113,7 +113,8 @@ void check_depth(const std::string& name, size_t total, Check check) {
   check.warn(
       summary + ", so every host's drain checks are longer, which delays failovers on a slow array",
       "To shorten the queues, lower iSCSI's cmds_max, or NVMe's --nr-io-queues and --queue-size. "
-      "For NFS 3 and 4.0, lower sunrpc.tcp_max_slot_table_entries and mount again");
+      "For NFS 3 and 4.0, lower sunrpc.tcp_max_slot_table_entries and mount again. "
+      "For SMB, have the server give fewer credits, or mount read-only");
 }
 
 void check_failover(const Machine& machine, const std::string& name, const fs::path& device,

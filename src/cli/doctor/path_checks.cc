@@ -159,10 +159,8 @@ void check_depths(const Machine& machine, const std::vector<std::string>& disks,
   if (const Result<> bounded = check_nfs_slots(machine.root); !bounded)
     Check{findings, "queue-depth"}.fail(bounded.error(), kNfsSlotsRemedy);
   const HostQueues queues(machine.root, locks);
-  for (size_t place = 0; place < disks.size(); ++place) {
-    if (!is_nbd({disks[place]}))
-      check_depth(fmt::format("disk {}", place), queues.depth(place), {findings, "queue-depth"});
-  }
+  for (size_t place = 0; place < disks.size(); ++place)
+    check_depth(fmt::format("disk {}", place), queues.depth(place), {findings, "queue-depth"});
 }
 
 }  // namespace

@@ -64,7 +64,7 @@ Mounts::Table Mounts::read_table() {
   const auto lines = parse_mounts(procfs::text_of(root_ / "proc/self/mountinfo"));
   const uint64_t now = read_clock(CLOCK_REALTIME).count();
   Table table;
-  for (const auto& [number, type, source, writable] : lines) {
+  for (const auto& [number, type, source, writable, point] : lines) {
     Mount& mount = table[number];
     mount.type = type;
     mount.on_device = writable && (major(number) != 0 || type == "btrfs" || type == "zfs");

@@ -5,10 +5,12 @@
 #include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <charconv>
 #include <map>
 
 #include "platform/disks/block_paths.h"
 #include "platform/disks/nfs_slots.h"
+#include "platform/disks/server_mounts.h"
 #include "platform/repeat.h"
 #include "platform/small_files.h"
 
@@ -68,12 +70,30 @@ fs::path device_at(const std::string& address, const fs::path& root) {
   return root / fmt::format("sys/dev/block/{}:{}", major(node.st_rdev), minor(node.st_rdev));
 }
 
+// Each request takes at least one of the credits that its server has given to the connection.
+size_t smb_credits(const fs::path& root) {
+  size_t total = 0;
+  std::ifstream lines(root / "proc/fs/cifs/DebugData");
+  for (std::string line; std::getline(lines, line);) {
+    for (const std::string_view key : {"Number of credits: ", "Req On Wire: "}) {
+      size_t count = 0;
+      if (const size_t at = line.find(key); at != std::string::npos)
+        std::from_chars(&line[at + key.size()], &line[line.size()], count);
+      total += count;
+    }
+  }
+  return total;
+}
+
 }  // namespace
 
 HostQueues::HostQueues(const fs::path& root, const std::vector<LockDisk>& disks)
     : portals_(disks.size()) {
   add_adapters(root, disks);
-  add_nfs_mounts(root, disks);
+  add_nbd_devices(root, disks);
+  const ServerMounts mounts(root);
+  add_nfs_mounts(root, disks, mounts);
+  if (mounts.can_write_to_smb) queues_.push_back({{}, smb_credits(root)});
 }
 
 // An adapter on no fabric is taken for a local one, unless a lock disk is on one of its kind.
@@ -101,21 +121,39 @@ void HostQueues::add_adapters(const fs::path& root, const std::vector<LockDisk>&
     queues_.push_back({portals_of(adapter), limit_of(adapter)});
 }
 
-// Mounts of one server share their session, or else their transports.
-void HostQueues::add_nfs_mounts(const fs::path& root, const std::vector<LockDisk>& disks) {
+// Linux does not say where one leads, so its name stands for its portal. It has a queue for each
+// connection, and a process ID only while it is connected.
+void HostQueues::add_nbd_devices(const fs::path& root, const std::vector<LockDisk>& disks) {
+  for (size_t disk = 0; disk < disks.size(); ++disk) {
+    for (const fs::path& layer : stack_of(disks[disk].device))
+      portals_[disk].insert(layer.filename());
+  }
+  for (const fs::path& device : children_of(root / "sys/block", "nbd")) {
+    if (count_in(device / "pid") == 0 || count_in(device / "ro") != 0) continue;
+    for (const fs::path& queue : entries_of(device / "mq"))
+      queues_.push_back({{device.filename()}, count_in(queue / "nr_tags")});
+  }
+}
+
+// Mounts of one server in one network namespace share their session, or else their transports.
+void HostQueues::add_nfs_mounts(const fs::path& root, const std::vector<LockDisk>& disks,
+                                const ServerMounts& mounts) {
   std::map<std::string, Queue> queues;
-  std::map<size_t, std::string> servers;  // Of lock disks. An inner mount comes after an outer one.
-  for (const auto& [mount_point, mount] : nfs_mounts(root / "proc/self/mountstats")) {
+  std::map<size_t, std::string> servers;  // Of lock disks.
+  for (const ServerMounts::Nfs& one : mounts.nfs) {
+    const NfsMount& mount = one.mount;
     for (size_t disk = 0; disk < disks.size(); ++disk) {
-      if (disks[disk].address.starts_with(mount_point + '/')) servers[disk] = mount.server;
+      if (one.is_own() && disks[disk].address.starts_with(one.point + '/'))
+        servers[disk] = mount.server;
     }
     if (mount.read_only) continue;
     if (has_a_session(mount)) {
-      queues[mount.server + ' ' + mount.version] = {{mount.server}, kMostSessionSlots};
+      queues[one.network + mount.server + ' ' + mount.version] = {{mount.server},
+                                                                  kMostSessionSlots};
       continue;
     }
     for (size_t place = 0; const NfsMount::Transport& transport : mount.transports) {
-      queues[fmt::format("{} {} {}", mount.server, place++, transport.port)] = {
+      queues[fmt::format("{}{} {} {}", one.network, mount.server, place++, transport.port)] = {
           {mount.server}, slots_of(transport, root)};
     }
   }

@@ -11,6 +11,8 @@
 
 namespace tenure {
 
+struct ServerMounts;
+
 // How many requests this host's connections to shared storage take at once, as of one moment.
 //
 // Nothing says which connections the images on an array use. So each counts for every array, unless
@@ -31,12 +33,14 @@ class HostQueues {
  private:
   using Portals = std::set<std::string>;
   struct Queue {
-    Portals portals;  // Empty for an adapter, which can lead anywhere.
+    Portals portals;  // Empty if it can lead anywhere.
     size_t limit = 0;
   };
 
   void add_adapters(const std::filesystem::path& root, const std::vector<LockDisk>& disks);
-  void add_nfs_mounts(const std::filesystem::path& root, const std::vector<LockDisk>& disks);
+  void add_nbd_devices(const std::filesystem::path& root, const std::vector<LockDisk>& disks);
+  void add_nfs_mounts(const std::filesystem::path& root, const std::vector<LockDisk>& disks,
+                      const ServerMounts& mounts);
   bool may_lead_to(size_t disk, const Queue& queue) const;
 
   std::vector<Portals> portals_;  // Of each lock disk.

@@ -46,11 +46,38 @@ class HostQueuesTest : public LoopTest {
   }
   void mount(const std::string& server, const std::string& where, const std::string& options,
              int most_slots = 2) {
-    mounts_ += fmt::format(
+    root_.put(fmt::format("sys/class/bdi/0:{}/uevent", ++file_systems_), "");
+    list_mount(server + ":/", where, "nfs", options);
+    std::string& mounts = texts_[process_ + "/mountstats"];
+    mounts += fmt::format(
         "device {}:/ mounted on {} with fstype nfs statvers=1.1\n\topts:\t{},hard\n"
         "\txprt:\ttcp 740 1 1 0 0 9 9 0 9 0 {} 0 0\n",
         server, where, options, most_slots);
-    root_.put("proc/self/mountstats", mounts_);
+    root_.put(process_ + "/mountstats", mounts);
+  }
+  void mount_smb(const std::string& options) {
+    root_.put(fmt::format("sys/class/bdi/cifs-{}/uevent", ++file_systems_), "");
+    list_mount("//a/images", "/srv/smb", "cifs", options);
+  }
+  void list_mount(const std::string& source, const std::string& where, const std::string& type,
+                  const std::string& options) {
+    std::string& table = texts_[process_ + "/mountinfo"];
+    table +=
+        fmt::format("36 35 0:{} / {} rw - {} {} {}\n", file_systems_, where, type, source, options);
+    root_.put(process_ + "/mountinfo", table);
+  }
+  // Later mounts are this process's alone. It starts with the daemon's.
+  void enter_container(int pid, const std::string& network = "") {
+    process_ = fmt::format("proc/{}", pid);
+    root_.link(process_ + "/ns/mnt", fmt::format("mnt:[{}]", pid));
+    if (!network.empty()) root_.link(process_ + "/ns/net", network);
+    for (const std::string file : {"/mountinfo", "/mountstats"})
+      root_.put(process_ + file, texts_[process_ + file] = texts_["proc/self" + file]);
+  }
+  void add_nbd_device(const std::string& name, int connections) const {
+    root_.put("sys/block/" + name + "/pid", "812");
+    for (int queue = 0; queue < connections; ++queue)
+      root_.put(fmt::format("sys/block/{}/mq/{}/nr_tags", name, queue), "128");
   }
   void show_transport(int port, int slots) const {
     root_.put(
@@ -61,7 +88,9 @@ class HostQueuesTest : public LoopTest {
 
   const TestSysfs root_{path("root")};
   std::vector<HostQueues::LockDisk> disks_;
-  std::string mounts_;
+  std::string process_ = "proc/self";
+  std::map<std::string, std::string> texts_;
+  int file_systems_ = 0;
   int adapters_ = 0;
 };
 
@@ -144,6 +173,84 @@ TEST_F(HostQueuesTest, AWritableMountWithLinuxsDefaultSlotsIsRefused) {
   EXPECT_FALSE(check_nfs_slots(root_ / ""));
   show_transport(740, 128);
   EXPECT_TRUE(check_nfs_slots(root_ / ""));
+}
+
+TEST_F(HostQueuesTest, AnIdleTransportIsWokenToShowItsSlots) {
+  root_.put("proc/sys/sunrpc/tcp_max_slot_table_entries", "128");
+  mount("a", "/srv/the\\040images", "rw,vers=3");
+  mount("b", "/srv/installers", "ro,vers=3");
+  std::vector<std::filesystem::path> woken;
+  const auto wake = [&](const std::vector<std::filesystem::path>& folders) {
+    woken = folders;
+    show_transport(740, 65536);
+  };
+  EXPECT_FALSE(check_nfs_slots(root_ / "", wake));
+  EXPECT_THAT(woken, testing::ElementsAre(root_ / "proc/self/root/srv/the images"));
+  EXPECT_FALSE(check_nfs_slots(root_ / "", wake));
+  EXPECT_THAT(woken, testing::IsEmpty());
+}
+
+TEST_F(HostQueuesTest, AMountCountsThoughAnotherCoversIt) {
+  disks_ = {{"/dev/lock"}};
+  mount("a", "/srv/images", "rw,vers=4.2");
+  mount("b", "/srv/images", "ro,vers=4.2");
+  EXPECT_EQ(depth(0), 1024);
+}
+
+TEST_F(HostQueuesTest, AMountCountsInAnyNamespaceAndOnlyOnce) {
+  disks_ = {{"/dev/lock"}};
+  mount("a", "/srv/a", "rw,vers=4.2");
+  enter_container(70);
+  mount("a", "/srv/more", "rw,vers=4.2");
+  mount("c", "/srv/installers", "ro,vers=4.2");
+  enter_container(71, "net:[71]");
+  EXPECT_EQ(depth(0), 1024);
+
+  mount("a", "/srv/with-its-own-session", "rw,vers=4.2");
+  EXPECT_EQ(depth(0), 2 * 1024);
+  enter_container(72);
+  mount("b", "/srv/b", "rw,vers=4.2");
+  EXPECT_EQ(depth(0), 3 * 1024);
+
+  mount("d", "/srv/old", "rw,vers=3");
+  const Result<> refused = check_nfs_slots(root_ / "");
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error(), testing::HasSubstr("/srv/old of process 72 has 65536 slots"));
+}
+
+TEST_F(HostQueuesTest, AnNbdDeviceCountsWhileItIsConnectedAndWritable) {
+  add_nbd_device("nbd0", 1);
+  add_nbd_device("nbd1", 1);
+  disks_ = {{"/dev/nbd0", root_ / "sys/block/nbd0"}, {"/dev/nbd1", root_ / "sys/block/nbd1"}};
+  EXPECT_EQ(depth(0), 128);
+
+  add_nbd_device("nbd2", 4);
+  add_nbd_device("nbd3", 1);
+  root_.put("sys/block/nbd3/ro", "1");
+  root_.put("sys/block/nbd4/mq/0/nr_tags", "128");
+  EXPECT_EQ(depth(0), 5 * 128);
+  EXPECT_EQ(depth(1), 5 * 128);
+}
+
+TEST_F(HostQueuesTest, SmbCountsAsItsCreditsOnceAMountIsWritable) {
+  disks_ = {{"/dev/lock"}};
+  root_.put("proc/fs/cifs/DebugData",
+            "1) ConnectionId: 0x1 Hostname: a\nNumber of credits: 389 Dialect 0x311\n"
+            "Local Users To Server: 1 SecMode: 0x1 Req On Wire: 11\n"
+            "\t\tNumber of credits: 600,1,1 Dialect 0x311\n"
+            "\t\tLocal Users To Server: 1 SecMode: 0x1 Req On Wire: 0");
+  mount_smb("ro,vers=3.1.1");
+  EXPECT_EQ(depth(0), 0);
+  enter_container(70);
+  mount_smb("rw,vers=3.1.1");
+  EXPECT_EQ(depth(0), 1000);
+}
+
+TEST_F(HostQueuesTest, ADiskOnNbdTellsOfThemToo) {
+  add_session("10.0.0.1");
+  const std::string lock = "nbd+unix:///?socket=" + path("socket");
+  const auto queues = std::make_shared<QueueWatch>(std::vector{lock}, root_ / "");
+  EXPECT_EQ(open_disk(loop_, lock, {lock}, {.queues = queues}).value()->queue_depth(), 113);
 }
 
 TEST_F(HostQueuesTest, ADiskTellsOfSessionsThatOnlyImagesUse) {

@@ -126,6 +126,7 @@ std::vector<MountLine> parse_mounts(const std::string& mountinfo) {
     std::string word;
     words >> word >> word >> word;
     MountLine& mount = mounts.emplace_back(device_number_in(word).value_or(0));
+    words >> word >> mount.point;
     while (words >> word && word != "-") {
     }
     words >> mount.type >> mount.source >> word;

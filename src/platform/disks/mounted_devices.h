@@ -26,6 +26,7 @@ struct MountLine {
   std::string type;
   std::string source;
   bool writable = false;
+  std::string point;  // Escaped.
 };
 // `mountinfo` is the text of that file in /proc.
 std::vector<MountLine> parse_mounts(const std::string& mountinfo);

@@ -37,6 +37,7 @@ NbdDisk::NbdDisk(EventLoop& loop, std::string address, std::vector<std::string> 
       read_only_(options.read_only),
       must_be_writable_(!options.read_only || options.check_writable),
       token_(options.token),
+      queues_(options.queues),
       alarm_(loop.io(), [this] { on_alarm(); }) {
   open_anchor();
 }

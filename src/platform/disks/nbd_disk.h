@@ -31,6 +31,8 @@ class NbdDisk final : public Disk {
     if (token_) token_->aim(copy, device());
   }
 
+  size_t queue_depth() const override { return queues_ ? queues_->depth() : 0; }
+
   uint64_t connection() const override { return connection_; }
   void on_connection_change(std::function<void()> listener) override {
     listener_ = std::move(listener);
@@ -68,6 +70,7 @@ class NbdDisk final : public Disk {
   const bool read_only_;
   const bool must_be_writable_;
   const std::shared_ptr<const WriteToken> token_;
+  const std::shared_ptr<const QueueWatch> queues_;
   std::unique_ptr<NbdLink> anchor_;
   std::unique_ptr<NbdLink> carrier_;
   std::list<NbdRequest> waiting_;  // For a trusted carrier.

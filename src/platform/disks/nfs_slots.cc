@@ -1,8 +1,15 @@
 #include "platform/disks/nfs_slots.h"
 
+#include <sys/statfs.h>
+
 #include <algorithm>
 #include <charconv>
+#include <future>
+#include <thread>
 
+#include "base/time.h"
+#include "platform/disks/server_mounts.h"
+#include "platform/processes.h"
 #include "platform/small_files.h"
 
 namespace tenure {
@@ -37,6 +44,14 @@ size_t own_limit_of(const NfsMount::Transport& transport, const fs::path& root) 
   return limit;
 }
 
+std::vector<ServerMounts::Nfs> writers_with_slots(const fs::path& root) {
+  std::vector<ServerMounts::Nfs> mounts = ServerMounts(root).nfs;
+  std::erase_if(mounts, [](const ServerMounts::Nfs& one) {
+    return one.mount.read_only || has_a_session(one.mount);
+  });
+  return mounts;
+}
+
 }  // namespace
 
 size_t slots_of(const NfsMount::Transport& transport, const fs::path& root) {
@@ -46,15 +61,42 @@ size_t slots_of(const NfsMount::Transport& transport, const fs::path& root) {
   return std::max(limit > 0 ? limit : kMostSlots, transport.most_slots);
 }
 
-Result<> check_nfs_slots(const fs::path& root) {
+// A dead server keeps its thread until it answers, or this process ends.
+void wake_servers(const std::vector<fs::path>& folders) {
+  const auto deadline = std::chrono::steady_clock::now() + 2s;
+  std::vector<std::future<void>> answers;
+  for (const fs::path& folder : folders) {
+    std::packaged_task<void()> ask([folder] {
+      block_all_signals();
+      struct statfs ignored{};
+      statfs(folder.c_str(), &ignored);
+    });
+    answers.push_back(ask.get_future());
+    std::thread(std::move(ask)).detach();
+  }
+  for (const std::future<void>& answer : answers) answer.wait_until(deadline);
+}
+
+// All of a mount's transports were made with one setting, so one that is awake speaks for the rest.
+Result<> check_nfs_slots(const fs::path& root, const Wake& wake) {
+  const auto is_idle = [&](const NfsMount::Transport& transport) {
+    return transport.protocol == "tcp" && own_limit_of(transport, root) == 0;
+  };
+  std::vector<fs::path> idle;
+  for (const ServerMounts::Nfs& one : writers_with_slots(root)) {
+    if (std::ranges::all_of(one.mount.transports, is_idle))
+      idle.emplace_back(one.process.string() + "/root" + one.point);
+  }
+  wake(idle);
+
   const auto is_unbounded = [&](const NfsMount::Transport& transport) {
     return transport.protocol == "tcp" && slots_of(transport, root) >= kMostSlots;
   };
-  for (const auto& [mount_point, mount] : nfs_mounts(root / "proc/self/mountstats")) {
-    if (mount.read_only || has_a_session(mount)) continue;
-    if (std::ranges::none_of(mount.transports, is_unbounded)) continue;
-    return failure("the NFS mount {} has {} slots, which would delay every host's failovers",
-                   mount_point, kMostSlots);
+  for (const ServerMounts::Nfs& one : writers_with_slots(root)) {
+    if (std::ranges::none_of(one.mount.transports, is_unbounded)) continue;
+    return failure("the NFS mount {}{} has {} slots, which would delay every host's failovers",
+                   one.point, one.is_own() ? "" : " of process " + one.process.filename().string(),
+                   kMostSlots);
   }
   return {};
 }

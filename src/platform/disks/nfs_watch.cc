@@ -64,16 +64,21 @@ Result<NfsWatch> NfsWatch::start(uint64_t mount, const fs::path& process) {
 
 // After "device 10.0.1.1:/ mounted on /srv/locks with fstype nfs4" come "opts: rw,vers=4.2,..."
 // and, for each of the mount's transports, a line such as "xprt: tcp 740 1 2 0 0 9 9 0 9 0 2".
-std::map<std::string, NfsMount> nfs_mounts(const fs::path& statistics) {
-  std::map<std::string, NfsMount> mounts;
+std::multimap<std::string, NfsMount> nfs_mounts(const fs::path& statistics) {
+  std::multimap<std::string, NfsMount> mounts;
+  auto last = mounts.end();
   std::ifstream lines(statistics);
   std::string device;
   std::string options;
   for (std::string line; std::getline(lines, line);) {
-    if (line.starts_with("device ")) device = line;
+    if (line.starts_with("device ")) {
+      device = line;
+      last = mounts.end();
+    }
     if (line.starts_with("\topts:")) options = word_of(line, 1);
     if (!line.starts_with("\txprt:")) continue;
-    NfsMount& mount = mounts[word_of(device, 4)];
+    if (last == mounts.end()) last = mounts.emplace(word_of(device, 4), NfsMount());
+    NfsMount& mount = last->second;
     const std::string source = word_of(device, 1);
     mount.server = source.substr(0, source.find(":/"));
     mount.version = option_of(options, "vers");

@@ -23,8 +23,9 @@ struct NfsMount {
   bool read_only = false;
   std::vector<Transport> transports;
 };
-// Those in /proc/self/mountstats, by their mount points, which are escaped.
-std::map<std::string, NfsMount> nfs_mounts(const std::filesystem::path& statistics);
+// Those in /proc/self/mountstats, by their mount points, which are escaped. A mount comes after
+// any that it covers.
+std::multimap<std::string, NfsMount> nfs_mounts(const std::filesystem::path& statistics);
 
 // For each NFS mount point in /proc/self/mountstats, how often each of its transports has
 // connected.

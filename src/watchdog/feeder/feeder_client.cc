@@ -37,7 +37,8 @@ Result<FileDescriptor> FeederClient::resume() {
 // An upgrade leaves the feeder running, and an earlier one may trust a device that is late.
 Result<bool> FeederClient::check_set_up() {
   const Result<int64_t> real = ask_and_wait("check");
-  if (real) return *real != 0;
+  stand_in_ = real && *real == 0;
+  if (real) return !stand_in_;
   if (real.error() != "unknown request") return failure("{}", real.error());
   return failure(
       "tenure-watchdog is of an earlier release. Run: systemctl restart tenure-watchdog");

@@ -26,6 +26,8 @@ class FeederClient final : public Watchdog {
   Result<FileDescriptor> resume();
   // As in Device. It runs the loop until the feeder answers.
   Result<bool> check_set_up();
+  // Whether that has said that the watchdog is not real.
+  bool is_stand_in() const { return stand_in_; }
   // arm() gives the feeder this file, to keep for the next daemon.
   void set_notebook(int file) { notebook_ = file; }
 
@@ -54,6 +56,7 @@ class FeederClient final : public Watchdog {
   std::deque<Answered> asked_;
   int notebook_ = -1;
   bool armed_ = false;
+  bool stand_in_ = false;
   Lifetime lifetime_;
 };
 
