@@ -30,7 +30,7 @@ def queues_of_images(san: San) -> str:
     """The image is on NFS at array 0's address. Later the host makes more connections."""
     [host] = san.boot(ISCSI, nfs=True, hosts=1)
     start_holder(san)
-    expect_depths(host, 226 + 1024, 226, 226, published=2048)
+    expect_depths(host, 226 + 1024, 226, 226, published=1280)
     san.array.run(EMPTY_TARGET)
     host.run("node='iscsiadm -m node -T iqn.2027-01.test:volume -p 10.0.1.11'\n"
              "$node --op new; $node --login\n"
@@ -82,12 +82,12 @@ def queues_beside_disks_on_nbd(san: San) -> str:
     expect_depths(host, sessions, published=1024)
 
     host.run("modprobe nbd; nbd-client -N '' -C 4 10.0.1.1 10813 /dev/nbd0")
-    expect_depths(host, sessions + 512, published=2048)
+    expect_depths(host, sessions + 512, published=1280)
 
     host.run("systemd-run -p PrivateMounts=yes "
              "sh -c 'mount -t nfs4 10.0.1.1:/ /srv/images; touch /run/mounted; exec sleep 1d'\n"
              "until [ -e /run/mounted ]; do sleep 1; done; [ -z \"$(findmnt /srv/images)\" ]")
-    expect_depths(host, sessions + 512 + 1024, published=4096)
+    expect_depths(host, sessions + 512 + 1024, published=2560)
 
     host.run("mount --mkdir -t cifs //10.0.1.1/images /srv/smb -o username=root,password=test\n"
              "for n in $(seq 400); do echo $n > /srv/smb/file; done")

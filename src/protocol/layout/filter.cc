@@ -2,17 +2,33 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <bit>
 #include <cmath>
 
 namespace tenure {
 namespace {
 
-// No filter has these states. They say how often kUsualDepth is doubled, the lowest bit first.
+// No filter has these states. They are a place in kDepths, the lowest bit first.
 constexpr std::array kDepthBits{0, 5, 11, 14};
 constexpr uint64_t kOnlyInAFullFilter = 1 << 15;
-constexpr size_t kUsualDepth = 256;
-constexpr size_t kMostDoublings = 12;
+// The steps between powers of two are for a host's sessions beside one or two NFS servers, or SMB.
+constexpr std::array<size_t, 1 << kDepthBits.size()> kDepths{
+    256,  512,   1024,  1280,  1536,  2048,   2560,   4096,
+    8192, 10240, 16384, 32768, 65536, 131072, 262144, 1048576};
+
+size_t step_in(uint64_t word) {
+  size_t step = 0;
+  for (size_t i = 0; i < kDepthBits.size(); ++i) step |= (word >> kDepthBits[i] & 1) << i;
+  return step;
+}
+
+void set_step(uint64_t& word, size_t step) {
+  for (size_t i = 0; i < kDepthBits.size(); ++i) {
+    word &= ~(uint64_t{1} << kDepthBits[i]);
+    word |= (step >> i & 1) << kDepthBits[i];
+  }
+}
 
 }  // namespace
 
@@ -42,22 +58,23 @@ Filter Filter::full() {
   return filter;
 }
 
+// The bits of two depths together would say far more than either.
+void Filter::operator|=(const Filter& other) {
+  const size_t step = std::max(step_in(words[0]), step_in(other.words[0]));
+  for (size_t i = 0; i < kWords; ++i) words[i] |= other.words[i];
+  if ((words[0] & kOnlyInAFullFilter) == 0) set_step(words[0], step);
+}
+
 size_t Filter::depth() const {
-  size_t doublings = 0;
-  for (size_t i = 0; i < kDepthBits.size(); ++i) doublings |= (words[0] >> kDepthBits[i] & 1) << i;
-  if (doublings == 0 || (words[0] & kOnlyInAFullFilter) != 0) return 0;
-  return kUsualDepth << std::min(doublings, kMostDoublings);
+  const size_t step = step_in(words[0]);
+  return step == 0 || (words[0] & kOnlyInAFullFilter) != 0 ? 0 : kDepths[step];
 }
 
 void Filter::raise_depth(size_t writes) {
-  if (writes <= std::max(depth(), kUsualDepth) || empty() || (words[0] & kOnlyInAFullFilter) != 0)
+  if (writes <= std::max(depth(), kDepths[0]) || empty() || (words[0] & kOnlyInAFullFilter) != 0)
     return;
-  const size_t doublings =
-      std::min<size_t>(std::bit_width((writes - 1) / kUsualDepth), kMostDoublings);
-  for (size_t i = 0; i < kDepthBits.size(); ++i) {
-    words[0] &= ~(uint64_t{1} << kDepthBits[i]);
-    words[0] |= (doublings >> i & 1) << kDepthBits[i];
-  }
+  set_step(words[0],
+           std::lower_bound(kDepths.begin(), kDepths.end() - 1, writes) - kDepths.begin());
 }
 
 double Filter::false_match_rate() const {

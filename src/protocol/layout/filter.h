@@ -61,9 +61,7 @@ struct Filter {
   static Filter full();
 
   void add(const Positions& positions);
-  void operator|=(const Filter& other) {
-    for (size_t i = 0; i < kWords; ++i) words[i] |= other.words[i];
-  }
+  void operator|=(const Filter& other);
   bool matches(const Positions& positions) const {
     return std::ranges::all_of(
         positions, [this](uint16_t bit) { return (words[bit / 64] >> (bit % 64)) & 1; });

@@ -5,10 +5,10 @@
 namespace tenure::sim {
 namespace {
 
-// W23. The host has two iSCSI sessions, and one of NFS 4.1.
-TEST(LongChecks, AFailoverTakesAboutAMinuteThoughAHostHasAnNfsSession) {
+// W23. The host has two iSCSI sessions, and one of NFS 4.1 to each of two servers.
+TEST(LongChecks, AFailoverTakesAboutAMinuteThoughAHostHasTwoNfsSessions) {
   Backlogs cluster;
-  cluster.set_depth(kHolder, 2 * 113 + 1024);
+  cluster.set_depth(kHolder, 2 * 113 + 2 * 1024);
   const std::string image = image_on(kB);
   ASSERT_THAT(cluster.acquire(kHolder, image), granted());
   cluster.slow({kB}, {.latency = 600ms}, 10min);

@@ -7,6 +7,21 @@
 namespace tenure::sim {
 namespace {
 
+// The host has two iSCSI sessions, and one of NFS 4.1.
+TEST(Drains, AFailoverTakesAboutAMinuteThoughAHostHasAnNfsSession) {
+  Backlogs cluster;
+  cluster.set_depth(kHolder, 2 * 113 + 1024);
+  const std::string image = image_on(kB);
+  ASSERT_THAT(cluster.acquire(kHolder, image), granted());
+  cluster.slow({kB}, {.latency = 600ms}, 10min);
+  cluster.wait(10s);
+  cluster.kill_host(kHolder);
+  const Instant died = cluster.now();
+
+  ASSERT_THAT(cluster.acquire(kRival, image, 5min), granted());
+  EXPECT_LE((cluster.now() - died) / 1s, 65);
+}
+
 TEST(Drains, ACheckOutlastsAHostsBacklogOnAnArrayThatServesHostsByTurns) {
   Backlogs cluster;
   cluster.hold_images_for(256);
