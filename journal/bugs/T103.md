@@ -21,8 +21,8 @@ A device that is known to be local keeps no lease whose holder has neither named
 disk looks so, since the hosts then share such things. That is so in the first reproducer, whose lock disks are Unix sockets, so the
 test has them on TCP.
 
-In a shutdown, the unit's `stop-daemon` unmounts the idle file systems that keep leases, after 90 s. It was tested with a stand-in
-for `systemctl`, and not under systemd.
+In a shutdown, the unit's `stop-daemon` unmounts the idle file systems that keep leases, after 90 s. `shut_down_with_a_mount` in
+`tools/qemu/service.py` shows that under systemd.
 
 The first reproducer still fails, and so would a disk behind a SAS or RAID adapter, or a virtual one. The host sees the same whether or
 not a second host is cabled to it. Passing over such a mount is what `test_a_services_mount_keeps_the_lease` forbids, with the same steps.

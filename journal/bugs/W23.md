@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `LongChecks.AFailoverTakesAboutAMinuteThoughAHostHasAnNfsSession` in `tools/sim/open_bugs/long_checks_test.cc`; `direct_write_to_nfs` in `tools/san/outliving_writes.py`; `HostQueuesTest.AWritableMountWithLinuxsDefaultSlotsIsRefused` in `src/platform/disks/host_queues_test.cc`; `nfs_with_default_slots` in `tools/san/accidents.py`
+- **Test:** `LongChecks.AFailoverTakesAboutAMinuteThoughAHostHasTwoNfsSessions` in `tools/sim/open_bugs/long_checks_test.cc`; `Drains.AFailoverTakesAboutAMinuteThoughAHostHasAnNfsSession` in `tools/sim/stories/backlogs_test.cc`; `direct_write_to_nfs` in `tools/san/outliving_writes.py`; `HostQueuesTest.AWritableMountWithLinuxsDefaultSlotsIsRefused` in `src/platform/disks/host_queues_test.cc`; `nfs_with_default_slots` in `tools/san/queues.py`
 - **Found by:** the SAN suite, after the fix of W20
-- **Known issue:** One writable mount of NFS 4.1 or later on any host makes every drain check take 32 or 63 rounds, and not 8, or more with several servers. That adds to failovers once a round of writes takes over 30 ms: one took 75 s at 0.6 s. On such arrays mount with `vers=4.0` or `vers=3`, or read-only.
+- **Known issue:** One writable mount of NFS 4.1 or later on any host makes every drain check take 32 to 47 rounds, and not 8. Two servers make 78, and a writable SMB mount up to 311. That adds to failovers once those rounds take over 2 s: with two servers and 0.6 s for a write, one took 84 s. On such arrays mount with `vers=4.0` or `vers=3`, or read-only.
 
 ## How it showed
 
@@ -14,7 +14,7 @@ With cores to spare, those took 54.8 and 10.1 s. Counted as 128, which is [unsaf
 
 ## Cause
 
-Since [W20](W20.md), a check outlasts all that any host's NFS mounts can have in flight. That is 1,024 requests from NFS 4.1 on, which beside two iSCSI sessions makes 63 rounds.
+Since [W20](W20.md), a check outlasts all that any host's NFS mounts can have in flight. That is 1,024 requests from NFS 4.1 on, which beside two iSCSI sessions made 63 rounds.
 Before 4.1, Linux's default is 65,536, which makes 3,972.
 
 ## What was fixed
@@ -22,6 +22,9 @@ Before 4.1, Linux's default is 65,536, which makes 3,972.
 For NFS 3 and 4.0 the number is bounded, and still counted in full. The package sets 128 slots, at once and for later boots, unless the operator has chosen a number. That makes 16 rounds beside two iSCSI sessions.
 A daemon with a real watchdog refuses to join while such a mount is writable and has the default, and names the remedy. The doctor calls it a problem.
 The unit test fails under the mutation `default-nfs-slots-are-refused`.
+
+A record gave its number as a power of two, so 1,250 became 2,048. It now has steps between those, and that host's checks take 39 rounds. In the simulator, at 0.6 s for a write, its failover took 75 s and now takes 61 s.
+Two records that were merged also had their numbers' bits added together, so that 1,024 and 4,096 made 16,384. The greater now counts: `Filter.TwoTogetherHaveTheGreaterDepth`.
 
 ## What is left
 
@@ -31,7 +34,7 @@ From NFS 4.1 on, the server says how many slots a session has, and may raise the
 - **The most that has been in flight.** A backlog builds when the array stalls, which is also when a host cannot renew its record and is reset.
 - **Only the mounts that hold images.** A holder opens its image after the grant, and need not name it.
 
-Left to try: wider rounds on a disk that is slow but has no queue, and a finer number in the record, where 1,250 is now rounded up to 2,048.
+Wider rounds were not tried. They would help only on a disk that is slow but has no queue. On any other, a renewal can wait behind a round, and a wider one risks a reset.
 
 A host whose older mounts have the default also lengthens the checks if it is upgraded in place, when it only logs a warning, or if its operator sets the default again and mounts after it has joined.
 A daemon keeps the longest check that it has needed until it restarts.

@@ -30,7 +30,7 @@ PACKAGES = ["iproute2", "nftables", "dmsetup", "e2fsprogs", "fdisk", "python3", 
 SET_UP = r"""
 cd "$1"
 ln -s /dev/null etc/systemd/network/99-default.link
-rm usr/share/initramfs-tools/hooks/nbd  # It adds every network driver, and eth0 is then renamed.
+rm usr/share/initramfs-tools/hooks/nbd*  # They add every network driver, and rename eth0.
 rm usr/share/initramfs-tools/scripts/local-top/nbd
 chroot . update-initramfs -u
 printf 'defaults {\n find_multipaths greedy\n}\n' > etc/multipath.conf
