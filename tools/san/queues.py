@@ -81,7 +81,7 @@ def queues_beside_disks_on_nbd(san: San) -> str:
     sessions = 6 * 113
     expect_depths(host, sessions, published=1024)
 
-    host.run("modprobe nbd; nbd-client -N '' -C 4 10.0.1.1 10813 /dev/nbd0")
+    host.run("modprobe nbd; for n in 0 1; do nbd-client -N '' -C 2 10.0.1.1 10813 /dev/nbd$n; done")
     expect_depths(host, sessions + 512, published=1280)
 
     host.run("systemd-run -p PrivateMounts=yes "
