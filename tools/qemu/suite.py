@@ -1,6 +1,7 @@
 """Plays stories, each on guests of its own."""
 
 import argparse
+import contextlib
 import shutil
 import subprocess
 import tempfile
@@ -12,6 +13,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from qemu.cluster import Rig
+from qemu.guest import Failure
 from qemu.image import Image, install_host_packages
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -25,9 +27,10 @@ def build_deb() -> Path:
 
 def save_journals(rig: Rig, folder: Path) -> None:
     for guest in rig.guests():
-        if guest.answers():
-            journal = guest.attempt("journalctl -n 3000 -o short-unix").output
-            (folder / f"{guest.name}.journal").write_text(journal)
+        with contextlib.suppress(OSError, Failure):  # It may have died, or die now.
+            if guest.answers():
+                journal = guest.attempt("journalctl -n 3000 -o short-unix").output
+                (folder / f"{guest.name}.journal").write_text(journal)
 
 
 def play(story: Callable[[R], str], make_rig: Callable[[Path], R]) -> bool:

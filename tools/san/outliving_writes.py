@@ -183,6 +183,7 @@ def direct_write_to_nfs_4_0(san: San) -> str:
 
 
 def direct_write_to_smb(san: San) -> str:
+    """W23: the connection's credits make the drain check too long."""
     san.boot(ISCSI, nfs=True)
     san.array.run(SERVE_SMB)
     for host in san.hosts:
@@ -190,7 +191,7 @@ def direct_write_to_smb(san: San) -> str:
     holder, _ = start(san, "direct")
     drop(holder, 445)
     kill_in_its_last_write(san, "write to an SMB server")
-    return expect_move_after_the_write(san, stop_dropping)
+    return open_bug("s after the write")(expect_in_time)(await_safe_move(san, stop_dropping))
 
 
 def discard_on_nfs(san: San) -> str:
