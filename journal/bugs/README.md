@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-342 fixed, 30 open, 7 no fix possible.
+344 fixed, 30 open, 7 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -215,6 +215,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L12](L12.md) | 3 | fixed | A take-back of an offer that is long gone waits for a lost array | `DrainWaiters.APresenterOnTheEndedHoldersOwnHostHearsThatItIsTooLate` in `tools/sim/stories/drain_waiters_test.cc` |
 | [L16](L16.md) | 3 | fixed | `tenure run --offer` gives up on offers that were taken, or that still had time | `test_a_giver_of_many_leases_sees_them_all_taken`, `test_a_giver_keeps_its_offers_if_its_host_can_watch_no_more` in `tests/test_watches.py` |
 | [L19](L19.md) | 3 | fixed | Status shows a lease as ending after its offer has returned | `OfferOverStrays.ShowsInStatusOnEveryHost` in `tools/sim/stories/covered_offers_test.cc` |
+| [L23](L23.md) | 3 | fixed | One early presenter of a share keeps out its host's other readers | `ShareHandover.AnEarlyPresenterLetsItsHostsOtherReadersBy` in `tools/sim/stories/shares_test.cc` |
+| [L24](L24.md) | 3 | fixed | A watch shows an offer that waits for a drain as a holder with no value | `OfferOverStrays.ShowsToAWatch`, `OfferThatAwaitsItsGiversWrites.KeepsItsValueUntilItIsMade` in `tools/sim/stories/covered_offers_test.cc` |
 | [M3](M3.md) | 3 | fixed | A host with no rival loses the claim of its ID, every fence time | `ShortOfADisk.AHostGetsItsIdBackThoughOneDiskIsSlowToDrain` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [M4](M4.md) | 3 | fixed | A ballot's roll call never waits for a slow disk | `LameBallots.WaitForTheRollCallOfASlowDiskThatTheReadPassedOver` in `tools/sim/stories/lame_ballots_test.cc` |
 | [M5](M5.md) | 3 | fixed | A host that cannot vote still claims, and keeps everybody out | `HostThatCannotVote.MakesNoClaim`, `HostThatCannotVote.WithdrawsAClaimThatItHadMade`, `HostThatCannotVote.LeavesItsPlaceInLine` in `tools/sim/stories/lame_ballots_test.cc` |

@@ -131,7 +131,9 @@ Task<> Courtesy::back_off(Bid& bid, Manner& manner, const Outcome& outcome) {
 
 Task<bool> Courtesy::await_news_of_drain(const Bid& bid, Outcome drain) {
   const HostId id = drain.host.id;
-  if (drain.kind == Kind::kAbandoned) {
+  if (!drain.awaits_drain()) {
+    co_await exits_.await(bid, drain, Pace::kQuick, scheduler_.now() + kSeekShareAgainAfter);
+  } else if (drain.kind == Kind::kAbandoned) {
     co_await exits_.await(bid, drain, Pace::kQuick, kNever);
   } else if (id == 0) {
     const auto some_have = [&] {

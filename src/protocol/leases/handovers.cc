@@ -112,15 +112,18 @@ void Handovers::rest(const std::string& lease) {
   if (strays != nullptr && open.generation != 0) {
     // An offer cannot tell a presenter of earlier holders' writes, so until they have ended it
     // shows as a holding, and only this host can take it.
+    const bool ending = is_ending(strays, open.drained);
+    const Entry* old = member_.ledger().find(lease);
     member_.write({.lease = lease,
                    .state = EntryState::kHeld,
                    .generation = open.generation,
                    .ticket = open.generation,
                    .taken = taken(lease),
+                   .has_value = ending && old != nullptr && old->is_holding() && old->has_value,
                    .phase = Phase::kEnding,
                    .image_disks = open.drained | strays->image_disks,
                    .pid = open.pid,
-                   .covers = is_ending(strays, open.drained) ? Covers::kNothing : Covers::kOffer});
+                   .covers = ending ? Covers::kNothing : Covers::kOffer});
   } else if (strays != nullptr) {
     member_.write({.lease = lease,
                    .state = strays->holder.shared ? EntryState::kSharing : EntryState::kHeld,

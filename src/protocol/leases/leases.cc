@@ -202,7 +202,10 @@ Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outco
     outcome.unconfirmed =
         outcome.names_a_holder() && !bid.has_read_table && outcome.host.id != bid.confirmed;
     refuse(lease, outcome);
-    if (outcome.awaits_drain() && bid.stage != Bid::Stage::kWon && requests_.contains(id))
+    const bool is_early =
+        bid.shared && bid.presents != 0 && outcome.kind == Kind::kHeld && outcome.host.shared;
+    if ((outcome.awaits_drain() || is_early) && bid.stage != Bid::Stage::kWon &&
+        requests_.contains(id))
       lease.parked[id] = outcome;
     lease.changed.notify();
     co_await courtesy_->back_off(bid, manner, outcome);

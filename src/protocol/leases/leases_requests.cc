@@ -142,6 +142,19 @@ std::optional<Leases::Refusal> Leases::refusal_for(const Lease& lease, RequestId
   const Refusal queued{{Kind::kQueued, member_->as_holder(0)}};
   // Until its own attempt ends, what stood in the way of others says nothing to a presenter.
   if (asked.presents != 0 && last.kind == Kind::kOffered) return std::nullopt;
+  // A share that another presenter waits for keeps out no reader, who gets a turn of its own.
+  const auto awaits_drain = [&](RequestId presenter) {
+    const Outcome* awaited = drain_awaited(lease, presenter);
+    return own_strays(lease, presenter) || (awaited != nullptr && awaited->awaits_drain());
+  };
+  const auto is_first = [&] {
+    return (lease.waiting_writers.empty() || *lease.waiting_writers.begin() > id) &&
+           std::ranges::none_of(lease.presenters, awaits_drain);
+  };
+  if (asked.shared && last.kind == Kind::kHeld && last.host.shared && lease.turn_need.shared &&
+      lease.turn_need.presents != 0 && asked.presents != lease.turn_need.presents &&
+      (asked.presents != 0 || is_first()))
+    return std::nullopt;
   if (last.awaits_drain()) {
     // Another's drain is not this one's. It gets a turn of its own, unless presenters keep it.
     if (lease.turn == 0 || need_of(id) != lease.turn_need)

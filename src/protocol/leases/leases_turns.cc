@@ -1,5 +1,6 @@
 // Which of this host's requests for a lease may bid. They go in order, presenters first, except
-// that one which waits for a drain lets by those that may not need to.
+// that one which waits for a drain lets by those that may not need to. So does one that waits for
+// a share to be offered.
 
 #include <algorithm>
 
@@ -43,6 +44,17 @@ Leases::RequestId Leases::whose_turn(const Lease& lease) const {
     if (drain_awaited(lease, id) == nullptr)
       return has_turn && !lease.refusal_stands && need_of(id) != lease.turn_need ? lease.turn : id;
     if (first_parked == 0) first_parked = id;
+  }
+  // Plain readers go by too, as far as the first writer.
+  const auto is_early = [&](RequestId id) {
+    const Outcome* awaited = drain_awaited(lease, id);
+    return awaited != nullptr && !awaited->awaits_drain();
+  };
+  if (!lease.presenters.empty() && std::ranges::all_of(lease.presenters, is_early)) {
+    const auto next = std::ranges::find_if(
+        lease.queue, [&](RequestId id) { return !lease.presenters.contains(id); });
+    if (next != lease.queue.end() && requests_.at(*next).asked.shared && !own_strays(lease, *next))
+      return *next;
   }
   return has_turn ? lease.turn : first_parked;
 }

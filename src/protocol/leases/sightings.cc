@@ -84,9 +84,9 @@ Task<bool> Sightings::read(HostId id, Sighting& sighting) {
   if (holds) {
     sighting.status.holder = {
         id, area->as_of.epoch, roster_.record(id).host_name, entry->generation, false, entry->pid};
+    sighting.status.offered = entry->is_offer() || entry->covers == Covers::kOffer;
     sighting.status.state =
-        entry->is_offer() ? LeaseStatus::State::kOffered : LeaseStatus::State::kHeld;
-    sighting.status.offered = entry->is_offer();
+        sighting.status.offered ? LeaseStatus::State::kOffered : LeaseStatus::State::kHeld;
     if (value != nullptr) sighting.status.value = value->value;
   }
   // Whoever took an offer has had a later generation, even if this host never saw it.

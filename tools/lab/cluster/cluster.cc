@@ -182,8 +182,7 @@ void Cluster::apply(const Event& event, Duration due, Done done) {
       return arrays_.change(event, done);
     case Action::kRepairDisk:
       return arrays_.in_turn([this, &event, done](Done next) {
-        for_all(
-            event.disks, [&](auto disk, Done over) { repair(event, disk, over); }, done);
+        for_all(event.disks, [&](auto disk, Done over) { repair(event, disk, over); }, done);
         next();
       });
     case Action::kHandover:

@@ -61,25 +61,64 @@ TEST_P(CoveredOffer, IsStillTheGiversAfterItsDaemonDiesInTheBallot) {
   expect_the_offer();
 }
 
-// L19: an unmapped holder has ended there, and array C is down.
-TEST(OfferOverStrays, ShowsInStatusOnEveryHost) {
+// An unmapped holder has ended on the giver's host, and array C is down.
+struct OfferOverStrays : testing::Test {
+  OfferOverStrays() {
+    stage.wait(2min);
+    stage.await(stage.ask(kHolder, {.lease = name, .names_disk = false}));
+    stage.stall({kC}, kForGood);
+    stage.clients(kHolder).crash_holder(name);
+    stage.wait(1min);
+    generation = stage.await(stage.ask(kHolder, {.lease = name, .value = "7:0"})).generation;
+  }
+
+  bool offer_returns() {
+    stage.clients(kHolder).offer(name, [this](const std::optional<Ask>&) { returned = true; });
+    return stage.world.run_until([this] { return returned; }, 5s);
+  }
+  LeaseStatus first_news() {
+    stage.clients(kWitness).watch(name);
+    stage.wait(5s);
+    return stage.clients(kWitness).watches().at(name).log.last().value();
+  }
+
+  bool returned = false;
   Stage stage;
   const std::string name = image_on(kA);
-  stage.wait(2min);
-  stage.await(stage.ask(kHolder, {.lease = name, .names_disk = false}));
-  stage.stall({kC}, kForGood);
-  stage.clients(kHolder).crash_holder(name);
-  stage.wait(1min);
-  const Generation generation = stage.acquire(kHolder, name).generation;
-  bool returned = false;
-  stage.clients(kHolder).offer(name, [&](const std::optional<Ask>&) { returned = true; });
-  ASSERT_TRUE(stage.world.run_until([&] { return returned; }, 5s));
+  Generation generation = 0;
+};
+
+// L19.
+TEST_F(OfferOverStrays, ShowsInStatusOnEveryHost) {
+  ASSERT_TRUE(offer_returns());
   for (const HostNumber host : {kHolder, kWitness}) {
     const LeaseStatus lease = stage.view(host, {name}).leases.at(0);
     EXPECT_EQ(lease.state, State::kOffered);
     EXPECT_EQ(lease.holder.value_or(Holder()).generation, generation);
     EXPECT_THAT(lease.waits_for, HasSubstr("earlier writes"));
   }
+}
+
+// L24.
+TEST_F(OfferOverStrays, ShowsToAWatch) {
+  ASSERT_TRUE(offer_returns());
+  EXPECT_EQ(first_news().state, State::kOffered);
+}
+
+TEST(OfferThatAwaitsItsGiversWrites, KeepsItsValueUntilItIsMade) {
+  Stage stage;
+  const std::string name = image_on(kA);
+  ASSERT_THAT(stage.await(stage.ask(kHolder, {.lease = name, .value = "7:0"})), granted());
+  stage.wait(1s);
+  stage.world.boot(kHolder)->daemon().break_a_path(kA);
+  stage.stall({kA}, 1min);
+  stage.clients(kHolder).offer(name, [](const std::optional<Ask>&) {});
+  stage.wait(5s);
+  stage.clients(kWitness).watch(name);
+  stage.wait(5s);
+  const LeaseStatus news = stage.clients(kWitness).watches().at(name).log.last().value();
+  EXPECT_FALSE(news.offered);
+  EXPECT_EQ(news.value, "7:0");
 }
 
 }  // namespace

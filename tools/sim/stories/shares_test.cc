@@ -296,6 +296,23 @@ TEST(ShareHandover, APresenterWaitsForAShareThatStillShowsAsAClaim) {
   EXPECT_THAT(stage.await(presenter), granted());
 }
 
+// L23.
+TEST(ShareHandover, AnEarlyPresenterLetsItsHostsOtherReadersBy) {
+  for (Duration phase = 0ms; phase < 1100ms; phase += 99ms) {
+    Library stage;
+    const Generation awaited = stage.read(kReader).generation;
+    stage.wait(1s);
+    const Generation open = stage.pause(kWriter);
+    const auto& early = stage.start_reading(kOther, 1min, awaited);
+    stage.wait(5s + phase);
+    EXPECT_THAT(stage.present(kOther, open), granted());
+    EXPECT_THAT(stage.read(kOther), granted());
+    EXPECT_FALSE(early.result);
+    stage.offer(kReader);
+    EXPECT_THAT(stage.await(early), granted());
+  }
+}
+
 TEST(ShareHandover, AnOfferKeepsOutOnlyWritersAndIsNotUsedUp) {
   Library stage;
   const Generation generation = stage.pause(kReader);
