@@ -22,5 +22,5 @@ A disk on NBD reports the count as any other does. Only a lab's host, with a sta
 ## Cost
 
 None on a host that has none of these. Otherwise checks are longer, as in [W23](W23.md). The dearest is a writable SMB mount, even one that has no image: Samba gave a connection 389 credits at first and 8,190
-after 300 small writes, which makes 311 rounds. In `direct_write_to_smb`, with a fresh mount on a busy machine, the lease moved 13.5 s after the write, of which the check took 7 s.
+after 300 small writes, which makes 311 rounds. In `direct_write_to_smb`, with a fresh mount on a busy machine, the lease moved 13.5 s after the write, of which the check took 12 s.
 An earlier run took 4.6 s, and the limit is 5 s, so that lateness now belongs to W23. While a mount is hidden, the daemon looks at every process twice a second.
