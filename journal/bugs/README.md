@@ -269,7 +269,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T110](T110.md) | 3 | fixed | A compressed save on a server that squashes root cannot be restored | `test_a_header_that_root_may_not_read_is_read_as_its_owner` in `tests/test_libvirt_data_files.py` |
 | [T111](T111.md) | 3 | fixed | A snapshot is made of a guest that runs elsewhere on a volume with no known path | `test_a_snapshot_is_refused_if_nothing_shows_where_its_guest_runs` in `tests/test_libvirt_overwrites.py` |
 | [T123](T123.md) | 3 | fixed | Polled reports on slow arrays crowd out acquires and failovers | `Status.ThatIsPolledOnSlowDisksLeavesRoomForAcquires` in `tools/sim/stories/status_test.cc` |
-| [T124](T124.md) | 3 | fixed | A watch with a short wait never hears of a change | `test_a_wait_that_is_shorter_than_a_read_still_hears_of_a_change` in `tests/test_watches.py` |
+| [T124](T124.md) | 3 | fixed | A watch with a short wait never hears of a change | `test_a_wait_that_is_shorter_than_a_read_still_hears_of_a_change` in `tests/test_watches.py`; `Codec.TakesAWatchAsTheLastReleaseSendsIt` in `src/wire/codec_test.cc` |
 | [T126](T126.md) | 3 | fixed | A short outage of the daemon gives a false notice of loss | `ClientTest.AWaitForALossKeepsAskingHoweverMuchTimeIsLeft` in `src/client/client_test.cc` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |

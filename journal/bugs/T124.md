@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_a_wait_that_is_shorter_than_a_read_still_hears_of_a_change` in `tests/test_watches.py`
+- **Test:** `test_a_wait_that_is_shorter_than_a_read_still_hears_of_a_change` in `tests/test_watches.py`; `Codec.TakesAWatchAsTheLastReleaseSendsIt` in `src/wire/codec_test.cc`
 - **Found by:** a tester of the clients
 
 ## How it showed
@@ -16,6 +16,7 @@ The library timed the wait, and put those words to its own timeout. Each call be
 ## Fix
 
 When the wait is over, the library asks for one look, and the daemon says whether the leader has changed. A host that has not joined says that it cannot see.
+At first the request's new field was not optional, so the daemon could not read an older client's watch.
 
 ## Cost
 

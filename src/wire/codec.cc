@@ -88,6 +88,8 @@ constexpr size_t kOptionalFields<Flush> = 3;
 template <>
 constexpr size_t kOptionalFields<Offer> = 2;
 template <>
+constexpr size_t kOptionalFields<Watch> = 1;
+template <>
 constexpr size_t kOptionalFields<Goodbye> = 1;
 template <>
 constexpr size_t kOptionalFields<RepairDisk> = 1;

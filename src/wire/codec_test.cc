@@ -28,6 +28,15 @@ TEST(Codec, HelloKeepsItsBytes) {
   EXPECT_EQ(std::get<Hello>(**decode(frame("\x00\x91\x01"s))).version, 1);
 }
 
+TEST(Codec, TakesAWatchAsTheLastReleaseSendsIt) {
+  std::string bytes;
+  encode(Watch{7, "a", 9, "b"}, bytes);
+  const std::string kind = bytes.substr(frame("").size(), 1);
+  const auto watch = std::get<Watch>(*decode(frame(kind + "\x94\x07\xa1\x61\x09\xa1\x62")).value());
+  EXPECT_EQ(watch.value, "b");
+  EXPECT_FALSE(watch.once);
+}
+
 TEST(Codec, KeepsUnsetImageDisksApartFromNone) {
   std::string bytes;
   encode(Acquire{7, {{"all"}, {"none", std::vector<uint32_t>()}, {"a\n\"é", {{0, 2}}}}, 9}, bytes);
