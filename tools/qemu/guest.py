@@ -16,8 +16,6 @@ from qemu.image import Image
 
 T = TypeVar("T")
 PATIENCE = 180.0
-# QEMU finds its translations by their addresses, and all its processors read one counter.
-EASY_TO_EMULATE = "norandmaps tsc=reliable"
 
 
 class Failure(Exception):
@@ -90,7 +88,7 @@ class Guest:
             "-qmp", f"unix:{monitor},server=on,wait=off",
             "-kernel", image.kernel, "-initrd", image.initrd,
             "-append", f"root=LABEL=root rw console=ttyS0 quiet mitigations=off no_timer_check "
-                       f"{EASY_TO_EMULATE} systemd.hostname={name}",
+                       f"systemd.hostname={name}",
             "-drive", f"file={root},if=none,id=root,cache=unsafe",
             "-device", "virtio-blk-pci,drive=root,id=root-disk", "-device", "virtio-rng-pci",
             "-virtfs", f"local,path={share},mount_tag=share,security_model=none,readonly=on",
