@@ -19,7 +19,7 @@ The ledger (D6) shows that a process opened a device, and not under which lease.
 
 One rule replaces the guess. A file system keeps every lease that is older than it and under which its device was opened, for
 reading too. If a lease names the device, the file system keeps that lease, whoever mounted it. It keeps no others if it was mounted
-under that one.
+under that one, by the same holder or a process that it started ([D42](D42.md)).
 
 A file system's age comes from the look that each grant takes. Its folder's inode number in sysfs tells one mount of a device from
 the next. The daemon also remembers what has left the table of mounts, and asks whether its device is still claimed.

@@ -24,4 +24,4 @@ The tests that took back a disk after `maintain --without` relied on it, and now
 
 Taking back a disk that was left out of a maintenance needs `--vacated`.
 
-A copy from the current revision is not repaired at all, so this guard never sees it. Where the array gives no WWID it cannot be told from a renamed address, and the manual says to zero it.
+A copy from the current revision is not repaired at all, so this guard never sees it. That is [L25](L25.md).

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-344 fixed, 30 open, 7 no fix possible.
+344 fixed, 32 open, 6 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -113,6 +113,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L17](L17.md) | 2 | fixed | A host that goes blind during its claim wins an epoch that has been won | `LatePosts.AreAwaitedByAHostThatGoesBlindDuringItsClaim` in `tools/sim/stories/late_posts_test.cc` |
 | [L20](L20.md) | 2 | fixed | `disk repair` forgets an undrained holder once its host ID is used again | `UnheardWriters.CountOnceTheirIdIsUsedAgain`, `UnheardWriters.CountOnceTheirSuccessorHasLeft`, `UnheardWriters.CountIfTheirHostHasLeft`, `Repair.IsRefusedAtTheOldAddressByAHostThatTrustsItsDisksBlind` in `tools/sim/stories/unheard_writers_test.cc`; `OutrankedClaimants.AreNotForgottenByARepair` in `tools/sim/stories/outranked_claimants_test.cc` |
 | [L21](L21.md) | 2 | fixed | A backup of a disk that is restored on another array needs no `--vacated` | `NewAddress.IsRefusedThoughItsLunHasOnlyMissedAMaintenance` in `tools/sim/stories/maintenance_test.cc` |
+| [L25](L25.md) | 2 | open | A current copy of a disk on another array passes for that disk | `MovedDisks.PassNoDrainCheckForTheOldArray` in `tools/sim/open_bugs/moved_disks_test.cc` |
 | [N4](N4.md) | 2 | fixed | `tenure run` is given a command that only asks a service | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_libvirts_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_guards.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
@@ -391,7 +392,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T67](T67.md) | 5 | fixed | The black-box check can never add `--vacated` to a repair | `test_a_refused_repair_is_tried_again_as_the_refusal_says` in `tests/test_blackbox_repair.py` |
 | [W12](W12.md) | 5 | fixed | `scripts/test-qemu shut_down` cannot pass | `shut_down` in `tools/qemu/endurance.py` |
 | [W14](W14.md) | 5 | fixed | The SAN rig's `attach` can run before the guest has its network card | `main_job_on_nvme` in `tools/san/main_job.py` |
-| [W26](W26.md) | 5 | no fix possible | On starved hosts or slow disks, an ended holder's lease takes over 5 s to move | `LongChecks.AnEndedHoldersLeaseMovesWithinFiveSecondsOnSlowDisks` in `tools/sim/open_bugs/long_checks_test.cc`; `aio_with_a_reader` in `tools/san/outliving_writes.py` |
+| [W26](W26.md) | 5 | open | On starved hosts or slow disks, an ended holder's lease takes over 5 s to move | `LongChecks.AnEndedHoldersLeaseMovesWithinFiveSecondsOnSlowDisks` in `tools/sim/open_bugs/long_checks_test.cc`; `aio_with_a_reader`, `direct_write_to_nfs_4_0` in `tools/san/outliving_writes.py` |
 | [W29](W29.md) | 5 | fixed | One dead guest ends a whole run of the QEMU or SAN suite | `test_a_dead_guest_fails_only_its_own_story` in `tests/test_guest_suites.py` |
 
 <!-- End of the list. -->

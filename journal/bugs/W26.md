@@ -1,21 +1,22 @@
 # W26. On starved hosts or slow disks, an ended holder's lease takes over 5 s to move
 
-- **Status:** no fix possible
+- **Status:** open
 - **Rank:** 5
-- **Test:** `LongChecks.AnEndedHoldersLeaseMovesWithinFiveSecondsOnSlowDisks` in `tools/sim/open_bugs/long_checks_test.cc`; `aio_with_a_reader` in `tools/san/outliving_writes.py`
+- **Test:** `LongChecks.AnEndedHoldersLeaseMovesWithinFiveSecondsOnSlowDisks` in `tools/sim/open_bugs/long_checks_test.cc`; `aio_with_a_reader`, `direct_write_to_nfs_4_0` in `tools/san/outliving_writes.py`
 - **Found by:** the SAN suite
 - **Known issue:** While a write to the lock disks takes a second, a killed holder's lease can take 30 s to move, and not 3. Nothing is lost.
 
 ## How it showed
 
 With half a core for each guest, `aio_with_a_reader` moved its lease 7.6 and 20.7 s after the last write, and its limit is 5 s. With cores to spare, it took 3.2 s.
+`direct_write_to_nfs_4_0` took 9.4 s beside other stories and 5.4 s alone, and so fails on a busy machine. The disks' latency in those runs was not recorded.
 
 ## Cause
 
 In the later run the logs show 13.0 s from the holder's end to the end of the drain check, and 3.3 s more to the rival's grant. Plain renewals on both hosts waited 1 to 2 s for the disks at that time.
 In the earlier one, the check and the grant took 5.3 s together.
 
-## Why no fix is possible
+## Why the limit cannot hold on every disk
 
 Only writes that are answered one after another show that a queue has drained, and the release and the rival's ballot must follow them. So the time is a multiple of the disks' latency, and no fixed limit holds for all disks.
 [The manual](../../docs/safety.md#the-drain-check) gives about 12 times the latency for the check, and a ballot takes several more. With 1 s on every disk those alone take over 5 s.

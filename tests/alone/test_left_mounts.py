@@ -462,9 +462,11 @@ def test_a_holder_from_a_daemon_that_kept_no_ledger_gets_one(hosts, volume, pyth
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="T37: it may be for the first holder")
-@pytest.mark.parametrize("end", ["leader.resign()", "os.kill(os.getpid(), signal.SIGKILL)"],
-                         ids=["resign", "kill"])
-def test_a_later_holders_mount_keeps_no_lease_of_one_that_has_unmounted(hosts, volume, python, end):
+@pytest.mark.parametrize("end, lease", [
+    ("leader.resign()", "vm"), ("os.kill(os.getpid(), signal.SIGKILL)", "vm"),
+    ("leader.resign()", "{}")], ids=["resign", "kill", "named"])
+def test_a_later_holders_mount_keeps_no_lease_of_one_that_has_unmounted(
+        hosts, volume, python, end, lease):
     program = python(hosts[0], f"""
         leader = client.campaign("leader")
         with client.acquire("vm"):
@@ -476,7 +478,7 @@ def test_a_later_holders_mount_keeps_no_lease_of_one_that_has_unmounted(hosts, v
         input()
         """)
     assert program.stdout.readline() == "unmounted\n"
-    later = mount_under_a_run(hosts[0], volume)
+    later = mount_under_a_run(hosts[0], volume, lease.format(volume.device))
     proceed(program)
     assert hosts[1].gets("leader", wait=PATIENCE)
     proceed(later)

@@ -105,6 +105,12 @@ def expect_in_time(gap: float) -> str:
     return f"held until the write landed, and the rival wrote {gap:.1f} s later"
 
 
+def expect_late_by_a_long_check(gap: float) -> str:
+    """W23 explains lateness, but not a minute of it."""
+    expect(gap < 60, f"the lease took {gap:.1f} s to move")
+    return open_bug("s after the write")(expect_in_time)(gap)
+
+
 def expect_move_after_the_write(san: San, mend: Callable[[Host], object]) -> str:
     return expect_in_time(await_safe_move(san, mend))
 
@@ -172,8 +178,7 @@ def kill_in_a_direct_write_to_nfs(san: San) -> float:
 def direct_write_to_nfs(san: San) -> str:
     """W23: a session of NFS 4.2 makes the drain check too long."""
     san.boot(ISCSI, nfs=True)
-    gap = kill_in_a_direct_write_to_nfs(san)
-    return open_bug("s after the write")(expect_in_time)(gap)
+    return expect_late_by_a_long_check(kill_in_a_direct_write_to_nfs(san))
 
 
 def direct_write_to_nfs_4_0(san: San) -> str:
@@ -191,7 +196,7 @@ def direct_write_to_smb(san: San) -> str:
     holder, _ = start(san, "direct")
     drop(holder, 445)
     kill_in_its_last_write(san, "write to an SMB server")
-    return open_bug("s after the write")(expect_in_time)(await_safe_move(san, stop_dropping))
+    return expect_late_by_a_long_check(await_safe_move(san, stop_dropping))
 
 
 def discard_on_nfs(san: San) -> str:
