@@ -19,4 +19,4 @@ Such a presenter is parked too, as in [L10](L10.md). Other presenters bid meanwh
 
 ## Cost
 
-The presenter looks again each second, which interrupts a plain reader's ballot. On disks where a ballot takes longer than that, the reader can still wait for the presenter.
+The presenter looks again each second, which interrupts a plain reader's ballot. Since [L27](L27.md), that spares its first.

@@ -16,7 +16,7 @@ A host with no majority sends no new pulse, so it cannot say what it reaches. It
 ## Fix
 
 A host that finds a disk which answers, and which it cannot use, says so at once: it writes its newest pulse again, with the same number and date, to the disks that it has.
-The repair takes that word from any copy, unless the pulse is older than the repairing daemon's use of the old disk. So a prompt repair is as quick as it was before T83.
+The repair takes that word if every copy has it ([L26](L26.md)), unless the pulse is older than the repairing daemon's use of the old disk. So a prompt repair is as quick as it was before T83.
 
 `GrantOnAAndB.SurvivesBComingBackEmptyWhichTakesAnOperator` repairs without `--vacated` again, and the lab adds it only after a refusal.
 `bring_back_b` was tried without it, and failed. It keeps it, as its holder is dead or cut from that array.

@@ -50,13 +50,15 @@ bool Canvass::has_denied(const Reading& rings, HostId id) const {
   if (!denials_since_ || newest.clock <= *denials_since_ ||
       newest.stamp.epoch != roster_.record(id).stamp.epoch)
     return false;
+  bool denied = false;
   for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
     const SectorNo sector = disks_.layout().pulse(id, slot);
     for (const size_t place : places_in(rings.at_least(sector, newest.stamp))) {
-      if (question_(decode_pulse(rings.copy(place, sector))) == false) return true;
+      denied = question_(decode_pulse(rings.copy(place, sector))) == false;
+      if (!denied) return false;
     }
   }
-  return false;
+  return denied;
 }
 
 std::string Canvass::name_of(HostId id) const {

@@ -19,7 +19,7 @@ class Canvass {
   Canvass(Disks& disks, Roster& roster, Question question, std::optional<Generation> since = {})
       : disks_(disks), roster_(roster), question_(std::move(question)), since_(since) {}
 
-  // A denial in any copy of a host's newest pulse is an answer too, if that is dated after `since`.
+  // A denial in every copy of a host's newest pulse is an answer too, if it is dated after `since`.
   void take_denials(Generation since) { denials_since_ = since; }
 
   // Names one of the hosts that does, if any.

@@ -49,15 +49,21 @@ void Pulses::send(Pulse pulse) {
 }
 
 // A repair waits for this word, and a host that needs the new disk sends no next pulse without it.
+// It is taken back as promptly.
 Task<> Pulses::keep_telling() {
   const auto untold = [this] {
     if (!newest_ || !newest_->reach) return DiskSet();
     const DiskSet unused = disks_.all() & ~disks_.usable() & ~unusable_by(*newest_);
     return unused.any() ? unused & disks_.reached() : unused;
   };
+  const auto untrue = [this] {
+    const DiskSet told = newest_ ? unusable_by(*newest_) : DiskSet();
+    return told.any() ? told & disks_.usable() & disks_.answering() : told;
+  };
   for (;;) {
-    co_await disks_.changed().until([&] { return untold().any(); });
+    co_await disks_.changed().until([&] { return untold().any() || untrue().any(); });
     const DiskSet news = untold();
+    newest_->reach->in_use |= untrue();
     newest_->reach->answering |= news;
     newest_->reach->in_use &= ~news;
     disks_.changed().notify();

@@ -204,6 +204,10 @@ Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outco
     refuse(lease, outcome);
     const bool is_early =
         bid.shared && bid.presents != 0 && outcome.kind == Kind::kHeld && outcome.host.shared;
+    if (const auto request = requests_.find(id); request != requests_.end()) {
+      request->second.has_tried = true;
+      request->second.is_early = is_early;
+    }
     if ((outcome.awaits_drain() || is_early) && bid.stage != Bid::Stage::kWon &&
         requests_.contains(id))
       lease.parked[id] = outcome;

@@ -63,8 +63,10 @@ class Leases {
     Time deadline;
     std::function<void(AcquireResult)> done;
     Signal changed;
-    Generation ticket = 0;  // From its first turn, and kept if it needs another.
-    Tasks unparker;         // While it is parked, and another has the turn.
+    Generation ticket = 0;   // From its first turn, and kept if it needs another.
+    Tasks unparker;          // While it is parked, and another has the turn.
+    bool has_tried = false;  // Some attempt of its own has ended.
+    bool is_early = false;   // The last found that the share which it presents is not on offer.
   };
   // Requests with the same need wait for the same drains.
   struct Need {
@@ -141,6 +143,7 @@ class Leases {
 
   std::optional<RequestId> next_in_line(const std::string& name, const Lease& lease) const;
   RequestId whose_turn(const Lease& lease) const;
+  RequestId reader_to_let_by(const Lease& lease) const;
   const Outcome* drain_awaited(const Lease& lease, RequestId id) const;
   Task<> unpark(Lease& lease, RequestId id);
   Outcome own_obstacle(const std::string& name, const Lease& lease) const;

@@ -151,9 +151,9 @@ std::optional<Leases::Refusal> Leases::refusal_for(const Lease& lease, RequestId
     return (lease.waiting_writers.empty() || *lease.waiting_writers.begin() > id) &&
            std::ranges::none_of(lease.presenters, awaits_drain);
   };
-  if (asked.shared && last.kind == Kind::kHeld && last.host.shared && lease.turn_need.shared &&
-      lease.turn_need.presents != 0 && asked.presents != lease.turn_need.presents &&
-      (asked.presents != 0 || is_first()))
+  if (asked.shared && !requests_.at(id).has_tried && last.kind == Kind::kHeld && last.host.shared &&
+      lease.turn_need.shared && lease.turn_need.presents != 0 &&
+      asked.presents != lease.turn_need.presents && (asked.presents != 0 || is_first()))
     return std::nullopt;
   if (last.awaits_drain()) {
     // Another's drain is not this one's. It gets a turn of its own, unless presenters keep it.

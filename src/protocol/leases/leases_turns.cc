@@ -33,8 +33,26 @@ std::optional<Leases::RequestId> Leases::next_in_line(const std::string& name,
   return next;
 }
 
+// Early presenters keep looking again, and on slow disks leave no gap for a ballot. So the first
+// reader that waits only for them has one attempt to itself. Returns 0 if there is none.
+Leases::RequestId Leases::reader_to_let_by(const Lease& lease) const {
+  if (lease.presenters.empty() || !requests_.at(*lease.presenters.begin()).is_early) return 0;
+  for (const std::set<RequestId>* ids : {&lease.presenters, &lease.queue}) {
+    for (const RequestId id : *ids) {
+      const Request& request = requests_.at(id);
+      if (!request.asked.shared) return 0;
+      if (!request.has_tried && !own_strays(lease, id)) return id;
+      if (request.asked.presents != 0 && !request.is_early) return 0;
+    }
+  }
+  return 0;
+}
+
 // Returns 0 if it is nobody's.
 Leases::RequestId Leases::whose_turn(const Lease& lease) const {
+  const RequestId reader = reader_to_let_by(lease);
+  if (reader != 0 && (lease.turn == 0 || lease.turn == reader || lease.refusal_stands))
+    return reader;
   const std::set<RequestId>& ids = lease.presenters.empty() ? lease.queue : lease.presenters;
   const bool has_turn = ids.contains(lease.turn) && !own_strays(lease, lease.turn);
   RequestId first_parked = 0;

@@ -313,6 +313,27 @@ TEST(ShareHandover, AnEarlyPresenterLetsItsHostsOtherReadersBy) {
   }
 }
 
+// L27. Each presenter looks again each second, which is less than a ballot takes.
+TEST(ShareHandover, EarlyPresentersCutNoFirstBallotShort) {
+  for (const bool presents : {false, true}) {
+    for (const Duration latency : {150ms, 300ms, 600ms}) {
+      constexpr HostNumber kHosts = 7;
+      Library stage({.hosts = kHosts});
+      for (HostNumber giver = kOther + 1; giver < kHosts; ++giver) {
+        stage.start_reading(kOther, 5min, stage.read(giver).generation);
+        stage.wait(1s);
+      }
+      const Generation open = stage.pause(kWriter);
+      stage.slow({kA, kB, kC}, {.latency = latency}, kForGood);
+      stage.wait(5s);
+      const auto& call = stage.start_reading(kOther, {}, presents ? open : 0);
+      stage.wait(15s);
+      ASSERT_TRUE(call.result) << presents << " " << latency.count();
+      EXPECT_THAT(*call.result, granted());
+    }
+  }
+}
+
 TEST(ShareHandover, AnOfferKeepsOutOnlyWritersAndIsNotUsedUp) {
   Library stage;
   const Generation generation = stage.pause(kReader);

@@ -36,6 +36,24 @@ TEST(UrgentRepairs, SaveItThoughTheArrayWasDownAtItsLastRenewal) {
   }
 }
 
+// L26. The holder's path leads to a blank LUN for a moment, and then to the old array again.
+TEST(UrgentRepairs, TakeNoWordThatHasCeasedToBeTrue) {
+  for (const bool loses_a_disk : {false, true}) {
+    OldArray cluster;
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+    cluster.kill_host(kWitness);
+    cluster.wait(2min);
+    cluster.wait_for_renewal(kHolder);
+    cluster.divert({kHolder}, kC, cluster.world.blank_disk(), 2s);
+    cluster.wait(1800ms);
+    if (loses_a_disk) cluster.hide(kHolder, {kA});
+    cluster.wait(2s);
+    cluster.divert_others();
+    cluster.wait(2s);
+    EXPECT_THAT(cluster.refusal(), HasSubstr("add --vacated")) << loses_a_disk;
+  }
+}
+
 // The others' last pulses tell of the first blank disk, which they have used since.
 TEST(UrgentRepairs, TakeNoWordAboutTheDiskBefore) {
   OldArray cluster;

@@ -1,0 +1,22 @@
+# L26. A repair takes a host's word that is no longer true
+
+- **Status:** fixed
+- **Rank:** 2
+- **Test:** `UrgentRepairs.TakeNoWordThatHasCeasedToBeTrue` in `tools/sim/stories/urgent_repairs_test.cc`
+- **Found by:** a tester of T122's fix
+
+## How it showed
+
+A holder's address led to a blank LUN on a new array for 0.3 s, and then to the old array again. Another host's plain repair was accepted. The holder died with a write in the old array, which landed after the takeover.
+
+## Cause
+
+[T122](T122.md)'s fix had a host say at once that it cannot use a disk. It did not take that back until its next renewal, and the repair believed any copy of the pulse.
+
+## Fix
+
+The host takes it back as soon as it uses the disk again. The repair believes it only if every copy that it reads of the newest pulse says so. Those are on a majority, so they include one that the host has rewritten.
+
+## Cost
+
+One more write of the pulse when such a disk comes back. If a host has lost another disk since its last renewal, that copy is behind, so a plain repair waits for its next pulse, as it did before T122.
