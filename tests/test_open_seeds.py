@@ -14,3 +14,8 @@ def test_the_seed_passes(bin_dir, seed):
 
 def test_a_disk_that_is_damaged_during_its_repair_is_emptied(bin_dir):
     subprocess.run([bin_dir / "tenure-sim", "seed", "2858", "--luns"], check=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L28")
+def test_a_handover_is_prompt_just_after_faults(bin_dir):
+    test_the_seed_passes(bin_dir, 12046150)

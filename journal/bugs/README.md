@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-346 fixed, 32 open, 6 no fix possible.
+348 fixed, 33 open, 6 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -109,6 +109,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H20](H20.md) | 2 | fixed | A host with nothing but snapshots of LUNs grants leases that others hold | `NamedLuns.AHostWithNothingButSnapshotsGrantsNothing`, `NamedLuns.AHostThatBootsOnSnapshotsDoesNotJoin` in `tools/sim/stories/named_luns_test.cc`; `BlockPaths.OnlyALunWithAUniqueNameHasAWwid` in `src/platform/disks/block_paths_test.cc` |
 | [H21](H21.md) | 2 | fixed | A verdict rests on one disk, though a peer hears the host on another | `LoneWitness.GivesNoVerdictWhileAPeerHearsMore` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H32](H32.md) | 2 | fixed | A stray host's drains count for a blind claimant that already has its verdict | `JudgedClaimants.AreDrainedByTheirJudge`, `JudgedClaimants.AreDrainedByANewHost`, `JudgedClaimants.AreDrainedOnceTheirIdIsUsedAgain` in `tools/sim/stories/outranked_claimants_test.cc` |
+| [H37](H37.md) | 2 | fixed | A witness stops naming a live host whose honest disk is slow | `TroubledWitness.KeepsLookingAtASlowDisk` in `tools/sim/stories/lone_witnesses_test.cc` |
+| [H38](H38.md) | 2 | fixed | A restart of the witness's daemon lets a lone verdict through | `TroubledWitness.IsBelievedThroughARestart` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [L7](L7.md) | 2 | fixed | Two readers' writes interleave across a writer that skips their disk | `ReadersPastAWriter.WaitForAReaderThatEndedBeforeIt`, `ReadersPastAWriter.WaitForItOnItsOwnHostToo`, `ReadersPastAWriter.SeeThatItHasEndedIfTheWriterCould`, `ReadersPastAWriter.WaitForAReaderWhoseHostDiedBeforeIt`, `ReadersPastAWriter.WaitForAReaderWhoseIdHasANewHolder`, `ReadersPastAWriterInAFleet.WaitForAReaderWhoseVerdictHasNotReachedThem` in `tools/sim/stories/readers_past_a_writer_test.cc` |
 | [L17](L17.md) | 2 | fixed | A host that goes blind during its claim wins an epoch that has been won | `LatePosts.AreAwaitedByAHostThatGoesBlindDuringItsClaim` in `tools/sim/stories/late_posts_test.cc` |
 | [L20](L20.md) | 2 | fixed | `disk repair` forgets an undrained holder once its host ID is used again | `UnheardWriters.CountOnceTheirIdIsUsedAgain`, `UnheardWriters.CountOnceTheirSuccessorHasLeft`, `UnheardWriters.CountIfTheirHostHasLeft`, `Repair.IsRefusedAtTheOldAddressByAHostThatTrustsItsDisksBlind` in `tools/sim/stories/unheard_writers_test.cc`; `OutrankedClaimants.AreNotForgottenByARepair` in `tools/sim/stories/outranked_claimants_test.cc` |
@@ -306,6 +308,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L14](L14.md) | 4 | fixed | A handover waits for a claim that rests on one disk of three | `RestingClaims.DoNotRestOnOneDiskOfThree` in `tools/sim/stories/resting_claims_test.cc` |
 | [L15](L15.md) | 4 | fixed | A reader waits for the verdict on a host that has no share | `ReadersPastAWriter.AwaitNoVerdictOnASilentHostThatHasNoShare` in `tools/sim/stories/readers_past_a_writer_test.cc` |
 | [L18](L18.md) | 4 | fixed | A call for all or none runs twice as far past its wait | `Together.BeginsNoSecondAttemptAfterItsWait` in `tools/sim/stories/together_test.cc` |
+| [L28](L28.md) | 4 | open | A handover can take over half a second on healthy disks | `test_a_handover_is_prompt_just_after_faults` in `tests/test_open_seeds.py` |
 | [M1](M1.md) | 4 | fixed | A failover crawls if the verdict's giver cannot reach the image's slow array | `test_a_bystander_that_lacks_the_slow_image_disk_does_not_delay_the_failover` in `tests/test_late_failovers.py` |
 | [M7](M7.md) | 4 | fixed | A read that has waited long waits as long again before it passes over a hung disk | `ShortOfADisk.AReadThatHasWaitedLongSoonPassesOverAHungDisk` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [M8](M8.md) | 4 | fixed | A host that joins just after a restore never renews on that disk | `ShortOfADisk.AHostThatJoinsJustAfterARestoreRenewsOnThatDisk` in `tools/sim/stories/short_of_a_disk_test.cc` |

@@ -6,6 +6,7 @@
 #include "base/backoff.h"
 #include "protocol/hosts/rings.h"
 #include "protocol/hosts/verdicts.h"
+#include "protocol/hosts/witnesses.h"
 
 namespace tenure {
 namespace {
@@ -168,6 +169,20 @@ Task<> Lookout::look_into_next_sample() {
   for (const HostId id : ids) {
     if (seems_dead(id)) roster_.announce_takeover(id);
   }
+  co_await hear_slow_disks(sampled);
+}
+
+// Lone witnesses go by this host's word, so it looks at every disk of a host that seems dead.
+Task<> Lookout::hear_slow_disks(Time as_of) {
+  if (as_of < slow_disks_heard_ + disks_.timers().renew) co_return;
+  std::vector<HostId> ids = ids_to_watch();
+  std::erase_if(ids, [&](HostId id) {
+    return !seems_dead(id, as_of) || !could_hear_more(disks_, roster_, rings_answered_, id);
+  });
+  if (ids.empty()) co_return;
+  slow_disks_heard_ = as_of;
+  Ranges rings;
+  co_await roster_.read(add_rings(rings, disks_.layout(), ids), {From::kEvery, Lane::kHint});
 }
 
 // On busy disks, the news of a takeover takes many seconds to reach everybody.
@@ -186,7 +201,9 @@ Task<> Lookout::follow_late_rings(Time as_of, Lane lane) {
   std::erase_if(ids, [&](HostId id) { return !is_late(id, as_of); });
   if (ids.empty()) co_return;
   Ranges rings;
-  co_await roster_.read(add_rings(rings, disks_.layout(), ids), {From::kSettled, lane});
+  const Reading reading =
+      co_await roster_.read(add_rings(rings, disks_.layout(), ids), {From::kSettled, lane});
+  rings_answered_ = reading.answered();
   rings_followed_ = std::max(rings_followed_, as_of);
 }
 

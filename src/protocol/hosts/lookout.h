@@ -40,6 +40,7 @@ class Lookout {
   Task<> keep_up_with_the_rest();
   Task<> look_into_next_sample();
   Task<> follow_late_rings(Time as_of, Lane lane);
+  Task<> hear_slow_disks(Time as_of);
   Task<> adopt_stalled_drains();
 
   Disks& disks_;
@@ -52,6 +53,8 @@ class Lookout {
   uint64_t samples_ = 0;
   Time sampled_ = kLongAgo;
   Time rings_followed_ = kLongAgo;  // Of all the hosts that were late then.
+  DiskSet rings_answered_;
+  Time slow_disks_heard_ = kLongAgo;
   Signal has_sampled_{scheduler_};
   Tasks tasks_;
 };

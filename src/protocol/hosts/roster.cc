@@ -154,6 +154,15 @@ void Roster::absorb_pulse(const Reading& reading, HostId id, size_t slot, Time n
   const auto sector = reading.newest(disks_.layout().pulse(id, slot));
   if (!sector || stamp_of(*sector) <= host.pulse.stamp) return;
   const Pulse last = std::exchange(host.pulse, decode_pulse(*sector));
+  if (host.pulse.reach || host.pulse.writer() != last.writer()) {
+    host.before_restart.reset();
+  } else if (last.reach) {
+    host.before_restart = std::make_shared<const Pulse>(last);
+  }
+  // A daemon that keeps crashing must not cover for a dead host for ever.
+  if (host.before_restart &&
+      Duration(host.pulse.clock - host.before_restart->clock) >= disks_.timers().expiry)
+    host.before_restart.reset();
   // One host's pulses must not date another's.
   if (host.pulse.tag != last.tag && host.renewals.epoch() == host.pulse.stamp.epoch &&
       last.stamp.epoch == host.pulse.stamp.epoch) {

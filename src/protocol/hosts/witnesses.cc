@@ -9,18 +9,19 @@ namespace {
 
 size_t bit_of(HostId id) { return (id - 1) % Pulse::Hosts().size(); }
 
+DiskSet disks_of(const Roster& roster, HostId id) {
+  return roster.last_word(id).reach.value_or(Pulse::Reach()).in_use;
+}
+
 // A disk with a bad sector counts as heard, since no peer could read more there.
 std::vector<HostId> better_witnesses(const Disks& disks, const Roster& roster, DiskSet answered,
                                      HostId id) {
-  const auto disks_of = [&](HostId host) {
-    return roster.pulse(host).reach.value_or(Pulse::Reach()).in_use;
-  };
-  const DiskSet used = disks_of(id);
+  const DiskSet used = disks_of(roster, id);
   const DiskSet heard = answered | roster.renewals(id).heard_at_expiry();
   std::vector<HostId> peers;
   if ((used & heard).count() > 1 || roster.record(id).left) return peers;
   std::ranges::copy_if(roster.live_ids(), std::back_inserter(peers), [&](HostId peer) {
-    return (disks_of(peer) & used).count() > 1 && peer != id &&
+    return (disks_of(roster, peer) & used).count() > 1 && peer != id &&
            roster.silence(peer, disks.scheduler().now()) < disks.timers().expiry;
   });
   return peers;
@@ -28,7 +29,7 @@ std::vector<HostId> better_witnesses(const Disks& disks, const Roster& roster, D
 
 bool any_sees(const Roster& roster, const std::vector<HostId>& peers, HostId id) {
   return std::ranges::any_of(peers,
-                             [&](HostId peer) { return roster.pulse(peer).sees[bit_of(id)]; });
+                             [&](HostId peer) { return roster.last_word(peer).sees[bit_of(id)]; });
 }
 
 }  // namespace
@@ -42,6 +43,11 @@ Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster) {
     (is_silent ? silent : seen).set(bit_of(id));
   }
   return seen & ~silent;
+}
+
+bool could_hear_more(const Disks& disks, const Roster& roster, DiskSet answered, HostId id) {
+  const DiskSet used = disks_of(roster, id);
+  return (used & answered).count() <= 1 && (used & disks.answering()).count() > 1;
 }
 
 bool is_overruled_by_a_peer(const Disks& disks, const Roster& roster, DiskSet answered, HostId id) {

@@ -16,6 +16,9 @@ namespace tenure {
 // For this host's next pulse.
 Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster);
 
+// Whether peers take this host for a better witness than a read of only those disks makes it.
+bool could_hear_more(const Disks& disks, const Roster& roster, DiskSet answered, HostId id);
+
 // `answered` is for the read that would prove the verdict.
 bool is_overruled_by_a_peer(const Disks& disks, const Roster& roster, DiskSet answered, HostId id);
 // Call it first. In a large fleet, the roster has few recent pulses of those who watch these hosts.

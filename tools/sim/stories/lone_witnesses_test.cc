@@ -38,6 +38,46 @@ TEST_F(LoneWitness, JudgesOnceThatPeerHasStoppedToo) {
   EXPECT_THAT(cluster.acquire(kRival, lease, 47s), granted());
 }
 
+// H21's story, with one more fault.
+class TroubledWitness : public testing::TestWithParam<uint64_t> {
+ protected:
+  TroubledWitness() {
+    cluster.hide(kHolder, {kC});
+    cluster.hide(kRival, {kB});
+    cluster.wait(2min);
+    EXPECT_THAT(cluster.acquire(kHolder, image_on(kA), 1min), granted());
+  }
+
+  const Story::Call& show_a_snapshot() {
+    cluster.begin_doubt(kA);
+    cluster.divert({kHolder}, kA, cluster.contents(kA), kForGood);
+    return cluster.ask(kRival, image_on(kA), 5min);
+  }
+  bool is_safe(const Story::Call& call) {
+    cluster.await(call);
+    return !call.granted() || cluster.reset_at(kHolder).value_or(kForever) < call.returned;
+  }
+
+  Stage cluster{{.seed = GetParam()}};
+};
+
+// H37.
+TEST_P(TroubledWitness, KeepsLookingAtASlowDisk) {
+  cluster.slow({kB}, {.latency = 2s}, kForGood);
+  cluster.wait(1min);
+  EXPECT_TRUE(is_safe(show_a_snapshot()));
+}
+
+// H38.
+TEST_P(TroubledWitness, IsBelievedThroughARestart) {
+  const Story::Call& call = show_a_snapshot();
+  cluster.wait(31s + static_cast<int>(GetParam()) * 1s);
+  cluster.kill_daemon(kWitness, 1s);
+  EXPECT_TRUE(is_safe(call));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TroubledWitness, testing::Range<uint64_t>(1, 13));
+
 // H33. Each judge stops waiting for B, and each says that it uses B.
 class SlowSecondDisk : public testing::TestWithParam<Duration> {};
 
