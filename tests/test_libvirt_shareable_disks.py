@@ -42,6 +42,12 @@ def test_a_shareable_whole_and_a_writer_of_a_part_keep_each_other_out(libvirtd, 
     libvirtd.start("second", second, lease("second"))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="V70: both only share the whole")
+def test_no_pool_mounts_a_part_of_a_lun_that_a_guest_reads(hosts, libvirtd, part):
+    libvirtd.start("reader", WHOLE.replace(SHAREABLE, READ_ONLY), lease("reader"))
+    assert Guard(hosts[0], "pool", "start", xml=pool("fs", part)).refusal
+
+
 def test_each_kind_still_runs_beside_its_own(libvirtd, part):
     part.with_name("other").touch()
     writers = [libvirtd.start(file.name, disk(file), lease(file.name))

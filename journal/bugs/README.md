@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-348 fixed, 33 open, 6 no fix possible.
+348 fixed, 36 open, 6 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -174,6 +174,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V56](V56.md) | 2 | fixed | The deletion of a logical partition gives those in use other identities | `test_a_logical_partition_is_deleted_only_with_its_whole_lun_in_hand` in `tests/test_libvirt_overwrites.py` |
 | [V57](V57.md) | 2 | fixed | The socket of a backup or a migration replaces an image in use | `test_the_socket_of_a_backup_or_a_migration_replaces_no_data` in `tests/test_libvirt_devices.py`; `test_no_socket_of_a_job_replaces_an_image_in_use` in `tests/libvirt/overwrite_stories.py` |
 | [V58](V58.md) | 2 | fixed | `pool-start` mounts a LUN in use by its label, or beside a reader | `test_a_pool_names_its_devices_by_their_paths` in `tests/test_libvirt_overwrites.py`; `test_a_pool_does_not_mount_an_image_that_a_guest_reads` in `tests/test_libvirt_overwrites.py`; `test_no_pool_mounts_a_lun_that_a_guest_reads` in `tests/libvirt/overwrite_stories.py` |
+| [V71](V71.md) | 2 | open | A log can empty an image that has no identity | `test_nor_does_a_log_empty_one` in `tests/test_libvirt_devices.py` |
+| [V72](V72.md) | 2 | open | A pool whose device was already mounted keeps no lease | `test_nor_on_one_that_was_mounted_before_the_pool_started` in `tests/alone/test_mounted_pools.py` |
 | [W10](W10.md) | 2 | fixed | On NFS, a renamed disk is not noticed at the next request | `rename_on_nfs` in `tools/san/hidden_outages.py` |
 | [W15](W15.md) | 2 | fixed | A host writes for ever to another LUN that has been given its disk's number | `MovedLuns.NoRenewalLandsOnTheOtherLun` in `tools/sim/stories/moved_luns_test.cc` |
 | [W16](W16.md) | 2 | no fix possible | A write lands on another LUN that has just been given its disk's number | `MovedLuns.AWriteThatIsOnItsWayMissesTheOtherLun`, `MovedLuns.ARenewalMissesALunThatTookTheNumberDuringAStall` in `tools/sim/open_bugs/moved_luns_test.cc`; `MovedLuns.AClaimThatIsBegunASecondLaterMissesTheOtherLun`, `MovedLuns.SoDoesAReleaseAfter50Milliseconds`, `MovedLuns.SoDoesADrainCheck`, `MovedLuns.AHostThatHearsNoAnswerStillRenewsAndReleases` in `tools/sim/stories/moved_luns_test.cc` |
@@ -285,6 +287,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V39](V39.md) | 3 | fixed | A save on a server that squashes root cannot be restored | `test_a_save_that_root_may_not_read_is_restored` in `tests/test_libvirt_images.py` |
 | [V48](V48.md) | 3 | fixed | An external snapshot is made of a guest that runs on another host | `test_a_guest_that_is_shut_off_here_gets_no_snapshot_while_it_runs_elsewhere` in `tests/test_libvirt_overwrites.py`; `test_no_external_snapshot_is_made_of_a_guest_that_runs_elsewhere` in `tests/libvirt/offline_stories.py` |
 | [V59](V59.md) | 3 | fixed | A guest that arrived paused dies if it migrates on before it has its leases | `test_a_paused_guest_leaves_only_with_offers_of_its_own` in `tests/test_libvirt_devices.py`; `test_so_does_one_whose_leases_have_yet_to_follow` in `tests/libvirt/migration_stories.py` |
+| [V70](V70.md) | 3 | open | A part of a LUN is written while a guest reads the whole | `test_no_pool_mounts_a_part_of_a_lun_that_a_guest_reads` in `tests/test_libvirt_shareable_disks.py` |
 | [W4](W4.md) | 3 | fixed | Any local user can keep a host from joining, and can get a `nowayout` host reset | `WatchdogProgram.IsNotLockedOutByWhoeverCanReadTheDevicesState` in `src/watchdog/program_test.cc`; `DeviceFacts.ADescriptorThatOnlyNamesTheDeviceIsNoUser`, `ParkingTest.AParkedDeviceIsTakenOverOnceItIsNoLongerBusy` in `src/watchdog/devices/device_test.cc`; `outsiders_at_the_device` in `tools/qemu/nowayout.py` |
 | [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
 | [D50](D50.md) | 4 | fixed | Settings that are edited during a reload take effect unvetted | `test_an_edit_that_follows_the_vetting_is_left_for_the_next_reload` in `tests/test_restart_routes.py`; `test_an_edit_that_is_made_as_a_daemon_starts_is_not_taken_for_its_settings` in `tests/test_restart_hazards.py` |

@@ -24,5 +24,5 @@ The preloaded library stands in front of the mount itself, in libvirt's table of
 - A host with such a pool holds a lease. So it is reset if it loses its disks, cannot leave before `pool-destroy`, and shuts down 90 s later. That includes a drive behind a SAS or RAID adapter, which may be an array's.
 - A pool's autostart waits for `tenured` to join, and fails if it does not.
 - The lease shows as `ending`, so a guest that wants it waits 30 s for its refusal.
-- A mount that is older than the start keeps no lease: one from `/etc/fstab`, or by a pool that was started before the upgrade. Nor does one of a local drive that is not in the map.
+- A mount that is older than the start keeps no lease: see [V72](V72.md). Nor does one of a local drive that is not in the map.
 - The library depends on the start of one private structure of libvirt's.

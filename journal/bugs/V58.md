@@ -19,4 +19,4 @@ A command that writes a pool's device is refused unless that is a full path, and
 
 ## Cost
 
-A source such as `LABEL=data` must become `/dev/disk/by-label/data`. Without automatic leases, no pool mounts shared storage that has no identity. A reader of a whole LUN still does not keep out a mount of one of its partitions, or of a cluster file system, as it does not keep out other such writers.
+A source such as `LABEL=data` must become `/dev/disk/by-label/data`. Without automatic leases, no pool mounts shared storage that has no identity. [V70](V70.md) has what is left.

@@ -3,6 +3,7 @@
 import os
 import subprocess
 
+import pytest
 from libvirtd_files import Guard, Libvirtd, disk, lease
 from test_escapes import needs_cgroups
 from test_late_writes import turn  # noqa: F401
@@ -40,3 +41,13 @@ def test_no_guest_starts_on_a_device_that_a_pool_has_mounted(hosts, lun, volume,
     assert f'It guards "{lun.paths[1]}"' in other.launch("vm", *guest).outcome
     volume.unmount()
     other.start("vm", *guest)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="V72: the mount is the older")
+def test_nor_on_one_that_was_mounted_before_the_pool_started(hosts, lun, volume, library_path):
+    _, other = (libvirtd_of(host, library_path, path) for host, path in zip(hosts, lun.paths))
+    subprocess.run(volume.mount.split(), check=True)
+    Guard(hosts[0], "pool", "start", xml=pool("fs", volume.device)).end()
+    outcome = other.launch("vm", disk(lun.paths[1]), lease("vm")).outcome
+    volume.unmount()
+    assert outcome != "started"
