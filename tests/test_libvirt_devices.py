@@ -117,13 +117,14 @@ def test_a_devices_socket_replaces_no_image_that_lacks_an_identity(libvirtd, pat
     assert "a socket would replace" in libvirtd.hook("new", "prepare", serial).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="V71: it looks like an old log")
 def test_nor_does_a_log_empty_one(libvirtd, path):
     libvirtd.mount(path.parent, "fuse", "no-identity")
     path.write_text("data")
     libvirtd.start("vm", disk(path), key("vm"))
     serial = f"<serial type='file'><source path='{path}'/></serial>"
-    assert libvirtd.hook("new", "prepare", serial).returncode != 0
+    assert "has no identity" in libvirtd.hook("new", "prepare", serial).stderr
+    path.write_text("")
+    assert libvirtd.hook("new", "prepare", serial).returncode == 0
 
 
 def test_the_socket_of_a_backup_or_a_migration_replaces_no_data(hosts, libvirtd, path):

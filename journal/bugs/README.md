@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-348 fixed, 36 open, 6 no fix possible.
+349 fixed, 35 open, 6 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -174,7 +174,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V56](V56.md) | 2 | fixed | The deletion of a logical partition gives those in use other identities | `test_a_logical_partition_is_deleted_only_with_its_whole_lun_in_hand` in `tests/test_libvirt_overwrites.py` |
 | [V57](V57.md) | 2 | fixed | The socket of a backup or a migration replaces an image in use | `test_the_socket_of_a_backup_or_a_migration_replaces_no_data` in `tests/test_libvirt_devices.py`; `test_no_socket_of_a_job_replaces_an_image_in_use` in `tests/libvirt/overwrite_stories.py` |
 | [V58](V58.md) | 2 | fixed | `pool-start` mounts a LUN in use by its label, or beside a reader | `test_a_pool_names_its_devices_by_their_paths` in `tests/test_libvirt_overwrites.py`; `test_a_pool_does_not_mount_an_image_that_a_guest_reads` in `tests/test_libvirt_overwrites.py`; `test_no_pool_mounts_a_lun_that_a_guest_reads` in `tests/libvirt/overwrite_stories.py` |
-| [V71](V71.md) | 2 | open | A log can empty an image that has no identity | `test_nor_does_a_log_empty_one` in `tests/test_libvirt_devices.py` |
+| [V71](V71.md) | 2 | fixed | A log can empty an image that has no identity | `test_nor_does_a_log_empty_one` in `tests/test_libvirt_devices.py` |
 | [V72](V72.md) | 2 | open | A pool whose device was already mounted keeps no lease | `test_nor_on_one_that_was_mounted_before_the_pool_started` in `tests/alone/test_mounted_pools.py` |
 | [W10](W10.md) | 2 | fixed | On NFS, a renamed disk is not noticed at the next request | `rename_on_nfs` in `tools/san/hidden_outages.py` |
 | [W15](W15.md) | 2 | fixed | A host writes for ever to another LUN that has been given its disk's number | `MovedLuns.NoRenewalLandsOnTheOtherLun` in `tools/sim/stories/moved_luns_test.cc` |

@@ -21,4 +21,4 @@ Each call that removes or empties a file in libvirt 9.0's QEMU and storage drive
 
 ## Cost
 
-Such a socket no longer replaces a file that nobody uses. The library stands in front of three more calls, two of which only old clients make and no test does. [V71](V71.md) has what is left.
+Such a socket no longer replaces a file that nobody uses. The library stands in front of three more calls, two of which only old clients make and no test does. [V71](V71.md) closes the same gap for logs.

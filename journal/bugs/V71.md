@@ -1,10 +1,9 @@
 # V71. A log can empty an image that has no identity
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_nor_does_a_log_empty_one` in `tests/test_libvirt_devices.py`
 - **Found by:** a second reader of the fixes
-- **Known issue:** Without automatic leases, a device's log at the path of an image in use empties it, if the storage shows no identity and its locks do not reach across hosts. Turn on automatic leases on every host.
 
 ## How it showed
 
@@ -14,10 +13,10 @@ In the test, a guest may start with its console's log at the path of a running g
 
 It is the rest of [V57](V57.md). No lease stands for such a file, so nothing tells it from the log of the guest's last run.
 
-## Attempts
+## Fix
 
-V57 refuses a socket wherever there is data, and heeds QEMU's lock. For a log, none was built: the same rule would refuse the second start of every guest that keeps its log there.
+Such a file is refused if it has data, as it is for any command that overwrites one. The message names the remedy, which is automatic leases.
 
 ## Cost
 
-None.
+Without those, a guest that keeps a log or an NVDIMM's file on shared storage with no identity cannot start a second time, or arrive, until that file is moved to a local disk.

@@ -42,6 +42,9 @@ Result<> check_outputs(const std::string& xml) {
   }
   std::vector<std::string> files = outputs_in(xml);
   std::erase_if(files, [](const std::string& file) { return !has_data(file); });
+  for (const std::string& file : files) {
+    if (Result<> known = check_has_identity(file, settings); !known) return known;
+  }
   return check_not_in_use(files).and_then([&] {
     const auto locked = std::ranges::find_if(files, is_locked_by_qemu);
     return locked == files.end() ? Result<>()
