@@ -16,6 +16,25 @@ def test_a_disk_that_is_damaged_during_its_repair_is_emptied(bin_dir):
     subprocess.run([bin_dir / "tenure-sim", "seed", "2858", "--luns"], check=True)
 
 
+def test_a_watch_keeps_a_holder_that_an_older_record_lacks(bin_dir):
+    test_the_seed_passes(bin_dir, 13034963)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="L28")
 def test_a_handover_is_prompt_just_after_faults(bin_dir):
     test_the_seed_passes(bin_dir, 12046150)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L30")
+def test_the_judge_lets_a_grant_pass_between_two_kinds_of_cut(bin_dir):
+    test_the_seed_passes(bin_dir, 13041158)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L31")
+def test_a_wipe_soon_after_a_replacement_resets_nobody(bin_dir):
+    test_the_seed_passes(bin_dir, 13035469)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H39")
+def test_a_host_gets_its_id_back_while_two_of_five_disks_are_lost(bin_dir):
+    test_the_seed_passes(bin_dir, 13022127)

@@ -44,6 +44,10 @@ bool Sightings::is_sure() const {
 Task<bool> Sightings::update() {
   if (roster_.disputes().any_since(kNever)) co_return false;
   std::set<HostId> ids = roster_.filters().showing(key_, kStatesSeen);
+  // A record from before the area that showed a holder cannot show that it has gone.
+  for (const auto& [id, sighting] : hosts_) {
+    if (sighting.status.holder && roster_.record(id).stamp < sighting.newest) ids.insert(id);
+  }
   std::erase_if(ids, [this](HostId id) { return !roster_.in_use(id); });
   std::erase_if(hosts_, [&](const auto& host) { return !ids.contains(host.first); });
   bool settled = true;
