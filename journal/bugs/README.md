@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-349 fixed, 35 open, 6 no fix possible.
+350 fixed, 38 open, 6 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -214,6 +214,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H31](H31.md) | 3 | fixed | After a dispute, a claim that awaits a drain spins for ever | `RepeatedEpochs.LeaveADrainThatIsAwaitedWithoutSpinning` in `tools/sim/stories/repeated_epochs_test.cc` |
 | [H34](H34.md) | 3 | fixed | A blind claimant's last record lands after its verdict, and opens a dispute | `LateRecords.OpenNoDisputeForALaterDaemon` in `tools/sim/stories/late_records_test.cc` |
 | [H35](H35.md) | 3 | open | A dispute opens while the only array that shows a blind claimant's successor is down | `StrandedRecords.OpenNoDisputeWhileAnotherArrayIsDown` in `tools/sim/open_bugs/stranded_records_test.cc` |
+| [H39](H39.md) | 3 | open | A host that asks for one ID does not get it back while two of five disks are lost | `test_a_host_gets_its_id_back_while_two_of_five_disks_are_lost` in `tests/test_open_seeds.py` |
 | [L3](L3.md) | 3 | fixed | A presenter that dies makes a held lease show as free, and kills a later offer | `DeadPresenter.NeverMakesStatusShowAHeldLeaseAsFree`, `DeadPresenter.NeverMakesAWatchSayThatNobodyLeads`, `DeadPresenter.DoesNotUseUpAnOfferThatIsMadeAfterItsVerdict` in `tools/sim/stories/dead_presenters_test.cc` |
 | [L8](L8.md) | 3 | fixed | A watcher does not hear of a leader whose ring was lost | `LostRings.ALeaderWhoseWritesFailForAMomentIsHeardOfOnceItHasRecovered`, `LostRings.ALeaderWhoseDaemonRestartsIsHeardOfOnceItHasResumed` in `tools/sim/stories/lost_rings_test.cc` |
 | [L9](L9.md) | 3 | fixed | A writer that waits for a live host's drain keeps readers out for the whole outage | `DrainWaiters.AWriterThatWaitsForALiveHostsDrainLetsAReaderPass` in `tools/sim/stories/drain_waiters_test.cc` |
@@ -224,6 +225,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L23](L23.md) | 3 | fixed | One early presenter of a share keeps out its host's other readers | `ShareHandover.AnEarlyPresenterLetsItsHostsOtherReadersBy` in `tools/sim/stories/shares_test.cc` |
 | [L24](L24.md) | 3 | fixed | A watch shows an offer that waits for a drain as a holder with no value | `OfferOverStrays.ShowsToAWatch`, `OfferThatAwaitsItsGiversWrites.KeepsItsValueUntilItIsMade` in `tools/sim/stories/covered_offers_test.cc` |
 | [L27](L27.md) | 3 | fixed | On slow disks, a reader beside early presenters gets no answer | `ShareHandover.EarlyPresentersCutNoFirstBallotShort` in `tools/sim/stories/shares_test.cc` |
+| [L29](L29.md) | 3 | fixed | A watch says for good that a held lease is free | `test_a_watch_keeps_a_holder_that_an_older_record_lacks` in `tests/test_open_seeds.py` |
 | [M3](M3.md) | 3 | fixed | A host with no rival loses the claim of its ID, every fence time | `ShortOfADisk.AHostGetsItsIdBackThoughOneDiskIsSlowToDrain` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [M4](M4.md) | 3 | fixed | A ballot's roll call never waits for a slow disk | `LameBallots.WaitForTheRollCallOfASlowDiskThatTheReadPassedOver` in `tools/sim/stories/lame_ballots_test.cc` |
 | [M5](M5.md) | 3 | fixed | A host that cannot vote still claims, and keeps everybody out | `HostThatCannotVote.MakesNoClaim`, `HostThatCannotVote.WithdrawsAClaimThatItHadMade`, `HostThatCannotVote.LeavesItsPlaceInLine` in `tools/sim/stories/lame_ballots_test.cc` |
@@ -312,6 +314,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L15](L15.md) | 4 | fixed | A reader waits for the verdict on a host that has no share | `ReadersPastAWriter.AwaitNoVerdictOnASilentHostThatHasNoShare` in `tools/sim/stories/readers_past_a_writer_test.cc` |
 | [L18](L18.md) | 4 | fixed | A call for all or none runs twice as far past its wait | `Together.BeginsNoSecondAttemptAfterItsWait` in `tools/sim/stories/together_test.cc` |
 | [L28](L28.md) | 4 | open | A handover can take over half a second on healthy disks | `test_a_handover_is_prompt_just_after_faults` in `tests/test_open_seeds.py` |
+| [L31](L31.md) | 4 | open | A disk that is wiped while a replaced one waits to vote resets hosts | `test_a_wipe_soon_after_a_replacement_resets_nobody` in `tests/test_open_seeds.py` |
 | [M1](M1.md) | 4 | fixed | A failover crawls if the verdict's giver cannot reach the image's slow array | `test_a_bystander_that_lacks_the_slow_image_disk_does_not_delay_the_failover` in `tests/test_late_failovers.py` |
 | [M7](M7.md) | 4 | fixed | A read that has waited long waits as long again before it passes over a hung disk | `ShortOfADisk.AReadThatHasWaitedLongSoonPassesOverAHungDisk` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [M8](M8.md) | 4 | fixed | A host that joins just after a restore never renews on that disk | `ShortOfADisk.AHostThatJoinsJustAfterARestoreRenewsOnThatDisk` in `tools/sim/stories/short_of_a_disk_test.cc` |
@@ -396,6 +399,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [G9](G9.md) | 5 | fixed | A test restarted a disk whose last process still had the port | `test_a_process_runs_until_its_last_thread_ends` in `tests/test_rig.py` |
 | [H10](H10.md) | 5 | fixed | A disk is shown as degraded for a write that was lost long ago | `ShortOfADisk.AClaimsLostWriteDoesNotLeaveTheDiskDegraded` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [L22](L22.md) | 5 | fixed | The seeds' operator leaves a disk whose signpost went bad during its repair | `test_a_disk_that_is_damaged_during_its_repair_is_emptied` in `tests/test_open_seeds.py` |
+| [L30](L30.md) | 5 | open | The judge takes two kinds of cut for one outage | `test_the_judge_lets_a_grant_pass_between_two_kinds_of_cut` in `tests/test_open_seeds.py` |
 | [M9](M9.md) | 5 | fixed | The checker reports a breach of promise 5 that did not happen | `Majority.PassesAWriteThatWaitedInAStallBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInFaultsThatOverlap` in `tools/judge/checks/checker_test.cc`; `test_a_claim_that_waited_in_a_stall_is_no_breach_when_writes_are_then_cut` in `tests/test_simulator.py` |
 | [T67](T67.md) | 5 | fixed | The black-box check can never add `--vacated` to a repair | `test_a_refused_repair_is_tried_again_as_the_refusal_says` in `tests/test_blackbox_repair.py` |
 | [W12](W12.md) | 5 | fixed | `scripts/test-qemu shut_down` cannot pass | `shut_down` in `tools/qemu/endurance.py` |
