@@ -1,7 +1,29 @@
 # What the fixes of 0.3.0 cost
 
+Release 0.2.0 (`f5355df`) and `f6c5b68` ran `scripts/bench storm cold-start lone churn handover` in turn, three times each, with 800 hosts as real
+processes on a separate machine with 32 cores. Nothing was tuned or left out. No run failed or had a reset.
+[Performance](../docs/performance.md#with-real-processes) has the method and 0.3.0's figures.
+
+| Work | 0.2.0, median and range | 0.3.0's median against it | Its worst run against that median |
+| --- | --- | --- | --- |
+| `storm`, the last lease | 46.23 s (46.22 to 46.23) | The same | The same |
+| `storm`, read from an array | 1,408 MiB (1,332 to 1,734) | 17% less | 17% less |
+| `cold-start` | 0.69 s (0.67 to 0.70) | 22% longer | 30% longer |
+| `lone`, p50 | 3.78 ms (3.49 to 4.05) | **93% longer** | 98% longer |
+| `lone`, p99 | 11.9 ms (11.4 to 12.3) | 20% shorter | 18% shorter |
+| `churn`, p50 | 5.53 ms (4.28 to 8.38) | **67% longer** | 69% longer |
+| `churn`, p99 | 17.7 ms (17.7 to 18.3) | 8% shorter | 6% shorter |
+| `churn`, refused as busy, of 14,941 | 188 (182 to 192) | 23% more | 24% more |
+| `handover`, p50 | 6.55 ms (6.51 to 6.94) | **101% longer** | 114% longer |
+| `handover`, p99 | 20.6 ms (20.4 to 21.1) | 15% longer | 20% longer |
+
+All 697 handovers took place in every run, and the slowest took 32.3 ms against 0.2.0's 26.4.
+Both releases missed the targets of the lone acquire, the p99s of churn and handovers, and the storm's bytes.
+
+## An earlier comparison, without handovers
+
 Release 0.2.0 (`f5355df`) and `f906dc9` ran `scripts/bench` in turn, three times each, with 800 hosts as real processes on a separate machine with
-32 cores. Nothing was tuned, and no run had a reset. [Performance](../docs/performance.md#with-real-processes) has the method and 0.3.0's figures.
+32 cores. Nothing was tuned, and no run had a reset.
 
 | Work | 0.2.0, median and range | 0.3.0 against it |
 | --- | --- | --- |
