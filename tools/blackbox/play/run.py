@@ -50,6 +50,7 @@ async def _play(cluster: Cluster, load: Load, hosts: int, length: float, traps: 
     await asyncio.gather(drills.try_what_must_be_refused(cluster), hold_contests(cluster))
     await restart_every_daemon(cluster, load, length / 6 - 1)
     await drills.stall_every_array(cluster)
+    await cluster.all_joined()
     await asyncio.gather(drills.hang_hosts(cluster),
                          drills.pause_an_array_under_a_dying_holder(cluster))
     await drills.kill_leaders_under_a_stall(cluster)
