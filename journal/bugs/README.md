@@ -397,7 +397,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [G5](G5.md) | 5 | fixed | Fault tests were weakened, and not restored | `Generators.ChaosAsksForEveryLeaseBeforeItsLastPowerCut` in `tools/judge/generators/generators_test.cc`; `test_starved_arrays_reset_nobody`, `test_starved_arrays_meet_their_targets` in `tests/slow/test_sick_rows.py` |
 | [G7](G7.md) | 5 | fixed | A test's disk server died now and then, and failed CI | `test_a_disk_outlives_clients_that_hang_up`, `test_only_the_rig_starts_an_nbdkit_that_listens` in `tests/test_rig.py` |
 | [G9](G9.md) | 5 | fixed | A test restarted a disk whose last process still had the port | `test_a_process_runs_until_its_last_thread_ends` in `tests/test_rig.py` |
-| [G10](G10.md) | 5 | fixed | A pause of the whole machine failed CI | `test_a_paused_run_counts_neither_as_passed_nor_as_failed`, `test_a_run_without_a_pause_is_the_only_one` in `tests/test_unpaused.py` |
+| [G10](G10.md) | 5 | fixed | A pause of the whole machine failed CI | `test_a_paused_run_counts_neither_as_passed_nor_as_failed`, `test_a_run_without_a_pause_is_the_only_one`, `test_a_pause_pardons_no_other_test` in `tests/test_pauses.py` |
 | [H10](H10.md) | 5 | fixed | A disk is shown as degraded for a write that was lost long ago | `ShortOfADisk.AClaimsLostWriteDoesNotLeaveTheDiskDegraded` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [L22](L22.md) | 5 | fixed | The seeds' operator leaves a disk whose signpost went bad during its repair | `test_a_disk_that_is_damaged_during_its_repair_is_emptied` in `tests/test_open_seeds.py` |
 | [L30](L30.md) | 5 | open | The judge takes two kinds of cut for one outage | `test_the_judge_lets_a_grant_pass_between_two_kinds_of_cut` in `tests/test_open_seeds.py` |

@@ -99,9 +99,9 @@ def test_a_past_mounts_device_is_not_opened_for_each_lease(
     assert program.stdout.readline() == "held\n"
     mount(volume)
     assert hosts[0].gets("other")  # A release looks at the mounts.
-    volume.unmount()
     with open(libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC), "rb", buffering=0) as events:
         assert libc.inotify_add_watch(events.fileno(), bytes(node), opens_and_closes) > 0
+        volume.unmount()
         program.kill()
         assert all(hosts[1].gets(f"vm{number}", wait=PATIENCE) for number in (0, 99, count - 1))
         assert 0 < len(events.read(1 << 20)) // (2 * event_size) < count

@@ -75,11 +75,12 @@ def mount(volume, options="rw"):  # noqa: F811
 
 
 def moves_at_once(hosts):
-    def waits():
-        return "which its holder mounted" in hosts[0].tenure("status", "vm").stdout
+    def fate():
+        if "which its holder mounted" in hosts[0].tenure("status", "vm").stdout:
+            return "kept"
+        return hosts[1].gets("vm") and "moved"
 
-    eventually(lambda: waits() or hosts[1].gets("vm"))
-    return not waits()
+    return eventually(fate) == "moved"
 
 
 def assert_kept_until(hosts, unmount, lease="vm"):

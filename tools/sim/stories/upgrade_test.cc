@@ -175,7 +175,9 @@ TEST(Upgrade, ADiskThatIsLeftOutIsRepairedAfterwards) {
   ASSERT_TRUE(cluster.maintains({.without = DiskSet().set(kB)}));
   ASSERT_TRUE(cluster.start_all());
   EXPECT_THAT(cluster.view(kRival).disks[kB].detail, HasSubstr("tenure disk repair 1"));
-  ASSERT_FALSE(cluster.repair(kHolder, kB));
+  const Result<> refused = cluster.repair(kHolder, kB);
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error(), HasSubstr("add --vacated"));
   ASSERT_TRUE(cluster.repair(kHolder, kB, true));
   EXPECT_FALSE(cluster.old_label(kB));
   EXPECT_GT(cluster.acquire(kRival, image_on(kB), 5min).generation, cluster.before);
