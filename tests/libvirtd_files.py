@@ -121,11 +121,11 @@ class Libvirtd:
             '#lock_manager = "lockd"\r\n' + ('\tlock_manager="sanlock" # Tenure\r\n' * locking))
         (self.root / "etc/libvirt/qemu-sanlock.conf").write_text(driver)
 
-    def mount(self, folder, kind="nfs4", source="filer:/vms"):
+    def mount(self, folder, kind="nfs4", source="filer:/vms", options="addr=10.0.0.1"):
         """Shows that folder as one of a file server's."""
         mounts = self.root / "proc/self/mounts"
         mounts.parent.mkdir(parents=True, exist_ok=True)
-        mounts.write_text(f"{source} {folder} {kind} addr=10.0.0.1 0 0\n")
+        mounts.write_text(f"{source} {folder} {kind} {options} 0 0\n")
 
     def configure_tenure(self, text):
         (self.root / "etc/tenure").mkdir(exist_ok=True)

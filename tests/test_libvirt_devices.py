@@ -154,6 +154,7 @@ def test_a_device_that_can_have_no_lease_is_refused(hosts, filer, path):
     filer.start("vm", key("vm"), pci_device(filer, "01", "0x030000"), memory.format("/local"))
     for device, why in ((pci_device(filer, "3b", "0x0c0400"), "LUNs behind adapter"),
                         ("<hostdev type='scsi_host'><source wwpn='naa.1'/></hostdev>", "naa.1"),
+                        (disk("/label' fdgroup='images"), "fdgroup"),
                         (memory.format(path), "persistent memory")):
         assert why in filer.launch("new", device, key("new")).outcome
         assert why in Guard(hosts[0], "plug", "vm", xml=device).refusal

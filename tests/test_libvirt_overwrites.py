@@ -1,6 +1,8 @@
 """Commands that could overwrite an image in use. scripts/test-libvirt has the commands."""
 
 import os
+import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,6 +18,7 @@ from test_libvirt_handovers import image_array_stalled
 from test_libvirt_images import UNMAPPED, await_free, filer, key, path  # noqa: F401
 from test_libvirt_library import library, library_path  # noqa: F401
 from test_libvirt_preload import HELD, overlay_of
+from test_restart import kill_daemon, resume
 
 # flake8: noqa: F811
 
@@ -369,3 +372,45 @@ def test_only_a_cluster_file_system_is_mounted_twice(hosts, filer, path, kind, s
     assert HELD in (second.refusal or "") if kind == "ext4" else second.refusal is None
     writer = filer.launch("vm", disk(path, "<shareable/>"), key("vm"))
     assert "Failed to acquire lock" in writer.outcome
+
+
+def make_ext4(path, *options):
+    os.truncate(path, 16 << 20)
+    subprocess.run(["/usr/sbin/mkfs.ext4", "-qF", *options, path], check=True)
+
+
+def put(path, offset, data):
+    with open(path, "r+b") as file:
+        os.pwrite(file.fileno(), data, offset)
+
+
+@pytest.mark.parametrize("kind", ["btrfs", "ext4", "f2fs", "option"])
+def test_no_pool_mounts_a_file_system_that_has_a_second_device(hosts, filer, path, kind):
+    xml = pool("fs", path)
+    if kind == "btrfs":
+        put(path, 0x10040, b"_BHRfS_M" + bytes(64) + (1).to_bytes(8, "little"))
+    elif kind == "f2fs":
+        put(path, 1024, b"\x10\x20\xf5\xf2" + bytes(3068))
+    else:
+        make_ext4(path)
+    options = "<fs:mount_opts xmlns:fs='x'><fs:option name='{}'/></fs:mount_opts></pool>"
+    Guard(hosts[0], "pool", "start", xml=xml.replace("</pool>", options.format("subvol=/a"))).end()
+    if kind == "option":
+        xml = xml.replace("</pool>", options.format("noatime,logdev=/dev/b"))
+    else:
+        put(path, *{"btrfs": (0x10088, b"\2"), "ext4": (1024 + 0xd0, b"a journal's UUID"),
+                    "f2fs": (1024 + 2201, b"/dev/a")}[kind])
+    assert "second device" in (Guard(hosts[0], "pool", "start", xml=xml).refusal or "")
+
+
+def test_an_unplug_waits_for_a_daemon_that_is_away(hosts, filer, driver, path):
+    guest = driver(filer.start("vm", key("vm")))
+    guest.attach(named(path))
+    kill_daemon(hosts[0])
+    restart = threading.Timer(1, resume, [hosts[0]])
+    restart.start()
+    try:
+        guest.detach(*guest.resources)
+    finally:
+        restart.join()
+    filer.start("next", disk(path), key("next"))

@@ -17,6 +17,7 @@ from test_libvirt_overwrites import REMOTE, lease_count, pool
 
 SHAREABLE = "<shareable/>"
 WHOLE = network_disk("rbd", "pool/lun", extra=SHAREABLE)
+READ = WHOLE.replace(SHAREABLE, READ_ONLY)
 IN_USE = "shared by host alpha"
 
 
@@ -42,10 +43,28 @@ def test_a_shareable_whole_and_a_writer_of_a_part_keep_each_other_out(libvirtd, 
     libvirtd.start("second", second, lease("second"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="V70: both only share the whole")
 def test_no_pool_mounts_a_part_of_a_lun_that_a_guest_reads(hosts, libvirtd, part):
-    libvirtd.start("reader", WHOLE.replace(SHAREABLE, READ_ONLY), lease("reader"))
-    assert Guard(hosts[0], "pool", "start", xml=pool("fs", part)).refusal
+    libvirtd.start("reader", READ, lease("reader"))
+    assert IN_USE in (Guard(hosts[0], "pool", "start", xml=pool("fs", part)).refusal or "")
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["part first", "whole first"])
+def test_a_reader_of_a_whole_and_a_writer_of_a_part_keep_each_other_out(libvirtd, part, order):
+    first, second = [disk(part), READ][::order]
+    qemu = libvirtd.start("first", first, lease("first"))
+    assert IN_USE in libvirtd.launch("second", second, lease("second")).outcome
+    qemu.process.kill()
+    qemu.process.wait()
+    libvirtd.start("second", second, lease("second"))
+
+
+def test_a_part_is_free_once_the_whole_is_ejected(hosts, libvirtd, part):
+    qemu = libvirtd.start("reader", lease("reader"), READ)
+    eject = Guard(hosts[0], "plug", "reader", xml="<disk device='cdrom'/>")
+    qemu.devices.pop()
+    qemu.save()
+    eject.end()
+    libvirtd.start("writer", disk(part), lease("writer"))
 
 
 def test_each_kind_still_runs_beside_its_own(libvirtd, part):

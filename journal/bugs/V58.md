@@ -19,4 +19,4 @@ A command that writes a pool's device is refused unless that is a full path, and
 
 ## Cost
 
-A source such as `LABEL=data` must become `/dev/disk/by-label/data`. Without automatic leases, no pool mounts shared storage that has no identity. [V70](V70.md) has what is left.
+A source such as `LABEL=data` must become `/dev/disk/by-label/data`. Without automatic leases, no pool mounts shared storage that has no identity. [V70](V70.md) has the rest.

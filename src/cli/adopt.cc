@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/json.h"
 #include "libvirt/adoption.h"
+#include "libvirt/mounts.h"
 
 namespace tenure::cli {
 namespace {
@@ -28,14 +29,16 @@ std::string_view outcome_of(Protection::Kind kind) {
   }
 }
 
-std::string line_for(const std::string& guest, const Protection& now) {
+std::string line_for(const std::string& name, const Protection& now, bool is_pool = false) {
   if (speaks_json()) {
-    return as_line({{"guest", guest},
+    return as_line({{"guest", is_pool ? Json() : Json(name)},
+                    {"pool", is_pool ? Json(name) : Json()},
                     {"outcome", outcome_of(now.kind)},
                     {"reason", now.is_sound() ? Json() : Json(now.detail)},
                     {"remedy", now.is_sound() ? Json() : Json(now.remedy)}});
   }
-  const std::string line = fmt::format("{}: {}", printable(guest), outcome_of(now.kind));
+  const std::string line =
+      fmt::format("{}{}: {}", is_pool ? "pool " : "", printable(name), outcome_of(now.kind));
   if (now.is_sound()) return line + "\n";
   return fmt::format("{}: {}\n  {}.\n", line, printable(now.detail), printable(now.remedy));
 }
@@ -56,6 +59,10 @@ int adopt_all(const std::string& socket) {
     const Expected<Protection> now = outcomes[i].get();
     if (!now) return report(now.error());
     if (!print(line_for(qemus[i].guest, *now)) || !now->is_sound()) exit_code = kFailed;
+  }
+  for (const libvirt::Pool& pool : libvirt::mounted_pools(libvirtd)) {
+    const Protection now = libvirt::adopt_pool(pool, libvirtd.settings(), socket);
+    if (!print(line_for(pool.name, now, true)) || !now.is_sound()) exit_code = kFailed;
   }
   if (!qemus.empty() && !libvirtd.settings().locking)
     say("libvirt's lock manager is off, so leases follow no migration or restart: see tenure "

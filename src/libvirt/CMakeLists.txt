@@ -3,8 +3,9 @@ target_link_libraries(sanlock_text PUBLIC fmt::fmt tl::expected PRIVATE md)
 
 find_package(pugixml REQUIRED)
 add_library(guests STATIC adoption.cc arrays.cc caches.cc devices.cc gates.cc guest_leases.cc
-  guest_xml.cc headers.cc images.cc libvirtd.cc notes.cc outputs.cc overlaps.cc patience.cc
-  qcow2.cc rewrites.cc save_file.cc saved_guests.cc storage.cc uses.cc)
+  guest_xml.cc headers.cc images.cc libvirtd.cc mounts.cc notes.cc outputs.cc overlaps.cc
+  patience.cc qcow2.cc rewrites.cc save_file.cc saved_guests.cc storage.cc superblocks.cc
+  uses.cc)
 target_link_libraries(guests PUBLIC config libtenure sanlock_text
   PRIVATE platform PkgConfig::xxhash pugixml::pugixml wire)
 
@@ -26,8 +27,7 @@ set_target_properties(tenure-qemu-img PROPERTIES
   OUTPUT_NAME qemu-img RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/tenure/libvirt)
 
 add_executable(tenure-libvirt-guard
-  guard/departures.cc guard/gains.cc guard/helpers.cc guard/main.cc guard/mounts.cc guard/pools.cc
-  guard/saves.cc)
+  guard/departures.cc guard/gains.cc guard/helpers.cc guard/main.cc guard/pools.cc guard/saves.cc)
 target_link_libraries(tenure-libvirt-guard PRIVATE guests platform)
 add_library(tenure-libvirt-preload MODULE
   preload/calls.cc preload/guard.cc preload/guests.cc preload/naming.cc preload/pools.cc

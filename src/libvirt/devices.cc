@@ -21,6 +21,12 @@ bool is_adapter(const std::string& device, const Settings& settings) {
 }  // namespace
 
 Result<> check_devices(const GuestStatus& guest, const Settings& settings) {
+  if (!guest.fd_groups.empty()) {
+    return failure(
+        "nothing shows which image comes as fdgroup {}, so it would get no lease. Name it by its "
+        "path alone",
+        in_quotes(guest.fd_groups[0]));
+  }
   for (const std::string& device : guest.scsi_devices) {
     // Tapes and the like have other types.
     const std::string type = first_line(settings.root / "sys/bus/scsi/devices" / device / "type");
@@ -38,6 +44,20 @@ Result<> check_devices(const GuestStatus& guest, const Settings& settings) {
     return failure(
         "both ends of a migration would write persistent memory {}. Keep it on this host",
         in_quotes(path));
+  }
+  return {};
+}
+
+Result<> check_not_mounted(const GuestStatus& guest, const Settings& settings) {
+  for (const std::string& image : guest.images) {
+    if (is_address(image)) continue;
+    const bool is_read = std::ranges::count(guest.read_only, image) != 0 &&
+                         std::ranges::count(guest.disks, image, &GuestStatus::Disk::path) == 0;
+    for (const Mount& mount : mounts_on(image, settings.root)) {
+      if (is_read && !mount.writable) continue;
+      return failure("disk {} is in use by this host, which has {} mounted on {}", in_quotes(image),
+                     in_quotes(mount.source), in_quotes(mount.folder));
+    }
   }
   return {};
 }

@@ -1,14 +1,18 @@
 #pragma once
 
-// What a guest has besides its disks, through which it could write to shared storage.
+// The devices of a guest that no lease guards.
 
 #include "base/result.h"
 #include "libvirt/libvirtd.h"
 
 namespace tenure::libvirt {
 
-// Fails for one that can be given no lease: a LUN or a storage adapter that is passed through, or
-// persistent memory on shared storage.
+// Fails for one that can be given no lease: a LUN or a storage adapter that is passed through, an
+// image that comes as a descriptor, or persistent memory on shared storage.
 Result<> check_devices(const GuestStatus& guest, const Settings& settings);
+
+// Fails if this host has mounted a disk that the guest writes, or writes one that it reads. Call it
+// once the guest has its leases, which wait for a pool that is starting.
+Result<> check_not_mounted(const GuestStatus& guest, const Settings& settings);
 
 }  // namespace tenure::libvirt

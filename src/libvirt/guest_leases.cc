@@ -72,10 +72,12 @@ void add_shares(const GuestStatus& guest, const Settings& settings,
   }
 }
 
-// A <shareable/> disk that was copied to a network disk has that to itself.
+// A <shareable/> disk that was copied to a network disk has that to itself. So may a reader, after
+// a snapshot.
 bool is_needless(const LeaseRequest& lease, const std::vector<Holding>& holdings) {
   return std::ranges::any_of(holdings, [&](const Holding& held) {
-    return !held.shared && mark_of_sharers(held.name) == lease.name;
+    return !held.shared &&
+           (mark_of_sharers(held.name) == lease.name || mark_of_readers(held.name) == lease.name);
   });
 }
 
@@ -138,6 +140,8 @@ void add_wholes(const GuestStatus& guest, const Settings& settings,
           {.name = name, .image_disks = part.image_disks, .shared = true, .image = part.image});
     };
     if (part.shared && !only_reads(guest, part)) share(mark_of_sharers(part.name));
+    if (part.shared && only_reads(guest, part) && can_have_parts(part.image))
+      share(mark_of_readers(part.name));
     for (const std::string& whole : leases_of_wholes(part.image, settings)) {
       share(whole);
       if (!part.shared) share(mark_of_parts(whole));

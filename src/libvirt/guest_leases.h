@@ -27,7 +27,7 @@ std::string path_of_automatic(const std::string& lease, const Settings& settings
 
 // Each is listed once. It lacks the automatic leases of the volumes that have no known path.
 Result<std::vector<LeaseRequest>> leases_of(const GuestStatus& guest, const Settings& settings);
-// For each identity lease among those, the shares of what its image is a part of, and a writer's
+// For each identity lease among those, the shares of what its image is a part of, and their
 // marks: see overlaps.h.
 void add_wholes(const GuestStatus& guest, const Settings& settings,
                 std::vector<LeaseRequest>& leases);

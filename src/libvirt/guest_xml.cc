@@ -220,6 +220,7 @@ void read_disks(const pugi::xml_node& devices, const fs::path& pools, GuestStatu
       disks_at(devices, kReadOnly, pools), [](const auto& disk) { return disk.image().empty(); });
   for (const auto& source : devices.select_nodes("hostdev[@type = 'scsi'][not(readonly)]/source"))
     guest.scsi_devices.push_back(scsi_device_at(source.node()));
+  guest.fd_groups = attributes_at(devices, "disk//source/@fdgroup | ../os/nvram/source/@fdgroup");
   guest.adapters = attributes_at(devices, "hostdev[@type = 'scsi_host']/source/@wwpn");
   for (const auto& address : devices.select_nodes("hostdev[@type = 'pci']/source/address")) {
     const auto part = [&](const char* name) { return address.node().attribute(name).as_uint(); };
@@ -361,8 +362,13 @@ std::string memory_file_in(const std::string& snapshot) {
 Pool read_pool(const std::string& xml) {
   pugi::xml_document document;
   document.load_string(xml.c_str());
-  return {text_at(document, "pool/@type"), attributes_at(document, "pool/source/device/@path"),
-          text_at(document, "pool/source/format/@type")};
+  const pugi::xml_node pool = document.select_node("pool | poolstate/pool").node();
+  return {text_at(pool, "@type"),
+          attributes_at(pool, "source/device/@path"),
+          text_at(pool, "source/format/@type"),
+          text_at(pool, "name"),
+          text_at(pool, "target/path"),
+          attributes_at(pool, "*[contains(name(), 'mount_opts')]/*/@name")};
 }
 
 std::optional<std::string> io_uring_disk(const std::string& definition) {

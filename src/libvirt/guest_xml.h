@@ -63,6 +63,7 @@ struct GuestStatus {
   std::vector<Disk> headed;            // Its qcow2 and VMDK images, which can name data files.
   std::vector<Disk> firmware;          // Its NVRAM, and a loader that it can write.
   bool reads_unknown_volume = false;   // One whose path only libvirtd knows.
+  std::vector<std::string> fd_groups;  // By which images come as descriptors.
   // The SCSI <hostdev>s that it can write, as in "3:0:0:1" or "iscsi://IQN/1".
   std::vector<std::string> scsi_devices;
   // Its PCI and vhost-scsi <hostdev>s, as in "0000:03:00.0" or "naa.5001".
@@ -116,7 +117,11 @@ struct Pool {
   std::string kind;
   std::vector<std::string> devices;
   std::string format;
+  std::string name;
+  std::string folder;
+  std::vector<std::string> options;  // Of its mount.
 };
+// From a definition or a status.
 Pool read_pool(const std::string& xml);
 
 // The target of the first writable disk that uses io_uring, in a guest's definition.

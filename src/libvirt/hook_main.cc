@@ -21,6 +21,7 @@
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/outputs.h"
+#include "libvirt/patience.h"
 #include "libvirt/saved_guests.h"
 #include "libvirt/state.h"
 #include "libvirt/storage.h"
@@ -198,7 +199,10 @@ void release_network_disks(const Libvirtd& libvirtd, const GuestStatus& before) 
   for (const std::string& image : now->images) {
     for (const std::string& whole : leases_of_wholes(image, settings)) gone.erase(whole);
   }
-  if (!gone.empty()) (void)Proxy(now->pid).release({gone.begin(), gone.end()});
+  if (gone.empty()) return;
+  const Proxy proxy(now->pid);
+  await_daemon(proxy);
+  (void)proxy.release({gone.begin(), gone.end()});
 }
 
 // It follows every change for a while, and tries again: the hook of an unplug may still be

@@ -13,13 +13,14 @@
 #include "libvirt/storage.h"
 #include "platform/file_descriptor.h"
 #include "platform/small_files.h"
+#include "wire/image_leases.h"
 
 namespace tenure::libvirt {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kIdentities = "__LIBVIRT__IMAGES__/";
+constexpr std::string_view kIdentities = wire::kImageLeasePrefix;
 
 std::vector<fs::path> names_in_dev() {
   std::vector<fs::path> names;
@@ -73,6 +74,11 @@ std::vector<std::string> leases_of_wholes(const std::string& path, const Setting
   return names;
 }
 
+bool can_have_parts(const std::string& image) {
+  std::error_code missing;
+  return is_address(image) || fs::is_block_file(image, missing);
+}
+
 std::string handover_lease(const GuestStatus& guest, const GuestStatus::Disk& disk) {
   return std::string(kIdentities) + automatic_key(guest.uuid + " " + disk.target);
 }
@@ -89,7 +95,7 @@ std::vector<std::string> leases_of_image(const std::string& path, const Settings
 std::vector<std::string> every_lease_of(const std::string& image, const Settings& settings) {
   std::vector<std::string> names = leases_of_image(image, settings);
   if (const auto identity = identity_lease(image, settings))
-    names.push_back(mark_of_sharers(*identity));
+    names.insert(names.end(), {mark_of_sharers(*identity), mark_of_readers(*identity)});
   for (const std::string& whole : leases_of_wholes(image, settings))
     names.insert(names.end(), {whole, mark_of_parts(whole)});
   return names;

@@ -19,6 +19,8 @@ bool lacks_identity(const std::string& path, const Settings& settings);
 // The identity leases of what the image is a part of. Its user shares them, which keeps out a
 // writer of the whole, and no user of another part.
 std::vector<std::string> leases_of_wholes(const std::string& path, const Settings& settings);
+// No file is such a whole.
+bool can_have_parts(const std::string& image);
 // A share is never handed over, so nothing would drain a <shareable/> disk at a migration. The
 // guest has this exclusive lease for that.
 std::string handover_lease(const GuestStatus& guest, const GuestStatus::Disk& disk);

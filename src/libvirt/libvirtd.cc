@@ -149,6 +149,16 @@ std::vector<GuestStatus> Libvirtd::known_guests() const {
   return guests;
 }
 
+std::vector<Pool> Libvirtd::known_pools() const {
+  std::vector<Pool> found;
+  for (const fs::path& folder : {pools(), etc_ / "storage"}) {
+    for (const fs::path& file : entries_of(folder)) {
+      if (file.extension() == ".xml") found.push_back(read_pool(text_of(file)));
+    }
+  }
+  return found;
+}
+
 GuestStatus Libvirtd::definition(const std::string& guest) const {
   return read_definition(text_of(etc_ / "qemu" / (guest + ".xml")), pools());
 }

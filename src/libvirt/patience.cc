@@ -117,9 +117,12 @@ Expected<> patiently(const std::function<Expected<>()>& hold) {
 
 void await_daemon(const GuestStatus& guest) {
   const bool moves = guest.is_arriving() || guest.is_leaving() || guest.is_being_saved();
-  if (guest.state != "running" && !moves) return;
+  if (guest.state == "running" || moves) await_daemon(Proxy(guest.pid));
+}
+
+void await_daemon(const Proxy& proxy) {
   for (const auto deadline = Clock::now() + kPatience; Clock::now() < deadline;) {
-    const auto listed = Proxy(guest.pid).list();
+    const auto listed = proxy.list();
     if (listed || listed.error().code != ErrorCode::kDisconnected) return;
     std::this_thread::sleep_for(100ms);
   }

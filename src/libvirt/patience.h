@@ -5,7 +5,7 @@
 #include <string>
 
 #include "libvirt/guest_xml.h"
-#include "tenure/types.h"
+#include "tenure/proxy.h"
 
 namespace tenure::libvirt {
 
@@ -22,5 +22,7 @@ Expected<> patiently(const std::function<Expected<>()>& hold);
 // libvirt asks only once, and kills a guest that is refused in a reboot or in post-copy. So for
 // one that runs, migrates or is being saved, this waits for as long as a daemon has to come back.
 void await_daemon(const GuestStatus& guest);
+// The same for any. Call it before the release of an image, which libvirt never tries again.
+void await_daemon(const Proxy& proxy);
 
 }  // namespace tenure::libvirt

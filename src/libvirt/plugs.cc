@@ -19,6 +19,8 @@
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/notes.h"
+#include "libvirt/overlaps.h"
+#include "libvirt/patience.h"
 #include "libvirt/resource.h"
 #include "libvirt/storage.h"
 #include "libvirt/uses.h"
@@ -60,7 +62,9 @@ Expected<> start_sharing(const std::string& image, const Settings& settings,
   if (names.size() < 2 || !std::ranges::all_of(names, is_held)) return {};
   const std::vector shares{to_read(names[1], image, settings), to_read(names[0], image, settings)};
   const std::vector<LeaseRequest> gates = gates_of(shares);
-  // With a writer at the gate, the leases stay exclusive.
+  const std::vector marks{to_read(mark_of_readers(names[1]), image, settings)};
+  // Without its mark, or with a writer at the gate, the leases stay exclusive.
+  if (can_have_parts(image) && !proxy.hold(marks, kWaitForStart)) return {};
   return shut_gates(gates, proxy) ? share_behind(gates, shares, proxy) : Expected<>();
 }
 
@@ -237,11 +241,16 @@ Expected<> release_unused(const Libvirtd& libvirtd, const GuestStatus& guest,
   // Only its path shows whether QEMU has a snapshot's overlay open, as the status may lack it.
   if (guest.job == "snapshot" && !(named && is_closed(guest, named->path))) unused.clear();
   Expected<> done = check_guarded_without(guest, settings, unused);
-  if (done && !unused.empty())
+  if (done && !unused.empty()) {
+    // The unplug of a <lease> just fails.
+    if (std::ranges::any_of(unused, is_identity) || std::ranges::any_of(unused, is_automatic))
+      await_daemon(proxy);
     done = guest.is_in_limbo ? begin_release(unused, guest.pid) : release_for_good(unused, proxy);
+  }
   // A paused QEMU may have closed for writing what it will write again.
   for (const std::string& image : images) {
     if (!done || guest.state != "running" || use_of(guest, image) != Use::kReads) continue;
+    await_daemon(proxy);
     done = proxy.list().and_then(
         [&](const auto& holdings) { return start_sharing(image, settings, holdings, proxy); });
   }

@@ -13,6 +13,7 @@
 #include "base/time.h"
 #include "libvirt/arrays.h"
 #include "libvirt/caches.h"
+#include "libvirt/devices.h"
 #include "libvirt/failure.h"
 #include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
@@ -102,6 +103,8 @@ int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
   });
   if (!taken) return cannot_start(taken.error());
   if (*taken != 0) return *taken;
+  if (const Result<> unused = check_not_mounted(*guest, settings); !unused)
+    return cannot_start(unused.error());
   std::ranges::for_each(guest->cached, drop_page_cache);
   return 0;
 }

@@ -90,7 +90,7 @@ Result<> check_unwritten(std::vector<LeaseRequest> leases) {
   Result<> unwritten = check_unused(leases);
   for (const LeaseRequest& mark : marks) {
     if (unwritten)
-      unwritten = check_no_overlap(mark, Proxy(getpid()), kWaitForStart).map_error(sentence_for);
+      unwritten = check_nobody_has(mark, Proxy(getpid()), kWaitForStart).map_error(sentence_for);
   }
   return unwritten;
 }
@@ -151,6 +151,7 @@ Result<> check_runs_nowhere(const std::string& guest) {
 
 Result<> hold_for_new_part(const std::vector<std::string>& devices) {
   return leases_of({.read_only = devices}, Libvirtd().settings()).and_then([](auto leases) {
+    std::erase_if(leases, [](const LeaseRequest& lease) { return is_mark(lease.name); });
     for (LeaseRequest whole : std::vector(leases)) {
       whole.name = mark_of_parts(whole.name);
       if (is_mark(whole.name)) leases.push_back(std::move(whole));

@@ -30,7 +30,7 @@ Result<> check_not_in_use(const std::vector<std::string>& paths);
 // Fails if the guest is shut off here, and its leases are held or its images written.
 Result<> check_runs_nowhere(const std::string& guest);
 
-// To add a partition or a volume to those devices. It keeps out only a writer of a whole one.
+// To add a partition or a volume to those devices. It keeps out only a user of a whole one.
 Result<> hold_for_new_part(const std::vector<std::string>& devices);
 
 }  // namespace tenure::libvirt

@@ -41,6 +41,7 @@ std::string identity_of_device(const fs::path& device) {
     return part_of(identity_of_device(resolved(device).parent_path()), number);
   if (const std::string pool = first_line(device / "device/pool"); !pool.empty())
     return fmt::format("rbd://{}/{}", pool, first_line(device / "device/name"));
+  if (const std::string raid = first_line(device / "md/uuid"); !raid.empty()) return "md " + raid;
   const std::string uuid = first_line(device / "dm/uuid");
   const bool is_part = uuid.starts_with("part");  // As kpartx makes them: "part2-mpath-...".
   if (!is_part && !is_multipath(device)) return uuid.empty() ? wwid_of_lun(device) : uuid;
@@ -106,34 +107,48 @@ std::vector<Storage::Array> arrays_under(const fs::path& device) {
   return arrays;
 }
 
-Storage storage_of_node(const struct stat& node, const fs::path& root) {
-  return storage_of_device(root / "sys/dev/block" /
-                           fmt::format("{}:{}", major(node.st_rdev), minor(node.st_rdev)));
+fs::path folder_of_node(const struct stat& node, const fs::path& root) {
+  return root / "sys/dev/block" / fmt::format("{}:{}", major(node.st_rdev), minor(node.st_rdev));
 }
 
-struct Mount {
-  std::string source;
-  std::string folder;
-  std::string kind;
-  std::string address;  // Of its server.
-};
+Storage storage_of_node(const struct stat& node, const fs::path& root) {
+  return storage_of_device(folder_of_node(node, root));
+}
 
-// A later mount hides the earlier ones at or below its folder.
-Mount mount_of(const std::string& file, const fs::path& root) {
+// NOLINTNEXTLINE(misc-no-recursion): only down the layers of one device.
+bool lies_in(const fs::path& device, const fs::path& whole) {
+  const fs::path own = resolved(device);
+  std::vector<fs::path> below = entries_of(own / "slaves");
+  if (!first_line(own / "partition").empty()) below.push_back(own.parent_path());
+  bool found = own == resolved(whole);
+  for (const fs::path& layer : below) found = found || lies_in(layer, whole);
+  return found;
+}
+
+std::vector<Mount> all_mounts(const fs::path& root) {
   const auto close = [](FILE* table) { endmntent(table); };
   const std::unique_ptr<FILE, decltype(close)> table(
       setmntent((root / "proc/self/mounts").c_str(), "re"));
-  Mount found;
+  std::vector<Mount> mounts;
   mntent entry{};
   std::array<char, 16384> line;
   while (table && getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr) {
-    const std::string folder = entry.mnt_dir;
-    if (folder != "/" && !(file + "/").starts_with(folder + "/")) continue;
-    if (folder == "/" && found.folder.size() > 1) continue;  // The root may be listed late.
     const char* const option = hasmntopt(&entry, "addr");
     const std::string address = option != nullptr ? option : "";
-    found = {entry.mnt_fsname, folder, entry.mnt_type,
-             address.substr(0, address.find(',')).substr(address.find('=') + 1)};
+    mounts.push_back({entry.mnt_fsname, entry.mnt_dir, entry.mnt_type,
+                      address.substr(0, address.find(',')).substr(address.find('=') + 1),
+                      hasmntopt(&entry, "ro") != entry.mnt_opts});
+  }
+  return mounts;
+}
+
+// A later mount hides the earlier ones at or below its folder.
+Mount mount_of(const std::string& file, const fs::path& root) {
+  Mount found;
+  for (Mount& mount : all_mounts(root)) {
+    if (mount.folder != "/" && !(file + "/").starts_with(mount.folder + "/")) continue;
+    if (mount.folder == "/" && found.folder.size() > 1) continue;  // The root may be listed late.
+    found = std::move(mount);
   }
   return found;
 }
@@ -197,6 +212,28 @@ Storage storage_of_device(const fs::path& device) {
   storage.wholes.erase(storage.identity);
   storage.wholes.erase("");
   return storage;
+}
+
+fs::path folder_of_device(const std::string& path, const fs::path& root) {
+  struct stat node{};
+  return stat(path.c_str(), &node) == 0 && S_ISBLK(node.st_mode) ? folder_of_node(node, root) : "";
+}
+
+bool overlap(const std::string& one, const std::string& other, const fs::path& root) {
+  const fs::path first = folder_of_device(one, root);
+  const fs::path second = first.empty() ? "" : folder_of_device(other, root);
+  return !second.empty() && (lies_in(first, second) || lies_in(second, first));
+}
+
+// Any other source could be on a file server, which may be down.
+std::vector<Mount> mounts_on(const std::string& device, const fs::path& root) {
+  if (folder_of_device(device, root).empty()) return {};
+  std::vector<Mount> mounts = all_mounts(root);
+  std::erase_if(mounts, [&](const Mount& mount) {
+    return !mount.source.starts_with("/dev/") || is_from_server(mount.kind) ||
+           !overlap(device, mount.source, root);
+  });
+  return mounts;
 }
 
 bool is_address(std::string_view image) {

@@ -37,4 +37,18 @@ std::vector<Storage::Array> arrays_of(const std::string& path, const std::filesy
 // `device` is a folder in sysfs, such as /sys/dev/block/254:0.
 Storage storage_of_device(const std::filesystem::path& device);
 
+struct Mount {
+  std::string source;
+  std::string folder;
+  std::string kind;
+  std::string address;  // Of its server.
+  bool writable = false;
+};
+// Those whose source is that block device, a part of it, or what it is a part of.
+std::vector<Mount> mounts_on(const std::string& device, const std::filesystem::path& root);
+// Whether both are block devices, and one is the other or a part of it.
+bool overlap(const std::string& one, const std::string& other, const std::filesystem::path& root);
+// Its folder in sysfs. Empty if it is no block device.
+std::filesystem::path folder_of_device(const std::string& path, const std::filesystem::path& root);
+
 }  // namespace tenure::libvirt

@@ -56,6 +56,14 @@ TEST_F(StorageTest, AMultipathDeviceAndEachOfItsPathsAreOneImage) {
   EXPECT_EQ(of("sda/sda2").identity, "naa.6001 part 2");
 }
 
+TEST_F(StorageTest, ASoftwareRaidIsKnownByItsUuid) {
+  add_scsi("sda", "naa.6001", "sas");
+  sys_.put("block/md0/md/uuid", "0a-1b");
+  sys_.link("block/md0/slaves/sda", "block/sda");
+  EXPECT_EQ(of("md0").identity, "md 0a-1b");
+  EXPECT_EQ(of("md0").wholes, std::set<std::string>{"naa.6001"});
+}
+
 TEST_F(StorageTest, ALogicalVolumeHasItsOwnIdentityAndTheArrayOfEachLun) {
   add_iscsi("sda", "naa.6001", "iqn.a", "10.0.1.1");
   add_scsi("sdb", "naa.6002", "rport-1:0-0");

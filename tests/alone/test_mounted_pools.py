@@ -1,13 +1,16 @@
 """A file system pool keeps guests off its device for as long as that is mounted."""
 
+import hashlib
 import os
 import subprocess
 
 import pytest
 from libvirtd_files import Guard, Libvirtd, disk, lease
+from small_cluster import PATIENCE, eventually
 from test_escapes import needs_cgroups
 from test_late_writes import turn  # noqa: F401
 from test_left_mounts import says_it_waits, volume  # noqa: F401
+from test_libvirt_guests import findings
 from test_libvirt_library import library_path  # noqa: F401
 from test_libvirt_overwrites import pool
 from test_page_cache import lun  # noqa: F401
@@ -17,6 +20,8 @@ from test_users import needs_root
 # flake8: noqa: F811
 
 pytestmark = [needs_root, needs_cgroups]
+
+IDENTITY = "__LIBVIRT__IMAGES__/" + hashlib.md5(b"naa.1").hexdigest()
 
 
 def libvirtd_of(host, library_path, device):
@@ -43,7 +48,6 @@ def test_no_guest_starts_on_a_device_that_a_pool_has_mounted(hosts, lun, volume,
     other.start("vm", *guest)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="V72: the mount is the older")
 def test_nor_on_one_that_was_mounted_before_the_pool_started(hosts, lun, volume, library_path):
     _, other = (libvirtd_of(host, library_path, path) for host, path in zip(hosts, lun.paths))
     subprocess.run(volume.mount.split(), check=True)
@@ -51,3 +55,25 @@ def test_nor_on_one_that_was_mounted_before_the_pool_started(hosts, lun, volume,
     outcome = other.launch("vm", disk(lun.paths[1]), lease("vm")).outcome
     volume.unmount()
     assert outcome != "started"
+
+
+@pytest.mark.parametrize("by", ["libvirtd", "operator"])
+def test_a_pool_that_runs_without_its_lease_is_adopted(hosts, lun, volume, library_path, by):
+    libvirtd = libvirtd_of(hosts[0], library_path, volume.device)
+    subprocess.run(volume.mount.split(), check=True)
+    libvirtd.mount(volume.folder, "ext4", volume.device)
+    xml = pool("fs", volume.device).replace(
+        "</pool>", f"<name>data</name><target><path>{volume.folder}</path></target></pool>")
+    libvirtd.add_pool("data", xml)
+    assert findings(hosts[0]) == ['pool "data" is not protected: its mount keeps no lease']
+    if by == "libvirtd":
+        Guard(hosts[0], "pool", "adopt").end()
+    else:
+        assert hosts[0].tenure("adopt").stdout == "pool data: adopted\n"
+    says_it_waits(hosts[0])
+    crash_and_resume(hosts[0])
+    eventually(lambda: findings(hosts[0]) == [])
+    assert not hosts[1].gets(IDENTITY)
+    Guard(hosts[0], "pool", "start", xml=xml).end()
+    volume.unmount()
+    assert hosts[1].gets(IDENTITY, wait=PATIENCE)

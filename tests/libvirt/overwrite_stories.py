@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from hypervisors import disk, file_disk, guest, lease, network_disk
+from lab import wait_until
 from steps import (REFUSED, link, make_overlay, migration, set_map, start, take_snapshot, turns,
                    with_automatic_leases, with_leases)
 
@@ -378,4 +379,20 @@ def test_no_pool_mounts_a_lun_that_a_guest_reads(defined_site):
     beta.virsh("destroy", "reader")
     alpha.virsh("pool-start", "pool", "--overwrite")
     alpha.shell("mountpoint /run/fs")
+    alpha.virsh("pool-destroy", "pool")
+
+
+@with_leases
+def test_a_pool_that_libvirtd_finds_mounted_is_adopted(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    lun = site.lun("a")
+    alpha.virsh("pool-define-as", "pool", "fs", "--target", "/run/fs", "--source-dev", lun.path)
+    alpha.shell(f"mkfs.ext4 -qF {lun.path}; mkdir /run/fs; mount {lun.path} /run/fs")
+    assert alpha.guest_problems()
+    alpha.crash_libvirtd()
+    assert "pool" in alpha.virsh("pool-list", "--name")
+    wait_until(lambda: "which its holder mounted" in alpha.tenure("status").stdout, "its lease")
+    assert not alpha.guest_problems()
+    assert REFUSED in beta.refusal("create", xml=guest("vm", lun.disk(), lease("vm")))
     alpha.virsh("pool-destroy", "pool")

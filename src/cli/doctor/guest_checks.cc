@@ -5,6 +5,7 @@
 #include "libvirt/arrays.h"
 #include "libvirt/caches.h"
 #include "libvirt/guest_leases.h"
+#include "libvirt/mounts.h"
 
 namespace tenure::doctor {
 namespace {
@@ -75,6 +76,12 @@ void check_guests(const Config& config, Findings& findings) {
     sound = false;
     check.fail(fmt::format("guest {} is not protected: {}", in_quotes(qemu.guest), now->detail),
                now->remedy);
+  }
+  for (const libvirt::Pool& pool : libvirt::mounted_pools(libvirtd)) {
+    const libvirt::Protection now = libvirt::examine(pool, libvirtd.settings(), config.socket);
+    if (!now.is_sound())
+      check.fail(fmt::format("pool {} is not protected: {}", in_quotes(pool.name), now.detail),
+                 now.remedy);
   }
   if (sound)
     check.ok(

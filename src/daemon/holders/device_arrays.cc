@@ -22,11 +22,6 @@ fs::path session_of(const fs::path& path) {
   return is_iscsi(path) || transport.filename().string().starts_with("rport-") ? transport : "";
 }
 
-// A file, or a server's Unix socket.
-bool is_on_this_machine(const std::string& address) {
-  return address.find("://") == std::string::npos || address.find("+unix://") != std::string::npos;
-}
-
 DiskSet disks_through(const fs::path& session, const std::vector<fs::path>& lock_disks) {
   DiskSet disks;
   for (size_t disk = 0; disk < lock_disks.size() && !session.empty(); ++disk) {
@@ -57,7 +52,7 @@ DeviceArrays::DeviceArrays(const std::vector<std::string>& lock_disks, const Ima
   for (const std::string& address : lock_disks) {
     const std::optional<dev_t> number = block_devices::number_at(address);
     lock_disks_.push_back(number ? block_devices::folder_of(*number) : "");
-    looks_deceive_ |= number ? is_local_device(lock_disks_.back()) : is_on_this_machine(address);
+    looks_deceive_ |= looks_local(address);
   }
   struct stat top{};
   stat("/dev", &top);

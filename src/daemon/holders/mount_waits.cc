@@ -5,6 +5,7 @@
 
 #include "daemon/holders/device_arrays.h"
 #include "daemon/holders/device_calls.h"
+#include "wire/image_leases.h"
 
 namespace tenure {
 namespace {
@@ -63,8 +64,7 @@ void MountWaits::look(std::vector<Wait>& waits, own_mounts::History& history,
     }
     std::erase_if(*wait.keepers, has_ended);
     if (wait.keepers->empty()) continue;
-    wait.cause = device_path_of(wait.keepers->begin()->first) +
-                 ", which its holder mounted or may have had mounted, to be unmounted";
+    wait.cause = device_path_of(wait.keepers->begin()->first) + std::string(wire::kKeptByMount);
   }
 } catch (const std::system_error& error) {
   for (Wait& wait : waits) wait.cause = std::string("proof that it left no mount: ") + error.what();

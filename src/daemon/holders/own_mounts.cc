@@ -126,6 +126,7 @@ const ledger::Entries& Judge::entries_of(ledger::Id ledger) {
 }
 
 bool Judge::may_be_under(const Claim& claim, dev_t device, const FileSystem& file_system) {
+  if (claim.of_pool && covers(claim, device)) return true;
   const ledger::Entries& own = entries_of(claim.ledger);
   if (!may_be_newer(own, claim, device, file_system)) return false;
   if (has_used(own, claim, device) || covers(claim, device)) return true;

@@ -32,6 +32,7 @@ struct Claim {
   bool shared = false;
   DiskSet image_disks;
   std::vector<dev_t> of_command;  // The devices that the command of `tenure run` named.
+  bool of_pool = false;           // Even an older mount of its device keeps it.
 };
 
 // Whether a device is known to be local, or on an array that has none of those disks.

@@ -137,7 +137,8 @@ class Session {
   std::function<void()> with_places(const std::string& lease, std::function<void()> done);
   void grant(wire::Id id, uint32_t index, const AcquireRequest& asked, const std::string& device,
              Generation generation);
-  void claim_mounts(Grant& grant, Duration since, const std::string& device);
+  void claim_mounts(const std::string& lease, Grant& grant, Duration since,
+                    const std::string& device);
   LateWrites::Scope scope_of_all(LateWrites::Scope scope) const;
   std::optional<wire::Written> written_or_seen(std::optional<wire::Written> said) const;
   Grant* next_to_end(const std::string& lease, const std::vector<wire::Origin>& origins,

@@ -6,6 +6,7 @@
 #include "daemon/sessions/session.h"
 #include "platform/clock.h"
 #include "protocol/repair.h"
+#include "wire/image_leases.h"
 #include "wire/translate.h"
 
 namespace tenure {
@@ -132,7 +133,7 @@ void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
   Grant made{generation, id, index, asked.shared, ++grants_made_, places_[lease]};
   made.has_image = has_image(asked.image_disks);
   made.image_disks = asked.image_disks.value_or(~DiskSet());
-  claim_mounts(made, read_clock(CLOCK_MONOTONIC), device);
+  claim_mounts(lease, made, read_clock(CLOCK_MONOTONIC), device);
   made.has_value = !asked.value.empty();
   note_grant(lease, held_.emplace(lease, made)->second);
   // The offer of a share stands beside new shares, and only a take-back ends it.
@@ -147,13 +148,15 @@ void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
   queue(id, {index, generation});
 }
 
-void Session::claim_mounts(Grant& grant, Duration since, const std::string& device) {
+void Session::claim_mounts(const std::string& lease, Grant& grant, Duration since,
+                           const std::string& device) {
   if (reads_any_device(grant))
-    grant.claim =
-        peer_->claim_mounts({.since = since,
-                             .device = device,
-                             .shared = grant.shared,
-                             .image_disks = grant.has_image ? grant.image_disks : DiskSet()});
+    grant.claim = peer_->claim_mounts(
+        {.since = since,
+         .device = device,
+         .shared = grant.shared,
+         .image_disks = grant.has_image ? grant.image_disks : DiskSet(),
+         .of_pool = peer_->privileged() && lease.starts_with(wire::kImageLeasePrefix)});
 }
 
 void Session::end_undecided(wire::Id id, const Error& error) {

@@ -91,7 +91,7 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
     note.get(lease, grant.generation, grant.request, grant.index, grant.shared, grant.number,
              grant.has_image, grant.ending, grant.offering, grant.has_value, grant.image_disks,
              claim.since, claim.device);
-    claim_mounts(grant, claim.since, claim.device);
+    claim_mounts(lease, grant, claim.since, claim.device);
     grants_made_ = grant.number;
     host_.claim({lease, grant.generation});
     host_.monitor().leases().began(

@@ -74,7 +74,10 @@ void release_unplugged(const Libvirtd& libvirtd, const GuestStatus& guest,
     for (const std::string& name : every_lease_of(image, libvirtd.settings()))
       std::erase(names, name);
   }
-  if (!names.empty()) (void)Proxy(guest.pid).release(names);
+  if (names.empty()) return;
+  const Proxy proxy(guest.pid);
+  await_daemon(proxy);
+  (void)proxy.release(names);
 }
 
 Result<std::vector<LeaseRequest>> take_for(const GuestStatus& guest, const GuestStatus& device,
@@ -129,6 +132,7 @@ Result<> guard_gain(const std::string& name, const std::string& xml, Gain gain) 
                       .and_then([&](const std::vector<LeaseRequest>& taken) {
                         std::ranges::for_each(device.cached, drop_page_cache);
                         Result<> sound = check_data_files(device, settings);
+                        if (sound) sound = check_not_mounted(device, settings);
                         if (!sound || let_it_run()) release_unplugged(libvirtd, *guest, taken);
                         return sound;
                       });

@@ -54,6 +54,7 @@ std::optional<Result<>> guard(std::string_view kind, const std::string& subject,
   const auto run = [] { let_it_run(); };
   if (kind == "volume") return hold_for_rewrite({image_of_volume(subject)}).map(run);
   if (kind == "delete") return hold_for_deletion(image_of_volume(subject), text).map(run);
+  if (kind == "pool" && subject == "adopt") return Result<>().map(run).map(adopt_pools);
   if (kind == "pool") return hold_for_pool(subject, text).map(run);
   if (kind == "plug") return guard_gain(subject, text, Gain::kDisk);
   if (kind == "copy") return guard_gain(subject, text, Gain::kNewCopy);

@@ -1,11 +1,15 @@
 #include "libvirt/guard/pools.h"
 
+#include <syslog.h>
+#include <unistd.h>
+
 #include <regex>
 
 #include "base/in_quotes.h"
-#include "libvirt/guard/mounts.h"
 #include "libvirt/libvirtd.h"
+#include "libvirt/mounts.h"
 #include "libvirt/rewrites.h"
+#include "tenure/client.h"
 
 namespace tenure::libvirt {
 
@@ -31,9 +35,20 @@ Result<> hold_for_pool(std::string_view change, const std::string& xml) {
         in_quotes(device));
   }
   // libvirt refuses any other number.
-  if (mounts)
-    return pool.devices.size() == 1 ? hold_for_mount(pool.devices[0], pool.format) : Result<>();
+  if (mounts) return pool.devices.size() == 1 ? hold_for_mount(pool) : Result<>();
   return change == "add" ? hold_for_new_part(pool.devices) : hold_for_rewrite(pool.devices);
+}
+
+// libvirtd is starting, and must not wait for a lease.
+void adopt_pools() {
+  if (daemon(0, 0) != 0) return syslog(LOG_DAEMON | LOG_ERR, "cannot fork, to adopt pools");
+  const Libvirtd libvirtd;
+  for (const Pool& pool : mounted_pools(libvirtd)) {
+    const Protection now = adopt_pool(pool, libvirtd.settings(), default_socket_path());
+    if (now.is_sound()) continue;
+    syslog(LOG_DAEMON | LOG_ERR, "pool %s lacks its leases: %s", in_quotes(pool.name).c_str(),
+           now.detail.c_str());
+  }
 }
 
 // In a DOS table, the later logical partitions would get other numbers, and so other identities

@@ -12,7 +12,10 @@ namespace tenure::libvirt {
 // "add" (of a volume).
 Result<> hold_for_pool(std::string_view change, const std::string& xml);
 
-// The same for the deletion of a volume from that pool.
+// A child of this process adopts the pools that are mounted. Only the child returns.
+void adopt_pools();
+
+// The same as hold_for_pool, for the deletion of a volume from that pool.
 Result<> hold_for_deletion(const std::string& image, const std::string& xml);
 
 }  // namespace tenure::libvirt

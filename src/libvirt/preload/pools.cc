@@ -68,8 +68,11 @@ extern "C" {
 
 // This is private to libvirt.
 int virStorageBackendRegister(Backend* backend) {
-  if (backend->type == kFileSystemPool && backend->start_pool != mount_pool)
+  if (backend->type == kFileSystemPool && backend->start_pool != mount_pool) {
     libvirts_mount = std::exchange(backend->start_pool, mount_pool);
+    // libvirt will take those that are mounted to have started.
+    const Guard guard("pool", "adopt", "");
+  }
   return call(__func__, backend);
 }
 

@@ -1,6 +1,7 @@
 #include "platform/disks/local_devices.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <linux/openat2.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -58,6 +59,17 @@ bool is_local_layer(const fs::path& layer) {
 bool is_local_device(const fs::path& device) {
   const std::vector<fs::path> layers = stack_of(device);
   return !layers.empty() && std::ranges::all_of(layers, is_local_layer);
+}
+
+// A path outside /dev could block on a file server.
+bool looks_local(const std::string& lock_disk) {
+  struct stat node{};
+  if (lock_disk.starts_with("/dev/") && stat(lock_disk.c_str(), &node) == 0 &&
+      S_ISBLK(node.st_mode))
+    return is_local_device(
+        fmt::format("/sys/dev/block/{}:{}", major(node.st_rdev), minor(node.st_rdev)));
+  return lock_disk.find("://") == std::string::npos ||
+         lock_disk.find("+unix://") != std::string::npos;
 }
 
 }  // namespace tenure

@@ -1,0 +1,85 @@
+"""No guest uses a device under a mount, even if no lease shows that mount."""
+
+import os
+import stat
+import tempfile
+from pathlib import Path
+
+import pytest
+from libvirtd_files import Guard, disk, lease
+from test_libvirt_guests import libvirtd  # noqa: F401
+from test_libvirt_images import READ_ONLY
+from test_libvirt_library import library_path  # noqa: F401
+from test_libvirt_overwrites import AUTOMATIC, pool
+from test_users import needs_root
+
+# flake8: noqa: F811
+
+pytestmark = needs_root
+
+NO_DRIVER = 240  # Linux keeps this major number for local use.
+SATA = "ata1"
+
+
+@pytest.fixture
+def dev():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        yield Path(folder)
+
+
+def drive(libvirtd, dev, bus):
+    """The nodes of a drive with no identity, and of its two partitions. Only sysfs has them."""
+    whole = libvirtd.root / "sys/block/sda"
+    (libvirtd.root / "sys/dev/block").mkdir(parents=True)
+    (libvirtd.root / "sys" / bus).mkdir()
+    nodes = []
+    for number, folder in enumerate([whole, whole / "sda1", whole / "sda2"]):
+        folder.mkdir(parents=True)
+        if number:
+            (folder / "partition").write_text(f"{number}\n")
+        (libvirtd.root / f"sys/dev/block/{NO_DRIVER}:{number}").symlink_to(folder)
+        nodes.append(dev / folder.name)
+        os.mknod(nodes[-1], stat.S_IFBLK | 0o600, os.makedev(NO_DRIVER, number))
+    (whole / "device").symlink_to(libvirtd.root / "sys" / bus)
+    return nodes
+
+
+def direct(node, extra=""):
+    return disk(node, "<driver type='raw' cache='none'/>" + extra)
+
+
+def test_no_guest_gets_a_local_drive_that_a_pool_has_mounted(hosts, libvirtd, dev):
+    whole, first, second = drive(libvirtd, dev, SATA)
+    Guard(hosts[0], "pool", "start", xml=pool("fs", first)).end()
+    libvirtd.mount("/pool", "ext4", first)
+    for device in direct(first), direct(whole), direct(first, READ_ONLY):
+        assert 'mounted on "/pool"' in libvirtd.launch("vm", device, lease("vm")).outcome
+    libvirtd.start("beside", direct(second), lease("beside"))
+    assert 'mounted on "/pool"' in Guard(hosts[0], "plug", "beside", xml=direct(first)).refusal
+
+
+def test_a_guest_reads_what_this_host_only_reads(libvirtd, dev):
+    whole, *_ = drive(libvirtd, dev, SATA)
+    libvirtd.mount("/cdrom", "iso9660", whole, "ro")
+    libvirtd.start("reader", direct(whole, READ_ONLY))
+    assert "mounted on" in libvirtd.launch("vm", direct(whole), lease("vm")).outcome
+
+
+def test_no_pool_mounts_a_part_of_a_local_drive_that_a_guest_has(hosts, libvirtd, dev):
+    whole, first, _ = drive(libvirtd, dev, SATA)
+    libvirtd.start("vm", direct(whole), lease("vm"))
+    refusal = Guard(hosts[0], "pool", "start", xml=pool("fs", first)).refusal
+    assert 'guest "vm" is using' in (refusal or "")
+
+
+@pytest.mark.parametrize("settings, why", [("", "has no identity"), (AUTOMATIC, "held by host")],
+                         ids=["explicit", "automatic"])
+@pytest.mark.parametrize("bus, config", [("virtio1", ""), (SATA, 'disks = ["/a", "/b", "/c"]')],
+                         ids=["virtual", "like the lock disks"])
+def test_a_drive_that_may_be_shared_does_not_pass_for_local(
+        hosts, libvirtd, dev, bus, config, settings, why):
+    libvirtd.configure(driver=settings)
+    libvirtd.configure_tenure(config)
+    whole, *_ = drive(libvirtd, dev, bus)
+    _, second = (Guard(hosts[0], "pool", "start", xml=pool("fs", whole)) for _ in range(2))
+    assert why in (second.refusal or "")
