@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `StuckClaims.AHostThatLosesItsClaimIsNotReset` in `tools/sim/open_bugs/stuck_claims_test.cc`
 - **Found by:** the work on W18
-- **Known issue:** A host that is joining is reset if an array hangs within the few round trips of its claim, the kernel keeps its write, and the claim then fails. It has no leases yet. Start `tenured` before other work.
+- **Known issue:** A host that is joining is reset if an array hangs within the few round trips of a claim that then fails, or of a notice that it posts, and the kernel keeps its write. It has no leases yet. Start `tenured` before other work.
 
 ## How it showed
 

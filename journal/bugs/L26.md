@@ -15,8 +15,8 @@ A holder's address led to a blank LUN on a new array for 0.3 s, and then to the 
 
 ## Fix
 
-The host takes it back as soon as it uses the disk again. The repair believes it only if every copy that it reads of the newest pulse says so. Those are on a majority, so they include one that the host has rewritten.
+At first the host took it back as soon as it used the disk again. That left a host which could not: [L32](L32.md), whose fix has replaced this one.
 
 ## Cost
 
-One more write of the pulse when such a disk comes back. If a host has lost another disk since its last renewal, that copy is behind, so a plain repair waits for its next pulse, as it did before T122.
+That of L32.

@@ -15,14 +15,14 @@ A host with no majority sends no new pulse, so it cannot say what it reaches. It
 
 ## Fix
 
-A host that finds a disk which answers, and which it cannot use, says so at once: it writes its newest pulse again, with the same number and date, to the disks that it has.
-The repair takes that word if every copy has it ([L26](L26.md)), unless the pulse is older than the repairing daemon's use of the old disk. So a prompt repair is as quick as it was before T83.
+A host that finds a disk which answers, and which it cannot use, need not wait for a renewal to say so: it writes its newest pulse again, with the same number and date, to the disks that it has.
+Since [L32](L32.md) it does so when the repair asks. So a prompt repair takes about a second longer than it did before T83.
 
 `GrantOnAAndB.SurvivesBComingBackEmptyWhichTakesAnOperator` repairs without `--vacated` again, and the lab adds it only after a refusal.
 `bring_back_b` was tried without it, and failed. It keeps it, as its holder is dead or cut from that array.
 
 ## Cost
 
-Each host writes one more pulse when a disk turns up blank or foreign. The format is unchanged.
+Each host writes one more pulse for a repair.
 
-A host that is silent, or runs 0.2.0, still makes a plain repair wait and then refuse, as [T120](T120.md) demands. So does one that lost its majority at its daemon's first pulse, or within a second of the repairing daemon's first use of the old disk.
+A host that is silent, or runs 0.2.0, still makes a plain repair wait and then refuse, as [T120](T120.md) demands.

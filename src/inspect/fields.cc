@@ -18,7 +18,7 @@ using Json = nlohmann::ordered_json;
 Json header(SectorView sector, SectorNo address) {
   Bytes alone(Layout::kHeaders.count * kSectorBytes);
   std::ranges::copy(sector, &alone[(address - Layout::kHeaders.first) * kSectorBytes]);
-  const auto [kind, cluster, place, copy, state, keeper, wwid] = decode_headers(alone);
+  const auto [kind, cluster, place, copy, state, keeper, wwid, depth] = decode_headers(alone);
   const auto& [id, disks, timers, layout, origin, revision, floor] = cluster;
   return {{"origin", cluster_name(origin)},
           {"revision", revision},
@@ -32,6 +32,7 @@ Json header(SectorView sector, SectorNo address) {
           {"watchdog_most", timers.watchdog_most.count()},
           {"watchdog_least", timers.watchdog_least.count()},
           {"floor", floor},
+          {"queue_depth", depth},
           {"keeper", fmt::format("{:x}", keeper)}};
 }
 
@@ -45,7 +46,7 @@ Json notice(const Notice& notice) {
 }
 
 Json marks(const Marks& marks) {
-  const auto& [lost, healed, copies, admitted, compared, takeover_until] = marks;
+  const auto& [lost, healed, copies, admitted, compared, takeover_until, summons] = marks;
   DiskSet stale;
   for (size_t place = 0; place < kMaxDisks; ++place) stale[place] = marks.stale(place);
   Json comparisons = Json::array();
@@ -59,7 +60,8 @@ Json marks(const Marks& marks) {
           {"copies", copies},
           {"admitted", admitted},
           {"compared", comparisons},
-          {"takeover_until", takeover_until}};
+          {"takeover_until", takeover_until},
+          {"summons", summons}};
 }
 
 Json record(const Record& record) {
@@ -80,7 +82,7 @@ Json record(const Record& record) {
 
 Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, saved, acknowledged, vouches, fully, disowned, reach, heard,
-               comparison, tag, sees, forerunners] = pulse;
+               comparison, tag, sees, forerunners, word] = pulse;
   Json claimants = Json::array();
   for (const Pulse::Forerunner one : forerunners) {
     if (one.tag != 0) claimants.push_back({{"epoch", one.epoch}, {"tag", one.tag}});
@@ -101,7 +103,9 @@ Json pulse(const Pulse& pulse) {
           {"compared", places_in(comparison.disks)},
           {"compared_from", comparison.began},
           {"hosts_seen", sees.count()},
-          {"forerunners", claimants}};
+          {"forerunners", claimants},
+          {"summons", word.summons},
+          {"unusable", places_in(word.unusable)}};
 }
 
 Json entry(const Entry& entry) {

@@ -7,7 +7,6 @@
 namespace tenure {
 namespace {
 
-constexpr Duration kClocksDiffer = 1s;
 constexpr Duration kTimeForAPulse = 5s;
 
 // Only a host that gets answers at that address, and does not use them, has the new LUN there.
@@ -71,23 +70,29 @@ std::optional<std::string> find_doubt(Disks& disks, Roster& roster, size_t place
   return fmt::format("this daemon has not used disk {} where the new one is", place);
 }
 
+// Only to name it in a refusal: its last pulse may be out of date.
+Task<std::optional<std::string>> find_user(Disks& disks, Roster& roster, size_t place) {
+  co_await roster.read(disks.layout().pulses(), From::kMajority);
+  for (const HostId id : roster.live_ids()) {
+    if (roster.pulse(id).reach.value_or(Pulse::Reach()).in_use[place])
+      co_return "host " + in_quotes(roster.record(id).host_name);
+  }
+  co_return std::nullopt;
+}
+
 // The hosts are waited for only if there is an image to lose.
 Task<Chore<>> look_for_images(Disks& disks, Roster& roster, Areas& areas, size_t place) {
   co_await prove_records(disks, roster, disks.layout().table());
-  Canvass canvass(
-      disks, roster, [place](const Pulse& pulse) { return may_have_the_old_disk(pulse, place); },
-      roster.clock().at(disks[place].label_changed() + kClocksDiffer));
-  // An earlier word may be about the time before the old disk was itself adopted.
-  if (disks[place].is_where_it_was())
-    canvass.take_denials(roster.clock().at(disks[place].first_used() + kClocksDiffer));
-  std::optional<std::string> laggard = co_await canvass.glance(roster.live_ids());
-  std::optional<std::string> doubt = find_doubt(disks, roster, place, laggard);
-  if (!doubt && canvass.is_complete()) co_return {};
-
+  std::optional<std::string> doubt = find_doubt(disks, roster, place, std::nullopt);
   const auto image = co_await find_image(disks, roster, areas, place);
-  if (!image) co_return tl::unexpected(image.error());
-  if (!*image) co_return {};
-  if (!doubt) {
+  if (image && !*image) co_return {};
+  if (doubt) {
+    const std::optional<std::string> user = co_await find_user(disks, roster, place);
+    doubt = find_doubt(disks, roster, place, user).value_or(*doubt);
+  } else {
+    Canvass canvass(
+        disks, roster, [place](const Pulse& pulse) { return may_have_the_old_disk(pulse, place); },
+        Summons(disks, roster, place));
     const Time deadline = disks.scheduler().now() + 2 * disks.timers().renew + kTimeForAPulse;
     const auto heard =
         co_await with_deadline(disks.scheduler(), deadline, canvass.ask(roster.live_ids()));
@@ -96,6 +101,7 @@ Task<Chore<>> look_for_images(Disks& disks, Roster& roster, Areas& areas, size_t
     doubt = find_doubt(disks, roster, place, heard.value_or(canvass.awaited()));
   }
   if (!doubt) co_return {};
+  if (!image) co_return tl::unexpected(image.error());
   co_return setback(
       Setback::kRefused,
       fmt::format("{}, and the image of {} may be on the old array, which no takeover would wait "

@@ -72,6 +72,8 @@ void Board::absorb_marks(const Reading& reading) {
   for (size_t place = 0; place < disks_.size(); ++place) {
     // The comparers' counts keep rising, and nothing is lost with them.
     if (copies[place]) copies[place]->compared = marks_.compared;
+    // A repair repeats its own summons.
+    if (copies[place]) copies[place]->summons = marks_.summons;
     if (reading.answered()[place]) pages_.back().lacking[place] = copies[place] != marks_;
   }
 }
@@ -186,6 +188,11 @@ Task<> Board::write_due(size_t place) {
     // A write that stuck in a silent disk would keep a host with no ID from disarming.
     co_await disks_.changed().until(
         [&] { return link.may_write(disks_.layout().board()) && (joined_ || !link.trouble()); });
+    // So would one to a disk that answers only reads. A probe that sticks there does not.
+    if (armed_ && !joined_) {
+      co_await link.write(make_probes(disks_.scheduler(), Layout::scratch(), 1), Lane::kUrgent,
+                          Link::Contents::kSame);
+    }
     // The pages are encoded after the wait for a turn, as a late one could hide more.
     co_await link.queue().admit(Lane::kUrgent);
     if (due_[place]) co_await link.write(take_due(place), Lane::kUrgent);

@@ -4,23 +4,30 @@
 #include "protocol/hosts/rings.h"
 
 namespace tenure {
+namespace {
+
+constexpr Duration kLookForAnswersEvery = 500ms;
+
+}  // namespace
 
 Task<std::optional<std::string>> Canvass::ask(std::vector<HostId> ids) {
-  std::optional<std::string> host = co_await glance(std::move(ids));
-  while (!host && !is_complete()) {
-    co_await disks_.scheduler().sleep(disks_.timers().renew / 4);
-    host = co_await glance(awaited_);
+  awaited_ = std::move(ids);
+  std::optional<std::string> host = co_await glance();
+  while (!host && !awaited_.empty()) {
+    co_await disks_.scheduler().sleep(summons_ ? kLookForAnswersEvery : disks_.timers().renew / 4);
+    host = co_await glance();
   }
   co_return host;
 }
 
-Task<std::optional<std::string>> Canvass::glance(std::vector<HostId> ids) {
-  awaited_ = std::move(ids);
+Task<std::optional<std::string>> Canvass::glance() {
   if (awaited_.empty()) co_return std::nullopt;
+  if (summons_) summons_->post();
   Ranges ranges;
   add_rings(add_notices(ranges, disks_.layout(), awaited_), disks_.layout(), awaited_);
   const Reading reading = co_await roster_.read(ranges, From::kMajority);
-  std::erase_if(awaited_, [&](HostId id) { return has_denied(reading, id); });
+  std::erase_if(awaited_,
+                [&](HostId id) { return summons_ && summons_->is_answered(reading, id); });
   for (const HostId id : awaited_) {
     if (has_answered(id) && question_(roster_.pulse(id)) == true) co_return name_of(id);
   }
@@ -40,25 +47,8 @@ bool Canvass::has_answered(HostId id) {
   const Pulse& pulse = roster_.pulse(id);
   const Stamp now = pulse.stamp;
   const Stamp first = first_seen_.try_emplace(id, now).first->second;
-  const bool is_news = now > Stamp{first.epoch, first.version + 1} ||
-                       (since_ && pulse.clock > *since_ + pulse.interval.count());
-  return is_news && now.version > 0 && question_(pulse).has_value();
-}
-
-bool Canvass::has_denied(const Reading& rings, HostId id) const {
-  const Pulse& newest = roster_.pulse(id);
-  if (!denials_since_ || newest.clock <= *denials_since_ ||
-      newest.stamp.epoch != roster_.record(id).stamp.epoch)
-    return false;
-  bool denied = false;
-  for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
-    const SectorNo sector = disks_.layout().pulse(id, slot);
-    for (const size_t place : places_in(rings.at_least(sector, newest.stamp))) {
-      denied = question_(decode_pulse(rings.copy(place, sector))) == false;
-      if (!denied) return false;
-    }
-  }
-  return denied;
+  return now > Stamp{first.epoch, first.version + 1} && now.version > 0 &&
+         question_(pulse).has_value();
 }
 
 std::string Canvass::name_of(HostId id) const {

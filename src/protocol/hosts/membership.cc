@@ -1,6 +1,7 @@
 #include "protocol/hosts/membership.h"
 
 #include "protocol/hosts/doors.h"
+#include "protocol/hosts/summons.h"
 #include "protocol/hosts/witnesses.h"
 
 namespace tenure {
@@ -22,7 +23,8 @@ bool confirms_claim(const Entry* old, const Entry& entry) {
 
 // A hidden record could cover any lease. A dead host's offers are void.
 Filter filter_to_inherit(const Roster& roster, HostId id) {
-  Filter filter = roster.hidden().contains(id) ? Filter::full() : roster.record(id).filter;
+  Filter filter = roster.record(id).filter;
+  if (roster.hidden().contains(id)) filter |= Filter::full();
   filter |= roster.disputes().outranked_filter(id).value_or(Filter());
   filter.rule_out(EntryState::kOffered);
   return filter;
@@ -165,6 +167,7 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
   const Timers& timers = disks_.timers();
   Tasks chores;
   chores.spawn(acknowledge_replacements());
+  chores.spawn(answer_summonses(disks_, roster_, pulses_));
   for (size_t place = 0; place < disks_.size(); ++place)
     chores.spawn(
         keep_mending_doors(disks_, place, id_, epoch(), [=, this] { return may_write(place); }));

@@ -14,8 +14,6 @@ constexpr Duration kTimeToRecover = 3s;
 // verdict.
 constexpr size_t kCheckWholeRingOneIn = 8;
 
-DiskSet unusable_by(const Pulse& pulse) { return pulse.reach.value_or(Pulse::Reach()).unusable(); }
-
 }  // namespace
 
 Pulses::Pulses(Disks& disks, HostId id, Source source)
@@ -24,7 +22,6 @@ Pulses::Pulses(Disks& disks, HostId id, Source source)
     tasks_.spawn(keep_checking(place));
     tasks_.spawn(keep_up(place));
   }
-  tasks_.spawn(keep_telling());
 }
 
 void Pulses::resume(const Progress& progress) {
@@ -48,26 +45,9 @@ void Pulses::send(Pulse pulse) {
   disks_.changed().notify();
 }
 
-// A repair waits for this word, and a host that needs the new disk sends no next pulse without it.
-// It is taken back as promptly.
-Task<> Pulses::keep_telling() {
-  const auto untold = [this] {
-    if (!newest_ || !newest_->reach) return DiskSet();
-    const DiskSet unused = disks_.all() & ~disks_.usable() & ~unusable_by(*newest_);
-    return unused.any() ? unused & disks_.reached() : unused;
-  };
-  const auto untrue = [this] {
-    const DiskSet told = newest_ ? unusable_by(*newest_) : DiskSet();
-    return told.any() ? told & disks_.usable() & disks_.answering() : told;
-  };
-  for (;;) {
-    co_await disks_.changed().until([&] { return untold().any() || untrue().any(); });
-    const DiskSet news = untold();
-    newest_->reach->in_use |= untrue();
-    newest_->reach->answering |= news;
-    newest_->reach->in_use &= ~news;
-    disks_.changed().notify();
-  }
+// A host that needs the new disk sends no next pulse until the repair has had this.
+void Pulses::tell(Pulse::Word word) {
+  if (std::exchange(word_, word) != word) disks_.changed().notify();
 }
 
 bool Pulses::has_newest(size_t place) const {
@@ -102,8 +82,8 @@ bool Pulses::may_write(size_t place) const {
 std::optional<size_t> Pulses::slot_to_write(size_t place) const {
   if (!newest_ || !may_write(place) || spares_last_slot_until(place)) return std::nullopt;
   for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
-    const bool wanted = !has_newest(place) || copies_[place].bad[slot] ||
-                        copies_[place].unusable != unusable_by(*newest_);
+    const bool wanted =
+        !has_newest(place) || copies_[place].bad[slot] || copies_[place].word != word_;
     if (wanted && disks_[place].has_ended({sector(slot)})) return slot;
   }
   return std::nullopt;
@@ -148,6 +128,7 @@ Task<> Pulses::keep_up(size_t place) {
     Pulse pulse = *newest_;
     pulse.vouches = link.vouched_for();
     pulse.vouches_fully = link.vouched_for_fully();
+    pulse.word = word_;
     ExtentBuilder out(disks_.cluster().id, sector(slot));
     encode_pulse(pulse, out);
 
@@ -160,7 +141,7 @@ Task<> Pulses::keep_up(size_t place) {
 
     copies_[place].number = pulse.stamp.version;
     copies_[place].session = *session;
-    copies_[place].unusable = unusable_by(pulse);
+    copies_[place].word = pulse.word;
     noted = {{}, pulse.stamp.version, static_cast<uint32_t>(slot), link.label().copy};
     for (size_t other = 0; other < Layout::kPulseSlots; ++other)
       noted.unended[other] = !link.has_ended({sector(other)});

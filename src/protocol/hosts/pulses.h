@@ -45,6 +45,8 @@ class Pulses {
 
   // Makes it the newest pulse. A disk that is behind skips to it.
   void send(Pulse pulse);
+  // Writes the newest pulse again with that word, which later ones repeat.
+  void tell(Pulse::Word word);
   // The disks that have acknowledged the newest pulse, and whose writes count.
   DiskSet holders() const;
   // Returns whether a majority did so before the expiry.
@@ -60,7 +62,7 @@ class Pulses {
     bool unchecked = false;
     size_t checks = 0;
     Slots bad;
-    DiskSet unusable;  // As it says.
+    Pulse::Word word;
     Time lost_a_slot = kLongAgo;
   };
 
@@ -72,7 +74,6 @@ class Pulses {
   std::optional<Time> spares_last_slot_until(size_t place) const;
   Task<> await_a_slot(size_t place);
   Task<> keep_up(size_t place);
-  Task<> keep_telling();
   Task<std::optional<uint64_t>> deliver(size_t place, Extent pulse);
   Time resend_at(size_t place) const;
   Task<> keep_checking(size_t place);
@@ -83,6 +84,7 @@ class Pulses {
   const HostId id_;
   Source source_;
   std::optional<Pulse> newest_;
+  Pulse::Word word_;
   std::array<Copy, kMaxDisks> copies_;  // As last acknowledged.
   Progress progress_;
   Tasks tasks_;

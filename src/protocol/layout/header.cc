@@ -45,6 +45,7 @@ Label decode_header(const Bytes& sectors, size_t copy) {
   label.keeper = fields.get<uint64_t>();
   cluster.timers.drain = Duration(fields.get<uint32_t>());
   label.wwid = fields.get_text();
+  label.depth = fields.get<uint32_t>();
   return is_sound(label) ? label : Label{Label::Kind::kOtherData};
 }
 
@@ -81,7 +82,7 @@ Extent encode_headers(const Label& label) {
     out.put(cluster.layout.host_ids);
     out.put(cluster.origin).put(cluster.revision).put(cluster.floor);
     out.put(label.copy).put(label.state).put(label.keeper);
-    out.put<uint32_t>(cluster.timers.drain.count()).put_text(label.wwid);
+    out.put<uint32_t>(cluster.timers.drain.count()).put_text(label.wwid).put(label.depth);
   }
   return out.finish();
 }

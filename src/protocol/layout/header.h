@@ -48,6 +48,7 @@ struct Label {
   State state = State::kOpen;
   uint64_t keeper = 0;  // Tells apart the runs of maintenance that work on it, or is 0.
   std::string wwid;     // Of the LUN that it was written to, or empty: see Disk::wwid.
+  uint32_t depth = 0;   // If it is sealed, the greatest Filter::depth of its revision.
 
   bool operator==(const Label&) const = default;
 };

@@ -260,7 +260,11 @@ TEST(Filter, TwoTogetherHaveTheGreaterDepth) {
   }
   Filter full = with_depth(512);
   full |= Filter::full();
-  EXPECT_EQ(full.words, Filter::full().words);
+  EXPECT_EQ(full.depth(), 512);
+  full.raise_depth(1'000'000);
+  EXPECT_EQ(full.depth(), 1'048'576);
+  full.words[0] |= 1 << 0 | 1 << 5 | 1 << 11 | 1 << 14;
+  EXPECT_EQ(full.words, Filter::full().words) << "only the depth's bits may be clear";
 }
 
 }  // namespace

@@ -34,6 +34,7 @@ bool Marks::is_behind(uint8_t heard) const {
 
 void Marks::merge(const Marks& other) {
   takeover_until = std::max(takeover_until, other.takeover_until);
+  summons = std::max(summons, other.summons);
   for (size_t place = 0; place < kMaxDisks; ++place) {
     lost[place] = std::max(lost[place], other.lost[place]);
     healed[place] = std::max(healed[place], other.healed[place]);
@@ -51,7 +52,7 @@ void encode_marks(const Marks& marks, ExtentBuilder& out) {
   for (const uint32_t count : marks.compared) out.put(count);
   for (size_t place = 0; place < kMaxDisks; ++place)
     out.put(marks.copies[place]).put(marks.admitted[place]);
-  out.put(marks.takeover_until);
+  out.put(marks.takeover_until).put(marks.summons);
 }
 
 Marks decode_marks(SectorView sector) {
@@ -67,6 +68,7 @@ Marks decode_marks(SectorView sector) {
     marks.admitted[place] = fields.get<uint32_t>();
   }
   marks.takeover_until = fields.get<Generation>();
+  marks.summons = fields.get<Generation>();
   return marks;
 }
 

@@ -42,6 +42,8 @@ struct Marks {
   std::array<uint32_t, 1 << kMaxDisks> compared{};
   // A hint: the generation clock until which a takeover needs the slow disks.
   Generation takeover_until = 0;
+  // Names the last repair that asked the hosts which disks they cannot use: see Pulse::Word.
+  Generation summons = 0;
 
   bool stale(size_t place) const {
     return lost[place] > healed[place] || copies[place] > admitted[place];

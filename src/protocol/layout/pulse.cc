@@ -52,6 +52,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   out.put(pulse.tag);
   encode_hosts(pulse.sees, out);
   for (const auto [epoch, tag] : pulse.forerunners) out.put(epoch).put(tag);
+  out.put(pulse.word.summons).put_disks(pulse.word.unusable);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -69,7 +70,8 @@ Pulse decode_pulse(SectorView sector) {
           .comparison = {fields.get_disks(), fields.get<Generation>()},
           .tag = fields.get<uint32_t>(),
           .sees = decode_hosts(fields),
-          .forerunners = decode_forerunners(fields)};
+          .forerunners = decode_forerunners(fields),
+          .word = {fields.get<Generation>(), fields.get_disks()}};
 }
 
 }  // namespace tenure

@@ -22,8 +22,6 @@ struct Pulse {
   struct Reach {
     DiskSet answering;  // Whatever is on them.
     DiskSet in_use;
-
-    DiskSet unusable() const { return answering & ~in_use; }
   };
   std::optional<Reach> reach;
   // For blind joiners: see unread_disks.h. Tenure 0.2.0 names no disks in these.
@@ -44,6 +42,14 @@ struct Pulse {
   };
   using Forerunners = std::array<Forerunner, 16>;
   Forerunners forerunners{};
+  // Since its host heard of that Marks::summons, these disks have answered with a label that it
+  // cannot use. 0.2.0 names none.
+  struct Word {
+    Generation summons = 0;
+    DiskSet unusable;
+
+    bool operator==(const Word&) const = default;
+  } word;
 
   Stamp::Writer writer() const { return {stamp.epoch, tag}; }
   bool follows(Stamp::Writer claimant) const;

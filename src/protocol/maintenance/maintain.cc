@@ -20,19 +20,21 @@ constexpr uint8_t kDamage = 0xdb;
 
 // A disk that is left out may still hold an old holder's image writes. So ID 1 starts life as a
 // dead host that held every lease, and that only the other disks have drained.
-std::vector<Extent> encode_duty_to_drain(const Cluster& cluster, DiskSet drained) {
+std::vector<Extent> encode_duty_to_drain(const Cluster& cluster, DiskSet drained, size_t depth) {
   const Layout& layout = cluster.layout;
   const Stamp stamp{1, 1};
   ExtentBuilder door(cluster.id, layout.door(1, stamp.epoch));
   door.begin_sector({stamp.epoch, 0});
   ExtentBuilder notices(cluster.id, layout.notice_page(1));
   encode_notices({Notice{.retired = stamp.epoch, .drained = drained}}, notices);
+  Filter filter = Filter::full();
+  filter.raise_depth(depth);
   ExtentBuilder record(cluster.id, layout.record(1));
   encode_record({.stamp = stamp,
                  .left = true,
                  .highest = cluster.floor,
                  .renewed = cluster.floor,
-                 .filter = Filter::full(),
+                 .filter = filter,
                  .host_name = "(before maintenance)"},
                 record);
   return {door.finish(), notices.finish(), record.finish()};
@@ -153,9 +155,8 @@ class Maintenance {
 
   // If the drain is being lengthened, the arrays need that already.
   Task<Chore<>> drain() {
-    size_t depth = 0;
-    for (const Remains& disk : remains_) depth = std::max(depth, disk.depth);
-    return bench_.drain(std::max(longest(&Timers::drain), result_.cluster.timers.drain), depth);
+    return bench_.drain(std::max(longest(&Timers::drain), result_.cluster.timers.drain),
+                        depth_of(remains_));
   }
 
   Duration longest(Duration Timers::* timer) const {
@@ -260,6 +261,7 @@ class Maintenance {
         label.cluster.revision = result_.cluster.revision - 1;
       label.state = State::kSealed;
       label.cluster.floor = result_.cluster.floor;
+      if (label.kind == Label::Kind::kTenure) label.depth = depth_of(remains_);
     });
   }
 
@@ -285,8 +287,10 @@ class Maintenance {
     DiskSet drained;
     for (const Remains& disk : remains_)
       drained[disk.label.place] = disk.label.cluster.revision + 1 == cluster.revision;
-    if (drained.count() < cluster.disks)
-      std::ranges::copy(encode_duty_to_drain(cluster, drained), std::back_inserter(extents));
+    if (drained.count() < cluster.disks) {
+      std::ranges::copy(encode_duty_to_drain(cluster, drained, depth_of(remains_)),
+                        std::back_inserter(extents));
+    }
     ExtentBuilder marks(cluster.id, cluster.layout.marks());
     encode_marks(carry_copies(cluster, remains_), marks);
     extents.push_back(marks.finish());

@@ -162,4 +162,10 @@ Generation floor_of(std::span<const Remains> disks) {
   return highest + kStep;
 }
 
+size_t depth_of(std::span<const Remains> disks) {
+  size_t depth = 0;
+  for (const Remains& disk : disks) depth = std::max<size_t>({depth, disk.depth, disk.label.depth});
+  return depth;
+}
+
 }  // namespace tenure

@@ -67,5 +67,6 @@ Result<> check_enough(std::span<const Remains> disks);
 // showing it.
 std::optional<HostId> unheard_id(std::span<const Remains> before, std::span<const Remains> after);
 Generation floor_of(std::span<const Remains> disks);
+size_t depth_of(std::span<const Remains> disks);
 
 }  // namespace tenure

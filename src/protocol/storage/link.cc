@@ -406,7 +406,6 @@ void Link::set_label(const Label& label) {
     return std::tuple(l.kind, l.cluster, l.place, l.copy, l.state == Label::State::kSealed, l.wwid);
   };
   if (identity(std::exchange(label_, label)) == identity(label)) return;
-  label_changed_ = scheduler_.now();
   update_session();
 }
 
@@ -423,7 +422,6 @@ void Link::update_session() {
   session_began_ = ours ? scheduler_.now() : kNever;
   if (ours && disk_.connection() != 0) {
     used_device_ = disk_.device();
-    if (std::exchange(used_copy_, label_.copy) != label_.copy) first_used_ = scheduler_.now();
     disk_.note_copy(label_.copy);
   }
   channel_.allow_probes(ours);

@@ -26,7 +26,6 @@ class Link {
   const Label& label() const { return label_; }
   // When the read that last showed the label was sent.
   Time label_read() const { return label_read_; }
-  Time label_changed() const { return label_changed_; }
   // The last label that was read is of a later revision, even if the disk has failed since.
   bool is_later() const { return later_; }
   Disk& disk() const { return disk_; }
@@ -41,8 +40,6 @@ class Link {
   Time session_opened() const { return session_began_; }
   // Whether the address leads to a device on which this daemon has used the cluster's disk.
   bool is_where_it_was() const { return used_device_ == disk_.device(); }
-  // When it began to use the last disk that it had in this place.
-  Time first_used() const { return first_used_; }
   // Acts as if the connection had broken, because the disk is found to have lost writes.
   void restart_session() { update_session(); }
 
@@ -219,7 +216,6 @@ class Link {
   std::optional<Cluster> cluster_;
   Label label_;
   Time label_read_ = kLongAgo;
-  Time label_changed_ = kLongAgo;
   bool later_ = false;
   std::string label_error_;
   bool label_aborted_ = false;  // Then that error says nothing about the disk.
@@ -234,8 +230,6 @@ class Link {
   uint64_t session_ = 0;
   uint64_t sessions_ = 0;
   std::optional<uint64_t> used_device_;
-  std::optional<uint32_t> used_copy_;
-  Time first_used_ = kNever;
   Time session_began_ = kNever;
   Time admitted_at_ = kLongAgo;
   bool audited_ = false;

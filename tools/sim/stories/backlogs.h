@@ -9,8 +9,8 @@ namespace tenure::sim {
 
 class Backlogs : public Stage {
  public:
-  explicit Backlogs(uint32_t hosts = 2)
-      : Stage({.hosts = hosts, .queue = disk::QueuePolicy::kFair}) {}
+  explicit Backlogs(uint32_t hosts = 2, uint32_t disks = 3)
+      : Stage({.hosts = hosts, .disks = disks, .queue = disk::QueuePolicy::kFair}) {}
 
   // What the host's paths take, by its own account.
   void set_depth(HostNumber host, size_t depth) {
@@ -20,7 +20,7 @@ class Backlogs : public Stage {
     constexpr size_t kWritesOfAHolder = 4;
     for (int number = 0; images.size() < writes / kWritesOfAHolder; ++number) {
       const std::string name = fmt::format("vm-{}", number);
-      if (judge::image_disk(name, 3) != kB) continue;
+      if (judge::image_disk(name, world.setup().disks) != kB) continue;
       ASSERT_THAT(acquire(kHolder, name), granted());
       images.push_back(name);
     }

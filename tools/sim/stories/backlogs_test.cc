@@ -2,6 +2,7 @@
 
 #include "sim/stories/backlogs.h"
 
+#include "protocol/layout/record.h"
 #include "sim/world/maintainer.h"
 
 namespace tenure::sim {
@@ -83,6 +84,47 @@ TEST(Drains, SoDoesTheCheckOfAMaintenance) {
   cluster.slow({kB}, {.iops = kRate}, kForGood);
   const auto with_the_record = maintain();
   EXPECT_GT(to_seconds(with_the_record - maintain()), 2 * (1024 - 300) / kRate) << "two checks";
+}
+
+// W30. No host can drain disk C, so the ID's holder keeps a filter that covers every lease.
+TEST(Drains, SoItDoesIfTheHolderHasInheritedAFullFilter) {
+  Backlogs cluster(2, 5);
+  cluster.kill_host(kHolder);
+  cluster.kill_host(kRival);
+  ASSERT_TRUE(Maintainer(cluster.world, kRival, {.without = DiskSet().set(kC)}).await());
+  cluster.world.start(kHolder, {.host_id = 1});
+  ASSERT_TRUE(cluster.joins(kHolder));
+  ASSERT_TRUE(cluster.start_all());
+  cluster.set_depth(kHolder, 1024);
+  cluster.hold_images_for(1024);
+  cluster.die_with_a_backlog();
+  cluster.take_over();
+}
+
+// W30. The holder's record is gone, and its writes may be queued in the array that was left out.
+TEST(Drains, AMaintenancePassesOnTheDepthWithTheDutyToDrain) {
+  for (const bool interrupted : {false, true}) {
+    Backlogs cluster;
+    cluster.set_depth(kHolder, 1024);
+    cluster.hold_images_for(4);
+    cluster.kill_host(kHolder);
+    cluster.kill_host(kRival);
+    const MaintenanceOptions options{.without = DiskSet().set(kB)};
+    if (interrupted) {
+      const Maintainer run(cluster.world, kRival, options);
+      ASSERT_TRUE(cluster.world.run_until(
+          [&] {
+            const Buffer headers = cluster.contents(kC).read(Layout::kHeaders.first, 2);
+            return decode_headers(*headers).state == Label::State::kSealed;
+          },
+          5min));
+    }
+    for (int run = 0; run < 2; ++run) {
+      ASSERT_TRUE(Maintainer(cluster.world, kRival, options).await());
+      const Buffer duty = cluster.contents(kA).read(cluster.layout().record(1), 1);
+      EXPECT_EQ(decode_record(sector_at(*duty, 0)).filter.depth(), 1024) << interrupted << run;
+    }
+  }
 }
 
 }  // namespace

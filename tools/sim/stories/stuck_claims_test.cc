@@ -70,5 +70,27 @@ TEST(StuckClaims, AHostWhoseWriteToASecondDiskFailsIsNotReset) {
   EXPECT_EQ(cluster.resets(), 0);
 }
 
+// L33. It waits for an ID that is in use, and finds a dead host's last record on one disk only.
+TEST(StuckPosts, AHostWithNoIdWritesNoNoticeToAnArrayWhoseWritesHang) {
+  Stage cluster({.hostility = {.keeps_writes = true}});
+  const HostId id = *cluster.id_of(kWitness);
+  cluster.kill_host(kRival);
+  cluster.wait(2min);
+  const SectorNo record = cluster.layout().record(*cluster.id_of(kHolder));
+  const Buffer before = cluster.contents(kB).read(record, 1);
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kA)), granted());
+  cluster.kill_host(kHolder);
+  cluster.wait(1s);
+  for (const DiskNumber disk : {kB, kC}) cluster.contents(disk).write(record, *before);
+  cluster.stall({kC}, 10min, Traffic::kWrites);
+  bool armed = false;
+  cluster.when(kRival, Moment::kArm, [&](DiskNumber) { armed = true; });
+  cluster.world.start(kRival, {.host_id = id});
+  cluster.wait(5min);
+
+  EXPECT_TRUE(armed);
+  EXPECT_EQ(cluster.resets(), 0);
+}
+
 }  // namespace
 }  // namespace tenure::sim

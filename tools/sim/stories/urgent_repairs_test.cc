@@ -54,6 +54,39 @@ TEST(UrgentRepairs, TakeNoWordThatHasCeasedToBeTrue) {
   }
 }
 
+// L32. The holder's daemon cannot take its word back, whether that was prompt or in its renewals.
+TEST(UrgentRepairs, TakeNoWordFromBeforeTheyBegan) {
+  for (const Duration away : {2s, 40s}) {
+    for (const bool hangs : {false, true}) {
+      OldArray cluster;
+      ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+      cluster.kill_host(kWitness);
+      cluster.wait(2min);
+      cluster.wait_for_renewal(kHolder);
+      const Storage old = cluster.contents(kC);
+      cluster.swap_disk(kC, cluster.world.blank_disk());
+      cluster.wait(away);
+      cluster.world.array(kC).divert(kHolder, old);
+      hangs ? cluster.freeze(kHolder, Part::kDaemon, 1min) : cluster.kill_host(kHolder);
+      cluster.wait(1s);
+      EXPECT_THAT(cluster.refusal(), HasSubstr("add --vacated")) << away / 1s << " " << hangs;
+    }
+  }
+}
+
+// Nor does the answer to one repair serve the next.
+TEST(UrgentRepairs, TakeNoWordThatWasMeantForAnother) {
+  OldArray cluster;
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+  cluster.freeze(kWitness, Part::kDaemon, 27s);
+  cluster.swap_disk(kC, cluster.world.blank_disk());
+  cluster.wait(1s);
+  ASSERT_THAT(cluster.refusal(), HasSubstr("add --vacated"));
+  cluster.freeze(kHolder, Part::kDaemon, 1min);
+  cluster.wait(3s);
+  EXPECT_THAT(cluster.refusal(), HasSubstr("add --vacated"));
+}
+
 // The others' last pulses tell of the first blank disk, which they have used since.
 TEST(UrgentRepairs, TakeNoWordAboutTheDiskBefore) {
   OldArray cluster;
