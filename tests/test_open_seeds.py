@@ -30,11 +30,6 @@ def test_the_judge_lets_a_grant_pass_between_two_kinds_of_cut(bin_dir):
     test_the_seed_passes(bin_dir, 13041158)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L31")
-def test_a_wipe_soon_after_a_replacement_resets_nobody(bin_dir):
-    test_the_seed_passes(bin_dir, 13035469)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="H39")
 def test_a_host_gets_its_id_back_while_two_of_five_disks_are_lost(bin_dir):
     test_the_seed_passes(bin_dir, 13022127)

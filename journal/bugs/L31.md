@@ -2,21 +2,21 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `test_a_wipe_soon_after_a_replacement_resets_nobody` in `tests/test_open_seeds.py`
+- **Test:** `UnjudgedHosts.KeepNoNewDiskFromVoting` in `tools/sim/open_bugs/lost_rings_test.cc`
 - **Found by:** the seeds
-- **Known issue:** A replaced disk can go on waiting for a host to have its new address, and a second disk that fails meanwhile resets hosts. Wait until `tenure status` shows the first as `ok`.
+- **Known issue:** A replaced disk goes on waiting for a dead host whose last renewal is a bad sector on another disk, and a second disk that fails meanwhile resets hosts. Wait until `tenure status` shows the first as `ok`.
 
 ## How it showed
 
-Seed 13035469. The simulator counted a replaced disk as sound, and wiped another 8 s later. The daemons still said that the first could not vote until one host had its new address, and that host said so too.
+Seed 13035469, until [L32](L32.md)'s fix changed its course. The simulator counted a replaced disk as sound, and wiped another 8 s later. The daemons still said that the first could not vote until one host had its new address, and that host said so too.
 
 ## Cause
 
-Not traced. Either the disk is admitted late, as in [N6](N6.md), or the simulator counts it too soon.
+That host had died. One disk was blank, and on another the first slot of its ring was corrupt. A verdict needs the whole ring on a majority, and the new disk is admitted only after that verdict.
 
 ## Fix
 
-None has been tried.
+None has been tried. A bad slot whose bytes stay the same for a fence time could count as holding no later pulse.
 
 ## Cost
 
