@@ -6,8 +6,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from libvirtd_files import automatic, disk, lease
-from sanlock_driver import Refused, resource
+from libvirtd_files import Guard, Libvirtd, automatic, disk, lease
+from sanlock_driver import Guest, Refused, resource
 from small_cluster import WRONG_RELEASE_SHOWS, eventually
 from test_libvirt_guards import network_disk
 from test_libvirt_guests import AUTOMATIC, driver, findings, image, libvirtd  # noqa: F401
@@ -96,3 +96,31 @@ def test_an_arriving_reader_outwaits_a_writer_that_tries_to_start(hosts, libvirt
     threading.Timer(8, writer.kill).start()
     assert libvirtd.hook("vm", "started").stderr == ""
     eventually(lambda: [held["name"] for held in alpha.status()["leases"]] == [share])
+
+
+def test_a_guest_that_has_just_arrived_gets_no_share_of_what_it_writes(
+        hosts, libvirtd, library, library_path):  # noqa: F811
+    data = network_disk("rbd", "pool/data")
+    qemu = Libvirtd(hosts[1], library_path).start("vm", lease("vm"), data)
+    source = Guest(library, hosts[1].socket, qemu.process, [resource("vm")])
+    state = source.migration_state()
+    arrived = libvirtd.launch("vm", lease("vm"), data, job="migration in", lock_state=state)
+    assert libvirtd.hook("vm", "started").returncode == 0
+    arrived.save("paused", lock_state=state)
+    with ThreadPoolExecutor() as threads:
+        plug = threads.submit(Guard, hosts[0], "plug", "vm",
+                              xml=network_disk("rbd", "pool/data", extra=READ_ONLY))
+        time.sleep(WRONG_RELEASE_SHOWS)
+        source.pause()
+    plug.result().end()
+    eventually(lambda: findings(hosts[0]) == [])
+
+
+def test_no_guest_resumes_with_only_a_share_of_what_it_writes(libvirtd, driver):  # noqa: F811
+    qemu = libvirtd.start("vm", lease("vm"), network_disk("rbd", "pool/data", extra=READ_ONLY))
+    guest = driver(qemu, resource("vm"))
+    guest.pause()
+    qemu.devices[1] = network_disk("rbd", "pool/data")
+    qemu.save("paused", lock_state=guest.state)
+    with pytest.raises(Refused, match="held shared"):
+        guest.resume()

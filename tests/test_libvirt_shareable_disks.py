@@ -4,20 +4,21 @@ import hashlib
 from pathlib import Path
 
 import pytest
-from libvirtd_files import Guard, disk, lease, named
+from libvirtd_files import Guard, automatic, disk, lease, named
 from sanlock_driver import Refused, resource
 from small_cluster import eventually
 from test_libvirt_guards import network_disk
-from test_libvirt_guests import driver, findings, image, libvirtd  # noqa: F401
-from test_libvirt_images import READ_ONLY, path  # noqa: F401
+from test_libvirt_guests import AUTOMATIC, driver, findings, image, libvirtd  # noqa: F401
+from test_libvirt_images import READ_ONLY, filer, key, path  # noqa: F401
 from test_libvirt_library import library, library_path  # noqa: F401
-from test_libvirt_overwrites import REMOTE, lease_count, pool
+from test_libvirt_overwrites import REMOTE, SHARED, lease_count, pool
 
 # flake8: noqa: F811
 
 SHAREABLE = "<shareable/>"
 WHOLE = network_disk("rbd", "pool/lun", extra=SHAREABLE)
 READ = WHOLE.replace(SHAREABLE, READ_ONLY)
+DIRECT = "<driver cache='none'/>"
 IN_USE = "shared by host alpha"
 
 
@@ -131,3 +132,39 @@ def test_a_whole_gets_no_snapshot_while_a_part_of_it_is_written(hosts, libvirtd,
     libvirtd.define("vm", WHOLE.replace(SHAREABLE, ""), lease("vm"))
     libvirtd.start("part", disk(part), lease("part"))
     assert IN_USE in Guard(hosts[0], "overlay", "vm", xml="<domainsnapshot/>").refusal
+
+
+def test_a_guest_resumes_after_its_disk_became_shareable_in_a_pause(filer, driver, path):
+    filer.configure(driver=AUTOMATIC)
+    qemu = filer.start("vm", key("vm"), disk(path))
+    guest = driver(qemu, resource("vm"), automatic(path))
+    guest.pause()
+    qemu.save("paused", lock_state=guest.state)
+    guest.detach(guest.resources[1])
+    qemu.devices.pop()
+    qemu.save("paused", lock_state=guest.state)
+    shared = automatic(path)
+    shared.flags = SHARED
+    guest.attach(shared, named(path, SHARED))
+    qemu.devices.append(disk(path, SHAREABLE + DIRECT))
+    qemu.save("paused", lock_state=guest.state)
+    guest.resume()
+
+
+@pytest.mark.parametrize("by", ["hook", "migration"])
+def test_a_shareable_disk_has_its_handover_lease_after_a_pivot(hosts, filer, driver, path, by):
+    if by == "hook":
+        filer.install_hook()
+    old = disk(path, SHAREABLE + DIRECT)
+    qemu = filer.start("vm", key("vm"), old)
+    copy = Guard(hosts[0], "copy", "vm", xml=REMOTE)
+    mirror = REMOTE.replace("<disk", "<mirror job=''").replace("</disk", "</mirror")
+    qemu.devices[1] = old.replace("</disk>", mirror + "</disk>")
+    qemu.save()
+    copy.end()
+    driver(qemu, resource("vm")).detach()
+    qemu.devices[1] = network_disk("rbd", "pool/data", extra=SHAREABLE)
+    qemu.save()
+    if by == "migration":
+        Guard(hosts[0], "leave", "vm").end()
+    eventually(lambda: findings(hosts[0]) == [])

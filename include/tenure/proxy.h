@@ -48,6 +48,7 @@ class Proxy {
   // Refused as a whole if one is pinned.
   Expected<> release(const std::vector<std::string>& leases) const;
   // It ignores a lease that has another generation by now, so a late call ends no newer grant.
+  // It still waits for a release of it that has begun.
   Expected<> release(const std::vector<std::string>& leases, const Generations& generations) const;
 
  private:

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-360 fixed, 36 open, 6 no fix possible.
+364 fixed, 37 open, 6 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -180,6 +180,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V73](V73.md) | 2 | fixed | A pool on a drive that passes for local keeps no guest out | `test_no_guest_gets_a_local_drive_that_a_pool_has_mounted`, `test_no_pool_mounts_a_part_of_a_local_drive_that_a_guest_has`, `test_a_drive_that_may_be_shared_does_not_pass_for_local` in `tests/test_libvirt_mounted_devices.py` |
 | [V74](V74.md) | 2 | fixed | A pool's mount writes a second device, which has no lease | `test_no_pool_mounts_a_file_system_that_has_a_second_device` in `tests/test_libvirt_overwrites.py` |
 | [V75](V75.md) | 2 | fixed | A disk that comes as a descriptor is leased by its label | `test_a_device_that_can_have_no_lease_is_refused` in `tests/test_libvirt_devices.py` |
+| [V77](V77.md) | 2 | fixed | A copy just after a paused arrival leaves a writer with only a share | `test_a_guest_that_has_just_arrived_gets_no_share_of_what_it_writes`, `test_no_guest_resumes_with_only_a_share_of_what_it_writes` in `tests/test_libvirt_changes.py` |
 | [W10](W10.md) | 2 | fixed | On NFS, a renamed disk is not noticed at the next request | `rename_on_nfs` in `tools/san/hidden_outages.py` |
 | [W15](W15.md) | 2 | fixed | A host writes for ever to another LUN that has been given its disk's number | `MovedLuns.NoRenewalLandsOnTheOtherLun` in `tools/sim/stories/moved_luns_test.cc` |
 | [W16](W16.md) | 2 | no fix possible | A write lands on another LUN that has just been given its disk's number | `MovedLuns.AWriteThatIsOnItsWayMissesTheOtherLun`, `MovedLuns.ARenewalMissesALunThatTookTheNumberDuringAStall` in `tools/sim/open_bugs/moved_luns_test.cc`; `MovedLuns.AClaimThatIsBegunASecondLaterMissesTheOtherLun`, `MovedLuns.SoDoesAReleaseAfter50Milliseconds`, `MovedLuns.SoDoesADrainCheck`, `MovedLuns.AHostThatHearsNoAnswerStillRenewsAndReleases` in `tools/sim/stories/moved_luns_test.cc` |
@@ -296,6 +297,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V59](V59.md) | 3 | fixed | A guest that arrived paused dies if it migrates on before it has its leases | `test_a_paused_guest_leaves_only_with_offers_of_its_own` in `tests/test_libvirt_devices.py`; `test_so_does_one_whose_leases_have_yet_to_follow` in `tests/libvirt/migration_stories.py` |
 | [V70](V70.md) | 3 | fixed | A part of a LUN is written while a guest reads the whole | `test_no_pool_mounts_a_part_of_a_lun_that_a_guest_reads`, `test_a_reader_of_a_whole_and_a_writer_of_a_part_keep_each_other_out` in `tests/test_libvirt_shareable_disks.py` |
 | [V76](V76.md) | 3 | fixed | An unplug while the daemon is away keeps the image's leases | `test_an_unplug_waits_for_a_daemon_that_is_away` in `tests/test_libvirt_overwrites.py` |
+| [V78](V78.md) | 3 | fixed | A raw copy's target is read as qcow2 | `test_a_raw_copy_ignores_what_its_target_was` in `tests/libvirt/image_stories.py` |
+| [V79](V79.md) | 3 | fixed | A guest cannot resume after a disk became `<shareable/>` in its pause | `test_a_guest_resumes_after_its_disk_became_shareable_in_a_pause` in `tests/test_libvirt_shareable_disks.py` |
+| [V80](V80.md) | 3 | fixed | A `<shareable/>` disk has no handover lease after a pivot | `test_a_shareable_disk_has_its_handover_lease_after_a_pivot` in `tests/test_libvirt_shareable_disks.py` |
+| [V81](V81.md) | 3 | open | A read-only disk is held exclusively after a pivot | `test_a_read_only_disk_is_shared_after_its_pivot` in `tests/libvirt/image_stories.py` |
 | [W4](W4.md) | 3 | fixed | Any local user can keep a host from joining, and can get a `nowayout` host reset | `WatchdogProgram.IsNotLockedOutByWhoeverCanReadTheDevicesState` in `src/watchdog/program_test.cc`; `DeviceFacts.ADescriptorThatOnlyNamesTheDeviceIsNoUser`, `ParkingTest.AParkedDeviceIsTakenOverOnceItIsNoLongerBusy` in `src/watchdog/devices/device_test.cc`; `outsiders_at_the_device` in `tools/qemu/nowayout.py` |
 | [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
 | [D50](D50.md) | 4 | fixed | Settings that are edited during a reload take effect unvetted | `test_an_edit_that_follows_the_vetting_is_left_for_the_next_reload` in `tests/test_restart_routes.py`; `test_an_edit_that_is_made_as_a_daemon_starts_is_not_taken_for_its_settings` in `tests/test_restart_hazards.py` |

@@ -111,7 +111,9 @@ Expected<> add_unasked(const GuestStatus& guest, const Settings& settings, const
   return proxy.list().map([&](const std::vector<Holding>& holdings) {
     for (LeaseRequest& lease : unasked) {
       const auto own = std::ranges::find(holdings, lease.name, &Holding::name);
-      if (own != holdings.end() && !(own->offered && state)) continue;
+      // The daemon refuses a writer that has only a share.
+      const bool suffices = own != holdings.end() && (lease.shared || !own->shared);
+      if (suffices && !(own->offered && state)) continue;
       if (lease.shared) keep_exclusive(holdings, state.value_or(State()), lease);
       leases.push_back(std::move(lease));
     }
@@ -207,26 +209,16 @@ Expected<> hold(const Proxy& proxy, std::vector<LeaseRequest> leases,
     return hold_through_gates(std::move(leases), proxy, kWaitForStart,
                               may_need_pin ? &Proxy::add : &Proxy::hold);
   }
+  // A disk may have been plugged in again as <shareable/> since the pause.
+  const auto is_shared_now = [&](const LeaseRequest& lease) {
+    return lease.shared && std::ranges::count(proxy.list().value_or(std::vector<Holding>()),
+                                              lease.name, &Holding::name) != 0;
+  };
   for (LeaseRequest& lease : leases) {
-    if (const uint64_t generation = generation_in(*state, lease.name)) lease.presents = generation;
+    const uint64_t generation = generation_in(*state, lease.name);
+    if (generation != 0 && !is_shared_now(lease)) lease.presents = generation;
   }
   return hold_through_gates(std::move(leases), proxy, kWaitForResume);
-}
-
-// The end of a block job may still be releasing some, and a second release waits for the first. One
-// of the last pause is unlisted too if it has moved on, which the daemon must keep in mind.
-void await_releases(const GuestStatus& guest, const std::optional<State>& state, const Proxy& proxy,
-                    const std::vector<LeaseRequest>& leases) {
-  if (leases.empty() || guest.is_starting() || guest.is_arriving()) return;
-  const auto holdings = proxy.list();
-  const State paused = state.value_or(parse_state(guest.lock_state).value_or(State()));
-  std::vector<std::string> unlisted;
-  for (const LeaseRequest& lease : leases) {
-    if (holdings && std::ranges::count(*holdings, lease.name, &Holding::name) == 0 &&
-        generation_in(paused, lease.name) == 0)
-      unlisted.push_back(lease.name);
-  }
-  if (!unlisted.empty()) (void)proxy.release(unlisted);
 }
 
 // A resume would come with the state.
@@ -309,7 +301,8 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
   if (done && (state || !running)) done = add_unasked(*guest, settings, proxy, state, leases);
   if (done) done = add_new_wholes(*guest, settings, proxy, leases);
   if (done && !running && !may_need_pin) spare_held(*guest, settings, proxy, leases);
-  if (done) await_releases(*guest, state, proxy, leases);
+  // The end of a block job may still be releasing some.
+  if (done && !guest->is_starting() && !guest->is_arriving()) await_releases(leases, proxy);
   if (done) done = hold(proxy, leases, state, may_need_pin);
   if (!done) return done;
   if (named) note_identity(libvirtd, *guest, named->path);

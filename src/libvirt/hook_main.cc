@@ -223,6 +223,12 @@ Result<> follow_plugs(const Libvirtd& libvirtd, GuestStatus seen) {
       return std::ranges::count(seen.images, image) == 0;
     };
     std::ranges::copy_if(guest->images, std::inserter(owed, owed.end()), is_new);
+    // A pivot ends the handover lease of a <shareable/> disk, whose array may be another now.
+    for (const GuestStatus::Disk& disk : guest->disks) {
+      if (disk.shared &&
+          std::ranges::count(seen.disks, disk.image(), &GuestStatus::Disk::image) == 0)
+        owed.insert(disk.image());
+    }
     if (std::ranges::any_of(guest->images, is_new) || (!owed.empty() && host_now() >= next_try)) {
       const Result<> taken = protect(libvirtd, seen.name, &owed);
       if (!taken && !std::exchange(reported, true)) report(seen.name, kLacksAPlugs, taken.error());

@@ -128,4 +128,15 @@ void await_daemon(const Proxy& proxy) {
   }
 }
 
+// No grant has that generation.
+void await_releases(const std::vector<LeaseRequest>& leases, const Proxy& proxy) {
+  const auto holdings = leases.empty() ? std::vector<Holding>() : proxy.list();
+  std::vector<std::string> unlisted;
+  for (const LeaseRequest& lease : leases) {
+    if (holdings && std::ranges::count(*holdings, lease.name, &Holding::name) == 0)
+      unlisted.push_back(lease.name);
+  }
+  if (!unlisted.empty()) (void)proxy.release(unlisted, Generations(unlisted.size(), ~uint64_t{0}));
+}
+
 }  // namespace tenure::libvirt

@@ -25,4 +25,8 @@ void await_daemon(const GuestStatus& guest);
 // The same for any. Call it before the release of an image, which libvirt never tries again.
 void await_daemon(const Proxy& proxy);
 
+// Returns once any release of those leases that has begun is over. It ends none itself, not even
+// one that another call is just taking.
+void await_releases(const std::vector<LeaseRequest>& leases, const Proxy& proxy);
+
 }  // namespace tenure::libvirt

@@ -1,5 +1,6 @@
 """One image under two names, images that guests only read, and the page cache."""
 
+import os
 import subprocess
 
 import pytest
@@ -283,3 +284,29 @@ def test_a_guest_resumes_and_migrates_after_a_copy_of_its_shareable_disk(defined
     alpha.virsh(*migration(beta))
     site.boot.await_writes(beta)
     assert beta.guest_problems() == []
+
+
+@with_leases
+def test_a_raw_copy_ignores_what_its_target_was(defined_site):
+    """LUN b has been an overlay, and its header still names LUN a."""
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    a, b = site.lun("a"), site.lun("b")
+    beta.virsh("create", xml=guest("owner", a.disk(), lease("owner")))
+    beta.shell(f"qemu-img create -q -f qcow2 -u -b {a.path} -F raw {b.path} 16M; sync {b.path}")
+    os.posix_fadvise(b.descriptor(alpha), 0, 0, os.POSIX_FADV_DONTNEED)
+    start(site, alpha)
+    alpha.virsh("undefine", "vm")
+    alpha.virsh(*f"blockcopy vm vda {b.path} --blockdev --raw --reuse-external --finish".split())
+
+
+@with_leases
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="V81: its lease stays exclusive")
+def test_a_read_only_disk_is_shared_after_its_pivot(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    a, b = site.lun("a"), site.lun("b")
+    start(site, alpha, guest("vm", disk(site.boot), a.disk("vdb", "<readonly/>"), lease("vm")))
+    alpha.virsh("blockcopy", "vm", "vdb", b.path, "--blockdev", "--raw", "--reuse-external",
+                "--transient-job", "--pivot")
+    beta.virsh("create", xml=guest("reader", b.disk(extra="<readonly/>")))

@@ -85,8 +85,8 @@ void Ward::release(const std::vector<LeaseRequest>& leases, Answer answer) {
   const auto step_done = after(leases.size() + 1, [answer] { answer({}); });
   for (const LeaseRequest& lease : leases) {
     const auto found = leases_.find(lease.name);
-    const bool another_grant =
-        lease.presents != 0 && found != leases_.end() && found->second.generation != lease.presents;
+    const bool another_grant = lease.presents != 0 && found != leases_.end() &&
+                               found->second.generation != lease.presents && !found->second.closing;
     another_grant ? step_done() : give_up(lease.name, step_done);
   }
   step_done();

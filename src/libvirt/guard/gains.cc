@@ -90,14 +90,13 @@ Result<std::vector<LeaseRequest>> take_for(const GuestStatus& guest, const Guest
   auto leases = lacking_leases(device, settings, *holdings);
   if (!leases) return failure("{}", sentence_for(leases.error()));
   std::erase_if(*leases, std::bind_front(comes_with_the_driver, device, settings));
+  // A guest that has just arrived paused may still be taking its own.
+  std::vector<LeaseRequest> own = leases_of(guest, settings).value_or(std::vector<LeaseRequest>());
+  std::erase_if(own, std::mem_fn(&LeaseRequest::shared));
+  std::erase_if(*leases,
+                [&](const LeaseRequest& lease) { return lease.shared && lists(own, lease.name); });
   if (leases->empty()) return {};
-  // An unplug may still be releasing one, and a second release waits for the first.
-  std::vector<std::string> unlisted;
-  for (const LeaseRequest& lease : *leases) {
-    if (std::ranges::count(*holdings, lease.name, &Holding::name) == 0)
-      unlisted.push_back(lease.name);
-  }
-  (void)proxy.release(unlisted);
+  await_releases(*leases, proxy);  // An unplug's.
   return patiently([&] { return hold_through_gates(*leases, proxy, kWaitForStart); })
       .map([&] { return *leases; })
       .map_error(sentence_for);

@@ -59,7 +59,7 @@ bool may_listen(void* connection, const char* uri) {
 
 // Unless it is raw, libvirt tells its format by its header.
 std::string as_disk(std::string_view path, bool raw) {
-  std::string xml = raw ? "<disk>" : "<disk><driver type='qcow2'/>";
+  std::string xml = raw ? "<disk><driver type='raw'/>" : "<disk><driver type='qcow2'/>";
   xml += "<source file='";
   for (const char letter : path) {
     const bool plain = std::string_view("&<'\t\n\r").find(letter) == std::string_view::npos;
