@@ -24,6 +24,8 @@ Those kernels reuse a mount's ID at once, so the table reads the same.
 - Keeping a file there open. Nobody could unmount it.
 - A ledger on the root cgroup, which would note the service's open. It is left to try. It would outlast the package, and cannot tell a
   read-only mount from udev's probe.
+- The order of the table, in which a new mount comes last. That shows a second mount only if a later one has stayed, so the daemon would
+  have to keep a mount of its own as a marker. It is left to try too.
 
 ## Cost
 

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-364 fixed, 37 open, 6 no fix possible.
+365 fixed, 36 open, 6 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -300,7 +300,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V78](V78.md) | 3 | fixed | A raw copy's target is read as qcow2 | `test_a_raw_copy_ignores_what_its_target_was` in `tests/libvirt/image_stories.py` |
 | [V79](V79.md) | 3 | fixed | A guest cannot resume after a disk became `<shareable/>` in its pause | `test_a_guest_resumes_after_its_disk_became_shareable_in_a_pause` in `tests/test_libvirt_shareable_disks.py` |
 | [V80](V80.md) | 3 | fixed | A `<shareable/>` disk has no handover lease after a pivot | `test_a_shareable_disk_has_its_handover_lease_after_a_pivot` in `tests/test_libvirt_shareable_disks.py` |
-| [V81](V81.md) | 3 | open | A read-only disk is held exclusively after a pivot | `test_a_read_only_disk_is_shared_after_its_pivot` in `tests/libvirt/image_stories.py` |
+| [V81](V81.md) | 3 | fixed | A read-only disk is held exclusively after a pivot | `test_a_read_only_disk_is_shared_after_its_pivot` in `tests/libvirt/image_stories.py` |
 | [W4](W4.md) | 3 | fixed | Any local user can keep a host from joining, and can get a `nowayout` host reset | `WatchdogProgram.IsNotLockedOutByWhoeverCanReadTheDevicesState` in `src/watchdog/program_test.cc`; `DeviceFacts.ADescriptorThatOnlyNamesTheDeviceIsNoUser`, `ParkingTest.AParkedDeviceIsTakenOverOnceItIsNoLongerBusy` in `src/watchdog/devices/device_test.cc`; `outsiders_at_the_device` in `tools/qemu/nowayout.py` |
 | [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
 | [D50](D50.md) | 4 | fixed | Settings that are edited during a reload take effect unvetted | `test_an_edit_that_follows_the_vetting_is_left_for_the_next_reload` in `tests/test_restart_routes.py`; `test_an_edit_that_is_made_as_a_daemon_starts_is_not_taken_for_its_settings` in `tests/test_restart_hazards.py` |

@@ -4,14 +4,14 @@ target_link_libraries(sanlock_text PUBLIC fmt::fmt tl::expected PRIVATE md)
 find_package(pugixml REQUIRED)
 add_library(guests STATIC adoption.cc arrays.cc caches.cc devices.cc gates.cc guest_leases.cc
   guest_xml.cc headers.cc images.cc libvirtd.cc mounts.cc notes.cc outputs.cc overlaps.cc
-  patience.cc qcow2.cc rewrites.cc save_file.cc saved_guests.cc storage.cc superblocks.cc
+  patience.cc plugs.cc qcow2.cc rewrites.cc save_file.cc saved_guests.cc storage.cc superblocks.cc
   uses.cc)
 target_link_libraries(guests PUBLIC config libtenure sanlock_text
   PRIVATE platform PkgConfig::xxhash pugixml::pugixml wire)
 
 # It has a folder of its own, so that no other program's search path finds it in sanlock's place.
 add_library(sanlock_client SHARED
-  acquire.cc failure.cc leases.cc lockspaces.cc plugs.cc registration.cc unsupported.cc)
+  acquire.cc failure.cc leases.cc lockspaces.cc registration.cc unsupported.cc)
 target_link_libraries(sanlock_client PRIVATE guests wire)
 target_link_options(sanlock_client PRIVATE
   -Wl,--as-needed -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports)

@@ -286,6 +286,8 @@ std::optional<GuestStatus> read_guest_status(const fs::path& file, const fs::pat
   guest.images = images_at(status, ".//disk//source | blockjobs//source", pools);
   guest.firmware = firmware_of(domain, pools);
   guest.is_in_limbo = !domain.select_nodes("devices/disk/mirror[@job = '']").empty();
+  guest.is_shared_disk_in_limbo =
+      !domain.select_nodes("devices/disk[shareable or readonly]/mirror[@job = '']").empty();
   for (const GuestStatus::Disk& file : guest.firmware) {
     guest.images.push_back(file.image());
     if (file.local) guest.cached.push_back(file.path);

@@ -73,6 +73,7 @@ struct GuestStatus {
   std::vector<std::pair<std::string, std::string>> bases_of_copies;
   // A block job is ending, and a libvirtd that started now could not read this status.
   bool is_in_limbo = false;
+  bool is_shared_disk_in_limbo = false;  // The job is on a <shareable/> or <readonly/> disk.
 
   // Not just for the length of a job. A guest that has arrived paused is so.
   bool stays_paused() const {

@@ -22,6 +22,7 @@
 #include "libvirt/images.h"
 #include "libvirt/outputs.h"
 #include "libvirt/patience.h"
+#include "libvirt/plugs.h"
 #include "libvirt/saved_guests.h"
 #include "libvirt/state.h"
 #include "libvirt/storage.h"
@@ -237,6 +238,11 @@ Result<> follow_plugs(const Libvirtd& libvirtd, GuestStatus seen) {
     }
     for (const std::string& image : guest->cached) {
       if (is_new(image)) drop_page_cache(image);
+    }
+    for (const std::string& image : guest->read_only) {
+      if (is_new(image) || std::ranges::count(seen.read_only, image) != 0) continue;
+      if (const Expected<> shared = share_after_pivot(libvirtd, *guest, image); !shared)
+        report(seen.name, "cannot share a disk that was copied", sentence_for(shared.error()));
     }
     seen = *guest;
   }

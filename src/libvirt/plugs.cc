@@ -59,10 +59,12 @@ Expected<> start_sharing(const std::string& image, const Settings& settings,
     const Holding* const own = find(holdings, name);
     return own != nullptr && !own->shared && !own->offered;
   };
-  if (names.size() < 2 || !std::ranges::all_of(names, is_held)) return {};
-  const std::vector shares{to_read(names[1], image, settings), to_read(names[0], image, settings)};
+  if (!identity_lease(image, settings) || !std::ranges::all_of(names, is_held)) return {};
+  std::vector<LeaseRequest> shares;
+  for (const std::string& name : names)
+    shares.insert(shares.begin(), to_read(name, image, settings));
   const std::vector<LeaseRequest> gates = gates_of(shares);
-  const std::vector marks{to_read(mark_of_readers(names[1]), image, settings)};
+  const std::vector marks{to_read(mark_of_readers(names.back()), image, settings)};
   // Without its mark, or with a writer at the gate, the leases stay exclusive.
   if (can_have_parts(image) && !proxy.hold(marks, kWaitForStart)) return {};
   return shut_gates(gates, proxy) ? share_behind(gates, shares, proxy) : Expected<>();
@@ -249,12 +251,33 @@ Expected<> release_unused(const Libvirtd& libvirtd, const GuestStatus& guest,
   }
   // A paused QEMU may have closed for writing what it will write again.
   for (const std::string& image : images) {
-    if (!done || guest.state != "running" || use_of(guest, image) != Use::kReads) continue;
+    if (!done || !settings.automatic || guest.state != "running" ||
+        use_of(guest, image) != Use::kReads)
+      continue;
     await_daemon(proxy);
     done = proxy.list().and_then(
         [&](const auto& holdings) { return start_sharing(image, settings, holdings, proxy); });
   }
   return done;
+}
+
+Expected<> share_after_pivot(const Libvirtd& libvirtd, const GuestStatus& guest,
+                             const std::string& image) {
+  const auto only_a_disk = [&](const GuestStatus& status) {
+    return std::ranges::count(status.read_only, image) == 1 &&
+           std::ranges::count(status.backing, image, &GuestStatus::Disk::image) == 0;
+  };
+  if (!only_a_disk(guest)) return {};
+  const FileDescriptor turn = libvirtd.take_turn(guest.name);
+  const std::optional<GuestStatus> now = libvirtd.status_of(guest.pid);
+  if (!now || now->state != "running" || now->is_leaving() || now->is_being_saved() ||
+      !only_a_disk(*now) || std::ranges::count(now->images, image) != 1)
+    return {};
+  const Proxy proxy(guest.pid);
+  await_daemon(proxy);
+  return proxy.list().and_then([&](const auto& holdings) {
+    return start_sharing(image, libvirtd.settings(), holdings, proxy);
+  });
 }
 
 void follow_plug(const Libvirtd& libvirtd, const GuestStatus& guest) {

@@ -30,6 +30,10 @@ Expected<> release_unused(const Libvirtd& libvirtd, const GuestStatus& guest,
                           const std::vector<std::string>& names,
                           const std::optional<NamedImage>& named, const Proxy& proxy);
 
+// A copy takes its target exclusively. This shares it, if it is now a read-only disk and no more.
+Expected<> share_after_pivot(const Libvirtd& libvirtd, const GuestStatus& guest,
+                             const std::string& image);
+
 // The driver says nothing of a plugged disk's backing files, nor of a read-only or a network disk.
 // So the hook is asked to wait until the status shows the change, and to make the leases follow.
 void follow_plug(const Libvirtd& libvirtd, const GuestStatus& guest);

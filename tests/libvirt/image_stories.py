@@ -300,8 +300,6 @@ def test_a_raw_copy_ignores_what_its_target_was(defined_site):
     alpha.virsh(*f"blockcopy vm vda {b.path} --blockdev --raw --reuse-external --finish".split())
 
 
-@with_leases
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="V81: its lease stays exclusive")
 def test_a_read_only_disk_is_shared_after_its_pivot(defined_site):
     site = defined_site
     alpha, beta, _ = site.hosts
@@ -310,3 +308,5 @@ def test_a_read_only_disk_is_shared_after_its_pivot(defined_site):
     alpha.virsh("blockcopy", "vm", "vdb", b.path, "--blockdev", "--raw", "--reuse-external",
                 "--transient-job", "--pivot")
     beta.virsh("create", xml=guest("reader", b.disk(extra="<readonly/>")))
+    beta.virsh("destroy", "reader")
+    assert REFUSED in beta.refusal("create", xml=guest("writer", b.disk(), lease("writer")))
