@@ -96,6 +96,26 @@ def test_settings_that_were_reloaded_outlast_a_crash(runtime_directory, cluster,
     assert [disk["address"] for disk in configured.status()["disks"]] == disks
 
 
+def test_a_reload_takes_a_renamed_disk_and_refuses_a_copy(cluster, configured):
+    """L34. Drain checks would go to the copy, and the images may be on the old array."""
+    copy = shutil.copyfile(cluster.folder / "disk2", cluster.folder / "copy")
+    # A daemon renews as it resumes, and without disk 0 that takes disk 2.
+    cluster.stop_disk(0)
+    for _ in range(2):
+        assert configured.tenure("restart").returncode == 0
+
+    configured.configure(disks=[*cluster.disks[:2], cluster.serve(copy)])
+    refused = configured.tenure("restart")
+    assert refused.returncode == 69 and "so it is a copy" in refused.stderr
+    assert [disk["address"] for disk in configured.status()["disks"]] == cluster.disks
+
+    renamed = cluster.folder / "renamed"
+    renamed.symlink_to(cluster.folder / "disk2.sock")
+    configured.configure(disks=[*cluster.disks[:2], f"nbd+unix:///?socket={renamed}"])
+    done = configured.tenure("restart")
+    assert done.returncode == 0, done.stderr
+
+
 def test_an_edit_that_is_made_as_a_daemon_starts_is_not_taken_for_its_settings(
         runtime_directory, cluster):
     """A pipe stands in for the file until the daemon has opened it."""

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-365 fixed, 36 open, 6 no fix possible.
+366 fixed, 36 open, 6 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -118,6 +118,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L25](L25.md) | 2 | open | A current copy of a disk on another array passes for that disk | `MovedDisks.PassNoDrainCheckForTheOldArray` in `tools/sim/open_bugs/moved_disks_test.cc` |
 | [L26](L26.md) | 2 | fixed | A repair takes a host's word that is no longer true | `UrgentRepairs.TakeNoWordThatHasCeasedToBeTrue` in `tools/sim/stories/urgent_repairs_test.cc` |
 | [L32](L32.md) | 2 | fixed | A repair takes the last word of a host that has hung or died | `UrgentRepairs.TakeNoWordFromBeforeTheyBegan`, `UrgentRepairs.TakeNoWordThatWasMeantForAnother` in `tools/sim/stories/urgent_repairs_test.cc` |
+| [L34](L34.md) | 2 | fixed | A reload takes a copy of a disk at a new address for that disk | `test_a_reload_takes_a_renamed_disk_and_refuses_a_copy` in `tests/test_restart_hazards.py` |
 | [N4](N4.md) | 2 | fixed | `tenure run` is given a command that only asks a service | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_libvirts_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_guards.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |

@@ -206,8 +206,9 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   if (const Result<> kept = keep_settings(options.source); !kept)
     loop.log(LogLevel::kWarning, kept.error());
   Successor successor(loop, argv);
-  Daemon daemon(loop, *disks, **watchdog, node, events, std::move(*acceptor),
-                {successor, {options.socket, options.watchdog_socket}, **notes, **watchdog});
+  Daemon daemon(
+      loop, *disks, **watchdog, node, events, std::move(*acceptor),
+      {successor, {options.socket, options.watchdog_socket, routes->targets}, **notes, **watchdog});
   daemon.set_image_map(options.image_disks);
   if (options.state_dir) daemon.explain_resets(*options.state_dir);
   return daemon.run();

@@ -82,6 +82,11 @@ class Node::Impl {
     }
     if (!member_) return vitals;
     vitals.renewed = member_->expiry() - disks_.timers().expiry;
+    for (size_t place = 0; place < disks_.size(); ++place) {
+      const Pulses::Progress::Disk& noted = member_->pulses().progress().disks[place];
+      vitals.disks[place].pulse = disks_[place].unshared() ? 0 : noted.acknowledged;
+      vitals.disks[place].pulse_copy = noted.copy;
+    }
     vitals.found_dead = member_->has_verdict();
     vitals.id = member_->id();
     vitals.epoch = member_->epoch();

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "daemon/restart/kept_routes.h"
+#include "daemon/restart/moves.h"
 #include "platform/disks/disk_list.h"
 #include "platform/file_descriptor.h"
 #include "platform/processes.h"
@@ -93,13 +94,16 @@ std::string read_until_closed(int pipe) {
   return said;
 }
 
-Result<ClusterId> cluster_on(EventLoop& loop, const DiskList& list) {
+Result<ClusterId> cluster_on(EventLoop& loop, const DiskList& list,
+                             const std::vector<Route>& routes) {
   Disks disks(loop.scheduler(), list.pointers());
   const auto identified = loop.complete(
       with_deadline(loop.scheduler(), loop.now() + kPatienceWithDisks, find_majority(disks)));
   if (!identified && disks.identified()) return failure("{}", check_majority(disks).error());
   if (!identified) return failure("{}", trouble_with(disks).value_or("the disks did not answer"));
-  return identified->map([&] { return disks.cluster().id; });
+  return identified->and_then([&] { return loop.complete(check_moves(disks, routes)); }).map([&] {
+    return disks.cluster().id;
+  });
 }
 
 // Returns the routes, as text.
@@ -119,7 +123,8 @@ Result<std::string> check_fit(EventLoop& loop, const std::string& asked, Heritag
       return open_disk(loop, disks[place], routes.targets.emplace_back(route), {});
     });
   });
-  const auto cluster = list.and_then([&](const DiskList& open) { return cluster_on(loop, open); });
+  const auto cluster =
+      list.and_then([&](const DiskList& open) { return cluster_on(loop, open, routes.targets); });
   if (!cluster) return failure("{}", cluster.error());
   own.cluster = *cluster;
   if (asked != describe(own)) return failure("it has {}, and not {}", describe(own), asked);
@@ -130,6 +135,7 @@ Result<std::string> check_fit(EventLoop& loop, const std::string& asked, Heritag
 
 void Heritage::take_from(const Vitals& vitals) {
   cluster = vitals.cluster ? vitals.cluster->id : 0;
+  places = describe_places(vitals, routes);
   working_copies.clear();
   for (size_t place = 0; place < vitals.disks.size(); ++place) {
     // One that has yet to be compared takes renewals. One whose failed write cannot drain may not.
@@ -147,7 +153,8 @@ void Heritage::take_from(const Vitals& vitals) {
 Result<std::string> ask_if_fit(const std::string& program, std::vector<std::string> arguments,
                                const Heritage& heritage) {
   arguments.insert(arguments.begin() + 1, fmt::format("{}={}", kVetOption, describe(heritage)));
-  std::vector<std::string> environment{variable_for(heritage)};
+  std::vector<std::string> environment = heritage.places;
+  environment.push_back(variable_for(heritage));
   for (char** entry = environ; *entry != nullptr; ++entry) environment.emplace_back(*entry);
   std::array<int, 2> ends{-1, -1};
   int error = pipe2(ends.data(), O_CLOEXEC) == 0 ? 0 : errno;

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "platform/disks/open_disk.h"
 #include "platform/event_loop.h"
 #include "protocol/layout/sector.h"
 #include "protocol/vitals.h"
@@ -20,11 +21,13 @@ inline constexpr std::string_view kVetOption = "--could-succeed";
 struct Heritage {
   std::string socket;
   std::string watchdog_socket;
+  std::vector<Route> routes;
   ClusterId cluster = 0;  // 0 until the disks have shown it.
   // The copy of each disk that takes this host's renewals, by place. A successor needs a majority
   // of these, since it cannot tell by reading that a disk fails writes or has been replaced. Empty
   // if the daemon has no such majority itself.
   std::map<size_t, uint32_t> working_copies;
+  std::vector<std::string> places;  // See describe_places.
 
   void take_from(const Vitals& vitals);
 };

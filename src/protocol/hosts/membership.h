@@ -41,6 +41,7 @@ class Membership {
   // Writes again if the record, now on a majority, vouches for much less than it could.
   void vouch();
   Mirror& mirror() { return mirror_; }
+  const Pulses& pulses() const { return pulses_; }
   // The disks on which its entries cannot change until a write that failed has drained.
   DiskSet draining() const;
 
