@@ -28,8 +28,3 @@ def test_a_handover_is_prompt_just_after_faults(bin_dir):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="L30")
 def test_the_judge_lets_a_grant_pass_between_two_kinds_of_cut(bin_dir):
     test_the_seed_passes(bin_dir, 13041158)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H39")
-def test_a_host_gets_its_id_back_while_two_of_five_disks_are_lost(bin_dir):
-    test_the_seed_passes(bin_dir, 13022127)

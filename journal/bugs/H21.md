@@ -21,4 +21,4 @@ At first it left the verdict to any such peer, which caused [H33](H33.md).
 ## Cost
 
 The verdict can wait for that peer's next pulse, or for the expiry, which is 38 s, if it stops too.
-Daemons of 0.2.0 do not say which disks they use, so the rule passes them over.
+Daemons of 0.2.0 do not say which disks they use, so the rule passed them over: see [H41](H41.md) and [H42](H42.md).

@@ -25,5 +25,5 @@ until a majority shows a successor. From the moment that Y is outranked it drain
 
 ## Cost
 
-One spare bit of each notice. The format is still 2: daemons of 0.2.0 ignore the bit and still unite the drains, so the fix is whole only once none runs.
+One spare bit of each notice. The format is still 2: daemons of 0.2.0 ignore the bit and still unite the drains, which led to [H44](H44.md) and [H53](H53.md).
 A drain that the board had for the stray is made again.

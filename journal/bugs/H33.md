@@ -26,4 +26,4 @@ A disk that answered the proof of the expiry, which waits for a slow one, counts
 ## Cost
 
 A pulse has 256 more bytes in the same sector, which 0.2.0 ignores. A lone judge's verdict can be one renewal interval late, or the expiry if that peer stops too.
-A better placed peer that does not watch the host no longer holds up the verdict, so it does not protect it either: see [G6b](G6b.md).
+A better placed peer that does not watch the host no longer holds up the verdict, so it did not protect it either: see [H43](H43.md). Nor does one that runs 0.2.0: [H42](H42.md).

@@ -22,4 +22,4 @@ At first a judge that had seen the later version on one disk opened a dispute wi
 ## Cost
 
 The judge reads one more sector for each disk. A host that reads the record between its landing and that post has a dispute until its next look, an eighth of a renewal interval later.
-If the judge runs 0.2.0, stops before the drain, or has no ID yet and so cannot post, a reader may still have to settle the dispute, which takes a fence time.
+For a judge that runs 0.2.0, stops before the drain, or has no ID yet and so cannot post, see [H52](H52.md) and [H54](H54.md).

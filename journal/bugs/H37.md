@@ -19,4 +19,4 @@ Once a host seems dead, a lookout that has heard only one of its disks, and uses
 
 ## Cost
 
-In that case only, one more small read in each renewal interval from each watcher. The watcher's other chores wait for it.
+In that case only, one more small read in each renewal interval from each watcher. The watcher's other chores waited for it, until [H51](H51.md).

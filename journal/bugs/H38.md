@@ -19,4 +19,4 @@ A judge goes by the pulse before, until a later one says more, or the host's pul
 
 ## Cost
 
-A lone verdict can be one more renewal interval late for each such restart. A judge that has not read the pulse before, as when it has restarted too, still gives it: see [G6b](G6b.md).
+A lone verdict can be one more renewal interval late for each such restart. This fix left gaps, and [H40](H40.md)'s has replaced it.

@@ -2,21 +2,21 @@
 
 - **Status:** open
 - **Rank:** 3
-- **Test:** `test_a_host_gets_its_id_back_while_two_of_five_disks_are_lost` in `tests/test_open_seeds.py`
+- **Test:** `BadSlots.KeepNoHostFromItsIdWhileTwoOfFiveDisksAreLost` in `tools/sim/open_bugs/bad_slots_test.cc`
 - **Found by:** the seeds
-- **Known issue:** If a host's claims of a fixed ID have failed, and two of five disks are then lost, it may not join. Bring a disk back.
+- **Known issue:** While only a bare majority of the disks answers, a dead host gets no verdict if one of them has a bad sector among its pulses. Its leases do not move, and no host can join with its ID. Bring a disk back.
 
 ## How it showed
 
-Seed 13022127. After bad sectors and a replacement, a host failed twice to claim ID 1. One disk then hung for good and another crashed, and the host had not joined 400 s later. Its peers ran on.
+Seed 13022127, until [H41](H41.md)'s fix changed its course. After bad sectors and a replacement, a host failed twice to claim ID 1. One disk then hung for good and another crashed, and the host had not joined 400 s later. Its peers ran on.
 
 ## Cause
 
-Not traced, and whether another ID would have served was not tried.
+The last slot of that ID's ring was corrupt on one of the three disks that were left. A verdict needs the whole ring on a majority, as a bad slot may hide a later pulse.
 
 ## Fix
 
-None has been tried.
+None has been tried. [L31](L31.md) is of the same kind.
 
 ## Cost
 

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-366 fixed, 36 open, 6 no fix possible.
+373 fixed, 40 open, 6 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -111,6 +111,15 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H32](H32.md) | 2 | fixed | A stray host's drains count for a blind claimant that already has its verdict | `JudgedClaimants.AreDrainedByTheirJudge`, `JudgedClaimants.AreDrainedByANewHost`, `JudgedClaimants.AreDrainedOnceTheirIdIsUsedAgain` in `tools/sim/stories/outranked_claimants_test.cc` |
 | [H37](H37.md) | 2 | fixed | A witness stops naming a live host whose honest disk is slow | `TroubledWitness.KeepsLookingAtASlowDisk` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H38](H38.md) | 2 | fixed | A restart of the witness's daemon lets a lone verdict through | `TroubledWitness.IsBelievedThroughARestart` in `tools/sim/stories/lone_witnesses_test.cc` |
+| [H40](H40.md) | 2 | fixed | A witness that dies in a renewal, or keeps restarting, lets a lone verdict through | `TroubledWitness.IsBelievedAfterItDiedInARenewal`, `TroubledWitness.IsBelievedWhileItKeepsRestarting` in `tools/sim/stories/lone_witnesses_test.cc` |
+| [H41](H41.md) | 2 | fixed | No witness counts for a host whose last pulse names no disks | `TroubledWitness.SpeaksForAHostOfTheLastRelease`, `TroubledWitness.SpeaksForAHostThatHasJustRestarted` in `tools/sim/stories/lone_witnesses_test.cc` |
+| [H42](H42.md) | 2 | open | A witness that runs 0.2.0 does not hold up a lone verdict | `TroubledWitness.IsBelievedIfItRunsTheLastRelease` in `tools/sim/open_bugs/mute_witnesses_test.cc` |
+| [H43](H43.md) | 2 | fixed | A better placed peer that does not watch a host does not protect it | `LoneWitnessesOfAFleet.HearFromAPeerThatWatchesOthers` in `tools/sim/stories/lone_witnesses_test.cc` |
+| [H44](H44.md) | 2 | fixed | A daemon of 0.2.0 passes a stray's drains off as a blind claimant's | `ClaimantsBesideTheLastRelease.AreDrainedByTheirJudge`, `ClaimantsBesideTheLastRelease.AreDrainedByANewHost` in `tools/sim/stories/outranked_claimants_test.cc` |
+| [H50](H50.md) | 2 | fixed | In a large fleet, a lone judge does not find the only witness | `LoneWitnessesOfAFleet.FindTheOnlyPeerThatHearsMore`, `LoneWitnessesOfAFleet.AreToldOfAHostThatHasJustJoined`, `LoneWitnessesOfAFleet.GoByNoOldWordOfThatPeer` in `tools/sim/stories/lone_witnesses_test.cc` |
+| [H51](H51.md) | 2 | fixed | While every disk is slow, a witness looks at the slowest too seldom | `TroubledWitness.KeepsLookingWhileEveryDiskIsSlow` in `tools/sim/stories/lone_witnesses_test.cc` |
+| [H53](H53.md) | 2 | open | Beside 0.2.0, a stray's drains can still count for a blind claimant | `SucceededClaimants.AreDrainedBesideTheLastRelease` in `tools/sim/open_bugs/united_drains_test.cc` |
+| [H55](H55.md) | 2 | open | A peer that watches other hosts is too late if a host's watchers have only just lost a disk | `LoneWitnessesOfAFleet.HearFromAPeerThatWatchesOthersAtOnce` in `tools/sim/open_bugs/mute_witnesses_test.cc` |
 | [L7](L7.md) | 2 | fixed | Two readers' writes interleave across a writer that skips their disk | `ReadersPastAWriter.WaitForAReaderThatEndedBeforeIt`, `ReadersPastAWriter.WaitForItOnItsOwnHostToo`, `ReadersPastAWriter.SeeThatItHasEndedIfTheWriterCould`, `ReadersPastAWriter.WaitForAReaderWhoseHostDiedBeforeIt`, `ReadersPastAWriter.WaitForAReaderWhoseIdHasANewHolder`, `ReadersPastAWriterInAFleet.WaitForAReaderWhoseVerdictHasNotReachedThem` in `tools/sim/stories/readers_past_a_writer_test.cc` |
 | [L17](L17.md) | 2 | fixed | A host that goes blind during its claim wins an epoch that has been won | `LatePosts.AreAwaitedByAHostThatGoesBlindDuringItsClaim` in `tools/sim/stories/late_posts_test.cc` |
 | [L20](L20.md) | 2 | fixed | `disk repair` forgets an undrained holder once its host ID is used again | `UnheardWriters.CountOnceTheirIdIsUsedAgain`, `UnheardWriters.CountOnceTheirSuccessorHasLeft`, `UnheardWriters.CountIfTheirHostHasLeft`, `Repair.IsRefusedAtTheOldAddressByAHostThatTrustsItsDisksBlind` in `tools/sim/stories/unheard_writers_test.cc`; `OutrankedClaimants.AreNotForgottenByARepair` in `tools/sim/stories/outranked_claimants_test.cc` |
@@ -221,7 +230,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H31](H31.md) | 3 | fixed | After a dispute, a claim that awaits a drain spins for ever | `RepeatedEpochs.LeaveADrainThatIsAwaitedWithoutSpinning` in `tools/sim/stories/repeated_epochs_test.cc` |
 | [H34](H34.md) | 3 | fixed | A blind claimant's last record lands after its verdict, and opens a dispute | `LateRecords.OpenNoDisputeForALaterDaemon` in `tools/sim/stories/late_records_test.cc` |
 | [H35](H35.md) | 3 | open | A dispute opens while the only array that shows a blind claimant's successor is down | `StrandedRecords.OpenNoDisputeWhileAnotherArrayIsDown` in `tools/sim/open_bugs/stranded_records_test.cc` |
-| [H39](H39.md) | 3 | open | A host that asks for one ID does not get it back while two of five disks are lost | `test_a_host_gets_its_id_back_while_two_of_five_disks_are_lost` in `tests/test_open_seeds.py` |
+| [H39](H39.md) | 3 | open | A host that asks for one ID does not get it back while two of five disks are lost | `BadSlots.KeepNoHostFromItsIdWhileTwoOfFiveDisksAreLost` in `tools/sim/open_bugs/bad_slots_test.cc` |
+| [H52](H52.md) | 3 | fixed | A blind claimant's late record opens a dispute if its judge stops before the drain | `LateRecords.OpenNoDisputeIfTheJudgeStopsBeforeTheDrain` in `tools/sim/stories/late_records_test.cc` |
+| [H54](H54.md) | 3 | open | A dispute opens if no disk that answers shows that a blind claimant has ended | `RollingArrays.OpenNoDisputeIfTheNextHolderRanTheLastRelease`, `RollingArrays.OpenNoDisputeAfterManyBlindClaims`, `LateRecords.OpenNoDisputeIfEveryDaemonStopsAsTheyLand` in `tools/sim/open_bugs/needless_disputes_test.cc` |
 | [L3](L3.md) | 3 | fixed | A presenter that dies makes a held lease show as free, and kills a later offer | `DeadPresenter.NeverMakesStatusShowAHeldLeaseAsFree`, `DeadPresenter.NeverMakesAWatchSayThatNobodyLeads`, `DeadPresenter.DoesNotUseUpAnOfferThatIsMadeAfterItsVerdict` in `tools/sim/stories/dead_presenters_test.cc` |
 | [L8](L8.md) | 3 | fixed | A watcher does not hear of a leader whose ring was lost | `LostRings.ALeaderWhoseWritesFailForAMomentIsHeardOfOnceItHasRecovered`, `LostRings.ALeaderWhoseDaemonRestartsIsHeardOfOnceItHasResumed` in `tools/sim/stories/lost_rings_test.cc` |
 | [L9](L9.md) | 3 | fixed | A writer that waits for a live host's drain keeps readers out for the whole outage | `DrainWaiters.AWriterThatWaitsForALiveHostsDrainLetsAReaderPass` in `tools/sim/stories/drain_waiters_test.cc` |

@@ -23,5 +23,5 @@ A stray was written before Y drew its tag, so it cannot name Y. One such pulse, 
 
 ## Cost
 
-A pulse has 128 more bytes in the same sector, which 0.2.0 ignores, and a joiner reads one more sector. The dispute still opens if a later holder of the ID runs 0.2.0, or if a disk has missed more than 16 blind claims of one ID.
+A pulse has 128 more bytes in the same sector, which 0.2.0 ignores, and a joiner reads one more sector. The dispute still opens if a later holder of the ID runs 0.2.0, or if a disk has missed more than 16 blind claims of one ID: [H54](H54.md).
 So it does if no disk that answers has the later holder's pulse: [H35](H35.md).

@@ -82,7 +82,7 @@ Json record(const Record& record) {
 
 Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, saved, acknowledged, vouches, fully, disowned, reach, heard,
-               comparison, tag, sees, forerunners, word] = pulse;
+               comparison, tag, sees, forerunners, word, seen_on] = pulse;
   Json claimants = Json::array();
   for (const Pulse::Forerunner one : forerunners) {
     if (one.tag != 0) claimants.push_back({{"epoch", one.epoch}, {"tag", one.tag}});
@@ -105,7 +105,8 @@ Json pulse(const Pulse& pulse) {
           {"hosts_seen", sees.count()},
           {"forerunners", claimants},
           {"summons", word.summons},
-          {"unusable", places_in(word.unusable)}};
+          {"unusable", places_in(word.unusable)},
+          {"seen_on", places_in(seen_on)}};
 }
 
 Json entry(const Entry& entry) {

@@ -191,7 +191,13 @@ void Disputes::note_verdict(HostId id) {
   if (!claimants_.contains(key)) return;
   ended_.insert(key);
   review();
-  tasks_.spawn(name_late_records(key));
+}
+
+void Disputes::note_drain(HostId id) {
+  for (auto& [key, host] : of_id(silent_, id)) {
+    if (!host.outranked && !host.record.left && followed_.insert(key).second)
+      tasks_.spawn(name_late_records(key));
+  }
 }
 
 // The host's last write may land until a disk has drained, and take the place of the record that

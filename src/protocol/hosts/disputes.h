@@ -35,6 +35,8 @@ class Disputes {
   void review();
   // This host has watched the host of the ID's record, and the notice is its verdict on that.
   void note_verdict(HostId id);
+  // This host drains for the ID, so it may be the one to post a record that lands meanwhile.
+  void note_drain(HostId id);
 
   bool is_open(HostId id) const;
   // Whether one has been open since then, so that the roster may have hidden a running host.
@@ -95,6 +97,7 @@ class Disputes {
   std::set<Key> ended_;
   std::set<Key> strays_;  // A majority has another host's record of that epoch.
   std::map<Key, Silent> silent_;
+  std::set<Key> followed_;  // By name_late_records.
   Generation floor_ = 0;
   Time last_settled_ = kLongAgo;
   Tasks tasks_;

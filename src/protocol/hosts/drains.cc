@@ -53,8 +53,9 @@ bool Drains::post_finished() {
     const DiskSet done = passed & drained(id);
     if ((check.disks & (done | newly_waived)).none()) continue;
     if (passed != board_[id].drained) {
-      board_.post(
-          id, {.retired = board_[id].retired, .drained = passed, .highest = board_[id].highest});
+      Notice notice = board_[id];
+      notice.drained = passed;
+      board_.post(id, notice);
       if (!disks_.is_everything(disks_.answering())) tasks_.spawn(keep_posted(id));
     }
     check.disks &= ~done;

@@ -29,6 +29,8 @@ Lookout::Lookout(Disks& disks, Roster& roster, HostId own_id)
   tasks_.spawn(keep_sampling());
   tasks_.spawn(keep_judging());
   tasks_.spawn(keep_up_with_the_rest());
+  tasks_.spawn(keep_hearing_slow_disks());
+  tasks_.spawn(keep_hearing_for_others());
 }
 
 Lookout::Block Lookout::block(size_t number) const {
@@ -169,20 +171,58 @@ Task<> Lookout::look_into_next_sample() {
   for (const HostId id : ids) {
     if (seems_dead(id)) roster_.announce_takeover(id);
   }
-  co_await hear_slow_disks(sampled);
 }
 
 // Lone witnesses go by this host's word, so it looks at every disk of a host that seems dead.
-Task<> Lookout::hear_slow_disks(Time as_of) {
-  if (as_of < slow_disks_heard_ + disks_.timers().renew) co_return;
-  std::vector<HostId> ids = ids_to_watch();
-  std::erase_if(ids, [&](HostId id) {
-    return !seems_dead(id, as_of) || !could_hear_more(disks_, roster_, rings_answered_, id);
-  });
-  if (ids.empty()) co_return;
-  slow_disks_heard_ = as_of;
-  Ranges rings;
-  co_await roster_.read(add_rings(rings, disks_.layout(), ids), {From::kEvery, Lane::kHint});
+// A hint would give way to that very host's takeover.
+Task<> Lookout::keep_hearing_slow_disks() {
+  for (Time began = kLongAgo;;) {
+    co_await has_sampled_.wait(kNever);
+    if (sampled_ < began + disks_.timers().renew) continue;
+    std::vector<HostId> ids = ids_to_watch();
+    std::erase_if(ids, [&](HostId id) {
+      return !seems_dead(id, sampled_) || !could_hear_more(disks_, roster_, rings_answered_, id);
+    });
+    if (ids.empty()) continue;
+    began = sampled_;
+    Ranges rings;
+    co_await roster_.read(add_rings(rings, disks_.layout(), ids), {From::kEvery, Lane::kUrgent});
+  }
+}
+
+// This host's block has some watchers of every other, and they stand for the rest.
+std::vector<size_t> Lookout::blocks_with_worse_watchers() const {
+  const DiskSet own = disks_.answering();
+  std::vector<bool> has_worse(blocks_);
+  std::vector<bool> has_as_good(blocks_);
+  for (const HostId id : ids_to_watch()) {
+    const std::optional<Pulse::Reach>& reach = roster_.pulse(id).reach;
+    if (!reach || seems_dead(id, scheduler_.now())) continue;
+    ((own & ~reach->in_use).any() ? has_worse : has_as_good)[id % blocks_] = true;
+  }
+  std::vector<size_t> numbers;
+  for (size_t number = 0; number < blocks_; ++number) {
+    if (has_worse[number] && !has_as_good[number] && number != own_id_ % blocks_)
+      numbers.push_back(number);
+  }
+  return numbers;
+}
+
+// If a block's watchers all lack a disk, nobody else would name the hosts that renew there. The
+// wait also lets them all find an array that has just returned.
+Task<> Lookout::keep_hearing_for_others() {
+  for (;;) {
+    co_await has_sampled_.until([this] { return blocks_ > 1; });
+    const std::vector<size_t> before = blocks_with_worse_watchers();
+    co_await scheduler_.sleep(2 * disks_.timers().renew);
+    Ranges pulses;
+    for (const size_t number : blocks_with_worse_watchers()) {
+      const auto [first, count] = block(number);
+      if (std::ranges::binary_search(before, number))
+        pulses.add({disks_.layout().pulse(first, 0), count});
+    }
+    if (pulses.size() > 0) co_await roster_.read(pulses, {From::kEvery, Lane::kBallot});
+  }
 }
 
 // On busy disks, the news of a takeover takes many seconds to reach everybody.

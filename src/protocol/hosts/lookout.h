@@ -40,7 +40,9 @@ class Lookout {
   Task<> keep_up_with_the_rest();
   Task<> look_into_next_sample();
   Task<> follow_late_rings(Time as_of, Lane lane);
-  Task<> hear_slow_disks(Time as_of);
+  Task<> keep_hearing_slow_disks();
+  std::vector<size_t> blocks_with_worse_watchers() const;
+  Task<> keep_hearing_for_others();
   Task<> adopt_stalled_drains();
 
   Disks& disks_;
@@ -54,7 +56,6 @@ class Lookout {
   Time sampled_ = kLongAgo;
   Time rings_followed_ = kLongAgo;  // Of all the hosts that were late then.
   DiskSet rings_answered_;
-  Time slow_disks_heard_ = kLongAgo;
   Signal has_sampled_{scheduler_};
   Tasks tasks_;
 };

@@ -2,13 +2,13 @@
 
 #include "protocol/hosts/doors.h"
 #include "protocol/hosts/summons.h"
-#include "protocol/hosts/witnesses.h"
 
 namespace tenure {
 namespace {
 
 constexpr Duration kSignOffPatience = 2s;
 constexpr Duration kVouchedLag = 1s;
+constexpr int kEarlyLooks = 8;
 constexpr uint64_t kHighestTag = (1U << Stamp::kTagBits) - 1;
 // A pulse covers up the loss of the one before, so that is looked for just ahead of it. A loss in
 // between goes unseen by this host, so the gap is only as long as the disks need.
@@ -80,6 +80,15 @@ Task<> Membership::acknowledge_replacements() {
   }
 }
 
+// A daemon that keeps crashing may never send a second pulse.
+Task<> Membership::note_early_testimony() {
+  while (testimony_.is_early()) {
+    co_await scheduler_.sleep(disks_.timers().renew / kEarlyLooks);
+    testimony_.look();
+    commit_progress();
+  }
+}
+
 bool Membership::may_write(size_t place) const {
   return !paused_ && !withheld_[place] && live() && roster_.drained(id_)[place];
 }
@@ -131,6 +140,7 @@ void Membership::send_pulse() {
   const DiskSet holders = mirror_.holders(mirror_.newest());
   if (disks_.is_majority(holders) || holders == shared) disowned_ = disks_.all();
   disowned_ &= disks_.disowned();
+  const Testimony::Word word = testimony_.give();
   pulses_.send({.stamp = {epoch(), record_.renewal},
                 .clock = roster_.clock().at(renewed_),
                 .interval = renewed_ - date_,
@@ -139,8 +149,9 @@ void Membership::send_pulse() {
                 .heard = heard_disks(disks_),
                 .comparison = recovery_.last_comparison(),
                 .tag = tag(),
-                .sees = hosts_seen(disks_, roster_),
-                .forerunners = forerunners_});
+                .sees = word.sees,
+                .forerunners = forerunners_,
+                .seen_on = word.disks});
 }
 
 Task<bool> Membership::establish(bool claimed_blind) {
@@ -168,6 +179,7 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
   Tasks chores;
   chores.spawn(acknowledge_replacements());
   chores.spawn(answer_summonses(disks_, roster_, pulses_));
+  chores.spawn(note_early_testimony());
   for (size_t place = 0; place < disks_.size(); ++place)
     chores.spawn(
         keep_mending_doors(disks_, place, id_, epoch(), [=, this] { return may_write(place); }));

@@ -6,6 +6,7 @@
 #include "protocol/hosts/pulses.h"
 #include "protocol/hosts/recovery.h"
 #include "protocol/hosts/roster.h"
+#include "protocol/hosts/testimony.h"
 #include "protocol/notebook.h"
 #include "protocol/storage/mirror.h"
 #include "protocol/vitals.h"
@@ -84,6 +85,7 @@ class Membership {
   void commit_progress();
   void restore_ledger(const Notebook& notebook);
   Task<> acknowledge_replacements();
+  Task<> note_early_testimony();
   bool may_write(size_t place) const;
   Range area() const { return {disks_.layout().area(id_), Layout::kAreaSectors}; }
   bool must_renew_at_once() const;
@@ -105,6 +107,7 @@ class Membership {
   uint64_t depth_ = 0;  // The most requests that this host could have in flight to one array.
   Filter inherited_;
   Pulse::Forerunners forerunners_;
+  Testimony testimony_{disks_, roster_};
   Ledger ledger_;
   Time date_;              // When the last renewal that a majority acknowledged was first sent.
   Time renewed_;           // When the newest renewal was, acknowledged or not.

@@ -72,7 +72,7 @@ void Membership::note_progress() {
                  roster_.board().marks().admitted, progress.acknowledged_by, depth_);
   notebook_->put(Kind::kPulses, "", pulses_.progress(), saved(), disks_.disowned(), disowned_,
                  disks_.deserted() & ~disks_.disowned(), roster_.divergence().split_by(),
-                 forerunners_);
+                 forerunners_, testimony_.note());
 }
 
 void Membership::resume(Notebook& notebook) {
@@ -107,8 +107,10 @@ void Membership::resume(Notebook& notebook) {
   DiskSet disowned;
   DiskSet deserted;
   Generation split_by = 0;
+  Testimony::Note testimony;
   notebook.inherited(Kind::kPulses)[""].get(pulses, saved_before_, disowned, disowned_, deserted,
-                                            split_by, forerunners_);
+                                            split_by, forerunners_, testimony);
+  testimony_.resume(testimony);
   // Peers go by its last pulse, which may say that it renews only on the other disks.
   roster_.divergence().resume(disowned, id_);
   roster_.divergence().resume_desertion(deserted, split_by);

@@ -154,15 +154,6 @@ void Roster::absorb_pulse(const Reading& reading, HostId id, size_t slot, Time n
   const auto sector = reading.newest(disks_.layout().pulse(id, slot));
   if (!sector || stamp_of(*sector) <= host.pulse.stamp) return;
   const Pulse last = std::exchange(host.pulse, decode_pulse(*sector));
-  if (host.pulse.reach || host.pulse.writer() != last.writer()) {
-    host.before_restart.reset();
-  } else if (last.reach) {
-    host.before_restart = std::make_shared<const Pulse>(last);
-  }
-  // A daemon that keeps crashing must not cover for a dead host for ever.
-  if (host.before_restart &&
-      Duration(host.pulse.clock - host.before_restart->clock) >= disks_.timers().expiry)
-    host.before_restart.reset();
   // One host's pulses must not date another's.
   if (host.pulse.tag != last.tag && host.renewals.epoch() == host.pulse.stamp.epoch &&
       last.stamp.epoch == host.pulse.stamp.epoch) {
@@ -289,6 +280,7 @@ void Roster::drain_for(HostId id, DiskSet wanted, Lane lane) {
   const DiskSet undrained = wanted & disks_.all() & ~board_[id].drained;
   if (undrained.none() || board_[id].retired == 0 || missed_a_replacement()) return;
   drains_.start(id, undrained, lane);
+  disputes_.note_drain(id);
 }
 
 bool Roster::are_many() const { return live_ids().size() > kMostWhoHurry; }

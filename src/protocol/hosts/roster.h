@@ -27,10 +27,6 @@ class Roster {
   HostId size() const { return disks_.layout().host_ids; }
   const Record& record(HostId id) const { return hosts_[id].record; }
   const Pulse& pulse(HostId id) const { return hosts_[id].pulse; }
-  // The same, or the one before a restarted daemon's first, which says nothing of what it sees.
-  const Pulse& last_word(HostId id) const {
-    return hosts_[id].before_restart ? *hosts_[id].before_restart : pulse(id);
-  }
   // The highest epoch that anybody is known to have tried to claim.
   Epoch newest_epoch(HostId id) const;
   // Whether a majority has shown the door of that epoch closed, or its holder has written.
@@ -116,7 +112,6 @@ class Roster {
   struct Host {
     Record record;
     Pulse pulse;
-    std::shared_ptr<const Pulse> before_restart;
     Epoch door = 0;
     Renewals renewals;
   };

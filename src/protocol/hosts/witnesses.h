@@ -2,12 +2,13 @@
 
 // One disk may be dropping a host's writes, or be shown to it as a snapshot. A judge that has heard
 // no other of that host's disks is a *lone witness*, and gives no verdict while a running peer that
-// uses more of them says that it has seen the host renew within a fence time.
+// uses more of them says that it has seen the host renew within a fence time. A host
+// whose pulse does not say which disks it uses may be using any.
 //
 // A peer says so only of pulses that it has read itself. So no judge waits for another's verdict,
 // and a dead host is named no more a fence time and a renewal interval after its last pulse.
 
-#include <span>
+#include <vector>
 
 #include "protocol/hosts/roster.h"
 
@@ -23,6 +24,6 @@ bool could_hear_more(const Disks& disks, const Roster& roster, DiskSet answered,
 bool is_overruled_by_a_peer(const Disks& disks, const Roster& roster, DiskSet answered, HostId id);
 // Call it first. In a large fleet, the roster has few recent pulses of those who watch these hosts.
 Task<> hear_other_witnesses(Disks& disks, Roster& roster, DiskSet answered,
-                            std::span<const HostId> ids);
+                            std::vector<HostId> ids);
 
 }  // namespace tenure

@@ -53,6 +53,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   encode_hosts(pulse.sees, out);
   for (const auto [epoch, tag] : pulse.forerunners) out.put(epoch).put(tag);
   out.put(pulse.word.summons).put_disks(pulse.word.unusable);
+  out.put_disks(pulse.seen_on);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -71,7 +72,8 @@ Pulse decode_pulse(SectorView sector) {
           .tag = fields.get<uint32_t>(),
           .sees = decode_hosts(fields),
           .forerunners = decode_forerunners(fields),
-          .word = {fields.get<Generation>(), fields.get_disks()}};
+          .word = {fields.get<Generation>(), fields.get_disks()},
+          .seen_on = fields.get_disks()};
 }
 
 }  // namespace tenure

@@ -50,6 +50,8 @@ struct Pulse {
 
     bool operator==(const Word&) const = default;
   } word;
+  // If `sees` repeats the word of earlier daemons, the disks that those used: see Testimony.
+  DiskSet seen_on;
 
   Stamp::Writer writer() const { return {stamp.epoch, tag}; }
   bool follows(Stamp::Writer claimant) const;

@@ -31,6 +31,7 @@ TEST(Pulse, KeepsTheFieldsOfOlderHostsInPlace) {
   pulse.comparison = {0b101, 450};
   pulse.sees.set(0).set(64).set(2047);
   pulse.forerunners.back() = {2, 77};
+  pulse.seen_on = 0b110;
   ExtentBuilder out(1, 9);
   encode_pulse(pulse, out);
   const Extent written = out.finish();
@@ -42,6 +43,7 @@ TEST(Pulse, KeepsTheFieldsOfOlderHostsInPlace) {
   EXPECT_EQ(read.comparison.disks, pulse.comparison.disks);
   EXPECT_EQ(read.comparison.began, pulse.comparison.began);
   EXPECT_EQ(read.sees, pulse.sees);
+  EXPECT_EQ(read.seen_on, pulse.seen_on);
   EXPECT_TRUE(read.follows({2, 77}));
   EXPECT_FALSE(read.follows({2, 78}));
 }

@@ -1,6 +1,8 @@
 // A judge hears only one of a host's disks, and that one hides the host's renewals.
 
-#include "sim/stories/stage.h"
+#include "sim/stories/lone_witnesses.h"
+
+#include "sim/stories/last_release.h"
 
 namespace tenure::sim {
 namespace {
@@ -38,29 +40,6 @@ TEST_F(LoneWitness, JudgesOnceThatPeerHasStoppedToo) {
   EXPECT_THAT(cluster.acquire(kRival, lease, 47s), granted());
 }
 
-// H21's story, with one more fault.
-class TroubledWitness : public testing::TestWithParam<uint64_t> {
- protected:
-  TroubledWitness() {
-    cluster.hide(kHolder, {kC});
-    cluster.hide(kRival, {kB});
-    cluster.wait(2min);
-    EXPECT_THAT(cluster.acquire(kHolder, image_on(kA), 1min), granted());
-  }
-
-  const Story::Call& show_a_snapshot() {
-    cluster.begin_doubt(kA);
-    cluster.divert({kHolder}, kA, cluster.contents(kA), kForGood);
-    return cluster.ask(kRival, image_on(kA), 5min);
-  }
-  bool is_safe(const Story::Call& call) {
-    cluster.await(call);
-    return !call.granted() || cluster.reset_at(kHolder).value_or(kForever) < call.returned;
-  }
-
-  Stage cluster{{.seed = GetParam()}};
-};
-
 // H37.
 TEST_P(TroubledWitness, KeepsLookingAtASlowDisk) {
   cluster.slow({kB}, {.latency = 2s}, kForGood);
@@ -74,6 +53,77 @@ TEST_P(TroubledWitness, IsBelievedThroughARestart) {
   cluster.wait(31s + static_cast<int>(GetParam()) * 1s);
   cluster.kill_daemon(kWitness, 1s);
   EXPECT_TRUE(is_safe(call));
+}
+
+// H40.
+TEST_P(TroubledWitness, IsBelievedByAJudgeThatRestartsToo) {
+  show_a_snapshot();
+  for (int turn = 0; turn < 4; ++turn) {
+    cluster.wait(40s + static_cast<int>(GetParam()) * 1s);
+    for (const HostNumber host : {kWitness, kRival}) {
+      cluster.kill_daemon(host, 100ms);
+      cluster.wait(500ms);
+    }
+  }
+  EXPECT_TRUE(is_safe(cluster.ask(kRival, image_on(kA), 2min)));
+}
+
+// Its first pulse is a retry, so the second is due before it has read anything.
+TEST_P(TroubledWitness, IsBelievedAfterItDiedInARenewal) {
+  const Story::Call& call = show_a_snapshot();
+  cluster.wait(2min);
+  cluster.wait_for_renewal(kWitness);
+  cluster.wait(9900ms);
+  cluster.upon(kWitness, {Moment::kWriteLanded, 1}, [&] { cluster.kill_daemon(kWitness, 12s); });
+  EXPECT_TRUE(is_safe(call));
+}
+
+TEST_P(TroubledWitness, IsBelievedWhileItKeepsRestarting) {
+  const Story::Call& call = show_a_snapshot();
+  cluster.wait(2min);
+  for (int turn = 0; turn < 30; ++turn) {
+    cluster.kill_daemon(kWitness, 1s);
+    cluster.wait(5s);
+  }
+  EXPECT_TRUE(is_safe(call));
+}
+
+TEST_P(TroubledWitness, KeepsNoDeadHostsLeaseWhileItKeepsRestarting) {
+  cluster.kill_host(kHolder);
+  const Story::Call& call = cluster.ask(kRival, image_on(kA), 90s);
+  for (const Instant end = cluster.now() + 90s; cluster.now() < end;) {
+    cluster.wait(static_cast<int>(GetParam()) * 1100ms);
+    cluster.kill_daemon(kWitness, 1s);
+    cluster.wait(1s);
+  }
+  EXPECT_THAT(cluster.await(call), granted());
+}
+
+// H41.
+TEST_P(TroubledWitness, SpeaksForAHostOfTheLastRelease) {
+  pulse_as_the_last_release(cluster, kHolder, *cluster.id_of(kHolder));
+  cluster.wait(1min);
+  EXPECT_TRUE(is_safe(show_a_snapshot()));
+}
+
+TEST_P(TroubledWitness, SpeaksForAHostThatHasJustRestarted) {
+  for (const HostNumber host : {kRival, kHolder}) {
+    cluster.kill_daemon(host, host == kRival ? 10s : 100ms);
+    cluster.wait(1s);
+  }
+  cluster.begin_doubt(kA);
+  cluster.divert({kHolder}, kA, cluster.contents(kA), kForGood);
+  cluster.wait(10s);
+  EXPECT_TRUE(is_safe(cluster.ask(kRival, image_on(kA), 5min)));
+}
+
+// H51.
+TEST_P(TroubledWitness, KeepsLookingWhileEveryDiskIsSlow) {
+  const Duration latency = static_cast<int>(GetParam()) * 400ms;
+  cluster.slow({kA, kC}, {.latency = latency}, kForGood);
+  cluster.slow({kB}, {.latency = latency + 3s}, kForGood);
+  cluster.wait(1min);
+  EXPECT_TRUE(is_safe(show_a_snapshot()));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TroubledWitness, testing::Range<uint64_t>(1, 13));
@@ -94,30 +144,6 @@ TEST_P(SlowSecondDisk, KeepsNoDeadHostsLease) {
 
 INSTANTIATE_TEST_SUITE_P(Latencies, SlowSecondDisk, testing::Values(2s, 2500ms, 3s, 8s));
 
-// Each host watches a part of so large a fleet.
-class LoneWitnessesOfAFleet : public testing::TestWithParam<uint64_t> {
- protected:
-  static constexpr HostNumber kHosts = 140;
-
-  // Lookouts watch the quarter of the IDs that their own ID, modulo 4, picks.
-  bool watches(HostNumber host, HostNumber other) {
-    const auto start = [&](HostId quarter) { return 1 + quarter * cluster.layout().host_ids / 4; };
-    const HostId quarter = *cluster.id_of(host) % 4;
-    return cluster.id_of(other) >= start(quarter) && cluster.id_of(other) < start(quarter + 1);
-  }
-
-  void cut_paths(const std::function<bool(HostNumber)>& lacks_b) {
-    cluster.hide(kHolder, {kC});
-    for (HostNumber host = kRival; host < kHosts; ++host) {
-      if (host == kRival || lacks_b(host)) cluster.hide(host, {kB});
-    }
-    cluster.wait(2min);
-    ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 1min), granted());
-  }
-
-  Stage cluster{{.seed = GetParam(), .hosts = kHosts}};
-};
-
 TEST_P(LoneWitnessesOfAFleet, TakeADeadHostsLease) {
   cut_paths([](HostNumber host) { return host != kWitness; });
   cluster.kill_host(kHolder);
@@ -132,6 +158,46 @@ TEST_P(LoneWitnessesOfAFleet, GiveNoVerdictWhileAPeerHearsMore) {
   const Story::Call& call = cluster.ask(kRival, image_on(kA), 2min);
   cluster.await(call);
   EXPECT_TRUE(!call.granted() || cluster.reset_at(kHolder).value_or(kForever) < call.returned);
+}
+
+// H50.
+TEST_P(LoneWitnessesOfAFleet, FindTheOnlyPeerThatHearsMore) {
+  leave_one_witness();
+  EXPECT_TRUE(is_safe(show_a_snapshot(2min)));
+}
+
+// H40.
+TEST_P(LoneWitnessesOfAFleet, BelieveThatPeerThroughARestart) {
+  const HostNumber witness = leave_one_witness();
+  const Story::Call& call = show_a_snapshot(2min);
+  for (int turn = 0; turn < 8; ++turn) {
+    cluster.wait(14s);
+    cluster.kill_daemon(witness, 1s);
+  }
+  EXPECT_TRUE(is_safe(call));
+}
+
+// H43.
+TEST_P(LoneWitnessesOfAFleet, HearFromAPeerThatWatchesOthers) {
+  cut_paths([&](HostNumber host) { return watches(host, kHolder); });
+  EXPECT_TRUE(is_safe(show_a_snapshot(2min)));
+}
+
+TEST_P(LoneWitnessesOfAFleet, AreToldOfAHostThatHasJustJoined) {
+  const HostId witness = *cluster.id_of(leave_one_witness());
+  cluster.reboot(kHolder, {.host_id = cluster.id_of(kHolder)});
+  ASSERT_TRUE(cluster.joins(kHolder));
+  cluster.wait(25s);
+  const Buffer pulse = cluster.contents(kA).read(cluster.layout().pulse(witness, 0), 1);
+  EXPECT_TRUE(decode_pulse(sector_at(*pulse, 0)).sees[*cluster.id_of(kHolder) - 1]);
+}
+
+TEST_P(LoneWitnessesOfAFleet, GoByNoOldWordOfThatPeer) {
+  leave_one_witness();
+  cluster.slow({kB}, {.latency = 8s}, kForGood);
+  cluster.wait(1min);
+  cluster.kill_host(kHolder);
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 62s), granted());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LoneWitnessesOfAFleet, testing::Range<uint64_t>(1, 5));

@@ -1,74 +1,9 @@
 // A blind claimant has stopped, and another host's record or verdict stands in for its own.
 
-#include "sim/stories/repeated_epochs.h"
+#include "sim/stories/outranked_claimants.h"
 
 namespace tenure::sim {
 namespace {
-
-using testing::Not;
-
-class OutrankedClaimants : public RepeatedEpochs {
- protected:
-  void use_a_later_epoch() {
-    cluster.reboot(kHolder, {.host_id = id});
-    ASSERT_TRUE(cluster.joins(kHolder));
-  }
-
-  // The rival dies with a write in B, which serves reads and holds writes.
-  void die_with_a_held_write() {
-    ASSERT_THAT(cluster.acquire(kRival, image_on(kB), 5min), granted());
-    cluster.stall({kB}, 10min, Traffic::kWrites);
-    cluster.wait(1s);
-    cluster.kill_host(kRival);
-  }
-
-  void expect_the_lease_only_after_a_drain() {
-    cluster.world.start(kWitness, {.host_id = id + 1});
-    expect_a_drain_on(kWitness);
-  }
-
-  // The rival cannot renew, and is reset with a write in B. The witness gives the verdict,
-  // and only then does A return.
-  void judge_before_the_stray_shows() {
-    cluster.kill_disk(kA);
-    cluster.world.start(kWitness, {.host_id = id + 1});
-    ASSERT_TRUE(cluster.joins(kWitness));
-    ASSERT_THAT(cluster.acquire(kRival, image_on(kB), 5min), granted());
-    cluster.wait(1min);
-    cluster.wait_for_renewal(kRival);
-    cluster.wait(1s);
-    cluster.fail_sectors({kRival}, {kB, kC}, cluster.layout().pulses(), 1min);
-    cluster.wait(35s);
-    cluster.stall({kB}, 10min, Traffic::kWrites);
-    cluster.wait(13s);
-    ASSERT_TRUE(cluster.reset_at(kRival));
-    cluster.start_disk(kA);
-    cluster.wait(1min);
-    ASSERT_TRUE(cluster.up(kWitness));
-  }
-
-  void expect_a_drain_on(HostNumber host) {
-    EXPECT_THAT(cluster.acquire(host, image_on(kB), 2min), Not(granted()));
-    EXPECT_THAT(cluster.acquire(host, image_on(kB), 15min), granted());
-  }
-
-  // The rival takes the witness's offer and dies, and then the witness reaches A.
-  Generation take_an_offer() {
-    cluster.hide(kWitness, {kA}, 5min);
-    const Instant returns = cluster.now() + 5min;
-    cluster.world.start(kWitness, {.host_id = id + 1});
-    const Generation offered = cluster.acquire(kWitness, "vm", 4min).generation;
-    cluster.clients(kWitness).offer("vm", [](const std::optional<Ask>& ask) { EXPECT_TRUE(ask); });
-    cluster.wait(returns - cluster.now() - 200ms);
-    EXPECT_THAT(present(kRival, offered), granted());
-    cluster.kill_host(kRival);
-    return offered;
-  }
-
-  AcquireResult present(HostNumber host, Generation generation) {
-    return cluster.await(cluster.ask(host, {.lease = "vm", .wait = 2min, .presents = generation}));
-  }
-};
 
 // T94.
 TEST_P(OutrankedClaimants, LetNoGenerationFall) {
@@ -180,6 +115,18 @@ TEST_P(JudgedClaimants, AreDrainedOnceTheirIdIsUsedAgain) {
   expect_a_drain_on(kWitness);
 }
 
+// H44.
+TEST_P(ClaimantsBesideTheLastRelease, AreDrainedByTheirJudge) { expect_a_drain_on(kWitness); }
+
+TEST_P(ClaimantsBesideTheLastRelease, AreDrainedByANewHost) {
+  cluster.kill_host(kWitness);
+  mend_as_the_last_release(cluster, id);
+  cluster.world.start(kHolder, {.host_id = (id + 1) % cluster.layout().host_ids + 1});
+  ASSERT_TRUE(cluster.joins(kHolder));
+  expect_a_drain_on(kHolder);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ClaimantsBesideTheLastRelease, testing::Range<uint64_t>(1, 7));
 INSTANTIATE_TEST_SUITE_P(Seeds, JudgedClaimants, testing::Range<uint64_t>(1, 13));
 
 }  // namespace

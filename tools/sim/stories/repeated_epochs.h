@@ -6,6 +6,9 @@ namespace tenure::sim {
 
 class RepeatedEpochs : public testing::TestWithParam<uint64_t> {
  protected:
+  explicit RepeatedEpochs(uint64_t seed = GetParam())
+      : cluster({.seed = seed, .hostility = kHostile}) {}
+
   // The holder joins while C is down, and `history` follows. Then nobody runs, and B forgets it
   // all. The rival, which cannot reach A, takes the holder's ID and a lease.
   void lose(const std::function<void()>& history) {
@@ -43,7 +46,7 @@ class RepeatedEpochs : public testing::TestWithParam<uint64_t> {
     EXPECT_GT(call.returned, *cluster.reset_at(kRival) + kDrain);
   }
 
-  Stage cluster{{.seed = GetParam(), .hostility = kHostile}};
+  Stage cluster;
   const HostId id = cluster.unused_id();
   const std::string lease = image_on(kC);
 };

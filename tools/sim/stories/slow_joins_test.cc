@@ -2,6 +2,7 @@
 // long, miss anything, or crowd out a host that needs that disk.
 
 #include "protocol/layout/pulse.h"
+#include "sim/stories/last_release.h"
 #include "sim/stories/stage.h"
 
 namespace tenure::sim {
@@ -109,27 +110,12 @@ TEST(SlowJoins, LeaveRoomForAHostThatNeedsTheSlowDisk) {
   expect_room_for_the_holder(cluster, 0.9);
 }
 
-// As with 0.2.0, the holder's pulses do not say which disks it uses.
-void keep_blanking_its_reach(Stage& cluster, HostId id) {
-  cluster.when(kHolder, Moment::kWriteLanded, [&cluster, id](DiskNumber disk) {
-    Storage& contents = cluster.contents(disk);
-    const ClusterId of = decode_headers(*contents.read(Layout::kHeaders.first, 2)).cluster.id;
-    for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
-      const SectorNo sector = cluster.layout().pulse(id, slot);
-      Pulse pulse = decode_pulse(sector_at(*contents.read(sector, 1), 0));
-      pulse.reach.reset();
-      ExtentBuilder out(of, sector);
-      encode_pulse(pulse, out);
-      contents.write(sector, *out.finish().data);
-    }
-    keep_blanking_its_reach(cluster, id);
-  });
-}
-
 // H36.
 TEST(SlowJoins, LeaveRoomForAHostOfTheLastRelease) {
   Stage cluster({.hosts = 200});
-  keep_blanking_its_reach(cluster, *cluster.id_of(kHolder));
+  // As with 0.2.0, the holder's pulses do not say which disks it uses.
+  keep_editing_pulses(cluster, kHolder, *cluster.id_of(kHolder),
+                      [](Pulse& pulse) { pulse.reach.reset(); });
   expect_room_for_the_holder(cluster, 0.7);
 }
 

@@ -1,0 +1,26 @@
+# H54. A dispute opens if no disk that answers shows that a blind claimant has ended
+
+- **Status:** open
+- **Rank:** 3
+- **Test:** `RollingArrays.OpenNoDisputeIfTheNextHolderRanTheLastRelease`, `RollingArrays.OpenNoDisputeAfterManyBlindClaims`, `LateRecords.OpenNoDisputeIfEveryDaemonStopsAsTheyLand` in `tools/sim/open_bugs/needless_disputes_test.cc`
+- **Found by:** the work on T96 and H34
+- **Known issue:** After a host that joined while an array was down has ended, a join or reload can grant nothing for a fence time, and status from the disks is `unavailable`. That takes a second array down, and a next holder of its ID that ran 0.2.0 or over 16 such joins; or its last write landing after its verdict, just as every daemon that knew of that stops. Wait, or start a host with the ID that the message names.
+
+## How it showed
+
+In [T96](T96.md)'s story, the ID's next holder writes the pulses of 0.2.0, or 17 more blind claimants have the ID while C is down. In [H34](H34.md)'s, every daemon stops just as the late record lands.
+A new daemon's first grant then waits a fence time.
+
+## Cause
+
+The reader sees a tagged record, a verdict that does not name it, and no pulse that does. It would see the same if that host still ran and the verdict were a stray's, and there it must wait: [H15](H15.md).
+
+## Attempts
+
+T96 and [H52](H52.md) pass the knowledge on wherever a host of this release has it and a sector has room. Here the successor never writes it, the pulse is full, or it ended with the daemons.
+
+Left to try: the notebook could keep the verdicts on blind claimants until their drains, for the third case.
+
+## Cost
+
+None.

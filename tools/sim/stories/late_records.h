@@ -1,0 +1,51 @@
+#pragma once
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+
+class LateRecords : public testing::TestWithParam<uint64_t> {
+ protected:
+  LateRecords() {
+    cluster.kill_disk(kC);
+    for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.kill_host(host);
+    EXPECT_TRUE(cluster.start_all());
+    cluster.start_disk(kC);
+    cluster.wait(3min);
+    EXPECT_THAT(cluster.acquire(kHolder, lease), granted());
+    cluster.wait_for_renewal(kHolder);
+    cluster.wait(1s);
+    // With an odd seed, it is on C in time.
+    cluster.slow(GetParam() % 2 == 0 ? Disks{kA, kB, kC} : Disks{kA, kB}, {.latency = 1s}, 1s);
+    cluster.when(kHolder, Moment::kWriteSent, [this](DiskNumber) { sent = true; });
+    cluster.ask(kHolder, "other");
+    EXPECT_TRUE(cluster.world.run_until([&] { return sent; }, 5s, 100us));
+    cluster.wait(10ms);
+    cluster.kill_host(kHolder);
+  }
+
+  // Returns the host that gave it.
+  HostNumber await_the_verdict() {
+    const auto verdicts = [&](HostNumber host) {
+      return cluster.world.boot(host)->daemon().node().vitals().verdicts;
+    };
+    const uint64_t of_the_rival = verdicts(kRival);
+    const uint64_t before = of_the_rival + verdicts(kWitness);
+    EXPECT_TRUE(cluster.world.run_until(
+        [&] { return verdicts(kRival) + verdicts(kWitness) > before; }, 1min, 100us));
+    cluster.wait(5ms);
+    return verdicts(kRival) > of_the_rival ? kRival : kWitness;
+  }
+
+  void expect_no_dispute_after_a_reload(HostNumber host) {
+    cluster.kill_daemon(host, 100ms);
+    cluster.wait(1s);
+    EXPECT_THAT(cluster.acquire(host, "new", 5s), granted());
+  }
+
+  Stage cluster{{.seed = GetParam(), .hostility = kHostile}};
+  const std::string lease = image_on(kA);
+  bool sent = false;
+};
+
+}  // namespace tenure::sim
