@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Test:** `HeldWrites.ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse` in `tools/sim/open_bugs/held_writes_test.cc`; `HostQueuesTest.ASessionCountsForEveryArrayUnlessItsPortalIsAnothers`, `HostQueuesTest.ADiskTellsOfSessionsThatOnlyImagesUse` in `src/platform/disks/host_queues_test.cc`; `queues_of_images` in `tools/san/queues.py`
 - **Found by:** the fix of W17
-- **Known issue:** On a slow array that serves hosts by turns, a dead host's writes can land after a takeover if it had over 256 queued on connections that Tenure cannot count: a program's own NBD or iSCSI client, pNFS's data servers, or one made since the host's last renewal. Nor are those of a dead host whose record the disks have lost. There, format with a `--drain` that covers such a backlog.
+- **Known issue:** On a slow array that serves hosts by turns, a dead host's writes can land after a takeover if it had over 256 queued on connections that Tenure cannot count: a program's own NBD or iSCSI client, pNFS's data servers, or one made since the host's last renewal. There, format with a `--drain` that covers such a backlog.
 
 ## How it showed
 
@@ -18,14 +18,14 @@ In the simulator, a host that knows no depth for its paths dies with 1,024 write
 
 Twice a second the daemon adds up all of its host's iSCSI sessions, Fibre Channel adapters, NVMe controllers and NFS mounts, and its record gives the most for one array.
 [The manual](../../docs/safety.md#the-drain-check) has the rule. That covers one target for each volume, and images on NFS. [W27](W27.md) added the kernel's NBD and SMB clients, containers' mounts, and hosts whose lock disks are on NBD. The unit tests fail under the mutations `images-queues-count` and `unknown-portals-count`.
-Fibre Channel and SAS were tried only on made-up files, and a backlog only in the simulator.
+[W30](W30.md) and [W31](W31.md) added records that are full or lost. Fibre Channel and SAS were tried only on made-up files, and a backlog only in the simulator.
 
 ## What is left
 
 A probe says nothing of another host's queue on such an array. So a check can only outlast a number that the dead host gave beforehand, and there is none for:
 
 - **A connection with no limit that the daemon can read.** A program with its own NBD or iSCSI client may send any number of requests. Counting those in flight comes too late, as the host can die before its record says so.
-- **A record that the disks have lost.** The board tells of it, but not of its number. A check then goes by the hosts whose records it can read. That is from reading the code. One that is only full has its number: [W30](W30.md).
+- **A host whose record and post have both been lost,** on every disk that the checking host reaches.
 - **A connection that is newer than the host's record,** which follows at the next grant or renewal. pNFS connects to a data server at its first write there, so those are always of this kind at first, and they are not counted later either.
   An SMB connection's credits grow with its first few hundred requests.
 - **A mount that no process's table has,** as after `umount --lazy`, unless the daemon saw it before. Linux shows neither its version nor whether it is writable, and every mount looks like that while it is being made.

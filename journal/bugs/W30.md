@@ -19,7 +19,7 @@ For the same reason the record that a maintenance leaves for a disk that it left
 In a full filter those bits are inverted, so all set still means none, as 0.2.0 writes it. No state uses them, so the filter matches every lease as before.
 
 A maintenance puts the greatest number of the old records into the one that it leaves. It notes that in the sealed headers too, for a run that is interrupted.
-The successor to a hidden record keeps the number of the last record that it can read. The hidden record's own is one of the cases of [W20](W20.md).
+The successor to a hidden record keeps the number of the last record that it can read. The hidden record's own is [W31](W31.md).
 
 The tests fail under the mutations `full-filter-has-a-depth` and `seal-keeps-the-depth`. `Filter.TwoTogetherHaveTheGreaterDepth` demanded that a full filter lose the number, and now demands that only those four bits differ.
 

@@ -46,7 +46,7 @@ Json notice(const Notice& notice) {
 }
 
 Json marks(const Marks& marks) {
-  const auto& [lost, healed, copies, admitted, compared, takeover_until, summons] = marks;
+  const auto& [lost, healed, copies, admitted, compared, takeover_until, summons, depth] = marks;
   DiskSet stale;
   for (size_t place = 0; place < kMaxDisks; ++place) stale[place] = marks.stale(place);
   Json comparisons = Json::array();
@@ -61,7 +61,8 @@ Json marks(const Marks& marks) {
           {"admitted", admitted},
           {"compared", comparisons},
           {"takeover_until", takeover_until},
-          {"summons", summons}};
+          {"summons", summons},
+          {"queue_depth", depth}};
 }
 
 Json record(const Record& record) {

@@ -258,6 +258,8 @@ std::vector<Extent> Membership::compose(Mirror::Version version) {
   ledger_.compose(record_, area);
   note_depth();
   record_.filter.raise_depth(depth_);
+  if (const uint32_t depth = record_.filter.depth(); depth > roster_.board().marks().depth)
+    roster_.board().post(Marks{.depth = depth});
   encode_record(record_, record);
   if (record_.area_sectors == 0) return {record.finish()};
   return {record.finish(), area.finish()};

@@ -37,6 +37,7 @@ bool Marks::is_behind(uint8_t heard) const {
 void Marks::merge(const Marks& other) {
   takeover_until = std::max(takeover_until, other.takeover_until);
   summons = std::max(summons, other.summons);
+  depth = std::max(depth, other.depth);
   for (size_t place = 0; place < kMaxDisks; ++place) {
     lost[place] = std::max(lost[place], other.lost[place]);
     healed[place] = std::max(healed[place], other.healed[place]);
@@ -54,7 +55,7 @@ void encode_marks(const Marks& marks, ExtentBuilder& out) {
   for (const uint32_t count : marks.compared) out.put(count);
   for (size_t place = 0; place < kMaxDisks; ++place)
     out.put(marks.copies[place]).put(marks.admitted[place]);
-  out.put(marks.takeover_until).put(marks.summons);
+  out.put(marks.takeover_until).put(marks.summons).put(marks.depth);
 }
 
 Marks decode_marks(SectorView sector) {
@@ -71,6 +72,7 @@ Marks decode_marks(SectorView sector) {
   }
   marks.takeover_until = fields.get<Generation>();
   marks.summons = fields.get<Generation>();
+  marks.depth = fields.get<uint32_t>();
   return marks;
 }
 

@@ -44,6 +44,8 @@ struct Marks {
   Generation takeover_until = 0;
   // Names the last repair that asked the hosts which disks they cannot use: see Pulse::Word.
   Generation summons = 0;
+  // The greatest Filter::depth of this revision, for records that the disks have lost.
+  uint32_t depth = 0;
 
   bool stale(size_t place) const {
     return lost[place] > healed[place] || copies[place] > admitted[place];

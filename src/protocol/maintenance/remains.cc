@@ -164,7 +164,8 @@ Generation floor_of(std::span<const Remains> disks) {
 
 size_t depth_of(std::span<const Remains> disks) {
   size_t depth = 0;
-  for (const Remains& disk : disks) depth = std::max<size_t>({depth, disk.depth, disk.label.depth});
+  for (const Remains& disk : disks)
+    depth = std::max<size_t>({depth, disk.depth, disk.marks.depth, disk.label.depth});
   return depth;
 }
 

@@ -127,5 +127,27 @@ TEST(Drains, AMaintenancePassesOnTheDepthWithTheDutyToDrain) {
   }
 }
 
+// W31. The record was on A, which forgets it, and on C, which the rival cannot reach.
+TEST(Drains, ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost) {
+  Backlogs cluster;
+  cluster.wait(2min);
+  const Storage old_a = cluster.contents(kA);
+  const Range record{cluster.layout().record(*cluster.id_of(kHolder))};
+  cluster.kill_host(kRival);
+  cluster.fail_sectors({kHolder}, {kB}, record, kForGood);
+  cluster.set_depth(kHolder, 1024);
+  cluster.hold_images_for(1024);
+  cluster.wait(5s);
+  cluster.slow({kB}, {.iops = 50, .charges_images = true}, 10min);
+  cluster.stall({kB}, 55s, Traffic::kWrites);
+  cluster.wait(3s);
+  cluster.kill_host(kHolder);
+  cluster.swap_disk(kA, old_a);
+  cluster.hide(kRival, {kC});
+  cluster.world.start(kRival);
+  ASSERT_TRUE(cluster.joins(kRival));
+  cluster.take_over();
+}
+
 }  // namespace
 }  // namespace tenure::sim
