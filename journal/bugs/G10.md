@@ -20,9 +20,10 @@ The test took it for granted that its own faults were the only ones. Stopping th
 ## Fix
 
 The product is unchanged, as are every test's limits, timing, workload and seed. If the wall clock shows that the machine was paused during a pytest test, that run of that test does not count,
-whether it passed or failed. It runs once more, and that is final. So **a failure that overlaps a pause is run again**, and is shown as a warning. Any other failure is final.
+whether it passed or failed. It runs once more, and that is final. So **any failure of a test that met a pause, even an earlier one, becomes a warning**. Any other failure is final.
+A fixture that tests share, as the soaks' is, does not run again, so its outcome counts.
 
-A first form discarded the whole suite's run. A second reader refused it, as one pause would pardon a failure from minutes before.
+A first form discarded the whole suite's run. A second reader refused it, as one pause would pardon a failure from minutes before. Another accepted this one.
 
 The check also waits for its hosts after the stall, so that such resets end in a verdict and not in a traceback. With its program stopped as above, it reports `stall` as broken.
 
