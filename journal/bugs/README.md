@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-374 fixed, 40 open, 6 no fix possible.
+374 fixed, 41 open, 6 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -426,6 +426,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H10](H10.md) | 5 | fixed | A disk is shown as degraded for a write that was lost long ago | `ShortOfADisk.AClaimsLostWriteDoesNotLeaveTheDiskDegraded` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [L22](L22.md) | 5 | fixed | The seeds' operator leaves a disk whose signpost went bad during its repair | `test_a_disk_that_is_damaged_during_its_repair_is_emptied` in `tests/test_open_seeds.py` |
 | [L30](L30.md) | 5 | open | The judge takes two kinds of cut for one outage | `test_the_judge_lets_a_grant_pass_between_two_kinds_of_cut` in `tests/test_open_seeds.py` |
+| [L36](L36.md) | 5 | open | The simulator takes one lease's holder for another's | `test_the_simulator_tells_apart_two_leases_with_one_generation` in `tests/test_open_seeds.py` |
 | [M9](M9.md) | 5 | fixed | The checker reports a breach of promise 5 that did not happen | `Majority.PassesAWriteThatWaitedInAStallBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInFaultsThatOverlap` in `tools/judge/checks/checker_test.cc`; `test_a_claim_that_waited_in_a_stall_is_no_breach_when_writes_are_then_cut` in `tests/test_simulator.py` |
 | [T67](T67.md) | 5 | fixed | The black-box check can never add `--vacated` to a repair | `test_a_refused_repair_is_tried_again_as_the_refusal_says` in `tests/test_blackbox_repair.py` |
 | [W12](W12.md) | 5 | fixed | `scripts/test-qemu shut_down` cannot pass | `shut_down` in `tools/qemu/endurance.py` |
