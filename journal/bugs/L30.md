@@ -1,23 +1,24 @@
 # L30. The judge takes two kinds of cut for one outage
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 5
-- **Test:** `test_the_judge_lets_a_grant_pass_between_two_kinds_of_cut` in `tests/test_open_seeds.py`
+- **Test:** `Majority.PassesAWriteThatLandedBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInACutOfReplies`, `Majority.TakesTheModeOfACutFromTheWorkload` in `tools/judge/checks/checker_test.cc`; `Audit.PassesAGrantWhoseClaimLandedWhileItsRepliesWereHeld`, `Audit.FindsAGrantThatNoWriteCouldHaveEarned` in `tools/sim/world/audit_test.cc`
 - **Found by:** the seeds
-- **Known issue:** The lab's and the simulator's judge can report a grant without a majority where held replies are followed at once by a cut of writes only. Read the trace before you believe it.
 
 ## How it showed
 
-Seed 13041158 reports promise 5. A host asked while its replies from two disks were held. Its writes then began to fail on all three, the replies were let go, and it was granted the lease 55 ms later.
+Seed 13041158 at `3f382e2` reported promise 5. A host asked while its replies from two disks were held. Its writes then began to fail on all three, the replies were let go, and it was granted the lease 55 ms later.
 
 ## Cause
 
-By the trace, which was not checked against the disks' contents: requests land while replies are held, so the claim was on a majority and was acknowledged. The read that follows needs no write. The judge joins the two cuts into one outage.
+The grant was right. As it returned, all three disks had the host's entry for that lease, with that generation. Those writes had been acknowledged, and the read that follows needs no write.
+The judge took every cut to keep requests out of the array, so it joined the two cuts into one outage.
 
 ## Fix
 
-None has been tried.
+A fault's record says whether requests still land. The judge treats such a cut as it does a stall ([M9](M9.md)). A grant that lies wholly in it is still a breach,
+and so is one whose writes could not have got in before the second cut, or whose replies that cut stops too.
 
 ## Cost
 
-None.
+A history cannot show whether such a write's reply was lost before the second cut, so that grant passes too. The simulator still demands a write on a majority for every grant.

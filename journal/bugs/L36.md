@@ -1,22 +1,22 @@
 # L36. The simulator takes one lease's holder for another's
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 5
-- **Test:** `test_the_simulator_tells_apart_two_leases_with_one_generation` in `tests/test_open_seeds.py`
+- **Test:** `Refusals.SayNothingOfTheOtherLeasesOfTheirCall`, `Refusals.AreFoundToNameAGenerationThatWasReleased`, `Refusals.AreFoundToForTheFirstOfSeveralLeases`, `Refusals.AreFoundToForTheLastOfSeveralLeases` in `tools/sim/world/audit_test.cc`
 - **Found by:** the seeds
-- **Known issue:** The simulator can report a refusal for a generation that had been released, if two leases that are asked for together have had the same generation. Read the trace before you believe it.
 
 ## How it showed
 
-Seed 15028525, the only failure among 30,000 from 15000000. A host released a lease, asked for it together with an election, and was refused both.
+Seed 15028525 at `3f382e2`, the only failure among 30,000 from 15000000. A host released a lease, asked for it together with another and an election, and was refused.
 
 ## Cause
 
-By the trace: both refusals name the election's leader, which still held it. The released lease had had the same generation, on another host. The check looks up only the lease's name and the generation.
+The refusal was right. It was of the election, and the disk had the leader's entry with that generation. The released lease had had the same generation, on another host.
+A call for several leases gets one refusal, which says which of them stood in the way. The simulator's client dropped that, and took the holder for that of each.
 
 ## Fix
 
-None has been tried.
+The client keeps the holder for only the lease that the refusal names. The check is unchanged.
 
 ## Cost
 

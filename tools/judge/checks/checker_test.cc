@@ -235,6 +235,39 @@ TEST(Majority, CatchesEveryOtherGrantInFaultsThatOverlap) {
   EXPECT_THAT(broken_in_turn(Action::kStall, Action::kStall, Traffic::kWrites, 11), ElementsAre(5));
 }
 
+// The same for two cuts, of which the second is of only writes.
+std::vector<int> broken_in_cuts(bool first_lands, bool second_lands, double asked, double granted) {
+  return broken({fault_on(10, 5, Outage{{}, {0, 1, 2}, 3, Traffic::kAll, first_lands}),
+                 fault_on(15, 6, Outage{{}, {0, 1, 2}, 3, Traffic::kWrites, second_lands}),
+                 fault_off(20, 5), grant(asked, granted, 1, 1)});
+}
+
+TEST(Majority, PassesAWriteThatLandedBeforeWritesWereCut) {
+  EXPECT_THAT(broken_in_cuts(true, false, 11, 21), IsEmpty());
+}
+
+TEST(Majority, CatchesEveryOtherGrantInACutOfReplies) {
+  EXPECT_THAT(broken_in_cuts(true, false, 11, 12), ElementsAre(5));
+  EXPECT_THAT(broken_in_cuts(true, false, 11, 19), ElementsAre(5));
+  EXPECT_THAT(broken_in_cuts(true, false, 16, 21), ElementsAre(5));
+  EXPECT_THAT(broken_in_cuts(true, true, 11, 21), ElementsAre(5));
+  EXPECT_THAT(broken_in_cuts(false, true, 11, 21), ElementsAre(5));
+  EXPECT_THAT(broken_in_cuts(false, false, 11, 21), ElementsAre(5));
+}
+
+TEST(Majority, TakesTheModeOfACutFromTheWorkload) {
+  const auto after = [](std::string_view mode) {
+    const Workload workload = workload_of(fmt::format(
+        R"({{"at": 10, "do": "cut", "hosts": [1], "disks": "all", "for": 10, "mode": "{}"}}
+           {{"at": 15, "do": "cut", "hosts": [1], "disks": "all", "for": 10, "only": "writes"}})",
+        mode));
+    return broken({fault_on(10, 2), fault_on(15, 3), grant(11, 21, 1, 1)}, &workload);
+  };
+  EXPECT_THAT(after("lose_replies"), IsEmpty());
+  EXPECT_THAT(after("silent"), ElementsAre(5));
+  EXPECT_THAT(after("error"), ElementsAre(5));
+}
+
 TEST(Majority, PassesAMajorityCollectedOneDiskAtATime) {
   EXPECT_THAT(broken_in_cut({grant(11, 25, 1, 1), fault_on(19, 6, Outage{{}, {0, 1}, 3})}),
               IsEmpty());

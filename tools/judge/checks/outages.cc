@@ -36,8 +36,9 @@ Outages::Outages(const History& history, const Workload* workload)
     const Event* event = workload ? workload->event_at(fault.line) : nullptr;
     if (fault.outage) {
       disk_count_ = std::max(disk_count_, fault.outage->disk_count);
+      const bool lets_in = fault.action == Action::kStall || fault.outage->lands;
       for (DiskNumber disk : fault.outage->disks) {
-        add({fault.t, lifted(fault, disk), disk, &fault, fault.action, fault.outage->traffic},
+        add({fault.t, lifted(fault, disk), disk, &fault, lets_in, fault.outage->traffic},
             fault.outage->hosts);
       }
     } else if (event && !is_request(event->action)) {
@@ -58,6 +59,7 @@ void Outages::add_from_workload(const FaultRecord& fault, const Event& event) {
   const std::vector<HostNumber> hosts = event.all_hosts ? hosts_up(fault.t) : event.hosts;
   if (event.action == Action::kCut && hosts.empty()) return;
 
+  const bool lets_in = event.action == Action::kStall || event.mode == CutMode::kLoseReplies;
   for (DiskNumber disk : event.disks) {
     // No event is issued early, so the workload's times bound what the records leave open.
     Duration until = lifted(fault, disk);
@@ -67,7 +69,7 @@ void Outages::add_from_workload(const FaultRecord& fault, const Event& event) {
       return start->line > event.line && lists(start->disks, disk);
     });
     if (restart != disk_starts_.end()) until = std::min(until, (*restart)->at);
-    add({fault.t, until, disk, &fault, event.action, event.traffic}, hosts);
+    add({fault.t, until, disk, &fault, lets_in, event.traffic}, hosts);
   }
 }
 
@@ -125,11 +127,10 @@ const Outages::Span* Outages::outage_throughout(const std::vector<Span>& spans, 
       if (span.from > from) break;
       first = &span;
     }
-    const bool stall = span.action == Action::kStall;
-    if (!stall && (span.from <= from || span.from < path_shut)) {
+    if (!span.lets_requests_in && (span.from <= from || span.from < path_shut)) {
       path_shut = std::max(path_shut, span.until);
-    } else if (!stall && span.traffic == Traffic::kWrites) {
-      continue;  // A write that already waits in a stall is past this cut, and reads pass.
+    } else if (!span.lets_requests_in && span.traffic == Traffic::kWrites) {
+      continue;  // A write that is already in the array is past this cut, and reads pass.
     }
     reach = std::max(reach, span.until);
   }

@@ -34,7 +34,7 @@ class Outages {
     Duration until;
     DiskNumber disk;
     const FaultRecord* fault;
-    std::optional<Action> action;
+    bool lets_requests_in;  // To the array, so that only their answers are missing.
     Traffic traffic;
   };
   using SpansByDisk = std::vector<std::vector<Span>>;

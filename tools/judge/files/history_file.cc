@@ -112,6 +112,7 @@ void own_fields(auto& io, FaultRecord& record) {
   io.required("disks", record.outage->disks);
   io.required("disk_count", record.outage->disk_count);
   io.optional("only", record.outage->traffic);
+  io.optional("lands", record.outage->lands);
 }
 
 void own_fields(auto& io, SkippedRecord& record) {

@@ -19,7 +19,7 @@ TEST(History, WritesEveryRecordAsItWasRead) {
 {"ev":"ended","t":4.0,"host":1,"boot":2,"lease":"a","generation":5}
 {"ev":"write","t":4.0,"disk":2,"seq":9,"lease":"a","generation":5}
 {"ev":"fault","t":5.0,"line":6,"state":"on","action":"cut","hosts":[1],"disks":[0,2],"disk_count":3}
-{"ev":"fault","t":5.0,"line":7,"state":"on","disks":[1],"disk_count":3,"only":"writes"}
+{"ev":"fault","t":5.0,"line":7,"state":"on","disks":[1],"disk_count":3,"only":"writes","lands":true}
 {"ev":"fault","t":6.0,"line":6,"state":"off"}
 {"ev":"skipped","t":6.0,"line":7,"host":0}
 {"ev":"io","t":7.0,"disk":1,"reads":1,"writes":2,"read_bytes":3,"written_bytes":4}

@@ -4,12 +4,14 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/layout/layout.h"
 #include "sim/story.h"
 
 namespace tenure::sim {
 namespace {
 
 using testing::Contains;
+using testing::ElementsAre;
 using testing::HasSubstr;
 
 class Audit : public testing::Test {
@@ -42,6 +44,74 @@ TEST_F(Audit, FindsTwoHolders) {
   world.context().history.add(forged);
   story.acquire(0, "vm");
   EXPECT_THAT(story.failures(), Contains(HasSubstr("promise 1")));
+}
+
+TEST_F(Audit, FindsAGrantThatNoWriteCouldHaveEarned) {
+  story.cut({1}, {1, 2}, Cut::kHoldRequests, 1s);
+  const Instant asked = story.now();
+  story.wait(500ms);
+  story.cut({1}, {0, 1, 2}, Cut::kErrors, 5s, Traffic::kWrites);
+  story.wait(1s);
+  world.context().history.add(judge::ResultRecord{story.now(), 0, asked, 1, 1, "vm"});
+  EXPECT_THAT(story.failures(), Contains(HasSubstr("promise 5")));
+}
+
+TEST_F(Audit, PassesAGrantWhoseClaimLandedWhileItsRepliesWereHeld) {
+  story.cut({1}, {1, 2}, Cut::kHoldReplies, 1s);
+  const Story::Call& call = story.ask(1, {.lease = "the-lease", .wait = 1min});
+  story.wait(500ms);
+  story.cut({1}, {0, 1, 2}, Cut::kErrors, 5s, Traffic::kWrites);
+  story.wait(1s);
+  ASSERT_TRUE(call.granted());
+  EXPECT_THAT(story.failures(), testing::IsEmpty());
+
+  const Layout layout{host_ids_for(world.setup().hosts)};
+  for (const DiskNumber disk : {0, 1, 2}) {
+    const Buffer area = world.array(disk).storage().read(layout.area(*story.id_of(1)), 1);
+    EXPECT_THAT(std::string(area->begin(), area->end()), HasSubstr("the-lease"));
+  }
+}
+
+class Refusals : public Audit {
+ protected:
+  Refusals() : generation(story.acquire(0, "held").generation) {}
+
+  void forge_release_of(const std::string& lease) {
+    world.context().ledger.released[{lease, generation}] = story.now();
+    story.wait(1s);
+  }
+  std::vector<std::string> failures_of_asking_together(const std::string& first,
+                                                       const std::string& second) {
+    world.boot(1)->clients().acquire_all({{.lease = first}, {.lease = second}});
+    story.wait(1s);
+    return story.failures();
+  }
+
+  const Generation generation;
+};
+
+TEST_F(Refusals, AreFoundToNameAGenerationThatWasReleased) {
+  forge_release_of("held");
+  story.acquire(1, "held");
+  EXPECT_THAT(story.failures(), ElementsAre(HasSubstr("refused held for generation")));
+}
+
+TEST_F(Refusals, AreFoundToForTheFirstOfSeveralLeases) {
+  forge_release_of("held");
+  EXPECT_THAT(failures_of_asking_together("held", "free"),
+              ElementsAre(HasSubstr("refused held for generation")));
+}
+
+TEST_F(Refusals, AreFoundToForTheLastOfSeveralLeases) {
+  forge_release_of("held");
+  EXPECT_THAT(failures_of_asking_together("free", "held"),
+              ElementsAre(HasSubstr("refused held for generation")));
+}
+
+TEST_F(Refusals, SayNothingOfTheOtherLeasesOfTheirCall) {
+  forge_release_of("free");
+  EXPECT_THAT(failures_of_asking_together("free", "held"), testing::IsEmpty());
+  EXPECT_THAT(failures_of_asking_together("held", "free"), testing::IsEmpty());
 }
 
 TEST_F(Audit, FindsARunningHostThatIsCalledDead) {

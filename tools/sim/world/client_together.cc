@@ -27,9 +27,12 @@ void Clients::send_acquire_all(Call first, const std::vector<AcquireRequest>& re
   const auto on_outcome = [this, first, requests](const Together::Outcome& outcome) {
     if (outcome) context_.reach("sim: leases are granted together");
     for (size_t i = 0; i < requests.size(); ++i) {
-      on_result(first + i, requests[i].lease,
-                outcome ? AcquireResult{AcquireResult::Outcome::kGranted, (*outcome)[i]}
-                        : outcome.error().result);
+      AcquireResult result = outcome
+                                 ? AcquireResult{AcquireResult::Outcome::kGranted, (*outcome)[i]}
+                                 : outcome.error().result;
+      // A refusal names the holder of only the lease that stood in the way.
+      if (!outcome && i != outcome.error().index) result.holder.reset();
+      on_result(first + i, requests[i].lease, result);
     }
   };
   process_.send(daemon_->process(), [=, this] {
