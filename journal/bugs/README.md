@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-376 fixed, 40 open, 6 no fix possible.
+379 fixed, 37 open, 6 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -338,7 +338,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L14](L14.md) | 4 | fixed | A handover waits for a claim that rests on one disk of three | `RestingClaims.DoNotRestOnOneDiskOfThree` in `tools/sim/stories/resting_claims_test.cc` |
 | [L15](L15.md) | 4 | fixed | A reader waits for the verdict on a host that has no share | `ReadersPastAWriter.AwaitNoVerdictOnASilentHostThatHasNoShare` in `tools/sim/stories/readers_past_a_writer_test.cc` |
 | [L18](L18.md) | 4 | fixed | A call for all or none runs twice as far past its wait | `Together.BeginsNoSecondAttemptAfterItsWait` in `tools/sim/stories/together_test.cc` |
-| [L28](L28.md) | 4 | open | A handover can take over half a second on healthy disks | `test_a_handover_is_prompt_just_after_faults` in `tests/test_open_seeds.py` |
+| [L28](L28.md) | 4 | fixed | A handover can take over half a second on healthy disks | `RestingClaims.DoNotRestOnOneOfTwoDisksThatWereSlow` in `tools/sim/stories/resting_claims_test.cc` |
 | [L31](L31.md) | 4 | fixed | A disk that is wiped while a replaced one waits to vote resets hosts | `UnjudgedHosts.KeepNoNewDiskFromVoting` in `tools/sim/stories/bad_slots_test.cc` |
 | [L33](L33.md) | 4 | fixed | A host with no ID is reset for a notice that it sends to an array whose writes hang | `StuckPosts.AHostWithNoIdWritesNoNoticeToAnArrayWhoseWritesHang` in `tools/sim/stories/stuck_claims_test.cc` |
 | [M1](M1.md) | 4 | fixed | A failover crawls if the verdict's giver cannot reach the image's slow array | `test_a_bystander_that_lacks_the_slow_image_disk_does_not_delay_the_failover` in `tests/test_late_failovers.py` |
@@ -426,8 +426,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [G10](G10.md) | 5 | fixed | A pause of the whole machine failed CI | `test_a_paused_run_counts_neither_as_passed_nor_as_failed`, `test_a_run_without_a_pause_is_the_only_one`, `test_a_pause_pardons_no_other_test` in `tests/test_pauses.py` |
 | [H10](H10.md) | 5 | fixed | A disk is shown as degraded for a write that was lost long ago | `ShortOfADisk.AClaimsLostWriteDoesNotLeaveTheDiskDegraded` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [L22](L22.md) | 5 | fixed | The seeds' operator leaves a disk whose signpost went bad during its repair | `test_a_disk_that_is_damaged_during_its_repair_is_emptied` in `tests/test_open_seeds.py` |
-| [L30](L30.md) | 5 | open | The judge takes two kinds of cut for one outage | `test_the_judge_lets_a_grant_pass_between_two_kinds_of_cut` in `tests/test_open_seeds.py` |
-| [L36](L36.md) | 5 | open | The simulator takes one lease's holder for another's | `test_the_simulator_tells_apart_two_leases_with_one_generation` in `tests/test_open_seeds.py` |
+| [L30](L30.md) | 5 | fixed | The judge takes two kinds of cut for one outage | `Majority.PassesAWriteThatLandedBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInACutOfReplies`, `Majority.TakesTheModeOfACutFromTheWorkload` in `tools/judge/checks/checker_test.cc`; `Audit.PassesAGrantWhoseClaimLandedWhileItsRepliesWereHeld`, `Audit.FindsAGrantThatNoWriteCouldHaveEarned` in `tools/sim/world/audit_test.cc` |
+| [L36](L36.md) | 5 | fixed | The simulator takes one lease's holder for another's | `Refusals.SayNothingOfTheOtherLeasesOfTheirCall`, `Refusals.AreFoundToNameAGenerationThatWasReleased`, `Refusals.AreFoundToForTheFirstOfSeveralLeases`, `Refusals.AreFoundToForTheLastOfSeveralLeases` in `tools/sim/world/audit_test.cc` |
 | [M9](M9.md) | 5 | fixed | The checker reports a breach of promise 5 that did not happen | `Majority.PassesAWriteThatWaitedInAStallBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInFaultsThatOverlap` in `tools/judge/checks/checker_test.cc`; `test_a_claim_that_waited_in_a_stall_is_no_breach_when_writes_are_then_cut` in `tests/test_simulator.py` |
 | [T67](T67.md) | 5 | fixed | The black-box check can never add `--vacated` to a repair | `test_a_refused_repair_is_tried_again_as_the_refusal_says` in `tests/test_blackbox_repair.py` |
 | [W12](W12.md) | 5 | fixed | `scripts/test-qemu shut_down` cannot pass | `shut_down` in `tools/qemu/endurance.py` |

@@ -201,6 +201,7 @@ Task<Time> Ballots::write_then_read() {
     if (way_.might_rest_on_a_minority()) hurry.emplace(disks_);
     Tasks watching;
     watching.spawn(way_.stand_aside_if_a_disk_falls_silent());
+    watching.spawn(way_.stand_aside_while_a_disk_rests());
     co_await mirror.await_the_rest(version);
     // The read counts only if the claims were durable when it started, which this roll call shows.
     const RollCall call = mirror.roll_call(version);

@@ -50,6 +50,26 @@ Task<> RightOfWay::stand_aside_if_a_disk_falls_silent() {
   }(scheduler_));
 }
 
+// Any answer that is not quick may begin a rest, on a disk that the round must wait for although a
+// majority could go on.
+Task<> RightOfWay::stand_aside_while_a_disk_rests() {
+  const auto rest_ends = [this]() -> Task<> {
+    while (awaits_a_resting_disk()) co_await scheduler_.sleep(kLookEvery);
+  };
+  for (;;) {
+    co_await scheduler_.sleep(kLookEvery);
+    if (awaits_a_resting_disk()) co_await stand_aside(rest_ends());
+  }
+}
+
+bool RightOfWay::awaits_a_resting_disk() const {
+  const DiskSet resting = disks_.where([this](size_t d) {
+    const IoQueue& queue = disks_[d].queue();
+    return queue.is_resting() && queue.backlog(Lane::kBallot) > 0us;
+  });
+  return (resting & disks_.keeping_up()).any() && !is_held_back();
+}
+
 bool RightOfWay::might_rest_on_a_minority() const {
   return disks_[0].queue().is_takeover_on() && (disks_.keeping_up() & disks_.slow()).any() &&
          disks_.is_majority(disks_.usable() & ~disks_.slow());

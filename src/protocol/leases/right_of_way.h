@@ -27,8 +27,9 @@ class RightOfWay {
     Disks::Hurry hurry_;
   };
 
-  // Run it beside a ballot's round.
+  // Run these beside a ballot's round.
   Task<> stand_aside_if_a_disk_falls_silent();
+  Task<> stand_aside_while_a_disk_rests();
 
   // A round waits for every disk that keeps up. This says whether it might have to rest on one of
   // those although a majority is quick, and so had better be urgent.
@@ -42,6 +43,7 @@ class RightOfWay {
 
  private:
   bool is_held_back() const;
+  bool awaits_a_resting_disk() const;
   void clear();
   Task<> stand_aside(Task<> until);
   Task<> rest();

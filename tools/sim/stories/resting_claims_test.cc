@@ -31,5 +31,36 @@ TEST(RestingClaims, DoNotRestOnOneDiskOfThree) {
   }
 }
 
+// A host has died while B and C were slow. Both are quick again, but count as slow until its
+// takeover is over. One slower answer from C then has a ballot rest there, and only there.
+TEST(RestingClaims, DoNotRestOnOneOfTwoDisksThatWereSlow) {
+  constexpr HostNumber kDead = 3;
+  for (const bool before_the_claim : {true, false}) {
+    for (Duration later = 0s; later < 5s; later += 500ms) {
+      Stage stage({.hosts = 4});
+      ASSERT_THAT(stage.acquire(kDead, "other"), granted());
+      stage.wait(1min);
+      stage.wait_for_renewal(kDead);
+      stage.kill_host(kDead);
+      stage.slow({kB, kC}, {.latency = 200ms}, 43s);
+      stage.wait(44s + later);
+      const Generation generation = stage.acquire(kHolder, "vm").generation;
+      stage.cut({kWitness}, {kC}, Cut::kHoldReplies, 30ms);
+      if (before_the_claim) {
+        stage.ask(kWitness, "another");
+        stage.wait(40ms);
+      }
+      stage.clients(kHolder).offer("vm", [](const auto&) {});
+      const auto& start = stage.ask(kWitness, "free");
+      stage.ask(kWitness, "vm");
+      const auto& call = stage.ask(kRival, {.lease = "vm", .wait = 1min, .presents = generation});
+      stage.wait(500ms);
+      EXPECT_TRUE(call.granted()) << to_seconds(later) << " s, " << before_the_claim;
+      stage.wait(3s);
+      EXPECT_TRUE(start.granted()) << to_seconds(later) << " s, " << before_the_claim;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim
