@@ -277,3 +277,14 @@ It made the restorations itself.
 | libvirt: `test_so_does_one_that_migrates` caches its page later, and one story sets its map | Yes. Its hosts share a kernel, so since D5 any of them drops the page. | Yes. The page must be stale before the guest moves, and fresh after. |
 | `OverloadedStorm.OtherAcquiresGiveWayToIt` moves into a helper | No. | Yes. Its seed, load and checks are the same. |
 | About 60 mutations are repointed | No. Their lines changed. | Yes, by reading. `maintenance-leaps-past-restored-disks` and `image-disks-of-predecessors`, which have a new `given` and a new test, are caught. |
+| `Filter.TwoTogetherHaveTheGreaterDepth` lets a full filter keep a depth | Yes. It demanded the loss that is [W30](bugs/W30.md). | Yes. It pins the depth twice, and every other bit must still be set. |
+| The seeds of [L31](bugs/L31.md) and [H39](bugs/H39.md) give way to stories | Yes. Other fixes changed their course, and both pass while the bugs remain. | Yes. Each story fails at its last check, and passes without its bad sector. L31's shows the disk that never votes, and not the reset that follows. |
+| Each open seed demands its own complaint | Too weak: any failure would do. | Stricter. The seeds are the same, each makes its complaint, and another alone fails the test. |
+| The tests of [V70](bugs/V70.md) and [V72](bugs/V72.md) are no longer expected to fail | No. Both are fixed. | Stricter. V70's also demands the reason, and its mutation is caught. V72's is judged by reading, as it mounts a device. |
+| Five fixtures of stories, and the editing of pulses, move into headers; `Backlogs`, `RepeatedEpochs` and `Libvirtd.mount` take one more argument | No. | Yes. The seeds, faults, waits and checks are the same, and each default is the old value. |
+| `test_a_device_that_can_have_no_lease_is_refused` and `Pulse.KeepsTheFieldsOfOlderHostsInPlace` have one more case | No. | Stricter. Nothing was removed. |
+| Two mutations of a repair's prompt word are dropped | No. [L32](bugs/L32.md)'s fix deleted both defences. | Yes. Both stories are unchanged, and `repair-takes-no-word-from-before-it-began` is caught. |
+| `repair-hears-from-every-host` is repointed | No. Its line changed. | **Not quite.** It now also ignores a host that says it has the old disk, and only that fails its story. With `heard.value_or(std::nullopt)` the story passes, and `UrgentRepairs.TakeNoWordFromBeforeTheyBegan` fails. |
+| `maintenance-outlasts-the-hosts-queues` removes the board's depth too | No. [W31](bugs/W31.md) added that. | **Not quite.** It is caught, and so is the loss of the records' depth alone. The loss of the board's alone fails no story of `Drains`. |
+| `maintenance-keeps-the-duty-to-drain` is repointed | No. Its line changed. | The edit is the same, but **it survives** its story and 1,000 seeds, as it did before. Only `Drains.AMaintenancePassesOnTheDepthWithTheDutyToDrain` was seen to notice, and by the depth, not by a grant. |
+| Six more mutations, of witnesses, hidden records and mounts, are repointed | No. Their code changed or moved. | Yes. Each removes the same defence, names the same test, and is caught. |
