@@ -127,6 +127,23 @@ TEST(Drains, AMaintenancePassesOnTheDepthWithTheDutyToDrain) {
   }
 }
 
+// W31. Only the board still has the holder's depth.
+TEST(Drains, AMaintenancePassesOnTheDepthOfALostRecord) {
+  Backlogs cluster;
+  cluster.set_depth(kHolder, 1024);
+  cluster.hold_images_for(4);
+  cluster.wait(15s);
+  const SectorNo record = cluster.layout().record(*cluster.id_of(kHolder));
+  cluster.kill_host(kHolder);
+  cluster.kill_host(kRival);
+  cluster.wait(1s);
+  for (const DiskNumber disk : {kA, kC}) cluster.corrupt(disk, record);
+
+  ASSERT_TRUE(Maintainer(cluster.world, kRival, {.without = DiskSet().set(kB)}).await());
+  const Buffer duty = cluster.contents(kA).read(cluster.layout().record(1), 1);
+  EXPECT_EQ(decode_record(sector_at(*duty, 0)).filter.depth(), 1024);
+}
+
 // W31. The record was on A, which forgets it, and on C, which the rival cannot reach.
 TEST(Drains, ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost) {
   Backlogs cluster;
