@@ -284,7 +284,7 @@ It made the restorations itself.
 | Five fixtures of stories, and the editing of pulses, move into headers; `Backlogs`, `RepeatedEpochs` and `Libvirtd.mount` take one more argument | No. | Yes. The seeds, faults, waits and checks are the same, and each default is the old value. |
 | `test_a_device_that_can_have_no_lease_is_refused` and `Pulse.KeepsTheFieldsOfOlderHostsInPlace` have one more case | No. | Stricter. Nothing was removed. |
 | Two mutations of a repair's prompt word are dropped | No. [L32](bugs/L32.md)'s fix deleted both defences. | Yes. Both stories are unchanged, and `repair-takes-no-word-from-before-it-began` is caught. |
-| `repair-hears-from-every-host` is repointed | No. Its line changed. | **Not quite.** It now also ignores a host that says it has the old disk, and only that fails its story. With `heard.value_or(std::nullopt)` the story passes, and `UrgentRepairs.TakeNoWordFromBeforeTheyBegan` fails. |
-| `maintenance-outlasts-the-hosts-queues` removes the board's depth too | No. [W31](bugs/W31.md) added that. | **Not quite.** It is caught, and so is the loss of the records' depth alone. The loss of the board's alone fails no story of `Drains`. |
-| `maintenance-keeps-the-duty-to-drain` is repointed | No. Its line changed. | The edit is the same, but **it survives** its story and 1,000 seeds, as it did before. Only `Drains.AMaintenancePassesOnTheDepthWithTheDutyToDrain` was seen to notice, and by the depth, not by a grant. |
+| `repair-hears-from-every-host` is repointed | No. Its line changed. | **Not quite.** It now also ignores a host that says it has the old disk, and only that fails its story. With `heard.value_or(std::nullopt)` the story passes, and `UrgentRepairs.TakeNoWordFromBeforeTheyBegan` fails. It now has that edit and that story. |
+| `maintenance-outlasts-the-hosts-queues` removes the board's depth too | No. [W31](bugs/W31.md) added that. | **Not quite.** It is caught, and so is the loss of the records' depth alone. The loss of the board's alone failed no story of `Drains`, so it now has a story and a mutation. |
+| `maintenance-keeps-the-duty-to-drain` is repointed | No. Its line changed. | The edit is the same, but **it survives** its story and 1,000 seeds, as it did before. Only `Drains.AMaintenancePassesOnTheDepthWithTheDutyToDrain` was seen to notice, and by the depth, not by a grant. A blind host's drain is its backup: with that as `given`, its story catches it. |
 | Six more mutations, of witnesses, hidden records and mounts, are repointed | No. Their code changed or moved. | Yes. Each removes the same defence, names the same test, and is caught. |

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 2
-- **Test:** `Drains.ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost` in `tools/sim/stories/backlogs_test.cc`
+- **Test:** `Drains.ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost`, `Drains.AMaintenancePassesOnTheDepthOfALostRecord` in `tools/sim/stories/backlogs_test.cc`
 - **Found by:** the work on W30
 
 ## How it showed
