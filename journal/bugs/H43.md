@@ -19,4 +19,4 @@ Each block has some watchers of every other. If all of those lack a disk that th
 
 ## Cost
 
-In that case only, one more read of that block by each such lookout in every two renewal intervals. It begins late: [H55](H55.md).
+In that case only, one more read of that block by each such lookout in every two renewal intervals. It begins late, so judges wait for it: [H55](H55.md).

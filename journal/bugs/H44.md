@@ -19,4 +19,4 @@ They take only drains that come with the flag too. A reader that sees the tagged
 
 ## Cost
 
-If a daemon of 0.2.0 has judged a blind claimant, or rewritten its notice, the drain checks may be made again. Until then that host's leases wait for them. Once the ID is used again the bug remains: [H53](H53.md).
+If a daemon of 0.2.0 has judged a blind claimant, or rewritten its notice, the drain checks may be made again. Until then that host's leases wait for them. [H53](H53.md) is the same once the ID is used again.

@@ -1,10 +1,9 @@
 # H53. Beside 0.2.0, a stray's drains can still count for a blind claimant
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `SucceededClaimants.AreDrainedBesideTheLastRelease` in `tools/sim/open_bugs/united_drains_test.cc`
+- **Test:** `SucceededClaimants.AreDrainedBesideTheLastRelease` in `tools/sim/stories/outranked_claimants_test.cc`
 - **Found by:** the work on H44
-- **Known issue:** While a host runs 0.2.0, a dead holder's write can land after a takeover if one array was restored while a second was down and no host ran, and an array then holds that write as the second returns. Restore an array only while the others answer, and finish the upgrade first.
 
 ## How it showed
 
@@ -14,11 +13,12 @@ In [H44](H44.md)'s story, Y's ID is used again, and the board is then rewritten 
 
 Once a majority shows Y's successor, a reader no longer keeps Y, so nothing tells it that the notice should have had a flag. A daemon of 0.2.0 believes the united drains in any case, and that release cannot be changed.
 
-## Attempts
+## Fix
 
-Readers were made to set the flag for any copy of Y's record that they see, even beside a successor. That was dropped, as 11 of 60 seeds still failed. In the one that was traced, an audit then posted the successor's higher `highest`, which clears the flag.
-The successor's record has no field that says whose filter it inherited. To doubt every inherited filter's drains would stop those leases whenever an array is down.
+That of [H57](H57.md): the successor marks the filter that it inherits, and readers then believe none of the board's drains for it. Like [H15](H15.md)'s, it protects only readers of this release, and the successor must run it too.
+
+First, readers were made to set the flag for any copy of Y's record that they see, even beside a successor. That was dropped, as 11 of 60 seeds still failed.
 
 ## Cost
 
-None.
+See H57.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 4
-- **Test:** `test_a_failover_is_on_time_when_each_host_lacks_one_array` in `tests/test_late_failovers.py`
+- **Test:** `test_a_failover_is_on_time_when_each_host_lacks_one_array` in `tests/test_late_failovers.py`; `BystanderThatLacksADisk.DelaysNoFailover` in `tools/sim/stories/wiped_drains_test.cc`
 - **Found by:** the promise check, and again by a tester of the core
 
 ## How it showed
@@ -19,7 +19,8 @@ The host that gives the verdict checks the drain. If it lacked the array, a wait
 A waiter checks at once each disk that some peer lacks: see [M1](M1.md). So now does every watcher of the dead host, when its own judging finds the verdict. Each check begins after
 its host has seen the verdict, and is a full one, so no write of the dead host's can land after it.
 
-Their posts then wiped each other out, so a host that lacks a disk reads its post back for 0.8 s, and mends it.
+Their posts then wiped each other out, so while any host lacks a disk, each reads its post back for 0.8 s, and mends it.
+At first only the hosts that lacked one did. A tester found that one bystander's lost path then made half of all failovers up to 2.5 s late, as the watchers wiped out the judge's post.
 
 ## Cost
 

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-379 fixed, 37 open, 6 no fix possible.
+383 fixed, 36 open, 6 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -118,8 +118,11 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H44](H44.md) | 2 | fixed | A daemon of 0.2.0 passes a stray's drains off as a blind claimant's | `ClaimantsBesideTheLastRelease.AreDrainedByTheirJudge`, `ClaimantsBesideTheLastRelease.AreDrainedByANewHost` in `tools/sim/stories/outranked_claimants_test.cc` |
 | [H50](H50.md) | 2 | fixed | In a large fleet, a lone judge does not find the only witness | `LoneWitnessesOfAFleet.FindTheOnlyPeerThatHearsMore`, `LoneWitnessesOfAFleet.AreToldOfAHostThatHasJustJoined`, `LoneWitnessesOfAFleet.GoByNoOldWordOfThatPeer` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H51](H51.md) | 2 | fixed | While every disk is slow, a witness looks at the slowest too seldom | `TroubledWitness.KeepsLookingWhileEveryDiskIsSlow` in `tools/sim/stories/lone_witnesses_test.cc` |
-| [H53](H53.md) | 2 | open | Beside 0.2.0, a stray's drains can still count for a blind claimant | `SucceededClaimants.AreDrainedBesideTheLastRelease` in `tools/sim/open_bugs/united_drains_test.cc` |
-| [H55](H55.md) | 2 | open | A peer that watches other hosts is too late if a host's watchers have only just lost a disk | `LoneWitnessesOfAFleet.HearFromAPeerThatWatchesOthersAtOnce` in `tools/sim/open_bugs/mute_witnesses_test.cc` |
+| [H53](H53.md) | 2 | fixed | Beside 0.2.0, a stray's drains can still count for a blind claimant | `SucceededClaimants.AreDrainedBesideTheLastRelease` in `tools/sim/stories/outranked_claimants_test.cc` |
+| [H55](H55.md) | 2 | fixed | A peer that watches other hosts is too late if a host's watchers have only just lost a disk | `LoneWitnessesOfAFleet.HearFromAPeerThatWatchesOthersAtOnce`, `LoneWitnessesOfAFleet.HearFromThatPeerIfTheWatchersLoseTheDiskLater`, `LoneWitnessesOfAFleet.HearFromThatPeerIfTheOnlyGoodWatcherDies` in `tools/sim/stories/lone_witnesses_test.cc` |
+| [H57](H57.md) | 2 | fixed | A stray's drains count for a blind claimant once its ID is used again | `ClaimantsOnFiveDisks.AreDrainedOnceAnAuditHasClearedTheirFlag`, `ClaimantsOnFiveDisks.AreDrainedIfTheStrayRanLonger` in `tools/sim/stories/succeeded_claimants_test.cc` |
+| [H58](H58.md) | 2 | fixed | A lone judge passes over a peer that has seen the host renew | `TroubledWitness.IsBelievedThroughAShortLossOfTheDisk`, `TroubledWitness.IsBelievedThroughARestartOfTheDisk`, `TroubledWitness.IsBelievedIfItLacksTheLyingDisk` in `tools/sim/stories/lone_witnesses_test.cc` |
+| [H59](H59.md) | 2 | open | A judge that hears two of a host's disks asks no witness | `OutvotedWitness.IsBelievedIfTheHolderLosesTwoDisksAtOnce` in `tools/sim/open_bugs/mute_witnesses_test.cc` |
 | [L7](L7.md) | 2 | fixed | Two readers' writes interleave across a writer that skips their disk | `ReadersPastAWriter.WaitForAReaderThatEndedBeforeIt`, `ReadersPastAWriter.WaitForItOnItsOwnHostToo`, `ReadersPastAWriter.SeeThatItHasEndedIfTheWriterCould`, `ReadersPastAWriter.WaitForAReaderWhoseHostDiedBeforeIt`, `ReadersPastAWriter.WaitForAReaderWhoseIdHasANewHolder`, `ReadersPastAWriterInAFleet.WaitForAReaderWhoseVerdictHasNotReachedThem` in `tools/sim/stories/readers_past_a_writer_test.cc` |
 | [L17](L17.md) | 2 | fixed | A host that goes blind during its claim wins an epoch that has been won | `LatePosts.AreAwaitedByAHostThatGoesBlindDuringItsClaim` in `tools/sim/stories/late_posts_test.cc` |
 | [L20](L20.md) | 2 | fixed | `disk repair` forgets an undrained holder once its host ID is used again | `UnheardWriters.CountOnceTheirIdIsUsedAgain`, `UnheardWriters.CountOnceTheirSuccessorHasLeft`, `UnheardWriters.CountIfTheirHostHasLeft`, `Repair.IsRefusedAtTheOldAddressByAHostThatTrustsItsDisksBlind` in `tools/sim/stories/unheard_writers_test.cc`; `OutrankedClaimants.AreNotForgottenByARepair` in `tools/sim/stories/outranked_claimants_test.cc` |
@@ -370,7 +373,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [P5](P5.md) | 4 | open | With one array down, a restart of a second stops all grants for a fence time | `test_grants_go_on_when_a_second_array_restarts`, `test_a_failover_is_on_time_when_a_second_array_restarts` in `tests/test_late_failovers.py` |
 | [P6](P6.md) | 4 | fixed | A restart of every daemon starts a failover's clock again | `RestartedLookouts.KeepTheirClocksOnADeadHost` in `tools/sim/stories/restarted_lookouts_test.cc` |
 | [P8](P8.md) | 4 | fixed | Waiters on a hot lease starve when hosts reach different majorities | `HotLease.EveryWaiterHasItsTurnWhenHostsReachDifferentMajorities` in `tools/sim/stories/hot_lease_test.cc` |
-| [P11](P11.md) | 4 | fixed | A failover is up to 4 s late if the verdict's giver cannot reach the image's array | `test_a_failover_is_on_time_when_each_host_lacks_one_array` in `tests/test_late_failovers.py` |
+| [P11](P11.md) | 4 | fixed | A failover is up to 4 s late if the verdict's giver cannot reach the image's array | `test_a_failover_is_on_time_when_each_host_lacks_one_array` in `tests/test_late_failovers.py`; `BystanderThatLacksADisk.DelaysNoFailover` in `tools/sim/stories/wiped_drains_test.cc` |
 | [T4](T4.md) | 4 | fixed | One slow array that holds none of the images delays a failover by up to 20 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T5](T5.md) | 4 | fixed | One array at 1 s a request makes every acquire take 4 s | `OneSlowDisk.DoesNotSetThePaceOfAcquires` in `tools/sim/stories/one_slow_disk_test.cc`; `EveryDisk.ABallotDoesNotWaitUntilAnUnreadableSectorIsFound` in `tools/sim/stories/every_disk_test.cc` |
 | [T12](T12.md) | 4 | fixed | An eighth lease can be plugged in, and a reboot then kills the guest | `test_a_guest_with_a_local_disk_is_refused_an_eighth_lease`, `test_a_guest_has_seven_writable_disks_at_most_beside_a_read_only_one` in `tests/libvirt/plug_stories.py` |

@@ -83,7 +83,7 @@ Json record(const Record& record) {
 
 Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, saved, acknowledged, vouches, fully, disowned, reach, heard,
-               comparison, tag, sees, forerunners, word, seen_on] = pulse;
+               comparison, tag, sees, forerunners, word, seen_on, watches, lately_used] = pulse;
   Json claimants = Json::array();
   for (const Pulse::Forerunner one : forerunners) {
     if (one.tag != 0) claimants.push_back({{"epoch", one.epoch}, {"tag", one.tag}});
@@ -107,7 +107,9 @@ Json pulse(const Pulse& pulse) {
           {"forerunners", claimants},
           {"summons", word.summons},
           {"unusable", places_in(word.unusable)},
-          {"seen_on", places_in(seen_on)}};
+          {"seen_on", places_in(seen_on)},
+          {"parts_watched", watches.count()},
+          {"lately_used", places_in(lately_used)}};
 }
 
 Json entry(const Entry& entry) {

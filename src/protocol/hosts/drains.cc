@@ -10,18 +10,33 @@ constexpr Duration kLookEvery = 100ms;
 
 }  // namespace
 
-Drains::Drains(Disks& disks, Board& board, std::function<void(HostId)> on_news)
-    : disks_(disks), board_(board), on_news_(std::move(on_news)) {
+Drains::Drains(Disks& disks, Board& board, std::function<void(HostId)> on_news,
+               std::function<bool()> some_peer_lacks_a_disk)
+    : disks_(disks),
+      board_(board),
+      on_news_(std::move(on_news)),
+      some_peer_lacks_a_disk_(std::move(some_peer_lacks_a_disk)) {
   tasks_.spawn(keep_posting());
 }
 
 DiskSet Drains::drained(HostId id) const {
   // Of an array that is gone, the board may have only the waiver of a peer that runs 0.2.0.
-  return (board_[id].drained & ~disks_.gone()) | disks_.drained_since(board_.retired_at(id));
+  return (posted(id) & ~disks_.gone()) | disks_.drained_since(board_.retired_at(id));
 }
 
 DiskSet Drains::checked(HostId id) const {
-  return board_[id].drained | disks_.checked_since(board_.retired_at(id));
+  return posted(id) | disks_.checked_since(board_.retired_at(id));
+}
+
+DiskSet Drains::posted(HostId id) const {
+  const Notice& notice = board_[id];
+  const auto found = limits_.find(id);
+  if (found == limits_.end() || found->second.retired != notice.retired) return notice.drained;
+  return notice.drained & (found->second.believed | disks_.checked_since(board_.retired_at(id)));
+}
+
+void Drains::limit(HostId id, Epoch retired, DiskSet known) {
+  if (Limit& limit = limits_[id]; limit.retired < retired) limit = {retired, known};
 }
 
 void Drains::start(HostId id, DiskSet undrained, Lane lane) {
@@ -52,11 +67,12 @@ bool Drains::post_finished() {
     const DiskSet passed = checked(id);
     const DiskSet done = passed & drained(id);
     if ((check.disks & (done | newly_waived)).none()) continue;
-    if (passed != board_[id].drained) {
+    if ((passed & ~board_[id].drained).any()) {
       Notice notice = board_[id];
       notice.drained = passed;
       board_.post(id, notice);
-      if (!disks_.is_everything(disks_.answering())) tasks_.spawn(keep_posted(id));
+      if (!disks_.is_everything(disks_.answering()) || some_peer_lacks_a_disk_())
+        tasks_.spawn(keep_posted(id));
     }
     check.disks &= ~done;
     check.urgent &= ~done;

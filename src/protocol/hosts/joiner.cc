@@ -249,10 +249,10 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
     co_return nullptr;
 
   const std::optional<TakenOffers> taken = co_await read_predecessor(disks_, roster_, id);
+  const Bequests bequests = (co_await read_bequests(disks_, roster_, id)).value_or(Bequests());
   if (!taken || roster_.disputes().is_open(id)) co_return nullptr;
   // The verdict on this unused epoch clears the notice's drains.
   if (roster_.disputes().doubts_drains(id)) co_return nullptr;
-  const Bequests bequests = (co_await read_bequests(disks_, roster_, id)).value_or(Bequests());
   auto member = std::make_unique<Membership>(disks_, roster_, watchdog_, recovery_, id, epoch,
                                              host_name_, armed);
   for (const auto& [lease, offer] : *taken)

@@ -73,6 +73,15 @@ Duration Lookout::period() const {
   return static_cast<int64_t>(watchers_) * Duration(1s) / kSamplesPerSecond;
 }
 
+Task<> Lookout::watch(std::vector<Block> blocks, ReadOptions options) {
+  Ranges pulses;
+  for (const auto [first, count] : blocks) pulses.add({disks_.layout().pulse(first, 0), count});
+  const Reading reading = co_await roster_.read(pulses, options);
+  for (const auto [first, count] : blocks) {
+    for (HostId id = first; id < first + count; ++id) roster_.note_watched(id, reading.started());
+  }
+}
+
 Task<> Lookout::keep_sampling() {
   for (;;) {
     choose_a_block();
@@ -81,8 +90,7 @@ Task<> Lookout::keep_sampling() {
         std::max(kShortestPeriod, period() / 2 + scheduler_.random_up_to(period())));
 
     sampled_ = scheduler_.now();
-    const auto [first, count] = own_block();
-    co_await roster_.read(Range{disks_.layout().pulse(first, 0), count}, From::kOne);
+    co_await watch(std::vector(1, own_block()), From::kOne);
     ++samples_;
     has_sampled_.notify();
   }
@@ -215,13 +223,11 @@ Task<> Lookout::keep_hearing_for_others() {
     co_await has_sampled_.until([this] { return blocks_ > 1; });
     const std::vector<size_t> before = blocks_with_worse_watchers();
     co_await scheduler_.sleep(2 * disks_.timers().renew);
-    Ranges pulses;
+    std::vector<Block> blocks;
     for (const size_t number : blocks_with_worse_watchers()) {
-      const auto [first, count] = block(number);
-      if (std::ranges::binary_search(before, number))
-        pulses.add({disks_.layout().pulse(first, 0), count});
+      if (std::ranges::binary_search(before, number)) blocks.push_back(block(number));
     }
-    if (pulses.size() > 0) co_await roster_.read(pulses, {From::kEvery, Lane::kBallot});
+    if (!blocks.empty()) co_await watch(blocks, {From::kEvery, Lane::kBallot});
   }
 }
 

@@ -34,6 +34,7 @@ class Lookout {
   bool seems_dead(HostId id, Time time) const;
   bool is_late(HostId id, Time time) const;
 
+  Task<> watch(std::vector<Block> blocks, ReadOptions options);
   Task<> keep_sampling();
   Task<> keep_judging();
   Task<std::vector<HostId>> confirm_lateness(Time now);

@@ -2,6 +2,7 @@
 
 #include "protocol/hosts/doors.h"
 #include "protocol/hosts/summons.h"
+#include "protocol/hosts/witnesses.h"
 
 namespace tenure {
 namespace {
@@ -25,8 +26,10 @@ bool confirms_claim(const Entry* old, const Entry& entry) {
 Filter filter_to_inherit(const Roster& roster, HostId id) {
   Filter filter = roster.record(id).filter;
   if (roster.hidden().contains(id)) filter |= Filter::full();
-  filter |= roster.disputes().outranked_filter(id).value_or(Filter());
+  const std::optional<Filter> outranked = roster.disputes().outranked_filter(id);
+  filter |= outranked.value_or(Filter());
   filter.rule_out(EntryState::kOffered);
+  if (outranked || roster.record(id).stamp.tag() != 0) filter.note_claimant();
   return filter;
 }
 
@@ -151,10 +154,18 @@ void Membership::send_pulse() {
                 .tag = tag(),
                 .sees = word.sees,
                 .forerunners = forerunners_,
-                .seen_on = word.disks});
+                .seen_on = word.disks,
+                .watches = parts_watched(disks_, roster_),
+                .lately_used = disks_lately_used(disks_)});
+}
+
+void Membership::limit_drains(DiskSet checked) {
+  roster_.limit_drains(id_, epoch() - 1,
+                       inherited_.stems_from_a_claimant() ? checked : disks_.all());
 }
 
 Task<bool> Membership::establish(bool claimed_blind) {
+  limit_drains(roster_.checked(id_));
   if (claimed_blind)
     mirror_.start_after((1 + scheduler_.random() % kHighestTag) << Stamp::kCountBits);
   roster_.drain_for(id_, disks_.all());

@@ -90,6 +90,7 @@ class Membership {
   Range area() const { return {disks_.layout().area(id_), Layout::kAreaSectors}; }
   bool must_renew_at_once() const;
   Task<bool> live_until(Time time);
+  void limit_drains(DiskSet checked);
   void send_pulse();
   bool note_depth();
   Task<> vouch_for_renewal();

@@ -91,6 +91,7 @@ void Membership::resume(Notebook& notebook) {
   inherited.copy(reinterpret_cast<char*>(&inherited_), sizeof inherited_);
   // An empty roster would take this ID for one that never had another holder.
   roster_.board().learn(id_, {.retired = epoch() - 1, .drained = drained});
+  limit_drains(drained);
   roster_.drain_for(id_, disks_.all());
   roster_.clock().observe(record_.highest + (now - noted).count(), now);
 

@@ -44,6 +44,9 @@ class Renewals {
   bool has_expired() const { return expired_; }
   // The disks that have answered the reads which proved that.
   DiskSet heard_at_expiry() const { return expired_ ? heard_at_expiry_ : DiskSet(); }
+  // Since when this host has waited for a better placed peer to watch the host: see witnesses.h.
+  Time unwatched_since() const { return unwatched_since_; }
+  void set_unwatched_since(Time time) { unwatched_since_ = time; }
 
   // Renewal 0 is dated before the claim, so a record or a closed door will do to start the clock.
   void note_claim(Epoch epoch, Time now) {
@@ -62,6 +65,7 @@ class Renewals {
     for (Time& bound : bounds_) bound += pulse.interval + drift_allowance(pulse.interval);
     bounds_.front() = now;
     stamp_ = pulse.stamp;
+    unwatched_since_ = kLongAgo;
   }
 
   // One of these, for a read that started after the expiry: a majority may have had the newest
@@ -85,6 +89,7 @@ class Renewals {
   Time previous_ = kNever;
   bool expired_ = false;
   DiskSet heard_at_expiry_;
+  Time unwatched_since_ = kLongAgo;
 };
 
 }  // namespace tenure

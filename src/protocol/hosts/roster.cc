@@ -41,7 +41,9 @@ Roster::Roster(Disks& disks)
     : disks_(disks),
       scheduler_(disks.scheduler()),
       board_(disks, [this](HostId id) { note_news(id); }),
-      drains_(disks, board_, [this](HostId id) { note_news(id); }),
+      drains_(
+          disks, board_, [this](HostId id) { note_news(id); },
+          [this] { return use_of_disks().not_by_all.any(); }),
       hosts_(size() + 1),
       filters_(size()),
       floor_(disks.cluster().floor) {}
@@ -146,6 +148,8 @@ void Roster::absorb_record(const Reading& reading, HostId id, Time now) {
   clock_.observe(record.highest, now);
   host.record = std::move(record);
   note_epoch(id, epoch);
+  if (host.record.inherited && host.record.filter.stems_from_a_claimant())
+    drains_.limit(id, epoch - 1, {});
   if (in_use(id) || board_[id].drained != disks_.all()) {
     for (size_t place = 0; place < disks_.size(); ++place)
       disks_[place].outlast(host.record.filter.depth());
@@ -285,7 +289,7 @@ bool Roster::is_only_a_lost_claim(HostId id) const {
 }
 
 void Roster::drain_for(HostId id, DiskSet wanted, Lane lane) {
-  const DiskSet undrained = wanted & disks_.all() & ~board_[id].drained;
+  const DiskSet undrained = wanted & disks_.all() & ~drains_.posted(id);
   if (undrained.none() || board_[id].retired == 0 || missed_a_replacement()) return;
   drains_.start(id, undrained, lane);
   disputes_.note_drain(id);
@@ -299,7 +303,7 @@ void Roster::drain_where_some_cannot(HostId id, DiskSet wanted) {
 }
 
 void Roster::drain_if_overdue(HostId id, DiskSet wanted, Duration grace, Lane lane) {
-  if ((wanted & disks_.all() & ~board_[id].drained).none()) return;
+  if ((wanted & disks_.all() & ~drains_.posted(id)).none()) return;
   const Time since = scheduler_.now() - grace;
   const DiskSet overdue = disks_.where([&](size_t d) {
     return board_.retired_at(id) <

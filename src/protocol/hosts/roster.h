@@ -71,6 +71,9 @@ class Roster {
   Time verdict_due(HostId id) const;
   // An estimate of how old the ID's newest known renewal was at `time`. No verdict rests on it.
   Duration silence(HostId id, Time time) const;
+  // When this host's lookout last read the ID's pulse.
+  Time watched(HostId id) const { return hosts_[id].watched; }
+  void note_watched(HostId id, Time time) { hosts_[id].watched = time; }
   // For an ID whose host seems dead: on slow disks, has other work give way to its takeover.
   void announce_takeover(HostId id);
   // For an ID whose silence is proved: posts the verdict, and drains for it. `highest` is at least
@@ -80,6 +83,7 @@ class Roster {
   // The disks on which no write of the ID's retired epochs can land any more.
   DiskSet drained(HostId id) const { return drains_.drained(id); }
   DiskSet checked(HostId id) const { return drains_.checked(id); }
+  void limit_drains(HostId id, Epoch retired, DiskSet known) { drains_.limit(id, retired, known); }
   // Only a joiner can be waiting for the drain of such an ID, and it makes its own check.
   bool is_only_a_lost_claim(HostId id) const;
   // Starts this host's own drain checks on those of `wanted` that have not, and posts the results.
@@ -118,6 +122,7 @@ class Roster {
     Pulse pulse;
     Epoch door = 0;
     Renewals renewals;
+    Time watched = kLongAgo;
   };
 
   Task<Reading> read_past_new_marks(const Ranges& ranges, ReadOptions options);

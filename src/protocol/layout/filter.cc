@@ -35,6 +35,13 @@ void set_step(uint64_t& word, size_t step) {
   }
 }
 
+// No lease has an empty name. A full filter that is inherited lacks only the offers.
+Filter::Positions claimants_mark(uint64_t word) {
+  const bool is_full = (word & kOnlyInAFullFilter) != 0;
+  return Filter::positions(LeaseKey::of(""),
+                           is_full ? EntryState::kOffered : EntryState::kWatching);
+}
+
 }  // namespace
 
 LeaseKey LeaseKey::of(std::string_view lease) {
@@ -79,6 +86,12 @@ void Filter::raise_depth(size_t writes) {
   if (writes <= std::max(depth(), kDepths[0]) || empty()) return;
   set_step(words[0],
            std::lower_bound(kDepths.begin(), kDepths.end() - 1, writes) - kDepths.begin());
+}
+
+bool Filter::stems_from_a_claimant() const { return matches(claimants_mark(words[0])); }
+
+void Filter::note_claimant() {
+  if (!empty()) add(claimants_mark(words[0]));
 }
 
 double Filter::false_match_rate() const {

@@ -73,6 +73,10 @@ struct Filter {
   // that is not known to be over 256. It is kept here so that it is inherited with them.
   size_t depth() const;
   void raise_depth(size_t writes);
+  // Whether it may be inherited from a blind claimant, for whom the board's drains may be a
+  // stray's.
+  bool stems_from_a_claimant() const;
+  void note_claimant();
   // The share of absent entries that match.
   double false_match_rate() const;
   bool empty() const { return words == decltype(words){}; }

@@ -226,6 +226,17 @@ TEST_F(LayoutTest, AHeaderThatNoFormatCouldWriteIsOtherData) {
 }
 
 // Tenure 0.2.0 goes by the states and the probes alone, and inherits the whole filter.
+TEST(Filter, KeepsAClaimantsMarkWhetherOrNotItIsFull) {
+  Filter sparse;
+  sparse.add(Filter::positions(LeaseKey::of("vm"), EntryState::kHeld));
+  for (Filter filter : {sparse, Filter::full()}) {
+    filter.rule_out(EntryState::kOffered);
+    EXPECT_FALSE(filter.stems_from_a_claimant());
+    filter.note_claimant();
+    EXPECT_TRUE(filter.stems_from_a_claimant());
+  }
+}
+
 TEST(Filter, KeepsADepthInBitsThatNoEntryUses) {
   const std::set<size_t> steps{512,   1024,  1280,  1536,  2048,   2560,   4096,   8192,
                                10240, 16384, 32768, 65536, 131072, 262144, 1048576};

@@ -53,7 +53,8 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   encode_hosts(pulse.sees, out);
   for (const auto [epoch, tag] : pulse.forerunners) out.put(epoch).put(tag);
   out.put(pulse.word.summons).put_disks(pulse.word.unusable);
-  out.put_disks(pulse.seen_on);
+  out.put_disks(pulse.seen_on).put<uint64_t>(pulse.watches.to_ullong());
+  out.put_disks(pulse.lately_used);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -73,7 +74,9 @@ Pulse decode_pulse(SectorView sector) {
           .sees = decode_hosts(fields),
           .forerunners = decode_forerunners(fields),
           .word = {fields.get<Generation>(), fields.get_disks()},
-          .seen_on = fields.get_disks()};
+          .seen_on = fields.get_disks(),
+          .watches = fields.get<uint64_t>(),
+          .lately_used = fields.get_disks()};
 }
 
 }  // namespace tenure

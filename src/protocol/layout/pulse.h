@@ -52,6 +52,11 @@ struct Pulse {
   } word;
   // If `sees` repeats the word of earlier daemons, the disks that those used: see Testimony.
   DiskSet seen_on;
+  // The 64ths of the IDs whose pulses it keeps reading, so that `sees` would name those that renew.
+  using Parts = std::bitset<64>;
+  Parts watches;
+  // The disks that have answered it within a fence time, even if the connection has broken since.
+  DiskSet lately_used;
 
   Stamp::Writer writer() const { return {stamp.epoch, tag}; }
   bool follows(Stamp::Writer claimant) const;

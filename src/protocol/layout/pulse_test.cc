@@ -32,6 +32,8 @@ TEST(Pulse, KeepsTheFieldsOfOlderHostsInPlace) {
   pulse.sees.set(0).set(64).set(2047);
   pulse.forerunners.back() = {2, 77};
   pulse.seen_on = 0b110;
+  pulse.watches.set(1).set(63);
+  pulse.lately_used = 0b011;
   ExtentBuilder out(1, 9);
   encode_pulse(pulse, out);
   const Extent written = out.finish();
@@ -44,6 +46,8 @@ TEST(Pulse, KeepsTheFieldsOfOlderHostsInPlace) {
   EXPECT_EQ(read.comparison.began, pulse.comparison.began);
   EXPECT_EQ(read.sees, pulse.sees);
   EXPECT_EQ(read.seen_on, pulse.seen_on);
+  EXPECT_EQ(read.watches, pulse.watches);
+  EXPECT_EQ(read.lately_used, pulse.lately_used);
   EXPECT_TRUE(read.follows({2, 77}));
   EXPECT_FALSE(read.follows({2, 78}));
 }

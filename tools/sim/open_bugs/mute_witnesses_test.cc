@@ -15,22 +15,21 @@ TEST_P(TroubledWitness, IsBelievedIfItRunsTheLastRelease) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TroubledWitness, testing::Values(1));
 
-// H55. Every watcher of the holder loses B as the snapshot is shown.
-TEST_P(LoneWitnessesOfAFleet, HearFromAPeerThatWatchesOthersAtOnce) {
-  cluster.hide(kHolder, {kC});
+class OutvotedWitness : public HiddenRenewals {
+ protected:
+  OutvotedWitness() : HiddenRenewals(3) {}
+};
+
+// H59. The holder's last pulse on A and C names all three disks.
+TEST_P(OutvotedWitness, IsBelievedIfTheHolderLosesTwoDisksAtOnce) {
+  cluster.hide(kRival, {kB});
   cluster.wait(2min);
   ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 1min), granted());
-  cluster.wait_for_renewal(kHolder);
-  cluster.wait(9500ms);
-  HostNumber witness = kWitness;
-  while (watches(witness, kHolder)) ++witness;
-  for (HostNumber host = kRival; host < kHosts; ++host) {
-    if (host != witness) cluster.hide(host, {kB});
-  }
-  EXPECT_TRUE(is_safe(show_a_snapshot(2min)));
+  cluster.hide(kHolder, {kC});
+  EXPECT_TRUE(is_safe(show_a_snapshot()));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, LoneWitnessesOfAFleet, testing::Values(1));
+INSTANTIATE_TEST_SUITE_P(Seeds, OutvotedWitness, testing::Values(1));
 
 }  // namespace
 }  // namespace tenure::sim

@@ -63,6 +63,16 @@ class LoneWitnessesOfAFleet : public HiddenRenewals {
     cut_paths([&](HostNumber host) { return host != only; });
     return only;
   }
+
+  // The only host that still has B does not watch the holder.
+  HostNumber cut_all_the_watchers() {
+    HostNumber witness = kWitness;
+    while (watches(witness, kHolder)) ++witness;
+    for (HostNumber host = kRival; host < kHosts; ++host) {
+      if (host != witness) cluster.hide(host, {kB});
+    }
+    return witness;
+  }
 };
 
 }  // namespace tenure::sim

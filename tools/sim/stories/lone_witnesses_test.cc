@@ -126,6 +126,40 @@ TEST_P(TroubledWitness, KeepsLookingWhileEveryDiskIsSlow) {
   EXPECT_TRUE(is_safe(show_a_snapshot()));
 }
 
+// H58. One of its pulses lacks B.
+TEST_P(TroubledWitness, IsBelievedThroughAShortLossOfTheDisk) {
+  const Story::Call& call = show_a_snapshot();
+  cluster.wait(2min);
+  cluster.wait_for_renewal(kWitness);
+  cluster.wait(5s);
+  cluster.hide(kWitness, {kB}, 12s);
+  EXPECT_TRUE(is_safe(call));
+}
+
+TEST_P(TroubledWitness, IsBelievedThroughARestartOfTheDisk) {
+  const Story::Call& call = show_a_snapshot();
+  cluster.wait(2min);
+  cluster.wait_for_renewal(kWitness);
+  cluster.wait(9500ms);
+  cluster.kill_disk(kB);
+  cluster.wait(1s);
+  cluster.start_disk(kB);
+  EXPECT_TRUE(is_safe(call));
+}
+
+// H58. It has only the one of the holder's disks that the rival lacks.
+TEST_P(TroubledWitness, IsBelievedIfItLacksTheLyingDisk) {
+  cluster.hide(kWitness, {kA});
+  cluster.wait(2min);
+  cluster.kill_host(kRival);
+  cluster.wait(2min);
+  cluster.begin_doubt(kA);
+  cluster.divert({kHolder}, kA, cluster.contents(kA), kForGood);
+  cluster.world.start(kRival);
+  cluster.hide(kRival, {kB});
+  EXPECT_TRUE(is_safe(cluster.ask(kRival, image_on(kA), 5min)));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, TroubledWitness, testing::Range<uint64_t>(1, 13));
 
 // H33. Each judge stops waiting for B, and each says that it uses B.
@@ -181,6 +215,62 @@ TEST_P(LoneWitnessesOfAFleet, BelieveThatPeerThroughARestart) {
 TEST_P(LoneWitnessesOfAFleet, HearFromAPeerThatWatchesOthers) {
   cut_paths([&](HostNumber host) { return watches(host, kHolder); });
   EXPECT_TRUE(is_safe(show_a_snapshot(2min)));
+}
+
+// H55. Every watcher of the holder loses B as the snapshot is shown.
+TEST_P(LoneWitnessesOfAFleet, HearFromAPeerThatWatchesOthersAtOnce) {
+  cluster.hide(kHolder, {kC});
+  cluster.wait(2min);
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 1min), granted());
+  cluster.wait_for_renewal(kHolder);
+  cluster.wait(9500ms);
+  cut_all_the_watchers();
+  EXPECT_TRUE(is_safe(show_a_snapshot(4min)));
+}
+
+// The verdict has long been due, and only the watchers' word has held it up.
+TEST_P(LoneWitnessesOfAFleet, HearFromThatPeerIfTheWatchersLoseTheDiskLater) {
+  cut_paths([](HostNumber) { return false; });
+  const Story::Call& call = show_a_snapshot(7min);
+  cluster.wait(4min);
+  cut_all_the_watchers();
+  EXPECT_TRUE(is_safe(call));
+}
+
+TEST_P(LoneWitnessesOfAFleet, HearFromThatPeerIfTheOnlyGoodWatcherDies) {
+  HostNumber other = kWitness;
+  while (watches(other, kHolder)) ++other;
+  HostNumber watcher = kWitness;
+  while (!watches(watcher, kHolder) || !watches(other, watcher)) ++watcher;
+  cut_paths([&](HostNumber host) { return host != other && host != watcher; });
+  const Story::Call& call = show_a_snapshot(5min);
+  cluster.wait(2min);
+  cluster.kill_host(watcher);
+  EXPECT_TRUE(is_safe(call));
+}
+
+TEST_P(LoneWitnessesOfAFleet, TakeADeadHostsLeaseOnceThatPeerWatches) {
+  cut_paths([](HostNumber) { return false; });
+  cut_all_the_watchers();
+  cluster.kill_host(kHolder);
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 90s), granted());
+}
+
+TEST_P(LoneWitnessesOfAFleet, DoNotWaitForGoodForAPeerThatNeverWatches) {
+  cut_paths([](HostNumber) { return false; });
+  const HostNumber witness = cut_all_the_watchers();
+  pulse_as_the_last_release(cluster, witness, *cluster.id_of(witness));
+  cluster.kill_host(kHolder);
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 57s + 88s), granted());
+}
+
+TEST_P(LoneWitnessesOfAFleet, WaitForNobodyIfTheDiskIsDownForAll) {
+  cut_paths([](HostNumber) { return false; });
+  cluster.kill_host(kHolder);
+  cluster.wait(static_cast<int>(GetParam() % 4) * 10s);
+  cluster.kill_disk(kB);
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 60s - static_cast<int>(GetParam() % 4) * 10s),
+              granted());
 }
 
 TEST_P(LoneWitnessesOfAFleet, AreToldOfAHostThatHasJustJoined) {
