@@ -21,12 +21,14 @@ The argument says nothing of a fix that gives up either condition.
 
 ## Attempts
 
-A plain refusal to start was built for H15, and dropped: no host can then declare the array gone. Two fixes have not been tried.
+- **A plain refusal to start** was built for H15, and dropped: no host can then declare the array gone.
+- **A floor from the wall clock** was built in the simulator, and dropped. Each pulse had its wall time, and a blind joiner with no running peer moved its generation clock on by the time since the last pulse.
+  With clocks within 40 s of each other no generation fell in the story. It passed 274 stories of blind hosts, and 5,000 seeds each with right clocks and with clocks an hour off.
+  But with D's clock two hours ahead of Y's, the generation still fell. It then also fell where it does not today: when Y has run for longer than D had. That breaks [promise S20](../../docs/promises.md).
+  The epoch was repeated in any case, and disks with no pulse yet, or only those of 0.2.0, gave no floor.
 
-- **A refusal that an operator can override.** Y would grant nothing until somebody says that no array was restored, or gives a floor. That closes the bug wherever the operator knows.
-  But Y cannot tell a restore from a restart, so every power loss with an array down would keep all guests off until then, and so would a restart of every daemon.
-- **A floor from the wall clock.** A blind host with no running peer would start its generations at twice the wall time, which is above D's if both clocks were about right.
-  It is no fix where they were not. The generation clock also dates silences, offers and comparisons, so those would need a clock of their own, or a wrong wall clock could break [promise S20](../../docs/promises.md).
+Left to try: a refusal that an operator can override. Y would grant nothing until somebody says that no array was restored, or gives a floor. That closes the bug wherever the operator knows.
+But Y cannot tell a restore from a restart, so every power loss with an array down would keep all guests off until then, which breaks promise A2.
 
 ## Cost
 

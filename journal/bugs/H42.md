@@ -19,7 +19,8 @@ Such a pulse is the same whether or not its writer sees the holder renew. A judg
 H21's first fix left the verdict to any peer that uses two of the holder's disks, which needs no word from it. A dead host's leases then never moved if that peer did not watch it: [H33](H33.md).
 A wait with a limit does not help, as the holder renews on the snapshot for good.
 
-Left to try: in a fleet of under 64 hosts every host watches all, so the verdict could be left to a peer of 0.2.0 there. A failover would then rest on that release's lookout alone.
+In a fleet of under 64 hosts every host watches all, so the verdict was left to a peer of 0.2.0 there. That closed the story, and was dropped, as it brought H33 back.
+If that peer has only the dead host's two disks, and one cannot read a slot, it gives no verdict. The lease had then not moved after 10 minutes, with all 4 seeds, and it does move without that change.
 
 ## Cost
 
