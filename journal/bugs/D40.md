@@ -19,7 +19,7 @@ Nothing that the daemon reads differs from a file system that has stayed mounted
 The ledger keeps the ID of its oldest mount, from `listmount` and `statmount`. Linux 6.8 and later never reuse that ID, and 6.12 and later
 show it for every mount namespace. One that has no such ID and is not in the daemon's table always counts as new ([D41](D41.md)).
 
-Debian 12's own kernel, 6.1, has neither call. So there the containers are covered by that strict rule, and the restart is not
+Debian 12's own kernel, 6.1, has neither call. So there the containers are covered by that strict rule, and the restart by bookmarks
 ([D43](D43.md)).
 
 ## Cost

@@ -1,32 +1,31 @@
 # D43. Before Linux 6.8, a service's second mount of FAT can pass for the first
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `test_even_while_no_daemon_runs[old kernel]` in `tests/alone/test_others_mounts.py`
+- **Test:** `test_even_while_no_daemon_runs[old kernel]`, `test_a_second_mount_shows_whatever_becomes_of_bookmarks`, `test_bookmarks_do_not_pile_up` in `tests/alone/test_others_mounts.py`
 - **Found by:** a developer, while fixing D40
-- **Known issue:** Before Linux 6.8, and so on Debian 12's own kernel, a file system other than ext4, XFS, F2FS, EROFS or Btrfs that was already mounted at the grant keeps no lease if a service unmounts it and mounts it again before the daemon can look, as while it restarts. Name the lease for the device, or use a later kernel.
 
 ## How it showed
 
-The daemon was denied `listmount`. The host's mount was replaced while no daemon ran, and the lease moved.
+The daemon was denied `listmount`. The host's mount was replaced while no daemon ran, and the lease moved. So it did with real FAT on Debian 12's
+Linux 6.1, in QEMU.
 
 ## Cause
 
 Those kernels reuse a mount's ID at once, so the table reads the same.
 
-## Attempts
+## Fix
 
-[D40](D40.md) covers containers on every kernel, and the rest from 6.8 on. These were considered, and not built:
+A new mount comes last in the table. So the daemon makes an empty mount with a random name after each file system that nothing else dates.
+That bookmark outlasts the daemon, and the name of the first one after a file system stands in for the ID of [D40](D40.md). A second mount comes
+after the bookmark, and gets another. In that QEMU guest, FAT then kept the lease if it was mounted afresh, and not if it had stayed.
 
-- Counting all such file systems as new after a restart. `/boot/efi` on a RAID adapter, or the GFS2 that has the images, would then keep
-  leases for good after each upgrade.
-- An inotify watch, which hears of a file system's end. It ends with the daemon, which is when it is needed.
-- Keeping a file there open. Nobody could unmount it.
-- A ledger on the root cgroup, which would note the service's open. It is left to try. It would outlast the package, and cannot tell a
-  read-only mount from udev's probe.
-- The order of the table, in which a new mount comes last. That shows a second mount only if a later one has stayed, so the daemon would
-  have to keep a mount of its own as a marker. It is left to try too.
+A bookmark that is lost, or cannot be made, only makes a file system pass for new. Copies, in a bind mount or another namespace, are ignored.
+
+A ledger on the root cgroup was not built. It would miss a read-only mount that is then made writable, or else take each of udev's probes for a mount.
 
 ## Cost
 
-None.
+A host with such a file system, as `/boot/efi` is, has a mount under `/run/tenure-bookmarks` until it reboots. Each look reads the table once more,
+which was not timed. The packaged unit may mount. Under one that may not, or if the bookmark is unmounted, such a file system
+keeps leases as a new one does, unless its drive is local.

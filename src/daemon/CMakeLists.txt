@@ -5,7 +5,7 @@ add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holder
   holders/lost_writes.cc holders/old_sockets.cc holders/peer.cc holders/process.cc holders/procfs.cc
   holders/mount_watch.cc holders/socket_diag.cc holders/unsent_bytes.cc holders/users.cc
   holders/device_arrays.cc holders/device_calls.cc holders/ledger.cc holders/own_mounts.cc
-  holders/mount_ids.cc
+  holders/bookmarks.cc holders/mount_ids.cc
   holders/mount_waits.cc holders/stale_pages.cc restart/notebook_file.cc sessions/client_socket.cc
   sessions/connection.cc sessions/door.cc turns.cc)
 target_link_libraries(clients PUBLIC config platform protocol wire PRIVATE PkgConfig::mnl PkgConfig::xxhash)

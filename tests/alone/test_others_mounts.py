@@ -26,6 +26,7 @@ pytestmark = [needs_root, needs_cgroups]
 
 KILL = "os.kill(os.getpid(), signal.SIGKILL)"
 LISTMOUNT = 458
+BOOKMARKS = "/run/tenure-bookmarks"
 
 
 def mount_unlisted(device, folder, flags=0):
@@ -298,6 +299,7 @@ def in_a_namespace(steps):
     def enter():
         assert ctypes.CDLL(None).unshare(0x20000) == 0
         subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+        subprocess.run(["mount", "--mkdir", "-t", "tmpfs", "none", BOOKMARKS], check=True)
         steps()
 
     with ThreadPoolExecutor(1) as thread:
@@ -316,9 +318,7 @@ def hide_listmount():
         raise OSError("cannot filter system calls")
 
 
-@pytest.mark.parametrize("old_kernel", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="D43: Linux reuses its mounts' IDs at once"))],
-    ids=["unique IDs", "old kernel"])
+@pytest.mark.parametrize("old_kernel", [False, True], ids=["unique IDs", "old kernel"])
 def test_even_while_no_daemon_runs(hosts, volume, python, old_kernel):  # noqa: F811
     libc = ctypes.CDLL(None, use_errno=True)
     libc.syscall(LISTMOUNT, None, None, 0, 0)
@@ -340,6 +340,50 @@ def test_even_while_no_daemon_runs(hosts, volume, python, old_kernel):  # noqa: 
             volume.unmount()
             await_unclaimed(volume.device)
             mount_unlisted(volume.device, volume.folder)
+        finish(program)
+        assert not moves_at_once(hosts)
+        assert_kept_until(hosts, volume.unmount)
+
+    in_a_namespace(steps)
+
+
+def bookmarks():
+    space = os.stat("/proc/thread-self/ns/mnt").st_ino
+    table = Path("/proc/thread-self/mountinfo").read_text()
+    return re.findall(rf" ({BOOKMARKS}/{space}-\d+) ", table)
+
+
+def test_bookmarks_do_not_pile_up(hosts, volume):  # noqa: F811
+    def steps():
+        hide_listmount()
+        crash_and_resume(hosts[0])
+        counts = []
+        for _ in range(6):
+            mount_unlisted(volume.device, volume.folder)
+            assert hosts[0].gets("vm", wait=PATIENCE)
+            counts.append(len(bookmarks()))
+            volume.unmount()
+            await_unclaimed(volume.device)
+        assert 0 < counts[-1] <= counts[0] + 1
+
+    in_a_namespace(steps)
+
+
+@pytest.mark.parametrize("trouble", ["copied", "impossible"])
+def test_a_second_mount_shows_whatever_becomes_of_bookmarks(
+        hosts, volume, python, trouble):  # noqa: F811
+    def steps():
+        hide_listmount()
+        if trouble == "impossible":
+            subprocess.run(["mount", "-o", "remount,ro", BOOKMARKS], check=True)
+        crash_and_resume(hosts[0])
+        mount_unlisted(volume.device, volume.folder)
+        program = hold(hosts[0], python)
+        with unseen_by(hosts):
+            volume.unmount()
+            await_unclaimed(volume.device)
+            mount_unlisted(volume.device, volume.folder)
+            subprocess.run(["mount", "--rbind", BOOKMARKS, BOOKMARKS], check=True)
         finish(program)
         assert not moves_at_once(hosts)
         assert_kept_until(hosts, volume.unmount)

@@ -11,6 +11,7 @@
 #include <array>
 #include <system_error>
 
+#include "daemon/holders/bookmarks.h"
 #include "platform/file_descriptor.h"
 
 namespace tenure {
@@ -96,6 +97,7 @@ void add_mount_ids(FileSystems& mounted) {
     file_system.unseen = false;
     if (file_system.serial == 0) file_system.oldest_mount = shown->second.oldest_mount;
   }
+  add_bookmarks(mounted);
 }
 
 }  // namespace tenure

@@ -20,16 +20,6 @@ namespace {
 namespace fs = std::filesystem;
 using Paths = std::vector<fs::path>;
 
-// Btrfs numbers its files apart from its devices. A source outside /dev could be on a file server.
-std::optional<dev_t> device_of(const MountLine& mount) {
-  struct stat node{};
-  if (major(mount.number) != 0) return mount.number;
-  if (mount.source.starts_with("/dev/") && stat(mount.source.c_str(), &node) == 0 &&
-      S_ISBLK(node.st_mode))
-    return node.st_rdev;
-  return std::nullopt;
-}
-
 std::vector<fs::path> layers_of(dev_t device) {
   return stack_of(fmt::format("/sys/dev/block/{}:{}", major(device), minor(device)));
 }
@@ -133,6 +123,16 @@ std::vector<MountLine> parse_mounts(const std::string& mountinfo) {
     mount.writable = word.starts_with("rw");
   }
   return mounts;
+}
+
+// Btrfs numbers its files apart from its devices. A source outside /dev could be on a file server.
+std::optional<dev_t> device_of(const MountLine& mount) {
+  struct stat node{};
+  if (major(mount.number) != 0) return mount.number;
+  if (mount.source.starts_with("/dev/") && stat(mount.source.c_str(), &node) == 0 &&
+      S_ISBLK(node.st_mode))
+    return node.st_rdev;
+  return std::nullopt;
 }
 
 FileSystems file_systems_in(const std::string& mountinfo) {

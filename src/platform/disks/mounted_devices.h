@@ -30,6 +30,8 @@ struct MountLine {
 };
 // `mountinfo` is the text of that file in /proc.
 std::vector<MountLine> parse_mounts(const std::string& mountinfo);
+// Unset if it is on no block device.
+std::optional<dev_t> device_of(const MountLine& mount);
 
 struct FileSystem {
   uint64_t serial = 0;  // Differs each time that its device is mounted afresh. 0 if it is unknown.
