@@ -6,7 +6,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from libvirtd_files import Guard, disk, lease
+from libvirtd_files import Guard, Libvirtd, disk, lease
 from test_libvirt_guests import libvirtd  # noqa: F401
 from test_libvirt_images import READ_ONLY
 from test_libvirt_library import library_path  # noqa: F401
@@ -83,3 +83,66 @@ def test_a_drive_that_may_be_shared_does_not_pass_for_local(
     whole, *_ = drive(libvirtd, dev, bus)
     _, second = (Guard(hosts[0], "pool", "start", xml=pool("fs", whole)) for _ in range(2))
     assert why in (second.refusal or "")
+
+
+def link(path, target):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.symlink_to(target)
+    return path
+
+
+@pytest.mark.parametrize("change", ["start", "format"])
+@pytest.mark.parametrize("used", ["link", "whole"])
+def test_no_pool_writes_a_drive_that_a_guest_here_has_by_another_path(
+        hosts, libvirtd, dev, used, change):
+    libvirtd.configure(driver=AUTOMATIC)
+    libvirtd.configure_tenure('[image_disks]\n"/dev/*" = [0]')
+    whole, first, second = drive(libvirtd, dev, "virtio1")
+    qemu = libvirtd.start("vm", direct(whole if used == "whole" else link(dev / "data", first)))
+    refusal = Guard(hosts[0], "pool", change, xml=pool("fs", first)).refusal
+    assert 'guest "vm" is using' in (refusal or "")
+    if used == "whole":
+        qemu.process.kill()
+        qemu.process.wait()
+    Guard(hosts[0], "pool", change, xml=pool("fs", second)).end()
+
+
+def test_two_pools_on_one_file_system_keep_each_other_out_by_any_path(hosts, libvirtd, dev):
+    libvirtd.configure(driver=AUTOMATIC)
+    _, first, second = drive(libvirtd, dev, "virtio1")
+    by_uuid = link(libvirtd.root / "dev/disk/by-uuid/1111", first)
+    link(by_uuid.with_name("2222"), second)
+    assert Guard(hosts[0], "pool", "start", xml=pool("fs", first)).refusal is None
+    for path in by_uuid, link(dev / "data", first):
+        refusal = Guard(hosts[0], "pool", "start", xml=pool("fs", path)).refusal
+        assert "held by host" in (refusal or "")
+    Guard(hosts[0], "pool", "start", xml=pool("fs", second)).end()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="V87: nothing names the drive")
+def test_a_guest_elsewhere_is_kept_off_a_pools_drive_by_any_path(
+        hosts, libvirtd, library_path, dev):
+    other = Libvirtd(hosts[1], library_path)
+    (dev / "other").mkdir()
+    mine, *_ = drive(libvirtd, dev, "virtio1")
+    theirs, *_ = drive(other, dev / "other", "virtio1")
+    for each in libvirtd, other:
+        each.configure(driver=AUTOMATIC)
+        each.configure_tenure('[image_disks]\n"/dev/*" = [0]')
+    if Guard(hosts[0], "pool", "start", xml=pool("fs", mine)).refusal is not None:
+        pytest.fail("the pool does not start")
+    assert other.launch("vm", direct(theirs)).outcome != "started"
+
+
+@pytest.mark.parametrize("kind", ["btrfs", "ext4", "xfs"])
+def test_no_guest_gets_the_second_device_of_a_file_system_here(libvirtd, dev, kind):
+    _, first, second = drive(libvirtd, dev, SATA)
+    folder = libvirtd.root / "sys/block/sda"
+    libvirtd.mount("/pool", kind, first, f"rw,logdev={second}" if kind == "xfs" else "rw")
+    if kind == "btrfs":
+        for name in "sda1", "sda2":
+            link(libvirtd.root / "sys/fs/btrfs/1111/devices" / name, folder / name)
+    if kind == "ext4":
+        (libvirtd.root / "proc/fs/jbd2/sda2").mkdir(parents=True)
+        link(libvirtd.root / "sys/class/block/sda2", folder / "sda2")
+    assert "in use by this host" in libvirtd.launch("vm", direct(second), lease("vm")).outcome

@@ -60,3 +60,11 @@ def test_a_plugs_leases_go_only_if_it_has_failed(hosts, filer, path, outcome):  
     guard.end("" if outcome == "libvirtd died" else "\0")
     rival = filer.launch("rival", disk(path), key("rival")).outcome
     assert rival == "started" if outcome == "failed" else HELD in rival
+
+
+def test_a_pull_is_only_for_a_disk_that_the_guest_writes(hosts, filer, path):  # noqa: F811
+    filer.start("vm", key("vm"), disk("/own"), disk(path, READ_ONLY).replace("vda", "vdb"))
+    for name in "vdb", str(path):
+        assert "a pull writes its disk" in (Guard(hosts[0], "pull", "vm", xml=name).refusal or "")
+    for name in "vda", "/own":
+        Guard(hosts[0], "pull", "vm", xml=name).end()

@@ -1,10 +1,11 @@
 """A <shareable/> disk is shared only with guests that have the same disk."""
 
 import hashlib
+import re
 from pathlib import Path
 
 import pytest
-from libvirtd_files import Guard, automatic, disk, lease, named
+from libvirtd_files import Guard, automatic, automatic_name, disk, lease, named
 from sanlock_driver import Refused, resource
 from small_cluster import eventually
 from test_libvirt_guards import network_disk
@@ -168,3 +169,90 @@ def test_a_shareable_disk_has_its_handover_lease_after_a_pivot(hosts, filer, dri
     if by == "migration":
         Guard(hosts[0], "leave", "vm").end()
     eventually(lambda: findings(hosts[0]) == [])
+
+
+def with_mirror(old, new, job="copy"):
+    mirror = new.replace("<disk", f"<mirror job='{job}'").replace("</disk", "</mirror")
+    return old.replace("</disk>", mirror + "</disk>")
+
+
+def test_no_migration_waits_behind_the_pivot_of_a_shareable_disk(hosts, filer, path):
+    """libvirt would begin it once the pivot had ended, and the handover lease with it."""
+    qemu = filer.start("vm", key("vm"), disk(path, SHAREABLE + DIRECT))
+    Guard(hosts[0], "leave", "vm").end()
+    qemu.devices[1] = with_mirror(qemu.devices[1], REMOTE)
+    qemu.save()
+    assert "block job" in (Guard(hosts[0], "leave", "vm").refusal or "")
+
+
+def test_a_network_disks_handover_lease_follows_it_to_another_array(hosts, filer, driver, path):
+    def image_disks():
+        return hosts[0].status(handover)["leases"][0]["image_disks"]
+
+    handover = "__LIBVIRT__IMAGES__/" + hashlib.md5(b" vda").hexdigest()
+    filer.install_hook()
+    filer.configure_tenure('[image_disks]\n"/*" = [1]\n"rbd://*" = [0]')
+    qemu = filer.start("vm", lease("vm"), WHOLE)
+    assert image_disks() == [0]
+    qemu.devices[1] = with_mirror(WHOLE, disk(path), job="")
+    qemu.save()
+    qemu.toggle(path)
+    driver(qemu, resource("vm")).detach()
+    qemu.devices[1] = disk(path, SHAREABLE + DIRECT)
+    qemu.save()
+    eventually(lambda: 1 in image_disks())
+
+
+@pytest.fixture
+def pivoted(filer, driver, path):
+    """A guest, whose hook has just begun to share the new image of its read-only disk."""
+    filer.install_hook()
+    filer.configure(driver=AUTOMATIC)
+    old, own = disk("/old", READ_ONLY), path.with_name("own")
+    own.touch()
+    qemu = filer.start("vm", key("vm"), old, disk(own))
+    qemu.toggle(own)
+    guest = driver(qemu, resource("vm"), automatic(own))
+    guest.attach(automatic(path), named(path))
+    guest.resources.pop()
+    qemu.devices[1] = with_mirror(old, disk(path), job="")
+    qemu.save()
+    qemu.toggle(path)
+    guest.detach()
+    qemu.devices[1] = disk(path, READ_ONLY)
+    qemu.save()
+    gate = eventually(lambda: re.search(rb"__LIBVIRT__IMAGES__/\w+-gate", guest.list()[1]))[0]
+    eventually(lambda: guest.list()[1].count(gate.removesuffix(b"-gate")) == 1)
+    return qemu, guest
+
+
+def has_a_gate(guest):
+    return b"-gate" in guest.list()[1]
+
+
+def test_a_pause_just_after_a_read_only_disks_pivot_keeps_its_offers(hosts, pivoted, path):
+    """A destination, or the guest's own resume, is going to present them."""
+    qemu, guest = pivoted
+    guest.pause()
+    qemu.save("paused", lock_state=guest.state)
+    eventually(lambda: not has_a_gate(guest))
+    assert hosts[0].status(automatic_name(path))["leases"][0]["holder"] is not None
+    guest.resume()
+
+
+def test_a_save_just_after_it_waits_until_the_disk_is_shared(hosts, filer, pivoted):
+    """It notes the generations that it is going to take over."""
+    _, guest = pivoted
+    save = Guard(hosts[0], "save", "vm", xml=str(filer.root / "vm.save"))
+    assert save.refusal is None and not has_a_gate(guest)
+    save.end()
+
+
+def test_an_unplug_just_after_it_leaves_no_share(filer, pivoted, path):
+    qemu, guest = pivoted
+    qemu.toggle(path)
+    guest.detach()
+    del qemu.devices[1]
+    qemu.save()
+    eventually(lambda: not has_a_gate(guest))
+    filer.start("writer", disk(path), key("writer"))

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-383 fixed, 36 open, 6 no fix possible.
+389 fixed, 35 open, 8 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -95,7 +95,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D40](D40.md) | 2 | fixed | A service's second mount of FAT can pass for the first | `test_even_in_a_container`, `test_even_while_no_daemon_runs` in `tests/alone/test_others_mounts.py` |
 | [D41](D41.md) | 2 | fixed | A remount that no table shows keeps no lease | `test_so_does_one_that_no_process_shows`, `test_nor_does_an_older_pool_of_which_the_table_names_one_device` in `tests/alone/test_mount_evidence.py` |
 | [D42](D42.md) | 2 | fixed | A bystander's lease on a device takes over a service's mount | `test_nor_does_that_of_one_whose_lease_names_the_device` in `tests/alone/test_mount_evidence.py` |
-| [D43](D43.md) | 2 | open | Before Linux 6.8, a service's second mount of FAT can pass for the first | `test_even_while_no_daemon_runs[old kernel]` in `tests/alone/test_others_mounts.py` |
+| [D43](D43.md) | 2 | fixed | Before Linux 6.8, a service's second mount of FAT can pass for the first | `test_even_while_no_daemon_runs[old kernel]`, `test_a_second_mount_shows_whatever_becomes_of_bookmarks`, `test_bookmarks_do_not_pile_up` in `tests/alone/test_others_mounts.py` |
 | [G6a](G6a.md) | 2 | no fix possible | An array holds one write back past the drain check | `HeldWrites.ATakeoverWaitsForAWriteThatTheArrayHoldsBack` in `tools/sim/open_bugs/held_writes_test.cc`; `held_write` in `tools/san/accidents.py` |
 | [G6b](G6b.md) | 2 | open | Two hosts share only a disk that loses writes, or one has nothing but snapshots | `LyingDisks.AGrantOutlivesARollbackOfTheOnlySharedDisk`, `LyingDisks.AHolderOutlivesASplitOfTheOnlySharedDisk`, `LyingDisks.AHostWithNothingButSnapshotsGrantsNothing` in `tools/sim/open_bugs/lying_disks_test.cc` |
 | [G6c](G6c.md) | 2 | fixed | Nothing checks that the images have left an array that is replaced | `Repair.IsRefusedWhileAHolderMayWriteToTheOldArray`, `Repair.IsRefusedWhileAnImageIsOnAnOldArrayThatNoHostLists` in `tools/sim/stories/repairs_test.cc`; `ALinkThatNowLeadsToAnotherDeviceIsAReconnection` in `src/platform/disks/direct_disk_test.cc` |
@@ -194,6 +194,11 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V74](V74.md) | 2 | fixed | A pool's mount writes a second device, which has no lease | `test_no_pool_mounts_a_file_system_that_has_a_second_device` in `tests/test_libvirt_overwrites.py` |
 | [V75](V75.md) | 2 | fixed | A disk that comes as a descriptor is leased by its label | `test_a_device_that_can_have_no_lease_is_refused` in `tests/test_libvirt_devices.py` |
 | [V77](V77.md) | 2 | fixed | A copy just after a paused arrival leaves a writer with only a share | `test_a_guest_that_has_just_arrived_gets_no_share_of_what_it_writes`, `test_no_guest_resumes_with_only_a_share_of_what_it_writes` in `tests/test_libvirt_changes.py` |
+| [V82](V82.md) | 2 | fixed | A pool writes a drive with no identity that is in use by another path | `test_no_pool_writes_a_drive_that_a_guest_here_has_by_another_path`, `test_two_pools_on_one_file_system_keep_each_other_out_by_any_path` in `tests/test_libvirt_mounted_devices.py` |
+| [V83](V83.md) | 2 | fixed | A guest gets the second device of a file system that is mounted | `test_no_guest_gets_the_second_device_of_a_file_system_here` in `tests/test_libvirt_mounted_devices.py`; `test_each_device_of_a_mounted_btrfs_is_adopted` in `tests/alone/test_mounted_pools.py` |
+| [V86](V86.md) | 2 | no fix possible | A mount that libvirt did not make has no lease until it is adopted | `test_a_pools_device_is_guarded_before_it_is_adopted` in `tests/alone/test_mounted_pools.py` |
+| [V87](V87.md) | 2 | no fix possible | A drive with no identity gets two leases by two paths on two hosts | `test_a_guest_elsewhere_is_kept_off_a_pools_drive_by_any_path` in `tests/test_libvirt_mounted_devices.py` |
+| [V88](V88.md) | 2 | fixed | A pull writes a read-only disk under a share | `test_a_pull_is_only_for_a_disk_that_the_guest_writes` in `tests/test_libvirt_preload.py`; `test_nothing_is_pulled_into_a_read_only_disk` in `tests/libvirt/image_stories.py` |
 | [W10](W10.md) | 2 | fixed | On NFS, a renamed disk is not noticed at the next request | `rename_on_nfs` in `tools/san/hidden_outages.py` |
 | [W15](W15.md) | 2 | fixed | A host writes for ever to another LUN that has been given its disk's number | `MovedLuns.NoRenewalLandsOnTheOtherLun` in `tools/sim/stories/moved_luns_test.cc` |
 | [W16](W16.md) | 2 | no fix possible | A write lands on another LUN that has just been given its disk's number | `MovedLuns.AWriteThatIsOnItsWayMissesTheOtherLun`, `MovedLuns.ARenewalMissesALunThatTookTheNumberDuringAStall` in `tools/sim/open_bugs/moved_luns_test.cc`; `MovedLuns.AClaimThatIsBegunASecondLaterMissesTheOtherLun`, `MovedLuns.SoDoesAReleaseAfter50Milliseconds`, `MovedLuns.SoDoesADrainCheck`, `MovedLuns.AHostThatHearsNoAnswerStillRenewsAndReleases` in `tools/sim/stories/moved_luns_test.cc` |
@@ -318,6 +323,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V79](V79.md) | 3 | fixed | A guest cannot resume after a disk became `<shareable/>` in its pause | `test_a_guest_resumes_after_its_disk_became_shareable_in_a_pause` in `tests/test_libvirt_shareable_disks.py` |
 | [V80](V80.md) | 3 | fixed | A `<shareable/>` disk has no handover lease after a pivot | `test_a_shareable_disk_has_its_handover_lease_after_a_pivot` in `tests/test_libvirt_shareable_disks.py` |
 | [V81](V81.md) | 3 | fixed | A read-only disk is held exclusively after a pivot | `test_a_read_only_disk_is_shared_after_its_pivot` in `tests/libvirt/image_stories.py` |
+| [V84](V84.md) | 3 | fixed | The next command races the sharing of a read-only disk after its pivot | `test_a_pause_just_after_a_read_only_disks_pivot_keeps_its_offers`, `test_a_save_just_after_it_waits_until_the_disk_is_shared`, `test_an_unplug_just_after_it_leaves_no_share` in `tests/test_libvirt_shareable_disks.py` |
+| [V85](V85.md) | 3 | fixed | A migration after a pivot does not drain a `<shareable/>` disk's array | `test_no_migration_waits_behind_the_pivot_of_a_shareable_disk`, `test_a_network_disks_handover_lease_follows_it_to_another_array` in `tests/test_libvirt_shareable_disks.py` |
 | [W4](W4.md) | 3 | fixed | Any local user can keep a host from joining, and can get a `nowayout` host reset | `WatchdogProgram.IsNotLockedOutByWhoeverCanReadTheDevicesState` in `src/watchdog/program_test.cc`; `DeviceFacts.ADescriptorThatOnlyNamesTheDeviceIsNoUser`, `ParkingTest.AParkedDeviceIsTakenOverOnceItIsNoLongerBusy` in `src/watchdog/devices/device_test.cc`; `outsiders_at_the_device` in `tools/qemu/nowayout.py` |
 | [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
 | [D50](D50.md) | 4 | fixed | Settings that are edited during a reload take effect unvetted | `test_an_edit_that_follows_the_vetting_is_left_for_the_next_reload` in `tests/test_restart_routes.py`; `test_an_edit_that_is_made_as_a_daemon_starts_is_not_taken_for_its_settings` in `tests/test_restart_hazards.py` |

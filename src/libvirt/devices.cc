@@ -10,6 +10,8 @@
 namespace tenure::libvirt {
 namespace {
 
+namespace fs = std::filesystem;
+
 // The PCI classes of SCSI, RAID, SAS and Fibre Channel adapters.
 constexpr std::array kAdapters{"0x0100", "0x0104", "0x0107", "0x0c04"};
 
@@ -58,8 +60,35 @@ Result<> check_not_mounted(const GuestStatus& guest, const Settings& settings) {
       return failure("disk {} is in use by this host, which has {} mounted on {}", in_quotes(image),
                      in_quotes(mount.source), in_quotes(mount.folder));
     }
+    if (overlaps_a_second_device(image, settings.root)) {
+      return failure("disk {} is in use by this host, for a file system that has several devices",
+                     in_quotes(image));
+    }
   }
   return {};
+}
+
+// One that is starting has yet to become QEMU.
+Result<> check_not_used_here(const std::string& device, const Libvirtd& libvirtd) {
+  const fs::path root = libvirtd.settings().root;
+  std::error_code gone;
+  const fs::path node = fs::canonical(device, gone);
+  for (const Libvirtd::Qemu& qemu : libvirtd.pid_files()) {
+    const GuestStatus guest = libvirtd.status(qemu.guest).value_or(GuestStatus());
+    if (!qemu.runs() && !guest.is_starting()) continue;
+    for (const std::string& image : guest.images) {
+      if (image.starts_with("/dev/") &&
+          (fs::canonical(image, gone) == node || overlap(image, node, root)))
+        return failure("guest {} is using {}", in_quotes(qemu.guest), in_quotes(image));
+    }
+  }
+  return {};
+}
+
+Result<> check_other_paths(const std::string& image, const Libvirtd& libvirtd) {
+  const fs::path root = libvirtd.settings().root;
+  if (folder_of_device(image, root).empty() || !storage_of(image, root).identity.empty()) return {};
+  return check_not_used_here(image, libvirtd);
 }
 
 }  // namespace tenure::libvirt

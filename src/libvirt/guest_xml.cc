@@ -288,6 +288,7 @@ std::optional<GuestStatus> read_guest_status(const fs::path& file, const fs::pat
   guest.is_in_limbo = !domain.select_nodes("devices/disk/mirror[@job = '']").empty();
   guest.is_shared_disk_in_limbo =
       !domain.select_nodes("devices/disk[shareable or readonly]/mirror[@job = '']").empty();
+  guest.copies_shared_disk = !domain.select_nodes("devices/disk[shareable]/mirror").empty();
   for (const GuestStatus::Disk& file : guest.firmware) {
     guest.images.push_back(file.image());
     if (file.local) guest.cached.push_back(file.path);

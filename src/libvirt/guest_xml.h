@@ -74,6 +74,7 @@ struct GuestStatus {
   // A block job is ending, and a libvirtd that started now could not read this status.
   bool is_in_limbo = false;
   bool is_shared_disk_in_limbo = false;  // The job is on a <shareable/> or <readonly/> disk.
+  bool copies_shared_disk = false;       // A <shareable/> one, until its pivot has ended.
 
   // Not just for the length of a job. A guest that has arrived paused is so.
   bool stays_paused() const {

@@ -195,7 +195,14 @@ void release_network_disks(const Libvirtd& libvirtd, const GuestStatus& before) 
   for (const GuestStatus::Disk& disk : before.disks) {
     if (disk.shared && !disk.address.empty()) gone.insert(handover_lease(before, disk));
   }
-  for (const LeaseRequest& lease : kept) gone.erase(lease.name);
+  // After a pivot, a handover lease must be taken anew, with the image disks of the new image.
+  const bool may_retake = now->state == "running" && !now->is_leaving() && !now->is_being_saved();
+  for (const LeaseRequest& lease : kept) {
+    const bool is_outdated = std::ranges::any_of(before.disks, [&](const GuestStatus::Disk& disk) {
+      return lease.name == handover_lease(before, disk) && lease.image != disk.image();
+    });
+    if (!is_outdated || !may_retake) gone.erase(lease.name);
+  }
   // A LUN that is the target of a copy shares the lease of its name as a network disk.
   for (const std::string& image : now->images) {
     for (const std::string& whole : leases_of_wholes(image, settings)) gone.erase(whole);

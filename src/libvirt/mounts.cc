@@ -8,6 +8,7 @@
 
 #include "base/in_quotes.h"
 #include "libvirt/arrays.h"
+#include "libvirt/devices.h"
 #include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
@@ -18,6 +19,7 @@
 #include "libvirt/storage.h"
 #include "libvirt/superblocks.h"
 #include "platform/disks/local_devices.h"
+#include "platform/small_files.h"
 #include "tenure/client.h"
 #include "wire/image_leases.h"
 
@@ -51,20 +53,6 @@ bool may_be_shared(const std::string& device, const Settings& settings) {
          (settings.tenure && std::ranges::any_of(settings.tenure->disks, looks_local));
 }
 
-// One that is starting has yet to become QEMU.
-Result<> check_not_used_here(const fs::path& node, const Libvirtd& libvirtd, const fs::path& root) {
-  for (const Libvirtd::Qemu& qemu : libvirtd.pid_files()) {
-    const GuestStatus guest = libvirtd.status(qemu.guest).value_or(GuestStatus());
-    if (!qemu.runs() && !guest.is_starting()) continue;
-    for (const std::string& image : guest.images) {
-      if (std::error_code gone; image.starts_with("/dev/") &&
-                                (fs::canonical(image, gone) == node || overlap(image, node, root)))
-        return failure("guest {} is using {}", in_quotes(qemu.guest), in_quotes(image));
-    }
-  }
-  return {};
-}
-
 // Each host that mounts a cluster file system is like a guest that has a file in it.
 Result<std::vector<LeaseRequest>> leases_to_mount(const std::string& device, bool is_clustered,
                                                   const Settings& settings) {
@@ -96,8 +84,8 @@ Expected<> take_as_a_client(std::vector<LeaseRequest> leases, const fs::path& no
 }
 
 // For a device that other hosts may reach.
-Result<> hold_until_unmounted(const Pool& pool, const Settings& settings, const Proxy& proxy) {
-  const std::string& device = pool.devices[0];
+Result<> hold_until_unmounted(const Pool& pool, const std::string& device, const Settings& settings,
+                              const Proxy& proxy) {
   if (Result<> known = check_has_identity(device, settings); !known) return known;
   auto leases = leases_to_mount(device, has_cluster_file_system(pool), settings);
   if (!leases) return failure("{}", leases.error());
@@ -126,12 +114,48 @@ bool is_mounted(const Pool& pool, const Settings& settings) {
   });
 }
 
+// A device with no identity is known by its path. Of all its paths, only the link that has its
+// file system's UUID is sure to be the same on the next host.
+std::vector<std::string> paths_to_hold(const Pool& pool, const Settings& settings) {
+  const std::string& device = pool.devices[0];
+  std::vector<std::string> paths{device};
+  for (const fs::path& other : rest_of_btrfs(device, settings.root))
+    paths.push_back("/dev" / other.filename());
+  if (storage_of(device, settings.root).identity.empty()) {
+    for (const fs::path& link : entries_of(settings.root / "dev/disk/by-uuid")) {
+      if (std::error_code gone;
+          link != device && fs::canonical(link, gone) == fs::canonical(device, gone))
+        paths.push_back(link);
+    }
+  }
+  std::erase_if(paths, [&](const std::string& path) {
+    return !may_be_shared(path, settings) ||
+           (!settings.requires_leases && lacks_identity(path, settings));
+  });
+  return paths;
+}
+
 // Only this host's daemon gives that reason.
-bool keeps_its_lease(const Pool& pool, const Settings& settings, const std::string& socket) {
-  const std::optional<std::string> lease = identity_lease(pool.devices[0], settings);
+bool keeps_its_lease(const std::string& path, const Settings& settings, const std::string& socket) {
+  const std::optional<std::string> lease = identity_lease(path, settings);
   const std::optional<Status> seen = lease ? look_up(*lease, socket) : std::nullopt;
   return seen && seen->leases.size() == 1 &&
          seen->leases[0].waits_for.ends_with(wire::kKeptByMount);
+}
+
+std::vector<std::string> paths_not_held(const Pool& pool, const Settings& settings,
+                                        const std::string& socket) {
+  std::vector<std::string> paths = paths_to_hold(pool, settings);
+  if (is_mounted(pool, settings))
+    std::erase_if(paths, [&](const auto& path) { return keeps_its_lease(path, settings, socket); });
+  return paths;
+}
+
+Result<> hold_the_rest(const Pool& pool, const Settings& settings, const Proxy& proxy) {
+  for (const std::string& path : paths_not_held(pool, settings, proxy.socket_path())) {
+    if (Result<> held = hold_until_unmounted(pool, path, settings, proxy); !held) return held;
+  }
+  return {};
 }
 
 // For a pool that has the leases of the device that it names.
@@ -147,18 +171,17 @@ Result<> hold_for_mount(const Pool& pool) {
   const std::string& device = pool.devices[0];
   const Libvirtd libvirtd;
   const Settings settings = libvirtd.settings();
-  std::error_code missing;
-  const fs::path node = fs::canonical(device, missing);
-  if (missing) return failure("cannot find {}: {}", in_quotes(device), missing.message());
+  if (std::error_code missing; fs::canonical(device, missing).empty())
+    return failure("cannot find {}: {}", in_quotes(device), missing.message());
   if (!may_be_shared(device, settings)) {
-    return check_not_used_here(node, libvirtd, settings.root).and_then([&] {
+    return check_not_used_here(device, libvirtd).and_then([&] {
       return hold_for_new_part({device});
     });
   }
   if (Result<> alone = check_one_device(pool); !alone) return alone;
-  const Proxy proxy(getpid());
-  if (is_mounted(pool, settings) && keeps_its_lease(pool, settings, proxy.socket_path())) return {};
-  return hold_until_unmounted(pool, settings, proxy);
+  return hold_the_rest(pool, settings, Proxy(getpid())).and_then([&] {
+    return check_other_paths(device, libvirtd);
+  });
 }
 
 std::vector<Pool> mounted_pools(const Libvirtd& libvirtd) {
@@ -166,28 +189,26 @@ std::vector<Pool> mounted_pools(const Libvirtd& libvirtd) {
   std::vector<Pool> pools;
   for (Pool& pool : libvirtd.known_pools()) {
     if (!settings.locking || pool.kind != "fs" || pool.devices.size() != 1) continue;
-    const std::string& device = pool.devices[0];
-    const bool is_waived = !settings.requires_leases && lacks_identity(device, settings);
     if (std::ranges::count(pools, pool.devices, &Pool::devices) == 0 &&
-        is_mounted(pool, settings) && may_be_shared(device, settings) && !is_waived)
+        is_mounted(pool, settings) && !paths_to_hold(pool, settings).empty())
       pools.push_back(std::move(pool));
   }
   return pools;
 }
 
 Protection examine(const Pool& pool, const Settings& settings, const std::string& socket) {
-  if (keeps_its_lease(pool, settings, socket))
+  if (paths_not_held(pool, settings, socket).empty())
     return judge_rest(pool, Protection::Kind::kProtected);
   return {Protection::Kind::kLacking, "its mount keeps no lease", "Run: tenure adopt"};
 }
 
 Protection adopt_pool(const Pool& pool, const Settings& settings, const std::string& socket) {
-  if (keeps_its_lease(pool, settings, socket))
+  if (paths_not_held(pool, settings, socket).empty())
     return judge_rest(pool, Protection::Kind::kProtected);
-  const Result<> held = hold_until_unmounted(pool, settings, Proxy(getpid(), socket));
+  const Result<> held = hold_the_rest(pool, settings, Proxy(getpid(), socket));
   if (held) return judge_rest(pool, Protection::Kind::kAdopted);
   // Its start may have been under way.
-  if (keeps_its_lease(pool, settings, socket))
+  if (paths_not_held(pool, settings, socket).empty())
     return judge_rest(pool, Protection::Kind::kProtected);
   return {Protection::Kind::kExposed, held.error(),
           "If another host uses the device, stop one of them at once. Then run tenure adopt again"};

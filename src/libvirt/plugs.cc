@@ -40,11 +40,15 @@ Expected<> take_anew(const LeaseRequest& lease, const Proxy& proxy, std::chrono:
   return proxy.release({lease.name}).and_then([&] { return proxy.hold({lease}, wait); });
 }
 
-// The gates stay shut if a share cannot be had, as nothing else would keep writers out.
+// The gates stay shut if a share cannot be had, as nothing else would keep writers out. Each share
+// takes a drain, and a pause may meanwhile offer the next.
 Expected<> share_behind(const std::vector<LeaseRequest>& gates,
                         const std::vector<LeaseRequest>& shares, const Proxy& proxy) {
   Expected<> all;
   for (const LeaseRequest& share : shares) {
+    const std::vector<Holding> holdings = proxy.list().value_or(std::vector<Holding>());
+    if (const Holding* const own = find(holdings, share.name); own != nullptr && own->offered)
+      continue;
     if (Expected<> shared = take_anew(share, proxy, kWaitForResume); !shared) all = shared;
   }
   if (all) open_gates(gates, proxy);
@@ -275,9 +279,12 @@ Expected<> share_after_pivot(const Libvirtd& libvirtd, const GuestStatus& guest,
     return {};
   const Proxy proxy(guest.pid);
   await_daemon(proxy);
-  return proxy.list().and_then([&](const auto& holdings) {
+  Expected<> shared = proxy.list().and_then([&](const auto& holdings) {
     return start_sharing(image, libvirtd.settings(), holdings, proxy);
   });
+  // An unplug meanwhile has released only what was held then.
+  if (!shared || is_address(image) || !is_closed(*now, image)) return shared;
+  return release_unused(libvirtd, *now, {}, std::nullopt, proxy);
 }
 
 void follow_plug(const Libvirtd& libvirtd, const GuestStatus& guest) {

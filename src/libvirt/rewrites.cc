@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/in_quotes.h"
+#include "libvirt/devices.h"
 #include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
@@ -112,6 +113,13 @@ Result<> hold_for_rewrite(const std::vector<std::string>& images) {
   return writer_of(images, libvirtd, settings)
       .and_then([&](const GuestStatus& writer) { return leases_of(writer, settings); })
       .and_then(hold)
+      .and_then([&] {
+        Result<> unused;
+        for (const std::string& image : images) {
+          if (unused) unused = check_other_paths(image, libvirtd);
+        }
+        return unused;
+      })
       .map([&] { std::ranges::for_each(images, drop_page_cache); });
 }
 

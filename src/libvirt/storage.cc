@@ -5,10 +5,12 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <memory>
 #include <optional>
+#include <regex>
 
 #include "platform/disks/block_paths.h"
 #include "platform/small_files.h"
@@ -137,9 +139,37 @@ std::vector<Mount> all_mounts(const fs::path& root) {
     const std::string address = option != nullptr ? option : "";
     mounts.push_back({entry.mnt_fsname, entry.mnt_dir, entry.mnt_type,
                       address.substr(0, address.find(',')).substr(address.find('=') + 1),
-                      hasmntopt(&entry, "ro") != entry.mnt_opts});
+                      hasmntopt(&entry, "ro") != entry.mnt_opts, entry.mnt_opts});
   }
   return mounts;
+}
+
+// Their folders in sysfs, for each that is mounted and has several.
+std::vector<std::vector<fs::path>> devices_of_each_btrfs(const fs::path& root) {
+  std::vector<std::vector<fs::path>> found;
+  for (const fs::path& file_system : entries_of(root / "sys/fs/btrfs")) {
+    if (auto devices = entries_of(file_system / "devices"); devices.size() > 1)
+      found.push_back(std::move(devices));
+  }
+  return found;
+}
+
+// The name of an internal journal ends with its inode, and so is no device's.
+std::vector<fs::path> second_devices(const fs::path& root) {
+  std::vector<fs::path> found;
+  for (const auto& devices : devices_of_each_btrfs(root))
+    std::ranges::copy(devices, std::back_inserter(found));
+  for (const fs::path& journal : entries_of(root / "proc/fs/jbd2"))
+    found.push_back(root / "sys/class/block" / journal.filename());
+  const std::regex option(",(?:log|rt)dev=(/dev/[^,]+)");
+  for (const Mount& mount : all_mounts(root)) {
+    if (mount.kind != "xfs") continue;
+    for (std::sregex_iterator next(mount.options.begin(), mount.options.end(), option), end;
+         next != end; ++next)
+      found.push_back(folder_of_device(next->str(1), root));
+  }
+  std::erase(found, "");
+  return found;
 }
 
 // A later mount hides the earlier ones at or below its folder.
@@ -234,6 +264,22 @@ std::vector<Mount> mounts_on(const std::string& device, const fs::path& root) {
            !overlap(device, mount.source, root);
   });
   return mounts;
+}
+
+std::vector<fs::path> rest_of_btrfs(const std::string& device, const fs::path& root) {
+  const fs::path own = resolved(folder_of_device(device, root));
+  for (std::vector<fs::path>& devices : devices_of_each_btrfs(root)) {
+    if (std::erase_if(devices, [&](const fs::path& each) { return resolved(each) == own; }) != 0)
+      return std::move(devices);
+  }
+  return {};
+}
+
+bool overlaps_a_second_device(const std::string& device, const fs::path& root) {
+  const fs::path own = folder_of_device(device, root);
+  return !own.empty() && std::ranges::any_of(second_devices(root), [&](const fs::path& other) {
+    return lies_in(own, other) || lies_in(other, own);
+  });
 }
 
 bool is_address(std::string_view image) {

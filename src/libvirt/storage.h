@@ -43,9 +43,16 @@ struct Mount {
   std::string kind;
   std::string address;  // Of its server.
   bool writable = false;
+  std::string options;
 };
 // Those whose source is that block device, a part of it, or what it is a part of.
 std::vector<Mount> mounts_on(const std::string& device, const std::filesystem::path& root);
+// The folders in sysfs of the other devices of the mounted Btrfs that is on that one.
+std::vector<std::filesystem::path> rest_of_btrfs(const std::string& device,
+                                                 const std::filesystem::path& root);
+// Whether it overlaps a device that a mount writes, and that need not be its source: one of a Btrfs
+// on several, ext4's external journal, or XFS's log or real-time device.
+bool overlaps_a_second_device(const std::string& device, const std::filesystem::path& root);
 // Whether both are block devices, and one is the other or a part of it.
 bool overlap(const std::string& one, const std::string& other, const std::filesystem::path& root);
 // Its folder in sysfs. Empty if it is no block device.

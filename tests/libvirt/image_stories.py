@@ -300,6 +300,16 @@ def test_a_raw_copy_ignores_what_its_target_was(defined_site):
     alpha.virsh(*f"blockcopy vm vda {b.path} --blockdev --raw --reuse-external --finish".split())
 
 
+def test_nothing_is_pulled_into_a_read_only_disk(defined_site):
+    site = defined_site
+    alpha, _, _ = site.hosts
+    a, b = site.lun("a"), site.lun("b")
+    start(site, alpha, guest("vm", disk(site.boot), a.disk("vdb", "<readonly/>"), lease("vm")))
+    for base in [], ["--base", b.path]:
+        assert "a pull writes its disk" in alpha.refusal("blockpull", "vm", "vdb", *base)
+    alpha.virsh("blockpull", "vm", "vda", "--wait")
+
+
 def test_a_read_only_disk_is_shared_after_its_pivot(defined_site):
     site = defined_site
     alpha, beta, _ = site.hosts

@@ -35,8 +35,11 @@ Result<> take_handovers(const GuestStatus& guest, const Settings& settings) {
 Result<> check_may_leave(const std::string& name) {
   const Libvirtd libvirtd;
   const Settings settings = libvirtd.settings();
+  const FileDescriptor turn = libvirtd.take_turn(name);  // The hook may be changing leases.
   const std::optional<GuestStatus> guest = libvirtd.status(name);
   if (!settings.locking || !guest || guest->is_leaving()) return {};
+  // libvirt refuses that too, unless a pivot comes first, which ends the disk's handover lease.
+  if (guest->copies_shared_disk) return failure("a block job is copying a <shareable/> disk");
   if (guest->state == "running") return take_handovers(*guest, settings);
   if (!guest->stays_paused()) return {};
   const auto needed = leases_of(*guest, settings).value_or(std::vector<LeaseRequest>());

@@ -139,6 +139,20 @@ Result<> guard_gain(const std::string& name, const std::string& xml, Gain gain) 
   return done;
 }
 
+// QEMU would reopen a read-only disk for writing, and libvirt tells the driver nothing.
+Result<> check_may_pull(const std::string& name, const std::string& disk) {
+  const Libvirtd libvirtd;
+  const std::optional<GuestStatus> guest = libvirtd.status(name);
+  const auto is_it = [&](const GuestStatus::Disk& own) {
+    return !own.shared && (own.target == disk || own.path == disk);
+  };
+  if (!libvirtd.settings().locking || !guest || std::ranges::any_of(guest->disks, is_it)) return {};
+  return failure(
+      "a pull writes its disk, and {} is not the target or the path of one that only this guest "
+      "writes. For a read-only disk, use virsh blockcopy",
+      in_quotes(disk));
+}
+
 // Such a disk's other users could not be kept out while it is written, and libvirt copies one only
 // if it is named.
 Result<> check_copied(const std::string& targets, const std::string& definition) {

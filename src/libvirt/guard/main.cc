@@ -24,7 +24,7 @@ namespace {
 constexpr std::string_view kUsage =
     R"(Usage: tenure-libvirt-guard volume|delete PATH | pool CHANGE | arrive DISKS | leave GUEST
        tenure-libvirt-guard plug|copy|reuse|overlay|snapshot|save|managedsave|dump|undefine GUEST
-       tenure-libvirt-guard undefine-nvram GUEST | reset-nvram PATH | backup GUEST | listen URI
+       tenure-libvirt-guard undefine-nvram|backup|pull GUEST | reset-nvram PATH | listen URI
 Only libvirtd runs this.
 )";
 
@@ -78,6 +78,7 @@ std::optional<Result<>> guard(std::string_view kind, const std::string& subject,
         .map(run);
   }
   if (kind == "reset-nvram") return hold_for_firmware({{.local = true, .path = subject}}).map(run);
+  if (kind == "pull") return check_may_pull(subject, text).map(run);
   if (kind == "arrive") return check_copied(subject, text).map(run);
   if (kind == "leave") return check_may_leave(subject).map(run);
   if (kind == "listen") return check_socket_of(subject).map(run);

@@ -109,11 +109,13 @@ Result<> follow(const Libvirtd& libvirtd, const GuestStatus& before, const Holdi
 
 Result<> guard_save(const std::string& name, const fs::path& file) {
   const Libvirtd libvirtd;
+  FileDescriptor turn_to_change = libvirtd.take_turn(name);  // The hook may be changing leases.
   FileDescriptor turn = libvirtd.take_turn_to_save(name);
   const Settings settings = libvirtd.settings();
   const std::optional<GuestStatus> guest = libvirtd.status(name);
   if (!settings.locking || !guest || !needs_note(libvirtd, *guest)) {
     turn = FileDescriptor();
+    turn_to_change = FileDescriptor();
     let_it_run();
     return {};
   }

@@ -1,5 +1,5 @@
-// The calls by which a guest gains images, its memory is written to a file, its NVRAM is removed,
-// its QEMU makes a socket, or it migrates.
+// The calls by which a guest gains images or pulls into one, its memory is written to a file, its
+// NVRAM is removed, its QEMU makes a socket, or it migrates.
 
 #include <array>
 #include <span>
@@ -93,10 +93,14 @@ int virDomainBlockCopy(void* domain, const char* disk, const char* xml, void* pa
   return guarded(kind_of_copy(flags), xml, __func__, domain, disk, xml, parameters, count, flags);
 }
 
+int virDomainBlockPull(void* domain, const char* disk, unsigned long speed, unsigned flags) {
+  return guarded("pull", disk, __func__, domain, disk, speed, flags);
+}
+
 int virDomainBlockRebase(void* domain, const char* disk, const char* path, unsigned long speed,
                          unsigned flags) {
   if (path == nullptr || (flags & kRebaseCopies) == 0)
-    return call(__func__, domain, disk, path, speed, flags);
+    return guarded("pull", disk, __func__, domain, disk, path, speed, flags);
   const std::string xml = as_disk(path, (flags & kRebaseIsRaw) != 0);
   return guarded(kind_of_copy(flags), xml.c_str(), __func__, domain, disk, path, speed, flags);
 }
