@@ -146,3 +146,18 @@ def test_no_guest_gets_the_second_device_of_a_file_system_here(libvirtd, dev, ki
         (libvirtd.root / "proc/fs/jbd2/sda2").mkdir(parents=True)
         link(libvirtd.root / "sys/class/block/sda2", folder / "sda2")
     assert "in use by this host" in libvirtd.launch("vm", direct(second), lease("vm")).outcome
+
+
+def test_a_guests_link_to_a_drive_may_lie_outside_dev(hosts, libvirtd, dev):
+    _, first, _ = drive(libvirtd, dev, SATA)
+    libvirtd.start("vm", direct(link(libvirtd.root / "disk.0", first)), lease("vm"))
+    refusal = Guard(hosts[0], "pool", "start", xml=pool("fs", first)).refusal
+    assert 'guest "vm" is using' in (refusal or "")
+
+
+def test_no_guest_arrives_with_a_device_that_this_host_has_mounted(libvirtd, dev):
+    _, first, second = drive(libvirtd, dev, "virtio1")
+    libvirtd.mount("/pool", "ext4", first)
+    outcomes = [libvirtd.launch(node.name, direct(node), lease("vm"), job="migration in").outcome
+                for node in (first, second)]
+    assert 'mounted on "/pool"' in outcomes[0] and outcomes[1] == "started"

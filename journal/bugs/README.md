@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-389 fixed, 35 open, 8 no fix possible.
+390 fixed, 35 open, 8 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -325,6 +325,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V81](V81.md) | 3 | fixed | A read-only disk is held exclusively after a pivot | `test_a_read_only_disk_is_shared_after_its_pivot` in `tests/libvirt/image_stories.py` |
 | [V84](V84.md) | 3 | fixed | The next command races the sharing of a read-only disk after its pivot | `test_a_pause_just_after_a_read_only_disks_pivot_keeps_its_offers`, `test_a_save_just_after_it_waits_until_the_disk_is_shared`, `test_an_unplug_just_after_it_leaves_no_share` in `tests/test_libvirt_shareable_disks.py` |
 | [V85](V85.md) | 3 | fixed | A migration after a pivot does not drain a `<shareable/>` disk's array | `test_no_migration_waits_behind_the_pivot_of_a_shareable_disk`, `test_a_network_disks_handover_lease_follows_it_to_another_array` in `tests/test_libvirt_shareable_disks.py` |
+| [V89](V89.md) | 3 | fixed | A link or a migration gets past the check of a host's own mounts | `test_a_guests_link_to_a_drive_may_lie_outside_dev`, `test_no_guest_arrives_with_a_device_that_this_host_has_mounted` in `tests/test_libvirt_mounted_devices.py` |
 | [W4](W4.md) | 3 | fixed | Any local user can keep a host from joining, and can get a `nowayout` host reset | `WatchdogProgram.IsNotLockedOutByWhoeverCanReadTheDevicesState` in `src/watchdog/program_test.cc`; `DeviceFacts.ADescriptorThatOnlyNamesTheDeviceIsNoUser`, `ParkingTest.AParkedDeviceIsTakenOverOnceItIsNoLongerBusy` in `src/watchdog/devices/device_test.cc`; `outsiders_at_the_device` in `tools/qemu/nowayout.py` |
 | [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
 | [D50](D50.md) | 4 | fixed | Settings that are edited during a reload take effect unvetted | `test_an_edit_that_follows_the_vetting_is_left_for_the_next_reload` in `tests/test_restart_routes.py`; `test_an_edit_that_is_made_as_a_daemon_starts_is_not_taken_for_its_settings` in `tests/test_restart_hazards.py` |

@@ -73,12 +73,12 @@ Result<> check_not_used_here(const std::string& device, const Libvirtd& libvirtd
   const fs::path root = libvirtd.settings().root;
   std::error_code gone;
   const fs::path node = fs::canonical(device, gone);
+  if (gone) return failure("cannot find {}: {}", in_quotes(device), gone.message());
   for (const Libvirtd::Qemu& qemu : libvirtd.pid_files()) {
     const GuestStatus guest = libvirtd.status(qemu.guest).value_or(GuestStatus());
     if (!qemu.runs() && !guest.is_starting()) continue;
     for (const std::string& image : guest.images) {
-      if (image.starts_with("/dev/") &&
-          (fs::canonical(image, gone) == node || overlap(image, node, root)))
+      if (fs::canonical(image, gone) == node || overlap(image, node, root))
         return failure("guest {} is using {}", in_quotes(qemu.guest), in_quotes(image));
     }
   }

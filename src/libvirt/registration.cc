@@ -90,7 +90,11 @@ int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
   if (lacks_preload()) return cannot_start(fmt::format("{}. {}", kUnguarded, kHowToGuard));
   if (const Result<> sound = check_caches(*guest, settings); !sound)
     return cannot_start(sound.error());
-  if (guest->is_arriving() && !guest->arrives_with_storage()) return 0;
+  const auto unless_mounted = [&] {
+    const Result<> unused = check_not_mounted(*guest, settings);
+    return unused ? 0 : cannot_start(unused.error());
+  };
+  if (guest->is_arriving() && !guest->arrives_with_storage()) return unless_mounted();
   if (const Result<> sound = check_definition(*guest, settings); !sound)
     return cannot_start(sound.error());
   const auto leases =
@@ -103,10 +107,8 @@ int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
   });
   if (!taken) return cannot_start(taken.error());
   if (*taken != 0) return *taken;
-  if (const Result<> unused = check_not_mounted(*guest, settings); !unused)
-    return cannot_start(unused.error());
   std::ranges::for_each(guest->cached, drop_page_cache);
-  return 0;
+  return unless_mounted();
 }
 
 }  // namespace
