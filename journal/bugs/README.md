@@ -231,6 +231,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D44](D44.md) | 3 | fixed | A share stays held for a client that has given up everything | `test_the_end_of_a_share_leaves_the_one_that_is_on_its_way` in `tests/test_crossed_shares.py`; `AsyncClientTest.SaysWhichShareItEnds` in `src/client/async_client_test.cc` |
 | [D45](D45.md) | 3 | fixed | A proxy's hold that fails across a restart keeps what it took | `test_a_hold_that_fails_across_a_restart_takes_nothing` in `tests/test_libvirt_library.py` |
 | [D46](D46.md) | 3 | fixed | A process cannot present its only lease once it has released it | `test_a_process_may_present_its_only_lease_once_it_has_released_it` in `tests/test_libvirt_library.py` |
+| [D50](D50.md) | 3 | fixed | A restored guest's leases show as `ending` while it runs | `test_a_wait_for_an_earlier_guest_is_not_shown_as_its_successors` in `tests/alone/test_unsent_bytes.py` |
 | [G3](G3.md) | 3 | fixed | A status says `healthy` while its own check of the sectors is failing | `test_the_first_status_shows_an_unreadable_sector_on_a_slow_disk` in `tests/test_disk_health.py` |
 | [G6f](G6f.md) | 3 | fixed | One stalled device keeps every failed holder's lease on its host | `test_a_stalled_array_holds_up_only_the_leases_that_name_it`, `test_a_stalled_array_holds_up_no_guest_of_another_even_after_a_restart`, `test_a_stalled_device_holds_up_no_holder_that_wrote_elsewhere`, `test_a_stalled_file_system_of_the_hosts_holds_up_no_killed_holder` in `tests/alone/test_unrelated_stalls.py`; `DisksBeside.AreKnownOnlyIfEveryPathSharesASessionWithOne` in `src/daemon/holders/device_arrays_test.cc` |
 | [G6j](G6j.md) | 3 | open | Any local user can copy a holder's mark, and keep its lease | `test_a_copied_mark_keeps_no_dead_holders_lease` in `tests/test_false_marks.py` |
@@ -328,7 +329,6 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V89](V89.md) | 3 | fixed | A link or a migration gets past the check of a host's own mounts | `test_a_guests_link_to_a_drive_may_lie_outside_dev`, `test_no_guest_arrives_with_a_device_that_this_host_has_mounted` in `tests/test_libvirt_mounted_devices.py` |
 | [W4](W4.md) | 3 | fixed | Any local user can keep a host from joining, and can get a `nowayout` host reset | `WatchdogProgram.IsNotLockedOutByWhoeverCanReadTheDevicesState` in `src/watchdog/program_test.cc`; `DeviceFacts.ADescriptorThatOnlyNamesTheDeviceIsNoUser`, `ParkingTest.AParkedDeviceIsTakenOverOnceItIsNoLongerBusy` in `src/watchdog/devices/device_test.cc`; `outsiders_at_the_device` in `tools/qemu/nowayout.py` |
 | [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
-| [D50](D50.md) | 4 | fixed | Settings that are edited during a reload take effect unvetted | `test_an_edit_that_follows_the_vetting_is_left_for_the_next_reload` in `tests/test_restart_routes.py`; `test_an_edit_that_is_made_as_a_daemon_starts_is_not_taken_for_its_settings` in `tests/test_restart_hazards.py` |
 | [G2](G2.md) | 4 | fixed | On arrays that take 0.2 s, one death holds up the whole fleet's starts and migrations | `test_one_death_on_slow_but_idle_arrays_holds_up_no_start_or_migration` in `tests/slow/test_crowded_arrays.py`; `IoQueueTest.NothingGivesWayOnceAPauseHasShownThatTheDiskHasNoQueue` in `src/protocol/storage/io_queue_test.cc` |
 | [G6g](G6g.md) | 4 | fixed | A daemon that crashes while DNS is down cannot resume, and its host is reset | `test_a_crashed_daemon_needs_no_name_server` in `tests/test_restart_routes.py` |
 | [G6h](G6h.md) | 4 | open | One running host that is moved to old snapshots stops every host's acquires | `OldSnapshots.OfOneRunningHostStopNobodyElse` in `tools/sim/open_bugs/unseen_hosts_test.cc` |

@@ -59,8 +59,8 @@ class Host {
                          monitor_.leases().log_release_before(lease, std::move(done)));
   }
   // As in Node: says in status why a lease whose holder has ended is still held.
-  void keep_until(const std::string& lease, std::string what) {
-    node_.keep_until(lease, std::move(what));
+  void keep_until(const std::string& lease, Generation generation, std::string what) {
+    node_.keep_until(lease, generation, std::move(what));
   }
   Result<Generation> offer(const std::string& lease, std::function<void()> done,
                            uint32_t user = 0) {

@@ -408,8 +408,8 @@ Result<> Node::release(const std::string& lease, ImageWrites writes, std::functi
   return impl_->leases().release(lease, writes, std::move(done));
 }
 
-void Node::keep_until(const std::string& lease, std::string what) {
-  impl_->leases().keep_until(lease, std::move(what));
+void Node::keep_until(const std::string& lease, Generation generation, std::string what) {
+  impl_->leases().keep_until(lease, generation, std::move(what));
 }
 
 Result<Generation> Node::offer(const std::string& lease, std::function<void()> done,

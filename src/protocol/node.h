@@ -76,7 +76,8 @@ class Node {
 
   // The holder has ended, and the caller keeps its lease for now. Until the release, status says
   // that it waits for `what`, as in "process 12's direct writes to end". Call again to change that.
-  void keep_until(const std::string& lease, std::string what);
+  // No effect if the lease has been granted again since `generation`, as an offer can be.
+  void keep_until(const std::string& lease, Generation generation, std::string what);
 
   // Keeps a held lease for whoever presents its generation. The holder's writes must have ended.
   // Returns that generation. `done` runs once other hosts can see the offer.

@@ -120,7 +120,9 @@ void Session::abandon_when_unmounted(const std::string& lease, const Grant& gran
     if (unmounted_.empty()) turns_.add(lifetime_.guard([this] { abandon_after_writes(); }));
     unmounted_.push_back(which);
   };
-  const auto explain = [this, lease](const std::string& cause) { host_.keep_until(lease, cause); };
+  const auto explain = [this, lease, generation = grant.generation](const std::string& cause) {
+    host_.keep_until(lease, generation, cause);
+  };
   peer_->on_unmounted(grant.claim, lifetime_.guard(ended), lifetime_.guard(explain));
 }
 
@@ -129,7 +131,8 @@ void Session::abandon_after_writes() {
   const auto grants = std::exchange(unmounted_, {});
   const auto explain = [this, grants](const std::string& cause) {
     for (const auto& [lease, number] : grants) {
-      if (held_.contains(lease)) host_.keep_until(lease, cause);
+      const auto held = find_grant(lease, number);
+      if (held != held_.end()) host_.keep_until(lease, held->second.generation, cause);
     }
   };
   const auto ended = [this, grants](bool) { release_abandoned(grants); };

@@ -193,7 +193,9 @@ void Session::end_after_kernel(const std::string& lease, Grant& grant, std::opti
     if (ended_ && held_.empty()) finished_();
   };
   const auto explain =
-      lifetime_.guard([this, lease](const std::string& cause) { host_.keep_until(lease, cause); });
+      lifetime_.guard([this, lease, generation = grant.generation](const std::string& cause) {
+        host_.keep_until(lease, generation, cause);
+      });
   const auto unmounted = [this, scope, ended, explain] {
     scope ? peer_->on_writes_ended(*scope, lifetime_.guard(ended), explain) : ended(false);
   };

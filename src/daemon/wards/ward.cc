@@ -108,8 +108,10 @@ void Ward::give_up(const std::string& name, const std::function<void()>& done) {
     close(name, done);
     if (is_idle()) idle_();
   };
-  peer_->on_writes_ended(scope, ended,
-                         [this, name](const std::string& cause) { host_.keep_until(name, cause); });
+  const auto explain = [this, name, generation = found->second.generation](const std::string& why) {
+    host_.keep_until(name, generation, why);
+  };
+  peer_->on_writes_ended(scope, ended, explain);
 }
 
 // Closing an offer would free the lease with no drain, so the offer is taken back and released.

@@ -35,7 +35,7 @@ class Leases {
   void cancel(RequestId id);
   Result<> release(const std::string& name, ImageWrites writes, std::function<void()> done);
 
-  void keep_until(const std::string& name, std::string what);
+  void keep_until(const std::string& name, Generation generation, std::string what);
 
   Result<Generation> offer(const std::string& name, std::function<void()> done, uint32_t user);
   bool may_present_share(const std::string& name, uint32_t user) const {

@@ -40,10 +40,12 @@ Leases::Lease* Leases::held_alone(const std::string& name) {
   return found != leases_.end() && found->second.is_held() ? &found->second : nullptr;
 }
 
-void Leases::keep_until(const std::string& name, std::string what) {
+void Leases::keep_until(const std::string& name, Generation generation, std::string what) {
   const auto found = leases_.find(name);
   if (found == leases_.end() || found->second.state == State::kNone) return;
   Lease& lease = found->second;
+  const bool shared = lease.state == State::kShared;
+  if (generation != (shared ? shares_->generation(name) : lease.holder.generation)) return;
   if (lease.state == State::kHeld) {
     move(name, lease, State::kEnding);
     Entry entry = *member_->ledger().find(name);
