@@ -6,9 +6,8 @@
  * that feeder.pml checks, or else is broken, which must not break promise 1.
  *
  * A ring is its highest pulse, which ring.pml shows never to fall. Any pulse that was sent may land
- * at any time, and a ring with a bad slot may show any lower one: bad_slot.pml says when that
- * ring can count. With FORGET=1, one disk loses its ring once, and the holder may go on counting
- * its acknowledgement: pulses need no roll call.
+ * at any time, and a ring with a bad slot may show any lower one. With FORGET=1, one disk loses its
+ * ring once, and the holder may go on counting its acknowledgement: pulses need no roll call.
  *
  * small: PULSES=1 EXPIRY=2 FENCE=3 FORGET=0
  * small: PULSES=1 EXPIRY=2 FENCE=2 FORGET=1

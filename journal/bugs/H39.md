@@ -1,9 +1,10 @@
 # H39. A host that asks for one ID does not get it back while two of five disks are lost
 
-- **Status:** fixed
+- **Status:** open
 - **Rank:** 3
-- **Test:** `BadSlots.KeepNoHostFromItsIdWhileTwoOfFiveDisksAreLost`, `BadSlots.DelayAFailoverByAnExpiry` in `tools/sim/stories/bad_slots_test.cc`
+- **Test:** `BadSlots.KeepNoHostFromItsIdWhileTwoOfFiveDisksAreLost` in `tools/sim/open_bugs/bad_slots_test.cc`
 - **Found by:** the seeds
+- **Known issue:** While only a bare majority of the disks answers, a dead host gets no verdict if one of them has a bad sector among its pulses. Its leases do not move, and no host can join with its ID. Bring a disk back.
 
 ## How it showed
 
@@ -11,16 +12,21 @@ Seed 13022127, until [H41](H41.md)'s fix changed its course. After bad sectors a
 
 ## Cause
 
-The last slot of that ID's ring was corrupt on one of the three disks that were left. A verdict needed the whole ring on a majority, as a bad slot may hide a later pulse.
+The last slot of that ID's ring was corrupt on one of the three disks that were left. A verdict needs the whole ring on a majority, as a bad slot may hide a later pulse.
 
-## Fix
+## Attempts
 
-A ring with one bad slot counts once the judge has read the same bytes there for a fence time, as each pulse would have changed them. The same ends a dispute, which such a slot kept open for good.
-[The safety page](../../docs/safety.md#the-timing-inequality) has the argument, and the `HiddenPulses` stories have a live host behind each kind of bad slot.
+A ring with one corrupt slot was made to count once the judge had read the same bytes there for a fence time, as each pulse would have changed them. That closed this and [L31](L31.md), and was undone.
+A tester then had a live host's lease granted to a rival, on real processes, in two ways. The two hosts shared only that disk.
+
+- The slot dropped its writes, and the holder ran 0.2.0, which keeps renewing in that one slot: 10 of 10 runs.
+- Only the judge's path gave the bad bytes: 6 of 6 runs. Nothing that the judge can read tells that from this bug.
+
+Counting a slot that cannot be read gave a live host a verdict in the simulator too. The stories in `tools/sim/stories/hidden_pulses_test.cc` now have a live host behind each kind of bad slot.
+
+Two more were weighed and not built. A judge's write that mends the slot could land late, on a live host's only pulse. A host could count a renewal only once two slots have it,
+but each write error would then use up its ring twice as fast, and reset hosts that now ride it out.
 
 ## Cost
 
-- Such a failover takes an expiry longer: about 85 s with the default timers. Judges that run 0.2.0 give no such verdict, and believe it.
-- A slot that drops its writes unseen, and stays bad, breaks the Minority assumption, and used to be harmless. It now hides a live host if all of these hold: that host's read-backs miss the fault,
-  the disk is the only one that it shares with the judge, and no witness sees it renew. A slot that stuck with an intact pulse could always do that.
-- A slot that cannot be read still holds up the verdict: [H56](H56.md).
+None.

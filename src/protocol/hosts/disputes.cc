@@ -274,7 +274,7 @@ Task<bool> Disputes::await_stillness(Key key) {
                      "granted until it has been silent for a fence time. If this lasts, stop it",
                      in_quotes(claimant.record.host_name), id);
     }
-    const DiskSet heard = roster_.hear_of(reading, id);
+    const DiskSet heard = whole_rings(reading, layout, id) & reading.intact(layout.record(id));
     for (const size_t place : places_in(heard)) {
       const Ring ring = ring_on(reading, layout, place, id, writer);
       const std::optional<Ring> last = std::exchange(rings[place], ring);

@@ -223,10 +223,6 @@ Epoch Roster::newest_epoch(HostId id) const {
   return std::max({hosts_[id].door, renewals(id).epoch(), board_[id].retired, board_[id].claimed});
 }
 
-DiskSet Roster::hear_of(const Reading& reading, HostId id) {
-  return bad_slots_.look_at(reading, id, renewals(id)) & reading.intact(disks_.layout().record(id));
-}
-
 Time Roster::expiry_due(HostId id) const {
   if (retired(id, renewals(id).epoch()) || renewals(id).has_expired()) return kNever;
   const Duration expiry = disks_.timers().expiry;

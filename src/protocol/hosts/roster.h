@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "protocol/api.h"
-#include "protocol/hosts/bad_slots.h"
 #include "protocol/hosts/board.h"
 #include "protocol/hosts/disputes.h"
 #include "protocol/hosts/divergence.h"
@@ -62,9 +61,6 @@ class Roster {
 
   const Renewals& renewals(HostId id) const { return hosts_[id].renewals; }
   Renewals& renewals(HostId id) { return hosts_[id].renewals; }
-  // For a reading with the ID's ring and record: the disks on which they can show its silence. A
-  // verdict tells what the record holds, in case that is lost later.
-  DiskSet hear_of(const Reading& reading, HostId id);
   // From then on, a read that proves the ID still silent shows that its host has expired, or has
   // been reset. kNever if nobody has the ID, or that is known already.
   Time expiry_due(HostId id) const;
@@ -141,7 +137,6 @@ class Roster {
   Board board_;
   Drains drains_;
   std::vector<Host> hosts_;
-  BadSlots bad_slots_{disks_};
   FilterIndex filters_;
   Generation floor_ = 0;
   uint64_t verdicts_ = 0;

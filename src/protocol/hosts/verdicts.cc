@@ -20,11 +20,16 @@ DiskSet only_disks_of(const Disks& disks, const Roster& roster, HostId id) {
   return disks.is_majority(disowned) ? disks.all() & ~disowned : DiskSet();
 }
 
+// The verdict tells what the record holds, in case that is lost later, so it must be read too.
+DiskSet heard_of(const Disks& disks, const Reading& reading, HostId id) {
+  return whole_rings(reading, disks.layout(), id) & reading.intact(disks.layout().record(id));
+}
+
 // Silence counts only if a majority shows it, in a read that started after the deadline.
-void look_for_expiry(const Disks& disks, Roster& roster, const Reading& reading, HostId id,
-                     DiskSet heard) {
+void look_for_expiry(const Disks& disks, Roster& roster, const Reading& reading, HostId id) {
   if (reading.started() < roster.expiry_due(id)) return;
   Renewals& renewals = roster.renewals(id);
+  const DiskSet heard = heard_of(disks, reading, id);
   if (const DiskSet only = only_disks_of(disks, roster, id); only.any()) {
     renewals.accept_newest();
     if ((heard & only).none()) return;
@@ -45,8 +50,8 @@ void look_for_expiry(const Disks& disks, Roster& roster, const Reading& reading,
     renewals.note_expiry(reading.answered());
 }
 
-bool proves_reset(const Disks& disks, const Roster& roster, const Reading& reading, HostId id,
-                  DiskSet heard) {
+bool proves_reset(const Disks& disks, const Roster& roster, const Reading& reading, HostId id) {
+  const DiskSet heard = heard_of(disks, reading, id);
   return roster.renewals(id).has_expired() && reading.started() >= roster.verdict_due(id) &&
          is_conclusive(disks, reading, heard) &&
          !is_overruled_by_a_peer(disks, roster, reading.answered(), id);
@@ -92,9 +97,8 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
   co_await hear_other_witnesses(disks, roster, reading.answered(), ids);
   if (!may_judge(disks, roster, reading)) co_return;
   for (const HostId id : ids) {
-    const DiskSet heard = roster.hear_of(reading, id);
-    look_for_expiry(disks, roster, reading, id, heard);
-    if (proves_reset(disks, roster, reading, id, heard))
+    look_for_expiry(disks, roster, reading, id);
+    if (proves_reset(disks, roster, reading, id))
       roster.retire(id, highest_saved(disks, roster, reading, id));
   }
 }

@@ -64,17 +64,6 @@ TEST_P(RepeatedEpochs, LeaveADrainThatIsAwaitedWithoutSpinning) {
   EXPECT_THAT(cluster.acquire(kWitness, lease, 3min), granted());
 }
 
-TEST_P(RepeatedEpochs, LeaveNoDisputeOpenForABadSlot) {
-  lose([&] { judge_the_holder(); });
-  cluster.kill_host(kRival);
-  cluster.wait(1s);
-  for (const DiskNumber disk : {kB, kC}) cluster.corrupt(disk, cluster.layout().pulse(id, 0));
-  cluster.world.start(kWitness, {.host_id = id % cluster.layout().host_ids + 1});
-  ASSERT_TRUE(cluster.joins(kWitness));
-  ASSERT_THAT(cluster.view(kWitness, {lease}).problem, HasSubstr("disagree on who has ID"));
-  EXPECT_THAT(cluster.acquire(kWitness, lease, 3min), granted());
-}
-
 TEST_P(RepeatedEpochs, LetNobodyTakeALiveHostsId) {
   lose([&] { judge_the_holder(); });
   cluster.world.start(kWitness, {.host_id = id});

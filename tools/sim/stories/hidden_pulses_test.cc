@@ -1,4 +1,4 @@
-// A verdict needs a disk on which one slot of the host's ring is bad.
+// A bad slot of a host's ring may hide its pulses, so that disk counts for no verdict.
 
 #include "sim/stories/rings.h"
 
@@ -6,50 +6,6 @@ namespace tenure::sim {
 namespace {
 
 using testing::Not;
-
-TEST(BadSlots, KeepNoHostFromItsIdWhileTwoOfFiveDisksAreLost) {
-  Stage cluster({.disks = 5});
-  cluster.wait(2min);
-  const HostId id = *cluster.id_of(kHolder);
-  cluster.kill_host(kHolder);
-  cluster.wait(1s);
-  cluster.corrupt(kC, cluster.layout().pulse(id, Layout::kPulseSlots - 1));
-  for (const DiskNumber disk : {kA, kB}) cluster.kill_disk(disk);
-  cluster.world.start(kHolder, {.host_id = id});
-  EXPECT_TRUE(cluster.joins(kHolder));
-}
-
-TEST(UnjudgedHosts, KeepNoNewDiskFromVoting) {
-  Stage cluster;
-  cluster.wait(2min);
-  const HostId id = *cluster.id_of(kHolder);
-  cluster.swap_disk(kA, cluster.world.blank_disk());
-  cluster.wait(1s);
-  cluster.kill_host(kHolder);
-  cluster.wait(1s);
-  cluster.corrupt(kB, cluster.layout().pulse(id, 0));
-  ASSERT_TRUE(cluster.repair(kRival, kA, true));
-  cluster.wait(10min);
-
-  EXPECT_EQ(cluster.state_of(kA, kRival), DiskState::kOk);
-}
-
-TEST(BadSlots, DelayAFailoverByAnExpiry) {
-  for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
-    SCOPED_TRACE(slot);
-    Stage cluster;
-    ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
-    cluster.wait(1min);
-    const SectorNo sector = slot_of(cluster, kHolder, slot);
-    cluster.kill_disk(kA);
-    cluster.wait_for_renewal(kHolder);
-    cluster.kill_host(kHolder);
-    cluster.wait(1s);
-    cluster.corrupt(kB, sector);
-
-    EXPECT_THAT(cluster.acquire(kRival, image_on(kC), 90s), granted());
-  }
-}
 
 Bytes flip(Bytes sector) {
   sector[0] ^= 1;
@@ -128,19 +84,11 @@ TEST_F(HiddenPulses, InTwoSlotsThatDropTheirWritesBringNoVerdict) {
   expect_no_verdict();
 }
 
-TEST_F(HiddenPulses, InASlotThatDropsItsWritesBringNoVerdictBeforeTheReset) {
+// To the judge, that is how a slot looks that only its own path garbles, or a holder of 0.2.0.
+TEST_F(HiddenPulses, InASlotThatKeepsTheSameBadBytesBringNoVerdict) {
+  is_fooled = true;
   jam(slot);
-  is_fooled = true;
-  const Story::Call& call = cluster.ask(kRival, lease, 10min);
-  cluster.wait(50s);
-  is_fooled = false;
-  cluster.wait(3min);
-  is_fooled = true;
-  cluster.wait(30s);
-  cluster.freeze(kHolder, Part::kWholeHost, kForGood);
-  ASSERT_THAT(cluster.await(call), granted());
-  ASSERT_TRUE(cluster.reset_at(kHolder));
-  EXPECT_GT(call.returned, *cluster.reset_at(kHolder) + kDrain);
+  expect_no_verdict();
 }
 
 }  // namespace
