@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 5
-- **Test:** `Majority.PassesAWriteThatLandedBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInACutOfReplies`, `Majority.TakesTheModeOfACutFromTheWorkload` in `tools/judge/checks/checker_test.cc`; `Audit.PassesAGrantWhoseClaimLandedWhileItsRepliesWereHeld`, `Audit.FindsAGrantThatNoWriteCouldHaveEarned` in `tools/sim/world/audit_test.cc`
+- **Test:** `Majority.PassesAWriteThatLandedBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInACutOfReplies`, `Majority.ExcusesNoCutOfAWorkloadAsNoneHoldsReplies` in `tools/judge/checks/checker_test.cc`; `Audit.PassesAGrantWhoseClaimLandedWhileItsRepliesWereHeld`, `Audit.FindsAGrantThatNoWriteCouldHaveEarned` in `tools/sim/world/audit_test.cc`
 - **Found by:** the seeds
 
 ## How it showed
@@ -16,9 +16,10 @@ The judge took every cut to keep requests out of the array, so it joined the two
 
 ## Fix
 
-A fault's record says whether requests still land. The judge treats such a cut as it does a stall ([M9](M9.md)). A grant that lies wholly in it is still a breach,
+A fault's record says whether a cut only holds replies back, as one of the simulator's does. The judge treats such a cut as it does a stall ([M9](M9.md)). A grant that lies wholly in it is still a breach,
 and so is one whose writes could not have got in before the second cut, or whose replies that cut stops too.
+At first a cut that loses replies was excused too. A second reader showed a true breach that then passed, so it is not.
 
 ## Cost
 
-A history cannot show whether such a write's reply was lost before the second cut, so that grant passes too. The simulator still demands a write on a majority for every grant.
+None.

@@ -255,7 +255,7 @@ TEST(Majority, CatchesEveryOtherGrantInACutOfReplies) {
   EXPECT_THAT(broken_in_cuts(false, false, 11, 21), ElementsAre(5));
 }
 
-TEST(Majority, TakesTheModeOfACutFromTheWorkload) {
+TEST(Majority, ExcusesNoCutOfAWorkloadAsNoneHoldsReplies) {
   const auto after = [](std::string_view mode) {
     const Workload workload = workload_of(fmt::format(
         R"({{"at": 10, "do": "cut", "hosts": [1], "disks": "all", "for": 10, "mode": "{}"}}
@@ -263,7 +263,7 @@ TEST(Majority, TakesTheModeOfACutFromTheWorkload) {
         mode));
     return broken({fault_on(10, 2), fault_on(15, 3), grant(11, 21, 1, 1)}, &workload);
   };
-  EXPECT_THAT(after("lose_replies"), IsEmpty());
+  EXPECT_THAT(after("lose_replies"), ElementsAre(5));
   EXPECT_THAT(after("silent"), ElementsAre(5));
   EXPECT_THAT(after("error"), ElementsAre(5));
 }

@@ -59,7 +59,7 @@ void Outages::add_from_workload(const FaultRecord& fault, const Event& event) {
   const std::vector<HostNumber> hosts = event.all_hosts ? hosts_up(fault.t) : event.hosts;
   if (event.action == Action::kCut && hosts.empty()) return;
 
-  const bool lets_in = event.action == Action::kStall || event.mode == CutMode::kLoseReplies;
+  const bool lets_in = event.action == Action::kStall;
   for (DiskNumber disk : event.disks) {
     // No event is issued early, so the workload's times bound what the records leave open.
     Duration until = lifted(fault, disk);

@@ -91,7 +91,7 @@ struct Outage {
   std::vector<DiskNumber> disks;
   uint32_t disk_count = 0;  // Of the cluster.
   Traffic traffic = Traffic::kAll;
-  bool lands = false;  // It is a cut that stops the replies, and not the requests.
+  bool lands = false;  // It is a cut that only holds the replies back until it ends.
 };
 
 struct FaultRecord {

@@ -114,7 +114,6 @@ void Arrays::impose(const Event& event, const std::vector<judge::HostNumber>& ho
     outage = outage_of(event.disks);
     outage->hosts = hosts;
     outage->traffic = event.traffic;
-    outage->lands = event.mode == judge::CutMode::kLoseReplies;
   }
   const auto lift = [this, &event, id, outage] {
     bench_.record_fault(event, false, outage);

@@ -59,7 +59,7 @@ void Faults::cut(const Hosts& hosts, const Disks& disks, Cut cut, Duration lengt
   for (const DiskNumber disk : disks) {
     for (const HostNumber host : hosts) world_.array(disk).cut(host, cut, traffic);
   }
-  const bool lands = cut == Cut::kHoldReplies || cut == Cut::kLoseReplies;
+  const bool lands = cut == Cut::kHoldReplies;
   const judge::Outage outage{hosts, disks, world_.setup().disks, traffic, lands};
   impose(Action::kCut, outage, length, [=, this] {
     context_.trace("the cut of hosts {} from disks {} ends", hosts, disks);
