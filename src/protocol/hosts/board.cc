@@ -68,7 +68,7 @@ void Board::absorb_marks(const Reading& reading) {
     found.merge(copies[place].emplace(decode_marks(reading.copy(place, sector))));
   }
   learn(found);
-  marks_seen_ = true;
+  marks_seen_on_ |= reading.answered();
   for (size_t place = 0; place < disks_.size(); ++place) {
     // The comparers' counts keep rising, and nothing is lost with them.
     if (copies[place]) copies[place]->compared = marks_.compared;
@@ -86,7 +86,8 @@ void Board::learn(const Marks& marks) {
     if (disks_[place].session() != 0) newest = std::max(newest, disks_[place].label().copy);
     disks_[place].note_copies(newest, marks_.admitted[place]);
     // The loss may have broken no connection of ours.
-    if (marks_seen_ && marks_.lost[place] > before.lost[place]) disks_[place].restart_session();
+    if (marks_seen_on_.any() && marks_.lost[place] > before.lost[place])
+      disks_[place].restart_session();
     disks_[place].set_stale(marks_.stale(place));
   }
   disks_.set_gone(disks_.where([this](size_t d) { return marks_.gone(d); }));
@@ -168,6 +169,10 @@ std::vector<Extent> Board::take_due(size_t place) {
     Page& page = pages_[index];
     if (!page.due[place]) continue;
     page.due[place] = page.lacking[place] = page.lacking_losses[place] = false;
+    if (&page == &pages_.back() && !marks_seen_on_[place]) {
+      page.lacking[place] = true;
+      continue;
+    }
     ExtentBuilder out(disks_.cluster().id, disks_.layout().board().first + index);
     if (&page == &pages_.back()) {
       encode_marks(marks_, out);
@@ -178,6 +183,16 @@ std::vector<Extent> Board::take_due(size_t place) {
   }
   due_[place] = false;
   return extents;
+}
+
+// A daemon that has just resumed would otherwise wipe out marks that it has not seen.
+Task<> Board::read_marks(size_t place) {
+  const Range sector{disks_.layout().marks()};
+  Reading reading(disks_.cluster(), sector, disks_.scheduler().now());
+  if (Buffer found = co_await disks_[place].read(sector, Lane::kUrgent)) {
+    reading.add(place, std::move(found));
+    absorb_marks(reading);
+  }
 }
 
 // A write that fails is not retried: the next look at the page shows whether it is still needed.
@@ -193,6 +208,7 @@ Task<> Board::write_due(size_t place) {
       co_await link.write(make_probes(disks_.scheduler(), Layout::scratch(), 1), Lane::kUrgent,
                           Link::Contents::kSame);
     }
+    if (pages_.back().due[place] && !marks_seen_on_[place]) co_await read_marks(place);
     // The pages are encoded after the wait for a turn, as a late one could hide more.
     co_await link.queue().admit(Lane::kUrgent);
     if (due_[place]) co_await link.write(take_due(place), Lane::kUrgent);

@@ -69,6 +69,7 @@ class Board {
   void absorb_marks(const Reading& reading);
   void make_due(Page& page, DiskSet places);
   std::vector<Extent> take_due(size_t place);
+  Task<> read_marks(size_t place);
   Task<> write_due(size_t place);
 
   Disks& disks_;
@@ -76,7 +77,7 @@ class Board {
   std::vector<Page> pages_;
   std::vector<Time> retired_at_;
   Marks marks_;
-  bool marks_seen_ = false;
+  DiskSet marks_seen_on_;
   bool joined_ = false;
   bool armed_ = false;
   Generation highest_ = 0;

@@ -2,6 +2,7 @@
 
 #include "sim/stories/backlogs.h"
 
+#include "protocol/layout/notices.h"
 #include "protocol/layout/record.h"
 #include "sim/world/maintainer.h"
 
@@ -164,6 +165,34 @@ TEST(Drains, ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost) {
   cluster.world.start(kRival);
   ASSERT_TRUE(cluster.joins(kRival));
   cluster.take_over();
+}
+
+// T127. Each posts its depth as it resumes, and none is left that knows the marks.
+TEST(Drains, DaemonsWithLongQueuesResumeWithoutWipingTheMarks) {
+  for (const bool reads_fail : {false, true}) {
+    Backlogs cluster;
+    const Storage old_c = cluster.contents(kC);
+    for (const HostNumber host : {kHolder, kRival}) {
+      cluster.set_depth(host, 1024);
+      ASSERT_THAT(cluster.acquire(host, fmt::format("vm-{}", host)), granted());
+    }
+    cluster.wait(2min);
+    cluster.swap_disk(kC, old_c);
+    cluster.wait(3s);
+    ASSERT_EQ(cluster.state_of(kC, kRival), DiskState::kStale);
+
+    const Range marks{cluster.layout().marks()};
+    for (const HostNumber host : {kHolder, kRival}) {
+      cluster.kill_daemon(host, 100ms);
+      if (reads_fail) cluster.fail_sectors({host}, {kA}, marks, 1s, Traffic::kAll);
+    }
+    for (int look = 0; look < 1000; ++look) {
+      cluster.wait(10ms);
+      const Buffer sector = cluster.contents(kA).read(marks.first, 1);
+      ASSERT_TRUE(decode_marks(sector_at(*sector, 0)).stale(kC)) << look << ", " << reads_fail;
+    }
+    EXPECT_EQ(cluster.state_of(kC, kRival), DiskState::kStale);
+  }
 }
 
 }  // namespace
