@@ -138,7 +138,9 @@ def test_a_restart_goes_ahead_with_one_disk_down_and_can_change_its_address(clus
     host, other = installed
     holder = host.hold("vm")
     cluster.stop_disk(2)
-    disks = [*cluster.disks[:2], f"nbd+unix:///?socket={cluster.folder}/elsewhere"]
+    done = host.tenure("restart")
+    assert done.returncode == 0, done.stderr
+    disks = [*cluster.disks[:2], cluster.add_disk("elsewhere")]
     host.settings.write_text(f"disks = {json.dumps(disks)}\n")
 
     done = host.tenure("restart")

@@ -20,7 +20,7 @@ A server that has only been renamed has the last pulse that it acknowledged, and
 If an address now leads elsewhere, even by a name that resolves differently, the program reads the host's ring there. Without that pulse the reload is refused, and the daemon goes on as it was.
 The message names the way to move to the copy, which ends in `tenure disk repair --vacated`.
 
-A disk that the daemon has found unshared is exempt, so that a host can be led back from a snapshot. The copies that no reload can tell stay in L25.
+A disk that the daemon has found unshared is exempt, so that a host can be led back from a snapshot. A copy that has that pulse is [L37](L37.md).
 
 ## Cost
 

@@ -84,7 +84,8 @@ class Node::Impl {
     vitals.renewed = member_->expiry() - disks_.timers().expiry;
     for (size_t place = 0; place < disks_.size(); ++place) {
       const Pulses::Progress::Disk& noted = member_->pulses().progress().disks[place];
-      vitals.disks[place].pulse = disks_[place].unshared() ? 0 : noted.acknowledged;
+      const bool is_retired = noted.copy < roster_->board().marks().copies[place];
+      vitals.disks[place].pulse = is_retired || disks_[place].unshared() ? 0 : noted.acknowledged;
       vitals.disks[place].pulse_copy = noted.copy;
     }
     vitals.found_dead = member_->has_verdict();

@@ -34,7 +34,7 @@ struct Vitals {
     bool writable = false;  // False while a failed write may still land.
     Traffic traffic;
     uint32_t copy = 0;  // As in its label.
-    // The last pulse that it acknowledged, unless it is not the peers' disk, and its copy then.
+    // The last pulse that it acknowledged, unless it is unshared, replaced or gone, and its copy.
     uint64_t pulse = 0;
     uint32_t pulse_copy = 0;
   };

@@ -6,10 +6,13 @@
 #include <cstdlib>
 #include <sstream>
 
+#include "protocol/storage/drain_check.h"
+#include "protocol/storage/raw_disk.h"
+
 namespace tenure {
 namespace {
 
-constexpr Duration kPatience = 3s;
+constexpr Duration kPatience = 5s;
 
 struct Place {
   HostId id = 0;
@@ -31,16 +34,59 @@ Place described(size_t place) {
   return old;
 }
 
-// Unset if the ring cannot be read.
-Task<std::optional<bool>> has_pulse(Disks& disks, size_t place, HostId id, Stamp pulse) {
+Task<Result<bool>> has_pulse(RawDisk& disk, const Cluster& cluster, HostId id, Stamp pulse) {
   for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
-    const SectorNo address = disks.layout().pulse(id, slot);
-    const Buffer read = co_await disks[place].read(Range{address}, Lane::kUrgent);
-    if (!read) co_return std::nullopt;
-    const SectorView sector = sector_at(*read, 0);
-    if (is_intact(sector, disks.cluster().id, address) && stamp_of(sector) >= pulse) co_return true;
+    const SectorNo address = cluster.layout.pulse(id, slot);
+    const Result<Buffer> read = co_await disk.read({address});
+    if (!read) co_return tl::unexpected(read.error());
+    const SectorView sector = sector_at(**read, 0);
+    if (is_intact(sector, cluster.id, address) && stamp_of(sector) >= pulse) co_return true;
   }
   co_return false;
+}
+
+Task<Result<bool>> shows(RawDisk& disk, Extent probe) {
+  const Result<Buffer> read = co_await disk.read({probe.first});
+  co_return read.map([&](const Buffer& found) { return *found == *probe.data; });
+}
+
+// Any host may write a probe at any time.
+Task<Result<bool>> are_one_disk(Scheduler& scheduler, RawDisk& before, RawDisk& moved) {
+  for (;;) {
+    const Extent probe = make_probes(scheduler, Layout::scratch(), 1).front();
+    const Result<> written = co_await before.write(probe);
+    if (!written) co_return tl::unexpected(written.error());
+    const Result<bool> arrived = co_await shows(moved, probe);
+    if (!arrived || *arrived) co_return arrived;
+    // A drain check may have overwritten it.
+    const Result<bool> stands = co_await shows(before, probe);
+    if (!stands || *stands) co_return stands.map([](bool) { return false; });
+  }
+}
+
+// Whether hosts would take the disk at the new address for the old one, which it is not.
+Task<Result<bool>> is_a_copy(EventLoop& loop, Disks& disks, size_t place, Place old) {
+  Link& link = disks[place];
+  co_await disks.changed().until([&] { return link.label().kind != Label::Kind::kUnread; });
+  const Label label = link.label();
+  if (label.cluster != disks.cluster() || label.place != place || label.copy != old.copy ||
+      link.is_a_copy())
+    co_return false;
+
+  RawDisk moved(disks.scheduler(), link.disk(), place);
+  if (const Result<> up = co_await moved.connect(); !up) co_return tl::unexpected(up.error());
+  if (!label.wwid.empty() && label.wwid == moved.wwid()) co_return false;
+  const Result<bool> is_current = co_await has_pulse(moved, label.cluster, old.id, old.pulse);
+  if (!is_current || !*is_current) co_return is_current.map(std::logical_not());
+
+  const auto opened = open_disk(loop, old.route.at(0), old.route, {});
+  if (!opened) co_return tl::unexpected(opened.error());
+  RawDisk before(disks.scheduler(), **opened, place);
+  if (const Result<> up = co_await before.connect(); !up) co_return tl::unexpected(up.error());
+  const Result<Label> there = co_await before.read_label();
+  // The host is being led back from a wrong disk, which must take no probe.
+  if (!there || *there != label) co_return there.map([](const Label&) { return false; });
+  co_return (co_await are_one_disk(disks.scheduler(), before, moved)).map(std::logical_not());
 }
 
 }  // namespace
@@ -56,23 +102,24 @@ std::vector<std::string> describe_places(const Vitals& vitals, const std::vector
   return variables;
 }
 
-Task<Result<>> check_moves(Disks& disks, std::vector<Route> routes) {
+Task<Result<>> check_moves(EventLoop& loop, Disks& disks, std::vector<Route> routes) {
   const Time deadline = disks.scheduler().now() + kPatience;
-  for (const size_t place : places_in(disks.usable())) {
+  for (size_t place = 0; place < disks.size(); ++place) {
     const Place old = described(place);
     const bool has_moved = std::ranges::find_first_of(old.route, routes[place]) == old.route.end();
-    if (!has_moved || old.pulse.version == 0 || old.copy != disks[place].label().copy) continue;
-    const auto answer = co_await with_deadline(disks.scheduler(), deadline,
-                                               has_pulse(disks, place, old.id, old.pulse));
-    const std::optional<bool> has = answer.value_or(std::nullopt);
-    const std::string address = disks[place].disk().address();
-    if (!has) co_return failure("disk {} ({}) cannot be read at its new address", place, address);
-    if (*has) continue;
+    if (!has_moved || old.pulse.version == 0) continue;
+    const auto answer =
+        co_await with_deadline(disks.scheduler(), deadline, is_a_copy(loop, disks, place, old));
+    const Result<bool> copied = answer.value_or(failure("no answer came"));
+    if (copied && !*copied) continue;
     co_return failure(
-        "disk {0} ({1}) lacks this host's last renewal, so it is a copy. To use it, move every "
-        "image off the old array, zero the copy, reload, and run `tenure disk repair {0} "
-        "--vacated`",
-        place, address);
+        "disk {0} ({1}) {2} move every image off the old array, zero the new disk, reload, and run "
+        "`tenure disk repair {0} --vacated`",
+        place, disks[place].disk().address(),
+        copied ? "lacks a write that went to its old address, so it is a copy. To use it,"
+               : fmt::format("may be a copy, as it cannot be compared with its old address: {}. "
+                             "Reload while both addresses work. Or",
+                             copied.error()));
   }
   co_return {};
 }

@@ -1,4 +1,4 @@
-// L25: a copy of a disk that has no WWID passes for that disk at a new address.
+// L25: a copy of a disk that has no WWID passes for that disk, unless a reload leads there.
 
 #include "sim/stories/stage.h"
 
