@@ -29,6 +29,15 @@ bool has_a_bad_sector(const Reading& reading, const Layout& layout, HostId id) {
          reading.answered();
 }
 
+// It opens a dispute for a reader that lacks the disks which tell of its host's end.
+bool has_a_stranded_record(const Reading& reading, SectorNo sector, const Notice& notice) {
+  return std::ranges::any_of(places_in(reading.intact(sector)), [&](size_t place) {
+    const SectorView copy = reading.copy(place, sector);
+    return stamp_of(copy).tag() != 0 && stamp_of(copy).epoch < notice.retired &&
+           !is_known_to_have_ended(decode_record(copy), notice);
+  });
+}
+
 }  // namespace
 
 Recovery::Recovery(Disks& disks, Roster& roster)
@@ -343,7 +352,8 @@ Traces Recovery::compare_ids(const Reading& reading, HostId first, HostId last) 
   for (HostId id = first; id <= last; ++id) {
     if (const auto trace = post_what_a_majority_lacks(reading, id))
       on_a_minority.emplace(id, *trace);
-    damaged_[id] = has_a_bad_sector(reading, disks_.layout(), id);
+    damaged_[id] = has_a_bad_sector(reading, disks_.layout(), id) ||
+                   has_a_stranded_record(reading, disks_.layout().record(id), roster_.board()[id]);
   }
   roster_.board().mend();
   return on_a_minority;
