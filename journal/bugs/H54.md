@@ -2,13 +2,13 @@
 
 - **Status:** open
 - **Rank:** 3
-- **Test:** `RollingArrays.OpenNoDisputeIfTheNextHolderRanTheLastRelease`, `RollingArrays.OpenNoDisputeAfterManyBlindClaims`, `LateRecords.OpenNoDisputeIfEveryDaemonStopsAsTheyLand` in `tools/sim/open_bugs/needless_disputes_test.cc`
+- **Test:** `RollingArrays.OpenNoDisputeIfTheNextHolderRanTheLastRelease`, `RollingArrays.OpenNoDisputeAfterManyBlindClaims`, `LateRecords.OpenNoDisputeIfEveryHostStopsAsTheyLand` in `tools/sim/open_bugs/needless_disputes_test.cc`
 - **Found by:** the work on T96 and H34
-- **Known issue:** After a host that joined while an array was down has ended, a join or reload can grant nothing for a fence time, and status from the disks is `unavailable`. That takes a second array down, and a next holder of its ID that ran 0.2.0 or over 16 such joins; or its last write landing after its verdict, just as every daemon that knew of that stops. Wait, or start a host with the ID that the message names.
+- **Known issue:** After a host that joined while an array was down has ended, a join or reload can grant nothing for a fence time, and status from the disks is `unavailable`. That takes a second array down, and a next holder of its ID that ran 0.2.0 or over 16 such joins; or its last write landing after its verdict, just as every host that knew of that goes down. Wait, or start a host with the ID that the message names.
 
 ## How it showed
 
-In [T96](T96.md)'s story, the ID's next holder writes the pulses of 0.2.0, or 17 more blind claimants have the ID while C is down. In [H34](H34.md)'s, every daemon stops just as the late record lands.
+In [T96](T96.md)'s story, the ID's next holder writes the pulses of 0.2.0, or 17 more blind claimants have the ID while C is down. In [H34](H34.md)'s, every host goes down just as the late record lands.
 A new daemon's first grant then waits a fence time.
 
 ## Cause
@@ -17,10 +17,12 @@ The reader sees a tagged record, a verdict that does not name it, and no pulse t
 
 ## Attempts
 
-T96 and [H52](H52.md) pass the knowledge on wherever a host of this release has it and a sector has room. Here the successor never writes it, the pulse is full, or it ended with the daemons.
+T96 and [H52](H52.md) pass the knowledge on wherever a host of this release has it and a sector has room. Here the successor never writes it, the pulse is full, or it ended with the hosts.
 
-Left to try: the notebook could keep the verdicts on blind claimants until their drains, for the third case.
+The notebook now keeps the verdicts on blind claimants until their drains, so the third case takes more than a restart of every daemon: `LateRecords.OpenNoDisputeIfEveryDaemonStopsAsTheyLand`.
+In the first two, a host that joins while every disk is ok now takes that ID and rewrites its record: `RollingArrays.OpenNoDisputeOnceAHostHasJoinedWithEveryArrayUp`.
+[H35](H35.md) says why the board does not name such claimants.
 
 ## Cost
 
-None.
+The notebook has one more kind of note, with 24 bytes for each such verdict. It is committed when they change.

@@ -243,7 +243,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H35](H35.md) | 3 | open | A dispute opens while the only array that shows a blind claimant's successor is down | `StrandedRecords.OpenNoDisputeWhileAnotherArrayIsDown` in `tools/sim/open_bugs/stranded_records_test.cc` |
 | [H39](H39.md) | 3 | open | A host that asks for one ID does not get it back while two of five disks are lost | `BadSlots.KeepNoHostFromItsIdWhileTwoOfFiveDisksAreLost` in `tools/sim/open_bugs/bad_slots_test.cc` |
 | [H52](H52.md) | 3 | fixed | A blind claimant's late record opens a dispute if its judge stops before the drain | `LateRecords.OpenNoDisputeIfTheJudgeStopsBeforeTheDrain` in `tools/sim/stories/late_records_test.cc` |
-| [H54](H54.md) | 3 | open | A dispute opens if no disk that answers shows that a blind claimant has ended | `RollingArrays.OpenNoDisputeIfTheNextHolderRanTheLastRelease`, `RollingArrays.OpenNoDisputeAfterManyBlindClaims`, `LateRecords.OpenNoDisputeIfEveryDaemonStopsAsTheyLand` in `tools/sim/open_bugs/needless_disputes_test.cc` |
+| [H54](H54.md) | 3 | open | A dispute opens if no disk that answers shows that a blind claimant has ended | `RollingArrays.OpenNoDisputeIfTheNextHolderRanTheLastRelease`, `RollingArrays.OpenNoDisputeAfterManyBlindClaims`, `LateRecords.OpenNoDisputeIfEveryHostStopsAsTheyLand` in `tools/sim/open_bugs/needless_disputes_test.cc` |
 | [L3](L3.md) | 3 | fixed | A presenter that dies makes a held lease show as free, and kills a later offer | `DeadPresenter.NeverMakesStatusShowAHeldLeaseAsFree`, `DeadPresenter.NeverMakesAWatchSayThatNobodyLeads`, `DeadPresenter.DoesNotUseUpAnOfferThatIsMadeAfterItsVerdict` in `tools/sim/stories/dead_presenters_test.cc` |
 | [L8](L8.md) | 3 | fixed | A watcher does not hear of a leader whose ring was lost | `LostRings.ALeaderWhoseWritesFailForAMomentIsHeardOfOnceItHasRecovered`, `LostRings.ALeaderWhoseDaemonRestartsIsHeardOfOnceItHasResumed` in `tools/sim/stories/lost_rings_test.cc` |
 | [L9](L9.md) | 3 | fixed | A writer that waits for a live host's drain keeps readers out for the whole outage | `DrainWaiters.AWriterThatWaitsForALiveHostsDrainLetsAReaderPass` in `tools/sim/stories/drain_waiters_test.cc` |

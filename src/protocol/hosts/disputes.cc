@@ -64,7 +64,11 @@ std::optional<Record> Disputes::look_at(const Reading& reading, HostId id) {
     if (stamp > claimant.record.stamp) claimant.record = decode_record(reading.copy(place, sector));
     // A verdict names an earlier version if the last never reached a majority.
     if (!roster_.retired(id, stamp.epoch)) continue;
-    const Record copy = decode_record(reading.copy(place, sector));
+    Record copy = decode_record(reading.copy(place, sector));
+    // The last daemon may have seen the version that this one has replaced.
+    const auto recalled = recalled_.find({id, stamp.writer()});
+    if (recalled != recalled_.end() && recalled->second == roster_.board()[id].highest)
+      copy.highest = recalled->second;
     if (is_known_to_have_ended(copy, roster_.board()[id])) ended_.insert({id, stamp.writer()});
     claimant.judged = has_own_verdict(copy, roster_.board()[id]);
   }
@@ -198,6 +202,21 @@ void Disputes::note_drain(HostId id) {
     if (!host.outranked && !host.record.left && followed_.insert(key).second)
       tasks_.spawn(name_late_records(key));
   }
+}
+
+std::vector<Disputes::Verdict> Disputes::undrained_verdicts() const {
+  std::vector<Verdict> verdicts;
+  for (const auto& [key, host] : silent_) {
+    const auto [id, writer] = key;
+    if (host.outranked || host.record.left) continue;
+    if (host.drained != disks_.all() || host.named != host.record.highest)
+      verdicts.push_back({id, writer.first, writer.second, *host.named});
+  }
+  return verdicts;
+}
+
+void Disputes::recall(const Verdict& verdict) {
+  recalled_[{verdict.id, {verdict.epoch, verdict.tag}}] = verdict.highest;
 }
 
 // The host's last write may land until a disk has drained, and take the place of the record that

@@ -38,6 +38,19 @@ class Disputes {
   // This host drains for the ID, so it may be the one to post a record that lands meanwhile.
   void note_drain(HostId id);
 
+  // A verdict on a blind claimant whose last write may yet replace the record that it names.
+  struct Verdict {
+    uint32_t id;
+    Epoch epoch;
+    uint64_t tag;
+    Generation highest;
+
+    bool operator==(const Verdict&) const = default;
+  };
+  // For the notebook: this daemon may be the last to know whom they are on.
+  std::vector<Verdict> undrained_verdicts() const;
+  void recall(const Verdict& verdict);
+
   bool is_open(HostId id) const;
   // Whether one has been open since then, so that the roster may have hidden a running host.
   bool any_since(Time time) const;
@@ -97,6 +110,7 @@ class Disputes {
   std::set<Key> ended_;
   std::set<Key> strays_;  // A majority has another host's record of that epoch.
   std::map<Key, Silent> silent_;
+  std::map<Key, Generation> recalled_;
   std::set<Key> followed_;  // By name_late_records.
   Generation floor_ = 0;
   Time last_settled_ = kLongAgo;

@@ -191,6 +191,7 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
   chores.spawn(acknowledge_replacements());
   chores.spawn(answer_summonses(disks_, roster_, pulses_));
   chores.spawn(note_early_testimony());
+  chores.spawn(keep_noting_verdicts());
   for (size_t place = 0; place < disks_.size(); ++place)
     chores.spawn(
         keep_mending_doors(disks_, place, id_, epoch(), [=, this] { return may_write(place); }));

@@ -86,6 +86,7 @@ class Membership {
   void restore_ledger(const Notebook& notebook);
   Task<> acknowledge_replacements();
   Task<> note_early_testimony();
+  Task<> keep_noting_verdicts();
   bool may_write(size_t place) const;
   Range area() const { return {disks_.layout().area(id_), Layout::kAreaSectors}; }
   bool must_renew_at_once() const;

@@ -60,6 +60,18 @@ void Membership::note_peers() {
   if (notebook_ != nullptr) note_sightings(roster_, *notebook_);
 }
 
+Task<> Membership::keep_noting_verdicts() {
+  for (std::vector<Disputes::Verdict> noted;;) {
+    co_await roster_.changed().until(
+        [&] { return notebook_ != nullptr && roster_.disputes().undrained_verdicts() != noted; });
+    noted = roster_.disputes().undrained_verdicts();
+    notebook_->put(Kind::kVerdicts, "",
+                   std::string_view(reinterpret_cast<const char*>(noted.data()),
+                                    noted.size() * sizeof noted[0]));
+    commit_progress();
+  }
+}
+
 void Membership::note_progress() {
   const Time now = scheduler_.now();
   const Mirror::Progress& progress = mirror_.progress();
@@ -97,6 +109,12 @@ void Membership::resume(Notebook& notebook) {
 
   restore_ledger(notebook);
   resume_sightings(roster_, notebook);
+  std::string_view verdicts;
+  notebook.inherited(Kind::kVerdicts)[""].get(verdicts);
+  for (Disputes::Verdict one{}; verdicts.size() >= sizeof one; verdicts.remove_prefix(sizeof one)) {
+    verdicts.copy(reinterpret_cast<char*>(&one), sizeof one);
+    roster_.disputes().recall(one);
+  }
 
   // The last daemon's end aborted its writes, and they are over only after a drain check.
   resumed_ = now;

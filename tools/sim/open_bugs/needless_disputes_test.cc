@@ -27,21 +27,12 @@ TEST_P(RollingArrays, OpenNoDisputeAfterManyBlindClaims) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RollingArrays, testing::Values(1));
 
-TEST_P(LateRecords, OpenNoDisputeIfEveryDaemonStopsAsTheyLand) {
+TEST_P(LateRecords, OpenNoDisputeIfEveryHostStopsAsTheyLand) {
   await_the_verdict();
-  const Range table{cluster.layout().record(1), cluster.layout().host_ids};
-  const auto records = [&](DiskNumber disk) {
-    return *cluster.contents(disk).read(table.first, table.count);
-  };
-  const std::array before{records(kA), records(kB), records(kC)};
-  const auto has_landed = [&] {
-    return std::ranges::all_of(Disks{kA, kB, kC},
-                               [&](DiskNumber disk) { return records(disk) != before[disk]; });
-  };
-  cluster.world.run_until(has_landed, 5s, 50us);
-  for (const HostNumber host : {kRival, kWitness}) cluster.kill_daemon(host, 1s);
-  cluster.wait(15s);
-  expect_no_dispute_after_a_reload(kWitness);
+  await_the_landing();
+  for (const HostNumber host : {kRival, kWitness}) cluster.reboot(host);
+  ASSERT_TRUE(cluster.joins(kWitness));
+  EXPECT_THAT(cluster.acquire(kWitness, "new", 5s), granted());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LateRecords, testing::Values(2));

@@ -37,6 +37,19 @@ class LateRecords : public testing::TestWithParam<uint64_t> {
     return verdicts(kRival) > of_the_rival ? kRival : kWitness;
   }
 
+  void await_the_landing() {
+    const Range table{cluster.layout().record(1), cluster.layout().host_ids};
+    const auto records = [&](DiskNumber disk) {
+      return *cluster.contents(disk).read(table.first, table.count);
+    };
+    const std::array before{records(kA), records(kB), records(kC)};
+    const auto has_landed = [&] {
+      return std::ranges::all_of(Disks{kA, kB, kC},
+                                 [&](DiskNumber disk) { return records(disk) != before[disk]; });
+    };
+    cluster.world.run_until(has_landed, 5s, 50us);
+  }
+
   void expect_no_dispute_after_a_reload(HostNumber host) {
     cluster.kill_daemon(host, 100ms);
     cluster.wait(1s);

@@ -21,6 +21,15 @@ TEST_P(LateRecords, OpenNoDisputeIfTheJudgeStopsBeforeTheDrain) {
   expect_no_dispute_after_a_reload(judge == kRival ? kWitness : kRival);
 }
 
+// H54.
+TEST_P(LateRecords, OpenNoDisputeIfEveryDaemonStopsAsTheyLand) {
+  await_the_verdict();
+  await_the_landing();
+  for (const HostNumber host : {kRival, kWitness}) cluster.kill_daemon(host, 1s);
+  cluster.wait(15s);
+  expect_no_dispute_after_a_reload(kWitness);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LateRecords, testing::Range<uint64_t>(1, 9));
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "sim/stories/rolling_arrays.h"
 
+#include "sim/stories/last_release.h"
 #include "sim/stories/stranded_record.h"
 
 namespace tenure::sim {
@@ -26,6 +27,21 @@ TEST_P(RollingArrays, OpenNoDisputeAfterReloadsAndFurtherHoldersOfTheId) {
   expect_no_dispute();
 }
 
+// H54.
+TEST_P(RollingArrays, OpenNoDisputeOnceAHostHasJoinedWithEveryArrayUp) {
+  leave();
+  pulse_as_the_last_release(cluster, kHolder, id);
+  join(kHolder, id);
+  leave();
+  cluster.start_disk(kC);
+  cluster.wait(3min);
+  cluster.world.start(kRival);
+  ASSERT_TRUE(cluster.joins(kRival));
+  cluster.wait(5s);
+  cluster.kill_disk(kC);
+  expect_no_dispute();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RollingArrays, testing::Range<uint64_t>(1, 5));
 
 TEST(RestoredArray, OpensNoDisputeAboutAHostThatLeft) {
@@ -34,6 +50,23 @@ TEST(RestoredArray, OpensNoDisputeAboutAHostThatLeft) {
   cluster.world.start(kHolder, {.host_id = (id + 1) % cluster.layout().host_ids + 1});
   ASSERT_TRUE(cluster.joins(kHolder));
   EXPECT_THAT(cluster.acquire(kHolder, "new", 5s), granted());
+}
+
+// H35.
+TEST(RestoredArray, HasItsStrandedRecordRewrittenByTheNextHostToJoin) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    Stage cluster({.seed = seed});
+    const HostId id = strand_a_tagged_record(cluster);
+    cluster.world.start(kRival);
+    ASSERT_TRUE(cluster.joins(kRival));
+    cluster.wait(5s);
+    cluster.kill_disk(kA);
+    cluster.world.start(kHolder);
+    ASSERT_TRUE(cluster.joins(kHolder));
+    EXPECT_EQ(cluster.id_of(kRival), id);
+    EXPECT_THAT(cluster.acquire(kHolder, "new", 20s), granted());
+  }
 }
 
 }  // namespace
