@@ -101,9 +101,8 @@ Result<ClusterId> cluster_on(EventLoop& loop, const DiskList& list,
       with_deadline(loop.scheduler(), loop.now() + kPatienceWithDisks, find_majority(disks)));
   if (!identified && disks.identified()) return failure("{}", check_majority(disks).error());
   if (!identified) return failure("{}", trouble_with(disks).value_or("the disks did not answer"));
-  return identified->and_then([&] { return loop.complete(check_moves(loop, disks, routes)); }).map([&] {
-    return disks.cluster().id;
-  });
+  return identified->and_then([&] { return loop.complete(check_moves(loop, disks, routes)); })
+      .map([&] { return disks.cluster().id; });
 }
 
 // Returns the routes, as text.
