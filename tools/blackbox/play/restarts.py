@@ -18,7 +18,8 @@ async def restart_every_daemon(cluster: Cluster, load: Load, storm: float) -> No
     boots, began = cluster.joined(), now()
     pairs, stormed = list(zip(boots, boots[1:] + boots[:1])), asyncio.Event()
     offers = asyncio.gather(*(_offer_until(cluster, boot, rival, stormed) for boot, rival in pairs))
-    await asyncio.gather(*(_restart_under_holders(cluster, boot, rival, storm)
+    ready = asyncio.Barrier(len(boots))
+    await asyncio.gather(*(_restart_under_holders(cluster, boot, rival, storm, ready)
                            for boot, rival in pairs))
     stormed.set()
     # A client cannot connect until the last daemon of the storm listens.
@@ -47,7 +48,8 @@ async def _offer_until(cluster: Cluster, giver: Boot, taker: Boot, stormed: asyn
     job.kill(cluster, process)
 
 
-async def _restart_under_holders(cluster: Cluster, boot: Boot, rival: Boot, storm: float) -> None:
+async def _restart_under_holders(cluster: Cluster, boot: Boot, rival: Boot, storm: float,
+                                 ready: asyncio.Barrier) -> None:
     timers, dice = cluster.timers, cluster.dice(f"storm {boot.host}")
     long = 6 * timers.fence + storm
     kept, orphaned = ([Lease(f"{name}-{boot.host}", 0)] for name in ("kept", "orphaned"))
@@ -58,6 +60,8 @@ async def _restart_under_holders(cluster: Cluster, boot: Boot, rival: Boot, stor
     orphan = Job(orphaned, wait=timers.fence, hold=long, patience=long)
     await keeper.answered(cluster, boot)
     process, _ = await orphan.answered(cluster, boot)
+    # No daemon may crash before the heirs on its host have had time to connect.
+    await ready.wait()
     back = asyncio.Event()
 
     async def inherit(leases: list[Lease]) -> None:
