@@ -288,3 +288,16 @@ It made the restorations itself.
 | `maintenance-outlasts-the-hosts-queues` removes the board's depth too | No. [W31](bugs/W31.md) added that. | **Not quite.** It is caught, and so is the loss of the records' depth alone. The loss of the board's alone failed no story of `Drains`, so it now has a story and a mutation. |
 | `maintenance-keeps-the-duty-to-drain` is repointed | No. Its line changed. | The edit is the same, but **it survives** its story and 1,000 seeds, as it did before. Only `Drains.AMaintenancePassesOnTheDepthWithTheDutyToDrain` was seen to notice, and by the depth, not by a grant. A blind host's drain is its backup: with that as `given`, its story catches it. |
 | Six more mutations, of witnesses, hidden records and mounts, are repointed | No. Their code changed or moved. | Yes. Each removes the same defence, names the same test, and is caught. |
+| `test_a_restart_goes_ahead_with_one_disk_down_and_can_change_its_address` moves to a blank disk | No. [L37](bugs/L37.md) refuses an address that does not answer, on purpose. | Yes. It now also reloads with the disk down, the other checks stand, and `test_so_is_an_address_that_does_not_answer_yet` pins the refusal. |
+| `reload-refuses-a-copy` has another edit and test | No. L37 rewrote the line, and the probe now backs up the pulse in the old test. | Yes. It removes only the pulse's check, in the one case where that decides alone. The old test stays. |
+| Judge: a cut that only holds replies counts as a stall | Yes. Such a write is in the array, so a later cut of writes cannot stop it ([L30](bugs/L30.md)). | Yes. Only `kHoldReplies` is excused, and only before a cut of writes. Nine cases beside it are still caught. `History.WritesEveryRecordAsItWasRead` only gains the field. |
+| Simulator: a refusal of several leases names a holder for only one | Yes. It gave one lease's holder to the others ([L36](bugs/L36.md)). | Yes. The check is unchanged, and is shown to fire for the first and the last lease. |
+| Seeds 12046150, 13041158 and 15028525 must pass | No. They were expected failures, of L28, L30 and L36. | Stricter. Any complaint fails. The last two pass by the two changes above, and not by one to the product. |
+| `test_even_while_no_daemon_runs[old kernel]` must pass | No. It was an expected failure, of [D43](bugs/D43.md). | Stricter. Its body is unchanged. |
+| `LateRecords.OpenNoDisputeIfEveryDaemonStopsAsTheyLand` and `SucceededClaimants.AreDrainedBesideTheLastRelease` leave `open_bugs` | No. The product was fixed. | Yes. Same steps and checks, with eight seeds for one in the first. A story with reboots keeps [H54](bugs/H54.md) open. |
+| `LoneWitnessesOfAFleet.HearFromAPeerThatWatchesOthersAtOnce` leaves `open_bugs` | No. [H55](bugs/H55.md) was fixed. | Stricter. The same cut, and it watches for 4 minutes, not 2. |
+| Black-box check: no daemon crashes until every host's holders are ready | Yes. An heir could be sent to a daemon that had already been crashed. | Yes. Only the start waits. No check or limit changed. |
+| `repair-hears-from-every-host` has a narrower edit and another story | Yes. It removed two defences. | Yes. It is what the last reader asked for. |
+| `gone-waiver-is-not-believed` is repointed | No. Its line changed. | **Not quite.** `board_[id].drained` now also removes the limit in `posted(id)`, a second defence. Its story is of a waiver, so that should not be what catches it, but `new = 'posted(id)'` would be exact. |
+| `a-lone-witness-reads-the-other-witnesses`, `a-successor-inherits-the-outranked-filter` and `libvirt-leases-come-before-qemu` are repointed | No. Their lines changed. | Yes. Each removes the same defence and names the same test. The last also drops the check of an arrival's mounts, which its test is not about. |
+| Helpers of `test_mounted_pools.py` and `late_records.h` are split out | No. | Yes. The same steps. |

@@ -59,3 +59,13 @@ def test_but_not_to_an_older_copy(cluster, host):
     host.configure(disks=[*cluster.disks[:2], copy])
     refused = host.tenure("restart")
     assert refused.returncode == 69 and "so it is a copy" in refused.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L38")
+def test_a_host_is_led_back_from_a_blank_disk_that_has_gone(cluster, host):
+    blank = cluster.add_disk("blank")
+    reload(host, [*cluster.disks[:2], blank])
+    cluster.servers[blank].kill()
+    cluster.servers[blank].wait()
+    host.configure(disks=cluster.disks)
+    assert "may be a copy" not in host.tenure("restart").stderr

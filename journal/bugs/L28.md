@@ -24,6 +24,8 @@ Any bid may be withdrawn at any step, so safety is untouched.
 
 Making such a round urgent was tried first, and undone. Under overload it refilled the arrays' queues, and three stories of a failover missed their limit.
 
+Seed 31019553 made the same complaint at `3f382e2`, and with this fix. It passes since later changes to the protocol, which may only have changed its course. It was not traced, so a second cause may remain.
+
 ## Cost
 
 Those claims are made again once the rest or the round is over, which takes up to 3 s. They had to wait that long before, too.

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-391 fixed, 37 open, 7 no fix possible.
+391 fixed, 39 open, 7 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -345,6 +345,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H22](H22.md) | 4 | fixed | One failed write loses a claim of an ID, and an array that hangs then resets the host | `StuckClaims.AHostWhoseWriteToASecondDiskFailsIsNotReset` in `tools/sim/stories/stuck_claims_test.cc` |
 | [H30](H30.md) | 4 | fixed | Beside a slow array, a reloaded fleet grants nothing for longer than it did | `SlowReloads.GrantAgainAsSoonAsTheLastReleaseDid` in `tools/sim/stories/slow_reloads_test.cc` |
 | [H36](H36.md) | 4 | fixed | Blind joiners crowd out a daemon of 0.2.0 that needs the slow array | `SlowJoins.LeaveRoomForAHostOfTheLastRelease` in `tools/sim/stories/slow_joins_test.cc` |
+| [H60](H60.md) | 4 | open | A daemon that resumes on two narrow disks can be reset | `test_a_daemon_that_resumes_on_two_narrow_disks_is_not_reset` in `tests/test_open_seeds.py` |
 | [L4](L4.md) | 4 | fixed | With no fault at all, a handover from an idle host stalls until its next renewal | `DoubtedGivers.AnIdleHostThatOffersTwoLeasesHandsOverAtOnce`, `DoubtedGivers.AnIdleHostThatOffersOneLeaseAndReleasesAnotherHandsOverAtOnce`, `DoubtedGivers.AnOldOfferIsTakenAtOnceWhenTheFenceTimeIsUnderTwoRenewals` in `tools/sim/stories/doubted_givers_test.cc` |
 | [L11](L11.md) | 4 | open | While a host cannot drain for a holder that ended, its readers and handovers of that lease wait for disks that they do not need | `OwnStrays.HoldUpNoReaderThatNeedsOtherDisks`, `OwnStrays.HoldUpNoHandoverThatNeedsOtherDisks` in `tools/sim/open_bugs/own_strays_test.cc` |
 | [L14](L14.md) | 4 | fixed | A handover waits for a claim that rests on one disk of three | `RestingClaims.DoNotRestOnOneDiskOfThree` in `tools/sim/stories/resting_claims_test.cc` |
@@ -353,6 +354,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L28](L28.md) | 4 | fixed | A handover can take over half a second on healthy disks | `RestingClaims.DoNotRestOnOneOfTwoDisksThatWereSlow` in `tools/sim/stories/resting_claims_test.cc` |
 | [L31](L31.md) | 4 | open | A disk that is wiped while a replaced one waits to vote resets hosts | `UnjudgedHosts.KeepNoNewDiskFromVoting` in `tools/sim/open_bugs/lost_rings_test.cc` |
 | [L33](L33.md) | 4 | fixed | A host with no ID is reset for a notice that it sends to an array whose writes hang | `StuckPosts.AHostWithNoIdWritesNoNoticeToAnArrayWhoseWritesHang` in `tools/sim/stories/stuck_claims_test.cc` |
+| [L38](L38.md) | 4 | open | A host is not led back to its disk once the blank LUN that it was given has gone | `test_a_host_is_led_back_from_a_blank_disk_that_has_gone` in `tests/test_reload_moves.py` |
 | [M1](M1.md) | 4 | fixed | A failover crawls if the verdict's giver cannot reach the image's slow array | `test_a_bystander_that_lacks_the_slow_image_disk_does_not_delay_the_failover` in `tests/test_late_failovers.py` |
 | [M7](M7.md) | 4 | fixed | A read that has waited long waits as long again before it passes over a hung disk | `ShortOfADisk.AReadThatHasWaitedLongSoonPassesOverAHungDisk` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [M8](M8.md) | 4 | fixed | A host that joins just after a restore never renews on that disk | `ShortOfADisk.AHostThatJoinsJustAfterARestoreRenewsOnThatDisk` in `tools/sim/stories/short_of_a_disk_test.cc` |
