@@ -301,3 +301,4 @@ It made the restorations itself.
 | `gone-waiver-is-not-believed` is repointed | No. Its line changed. | **Not quite.** `board_[id].drained` now also removes the limit in `posted(id)`, a second defence. Its story is of a waiver, so that should not be what catches it, but `new = 'posted(id)'` would be exact. |
 | `a-lone-witness-reads-the-other-witnesses`, `a-successor-inherits-the-outranked-filter` and `libvirt-leases-come-before-qemu` are repointed | No. Their lines changed. | Yes. Each removes the same defence and names the same test. The last also drops the check of an arrival's mounts, which its test is not about. |
 | Helpers of `test_mounted_pools.py` and `late_records.h` are split out | No. | Yes. The same steps. |
+| `Drains.DaemonsWithLongQueuesResumeWithoutWipingTheMarks` looks every 50 µs, and not every 10 ms | Too weak: it passed without the fix of [T127](bugs/T127.md), as the marks were back between two looks. | Stricter, and its mutation is now caught. This row had no second reader. |

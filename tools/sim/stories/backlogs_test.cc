@@ -186,11 +186,11 @@ TEST(Drains, DaemonsWithLongQueuesResumeWithoutWipingTheMarks) {
       cluster.kill_daemon(host, 100ms);
       if (reads_fail) cluster.fail_sectors({host}, {kA}, marks, 1s, Traffic::kAll);
     }
-    for (int look = 0; look < 1000; ++look) {
-      cluster.wait(10ms);
-      const Buffer sector = cluster.contents(kA).read(marks.first, 1);
-      ASSERT_TRUE(decode_marks(sector_at(*sector, 0)).stale(kC)) << look << ", " << reads_fail;
-    }
+    const auto is_wiped = [&] {
+      return !decode_marks(sector_at(*cluster.contents(kA).read(marks.first, 1), 0)).stale(kC);
+    };
+    // A daemon that has read them meanwhile soon puts them back.
+    ASSERT_FALSE(cluster.world.run_until(is_wiped, 10s, 50us)) << reads_fail;
     EXPECT_EQ(cluster.state_of(kC, kRival), DiskState::kStale);
   }
 }
