@@ -302,3 +302,4 @@ It made the restorations itself.
 | `a-lone-witness-reads-the-other-witnesses`, `a-successor-inherits-the-outranked-filter` and `libvirt-leases-come-before-qemu` are repointed | No. Their lines changed. | Yes. Each removes the same defence and names the same test. The last also drops the check of an arrival's mounts, which its test is not about. |
 | Helpers of `test_mounted_pools.py` and `late_records.h` are split out | No. | Yes. The same steps. |
 | `Drains.DaemonsWithLongQueuesResumeWithoutWipingTheMarks` looks every 50 µs, and not every 10 ms | Too weak: it passed without the fix of [T127](bugs/T127.md), as the marks were back between two looks. | Stricter, and its mutation is now caught. This row had no second reader. |
+| `Together.ARefusedCallKeepsNothingByTheTimeItReturns` reads the holder from the lease that stood in the way | Yes. It read another lease's, which is empty since [L36](bugs/L36.md), and aborted under the sanitizers. | Yes. It demands the same host, and that one is named. This row had no second reader. |

@@ -45,7 +45,8 @@ TEST(Together, ARefusedCallKeepsNothingByTheTimeItReturns) {
     const auto results = stage.results_of(stage.ask_all(kRival, {"c", "b", "a"}, wait));
     ASSERT_THAT(results, SizeIs(3));
     EXPECT_THAT(results, Each(has_outcome(wait > 0s ? Outcome::kTimeout : Outcome::kBusy)));
-    EXPECT_EQ(results[0].holder->id, stage.id_of(kHolder));
+    ASSERT_TRUE(results[1].holder);
+    EXPECT_EQ(results[1].holder->id, stage.id_of(kHolder));
     EXPECT_THAT(stage.results_of(stage.ask_all(kWitness, {"a", "c"})), Each(granted()));
   }
 }
