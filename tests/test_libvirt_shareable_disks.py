@@ -176,6 +176,25 @@ def with_mirror(old, new, job="copy"):
     return old.replace("</disk>", mirror + "</disk>")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="V90")
+def test_a_save_just_after_a_shareable_disks_pivot_has_its_handover_lease(hosts, filer, driver,
+                                                                          path):
+    old, own = disk(path, SHAREABLE + DIRECT), path.with_name("own")
+    own.touch()
+    qemu = filer.start("vm", key("vm"), old, disk(own))
+    qemu.toggle(own)
+    copy = Guard(hosts[0], "copy", "vm", xml=REMOTE)
+    qemu.devices[1] = with_mirror(old, REMOTE, job="")
+    qemu.save()
+    copy.end()
+    driver(qemu, resource("vm")).detach()
+    qemu.devices[1] = network_disk("rbd", "pool/data", extra=SHAREABLE)
+    qemu.save()
+    save = Guard(hosts[0], "save", "vm", xml=str(filer.root / "vm.save"))
+    assert "lacks lease" not in (save.refusal or "")
+    save.end()
+
+
 def test_no_migration_waits_behind_the_pivot_of_a_shareable_disk(hosts, filer, path):
     """libvirt would begin it once the pivot had ended, and the handover lease with it."""
     qemu = filer.start("vm", key("vm"), disk(path, SHAREABLE + DIRECT))

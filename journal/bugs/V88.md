@@ -19,4 +19,4 @@ The preloaded library stands in front of both calls that pull. They are refused 
 
 ## Cost
 
-A read-only disk is flattened with `blockcopy`, even if it is a local file. A pull must name a network disk by its target.
+A read-only disk is flattened while no guest uses it, even if it is a local file. `blockcopy` of such an overlay can crash QEMU 7.2, with or without Tenure. A pull must name a network disk by its target.

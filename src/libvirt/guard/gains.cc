@@ -149,7 +149,7 @@ Result<> check_may_pull(const std::string& name, const std::string& disk) {
   if (!libvirtd.settings().locking || !guest || std::ranges::any_of(guest->disks, is_it)) return {};
   return failure(
       "a pull writes its disk, and {} is not the target or the path of one that only this guest "
-      "writes. For a read-only disk, use virsh blockcopy",
+      "writes. Flatten a read-only disk while no guest uses it",
       in_quotes(disk));
 }
 
