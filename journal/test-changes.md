@@ -303,3 +303,4 @@ It made the restorations itself.
 | Helpers of `test_mounted_pools.py` and `late_records.h` are split out | No. | Yes. The same steps. |
 | `Drains.DaemonsWithLongQueuesResumeWithoutWipingTheMarks` looks every 50 µs, and not every 10 ms | Too weak: it passed without the fix of [T127](bugs/T127.md), as the marks were back between two looks. | Stricter, and its mutation is now caught. This row had no second reader. |
 | `Together.ARefusedCallKeepsNothingByTheTimeItReturns` reads the holder from the lease that stood in the way | Yes. It read another lease's, which is empty since [L36](bugs/L36.md), and aborted under the sanitizers. | Yes. It demands the same host, and that one is named. This row had no second reader. |
+| `test_unreadable_sectors_are_mended_or_shown_and_stop_nothing` joins its hosts one at a time | In part. It spoils an ID that it takes to be unused, and two hosts that start together can both lose a claim of it. The product then waits, which is open under [H39](bugs/H39.md). | Its faults, limits and checks are the same, but it no longer meets that case by chance. This row had no second reader. |

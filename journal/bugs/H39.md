@@ -4,11 +4,14 @@
 - **Rank:** 3
 - **Test:** `BadSlots.KeepNoHostFromItsIdWhileTwoOfFiveDisksAreLost` in `tools/sim/open_bugs/bad_slots_test.cc`
 - **Found by:** the seeds
-- **Known issue:** While only a bare majority of the disks answers, a dead host gets no verdict if one of them has a bad sector among its pulses. Its leases do not move, and no host can join with its ID. Bring a disk back.
+- **Known issue:** While only a bare majority of the disks answers, a dead host gets no verdict if one of them has a bad sector among its pulses. Its leases do not move, and no host can join with its ID. A bad record of an ID whose claim has just failed can hold up every acquire. Bring a disk back.
 
 ## How it showed
 
 Seed 13022127, until [H41](H41.md)'s fix changed its course. After bad sectors and a replacement, a host failed twice to claim ID 1. One disk then hung for good and another crashed, and the host had not joined 400 s later. Its peers ran on.
+
+On real processes, two hosts both lost their first claim, one disk then stopped, and the record of an ID that neither held was unreadable on another. An acquire waited 30 s in vain for that record, in 2 of about 50 runs of
+`test_unreadable_sectors_are_mended_or_shown_and_stop_nothing`. That it is of this kind is inferred from one run's log, and no test now shows it.
 
 ## Cause
 
