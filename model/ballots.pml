@@ -1,4 +1,4 @@
-/* Ballots for one lease, with release, deaths and ID reuse: leases/ballots.cc.
+/* Ballots for one lease, with release, deaths and ID reuse: core/ballots.cc.
  *
  * The disks are those of window.inc. A host may wait or withdraw at any step, which covers every
  * rule for priority, and the `held` mark. A death is also its verdict: see renewal.pml.

@@ -1,4 +1,4 @@
-/* Claims and reuse of one host ID on three disks: hosts/claim.cc, joiner.cc and roster.cc.
+/* Claims and reuse of one host ID on three disks: core/claim.cc, joiner.cc and roster.cc.
  *
  * Each STEP is indivisible, and a host may freeze between any two. A host that stops
  * starts again with a new nonce, any number of times. Time is the rule in `roster`, which

@@ -1,4 +1,4 @@
-/* Claims of one lease while a disk forgets: leases/ballots.cc and areas.cc, and forgetful.inc.
+/* Claims of one lease while a disk forgets: core/ballots.cc and areas.cc, and forgetful.inc.
  *
  * Each of two hosts claims once and never releases, so a record and its area are a bit each on
  * each disk. For TORN of the hosts, the record may land first. A host that has seen its rival's

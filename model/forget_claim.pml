@@ -1,4 +1,4 @@
-/* Claims of one epoch of a host ID while a disk forgets: hosts/claim.cc, and forgetful.inc.
+/* Claims of one epoch of a host ID while a disk forgets: core/claim.cc, and forgetful.inc.
  *
  * The splitter is one step that takes an open door, since claim.pml shows that each disk has at
  * most one winner. Blind trust comes a fence time after the loss. By then each claim that
@@ -6,7 +6,7 @@
  * died. A third host may find disk 0 sound, and vouch for it, or pass on its blind trust.
  *
  * A joined host compares disks 1 and 2 at any pace, posts what only one has, and says so in its
- * pulse. A blind host waits for that or reads both itself: hosts/unread_disks.cc. It may go blind
+ * pulse. A blind host waits for that or reads both itself: trust/unread_disks.cc. It may go blind
  * at any step of its claim. It does not wait for a disk that no running host reaches, which is the
  * search without await_unread_disks: see journal/bugs/H15.md.
  *

@@ -1,5 +1,5 @@
-/* Disk 0 forgets once, and breaks its connections: storage/link.cc, roll_call.cc and
- * hosts/recovery.cc. An answer that was served earlier and arrives later is a slow host.
+/* Disk 0 forgets once, and breaks its connections: io/link.cc, roll_call.cc and
+ * trust/recovery.cc. An answer that was served earlier and arrives later is a slow host.
  * The other disks only gain writes, so an audit counts as of its start. Sets of disks are bits. */
 
 mtype = { SOUND, BROKEN, NEW, TRUSTED, VOUCHED };

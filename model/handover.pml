@@ -1,4 +1,4 @@
-/* Handover of one lease: leases/handovers.cc, offer_check.cc, rivals.cc, ballots.cc and
+/* Handover of one lease: core/handovers.cc, offer_check.cc, rivals.cc, ballots.cc and
  * Joiner::inherit_taken_offers. A reader treats an offer as any claimant does: see shares.pml.
  *
  * The disks are those of window.inc. Host 0 starts as the holder of generation 1. Any host may

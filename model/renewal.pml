@@ -1,4 +1,4 @@
-/* Pulses, expiry and the verdict, in discrete time, on three disks: hosts/membership.cc,
+/* Pulses, expiry and the verdict, in discrete time, on three disks: core/membership.cc,
  * renewals.h and verdicts.cc.
  *
  * One epoch, from when its claimant arms, and one host that watches it. Time may pass between any
@@ -71,7 +71,7 @@ byte deadline = FENCE; /* The watchdog's. */
 bool broken_watchdog;
 byte interval[PULSES + 2];  /* What each pulse says of the time since the one before. */
 
-/* The watcher: hosts/renewals.h. Its times count up, and its clock may gain a tick once. */
+/* The watcher: core/renewals.h. Its times count up, and its clock may gain a tick once. */
 byte seen;
 byte seen_age;
 byte newest_age;     /* No pulse that it has seen is younger. */

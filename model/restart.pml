@@ -1,5 +1,5 @@
-/* One host's daemons and their notebook, on three disks: hosts/membership_notes.cc,
- * leases/leases_notes.cc and storage/mirror.cc.
+/* One host's daemons and their notebook, on three disks: core/membership_notes.cc,
+ * requests/leases_notes.cc and io/mirror.cc.
  *
  * A daemon may die at any step, with writes on their way, and the next starts from the notebook.
  * It checks what ballots.pml assumes of a host that never restarts: every majority shows a lease

@@ -1,4 +1,4 @@
-/* Readers and writers of one lease, and the handover of a share: leases/ballots.cc, rivals.cc,
+/* Readers and writers of one lease, and the handover of a share: core/ballots.cc, rivals.cc,
  * shares.cc and OfferCheck::check_share.
  *
  * The disks, the deaths and the `clock` are those of handover.pml. A host stands for all its

@@ -1,5 +1,5 @@
-/* A host that is shown snapshots, and one of its peers: hosts/divergence.cc, pulses.cc,
- * membership.cc, verdicts.cc and storage/mirror.cc.
+/* A host that is shown snapshots, and one of its peers: trust/divergence.cc, pulses.cc,
+ * membership.cc, verdicts.cc and io/mirror.cc.
  *
  * The stray's first SNAPSHOTS disks are copies that only it reaches. It may be granted the lease
  * before it notices. The peer starts once both have found those places unshared: before then,

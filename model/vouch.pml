@@ -1,4 +1,4 @@
-/* Vouching for one disk, which is restored up to RESTORES times: hosts/vouching.cc and pulses.cc.
+/* Vouching for one disk, which is restored up to RESTORES times: trust/vouching.cc and pulses.cc.
  *
  * Each host but the last pulses in its slot 0, and the next host watches that slot. The first host
  * may find the disk sound, so the others show that a vouch can be passed on. A host may accept a

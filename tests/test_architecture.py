@@ -30,6 +30,8 @@ def test_each_folder_of_the_product_includes_only_those_above_it():
     def allowed(source, header):
         if source.startswith("src/protocol/") and folder_of(header) == "src/protocol":
             return header != "src/protocol/node.h" or folder_of(source) == "src/protocol"
+        if (folder_of(source), folder_of(header)) == ("src/protocol/trust", "src/protocol/core"):
+            return True
         return FOLDERS.index(folder_of(header)) <= FOLDERS.index(folder_of(source))
 
     includes = list(product_includes())

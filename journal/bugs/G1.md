@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 1
-- **Test:** `Drains.ACheckOutlastsAHostsBacklogOnAnArrayThatServesHostsByTurns` in `tools/sim/stories/backlogs_test.cc`; `DrainCheck.OutlastsTwoSessionsOfWritesInAQueueThatServesHostsByTurns`, `DrainCheck.CountsOnlyTheTimeInWhichAnArrayThatKeepsStallingWorks` in `src/protocol/storage/drain_check_test.cc`
+- **Test:** `Drains.ACheckOutlastsAHostsBacklogOnAnArrayThatServesHostsByTurns` in `tools/sim/stories/backlogs_test.cc`; `DrainCheck.OutlastsTwoSessionsOfWritesInAQueueThatServesHostsByTurns`, `DrainCheck.CountsOnlyTheTimeInWhichAnArrayThatKeepsStallingWorks` in `src/protocol/io/drain_check_test.cc`
 - **Found by:** the review of release 0.2.0
 
 ## How it showed

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `DrainWaiters.ARefusalNamesTheHolderThatEndedAndNoLaterOneThatReleased` in `tools/sim/stories/drain_waiters_test.cc`; `Ledger.KeepsAGenerationWhoseEntryGoesBackToAnEarlierHolders` in `src/protocol/hosts/ledger_test.cc`
+- **Test:** `DrainWaiters.ARefusalNamesTheHolderThatEndedAndNoLaterOneThatReleased` in `tools/sim/stories/drain_waiters_test.cc`; `Ledger.KeepsAGenerationWhoseEntryGoesBackToAnEarlierHolders` in `src/protocol/core/ledger_test.cc`
 - **Found by:** the promise check
 
 ## How it showed

@@ -20,7 +20,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D6](D6.md) | 1 | fixed | A file system stays mounted after its lease has moved | `test_a_file_system_that_a_command_left_mounted_keeps_the_lease`, `test_a_file_system_that_a_program_left_mounted_keeps_the_lease`, `test_the_mount_keeps_the_lease_when_the_keeper_is_killed`, `test_the_mount_is_remembered_when_its_holders_unit_has_gone` in `tests/alone/test_left_mounts.py` |
 | [D26](D26.md) | 1 | fixed | `tenure run` keeps its lease for ever at the limit on connections | `test_a_run_ends_though_its_user_is_at_the_limit_on_connections`, `test_a_run_releases_though_the_sockets_file_is_gone` in `tests/test_run_endings.py` |
 | [D36](D36.md) | 1 | fixed | A destination of release 0.2.0 takes an offer that nobody has drained | `test_a_source_that_cannot_drain_offers_nothing_beside_a_host_that_may_not_check` in `tests/test_libvirt_handovers.py` |
-| [G1](G1.md) | 1 | fixed | The drain check passes under a backlog that stock iSCSI allows | `Drains.ACheckOutlastsAHostsBacklogOnAnArrayThatServesHostsByTurns` in `tools/sim/stories/backlogs_test.cc`; `DrainCheck.OutlastsTwoSessionsOfWritesInAQueueThatServesHostsByTurns`, `DrainCheck.CountsOnlyTheTimeInWhichAnArrayThatKeepsStallingWorks` in `src/protocol/storage/drain_check_test.cc` |
+| [G1](G1.md) | 1 | fixed | The drain check passes under a backlog that stock iSCSI allows | `Drains.ACheckOutlastsAHostsBacklogOnAnArrayThatServesHostsByTurns` in `tools/sim/stories/backlogs_test.cc`; `DrainCheck.OutlastsTwoSessionsOfWritesInAQueueThatServesHostsByTurns`, `DrainCheck.CountsOnlyTheTimeInWhichAnArrayThatKeepsStallingWorks` in `src/protocol/io/drain_check_test.cc` |
 | [G4](G4.md) | 1 | fixed | Two tests failed CI now and then | `test_a_successor_stays_armed_even_if_the_deputies_were_killed` in `tests/alone/test_stuck_requests.py` |
 | [H1](H1.md) | 1 | fixed | An audit passes although it could not read a record | `Audit.IsNotCompletedByASectorThatCouldNotBeRead`, `Audit.IsNotCompletedByABadSector` in `tools/sim/stories/audits_test.cc` |
 | [H2](H2.md) | 1 | fixed | A read from the settled disks waits for ever for one hung disk | `SettledReads.ADeadHostsLeaseMovesWhileOneDiskHangs`, `SettledReads.AHostGetsItsIdBackWhileOneDiskHangs` in `tools/sim/stories/settled_reads_test.cc` |
@@ -267,7 +267,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [P9](P9.md) | 3 | fixed | A lease that has been granted is shown as `draining` | `Answers.ALeaseThatMayHaveBeenGrantedIsNotShownAsDraining` in `tools/sim/stories/answers_test.cc` |
 | [P10](P10.md) | 3 | fixed | A timeout can name a holder that had released before the call | `Answers.ATimeoutNamesNoHolderThatHadReleasedBeforeTheCall` in `tools/sim/stories/answers_test.cc` |
 | [P12](P12.md) | 3 | fixed | A host never joins on slow arrays | `test_a_host_joins_on_slow_arrays` in `tests/test_late_joins.py` |
-| [P13](P13.md) | 3 | fixed | A refusal names a generation that had been released | `DrainWaiters.ARefusalNamesTheHolderThatEndedAndNoLaterOneThatReleased` in `tools/sim/stories/drain_waiters_test.cc`; `Ledger.KeepsAGenerationWhoseEntryGoesBackToAnEarlierHolders` in `src/protocol/hosts/ledger_test.cc` |
+| [P13](P13.md) | 3 | fixed | A refusal names a generation that had been released | `DrainWaiters.ARefusalNamesTheHolderThatEndedAndNoLaterOneThatReleased` in `tools/sim/stories/drain_waiters_test.cc`; `Ledger.KeepsAGenerationWhoseEntryGoesBackToAnEarlierHolders` in `src/protocol/core/ledger_test.cc` |
 | [T9](T9.md) | 3 | fixed | If one of two arrays cannot drain at a migration, the guest can resume nowhere | `test_offers_open_together` in `tests/test_libvirt_handovers.py`; `test_a_source_that_cannot_drain_one_of_two_arrays_keeps_its_guest` in `tests/libvirt/switch_stories.py` |
 | [T10](T10.md) | 3 | fixed | A paused migration or a save in a stall leaves a guest that cannot resume | `test_a_source_that_ends_and_cannot_drain_still_offers` in `tests/test_libvirt_handovers.py`; `test_a_paused_guest_leaves_a_source_that_has_lost_its_array`, `test_a_guest_that_migrates_paused_in_a_long_stall_can_resume`, `test_a_guest_that_is_saved_in_a_stall_can_be_restored` in `tests/libvirt/switch_stories.py` |
 | [T15](T15.md) | 3 | fixed | `tenure maintain` calls disks that were upgraded from format 1 other data | `Upgrade.LeavesTablesThatALaterMaintenanceTellsFromOtherData` in `tools/sim/stories/upgrade_test.cc` |
@@ -312,7 +312,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T127](T127.md) | 3 | fixed | A daemon with long queues wipes out the marks as it resumes | `Drains.DaemonsWithLongQueuesResumeWithoutWipingTheMarks` in `tools/sim/stories/backlogs_test.cc` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
-| [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/hosts/ledger_test.cc` |
+| [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |
 | [V18](V18.md) | 3 | fixed | After a failed migration, a source with automatic leases can never resume | `test_a_guest_whose_offers_were_used_up_resumes_only_on_the_operators_word` in `tests/test_libvirt_guards.py`; `test_a_source_whose_offer_was_used_up_resumes_once_its_lease_is_plugged_in` in `tests/libvirt/migration_stories.py` |
 | [V22](V22.md) | 3 | fixed | A destination that dies in its drain leaves its host refusing requests | `test_a_destination_that_dies_in_its_drain_leaves_its_host_usable` in `tests/test_libvirt_handovers.py` |
 | [V26](V26.md) | 3 | fixed | Debian's AppArmor profile keeps libvirtd from running Tenure's programs | `libvirt_under_apparmor` in `tools/qemu/confined.py` |
@@ -331,7 +331,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V90](V90.md) | 3 | open | Just after a pivot, a `<shareable/>` disk can lack its handover lease | `test_a_save_just_after_a_shareable_disks_pivot_has_its_handover_lease` in `tests/test_libvirt_shareable_disks.py` |
 | [W4](W4.md) | 3 | fixed | Any local user can keep a host from joining, and can get a `nowayout` host reset | `WatchdogProgram.IsNotLockedOutByWhoeverCanReadTheDevicesState` in `src/watchdog/program_test.cc`; `DeviceFacts.ADescriptorThatOnlyNamesTheDeviceIsNoUser`, `ParkingTest.AParkedDeviceIsTakenOverOnceItIsNoLongerBusy` in `src/watchdog/devices/device_test.cc`; `outsiders_at_the_device` in `tools/qemu/nowayout.py` |
 | [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
-| [G2](G2.md) | 4 | fixed | On arrays that take 0.2 s, one death holds up the whole fleet's starts and migrations | `test_one_death_on_slow_but_idle_arrays_holds_up_no_start_or_migration` in `tests/slow/test_crowded_arrays.py`; `IoQueueTest.NothingGivesWayOnceAPauseHasShownThatTheDiskHasNoQueue` in `src/protocol/storage/io_queue_test.cc` |
+| [G2](G2.md) | 4 | fixed | On arrays that take 0.2 s, one death holds up the whole fleet's starts and migrations | `test_one_death_on_slow_but_idle_arrays_holds_up_no_start_or_migration` in `tests/slow/test_crowded_arrays.py`; `IoQueueTest.NothingGivesWayOnceAPauseHasShownThatTheDiskHasNoQueue` in `src/protocol/io/io_queue_test.cc` |
 | [G6g](G6g.md) | 4 | fixed | A daemon that crashes while DNS is down cannot resume, and its host is reset | `test_a_crashed_daemon_needs_no_name_server` in `tests/test_restart_routes.py` |
 | [G6h](G6h.md) | 4 | open | One running host that is moved to old snapshots stops every host's acquires | `OldSnapshots.OfOneRunningHostStopNobodyElse` in `tools/sim/open_bugs/unseen_hosts_test.cc` |
 | [G6i](G6i.md) | 4 | fixed | An ID with a bad door cannot be claimed while another disk is down | `ShortOfADisk.AnIdWithABadDoorIsClaimed`, `ShortOfADisk.ABadDoorIsNotRewrittenIfALaterClaimMayHaveClosedIt` in `tools/sim/stories/short_of_a_disk_test.cc` |

@@ -1,11 +1,11 @@
-#include "protocol/format.h"
+#include "protocol/admin/format.h"
 
 #include <CLI/CLI.hpp>
 
 #include "cli/cluster_options.h"
 #include "config/option.h"
 #include "platform/disks/disk_list.h"
-#include "protocol/storage/raw_disk.h"
+#include "protocol/io/raw_disk.h"
 
 namespace tenure::cli {
 namespace {

@@ -1,4 +1,4 @@
-#include "protocol/maintenance/maintain.h"
+#include "protocol/admin/maintain.h"
 
 #include <CLI/CLI.hpp>
 #include <csignal>

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "inspect/parts.h"
+#include "protocol/io/other_data.h"
 #include "protocol/layout/filler.h"
 #include "protocol/layout/record.h"
-#include "protocol/storage/other_data.h"
 
 namespace tenure::inspect {
 namespace {

@@ -5,7 +5,7 @@
 #include "base/words.h"
 #include "inspect/parts.h"
 #include "inspect/stray_writes.h"
-#include "protocol/storage/identify.h"
+#include "protocol/io/identify.h"
 
 namespace tenure::inspect {
 namespace {

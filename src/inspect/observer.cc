@@ -4,8 +4,8 @@
 
 #include "inspect/disk_table.h"
 #include "inspect/parts.h"
-#include "protocol/leases/directory.h"
-#include "protocol/storage/identify.h"
+#include "protocol/io/identify.h"
+#include "protocol/requests/directory.h"
 #include "wire/translate.h"
 
 namespace tenure::inspect {

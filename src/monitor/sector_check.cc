@@ -4,7 +4,7 @@
 
 #include "inspect/parts.h"
 #include "inspect/stray_writes.h"
-#include "protocol/storage/other_data.h"
+#include "protocol/io/other_data.h"
 
 namespace tenure::monitor {
 namespace {

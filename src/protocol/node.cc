@@ -1,16 +1,16 @@
 #include "protocol/node.h"
 
-#include "protocol/departure.h"
-#include "protocol/gone.h"
-#include "protocol/hosts/admission.h"
-#include "protocol/hosts/joiner.h"
-#include "protocol/hosts/lookout.h"
-#include "protocol/hosts/peer_releases.h"
-#include "protocol/leases/leases.h"
-#include "protocol/repair.h"
-#include "protocol/status.h"
-#include "protocol/storage/disk_status.h"
-#include "protocol/storage/identify.h"
+#include "protocol/admin/gone.h"
+#include "protocol/admin/repair.h"
+#include "protocol/core/departure.h"
+#include "protocol/core/joiner.h"
+#include "protocol/io/disk_status.h"
+#include "protocol/io/identify.h"
+#include "protocol/policy/failure_detector.h"
+#include "protocol/requests/leases.h"
+#include "protocol/requests/status.h"
+#include "protocol/trust/admission.h"
+#include "protocol/trust/peer_releases.h"
 
 namespace tenure {
 namespace {
@@ -152,7 +152,7 @@ class Node::Impl {
                    member_->id(), member_->epoch());
     roster_->board().note_joined();
     recovery_->set_own_id(member_->id());
-    lookout_.emplace(disks_, *roster_, member_->id());
+    detector_.emplace(disks_, *roster_, member_->id());
     if (!resuming) events_.joined(member_->id());
 
     co_await member_->keep_renewing([&](const Renewal& renewal) {
@@ -167,7 +167,7 @@ class Node::Impl {
             : blame_for_expiry(disks_).value_or("this host was too slow to renew it");
     scheduler_.log(LogLevel::kError, "the host ID has expired, so the host will be reset: {}", why);
     end("this host's ID has expired, so it will be reset");
-    lookout_.reset();
+    detector_.reset();
     events_.expired();
   }
 
@@ -218,7 +218,7 @@ class Node::Impl {
 
   Task<> depart(std::function<void()> done) {
     co_await scheduler_.yield();
-    lookout_.reset();
+    detector_.reset();
     if (member_) {
       co_await leases_.await_idle(scheduler_.now() + kLeavePatience);
       co_await sign_off_and_end_writes(disks_, *roster_, *member_);
@@ -368,7 +368,7 @@ class Node::Impl {
   std::optional<Recovery> recovery_;
   std::optional<Joiner> joiner_;
   std::unique_ptr<Membership> member_;
-  std::optional<Lookout> lookout_;
+  std::optional<FailureDetector> detector_;
   std::optional<PeerReleases> releases_;
 
   Leases leases_{disks_, [this] { return obstacle(); }, config_.check_sessions};

@@ -8,8 +8,8 @@
 
 #include "base/result.h"
 #include "base/scheduler.h"
+#include "protocol/admin/chore.h"
 #include "protocol/api.h"
-#include "protocol/chore.h"
 #include "protocol/disk.h"
 #include "protocol/notebook.h"
 #include "protocol/vitals.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/leases/refusal.h"
+#include "protocol/requests/refusal.h"
 
 namespace tenure {
 namespace {

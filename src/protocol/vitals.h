@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "protocol/api.h"
+#include "protocol/io/traffic.h"
 #include "protocol/layout/header.h"
-#include "protocol/leases/lease_state.h"
-#include "protocol/storage/traffic.h"
+#include "protocol/requests/lease_state.h"
 
 namespace tenure {
 

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "protocol/chore.h"
+#include "protocol/admin/chore.h"
 #include "tenure/types.h"
 
 namespace tenure {

@@ -6,7 +6,7 @@
 #include "base/words.h"
 #include "platform/disks/block_paths.h"
 #include "platform/small_files.h"
-#include "protocol/storage/drain_check.h"
+#include "protocol/io/drain_check.h"
 
 namespace tenure::doctor {
 namespace {

@@ -5,8 +5,8 @@
 #include "cli/doctor/doctor.h"
 #include "inspect/stray_writes.h"
 #include "platform/disks/disk_list.h"
+#include "protocol/io/raw_disk.h"
 #include "protocol/layout/notices.h"
-#include "protocol/storage/raw_disk.h"
 
 namespace tenure::doctor {
 namespace {

@@ -6,8 +6,8 @@
 #include <cstdlib>
 #include <sstream>
 
-#include "protocol/storage/drain_check.h"
-#include "protocol/storage/raw_disk.h"
+#include "protocol/io/drain_check.h"
+#include "protocol/io/raw_disk.h"
 
 namespace tenure {
 namespace {

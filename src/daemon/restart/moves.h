@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "platform/disks/open_disk.h"
-#include "protocol/storage/disks.h"
+#include "protocol/io/disks.h"
 #include "protocol/vitals.h"
 
 namespace tenure {

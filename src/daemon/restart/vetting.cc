@@ -17,9 +17,9 @@
 #include "platform/file_descriptor.h"
 #include "platform/processes.h"
 #include "platform/unix_socket.h"
+#include "protocol/io/disk_status.h"
+#include "protocol/io/identify.h"
 #include "protocol/notebook.h"
-#include "protocol/storage/disk_status.h"
-#include "protocol/storage/identify.h"
 
 namespace tenure {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "daemon/sessions/session.h"
 #include "platform/clock.h"
-#include "protocol/repair.h"
+#include "protocol/admin/repair.h"
 #include "wire/image_leases.h"
 #include "wire/translate.h"
 

@@ -86,7 +86,7 @@ struct Entry {
     return is_claim() || is_holding() || is_share() ? image_disks : DiskSet();
   }
 
-  // See hosts/bequests.h. It is stored as a value of no generation, which hosts that know nothing
+  // See core/bequests.h. It is stored as a value of no generation, which hosts that know nothing
   // of bequests ignore, and its `pid` says how many there are.
   bool is_bequest() const { return state == EntryState::kValue && pid != 0; }
 

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "platform/disks/nbd_link.h"
-#include "protocol/storage/drain_check.h"
+#include "protocol/io/drain_check.h"
 
 namespace tenure::lab {
 

@@ -2,7 +2,7 @@
 
 #include "protocol/layout/layout.h"
 
-#include "protocol/format.h"
+#include "protocol/admin/format.h"
 
 namespace tenure::sim {
 namespace {

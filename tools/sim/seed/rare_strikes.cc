@@ -1,6 +1,6 @@
 // The faults that only rare seeds draw.
 
-#include "protocol/format.h"
+#include "protocol/admin/format.h"
 #include "protocol/layout/layout.h"
 #include "sim/seed/strikes.h"
 

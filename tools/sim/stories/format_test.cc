@@ -1,9 +1,9 @@
 // Making a cluster, and what other users of the arrays can do to its disks.
 
-#include "protocol/format.h"
+#include "protocol/admin/format.h"
 
+#include "protocol/io/porch.h"
 #include "protocol/layout/header.h"
-#include "protocol/storage/porch.h"
 #include "sim/stories/stage.h"
 
 namespace tenure::sim {

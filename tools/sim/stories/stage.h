@@ -4,9 +4,9 @@
 
 #include <ostream>
 
+#include "protocol/io/link.h"
 #include "protocol/layout/layout.h"
 #include "protocol/layout/sector.h"
-#include "protocol/storage/link.h"
 #include "sim/test_cluster.h"
 
 namespace tenure::sim {

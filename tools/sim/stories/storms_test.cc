@@ -121,7 +121,7 @@ class AfterAStorm : public testing::Test {
 TEST_F(AfterAStorm, TheLosersDoNotTakeTheWinnersForSilent) {
   storm.world.context().reached.clear();
   storm.wait(1min);
-  EXPECT_FALSE(storm.reached("vigil: judged for itself"));
+  EXPECT_FALSE(storm.reached("poller: judged for itself"));
 }
 
 TEST_F(AfterAStorm, TheLastLoserFollowsADeadWinnerOnTime) {

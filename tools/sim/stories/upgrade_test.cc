@@ -5,7 +5,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "protocol/maintenance/version1.h"
+#include "protocol/admin/version1.h"
 #include "sim/stories/stage.h"
 #include "sim/world/maintainer.h"
 

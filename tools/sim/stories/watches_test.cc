@@ -1,6 +1,6 @@
 // Observers read a leader's value with its term, and hear of each change.
 
-#include "protocol/leases/bells.h"
+#include "protocol/requests/bells.h"
 #include "sim/stories/stage.h"
 
 namespace tenure::sim {

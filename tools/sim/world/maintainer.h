@@ -3,7 +3,7 @@
 #include <memory>
 #include <optional>
 
-#include "protocol/maintenance/maintain.h"
+#include "protocol/admin/maintain.h"
 #include "sim/world/world.h"
 
 namespace tenure::sim {

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "judge/files/workload.h"
-#include "protocol/repair.h"
+#include "protocol/admin/repair.h"
 #include "sim/world/world.h"
 
 namespace tenure::sim {

@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "protocol/format.h"
+#include "protocol/admin/format.h"
 #include "sim/world/array.h"
 #include "sim/world/boot.h"
 #include "sim/world/context.h"

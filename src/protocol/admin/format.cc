@@ -1,0 +1,127 @@
+#include "protocol/admin/format.h"
+
+#include <algorithm>
+
+#include "protocol/io/porch.h"
+#include "protocol/layout/filler.h"
+
+namespace tenure {
+namespace {
+
+constexpr HostId kLeastSpareIds = 2;
+
+Layout layout_for(const FormatOptions& options) {
+  return {.host_ids = host_ids_for(options.hosts)};
+}
+
+Result<> check_unused(const RawDisk& disk, const Bytes& start) {
+  const Label::Kind kind = decode_start(start).kind;
+  if (kind != Label::Kind::kBlank && kind != Label::Kind::kOtherData)
+    return disk.fault("already belongs to a Tenure cluster, which may be in use");
+  if (decode_signpost(start).kind == Signpost::Kind::kOurs)
+    return disk.fault("{}", kBeingFormatted);
+  for (SectorNo address = 0; address < start.size() / kSectorBytes; ++address) {
+    const SectorView sector = sector_at(start, address);
+    if (!is_blank(sector) && !Porch::is_trace(sector, address))
+      return disk.fault("holds other data");
+  }
+  return {};
+}
+
+Task<Result<>> check_blank(RawDisk& disk, const Layout& layout) {
+  if (auto connected = co_await disk.connect(); !connected) co_return connected;
+  const Result<Buffer> start = co_await disk.read(disk.start(layout));
+  co_return start.and_then([&](const Buffer& sectors) { return check_unused(disk, *sectors); })
+      .and_then([&] { return disk.check_size(layout); });
+}
+
+// Two addresses can lead to one disk, which only a write can show. The sector is blanked again.
+Task<Result<>> check_distinct(std::vector<RawDisk>& targets, uint64_t run) {
+  const Extent blank{Porch::kSpareSector, std::make_shared<const Bytes>(kSectorBytes)};
+  for (size_t place = 0; place + 1 < targets.size(); ++place) {
+    const Extent trace = Porch::trace(Porch::kSpareSector, run);
+    Result<> result = co_await targets[place].write(trace);
+    for (size_t other = place + 1; result && other < targets.size(); ++other) {
+      const Result<Buffer> seen = co_await targets[other].read({trace.first});
+      if (!seen) result = tl::make_unexpected(seen.error());
+      if (seen && **seen == *trace.data)
+        result = targets[other].fault("is disk {} listed twice", place);
+    }
+    const Result<> blanked = co_await targets[place].write(blank);
+    if (!result || !blanked) co_return result ? blanked : result;
+  }
+  co_return {};
+}
+
+// A repair passes no porch, and a format for another sector size has its porch elsewhere.
+Task<Result<>> check_still_unused(RawDisk& disk) {
+  const Result<Buffer> start = co_await disk.read(Range::between(0, Layout::kPorch.end()));
+  co_return start.and_then([&](const Buffer& sectors) { return check_unused(disk, *sectors); });
+}
+
+// Every disk is taken, because another run may list them in another order, or list only some.
+Task<Result<>> take_all(Scheduler& scheduler, std::vector<RawDisk>& targets, uint64_t run) {
+  std::vector<Porch> porches;
+  Result<> result;
+  for (size_t place = 0; result && place < targets.size(); ++place) {
+    result = co_await porches.emplace_back(scheduler, targets[place], run).enter();
+    if (result) result = co_await check_still_unused(targets[place]);
+  }
+  if (result) co_return {};
+  // If this fails too, the next format says what to do.
+  for (Porch& porch : porches) std::ignore = co_await porch.withdraw();
+  co_return result;
+}
+
+Task<> write_body(RawDisk& disk, const std::vector<Extent>& body, Result<>& outcome) {
+  if (Result<> written = co_await disk.write_all(body); !written) outcome = std::move(written);
+}
+
+// The headers go last, so that no host uses a disk that is half formatted.
+Task<Result<>> write_all(Scheduler& scheduler, std::vector<RawDisk>& targets, Cluster cluster) {
+  std::vector<Extent> body{encode_signpost()};
+  std::ranges::copy(encode_filler(cluster.layout), std::back_inserter(body));
+  body.push_back(encode_fresh_hosts(cluster));
+  Result<> result;
+  std::vector<Task<>> writers;
+  writers.reserve(targets.size());
+  for (RawDisk& disk : targets) writers.push_back(write_body(disk, body, result));
+  co_await run_together(scheduler, std::move(writers));
+  for (size_t place = 0; result && place < targets.size(); ++place)
+    result = co_await targets[place].write(encode_headers(cluster, place, targets[place].wwid()));
+  co_return result;
+}
+
+Result<> check_options(size_t disks, const FormatOptions& options) {
+  if (auto counted = check_disk_count(disks); !counted) return counted;
+  if (auto counted = check_host_count(options.hosts); !counted) return counted;
+
+  return options.timers.check();
+}
+
+}  // namespace
+
+HostId host_ids_for(HostId hosts) { return hosts + std::max(kLeastSpareIds, (hosts + 2) / 3); }
+
+SectorNo sectors_needed(const FormatOptions& options) { return layout_for(options).sectors(); }
+
+Task<Result<>> format_disks(Scheduler& scheduler, std::vector<Disk*> disks, FormatOptions options) {
+  Result<> result = check_options(disks.size(), options);
+  if (!result) co_return result;
+  const ClusterId id = scheduler.random();
+  const Cluster cluster{id, static_cast<uint8_t>(disks.size()), options.timers, layout_for(options),
+                        id};
+  std::vector<RawDisk> targets;
+  for (Disk* disk : disks) {
+    result = co_await check_blank(targets.emplace_back(scheduler, *disk, targets.size()),
+                                  cluster.layout);
+    if (!result) co_return result;
+  }
+  const uint64_t run = id | 1;
+  result = co_await check_distinct(targets, run);
+  if (result) result = co_await take_all(scheduler, targets, run);
+  if (result) result = co_await write_all(scheduler, targets, cluster);
+  co_return result;
+}
+
+}  // namespace tenure

@@ -1,0 +1,347 @@
+#include "protocol/admin/maintain.h"
+
+#include <algorithm>
+
+#include "protocol/admin/format.h"
+#include "protocol/admin/version1.h"
+#include "protocol/admin/workbench.h"
+#include "protocol/layout/filler.h"
+#include "protocol/layout/record.h"
+
+namespace tenure {
+namespace {
+
+using State = Label::State;
+
+constexpr Duration kLookEvery = 500ms;
+constexpr Duration kLateRenewal = 1s;
+// No checksum fits it, and it looks neither unused nor unreadable.
+constexpr uint8_t kDamage = 0xdb;
+
+// A disk that is left out may still hold an old holder's image writes. So ID 1 starts life as a
+// dead host that held every lease, and that only the other disks have drained.
+std::vector<Extent> encode_duty_to_drain(const Cluster& cluster, DiskSet drained, size_t depth) {
+  const Layout& layout = cluster.layout;
+  const Stamp stamp{1, 1};
+  ExtentBuilder door(cluster.id, layout.door(1, stamp.epoch));
+  door.begin_sector({stamp.epoch, 0});
+  ExtentBuilder notices(cluster.id, layout.notice_page(1));
+  encode_notices({Notice{.retired = stamp.epoch, .drained = drained}}, notices);
+  Filter filter = Filter::full();
+  filter.raise_depth(depth);
+  ExtentBuilder record(cluster.id, layout.record(1));
+  encode_record({.stamp = stamp,
+                 .left = true,
+                 .highest = cluster.floor,
+                 .renewed = cluster.floor,
+                 .filter = filter,
+                 .host_name = "(before maintenance)"},
+                record);
+  return {door.finish(), notices.finish(), record.finish()};
+}
+
+// A disk that was replaced stays so, and an array that is gone stays gone. A run that starts from
+// sealed disks knows only of those that it has, and then the operator must say so again.
+Marks carry_copies(const Cluster& cluster, std::span<const Remains> disks) {
+  Marks old;
+  for (const Remains& disk : disks) {
+    const Label& label = disk.label;
+    if (label.kind == Label::Kind::kTenure && label.cluster.revision + 1 == cluster.revision)
+      old.merge(disk.marks);
+  }
+  for (const Remains& disk : disks) {
+    uint32_t& copy = old.copies[disk.label.place];
+    copy = std::max(copy, disk.label.copy);
+    copy += copy % 2;
+  }
+  return {.copies = old.copies, .admitted = old.copies};
+}
+
+// Version 2 needs a few MiB more than version 1. Half of the spare IDs may go to make room.
+Layout trim_to_fit(Layout layout, SectorNo size) {
+  for (Layout less = layout; less.host_ids >= layout.host_ids - layout.host_ids / 8;
+       --less.host_ids) {
+    if (less.sectors() <= size) return less;
+  }
+  return layout;
+}
+
+class Maintenance {
+ public:
+  Maintenance(Scheduler& scheduler, const std::vector<Disk*>& disks, MaintenanceOptions options)
+      : scheduler_(scheduler),
+        options_(std::move(options)),
+        bench_(scheduler, disks, options_.without, options_.kill_after),
+        keeper_(uint64_t{options_.machine} << 32 | static_cast<uint32_t>(scheduler.random())) {}
+
+  Task<Chore<Maintained>> run() {
+    Chore<> done = co_await bench_.connect();
+    if (done) done = co_await read_and_plan();
+    if (done) done = co_await look_for_hosts();
+    if (done) done = co_await announce();
+    // A run that was killed may have a label on its way.
+    if (done) done = co_await drain();
+    if (done) done = co_await read_and_plan();
+    if (done) done = co_await clear_the_view();
+    if (done) done = co_await close();
+    if (done) done = co_await await_resets();
+    // Every old host has been reset, so this ends its writes, to its images too.
+    if (done) done = co_await drain();
+    if (done) done = co_await read_disks();
+    if (done) done = co_await seal();
+    // Daemons that were waiting to join see the seal meanwhile, and post on the board no more.
+    if (done) done = co_await drain();
+    if (done) done = co_await convert();
+    if (done) done = co_await rebuild();
+    if (done) done = co_await open();
+    co_return done.map([this] { return result_; });
+  }
+
+ private:
+  Task<Chore<>> read_and_plan() {
+    Chore<> done = co_await bench_.read_labels();
+    if (done) done = as(Setback::kRefused, plan());
+    co_return done ? check_no_run_elsewhere() : done;
+  }
+
+  // Nothing here can stop or outwait its last write, if its machine is paused or has queued that.
+  Chore<> check_no_run_elsewhere() const {
+    const auto is_here = [this](uint64_t keeper) { return keeper >> 32 == options_.machine; };
+    if (options_.take_over || std::ranges::all_of(bench_.keepers(), is_here)) return {};
+    return setback(Setback::kBusy,
+                   "a run on another machine, or from before this one booted, has not finished, "
+                   "and could still damage a disk. Once it has exited, or its machine is powered "
+                   "off, add --take-over");
+  }
+
+  Task<Chore<>> announce() {
+    for (size_t index = 0; index < bench_.size(); ++index) {
+      Label label = bench_.label(index);
+      label.keeper = keeper_;
+      if (Chore<> written = co_await bench_.announce(index, label); !written) co_return written;
+    }
+    co_return {};
+  }
+
+  Label closed(Label label) const {
+    label.state = std::max(label.state, State::kClosed);
+    label.keeper = keeper_;
+    return label;
+  }
+
+  Result<> plan() {
+    const Label& newest = bench_.newest();
+    Cluster& next = result_.cluster = newest.cluster;
+    next.id = scheduler_.random();
+    ++next.revision;
+    Result<Timers> timers = next.timers;
+    if (newest.kind == Label::Kind::kVersion1) timers = version1::carry_over(next.timers);
+    if (options_.timers) timers = *options_.timers;
+    if (!timers) return tl::make_unexpected(timers.error());
+    timers->drain = options_.drain.value_or(next.timers.drain);
+    if (Result<> checked = timers->check(); !checked) return checked;
+    next.timers = *timers;
+    result_.upgraded = bench_.has_version1();
+    if (options_.hosts) {
+      next.layout = {host_ids_for(*options_.hosts)};
+    } else if (result_.upgraded) {
+      next.layout = trim_to_fit(next.layout, bench_.least_size());
+      result_.ids_given_up = newest.cluster.layout.host_ids - next.layout.host_ids;
+    }
+    return bench_.check_size(next.layout).map_error([](const std::string& why) {
+      return why + ". Grow it, or give fewer --hosts";
+    });
+  }
+
+  // If the drain is being lengthened, the arrays need that already.
+  Task<Chore<>> drain() {
+    return bench_.drain(std::max(longest(&Timers::drain), result_.cluster.timers.drain),
+                        depth_of(remains_));
+  }
+
+  Duration longest(Duration Timers::* timer) const {
+    Duration longest{};
+    for (size_t index = 0; index < bench_.size(); ++index)
+      longest = std::max(longest, bench_.label(index).cluster.timers.*timer);
+    return longest;
+  }
+
+  // This spares a running cluster from being closed, even for a moment.
+  Task<Chore<>> look_for_hosts() {
+    if (Chore<> read = co_await read_disks(); !read) co_return read;
+    if (std::ranges::none_of(remains_, &Remains::may_have_hosts)) co_return {};
+    options_.on_step("checking that the hosts that did not leave are dead");
+    co_return co_await watch(remains_, longest(&Timers::renew) + kLateRenewal);
+  }
+
+  Task<Chore<>> read_disks() {
+    auto found = co_await bench_.read();
+    if (!found) co_return tl::make_unexpected(found.error());
+    remains_ = std::move(*found);
+    co_return as(Setback::kUnavailable, check_enough(remains_));
+  }
+
+  // A write mends most unreadable sectors. To a host this one looks damaged, so it is rewritten.
+  Task<Chore<>> clear_the_view() {
+    if (Chore<> read = co_await read_disks(); !read) co_return read;
+    if (!unheard_id(remains_, remains_)) co_return {};
+    const auto damage = std::make_shared<const Bytes>(kSectorBytes, kDamage);
+    for (size_t index = 0; index < bench_.size(); ++index) {
+      for (const Remains::Host& host : remains_[index].hosts) {
+        for (const SectorNo sector : host.unheard) {
+          const Extent extent{sector, damage};
+          if (Chore<> written = co_await bench_.write(index, extent); !written) co_return written;
+        }
+      }
+    }
+    if (Chore<> read = co_await read_disks(); !read) co_return read;
+    co_return check_heard(remains_);
+  }
+
+  Chore<> check_heard(std::span<const Remains> before) const {
+    const std::optional<HostId> id = unheard_id(before, remains_);
+    if (!id) return {};
+    return setback(
+        Setback::kUnavailable,
+        fmt::format("too few disks can be read where ID {} renews, so its host may be running",
+                    *id));
+  }
+
+  Task<Chore<>> close() {
+    const Chore<> done = co_await relabel_each([this](Label& label) { label = closed(label); });
+    if (done) {
+      options_.on_step(fmt::format("closed to hosts, and waiting the fence time of {} s",
+                                   to_seconds(longest(&Timers::fence))));
+    }
+    co_return done;
+  }
+
+  // Any majority shows each renewal, so a host that a majority shows not writing has expired.
+  Task<Chore<>> await_resets() {
+    if (Chore<> read = co_await read_disks(); !read) co_return read;
+    const std::vector<Remains> before = remains_;
+    const Duration fence = longest(&Timers::fence);
+    const Chore<> quiet = co_await watch(before, fence + drift_allowance(fence));
+    co_return quiet ? check_heard(before) : quiet;
+  }
+
+  Task<Chore<>> watch(std::vector<Remains> before, Duration length) {
+    const Time end = scheduler_.now() + length;
+    for (bool last = false; !last;) {
+      co_await scheduler_.sleep_until(std::min(end, scheduler_.now() + kLookEvery));
+      last = scheduler_.now() >= end;
+      if (Chore<> read = co_await read_disks(); !read) co_return read;
+      for (size_t index = 0; index < bench_.size(); ++index) {
+        if (auto host = remains_[index].writer_since(before[index]))
+          co_return co_await give_way(*host, bench_.label(index).cluster);
+      }
+    }
+    co_return {};
+  }
+
+  Task<Chore<>> give_way(std::string host, Cluster running) {
+    scheduler_.reached("maintenance: found a live host");
+    const Chore<> reopened = co_await relabel_each([&](Label& label) {
+      if (label.cluster != running || label.state != State::kClosed) return;
+      label.state = State::kOpen;
+      label.keeper = 0;
+    });
+    if (!reopened) co_return reopened;
+    co_return setback(Setback::kBusy, host + " is running. Every host must leave first");
+  }
+
+  // The floor is on every disk before any record is overwritten.
+  Task<Chore<>> seal() {
+    result_.cluster.floor = floor_of(remains_);
+    for (const Remains& disk : remains_) result_.bad_sectors += disk.bad_sectors();
+    options_.on_step("no host is running, so the disks are being rewritten");
+    return relabel_each([this](Label& label) {
+      // The run that sealed it may have opened a disk, which a later run must not fall behind.
+      if (label.state == State::kSealed && label.kind == Label::Kind::kTenure)
+        label.cluster.revision = result_.cluster.revision - 1;
+      label.state = State::kSealed;
+      label.cluster.floor = result_.cluster.floor;
+      if (label.kind == Label::Kind::kTenure) label.depth = depth_of(remains_);
+    });
+  }
+
+  Task<Chore<>> convert() {
+    for (size_t index = 0; index < bench_.size(); ++index) {
+      Label label = bench_.label(index);
+      if (label.kind != Label::Kind::kVersion1) continue;
+      label.kind = Label::Kind::kTenure;
+      label.cluster.timers = result_.cluster.timers;
+      label.cluster.layout = result_.cluster.layout;
+      if (Chore<> converted = co_await bench_.convert(index, label); !converted)
+        co_return converted;
+    }
+    co_return {};
+  }
+
+  Task<Chore<>> rebuild() {
+    const Cluster& cluster = result_.cluster;
+    std::vector<Extent> extents = encode_filler(cluster.layout);
+    extents.insert(extents.begin(), encode_signpost());
+    extents.push_back(encode_fresh_hosts(cluster));
+    // A disk that missed the last revision may be a retired LUN, on another array than the images.
+    DiskSet drained;
+    for (const Remains& disk : remains_)
+      drained[disk.label.place] = disk.label.cluster.revision + 1 == cluster.revision;
+    if (drained.count() < cluster.disks) {
+      std::ranges::copy(encode_duty_to_drain(cluster, drained, depth_of(remains_)),
+                        std::back_inserter(extents));
+    }
+    ExtentBuilder marks(cluster.id, cluster.layout.marks());
+    encode_marks(carry_copies(cluster, remains_), marks);
+    extents.push_back(marks.finish());
+    for (size_t index = 0; index < bench_.size(); ++index) {
+      for (const Extent& extent : extents) {
+        if (Chore<> written = co_await bench_.write(index, extent); !written) co_return written;
+      }
+    }
+    co_return {};
+  }
+
+  Task<Chore<>> open() {
+    return relabel_each([this, marks = carry_copies(result_.cluster, remains_)](Label& label) {
+      label = {Label::Kind::kTenure, result_.cluster, label.place, marks.copies[label.place]};
+    });
+  }
+
+  Task<Chore<>> relabel_each(std::function<void(Label&)> change) {
+    for (size_t index = 0; index < bench_.size(); ++index) {
+      Label label = bench_.label(index);
+      change(label);
+      if (label == bench_.label(index)) continue;
+      if (Chore<> written = co_await bench_.relabel(index, label); !written) co_return written;
+    }
+    co_return {};
+  }
+
+  Scheduler& scheduler_;
+  const MaintenanceOptions options_;
+  Workbench bench_;
+  const uint64_t keeper_;
+  std::vector<Remains> remains_;
+  Maintained result_;
+};
+
+Result<> check_options(size_t disks, const MaintenanceOptions& options) {
+  if (auto counted = check_disk_count(disks); !counted) return counted;
+  if ((options.without >> disks).any() || options.without.count() > disks / 2)
+    return failure("only a minority of the {} disks that are listed can be left out", disks);
+  if (auto counted = check_host_count(options.hosts.value_or(1)); !counted) return counted;
+  return options.timers ? options.timers->check() : Result<>();
+}
+
+}  // namespace
+
+Task<Chore<Maintained>> maintain(Scheduler& scheduler, std::vector<Disk*> disks,
+                                 MaintenanceOptions options) {
+  if (const Result<> checked = check_options(disks.size(), options); !checked)
+    co_return setback(Setback::kRefused, checked.error());
+  Maintenance maintenance(scheduler, disks, std::move(options));
+  co_return co_await maintenance.run();
+}
+
+}  // namespace tenure

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/scheduler.h"
+#include "protocol/admin/chore.h"
+#include "protocol/layout/header.h"
+
+namespace tenure {
+
+struct MaintenanceOptions {
+  // What is unset stays as it is.
+  std::optional<Timers> timers;  // But for its drain, which suits the arrays and not the hosts.
+  std::optional<Duration> drain;
+  std::optional<HostId> hosts;
+  // Disks to leave out, which must be a minority. They need a repair afterwards.
+  DiskSet without;
+  // Stands for this machine's boot. Runs that share it are paused together, and queue together.
+  uint32_t machine = 0;
+  // The operator's word that any unfinished run on another machine has ended.
+  bool take_over = false;
+  std::function<void(const std::string&)> on_step = [](const std::string&) {};
+  // Has the process killed after that long, even if it is suspended. Zero calls that off.
+  std::function<void(Duration)> kill_after = [](Duration) {};
+};
+
+struct Maintained {
+  Cluster cluster;
+  bool upgraded = false;    // From disk format 1.
+  HostId ids_given_up = 0;  // Spare ones, for which the upgraded disks have no room.
+  size_t bad_sectors = 0;   // Among the doors and records that it replaced.
+};
+
+// Gives a cluster that has no live host a new revision, in which every host ID is free and every
+// generation is higher. It takes a fence time, in which no host can join. Disks of format 1
+// are upgraded.
+//
+// It needs no watchdog, and may be killed or frozen at any point. Running it again starts afresh
+// from what each disk shows, but on another machine only with `take_over`.
+Task<Chore<Maintained>> maintain(Scheduler& scheduler, std::vector<Disk*> disks,
+                                 MaintenanceOptions options);
+
+}  // namespace tenure

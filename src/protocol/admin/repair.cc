@@ -1,0 +1,130 @@
+#include "protocol/admin/repair.h"
+
+#include "protocol/admin/vacancy.h"
+#include "protocol/admin/version1.h"
+#include "protocol/io/other_data.h"
+#include "protocol/io/porch.h"
+#include "protocol/layout/filler.h"
+#include "protocol/trust/admission.h"
+
+namespace tenure {
+namespace {
+
+constexpr size_t kMostWritesAtOnce = 16;
+constexpr Duration kQuickBatch = 1s;
+
+// Sectors of ours are no obstacle: an interrupted repair or a late write leaves them.
+bool holds_other_data(const Bytes& start, ClusterId cluster) {
+  for (SectorNo address = 0; address < start.size() / kSectorBytes; ++address) {
+    const SectorView sector = sector_at(start, address);
+    if (!Layout::scratch().contains(address) && !is_signpost(start, address) &&
+        !is_unused(sector) && !is_intact(sector, cluster, address) &&
+        !Porch::is_trace(sector, address))
+      return true;
+  }
+  return false;
+}
+
+Result<> check_adoptable(const RawDisk& disk, const Bytes& start, const Label& wanted,
+                         uint32_t newest) {
+  const Cluster& cluster = wanted.cluster;
+  Label label = decode_start(start);
+  if (label.kind == Label::Kind::kVersion1)
+    label = version1::decode_headers(start).value_or(Label{});
+  if (label.cluster.disks == 0) {
+    if (holds_other_data(start, cluster.id)) return disk.fault("holds other data");
+    return disk.check_size(cluster.layout);
+  }
+  if (label.cluster.origin != cluster.origin) return disk.fault("belongs to another cluster");
+  if (starts_with_other_data(start))
+    return disk.fault("holds other data, although it has been this cluster's");
+  const bool replaced = label.cluster == cluster && label.copy < newest;
+  const bool missed_upgrade =
+      label.kind == Label::Kind::kVersion1 && label.cluster.revision < cluster.revision;
+  if (label.place != wanted.place || !(replaced || missed_upgrade || label.predates(cluster)))
+    return disk.fault("is not empty: it is this cluster's disk {}", label.place);
+  return disk.check_size(cluster.layout);
+}
+
+Task<Chore<>> examine(RawDisk& disk, const Label& wanted, uint32_t newest) {
+  // Unreadable sectors pass for other data, which is no obstacle on a disk that bears our label.
+  const Result<Buffer> start = co_await disk.read_past_errors(disk.start(wanted.cluster.layout));
+  // A daemon whose requests are stuck on the old LUN cannot see that its address has moved.
+  if (!start)
+    co_return setback(
+        Setback::kUnavailable,
+        start.error() + ". If that address now leads to a new LUN, reload tenured first");
+  co_return as(Setback::kRefused, check_adoptable(disk, **start, wanted, newest));
+}
+
+// The cluster is a disk short meanwhile, so it sends as many at once as the disk takes quickly.
+Task<Chore<>> fill(Scheduler& scheduler, RawDisk& disk, const Layout& layout, Wanted wanted) {
+  const std::vector<Extent> filler = encode_filler(layout);
+  size_t count = 1;
+  for (std::span<const Extent> rest = filler; !rest.empty();) {
+    // The last overlaps the one before, so it goes alone.
+    const auto batch = rest.first(std::clamp<size_t>(rest.size() - 1, 1, count));
+    rest = rest.subspan(batch.size());
+    const Time sent = scheduler.now();
+    const Result<> written = co_await disk.write_together({batch.begin(), batch.end()});
+    if (!written) co_return setback(Setback::kUnavailable, written.error());
+    if (Chore<> still = check_wanted(wanted); !still) co_return still;
+    const bool quick = scheduler.now() - sent < kQuickBatch;
+    count = std::clamp<size_t>(quick ? 2 * count : count / 2, 1, kMostWritesAtOnce);
+  }
+  co_return {};
+}
+
+// The copy number is taken before any disk bears it, or a later repair could give it to another.
+Task<Chore<>> post_marks(Disks& disks, Roster& roster, const Label& label) {
+  const size_t place = label.place;
+  Marks marks = roster.board().marks();
+  marks.lost[place] = std::max(marks.lost[place], marks.healed[place]) + 1;
+  marks.copies[place] = label.copy;
+  roster.board().post(marks);
+  if (co_await await_mark(disks, roster, place, label.copy)) co_return {};
+  co_return setback(Setback::kUnavailable, "the other disks did not take the news of the repair");
+}
+
+// A header of version 1 stays until the new one stands, or an interrupted repair would leave the
+// old table with nothing to show whose it is.
+Task<Chore<>> write_fresh(RawDisk& disk, const Label& label, Marks marks) {
+  const Result<Buffer> old = co_await disk.read_past_errors(Layout::kSignpost);
+  if (!old) co_return setback(Setback::kUnavailable, old.error());
+  ExtentBuilder marked(label.cluster.id, label.cluster.layout.marks());
+  encode_marks(marks, marked);
+  std::vector<Extent> extents{encode_fresh_hosts(label.cluster), marked.finish(),
+                              encode_headers(label)};
+  const bool version1 = decode_signpost(**old).kind == Signpost::Kind::kVersion1;
+  extents.insert(version1 ? extents.end() : extents.begin(), encode_signpost());
+  co_return as(Setback::kUnavailable, co_await disk.write_all(std::move(extents)));
+}
+
+}  // namespace
+
+Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t place, bool vacated,
+                         Wanted wanted) {
+  Label label{Label::Kind::kTenure, disks.cluster(), static_cast<uint8_t>(place),
+              roster.board().marks().next_copy(place)};
+  const uint32_t newest = roster.board().marks().copies[place];
+  RawDisk disk(disks.scheduler(), disks[place].disk(), place);
+  const auto prepare = [&]() -> Task<Chore<>> {
+    Chore<> done = as(Setback::kRefused, co_await disk.connect());
+    if (done) done = co_await examine(disk, label, newest);
+    if (done && !vacated) done = co_await check_vacated(disks, roster, areas, place);
+    // An earlier repair may have writes on their way, its headers among them.
+    if (done) done = as(Setback::kUnavailable, co_await disk.drain(label.cluster.timers.drain));
+    if (done) done = co_await examine(disk, label, newest);
+    co_return done;
+  };
+  Chore<> done = co_await while_wanted(disks.scheduler(), wanted, prepare());
+  // This takes longest, and fails on a full pool, so the old disk is dropped only afterwards.
+  if (done) done = co_await fill(disks.scheduler(), disk, disks.layout(), wanted);
+  if (done) done = co_await post_marks(disks, roster, label);
+  label.wwid = disk.wwid();
+  if (done) done = co_await write_fresh(disk, label, roster.board().marks());
+  disks[place].ping();
+  co_return done;
+}
+
+}  // namespace tenure

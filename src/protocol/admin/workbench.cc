@@ -1,0 +1,233 @@
+#include "protocol/admin/workbench.h"
+
+#include <algorithm>
+
+#include "base/on_exit.h"
+#include "protocol/admin/version1.h"
+#include "protocol/io/other_data.h"
+
+namespace tenure {
+namespace {
+
+Task<> drain_one(Task<Result<>> check, Result<>& outcome) {
+  if (Result<> drained = co_await check; !drained) outcome = std::move(drained);
+}
+
+}  // namespace
+
+Workbench::Workbench(Scheduler& scheduler, const std::vector<Disk*>& disks, DiskSet without,
+                     std::function<void(Duration)> kill_after)
+    : scheduler_(scheduler), kill_after_(std::move(kill_after)), listed_(disks.size()) {
+  for (size_t place = 0; place < disks.size(); ++place) {
+    if (without[place]) continue;
+    places_.push_back(place);
+    disks_.emplace_back(scheduler, *disks[place], place);
+  }
+  labels_.resize(size());
+  signposts_.resize(size());
+}
+
+Task<Chore<>> Workbench::connect() {
+  for (size_t index = 0; index < size(); ++index) {
+    const Result<> connected = co_await disks_[index].connect();
+    if (connected) continue;
+    co_return setback(Setback::kUnavailable,
+                      fmt::format("{}. To go on without it, add --without {}", connected.error(),
+                                  places_[index]));
+  }
+  co_return {};
+}
+
+// While a header of version 1 stands, Tenure 0.1 can use the disk, whatever an interrupted upgrade
+// has put further in. Only one that is from an earlier revision is a late write.
+Task<Result<Label>> Workbench::read_label(size_t index) {
+  const Result<Label> label = co_await disks_[index].read_label();
+  if (!label) co_return label;
+  const Result<Buffer> signpost = co_await disks_[index].read_past_errors(Layout::kSignpost);
+  if (!signpost) co_return tl::make_unexpected(signpost.error());
+  signposts_[index] = *signpost;
+  const std::optional<Label> old = version1::decode_headers(**signpost);
+  if (!old)
+    co_return label->kind == Label::Kind::kVersion1 ? Label{Label::Kind::kOtherData} : label;
+  const bool superseded = label->kind == Label::Kind::kTenure &&
+                          label->cluster.origin == old->cluster.origin &&
+                          label->cluster.revision > old->cluster.revision;
+  co_return superseded || label->kind == Label::Kind::kOtherVersion ? *label : *old;
+}
+
+Task<Chore<>> Workbench::read_labels() {
+  keepers_.clear();
+  for (size_t index = 0; index < size(); ++index) {
+    const Result<Label> label = co_await read_label(index);
+    if (!label) co_return setback(Setback::kUnavailable, label.error());
+    labels_[index] = *label;
+    if (Result<> fits = check_label(index); !fits) co_return as(Setback::kRefused, fits);
+    if (Chore<> ours = co_await check_signatures(index); !ours) co_return ours;
+    if (Chore<> read = co_await read_keepers(index); !read) co_return read;
+  }
+  co_return {};
+}
+
+// An announcement for another revision is a late write.
+Task<Chore<>> Workbench::read_keepers(size_t index) {
+  const Label& first = labels_[index];
+  const bool old = first.kind == Label::Kind::kVersion1;
+  const Result<Buffer> headers =
+      co_await disks_[index].read_past_errors(old ? Layout::kSignpost : Layout::kHeaders);
+  if (!headers) co_return setback(Setback::kUnavailable, headers.error());
+  Bytes alone = **headers;
+  std::fill_n(alone.begin(), kSectorBytes, 0);
+  const Label second =
+      old ? version1::decode_headers(alone).value_or(Label{}) : decode_headers(alone);
+  for (const Label& label : {first, second}) {
+    if (label.keeper != 0 && label.cluster.id == first.cluster.id) keepers_.push_back(label.keeper);
+  }
+  co_return {};
+}
+
+// Format 1 has its header where other programs write, and beside it tables that may need mending.
+Task<Chore<>> Workbench::check_signatures(size_t index) {
+  if (labels_[index].kind == Label::Kind::kVersion1) co_return {};
+  const Result<Buffer> start = co_await disks_[index].read_signatures();
+  if (!start) co_return setback(Setback::kUnavailable, start.error());
+  if (!starts_with_other_data(**start)) co_return {};
+  co_return as(Setback::kRefused,
+               disks_[index].fault("holds other data. If the LUN has been put to another use, add "
+                                   "--without {}. If nobody needs that data, zero the first MiB",
+                                   places_[index]));
+}
+
+Result<> Workbench::check_label(size_t index) const {
+  const Label& label = labels_[index];
+  const RawDisk& disk = disks_[index];
+  if (label.kind == Label::Kind::kOtherVersion)
+    return disk.fault("has a disk format that this version of Tenure does not know");
+  if (label.kind != Label::Kind::kTenure && label.kind != Label::Kind::kVersion1) {
+    return disk.fault("is not a Tenure disk. To go on without it, add --without {}",
+                      places_[index]);
+  }
+  if (label.cluster.origin != labels_.front().cluster.origin)
+    return disk.fault("and disk {} belong to different clusters", places_.front());
+  if (label.cluster.disks != listed_) {
+    return disk.fault("belongs to a cluster of {} disks, but {} are listed", label.cluster.disks,
+                      listed_);
+  }
+  if (label.place != places_[index])
+    return disk.fault("was formatted as disk {}: list each disk once, in that order", label.place);
+  return label.kind == Label::Kind::kTenure ? disk.check_size(label.cluster.layout) : Result<>();
+}
+
+const Label& Workbench::newest() const {
+  const auto progress = [this](const Label& label) {
+    return std::tuple(label.cluster.revision, label.state != Label::State::kSealed,
+                      std::ranges::count(labels_, label.cluster, &Label::cluster));
+  };
+  return *std::ranges::max_element(labels_, {}, progress);
+}
+
+bool Workbench::has_version1() const {
+  return std::ranges::count(labels_, Label::Kind::kVersion1, &Label::kind) > 0;
+}
+
+SectorNo Workbench::least_size() const {
+  return std::ranges::min_element(disks_, {}, &RawDisk::size)->size();
+}
+
+Result<> Workbench::check_size(const Layout& layout) const {
+  for (const RawDisk& disk : disks_) {
+    if (Result<> fits = disk.check_size(layout); !fits) return fits;
+  }
+  return {};
+}
+
+Task<Chore<>> Workbench::check_labels_unchanged() {
+  for (size_t index = 0; index < size(); ++index) {
+    const Result<Label> label = co_await read_label(index);
+    if (!label) co_return setback(Setback::kUnavailable, label.error());
+    if (*label == labels_[index]) continue;
+    scheduler_.reached("maintenance: gave way to another run");
+    co_return setback(Setback::kBusy, "another run of maintenance has taken over");
+  }
+  co_return {};
+}
+
+Task<Result<Remains>> Workbench::read_remains(size_t index) {
+  const Label& label = labels_[index];
+  if (label.state == Label::State::kSealed) co_return Remains{label};
+  const Layout& layout = label.cluster.layout;
+  const bool old = label.kind == Label::Kind::kVersion1;
+  const Result<Buffer> read = co_await disks_[index].read_past_errors(
+      old ? version1::survey(layout.host_ids) : layout.front());
+  co_return read.map([&](const Buffer& sectors) {
+    return old ? version1::decode_remains(label, *sectors) : decode_remains(label, *sectors);
+  });
+}
+
+Task<Chore<std::vector<Remains>>> Workbench::read() {
+  std::vector<Remains> found;
+  for (size_t index = 0; index < size(); ++index) {
+    Result<Remains> remains = co_await read_remains(index);
+    if (!remains) co_return setback(Setback::kUnavailable, remains.error());
+    found.push_back(std::move(*remains));
+  }
+  const Chore<> unchanged = co_await check_labels_unchanged();
+  co_return unchanged.map([&] { return std::move(found); });
+}
+
+Task<Chore<>> Workbench::write(size_t index, Extent extent) {
+  const auto fence = [](const Label& label) { return label.cluster.timers.fence; };
+  kill_after_(fence(std::ranges::min(labels_, {}, fence)));
+  const OnExit spared([this] { kill_after_(0s); });
+  if (Chore<> unchanged = co_await check_labels_unchanged(); !unchanged) co_return unchanged;
+  co_return as(Setback::kUnavailable, co_await disks_[index].write(std::move(extent)));
+}
+
+Extent Workbench::headers_for(size_t index, const Label& label) const {
+  return label.kind == Label::Kind::kVersion1 ? version1::relabel(*signposts_[index], label)
+                                              : encode_headers(label);
+}
+
+Task<Chore<>> Workbench::announce(size_t index, Label label) {
+  const Extent both = headers_for(index, label);
+  const Extent second{both.first + 1, std::make_shared<const Bytes>(
+                                          both.data->begin() + kSectorBytes, both.data->end())};
+  if (Chore<> written = co_await write(index, second); !written) co_return written;
+  // The first copy may be bad.
+  if (co_await read_label(index) == label) labels_[index] = label;
+  co_return {};
+}
+
+Task<Chore<>> Workbench::relabel(size_t index, Label label) {
+  // No host of the old revision runs any more, so this is how a cluster moves to copies of its
+  // LUNs.
+  if (label.cluster.id != labels_[index].cluster.id) label.wwid = disks_[index].wwid();
+  const Chore<> written = co_await write(index, headers_for(index, label));
+  if (written) labels_[index] = label;
+  co_return written;
+}
+
+// The old header goes last, as until then it is the only one that has the floor.
+Task<Chore<>> Workbench::convert(size_t index, Label label) {
+  Chore<> written = co_await write(index, encode_headers(label));
+  if (written) written = co_await write(index, encode_signpost());
+  if (written) labels_[index] = label;
+  co_return written;
+}
+
+Range Workbench::probes(size_t index) const {
+  const Label& label = labels_[index];
+  return label.kind == Label::Kind::kVersion1 ? version1::probes(label.cluster.layout.host_ids)
+                                              : Layout::scratch();
+}
+
+Task<Chore<>> Workbench::drain(Duration least, size_t writes) {
+  Result<> outcome;
+  std::vector<Task<>> checks;
+  checks.reserve(size());
+  for (size_t index = 0; index < size(); ++index)
+    checks.push_back(drain_one(disks_[index].drain(least, probes(index), writes), outcome));
+  co_await run_together(scheduler_, std::move(checks));
+  co_return as(Setback::kUnavailable, std::move(outcome));
+}
+
+}  // namespace tenure

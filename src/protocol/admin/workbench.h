@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "protocol/admin/chore.h"
+#include "protocol/admin/remains.h"
+#include "protocol/io/raw_disk.h"
+
+namespace tenure {
+
+// The disks that one run of maintenance works on.
+//
+// No watchdog fences that run, so it may freeze, and wake after another has finished. It therefore
+// writes one thing at a time, and only while every label is as it last left it. If it freezes
+// between that check and the write, it is killed before another run has waited its fence time.
+// Only if its whole machine stops can that write be late. It has an old label or an old checksum,
+// so hosts never believe it. But it does damage, so each run first announces itself.
+class Workbench {
+ public:
+  Workbench(Scheduler& scheduler, const std::vector<Disk*>& disks, DiskSet without,
+            std::function<void(Duration)> kill_after);
+
+  Task<Chore<>> connect();
+  // Fails unless they are one cluster's disks, in order, and hold nobody else's data.
+  Task<Chore<>> read_labels();
+
+  // These count only the disks that are not left out.
+  size_t size() const { return disks_.size(); }
+  const Label& label(size_t index) const { return labels_[index]; }
+  // Of the revision that is furthest on.
+  const Label& newest() const;
+  // Of the runs that had announced themselves, and not finished, when the labels were read.
+  const std::vector<uint64_t>& keepers() const { return keepers_; }
+  bool has_version1() const;
+  SectorNo least_size() const;
+  Result<> check_size(const Layout& layout) const;
+
+  Task<Chore<std::vector<Remains>>> read();
+  Task<Chore<>> write(size_t index, Extent extent);
+  Task<Chore<>> relabel(size_t index, Label label);
+  // Writes only the header's second copy, which nothing goes by while the first is good. So this
+  // write alone does no harm if it is late.
+  Task<Chore<>> announce(size_t index, Label label);
+  // Takes a sealed disk of version 1 to that label, which is sealed too.
+  Task<Chore<>> convert(size_t index, Label label);
+  Task<Chore<>> drain(Duration least, size_t writes);
+
+ private:
+  Task<Result<Label>> read_label(size_t index);
+  Task<Chore<>> read_keepers(size_t index);
+  Extent headers_for(size_t index, const Label& label) const;
+  Task<Result<Remains>> read_remains(size_t index);
+  // Where a drain check may write.
+  Range probes(size_t index) const;
+  Task<Chore<>> check_labels_unchanged();
+  Result<> check_label(size_t index) const;
+  Task<Chore<>> check_signatures(size_t index);
+
+  Scheduler& scheduler_;
+  const std::function<void(Duration)> kill_after_;
+  size_t listed_;
+  std::vector<size_t> places_;
+  std::vector<RawDisk> disks_;
+  std::vector<Label> labels_;
+  std::vector<uint64_t> keepers_;
+  std::vector<Buffer> signposts_;  // As last read. In version 1 these are the headers.
+};
+
+}  // namespace tenure

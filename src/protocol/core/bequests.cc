@@ -1,0 +1,59 @@
+#include "protocol/core/bequests.h"
+
+#include <algorithm>
+
+namespace tenure {
+
+Task<std::optional<Bequests>> read_bequests(Disks& disks, const Roster& roster, HostId id) {
+  const Record& record = roster.record(id);
+  if (roster.drained(id) == disks.all() || roster.hidden().contains(id) || record.area_sectors == 0)
+    co_return std::nullopt;
+  if (roster.disputes().outranked_filter(id)) co_return std::nullopt;
+  const Range area{disks.layout().area(id), record.area_sectors};
+  const Stamp stamp = record.stamp;
+  const bool inherited = record.inherited;
+  ReadOptions options(From::kMajority);
+  options.enough = stamp;
+  const Reading reading = co_await read(disks, area, options);
+  std::vector<Entry> entries;
+  for (SectorNo sector = area.first; sector < area.end(); ++sector) {
+    const std::optional<SectorView> copy = reading.newest(sector);
+    if (!copy || stamp_of(*copy) < stamp || stamp_of(*copy).writer() != stamp.writer())
+      co_return std::nullopt;
+    decode_entries(*copy, entries);
+  }
+  if (inherited && !lists_bequests(entries)) co_return std::nullopt;
+  // No lease has an empty name. With this one, a list of no leases differs from no list.
+  Bequests bequests{{"", DiskSet()}};
+  for (const Entry& entry : entries) {
+    if (entry.is_bequest() || entry.unended_writes().any())
+      bequests[std::string(entry.lease)] |= entry.image_disks & disks.all();
+  }
+  co_return bequests;
+}
+
+std::vector<Entry> entries_for(const Bequests& bequests) {
+  std::vector<Entry> entries;
+  for (const auto& [lease, image_disks] : bequests) {
+    entries.push_back({.lease = lease,
+                       .state = EntryState::kValue,
+                       .image_disks = image_disks,
+                       .pid = static_cast<uint32_t>(bequests.size())});
+  }
+  return entries;
+}
+
+// A bequest never moves or changes, so a count shows whether a read has missed one.
+bool lists_bequests(std::span<const Entry> entries) {
+  const auto first = std::ranges::find_if(entries, &Entry::is_bequest);
+  return first != entries.end() &&
+         std::cmp_equal(std::ranges::count_if(entries, &Entry::is_bequest), first->pid);
+}
+
+DiskSet bequeathed(std::span<const Entry> entries, std::string_view lease) {
+  const auto found = std::ranges::find_if(
+      entries, [&](const Entry& entry) { return entry.is_bequest() && entry.lease == lease; });
+  return found != entries.end() ? found->image_disks : DiskSet();
+}
+
+}  // namespace tenure

@@ -1,0 +1,218 @@
+#include "protocol/core/board.h"
+
+#include <algorithm>
+
+namespace tenure {
+namespace {
+
+bool covers(const NoticePage& page, const NoticePage& losses) {
+  return std::ranges::equal(page, losses, [](const Notice& notice, const Notice& loss) {
+    return notice.claimed >= loss.claimed && notice.highest >= loss.highest;
+  });
+}
+
+}  // namespace
+
+Board::Board(Disks& disks, std::function<void(HostId)> on_news)
+    : disks_(disks),
+      on_news_(std::move(on_news)),
+      pages_(disks.layout().board().count),
+      retired_at_(pages_.size() * Layout::kNoticesPerPage + 1, kLongAgo) {
+  for (size_t place = 0; place < disks.size(); ++place) tasks_.spawn(write_due(place));
+}
+
+bool Board::learn(HostId id, const Notice& notice) {
+  Notice& known = pages_[page_of(id)].notices[Layout::place_in_notice_page(id)];
+  const Notice before = known;
+  known.merge(notice);
+  if (!known.has_the_verdict_of(before)) retired_at_[id] = disks_.scheduler().now();
+  highest_ = std::max(highest_, known.highest);
+  if (known == before) return false;
+  on_news_(id);
+  return true;
+}
+
+void Board::absorb(const Reading& reading) {
+  if (reading.contains(disks_.layout().marks())) absorb_marks(reading);
+  for (size_t index = 0; index + 1 < pages_.size(); ++index) {
+    if (reading.contains(disks_.layout().board().first + index)) {
+      absorb_page(reading, index);
+    }
+  }
+}
+
+void Board::absorb_page(const Reading& reading, size_t index) {
+  const SectorNo sector = disks_.layout().board().first + index;
+  Page& page = pages_[index];
+  std::array<std::optional<NoticePage>, kMaxDisks> copies;
+
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    if (!reading.intact(sector)[place]) continue;
+    const NoticePage& copy = copies[place].emplace(decode_notices(reading.copy(place, sector)));
+    if (copy == page.notices) continue;
+    for (size_t i = 0; i < copy.size(); ++i) learn(index * copy.size() + i + 1, copy[i]);
+  }
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    if (!reading.answered()[place]) continue;
+    page.lacking[place] = copies[place] != page.notices;
+    page.lacking_losses[place] = !covers(copies[place].value_or(NoticePage()), page.losses);
+  }
+}
+
+void Board::absorb_marks(const Reading& reading) {
+  const SectorNo sector = disks_.layout().marks();
+  std::array<std::optional<Marks>, kMaxDisks> copies;
+  Marks found;
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    if (!reading.intact(sector)[place]) continue;
+    found.merge(copies[place].emplace(decode_marks(reading.copy(place, sector))));
+  }
+  learn(found);
+  marks_seen_on_ |= reading.answered();
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    // The comparers' counts keep rising, and nothing is lost with them.
+    if (copies[place]) copies[place]->compared = marks_.compared;
+    // A repair repeats its own summons.
+    if (copies[place]) copies[place]->summons = marks_.summons;
+    if (reading.answered()[place]) pages_.back().lacking[place] = copies[place] != marks_;
+  }
+}
+
+void Board::learn(const Marks& marks) {
+  const Marks before = marks_;
+  marks_.merge(marks);
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    uint32_t& newest = marks_.copies[place];
+    if (disks_[place].session() != 0) newest = std::max(newest, disks_[place].label().copy);
+    disks_[place].note_copies(newest, marks_.admitted[place]);
+    // The loss may have broken no connection of ours.
+    if (marks_seen_on_.any() && marks_.lost[place] > before.lost[place])
+      disks_[place].restart_session();
+    disks_[place].set_stale(marks_.stale(place));
+  }
+  disks_.set_gone(disks_.where([this](size_t d) { return marks_.gone(d); }));
+}
+
+void Board::set_armed(bool armed) {
+  armed_ = armed;
+  for (size_t place = 0; place < disks_.size(); ++place) disks_[place].set_armed(armed);
+  if (armed) return mend();
+  for (size_t index = 0; index + 1 < pages_.size(); ++index)
+    pages_[index].lacking |= std::exchange(pages_[index].due, {});
+  due_ = pages_.back().due;
+}
+
+void Board::note_joined() {
+  joined_ = true;
+  set_armed(true);
+}
+
+void Board::note_loss(HostId id, const Notice& notice) {
+  Page& page = pages_[page_of(id)];
+  const Notice before = loss(id);
+  page.losses[Layout::place_in_notice_page(id)].merge(notice);
+  if (loss(id) != before) page.lacking_losses = disks_.all();
+}
+
+void Board::drop_loss(HostId id) {
+  Page& page = pages_[page_of(id)];
+  page.losses[Layout::place_in_notice_page(id)] = {};
+  if (page.losses == NoticePage()) page.lacking_losses.reset();
+}
+
+bool Board::owes_a_loss() const {
+  return std::ranges::any_of(
+      pages_, [this](const Page& page) { return disks_.is_majority(page.lacking_losses); });
+}
+
+void Board::post(HostId id, const Notice& notice) {
+  learn(id, notice);
+  make_due(pages_[page_of(id)], disks_.all());
+}
+
+void Board::rename(HostId id, Generation highest) {
+  Notice notice = (*this)[id];
+  notice.highest = highest;
+  const Time retired_at = retired_at_[id];
+  post(id, notice);
+  retired_at_[id] = retired_at;
+}
+
+void Board::post(const Marks& marks) {
+  learn(marks);
+  make_due(pages_.back(), disks_.all());
+}
+
+void Board::make_due(Page& page, DiskSet places) {
+  if (!armed_ && &page != &pages_.back()) {
+    page.lacking |= places;
+    return;
+  }
+  page.due |= places;
+  due_ |= places;
+  posted_.notify();
+}
+
+bool Board::lacking(size_t place) const {
+  return std::ranges::any_of(pages_, [&](const Page& page) { return page.lacking[place]; });
+}
+
+void Board::mend(size_t part, size_t parts) {
+  for (size_t index = part % parts; index < pages_.size(); index += parts) {
+    if (Page& page = pages_[index]; page.lacking.any()) make_due(page, page.lacking);
+  }
+}
+
+std::vector<Extent> Board::take_due(size_t place) {
+  std::vector<Extent> extents;
+  for (size_t index = 0; index < pages_.size(); ++index) {
+    Page& page = pages_[index];
+    if (!page.due[place]) continue;
+    page.due[place] = page.lacking[place] = page.lacking_losses[place] = false;
+    if (&page == &pages_.back() && !marks_seen_on_[place]) {
+      page.lacking[place] = true;
+      continue;
+    }
+    ExtentBuilder out(disks_.cluster().id, disks_.layout().board().first + index);
+    if (&page == &pages_.back()) {
+      encode_marks(marks_, out);
+    } else {
+      encode_notices(page.notices, out);
+    }
+    extents.push_back(out.finish());
+  }
+  due_[place] = false;
+  return extents;
+}
+
+// A daemon that has just resumed would otherwise wipe out marks that it has not seen.
+Task<> Board::read_marks(size_t place) {
+  const Range sector{disks_.layout().marks()};
+  Reading reading(disks_.cluster(), sector, disks_.scheduler().now());
+  if (Buffer found = co_await disks_[place].read(sector, Lane::kUrgent)) {
+    reading.add(place, std::move(found));
+    absorb_marks(reading);
+  }
+}
+
+// A write that fails is not retried: the next look at the page shows whether it is still needed.
+Task<> Board::write_due(size_t place) {
+  Link& link = disks_[place];
+  for (;;) {
+    co_await posted_.until([&] { return due_[place]; });
+    // A write that stuck in a silent disk would keep a host with no ID from disarming.
+    co_await disks_.changed().until(
+        [&] { return link.may_write(disks_.layout().board()) && (joined_ || !link.trouble()); });
+    // So would one to a disk that answers only reads. A probe that sticks there does not.
+    if (armed_ && !joined_) {
+      co_await link.write(make_probes(disks_.scheduler(), Layout::scratch(), 1), Lane::kUrgent,
+                          Link::Contents::kSame);
+    }
+    if (pages_.back().due[place] && !marks_seen_on_[place]) co_await read_marks(place);
+    // The pages are encoded after the wait for a turn, as a late one could hide more.
+    co_await link.queue().admit(Lane::kUrgent);
+    if (due_[place]) co_await link.write(take_due(place), Lane::kUrgent);
+  }
+}
+
+}  // namespace tenure

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/io/disks.h"
+#include "protocol/io/reading.h"
+#include "protocol/layout/notices.h"
+
+namespace tenure {
+
+// The verdicts and stale marks that hosts share, so that few need to find them out for themselves.
+// Any one disk's copy is believed, and copies are merged, so no majority is needed.
+class Board {
+ public:
+  // `on_news` is told of each ID whose notice changes.
+  Board(Disks& disks, std::function<void(HostId)> on_news);
+
+  const Notice& operator[](HostId id) const {
+    return pages_[page_of(id)].notices[Layout::place_in_notice_page(id)];
+  }
+  // When this host learned that the ID's retired epoch had ended.
+  Time retired_at(HostId id) const { return retired_at_[id]; }
+
+  // Adds to what this host knows. Returns whether any of it was news.
+  bool learn(HostId id, const Notice& notice);
+  void learn(const Marks& marks);
+  void absorb(const Reading& reading);
+
+  // Notices are written only while the watchdog is armed. Otherwise a write of an old page could
+  // land at any time, and wipe out the last word of a lost record.
+  void set_armed(bool armed);
+  void note_joined();
+  bool has_joined() const { return joined_; }
+
+  // Learns it, and tells the disks.
+  void post(HostId id, const Notice& notice);
+  // For a verdict on a blind claimant: names a later record of the same host, and keeps the drains.
+  void rename(HostId id, Generation highest);
+  // A loss is a notice of what too few disks hold. Others must hear it before they trust one blind.
+  const Notice& loss(HostId id) const {
+    return pages_[page_of(id)].losses[Layout::place_in_notice_page(id)];
+  }
+  void note_loss(HostId id, const Notice& notice);
+  void drop_loss(HostId id);
+  // Whether too few disks were last seen to have such a notice.
+  bool owes_a_loss() const;
+  const Marks& marks() const { return marks_; }
+  void post(const Marks& marks);
+  // The highest generation that the notices tell of.
+  Generation highest() const { return highest_; }
+
+  // Whether the disk was last seen to lack something known here.
+  bool lacking(size_t place) const;
+  // Rewrites the pages that were last seen to lack something known here: all, or one in `parts`.
+  void mend(size_t part = 0, size_t parts = 1);
+
+ private:
+  // One sector. The last is the marks'.
+  struct Page {
+    NoticePage notices;
+    DiskSet lacking;
+    DiskSet due;
+    NoticePage losses;
+    DiskSet lacking_losses;
+  };
+
+  static size_t page_of(HostId id) { return (id - 1) / Layout::kNoticesPerPage; }
+  void absorb_page(const Reading& reading, size_t index);
+  void absorb_marks(const Reading& reading);
+  void make_due(Page& page, DiskSet places);
+  std::vector<Extent> take_due(size_t place);
+  Task<> read_marks(size_t place);
+  Task<> write_due(size_t place);
+
+  Disks& disks_;
+  std::function<void(HostId)> on_news_;
+  std::vector<Page> pages_;
+  std::vector<Time> retired_at_;
+  Marks marks_;
+  DiskSet marks_seen_on_;
+  bool joined_ = false;
+  bool armed_ = false;
+  Generation highest_ = 0;
+  DiskSet due_;
+  Signal posted_{disks_.scheduler()};
+  Tasks tasks_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,148 @@
+#include "protocol/core/claim.h"
+
+#include "protocol/io/roll_call.h"
+
+namespace tenure {
+namespace {
+
+// Lamport's splitter, run on each disk. Of those who find the door open, only the last to have
+// written its nonce can read it back, and whoever writes a nonce after that finds the door closed.
+class Claim {
+ public:
+  Claim(Disks& disks, Roster& roster, const Recovery& recovery, HostId id, Epoch epoch, Time armed)
+      : disks_(disks),
+        roster_(roster),
+        recovery_(recovery),
+        scheduler_(disks.scheduler()),
+        id_(id),
+        armed_(armed),
+        half_closed_(roster.newest_epoch(id) >= epoch),
+        door_{epoch, 0},
+        nonce_{epoch, scheduler_.random()} {}
+
+  Task<bool> run() {
+    const Time began = scheduler_.now();
+    tasks_.spawn(contend());
+    co_await progress_.until(
+        [this] { return won() || !disks_.is_majority(~lost_ & disks_.all()); });
+    // A door that is closed on every disk stays closed when one disk is lost.
+    const Time now = scheduler_.now();
+    co_await progress_.until([this] { return (disks_.answering() & ~won_ & ~lost_).none(); },
+                             now + (now - began) + 10ms);
+    // A win on a disk that then forgot must not combine with a later win on another.
+    co_return won() && co_await RollCall(disks_, won_, sessions_).hear_majority(kNever);
+  }
+
+ private:
+  bool won() const { return disks_.is_majority(won_); }
+
+  Task<> contend() {
+    // Having seen the next door open while armed, we are reset before the one after it is used.
+    // A disk that forgets after this look may have reopened a door, so only these sessions count.
+    for (size_t place = 0; place < disks_.size(); ++place)
+      sessions_[place] = disks_[place].session();
+    const Epoch tolerated = half_closed_ ? door_.epoch : door_.epoch - 1;
+    // The look may have waited for a disk to be trusted blind, and then proves nothing yet.
+    const bool known = co_await look_at_doors(tolerated) && recovery_.has_leave_to_claim();
+    if (!known || roster_.newest_epoch(id_) > tolerated) {
+      scheduler_.reached("claim: the door was closed");
+      lost_ = disks_.all();
+      progress_.notify();
+      co_return;
+    }
+    roster_.drain_for(id_, disks_.all());
+    for (size_t place = 0; place < disks_.size(); ++place) tasks_.spawn(contend_on(place));
+  }
+
+  // Returns whether the roster now has every door that is closed on a majority. A claimant writes
+  // its nonce first, so that shows how far one bad door can have got.
+  Task<bool> look_at_doors(Epoch tolerated) {
+    const Range doors = disks_.layout().doors(id_);
+    const ReadOptions options(From::kWhole, Lane::kUrgent);
+    if ((co_await roster_.read(doors, options)).proves(doors)) co_return true;
+    const SectorNo nonce = disks_.layout().nonce(id_);
+    const Reading reading = co_await roster_.read(Ranges(Range{nonce}).add(doors), options);
+    const DiskSet excused = reading.intact(nonce) & ~reading.at_least(nonce, {tolerated + 1, 0}) &
+                            (reading.intact(doors.first) | reading.intact(doors.first + 1));
+    co_return reading.proves(doors.first, excused) && reading.proves(doors.first + 1, excused);
+  }
+
+  Task<> contend_on(size_t place) {
+    // A disk whose check is only a little behind may yet be needed.
+    co_await disks_.changed().until(
+        [&] { return roster_.drained(id_)[place] || !disks_.taking_writes()[place]; });
+    // A write that stuck in a silent disk would keep a claimant that lost from disarming.
+    co_await disks_.changed().until([&] {
+      const Link& link = disks_[place];
+      return !roster_.drained(id_)[place] || link.session() == 0 || link.label_read() >= armed_;
+    });
+    const bool drained = roster_.drained(id_)[place] && disks_[place].session() == sessions_[place];
+    // Nobody may win a half-closed epoch. Closing it everywhere lets it be retired.
+    if (drained && half_closed_) {
+      scheduler_.reached("claim: closed a half-closed door");
+      co_await write(disks_[place], disks_.layout().door(id_, door_.epoch), door_);
+    }
+    const bool won = drained && !half_closed_ && co_await split(disks_[place]);
+    (won && disks_[place].admitted() ? won_ : lost_).set(place);
+
+    progress_.notify();
+  }
+
+  Task<bool> split(Link& link) {
+    const SectorNo nonce = disks_.layout().nonce(id_);
+    const SectorNo door = disks_.layout().door(id_, door_.epoch);
+    const uint64_t session = link.session();
+    if (!co_await write(link, nonce, nonce_)) co_return false;
+    const std::optional<Stamp> found = co_await read(link, door);
+    if (found && found->epoch >= door_.epoch) co_return false;
+    // A bad door may have been closed, so that disk is lost. Closing it mends it for later claims.
+    if (link.session() != session || !co_await write(link, door, door_) || !found) co_return false;
+    co_return co_await read(link, nonce) == nonce_&& link.session() == session;
+  }
+
+  // A claimant that loses is reset if a write is stuck on another disk, so one error must not cost
+  // it this one. A late copy of a nonce could make two winners, so the first must have ended.
+  Task<bool> write(Link& link, SectorNo sector, Stamp stamp) {
+    const uint64_t session = link.session();
+    const std::vector extents{
+        ExtentBuilder(disks_.cluster().id, sector).begin_sector(stamp).finish()};
+    if (co_await link.write(extents, Lane::kUrgent)) co_return true;
+    const auto is_over = [&] { return link.session() != session || link.has_ended({sector}); };
+    co_await disks_.changed().until(is_over, armed_ + disks_.timers().expiry / 4);
+    if (link.session() != session) co_return false;
+    scheduler_.reached("claim: sent a write again");
+    co_return co_await link.write(extents, Lane::kUrgent);
+  }
+
+  Task<std::optional<Stamp>> read(Link& link, SectorNo sector) {
+    const Buffer data = co_await link.read({sector}, Lane::kUrgent);
+    if (!data || !is_intact(sector_at(*data, 0), disks_.cluster().id, sector))
+      co_return std::nullopt;
+    co_return stamp_of(sector_at(*data, 0));
+  }
+
+  Disks& disks_;
+  Roster& roster_;
+  const Recovery& recovery_;
+  Scheduler& scheduler_;
+  const HostId id_;
+  const Time armed_;
+  const bool half_closed_;  // A failed claim has closed this door on some disk.
+  const Stamp door_;
+  const Stamp nonce_;
+  DiskSet won_;
+  DiskSet lost_;
+  RollCall::Sessions sessions_{};
+  Signal progress_{scheduler_};
+  Tasks tasks_;
+};
+
+}  // namespace
+
+Task<bool> claim(Disks& disks, Roster& roster, const Recovery& recovery, HostId id, Epoch epoch,
+                 Time armed) {
+  Claim claim(disks, roster, recovery, id, epoch, armed);
+  co_return co_await claim.run();
+}
+
+}  // namespace tenure

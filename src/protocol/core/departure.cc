@@ -1,0 +1,52 @@
+#include "protocol/core/departure.h"
+
+namespace tenure {
+namespace {
+
+constexpr Duration kLookEvery = 50ms;
+
+DiskSet writing(const Disks& disks) {
+  return disks.where([&](size_t d) { return disks[d].is_writing(); });
+}
+
+Task<bool> let_go(Disks& disks) {
+  co_await disks.let_go_of_writes();
+  co_return true;
+}
+
+// Each try stops the renewals, so it may use up only half of the time that is left.
+Task<> end_writes(Disks& disks, Roster& roster, Membership& member) {
+  Scheduler& scheduler = disks.scheduler();
+  roster.board().set_armed(false);
+  for (;;) {
+    member.withhold_from(disks.all());
+    const Time now = scheduler.now();
+    const Time limit = member.live() ? now + (member.expiry() - now) / 2 : kNever;
+    if (co_await with_deadline(scheduler, limit, let_go(disks))) co_return;
+    DiskSet stuck = writing(disks);
+    for (const size_t place : places_in(stuck)) {
+      scheduler.log(LogLevel::kWarning,
+                    "this host cannot leave until the kernel gives back a write to disk {}, and "
+                    "renews on the other disks meanwhile",
+                    place);
+    }
+    do {
+      member.withhold_from(stuck);
+      co_await scheduler.sleep(kLookEvery);
+    } while ((stuck &= writing(disks)).any());
+  }
+}
+
+}  // namespace
+
+Task<> sign_off_and_end_writes(Disks& disks, Roster& roster, Membership& member) {
+  // A host that has said that it left cannot resume after a crash, so a known wait comes first.
+  if ((writing(disks) & ~disks.answering()).any()) {
+    co_await end_writes(disks, roster, member);
+    member.withhold_from({});
+  }
+  co_await member.sign_off();
+  co_await end_writes(disks, roster, member);
+}
+
+}  // namespace tenure

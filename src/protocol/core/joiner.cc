@@ -1,0 +1,315 @@
+#include "protocol/core/joiner.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "protocol/core/bequests.h"
+#include "protocol/core/claim.h"
+#include "protocol/core/predecessor.h"
+#include "protocol/core/rings.h"
+#include "protocol/core/verdicts.h"
+#include "protocol/io/identify.h"
+
+namespace tenure {
+namespace {
+
+constexpr Duration kBoardPoll = 250ms;
+constexpr Duration kWritePoll = 5ms;
+constexpr Duration kLabelPoll = 1s;
+// Hosts that boot together, or wait for the same verdicts, start their claims this far apart.
+constexpr Duration kSpreadPerId = 250us;
+constexpr Duration kLongestBackOff = 2s;
+constexpr size_t kMostWatched = 64;
+// An urgent read gets at least this many sectors in each round trip.
+constexpr int64_t kSectorsInARoundTrip = 256;
+
+}  // namespace
+
+Joiner::Joiner(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery,
+               std::string host_name, std::optional<HostId> wanted_id)
+    : disks_(disks),
+      roster_(roster),
+      watchdog_(watchdog),
+      recovery_(recovery),
+      scheduler_(disks.scheduler()),
+      host_name_(std::move(host_name)),
+      wanted_id_(wanted_id),
+      candidates_(wanted_id ? 1 : roster.size()) {
+  std::iota(candidates_.begin(), candidates_.end(), wanted_id.value_or(1));
+  const size_t first =
+      scheduler_.random() % ((candidates_.size() - 1) / kMostWatched + 1) * kMostWatched;
+  const auto watched = std::span(candidates_).subspan(first);
+  watched_.assign(watched.begin(), watched.begin() + std::min(watched.size(), kMostWatched));
+}
+
+Task<Result<std::unique_ptr<Membership>>> Joiner::join() {
+  std::optional<Result<std::unique_ptr<Membership>>> outcome;
+  Signal ended(scheduler_);
+  Tasks trying;
+  trying.spawn([](auto task, auto& outcome, Signal& ended) -> Task<> {
+    outcome.emplace(co_await task);
+    ended.notify();
+  }(keep_trying(), outcome, ended));
+
+  while (
+      !co_await ended.until([&] { return outcome.has_value(); }, scheduler_.now() + kLabelPoll)) {
+    disks_.ping_all();
+    const Result<> open =
+        disks_.is_majority(disks_.closed())
+            ? failure("maintenance began before this host had joined: start tenured again")
+            : check_revision(disks_);
+    if (open) continue;
+    scheduler_.reached("join: gave way to maintenance");
+    trying.cancel();
+    co_await stand_down();
+    co_return tl::make_unexpected(open.error());
+  }
+  co_return std::move(*outcome);
+}
+
+Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
+  if (wanted_id_ && (*wanted_id_ < 1 || *wanted_id_ > roster_.size())) {
+    co_return failure("there is no host ID {}: the IDs are 1 to {}", *wanted_id_, roster_.size());
+  }
+
+  // The audit that this waits for is also the first survey.
+  const auto audited = [this] {
+    return disks_.is_majority(disks_.trusted()) && recovery_.first_audit() != kNever;
+  };
+  while (!co_await disks_.changed().until(audited, scheduler_.now() + kBoardPoll)) {
+    co_await pass_on_losses();
+    // Disks that were restored to different moments are unshared until the old hosts' verdicts.
+    const bool unshared = disks_.where([this](size_t d) { return disks_[d].unshared(); }).any();
+    if (unshared) co_await judge_due(disks_, roster_, every_id());
+  }
+  surveyed_ = recovery_.first_audit();
+  for (Duration back_off{};;) {
+    co_await wait_for_an_id();
+    co_await recovery_.await_leave_to_claim();
+    const Duration spread = kSpreadPerId * roster_.size() + back_off;
+    co_await scheduler_.sleep(scheduler_.random_up_to(spread));
+    // Hosts that boot together would all go for the same one, so each does so only once.
+    std::optional<HostId> id = back_off == 0us ? pick_damaged() : std::nullopt;
+    if (!id) id = pick();
+    if (!id) continue;
+    const Time began = scheduler_.now();
+    auto joined = co_await try_for(*id);
+    if (!joined || *joined) co_return joined;
+    scheduler_.reached("join: lost a claim");
+    // Claims that overlap can all lose, which wastes the ID for a fence time.
+    back_off = std::min(2 * (back_off + (scheduler_.now() - began)), kLongestBackOff);
+    const Layout& layout = disks_.layout();
+    co_await roster_.read(layout.doors(*id), From::kMajority);
+    // Rivals have probably taken other IDs too, which would otherwise be tried one by one.
+    co_await roster_.read(layout.table(), From::kOne);
+  }
+}
+
+bool Joiner::claimable(HostId id, bool half_closed) const {
+  const bool open =
+      half_closed ? !roster_.newest_is_closed(id) : roster_.retired(id, roster_.newest_epoch(id));
+  // A claim that is lost on a disk that takes no writes wastes the ID for a fence time.
+  return open && disks_.is_majority(roster_.drained(id) & disks_.taking_writes()) &&
+         !roster_.disputes().is_open(id);
+}
+
+// A door that is closed on only a minority may be a rival's claim under way, so it comes last.
+std::optional<HostId> Joiner::pick() const {
+  if (roster_.missed_a_replacement()) return std::nullopt;
+  for (const bool half_closed : {false, true}) {
+    std::vector<HostId> ids;
+    std::ranges::copy_if(candidates_, std::back_inserter(ids),
+                         [&](HostId id) { return claimable(id, half_closed); });
+    if (!ids.empty()) return ids[scheduler_.random() % ids.size()];
+  }
+  return std::nullopt;
+}
+
+// Only an ID's holder can rewrite its bad sectors. The claim may lose the disk that has them.
+std::optional<HostId> Joiner::pick_damaged() const {
+  if (roster_.missed_a_replacement() ||
+      !disks_.is_everything(disks_.trusted() & disks_.answering()))
+    return std::nullopt;
+  const auto damaged = std::ranges::find_if(
+      candidates_, [this](HostId id) { return recovery_.is_damaged(id) && claimable(id, false); });
+  return damaged != candidates_.end() ? std::optional(*damaged) : std::nullopt;
+}
+
+std::vector<HostId> Joiner::every_id() const {
+  std::vector<HostId> ids(roster_.size());
+  std::iota(ids.begin(), ids.end(), 1);
+  return ids;
+}
+
+// After a power loss nobody else is watching, so a joiner gives verdicts of its own.
+Task<> Joiner::survey() {
+  const Layout& layout = disks_.layout();
+  surveyed_ = scheduler_.now();
+  co_await judge_due(disks_, roster_, watched_);
+  if (pick()) co_return;
+  Ranges ranges;
+  for (const HostId id : watched_) ranges.add(layout.doors(id));
+  add_rings(add_records(ranges.add(layout.board()), layout, watched_), layout, watched_, 1);
+  const From from = roster_.missed_a_replacement() ? From::kAll : From::kSettled;
+  co_await roster_.read(ranges, {from, Lane::kHint});
+}
+
+Task<> Joiner::wait_for_an_id() {
+  if (std::ranges::all_of(candidates_, [this](HostId id) { return roster_.in_use(id); })) {
+    scheduler_.log(LogLevel::kWarning,
+                   "waiting: {} is in use, until a fence time after its host last renewed",
+                   wanted_id_ ? fmt::format("host ID {}", *wanted_id_) : "every host ID");
+  }
+  for (co_await pass_on_losses(); !pick(); co_await pass_on_losses()) {
+    Time next_survey = surveyed_ + disks_.timers().renew;
+    for (const HostId id : watched_) {
+      if (roster_.verdict_due(id) > surveyed_)
+        next_survey = std::min(next_survey, roster_.verdict_due(id));
+    }
+    for (const HostId id : candidates_) {
+      if (!roster_.in_use(id)) roster_.drain_for(id, disks_.all());
+    }
+    const Time wake = std::min(next_survey, scheduler_.now() + kBoardPoll);
+    if (co_await roster_.changed().until([this] { return pick().has_value(); }, wake)) break;
+    if (wake == next_survey) {
+      co_await survey();
+    } else {
+      co_await roster_.read(disks_.layout().board(), {From::kOne, Lane::kHint});
+    }
+  }
+}
+
+// Hosts that boot after a power loss may trust a disk blind before any of them has joined.
+Task<> Joiner::pass_on_losses() {
+  const Timers& timers = disks_.timers();
+  const Time now = scheduler_.now();
+  if (!roster_.board().owes_a_loss() || !disks_.is_majority(disks_.answering())) {
+    pass_on_at_ = kNever;
+    co_return;
+  }
+  // Most hosts then find that another has done it.
+  if (pass_on_at_ == kNever) pass_on_at_ = now + scheduler_.random_up_to(timers.fence / 8);
+  if (now < pass_on_at_) co_return;
+  pass_on_at_ = kNever;
+  co_await recovery_.drop_false_losses();
+  if (roster_.board().owes_a_loss()) co_await post_while_armed();
+}
+
+Task<> Joiner::post_while_armed() {
+  const Time start = scheduler_.now();
+  if (!co_await arm(start)) co_return;
+  scheduler_.reached("join: armed to post what a majority lacks");
+  roster_.board().set_armed(true);
+  const auto posting = [this] {
+    const DiskSet writing = disks_.where([this](size_t d) { return disks_[d].is_writing(); });
+    return roster_.board().owes_a_loss() || (writing & disks_.answering()).any();
+  };
+  while (posting() && scheduler_.now() < start + disks_.timers().expiry / 2)
+    co_await scheduler_.sleep(kWritePoll);
+  co_await stand_down();
+}
+
+Task<Result<>> Joiner::arm(Time start) {
+  arming_ = std::make_shared<Answer<Result<>>>(scheduler_);
+  watchdog_.arm(start + disks_.timers().fence, disks_.timers(),
+                [answer = arming_](Result<> r) { answer->set(std::move(r)); });
+  Result<> armed = co_await arming_->get();
+  arming_.reset();
+  armed_ = armed.has_value();
+  co_return armed;
+}
+
+Task<Result<std::unique_ptr<Membership>>> Joiner::try_for(HostId id) {
+  const Timers& timers = disks_.timers();
+  const Epoch epoch = roster_.board()[id].retired + 1;
+  const Time start = scheduler_.now();
+  if (const Result<> armed = co_await arm(start); !armed)
+    co_return failure("the watchdog cannot be armed: {}", armed.error());
+
+  // A claim waits out a stall, as one that is given up cannot disarm while a
+  // write is stuck. Otherwise the rest of the expiry is time enough to disarm.
+  const Time give_up = start + timers.expiry * 3 / 4;
+  auto member = co_await with_deadline(scheduler_, give_up, take(id, epoch, start));
+  if (member && *member) co_return std::move(*member);
+  co_await stand_down();
+  co_return nullptr;
+}
+
+// Returns null if the ID was not won, or cannot be used.
+Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time armed) {
+  const Disks::Hurry hurry(disks_);
+  const uint8_t replacements = roster_.board().marks().replacements();
+  const Time blind_since = disks_.blind_since();
+  co_await await_open_cluster();
+  if (!co_await claim(disks_, roster_, recovery_, id, epoch, armed)) co_return nullptr;
+
+  // A win on a disk that has been replaced counts for nothing.
+  co_await roster_.read(news_of_replacements(), From::kMajority);
+  if (roster_.board().marks().replacements() != replacements || roster_.missed_a_replacement())
+    co_return nullptr;
+
+  const std::optional<TakenOffers> taken = co_await read_predecessor(disks_, roster_, id);
+  const Bequests bequests = (co_await read_bequests(disks_, roster_, id)).value_or(Bequests());
+  if (!taken || roster_.disputes().is_open(id)) co_return nullptr;
+  // The verdict on this unused epoch clears the notice's drains.
+  if (roster_.disputes().doubts_drains(id)) co_return nullptr;
+  auto member = std::make_unique<Membership>(disks_, roster_, watchdog_, recovery_, id, epoch,
+                                             host_name_, armed);
+  for (const auto& [lease, offer] : *taken)
+    member->write({.lease = lease, .state = EntryState::kSpent, .taken = offer.generation},
+                  offer.sector);
+  for (const Entry& bequest : entries_for(bequests)) member->write(bequest);
+  const bool blind = std::max(blind_since, disks_.blind_since()) != kLongAgo;
+  if (!co_await member->establish(blind)) co_return nullptr;
+  co_return member;
+}
+
+// The table, or as much as slow disks leave time for. A new disk counts only once every live host's
+// record tells of it, so any one of those will do.
+Ranges Joiner::news_of_replacements() const {
+  const Layout& layout = disks_.layout();
+  const int64_t round_trips = disks_.timers().expiry / 16 / std::max(disks_.latency(), 1us);
+  const auto count = static_cast<HostId>(
+      std::min<int64_t>(std::max<int64_t>(round_trips, 1) * kSectorsInARoundTrip, roster_.size()));
+  const std::vector<HostId>& live = roster_.live_ids();
+  const HostId first =
+      std::min<HostId>(live.empty() ? 1 : live.front(), roster_.size() - count + 1);
+  return Ranges(layout.board()).add({layout.record(first), count});
+}
+
+// Call it once armed. Maintenance closes the cluster and then waits a fence time, so it sees this
+// host write, or the host has been reset by then.
+Task<> Joiner::await_open_cluster() {
+  const Time armed = scheduler_.now();
+  disks_.ping_all();
+  co_await disks_.changed().until([&] {
+    const DiskSet read = disks_.where([&](size_t d) { return disks_[d].label_read() >= armed; });
+    return disks_.is_majority(read & disks_.usable() & ~disks_.closed());
+  });
+}
+
+Task<> Joiner::stand_down() {
+  roster_.board().set_armed(false);
+  if (arming_) armed_ = (co_await arming_->get()).has_value();
+  arming_.reset();
+  // A host with no ID writes the marks unarmed too, so nobody relies on a reset to end that write.
+  if (armed_) co_await disarm(disks_, watchdog_, {disks_.layout().marks()});
+  armed_ = false;
+}
+
+std::string Joiner::obstacle() const {
+  if (surveyed_ == kLongAgo || pick()) return "it is still joining";
+  if (roster_.missed_a_replacement())
+    return "a disk has been replaced: check this host's addresses";
+  if (wanted_id_) return fmt::format("host ID {} is in use, or was until lately", *wanted_id_);
+  return fmt::format("all {} host IDs are in use, or were until lately", roster_.size());
+}
+
+Task<> disarm(Disks& disks, Watchdog& watchdog, Range spared) {
+  co_await disks.let_go_of_writes(spared);
+  const auto answer = std::make_shared<Answer<bool>>(disks.scheduler());
+  watchdog.disarm([answer] { answer->set(true); });
+  co_await answer->get();
+}
+
+}  // namespace tenure

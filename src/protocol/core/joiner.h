@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "protocol/core/membership.h"
+
+namespace tenure {
+
+// Finds a host ID that can be claimed, and claims it. It waits unarmed while there is none.
+class Joiner {
+ public:
+  Joiner(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery,
+         std::string host_name, std::optional<HostId> wanted_id);
+
+  // Fails only if the watchdog cannot be armed, the wanted ID does not exist, or maintenance
+  // begins, after which the timers and the layout may be others.
+  Task<Result<std::unique_ptr<Membership>>> join();
+  // Ends an attempt whose join() was cancelled.
+  Task<> stand_down();
+
+  // Why the host has not joined yet.
+  std::string obstacle() const;
+
+ private:
+  Task<Result<std::unique_ptr<Membership>>> keep_trying();
+  bool claimable(HostId id, bool half_closed) const;
+  std::optional<HostId> pick() const;
+  std::optional<HostId> pick_damaged() const;
+  std::vector<HostId> every_id() const;
+  Task<> survey();
+  Task<> wait_for_an_id();
+  Task<> pass_on_losses();
+  Task<> post_while_armed();
+  Task<Result<>> arm(Time start);
+  Task<Result<std::unique_ptr<Membership>>> try_for(HostId id);
+  Task<std::unique_ptr<Membership>> take(HostId id, Epoch epoch, Time armed);
+  Ranges news_of_replacements() const;
+  Task<> await_open_cluster();
+
+  Disks& disks_;
+  Roster& roster_;
+  Watchdog& watchdog_;
+  Recovery& recovery_;
+  Scheduler& scheduler_;
+  const std::string host_name_;
+  const std::optional<HostId> wanted_id_;
+  std::vector<HostId> candidates_;
+  std::vector<HostId> watched_;  // The candidates that this host judges for itself.
+  Time surveyed_ = kLongAgo;
+  Time pass_on_at_ = kNever;
+  std::shared_ptr<Answer<Result<>>> arming_;
+  bool armed_ = false;
+};
+
+// Lets go of every write, and only then disarms. For `spared`, see Disks::let_go_of_writes.
+Task<> disarm(Disks& disks, Watchdog& watchdog, Range spared = {0, 0});
+
+}  // namespace tenure

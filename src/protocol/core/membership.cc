@@ -1,0 +1,280 @@
+#include "protocol/core/membership.h"
+
+#include "protocol/core/doors.h"
+#include "protocol/trust/summons.h"
+#include "protocol/trust/witnesses.h"
+
+namespace tenure {
+namespace {
+
+constexpr Duration kSignOffPatience = 2s;
+constexpr Duration kVouchedLag = 1s;
+constexpr int kEarlyLooks = 8;
+constexpr uint64_t kHighestTag = (1U << Stamp::kTagBits) - 1;
+// A pulse covers up the loss of the one before, so that is looked for just ahead of it. A loss in
+// between goes unseen by this host, so the gap is only as long as the disks need.
+constexpr Duration kLeastReadBackLead = 5ms;
+constexpr Duration kMostReadBackLead = 100ms;
+
+// The claim already keeps rivals out, so the grant goes first, and a quick release saves the write.
+bool confirms_claim(const Entry* old, const Entry& entry) {
+  return old != nullptr && old->state == EntryState::kClaiming &&
+         entry.state == EntryState::kHeld && old->generation == entry.generation;
+}
+
+// A hidden record could cover any lease. A dead host's offers are void.
+Filter filter_to_inherit(const Roster& roster, HostId id) {
+  Filter filter = roster.record(id).filter;
+  if (roster.hidden().contains(id)) filter |= Filter::full();
+  const std::optional<Filter> outranked = roster.disputes().outranked_filter(id);
+  filter |= outranked.value_or(Filter());
+  filter.rule_out(EntryState::kOffered);
+  if (outranked || roster.record(id).stamp.tag() != 0) filter.note_claimant();
+  return filter;
+}
+
+// A host whose disks are slow to come back renews that much sooner, to ride out as long a cut.
+Duration renewal_interval(const Disks& disks) {
+  Duration lag{};
+  for (size_t place = 0; place < disks.size(); ++place)
+    lag = std::max(lag, disks[place].disk().reconnection_lag());
+  return std::max(disks.timers().renew - lag, disks.timers().renew / 2);
+}
+
+Duration read_back_lead(const Disks& disks) {
+  return std::clamp(2 * disks.latency(), kLeastReadBackLead, kMostReadBackLead);
+}
+
+}  // namespace
+
+Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery,
+                       HostId id, Epoch epoch, std::string host_name, Time armed)
+    : disks_(disks),
+      roster_(roster),
+      watchdog_(watchdog),
+      recovery_(recovery),
+      scheduler_(disks.scheduler()),
+      id_(id),
+      record_{.stamp = {epoch, 0}, .host_name = std::move(host_name)},
+      inherited_(filter_to_inherit(roster, id)),
+      forerunners_(roster.disputes().forerunners(id)),
+      ledger_(std::max(roster.floor(), roster.record(id).highest)),
+      date_(armed),
+      renewed_(scheduler_.now()),
+      mirror_(disks, {[this](Mirror::Version version) { return compose(version); },
+                      [this](size_t place) { return may_write(place); },
+                      [this](size_t d) {
+                        return disks_[d].has_ended({disks_.layout().record(id_)}) &&
+                               disks_[d].has_ended(area());
+                      },
+                      [&recovery](size_t place) { recovery.report_loss(place); },
+                      [this] { commit_progress(); }}),
+      pulses_(disks, id,
+              {[this](size_t place) { return may_write(place); }, [this] { return expiry(); },
+               [&recovery](size_t place) { recovery.report_loss(place); },
+               [this] { commit_progress(); }}) {}
+
+// The new disk waits for this, so it does not wait for the next renewal.
+Task<> Membership::acknowledge_replacements() {
+  for (uint8_t said = record_.replacements;; mirror_.touch()) {
+    const auto heard = [this] { return roster_.board().marks().replacements(); };
+    co_await disks_.changed().until([&] { return heard() != said; });
+    said = heard();
+  }
+}
+
+// A daemon that keeps crashing may never send a second pulse.
+Task<> Membership::note_early_testimony() {
+  while (testimony_.is_early()) {
+    co_await scheduler_.sleep(disks_.timers().renew / kEarlyLooks);
+    testimony_.look();
+    commit_progress();
+  }
+}
+
+bool Membership::may_write(size_t place) const {
+  return !paused_ && !withheld_[place] && live() && roster_.drained(id_)[place];
+}
+
+DiskSet Membership::draining() const {
+  return disks_.where([this](size_t d) {
+    return disks_[d].has_stray_writes({disks_.layout().record(id_)}) ||
+           disks_[d].has_stray_writes(area());
+  });
+}
+
+bool Membership::write(const Entry& entry, size_t sector) {
+  const bool confirms = confirms_claim(ledger_.find(entry.lease), entry);
+  if (!ledger_.put(entry, sector)) return false;
+  if (confirms) {
+    mirror_.touch_later();
+  } else {
+    mirror_.touch();
+  }
+  return true;
+}
+
+void Membership::erase(std::string_view lease) {
+  if (ledger_.drop(lease)) mirror_.touch();
+}
+
+void Membership::set_watching(const std::string& lease, bool watching) {
+  ledger_.set_watching(lease, watching);
+  mirror_.touch();
+}
+
+void Membership::vouch() {
+  if (record_.vouched + kVouchedLag.count() < record_.renewed) mirror_.touch();
+}
+
+Task<> Membership::vouch_for_renewal() {
+  co_await mirror_.await_majority(mirror_.touch());
+  vouch();
+}
+
+Generation Membership::saved() const {
+  const Extent& record = mirror_.saved();
+  return record.data ? decode_record(sector_at(*record.data, 0)).highest : saved_before_;
+}
+
+void Membership::send_pulse() {
+  // On this word peers grant through those disks again, so they must be able to find every entry.
+  const DiskSet shared = disks_.all() & ~disks_.disowned();
+  const DiskSet holders = mirror_.holders(mirror_.newest());
+  if (disks_.is_majority(holders) || holders == shared) disowned_ = disks_.all();
+  disowned_ &= disks_.disowned();
+  const Testimony::Word word = testimony_.give();
+  pulses_.send({.stamp = {epoch(), record_.renewal},
+                .clock = roster_.clock().at(renewed_),
+                .interval = renewed_ - date_,
+                .saved = saved(),
+                .disowned = disowned_,
+                .heard = heard_disks(disks_),
+                .comparison = recovery_.last_comparison(),
+                .tag = tag(),
+                .sees = word.sees,
+                .forerunners = forerunners_,
+                .seen_on = word.disks,
+                .watches = parts_watched(disks_, roster_),
+                .lately_used = disks_lately_used(disks_)});
+}
+
+void Membership::limit_drains(DiskSet checked) {
+  roster_.limit_drains(id_, epoch() - 1,
+                       inherited_.stems_from_a_claimant() ? checked : disks_.all());
+}
+
+Task<bool> Membership::establish(bool claimed_blind) {
+  limit_drains(roster_.checked(id_));
+  if (claimed_blind)
+    mirror_.start_after((1 + scheduler_.random() % kHighestTag) << Stamp::kCountBits);
+  roster_.drain_for(id_, disks_.all());
+  send_pulse();
+  co_return co_await mirror_.await_majority(mirror_.touch(), expiry()) &&
+      co_await pulses_.await_majority() && live();
+}
+
+// Peers ignore one pulse that a majority of their disks lacks, though this host may have counted it
+// on snapshots. A second shows them that, so it goes while the shared disks can still be reached.
+bool Membership::must_renew_at_once() const {
+  return disks_.is_majority(disks_.deserted()) && renewals_while_deserted_ < 2;
+}
+
+Task<bool> Membership::live_until(Time time) {
+  co_await roster_.changed().until([this] { return has_verdict() || must_renew_at_once(); }, time);
+  co_return !has_verdict();
+}
+
+Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal) {
+  const Timers& timers = disks_.timers();
+  Tasks chores;
+  chores.spawn(acknowledge_replacements());
+  chores.spawn(answer_summonses(disks_, roster_, pulses_));
+  chores.spawn(note_early_testimony());
+  chores.spawn(keep_noting_verdicts());
+  for (size_t place = 0; place < disks_.size(); ++place)
+    chores.spawn(
+        keep_mending_doors(disks_, place, id_, epoch(), [=, this] { return may_write(place); }));
+  // The first interval is cut short at random, to spread out hosts that booted together.
+  Time due = resumed() ? resumed_ : date_ + scheduler_.random_up_to(renewal_interval(disks_));
+  while (co_await live_until(due - read_back_lead(disks_))) {
+    pulses_.read_back();
+    mirror_.read_back();
+    if (!co_await live_until(due)) break;
+    // The next pulse must be able to name every disk.
+    const auto has_spread = [this] { return (disks_.answering() & ~pulses_.holders()).none(); };
+    if (must_renew_at_once() && !renewing_)
+      co_await disks_.changed().until(has_spread, scheduler_.now() + Link::kLongestLag);
+    // A retry keeps its number and its date, even in another daemon.
+    if (!std::exchange(renewing_, true)) {
+      ++record_.renewal;
+      renewed_ = scheduler_.now();
+      renewals_while_deserted_ =
+          disks_.is_majority(disks_.deserted()) ? renewals_while_deserted_ + 1 : 0;
+    }
+    const Time sent = renewed_;
+    // A verdict on a stray holder of the ID can take drains off the board.
+    roster_.drain_for(id_, disks_.all() & ~roster_.drained(id_));
+    send_pulse();
+    // Presenters go by the record, which must not look like a dead host's.
+    if (ledger_.has_offers()) chores.spawn(vouch_for_renewal());
+    // An answer that comes after the expiry revives nothing.
+    if (!co_await pulses_.await_majority() || !live()) break;
+    date_ = sent;
+    renewing_ = false;
+    watchdog_.extend(date_ + timers.fence);
+    note_peers();
+    if (note_depth()) mirror_.touch();
+    commit_progress();
+    scheduler_.log(LogLevel::kDebug, "renewal {} acknowledged", record_.renewal);
+    on_renewal({record_.renewal, due, sent, scheduler_.now(), pulses_.holders()});
+    due = date_ + renewal_interval(disks_);
+  }
+}
+
+// Returns whether it has risen.
+bool Membership::note_depth() {
+  const uint64_t before = depth_;
+  for (size_t place = 0; place < disks_.size(); ++place)
+    depth_ = std::max<uint64_t>(depth_, disks_[place].disk().queue_depth());
+  return depth_ > before;
+}
+
+Task<> Membership::sign_off() {
+  record_.left = true;
+  co_await mirror_.await_majority(mirror_.touch(), scheduler_.now() + kSignOffPatience);
+}
+
+void Membership::withhold_from(DiskSet disks) {
+  if (std::exchange(withheld_, disks) != disks) disks_.changed().notify();
+}
+
+std::vector<Extent> Membership::compose(Mirror::Version version) {
+  // The duty to drain for a predecessor passes on with its filter, until every disk has done so.
+  if (roster_.checked(id_) == disks_.all()) {
+    inherited_ = {};
+    ledger_.drop_bequests();
+  }
+  if (const Extent& saved = mirror_.saved(); saved.data)
+    record_.vouched = std::max(record_.vouched, decode_record(sector_at(*saved.data, 0)).renewed);
+  record_.stamp.version = version;
+  record_.inherited = !inherited_.empty();
+  record_.misses_a_disk = !disks_.is_everything(disks_.taking_writes());
+  record_.filter = inherited_;
+  record_.replacements = roster_.board().marks().replacements();
+  if (tag() != 0) roster_.clock().next();  // See Disputes::as_hearsay.
+  record_.highest = roster_.clock().next();
+  record_.renewed = std::max(record_.renewed, roster_.clock().at(renewed_));
+  ExtentBuilder record(disks_.cluster().id, disks_.layout().record(id_));
+  ExtentBuilder area(disks_.cluster().id, disks_.layout().area(id_));
+  ledger_.compose(record_, area);
+  note_depth();
+  record_.filter.raise_depth(depth_);
+  if (const uint32_t depth = record_.filter.depth(); depth > roster_.board().marks().depth)
+    roster_.board().post(Marks{.depth = depth});
+  encode_record(record_, record);
+  if (record_.area_sectors == 0) return {record.finish()};
+  return {record.finish(), area.finish()};
+}
+
+}  // namespace tenure

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <functional>
+
+#include "protocol/core/ledger.h"
+#include "protocol/core/pulses.h"
+#include "protocol/core/roster.h"
+#include "protocol/io/mirror.h"
+#include "protocol/notebook.h"
+#include "protocol/trust/recovery.h"
+#include "protocol/trust/testimony.h"
+#include "protocol/vitals.h"
+#include "protocol/watchdog.h"
+
+namespace tenure {
+
+// One epoch of one host ID, from a won claim to its end: the record, its renewals, and the expiry.
+class Membership {
+ public:
+  // `armed` is when the watchdog was armed for the claim. It is the date of renewal 0.
+  // The roster must hold the ID's last record, read from a majority since its verdict.
+  Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery, HostId id,
+             Epoch epoch, std::string host_name, Time armed);
+
+  HostId id() const { return id_; }
+  Epoch epoch() const { return record_.stamp.epoch; }
+  Time expiry() const { return date_ + disks_.timers().expiry; }
+  // A verdict on a running host means that some disk has lied. Its leases may have moved already.
+  bool has_verdict() const { return roster_.retired(id_, epoch()); }
+  bool live() const { return scheduler_.now() < expiry() && !has_verdict(); }
+  Holder as_holder(Generation generation, bool shared = false) const {
+    return {id_, epoch(), record_.host_name, generation, shared};
+  }
+
+  const Ledger& ledger() const { return ledger_; }
+  // What the ID's earlier holders may have had, until every disk has drained for them.
+  const Filter& inherited() const { return inherited_; }
+  // These change the ledger, and start to write it. `write` fails if there is no room.
+  bool write(const Entry& entry, size_t sector = 0);
+  void erase(std::string_view lease);
+  void set_watching(const std::string& lease, bool watching);
+  // Writes again if the record, now on a majority, vouches for much less than it could.
+  void vouch();
+  Mirror& mirror() { return mirror_; }
+  const Pulses& pulses() const { return pulses_; }
+  // The disks on which its entries cannot change until a write that failed has drained.
+  DiskSet draining() const;
+
+  // Returns whether the record and the first pulse reached a majority before the expiry.
+  Task<bool> establish(bool claimed_blind);
+  // Returns at the expiry, or on reading its own verdict.
+  Task<> keep_renewing(std::function<void(const Renewal&)> on_renewal);
+
+  // Says that this host has left, if the disks allow it soon.
+  Task<> sign_off();
+  // From now on it begins no write to those disks, and may to the others.
+  void withhold_from(DiskSet disks);
+
+  struct Identity {
+    Cluster cluster;
+    HostId id = 0;
+    Epoch epoch = 0;
+    std::string host_name;
+  };
+  // Unset if the notebook's last daemon had not joined, or had left.
+  static std::optional<Identity> identity_in(const Notebook& notebook);
+  // Call one of these before anything is granted. `resume` is for a membership of that identity,
+  // and the last daemon must have ended.
+  void keep_in(Notebook& notebook);
+  void resume(Notebook& notebook);
+  Notebook& notebook() { return *notebook_; }
+  bool resumed() const { return resumed_ != kNever; }
+
+  // A daemon renews before it has drained for its predecessor's last write. Waits for that too, for
+  // as long as it takes on healthy disks.
+  Task<> await_first_write();
+  // Starts no more writes. Returns whether a successor could write to a majority at once.
+  Task<bool> pause(Time deadline);
+  void unpause();
+
+ private:
+  void note_sectors();
+  void note_peers();
+  void note_progress();
+  void commit_progress();
+  void restore_ledger(const Notebook& notebook);
+  Task<> acknowledge_replacements();
+  Task<> note_early_testimony();
+  Task<> keep_noting_verdicts();
+  bool may_write(size_t place) const;
+  Range area() const { return {disks_.layout().area(id_), Layout::kAreaSectors}; }
+  bool must_renew_at_once() const;
+  Task<bool> live_until(Time time);
+  void limit_drains(DiskSet checked);
+  void send_pulse();
+  bool note_depth();
+  Task<> vouch_for_renewal();
+  Generation saved() const;
+  uint32_t tag() const { return Stamp{epoch(), mirror_.progress().composed}.tag(); }
+  std::vector<Extent> compose(Mirror::Version version);
+
+  Disks& disks_;
+  Roster& roster_;
+  Watchdog& watchdog_;
+  const Recovery& recovery_;
+  Scheduler& scheduler_;
+  const HostId id_;
+  Record record_;
+  uint64_t depth_ = 0;  // The most requests that this host could have in flight to one array.
+  Filter inherited_;
+  Pulse::Forerunners forerunners_;
+  Testimony testimony_{disks_, roster_};
+  Ledger ledger_;
+  Time date_;              // When the last renewal that a majority acknowledged was first sent.
+  Time renewed_;           // When the newest renewal was, acknowledged or not.
+  bool renewing_ = false;  // The newest is not acknowledged yet.
+  DiskSet disowned_;       // As the pulses tell it.
+  uint64_t renewals_while_deserted_ = 0;
+  DiskSet withheld_;
+  bool paused_ = false;
+  Notebook* notebook_ = nullptr;
+  Time resumed_ = kNever;
+  Generation saved_before_ = 0;  // What saved() was in the last daemon.
+  Mirror mirror_;
+  Pulses pulses_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,181 @@
+// What a membership keeps in the notebook, and how a new daemon carries on from it.
+
+#include "protocol/core/membership.h"
+#include "protocol/core/sightings_notes.h"
+
+namespace tenure {
+namespace {
+
+using Kind = Notebook::Kind;
+
+std::string_view text_of(const Extent& extent) {
+  return {reinterpret_cast<const char*>(extent.data->data()), extent.data->size()};
+}
+
+Bytes bytes_of(std::string_view text, size_t sectors) {
+  Bytes bytes(text.begin(), text.end());
+  bytes.resize(sectors * kSectorBytes);
+  return bytes;
+}
+
+}  // namespace
+
+std::optional<Membership::Identity> Membership::identity_in(const Notebook& notebook) {
+  auto notes = notebook.inherited(Kind::kMember);
+  if (notes.empty()) return std::nullopt;
+  Identity identity;
+  std::string_view headers;
+  notes.begin()->second.get(headers, identity.id, identity.epoch, identity.host_name);
+  identity.cluster = decode_headers(bytes_of(headers, Layout::kHeaders.count)).cluster;
+  return identity;
+}
+
+void Membership::keep_in(Notebook& notebook) {
+  notebook_ = &notebook;
+  notebook.put(Kind::kMember, "", text_of(encode_headers(disks_.cluster(), 0)), id_, epoch(),
+               record_.host_name);
+  notebook.before_each_commit([this] { note_sectors(); });
+  note_progress();
+}
+
+// Sectors are noted as the disks have them, so whatever an entry holds is kept, and in its place.
+void Membership::note_sectors() {
+  for (const size_t index : ledger_.take_changed_sectors()) {
+    ExtentBuilder sector(0, 0);
+    ledger_.compose_sector(index, {}, sector);
+    notebook_->put(Kind::kEntries, std::to_string(index), static_cast<uint64_t>(index),
+                   text_of(sector.finish()));
+  }
+}
+
+void Membership::commit_progress() {
+  if (notebook_ == nullptr) return;
+  // A host that has said that it left holds nothing, and must not come back.
+  record_.left ? notebook_->clear() : note_progress();
+  notebook_->commit();
+}
+
+// Between renewals, a note that is one pulse behind still dates the next by its interval.
+void Membership::note_peers() {
+  if (notebook_ != nullptr) note_sightings(roster_, *notebook_);
+}
+
+Task<> Membership::keep_noting_verdicts() {
+  for (std::vector<Disputes::Verdict> noted;;) {
+    co_await roster_.changed().until(
+        [&] { return notebook_ != nullptr && roster_.disputes().undrained_verdicts() != noted; });
+    noted = roster_.disputes().undrained_verdicts();
+    notebook_->put(Kind::kVerdicts, "",
+                   std::string_view(reinterpret_cast<const char*>(noted.data()),
+                                    noted.size() * sizeof noted[0]));
+    commit_progress();
+  }
+}
+
+void Membership::note_progress() {
+  const Time now = scheduler_.now();
+  const Mirror::Progress& progress = mirror_.progress();
+  const std::string_view inherited(reinterpret_cast<const char*>(&inherited_),
+                                   inherited_.empty() ? 0 : sizeof inherited_);
+  notebook_->put(Kind::kProgress, "", date_, renewed_, record_.renewal, renewing_, record_.changes,
+                 std::max(record_.highest, roster_.clock().at(now)), now, record_.renewed,
+                 record_.vouched, progress.composed, progress.acknowledged, progress.unended,
+                 roster_.checked(id_), inherited, roster_.board().marks().copies,
+                 roster_.board().marks().admitted, progress.acknowledged_by, depth_);
+  notebook_->put(Kind::kPulses, "", pulses_.progress(), saved(), disks_.disowned(), disowned_,
+                 disks_.deserted() & ~disks_.disowned(), roster_.divergence().split_by(),
+                 forerunners_, testimony_.note());
+}
+
+void Membership::resume(Notebook& notebook) {
+  const Time now = scheduler_.now();
+  Mirror::Progress progress;
+  Time noted = now;
+  DiskSet drained;
+  Marks marks;
+  std::string_view inherited;
+  notebook.inherited(Kind::kProgress)[""].get(
+      date_, renewed_, record_.renewal, renewing_, record_.changes, record_.highest, noted,
+      record_.renewed, record_.vouched, progress.composed, progress.acknowledged, progress.unended,
+      drained, inherited, marks.copies, marks.admitted, progress.acknowledged_by, depth_);
+  // A disk that this host has said it knows to be replaced must not count for one more renewal.
+  roster_.board().learn(marks);
+  inherited.copy(reinterpret_cast<char*>(&inherited_), sizeof inherited_);
+  // An empty roster would take this ID for one that never had another holder.
+  roster_.board().learn(id_, {.retired = epoch() - 1, .drained = drained});
+  limit_drains(drained);
+  roster_.drain_for(id_, disks_.all());
+  roster_.clock().observe(record_.highest + (now - noted).count(), now);
+
+  restore_ledger(notebook);
+  resume_sightings(roster_, notebook);
+  std::string_view verdicts;
+  notebook.inherited(Kind::kVerdicts)[""].get(verdicts);
+  for (Disputes::Verdict one{}; verdicts.size() >= sizeof one; verdicts.remove_prefix(sizeof one)) {
+    verdicts.copy(reinterpret_cast<char*>(&one), sizeof one);
+    roster_.disputes().recall(one);
+  }
+
+  // The last daemon's end aborted its writes, and they are over only after a drain check.
+  resumed_ = now;
+  for (const size_t place : places_in(progress.unended & disks_.all())) {
+    scheduler_.reached("resume: drained for a write in flight");
+    disks_[place].assume_unended(area());
+  }
+  Pulses::Progress pulses;
+  DiskSet disowned;
+  DiskSet deserted;
+  Generation split_by = 0;
+  Testimony::Note testimony;
+  notebook.inherited(Kind::kPulses)[""].get(pulses, saved_before_, disowned, disowned_, deserted,
+                                            split_by, forerunners_, testimony);
+  testimony_.resume(testimony);
+  // Peers go by its last pulse, which may say that it renews only on the other disks.
+  roster_.divergence().resume(disowned, id_);
+  roster_.divergence().resume_desertion(deserted, split_by);
+  pulses_.resume(pulses);
+  mirror_.resume(progress, [this](Mirror::Version version) {
+    // Until it has had a version, the disk rightly shows the ID's last holder.
+    if (version == 0) return Extent();
+    return ExtentBuilder(0, disks_.layout().record(id_)).begin_sector({epoch(), version}).finish();
+  });
+  keep_in(notebook);
+}
+
+void Membership::restore_ledger(const Notebook& notebook) {
+  // Every generation that was granted had been written, so `highest` will do as the floor.
+  ledger_ = Ledger(record_.highest, record_.changes + 1);
+  for (auto [key, note] : notebook.inherited(Kind::kEntries)) {
+    uint64_t index = 0;
+    std::string_view text;
+    note.get(index, text);
+    const Bytes sector = bytes_of(text, 1);
+    std::vector<Entry> entries;
+    decode_entries(sector_at(sector, 0), entries);
+    for (const Entry& entry : entries) {
+      ledger_.put(entry, index);
+      roster_.clock().observe(std::max(entry.generation, entry.ticket), scheduler_.now());
+    }
+  }
+}
+
+Task<> Membership::await_first_write() {
+  if (resumed())
+    co_await mirror_.await_majority(mirror_.newest(), resumed_ + 2 * disks_.timers().drain);
+}
+
+Task<bool> Membership::pause(Time deadline) {
+  paused_ = true;
+  note_peers();
+  commit_progress();
+  const auto ended = [this] { return disks_.all() & ~mirror_.progress().unended; };
+  co_await disks_.changed().until([&] { return (disks_.answering() & ~ended()).none(); }, deadline);
+  co_return disks_.is_majority(ended() & disks_.answering());
+}
+
+void Membership::unpause() {
+  paused_ = false;
+  disks_.changed().notify();
+}
+
+}  // namespace tenure

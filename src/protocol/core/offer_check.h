@@ -1,0 +1,35 @@
+#pragma once
+
+#include "protocol/core/handovers.h"
+#include "protocol/core/rivals.h"
+
+namespace tenure {
+
+// The part of a ballot that only a presenter needs: whether its generation is still on offer.
+class OfferCheck {
+ public:
+  OfferCheck(Disks& disks, Roster& roster, Areas& areas, Rivals& rivals, Handovers& handovers)
+      : disks_(disks), roster_(roster), areas_(areas), rivals_(rivals), handovers_(handovers) {}
+
+  // Notes what a dead suspect took, or may have.
+  Task<> account_for_dead(Bid& bid, HostId id);
+  // Call it once no rival is left. Returns what stands in the way, if anything.
+  Task<std::optional<Outcome>> check(Bid& bid) {
+    return bid.shared ? check_share(bid) : check_offer(bid);
+  }
+
+ private:
+  Task<std::optional<Outcome>> check_offer(Bid& bid);
+  Task<std::optional<Outcome>> check_share(Bid& bid);
+  Task<std::optional<Outcome>> presented_share(Bid& bid, HostId id);
+  std::optional<Outcome> doubt_about(const Bid& bid, HostId giver) const;
+
+  Disks& disks_;
+  Roster& roster_;
+  Areas& areas_;
+  Rivals& rivals_;
+  Handovers& handovers_;
+  Scheduler& scheduler_ = disks_.scheduler();
+};
+
+}  // namespace tenure

@@ -1,0 +1,77 @@
+#include "protocol/core/predecessor.h"
+
+#include <algorithm>
+
+#include "base/in_quotes.h"
+#include "protocol/layout/entry.h"
+
+namespace tenure {
+namespace {
+
+Task<> read_record(Disks& disks, Roster& roster, HostId id) {
+  const Reading reading = co_await roster.read({disks.layout().record(id)}, From::kMajority);
+  // Its pulses name the forerunners that this host's must name in turn.
+  if (roster.pulse(id).stamp.epoch < roster.record(id).stamp.epoch)
+    co_await roster.read({disks.layout().pulse(id, 0)}, From::kMajority);
+  if (reading.proves(reading.range())) co_return;
+  // The verdict on the board says how much a bad sector may be hiding.
+  disks.scheduler().reached("join: the predecessor's record is bad");
+  co_await roster.read({disks.layout().notice_page(id)}, From::kMajority);
+  roster.hidden().note_bad_record();
+}
+
+// Returns nothing if a disk that cannot be read may tell of more.
+Task<std::optional<TakenOffers>> read_taken_offers(Disks& disks, const Roster& roster, HostId id) {
+  if (roster.hidden().contains(id)) co_return std::nullopt;
+  const std::optional<Filter> outranked = roster.disputes().outranked_filter(id);
+  if (outranked && outranked->may_have(EntryState::kSpent)) co_return std::nullopt;
+  const Record& record = roster.record(id);
+  TakenOffers offers;
+  if (!record.filter.may_have(EntryState::kSpent) || record.area_sectors == 0) co_return offers;
+
+  const Stamp stamp = record.stamp;
+  const Range area{disks.layout().area(id), record.area_sectors};
+  const Reading reading = co_await read(disks, area, From::kAll);
+  for (uint32_t i = 0; i < area.count; ++i) {
+    // The record may have landed without its area, whose sectors are then older or still blank.
+    const bool behind = reading.at_least(area.first + i, stamp).none();
+    if (behind && !disks.is_everything(reading.answered())) co_return std::nullopt;
+    std::vector<Entry> entries;
+    if (const auto sector = reading.newest(area.first + i)) decode_entries(*sector, entries);
+    for (const Entry& entry : entries) {
+      if (entry.taken == 0) continue;
+      disks.scheduler().reached("join: inherited a taken offer");
+      // An older sector may have an earlier entry for the same lease.
+      TakenOffer& offer = offers[std::string(entry.lease)];
+      if (entry.taken > offer.generation) offer = {entry.taken, i};
+    }
+  }
+  co_return offers;
+}
+
+Task<std::optional<HostId>> find_a_giver(Disks& disks, Roster& roster) {
+  co_await roster.read(disks.layout().table(), From::kMajority);
+  const std::vector<HostId>& live = roster.live_ids();
+  const auto giver = std::ranges::find_if(
+      live, [&](HostId id) { return roster.record(id).filter.may_have(EntryState::kOffered); });
+  co_return giver != live.end() ? std::optional(*giver) : std::nullopt;
+}
+
+}  // namespace
+
+Task<std::optional<TakenOffers>> read_predecessor(Disks& disks, Roster& roster, HostId id) {
+  co_await read_record(disks, roster, id);
+  if (auto offers = co_await read_taken_offers(disks, roster, id)) co_return offers;
+
+  // What it took does not matter once no offer is open.
+  const std::optional<HostId> giver = co_await find_a_giver(disks, roster);
+  if (!giver) co_return TakenOffers();
+  disks.scheduler().reached("join: the predecessor may have taken an open offer");
+  disks.scheduler().log(LogLevel::kWarning,
+                        "host ID {} cannot be used while host {} has an offer open: only a disk "
+                        "that cannot be read says whether the ID's last holder took it",
+                        id, in_quotes(roster.record(*giver).host_name));
+  co_return std::nullopt;
+}
+
+}  // namespace tenure

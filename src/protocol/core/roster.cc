@@ -1,0 +1,335 @@
+#include "protocol/core/roster.h"
+
+#include <algorithm>
+
+#include "base/in_quotes.h"
+
+namespace tenure {
+namespace {
+
+// Other work gives way from before the verdict, so that the queues have emptied by then.
+constexpr Duration kTakeoverLead = 4s;
+constexpr Duration kTakeoverLasts = 7s;
+// A forged generation must not overflow a time.
+constexpr Generation kLongestEpoch = Generation{1} << 56;
+constexpr Duration kLongestDrainThatHurries = 20s;
+constexpr size_t kMostWhoHurry = 16;
+
+// Calls `visit` for each host ID whose sectors, in the region that starts at `first`, were read.
+template <typename Visit>
+void for_each_id(const Reading& reading, SectorNo first, HostId ids, Visit visit,
+                 SectorNo each = 1) {
+  for (const Range range : reading.ranges()) {
+    const SectorNo end = std::min(range.end(), first + each * ids);
+    const SectorNo skipped = (std::max(range.first, first) - first + each - 1) / each;
+    for (HostId id = skipped + 1; first + each * id <= end; ++id) visit(id);
+  }
+}
+
+Epoch newest_door(const Reading& reading, Range doors, size_t place) {
+  Epoch newest = 0;
+  for (SectorNo door = doors.first; door < doors.end(); ++door) {
+    if (reading.intact(door)[place])
+      newest = std::max(newest, stamp_of(reading.copy(place, door)).epoch);
+  }
+  return newest;
+}
+
+}  // namespace
+
+Roster::Roster(Disks& disks)
+    : disks_(disks),
+      scheduler_(disks.scheduler()),
+      board_(disks, [this](HostId id) { note_news(id); }),
+      drains_(
+          disks, board_, [this](HostId id) { note_news(id); },
+          [this] { return use_of_disks().not_by_all.any(); }),
+      hosts_(size() + 1),
+      filters_(size()),
+      floor_(disks.cluster().floor) {}
+
+// A disk that this very reading shows to be stale or replaced had no right to take part in it.
+Task<Reading> Roster::read_past_new_marks(const Ranges& ranges, ReadOptions options) {
+  for (;;) {
+    const auto before = std::pair(board_.marks().lost, board_.marks().copies);
+    Reading reading = co_await tenure::read(disks_, ranges, options);
+    board_.absorb(reading);
+    if (std::pair(board_.marks().lost, board_.marks().copies) == before) co_return reading;
+    disputes_.review();
+    scheduler_.reached("roster: read again after a new mark");
+  }
+}
+
+Task<Reading> Roster::read(Ranges ranges, ReadOptions options) {
+  Reading reading = co_await read_past_new_marks(ranges, options);
+  const Layout& layout = disks_.layout();
+  const Time now = scheduler_.now();
+  for_each_id(reading, layout.record(1), size(),
+              [&](HostId id) { absorb_record(reading, id, now); });
+  for_each_id(
+      reading, layout.doors(1).first, size(), [&](HostId id) { absorb_doors(reading, id, now); },
+      layout.doors(1).count);
+  for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
+    for_each_id(reading, layout.pulse(1, slot), size(),
+                [&](HostId id) { absorb_pulse(reading, id, slot, now); });
+  }
+  for_each_id(reading, layout.pulse(1, 0), size(),
+              [&](HostId id) { divergence_.look_at(reading, id); });
+  disputes_.review();
+  const size_t depth = board_.marks().depth;
+  if (depth != 0 && (disks_.blind_since() != kLongAgo || !hidden_.ids().empty())) {
+    for (size_t place = 0; place < disks_.size(); ++place) disks_[place].outlast(depth);
+  }
+
+  // A grant that follows a death has a generation a fence time past the last renewal. It nearly
+  // always would anyway, and those who present a dead host's offer rely on it.
+  for_each_id(reading, layout.record(1), size(), [&](HostId id) {
+    if (in_use(id) || record(id).stamp.epoch == 0) return;
+    floor_ = std::max<Generation>(floor_, record(id).renewed + disks_.timers().fence.count());
+  });
+  clock_.observe(floor(), now);
+  for (size_t place = 0; place < disks_.size(); ++place)
+    disks_[place].queue().set_fleet_epoch(now - Duration(clock_.at(now) % kLongestEpoch));
+  if (reading.contains(layout.marks())) hear_of_takeovers();
+  co_return reading;
+}
+
+// The takeover itself is over soon after the verdict, unless the disks are slow for good.
+void Roster::announce_takeover(HostId id) {
+  // Giving way does nothing for a paused disk, and the lookouts would take turns for no reason.
+  if (record(id).filter.empty() || (disks_.slow() & disks_.answering()).none()) return;
+  const Time now = scheduler_.now();
+  Marks marks = board_.marks();
+  // Its own clock dates the pulse alike for every lookout, however late each saw it.
+  const Generation fenced = pulse(id).clock + disks_.timers().fence_with_drift().count();
+  const Generation until =
+      std::max(in_use(id) ? fenced : 0, clock_.at(now)) + kTakeoverLasts.count();
+  if (until < marks.takeover_until + kTakeoverLasts.count() / 4) return;
+  // The marks keep only the latest time, which must not hide a takeover that has yet to begin.
+  if (marks.takeover_until > clock_.at(now + kTakeoverLasts)) return;
+  marks.takeover_until = until;
+  board_.post(marks);
+  hear_of_takeovers();
+}
+
+// On an array that serves hosts by turns, each probe waits for every host that does not give way.
+// But a disk that never drains must not hold the others up for good.
+Task<> Roster::prolong_takeover(HostId id) {
+  for (const Time end = scheduler_.now() + kLongestDrainThatHurries; scheduler_.now() < end;) {
+    co_await scheduler_.sleep(kTakeoverLasts / 4);
+    // Several hosts may have given the verdict, and the first check to pass serves them all.
+    const auto is_over = [&] { return (disks_.answering() & ~drained(id)).none(); };
+    if (!is_over()) co_await read({disks_.layout().notice_page(id)}, {From::kOne, Lane::kUrgent});
+    if (is_over()) break;
+    announce_takeover(id);
+  }
+}
+
+void Roster::hear_of_takeovers() {
+  const Time now = scheduler_.now();
+  const Generation ends = std::max(board_.marks().takeover_until, clock_.at(now));
+  // A forged or far-off time must not slow this host for good.
+  if (ends - clock_.at(now) > static_cast<Generation>(disks_.timers().fence.count())) return;
+  const Time until = now + Duration(ends - clock_.at(now));
+  for (size_t place = 0; until > now && place < disks_.size(); ++place)
+    disks_[place].queue().give_way(until - kTakeoverLasts - kTakeoverLead, until);
+  if (until > now) disks_.changed().notify();
+}
+
+void Roster::absorb_record(const Reading& reading, HostId id, Time now) {
+  std::optional<Record> newer = disputes_.look_at(reading, id);
+  if (!newer) return;
+  Host& host = hosts_[id];
+  Record& record = *newer;
+  const Epoch epoch = record.stamp.epoch;
+  host.renewals.note_claim(epoch, now);
+  if (record.filter.words != host.record.filter.words) filters_.track(id, host.record.filter);
+  floor_ = std::max(floor_, record.floor);
+  clock_.observe(record.highest, now);
+  host.record = std::move(record);
+  note_epoch(id, epoch);
+  if (host.record.inherited && host.record.filter.stems_from_a_claimant())
+    drains_.limit(id, epoch - 1, {});
+  if (in_use(id) || board_[id].drained != disks_.all()) {
+    for (size_t place = 0; place < disks_.size(); ++place)
+      disks_[place].outlast(host.record.filter.depth());
+  }
+  note_news(id);
+}
+
+void Roster::absorb_pulse(const Reading& reading, HostId id, size_t slot, Time now) {
+  Host& host = hosts_[id];
+  const auto sector = reading.newest(disks_.layout().pulse(id, slot));
+  if (!sector || stamp_of(*sector) <= host.pulse.stamp) return;
+  const Pulse last = std::exchange(host.pulse, decode_pulse(*sector));
+  // One host's pulses must not date another's.
+  if (host.pulse.tag != last.tag && host.renewals.epoch() == host.pulse.stamp.epoch &&
+      last.stamp.epoch == host.pulse.stamp.epoch) {
+    host.renewals = {};
+  }
+  host.renewals.note_pulse(host.pulse, now);
+  clock_.observe(host.pulse.clock, now);
+  note_epoch(id, host.pulse.stamp.epoch);
+}
+
+// A claim that left no record is timed from when its door was seen closed on a majority: whoever
+// still tries for that epoch started before then.
+void Roster::absorb_doors(const Reading& reading, HostId id, Time now) {
+  Host& host = hosts_[id];
+  const Range doors = disks_.layout().doors(id);
+  const auto door = [&](size_t d) { return newest_door(reading, doors, d); };
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    host.door = std::max(host.door, door(place));
+  }
+  note_epoch(id, host.door);
+  const DiskSet closed = disks_.where([&](size_t d) { return door(d) == host.door; });
+  if (disks_.is_majority(closed)) host.renewals.note_claim(host.door, now);
+}
+
+// An epoch is claimed only once the one before it is retired.
+void Roster::note_epoch(HostId id, Epoch epoch) {
+  if (epoch > 1) board_.learn(id, {.retired = epoch - 1});
+}
+
+void Roster::note_news(HostId id) {
+  listener_(id);
+  live_ids_outdated_ = true;
+  changed_.notify();
+}
+
+const std::vector<HostId>& Roster::live_ids() const {
+  if (!std::exchange(live_ids_outdated_, false)) return live_ids_;
+  live_ids_.clear();
+  for (HostId id = 1; id <= size(); ++id) {
+    if (in_use(id) && !record(id).left) live_ids_.push_back(id);
+  }
+  return live_ids_;
+}
+
+size_t Roster::hosts_without_verdict() const {
+  size_t count = 0;
+  for (HostId id = 1; id <= size(); ++id) count += retired(id, renewals(id).epoch()) ? 0 : 1;
+  return count;
+}
+
+bool Roster::missed_a_replacement() const {
+  for (HostId id = 1; !board_.has_joined() && id <= size(); ++id) {
+    if (in_use(id) && board_.marks().is_behind(record(id).replacements)) return true;
+  }
+  return false;
+}
+
+Epoch Roster::newest_epoch(HostId id) const {
+  return std::max({hosts_[id].door, renewals(id).epoch(), board_[id].retired, board_[id].claimed});
+}
+
+Time Roster::expiry_due(HostId id) const {
+  if (retired(id, renewals(id).epoch()) || renewals(id).has_expired()) return kNever;
+  const Duration expiry = disks_.timers().expiry;
+  return renewals(id).last_counted() + expiry + drift_allowance(expiry);
+}
+
+Time Roster::verdict_due(HostId id) const {
+  if (retired(id, renewals(id).epoch())) return kNever;
+  return renewals(id).last_counted() + disks_.timers().fence_with_drift();
+}
+
+Duration Roster::silence(HostId id, Time time) const {
+  const Generation renewed = std::max(pulse(id).clock, record(id).renewed);
+  const Duration by_clock(static_cast<int64_t>(clock_.at(time) - renewed));
+  // That clock lags on a host that has only just started.
+  const Time seen = renewed == pulse(id).clock ? std::min(time, renewals(id).newest()) : time;
+  return std::max(by_clock, time - seen);
+}
+
+void Roster::log_verdict(HostId id, Epoch epoch) {
+  const Record& last = record(id);
+  if (epoch != last.stamp.epoch || last.left) {
+    return scheduler_.log(LogLevel::kInfo, "verdict: host ID {}, epoch {}, is free again", id,
+                          epoch);
+  }
+  ++verdicts_;
+  scheduler_.log(LogLevel::kWarning,
+                 "verdict: host {} (ID {}, epoch {}) is dead, as it was silent for the fence time "
+                 "after renewal {}",
+                 in_quotes(last.host_name), id, epoch, pulse(id).stamp.version);
+}
+
+bool Roster::has_watched_the_records_host(HostId id) const {
+  const Stamp last = record(id).stamp;
+  if (pulse(id).stamp.epoch < last.epoch) return renewals(id).stamp() == Stamp{last.epoch, 0};
+  return renewals(id).stamp() == pulse(id).stamp && pulse(id).writer() == last.writer();
+}
+
+void Roster::retire(HostId id, Generation highest) {
+  const Epoch epoch = renewals(id).epoch();
+  scheduler_.reached(epoch == record(id).stamp.epoch ? "roster: retired a silent host"
+                                                     : "roster: retired a claim with no record");
+  log_verdict(id, epoch);
+  // If the record that its last pulse names has been lost, the notice makes it count as hidden.
+  highest = std::max(highest, pulse(id).saved);
+  if (!has_watched_the_records_host(id)) highest = disputes_.as_hearsay(id, highest);
+  board_.post(id, {.retired = epoch, .highest = highest});
+  if (has_watched_the_records_host(id) && board_[id].highest == highest) disputes_.note_verdict(id);
+  disputes_.review();
+  // After a power loss every joiner gives verdicts, so only a running host hurries, and only for
+  // an ID that may have held leases.
+  const bool hurries = board_.has_joined() && epoch == record(id).stamp.epoch && !record(id).left;
+  if (!is_only_a_lost_claim(id))
+    drain_for(id, disks_.all(), hurries ? Lane::kUrgent : Lane::kBallot);
+  if (hurries) tasks_.spawn(prolong_takeover(id));
+}
+
+bool Roster::is_only_a_lost_claim(HostId id) const {
+  return record(id).stamp.epoch == 0 && board_[id].highest == 0;
+}
+
+void Roster::drain_for(HostId id, DiskSet wanted, Lane lane) {
+  const DiskSet undrained = wanted & disks_.all() & ~drains_.posted(id);
+  if (undrained.none() || board_[id].retired == 0 || missed_a_replacement()) return;
+  drains_.start(id, undrained, lane);
+  disputes_.note_drain(id);
+}
+
+bool Roster::are_many() const { return live_ids().size() > kMostWhoHurry; }
+
+void Roster::drain_where_some_cannot(HostId id, DiskSet wanted) {
+  const DiskSet spared = are_many() ? disks_.slow() : DiskSet();
+  drain_for(id, wanted & use_of_disks().not_by_all & ~spared, Lane::kUrgent);
+}
+
+void Roster::drain_if_overdue(HostId id, DiskSet wanted, Duration grace, Lane lane) {
+  if ((wanted & disks_.all() & ~drains_.posted(id)).none()) return;
+  const Time since = scheduler_.now() - grace;
+  const DiskSet overdue = disks_.where([&](size_t d) {
+    return board_.retired_at(id) <
+           since - DrainCheck::length(disks_.timers().drain, disks_[d].latency());
+  });
+  drain_for(id, wanted & overdue, lane);
+}
+
+Roster::Use Roster::use_of_disks() const {
+  Use use;
+  for (const HostId id : live_ids()) {
+    const std::optional<Pulse::Reach>& reach = pulse(id).reach;
+    if (!reach || silence(id, scheduler_.now()) > disks_.timers().fence / 2) continue;
+    use.by_some |= reach->in_use;
+    use.not_by_all |= disks_.all() & ~reach->in_use;
+  }
+  return use;
+}
+
+std::vector<HostStatus> Roster::hosts() const {
+  using State = HostStatus::State;
+  const Time now = scheduler_.now();
+  std::vector<HostStatus> hosts;
+  for (HostId id = 1; id <= size(); ++id) {
+    const Record& host = record(id);
+    if (host.stamp.epoch == 0) continue;
+    const State state = host.left ? State::kLeft : in_use(id) ? State::kLive : State::kDead;
+    hosts.push_back({id, host.stamp.epoch, host.host_name, state, silence(id, now)});
+  }
+  return hosts;
+}
+
+}  // namespace tenure

@@ -1,0 +1,155 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/api.h"
+#include "protocol/core/board.h"
+#include "protocol/core/drains.h"
+#include "protocol/core/filter_index.h"
+#include "protocol/core/generation_clock.h"
+#include "protocol/core/renewals.h"
+#include "protocol/io/quorum_read.h"
+#include "protocol/layout/record.h"
+#include "protocol/trust/disputes.h"
+#include "protocol/trust/divergence.h"
+#include "protocol/trust/hidden_records.h"
+
+namespace tenure {
+
+// All that this host has seen of each host ID, and since when.
+class Roster {
+ public:
+  explicit Roster(Disks& disks);
+
+  // Reads doors, board pages, records or pulses, and keeps what it sees.
+  Task<Reading> read(Ranges ranges, ReadOptions options);
+
+  HostId size() const { return disks_.layout().host_ids; }
+  const Record& record(HostId id) const { return hosts_[id].record; }
+  const Pulse& pulse(HostId id) const { return hosts_[id].pulse; }
+  // The highest epoch that anybody is known to have tried to claim.
+  Epoch newest_epoch(HostId id) const;
+  // Whether a majority has shown the door of that epoch closed, or its holder has written.
+  bool newest_is_closed(HostId id) const { return renewals(id).epoch() == newest_epoch(id); }
+  bool retired(HostId id, Epoch epoch) const { return epoch <= board_[id].retired; }
+  bool in_use(HostId id) const { return !retired(id, record(id).stamp.epoch); }
+
+  // The IDs in use whose holders have not left.
+  const std::vector<HostId>& live_ids() const;
+
+  // How many IDs have a holder or a claimant, as far as doors, records and pulses have shown.
+  size_t hosts_without_verdict() const;
+  const FilterIndex& filters() const { return filters_; }
+  // At least every generation of a lease that no record's filter covers.
+  Generation floor() const { return std::max({floor_, board_.highest(), disputes_.floor()}); }
+  GenerationClock& clock() { return clock_; }
+  HiddenRecords& hidden() { return hidden_; }
+  const HiddenRecords& hidden() const { return hidden_; }
+  Disputes& disputes() { return disputes_; }
+  const Disputes& disputes() const { return disputes_; }
+  // Starts drain checks on those of `wanted` where a host that no record shows may have written
+  // under that lease, and returns them.
+  DiskSet drain_for_the_unknown(const LeaseKey& lease, DiskSet wanted) {
+    return hidden_.drain(wanted) | disputes_.drain(lease, wanted);
+  }
+  Divergence& divergence() { return divergence_; }
+  const Divergence& divergence() const { return divergence_; }
+
+  // A late write can take a replacement off the marks, but not off the records. Nobody waits for a
+  // host with no ID to hear of it, so that host may be using the old disk, and must decide nothing.
+  bool missed_a_replacement() const;
+
+  const Renewals& renewals(HostId id) const { return hosts_[id].renewals; }
+  Renewals& renewals(HostId id) { return hosts_[id].renewals; }
+  // From then on, a read that proves the ID still silent shows that its host has expired, or has
+  // been reset. kNever if nobody has the ID, or that is known already.
+  Time expiry_due(HostId id) const;
+  Time verdict_due(HostId id) const;
+  // An estimate of how old the ID's newest known renewal was at `time`. No verdict rests on it.
+  Duration silence(HostId id, Time time) const;
+  // When this host's lookout last read the ID's pulse.
+  Time watched(HostId id) const { return hosts_[id].watched; }
+  void note_watched(HostId id, Time time) { hosts_[id].watched = time; }
+  // For an ID whose host seems dead: on slow disks, has other work give way to its takeover.
+  void announce_takeover(HostId id);
+  // For an ID whose silence is proved: posts the verdict, and drains for it. `highest` is at least
+  // that of each of its records that has been on a majority.
+  void retire(HostId id, Generation highest);
+
+  // The disks on which no write of the ID's retired epochs can land any more.
+  DiskSet drained(HostId id) const { return drains_.drained(id); }
+  DiskSet checked(HostId id) const { return drains_.checked(id); }
+  void limit_drains(HostId id, Epoch retired, DiskSet known) { drains_.limit(id, retired, known); }
+  // Only a joiner can be waiting for the drain of such an ID, and it makes its own check.
+  bool is_only_a_lost_claim(HostId id) const;
+  // Starts this host's own drain checks on those of `wanted` that have not, and posts the results.
+  void drain_for(HostId id, DiskSet wanted, Lane lane = Lane::kBallot);
+  // The same where the check of whoever gave the verdict is more than `grace` overdue.
+  void drain_if_overdue(HostId id, DiskSet wanted, Duration grace, Lane lane = Lane::kBallot);
+  // The same for those that some peer lacks, as whoever gave the verdict may be that peer.
+  void drain_where_some_cannot(HostId id, DiskSet wanted);
+  // On a slow disk, the checks of so many hosts would crowd each other out.
+  bool are_many() const;
+  // A hint, from the pulses that this host has lately seen: the disks that some hosts use, and
+  // those that some do not.
+  struct Use {
+    DiskSet by_some;
+    DiskSet not_by_all;
+  };
+  Use use_of_disks() const;
+
+  // The ID whose bad record holds up a read, for as long as it does.
+  std::weak_ptr<const HostId>& awaited_record() { return awaited_record_; }
+
+  Board& board() { return board_; }
+  const Board& board() const { return board_; }
+  // Notified on each new record, verdict or drain check.
+  Signal& changed() { return changed_; }
+  // Sets the one listener that is also told which ID it concerns.
+  void on_news(std::function<void(HostId)> listener) { listener_ = std::move(listener); }
+
+  std::vector<HostStatus> hosts() const;
+  // How many hosts this one has found dead.
+  uint64_t verdicts() const { return verdicts_; }
+
+ private:
+  struct Host {
+    Record record;
+    Pulse pulse;
+    Epoch door = 0;
+    Renewals renewals;
+    Time watched = kLongAgo;
+  };
+
+  Task<Reading> read_past_new_marks(const Ranges& ranges, ReadOptions options);
+  void absorb_record(const Reading& reading, HostId id, Time now);
+  void absorb_pulse(const Reading& reading, HostId id, size_t slot, Time now);
+  void absorb_doors(const Reading& reading, HostId id, Time now);
+  Task<> prolong_takeover(HostId id);
+  void hear_of_takeovers();
+  bool has_watched_the_records_host(HostId id) const;
+  void log_verdict(HostId id, Epoch epoch);
+  void note_news(HostId id);
+  void note_epoch(HostId id, Epoch epoch);
+
+  Disks& disks_;
+  Scheduler& scheduler_;
+  Board board_;
+  Drains drains_;
+  std::vector<Host> hosts_;
+  FilterIndex filters_;
+  Generation floor_ = 0;
+  uint64_t verdicts_ = 0;
+  GenerationClock clock_{scheduler_};
+  HiddenRecords hidden_{disks_, *this};
+  std::weak_ptr<const HostId> awaited_record_;
+  mutable std::vector<HostId> live_ids_;
+  mutable bool live_ids_outdated_ = true;
+  std::function<void(HostId)> listener_ = [](HostId) {};
+  Signal changed_{scheduler_};
+  Disputes disputes_{disks_, *this};
+  Divergence divergence_{disks_, *this};
+  Tasks tasks_;
+};
+
+}  // namespace tenure

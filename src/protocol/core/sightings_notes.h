@@ -1,0 +1,14 @@
+#pragma once
+
+// Keeps the clocks that this host runs on its peers, so that a restart puts off no verdict.
+
+#include "protocol/core/roster.h"
+#include "protocol/notebook.h"
+
+namespace tenure {
+
+void note_sightings(const Roster& roster, Notebook& notebook);
+// Call it before the roster has read anything.
+void resume_sightings(Roster& roster, const Notebook& notebook);
+
+}  // namespace tenure

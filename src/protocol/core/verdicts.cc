@@ -1,0 +1,126 @@
+#include "protocol/core/verdicts.h"
+
+#include <algorithm>
+
+#include "protocol/core/rings.h"
+#include "protocol/trust/vouching.h"
+#include "protocol/trust/witnesses.h"
+
+namespace tenure {
+namespace {
+
+DiskSet lacking_newest_pulse(const Disks& disks, const Roster& roster, const Reading& reading,
+                             HostId id) {
+  return rings_behind(reading, disks.layout(), id, roster.pulse(id).stamp);
+}
+
+// A host that has disowned a majority of its disks renews on all of the rest.
+DiskSet only_disks_of(const Disks& disks, const Roster& roster, HostId id) {
+  const DiskSet disowned = roster.pulse(id).disowned;
+  return disks.is_majority(disowned) ? disks.all() & ~disowned : DiskSet();
+}
+
+// The verdict tells what the record holds, in case that is lost later, so it must be read too.
+DiskSet heard_of(const Disks& disks, const Reading& reading, HostId id) {
+  return whole_rings(reading, disks.layout(), id) & reading.intact(disks.layout().record(id));
+}
+
+// Silence counts only if a majority shows it, in a read that started after the deadline.
+void look_for_expiry(const Disks& disks, Roster& roster, const Reading& reading, HostId id) {
+  if (reading.started() < roster.expiry_due(id)) return;
+  Renewals& renewals = roster.renewals(id);
+  const DiskSet heard = heard_of(disks, reading, id);
+  if (const DiskSet only = only_disks_of(disks, roster, id); only.any()) {
+    renewals.accept_newest();
+    if ((heard & only).none()) return;
+  }
+  if (renewals.doubts_newest()) {
+    // A pulse that a majority still lacks came too late for its host. A disk that has it must be
+    // in the reading too: if one of the others lost it unseen, that disk shows a later one.
+    const DiskSet lacking = lacking_newest_pulse(disks, roster, reading, id) & heard;
+    if (disks.is_majority(lacking & reading.settled()) && lacking != heard) {
+      disks.scheduler().reached("roster: ignored a renewal on a minority");
+      return renewals.note_expiry(reading.answered());
+    }
+    // The connections may be old enough to tell by the time of the verdict.
+    if (disks.is_majority(lacking) && reading.started() < roster.verdict_due(id)) return;
+    renewals.accept_newest();  // That moves the deadline.
+  }
+  if (reading.started() >= roster.expiry_due(id) && is_conclusive(disks, reading, heard))
+    renewals.note_expiry(reading.answered());
+}
+
+bool proves_reset(const Disks& disks, const Roster& roster, const Reading& reading, HostId id) {
+  const DiskSet heard = heard_of(disks, reading, id);
+  return roster.renewals(id).has_expired() && reading.started() >= roster.verdict_due(id) &&
+         is_conclusive(disks, reading, heard) &&
+         !is_overruled_by_a_peer(disks, roster, reading.answered(), id);
+}
+
+bool may_judge(const Disks& disks, const Roster& roster, const Reading& reading) {
+  // The mark may be on no disk at all. Wrong disks are a minority, so hearing every place will do.
+  if (roster.missed_a_replacement() && (reading.answered() | disks.blank()) != disks.all())
+    return false;
+  return !roster.divergence().has_split_from_peers();
+}
+
+// Waiting costs nothing until the first verdict is due, and may be the only way to a proof.
+std::optional<Duration> patience_with_a_slow_disk(const Disks& disks, const Roster& roster,
+                                                  const std::vector<HostId>& ids) {
+  const Time now = disks.scheduler().now();
+  if (!disks.is_majority(disks.settled(now) & disks.keeping_up())) return std::nullopt;
+  Time due = kNever;
+  for (const HostId id : ids) due = std::min(due, roster.verdict_due(id));
+  return std::max(due - now - Link::kLongestLag, Link::kLongestLag);
+}
+
+Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
+  if (ids.empty()) co_return;
+  // The notices tell whether another host has given the verdict already.
+  Ranges ranges;
+  add_notices(ranges, disks.layout(), ids);
+  add_records(ranges, disks.layout(), ids);
+  add_rings(ranges, disks.layout(), ids);
+  // A majority can agree on a silence, if one of them has lost just what another never had.
+  ReadOptions options(From::kEvery, Lane::kUrgent);
+  options.patience = patience_with_a_slow_disk(disks, roster, ids);
+  const Reading reading = co_await roster.read(ranges, options);
+  // On a crowded disk that took long enough for several hosts to give the verdict, and all would
+  // drain.
+  const auto is_due = [&](HostId id) { return roster.verdict_due(id) <= reading.started(); };
+  if (disks.yielding().any() && std::ranges::any_of(ids, is_due)) {
+    Ranges notices;
+    co_await with_deadline(
+        disks.scheduler(), disks.scheduler().now() + Link::kLongestLag,
+        roster.read(add_notices(notices, disks.layout(), ids), {From::kOne, Lane::kUrgent}));
+  }
+  co_await hear_other_witnesses(disks, roster, reading.answered(), ids);
+  if (!may_judge(disks, roster, reading)) co_return;
+  for (const HostId id : ids) {
+    look_for_expiry(disks, roster, reading, id);
+    if (proves_reset(disks, roster, reading, id))
+      roster.retire(id, highest_saved(disks, roster, reading, id));
+  }
+}
+
+}  // namespace
+
+bool is_conclusive(const Disks& disks, const Reading& reading, DiskSet heard) {
+  return disks.is_majority(heard & reading.settled()) || disks.is_everything(heard);
+}
+
+Task<> judge_due(Disks& disks, Roster& roster, std::vector<HostId> ids) {
+  const Time now = disks.scheduler().now();
+  std::erase_if(ids, [&](HostId id) { return roster.verdict_due(id) > now; });
+  return judge(disks, roster, std::move(ids));
+}
+
+Task<> judge_expiries(Disks& disks, Roster& roster, std::vector<HostId> ids) {
+  const Time now = disks.scheduler().now();
+  std::erase_if(ids, [&](HostId id) {
+    return std::min(roster.expiry_due(id), roster.verdict_due(id)) > now;
+  });
+  return judge(disks, roster, std::move(ids));
+}
+
+}  // namespace tenure

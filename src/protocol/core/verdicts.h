@@ -1,0 +1,21 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/core/roster.h"
+
+namespace tenure {
+
+// Whether those disks of the reading must show a running host's recent pulse. A loss from before a
+// connection could hide one for a fence time.
+bool is_conclusive(const Disks& disks, const Reading& reading, DiskSet heard);
+
+// Retires the epoch of each of `ids` whose verdict is due and whose silence a fresh read proves, so
+// that its leases may move. The IDs must be in rising order.
+Task<> judge_due(Disks& disks, Roster& roster, std::vector<HostId> ids);
+
+// The same for those whose expiry is due. A pulse that lands after that read was too late for its
+// host, and does not put the verdict off.
+Task<> judge_expiries(Disks& disks, Roster& roster, std::vector<HostId> ids);
+
+}  // namespace tenure

@@ -1,0 +1,175 @@
+#include "protocol/io/disks.h"
+
+#include <algorithm>
+
+namespace tenure {
+namespace {
+
+constexpr Duration kWritePatience = 500ms;
+constexpr Duration kTimeToReach = 10s;
+constexpr Duration kLatencyOfSlowDisks = 600ms;
+constexpr int kKeepsUpIfSlowerBy = 4;
+
+}  // namespace
+
+Disks::Disks(Scheduler& scheduler, const std::vector<Disk*>& disks) : scheduler_(scheduler) {
+  for (Disk* disk : disks) links_.emplace_back(scheduler, *disk, links_.size(), changed_);
+}
+
+void Disks::expect(const Cluster& cluster) {
+  cluster_ = cluster;
+  for (Link& link : links_) link.expect(cluster_);
+}
+
+DiskSet Disks::usable() const {
+  return where([this](size_t d) { return links_[d].session() != 0; });
+}
+
+DiskSet Disks::answering() const {
+  return usable() & where([this](size_t d) { return !links_[d].trouble(); });
+}
+
+DiskSet Disks::taking_writes() const {
+  return answering() &
+         where([this](size_t d) { return !links_[d].fault().value_or(Fault()).disables; });
+}
+
+DiskSet Disks::keeping_up() const {
+  // Crowded arrays differ by chance, and which is the slowest keeps changing.
+  const DiskSet quick = where([this](size_t d) { return !links_[d].queue().was_slow_lately(); });
+  const auto trails = [&](const Link& link) {
+    return is_majority(usable() & quick) && link.latency() > kKeepsUpIfSlowerBy * latency() &&
+           link.queue().last_prompt() + timers().renew < scheduler_.now();
+  };
+  return where([&](size_t d) { return links_[d].keeps_up() && !trails(links_[d]); });
+}
+
+DiskSet Disks::trusted() const {
+  return later().any() ? DiskSet() : where([this](size_t d) { return links_[d].trusted(); });
+}
+
+DiskSet Disks::later() const {
+  return where([this](size_t d) { return links_[d].is_later(); });
+}
+
+Time Disks::blind_since() const {
+  return std::ranges::max_element(links_, {}, &Link::blind_since)->blind_since();
+}
+
+DiskSet Disks::closed() const {
+  return later() |
+         where([this](size_t d) { return links_[d].label().state != Label::State::kOpen; });
+}
+
+DiskSet Disks::settled(Time time) const {
+  const Time long_ago = time - timers().fence_with_drift();
+  return where(
+      [&](size_t d) { return links_[d].session_began() <= long_ago && !links_[d].in_doubt(); });
+}
+
+DiskSet Disks::blank() const {
+  return where([this](size_t d) { return links_[d].label().kind == Label::Kind::kBlank; });
+}
+
+// One restored disk is unshared too, but never a majority.
+DiskSet Disks::deserted() const {
+  const DiskSet unshared = where([this](size_t d) { return links_[d].unshared(); });
+  const DiskSet known = disowned() | deserted_before_;
+  if (!is_majority(unshared)) return known;
+  return known | (unshared & where([this](size_t d) { return !links_[d].has_company(); }));
+}
+
+void Disks::set_deserted_before(DiskSet disks) {
+  deserted_before_ = disks;
+  changed_.notify();
+}
+
+DiskSet Disks::yielding() const {
+  return where([this](size_t d) { return links_[d].queue().yields(); });
+}
+
+DiskSet Disks::slow() const {
+  return where([this](size_t d) { return links_[d].queue().is_slow(); });
+}
+
+DiskSet Disks::drain_since(Time time, DiskSet wanted, Lane lane) {
+  const DiskSet undrained = wanted & all() & ~drained_since(time);
+  for (size_t place = 0; place < size(); ++place) {
+    if (undrained[place]) links_[place].drain_since(time, lane);
+  }
+  return undrained;
+}
+
+DiskSet Disks::checked_since(Time time) const {
+  return where([&](size_t d) { return links_[d].drained_since(time); });
+}
+
+DiskSet Disks::reached() const {
+  return where([this](size_t d) {
+    return links_[d].label().kind != Label::Kind::kUnread && !links_[d].trouble();
+  });
+}
+
+void Disks::set_gone(DiskSet gone) {
+  if (std::exchange(gone_, gone) != gone) changed_.notify();
+  for (const size_t place : places_in(gone & ~std::exchange(followed_, followed_ | gone)))
+    tasks_.spawn(follow_gone_disk(place));
+}
+
+Task<> Disks::follow_gone_disk(size_t place) {
+  const auto is_reached = [this, place] { return reached().test(place); };
+  for (Time tried = began_;; tried = scheduler_.now()) {
+    lately_reached_.set(place);
+    if (!co_await changed_.until(is_reached, tried + kTimeToReach)) {
+      lately_reached_.reset(place);
+      changed_.notify();
+      co_await changed_.until(is_reached);
+      lately_reached_.set(place);
+    }
+    co_await changed_.until([&] { return !is_reached(); });
+  }
+}
+
+void Disks::ping_all() {
+  for (Link& link : links_) link.ping();
+}
+
+Duration Disks::latency() const {
+  std::array<Duration, kMaxDisks> latencies{};
+  const auto end = std::ranges::transform(links_, latencies.begin(), [](const Link& link) {
+                     return link.session() != 0 ? link.latency() : Duration::max();
+                   }).out;
+  std::sort(latencies.begin(), end);
+  const Duration latency = latencies[majority() - 1];
+  return latency != Duration::max() ? latency : 0us;
+}
+
+Duration Disks::latency_in_a_crowd() {
+  const bool quick = is_majority(usable() & ~slow()) && !links_.front().queue().is_takeover_on();
+  return quick ? latency() : std::max(latency(), kLatencyOfSlowDisks);
+}
+
+void Disks::count_hurries(int change) {
+  hurries_ += change;
+  for (Link& link : links_) link.queue().set_hurried(hurries_ > 0);
+}
+
+Task<> Disks::let_go_of_writes(Range spared) {
+  // Healthy writes end by themselves, which spares the next writer a drain check.
+  const Time patience = scheduler_.now() + kWritePatience;
+  bool aborted = false;
+  const auto is_awaited = [&](size_t d) {
+    return aborted ? links_[d].is_writing(spared) : links_[d].is_writing();
+  };
+  while (where(is_awaited).any()) {
+    for (Link& link : links_) {
+      link.drop_queued_writes();
+      if (!link.is_writing() || scheduler_.now() < patience) continue;
+      link.abort();
+      aborted = true;
+    }
+    co_await scheduler_.sleep(5ms);
+  }
+}
+
+}  // namespace tenure

@@ -1,0 +1,137 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <vector>
+
+#include "protocol/io/link.h"
+
+namespace tenure {
+
+// The cluster's disks, as one host sees them: a link to each, and which of them may count.
+class Disks {
+ public:
+  Disks(Scheduler& scheduler, const std::vector<Disk*>& disks);
+
+  // Sets the cluster that the disks must belong to. A host that joins learns it by `identify`.
+  void expect(const Cluster& cluster);
+  bool identified() const { return cluster_.disks != 0; }
+  const Cluster& cluster() const { return cluster_; }
+  const Layout& layout() const { return cluster_.layout; }
+  const Timers& timers() const { return cluster_.timers; }
+
+  size_t size() const { return links_.size(); }
+  size_t majority() const { return majority_of(size()); }
+  Link& operator[](size_t place) { return links_[place]; }
+  const Link& operator[](size_t place) const { return links_[place]; }
+
+  template <typename Test>
+  DiskSet where(Test test) const {
+    DiskSet set;
+    for (size_t place = 0; place < size(); ++place) set[place] = test(place);
+    return set;
+  }
+  DiskSet all() const { return (1U << size()) - 1; }
+  // Connected, and labelled as this cluster's disk for their place.
+  DiskSet usable() const;
+  // Usable, and neither failing nor silent.
+  DiskSet answering() const;
+  // Of those, the ones with no fault that stops this host's writes.
+  DiskSet taking_writes() const;
+  // See Link::keeps_up. One that stays much slower than a quick majority does not.
+  DiskSet keeping_up() const;
+  // Those that may vote in reads: see Link::trusted.
+  DiskSet trusted() const;
+  // Those of a later revision. One is enough to show that all the rest have forgotten.
+  DiskSet later() const;
+  // The latest Link::blind_since.
+  Time blind_since() const;
+  DiskSet blank() const;
+  DiskSet disowned() const {
+    return where([this](size_t d) { return links_[d].disowned(); });
+  }
+  // Those on which peers may not be looking for this host's renewals: see Divergence.
+  DiskSet deserted() const;
+  // Those that the last daemon had found deserted, until this one knows better.
+  DiskSet deserted_before() const { return deserted_before_; }
+  void set_deserted_before(DiskSet disks);
+  DiskSet slow() const;
+  // Those on which the fleet gives way to a takeover: see IoQueue::yields.
+  DiskSet yielding() const;
+  // Those last seen closed or sealed for maintenance, or with a later revision.
+  DiskSet closed() const;
+  // Those connected for a fence time before `time`, by when every live host had renewed
+  // on a majority: a loss before the connection can no longer hide one.
+  DiskSet settled(Time time) const;
+  // A blank disk is not excused: the path may be wrong, and the real disk have more to tell.
+  bool is_everything(DiskSet set) const { return set == all(); }
+  bool is_majority(DiskSet set) const { return set.count() >= majority(); }
+
+  // Those that answer, whatever is on them: the images beside a blank LUN may be in use.
+  DiskSet reached() const;
+  // Arrays that are declared gone for good count as drained, unless they turn out to be reached.
+  // A host that is connecting to one, or has only just lost it, does not know that yet.
+  DiskSet gone() const { return gone_; }
+  DiskSet waived() const { return gone_.any() ? gone_ & ~reached() & ~lately_reached_ : DiskSet(); }
+  void set_gone(DiskSet gone);
+
+  // Starts drain checks on those of `wanted` that have not drained since `time`, and returns them.
+  DiskSet drain_since(Time time, DiskSet wanted, Lane lane = Lane::kBallot);
+  DiskSet drained_since(Time time) const { return waived() | checked_since(time); }
+  // Without the waiver, which holds for this host alone.
+  DiskSet checked_since(Time time) const;
+  // Returns once this host can send nothing more of any write made so far. One to `spared` is
+  // aborted like the rest, but not waited for if the kernel keeps it.
+  Task<> let_go_of_writes(Range spared = {0, 0});
+
+  void ping_all();
+  // How long a small request has lately taken to reach a majority.
+  Duration latency() const;
+  // What to expect if many hosts act at once. Giving way makes slow disks look quick.
+  Duration latency_in_a_crowd();
+
+  // The last that was answered, for the choice of when to ask another disk.
+  struct LargeRead {
+    Time ended = kLongAgo;
+    Duration took{};
+  };
+  LargeRead& last_large_read(size_t place) { return large_reads_[place]; }
+
+  // While one of these lives, this host's ballots are urgent.
+  class Hurry {
+   public:
+    explicit Hurry(Disks& disks) : disks_(disks) { disks_.count_hurries(1); }
+    Hurry(const Hurry&) = delete;
+    ~Hurry() { disks_.count_hurries(-1); }
+
+   private:
+    Disks& disks_;
+  };
+  template <typename T>
+  Task<T> in_a_hurry(Task<T> task) {
+    const Hurry hurry(*this);
+    co_return co_await task;
+  }
+
+  Scheduler& scheduler() const { return scheduler_; }
+  Signal& changed() { return changed_; }
+
+ private:
+  void count_hurries(int change);
+  Task<> follow_gone_disk(size_t place);
+
+  Scheduler& scheduler_;
+  Signal changed_{scheduler_};
+  std::deque<Link> links_;
+  Cluster cluster_;
+  DiskSet deserted_before_;
+  DiskSet gone_;
+  DiskSet followed_;
+  DiskSet lately_reached_;
+  const Time began_ = scheduler_.now();
+  std::array<LargeRead, kMaxDisks> large_reads_;
+  int hurries_ = 0;
+  Tasks tasks_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,148 @@
+#include "protocol/io/identify.h"
+
+namespace tenure {
+namespace {
+
+// How long a start waits for the last disk's label, so that a wrong list is refused outright.
+constexpr Duration kLabelPatience = 1s;
+constexpr std::string_view kLater =
+    "has had maintenance that the others lack: run `tenure maintain` again";
+
+std::optional<Cluster> majority_cluster(const Disks& disks) {
+  for (size_t place = 0; place < disks.size(); ++place) {
+    const Cluster& cluster = disks[place].label().cluster;
+    const DiskSet agreeing = disks.where([&](size_t d) {
+      const Label& label = disks[d].label();
+      return label.kind == Label::Kind::kTenure && label.state == Label::State::kOpen &&
+             label.cluster == cluster;
+    });
+    if (disks.is_majority(agreeing)) return cluster;
+  }
+  return std::nullopt;
+}
+
+std::optional<Cluster> likeliest_cluster(const Disks& disks) {
+  std::optional<Cluster> cluster = majority_cluster(disks);
+  if (cluster) return cluster;
+  for (size_t place = 0; place < disks.size(); ++place) {
+    const Label& label = disks[place].label();
+    if (label.kind == Label::Kind::kTenure &&
+        (!cluster || label.cluster.revision > cluster->revision))
+      cluster = label.cluster;
+  }
+  return cluster;
+}
+
+// A minority of blank, damaged, shrunk or outdated disks is no mistake: they may await a repair.
+Result<> check_labels(const Disks& disks) {
+  const Cluster cluster = likeliest_cluster(disks).value_or(Cluster{});
+  const DiskSet unlabelled = disks.blank() | disks.where([&](size_t d) {
+    const Label& label = disks[d].label();
+    return label.kind == Label::Kind::kOtherData || label.kind == Label::Kind::kVersion1 ||
+           label.predates(cluster) || disks[d].is_a_copy() ||
+           (label.cluster == cluster && label.place == d && cluster.disks == disks.size() &&
+            disks[d].disk().size() < cluster.layout.sectors());
+  });
+  for (size_t place = 0; place < disks.size(); ++place) {
+    const Link& link = disks[place];
+    if (unlabelled[place] && !disks.is_majority(unlabelled)) continue;
+    if (const auto why = misfit(disks, place, cluster)) {
+      return failure("disk {} ({}) {}", place, link.disk().address(), *why);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Result<>> identify(Disks& disks) {
+  Scheduler& scheduler = disks.scheduler();
+  Signal& changed = disks.changed();
+  const auto read = [&] {
+    return disks.where([&](size_t d) { return disks[d].label().kind != Label::Kind::kUnread; });
+  };
+  for (;;) {
+    co_await changed.until([&] { return disks.is_majority(read()); });
+    co_await changed.until([&] { return read() == disks.all(); }, scheduler.now() + kLabelPatience);
+    if (awaits_maintenance(disks)) {
+      scheduler.reached("join: waited for maintenance");
+      scheduler.log(LogLevel::kWarning, "waiting: {}", kClosedForMaintenance);
+      co_await changed.until([&] { return !awaits_maintenance(disks); });
+      // The other disks' labels may be a second old.
+      co_await scheduler.sleep(2 * kLabelPatience);
+      continue;
+    }
+    if (auto checked = check_labels(disks); !checked) co_return checked;
+    if (const auto cluster = majority_cluster(disks)) {
+      disks.expect(*cluster);
+      co_return {};
+    }
+  }
+}
+
+bool awaits_maintenance(const Disks& disks) {
+  return !disks.identified() && disks.closed().any() && !majority_cluster(disks);
+}
+
+Result<> check_revision(const Disks& disks) {
+  for (const size_t place : places_in(disks.later()))
+    return failure("disk {} ({}) {}", place, disks[place].disk().address(), kLater);
+  return {};
+}
+
+std::string missed_upgrade(size_t place) {
+  return fmt::format("is from before the upgrade: run `tenure disk repair {}`", place);
+}
+
+std::string was_replaced(size_t place) {
+  return fmt::format(
+      "has been replaced, or restored to before a repair: use the address that other hosts have, "
+      "and if it is this one, run `tenure disk repair {}`",
+      place);
+}
+
+std::string was_copied(const Label& label) {
+  return fmt::format(
+      "is a snapshot or a clone of the LUN {}: map that one. To move to the copy for good, zero it "
+      "and run `tenure disk repair {}`, or stop every host and run `tenure maintain`",
+      label.wwid, label.place);
+}
+
+std::optional<std::string> misfit(const Disks& disks, size_t place, const Cluster& cluster) {
+  const Label& label = disks[place].label();
+  switch (label.kind) {
+    case Label::Kind::kUnread:
+      return std::nullopt;
+    case Label::Kind::kBlank:
+      return "is not formatted";
+    case Label::Kind::kOtherData:
+      return "is not a Tenure disk: it holds other data";
+    case Label::Kind::kVersion1:
+      if (!disks.identified()) return std::string(kNeedsUpgrade);
+      return missed_upgrade(place);
+    case Label::Kind::kOtherVersion:
+      return "has a disk format that this version of Tenure does not know";
+    case Label::Kind::kTenure:
+      break;
+  }
+  if (label.cluster.origin != cluster.origin) return "belongs to another cluster";
+  if (label.place == place && disks[place].replaced()) return was_replaced(place);
+  if (label.predates(cluster)) {
+    return fmt::format("is from before the last maintenance: run `tenure disk repair {}`", place);
+  }
+  if (label.cluster != cluster) return std::string(kLater);
+  if (cluster.disks != disks.size()) {
+    return fmt::format("belongs to a cluster of {} disks, but {} are listed", cluster.disks,
+                       disks.size());
+  }
+  if (label.place != place) {
+    const Label& other = disks[label.place].label();
+    if (other == label) return fmt::format("is disk {} listed twice", label.place);
+    return fmt::format("was formatted as disk {}: list each disk once, in that order", label.place);
+  }
+  if (disks[place].disk().size() < cluster.layout.sectors()) return "is smaller than its format";
+  if (disks[place].is_a_copy()) return was_copied(label);
+  return std::nullopt;
+}
+
+}  // namespace tenure

@@ -1,0 +1,29 @@
+#pragma once
+
+// Which cluster the listed disks belong to, by their labels, and whether they are listed rightly.
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "protocol/io/disks.h"
+
+namespace tenure {
+
+inline constexpr std::string_view kClosedForMaintenance =
+    "the cluster is closed for maintenance. If `tenure maintain` is not running, run it again";
+
+// Learns the cluster from a majority of labels, and has the disks expect it. It fails if they are
+// listed wrongly, and waits while the cluster is closed for maintenance.
+Task<Result<>> identify(Disks& disks);
+bool awaits_maintenance(const Disks& disks);
+// Fails if a disk has since shown that the others are from before a maintenance.
+Result<> check_revision(const Disks& disks);
+// Why that disk is not the cluster's for its place, as in "is not formatted".
+std::optional<std::string> misfit(const Disks& disks, size_t place, const Cluster& cluster);
+// Two such reasons.
+std::string missed_upgrade(size_t place);
+std::string was_replaced(size_t place);
+std::string was_copied(const Label& label);
+
+}  // namespace tenure

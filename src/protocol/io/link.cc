@@ -1,0 +1,537 @@
+#include "protocol/io/link.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/backoff.h"
+#include "base/on_exit.h"
+
+namespace tenure {
+namespace {
+
+constexpr Duration kSilenceIsTrouble = 3s;
+// An array may queue larger writes apart from small ones, where probes would not overtake them.
+constexpr uint32_t kLargestWrite = 64;
+constexpr size_t kRoundForASlot = 2;
+constexpr Duration kFirstRetry = 200ms;
+constexpr Duration kLongestRetry = 1s;
+constexpr Duration kFirstLabelPatience = 4s;
+constexpr Duration kLongestLabelPatience = 8s;
+constexpr Duration kWorthResuming = 2s;
+constexpr Duration kResumeWithin = 10s;
+constexpr Duration kRereadWrongLabelEvery = 1s;
+
+Buffer joined(const std::map<SectorNo, Buffer>& parts) {
+  if (parts.size() == 1) return parts.begin()->second;
+  size_t size = 0;
+  for (const auto& [first, part] : parts) size += part->size();
+  Bytes whole(size);
+  auto next = whole.begin();
+  for (const auto& [first, part] : parts) next = std::ranges::copy(*part, next).out;
+  return std::make_shared<const Bytes>(std::move(whole));
+}
+
+Buffer unreadable(Range range) {
+  return std::make_shared<const Bytes>(range.count * kSectorBytes, kUnreadableByte);
+}
+
+Extent part_of(const Extent& extent, Range range) {
+  if (range == range_of(extent)) return extent;
+  const auto bytes =
+      std::span(*extent.data)
+          .subspan((range.first - extent.first) * kSectorBytes, range.count * kSectorBytes);
+  return {range.first, std::make_shared<const Bytes>(bytes.begin(), bytes.end())};
+}
+
+}  // namespace
+
+// Collects the answers to the requests that one read or write was split into.
+struct Link::Tally {
+  explicit Tally(Scheduler& scheduler) : changed(scheduler) {}
+
+  void end(bool succeeded) {
+    ok = ok && succeeded;
+    if (--pending == 0) changed.notify();
+  }
+  Task<bool> await() {
+    co_await changed.until([this] { return pending == 0; });
+    co_return ok;
+  }
+
+  Signal changed;
+  size_t pending = 0;
+  bool ok = true;
+  std::map<SectorNo, Buffer> parts;
+  std::vector<Range> missing;
+  Time progressed = kLongAgo;
+};
+
+Link::Link(Scheduler& scheduler, Disk& disk, size_t place, Signal& changed)
+    : scheduler_(scheduler),
+      disk_(disk),
+      place_(place),
+      changed_(changed),
+      channel_(scheduler, disk, gate_, changed) {
+  disk_.on_connection_change([this] { on_connection_change(); });
+  tasks_.spawn(keep_reading_label());
+  tasks_.spawn(keep_draining());
+}
+
+Link::~Link() {
+  disk_.on_connection_change([] {});
+}
+
+void Link::expect(const Cluster& cluster) {
+  cluster_ = cluster;
+  for (const Backlog backlog : kBacklogs)
+    drain(backlog).check = DrainCheck(cluster.timers.drain, backlog);
+  channel_.set_longest_stall(cluster.timers.fence);
+  queue().set_time_to_renew(cluster.timers.expiry - cluster.timers.renew);
+  update_session();
+}
+
+void Link::set_armed(bool armed) {
+  armed_ = armed;
+  if (armed && std::exchange(header_is_bad_, false)) ping();
+}
+
+void Link::vouch(bool fully) {
+  vouched_fully_ = fully || (vouched_for_ && vouched_fully_);
+  vouched_for_ = audited_;
+}
+
+void Link::take_voucher(bool fully) {
+  ++vouchers_taken_;
+  pass_audit(fully);
+  vouch(fully);
+}
+
+void Link::pass_audit(bool fully) {
+  audited_ = true;
+  blind_since_ = fully ? kLongAgo : scheduler_.now();
+  changed_.notify();
+}
+
+void Link::set_stale(bool stale) {
+  if (stale == stale_) return;
+  stale_ = stale;
+  // What was posted while it caught up has yet to be read.
+  audited_ = vouched_for_ = false;
+  changed_.notify();
+}
+
+void Link::set_unshared_with(std::string peer) {
+  unshared_with_ = std::move(peer);
+  disowned_ = disowned_ && unshared();
+  has_company_ = has_company_ && unshared();
+  uncontested_ = uncontested_ && unshared();
+  drain_asked_.notify();
+  changed_.notify();
+}
+
+void Link::note_company() {
+  has_company_ = unshared();
+  changed_.notify();
+}
+
+void Link::note_uncontested() {
+  uncontested_ = unshared();
+  changed_.notify();
+}
+
+void Link::note_copies(uint32_t newest, uint32_t admitted) {
+  if (newest <= newest_copy_ && admitted <= admitted_copy_) return;
+  const bool was_admitted = this->admitted();
+  newest_copy_ = std::max(newest_copy_, newest);
+  admitted_copy_ = std::max(admitted_copy_, admitted);
+  if (session_ != 0 && !was_admitted && this->admitted()) admitted_at_ = scheduler_.now();
+  if (session_ != 0 && replaced()) {
+    scheduler_.reached("link: dropped a disk that was replaced");
+    update_session();
+  }
+  changed_.notify();
+}
+
+std::optional<std::string> Link::trouble() const {
+  if (disk_.connection() == 0) return "not connected: " + disk_.connection_error();
+  if (!label_error_.empty() && !label_aborted_ && !answered_after(label_asked_after_))
+    return label_error_;
+  const Duration silence = channel_.silence();
+  if (silence < kSilenceIsTrouble + channel_.latency()) return std::nullopt;
+  return fmt::format("no answer for {:.0f} s", to_seconds(silence));
+}
+
+bool Link::keeps_up() const {
+  return session_ != 0 && !trouble() && scheduler_.now() >= lags_until_ &&
+         !channel_.queue().is_crowded() &&
+         std::max(channel_.longest_wait(), latency()) < kLongestLag;
+}
+
+void Link::note_lag() {
+  scheduler_.reached("link: passed over a disk that lags");
+  lags_until_ = scheduler_.now() + cluster_->timers.renew;
+}
+
+// On a slow disk a large read outlasts the calm between two bouts of errors. So one that has come
+// some way keeps its parts, and asks again for only those that it lacks.
+Task<Buffer> Link::read(Ranges ranges, Lane lane) {
+  const uint64_t session = session_;
+  const Time began = scheduler_.now();
+  const auto tally = std::make_shared<Tally>(scheduler_);
+  const auto may_go_on = [&] {
+    return session == session_ &&
+           (tally->ok || (tally->progressed > began + kWorthResuming &&
+                          scheduler_.now() < tally->progressed + kResumeWithin));
+  };
+  for (std::vector wanted(ranges.begin(), ranges.end());;) {
+    for (Range rest : wanted) {
+      while (rest.count > 0 && tally->ok) {
+        const uint32_t room = co_await queue().admit(lane, rest.count);
+        if (!may_go_on()) co_return nullptr;
+        if (tally->ok) read_part(rest.take(room), lane, tally);
+      }
+      if (rest.count > 0) tally->missing.push_back(rest);
+    }
+    if (may_go_on()) co_await tally->await();
+    if (!may_go_on()) co_return nullptr;
+    if (tally->ok) co_return joined(tally->parts);
+    scheduler_.reached("link: resumed a read");
+    co_await scheduler_.sleep(kLongestRetry);
+    wanted = std::exchange(tally->missing, {});
+    tally->ok = true;
+  }
+}
+
+void Link::read_part(Range range, Lane lane, const std::shared_ptr<Tally>& tally) {
+  ++tally->pending;
+  channel_.read(range, lane, [this, tally, range](Result<Buffer> data) {
+    if (data) recognise(range.first, **data);
+    if (!data && channel_.is_unreadable(range)) data = unreadable(range);
+    if (data) {
+      tally->parts[range.first] = std::move(*data);
+      tally->progressed = scheduler_.now();
+    } else {
+      tally->missing.push_back(range);
+      // The label says whether the whole disk fails, or only those sectors.
+      ping();
+    }
+    tally->end(data.has_value());
+  });
+}
+
+bool Link::has_stray_writes(Range range) const {
+  return std::ranges::any_of(strays_,
+                             [range](const Stray& stray) { return stray.range.overlaps(range); });
+}
+
+bool Link::has_ended(Range range) const {
+  return !channel_.is_writing(range) && !has_stray_writes(range);
+}
+
+Task<bool> Link::write(std::vector<Extent> extents, Lane lane, Contents contents) {
+  const auto began = std::pair(session_, drops_);
+  const auto tally = std::make_shared<Tally>(scheduler_);
+  {
+    ++queued_writes_;
+    const OnExit sent([&] { queued_writes_ -= began.second == drops_ ? 1 : 0; });
+    for (const Extent& extent : extents) {
+      for (Range rest = range_of(extent); rest.count > 0 && tally->ok;) {
+        const Range range =
+            rest.take(co_await queue().admit(lane, std::min(rest.count, kLargestWrite)));
+        while (!is_cleared() && began.first == session_) co_await gate_.knock();
+        tally->ok = tally->ok && began == std::pair(session_, drops_) &&
+                    (contents == Contents::kNew ? may_write(range) : session_ != 0);
+        if (!tally->ok) break;
+        ++tally->pending;
+        send_write(part_of(extent, range), lane, [tally](bool ok) { tally->end(ok); });
+        // Readers of a half-written area would wait for the rest.
+        if (queue().is_takeover_on()) lane = std::min(lane, Lane::kUrgent);
+      }
+    }
+  }
+  co_return co_await tally->await() && began.first == session_;
+}
+
+void Link::drop_queued_writes() {
+  ++drops_;
+  queued_writes_ = 0;
+}
+
+void Link::send_pulse(const Extent& pulse, std::function<void(bool)> done) {
+  send_write(pulse, Lane::kPulse, std::move(done));
+}
+
+void Link::send_write(const Extent& extent, Lane lane, std::function<void(bool)> done) {
+  const Range range = range_of(extent);
+  // A fleet that checked in full after each bout of errors would use up its spare slots.
+  const bool few = is_slot(range) && channel_.requests_in_flight() < DrainCheck::kFewWrites;
+  channel_.write(extent, lane, [this, range, few, done = std::move(done)](bool ok) {
+    if (!ok) {
+      scheduler_.reached("link: a write failed");
+      add_stray(range, few ? Backlog::kFew : Backlog::kOneSession);
+      ping();
+    }
+    done(ok);
+  });
+}
+
+void Link::add_stray(Range range, Backlog backlog) {
+  // The new check must also do for an earlier write to those sectors.
+  for (const Stray& stray : strays_) {
+    if (stray.range == range) backlog = std::min(backlog, stray.backlog);
+  }
+  std::erase_if(strays_, [range](const Stray& stray) { return stray.range == range; });
+  strays_.push_back({range, scheduler_.now(), backlog});
+  ask_for(backlog, strays_.back().failed, is_slot(range) ? lane_for_slots() : Lane::kBallot);
+}
+
+size_t Link::free_slots() const {
+  return Layout::kPulseSlots - std::ranges::count_if(strays_, [this](const Stray& stray) {
+           return is_slot(stray.range);
+         });
+}
+
+// Nothing waits for a slot of the ring while there are others, but a host with none is reset.
+Lane Link::lane_for_slots() const {
+  if (free_slots() <= 1) return Lane::kUrgent;
+  return free_slots() == 2 ? Lane::kBallot : Lane::kHint;
+}
+
+bool Link::is_slot(Range range) const {
+  return cluster_ && cluster_->layout.pulses().contains(range.first);
+}
+
+void Link::ping() {
+  pinged_after_ = channel_.requests_sent();
+  channel_.listen();
+  label_wanted_.notify();
+}
+
+// On another LUN every sector is garbage, so the first of each read will do.
+void Link::recognise(SectorNo sector, const Bytes& data) {
+  if (!cluster_) return;
+  if (is_intact(sector_at(data, 0), cluster_->id, sector)) {
+    garbled_.erase(sector);
+    return gate_.note_ours();
+  }
+  if (!cluster_->layout.front().contains(sector) || !garbled_.insert(sector).second) return;
+  ++doubts_;
+  ping();
+}
+
+void Link::on_connection_change() {
+  for (Drain& drain : drains_) drain.check.restart();
+  if (disk_.connection() == 0) channel_.note_disconnection();
+  label_error_.clear();
+  set_label({});
+  label_wanted_.notify();
+  changed_.notify();
+}
+
+bool Link::needs_label() const {
+  return label_.kind == Label::Kind::kUnread || !label_error_.empty() ||
+         label_asked_after_ < pinged_after_ || (session_ != 0 && gate_.is_asking());
+}
+
+// If an answer is lost, the channel gives up on it.
+Task<> Link::keep_reading_label() {
+  for (Backoff backoff(scheduler_, kFirstRetry, kLongestRetry);;) {
+    co_await label_wanted_.until([this] { return disk_.connection() != 0; });
+    const uint64_t connection = disk_.connection();
+    const auto reconnected = [&] { return disk_.connection() != connection; };
+    if (co_await insist_on_label() || reconnected()) {
+      backoff.reset();
+    } else {
+      co_await label_wanted_.until(reconnected, scheduler_.now() + backoff.next());
+    }
+    const Time again = scheduler_.now() + kRereadWrongLabelEvery;
+    while (!needs_label() && (session_ != 0 || scheduler_.now() < again))
+      co_await label_wanted_.wait(session_ != 0 ? kNever : again);
+  }
+}
+
+// No pulse can go until the label is known, and in a queue that is served in no order the first
+// read may be unlucky.
+Task<bool> Link::insist_on_label() {
+  std::optional<bool> read;
+  Signal ended(scheduler_);
+  const auto ask = [&]() -> Task<> {
+    read = co_await ask_for_label();
+    ended.notify();
+  };
+  Tasks asking;
+  Backoff patience(scheduler_, kFirstLabelPatience, kLongestLabelPatience);
+  do {
+    asking.spawn(ask());
+  } while (!co_await ended.until([&] { return read.has_value(); },
+                                 session_ != 0 ? kNever : scheduler_.now() + patience.next()));
+  co_return *read;
+}
+
+Task<bool> Link::ask_for_label() {
+  const Time sent = scheduler_.now();
+  const uint64_t connection = disk_.connection();
+  const uint64_t doubts = doubts_;
+  label_asked_after_ = channel_.requests_sent();
+  const auto send = [this](Range range, auto done) { channel_.read(range, Lane::kPulse, done); };
+  const auto reading = co_await await_callback<Result<LabelReading>>(
+      scheduler_, [&](auto done) { read_label(disk_, send, done); });
+  if (connection != disk_.connection()) co_return false;
+  doubts_settled_ = std::max(doubts_settled_, doubts);
+  changed_.notify();
+  label_error_ = reading ? "" : reading.error();
+  label_aborted_ = channel_.aborted_for_an_error(label_asked_after_ + 1);
+  // With both copies unreadable, only a host that has read them on this connection knows the disk.
+  if (!reading && channel_.is_unreadable(Layout::kHeaders) && session_ != 0 &&
+      label_.state == Label::State::kOpen) {
+    mend_header(encode_headers(label_));
+  }
+  if (!reading) co_return false;
+  set_label(reading->label);
+  label_read_ = sent;
+  if (reading->label.kind == Label::Kind::kTenure) gate_.note_ours();
+  if (reading->mend) mend_header(*reading->mend);
+  co_return true;
+}
+
+void Link::mend_header(const Extent& headers) {
+  header_is_bad_ = !armed_;
+  if (!armed_ || !may_write(Layout::kHeaders)) return;
+  scheduler_.reached("link: mended a header");
+  send_write(headers, Lane::kPulse, [](bool) {});
+}
+
+void Link::set_label(const Label& label) {
+  const auto identity = [](const Label& l) {
+    return std::tuple(l.kind, l.cluster, l.place, l.copy, l.state == Label::State::kSealed, l.wwid);
+  };
+  if (identity(std::exchange(label_, label)) == identity(label)) return;
+  update_session();
+}
+
+void Link::update_session() {
+  const bool ours = label_.kind == Label::Kind::kTenure && label_.cluster == cluster_ &&
+                    label_.place == place_ && disk_.size() >= cluster_->layout.sectors() &&
+                    label_.state != Label::State::kSealed && !replaced() && !is_a_copy();
+  if (label_.kind != Label::Kind::kUnread) {
+    later_ = cluster_ && label_.cluster.origin == cluster_->origin &&
+             label_.cluster.revision > cluster_->revision;
+  }
+  session_ = ours ? ++sessions_ : 0;
+  audited_ = vouched_for_ = false;
+  session_began_ = ours ? scheduler_.now() : kNever;
+  if (ours && disk_.connection() != 0) {
+    used_device_ = disk_.device();
+    disk_.note_copy(label_.copy);
+  }
+  channel_.allow_probes(ours);
+  label_wanted_.notify();
+  drain_asked_.notify();
+  changed_.notify();
+}
+
+bool Link::Wanted::add(Time time, Lane lane) {
+  Time& wanted = since[static_cast<size_t>(lane)];
+  return std::exchange(wanted, std::max(wanted, time)) < time;
+}
+
+void Link::ask_for(Backlog backlog, Time time, Lane lane) {
+  if (drain(backlog).wanted.add(time, lane)) drain_asked_.notify();
+}
+
+void Link::drain_for_the_fleet(const Wanted& wanted) {
+  if (std::exchange(for_the_fleet_, wanted) != wanted) drain_asked_.notify();
+}
+
+void Link::outlast(size_t writes) {
+  auto& [check, wanted] = drain(Backlog::kAHosts);
+  if (check.outlasts(writes)) return;
+  // Otherwise the whole fleet would repeat its last check at once.
+  for (Time& since : wanted.since) since = check.drained_since(since) ? kLongAgo : since;
+  check.outlast(writes);
+  changed_.notify();
+}
+
+// The most urgent that has a check to finish.
+std::optional<Link::DueDrain> Link::due_drain() const {
+  for (const Lane lane : {Lane::kUrgent, Lane::kBallot, Lane::kHint}) {
+    for (const Backlog backlog : kBacklogs) {
+      const auto& [check, wanted] = drain(backlog);
+      const Time since =
+          std::max(wanted[lane], backlog == Backlog::kAHosts ? for_the_fleet_[lane] : kLongAgo);
+      if (!check.drained_since(since)) return DueDrain{backlog, lane, since};
+    }
+  }
+  return std::nullopt;
+}
+
+// A check on a disk that peers do not share would say nothing of theirs.
+Task<> Link::keep_draining() {
+  const auto due = [this] { return session_ != 0 && !unshared() && due_drain(); };
+  for (Backoff backoff(scheduler_, kFirstRetry, kLongestRetry);;) {
+    co_await drain_asked_.until(due);
+    // Probes can go round a write that is stuck on this host, so they would prove nothing yet.
+    if (disk_.has_orphaned_writes_here()) {
+      co_await scheduler_.sleep(kFirstRetry);
+      continue;
+    }
+    const uint64_t session = session_;
+    const auto [backlog, lane, since] = *due_drain();
+    if (const Time next = drain(backlog).check.next_round(since); next > scheduler_.now()) {
+      co_await drain_asked_.wait(next);
+      continue;
+    }
+    const size_t count = co_await await_room_for_a_round(*due_drain());
+    while (count > 0 && session == session_ && !gate_.is_open()) co_await gate_.knock();
+    if (count == 0 || session != session_ || !due()) continue;
+    if (co_await probe(count, lane)) {
+      backoff.reset();
+    } else {
+      co_await scheduler_.sleep(backoff.next());
+    }
+  }
+}
+
+// Many hosts may be short of slots at once, and small rounds score more for each probe.
+size_t Link::widest_round(DueDrain due) const {
+  if (free_slots() == 0 || due.backlog == Backlog::kAHosts) return SIZE_MAX;
+  if (due.backlog == Backlog::kFew) return kRoundForASlot;
+  return due.lane == Lane::kUrgent ? 2 * kRoundForASlot : SIZE_MAX;
+}
+
+// Returns how many probes to send, or 0 if a more urgent check has come up meanwhile.
+Task<size_t> Link::await_room_for_a_round(DueDrain due) {
+  const DrainCheck& check = drain(due.backlog).check;
+  if (check.needs_a_sequel() && queue().backlog(due.lane) > 0us) co_return 1;
+  const size_t most = std::min(check.round_size(), widest_round(due));
+  size_t fit = 0;
+  const auto wait = [&]() -> Task<> {
+    fit = co_await queue().admit(due.lane, most * IoQueue::cost_of(1)) / IoQueue::cost_of(1);
+  };
+  const auto outranked = [&] { return due_drain().value_or(due).lane < due.lane; };
+  if (!co_await unless(drain_asked_, outranked, wait())) co_return 0;
+  co_return std::min(most, check.round_size(fit));
+}
+
+Task<bool> Link::probe(size_t count, Lane lane) {
+  const uint64_t session = session_;
+  const auto tally = std::make_shared<Tally>(scheduler_);
+  tally->pending = count;
+  const Time sent = scheduler_.now();
+  for (const Extent& probe : make_probes(scheduler_, Layout::scratch(), count))
+    channel_.write(probe, lane, [tally](bool ok) { tally->end(ok); });
+  if (!co_await tally->await() || session != session_ || unshared()) {
+    for (Drain& drain : drains_) drain.check.failed();
+    co_return false;
+  }
+  // A host of 0.2.0 does not say how long its queues are, so they are taken to be like our own.
+  outlast(disk_.queue_depth());
+  for (Drain& drain : drains_) drain.check.passed(count, sent, scheduler_.now());
+  std::erase_if(strays_, [this](const Stray& stray) {
+    return drain(stray.backlog).check.drained_since(stray.failed);
+  });
+  changed_.notify();
+  co_return true;
+}
+
+}  // namespace tenure

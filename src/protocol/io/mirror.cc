@@ -1,0 +1,243 @@
+#include "protocol/io/mirror.h"
+
+#include <algorithm>
+
+#include "protocol/io/reading.h"
+
+namespace tenure {
+namespace {
+
+constexpr Duration kRetryAfter = 200ms;
+constexpr Duration kLinger = 1ms;
+
+}  // namespace
+
+Mirror::Mirror(Disks& disks, Source source) : disks_(disks), source_(std::move(source)) {
+  for (size_t place = 0; place < disks.size(); ++place) {
+    tasks_.spawn(keep_up(place));
+    tasks_.spawn(keep_checking(place));
+  }
+  tasks_.spawn(write_what_is_owed());
+}
+
+void Mirror::resume(const Progress& progress, const std::function<Extent(Version)>& first) {
+  progress_ = progress;
+  composed_ = progress.composed;
+  // The disks count as holding nothing, but one that has less than it acknowledged is caught.
+  for (size_t place = 0; place < disks_.size(); ++place)
+    copies_[place].extents = {first(progress.acknowledged[place])};
+  touch();
+}
+
+Mirror::Version Mirror::touch() {
+  if (wanted_ <= composed_) disks_.changed().notify();
+  return wanted_ = composed_ + 1;
+}
+
+void Mirror::touch_later() {
+  owed_ = composed_ + 1;
+  owes_.notify();
+}
+
+void Mirror::push() {
+  if (std::exchange(pushed_, wanted_) != wanted_) pushes_.notify();
+}
+
+Lane Mirror::lane(size_t place) const {
+  return copies_[place].version < pushed_ ? Lane::kUrgent : Lane::kBallot;
+}
+
+void Mirror::hurry() {
+  urgent_ = wanted_;
+  if (!hurry_ && saved_.version < urgent_) hurry_.emplace(disks_);
+}
+
+Task<> Mirror::write_what_is_owed() {
+  for (;;) {
+    co_await owes_.until([this] { return owed_ > wanted_; });
+    const Version owed = owed_;
+    co_await disks_.scheduler().sleep(kLinger);
+    if (owed > wanted_) touch();
+  }
+}
+
+bool Mirror::has(size_t place, Version version) const {
+  return copies_[place].version >= version && copies_[place].session == disks_[place].session();
+}
+
+DiskSet Mirror::holders(Version version) const {
+  return disks_.where(
+      [&](size_t d) { return has(d, version) && disks_[d].admitted() && !disks_[d].disowned(); });
+}
+
+Task<bool> Mirror::await_majority(Version version, Time deadline) {
+  return disks_.changed().until([this, version] { return disks_.is_majority(holders(version)); },
+                                deadline);
+}
+
+Task<> Mirror::await_the_rest(Version version) {
+  Scheduler& scheduler = disks_.scheduler();
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    if (!has(place, version) && !awaited_since_[place]) awaited_since_[place] = scheduler.now();
+  }
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    const Link& link = disks_[place];
+    const auto is_done = [&] {
+      const bool awaits_a_drain = link.has_stray_writes() && !source_.has_ended(place);
+      return has(place, version) || !disks_.keeping_up()[place] || awaits_a_drain ||
+             !may_write(place) || link.fault().value_or(Fault()).disables;
+    };
+    const Time since = awaited_since_[place].value_or(scheduler.now());
+    co_await disks_.changed().until(is_done, since + Link::kLongestLag);
+  }
+}
+
+RollCall Mirror::roll_call(Version version) {
+  // A majority can also come about as a new disk is admitted, and every grant passes through here.
+  note_saved();
+  RollCall::Sessions sessions;
+  for (size_t place = 0; place < kMaxDisks; ++place) sessions[place] = copies_[place].session;
+  return {disks_, holders(version), sessions};
+}
+
+Task<> Mirror::await_durable(Version version) {
+  // A new holder starts a new call, but an earlier one is likely to be answered first.
+  std::vector<RollCall> calls;
+  const auto answered = [&] { return std::ranges::any_of(calls, &RollCall::majority_answered); };
+  while (!answered()) {
+    co_await await_majority(version);
+    calls.push_back(roll_call(version));
+    calls.back().ask();
+    co_await disks_.changed().until(
+        [&] { return answered() || holders(version) != calls.back().holders(); });
+  }
+}
+
+bool Mirror::may_write(size_t place) const {
+  return disks_[place].session() != 0 && source_.may_write(place);
+}
+
+Task<> Mirror::keep_up(size_t place) {
+  Link& link = disks_[place];
+  const auto due = [&] {
+    return wanted_ > 0 && !has(place, wanted_) && may_write(place) && source_.has_ended(place);
+  };
+  uint64_t checked_session = 0;
+  // This waits for no drain check, or a disk that forgot would be shown as sound meanwhile.
+  const auto returned = [&] { return link.session() != 0 && link.session() != checked_session; };
+  // A write that failed gets one more try as soon as the disk answers, since the same bytes need
+  // not wait for it to end. That spares its claims a drain check.
+  std::optional<Copy> failed;
+  uint64_t failed_after = 0;
+  const auto may_resend = [&] {
+    return failed && link.answered_after(failed_after) && may_write(place);
+  };
+  const auto has_drained = [&] { return progress_.unended[place] && source_.has_ended(place); };
+  for (;;) {
+    co_await disks_.changed().until(
+        [&] { return returned() || has_drained() || due() || may_resend(); });
+    if (returned()) {
+      const uint64_t session = link.session();
+      if (co_await check(place, Lane::kBallot)) checked_session = session;
+    } else if (has_drained()) {
+      failed.reset();
+      note_progress(place);
+    } else if (may_resend()) {
+      disks_.scheduler().reached("mirror: resent a write that failed");
+      co_await deliver(place, *std::exchange(failed, {}), Link::Contents::kSame);
+    } else {
+      // The version is chosen after the wait for a turn, so that it carries every change until
+      // then.
+      const Lane asked = lane(place);
+      const auto admit = [&]() -> Task<> { co_await link.queue().admit(asked); };
+      if (!co_await unless(pushes_, [&] { return lane(place) != asked; }, admit())) continue;
+      if (returned() || !due()) continue;
+      if (composed_ < wanted_) extents_ = source_.compose(composed_ = wanted_);
+      Copy copy{.version = composed_, .extents = extents_};
+      if (co_await deliver(place, copy, Link::Contents::kNew)) continue;
+      failed = std::move(copy);
+      failed_after = link.requests_sent();
+      link.ping();
+    }
+  }
+}
+
+Task<bool> Mirror::deliver(size_t place, Copy copy, Link::Contents contents) {
+  Link& link = disks_[place];
+  copy.session = link.session();
+  progress_.composed = composed_;
+  progress_.unended.set(place);
+  source_.on_progress();
+  if (!co_await link.write(copy.extents, lane(place), contents)) co_return false;
+
+  progress_.acknowledged[place] = copy.version;
+  progress_.acknowledged_by[place] = link.label().copy;
+  copies_[place] = std::move(copy);
+  awaited_since_[place].reset();
+  note_saved();
+  note_progress(place);
+  co_return true;
+}
+
+// An acknowledged resend ends only itself.
+void Mirror::note_progress(size_t place) {
+  progress_.unended[place] = !source_.has_ended(place);
+  source_.on_progress();
+  disks_.changed().notify();
+}
+
+void Mirror::note_saved() {
+  for (const Copy& copy : copies_) {
+    if (copy.version > saved_.version && disks_.is_majority(holders(copy.version))) saved_ = copy;
+  }
+  if (saved_.version >= urgent_) hurry_.reset();
+}
+
+void Mirror::read_back() {
+  unchecked_ = disks_.all();
+  disks_.changed().notify();
+}
+
+Task<> Mirror::keep_checking(size_t place) {
+  for (;;) {
+    co_await disks_.changed().until([&] { return unchecked_[place] && disks_[place].session(); });
+    unchecked_.reset(place);
+    co_await check(place, Lane::kHint);
+  }
+}
+
+// Returns whether the disk answered.
+Task<bool> Mirror::check(size_t place, Lane lane) {
+  Link& link = disks_[place];
+  const std::vector<Extent> acknowledged = copies_[place].extents;
+  // A new disk has not lost what the one that it replaced acknowledged.
+  if (!acknowledged.front().data || link.label().copy > progress_.acknowledged_by[place])
+    co_return true;
+  Ranges ranges;
+  for (const Extent& extent : acknowledged) ranges.add(range_of(extent));
+  Reading reading(disks_.cluster(), ranges, disks_.scheduler().now());
+  Buffer found = co_await link.read(std::move(ranges), lane);
+  if (!found) {
+    co_await disks_.scheduler().sleep(kRetryAfter);
+    co_return false;
+  }
+  reading.add(place, std::move(found));
+
+  const Stamp stamp = stamp_of(sector_at(*acknowledged.front().data, 0));
+  for (const Extent& extent : acknowledged) {
+    for (SectorNo sector = extent.first; sector < range_of(extent).end(); ++sector) {
+      if (reading.at_least(sector, stamp)[place]) continue;
+      if (reading.intact(sector)[place]) {
+        copies_[place] = {};
+        source_.on_loss(place);
+        co_return true;
+      }
+      // Readers that found it bad are waiting for a new version.
+      disks_.scheduler().reached("mirror: mended a sector");
+      touch();
+    }
+  }
+  co_return true;
+}
+
+}  // namespace tenure

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <vector>
+
+#include "protocol/io/roll_call.h"
+
+namespace tenure {
+
+// Keeps the sectors that only this host writes up to date on every disk.
+//
+// Each version rewrites them all, so a disk that acknowledges one lacks nothing, whatever it missed
+// or forgot. A disk gets one version at a time, so no two writes to a sector that differ are
+// ever in flight together.
+// A disk that falls behind skips to the newest version, and delays no other.
+class Mirror {
+ public:
+  using Version = uint64_t;
+
+  struct Source {
+    // Encodes the sectors as they are now.
+    std::function<std::vector<Extent>(Version)> compose;
+    // Whether these sectors are this host's to write, and earlier holders' writes have ended.
+    std::function<bool(size_t place)> may_write;
+    // Whether this host's own writes to them have ended.
+    std::function<bool(size_t place)> has_ended;
+    // The disk holds an older version than it acknowledged.
+    std::function<void(size_t place)> on_loss;
+    // progress() has changed. No write is sent between that and this.
+    std::function<void()> on_progress = [] {};
+  };
+
+  // What a successor must know to carry on.
+  struct Progress {
+    Version composed = 0;
+    std::array<Version, kMaxDisks> acknowledged{};
+    std::array<uint32_t, kMaxDisks> acknowledged_by{};  // Each disk's Label::copy then.
+    DiskSet unended;  // A write to these was not acknowledged, so it may still land.
+  };
+
+  Mirror(Disks& disks, Source source);
+
+  const Progress& progress() const { return progress_; }
+  // `first` gives the first extent of a version, of which only the address and the stamp matter.
+  // The caller tells the links which writes may not have ended.
+  void resume(const Progress& progress, const std::function<Extent(Version)>& first);
+
+  // Versions go on from there. Call it before any is written.
+  void start_after(Version version) { progress_.composed = composed_ = version; }
+
+  // Notes that the sectors changed. Returns the version that will carry the change.
+  Version touch();
+  // The same for a change that nobody here waits for. It goes with the next, if that comes soon.
+  void touch_later();
+  // The newest version does not give way to a takeover.
+  void push();
+  // Others wait for it, so this host hurries until a majority has it, through any drain check.
+  void hurry();
+  Version newest() const { return wanted_; }
+  // Reads the sectors from each disk, to mend bad ones and catch a loss that broke no connection.
+  void read_back();
+  // The first extent of the newest version that a majority has acknowledged.
+  const Extent& saved() const { return saved_.extents.front(); }
+
+  // The disks that have acknowledged the version, or a later one.
+  DiskSet holders(Version version) const;
+  // Returns whether a majority acknowledged the version before the deadline.
+  Task<bool> await_majority(Version version, Time deadline = kNever);
+  // Returns once each other disk that keeps up has it too, or has been behind for too long.
+  Task<> await_the_rest(Version version);
+  RollCall roll_call(Version version);
+  // Returns once the version is durable: a majority has acknowledged it and then answered a roll
+  // call.
+  Task<> await_durable(Version version);
+
+ private:
+  struct Copy {
+    Version version = 0;
+    uint64_t session = 0;
+    std::vector<Extent> extents{Extent()};
+  };
+
+  bool has(size_t place, Version version) const;
+  Task<> write_what_is_owed();
+  bool may_write(size_t place) const;
+  Task<> keep_up(size_t place);
+  Task<bool> deliver(size_t place, Copy copy, Link::Contents contents);
+  Lane lane(size_t place) const;
+  void note_progress(size_t place);
+  void note_saved();
+  Task<> keep_checking(size_t place);
+  Task<bool> check(size_t place, Lane lane);
+
+  Disks& disks_;
+  Source source_;
+  Version wanted_ = 0;
+  Version composed_ = 0;
+  Version owed_ = 0;
+  Version pushed_ = 0;
+  Signal pushes_{disks_.scheduler()};
+  Version urgent_ = 0;
+  std::optional<Disks::Hurry> hurry_;
+  Signal owes_{disks_.scheduler()};
+  std::vector<Extent> extents_;
+  std::array<Copy, kMaxDisks> copies_;  // As last acknowledged.
+  Copy saved_;
+  DiskSet unchecked_;
+  // When a ballot first waited for each disk, since it last acknowledged a version.
+  std::array<std::optional<Time>, kMaxDisks> awaited_since_;
+  Progress progress_;
+  Tasks tasks_;
+};
+
+}  // namespace tenure

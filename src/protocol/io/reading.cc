@@ -1,0 +1,78 @@
+#include "protocol/io/reading.h"
+
+#include <algorithm>
+
+namespace tenure {
+
+Reading::Reading(const Cluster& cluster, Ranges ranges, Time started)
+    : cluster_(cluster.id),
+      majority_(majority_of(cluster.disks)),
+      ranges_(std::move(ranges)),
+      started_(started),
+      intact_(ranges_.sectors()) {}
+
+void Reading::add(size_t place, Buffer data) {
+  size_t index = 0;
+  for (const Range range : ranges_) {
+    for (SectorNo sector = range.first; sector < range.end(); ++sector, ++index) {
+      if (is_intact(sector_at(*data, index), cluster_, sector)) intact_[index] |= 1U << place;
+    }
+  }
+  copies_[place] = std::move(data);
+  answered_.set(place);
+}
+
+void Reading::drop(size_t place) {
+  if (!answered_[place]) return;
+  for (uint8_t& disks : intact_) disks &= ~(1U << place);
+  copies_[place] = nullptr;
+  answered_.reset(place);
+}
+
+void Reading::rely_on(DiskSet trusted, DiskSet settled, bool everything) {
+  trusted_ = trusted;
+  settled_ = settled;
+  everything_ = everything;
+}
+
+bool Reading::is_intact_on_a_majority_of(DiskSet disks) const {
+  return std::ranges::all_of(intact_,
+                             [&](DiskSet good) { return (good & disks).count() >= majority_; });
+}
+
+DiskSet Reading::at_least(SectorNo sector, Stamp stamp) const {
+  DiskSet disks = intact(sector);
+  for (size_t place = 0; place < kMaxDisks; ++place) {
+    if (disks[place] && stamp_of(copy(place, sector)) < stamp) disks.reset(place);
+  }
+  return disks;
+}
+
+bool Reading::is_as_new_as(Stamp stamp) const {
+  for (const Range range : ranges_) {
+    for (SectorNo sector = range.first; sector < range.end(); ++sector) {
+      if (at_least(sector, stamp).none()) return false;
+    }
+  }
+  return true;
+}
+
+std::optional<SectorView> Reading::newest(SectorNo sector) const {
+  std::optional<SectorView> best;
+  const DiskSet good = intact(sector);
+  for (size_t place = 0; place < kMaxDisks; ++place) {
+    if (!good[place]) continue;
+    const SectorView candidate = copy(place, sector);
+    if (!best || stamp_of(candidate) > stamp_of(*best)) best = candidate;
+  }
+  return best;
+}
+
+bool Reading::proves(Range sectors) const {
+  for (SectorNo sector = sectors.first; sector < sectors.end(); ++sector) {
+    if (!proves(sector)) return false;
+  }
+  return true;
+}
+
+}  // namespace tenure

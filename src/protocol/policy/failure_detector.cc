@@ -1,0 +1,272 @@
+#include "protocol/policy/failure_detector.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/backoff.h"
+#include "protocol/core/rings.h"
+#include "protocol/core/verdicts.h"
+#include "protocol/trust/witnesses.h"
+
+namespace tenure {
+namespace {
+
+constexpr size_t kLeastWatchers = 32;
+constexpr size_t kMostWatchers = 128;
+constexpr Duration kShortestPeriod = 250ms;
+constexpr uint64_t kSamplesPerChore = 4;
+// Doors show only claims that failed, which are in no hurry.
+constexpr uint64_t kChoresPerLookAtDoors = 8;
+constexpr int kTurnsInLatencies = 4;
+constexpr int kAdoptInLatencies = 300;
+constexpr Duration kLate = 500ms;
+constexpr Duration kLeadOfBetterPlaced = 100ms;
+
+}  // namespace
+
+FailureDetector::FailureDetector(Disks& disks, Roster& roster, HostId own_id)
+    : disks_(disks), roster_(roster), scheduler_(disks.scheduler()), own_id_(own_id) {
+  tasks_.spawn(keep_sampling());
+  tasks_.spawn(keep_judging());
+  tasks_.spawn(keep_up_with_the_rest());
+  tasks_.spawn(keep_hearing_slow_disks());
+  tasks_.spawn(keep_hearing_for_others());
+}
+
+FailureDetector::Block FailureDetector::block(size_t number) const {
+  const auto start = [this](size_t index) -> HostId {
+    return 1 + index * roster_.size() / blocks_;
+  };
+  const size_t index = number % blocks_;
+  return {start(index), start(index + 1) - start(index)};
+}
+
+bool FailureDetector::has_watchers_for_every_block() const {
+  std::vector<size_t> watchers(blocks_);
+  for (HostId id = 1; id <= roster_.size(); ++id)
+    watchers[id % blocks_] += roster_.verdict_due(id) != kNever ? 1 : 0;
+  return std::ranges::min(watchers) >= kLeastWatchers / 4;
+}
+
+void FailureDetector::choose_a_block() {
+  // A power of two changes seldom as hosts come and go.
+  const size_t hosts = std::max<size_t>(roster_.hosts_without_verdict(), 1);
+  blocks_ = std::bit_floor(std::max<size_t>(hosts / kLeastWatchers, 1));
+  // While a fleet boots, the roster knows only some parts of it.
+  if (scheduler_.now() >= began_ + disks_.timers().expiry &&
+      (ids_to_watch().size() < kLeastWatchers / 2 || !has_watchers_for_every_block())) {
+    blocks_ = 1;
+  }
+  watchers_ = std::min(hosts / blocks_, kMostWatchers);
+}
+
+std::vector<HostId> FailureDetector::ids_to_watch() const {
+  const auto [first, count] = own_block();
+  std::vector<HostId> ids;
+  for (HostId id = first; id < first + count; ++id) {
+    if (id != own_id_ && roster_.verdict_due(id) != kNever) ids.push_back(id);
+  }
+  return ids;
+}
+
+Duration FailureDetector::period() const {
+  return static_cast<int64_t>(watchers_) * Duration(1s) / kSamplesPerSecond;
+}
+
+Task<> FailureDetector::watch(std::vector<Block> blocks, ReadOptions options) {
+  Ranges pulses;
+  for (const auto [first, count] : blocks) pulses.add({disks_.layout().pulse(first, 0), count});
+  const Reading reading = co_await roster_.read(pulses, options);
+  for (const auto [first, count] : blocks) {
+    for (HostId id = first; id < first + count; ++id) roster_.note_watched(id, reading.started());
+  }
+}
+
+Task<> FailureDetector::keep_sampling() {
+  for (;;) {
+    choose_a_block();
+    co_await scheduler_.sleep_until(
+        std::max(sampled_, scheduler_.now() - period() / 2) +
+        std::max(kShortestPeriod, period() / 2 + scheduler_.random_up_to(period())));
+
+    sampled_ = scheduler_.now();
+    co_await watch(std::vector(1, own_block()), From::kOne);
+    ++samples_;
+    has_sampled_.notify();
+  }
+}
+
+// What a reading could not prove is tried again after the next sample.
+Task<> FailureDetector::keep_judging() {
+  for (Time judged = kLongAgo;;) {
+    Time next = kNever;
+    for (const HostId id : ids_to_watch()) {
+      for (const Time due : {roster_.expiry_due(id), roster_.verdict_due(id)}) {
+        if (due > judged || sampled_ > judged) next = std::min(next, due);
+      }
+    }
+    if (next > scheduler_.now()) {
+      co_await has_sampled_.wait(next);
+      continue;
+    }
+    const Time began = scheduler_.now();
+    const std::vector<HostId> ids = co_await confirm_lateness(began);
+    // The proof of an expiry may itself be slow, and a false alarm costs only time.
+    for (const HostId id : ids) {
+      if (seems_dead(id, began)) roster_.announce_takeover(id);
+    }
+    // The watchers' clocks agree closely, and on a slow disk they would all give the verdict.
+    co_await scheduler_.sleep(
+        stagger(scheduler_, watchers_, kTurnsInLatencies * disks_.latency_in_a_crowd()));
+    // Whoever gives a verdict drains for it, so those who can check more disks go first.
+    if ((roster_.use_of_disks().by_some & ~disks_.answering()).any())
+      co_await scheduler_.sleep(kLeadOfBetterPlaced);
+    judged = began;
+    co_await judge_expiries(disks_, roster_, ids);
+    for (const HostId id : ids) {
+      if (!roster_.in_use(id) && !roster_.record(id).filter.empty())
+        roster_.drain_where_some_cannot(id, disks_.answering());
+    }
+  }
+}
+
+// On a busy disk it is more often this host that has fallen behind, as every other watcher has. So
+// judging, which is urgent, is only for hosts whose whole rings have been seen to stand still.
+Task<std::vector<HostId>> FailureDetector::confirm_lateness(Time now) {
+  const auto is_due = [&](HostId id) {
+    return std::min(roster_.expiry_due(id), roster_.verdict_due(id)) <= now;
+  };
+  std::vector<HostId> ids = ids_to_watch();
+  std::erase_if(ids, std::not_fn(is_due));
+  if (!std::ranges::all_of(ids, [this](HostId id) { return is_late(id, rings_followed_); }))
+    co_await follow_late_rings(now, Lane::kBallot);
+  std::erase_if(ids, std::not_fn(is_due));
+  co_return ids;
+}
+
+// Every few samples it reads the board, and by turns the records of each block, so that nothing
+// gets very old.
+Task<> FailureDetector::keep_up_with_the_rest() {
+  const Layout& layout = disks_.layout();
+  for (uint64_t chore = scheduler_.random() % kMaxHostIds;; ++chore) {
+    const uint64_t due = samples_ + kSamplesPerChore;
+    while (samples_ < due) co_await look_into_next_sample();
+    const auto [first, count] = block(chore);
+    co_await roster_.read(Ranges(layout.board()).add({layout.record(first), count}),
+                          {From::kOne, Lane::kHint});
+    // On a slow disk a page looks behind to many hosts, whose late writes would set it back again.
+    roster_.board().mend(chore, blocks_);
+    co_await adopt_stalled_drains();
+    if (chore % kChoresPerLookAtDoors != 0) continue;
+    const Block own = own_block();
+    co_await roster_.read(Range{layout.doors(own.first).first, 2 * own.count},
+                          {From::kSettled, Lane::kHint});
+  }
+}
+
+Task<> FailureDetector::look_into_next_sample() {
+  co_await has_sampled_.until([this, seen = samples_] { return samples_ > seen; });
+  const Time sampled = sampled_;
+  const auto newly_late = [&](HostId id) {
+    return is_late(id, sampled) && !is_late(id, rings_followed_);
+  };
+  const auto seems_dead = [&](HostId id) { return this->seems_dead(id, sampled); };
+  const std::vector<HostId> ids = ids_to_watch();
+  if (samples_ % kSamplesPerChore != 0 && std::ranges::none_of(ids, newly_late) &&
+      std::ranges::none_of(ids, seems_dead))
+    co_return;
+  co_await follow_late_rings(sampled, Lane::kHint);
+  for (const HostId id : ids) {
+    if (seems_dead(id)) roster_.announce_takeover(id);
+  }
+}
+
+// Lone witnesses go by this host's word, so it looks at every disk of a host that seems dead.
+// A hint would give way to that very host's takeover.
+Task<> FailureDetector::keep_hearing_slow_disks() {
+  for (Time began = kLongAgo;;) {
+    co_await has_sampled_.wait(kNever);
+    if (sampled_ < began + disks_.timers().renew) continue;
+    std::vector<HostId> ids = ids_to_watch();
+    std::erase_if(ids, [&](HostId id) {
+      return !seems_dead(id, sampled_) || !could_hear_more(disks_, roster_, rings_answered_, id);
+    });
+    if (ids.empty()) continue;
+    began = sampled_;
+    Ranges rings;
+    co_await roster_.read(add_rings(rings, disks_.layout(), ids), {From::kEvery, Lane::kUrgent});
+  }
+}
+
+// This host's block has some watchers of every other, and they stand for the rest.
+std::vector<size_t> FailureDetector::blocks_with_worse_watchers() const {
+  const DiskSet own = disks_.answering();
+  std::vector<bool> has_worse(blocks_);
+  std::vector<bool> has_as_good(blocks_);
+  for (const HostId id : ids_to_watch()) {
+    const std::optional<Pulse::Reach>& reach = roster_.pulse(id).reach;
+    if (!reach || seems_dead(id, scheduler_.now())) continue;
+    ((own & ~reach->in_use).any() ? has_worse : has_as_good)[id % blocks_] = true;
+  }
+  std::vector<size_t> numbers;
+  for (size_t number = 0; number < blocks_; ++number) {
+    if (has_worse[number] && !has_as_good[number] && number != own_id_ % blocks_)
+      numbers.push_back(number);
+  }
+  return numbers;
+}
+
+// If a block's watchers all lack a disk, nobody else would name the hosts that renew there. The
+// wait also lets them all find an array that has just returned.
+Task<> FailureDetector::keep_hearing_for_others() {
+  for (;;) {
+    co_await has_sampled_.until([this] { return blocks_ > 1; });
+    const std::vector<size_t> before = blocks_with_worse_watchers();
+    co_await scheduler_.sleep(2 * disks_.timers().renew);
+    std::vector<Block> blocks;
+    for (const size_t number : blocks_with_worse_watchers()) {
+      if (std::ranges::binary_search(before, number)) blocks.push_back(block(number));
+    }
+    if (!blocks.empty()) co_await watch(blocks, {From::kEvery, Lane::kBallot});
+  }
+}
+
+// On busy disks, the news of a takeover takes many seconds to reach everybody.
+bool FailureDetector::seems_dead(HostId id, Time time) const {
+  return roster_.silence(id, time) > disks_.timers().fence / 2;
+}
+
+bool FailureDetector::is_late(HostId id, Time time) const {
+  return time != kLongAgo &&
+         roster_.silence(id, time) >= disks_.timers().renew + kLate + 3 * disks_.latency();
+}
+
+// A host that looks late may be using another slot, or be cut off from the disk that was sampled.
+Task<> FailureDetector::follow_late_rings(Time as_of, Lane lane) {
+  std::vector<HostId> ids = ids_to_watch();
+  std::erase_if(ids, [&](HostId id) { return !is_late(id, as_of); });
+  if (ids.empty()) co_return;
+  Ranges rings;
+  const Reading reading =
+      co_await roster_.read(add_rings(rings, disks_.layout(), ids), {From::kSettled, lane});
+  rings_answered_ = reading.answered();
+  rings_followed_ = std::max(rings_followed_, as_of);
+}
+
+// Whoever gives a verdict also drains for it, but may die or be cut off before it is done.
+Task<> FailureDetector::adopt_stalled_drains() {
+  const auto [first, count] = own_block();
+  // A dead host's last record says how long a check must be.
+  for (HostId id = first; id < first + count; ++id) {
+    const Notice notice = roster_.board()[id];
+    if (notice.drained != disks_.all() && roster_.record(id).highest < notice.highest)
+      co_await roster_.read(Range{disks_.layout().record(id)}, {From::kMajority, Lane::kHint});
+  }
+  // A check that is in no hurry is slow on a slow disk, and the other watchers would only slow it.
+  const Duration grace = 1s + stagger(scheduler_, watchers_, kAdoptInLatencies * disks_.latency());
+  for (HostId id = first; id < first + count; ++id) {
+    if (!roster_.is_only_a_lost_claim(id)) roster_.drain_if_overdue(id, disks_.all(), grace);
+  }
+}
+
+}  // namespace tenure

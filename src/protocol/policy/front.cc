@@ -1,0 +1,138 @@
+#include "protocol/policy/front.h"
+
+#include <algorithm>
+
+#include "protocol/core/rings.h"
+
+namespace tenure {
+namespace {
+
+// So many hosts look at each lease's front, whatever their other samples showed. That covers the
+// leases whose fronts happen not to race, and all of a small cluster.
+constexpr size_t kNearRanks = 16;
+// With fewer hosts, all of them can afford to read the table at once.
+constexpr size_t kLeastFleet = 64;
+constexpr int kSureAt = 2;
+constexpr Duration kRaceLasts = 5s;
+constexpr Duration kPatienceWithFront = 5s;
+// Each loser reads the table and the winners' areas, so the fleet takes turns of this length.
+constexpr Duration kTurnToLookLate = 8ms;
+
+}  // namespace
+
+Front::Front(Disks& disks, Roster& roster, Rivals& rivals, Scout& scout)
+    : disks_(disks),
+      roster_(roster),
+      rivals_(rivals),
+      scout_(scout),
+      scheduler_(disks.scheduler()),
+      peeks_(scheduler_, [this] { return read_peeked(); }),
+      glances_(scheduler_, [this] { return read(disks_.layout().table()); }) {}
+
+bool Front::should_stand_in_line(const Bid& bid, HostId own_id) const {
+  const std::vector<HostId>& live = roster_.live_ids();
+  return live.size() >= kLeastFleet && is_first(bid.key, own_id, live);
+}
+
+Task<std::optional<Outcome>> Front::winner(Bid& bid, const Rank& rank) {
+  const Race race{bid, rank, roster_.clock().at(scheduler_.now() - kRaceLasts)};
+  if (rank.ahead >= kNearRanks) {
+    co_await sample_unless_sure(race);
+  } else if (score() >= 0) {
+    co_await sample(race);
+  }
+  if (is_lost(race)) {
+    co_await look_late(race);
+  } else if (!claimant(race)) {
+    co_await glances_.next();
+  }
+  const std::optional<HostId> id = claimant(race);
+  if (!id) co_return std::nullopt;
+  co_return co_await rivals_.examine(bid, *id);
+}
+
+// A busy host's filter matches many names, but one that races has also just rewritten its record.
+std::optional<HostId> Front::claimant(const Race& race) const {
+  for (const HostId id : race.rank.front) {
+    if (!rivals_.is_other(id) || roster_.record(id).highest < race.began) continue;
+    if (rivals_.is_suspect(race.bid, id)) return id;
+  }
+  return std::nullopt;
+}
+
+bool Front::is_in_line(const Race& race) const {
+  const Filter::Positions waiting = race.bid.as(race.bid.state_at(Bid::Stage::kQueued));
+  return std::ranges::any_of(race.rank.front, [&](HostId id) {
+    return rivals_.is_other(id) && roster_.filters().matches(id, waiting);
+  });
+}
+
+// A host in line may have died. On quick disks it costs less to find out than to wait for it.
+bool Front::is_held_up(const Race& race) const { return disks_.slow().any() && is_in_line(race); }
+
+bool Front::is_lost(const Race& race) {
+  if (race.rank.ahead >= kNearRanks && score() >= kSureAt) return true;
+  return score() > 0 && is_held_up(race);
+}
+
+Task<> Front::look_late(const Race& race) {
+  const Time patience = scheduler_.now() + kPatienceWithFront;
+  do {
+    co_await let_the_storm_pass();
+    if (!claimant(race)) co_await scout_.glance();
+  } while (!claimant(race) && is_held_up(race) && scheduler_.now() < patience);
+}
+
+int Front::score() {
+  if (sampled_at_ < scheduler_.now() - kRaceLasts) score_ = 0;
+  return score_;
+}
+
+Task<> Front::sample(const Race& race) {
+  const std::span<const HostId> front = race.rank.front;
+  if (front.empty()) co_return;
+  const auto races = [&] { return claimant(race) || is_in_line(race); };
+  if (!claimant(race)) co_await peek(score() > 0 ? front.first(1) : front);
+  if (!races() && score() > 0) co_await peek(front);
+  const int miss = race.rank.is_outranked() ? -1 : 0;
+  score_ = score() + (races() ? 1 : miss);
+  sampled_at_ = scheduler_.now();
+}
+
+Task<> Front::sample_unless_sure(const Race& race) {
+  const auto is_unsure = [this] { return score() >= 0 && score() < kSureAt; };
+  if (!is_unsure()) co_return;
+  Elevator::Ticket ticket(samples_, 0);
+  co_await ticket.wait();
+  if (is_unsure()) co_await sample(race);
+}
+
+Task<bool> Front::peek(std::span<const HostId> ids) {
+  peeked_.insert(ids.begin(), ids.end());
+  return peeks_.next();
+}
+
+Task<bool> Front::read_peeked() {
+  const std::vector ids(peeked_.begin(), peeked_.end());
+  peeked_.clear();
+  Ranges records;
+  return read(add_records(records, disks_.layout(), ids));
+}
+
+// These reads are urgent by themselves. A hurry would speed all the host's other ballots too.
+Task<bool> Front::read(Ranges ranges) {
+  co_await roster_.read(std::move(ranges), {From::kOne, Lane::kUrgent});
+  co_return true;
+}
+
+// The first quarter of the time is left to the winners.
+Task<> Front::let_the_storm_pass() {
+  scheduler_.reached("front: let a storm pass");
+  if (storm_ends_ < scheduler_.now()) {
+    const Duration turns = static_cast<int64_t>(roster_.live_ids().size()) * kTurnToLookLate;
+    storm_ends_ = scheduler_.now() + turns / 4 + scheduler_.random_up_to(turns * 3 / 4);
+  }
+  co_await scheduler_.sleep_until(storm_ends_);
+}
+
+}  // namespace tenure

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "protocol/core/bid.h"
+#include "protocol/policy/ranks.h"
+
+namespace tenure {
+
+// How a bid has fared so far.
+struct Manner {
+  enum class Next {
+    kFirstLook,
+    kLookAtFront,  // Its turn in a takeover has come.
+    kLook,
+    kLookPastWaiters,  // Those ahead have had their chance.
+    kClaim,
+  };
+
+  Next next = Next::kFirstLook;
+  bool takes_over = false;  // Its last holder died.
+  Rank rank;                // In the last round of turns.
+  Duration defers_for = 2s;
+  Outcome deferred_to;  // For kLookPastWaiters.
+};
+
+}  // namespace tenure

@@ -1,0 +1,93 @@
+#include "protocol/policy/scout.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tenure {
+namespace {
+
+using Kind = Outcome::Kind;
+
+// Old records may name every host as a reader. If a few prove wrong, the table is quicker to read.
+constexpr size_t kMostReadersTried = 4;
+
+bool holds(const std::optional<Outcome>& rival) { return rival && rival->kind != Kind::kContended; }
+
+}  // namespace
+
+Scout::Scout(Disks& disks, Roster& roster, Areas& areas, Rivals& rivals, CanVote& voting)
+    : disks_(disks),
+      roster_(roster),
+      areas_(areas),
+      rivals_(rivals),
+      glances_(disks.scheduler(),
+               [this, &voting] { return voting.watch(read(disks_.layout().table())); }),
+      board_glances_(disks.scheduler(), [this] { return read(disks_.layout().board()); }),
+      likely_holders_(disks.scheduler(), [this] { return weigh_matches(); }) {}
+
+Task<bool> Scout::read(Range range) {
+  co_await roster_.read(range, From::kOne);
+  co_return true;
+}
+
+Task<std::optional<Outcome>> Scout::confirmed_holder(Bid& bid) {
+  std::vector<HostId> ids = rivals_.showing(bid, {EntryState::kHeld});
+  if (!bid.shared) {
+    std::vector<HostId> readers = rivals_.showing(bid, {EntryState::kSharing});
+    std::erase_if(readers, [&](HostId id) { return std::ranges::binary_search(ids, id); });
+    rivals_.sort_suspects(bid, readers);
+    readers.resize(std::min(readers.size(), kMostReadersTried));
+    ids.insert(ids.end(), readers.begin(), readers.end());
+  }
+  ++askers_;
+  for (const HostId id : ids) ++matches_[id];
+  const Hosts likely = co_await likely_holders_.next();
+  std::erase_if(ids, [&](HostId id) { return !likely->contains(id); });
+  for (const HostId id : ids) {
+    // A waiter expects a holder, and on busy disks must be done with this before the holder dies.
+    if (!bid.waits && !holds(co_await rivals_.examine(bid, id))) continue;
+    if (auto holder = co_await confirm(bid, id)) co_return holder;
+  }
+  co_return std::nullopt;
+}
+
+Task<std::optional<Outcome>> Scout::confirm(Bid& bid, HostId id) {
+  co_await areas_.refresh(id);
+  if (!rivals_.is_other(id)) co_return std::nullopt;
+  std::optional<Outcome> rival = co_await rivals_.examine(bid, id);
+  if (!holds(rival)) co_return std::nullopt;
+  bid.confirmed = id;
+  co_return rival;
+}
+
+// Among the bids that ask together, a host is a likely holder if it matches more of them than
+// chance explains. The other matches are left to the ballots, which would read them again anyway.
+Task<Scout::Hosts> Scout::weigh_matches() {
+  const auto askers = static_cast<double>(std::exchange(askers_, 0));
+  const auto hosts = static_cast<double>(roster_.size());
+  auto likely = std::make_shared<std::set<HostId>>();
+  for (const auto& [id, count] : std::exchange(matches_, {})) {
+    const double rate = roster_.record(id).filter.false_match_rate();
+    const double expected = askers * rate;
+    const auto matches = static_cast<double>(count);
+    const bool surprising =
+        matches > expected + 4 * std::sqrt(expected) && (count > 1 || expected * hosts < 1);
+    // A full filter matches everything, so only a read can tell.
+    if (surprising || (count > 1 && matches == askers)) likely->insert(id);
+  }
+  co_return likely;
+}
+
+Task<std::optional<Outcome>> Scout::known_rival(Bid& bid) {
+  const Filter::Positions sharing = bid.as(EntryState::kSharing);
+  size_t readers = 0;
+  for (const HostId id : rivals_.suspects_of(bid)) {
+    if (!rivals_.is_other(id)) continue;
+    if (roster_.filters().matches(id, sharing) && ++readers > kMostReadersTried) continue;
+    const std::optional<Outcome> rival = co_await rivals_.examine(bid, id);
+    if (rival) co_return rival;
+  }
+  co_return std::nullopt;
+}
+
+}  // namespace tenure

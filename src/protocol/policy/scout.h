@@ -1,0 +1,44 @@
+#pragma once
+
+#include <set>
+
+#include "protocol/core/rivals.h"
+#include "protocol/policy/can_vote.h"
+
+namespace tenure {
+
+// Finds out who is in a bid's way without claiming anything. It starts from the records that the
+// roster already holds, so what it finds may be out of date, and what it misses proves nothing.
+class Scout {
+ public:
+  Scout(Disks& disks, Roster& roster, Areas& areas, Rivals& rivals, CanVote& voting);
+
+  // Reads the table from one disk.
+  Task<bool> glance() { return glances_.next(); }
+  Task<bool> glance_at_board() { return board_glances_.next(); }
+
+  // A likely holder, if a majority read made after this call confirms it.
+  Task<std::optional<Outcome>> confirmed_holder(Bid& bid);
+  // That host, if a fresh read shows it as a holder.
+  Task<std::optional<Outcome>> confirm(Bid& bid, HostId id);
+  // A holder or a claimant.
+  Task<std::optional<Outcome>> known_rival(Bid& bid);
+
+ private:
+  using Hosts = std::shared_ptr<const std::set<HostId>>;
+
+  Task<bool> read(Range range);
+  Task<Hosts> weigh_matches();
+
+  Disks& disks_;
+  Roster& roster_;
+  Areas& areas_;
+  Rivals& rivals_;
+  Batcher<bool> glances_;
+  Batcher<bool> board_glances_;
+  size_t askers_ = 0;
+  std::map<HostId, size_t> matches_;
+  Batcher<Hosts> likely_holders_;
+};
+
+}  // namespace tenure

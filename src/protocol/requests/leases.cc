@@ -1,0 +1,221 @@
+#include "protocol/requests/leases.h"
+
+#include <algorithm>
+
+#include "base/in_quotes.h"
+#include "protocol/requests/refusal.h"
+
+namespace tenure {
+namespace {
+
+using Kind = Outcome::Kind;
+using State = LeaseState;
+
+}  // namespace
+
+Leases::Leases(Disks& disks, Obstacle obstacle, SessionCheck check_sessions)
+    : disks_(disks),
+      scheduler_(disks.scheduler()),
+      obstacle_(std::move(obstacle)),
+      check_sessions_(std::move(check_sessions)) {}
+
+void Leases::open(Roster& roster, Areas& areas, Membership& member) {
+  strays_.emplace(disks_, member, check_sessions_,
+                  std::bind_front(&Leases::on_strays_changed, this));
+  handovers_.emplace(
+      disks_, roster, areas, member, *strays_,
+      [this](const auto& name, Generation taken) { close_offer(name, taken, [] {}); });
+  shares_.emplace(disks_, member, std::bind_front(&Leases::on_share_ended, this));
+  ballots_.emplace(disks_, roster, areas, *handovers_, member);
+  contention_.emplace(disks_, roster, areas, *ballots_, member);
+  watches_.open(roster, areas, member, contention_->poller());
+  newest_terms_.keep_in(member.notebook());
+  clock_ = &roster.clock();
+  member_ = &member;
+  const auto wake_all = [this] {
+    for (auto& [name, lease] : leases_) lease.changed.notify();
+  };
+  ballots_->voting().open(wake_all);
+  ballots_->right_of_way().open(wake_all);
+  wake_all();
+}
+
+void Leases::shut(std::string reason) {
+  shut_ = std::move(reason);
+  for (auto& [id, request] : requests_) request.changed.notify();
+}
+
+Task<bool> Leases::await_idle(Time deadline) {
+  return idle_.until([this] { return leases_.empty(); }, deadline);
+}
+
+Leases::Lease& Leases::find_or_add(const std::string& name) {
+  const auto [found, is_new] = leases_.try_emplace(name, scheduler_);
+  if (is_new) tasks_.spawn(serve(name));
+  return found->second;
+}
+
+// A crash would reset the host, so only the simulator stops at a transition that is not listed.
+void Leases::move(const std::string& name, Lease& lease, State next) {
+  if (next == lease.state) return;
+  if (!may_become(lease.state, next)) {
+    scheduler_.log(LogLevel::kError, "bug: lease {} went from {} to {}", in_quotes(name),
+                   name_of(lease.state), name_of(next));
+  }
+  if (lease.state == State::kHeld || lease.state == State::kShared)
+    lease.holder_ended = scheduler_.now();
+  if (next == State::kHeld || next == State::kShared) lease.holder_began = scheduler_.now();
+  const bool was_held = lease.is_held();
+  lease.state = next;
+  lease.kept_until.clear();
+  if (was_held != lease.is_held()) note(name, lease);
+  lease.changed.notify();
+}
+
+// Lives for as long as anybody here wants or has the lease. No bid runs while it writes the entry.
+Task<> Leases::serve(std::string name) {
+  Lease& lease = leases_.at(name);
+  co_await scheduler_.yield();
+  co_await lease.changed.until([&] { return ballots_ || lease.queue.empty(); });
+  while (lease.state != State::kNone || !lease.queue.empty() || !lease.when_written.empty()) {
+    if (!lease.when_written.empty()) {
+      co_await write_state(name, lease);
+    } else if (const std::optional<RequestId> id = next_in_line(name, lease)) {
+      co_await pursue(name, lease, *id);
+      if (lease.when_written.empty()) rest(name, lease);
+    } else {
+      co_await stand_by(name, lease);
+    }
+  }
+  leases_.erase(name);
+  if (leases_.empty()) idle_.notify();
+}
+
+Task<> Leases::write_state(const std::string& name, Lease& lease) {
+  if (lease.state == State::kClosing) {
+    co_await handovers_->close_offer(name);
+    move(name, lease, strays_->find(name) != nullptr ? State::kDraining : State::kReleasing);
+  }
+  if (lease.state == State::kDraining) co_await handovers_->warn_readers(name);
+  rest(name, lease);
+  const auto waiting = std::exchange(lease.when_written, {});
+  if (lease.state == State::kDraining) refuse(lease, own_obstacle(name, lease));
+  // A guest is paused until its offer is taken.
+  if (lease.state == State::kOffered) member_->mirror().hurry();
+  co_await member_->mirror().await_majority(member_->mirror().newest());
+  if (lease.state == State::kOffered) member_->vouch();
+  if (lease.state == State::kReleasing && lease.when_written.empty())
+    move(name, lease, State::kNone);
+  for (const auto& done : waiting) done();
+}
+
+// Takes any claim out of the entry, and any holding that has ended.
+void Leases::rest(const std::string& name, const Lease& lease) {
+  if (!lease.is_held() && lease.state != State::kShared) handovers_->rest(name);
+}
+
+// Refuses the queue until something changes. No change to the queue matters while the lease is
+// held.
+Task<> Leases::stand_by(const std::string& name, Lease& lease) {
+  const State state = lease.state;
+  refuse(lease, own_obstacle(name, lease));
+  do {
+    co_await lease.changed.wait();
+  } while (lease.is_held() && lease.state == state);
+  lease.refusal.reset();
+}
+
+// Returns once the request is granted, is gone or has lost its place.
+Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
+  const AcquireRequest asked = requests_.at(id).asked;
+  // A lease is never shared and on offer to a writer at once.
+  if (lease.state == (asked.shared ? State::kOffered : State::kShared))
+    co_return withdraw(id)(explain({Kind::kOutdated}, asked));
+  if (asked.presents != 0 && asked.presents == offered(name) &&
+      !may_take(asked.user, handovers_->offer(name).user))
+    co_return withdraw(id)(explain({Kind::kForbidden}, asked));
+  if (asked.shared && asked.presents != 0 && asked.presents == shares_->generation(name) &&
+      !shares_->may_present(name, asked.user))
+    co_return withdraw(id)(explain({Kind::kForbidden}, asked));
+  Generation& ticket = requests_.at(id).ticket;
+  if (ticket == 0) ticket = clock_->next();
+  Bid bid(name, asked, image_disks_of(id), ticket);
+  std::optional<Outcome> end;
+  lease.refusal.reset();
+  lease.refusal_covers = requests_made_;
+  lease.turn = id;
+  lease.turn_need = need_of(id);
+  lease.parked.erase(id);
+  requests_.at(id).unparker.cancel();
+  Tasks contender;
+  if (!shut_) contender.spawn(contend(bid, lease, id, end));
+  const auto yields = [&] {
+    return bid.stage == Bid::Stage::kClaiming && !bid.urgent &&
+           ballots_->right_of_way().must_withdraw();
+  };
+  const auto is_over = [&] {
+    return end || yields() || next_in_line(name, lease) != id || !lease.when_written.empty() ||
+           (ballots_->voting().is_sidelined() && bid.stage >= Bid::Stage::kQueued);
+  };
+  co_await lease.changed.until(is_over);
+  contender.cancel();
+  if (!end && yields() && lease.when_written.empty()) {
+    scheduler_.reached("ballots: stood aside");
+    rest(name, lease);
+    member_->mirror().push();
+  }
+  lease.turn = 0;
+  lease.refusal_stands = false;
+  if (lease.parked.contains(id)) requests_.at(id).unparker.spawn(unpark(lease, id));
+  if (!end || !requests_.contains(id)) co_return;
+  if (end->kind != Kind::kWon) co_return withdraw(id)(explain(*end, asked));
+  if (shut_ || !member_->live())
+    co_return withdraw(id)(unavailable(shut_.value_or("this host's ID has expired")));
+  handovers_->grant(bid);
+  asked.shared ? grant_share(lease, id, bid) : hold(lease, id, bid);
+}
+
+Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outcome>& end) {
+  bid.joins = shares_->generation(bid.lease);
+  if (bid.joins != 0) bid.drained = shares_->image_disks(bid.lease);
+  Manner manner;
+  // Rivals wait for an open claim, so an urgent one stays so until it has won or is off the disks.
+  std::optional<Disks::Hurry> hurry;
+  for (;;) {
+    std::optional<Outcome> rival = co_await contention_->look(bid, manner);
+    if (bid.stage <= Bid::Stage::kQueued) lease.claim_covers = requests_made_;
+    bid.urgent = !rival && (bid.presents != 0 || manner.takes_over);
+    if (bid.urgent && !hurry) hurry.emplace(disks_);
+    std::optional<RightOfWay::Takeover> takeover;
+    if (!rival && manner.takes_over) takeover.emplace(ballots_->right_of_way());
+    Outcome outcome = rival ? std::move(*rival) : co_await ballots_->attempt(bid);
+    takeover.reset();
+    if (hurry && bid.stage != Bid::Stage::kClaiming) {
+      if (bid.stage != Bid::Stage::kWon) member_->mirror().hurry();
+      hurry.reset();
+    }
+    if (outcome.kind == Kind::kWon || outcome.kind == Kind::kFull ||
+        outcome.kind == Kind::kOutdated || outcome.kind == Kind::kForbidden) {
+      end = outcome;
+      co_return lease.changed.notify();
+    }
+    outcome.unconfirmed =
+        outcome.names_a_holder() && !bid.has_read_table && outcome.host.id != bid.confirmed;
+    refuse(lease, outcome);
+    const bool is_early =
+        bid.shared && bid.presents != 0 && outcome.kind == Kind::kHeld && outcome.host.shared;
+    if (const auto request = requests_.find(id); request != requests_.end()) {
+      request->second.has_tried = true;
+      request->second.is_early = is_early;
+    }
+    if ((outcome.awaits_drain() || is_early) && bid.stage != Bid::Stage::kWon &&
+        requests_.contains(id))
+      lease.parked[id] = outcome;
+    lease.changed.notify();
+    co_await contention_->back_off(bid, manner, outcome);
+    lease.parked.erase(id);
+    lease.refusal_stands = false;
+  }
+}
+
+}  // namespace tenure

@@ -1,0 +1,188 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+
+#include "protocol/core/shares.h"
+#include "protocol/policy/contention_policy.h"
+#include "protocol/requests/lease_state.h"
+#include "protocol/requests/newest_terms.h"
+#include "protocol/requests/watches.h"
+
+namespace tenure {
+
+// This host's requests for leases: their order, their deadlines, and what it holds.
+// For each lease, one request at a time runs ballots, and the others queue behind it.
+// What the host has of the lease is its LeaseState, which only `move` changes.
+class Leases {
+ public:
+  using RequestId = uint64_t;
+  // Says why this host cannot take leases now, or nothing if it can.
+  using Obstacle = std::function<std::optional<std::string>()>;
+
+  Leases(Disks& disks, Obstacle obstacle, SessionCheck check_sessions);
+
+  // Requests wait until this is called.
+  void open(Roster& roster, Areas& areas, Membership& member);
+  // Takes up what the last daemon had, straight after `open`. Returns its grants and offers.
+  std::vector<Kept> resume();
+  // Ends every request as unavailable, now and from now on.
+  void shut(std::string reason);
+
+  RequestId acquire(AcquireRequest request, std::function<void(AcquireResult)> done);
+  void cancel(RequestId id);
+  Result<> release(const std::string& name, ImageWrites writes, std::function<void()> done);
+
+  void keep_until(const std::string& name, Generation generation, std::string what);
+
+  Result<Generation> offer(const std::string& name, std::function<void()> done, uint32_t user);
+  bool may_present_share(const std::string& name, uint32_t user) const {
+    return shares_ && shares_->may_present(name, user);
+  }
+  bool close_offer(const std::string& name, Generation generation, std::function<void()> done);
+
+  // `done` runs once what has been done with the lease so far is on a majority.
+  void await_written(const std::string& name, std::function<void()> done);
+
+  Result<> publish(const std::string& name, const std::string& value, std::function<void()> done);
+  Watches& watches() { return watches_; }
+
+  // How many have open offers, or holders whose writes this host may still deliver.
+  size_t held() const;
+  LeaseCensus census() const;
+  // Adds what only this host knows.
+  void complete(std::vector<LeaseStatus>& statuses);
+  // Returns whether every release and cancellation reached the disks in time.
+  Task<bool> await_idle(Time deadline);
+
+ private:
+  struct Request {
+    AcquireRequest asked;
+    Time deadline;
+    std::function<void(AcquireResult)> done;
+    Signal changed;
+    Generation ticket = 0;   // From its first turn, and kept if it needs another.
+    Tasks unparker;          // While it is parked, and another has the turn.
+    bool has_tried = false;  // Some attempt of its own has ended.
+    bool is_early = false;   // The last found that the share which it presents is not on offer.
+  };
+  // Requests with the same need wait for the same drains.
+  struct Need {
+    DiskSet image_disks;
+    bool shared = false;
+    Generation presents = 0;
+
+    bool operator==(const Need&) const = default;
+  };
+
+  struct Refusal {
+    Outcome outcome;
+    bool stands = true;       // No attempt is under way that could end otherwise.
+    bool may_be_old = false;  // It comes from a bid that began before the request.
+  };
+
+  struct Lease {
+    Lease(Scheduler& scheduler) : changed(scheduler) {}
+    void add_presenter(RequestId id);
+    bool is_held() const { return state == LeaseState::kHeld || state == LeaseState::kEnding; }
+
+    std::set<RequestId> queue;
+    std::set<RequestId> presenters;  // Those in the queue who present a generation. They go first.
+    std::set<RequestId> waiting_writers;  // Those in the queue who wait, and not for a share.
+    std::optional<Outcome> refusal;       // What last stood in the way.
+    bool refusal_stands = false;
+    RequestId refusal_covers = 0;  // It may rest on reads older than any later request.
+    RequestId claim_covers = 0;    // The last request that came before the bid claimed.
+    RequestId turn = 0;            // Whose bid is running, if any.
+    Need turn_need;
+    // The requests whose bids have withdrawn until a drain ends, and let other needs go first.
+    std::map<RequestId, Outcome> parked;
+
+    LeaseState state = LeaseState::kNone;
+    Time holder_began = kLongAgo;
+    Time holder_ended;
+    Holder holder;           // The last that held it alone.
+    DiskSet image_disks;     // Of that holder.
+    std::string kept_until;  // See Node::keep_until.
+    // While there are any, its entry is behind its state.
+    std::vector<std::function<void()>> when_written;
+    Signal changed;
+  };
+
+  Result<> admit(const AcquireRequest& request) const;
+  Task<> attend(RequestId id, Result<> admitted);
+  std::optional<AcquireResult> reason_to_give_up(RequestId id) const;
+  std::optional<Refusal> final_refusal(RequestId id) const;
+  std::optional<Refusal> refusal_for(const Lease& lease, RequestId id) const;
+  bool has_waiting_presenter(const Lease& lease) const;
+  bool is_behind_a_waiter(const Lease& lease, RequestId id) const;
+  Task<Outcome> refuse_afresh(AcquireRequest asked, Refusal old);
+  std::function<void(AcquireResult)> withdraw(RequestId id);
+  void refuse(Lease& lease, const Outcome& refusal);
+  DiskSet image_disks_of(RequestId id) const {
+    return requests_.at(id).asked.image_disks.value_or(disks_.all());
+  }
+
+  Need need_of(RequestId id) const {
+    return {image_disks_of(id), requests_.at(id).asked.shared, requests_.at(id).asked.presents};
+  }
+
+  Lease& find_or_add(const std::string& name);
+  void move(const std::string& name, Lease& lease, LeaseState next);
+  Task<> serve(std::string name);
+  Task<> write_state(const std::string& name, Lease& lease);
+  void rest(const std::string& name, const Lease& lease);
+  Task<> stand_by(const std::string& name, Lease& lease);
+  Task<> pursue(const std::string& name, Lease& lease, RequestId id);
+  Task<> contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outcome>& end);
+  Generation offered(const std::string& name) const {
+    return handovers_ ? handovers_->offer(name).generation : 0;
+  }
+
+  std::optional<RequestId> next_in_line(const std::string& name, const Lease& lease) const;
+  RequestId whose_turn(const Lease& lease) const;
+  RequestId reader_to_let_by(const Lease& lease) const;
+  const Outcome* drain_awaited(const Lease& lease, RequestId id) const;
+  Task<> unpark(Lease& lease, RequestId id);
+  Outcome own_obstacle(const std::string& name, const Lease& lease) const;
+  std::optional<Outcome> own_strays(const Lease& lease, RequestId id) const;
+  bool is_superseded_by_strays(const AcquireRequest& presenter) const;
+
+  void hold(Lease& lease, RequestId id, const Bid& bid);
+  void grant_share(Lease& lease, RequestId winner, const Bid& bid);
+  void note(const std::string& name, const Lease& lease);
+  LeaseState resumed_state(const Entry& entry) const;
+  Lease* held_alone(const std::string& name);
+  bool may_have_strays(const Lease& lease, DiskSet image_disks, ImageWrites writes) const;
+  // If it has to, it takes `done` for the end of that.
+  void drain_for_reader(const std::string& name, ImageWrites writes, std::function<void()>& done);
+  void release_share(const std::string& name, ImageWrites writes, std::function<void()> done);
+  void on_share_ended(const std::string& name, std::function<void()> done);
+  void on_strays_changed(const std::string& name, std::vector<std::function<void()>> ended);
+  static void await_write(Lease& lease, std::function<void()> done);
+  Task<> after_write(std::function<void()> done);
+
+  Disks& disks_;
+  Scheduler& scheduler_;
+  Obstacle obstacle_;
+  SessionCheck check_sessions_;
+  std::optional<StrayWrites> strays_;
+  std::optional<Handovers> handovers_;
+  std::optional<Shares> shares_;
+  std::optional<Ballots> ballots_;
+  std::optional<ContentionPolicy> contention_;
+  Watches watches_{disks_};
+  NewestTerms newest_terms_{Notebook::Kind::kReported};
+  GenerationClock* clock_ = nullptr;
+  Membership* member_ = nullptr;
+  std::optional<std::string> shut_;
+  RequestId requests_made_ = 0;
+  Signal idle_{scheduler_};
+  std::map<std::string, Lease> leases_;
+  std::map<RequestId, Request> requests_;
+  Tasks tasks_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,177 @@
+// From a grant to its end: releases, offers and values.
+
+#include "protocol/requests/leases.h"
+
+namespace tenure {
+
+using State = LeaseState;
+
+void Leases::hold(Lease& lease, RequestId id, const Bid& bid) {
+  // A take-back may have won just as its offer was to be closed.
+  const auto closers = std::exchange(lease.when_written, {});
+  lease.holder = member_->as_holder(bid.generation);
+  lease.holder.pid = bid.pid;
+  lease.image_disks = bid.image_disks;
+  move(bid.lease, lease, State::kHeld);
+  watches_.announce(bid.lease);
+  withdraw(id)({AcquireResult::Outcome::kGranted, bid.generation});
+  for (const auto& done : closers) done();
+}
+
+// The winner's ballot also serves the readers that were behind it then, as far as the first writer.
+void Leases::grant_share(Lease& lease, RequestId winner, const Bid& bid) {
+  std::vector<RequestId> readers{winner};
+  for (const RequestId id : lease.presenters.empty() ? lease.queue : lease.presenters) {
+    const AcquireRequest& asked = requests_.at(id).asked;
+    if (!asked.shared || asked.presents != 0 || id > lease.claim_covers) break;
+    if (id != winner && (image_disks_of(id) & ~bid.image_disks).none()) readers.push_back(id);
+  }
+  for (const RequestId id : readers) {
+    // An earlier reader's callback may have cancelled this one, or told the host to leave.
+    if (shut_ || !requests_.contains(id)) continue;
+    shares_->add_reader(bid.lease, bid.generation, image_disks_of(id), requests_.at(id).asked.pid);
+    move(bid.lease, lease, State::kShared);
+    withdraw(id)({AcquireResult::Outcome::kGranted, bid.generation});
+  }
+}
+
+Leases::Lease* Leases::held_alone(const std::string& name) {
+  const auto found = leases_.find(name);
+  return found != leases_.end() && found->second.is_held() ? &found->second : nullptr;
+}
+
+void Leases::keep_until(const std::string& name, Generation generation, std::string what) {
+  const auto found = leases_.find(name);
+  if (found == leases_.end() || found->second.state == State::kNone) return;
+  Lease& lease = found->second;
+  const bool shared = lease.state == State::kShared;
+  if (generation != (shared ? shares_->generation(name) : lease.holder.generation)) return;
+  if (lease.state == State::kHeld) {
+    move(name, lease, State::kEnding);
+    Entry entry = *member_->ledger().find(name);
+    entry.phase = Phase::kEnding;
+    member_->write(entry);
+  }
+  lease.kept_until = std::move(what);
+}
+
+// Multipath acknowledges a write that it has sent again, and the first copy ends only with a drain.
+bool Leases::may_have_strays(const Lease& lease, DiskSet image_disks, ImageWrites writes) const {
+  if (writes == ImageWrites::kAborted) return image_disks.any();
+  return std::ranges::any_of(places_in(image_disks & disks_.all()), [&](size_t place) {
+    const Time broke = disks_[place].disk().last_path_break();
+    return broke > lease.holder_began && !disks_[place].drained_since(broke);
+  });
+}
+
+Result<> Leases::release(const std::string& name, ImageWrites writes, std::function<void()> done) {
+  if (shares_ && shares_->has_reader(name)) {
+    release_share(name, writes, std::move(done));
+    return {};
+  }
+  Lease* const lease = held_alone(name);
+  if (lease == nullptr) return failure("this host does not hold that lease");
+  if (may_have_strays(*lease, lease->image_disks, writes)) {
+    scheduler_.reached("leases: drained for a holder that died");
+    strays_->add(name, lease->holder, lease->image_disks, std::exchange(done, [] {}));
+  }
+  move(name, *lease, strays_->find(name) != nullptr ? State::kDraining : State::kReleasing);
+  await_write(*lease, std::move(done));
+  return {};
+}
+
+// A reader may write, as the guests on a cluster file system do, so a dead one is drained for.
+void Leases::drain_for_reader(const std::string& name, ImageWrites writes,
+                              std::function<void()>& done) {
+  const DiskSet image_disks = shares_->image_disks(name);
+  if (may_have_strays(leases_.at(name), image_disks, writes)) {
+    scheduler_.reached("shares: drained for a reader that died");
+    Holder reader = member_->as_holder(shares_->generation(name), true);
+    reader.pid = member_->ledger().find(name)->pid;
+    strays_->add(name, std::move(reader), image_disks, std::exchange(done, [] {}));
+  }
+}
+
+void Leases::release_share(const std::string& name, ImageWrites writes,
+                           std::function<void()> done) {
+  drain_for_reader(name, writes, done);
+  leases_.at(name).kept_until.clear();
+  shares_->release(name, std::move(done));
+}
+
+void Leases::on_share_ended(const std::string& name, std::function<void()> done) {
+  Lease& lease = leases_.at(name);
+  move(name, lease, strays_->find(name) != nullptr ? State::kDraining : State::kReleasing);
+  await_write(lease, std::move(done));
+}
+
+void Leases::on_strays_changed(const std::string& name, std::vector<std::function<void()>> ended) {
+  const auto done = [ended = std::move(ended)] {
+    for (const auto& each : ended) each();
+  };
+  Lease& lease = leases_.at(name);
+  // The offer has not been shown as one so far: see Handovers::rest.
+  if (lease.state == State::kOffered) return await_write(lease, done);
+  if (lease.state != State::kDraining) return done();
+  if (strays_->find(name) == nullptr) move(name, lease, State::kReleasing);
+  await_write(lease, done);
+}
+
+Result<Generation> Leases::offer(const std::string& name, std::function<void()> done,
+                                 uint32_t user) {
+  if (shares_ && shares_->has_reader(name)) {
+    drain_for_reader(name, ImageWrites::kEnded, done);
+    shares_->offer(name, user, std::move(done));
+    return shares_->generation(name);
+  }
+  Lease* const lease = held_alone(name);
+  if (lease == nullptr) return failure("this host does not hold that lease");
+  if (may_have_strays(*lease, lease->image_disks, ImageWrites::kEnded))
+    strays_->add(name, lease->holder, lease->image_disks, std::exchange(done, [] {}));
+  handovers_->open_offer(name, {lease->holder.generation, user, lease->image_disks});
+  move(name, *lease, State::kOffered);
+  await_write(*lease, std::move(done));
+  return lease->holder.generation;
+}
+
+bool Leases::close_offer(const std::string& name, Generation generation,
+                         std::function<void()> done) {
+  if (shares_ && shares_->generation(name) != 0)
+    return shares_->close_offer(name, generation, std::move(done));
+  if (generation == 0 || offered(name) != generation) return false;
+  Lease& lease = leases_.at(name);
+  move(name, lease, State::kClosing);
+  await_write(lease, std::move(done));
+  return true;
+}
+
+void Leases::await_write(Lease& lease, std::function<void()> done) {
+  lease.when_written.push_back(std::move(done));
+  lease.refusal.reset();
+  lease.changed.notify();
+}
+
+Result<> Leases::publish(const std::string& name, const std::string& value,
+                         std::function<void()> done) {
+  if (auto checked = check_value(value); !checked) return checked;
+  if (held_alone(name) == nullptr) return failure("this host does not hold that lease alone");
+  Entry entry = *member_->ledger().find(name);
+  if (!member_->write({.lease = name,
+                       .state = EntryState::kValue,
+                       .generation = entry.generation,
+                       .ticket = clock_->next(),
+                       .value = value}))
+    return failure("this host has no room for the value");
+  entry.has_value = true;
+  member_->write(entry);
+  tasks_.spawn(after_write(std::move(done)));
+  return {};
+}
+
+Task<> Leases::after_write(std::function<void()> done) {
+  co_await scheduler_.yield();
+  if (member_ != nullptr) co_await member_->mirror().await_majority(member_->mirror().newest());
+  done();
+}
+
+}  // namespace tenure

@@ -1,0 +1,215 @@
+// Requests: their admission, their deadlines, and when they are refused.
+
+#include <algorithm>
+
+#include "protocol/io/disk_status.h"
+#include "protocol/requests/leases.h"
+#include "protocol/requests/refusal.h"
+
+namespace tenure {
+namespace {
+
+using Kind = Outcome::Kind;
+
+constexpr size_t kMostNamesInPlay = 4 * kMaxLeasesPerHost;
+// Ballots that only collide show no holder, so even a request that does not wait tries this long.
+constexpr Duration kPatienceWithRivals = 3s;
+// A comparison of the disks, or a drain check, usually takes a moment. But a sector that fails can
+// hold the one up for good, and the other can be set to a minute.
+constexpr Duration kPatienceWithAudits = 12s;
+constexpr Duration kCheckObstaclesEvery = 250ms;
+
+}  // namespace
+
+Leases::RequestId Leases::acquire(AcquireRequest request, std::function<void(AcquireResult)> done) {
+  const RequestId id = ++requests_made_;
+  const Result<> admitted = admit(request);
+  const Time deadline = scheduler_.now() + std::clamp<Duration>(request.wait, 0s, kLongestWait);
+  if (admitted) {
+    Lease& lease = find_or_add(request.lease);
+    lease.queue.insert(id);
+    if (!request.shared && request.wait > 0s) lease.waiting_writers.insert(id);
+    if (request.presents != 0) lease.add_presenter(id);
+    lease.changed.notify();
+  }
+  requests_.try_emplace(id, std::move(request), deadline, std::move(done), scheduler_);
+  tasks_.spawn(attend(id, admitted));
+  return id;
+}
+
+Result<> Leases::admit(const AcquireRequest& request) const {
+  if (auto named = check_lease_name(request.lease); !named) return named;
+  if (auto checked = check_value(request.value); !checked) return checked;
+  if (request.shared && !request.value.empty()) return failure("a shared lease carries no value");
+  if (request.image_disks && (*request.image_disks & ~disks_.all()).any()) {
+    return failure("no such image disk: the disks are numbered 0 to {}", disks_.size() - 1);
+  }
+  if (leases_.size() >= kMostNamesInPlay && !leases_.contains(request.lease)) {
+    return failure("this host already holds or waits for {} leases", kMostNamesInPlay);
+  }
+  return {};
+}
+
+// What stood in the way of a request that presents nothing may be out of date.
+void Leases::Lease::add_presenter(RequestId id) {
+  if (presenters.empty() && !is_held() && state != LeaseState::kDraining) refusal.reset();
+  presenters.insert(id);
+}
+
+void Leases::cancel(RequestId id) {
+  if (requests_.contains(id)) withdraw(id);
+}
+
+// Ends the request, unless a grant or a cancellation does so first.
+Task<> Leases::attend(RequestId id, Result<> admitted) {
+  co_await scheduler_.yield();
+  while (requests_.contains(id)) {
+    Request& request = requests_.at(id);
+    auto result = admitted ? reason_to_give_up(id) : refused(admitted.error());
+    if (std::optional<Refusal> refusal = result ? std::nullopt : final_refusal(id)) {
+      if (refusal->may_be_old || refusal->outcome.unconfirmed)
+        refusal->outcome = co_await refuse_afresh(request.asked, *refusal);
+      if (!requests_.contains(id)) co_return;
+      result = explain(refusal->outcome, request.asked);
+    }
+    if (result) co_return withdraw(id)(*result);
+    const Time now = scheduler_.now();
+    co_await request.changed.wait(now < request.deadline ? request.deadline
+                                                         : now + kCheckObstaclesEvery);
+  }
+}
+
+std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
+  const Request& request = requests_.at(id);
+  if (shut_) return unavailable(*shut_);
+  const Lease& lease = leases_.at(request.asked.lease);
+  const Generation presents = request.asked.presents;
+  if (presents != 0 && lease.is_held() && lease.holder.generation > presents)
+    return explain({Kind::kOutdated, lease.holder}, request.asked);
+  if (presents != 0 && is_superseded_by_strays(request.asked))
+    return explain({Kind::kOutdated}, request.asked);
+  const Time now = scheduler_.now();
+  if (now < request.deadline) return std::nullopt;
+  const DiskSet missing = disks_.all() & ~(disks_.answering() & disks_.trusted());
+  if (auto obstacle = obstacle_()) return unavailable(std::move(*obstacle), missing);
+  if (!disks_.is_majority(disks_.trusted()) && now >= request.deadline + kPatienceWithAudits) {
+    return unavailable("no majority of disks: they answer, but could not be compared in time",
+                       missing);
+  }
+  const DiskSet draining = member_ != nullptr ? member_->draining() : DiskSet();
+  if (draining.any() && !disks_.is_majority(disks_.usable() & ~missing & ~draining) &&
+      now >= request.deadline + kPatienceWithAudits)
+    return unavailable("no majority of disks: on some, " + describe_own_drain(disks_), draining);
+  // A read that only waited for a disk to catch up looks stuck until it ends, a moment later.
+  if (ballots_ && ballots_->voting().is_stuck() && now >= request.deadline + kPatienceWithRivals)
+    return unavailable("this host's reads of the table of hosts fail or hang on too many disks");
+  return std::nullopt;
+}
+
+// Past its deadline, a request still waits for one attempt to end, as long as the disks answer.
+std::optional<Leases::Refusal> Leases::final_refusal(RequestId id) const {
+  const Request& request = requests_.at(id);
+  const Time now = scheduler_.now();
+  if (now < request.deadline) return std::nullopt;
+  const Lease& lease = leases_.at(request.asked.lease);
+  std::optional<Refusal> refusal = refusal_for(lease, id);
+  if (!refusal) return std::nullopt;
+  Outcome& outcome = refusal->outcome;
+  const bool waited = request.asked.wait > 0s;
+  // A host that has just gone blind knows of no holder either, and its checks will soon pass.
+  const bool is_brief = outcome.kind == Kind::kContended ||
+                        (outcome.blind && (outcome.undrained & ~disks_.taking_writes()).none());
+  const bool settled = is_brief && !waited ? now > request.deadline + kPatienceWithRivals
+                                           : refusal->stands || waited;
+  if (!settled) return std::nullopt;
+  if (outcome.kind == Kind::kUndrained && outcome.undrained.any()) {
+    outcome.undrained = ballots_->duties().still_undrained(outcome);
+    if (outcome.undrained.none()) return std::nullopt;
+  }
+  return refusal;
+}
+
+// What last stood in the way, if that says anything to this request.
+std::optional<Leases::Refusal> Leases::refusal_for(const Lease& lease, RequestId id) const {
+  if (std::optional<Outcome> strays = own_strays(lease, id)) return Refusal{std::move(*strays)};
+  if (lease.turn != 0 && need_of(id) != lease.turn_need) {
+    if (const Outcome* drain = drain_awaited(lease, id))
+      return Refusal{*drain, true, drain->names_a_holder() && !lease.parked.contains(id)};
+  }
+  if (!lease.refusal) return std::nullopt;
+  const Outcome& last = *lease.refusal;
+  const AcquireRequest& asked = requests_.at(id).asked;
+  const Refusal queued{{Kind::kQueued, member_->as_holder(0)}};
+  // Until its own attempt ends, what stood in the way of others says nothing to a presenter.
+  if (asked.presents != 0 && last.kind == Kind::kOffered) return std::nullopt;
+  // A share that another presenter waits for keeps out no reader, who gets a turn of its own.
+  const auto awaits_drain = [&](RequestId presenter) {
+    const Outcome* awaited = drain_awaited(lease, presenter);
+    return own_strays(lease, presenter) || (awaited != nullptr && awaited->awaits_drain());
+  };
+  const auto is_first = [&] {
+    return (lease.waiting_writers.empty() || *lease.waiting_writers.begin() > id) &&
+           std::ranges::none_of(lease.presenters, awaits_drain);
+  };
+  if (asked.shared && !requests_.at(id).has_tried && last.kind == Kind::kHeld && last.host.shared &&
+      lease.turn_need.shared && lease.turn_need.presents != 0 &&
+      asked.presents != lease.turn_need.presents && (asked.presents != 0 || is_first()))
+    return std::nullopt;
+  if (last.awaits_drain()) {
+    // Another's drain is not this one's. It gets a turn of its own, unless presenters keep it.
+    if (lease.turn == 0 || need_of(id) != lease.turn_need)
+      return asked.presents == 0 && has_waiting_presenter(lease) ? std::optional(queued)
+                                                                 : std::nullopt;
+  } else if (asked.shared && asked.presents == 0 && last.host.shared) {
+    // Other readers keep a reader out only by way of an earlier request that waits for them.
+    return is_behind_a_waiter(lease, id) ? std::optional(queued) : std::nullopt;
+  }
+  return Refusal{last, lease.refusal_stands,
+                 id > lease.refusal_covers && last.host.id != member_->id()};
+}
+
+bool Leases::has_waiting_presenter(const Lease& lease) const {
+  return std::ranges::any_of(lease.presenters,
+                             [this](RequestId id) { return requests_.at(id).asked.wait > 0s; });
+}
+
+bool Leases::is_behind_a_waiter(const Lease& lease, RequestId id) const {
+  return (!lease.waiting_writers.empty() && *lease.waiting_writers.begin() < id) ||
+         has_waiting_presenter(lease);
+}
+
+// The holder may have released before this request came.
+Task<Outcome> Leases::refuse_afresh(AcquireRequest asked, Refusal old) {
+  Bid bid(asked.lease, asked, asked.image_disks.value_or(disks_.all()), 0);
+  const HostId likely = old.may_be_old ? 0 : old.outcome.host.id;
+  const auto holder = co_await with_deadline(scheduler_, scheduler_.now() + kPatienceWithRivals,
+                                             contention_->confirmed_holder(bid, likely));
+  if (holder && *holder) co_return **holder;
+  co_return old.may_be_old ? Outcome{Kind::kQueued, member_->as_holder(0)} : Outcome();
+}
+
+std::function<void(AcquireResult)> Leases::withdraw(RequestId id) {
+  const auto node = requests_.extract(id);
+  Request& request = node.mapped();
+  request.changed.notify();
+  if (const auto lease = leases_.find(request.asked.lease); lease != leases_.end()) {
+    lease->second.queue.erase(id);
+    lease->second.presenters.erase(id);
+    lease->second.waiting_writers.erase(id);
+    lease->second.parked.erase(id);
+    lease->second.changed.notify();
+  }
+  return std::move(request.done);
+}
+
+void Leases::refuse(Lease& lease, const Outcome& refusal) {
+  lease.refusal = refusal;
+  lease.refusal_stands = true;
+  const Time now = scheduler_.now();
+  for (const RequestId id : lease.queue) {
+    Request& request = requests_.at(id);
+    if (now >= request.deadline || request.asked.presents != 0) request.changed.notify();
+  }
+}
+
+}  // namespace tenure

@@ -1,0 +1,36 @@
+#include "protocol/requests/status.h"
+
+#include "protocol/requests/directory.h"
+
+namespace tenure {
+
+Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
+                                 const std::vector<std::string>& leases, ClusterStatus& status) {
+  const From from = disks.is_majority(disks.trusted()) ? From::kMajority : From::kAll;
+  const Reading reading = co_await roster.read(disks.layout().table(), from);
+  co_await roster.read(Range{disks.layout().pulse(1, 0), roster.size()}, from);
+  // A disk that may have forgotten proves nothing, unless every other has answered too.
+  if (from == From::kAll && !disks.is_everything(reading.answered())) co_return false;
+  // A record that cannot be read may be that of a host that has joined again.
+  status.hosts = roster.hosts();
+  std::erase_if(status.hosts, [&](const HostStatus& host) {
+    const SectorNo record = disks.layout().record(host.id);
+    return roster.disputes().is_open(host.id) ||
+           (host.state != HostStatus::State::kLive && !reading.proves(record) &&
+            !reading.is_exhaustive(record));
+  });
+  if (const std::optional<HostId> id = co_await find_unknown_record(disks, roster, reading)) {
+    status.problem = describe_unknown_record(roster, *id);
+    co_return true;
+  }
+  status.hosts = roster.hosts();
+  Result<std::vector<LeaseStatus>> found = co_await look_up_holders(disks, roster, areas, leases);
+  if (found) {
+    status.leases = std::move(*found);
+  } else {
+    status.problem = found.error();
+  }
+  co_return true;
+}
+
+}  // namespace tenure

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/core/areas.h"
+
+namespace tenure {
+
+// Fills in the hosts and the named leases from a fresh read, or the problem if a sector is damaged.
+// Returns false if the disks that answered prove nothing.
+Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
+                                 const std::vector<std::string>& leases, ClusterStatus& status);
+
+}  // namespace tenure

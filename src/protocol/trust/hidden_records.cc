@@ -1,0 +1,65 @@
+#include "protocol/trust/hidden_records.h"
+
+#include <algorithm>
+
+#include "protocol/core/roster.h"
+
+namespace tenure {
+
+void HiddenRecords::note_audit(bool complete) {
+  audited_ = disks_.scheduler().now();
+  blind_since_ = complete ? kNever : audited_;
+  lost_.clear();
+  for (HostId id = 1; complete && id <= roster_.size(); ++id) {
+    const bool ended =
+        roster_.retired(id, roster_.newest_epoch(id)) && roster_.drained(id) == disks_.all();
+    if (is_behind_the_board(id) && !ended) lost_.insert(id);
+  }
+  if (!lost_.empty()) disks_.drain_since(audited_, disks_.all());
+}
+
+void HiddenRecords::note_bad_record() {
+  blind_since_ = std::min(blind_since_, disks_.scheduler().now());
+}
+
+bool HiddenRecords::is_behind_the_board(HostId id) const {
+  return roster_.record(id).highest < roster_.board()[id].highest;
+}
+
+bool HiddenRecords::contains(HostId id) const {
+  if (!is_behind_the_board(id)) return false;
+  return blind_since_ != kNever ||
+         (lost_.contains(id) && disks_.drained_since(audited_) != disks_.all());
+}
+
+std::vector<HostId> HiddenRecords::ids() const {
+  std::vector<HostId> ids;
+  if (blind_since_ == kNever && lost_.empty()) return ids;
+  for (HostId id = 1; id <= roster_.size(); ++id) {
+    if (contains(id)) ids.push_back(id);
+  }
+  return ids;
+}
+
+Generation HiddenRecords::highest() const {
+  Generation highest = 0;
+  for (const HostId id : ids()) highest = std::max(highest, roster_.board()[id].highest);
+  return highest;
+}
+
+// A host that is hidden but has no verdict was reset before we went blind, or it would have
+// rewritten its record where we can read it.
+DiskSet HiddenRecords::drain(DiskSet wanted) {
+  DiskSet undrained = disks_.drain_since(disks_.blind_since(), wanted);
+  for (const HostId id : ids()) {
+    if (roster_.retired(id, roster_.newest_epoch(id))) {
+      roster_.drain_for(id, wanted);
+      undrained |= wanted & ~roster_.drained(id);
+    } else {
+      undrained |= disks_.drain_since(blind_since_ != kNever ? blind_since_ : audited_, wanted);
+    }
+  }
+  return undrained;
+}
+
+}  // namespace tenure

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "protocol/io/disks.h"
+
+namespace tenure {
+
+class Roster;
+
+// The records that the board tells of and this host cannot read. Their filters could cover any
+// lease.
+//
+// That happens while the host is blind: it relies on disks that it could not compare with all the
+// others. A record that every disk has lost counts as hidden too, until they have drained.
+class HiddenRecords {
+ public:
+  HiddenRecords(Disks& disks, Roster& roster) : disks_(disks), roster_(roster) {}
+
+  // `complete` says whether the audit compared every disk.
+  void note_audit(bool complete);
+  void note_bad_record();
+
+  bool contains(HostId id) const;
+  std::vector<HostId> ids() const;
+  // The highest generation that such a host may have written.
+  Generation highest() const;
+  // Starts drain checks on those of `wanted` where such a host's writes may land, and returns them.
+  // On blind trust, there may be one of which the board does not tell.
+  DiskSet drain(DiskSet wanted);
+
+ private:
+  bool is_behind_the_board(HostId id) const;
+
+  Disks& disks_;
+  Roster& roster_;
+  Time blind_since_ = kNever;
+  Time audited_ = kNever;
+  std::set<HostId> lost_;  // The last audit found their records on no disk.
+};
+
+}  // namespace tenure

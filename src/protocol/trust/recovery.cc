@@ -1,0 +1,487 @@
+#include "protocol/trust/recovery.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/backoff.h"
+#include "base/in_quotes.h"
+#include "protocol/core/rings.h"
+#include "protocol/core/verdicts.h"
+#include "protocol/trust/admission.h"
+#include "protocol/trust/damage.h"
+#include "protocol/trust/hearing.h"
+
+namespace tenure {
+namespace {
+
+constexpr Duration kSpreadPerId = 1ms;
+constexpr Duration kPollMarksEvery = 1s;
+constexpr Duration kShortestRest = 100ms;
+constexpr Duration kLongestRest = 4s;
+constexpr uint64_t kListenWhileLoadingOneIn = 3;
+constexpr size_t kFirstAuditors = 3;
+// An urgent read gets 256 sectors at a time from a disk that takes 2 s. This leaves some room.
+constexpr Duration kSlowestPerSector = 10ms;
+
+bool has_a_bad_sector(const Reading& reading, const Layout& layout, HostId id) {
+  const SectorNo door = layout.doors(id).first;
+  return (reading.intact(door) & reading.intact(door + 1) & reading.intact(layout.record(id))) !=
+         reading.answered();
+}
+
+// It opens a dispute for a reader that lacks the disks which tell of its host's end.
+bool has_a_stranded_record(const Reading& reading, SectorNo sector, const Notice& notice) {
+  return std::ranges::any_of(places_in(reading.intact(sector)), [&](size_t place) {
+    const SectorView copy = reading.copy(place, sector);
+    return stamp_of(copy).tag() != 0 && stamp_of(copy).epoch < notice.retired &&
+           !is_known_to_have_ended(decode_record(copy), notice);
+  });
+}
+
+}  // namespace
+
+Recovery::Recovery(Disks& disks, Roster& roster)
+    : disks_(disks), roster_(roster), scheduler_(disks.scheduler()) {
+  tasks_.spawn(keep_auditing());
+  tasks_.spawn(keep_listening());
+  for (size_t place = 0; place < disks.size(); ++place) {
+    tasks_.spawn(keep_hearing_vouchers(place));
+    tasks_.spawn(keep_healing(place));
+  }
+}
+
+DiskSet Recovery::unaudited() const {
+  return disks_.usable() & disks_.where([this](size_t d) { return !disks_[d].audited(); });
+}
+
+DiskSet Recovery::unproved() const {
+  return unaudited() |
+         (disks_.usable() & disks_.where([this](size_t d) { return disks_[d].is_blind(); }));
+}
+
+Recovery::Sessions Recovery::sessions() const {
+  Sessions sessions{};
+  for (size_t place = 0; place < disks_.size(); ++place) sessions[place] = disks_[place].session();
+  return sessions;
+}
+
+// By then each host has renewed on a majority, or has been reset and its writes have had time to
+// end. Hosts that can reach the other disks have posted what this one lacks.
+Time Recovery::blind_trust_from(size_t place) const {
+  if (disks_[place].session() == 0) return kNever;
+  return disks_[place].session_began() + disks_.timers().time_to_settle();
+}
+
+Time Recovery::next_blind_trust() const {
+  Time next = kNever;
+  for (const size_t place : places_in(unaudited())) next = std::min(next, blind_trust_from(place));
+  return next;
+}
+
+// Every host sees a disk return at once, and they need not all read it at once.
+Duration Recovery::spread() const { return scheduler_.random_up_to(kSpreadPerId * roster_.size()); }
+
+bool Recovery::audits_first() const {
+  const std::vector<HostId>& live = roster_.live_ids();
+  const auto rank = static_cast<size_t>(std::ranges::find(live, own_id_) - live.begin());
+  return rank < std::min(live.size(), kFirstAuditors);
+}
+
+Lane Recovery::audit_lane() const {
+  return audits_first() || !disks_.is_majority(disks_.trusted()) ? Lane::kBallot : Lane::kHint;
+}
+
+// A disk that was only slow or stalled returns on its old connection.
+bool Recovery::could_end_blindness() const {
+  if (unproved().none() || !disks_.is_everything(disks_.answering())) return false;
+  const auto is_older = [this](size_t d) {
+    return disks_[d].session_opened() <= last_reads_.survey;
+  };
+  return !disks_.is_everything(last_reads_.surveyed & disks_.where(is_older));
+}
+
+// An audit is dropped once vouchers have made it needless, but for the first, which fills the
+// roster.
+Task<> Recovery::keep_auditing() {
+  for (;;) {
+    const auto wanted = [this] { return unaudited().any() || could_end_blindness(); };
+    co_await disks_.changed().until(wanted);
+    Tasks auditing;
+    auditing.spawn(audit_until_all_pass());
+    co_await disks_.changed().until([&] { return !wanted() && first_audit_ != kNever; });
+  }
+}
+
+Task<> Recovery::audit_until_all_pass() {
+  // With other disks to use, a large fleet waits for a voucher rather than all read the table.
+  const Duration wait =
+      scheduler_.random_up_to(IoQueue::time_at_a_share(disks_.layout().survey().count));
+  co_await disks_.changed().until([this] { return audit_lane() != Lane::kHint; },
+                                  scheduler_.now() + wait);
+  for (Backoff backoff(scheduler_, kShortestRest, kLongestRest);;) {
+    co_await audit();
+    co_await await_another_chance(backoff.next());
+  }
+}
+
+// The roster keeps the newest record that any disk shows, so once every disk has been read, nothing
+// that one of them forgot can be missed.
+Task<> Recovery::audit() {
+  std::optional<Disks::Hurry> hurry;
+  if (audits_first()) hurry.emplace(disks_);
+  const Time began = scheduler_.now();
+  const Sessions before = sessions();
+  const auto unchanged = [&] {
+    return disks_.where([&](size_t d) { return sessions()[d] == before[d]; });
+  };
+  const auto passing = [&](DiskSet read) { return read & unaudited() & unchanged(); };
+  auto [reading, on_a_minority] = co_await compare_disks(audit_lane());
+  if (first_audit_ == kNever) {
+    co_await look_at_pulses();
+    first_audit_ = scheduler_.now();
+    disks_.changed().notify();
+  }
+  if (disks_.is_everything(reading.answered())) {
+    // A bad sector on another disk may be the only copy of what this one forgot.
+    const DiskSet damaged = co_await damaged_disks(disks_, roster_, reading);
+    const DiskSet passed = unproved() & unchanged() &
+                           disks_.where([&](size_t d) { return DiskSet(damaged).reset(d).none(); });
+    for (const size_t place : places_in(passed)) trust(place, true);
+    tasks_.spawn(vouch_once_sound(passed, std::move(on_a_minority), true));
+  }
+
+  last_reads_.survey = began;
+  last_reads_.surveyed = reading.answered();
+  disks_.changed().notify();
+
+  const DiskSet waited = passing(reading.answered()) &
+                         disks_.where([&](size_t d) { return began >= blind_trust_from(d); });
+  if (waited.none()) co_return;
+  Traces saved;
+  const Time rings_asked = scheduler_.now();
+  const auto last_disk_returned = [this, before = disks_.answering()] {
+    return !disks_.is_everything(before) && disks_.is_everything(disks_.answering());
+  };
+  if (!co_await unless(disks_.changed(), last_disk_returned, await_saved_records(saved))) co_return;
+  last_reads_.rings = rings_asked;
+  const DiskSet passed = passing(waited);
+  for (const size_t place : places_in(passed)) trust(place, false);
+  if (passed.any()) drain_for_unseen_holders();
+  tasks_.spawn(vouch_once_sound(passed, std::move(saved), false));
+}
+
+// A host that vouches fully for every disk knows that none has lost anything since it answered.
+Pulse::Comparison Recovery::last_comparison() const {
+  Time sound_until = kNever;
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    const Link& link = disks_[place];
+    sound_until = std::min(sound_until, link.vouched_for_fully() ? link.last_answer() : kLongAgo);
+  }
+  const auto [disks, began] =
+      std::max(comparer_.last_posted(), {disks_.all(), sound_until},
+               [](const auto& one, const auto& other) { return one.began < other.began; });
+  if (began == kLongAgo) return {};
+  return {disks, roster_.clock().at(began)};
+}
+
+Task<> Recovery::await_leave_to_claim() {
+  const Time blind_since = disks_.blind_since();
+  if (blind_since != may_claim_as_of_) co_await await_unread_disks(disks_, roster_, last_reads_);
+  may_claim_as_of_ = blind_since;
+}
+
+bool Recovery::has_leave_to_claim() const {
+  return disks_.blind_since() == kLongAgo || disks_.blind_since() == may_claim_as_of_;
+}
+
+// Those in use, from every disk, show whether the disks are the ones that peers use. Any one peer
+// may be the only one to tell. All from one disk start the clock on each host that has died.
+Task<> Recovery::look_at_pulses() {
+  if (roster_.live_ids().empty()) co_return;
+  tasks_.spawn([](Roster& roster, Range pulses) -> Task<> {
+    co_await roster.read(pulses, {From::kOne, Lane::kHint});
+  }(roster_, {disks_.layout().pulse(1, 0), roster_.size()}));
+  co_await roster_.read(pulses_in_use(roster_, disks_.layout()), {From::kAll, audit_lane()});
+  co_await roster_.divergence().settle();
+}
+
+// A host renews even while it cannot write its record, so the wait alone does not show that what a
+// disk lost has been written again. But each pulse names the record that its host relies on.
+// Notes those in `saved`, and returns once the roster has them all or their hosts have verdicts.
+Task<> Recovery::await_saved_records(Traces& saved) {
+  const Layout& layout = disks_.layout();
+  std::vector<HostId> ids(roster_.size());
+  std::iota(ids.begin(), ids.end(), 1);
+  // A bad slot may hide a holder whose door is only on the other disks. By then it has been reset,
+  // or has renewed in a good one.
+  const Time holders_show = scheduler_.now() + disks_.timers().fence_with_drift();
+  int looks = 0;
+  for (Backoff backoff(scheduler_, kShortestRest, kLongestRest);;) {
+    Ranges ranges;
+    // Doors are needed only for a ring that is not whole, which the first look shows.
+    if (looks++ > 0) {
+      for (const HostId id : ids) ranges.add(layout.doors(id));
+    }
+    add_rings(add_records(add_notices(ranges, layout, ids), layout, ids), layout, ids);
+    const Reading reading = co_await roster_.read(ranges, {From::kAll, audit_lane()});
+    std::erase_if(ids, [&](HostId id) {
+      const bool is_free = roster_.retired(id, roster_.newest_epoch(id));
+      if (!is_conclusive(disks_, reading, whole_rings(reading, layout, id))) {
+        const auto [first, count] = layout.doors(id);
+        return is_free && reading.started() >= holders_show && reading.contains(first) &&
+               is_conclusive(disks_, reading, reading.intact(first) & reading.intact(first + 1));
+      }
+      if (is_free) return true;
+      const Pulse& pulse = roster_.pulse(id);
+      if (pulse.saved == 0) return true;
+      const Trace& trace = saved.try_emplace(id, 0, pulse.stamp.epoch, pulse.saved).first->second;
+      return roster_.retired(id, trace.epoch) || records_showing(reading, layout, id, trace).any();
+    });
+    if (ids.empty()) co_return;
+    scheduler_.reached("recovery: waited for a record that a pulse names");
+    co_await scheduler_.sleep(backoff.next());
+    co_await judge_due(disks_, roster_, ids);
+  }
+}
+
+void Recovery::trust(size_t place, bool complete) {
+  scheduler_.reached(complete ? "recovery: compared every disk" : "recovery: trusted a disk blind");
+  roster_.hidden().note_audit(complete);
+  disks_[place].pass_audit(complete);
+}
+
+// The first grant would otherwise wait for these checks.
+void Recovery::drain_for_unseen_holders() {
+  disks_.drain_since(disks_.blind_since(), disks_.answering());
+}
+
+Task<> Recovery::await_another_chance(Duration rest) {
+  const Time deadline = next_blind_trust();
+  const auto all_answer = [this] { return disks_.is_everything(disks_.answering()); };
+  // If they all seemed to answer and the audit failed anyway, one is slow, so there is no hurry.
+  if (!all_answer()) rest = kShortestRest;
+  co_await scheduler_.sleep(
+      std::clamp(deadline - scheduler_.now(), kShortestRest, rest + kShortestRest));
+  co_await disks_.changed().until(all_answer, deadline);
+}
+
+// This host can trust the disks for what its roster remembers. Others have no such memory.
+Task<> Recovery::vouch_once_sound(DiskSet passed, Traces traces, bool fully) {
+  if (passed.none()) co_return;
+  const Sessions before = sessions();
+  const auto unchanged = [&] {
+    return passed & disks_.where([&](size_t d) { return sessions()[d] == before[d]; });
+  };
+  Time excused_from = kLongAgo;
+  for (const size_t place : places_in(passed))
+    excused_from = std::max(excused_from, blind_trust_from(place));
+  const auto needless = [&] {
+    const DiskSet vouched = disks_.where(
+        [&](size_t d) { return fully ? disks_[d].vouched_for_fully() : disks_[d].vouched_for(); });
+    return (unchanged() & ~vouched).none();
+  };
+  if (!co_await unless(disks_.changed(), needless,
+                       await_soundness(disks_, roster_, std::move(traces), excused_from))) {
+    co_return;
+  }
+  for (const size_t place : places_in(unchanged())) disks_[place].vouch(fully);
+}
+
+Task<> Recovery::keep_hearing_vouchers(size_t place) {
+  const Link& link = disks_[place];
+  const auto wanted = [&] { return unproved()[place] && !link.stale(); };
+  for (;;) {
+    co_await disks_.changed().until(wanted);
+    const auto needless = [&, session = link.session(), audited = link.audited()] {
+      return link.session() != session || link.audited() != audited || !wanted();
+    };
+    co_await unless(disks_.changed(), needless, accept_a_voucher(place));
+  }
+}
+
+// The voucher's word stands for the wait of blind trust, but not for what the board tells.
+Task<> Recovery::accept_a_voucher(size_t place) {
+  Link& link = disks_[place];
+  const auto before = std::pair(link.session(), link.audited());
+  const bool fully = co_await await_voucher(disks_, roster_, place);
+  co_await roster_.read(disks_.layout().board(), From::kAll);
+  if (std::pair(link.session(), link.audited()) != before || link.stale()) co_return;
+  scheduler_.reached(fully ? "recovery: took a voucher's word"
+                           : "recovery: took a blind voucher's word");
+  roster_.hidden().note_audit(false);
+  link.take_voucher(fully);
+  if (!fully) drain_for_unseen_holders();
+}
+
+Task<DiskSet> Recovery::compare_for_others(HostId first, HostId last) {
+  const Layout& layout = disks_.layout();
+  Ranges ranges;
+  ranges.add(Range::between(layout.doors(first).first, layout.doors(last).end()))
+      .add(Range::between(layout.notice_page(first), layout.notice_page(last) + 1))
+      .add(Range::between(layout.record(first), layout.record(last) + 1));
+  const Reading reading = co_await roster_.read(ranges, ReadOptions::patiently());
+  compare_ids(reading, first, last);
+  co_return reading.answered();
+}
+
+Task<Recovery::Comparison> Recovery::compare_disks(Lane lane) {
+  const Range survey = disks_.layout().survey();
+  ReadOptions options(From::kEvery, lane);
+  // The first auditors wait until a slow disk could have sent a large table. Their posts should
+  // still come before blind trust. Once that has come, there is no hurry.
+  if (unaudited().none() && unproved().any()) {
+    options = ReadOptions::patiently(lane);
+  } else if (audits_first()) {
+    const Duration fence = disks_.timers().fence;
+    options.patience =
+        std::clamp<Duration>(survey.count * kSlowestPerSector, fence / 3, fence * 3 / 4);
+    // Blind trust takes an audit that begins after its time, and nothing is granted until that
+    // ends.
+    if (!disks_.is_majority(disks_.trusted())) {
+      const Duration left = next_blind_trust() - scheduler_.now();
+      options.patience = std::min(*options.patience, left > 0us ? left : fence / 3);
+    }
+  }
+  Comparison found{co_await roster_.read(survey, options)};
+  found.on_a_minority = compare_ids(found.reading, 1, roster_.size());
+  co_return found;
+}
+
+Traces Recovery::compare_ids(const Reading& reading, HostId first, HostId last) {
+  Traces on_a_minority;
+  for (HostId id = first; id <= last; ++id) {
+    if (const auto trace = post_what_a_majority_lacks(reading, id))
+      on_a_minority.emplace(id, *trace);
+    damaged_[id] = has_a_bad_sector(reading, disks_.layout(), id) ||
+                   has_a_stranded_record(reading, disks_.layout().record(id), roster_.board()[id]);
+  }
+  roster_.board().mend();
+  return on_a_minority;
+}
+
+// Returns what is known of the ID, if a majority lacks some of it.
+std::optional<Trace> Recovery::post_what_a_majority_lacks(const Reading& reading, HostId id) {
+  const Layout& layout = disks_.layout();
+  const Record& record = roster_.record(id);
+  const Trace known{roster_.newest_epoch(id), record.stamp.epoch,
+                    std::max(record.highest, roster_.board()[id].highest)};
+  Notice notice;
+  if (!disks_.is_majority(doors_showing(reading, layout, id, known))) notice.claimed = known.door;
+  if (record.stamp.epoch != 0 &&
+      !disks_.is_majority(reading.at_least(layout.record(id), record.stamp))) {
+    notice.highest = roster_.disputes().as_hearsay(id, highest_saved(disks_, roster_, reading, id));
+  }
+  roster_.board().note_loss(id, notice);
+  if (roster_.board().learn(id, notice)) {
+    scheduler_.reached("recovery: posted what a majority lacks");
+    roster_.board().post(id, notice);
+  }
+  if (notice == Notice() && known.highest == record.highest) return std::nullopt;
+  return known;
+}
+
+Task<> Recovery::drop_false_losses() {
+  const Layout& layout = disks_.layout();
+  const Reading reading = co_await roster_.read(layout.survey(), From::kEvery);
+  for (HostId id = 1; id <= roster_.size(); ++id) {
+    const Notice loss = roster_.board().loss(id);
+    if (loss == Notice()) continue;
+    const Trace trace{.door = loss.claimed, .highest = loss.highest};
+    const DiskSet holders =
+        doors_showing(reading, layout, id, trace) & records_showing(reading, layout, id, trace);
+    if (disks_.is_majority(holders)) roster_.board().drop_loss(id);
+  }
+}
+
+void Recovery::report_loss(size_t place) {
+  scheduler_.reached("recovery: a disk lost writes");
+  scheduler_.log(LogLevel::kWarning,
+                 "disk {} has lost writes, and will not vote until it has caught up", place);
+  disks_[place].restart_session();
+  tasks_.spawn(mark_stale(place));
+}
+
+// The count must pass the one that was last healed, so it is read first.
+Task<> Recovery::mark_stale(size_t place) {
+  co_await roster_.read({disks_.layout().marks()}, From::kAll);
+  Marks marks = roster_.board().marks();
+  if (!marks.stale(place)) marks.lost[place] = marks.healed[place] + 1;
+  roster_.board().post(marks);
+}
+
+// A host with no majority must still hear of a new disk, which others may need before it has been
+// reset. Each of its other readers can be stuck in a read that needs a majority.
+Task<> Recovery::keep_listening() {
+  for (uint64_t turn = scheduler_.random();; ++turn) {
+    co_await scheduler_.sleep(kPollMarksEvery);
+    // A host that loads a slow disk must also hear of takeovers.
+    const auto could_give_way = [this](size_t d) { return disks_[d].queue().could_give_way(); };
+    const bool loads = (disks_.where(could_give_way) & disks_.answering()).any();
+    // One that is giving way must hear if the takeover is prolonged, and its ballot lane is shut.
+    const bool rests =
+        disks_.where([this](size_t d) { return disks_[d].queue().backlog(Lane::kBallot) > 0us; })
+            .any();
+    if (!disks_.is_majority(disks_.answering()) ||
+        ((loads || rests) && turn % kListenWhileLoadingOneIn == 0))
+      co_await roster_.read({disks_.layout().marks()},
+                            {From::kOne, rests ? Lane::kUrgent : Lane::kBallot});
+  }
+}
+
+Task<> Recovery::keep_healing(size_t place) {
+  const Link& link = disks_[place];
+  const Duration patience = 10 * spread();
+  for (;;) {
+    co_await disks_.changed().until([&] { return link.stale(); });
+    co_await scheduler_.sleep(kPollMarksEvery);
+    co_await roster_.read({disks_.layout().marks()}, {From::kOne, Lane::kHint});
+    roster_.board().mend();
+    if (!link.stale() || link.session() == 0 ||
+        scheduler_.now() < link.session_opened() + disks_.timers().time_to_settle() + patience)
+      continue;
+    if (!co_await has_caught_up(place)) continue;
+    scheduler_.reached("recovery: a stale disk caught up");
+    scheduler_.log(LogLevel::kInfo, "disk {} has caught up", place);
+    Marks marks = roster_.board().marks();
+    marks.healed[place] = marks.lost[place];
+    marks.admitted[place] = link.label().copy;
+    roster_.board().post(marks);
+  }
+}
+
+// Each write that the disk forgot is also on one of any majority of the sound disks.
+Task<bool> Recovery::has_caught_up(size_t place) {
+  const uint64_t session = disks_[place].session();
+  const auto sound = [this] {
+    return disks_.where([this](size_t d) { return !disks_[d].stale(); });
+  };
+  const auto is_enough = [&](DiskSet disks) {
+    return disks_.is_majority(disks & sound()) || disks_.is_everything(disks);
+  };
+  if (!is_enough(disks_.answering())) co_return false;
+  auto [reading, on_a_minority] = co_await compare_disks(Lane::kHint);
+  if (!is_enough(reading.answered())) co_return false;
+  // Until then, a second loss could take the only copy of a running host's record.
+  co_await await_on_majority(disks_, roster_, std::move(on_a_minority), kLongAgo);
+  if (!disks_[place].admitted() && !co_await all_heard_of_replacement(place)) co_return false;
+  // A host that cannot join without this disk posts its notices once it has.
+  if (!roster_.board().has_joined() && !disks_.is_majority(sound()))
+    co_return disks_[place].session() == session;
+  co_await scheduler_.sleep(100ms + 4 * disks_[place].delay());
+  const Reading board = co_await roster_.read(disks_.layout().board(), From::kAll);
+  co_return board.answered()[place] && !roster_.board().lacking(place) &&
+      disks_[place].session() == session;
+}
+
+// A claim that began before the replacement has by now left a record, or failed.
+Task<bool> Recovery::all_heard_of_replacement(size_t place) {
+  const std::optional<HostId> behind = unaware_host(roster_);
+  if (!behind) co_return true;
+  scheduler_.reached("recovery: a host has not heard of a replacement");
+  scheduler_.log(LogLevel::kWarning, "disk {} cannot vote until host {} has its new address", place,
+                 in_quotes(roster_.record(*behind).host_name));
+  co_await scheduler_.sleep(disks_.timers().renew + 10 * spread());
+  co_return false;
+}
+
+}  // namespace tenure

@@ -1,0 +1,96 @@
+#pragma once
+
+#include "protocol/core/roster.h"
+#include "protocol/trust/comparer.h"
+#include "protocol/trust/unread_disks.h"
+#include "protocol/trust/vouching.h"
+
+namespace tenure {
+
+// Decides when a disk that may have forgotten can vote again.
+//
+// Nothing is ever copied onto it. Live hosts rewrite their own sectors, and what dead hosts left on
+// too few disks, an epoch and a generation each, goes on the board.
+//
+// A new connection is trusted in the first of three ways to succeed: this host compares every
+// disk, or another host vouches for it, or this host waits a fence time and trusts it blind.
+// Nothing shows that other hosts have posted in that time. So while its trust is blind, or rests on
+// the word of a host whose trust is, it drains each lease's image disks as for a hidden record.
+class Recovery {
+ public:
+  Recovery(Disks& disks, Roster& roster);
+
+  // The first hosts in rank audit before the others, who can then take their word.
+  void set_own_id(HostId id) { own_id_ = id; }
+
+  // The disk has been caught losing writes. Marks it stale for every host.
+  void report_loss(size_t place);
+  // A write that was only under way looks like a loss, until a second look.
+  Task<> drop_false_losses();
+
+  // See unread_disks.h.
+  Pulse::Comparison last_comparison() const;
+  Task<> await_leave_to_claim();
+  // It ends as soon as another disk is trusted blind.
+  bool has_leave_to_claim() const;
+
+  // When this host had first read the hosts' records and pulses.
+  Time first_audit() const { return first_audit_; }
+  // Whether the last comparison of the disks found a bad door or record of that ID, or the record
+  // of a blind claimant whose successor has ended too.
+  bool is_damaged(HostId id) const { return damaged_[id]; }
+
+ private:
+  using Sessions = std::array<uint64_t, kMaxDisks>;
+  struct Comparison {
+    Reading reading;
+    Traces on_a_minority;
+  };
+
+  DiskSet unaudited() const;
+  // Those, and the disks that are trusted only blind.
+  DiskSet unproved() const;
+  Sessions sessions() const;
+  Time blind_trust_from(size_t place) const;
+  Time next_blind_trust() const;
+  bool audits_first() const;
+  Lane audit_lane() const;
+
+  Task<> keep_auditing();
+  Task<> audit_until_all_pass();
+  Task<> audit();
+  bool could_end_blindness() const;
+  Task<> look_at_pulses();
+  Task<> await_saved_records(Traces& saved);
+  Task<> await_another_chance(Duration rest);
+  void trust(size_t place, bool complete);
+  void drain_for_unseen_holders();
+  Task<> vouch_once_sound(DiskSet passed, Traces traces, bool fully);
+  Task<> keep_hearing_vouchers(size_t place);
+  Task<> accept_a_voucher(size_t place);
+
+  Task<DiskSet> compare_for_others(HostId first, HostId last);
+  Task<Comparison> compare_disks(Lane lane);
+  Traces compare_ids(const Reading& reading, HostId first, HostId last);
+  std::optional<Trace> post_what_a_majority_lacks(const Reading& reading, HostId id);
+
+  Task<> mark_stale(size_t place);
+  Task<> keep_listening();
+  Task<> keep_healing(size_t place);
+  Task<bool> has_caught_up(size_t place);
+  Task<bool> all_heard_of_replacement(size_t place);
+  Duration spread() const;
+
+  Disks& disks_;
+  Roster& roster_;
+  Scheduler& scheduler_;
+  HostId own_id_ = 0;
+  Time first_audit_ = kNever;
+  LastReads last_reads_;
+  Time may_claim_as_of_ = kLongAgo;  // The Disks::blind_since that has been waited for.
+  std::vector<bool> damaged_ = std::vector<bool>(roster_.size() + 1);
+  Comparer comparer_{disks_, roster_, std::bind_front(&Recovery::compare_for_others, this)};
+  Tasks tasks_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,31 @@
+#include "protocol/trust/testimony.h"
+
+#include "protocol/trust/witnesses.h"
+
+namespace tenure {
+
+void Testimony::resume(const Note& note) {
+  note_ = inherited_ = note;
+  early_until_ = disks_.scheduler().now() + disks_.timers().renew;
+}
+
+void Testimony::look() {
+  Word& word = is_early() ? note_.early : note_.whole;
+  word = {hosts_seen(disks_, roster_), disks_.answering(), disks_.scheduler().now()};
+}
+
+Testimony::Word Testimony::give() {
+  if (!is_early()) {
+    look();
+    return {.sees = note_.whole.sees};
+  }
+  Word given{.sees = hosts_seen(disks_, roster_)};
+  for (const Word& word : {inherited_.whole, inherited_.early}) {
+    if (disks_.scheduler().now() >= word.date + disks_.timers().expiry) continue;
+    given.sees |= word.sees;
+    given.disks |= word.disks;
+  }
+  return given;
+}
+
+}  // namespace tenure

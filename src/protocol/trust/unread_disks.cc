@@ -1,0 +1,127 @@
+#include "protocol/trust/unread_disks.h"
+
+#include "base/backoff.h"
+#include "base/in_quotes.h"
+#include "protocol/core/rings.h"
+
+namespace tenure {
+namespace {
+
+constexpr int kLooksPerRenewal = 8;
+// Less than the largest window. It is even, so that an ID's doors are read together.
+constexpr uint32_t kSectorsPerBlock = 512;
+
+// Whatever a disk had lost when it was trusted blind, it had lost by then.
+Time latest_loss(const Disks& disks) {
+  return disks.blind_since() - disks.timers().time_to_settle();
+}
+
+// This host's clock lags a running peer's by less than the expiry.
+DiskSet compared_by_peers(const Disks& disks, Roster& roster) {
+  const Generation since = roster.clock().at(latest_loss(disks) + disks.timers().expiry);
+  DiskSet compared;
+  for (const HostId id : roster.live_ids()) {
+    const Pulse::Comparison& comparison = roster.pulse(id).comparison;
+    if (comparison.began >= since) compared |= comparison.disks;
+  }
+  return compared;
+}
+
+// Who reaches one of those disks, if anybody does.
+std::optional<std::string> who_reaches(const Disks& disks, const Roster& roster, DiskSet wanted) {
+  if ((heard_disks(disks) & wanted).any()) return "this host";
+  for (const HostId id : roster.live_ids()) {
+    const bool runs = roster.silence(id, disks.scheduler().now()) < disks.timers().fence;
+    if (runs && (roster.pulse(id).heard & wanted).any())
+      return "host " + in_quotes(roster.record(id).host_name);
+  }
+  return std::nullopt;
+}
+
+// A daemon of 0.2.0 says only which disks acknowledged its last pulse.
+DiskSet lacked_by_some(const Disks& disks, const Roster& roster) {
+  DiskSet lacked = roster.use_of_disks().not_by_all;
+  for (const HostId id : roster.live_ids()) {
+    const Pulse& pulse = roster.pulse(id);
+    const bool runs = roster.silence(id, disks.scheduler().now()) <= disks.timers().fence / 2;
+    if (runs && !pulse.reach && pulse.acknowledged.any()) lacked |= ~pulse.acknowledged;
+  }
+  return lacked;
+}
+
+// A slow disk's window is small for the sake of renewals, and the survey would take a hundred round
+// trips. That is needless if every running host can renew without those disks.
+DiskSet needed_by_nobody(const Disks& disks, const Roster& roster, DiskSet wanted) {
+  const DiskSet slow = wanted & ~disks.keeping_up();
+  const DiskSet others = disks.answering() & ~slow & ~lacked_by_some(disks, roster);
+  return disks.is_majority(others) ? slow : DiskSet();
+}
+
+// A read of the survey, block by block.
+struct Pass {
+  Time began = kLongAgo;
+  DiskSet answered;  // For every block so far.
+  Range rest{0, 0};
+};
+
+// Stops at the end, or before a block that none of `wanted` gives.
+Task<> read_on(Disks& disks, Roster& roster, Pass& pass, DiskSet wanted) {
+  while (pass.rest.count > 0) {
+    ReadOptions options = ReadOptions::patiently();
+    options.unpaced = needed_by_nobody(disks, roster, wanted);
+    Range rest = pass.rest;
+    const Reading block = co_await roster.read(rest.take(kSectorsPerBlock), options);
+    if ((pass.answered & block.answered() & wanted).none()) break;
+    pass.answered &= block.answered();
+    pass.rest = rest;
+  }
+}
+
+}  // namespace
+
+// A lost request is given up after one fence time, and the next then has an expiry.
+DiskSet heard_disks(const Disks& disks) {
+  const Time since = disks.scheduler().now() - disks.timers().fence - disks.timers().expiry;
+  return disks.usable() & disks.where([&](size_t d) { return disks[d].last_answer() > since; });
+}
+
+Task<> await_unread_disks(Disks& disks, Roster& roster, LastReads last) {
+  Scheduler& scheduler = disks.scheduler();
+  const Layout& layout = disks.layout();
+  Backoff backoff(scheduler, disks.timers().renew / kLooksPerRenewal, disks.timers().renew);
+  Pass pass;
+  for (bool warned = false; disks.blind_since() != kLongAgo;) {
+    if (last.rings < latest_loss(disks) + disks.timers().expiry || warned) {
+      Ranges ranges;
+      const std::vector<HostId> ids = roster.live_ids();
+      add_rings(ranges.add(layout.board()), layout, ids);
+      last.rings = (co_await roster.read(ranges, From::kAll)).started();
+      if (disks.blind_since() == kLongAgo) break;
+    }
+    const DiskSet read = last.survey >= latest_loss(disks) ? last.surveyed : DiskSet();
+    const DiskSet unread = disks.all() & ~read & ~compared_by_peers(disks, roster);
+    const std::optional<std::string> who = who_reaches(disks, roster, unread);
+    if (!who) {
+      // The posts had landed before the pulse that tells of them was sent.
+      co_await roster.read(layout.board(), From::kAll);
+      break;
+    }
+    scheduler.reached("join: waited for a disk to be compared");
+    if (!std::exchange(warned, true)) {
+      scheduler.log(LogLevel::kWarning,
+                    "waiting: {} reaches a disk that has yet to be compared with the others. If "
+                    "this lasts, mend that array and its paths, or take it offline",
+                    *who);
+    }
+    co_await scheduler.sleep(backoff.next());
+    if ((unread & disks.answering()).none()) continue;
+    if (pass.rest.count == 0 || (pass.answered & unread & disks.answering()).none())
+      pass = {scheduler.now(), disks.all(), layout.survey()};
+    co_await read_on(disks, roster, pass, unread);
+    if (pass.rest.count > 0) continue;
+    last.survey = pass.began;
+    last.surveyed = pass.answered;
+  }
+}
+
+}  // namespace tenure

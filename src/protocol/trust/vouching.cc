@@ -1,0 +1,119 @@
+#include "protocol/trust/vouching.h"
+
+#include <ranges>
+
+#include "base/backoff.h"
+#include "protocol/core/rings.h"
+#include "protocol/core/verdicts.h"
+#include "protocol/trust/hearing.h"
+
+namespace tenure {
+namespace {
+
+constexpr Duration kFirstLook = 100ms;
+constexpr Duration kSlowestLook = 8s;
+constexpr int kLooksPerRenewal = 8;
+
+// How often one slot has been seen to rise, within one epoch.
+struct Rises {
+  Stamp seen;
+  int count = 0;
+
+  void note(Stamp stamp) {
+    if (stamp <= seen) return;
+    count = stamp.epoch == seen.epoch ? count + 1 : 0;
+    seen = stamp;
+  }
+};
+
+}  // namespace
+
+DiskSet doors_showing(const Reading& reading, const Layout& layout, HostId id, const Trace& trace) {
+  if (trace.door == 0) return reading.answered();
+  return reading.at_least(layout.door(id, trace.door), {trace.door, 0});
+}
+
+DiskSet records_showing(const Reading& reading, const Layout& layout, HostId id,
+                        const Trace& trace) {
+  if (trace.highest == 0) return reading.answered();
+  const SectorNo sector = layout.record(id);
+  DiskSet disks = reading.at_least(sector, {trace.epoch, 0});
+  for (const size_t place : places_in(disks))
+    disks[place] = decode_record(reading.copy(place, sector)).highest >= trace.highest;
+  return disks;
+}
+
+Generation highest_saved(const Disks& disks, const Roster& roster, const Reading& reading,
+                         HostId id) {
+  const Record& record = roster.record(id);
+  const SectorNo sector = disks.layout().record(id);
+  const DiskSet sound = disks.where([&](size_t d) { return disks[d].vouched_for_fully(); }) &
+                        disks.settled(reading.started());
+  const DiskSet lacking = sound & reading.intact(sector) & ~reading.at_least(sector, record.stamp);
+  if (!disks.is_majority(lacking)) return record.highest;
+  Generation highest = 0;
+  for (const size_t place : places_in(lacking))
+    highest = std::max(highest, decode_record(reading.copy(place, sector)).highest);
+  return highest;
+}
+
+Task<> await_on_majority(Disks& disks, Roster& roster, Traces traces, Time excused_from) {
+  Scheduler& scheduler = disks.scheduler();
+  const Layout& layout = disks.layout();
+  for (Backoff backoff(scheduler, kFirstLook, kSlowestLook); !traces.empty();) {
+    co_await scheduler.sleep(backoff.next());
+    const auto keys = std::views::keys(traces);
+    const std::vector<HostId> ids(keys.begin(), keys.end());
+    co_await judge_due(disks, roster, ids);
+    Ranges ranges;
+    for (const auto& [id, trace] : traces) {
+      if (trace.door != 0) ranges.add(layout.doors(id));
+    }
+    add_records(add_notices(ranges, layout, ids), layout, ids);
+    const Reading reading = co_await roster.read(ranges, {From::kAll, Lane::kHint});
+    const bool excused = reading.started() >= excused_from;
+    std::erase_if(traces, [&](const auto& traced) {
+      const auto& [id, trace] = traced;
+      return (excused || disks.is_majority(doors_showing(reading, layout, id, trace))) &&
+             ((excused && roster.retired(id, trace.epoch)) ||
+              disks.is_majority(records_showing(reading, layout, id, trace)));
+    });
+  }
+}
+
+Task<bool> has_posted_all(Disks& disks, Roster& roster, Lane lane) {
+  const Reading board = co_await roster.read(disks.layout().board(), {From::kAll, lane});
+  const DiskSet lacking = disks.where([&](size_t d) { return roster.board().lacking(d); });
+  roster.board().mend();
+  co_return disks.is_majority(board.answered() & ~lacking);
+}
+
+Task<> await_soundness(Disks& disks, Roster& roster, Traces traces, Time excused_from) {
+  co_await await_on_majority(disks, roster, std::move(traces), excused_from);
+  Backoff backoff(disks.scheduler(), kFirstLook, kSlowestLook);
+  while (!co_await has_posted_all(disks, roster, Lane::kBallot))
+    co_await disks.scheduler().sleep(backoff.next());
+}
+
+// The first rise may be a late write from a connection that broke. But a slot takes new contents
+// only once every earlier write to it has ended, so the second was sent after the first had landed.
+Task<bool> await_voucher(Disks& disks, Roster& roster, size_t place) {
+  Hearing hearing(disks, roster, place);
+  std::map<HostId, Rises> slots;
+  // A disk may be trusted blind for as long as another is away.
+  const bool audited = disks[place].audited();
+  const Duration rest = disks.timers().renew / (audited ? 1 : kLooksPerRenewal);
+  for (;; co_await disks.scheduler().sleep(rest)) {
+    bool vouched = false;
+    for (const auto& [id, pulse] : co_await hearing.listen(Lane::kBallot)) {
+      Rises& rises = slots[id];
+      rises.note(pulse.stamp);
+      if (rises.count < 2 || pulse.stamp != rises.seen || !pulse.vouches) continue;
+      if (pulse.vouches_fully) co_return true;
+      vouched = true;
+    }
+    if (vouched && !audited) co_return false;
+  }
+}
+
+}  // namespace tenure

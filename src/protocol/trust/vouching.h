@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/core/roster.h"
+
+namespace tenure {
+
+// Lets one host's audit of a disk serve for the others.
+//
+// A host vouches for a disk in its pulses there, once nothing that the disk may have lost is needed
+// any more, and for as long as that connection lasts. A disk that loses writes breaks its
+// connections. So if the voucher's connection was alive after ours began, the disk has lost nothing
+// since it was found sound.
+
+// What a disk must show of one ID: a closed door, and a record at least so new.
+struct Trace {
+  Epoch door = 0;
+  Epoch epoch = 0;
+  Generation highest = 0;
+};
+using Traces = std::map<HostId, Trace>;
+
+// Of the disks in the reading, those that show the door, and those that show the record.
+DiskSet doors_showing(const Reading& reading, const Layout& layout, HostId id, const Trace& trace);
+DiskSet records_showing(const Reading& reading, const Layout& layout, HostId id,
+                        const Trace& trace);
+
+// At least the `highest` of each record of the ID that has been on a majority, unless the board
+// tells of it already. That is less than the roster's only if a majority of sound disks lacks that.
+Generation highest_saved(const Disks& disks, const Roster& roster, const Reading& reading,
+                         HostId id);
+
+// Returns once each trace is on a majority. From `excused_from`, when the board has stood in for
+// them long enough, it waits only for the records of hosts that have no verdict.
+Task<> await_on_majority(Disks& disks, Roster& roster, Traces traces, Time excused_from);
+
+// Whether a majority shows every notice that this host knows of. It writes those that are lacking.
+Task<bool> has_posted_all(Disks& disks, Roster& roster, Lane lane);
+
+// Both of those.
+Task<> await_soundness(Disks& disks, Roster& roster, Traces traces, Time excused_from);
+
+// Returns once a host whose connection to that disk outlasted the start of this call has vouched
+// for it, and says whether fully. No less will do for a disk that is trusted blind already. Cancel
+// it if the session ends.
+Task<bool> await_voucher(Disks& disks, Roster& roster, size_t place);
+
+}  // namespace tenure

@@ -1,0 +1,190 @@
+#include "protocol/trust/witnesses.h"
+
+#include <algorithm>
+#include <set>
+
+#include "protocol/core/rings.h"
+
+namespace tenure {
+namespace {
+
+size_t bit_of(HostId id) { return (id - 1) % Pulse::Hosts().size(); }
+
+// Each of the lookouts' blocks is made of whole parts.
+size_t part_of(const Roster& roster, HostId id) {
+  return (id * Pulse::Parts().size() - 1) / roster.size();
+}
+
+// Time for a peer to find that a block's watchers all lack a disk, read their block, and say so.
+Duration wait_for_a_watcher(const Disks& disks) { return 2 * disks.timers().fence; }
+
+// A lookout sees a new host's pulses long before its record.
+bool may_run(const Roster& roster, HostId id) {
+  const Record& record = roster.record(id);
+  const Epoch epoch = std::max(record.stamp.epoch, roster.pulse(id).stamp.epoch);
+  return !roster.retired(id, epoch) && !(record.left && record.stamp.epoch == epoch);
+}
+
+std::vector<HostId> running_ids(const Roster& roster) {
+  std::vector<HostId> ids;
+  for (HostId id = 1; id <= roster.size(); ++id) {
+    if (may_run(roster, id)) ids.push_back(id);
+  }
+  return ids;
+}
+
+// None if the pulse does not say, as a daemon's first does not.
+DiskSet disks_of(const Roster& roster, HostId id) {
+  const Pulse& pulse = roster.pulse(id);
+  return pulse.reach ? pulse.reach->in_use : pulse.acknowledged;
+}
+
+// Whether a host that uses `theirs` may hear a second disk of one that uses `used`.
+bool may_hear_more(DiskSet theirs, DiskSet heard, DiskSet used) {
+  if (used.count() <= 1) return (theirs & ~heard).any();
+  return (used & heard).count() <= 1 && (used & theirs & ~heard).any();
+}
+
+// A disk with a bad sector counts as heard, since no peer could read more there.
+DiskSet heard_of(const Disks& disks, const Roster& roster, DiskSet answered, HostId id) {
+  if (!may_run(roster, id)) return disks.all();
+  return answered | roster.renewals(id).heard_at_expiry() | disks.gone();
+}
+
+std::vector<HostId> better_witnesses(const Disks& disks, const Roster& roster, DiskSet answered,
+                                     HostId id) {
+  const DiskSet used = disks_of(roster, id);
+  const DiskSet heard = heard_of(disks, roster, answered, id);
+  if (!may_hear_more(disks.all(), heard, used)) return {};
+  std::vector<HostId> peers = running_ids(roster);
+  std::erase_if(peers, [&](HostId peer) {
+    // Its word outlasts a short loss of one of the host's disks.
+    const Pulse& pulse = roster.pulse(peer);
+    const DiskSet theirs = disks_of(roster, peer) | pulse.seen_on | (pulse.lately_used & used);
+    return peer == id || !may_hear_more(theirs, heard, used) ||
+           roster.silence(peer, disks.scheduler().now()) >= disks.timers().expiry;
+  });
+  return peers;
+}
+
+// By the better witnesses that still have their disks. In a small fleet every host watches all.
+bool is_unwatched(const Disks& disks, const Roster& roster, DiskSet answered, HostId id) {
+  const DiskSet heard = heard_of(disks, roster, answered, id);
+  std::vector<HostId> peers = better_witnesses(disks, roster, answered, id);
+  std::erase_if(peers, [&](HostId peer) {
+    return !may_hear_more(disks_of(roster, peer), heard, disks_of(roster, id));
+  });
+  const auto watches = [&](HostId peer) { return roster.pulse(peer).watches[part_of(roster, id)]; };
+  return roster.are_many() && !peers.empty() && std::ranges::none_of(peers, watches);
+}
+
+// A wait that ended long ago was for an earlier loss, and this host has not judged since.
+void note_whether_watched(const Disks& disks, Roster& roster, DiskSet answered, HostId id) {
+  Renewals& renewals = roster.renewals(id);
+  const Time now = disks.scheduler().now();
+  if (!is_unwatched(disks, roster, answered, id)) {
+    renewals.set_unwatched_since(kLongAgo);
+  } else if (renewals.unwatched_since() < now - 2 * wait_for_a_watcher(disks)) {
+    renewals.set_unwatched_since(now);
+  }
+}
+
+std::vector<HostId> objectors(const Disks& disks, const Roster& roster, DiskSet answered,
+                              HostId id) {
+  std::vector<HostId> peers = better_witnesses(disks, roster, answered, id);
+  const Time waited_enough = roster.renewals(id).unwatched_since() + wait_for_a_watcher(disks);
+  if (disks.scheduler().now() < waited_enough && is_unwatched(disks, roster, answered, id))
+    return peers;
+  std::erase_if(peers, [&](HostId peer) { return !roster.pulse(peer).sees[bit_of(id)]; });
+  return peers;
+}
+
+// While an array is down, that would be every judge of a host whose pulse names no disks.
+bool must_look_for_objectors(const Disks& disks, const Roster& roster, DiskSet answered,
+                             HostId id) {
+  if (is_overruled_by_a_peer(disks, roster, answered, id)) return false;
+  if (!better_witnesses(disks, roster, answered, id).empty()) return true;
+  const DiskSet used = disks_of(roster, id);
+  const auto is_unheard = [&](HostId peer) {
+    return roster.expiry_due(peer) != kNever &&
+           roster.silence(peer, disks.scheduler().now()) >= disks.timers().expiry;
+  };
+  return used.count() > 1 &&
+         may_hear_more(disks.all(), heard_of(disks, roster, answered, id), used) &&
+         std::ranges::any_of(running_ids(roster),
+                             [&](HostId peer) { return peer != id && is_unheard(peer); });
+}
+
+Task<> read_every_pulse(const Disks& disks, Roster& roster, ReadOptions options) {
+  const std::vector<HostId> peers = running_ids(roster);
+  if (peers.empty()) co_return;
+  const Layout& layout = disks.layout();
+  co_await roster.read(
+      Range::between(layout.pulse(peers.front(), 0), layout.pulse(peers.back(), 0) + 1), options);
+}
+
+}  // namespace
+
+// In the largest tables two IDs share a bit, and a live host must not cover for a dead one.
+Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster) {
+  Pulse::Hosts seen;
+  Pulse::Hosts silent;
+  for (const HostId id : running_ids(roster)) {
+    const bool is_silent = roster.silence(id, disks.scheduler().now()) >= disks.timers().fence;
+    (is_silent ? silent : seen).set(bit_of(id));
+  }
+  return seen & ~silent;
+}
+
+// A pulse that was fresh at that read is not yet a fence time old.
+Pulse::Parts parts_watched(const Disks& disks, const Roster& roster) {
+  const Time since = disks.scheduler().now() - disks.timers().expiry + disks.timers().renew;
+  Pulse::Parts unwatched;
+  for (HostId id = 1; id <= roster.size(); ++id) {
+    if (roster.watched(id) < since) unwatched.set(part_of(roster, id));
+  }
+  return ~unwatched;
+}
+
+DiskSet disks_lately_used(const Disks& disks) {
+  const Time since = disks.scheduler().now() - disks.timers().fence;
+  return disks.where([&](size_t d) { return disks[d].last_answer() > since; });
+}
+
+bool could_hear_more(const Disks& disks, const Roster& roster, DiskSet answered, HostId id) {
+  return may_run(roster, id) && may_hear_more(disks.answering(), answered, disks_of(roster, id));
+}
+
+bool is_overruled_by_a_peer(const Disks& disks, const Roster& roster, DiskSet answered, HostId id) {
+  return !objectors(disks, roster, answered, id).empty();
+}
+
+Task<> hear_other_witnesses(Disks& disks, Roster& roster, DiskSet answered,
+                            std::vector<HostId> ids) {
+  const Time now = disks.scheduler().now();
+  const ReadOptions options(From::kAll, Lane::kUrgent);
+  std::erase_if(ids, [&](HostId id) { return roster.verdict_due(id) > now; });
+
+  // A peer that this host does not watch may have taken its word back.
+  std::set<HostId> outdated;
+  for (const HostId id : ids) {
+    const std::vector<HostId> peers = objectors(disks, roster, answered, id);
+    const auto is_old = [&](HostId peer) {
+      return roster.silence(peer, now) > disks.timers().renew;
+    };
+    if (std::ranges::all_of(peers, is_old)) outdated.insert(peers.begin(), peers.end());
+  }
+  if (!outdated.empty()) {
+    const std::vector peers(outdated.begin(), outdated.end());
+    Ranges pulses;
+    co_await roster.read(add_rings(pulses, disks.layout(), peers, 1), options);
+  }
+
+  const auto must_look = [&](HostId id) {
+    return must_look_for_objectors(disks, roster, answered, id);
+  };
+  if (std::ranges::any_of(ids, must_look)) co_await read_every_pulse(disks, roster, options);
+  for (const HostId id : ids) note_whether_watched(disks, roster, answered, id);
+}
+
+}  // namespace tenure
