@@ -34,7 +34,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L13](L13.md) | 1 | fixed | A drain check that gives way counts an array's stalls as work | `Drains.ACheckThatRestsBetweenItsRoundsCountsNoStall` in `tools/sim/stories/drains_test.cc` |
 | [M2](M2.md) | 1 | fixed | With one array down, a host that reuses an ID is refused every name | `ReusedId.DoesNotTakeItsOwnClaimForAPredecessors`, `ReusedId.DoesNotTakeItsOwnClaimForAPredecessorsWhoseAreaIsLost` in `tools/sim/stories/reused_ids_test.cc` |
 | [N1](N1.md) | 1 | fixed | A disk that is restored while another is very slow is trusted too soon | `LatePosts.LetNoBlindHostClaimAnEpochAgain`, `LatePosts.AreAwaitedFromAPeerThatNeverSeesTheRestoredDisk`, `LatePosts.AreAwaitedWhileTheirWritesFail`, `LatePosts.ComeFromADiskThatStaysVerySlow`, `LatePosts.AreNotNeededByAHostThatReachesTheSlowDisk` in `tools/sim/stories/late_posts_test.cc`; `BlindTrust.SkipsNoDrainWhenTheOnlyCopyIsOnAVerySlowDisk` in `tools/sim/stories/blind_witnesses_test.cc` |
-| [N5](N5.md) | 1 | fixed | A guest's network disk has no identity, and a LUN's is not linked with its parts' | `test_a_network_disk_has_one_writer_whatever_its_key_and_server`, `test_a_network_disk_that_is_unplugged_is_free` in `tests/test_libvirt_guards.py`; `test_a_lun_has_one_writer_or_the_users_of_its_volumes` in `tests/libvirt/image_stories.py`; `test_a_network_disk_is_guarded_from_its_plug_to_its_unplug` in `tests/libvirt/plug_stories.py`; `StorageTest.APartOrAVolumeKnowsEachWholeThatItLiesIn` in `src/libvirt/storage_test.cc` |
+| [N5](N5.md) | 1 | fixed | A guest's network disk has no identity, and a LUN's is not linked with its parts' | `test_a_network_disk_has_one_writer_whatever_its_key_and_server`, `test_a_network_disk_that_is_unplugged_is_free` in `tests/test_libvirt_guards.py`; `test_a_lun_has_one_writer_or_the_users_of_its_volumes` in `tests/libvirt/image_stories.py`; `test_a_network_disk_is_guarded_from_its_plug_to_its_unplug` in `tests/libvirt/plug_stories.py`; `StorageTest.APartOrAVolumeKnowsEachWholeThatItLiesIn` in `src/images/storage_test.cc` |
 | [P1](P1.md) | 1 | fixed | A silent rollback gives a second grant, though the third disk would show the first | `EveryDisk.ABallotReadsTheDiskThatStillHasTheGrant`, `EveryDisk.AGrantWaitsForEachDiskThatAnswers`, `EveryDisk.ADiskThatFallsSilentCostsAHostOneWait` in `tools/sim/stories/every_disk_test.cc` |
 | [P2](P2.md) | 1 | fixed | A host on fresh snapshots grants a lease that a peer holds | `EveryDisk.OneSharedDiskKeepsAHostOnYoungSnapshotsOut` in `tools/sim/stories/every_disk_test.cc` |
 | [T1](T1.md) | 1 | fixed | A host that reads the current disk late joins the revision from before a maintenance | `LaterRevision.StopsAJoinThatReadsItLate`, `LaterRevision.StopsTheGrantsOfAHostThatHasJoinedEvenIfItThenFails` in `tools/sim/stories/revisions_test.cc` |
@@ -183,7 +183,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V46](V46.md) | 2 | fixed | A VMDK's extent gets no lease | `test_a_vmdks_extent_is_a_data_file` in `tests/test_libvirt_data_files.py`; `test_an_image_in_use_is_not_written_as_a_vmdks_extent` in `tests/libvirt/device_stories.py` |
 | [V50](V50.md) | 2 | fixed | A logical volume that is not active here counts as a local file | `test_a_volume_that_is_not_active_here_is_not_taken_for_a_local_file` in `tests/test_libvirt_overwrites.py` |
 | [V51](V51.md) | 2 | fixed | `pool-start` mounts a LUN that a guest writes | `test_a_pool_does_not_mount_an_image_in_use` in `tests/test_libvirt_overwrites.py`; `test_a_pool_is_neither_built_on_a_lun_in_use_nor_deleted_from_it` in `tests/libvirt/overwrite_stories.py` |
-| [V52](V52.md) | 2 | fixed | An extended partition is deleted with the logical ones that guests use | `AnExtendedPartitionStandsForItsWholeLun` in `src/libvirt/storage_test.cc` |
+| [V52](V52.md) | 2 | fixed | An extended partition is deleted with the logical ones that guests use | `AnExtendedPartitionStandsForItsWholeLun` in `src/images/storage_test.cc` |
 | [V54](V54.md) | 2 | fixed | A qcow2 header on iSCSI is read under another initiator's name | `test_no_other_header_is_taken_for_the_one_that_qemu_reads` in `tests/test_libvirt_data_files.py` |
 | [V55](V55.md) | 2 | fixed | A guest starts on a device that a pool has mounted | `test_no_guest_starts_on_a_device_that_a_pool_has_mounted` in `tests/alone/test_mounted_pools.py`; `test_no_pool_mounts_a_lun_that_a_guest_reads` in `tests/libvirt/overwrite_stories.py` |
 | [V56](V56.md) | 2 | fixed | The deletion of a logical partition gives those in use other identities | `test_a_logical_partition_is_deleted_only_with_its_whole_lun_in_hand` in `tests/test_libvirt_overwrites.py` |

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 2
-- **Test:** `AnExtendedPartitionStandsForItsWholeLun` in `src/libvirt/storage_test.cc`
+- **Test:** `AnExtendedPartitionStandsForItsWholeLun` in `src/images/storage_test.cc`
 - **Found by:** a review of the driver
 
 ## How it showed

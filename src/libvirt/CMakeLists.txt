@@ -4,9 +4,9 @@ target_link_libraries(sanlock_text PUBLIC fmt::fmt tl::expected PRIVATE md)
 find_package(pugixml REQUIRED)
 add_library(guests STATIC adoption.cc arrays.cc caches.cc devices.cc gates.cc guest_leases.cc
   guest_xml.cc headers.cc images.cc libvirtd.cc mounts.cc notes.cc outputs.cc overlaps.cc
-  patience.cc plugs.cc qcow2.cc rewrites.cc save_file.cc saved_guests.cc storage.cc superblocks.cc
+  patience.cc plugs.cc qcow2.cc rewrites.cc save_file.cc saved_guests.cc superblocks.cc
   uses.cc)
-target_link_libraries(guests PUBLIC config libtenure sanlock_text
+target_link_libraries(guests PUBLIC config images libtenure sanlock_text
   PRIVATE platform PkgConfig::xxhash pugixml::pugixml wire)
 
 # It has a folder of its own, so that no other program's search path finds it in sanlock's place.
@@ -37,5 +37,5 @@ set_target_properties(tenure-libvirt-guard tenure-libvirt-preload PROPERTIES PRE
   RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/tenure
   LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/tenure)
 
-tenure_test(libvirt_test SOURCES state_test.cc storage_test.cc LIBRARIES guests)
+tenure_test(libvirt_test SOURCES state_test.cc LIBRARIES guests)
 tenure_fuzzer(state_fuzz SOURCES state_fuzz.cc LIBRARIES sanlock_text)

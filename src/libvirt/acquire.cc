@@ -5,6 +5,7 @@
 
 #include "base/in_quotes.h"
 #include "base/time.h"
+#include "images/storage.h"
 #include "libvirt/arrays.h"
 #include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
@@ -14,7 +15,6 @@
 #include "libvirt/plugs.h"
 #include "libvirt/qcow2.h"
 #include "libvirt/resource.h"
-#include "libvirt/storage.h"
 #include "libvirt/uses.h"
 
 namespace tenure::libvirt {

@@ -7,8 +7,8 @@
 #include <regex>
 
 #include "base/in_quotes.h"
+#include "images/storage.h"
 #include "libvirt/resource.h"
-#include "libvirt/storage.h"
 
 namespace tenure::libvirt {
 namespace {

@@ -1,8 +1,8 @@
 #include "libvirt/caches.h"
 
 #include "base/in_quotes.h"
+#include "images/storage.h"
 #include "libvirt/images.h"
-#include "libvirt/storage.h"
 
 namespace tenure::libvirt {
 

@@ -4,7 +4,7 @@
 #include <array>
 
 #include "base/in_quotes.h"
-#include "libvirt/storage.h"
+#include "images/storage.h"
 #include "platform/small_files.h"
 
 namespace tenure::libvirt {

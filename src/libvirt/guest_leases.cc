@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/in_quotes.h"
+#include "images/storage.h"
 #include "libvirt/arrays.h"
 #include "libvirt/devices.h"
 #include "libvirt/gates.h"
@@ -10,7 +11,6 @@
 #include "libvirt/overlaps.h"
 #include "libvirt/qcow2.h"
 #include "libvirt/resource.h"
-#include "libvirt/storage.h"
 
 namespace tenure::libvirt {
 namespace {

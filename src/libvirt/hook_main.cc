@@ -17,6 +17,7 @@
 
 #include "base/in_quotes.h"
 #include "base/time.h"
+#include "images/storage.h"
 #include "libvirt/adoption.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
@@ -25,7 +26,6 @@
 #include "libvirt/plugs.h"
 #include "libvirt/saved_guests.h"
 #include "libvirt/state.h"
-#include "libvirt/storage.h"
 #include "platform/clock.h"
 #include "platform/io_rings.h"
 #include "tenure/client.h"

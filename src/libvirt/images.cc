@@ -8,9 +8,9 @@
 #include <thread>
 
 #include "base/time.h"
+#include "images/storage.h"
 #include "libvirt/overlaps.h"
 #include "libvirt/resource.h"
-#include "libvirt/storage.h"
 #include "platform/file_descriptor.h"
 #include "platform/small_files.h"
 #include "wire/image_leases.h"

@@ -22,6 +22,7 @@
 #include <span>
 #include <utility>
 
+#include "images/storage.h"
 #include "libvirt/acquire.h"
 #include "libvirt/failure.h"
 #include "libvirt/guest_leases.h"
@@ -29,7 +30,6 @@
 #include "libvirt/plugs.h"
 #include "libvirt/resource.h"
 #include "libvirt/state.h"
-#include "libvirt/storage.h"
 
 namespace tenure::libvirt {
 namespace {

@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "base/in_quotes.h"
+#include "images/storage.h"
 #include "libvirt/arrays.h"
 #include "libvirt/devices.h"
 #include "libvirt/gates.h"
@@ -16,7 +17,6 @@
 #include "libvirt/patience.h"
 #include "libvirt/resource.h"
 #include "libvirt/rewrites.h"
-#include "libvirt/storage.h"
 #include "libvirt/superblocks.h"
 #include "platform/disks/local_devices.h"
 #include "platform/small_files.h"

@@ -14,6 +14,7 @@
 
 #include "base/time.h"
 #include "client/conversation.h"
+#include "images/storage.h"
 #include "libvirt/arrays.h"
 #include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
@@ -22,7 +23,6 @@
 #include "libvirt/overlaps.h"
 #include "libvirt/patience.h"
 #include "libvirt/resource.h"
-#include "libvirt/storage.h"
 #include "libvirt/uses.h"
 
 namespace tenure::libvirt {

@@ -4,8 +4,8 @@
 #include <sstream>
 
 #include "base/in_quotes.h"
+#include "images/storage.h"
 #include "libvirt/headers.h"
-#include "libvirt/storage.h"
 
 namespace tenure::libvirt {
 namespace {

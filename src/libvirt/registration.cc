@@ -11,6 +11,7 @@
 
 #include "base/in_quotes.h"
 #include "base/time.h"
+#include "images/storage.h"
 #include "libvirt/arrays.h"
 #include "libvirt/caches.h"
 #include "libvirt/devices.h"
@@ -21,7 +22,6 @@
 #include "libvirt/patience.h"
 #include "libvirt/sanlock_api.h"
 #include "libvirt/saved_guests.h"
-#include "libvirt/storage.h"
 #include "wire/mark.h"
 
 namespace tenure::libvirt {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/in_quotes.h"
+#include "images/storage.h"
 #include "libvirt/devices.h"
 #include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
@@ -13,7 +14,6 @@
 #include "libvirt/overlaps.h"
 #include "libvirt/patience.h"
 #include "libvirt/qcow2.h"
-#include "libvirt/storage.h"
 
 namespace tenure::libvirt {
 namespace {

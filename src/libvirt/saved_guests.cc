@@ -11,9 +11,9 @@
 #include <vector>
 
 #include "base/in_quotes.h"
+#include "images/storage.h"
 #include "libvirt/images.h"
 #include "libvirt/save_file.h"
-#include "libvirt/storage.h"
 #include "platform/file_descriptor.h"
 #include "platform/small_files.h"
 

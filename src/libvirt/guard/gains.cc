@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/in_quotes.h"
+#include "images/storage.h"
 #include "libvirt/arrays.h"
 #include "libvirt/caches.h"
 #include "libvirt/devices.h"
@@ -15,7 +16,6 @@
 #include "libvirt/outputs.h"
 #include "libvirt/patience.h"
 #include "libvirt/qcow2.h"
-#include "libvirt/storage.h"
 
 namespace tenure::libvirt {
 namespace {

@@ -1,4 +1,4 @@
-#include "libvirt/storage.h"
+#include "images/storage.h"
 
 #include <fmt/format.h>
 #include <mntent.h>
@@ -15,7 +15,7 @@
 #include "platform/disks/block_paths.h"
 #include "platform/small_files.h"
 
-namespace tenure::libvirt {
+namespace tenure {
 namespace {
 
 namespace fs = std::filesystem;
@@ -306,4 +306,4 @@ Storage storage_of(const std::string& path, const fs::path& root) {
   return storage;
 }
 
-}  // namespace tenure::libvirt
+}  // namespace tenure

@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-namespace tenure::libvirt {
+namespace tenure {
 
 struct Storage {
   // Each name by which this host knows one array or server: its targets and its addresses.
@@ -58,4 +58,4 @@ bool overlap(const std::string& one, const std::string& other, const std::filesy
 // Its folder in sysfs. Empty if it is no block device.
 std::filesystem::path folder_of_device(const std::string& path, const std::filesystem::path& root);
 
-}  // namespace tenure::libvirt
+}  // namespace tenure

@@ -1,11 +1,11 @@
-#include "libvirt/storage.h"
+#include "images/storage.h"
 
 #include <gtest/gtest.h>
 
 #include "base/test_folder.h"
 #include "platform/disks/test_sysfs.h"
 
-namespace tenure::libvirt {
+namespace tenure {
 namespace {
 
 using Arrays = std::vector<Storage::Array>;
@@ -139,4 +139,4 @@ TEST_F(StorageTest, AFilesServerIsFoundWithoutAskingIt) {
 }
 
 }  // namespace
-}  // namespace tenure::libvirt
+}  // namespace tenure
