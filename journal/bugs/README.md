@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-391 fixed, 40 open, 7 no fix possible.
+392 fixed, 40 open, 7 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -441,6 +441,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [G10](G10.md) | 5 | fixed | A pause of the whole machine failed CI | `test_a_paused_run_counts_neither_as_passed_nor_as_failed`, `test_a_run_without_a_pause_is_the_only_one`, `test_a_pause_pardons_no_other_test` in `tests/test_pauses.py` |
 | [G11](G11.md) | 5 | fixed | The black-box check can crash a daemon before its client has connected | `test_a_host_that_is_slow_to_take_its_leases_holds_back_every_crash` in `tests/test_blackbox_restarts.py` |
 | [H10](H10.md) | 5 | fixed | A disk is shown as degraded for a write that was lost long ago | `ShortOfADisk.AClaimsLostWriteDoesNotLeaveTheDiskDegraded` in `tools/sim/stories/short_of_a_disk_test.cc` |
+| [K24](K24.md) | 5 | fixed | The simulator fails a run that sends the same sectors again in requests of other sizes | `SimulatedDisk.TheSameSectorsMayBeSentAgainInRequestsOfOtherSizes`, `SimulatedDisk.OneSectorThatDiffersInAnOverlapFailsTheRun`, `SimulatedDisk.SoDoTheSameBytesAtAnotherPlace` in `tools/sim/world/connection_test.cc` |
 | [L22](L22.md) | 5 | fixed | The seeds' operator leaves a disk whose signpost went bad during its repair | `test_a_disk_that_is_damaged_during_its_repair_is_emptied` in `tests/test_open_seeds.py` |
 | [L30](L30.md) | 5 | fixed | The judge takes two kinds of cut for one outage | `Majority.PassesAWriteThatLandedBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInACutOfReplies`, `Majority.ExcusesNoCutOfAWorkloadAsNoneHoldsReplies` in `tools/judge/checks/checker_test.cc`; `Audit.PassesAGrantWhoseClaimLandedWhileItsRepliesWereHeld`, `Audit.FindsAGrantThatNoWriteCouldHaveEarned` in `tools/sim/world/audit_test.cc` |
 | [L36](L36.md) | 5 | fixed | The simulator takes one lease's holder for another's | `Refusals.SayNothingOfTheOtherLeasesOfTheirCall`, `Refusals.AreFoundToNameAGenerationThatWasReleased`, `Refusals.AreFoundToForTheFirstOfSeveralLeases`, `Refusals.AreFoundToForTheLastOfSeveralLeases` in `tools/sim/world/audit_test.cc` |

@@ -20,6 +20,17 @@ bool matters(const Request& request) {
   return request.writes() && !is_scratch;
 }
 
+// The first sector that both write, with different bytes.
+std::optional<SectorNo> first_conflict(const Request& one, const Request& other) {
+  const SectorNo end = std::min(one.first + one.count, other.first + other.count);
+  for (SectorNo sector = std::max(one.first, other.first); sector < end; ++sector) {
+    if (!std::ranges::equal(sector_at(*one.data, sector - one.first),
+                            sector_at(*other.data, sector - other.first)))
+      return sector;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void Connection::read(SectorNo first, uint32_t count, ReadDone done) {
@@ -101,13 +112,14 @@ bool Connection::fits(const Request& request) {
   return false;
 }
 
-// Two copies of the same bytes may land in either order, so they do not count.
+// Two copies of a sector may land in either order, however the requests were cut, so they do not
+// count.
 void Connection::check_for_overlap(const Request& write, const std::vector<RequestPtr>& earlier) {
   for (const RequestPtr& old : earlier) {
-    if (old->first >= write.first + write.count || write.first >= old->first + old->count) continue;
-    if (old->first == write.first && *old->data == *write.data) continue;
+    const std::optional<SectorNo> conflict = first_conflict(*old, write);
+    if (!conflict) continue;
     // A frozen process has run ahead, and the old write may end before this one is sent.
-    process_.emit([this, old, sector = std::max(old->first, write.first)] {
+    process_.emit([this, old, sector = *conflict] {
       if (old->ended) return;
       context_.fail("host {} wrote sector {} of disk {} while its write of {:.6f} s had not ended",
                     host_, sector, array_.number(), to_seconds(old->sent));

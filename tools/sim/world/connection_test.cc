@@ -36,6 +36,12 @@ class SimulatedDisk : public testing::Test {
     disk(0).write(7, std::make_shared<Bytes>(kSectorBytes, value),
                   [this](Result<> result) { answers.push_back(result.has_value()); });
   }
+  // One sector for each of the values.
+  void write_from(SectorNo first, const Bytes& values) {
+    Bytes data;
+    for (const uint8_t value : values) data.insert(data.end(), kSectorBytes, value);
+    disk(0).write(first, std::make_shared<Bytes>(data), [](const Result<>&) {});
+  }
   // The host sends rounds of a drain check, each when the last has been answered.
   void probe(int rounds, Duration pause, HostNumber host = 1) {
     for (int i = 0; i < rounds; ++i) {
@@ -108,6 +114,26 @@ TEST_F(SimulatedDisk, WritesToScratchSectorsMayOverlap) {
   }
   wait(1s);
   EXPECT_THAT(context.failures, ElementsAre());
+}
+
+TEST_F(SimulatedDisk, TheSameSectorsMayBeSentAgainInRequestsOfOtherSizes) {
+  write_from(4, {1, 2, 3});
+  write_from(4, {1});
+  write_from(5, {2, 3, 4});
+  write_from(3, {0, 1, 2, 3, 4, 5});
+  EXPECT_THAT(context.failures, ElementsAre());
+}
+
+TEST_F(SimulatedDisk, OneSectorThatDiffersInAnOverlapFailsTheRun) {
+  write_from(4, {1, 2, 3});
+  write_from(5, {2, 9, 4});
+  EXPECT_THAT(context.failures, ElementsAre(HasSubstr("wrote sector 6 ")));
+}
+
+TEST_F(SimulatedDisk, SoDoTheSameBytesAtAnotherPlace) {
+  write_from(4, {1, 2});
+  write_from(5, {1, 2});
+  EXPECT_THAT(context.failures, ElementsAre(HasSubstr("wrote sector 5 ")));
 }
 
 TEST_F(SimulatedDisk, ADrainCheckDoesNotEndAWriteThatWasNeverAborted) {
