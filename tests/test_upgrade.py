@@ -36,9 +36,9 @@ def test_it_can_be_killed_and_run_again_and_generations_still_rise(cluster, name
 
     done = cluster.tenure("maintain", *files)
     assert "Revision 2: 6 host IDs, renewals every 1 s, fence time 16 s" in done.stdout, done.stderr
-    assert "now have format 2" in done.stdout
+    assert "now have format 3" in done.stdout
     assert {version_as_old_programs_read_it(file, SECTOR[name]) for file in files} == {
-        (b"\x06tenure", 2)}
+        (b"\x06tenure", 3)}
     assert generation(cluster.join("alpha")[0]) > GENERATIONS[name]
 
 
@@ -49,7 +49,7 @@ def test_every_program_says_what_to_run_and_writes_nothing(cluster):
     assert host.start_daemon().wait(PATIENCE) == 1
     assert "run `tenure maintain` to upgrade it" in host.log()
     assert "run `tenure maintain` to upgrade it" in cluster.tenure("dump", *files).stdout
-    assert "format of Tenure 0.1" in findings(cluster, "disk-identity", *files)[0]
+    assert "format of an earlier release" in findings(cluster, "disk-identity", *files)[0]
     assert "already belongs" in cluster.tenure("format", *files).stderr
     assert [file.read_bytes() for file in files] == before
 
@@ -85,6 +85,6 @@ def test_a_hundred_hosts_fit_on_the_disks_that_they_had(cluster):
     file = cluster.folder / "hundred"
     file.write_bytes(gzip.decompress((OLD / "hundred.gz").read_bytes()))
     done = cluster.tenure("maintain", file)
-    assert "125 host IDs" in done.stdout and "so that it fits on them: 9" in done.stdout, done
+    assert "127 host IDs" in done.stdout and "so that it fits on them: 7" in done.stdout, done
     cluster.disks = [file]
     assert cluster.join("alpha")[0].gets("vm")

@@ -27,7 +27,7 @@ std::string describe(const Maintained& done, const std::vector<size_t>& without)
       fmt::format("Revision {}: {} host IDs, renewals every {} s, fence time {} s. Hosts may join.",
                   cluster.revision, cluster.layout.host_ids, to_seconds(cluster.timers.renew),
                   to_seconds(cluster.timers.fence));
-  if (done.upgraded) text += "\nThe disks now have format 2, which Tenure 0.1 cannot use.";
+  if (done.upgraded) text += "\nThe disks now have format 3, which earlier releases cannot use.";
   if (done.ids_given_up > 0) {
     text +=
         fmt::format("\nSpare host IDs given up, so that it fits on them: {}.", done.ids_given_up);

@@ -122,7 +122,7 @@ Bytes DiskCopy::bytes_of(Range range) const {
 
 void DiskCopy::identify() {
   label_ = with_signatures(decode_headers(bytes_of(Layout::kHeaders)), bytes_of(kSignatures));
-  if (label_.kind == Label::Kind::kVersion1 || label_.kind == Label::Kind::kOtherVersion) return;
+  if (label_.is_old() || label_.kind == Label::Kind::kOtherVersion) return;
   if (label_.kind == Label::Kind::kTenure) {
     cluster_id_ = label_.cluster.id;
     return;

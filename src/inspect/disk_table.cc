@@ -77,7 +77,7 @@ Status::Disk as_stranger(const Snapshot& snapshot, const DiskCopy& copy, size_t 
                                     snapshot.is_mostly_outdated()
                                         ? "maintain"
                                         : fmt::format("disk repair {}", copy.label().place));
-  } else if (label.kind == Label::Kind::kVersion1 && is_open_on_a_majority(snapshot)) {
+  } else if (label.is_old() && is_open_on_a_majority(snapshot)) {
     identity.sentence = "it " + missed_upgrade(place);
   }
   const bool empty = copy.label().kind == Label::Kind::kBlank;
@@ -108,8 +108,7 @@ Identity identify(const DiskCopy& copy) {
                             : "both copies are damaged")};
   }
   if (label.kind == Label::Kind::kBlank) return {"blank", "not formatted"};
-  if (label.kind == Label::Kind::kVersion1)
-    return {"other_version", fmt::format("it {}", kNeedsUpgrade)};
+  if (label.is_old()) return {"other_version", fmt::format("it {}", kNeedsUpgrade)};
   if (label.kind == Label::Kind::kOtherVersion)
     return {"other_version", "it has a disk format that this version of Tenure does not know"};
   return {"other_data", "it is not a Tenure disk: it holds other data"};

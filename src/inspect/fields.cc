@@ -19,7 +19,8 @@ Json header(SectorView sector, SectorNo address) {
   Bytes alone(Layout::kHeaders.count * kSectorBytes);
   std::ranges::copy(sector, &alone[(address - Layout::kHeaders.first) * kSectorBytes]);
   const auto [kind, cluster, place, copy, state, keeper, wwid, depth] = decode_headers(alone);
-  const auto& [id, disks, timers, layout, origin, revision, floor] = cluster;
+  const auto& [id, disks, timers, layout, origin, revision, floor, allows_no_wwid, queue_bound,
+               level] = cluster;
   return {{"origin", cluster_name(origin)},
           {"revision", revision},
           {"state", name_of(state)},
@@ -32,6 +33,9 @@ Json header(SectorView sector, SectorNo address) {
           {"watchdog_most", timers.watchdog_most.count()},
           {"watchdog_least", timers.watchdog_least.count()},
           {"floor", floor},
+          {"allows_no_wwid", allows_no_wwid},
+          {"queue_bound", queue_bound},
+          {"level", level},
           {"queue_depth", depth},
           {"keeper", fmt::format("{:x}", keeper)}};
 }
@@ -46,7 +50,8 @@ Json notice(const Notice& notice) {
 }
 
 Json marks(const Marks& marks) {
-  const auto& [lost, healed, copies, admitted, compared, takeover_until, summons, depth] = marks;
+  const auto& [lost, healed, copies, admitted, compared, takeover_until, summons, depth, level,
+               spare] = marks;
   DiskSet stale;
   for (size_t place = 0; place < kMaxDisks; ++place) stale[place] = marks.stale(place);
   Json comparisons = Json::array();
@@ -62,6 +67,7 @@ Json marks(const Marks& marks) {
           {"compared", comparisons},
           {"takeover_until", takeover_until},
           {"summons", summons},
+          {"level", level},
           {"queue_depth", depth}};
 }
 

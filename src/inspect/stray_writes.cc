@@ -33,6 +33,7 @@ std::optional<Extent> mended_signpost(const Bytes& sectors) {
   const Signpost signpost = decode_signpost(sectors);
   if (is_overwritten(signpost)) return encode_signpost(wall_time().time_since_epoch().count());
   if (signpost.kind == Signpost::Kind::kVersion1) return encode_signpost();
+  if (signpost.version != kFormatVersion) return encode_signpost(signpost.mended_at);
   return std::nullopt;
 }
 

@@ -72,11 +72,11 @@ void judge(Check& check, const Disk& disk, size_t place, const std::vector<Resul
                                   "disk `tenure disk repair {}`",
                                   place));
   }
-  if (label.kind == Label::Kind::kVersion1) {
+  if (label.is_old()) {
     const size_t upgraded = std::ranges::count_if(labels, [](const Result<Label>& other) {
       return other && other->kind == Label::Kind::kTenure && other->state == Label::State::kOpen;
     });
-    return check.fail(name + " has the disk format of Tenure 0.1",
+    return check.fail(name + " has the disk format of an earlier release",
                       upgraded >= majority_of(labels.size())
                           ? fmt::format("Run: tenure disk repair {}", place)
                           : "Stop every host, and run: tenure maintain");

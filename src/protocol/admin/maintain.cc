@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "protocol/admin/format.h"
-#include "protocol/admin/version1.h"
+#include "protocol/admin/old_formats.h"
 #include "protocol/admin/workbench.h"
 #include "protocol/layout/filler.h"
 #include "protocol/layout/record.h"
@@ -46,7 +46,7 @@ Marks carry_copies(const Cluster& cluster, std::span<const Remains> disks) {
   Marks old;
   for (const Remains& disk : disks) {
     const Label& label = disk.label;
-    if (label.kind == Label::Kind::kTenure && label.cluster.revision + 1 == cluster.revision)
+    if (label.kind != Label::Kind::kVersion1 && label.cluster.revision + 1 == cluster.revision)
       old.merge(disk.marks);
   }
   for (const Remains& disk : disks) {
@@ -57,7 +57,7 @@ Marks carry_copies(const Cluster& cluster, std::span<const Remains> disks) {
   return {.copies = old.copies, .admitted = old.copies};
 }
 
-// Version 2 needs a few MiB more than version 1. Half of the spare IDs may go to make room.
+// An upgrade can need a few MiB more. Half of the spare IDs may go to make room.
 Layout trim_to_fit(Layout layout, SectorNo size) {
   for (Layout less = layout; less.host_ids >= layout.host_ids - layout.host_ids / 8;
        --less.host_ids) {
@@ -135,13 +135,13 @@ class Maintenance {
     next.id = scheduler_.random();
     ++next.revision;
     Result<Timers> timers = next.timers;
-    if (newest.kind == Label::Kind::kVersion1) timers = version1::carry_over(next.timers);
+    if (newest.is_old()) timers = carry_over(next.timers);
     if (options_.timers) timers = *options_.timers;
     if (!timers) return tl::make_unexpected(timers.error());
     timers->drain = options_.drain.value_or(next.timers.drain);
     if (Result<> checked = timers->check(); !checked) return checked;
     next.timers = *timers;
-    result_.upgraded = bench_.has_version1();
+    result_.upgraded = bench_.has_old_format();
     if (options_.hosts) {
       next.layout = {host_ids_for(*options_.hosts)};
     } else if (result_.upgraded) {
@@ -257,18 +257,18 @@ class Maintenance {
     options_.on_step("no host is running, so the disks are being rewritten");
     return relabel_each([this](Label& label) {
       // The run that sealed it may have opened a disk, which a later run must not fall behind.
-      if (label.state == State::kSealed && label.kind == Label::Kind::kTenure)
+      if (label.state == State::kSealed && label.kind != Label::Kind::kVersion1)
         label.cluster.revision = result_.cluster.revision - 1;
       label.state = State::kSealed;
       label.cluster.floor = result_.cluster.floor;
-      if (label.kind == Label::Kind::kTenure) label.depth = depth_of(remains_);
+      if (label.kind != Label::Kind::kVersion1) label.depth = depth_of(remains_);
     });
   }
 
   Task<Chore<>> convert() {
     for (size_t index = 0; index < bench_.size(); ++index) {
       Label label = bench_.label(index);
-      if (label.kind != Label::Kind::kVersion1) continue;
+      if (!label.is_old()) continue;
       label.kind = Label::Kind::kTenure;
       label.cluster.timers = result_.cluster.timers;
       label.cluster.layout = result_.cluster.layout;

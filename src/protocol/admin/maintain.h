@@ -28,14 +28,14 @@ struct MaintenanceOptions {
 
 struct Maintained {
   Cluster cluster;
-  bool upgraded = false;    // From disk format 1.
+  bool upgraded = false;    // From an old disk format.
   HostId ids_given_up = 0;  // Spare ones, for which the upgraded disks have no room.
   size_t bad_sectors = 0;   // Among the doors and records that it replaced.
 };
 
 // Gives a cluster that has no live host a new revision, in which every host ID is free and every
-// generation is higher. It takes a fence time, in which no host can join. Disks of format 1
-// are upgraded.
+// generation is higher. It takes a fence time, in which no host can join. Disks of old
+// formats are upgraded.
 //
 // It needs no watchdog, and may be killed or frozen at any point. Running it again starts afresh
 // from what each disk shows, but on another machine only with `take_over`.

@@ -1,7 +1,7 @@
 #include "protocol/admin/repair.h"
 
+#include "protocol/admin/old_formats.h"
 #include "protocol/admin/vacancy.h"
-#include "protocol/admin/version1.h"
 #include "protocol/io/other_data.h"
 #include "protocol/io/porch.h"
 #include "protocol/layout/filler.h"
@@ -28,9 +28,7 @@ bool holds_other_data(const Bytes& start, ClusterId cluster) {
 Result<> check_adoptable(const RawDisk& disk, const Bytes& start, const Label& wanted,
                          uint32_t newest) {
   const Cluster& cluster = wanted.cluster;
-  Label label = decode_start(start);
-  if (label.kind == Label::Kind::kVersion1)
-    label = version1::decode_headers(start).value_or(Label{});
+  const Label label = decode_any_start(start);
   if (label.cluster.disks == 0) {
     if (holds_other_data(start, cluster.id)) return disk.fault("holds other data");
     return disk.check_size(cluster.layout);
@@ -39,8 +37,7 @@ Result<> check_adoptable(const RawDisk& disk, const Bytes& start, const Label& w
   if (starts_with_other_data(start))
     return disk.fault("holds other data, although it has been this cluster's");
   const bool replaced = label.cluster == cluster && label.copy < newest;
-  const bool missed_upgrade =
-      label.kind == Label::Kind::kVersion1 && label.cluster.revision < cluster.revision;
+  const bool missed_upgrade = label.is_old() && label.cluster.revision < cluster.revision;
   if (label.place != wanted.place || !(replaced || missed_upgrade || label.predates(cluster)))
     return disk.fault("is not empty: it is this cluster's disk {}", label.place);
   return disk.check_size(cluster.layout);

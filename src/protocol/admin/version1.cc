@@ -1,10 +1,11 @@
-#include "protocol/admin/version1.h"
+// Disk format 1. See old_formats.h.
 
-#include <array>
+#include "protocol/admin/old_formats.h"
 
-namespace tenure::version1 {
+namespace tenure {
 namespace {
 
+constexpr Range kHeaders{0, 2};
 constexpr HostId kNoticesPerPage = 28;
 constexpr SectorNo kAreaSectors = 1024;
 
@@ -46,7 +47,7 @@ std::optional<SectorView> find_header(const Bytes& sectors) {
   return std::nullopt;
 }
 
-Marks decode_marks(SectorView sector) {
+Marks decode_old_marks(SectorView sector) {
   Marks marks;
   FieldReader losses(sector);
   FieldReader copies(sector, kCopiesInMarks);
@@ -59,9 +60,7 @@ Marks decode_marks(SectorView sector) {
   return marks;
 }
 
-}  // namespace
-
-std::optional<Label> decode_headers(const Bytes& sectors) {
+std::optional<Label> decode_old_headers(const Bytes& sectors) {
   const std::optional<SectorView> sector = find_header(sectors);
   if (!sector) return std::nullopt;
   Label label{Label::Kind::kVersion1};
@@ -98,18 +97,19 @@ Extent relabel(const Bytes& sectors, const Label& label) {
 
 Range survey(HostId ids) { return Range::between(Map{ids}.doors(1), Map{ids}.record(ids) + 1); }
 
-// The nonces, which a claim writes before it reads them, or else the very end of the first area.
+// An old host that is still running needs these least: the nonces, which a claim writes before it
+// reads them, or else the very end of the first area.
 Range probes(HostId ids) {
   constexpr uint32_t kCount = 64;
   static_assert(kHeaders.count + 4 * kCount + 4 + kAreaSectors <= Layout::kHeaders.first);
   return {ids >= kCount ? kHeaders.end() : survey(ids).end() + kAreaSectors - kCount, kCount};
 }
 
-Remains decode_remains(const Label& label, const Bytes& sectors) {
+Remains decode_old_remains(const Label& label, const Bytes& sectors) {
   const Map map{label.cluster.layout.host_ids};
   const SurveyedSectors disk{sectors, map.doors(1), label.cluster.id};
   Remains remains{label};
-  if (const auto marks = disk.intact(map.marks())) remains.marks = decode_marks(*marks);
+  if (const auto marks = disk.intact(map.marks())) remains.marks = decode_old_marks(*marks);
   for (HostId id = 1; id <= map.ids; ++id) {
     Remains::Host& host = remains.hosts.emplace_back();
     host.bad_doors = !disk.intact(map.doors(id)) + !disk.intact(map.doors(id) + 1);
@@ -131,16 +131,9 @@ Remains decode_remains(const Label& label, const Bytes& sectors) {
   return remains;
 }
 
-Result<Timers> carry_over(const Timers& timers) {
-  using Profile = std::tuple<std::string_view, Duration, Duration>;
-  constexpr std::array kProfiles{Profile{"default", 10s, 44s}, Profile{"fast", 2s, 24s},
-                                 Profile{"patient", 10s, 90s}};
-  for (const auto& [name, renew, fence] : kProfiles) {
-    if (timers.renew == renew && timers.fence == fence) return Timers::profile(name);
-  }
-  return Timers::custom(timers.renew, timers.fence).map_error([](const std::string& why) {
-    return "the cluster's timers cannot be kept, so give new ones: " + why;
-  });
-}
+}  // namespace
 
-}  // namespace tenure::version1
+constexpr OldFormat kFormat1{kHeaders, decode_old_headers, relabel,
+                             survey,   decode_old_remains, probes};
+
+}  // namespace tenure

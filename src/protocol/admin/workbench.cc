@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/on_exit.h"
-#include "protocol/admin/version1.h"
+#include "protocol/admin/old_formats.h"
 #include "protocol/io/other_data.h"
 
 namespace tenure {
@@ -11,6 +11,14 @@ namespace {
 
 Task<> drain_one(Task<Result<>> check, Result<>& outcome) {
   if (Result<> drained = co_await check; !drained) outcome = std::move(drained);
+}
+
+// While a header of format 1 stands, Tenure 0.1 can use the disk, whatever an interrupted upgrade
+// has put further in. Only one that is from an earlier revision is a late write.
+bool supersedes(const Label& label, const Label& format1) {
+  if (label.kind == Label::Kind::kOtherVersion) return true;
+  return label.cluster.origin == format1.cluster.origin &&
+         label.cluster.revision > format1.cluster.revision;
 }
 
 }  // namespace
@@ -24,7 +32,7 @@ Workbench::Workbench(Scheduler& scheduler, const std::vector<Disk*>& disks, Disk
     disks_.emplace_back(scheduler, *disks[place], place);
   }
   labels_.resize(size());
-  signposts_.resize(size());
+  old_headers_.resize(size());
 }
 
 Task<Chore<>> Workbench::connect() {
@@ -38,21 +46,25 @@ Task<Chore<>> Workbench::connect() {
   co_return {};
 }
 
-// While a header of version 1 stands, Tenure 0.1 can use the disk, whatever an interrupted upgrade
-// has put further in. Only one that is from an earlier revision is a late write.
 Task<Result<Label>> Workbench::read_label(size_t index) {
-  const Result<Label> label = co_await disks_[index].read_label();
+  RawDisk& disk = disks_[index];
+  Result<Label> label = co_await disk.read_label();
   if (!label) co_return label;
-  const Result<Buffer> signpost = co_await disks_[index].read_past_errors(Layout::kSignpost);
-  if (!signpost) co_return tl::make_unexpected(signpost.error());
-  signposts_[index] = *signpost;
-  const std::optional<Label> old = version1::decode_headers(**signpost);
-  if (!old)
-    co_return label->kind == Label::Kind::kVersion1 ? Label{Label::Kind::kOtherData} : label;
-  const bool superseded = label->kind == Label::Kind::kTenure &&
-                          label->cluster.origin == old->cluster.origin &&
-                          label->cluster.revision > old->cluster.revision;
-  co_return superseded || label->kind == Label::Kind::kOtherVersion ? *label : *old;
+  Result<Buffer> headers = Buffer();
+  if (label->kind == Label::Kind::kVersion2) {
+    headers = co_await disk.read_past_errors(kFormat2.headers);
+    if (!headers) co_return tl::make_unexpected(headers.error());
+    label = kFormat2.decode_headers(**headers).value_or(Label{Label::Kind::kOtherData});
+  }
+  const Result<Buffer> start = co_await disk.read_past_errors(kFormat1.headers);
+  if (!start) co_return tl::make_unexpected(start.error());
+  const std::optional<Label> first = kFormat1.decode_headers(**start);
+  if (first && !supersedes(*label, *first)) {
+    old_headers_[index] = *start;
+    co_return *first;
+  }
+  old_headers_[index] = *headers;
+  co_return label->kind == Label::Kind::kVersion1 ? Label{Label::Kind::kOtherData} : label;
 }
 
 Task<Chore<>> Workbench::read_labels() {
@@ -71,14 +83,13 @@ Task<Chore<>> Workbench::read_labels() {
 // An announcement for another revision is a late write.
 Task<Chore<>> Workbench::read_keepers(size_t index) {
   const Label& first = labels_[index];
-  const bool old = first.kind == Label::Kind::kVersion1;
-  const Result<Buffer> headers =
-      co_await disks_[index].read_past_errors(old ? Layout::kSignpost : Layout::kHeaders);
+  const Result<Buffer> headers = co_await disks_[index].read_past_errors(
+      first.is_old() ? format_of(first).headers : Layout::kHeaders);
   if (!headers) co_return setback(Setback::kUnavailable, headers.error());
   Bytes alone = **headers;
   std::fill_n(alone.begin(), kSectorBytes, 0);
-  const Label second =
-      old ? version1::decode_headers(alone).value_or(Label{}) : decode_headers(alone);
+  const Label second = first.is_old() ? format_of(first).decode_headers(alone).value_or(Label{})
+                                      : decode_headers(alone);
   for (const Label& label : {first, second}) {
     if (label.keeper != 0 && label.cluster.id == first.cluster.id) keepers_.push_back(label.keeper);
   }
@@ -102,7 +113,7 @@ Result<> Workbench::check_label(size_t index) const {
   const RawDisk& disk = disks_[index];
   if (label.kind == Label::Kind::kOtherVersion)
     return disk.fault("has a disk format that this version of Tenure does not know");
-  if (label.kind != Label::Kind::kTenure && label.kind != Label::Kind::kVersion1) {
+  if (label.kind != Label::Kind::kTenure && !label.is_old()) {
     return disk.fault("is not a Tenure disk. To go on without it, add --without {}",
                       places_[index]);
   }
@@ -125,9 +136,7 @@ const Label& Workbench::newest() const {
   return *std::ranges::max_element(labels_, {}, progress);
 }
 
-bool Workbench::has_version1() const {
-  return std::ranges::count(labels_, Label::Kind::kVersion1, &Label::kind) > 0;
-}
+bool Workbench::has_old_format() const { return std::ranges::any_of(labels_, &Label::is_old); }
 
 SectorNo Workbench::least_size() const {
   return std::ranges::min_element(disks_, {}, &RawDisk::size)->size();
@@ -155,11 +164,11 @@ Task<Result<Remains>> Workbench::read_remains(size_t index) {
   const Label& label = labels_[index];
   if (label.state == Label::State::kSealed) co_return Remains{label};
   const Layout& layout = label.cluster.layout;
-  const bool old = label.kind == Label::Kind::kVersion1;
+  const bool old = label.is_old();
   const Result<Buffer> read = co_await disks_[index].read_past_errors(
-      old ? version1::survey(layout.host_ids) : layout.front());
+      old ? format_of(label).survey(layout.host_ids) : layout.front());
   co_return read.map([&](const Buffer& sectors) {
-    return old ? version1::decode_remains(label, *sectors) : decode_remains(label, *sectors);
+    return old ? format_of(label).decode_remains(label, *sectors) : decode_remains(label, *sectors);
   });
 }
 
@@ -183,8 +192,8 @@ Task<Chore<>> Workbench::write(size_t index, Extent extent) {
 }
 
 Extent Workbench::headers_for(size_t index, const Label& label) const {
-  return label.kind == Label::Kind::kVersion1 ? version1::relabel(*signposts_[index], label)
-                                              : encode_headers(label);
+  return label.is_old() ? format_of(label).relabel(*old_headers_[index], label)
+                        : encode_headers(label);
 }
 
 Task<Chore<>> Workbench::announce(size_t index, Label label) {
@@ -206,8 +215,9 @@ Task<Chore<>> Workbench::relabel(size_t index, Label label) {
   co_return written;
 }
 
-// The old header goes last, as until then it is the only one that has the floor.
+// A header of format 1 goes last, as until then it is the only one that has the floor.
 Task<Chore<>> Workbench::convert(size_t index, Label label) {
+  if (labels_[index].kind == Label::Kind::kVersion2) co_return co_await relabel(index, label);
   Chore<> written = co_await write(index, encode_headers(label));
   if (written) written = co_await write(index, encode_signpost());
   if (written) labels_[index] = label;
@@ -216,8 +226,8 @@ Task<Chore<>> Workbench::convert(size_t index, Label label) {
 
 Range Workbench::probes(size_t index) const {
   const Label& label = labels_[index];
-  return label.kind == Label::Kind::kVersion1 ? version1::probes(label.cluster.layout.host_ids)
-                                              : Layout::scratch();
+  return label.is_old() ? format_of(label).probes(label.cluster.layout.host_ids)
+                        : Layout::scratch();
 }
 
 Task<Chore<>> Workbench::drain(Duration least, size_t writes) {

@@ -32,7 +32,7 @@ class Workbench {
   const Label& newest() const;
   // Of the runs that had announced themselves, and not finished, when the labels were read.
   const std::vector<uint64_t>& keepers() const { return keepers_; }
-  bool has_version1() const;
+  bool has_old_format() const;
   SectorNo least_size() const;
   Result<> check_size(const Layout& layout) const;
 
@@ -42,7 +42,7 @@ class Workbench {
   // Writes only the header's second copy, which nothing goes by while the first is good. So this
   // write alone does no harm if it is late.
   Task<Chore<>> announce(size_t index, Label label);
-  // Takes a sealed disk of version 1 to that label, which is sealed too.
+  // Takes a sealed disk of an old format to that label, which is sealed too.
   Task<Chore<>> convert(size_t index, Label label);
   Task<Chore<>> drain(Duration least, size_t writes);
 
@@ -64,7 +64,7 @@ class Workbench {
   std::vector<RawDisk> disks_;
   std::vector<Label> labels_;
   std::vector<uint64_t> keepers_;
-  std::vector<Buffer> signposts_;  // As last read. In version 1 these are the headers.
+  std::vector<Buffer> old_headers_;  // As last read, of each disk that has an old format.
 };
 
 }  // namespace tenure

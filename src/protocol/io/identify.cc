@@ -38,8 +38,8 @@ Result<> check_labels(const Disks& disks) {
   const Cluster cluster = likeliest_cluster(disks).value_or(Cluster{});
   const DiskSet unlabelled = disks.blank() | disks.where([&](size_t d) {
     const Label& label = disks[d].label();
-    return label.kind == Label::Kind::kOtherData || label.kind == Label::Kind::kVersion1 ||
-           label.predates(cluster) || disks[d].is_a_copy() ||
+    return label.kind == Label::Kind::kOtherData || label.is_old() || label.predates(cluster) ||
+           disks[d].is_a_copy() ||
            (label.cluster == cluster && label.place == d && cluster.disks == disks.size() &&
             disks[d].disk().size() < cluster.layout.sectors());
   });
@@ -118,6 +118,7 @@ std::optional<std::string> misfit(const Disks& disks, size_t place, const Cluste
     case Label::Kind::kOtherData:
       return "is not a Tenure disk: it holds other data";
     case Label::Kind::kVersion1:
+    case Label::Kind::kVersion2:
       if (!disks.identified()) return std::string(kNeedsUpgrade);
       return missed_upgrade(place);
     case Label::Kind::kOtherVersion:

@@ -23,7 +23,7 @@ void read_label(const Disk& disk, const ReadSectors& read, Done done) {
     const Label label = decode_headers(**headers);
     if (label.kind != Label::Kind::kTenure) return ask_signpost(read, label, done);
     const bool mend = label.state == Label::State::kOpen && has_bad_header(**headers);
-    done(LabelReading{label, mend ? std::optional(encode_headers(label)) : std::nullopt});
+    done(LabelReading{label, mend ? std::optional(mend_headers(**headers)) : std::nullopt});
   });
 }
 

@@ -42,8 +42,10 @@ bool is_scratched(const Bytes& start, SectorNo address) {
     return std::inner_product(sector.begin(), sector.end(), ours.begin(), 0, std::plus(),
                               std::not_equal_to()) < kShortestSignature;
   };
-  if (Layout::kSignpost.contains(address))
-    return is_near(sector_at(*encode_signpost(decode_signpost(start).mended_at).data, address));
+  if (Layout::kSignpost.contains(address)) {
+    const Signpost signpost = decode_signpost(start);
+    return is_near(sector_at(*encode_signpost(signpost.mended_at, signpost.version).data, address));
+  }
   const auto is_near_trace = [&](uint64_t run) {
     return is_near(sector_at(*Porch::trace(address, run).data, 0));
   };

@@ -6,7 +6,9 @@ namespace tenure {
 namespace {
 
 constexpr uint32_t kSectorsAtOnce = 2048;
-static_assert(kSectorsAtOnce <= std::min(Layout::kScratchSectors, Layout::kReserveSectors));
+static_assert(kSectorsAtOnce <= Layout::kScratchSectors);
+// A cluster has at least two IDs.
+static_assert(kSectorsAtOnce <= 2 * Layout::kAreaSectors);
 
 }  // namespace
 

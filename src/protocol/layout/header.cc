@@ -25,9 +25,13 @@ Label decode_header(const Bytes& sectors, size_t copy) {
   auto found = after_magic(sector_at(sectors, copy), Layout::kHeaders.first + copy);
   if (!found) return {Label::Kind::kOtherData};
   FieldReader& fields = *found;
-  if (fields.get<uint32_t>() != kFormatVersion) return {Label::Kind::kOtherVersion};
+  const auto version = fields.get<uint32_t>();
+  if (version == 2) return {Label::Kind::kVersion2};
+  if (version != kFormatVersion) return {Label::Kind::kOtherVersion};
   Label label{Label::Kind::kTenure};
   Cluster& cluster = label.cluster;
+  cluster.level = fields.get<uint8_t>();
+  if (cluster.level > kFeatureLevel) return {Label::Kind::kOtherVersion};
   cluster.id = fields.get<ClusterId>();
   cluster.disks = fields.get<uint8_t>();
   label.place = fields.get<uint8_t>();
@@ -44,6 +48,8 @@ Label decode_header(const Bytes& sectors, size_t copy) {
   label.state = static_cast<Label::State>(fields.get<uint8_t>());
   label.keeper = fields.get<uint64_t>();
   cluster.timers.drain = Duration(fields.get<uint32_t>());
+  cluster.allows_no_wwid = fields.get<uint8_t>() != 0;
+  cluster.queue_bound = fields.get<uint32_t>();
   label.wwid = fields.get_text();
   label.depth = fields.get<uint32_t>();
   return is_sound(label) ? label : Label{Label::Kind::kOtherData};
@@ -72,7 +78,7 @@ Extent encode_headers(const Label& label) {
   const Cluster& cluster = label.cluster;
   ExtentBuilder out(kAnyCluster, Layout::kHeaders.first);
   for (uint32_t copy = 0; copy < Layout::kHeaders.count; ++copy) {
-    out.begin_sector().put_text(kMagic).put(kFormatVersion);
+    out.begin_sector().put_text(kMagic).put(kFormatVersion).put(cluster.level);
     out.put(cluster.id).put(cluster.disks).put(label.place);
     out.put<uint32_t>(cluster.timers.renew.count());
     out.put<uint32_t>(cluster.timers.expiry.count());
@@ -82,7 +88,9 @@ Extent encode_headers(const Label& label) {
     out.put(cluster.layout.host_ids);
     out.put(cluster.origin).put(cluster.revision).put(cluster.floor);
     out.put(label.copy).put(label.state).put(label.keeper);
-    out.put<uint32_t>(cluster.timers.drain.count()).put_text(label.wwid).put(label.depth);
+    out.put<uint32_t>(cluster.timers.drain.count());
+    out.put<uint8_t>(cluster.allows_no_wwid).put(cluster.queue_bound);
+    out.put_text(label.wwid).put(label.depth);
   }
   return out.finish();
 }
@@ -93,16 +101,24 @@ Label decode_headers(const Bytes& sectors) {
   return first.kind != Label::Kind::kOtherData ? first : decode_header(sectors, 1);
 }
 
+Extent mend_headers(const Bytes& sectors) {
+  const size_t good = decode_header(sectors, 0).kind == Label::Kind::kOtherData ? 1 : 0;
+  ExtentBuilder out(kAnyCluster, Layout::kHeaders.first);
+  for (uint32_t copy = 0; copy < Layout::kHeaders.count; ++copy)
+    out.begin_sector().put_bytes(sector_at(sectors, good).subspan(kFrameBytes));
+  return out.finish();
+}
+
 bool has_bad_header(const Bytes& sectors) {
   return !is_intact(sector_at(sectors, 0), kAnyCluster, Layout::kHeaders.first) ||
          !is_intact(sector_at(sectors, 1), kAnyCluster, Layout::kHeaders.first + 1) ||
          decode_header(sectors, 0).cluster.id != decode_header(sectors, 1).cluster.id;
 }
 
-Extent encode_signpost(uint32_t mended_at) {
+Extent encode_signpost(uint32_t mended_at, uint32_t version) {
   ExtentBuilder out(kAnyCluster, Layout::kSignpost.first);
   for (uint32_t copy = 0; copy < Layout::kSignpost.count; ++copy)
-    out.begin_sector().put_text(kMagic).put(kFormatVersion).put(mended_at);
+    out.begin_sector().put_text(kMagic).put(version).put(mended_at);
   return out.finish();
 }
 
@@ -112,15 +128,15 @@ Signpost decode_signpost(const Bytes& sectors) {
     if (!fields) continue;
     const auto version = fields->get<uint32_t>();
     if (version == 1) return {Signpost::Kind::kVersion1};
-    if (version != kFormatVersion) return {Signpost::Kind::kOtherVersion};
-    return {Signpost::Kind::kOurs, fields->get<uint32_t>()};
+    if (version != 2 && version != kFormatVersion) return {Signpost::Kind::kOtherVersion};
+    return {Signpost::Kind::kOurs, fields->get<uint32_t>(), version};
   }
   const bool blank = is_blank(std::span(sectors).first(Layout::kSignpost.count * kSectorBytes));
   return {blank ? Signpost::Kind::kBlank : Signpost::Kind::kOtherData};
 }
 
 Label with_signpost(const Label& headers, const Bytes& signpost) {
-  if (headers.kind == Label::Kind::kTenure || headers.kind == Label::Kind::kOtherVersion)
+  if (headers.kind != Label::Kind::kBlank && headers.kind != Label::Kind::kOtherData)
     return headers;
   switch (decode_signpost(signpost).kind) {
     case Signpost::Kind::kVersion1:

@@ -10,7 +10,7 @@
 
 namespace tenure {
 
-inline constexpr uint32_t kFormatVersion = 2;
+inline constexpr uint32_t kFormatVersion = 3;
 
 // What is fixed at format time, and changes only in maintenance, while no host runs.
 struct Cluster {
@@ -22,19 +22,27 @@ struct Cluster {
   ClusterId origin = 0;   // The first ID, which names the cluster for good.
   uint32_t revision = 0;  // Counts the maintenances.
   Generation floor = 0;   // At least every generation of an earlier revision.
+  // The operator has accepted disks that have no WWID, and so cannot be told from their snapshots.
+  bool allows_no_wwid = false;
+  // The most writes that any host may have in flight to one array.
+  uint32_t queue_bound = 0;
+  // The least kFeatureLevel that a host must have. Marks::level can raise it while hosts run.
+  uint8_t level = kFeatureLevel;
 
   bool operator==(const Cluster&) const = default;
 };
 
 // What a disk says that it is.
 struct Label {
-  enum class Kind { kUnread, kBlank, kOtherData, kVersion1, kOtherVersion, kTenure };
+  enum class Kind { kUnread, kBlank, kOtherData, kVersion1, kVersion2, kOtherVersion, kTenure };
   enum class State : uint8_t {
     kOpen,
     kClosed,  // For maintenance. No host may join, but one that has joined carries on.
     kSealed,  // Only the header counts. Its floor covers this revision too.
   };
 
+  // Whether it has a format that only `tenure maintain` reads: see admin/old_formats.h.
+  bool is_old() const { return kind == Kind::kVersion1 || kind == Kind::kVersion2; }
   // Whether it is a disk of that cluster that maintenance has left behind.
   bool predates(const Cluster& current) const;
   // Whether it was written to another LUN than this, which is then a snapshot or a clone.
@@ -55,13 +63,16 @@ struct Label {
 
 // Follows a disk's name, or "it".
 inline constexpr std::string_view kNeedsUpgrade =
-    "has the disk format of Tenure 0.1: stop every host, and run `tenure maintain` to upgrade it";
+    "has the disk format of an earlier release: stop every host, and run `tenure maintain` to "
+    "upgrade it";
 
 Extent encode_headers(const Label& label);
 // For an open disk that is the first in its place.
 Extent encode_headers(const Cluster& cluster, size_t place, std::string wwid = "");
 // Either copy of the header will do.
 Label decode_headers(const Bytes& sectors);
+// Both copies, made from the one that counts. It keeps any fields that this program does not know.
+Extent mend_headers(const Bytes& sectors);
 // A copy is also bad if it is another revision's.
 bool has_bad_header(const Bytes& sectors);
 
@@ -71,9 +82,10 @@ struct Signpost {
 
   Kind kind;
   uint32_t mended_at = 0;  // The Unix time at which it last replaced somebody else's data.
+  uint32_t version = kFormatVersion;  // That of format 2 is ours too, and differs only in this.
 };
 
-Extent encode_signpost(uint32_t mended_at = 0);
+Extent encode_signpost(uint32_t mended_at = 0, uint32_t version = kFormatVersion);
 Signpost decode_signpost(const Bytes& sectors);
 // What a disk is, given what its headers say. The signpost counts only if they are not ours.
 Label with_signpost(const Label& headers, const Bytes& signpost);

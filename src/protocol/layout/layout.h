@@ -8,6 +8,10 @@
 
 namespace tenure {
 
+// Counts the additions to this disk format that every host must know before any relies on them.
+// Each pulse states its host's level, so a cluster can raise its own once all live hosts have it.
+inline constexpr uint8_t kFeatureLevel = 0;
+
 struct Range {
   SectorNo first = 0;
   uint32_t count = 1;
@@ -30,7 +34,7 @@ struct Range {
 // Where everything lies, alike on every disk. Regions that are read together are neighbours:
 //
 //   signpost | porch | scratch | header x2 | nonces | doors | notices | marks | records | pulses |
-//   reserve | areas | bells | margin
+//   areas | bells | margin
 struct Layout {
   // A server that is shown the disk by mistake writes its partition table or signature in the
   // first or the last MiB, so hosts read nothing there.
@@ -43,7 +47,6 @@ struct Layout {
   static constexpr Range kHeaders{kPorch.first + kPorch.count + kScratchSectors, 2};
   static_assert(kHeaders.first >= kMargin);
   static constexpr size_t kPulseSlots = 4;
-  static constexpr uint32_t kReserveSectors = 2048;
   static constexpr HostId kNoticesPerPage = 28;
   static constexpr uint16_t kAreaSectors = 1024;
   static constexpr uint32_t kBells = 64;
@@ -65,9 +68,7 @@ struct Layout {
   // Slot by slot, so that one read takes in the same slot of many IDs.
   SectorNo pulse(HostId id, size_t slot) const { return table().end() + slot * host_ids + id - 1; }
   Range pulses() const { return Range::between(pulse(1, 0), pulse(1, kPulseSlots)); }
-  // For later indexes.
-  Range reserve() const { return {pulses().end(), kReserveSectors}; }
-  SectorNo area(HostId id) const { return reserve().end() + SectorNo{id - 1} * kAreaSectors; }
+  SectorNo area(HostId id) const { return pulses().end() + SectorNo{id - 1} * kAreaSectors; }
   Range bells() const { return {area(host_ids + 1), kBells}; }
 
   // The notices and the marks.

@@ -46,6 +46,10 @@ struct Marks {
   Generation summons = 0;
   // The greatest Filter::depth of this revision, for records that the disks have lost.
   uint32_t depth = 0;
+  // The least kFeatureLevel that a host must have to join.
+  uint8_t level = 0;
+  // For later feature levels. Hosts that do not know their meaning still merge and keep them.
+  std::array<uint64_t, 16> spare{};
 
   bool stale(size_t place) const {
     return lost[place] > healed[place] || copies[place] > admitted[place];

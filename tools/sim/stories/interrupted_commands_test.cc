@@ -50,7 +50,7 @@ TEST_F(Interrupted, ARepairStopsAsItFillsTheDisk) {
   begin_a_repair();
   stage.slow({kC}, {.latency = 200ms}, 10min);
   const auto is_filling = [&] {
-    return !is_blank(*stage.contents(kC).read(stage.layout().reserve().first, 1));
+    return !is_blank(*stage.contents(kC).read(stage.layout().area(1), 1));
   };
   ASSERT_TRUE(stage.world.run_until(is_filling, 5min, 10ms));
   expect_it_to_stop_within(2s);

@@ -5,7 +5,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "protocol/admin/version1.h"
+#include "protocol/admin/old_formats.h"
 #include "sim/stories/stage.h"
 #include "sim/world/maintainer.h"
 
@@ -36,7 +36,7 @@ class OldCluster : public Stage {
     for (const HostNumber host : world.all_hosts()) kill_host(host);
   }
   std::optional<Label> old_label(DiskNumber disk) {
-    return version1::decode_headers(*contents(disk).read(0, 2));
+    return kFormat1.decode_headers(*contents(disk).read(0, 2));
   }
   size_t open_to_old_hosts() {
     return std::ranges::count_if(world.all_disks(), [this](DiskNumber disk) {
@@ -49,7 +49,7 @@ class OldCluster : public Stage {
 
   bool upon_write(Maintainer& run, uint32_t nth, const Step& action) {
     return run.upon_write(nth, action, [this](DiskNumber disk) {
-      return old_label(disk) ? version1::probes(kOldIds) : Layout::scratch();
+      return old_label(disk) ? kFormat1.probes(kOldIds) : Layout::scratch();
     });
   }
 
@@ -103,7 +103,7 @@ TEST(Upgrade, GivesWayToAnOldHostThatRenewsAndLeavesTheHeadersAsTheyWere) {
   Maintainer run(cluster.world, kWitness, {});
   ASSERT_TRUE(cluster.world.run_until([&] { return cluster.open_to_old_hosts() == 0; }, 5min));
   cluster.wait(15s);
-  cluster.corrupt(kB, version1::survey(kOldIds).end() - 1);
+  cluster.corrupt(kB, kFormat1.survey(kOldIds).end() - 1);
 
   ASSERT_FALSE(run.await());
   EXPECT_EQ(run.result()->error().kind, Setback::kBusy);
@@ -201,8 +201,7 @@ TEST(Upgrade, RefusesADiskThatHadBeenReplaced) {
   OldCluster cluster;
   Label replaced = *cluster.old_label(kC);
   ASSERT_EQ(std::exchange(replaced.copy, 0), 1);
-  cluster.contents(kC).write(0,
-                             *version1::relabel(*cluster.contents(kC).read(0, 2), replaced).data);
+  cluster.contents(kC).write(0, *kFormat1.relabel(*cluster.contents(kC).read(0, 2), replaced).data);
 
   Maintainer run(cluster.world, kWitness, {});
   ASSERT_FALSE(run.await());
