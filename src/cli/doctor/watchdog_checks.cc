@@ -62,7 +62,7 @@ void check_watchdog(const Machine& machine, const Config& config, Findings& find
   }
   const Result<DeviceFacts> facts = inspect_device(*config.watchdog_device, machine.root);
   if (!facts) return refuse(check, facts.error());
-  const Result<> fit = check_not_inert(*facts, config.allow_softdog, read_kernel_log());
+  const Result<> fit = check_not_inert(*facts, config.allow_softdog, read_kernel_log, machine.root);
   if (!fit) return refuse(check, fit.error());
   check_user(check, machine, *config.watchdog_device, *facts);
   check_chip(check, *facts);

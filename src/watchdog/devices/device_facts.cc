@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-long number_in(const fs::path& file) { return std::strtol(first_line(file).c_str(), nullptr, 10); }
+long number_in(const fs::path& file) { return std::strtol(first_line(file).c_str(), nullptr, 0); }
 
 std::string advice_on_devices(const fs::path& root) {
   std::string found;
@@ -58,25 +58,8 @@ Result<DeviceFacts> inspect_device(const std::string& path, const fs::path& root
                      .timeout = Seconds(number_in(folder / "timeout")),
                      .running = state != "inactive",
                      .nowayout = number_in(folder / "nowayout") != 0,
-                     .caused_last_boot = (number_in(folder / "bootstatus") & WDIOF_CARDRESET) != 0};
-}
-
-// softdog shows its options only in the line that it logs as it loads.
-Result<> check_not_inert(const DeviceFacts& facts, bool allow_softdog,
-                         std::string_view kernel_log) {
-  if (!facts.is_softdog()) return {};
-  if (!allow_softdog) {
-    return failure(
-        "the watchdog device is softdog, a timer that a hung kernel may never fire. Use a hardware "
-        "watchdog, or for a trial set watchdog.allow_softdog = true in tenure.toml");
-  }
-  constexpr std::string_view kLoaded = "softdog: initialized. soft_noboot=";
-  const size_t line = kernel_log.rfind(kLoaded);
-  const bool logged = line != std::string_view::npos;
-  if (logged && kernel_log.substr(line + kLoaded.size()).starts_with("0 ")) return {};
-  return failure("{}. Run: modprobe -r softdog; modprobe softdog soft_noboot=0",
-                 logged ? "softdog is inert, because it was loaded with soft_noboot"
-                        : "the kernel's log does not show that softdog will reset the host");
+                     .caused_last_boot = (number_in(folder / "bootstatus") & WDIOF_CARDRESET) != 0,
+                     .alarm_only = (number_in(folder / "options") & WDIOF_ALARMONLY) != 0};
 }
 
 std::string read_kernel_log() {

@@ -18,6 +18,7 @@ struct DeviceFacts {
   bool running = false;
   bool nowayout = false;
   bool caused_last_boot = false;  // Many drivers never say so.
+  bool alarm_only = false;        // Linux 6.1 says so only to whoever opens it.
 
   bool is_softdog() const { return identity == "Software Watchdog"; }
 };
@@ -26,8 +27,6 @@ struct DeviceFacts {
 Result<DeviceFacts> inspect_device(const std::string& path,
                                    const std::filesystem::path& root = "/");
 
-// Fails, with the remedy, if the device may never reset the host.
-Result<> check_not_inert(const DeviceFacts& facts, bool allow_softdog, std::string_view kernel_log);
 // Empty if this process may not read it.
 std::string read_kernel_log();
 

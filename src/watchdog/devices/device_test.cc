@@ -96,15 +96,43 @@ TEST_F(DeviceFactsTest, NameWhoHasTheDeviceOpenByEitherName) {
   EXPECT_THAT(user.remedy(), HasSubstr("RuntimeWatchdogSec=off"));
 }
 
+auto logs(const std::string& text) {
+  return [text] { return text; };
+}
+
 TEST(DeviceFacts, SoftdogNeedsBothConsentAndProofThatItResets) {
   const DeviceFacts softdog{.identity = "Software Watchdog"};
   const std::string live = "<6>softdog: initialized. soft_noboot=0 soft_margin=60 sec\n";
   const std::string inert = "<6>softdog: initialized. soft_noboot=1 soft_margin=60 sec\n";
-  EXPECT_TRUE(check_not_inert({.identity = "i6300ESB timer"}, false, inert));
-  EXPECT_THAT(check_not_inert(softdog, false, live).error(), HasSubstr("allow_softdog"));
-  EXPECT_TRUE(check_not_inert(softdog, true, inert + live));
-  EXPECT_THAT(check_not_inert(softdog, true, live + inert).error(), HasSubstr("inert"));
-  EXPECT_THAT(check_not_inert(softdog, true, "").error(), HasSubstr("does not show"));
+  EXPECT_TRUE(check_not_inert({.identity = "i6300ESB timer"}, false, logs(inert)));
+  EXPECT_THAT(check_not_inert(softdog, false, logs(live)).error(), HasSubstr("allow_softdog"));
+  EXPECT_TRUE(check_not_inert(softdog, true, logs(inert + live)));
+  EXPECT_THAT(check_not_inert(softdog, true, logs(live + inert)).error(), HasSubstr("inert"));
+  EXPECT_THAT(check_not_inert(softdog, true, logs("")).error(), HasSubstr("does not show"));
+}
+
+TEST_F(DeviceFactsTest, ADeviceThatNeverResetsIsRefused) {
+  const auto refusal = [&](const DeviceFacts& facts, const std::string& log = "") {
+    const Result<> fit = check_not_inert(facts, false, logs(log), path(""));
+    return fit ? "" : fit.error();
+  };
+  describe({{"identity", "a new driver"}, {"state", "inactive"}, {"options", "0x8480"}});
+  EXPECT_THAT(refusal(inspect().value()), HasSubstr("only raises an alarm"));
+  std::ofstream(folder_ / "options") << "0x8180\n";
+  EXPECT_EQ(refusal(inspect().value()), "");
+  EXPECT_THAT(refusal({.identity = "iamt_wdt"}), HasSubstr("only raises an alarm"));
+
+  const DeviceFacts it87{.identity = "IT87 WDT"};
+  const std::string loaded =
+      "<6>it87_wdt: Chip IT8728 revision 1 initialized. timeout=60 sec (nowayout=0 testmode=";
+  EXPECT_EQ(refusal(it87, loaded + "1)\n" + loaded + "0)\n"), "");
+  EXPECT_THAT(refusal(it87, loaded + "1)\n<6>other: (a testmode=0)\n"), HasSubstr("is inert"));
+  EXPECT_THAT(refusal(it87), HasSubstr("modprobe it87_wdt testmode=0"));
+  EXPECT_THAT(refusal({.identity = "MPC8xxx"},
+                      "WDT driver for MPC8xxx initialized. mode:interrupt timeout=10 sec\n"),
+              HasSubstr("is inert"));
+  EXPECT_THAT(refusal({.identity = "Intel Atom E6xx Watchdog"}), HasSubstr("resetmode"));
+  EXPECT_THAT(refusal({.identity = "z Watchdog"}), HasSubstr("without cmd"));
 }
 
 TEST(DeviceFacts, ADescriptorThatOnlyNamesTheDeviceIsNoUser) {

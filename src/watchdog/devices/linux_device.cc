@@ -32,10 +32,7 @@ Result<> LinuxDevice::lock() {
 
 Result<bool> LinuxDevice::running() {
   Result<bool> running = lock()
-                             .and_then([&] {
-                               return check_not_inert(facts_, allow_softdog_,
-                                                      facts_.is_softdog() ? read_kernel_log() : "");
-                             })
+                             .and_then([&] { return check_not_inert(facts_, allow_softdog_); })
                              .and_then([&] { return check_never_stopped(facts_); })
                              .and_then([&] { return read_state_file(facts_.folder / "state"); });
   if (running != true || Parking::is_parked(facts_)) return running;
@@ -95,6 +92,8 @@ Duration LinuxDevice::resets_within(Seconds timeout) const { return allowance(fa
 Result<Seconds> LinuxDevice::check_driver() {
   watchdog_info info{};
   if (ioctl(device_.get(), WDIOC_GETSUPPORT, &info) != 0) return cannot("identify");
+  if ((info.options & WDIOF_ALARMONLY) != 0)
+    return failure("{} only raises an alarm, and never resets the host. Use another device", path_);
   if ((info.options & WDIOF_MAGICCLOSE) == 0 && !facts_.nowayout) {
     return failure(
         "{} has no magic close, so a crash would disarm it. Load its driver with nowayout=1, or "
