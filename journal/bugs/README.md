@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-392 fixed, 40 open, 7 no fix possible.
+394 fixed, 40 open, 7 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -123,6 +123,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H57](H57.md) | 2 | fixed | A stray's drains count for a blind claimant once its ID is used again | `ClaimantsOnFiveDisks.AreDrainedOnceAnAuditHasClearedTheirFlag`, `ClaimantsOnFiveDisks.AreDrainedIfTheStrayRanLonger` in `tools/sim/stories/succeeded_claimants_test.cc` |
 | [H58](H58.md) | 2 | fixed | A lone judge passes over a peer that has seen the host renew | `TroubledWitness.IsBelievedThroughAShortLossOfTheDisk`, `TroubledWitness.IsBelievedThroughARestartOfTheDisk`, `TroubledWitness.IsBelievedIfItLacksTheLyingDisk` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H59](H59.md) | 2 | open | A judge that hears two of a host's disks asks no witness | `OutvotedWitness.IsBelievedIfTheHolderLosesTwoDisksAtOnce` in `tools/sim/open_bugs/mute_witnesses_test.cc` |
+| [K9](K9.md) | 2 | fixed | A watchdog that never resets is accepted | `DeviceFactsTest.ADeviceThatNeverResetsIsRefused` in `src/watchdog/devices/device_test.cc`; `Doctor.RefusesWhatTheFeederWould` in `src/cli/doctor/doctor_test.cc` |
+| [K10](K10.md) | 2 | fixed | The checks for a wrong LUN are silently off for some WWIDs | `Designators.EveryKindTellsALunFromItsNeighbour` in `src/platform/disks/designators_test.cc`; `Doctor.SaysWhenAPathsIdentityCannotBeChecked` in `src/cli/doctor/doctor_test.cc` |
 | [L7](L7.md) | 2 | fixed | Two readers' writes interleave across a writer that skips their disk | `ReadersPastAWriter.WaitForAReaderThatEndedBeforeIt`, `ReadersPastAWriter.WaitForItOnItsOwnHostToo`, `ReadersPastAWriter.SeeThatItHasEndedIfTheWriterCould`, `ReadersPastAWriter.WaitForAReaderWhoseHostDiedBeforeIt`, `ReadersPastAWriter.WaitForAReaderWhoseIdHasANewHolder`, `ReadersPastAWriterInAFleet.WaitForAReaderWhoseVerdictHasNotReachedThem` in `tools/sim/stories/readers_past_a_writer_test.cc` |
 | [L17](L17.md) | 2 | fixed | A host that goes blind during its claim wins an epoch that has been won | `LatePosts.AreAwaitedByAHostThatGoesBlindDuringItsClaim` in `tools/sim/stories/late_posts_test.cc` |
 | [L20](L20.md) | 2 | fixed | `disk repair` forgets an undrained holder once its host ID is used again | `UnheardWriters.CountOnceTheirIdIsUsedAgain`, `UnheardWriters.CountOnceTheirSuccessorHasLeft`, `UnheardWriters.CountIfTheirHostHasLeft`, `Repair.IsRefusedAtTheOldAddressByAHostThatTrustsItsDisksBlind` in `tools/sim/stories/unheard_writers_test.cc`; `OutrankedClaimants.AreNotForgottenByARepair` in `tools/sim/stories/outranked_claimants_test.cc` |

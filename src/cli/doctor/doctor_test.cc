@@ -99,6 +99,8 @@ TEST_F(Doctor, RefusesWhatTheFeederWould) {
   EXPECT_THAT(complaints(), HasSubstr("problem watchdog: the kernel can stop the watchdog"));
   put("sys/class/watchdog/watchdog0/pretimeout", "9");
   EXPECT_THAT(complaints(), HasSubstr("warning watchdog: its pretimeout"));
+  put("sys/class/watchdog/watchdog0/identity", "iamt_wdt");
+  EXPECT_THAT(complaints(), HasSubstr("problem watchdog: iamt_wdt only raises an alarm"));
   put("sys/class/watchdog/watchdog0/identity", "Software Watchdog");
   EXPECT_THAT(complaints(), HasSubstr("never fire: Use a hardware watchdog"));
   config_.watchdog_device = path("none");
@@ -171,6 +173,28 @@ TEST_F(Doctor, WantsMultipathToRecheckAPathsIdentity) {
   EXPECT_THAT(complaints_with("defaults" + on + "overrides" + off), warns);
   EXPECT_EQ(complaints_with("defaults" + on + "overrides {\n}\n"), "");
   EXPECT_EQ(complaints_with("defaults" + off + "overrides" + on), "");
+}
+
+TEST_F(Doctor, SaysWhenAPathsIdentityCannotBeChecked) {
+  using namespace std::literals;
+  const std::string defaults = "dm-0 8 chk\ndefaults {\n\trecheck_wwid \"yes\"\n\t";
+  const std::string devices = "\n}\ndevices {\n\tdevice {\n\t\tuid_attribute \"ID_WWN\"\n\t}\n}\n";
+  outputs_["multipathd"] = defaults + "uid_attribute \"ID_SERIAL\"" + devices;
+  put("sys/block/sda/device/state", "running");
+  EXPECT_THAT(complaints(), HasSubstr("path sda of disk 0 does not give that disk's WWID"));
+  put("sys/block/sda/device/vpd_pg83", "\0\x83\0\x0e\2\1\0\x0aIET     01"s);
+  put("sys/block/dm-0/dm/uuid", "mpath-1IET_01");
+  EXPECT_THAT(complaints(), testing::Not(HasSubstr("multipath:")));
+
+  const auto warns = HasSubstr("multipathd rechecks only a WWID that ID_SERIAL");
+  for (const char* setting : {"uid_attribute \"ID_WWN\"", "uid_attrs \"sd:MY_ID nvme:ID_WWN\""}) {
+    outputs_["multipathd"] = fmt::format("{}{}{}", defaults, setting, devices);
+    EXPECT_THAT(complaints(), warns);
+  }
+  // A device's section shows only in the WWID.
+  outputs_["multipathd"] = defaults + devices;
+  put("sys/block/dm-0/dm/uuid", "mpath-0x6001405a11111111");
+  EXPECT_THAT(complaints(), warns);
 }
 
 TEST_F(Doctor, FindsACacheThatIsNeverFlushed) {

@@ -8,6 +8,7 @@
 #include "cli/doctor/doctor.h"
 #include "cli/doctor/failover_checks.h"
 #include "platform/disks/block_paths.h"
+#include "platform/disks/designators.h"
 #include "platform/disks/host_queues.h"
 #include "platform/disks/local_layers.h"
 #include "platform/disks/nfs_slots.h"
@@ -125,14 +126,46 @@ bool rechecks_wwid(const std::string& settings) {
   return says(settings, "yes") && !says(settings, "no");
 }
 
+// multipathd then turns recheck_wwid off, and says so only in its debugging output.
+bool has_own_uid_attribute(const std::string& settings) {
+  const std::regex attribute(R"((?:^|\n)(?:defaults|overrides) \{[^}]*)"
+                             R"(\s(?:uid_attribute "?(?!ID_SERIAL\b)\w|getuid_callout|)"
+                             R"(uid_attrs [^\n]*\bsd:(?!ID_SERIAL\b)))");
+  return std::regex_search(settings, attribute);
+}
+
+// The daemon and multipathd each check that a SCSI path still leads to its LUN. Linux does for
+// NVMe.
 void check_identity(const Machine& machine, const Path& path, Check check) {
-  if (std::ranges::none_of(path.stack, is_multipath)) return;
+  const auto map = std::ranges::find_if(path.stack, is_multipath);
+  bool has_own_wwid = false;
+  for (const fs::path& scsi : paths_of(path.stack.front())) {
+    if (!scsi.filename().string().starts_with("sd") || !is_up(scsi)) continue;
+    const std::string page = scanned_page_of(scsi);
+    if (leads_by_page(map != path.stack.end() ? *map : scsi, scsi, page) != Leads::kToItsLun) {
+      return check.warn(
+          fmt::format("path {} of {} does not give that disk's WWID, so tenured cannot tell if it "
+                      "leads to another LUN",
+                      scsi.filename().string(), path.name),
+          "See that it leads to the right LUN, and have the array give that an NAA identifier");
+    }
+    has_own_wwid = has_own_wwid || (map != path.stack.end() && !is_wwid_from(wwid_of(*map), page));
+  }
+  if (map == path.stack.end()) return;
   const std::string settings = machine.output_of("multipathd show config");
   // check_queueing reports a multipathd that does not answer.
-  if (settings.find("defaults {") == std::string::npos || rechecks_wwid(settings)) return;
-  check.warn(path.name + " could take back a path that now leads to another LUN, and write there",
-             "Set 'recheck_wwid yes' in the defaults of multipath.conf, as the package's "
-             "conf.d/tenure.conf does, and 'no' nowhere. Then run: systemctl reload multipathd");
+  if (settings.find("defaults {") == std::string::npos) return;
+  const std::string hazard =
+      path.name + " could take back a path that now leads to another LUN, and write there";
+  if (!rechecks_wwid(settings)) {
+    check.warn(hazard,
+               "Set 'recheck_wwid yes' in the defaults of multipath.conf, as the package's "
+               "conf.d/tenure.conf does, and 'no' nowhere. Then run: systemctl reload multipathd");
+  } else if (has_own_wwid || has_own_uid_attribute(settings)) {
+    check.warn(
+        hazard + ": multipathd rechecks only a WWID that ID_SERIAL takes from the LUN's name",
+        "Remove uid_attribute, uid_attrs and getuid_callout for it from multipath.conf");
+  }
 }
 
 // Only a shared device can be seen from here. Two LUNs of one array cannot.

@@ -28,7 +28,7 @@ class LunGuard {
 
  private:
   struct Findings {
-    // Only these are judged. Any other may have a kind of WWID that we cannot check.
+    // Only these are judged. `tenure doctor` names any other, whose WWID we may misread.
     std::set<std::filesystem::path> confirmed;
     bool moved = false;
   };

@@ -1,8 +1,6 @@
 #include "platform/disks/multipath.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
-#include <fmt/ranges.h>
 #include <linux/dm-ioctl.h>
 #include <scsi/scsi.h>
 #include <scsi/sg.h>
@@ -12,7 +10,6 @@
 #include <array>
 
 #include "platform/deputy.h"
-#include "platform/disks/block_paths.h"
 #include "platform/file_descriptor.h"
 #include "platform/small_files.h"
 
@@ -21,16 +18,18 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// SCSI's Device Identification page, in hexadecimal and straight from the array. Empty on failure.
+// SCSI's Device Identification page, straight from the array. Empty on failure.
 std::string identification_of(const fs::path& path) {
   const FileDescriptor device(
       open(("/dev" / path.filename()).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  std::array<uint8_t, 255> page{};
-  std::array<uint8_t, 6> command{INQUIRY, 1, 0x83, 0, page.size(), 0};
+  // Old devices take only one byte for the length.
+  std::string page(std::max<size_t>(255, scanned_page_of(path).size()), '\0');
+  std::array<uint8_t, 6> command{INQUIRY, 1, 0x83, static_cast<uint8_t>(page.size() >> 8),
+                                 static_cast<uint8_t>(page.size())};
   sg_io_hdr request{.interface_id = 'S',
                     .dxfer_direction = SG_DXFER_FROM_DEV,
                     .cmd_len = command.size(),
-                    .dxfer_len = page.size(),
+                    .dxfer_len = static_cast<unsigned>(page.size()),
                     .dxferp = page.data(),
                     .cmdp = command.data()};
   if (!device ||
@@ -38,14 +37,7 @@ std::string identification_of(const fs::path& path) {
       (request.info & SG_INFO_OK_MASK) != SG_INFO_OK) {
     return "";
   }
-  return fmt::format("{:02x}", fmt::join(page, ""));
-}
-
-// multipath puts a digit before it, for the kind of identifier, and Linux a word and a dot.
-std::string identifier_of(const fs::path& owner) {
-  if (is_multipath(owner)) return wwid_of(owner).erase(0, 1);
-  const std::string wwid = first_line(owner / "device/wwid");
-  return wwid.substr(wwid.find('.') + 1);
+  return page;
 }
 
 // libdevmapper would do this, but it is not safe in threads.
@@ -66,11 +58,8 @@ void tell(const fs::path& map, const std::string& verb, const fs::path& path) {
 }  // namespace
 
 Leads Multipath::leads(const fs::path& owner, const fs::path& path) const {
-  const std::string identifier = identifier_of(owner);
-  if (identifier.size() < 16 || !path.filename().string().starts_with("sd")) return Leads::kUnknown;
-  const std::string page = identification_of(path);
-  if (page.empty()) return Leads::kUnknown;
-  return page.find(identifier) != std::string::npos ? Leads::kToItsLun : Leads::kElsewhere;
+  if (!path.filename().string().starts_with("sd")) return Leads::kUnknown;
+  return leads_by_page(owner, path, identification_of(path));
 }
 
 void Multipath::fail(const fs::path& map, const fs::path& path) const {

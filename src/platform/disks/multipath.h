@@ -1,11 +1,10 @@
 #pragma once
 
-#include <cstdint>
 #include <filesystem>
 
-namespace tenure {
+#include "platform/disks/designators.h"
 
-enum class Leads : uint8_t { kToItsLun, kElsewhere, kUnknown };
+namespace tenure {
 
 // What root can ask of dm-multipath and its SCSI paths. Each is named by its folder in sysfs, and
 // each call may block.
