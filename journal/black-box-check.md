@@ -6,7 +6,7 @@ author opened the protocol's code only once there was a failure to explain.
 
 ## What it found
 
-[The results](../docs/black-box.md#results) have the latest findings. Each of these earlier ones was a wrong answer
+[The results](results/black-box.md) have the latest findings. Each of these earlier ones was a wrong answer
 that no other test looked for. The first three needed no fault at all.
 
 | Finding | How often | Outcome |
@@ -25,7 +25,7 @@ that no other test looked for. The first three needed no fault at all.
 | An ID that was left is free a fence time after its last renewal, and the manual said after the leave. | In seeds 240 and 305 | The manual was mended |
 | An offer that reached one disk was taken, and readers of the other two showed its giver as the holder. | Once by chance, and now staged in each run | Documented |
 
-The seven shapes of [the results](../docs/black-box.md#results) also ran on `aaf9a84`, with seeds 301 to 307. Six held. Seed 305
+The seven shapes of [the results](results/black-box.md) also ran on `aaf9a84`, with seeds 301 to 307. Six held. Seed 305
 broke `fence-time` as it then stood, for an ID that was left, and its record passes [the present check](test-changes.md).
 
 ## Broken builds

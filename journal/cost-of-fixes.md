@@ -2,7 +2,7 @@
 
 Release 0.2.0 (`f5355df`) and `f6c5b68` ran `scripts/bench storm cold-start lone churn handover` in turn, three times each, with 800 hosts as real
 processes on a separate machine with 32 cores. Nothing was tuned or left out. No run failed or had a reset.
-[Performance](../docs/performance.md#with-real-processes) has the method and 0.3.0's figures.
+[Performance](results/performance.md#with-real-processes) has the method and 0.3.0's figures.
 
 | Work | 0.2.0, median and range | 0.3.0's median against it | Its worst run against that median |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # What separate machines showed
 
-The runs were on the 14 virtual machines of [machines.md](../docs/machines.md#figures). No promise broke in any.
+The runs were on the 14 virtual machines of [results/machines.md](results/machines.md). No promise broke in any.
 Four things did badly there that had done well on one machine.
 
 ## TCP outlasts a partition

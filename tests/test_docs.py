@@ -76,6 +76,13 @@ def test_every_page_can_be_reached_from_the_readme():
     assert set(ROOT.glob("docs/**/*.md")) - set(reached) == set()
 
 
+def test_the_manual_gives_no_result_of_an_old_commit():
+    """They belong in journal/results. The baseline is a program that is built from its commit."""
+    commit = re.compile(r"`(?=\d*[a-f])[0-9a-f]{7,8}`")
+    assert not [f"{page.name}: {line}" for page in MANUAL for line in prose(page).splitlines()
+                if commit.search(line) and "baseline" not in line and page.name != "CHANGELOG.md"]
+
+
 def test_every_path_that_is_named_exists():
     named = {(page.name, path) for page in MANUAL for line in code(page)
              for path in PATH.findall(line)}

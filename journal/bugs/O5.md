@@ -13,7 +13,7 @@ At `f5355df`, 65 of 80 random simulated runs within the manual's limits missed t
 | --- | --- |
 | One array down, and another at 1.9 s that restarts once a minute | **Open.** No lease of 75 moves in 280 s, on two seeds. |
 | 2 IOPS a host, one standby and no fault | Fixed by `0541cdf`: 38 and 44 s on two seeds, against 90 to 111 s |
-| Bouts of errors on slow arrays | **Open.** [Five simulated runs](../../docs/sick-arrays.md) miss their targets, by up to 10 s. |
+| Bouts of errors on slow arrays | **Open.** [Five simulated runs](../results/sick-arrays.md) miss their targets, by up to 10 s. |
 
 ## Cause
 
