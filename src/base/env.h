@@ -28,6 +28,8 @@ class Env {
 
   // Notes that a rare branch ran, so that tests can show that they reach it.
   virtual void reached(std::string_view /*branch*/) {}
+  // Only the simulator can turn a defence off, to show that a test needs it: see scripts/mutate.
+  virtual bool defends(std::string_view /*defence*/) const { return true; }
 };
 
 }  // namespace tenure

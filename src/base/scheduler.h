@@ -64,6 +64,13 @@ class Scheduler {
     return Duration(random() % (static_cast<uint64_t>(most.count()) + 1));
   }
   void reached(std::string_view branch) { env_.reached(branch); }
+  bool defends(std::string_view defence) const { return env_.defends(defence); }
+  // Returns whether an invariant holds. If not, the simulator fails the run. A daemon only logs it,
+  // since a crash would reset its host, so the caller must refuse what it was about to do.
+  [[nodiscard]] bool check(bool holds, std::string_view invariant) {
+    if (!holds) log(LogLevel::kError, "bug: it is not true that {}", invariant);
+    return holds;
+  }
 
   Wait sleep_until(Time deadline) { return {*this, nullptr, deadline}; }
   Wait sleep(Duration duration) { return sleep_until(now() + duration); }

@@ -13,6 +13,9 @@
 
 namespace tenure {
 
+// Leases whose names start so are Tenure's own.
+inline constexpr std::string_view kOwnLeasePrefix = "tenure: ";
+
 struct AcquireRequest {
   std::string lease;
   // How long to keep trying, the join included. Zero makes one attempt.

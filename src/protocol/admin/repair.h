@@ -5,7 +5,6 @@
 
 namespace tenure {
 
-inline constexpr std::string_view kOwnLeasePrefix = "tenure: ";
 // Held for the length of a repair, so that two never overlap.
 inline constexpr std::string_view kRepairLease = "tenure: disk repair";
 

@@ -1,9 +1,8 @@
 #pragma once
 
 #include "base/batcher.h"
+#include "protocol/core/ballot_policy.h"
 #include "protocol/core/offer_check.h"
-#include "protocol/policy/can_vote.h"
-#include "protocol/policy/right_of_way.h"
 
 namespace tenure {
 
@@ -15,11 +14,14 @@ namespace tenure {
 // a fenced one. Readers run the same ballot, in which only writers are their rivals.
 class Ballots {
  public:
-  Ballots(Disks& disks, Roster& roster, Areas& areas, Handovers& handovers, Membership& member);
+  Ballots(Disks& disks, Roster& roster, Areas& areas, Handovers& handovers, Membership& member,
+          BallotPolicy& policy);
 
   // Carries the bid as far as it can go now. Its claim stays open after a kContended in which it
   // asked first, and for a while after a kUndrained unless it presents. Handovers::rest ends it.
   Task<Outcome> attempt(Bid& bid);
+  // Checks what must be true of a bid that has won. If it is not, there must be no grant.
+  [[nodiscard]] bool may_grant(const Bid& bid) const;
   // If another host has won and is waiting for a drain: the drain that this bid would wait for too.
   Task<std::optional<Outcome>> foresee_drain(Bid& bid);
 
@@ -28,43 +30,38 @@ class Ballots {
   // A bid that waits for a drain must keep out no bid that needs other disks.
   void leave_line(Bid& bid);
 
-  // How long the bid's last write and read of the table took, or a later ballot's here.
-  Duration round(const Bid& bid) const;
-
-  CanVote& voting() { return voting_; }
-  const CanVote& voting() const { return voting_; }
-  RightOfWay& right_of_way() { return way_; }
   Rivals& rivals() { return rivals_; }
   const DrainDuties& duties() const { return duties_; }
 
  private:
-  DiskSet writable() const;
+  Task<std::optional<Outcome>> claim_and_read(Bid& bid);
+  Task<std::optional<Outcome>> win_or_yield(Bid& bid);
+  bool must_look_again(Bid& bid);
+  Outcome await_drain(Bid& bid, Outcome undrained);
+
+  Task<Time> next_round() { co_return co_await rounds_.next(); }
   Task<Time> write_then_read();
+  Task<std::optional<Time>> read_with_roll_call(Mirror::Version claims);
 
   Task<std::optional<Outcome>> list_suspects(Bid& bid);
   bool may_follow_a_writer(const Bid& bid) const;
-  bool outlasts(const Bid& bid, const Outcome& rival) const;
+  Task<std::optional<Outcome>> find_obstacle(Bid& bid);
   Task<std::optional<Outcome>> clear_suspects(Bid& bid);
   Task<std::optional<Outcome>> clear(Bid& bid, HostId id);
-  bool reopen_for_hidden(Bid& bid);
+  Task<> raise_generation(Bid& bid);
   void withdraw(Bid& bid);
-  Task<> win(Bid& bid);
-  Outcome undrained(Bid& bid, Outcome undrained);
 
   Disks& disks_;
   Roster& roster_;
   Areas& areas_;
   Handovers& handovers_;
   Membership& member_;
+  BallotPolicy& policy_;
   Scheduler& scheduler_;
   DrainDuties duties_{disks_, roster_, areas_};
-  CanVote voting_{disks_, member_};
-  RightOfWay way_{disks_, areas_};
   Rivals rivals_;
   OfferCheck offer_check_;
   Mirror::Version claims_written_by_ = 0;
-  Duration last_round_{};
-  Time last_round_ended_ = kLongAgo;
   Batcher<Time> rounds_;
 };
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/in_quotes.h"
-#include "protocol/requests/refusal.h"
+#include "protocol/core/drain_wording.h"
 
 namespace tenure {
 namespace {

@@ -34,17 +34,18 @@ Pace pace_behind(const Outcome& rival, const Manner& manner) {
 }  // namespace
 
 ContentionPolicy::ContentionPolicy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots,
-                                   Membership& member)
+                                   BallotPacer& pacer, Membership& member)
     : disks_(disks),
       roster_(roster),
       ballots_(ballots),
       member_(member),
       scheduler_(disks.scheduler()),
-      scout_(disks, roster, areas, ballots.rivals(), ballots.voting()),
+      way_(pacer.right_of_way()),
+      scout_(disks, roster, areas, ballots.rivals(), pacer.voting()),
       front_(disks, roster, ballots.rivals(), scout_),
       poller_(disks, roster),
       exits_(scheduler_, roster, areas, poller_),
-      queues_(disks, roster, ballots, member, scout_, exits_),
+      queues_(disks, roster, ballots, pacer, member, scout_, exits_),
       company_counts_(scheduler_,
                       [this]() -> Task<size_t> { co_return std::exchange(company_, 0); }) {}
 

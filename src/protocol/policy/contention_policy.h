@@ -17,7 +17,7 @@ namespace tenure {
 // - While one host waits for a slow drain, the others that would wait for it too do not claim.
 class ContentionPolicy {
  public:
-  ContentionPolicy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots,
+  ContentionPolicy(Disks& disks, Roster& roster, Areas& areas, Ballots& ballots, BallotPacer& pacer,
                    Membership& member);
 
   // Looks for a reason not to claim now.
@@ -51,7 +51,7 @@ class ContentionPolicy {
   Ballots& ballots_;
   Membership& member_;
   Scheduler& scheduler_;
-  RightOfWay& way_ = ballots_.right_of_way();
+  RightOfWay& way_;
   Scout scout_;
   Front front_;
   Poller poller_;

@@ -63,11 +63,11 @@ class Progress {
 
 }  // namespace
 
-Lines::Lines(Disks& disks, Roster& roster, const Ballots& ballots, Exits& exits)
+Lines::Lines(Disks& disks, Roster& roster, const BallotPacer& pacer, Exits& exits)
     : disks_(disks),
       scheduler_(disks.scheduler()),
       roster_(roster),
-      ballots_(ballots),
+      pacer_(pacer),
       exits_(exits),
       polls_(scheduler_, [this] { return poll(); }) {}
 
@@ -77,7 +77,7 @@ Task<bool> Lines::await_turn(Bid& bid, Duration patience) {
   Progress progress(began, line.size() + bid.unread);
   Time next_polled = began;
   for (std::map<HostId, LastRead> reads;;) {
-    const Duration round = std::min(ballots_.round(bid), kLongestRound);
+    const Duration round = std::min(pacer_.round(bid), kLongestRound);
     const Duration turn = kRoundsPerTurn * round;
     if (scheduler_.now() > progress.moved() + patience + std::ssize(line) * turn) co_return false;
     const int64_t half = std::ssize(line) / 2;

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "protocol/core/ballots.h"
+#include "protocol/policy/ballot_pacer.h"
 #include "protocol/policy/exits.h"
 
 namespace tenure {
@@ -14,7 +14,7 @@ namespace tenure {
 // halves the line when that one has left.
 class Lines {
  public:
-  Lines(Disks& disks, Roster& roster, const Ballots& ballots, Exits& exits);
+  Lines(Disks& disks, Roster& roster, const BallotPacer& pacer, Exits& exits);
 
   // Returns false if the line has stood still for `patience`, beyond what its turns would take.
   Task<bool> await_turn(Bid& bid, Duration patience);
@@ -32,7 +32,7 @@ class Lines {
   Disks& disks_;
   Scheduler& scheduler_;
   Roster& roster_;
-  const Ballots& ballots_;
+  const BallotPacer& pacer_;
   Exits& exits_;
   std::set<HostId> due_;
   uint64_t polls_made_ = 0;

@@ -17,15 +17,15 @@ class Queues {
   // A lease that has been held this long is not one that keeps changing hands.
   static constexpr Duration kLongTenure = 5s;
 
-  Queues(Disks& disks, Roster& roster, Ballots& ballots, Membership& member, Scout& scout,
-         Exits& exits)
+  Queues(Disks& disks, Roster& roster, Ballots& ballots, const BallotPacer& pacer,
+         Membership& member, Scout& scout, Exits& exits)
       : scheduler_(disks.scheduler()),
         roster_(roster),
         ballots_(ballots),
         member_(member),
         scout_(scout),
         exits_(exits),
-        lines_(disks, roster, ballots, exits) {}
+        lines_(disks, roster, pacer, exits) {}
 
   // Whether the bid should queue for the lease that `rival` holds or claims.
   bool is_hot(const Bid& bid, const Outcome& rival) const;

@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "protocol/admin/repair.h"
 #include "protocol/core/drain_duties.h"
+#include "protocol/core/drain_wording.h"
 #include "protocol/io/unused.h"
 #include "protocol/requests/refusal.h"
 

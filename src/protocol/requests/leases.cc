@@ -26,8 +26,9 @@ void Leases::open(Roster& roster, Areas& areas, Membership& member) {
       disks_, roster, areas, member, *strays_,
       [this](const auto& name, Generation taken) { close_offer(name, taken, [] {}); });
   shares_.emplace(disks_, member, std::bind_front(&Leases::on_share_ended, this));
-  ballots_.emplace(disks_, roster, areas, *handovers_, member);
-  contention_.emplace(disks_, roster, areas, *ballots_, member);
+  pacer_.emplace(disks_, areas, member);
+  ballots_.emplace(disks_, roster, areas, *handovers_, member, *pacer_);
+  contention_.emplace(disks_, roster, areas, *ballots_, *pacer_, member);
   watches_.open(roster, areas, member, contention_->poller());
   newest_terms_.keep_in(member.notebook());
   clock_ = &roster.clock();
@@ -35,8 +36,8 @@ void Leases::open(Roster& roster, Areas& areas, Membership& member) {
   const auto wake_all = [this] {
     for (auto& [name, lease] : leases_) lease.changed.notify();
   };
-  ballots_->voting().open(wake_all);
-  ballots_->right_of_way().open(wake_all);
+  pacer_->voting().open(wake_all);
+  pacer_->right_of_way().open(wake_all);
   wake_all();
 }
 
@@ -151,11 +152,11 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   if (!shut_) contender.spawn(contend(bid, lease, id, end));
   const auto yields = [&] {
     return bid.stage == Bid::Stage::kClaiming && !bid.urgent &&
-           ballots_->right_of_way().must_withdraw();
+           pacer_->right_of_way().must_withdraw();
   };
   const auto is_over = [&] {
     return end || yields() || next_in_line(name, lease) != id || !lease.when_written.empty() ||
-           (ballots_->voting().is_sidelined() && bid.stage >= Bid::Stage::kQueued);
+           (pacer_->voting().is_sidelined() && bid.stage >= Bid::Stage::kQueued);
   };
   co_await lease.changed.until(is_over);
   contender.cancel();
@@ -171,6 +172,8 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   if (end->kind != Kind::kWon) co_return withdraw(id)(explain(*end, asked));
   if (shut_ || !member_->live())
     co_return withdraw(id)(unavailable(shut_.value_or("this host's ID has expired")));
+  if (!ballots_->may_grant(bid))
+    co_return withdraw(id)(unavailable("tenured has a bug, which its log describes"));
   handovers_->grant(bid);
   asked.shared ? grant_share(lease, id, bid) : hold(lease, id, bid);
 }
@@ -187,7 +190,7 @@ Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outco
     bid.urgent = !rival && (bid.presents != 0 || manner.takes_over);
     if (bid.urgent && !hurry) hurry.emplace(disks_);
     std::optional<RightOfWay::Takeover> takeover;
-    if (!rival && manner.takes_over) takeover.emplace(ballots_->right_of_way());
+    if (!rival && manner.takes_over) takeover.emplace(pacer_->right_of_way());
     Outcome outcome = rival ? std::move(*rival) : co_await ballots_->attempt(bid);
     takeover.reset();
     if (hurry && bid.stage != Bid::Stage::kClaiming) {

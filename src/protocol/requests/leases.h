@@ -171,6 +171,7 @@ class Leases {
   std::optional<StrayWrites> strays_;
   std::optional<Handovers> handovers_;
   std::optional<Shares> shares_;
+  std::optional<BallotPacer> pacer_;
   std::optional<Ballots> ballots_;
   std::optional<ContentionPolicy> contention_;
   Watches watches_{disks_};

@@ -101,7 +101,7 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
       now >= request.deadline + kPatienceWithAudits)
     return unavailable("no majority of disks: on some, " + describe_own_drain(disks_), draining);
   // A read that only waited for a disk to catch up looks stuck until it ends, a moment later.
-  if (ballots_ && ballots_->voting().is_stuck() && now >= request.deadline + kPatienceWithRivals)
+  if (pacer_ && pacer_->voting().is_stuck() && now >= request.deadline + kPatienceWithRivals)
     return unavailable("this host's reads of the table of hosts fail or hang on too many disks");
   return std::nullopt;
 }

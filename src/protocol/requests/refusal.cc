@@ -1,5 +1,7 @@
 #include "protocol/requests/refusal.h"
 
+#include "protocol/core/drain_wording.h"
+
 #include <fmt/format.h>
 
 namespace tenure {
@@ -8,17 +10,7 @@ namespace {
 using Kind = Outcome::Kind;
 using Answer = AcquireResult::Outcome;
 
-std::string list_disks(DiskSet disks) {
-  return fmt::format("disk {}", fmt::join(places_in(disks), " and disk "));
-}
-
 }  // namespace
-
-std::string describe_strays(const std::string& host_name, DiskSet undrained, DiskSet connected) {
-  if (connected.none()) return fmt::format("any host's drain check of {}", list_disks(undrained));
-  return fmt::format("host {} to drain {}, or to drop its sessions to {}", host_name,
-                     list_disks(connected), connected.count() > 1 ? "those arrays" : "that array");
-}
 
 AcquireResult refused(std::string reason) {
   return {.outcome = Answer::kRefused, .reason = std::move(reason)};

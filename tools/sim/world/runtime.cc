@@ -1,5 +1,10 @@
 #include "sim/world/runtime.h"
 
+#include <cstdlib>
+#include <iterator>
+#include <set>
+#include <sstream>
+
 namespace tenure::sim {
 
 Runtime::Runtime(Context& context, HostNumber host, Clock clock, std::deque<Array>& arrays)
@@ -44,6 +49,16 @@ void Runtime::wake_at(Time when) {
   }
   // A turn takes a little time, so that a busy loop cannot stop the world's clock.
   wake_.set(std::max(clock_.instant_of(when), process_.now() + 2us));
+}
+
+// $TENURE_SIM_WITHOUT names the defences that are off, with spaces between.
+bool Runtime::defends(std::string_view defence) const {
+  static const std::set<std::string, std::less<>> off = [] {
+    const char* const names = std::getenv("TENURE_SIM_WITHOUT");
+    std::istringstream words(names != nullptr ? names : "");
+    return std::set<std::string, std::less<>>(std::istream_iterator<std::string>(words), {});
+  }();
+  return !off.contains(defence);
 }
 
 bool Runtime::logs(LogLevel level) const {

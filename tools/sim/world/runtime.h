@@ -21,6 +21,7 @@ class Runtime final : public Env {
   bool logs(LogLevel level) const override;
   void log(LogLevel level, std::string_view message) override;
   void reached(std::string_view branch) override { context_.reach(branch); }
+  bool defends(std::string_view defence) const override;
 
   Process& process() { return process_; }
   Scheduler& scheduler() { return scheduler_; }

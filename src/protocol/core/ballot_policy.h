@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "base/task.h"
+#include "protocol/core/bid.h"
+
+namespace tenure {
+
+// The choices that a ballot leaves open: when to go, how urgently, and who gives way. Whatever the
+// answers are, a ballot may take longer or lose, but it cannot win wrongly.
+class BallotPolicy {
+ public:
+  virtual ~BallotPolicy() = default;
+
+  // Returns when it is worth writing a claim.
+  virtual Task<> await_turn_to_claim(const Bid& bid) = 0;
+  // Whether a bid that withdraws may show other hosts that it waits.
+  virtual bool may_stand_in_line() const = 0;
+
+  // Each of these runs the step, and returns its result.
+  virtual Task<Time> run_first_round(Bid& bid, Task<Time> round) = 0;
+  virtual Task<std::optional<Time>> run_roll_call(Task<std::optional<Time>> call_and_read) = 0;
+  virtual Task<Time> run_read(Task<Time> read) = 0;
+
+  // Whether one read of the table is quicker than waiting for each suspect in turn.
+  virtual bool reads_table_again(const Bid& bid) const = 0;
+  // Whether the bid keeps its claim open, and waits for this rival to withdraw.
+  virtual bool outlasts(const Bid& bid, const Outcome& rival) const = 0;
+  // Whether a bid that has won keeps its claim open while it waits for that drain.
+  virtual bool keeps_claim_for(Bid& bid, const Outcome& undrained) const = 0;
+};
+
+}  // namespace tenure

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "protocol/core/ballot_policy.h"
+#include "protocol/policy/can_vote.h"
+#include "protocol/policy/right_of_way.h"
+
+namespace tenure {
+
+// Paces this host's ballots, so that an open claim holds up its rivals as briefly as it can.
+class BallotPacer final : public BallotPolicy {
+ public:
+  BallotPacer(Disks& disks, Areas& areas, Membership& member)
+      : disks_(disks), member_(member), voting_(disks, member), way_(disks, areas) {}
+
+  Task<> await_turn_to_claim(const Bid& bid) override;
+  bool may_stand_in_line() const override;
+  Task<Time> run_first_round(Bid& bid, Task<Time> round) override;
+  Task<std::optional<Time>> run_roll_call(Task<std::optional<Time>> call_and_read) override;
+  Task<Time> run_read(Task<Time> read) override { return voting_.watch(std::move(read)); }
+  bool reads_table_again(const Bid& bid) const override;
+  bool outlasts(const Bid& bid, const Outcome& rival) const override;
+  bool keeps_claim_for(Bid& bid, const Outcome& undrained) const override;
+
+  // How long the bid's last write and read of the table took, or a later ballot's here.
+  Duration round(const Bid& bid) const;
+
+  CanVote& voting() { return voting_; }
+  const CanVote& voting() const { return voting_; }
+  RightOfWay& right_of_way() { return way_; }
+
+ private:
+  DiskSet writable() const;
+
+  Disks& disks_;
+  Membership& member_;
+  Scheduler& scheduler_ = disks_.scheduler();
+  CanVote voting_;
+  RightOfWay way_;
+  Duration last_round_{};
+  Time last_round_ended_ = kLongAgo;
+};
+
+}  // namespace tenure
