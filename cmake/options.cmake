@@ -3,6 +3,7 @@
 # the asan, tsan and fuzz presets, and never for a host. No journal entry weighs them.
 set(TENURE_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 option(TENURE_FUZZ "Build the fuzzers, and instrument everything for them" OFF)
+option(TENURE_PRECOMPILE "Precompile headers, as the presets do" OFF)
 option(TENURE_WERROR "Treat warnings as errors" ON)
 
 set(CMAKE_CXX_STANDARD 20)
@@ -14,7 +15,6 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 
 add_compile_options(-Wall -Wextra $<$<BOOL:${TENURE_WERROR}>:-Werror> -Wno-missing-field-initializers)
-add_compile_definitions(TENURE_VERSION="${PROJECT_VERSION}")
 add_link_options(-fuse-ld=lld)
 include_directories(${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
 

@@ -9,6 +9,13 @@ function(add_components root)
   endforeach()
 endfunction()
 
+# Defines TENURE_VERSION for these sources alone, so that a new version does not rebuild the others.
+function(tell_version)
+  get_directory_property(components SUBDIRECTORIES)
+  set_property(SOURCE ${ARGN} DIRECTORY ${components}
+    APPEND PROPERTY COMPILE_DEFINITIONS TENURE_VERSION="${PROJECT_VERSION}")
+endfunction()
+
 # tenure_test(NAME SOURCES a_test.cc ... LIBRARIES lib ... [WILL_FAIL])
 # With WILL_FAIL, each test shows an open bug, and ctest fails if it passes.
 function(tenure_test name)

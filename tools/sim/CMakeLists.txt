@@ -25,6 +25,9 @@ file(GLOB stories CONFIGURE_DEPENDS stories/*_test.cc)
 tenure_test(story_test SOURCES ${stories} LIBRARIES inspection sim ZLIB::ZLIB)
 file(GLOB open_bugs CONFIGURE_DEPENDS open_bugs/*_test.cc)
 tenure_test(open_bug_test SOURCES ${open_bugs} LIBRARIES sim WILL_FAIL)
+# Stories spend their time in the libraries, and optimising them would double their build's.
+target_compile_options(story_test PRIVATE -O0)
+target_compile_options(open_bug_test PRIVATE -O0)
 set_source_files_properties(stories/upgrade_test.cc PROPERTIES
   COMPILE_DEFINITIONS FORMAT1_FOLDER="${PROJECT_SOURCE_DIR}/tests/format1")
 
