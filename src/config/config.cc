@@ -11,6 +11,7 @@
 #include <locale>
 
 #include "base/env.h"
+#include "base/names.h"
 #include "base/printable.h"
 #include "config/value.h"
 #include "protocol/types.h"
@@ -90,6 +91,26 @@ Result<> read_image_map(const toml::node& node, Config& config) {
   return {};
 }
 
+Result<> read_image_names(const toml::node& node, Config& config) {
+  if (!node.is_table())
+    return failure(
+        R"(is a section: write [image_names], and below it lines like "/dev/vdb" = "a")");
+  for (const auto& [key, value] : *node.as_table()) {
+    const std::string path(key.str());
+    const std::string name = value.value_or(std::string());
+    const auto bad = [&, line = key.source().begin.line](std::string_view why) {
+      return failure(R"(has "{}" on line {}, which {})", path, line, why);
+    };
+    if (!path.starts_with('/') || path.find_first_of(std::string("*?\0", 3)) != std::string::npos)
+      return bad("must be one path that starts with /, and no pattern");
+    if (name.empty()) return bad(R"(needs a name in quotes, or "local")");
+    if (const Result<> letters = check_letters(name); !letters)
+      return bad("has a name that " + letters.error());
+    config.image_disks.names[path] = name;
+  }
+  return {};
+}
+
 struct Key {
   std::string_view name;
   Result<> (*read)(const toml::node&, Config&);
@@ -103,6 +124,7 @@ constexpr std::array kKeys = {
     Key{"socket_group", into<&Config::socket_group>},
     Key{"log_level", read_log_level},
     Key{"image_disks", read_image_map},
+    Key{"image_names", read_image_names},
     Key{"watchdog.device", path_into<&Config::watchdog_device>},
     Key{"watchdog.allow_softdog", into<&Config::allow_softdog>},
     Key{"watchdog.socket", path_into<&Config::watchdog_socket>},

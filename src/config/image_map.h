@@ -9,8 +9,10 @@
 
 namespace tenure {
 
-// Says which disks' arrays have an image, for the requests that do not.
+// The operator's word on images: which disks' arrays have them, and what they are called.
 struct ImageMap {
+  static constexpr std::string_view kLocal = "local";  // No other host can reach it.
+
   // All the disks of every pattern that matches the lease's name or the image's path, so that the
   // order does not matter. Unset if none does.
   std::optional<DiskSet> find(const std::string& lease, const std::string& path) const;
@@ -31,6 +33,9 @@ struct ImageMap {
   bool operator==(const ImageMap&) const = default;
 
   std::map<std::string, DiskSet> patterns;  // As a shell's, but * also matches a slash.
+  // For storage that shows no identity: by the path of a drive, a file or a folder, the name that
+  // every host gives it, or kLocal.
+  std::map<std::string, std::string> names;
 };
 
 }  // namespace tenure

@@ -8,7 +8,7 @@ add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holder
   holders/bookmarks.cc holders/mount_ids.cc
   holders/mount_waits.cc holders/stale_pages.cc restart/notebook_file.cc sessions/client_socket.cc
   sessions/connection.cc sessions/door.cc turns.cc)
-target_link_libraries(clients PUBLIC config platform protocol wire PRIVATE PkgConfig::mnl PkgConfig::xxhash)
+target_link_libraries(clients PUBLIC config images platform protocol wire PRIVATE PkgConfig::mnl PkgConfig::xxhash)
 
 add_executable(tenured daemon.cc event_file.cc host.cc main.cc restart/kept_routes.cc
   restart/kept_settings.cc restart/moves.cc restart/successor.cc restart/vetting.cc sessions/places.cc

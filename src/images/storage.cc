@@ -1,17 +1,15 @@
 #include "images/storage.h"
 
 #include <fmt/format.h>
-#include <mntent.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
 #include <algorithm>
-#include <array>
 #include <map>
-#include <memory>
 #include <optional>
 #include <regex>
 
+#include "config/image_map.h"
 #include "platform/disks/block_paths.h"
 #include "platform/small_files.h"
 
@@ -33,14 +31,16 @@ bool is_extended(const fs::path& partition) {
   return sectors_of_a_block.contains(first_line(partition / "size"));
 }
 
+std::string identity_of_device(const fs::path& device, const NamedDrives& named);
+
 // A multipath device is known by its paths' WWID, so that it and each of them are one image.
 // NOLINTNEXTLINE(misc-no-recursion): only down the layers of one device.
-std::string identity_of_device(const fs::path& device) {
+std::string identity_shown_by(const fs::path& device, const NamedDrives& named) {
   const auto part_of = [&](const std::string& whole, const std::string& number) {
     return whole.empty() || is_extended(device) ? whole : whole + " part " + number;
   };
   if (const std::string number = first_line(device / "partition"); !number.empty())
-    return part_of(identity_of_device(resolved(device).parent_path()), number);
+    return part_of(identity_of_device(resolved(device).parent_path(), named), number);
   if (const std::string pool = first_line(device / "device/pool"); !pool.empty())
     return fmt::format("rbd://{}/{}", pool, first_line(device / "device/name"));
   if (const std::string raid = first_line(device / "md/uuid"); !raid.empty()) return "md " + raid;
@@ -48,11 +48,34 @@ std::string identity_of_device(const fs::path& device) {
   const bool is_part = uuid.starts_with("part");  // As kpartx makes them: "part2-mpath-...".
   if (!is_part && !is_multipath(device)) return uuid.empty() ? wwid_of_lun(device) : uuid;
   for (const fs::path& below : entries_of(device / "slaves")) {
-    std::string identity = identity_of_device(below);
+    std::string identity = identity_of_device(below, named);
     if (identity.empty()) continue;
     return is_part ? part_of(identity, uuid.substr(4, uuid.find('-') - 4)) : identity;
   }
   return "";
+}
+
+std::string identity_by_name(const std::string& name) { return "named " + name; }
+
+// A name replaces no identity, or a host whose map lacked it would take another lease.
+// NOLINTNEXTLINE(misc-no-recursion): likewise.
+std::string identity_of_device(const fs::path& device, const NamedDrives& named) {
+  const std::string shown = identity_shown_by(device, named);
+  const auto given = named.find(resolved(device));
+  const bool has_name = given != named.end() && given->second != ImageMap::kLocal;
+  return shown.empty() && has_name ? identity_by_name(given->second) : shown;
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): likewise.
+bool is_called_local(const fs::path& device, const NamedDrives& named) {
+  const fs::path own = resolved(device);
+  if (const auto given = named.find(own); given != named.end())
+    return given->second == ImageMap::kLocal;
+  if (!first_line(own / "partition").empty()) return is_called_local(own.parent_path(), named);
+  const std::vector<fs::path> below = entries_of(own / "slaves");
+  bool all = !below.empty();
+  for (const fs::path& layer : below) all = all && is_called_local(layer, named);
+  return all;
 }
 
 std::string iscsi_target_of(const fs::path& path) {
@@ -61,10 +84,11 @@ std::string iscsi_target_of(const fs::path& path) {
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): likewise.
-void add_wholes(const fs::path& device, std::set<std::string>& wholes) {
-  wholes.insert(identity_of_device(device));
-  if (!first_line(device / "partition").empty()) add_wholes(resolved(device).parent_path(), wholes);
-  for (const fs::path& below : entries_of(device / "slaves")) add_wholes(below, wholes);
+void add_wholes(const fs::path& device, const NamedDrives& named, std::set<std::string>& wholes) {
+  wholes.insert(identity_of_device(device, named));
+  if (!first_line(device / "partition").empty())
+    add_wholes(resolved(device).parent_path(), named, wholes);
+  for (const fs::path& below : entries_of(device / "slaves")) add_wholes(below, named, wholes);
   // A SCSI device is named as in "3:0:0:1", and the last number is its LUN.
   if (const std::string target = iscsi_target_of(device); !target.empty()) {
     const std::string name = resolved(device / "device").filename();
@@ -109,12 +133,18 @@ std::vector<Storage::Array> arrays_under(const fs::path& device) {
   return arrays;
 }
 
-fs::path folder_of_node(const struct stat& node, const fs::path& root) {
-  return root / "sys/dev/block" / fmt::format("{}:{}", major(node.st_rdev), minor(node.st_rdev));
+fs::path folder_of_number(dev_t number, const fs::path& root) {
+  return root / "sys/dev/block" / fmt::format("{}:{}", major(number), minor(number));
 }
 
-Storage storage_of_node(const struct stat& node, const fs::path& root) {
-  return storage_of_device(folder_of_node(node, root));
+// Any other path could be on a file server, which may be down.
+NamedDrives named_drives(const ImageNames& names, const fs::path& root) {
+  NamedDrives drives;
+  for (const auto& [path, name] : names) {
+    const fs::path device = path.starts_with("/dev/") ? folder_of_device(path, root) : "";
+    if (!device.empty()) drives[resolved(device)] = name;
+  }
+  return drives;
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): only down the layers of one device.
@@ -125,23 +155,6 @@ bool lies_in(const fs::path& device, const fs::path& whole) {
   bool found = own == resolved(whole);
   for (const fs::path& layer : below) found = found || lies_in(layer, whole);
   return found;
-}
-
-std::vector<Mount> all_mounts(const fs::path& root) {
-  const auto close = [](FILE* table) { endmntent(table); };
-  const std::unique_ptr<FILE, decltype(close)> table(
-      setmntent((root / "proc/self/mounts").c_str(), "re"));
-  std::vector<Mount> mounts;
-  mntent entry{};
-  std::array<char, 16384> line;
-  while (table && getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr) {
-    const char* const option = hasmntopt(&entry, "addr");
-    const std::string address = option != nullptr ? option : "";
-    mounts.push_back({entry.mnt_fsname, entry.mnt_dir, entry.mnt_type,
-                      address.substr(0, address.find(',')).substr(address.find('=') + 1),
-                      hasmntopt(&entry, "ro") != entry.mnt_opts, entry.mnt_opts});
-  }
-  return mounts;
 }
 
 // Their folders in sysfs, for each that is mounted and has several.
@@ -172,17 +185,6 @@ std::vector<fs::path> second_devices(const fs::path& root) {
   return found;
 }
 
-// A later mount hides the earlier ones at or below its folder.
-Mount mount_of(const std::string& file, const fs::path& root) {
-  Mount found;
-  for (Mount& mount : all_mounts(root)) {
-    if (mount.folder != "/" && !(file + "/").starts_with(mount.folder + "/")) continue;
-    if (mount.folder == "/" && found.folder.size() > 1) continue;  // The root may be listed late.
-    found = std::move(mount);
-  }
-  return found;
-}
-
 // From "server:/path" or "//server/path". Both are empty for any other source.
 std::pair<std::string, std::string> split_source(const std::string& source) {
   if (const size_t colon = source.find(":/"); colon != std::string::npos)
@@ -202,6 +204,23 @@ Storage storage_on_server(const Mount& mount, const std::string& file, ino_t ino
   const fs::path on_server = folder + "/" + file.substr(mount.folder.size());
   storage.identity = fmt::format("{} inode {}", on_server.lexically_normal().native(), inode);
   return storage;
+}
+
+Storage as_a_file_in(Storage device, ino_t inode) {
+  if (device.identity.empty()) return device;
+  device.wholes.insert(device.identity);
+  device.identity = inode != 0 ? fmt::format("{} inode {}", device.identity, inode) : "";
+  return device;
+}
+
+// The innermost folder comes last, and counts.
+void apply_names(const fs::path& file, const ImageNames& names, Storage& storage) {
+  for (const auto& [folder, name] : names) {
+    const fs::path rest = file.lexically_relative(folder);
+    if (rest.empty() || *rest.begin() == "..") continue;
+    storage.local = name == ImageMap::kLocal;
+    storage.identity = storage.local ? "" : identity_by_name(name + "/" + rest.native());
+  }
 }
 
 bool is_from_server(const std::string& kind) {
@@ -233,12 +252,13 @@ std::vector<Storage::Array> arrays_of(const std::string& path, const fs::path& r
     const Mount mount = mount_of(*next, root);
     if (is_from_server(mount.kind)) return storage_on_server(mount, *next, 0).arrays;
   }
-  return storage_of(path, root).arrays;
+  return storage_of(path, root, {}).arrays;
 }
 
-Storage storage_of_device(const fs::path& device) {
-  Storage storage{.identity = identity_of_device(device), .arrays = arrays_under(device)};
-  add_wholes(device, storage.wholes);
+Storage storage_of_device(const fs::path& device, const NamedDrives& named) {
+  Storage storage{.identity = identity_of_device(device, named), .arrays = arrays_under(device)};
+  if (storage.arrays.empty() && is_called_local(device, named)) return {.local = true};
+  add_wholes(device, named, storage.wholes);
   storage.wholes.erase(storage.identity);
   storage.wholes.erase("");
   return storage;
@@ -246,7 +266,9 @@ Storage storage_of_device(const fs::path& device) {
 
 fs::path folder_of_device(const std::string& path, const fs::path& root) {
   struct stat node{};
-  return stat(path.c_str(), &node) == 0 && S_ISBLK(node.st_mode) ? folder_of_node(node, root) : "";
+  return stat(path.c_str(), &node) == 0 && S_ISBLK(node.st_mode)
+             ? folder_of_number(node.st_rdev, root)
+             : "";
 }
 
 bool overlap(const std::string& one, const std::string& other, const fs::path& root) {
@@ -282,28 +304,24 @@ bool overlaps_a_second_device(const std::string& device, const fs::path& root) {
   });
 }
 
-bool is_address(std::string_view image) {
-  return !image.starts_with('/') && image.find("://") != std::string_view::npos;
+Storage storage_at(const Location& location, const fs::path& root, const ImageNames& names) {
+  if (location.kind == Location::Kind::kAddress) return {.identity = location.path};
+  const fs::path device = folder_of_number(location.device.number, root);
+  if (location.kind == Location::Kind::kDevice)
+    return storage_of_device(device, named_drives(names, root));
+
+  Storage storage{.local = true, .dated = true};
+  if (is_from_server(location.mount.kind)) {
+    storage = storage_on_server(location.mount, location.file, location.inode);
+  } else if (is_cluster_file_system(location.mount)) {
+    storage = as_a_file_in(storage_of_device(device, named_drives(names, root)), location.inode);
+  }
+  if (storage.identity.empty()) apply_names(location.file, names, storage);
+  return storage;
 }
 
-Storage storage_of(const std::string& path, const fs::path& root) {
-  if (is_address(path)) return {.identity = path};
-  struct stat status{};
-  const bool seen = stat(path.c_str(), &status) == 0;
-  if (seen && S_ISBLK(status.st_mode)) return storage_of_node(status, root);
-  const std::string file = resolved(path);
-  const Mount mount = mount_of(file, root);
-  if (is_from_server(mount.kind)) return storage_on_server(mount, file, status.st_ino);
-  if (mount.kind != "gfs2" && mount.kind != "ocfs2") return {.local = true, .dated = true};
-
-  struct stat node{};
-  Storage storage =
-      stat(mount.source.c_str(), &node) == 0 ? storage_of_node(node, root) : Storage();
-  if (!storage.identity.empty()) storage.wholes.insert(storage.identity);
-  storage.identity = seen && !storage.identity.empty()
-                         ? fmt::format("{} inode {}", storage.identity, status.st_ino)
-                         : "";
-  return storage;
+Storage storage_of(const std::string& path, const fs::path& root, const ImageNames& names) {
+  return storage_at(locate(path, root), root, names);
 }
 
 }  // namespace tenure

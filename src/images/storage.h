@@ -3,10 +3,12 @@
 // Where an image really lies, whichever path leads to it. It is all read from this host's kernel.
 
 #include <filesystem>
+#include <map>
 #include <set>
 #include <string>
-#include <string_view>
 #include <vector>
+
+#include "images/location.h"
 
 namespace tenure {
 
@@ -14,7 +16,8 @@ struct Storage {
   // Each name by which this host knows one array or server: its targets and its addresses.
   using Array = std::set<std::string>;
 
-  // A file in a filesystem that only this host has mounted. QEMU's own locks guard it.
+  // No other host reaches it: a file in this host's own filesystem, or what the map calls local.
+  // QEMU's own locks guard it.
   bool local = false;
   // Whether every write changes its modification time, whichever host makes it.
   bool dated = false;
@@ -27,24 +30,21 @@ struct Storage {
   std::vector<Array> arrays;
 };
 
-// Whether that is a network disk's address, and not a path.
-bool is_address(std::string_view image);
+// As in ImageMap, and the same for drives, by their folders in sysfs.
+using ImageNames = std::map<std::string, std::string>;
+using NamedDrives = std::map<std::filesystem::path, std::string>;
 
 // /proc and /sys are looked for under `root`. An address shows only its identity.
-Storage storage_of(const std::string& path, const std::filesystem::path& root);
+Storage storage_of(const std::string& path, const std::filesystem::path& root,
+                   const ImageNames& names = {});
+// The same. It follows no path of the location's.
+Storage storage_at(const Location& location, const std::filesystem::path& root,
+                   const ImageNames& names);
 // Only its arrays. It asks nothing of a file server, which may be down.
 std::vector<Storage::Array> arrays_of(const std::string& path, const std::filesystem::path& root);
 // `device` is a folder in sysfs, such as /sys/dev/block/254:0.
-Storage storage_of_device(const std::filesystem::path& device);
+Storage storage_of_device(const std::filesystem::path& device, const NamedDrives& named = {});
 
-struct Mount {
-  std::string source;
-  std::string folder;
-  std::string kind;
-  std::string address;  // Of its server.
-  bool writable = false;
-  std::string options;
-};
 // Those whose source is that block device, a part of it, or what it is a part of.
 std::vector<Mount> mounts_on(const std::string& device, const std::filesystem::path& root);
 // The folders in sysfs of the other devices of the mounted Btrfs that is on that one.

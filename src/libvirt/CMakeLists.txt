@@ -1,5 +1,5 @@
 add_library(sanlock_text STATIC resource.cc state.cc)
-target_link_libraries(sanlock_text PUBLIC fmt::fmt tl::expected PRIVATE md)
+target_link_libraries(sanlock_text PUBLIC fmt::fmt tl::expected PRIVATE images)
 
 find_package(pugixml REQUIRED)
 add_library(guests STATIC adoption.cc arrays.cc caches.cc devices.cc gates.cc guest_leases.cc

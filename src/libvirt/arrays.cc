@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <bit>
-#include <regex>
 
 #include "base/in_quotes.h"
+#include "images/lock_arrays.h"
 #include "images/storage.h"
 #include "libvirt/resource.h"
 
@@ -28,28 +28,12 @@ std::optional<DiskSet> disks_of_lease(const std::string& name, const std::string
   return disks;
 }
 
-Arrays arrays_of_address(const std::string& address, const Settings& settings) {
-  if (address.starts_with('/')) return arrays_of(address, settings.root);
-  const std::regex server(R"(^nbd://(?:\[([^\]]+)\]|([^:/]+))|socket=(.+))");
-  std::smatch found;
-  if (!std::regex_search(address, found, server)) return {};
-  return {{found.str(1) + found.str(2) + found.str(3)}};
-}
-
-DiskSet disks_on(const Storage::Array& array, const Settings& settings) {
-  const auto is_same = [&](const Storage::Array& other) {
-    return std::ranges::find_first_of(array, other) != array.end();
-  };
-  DiskSet disks;
-  for (size_t i = 0; i < std::min(settings.tenure->disks.size(), disks.size()); ++i)
-    disks[i] = std::ranges::any_of(arrays_of_address(settings.tenure->disks[i], settings), is_same);
-  return disks;
-}
+LockArrays lock_arrays(const Settings& settings) { return {settings.tenure->disks, settings.root}; }
 
 // Null for a local file. An array with no names is one that this host cannot see.
 std::optional<Arrays> arrays_with(const GuestStatus::Disk& disk, const Settings& settings) {
   if (disk.path.empty()) return Arrays{{disk.servers.begin(), disk.servers.end()}};
-  Storage storage = storage_of(disk.path, settings.root);
+  Storage storage = settings.storage_of(disk.path);
   if (storage.local) return std::nullopt;
   return storage.arrays.empty() ? Arrays(1) : std::move(storage.arrays);
 }
@@ -58,13 +42,7 @@ std::optional<Arrays> arrays_with(const GuestStatus::Disk& disk, const Settings&
 std::optional<DiskSet> seen_disks(const GuestStatus::Disk& disk, const Settings& settings) {
   const std::optional<Arrays> arrays = arrays_with(disk, settings);
   if (!arrays || !settings.tenure) return std::nullopt;
-  DiskSet disks;
-  for (const Storage::Array& array : *arrays) {
-    const DiskSet there = disks_on(array, settings);
-    if (there.none()) return std::nullopt;
-    disks |= there;
-  }
-  return disks;
+  return lock_arrays(settings).disks_on_each(*arrays);
 }
 
 // Unset if the guest has no <lease>, or one that names no disk.
@@ -127,9 +105,8 @@ ImageDisks disks_for_element(const GuestStatus& guest, const LeaseRequest& lease
 
 std::vector<GuestStatus::Disk> all_written(const GuestStatus& guest, const Settings& settings) {
   std::vector<GuestStatus::Disk> disks = guest.disks;
-  std::ranges::copy_if(guest.firmware, std::back_inserter(disks), [&](const auto& file) {
-    return !storage_of(file.image(), settings.root).local;
-  });
+  std::ranges::copy_if(guest.firmware, std::back_inserter(disks),
+                       [&](const auto& file) { return !settings.storage_of(file.image()).local; });
   return disks;
 }
 
@@ -142,8 +119,8 @@ ImageDisks disks_to_read(const std::string& image, const Settings& settings) {
   if (!settings.tenure) return ImageDisks::none();
   if (const auto mapped = settings.tenure->image_disks.find(image, "")) return as_numbers(mapped);
   DiskSet disks;
-  for (const Storage::Array& array : storage_of(image, settings.root).arrays)
-    disks |= disks_on(array, settings);
+  for (const Storage::Array& array : settings.storage_of(image).arrays)
+    disks |= lock_arrays(settings).disks_on(array);
   return as_numbers(disks);
 }
 
@@ -162,7 +139,7 @@ Result<> check_drained(const GuestStatus& guest, const GuestStatus::Disk& disk,
   const std::string what = in_quotes(disk.image().empty() ? disk.target : disk.image());
   const std::optional<DiskSet> declared = declared_disks(guest, disk, settings);
   for (const Storage::Array& array : *arrays) {
-    const DiskSet there = disks_on(array, settings);
+    const DiskSet there = lock_arrays(settings).disks_on(array);
     if (there.none() && !declared) {
       if (array.empty()) {
         return failure(

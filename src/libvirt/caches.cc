@@ -10,7 +10,7 @@ Result<> check_cache_mode(const GuestStatus::Disk& disk, const Settings& setting
   // libvirt's default for a shareable disk is direct.
   const bool shares_cached = disk.local && disk.shared && !disk.cache.empty() && !disk.is_direct();
   if (disk.cache != "unsafe" && !shares_cached) return {};
-  if (!disk.path.empty() && storage_of(disk.path, settings.root).local) return {};
+  if (!disk.path.empty() && settings.storage_of(disk.path).local) return {};
   return failure("disk {} has cache='{}', so the guest and other hosts can see different data",
                  in_quotes(disk.target), disk.cache);
 }

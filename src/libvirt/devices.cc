@@ -42,7 +42,7 @@ Result<> check_devices(const GuestStatus& guest, const Settings& settings) {
                    in_quotes(device));
   }
   for (const std::string& path : guest.memories) {
-    if (storage_of(path, settings.root).arrays.empty()) continue;
+    if (settings.storage_of(path).arrays.empty()) continue;
     return failure(
         "both ends of a migration would write persistent memory {}. Keep it on this host",
         in_quotes(path));

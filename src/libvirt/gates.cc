@@ -29,7 +29,7 @@ Expected<> keep_unless_overlapped(const std::vector<LeaseRequest>& leases, const
 std::vector<LeaseRequest> gates_of(const std::vector<LeaseRequest>& leases) {
   std::vector<LeaseRequest> gates;
   for (const LeaseRequest& lease : leases) {
-    const std::string name = lease.name + "-gate";
+    const std::string name = gate_of(lease.name);
     if (is_identity(lease.name) && std::ranges::count(gates, name, &LeaseRequest::name) == 0)
       gates.push_back({.name = name, .image_disks = ImageDisks::none(), .image = lease.image});
   }

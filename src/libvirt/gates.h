@@ -1,8 +1,6 @@
 #pragma once
 
-// A lease goes from shared to exclusive, or back, only by a release. For that moment a guest would
-// run on an image that anybody could write. So each identity lease has a gate: another lease, which
-// a guest holds while it changes the mode, and a writer while it takes the identity lease.
+// How a guest passes the gates of images/leases.h.
 
 #include <chrono>
 #include <vector>

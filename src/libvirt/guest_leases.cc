@@ -54,8 +54,7 @@ void add_identities(const GuestStatus& guest, const Settings& settings,
 void add_handovers(const GuestStatus& guest, const Settings& settings,
                    std::vector<LeaseRequest>& leases) {
   for (const GuestStatus::Disk& disk : guest.disks) {
-    if (!disk.shared || (!disk.path.empty() && storage_of(disk.path, settings.root).local))
-      continue;
+    if (!disk.shared || (!disk.path.empty() && settings.storage_of(disk.path).local)) continue;
     leases.push_back({.name = handover_lease(guest, disk),
                       .image_disks = disks_to_write(guest, disk, settings),
                       .image = disk.image()});
@@ -65,11 +64,17 @@ void add_handovers(const GuestStatus& guest, const Settings& settings,
 void add_shares(const GuestStatus& guest, const Settings& settings,
                 std::vector<LeaseRequest>& leases) {
   for (const std::string& image : guest.read_only) {
-    if (storage_of(image, settings.root).local) continue;
+    if (settings.storage_of(image).local) continue;
     for (const std::string& name : leases_of_image(image, settings)) {
       if (!lists(leases, name)) leases.push_back(to_read(name, image, settings));
     }
   }
+}
+
+ImageUse use_of(const GuestStatus& guest, const LeaseRequest& lease) {
+  if (!lease.shared) return ImageUse::kWritesAlone;
+  if (!only_reads(guest, lease)) return ImageUse::kShares;
+  return can_have_parts(lease.image) ? ImageUse::kReadsDevice : ImageUse::kReadsFile;
 }
 
 // A <shareable/> disk that was copied to a network disk has that to itself. So may a reader, after
@@ -139,13 +144,9 @@ void add_wholes(const GuestStatus& guest, const Settings& settings,
       leases.push_back(
           {.name = name, .image_disks = part.image_disks, .shared = true, .image = part.image});
     };
-    if (part.shared && !only_reads(guest, part)) share(mark_of_sharers(part.name));
-    if (part.shared && only_reads(guest, part) && can_have_parts(part.image))
-      share(mark_of_readers(part.name));
-    for (const std::string& whole : leases_of_wholes(part.image, settings)) {
-      share(whole);
-      if (!part.shared) share(mark_of_parts(whole));
-    }
+    for (const std::string& name :
+         shares_beside(settings.storage_of(part.image), use_of(guest, part)))
+      share(name);
   }
 }
 

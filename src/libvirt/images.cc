@@ -13,14 +13,11 @@
 #include "libvirt/resource.h"
 #include "platform/file_descriptor.h"
 #include "platform/small_files.h"
-#include "wire/image_leases.h"
 
 namespace tenure::libvirt {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::string_view kIdentities = wire::kImageLeasePrefix;
 
 std::vector<fs::path> names_in_dev() {
   std::vector<fs::path> names;
@@ -53,24 +50,24 @@ bool has_cached_pages(int device) {
 }  // namespace
 
 std::optional<std::string> identity_lease(const std::string& path, const Settings& settings) {
-  const Storage storage = storage_of(path, settings.root);
+  const Storage storage = settings.storage_of(path);
   std::string identity = storage.identity;
   if (storage.local || (identity.empty() && !settings.automatic)) return std::nullopt;
   // A device's link leads to a name like /dev/sdb, which is another disk on the next host.
   std::error_code missing;
   if (identity.empty() && fs::is_regular_file(path, missing))
     identity = fs::canonical(path, missing);
-  return std::string(kIdentities) + automatic_key(identity.empty() ? path : identity);
+  return lease_of_identity(identity.empty() ? path : identity);
 }
 
 bool lacks_identity(const std::string& path, const Settings& settings) {
-  return !storage_of(path, settings.root).local && !identity_lease(path, settings);
+  return !settings.storage_of(path).local && !identity_lease(path, settings);
 }
 
 std::vector<std::string> leases_of_wholes(const std::string& path, const Settings& settings) {
   std::vector<std::string> names;
-  for (const std::string& whole : storage_of(path, settings.root).wholes)
-    names.push_back(std::string(kIdentities) + automatic_key(whole));
+  for (const std::string& whole : settings.storage_of(path).wholes)
+    names.push_back(lease_of_identity(whole));
   return names;
 }
 
@@ -80,10 +77,8 @@ bool can_have_parts(const std::string& image) {
 }
 
 std::string handover_lease(const GuestStatus& guest, const GuestStatus::Disk& disk) {
-  return std::string(kIdentities) + automatic_key(guest.uuid + " " + disk.target);
+  return lease_of_identity(guest.uuid + " " + disk.target);
 }
-
-bool is_identity(std::string_view lease) { return lease.starts_with(kIdentities); }
 
 std::vector<std::string> leases_of_image(const std::string& path, const Settings& settings) {
   std::vector<std::string> names;

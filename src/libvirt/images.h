@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "images/leases.h"
 #include "libvirt/libvirtd.h"
 
 namespace tenure::libvirt {
@@ -24,7 +25,6 @@ bool can_have_parts(const std::string& image);
 // A share is never handed over, so nothing would drain a <shareable/> disk at a migration. The
 // guest has this exclusive lease for that.
 std::string handover_lease(const GuestStatus& guest, const GuestStatus::Disk& disk);
-bool is_identity(std::string_view lease);
 // Its identity lease, after its automatic one. A writer needs them all, so any one keeps it out.
 std::vector<std::string> leases_of_image(const std::string& path, const Settings& settings);
 // Those, the leases of its wholes, and the marks of overlaps.h.

@@ -70,8 +70,7 @@ bool Libvirtd::Qemu::runs() const {
 }
 
 Libvirtd::Libvirtd() {
-  const char* const chosen = std::getenv("TENURE_LIBVIRT_ROOT");
-  root_ = chosen != nullptr ? chosen : "/";
+  root_ = system_root();
   etc_ = root_ / "etc/libvirt";
   run_ = root_ / "run/libvirt";
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "images/storage.h"
 #include "libvirt/guest_xml.h"
 #include "platform/file_descriptor.h"
 
@@ -25,6 +26,10 @@ struct Settings {
   std::string lease_folder;
   Result<Config> tenure;
   std::filesystem::path root;  // Of /proc and /sys.
+
+  Storage storage_of(const std::string& image) const {
+    return tenure::storage_of(image, root, tenure ? tenure->image_disks.names : ImageNames());
+  }
 };
 
 inline constexpr std::string_view kPreload = "/tenure-libvirt-preload.so";

@@ -46,7 +46,7 @@ Result<> check_one_device(const Pool& pool) {
 
 // Many hosts may each have a drive of their own under one path, or with one cloned UUID.
 bool may_be_shared(const std::string& device, const Settings& settings) {
-  const Storage storage = storage_of(device, settings.root);
+  const Storage storage = settings.storage_of(device);
   if (storage.local) return false;
   return !storage.arrays.empty() || disks_to_write({}, {.local = true, .path = device}, settings) ||
          !is_local_device(folder_of_device(device, settings.root)) ||
@@ -121,7 +121,7 @@ std::vector<std::string> paths_to_hold(const Pool& pool, const Settings& setting
   std::vector<std::string> paths{device};
   for (const fs::path& other : rest_of_btrfs(device, settings.root))
     paths.push_back("/dev" / other.filename());
-  if (storage_of(device, settings.root).identity.empty()) {
+  if (settings.storage_of(device).identity.empty()) {
     for (const fs::path& link : entries_of(settings.root / "dev/disk/by-uuid")) {
       if (std::error_code gone;
           link != device && fs::canonical(link, gone) == fs::canonical(device, gone))

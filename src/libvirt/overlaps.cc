@@ -8,35 +8,14 @@
 #include "libvirt/patience.h"
 
 namespace tenure::libvirt {
-namespace {
-
-constexpr std::string_view kParts = "-parts";
-constexpr std::string_view kSharers = "-sharers";
-constexpr std::string_view kReaders = "-readers";
-
-}  // namespace
-
-std::string mark_of_parts(const std::string& lease) { return lease + std::string(kParts); }
-
-std::string mark_of_sharers(const std::string& lease) { return lease + std::string(kSharers); }
-
-std::string mark_of_readers(const std::string& lease) { return lease + std::string(kReaders); }
-
-bool is_mark(const std::string& lease) {
-  return is_identity(lease) &&
-         (lease.ends_with(kParts) || lease.ends_with(kSharers) || lease.ends_with(kReaders));
-}
 
 Expected<> check_no_overlap(const LeaseRequest& mark, const Proxy& proxy,
                             std::chrono::seconds wait) {
-  const std::string whole = mark.name.substr(0, mark.name.rfind('-'));
-  const std::vector<std::string> others =
-      mark.name.ends_with(kParts) ? std::vector{mark_of_sharers(whole), mark_of_readers(whole)}
-                                  : std::vector{mark_of_parts(whole)};
   const auto held = proxy.list();
-  for (const std::string& other : others) {
+  for (const std::string& other : rivals_of_mark(mark.name)) {
     if (held && std::ranges::count(*held, other, &Holding::name) != 0) {
-      const bool reads = mark.name.ends_with(kReaders) || other.ends_with(kReaders);
+      const std::string readers = mark_of_readers("");
+      const bool reads = mark.name.ends_with(readers) || other.ends_with(readers);
       return tl::make_unexpected(as_refusal(
           fmt::format("with {}, the guest would {}", in_quotes(mark.image),
                       reads ? "read a disk and write a part of it. Give it only one of them"

@@ -97,7 +97,7 @@ Result<> check_data_file(const GuestStatus::Disk& disk, const Settings& settings
         image, header.error());
   }
   for (const std::string& data : data_files_in(*header, disk.image())) {
-    if (data.starts_with('/') && storage_of(data, settings.root).local) continue;
+    if (data.starts_with('/') && settings.storage_of(data).local) continue;
     return failure(
         "{} keeps its data in {}, which would get no lease. Make them one image with qemu-img "
         "convert",

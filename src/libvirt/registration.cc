@@ -60,7 +60,7 @@ Result<> check_definition(const GuestStatus& guest, const Settings& settings) {
 Result<std::vector<LeaseRequest>> leases_for_copy(GuestStatus guest, const Settings& settings) {
   guest.firmware.clear();  // It comes with the guest's memory, and is written after the switch.
   std::erase_if(guest.disks, [&](const GuestStatus::Disk& disk) {
-    return disk.shared || (!disk.path.empty() && storage_of(disk.path, settings.root).local);
+    return disk.shared || (!disk.path.empty() && settings.storage_of(disk.path).local);
   });
   const auto has_identity = [&](const GuestStatus::Disk& disk) {
     return !disk.image().empty() && identity_lease(disk.image(), settings);

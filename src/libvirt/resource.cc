@@ -1,6 +1,5 @@
 #include "libvirt/resource.h"
 
-#include <md5.h>
 #include <unistd.h>
 
 #include <array>
@@ -9,6 +8,7 @@
 
 #include "base/in_quotes.h"
 #include "base/names.h"
+#include "images/leases.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -30,11 +30,7 @@ std::optional<std::vector<uint32_t>> parse_numbers(std::string_view list) {
 
 }  // namespace
 
-std::string automatic_key(std::string_view image_path) {
-  std::array<char, MD5_DIGEST_STRING_LENGTH> hex;
-  return MD5Data(reinterpret_cast<const uint8_t*>(image_path.data()), image_path.size(),
-                 hex.data());
-}
+std::string automatic_key(std::string_view image_path) { return md5_of(image_path); }
 
 std::string automatic_lease(std::string_view image_path) {
   return lease_name(kAutomaticLockspace, automatic_key(image_path));

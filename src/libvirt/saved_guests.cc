@@ -46,7 +46,7 @@ std::optional<std::string> fingerprint_of(const std::string& path, const Setting
   struct statx status{};
   if (statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_MTIME, &status) != 0)
     return std::nullopt;
-  const bool dated = storage_of(path, settings.root).dated;
+  const bool dated = settings.storage_of(path).dated;
   const auto hash =
       hash_of(image.get(), dated ? kHashedIfDated : std::numeric_limits<off_t>::max());
   if (!hash && !dated) return std::nullopt;

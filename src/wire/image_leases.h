@@ -6,8 +6,6 @@
 
 namespace tenure::wire {
 
-// The names of images' identity leases. A privileged client takes one only to cover a mount.
-inline constexpr std::string_view kImageLeasePrefix = "__LIBVIRT__IMAGES__/";
 // It follows the device in the status of a lease that a mount keeps.
 inline constexpr std::string_view kKeptByMount =
     ", which its holder mounted or may have had mounted, to be unmounted";

@@ -4,9 +4,9 @@
 #include <unordered_set>
 
 #include "daemon/sessions/session.h"
+#include "images/leases.h"
 #include "platform/clock.h"
 #include "protocol/admin/repair.h"
-#include "wire/image_leases.h"
 #include "wire/translate.h"
 
 namespace tenure {
@@ -151,12 +151,12 @@ void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
 void Session::claim_mounts(const std::string& lease, Grant& grant, Duration since,
                            const std::string& device) {
   if (reads_any_device(grant))
-    grant.claim = peer_->claim_mounts(
-        {.since = since,
-         .device = device,
-         .shared = grant.shared,
-         .image_disks = grant.has_image ? grant.image_disks : DiskSet(),
-         .of_pool = peer_->privileged() && lease.starts_with(wire::kImageLeasePrefix)});
+    grant.claim =
+        peer_->claim_mounts({.since = since,
+                             .device = device,
+                             .shared = grant.shared,
+                             .image_disks = grant.has_image ? grant.image_disks : DiskSet(),
+                             .of_pool = peer_->privileged() && is_identity(lease)});
 }
 
 void Session::end_undecided(wire::Id id, const Error& error) {

@@ -160,7 +160,7 @@ Result<> check_copied(const std::string& targets, const std::string& definition)
   const Settings settings = libvirtd.settings();
   for (const GuestStatus::Disk& disk : read_definition(definition, libvirtd.pools()).disks) {
     const bool is_named = ("," + targets + ",").find("," + disk.target + ",") != std::string::npos;
-    const bool is_local = !disk.path.empty() && storage_of(disk.path, settings.root).local;
+    const bool is_local = !disk.path.empty() && settings.storage_of(disk.path).local;
     if (!settings.locking || !is_named || !disk.shared || is_local) continue;
     return failure(
         "other guests may share disk {}, so it is not overwritten. Leave it out of --migrate-disks",

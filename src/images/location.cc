@@ -1,0 +1,84 @@
+#include "images/location.h"
+
+#include <fmt/format.h>
+#include <mntent.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <array>
+#include <cstdlib>
+#include <memory>
+
+namespace tenure {
+
+namespace fs = std::filesystem;
+
+// sysfs reuses no inode number.
+BlockDevice BlockDevice::with_number(uint64_t number) {
+  const std::string folder = fmt::format("/sys/dev/block/{}:{}", major(number), minor(number));
+  struct stat status{};
+  return {number, stat(folder.c_str(), &status) == 0 ? status.st_ino : 0};
+}
+
+fs::path system_root() {
+  const char* const chosen = secure_getenv("TENURE_LIBVIRT_ROOT");
+  return chosen != nullptr ? chosen : "/";
+}
+
+bool is_address(std::string_view image) {
+  return !image.starts_with('/') && image.find("://") != std::string_view::npos;
+}
+
+std::vector<Mount> all_mounts(const fs::path& root) {
+  const auto close = [](FILE* table) { endmntent(table); };
+  const std::unique_ptr<FILE, decltype(close)> table(
+      setmntent((root / "proc/self/mounts").c_str(), "re"));
+  std::vector<Mount> mounts;
+  mntent entry{};
+  std::array<char, 16384> line;
+  while (table && getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr) {
+    const char* const option = hasmntopt(&entry, "addr");
+    const std::string address = option != nullptr ? option : "";
+    mounts.push_back({entry.mnt_fsname, entry.mnt_dir, entry.mnt_type,
+                      address.substr(0, address.find(',')).substr(address.find('=') + 1),
+                      hasmntopt(&entry, "ro") != entry.mnt_opts, entry.mnt_opts});
+  }
+  return mounts;
+}
+
+// A later mount hides the earlier ones at or below its folder.
+Mount mount_of(const std::string& file, const fs::path& root) {
+  Mount found;
+  for (Mount& mount : all_mounts(root)) {
+    if (mount.folder != "/" && !(file + "/").starts_with(mount.folder + "/")) continue;
+    if (mount.folder == "/" && found.folder.size() > 1) continue;  // The root may be listed late.
+    found = std::move(mount);
+  }
+  return found;
+}
+
+bool is_cluster_file_system(const Mount& mount) {
+  return mount.kind == "gfs2" || mount.kind == "ocfs2";
+}
+
+Location locate(const std::string& path, const fs::path& root) {
+  using enum Location::Kind;
+  if (is_address(path)) return {.kind = kAddress, .path = path};
+  std::error_code missing;
+  Location found{.path = fs::absolute(path, missing)};
+  struct stat status{};
+  if (stat(path.c_str(), &status) == 0 && S_ISBLK(status.st_mode))
+    return {
+        .kind = kDevice, .path = found.path, .device = BlockDevice::with_number(status.st_rdev)};
+
+  if (S_ISREG(status.st_mode)) found.kind = kFile;
+  found.inode = status.st_ino;
+  found.file = fs::canonical(path, missing);
+  if (missing) found.file = path;
+  found.mount = mount_of(found.file, root);
+  if (is_cluster_file_system(found.mount) && stat(found.mount.source.c_str(), &status) == 0)
+    found.device = BlockDevice::with_number(status.st_rdev);
+  return found;
+}
+
+}  // namespace tenure

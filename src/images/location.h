@@ -1,0 +1,61 @@
+#pragma once
+
+// Where a path leads. The process that names an image finds that out, with its own rights and in
+// its own mount namespace. So the daemon follows no client's path: it could show a user what the
+// user may not see, or hang on a file server.
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace tenure {
+
+// A number passes to another device once the first is removed, as a logical volume's does.
+struct BlockDevice {
+  uint64_t number = 0;
+  uint64_t serial = 0;  // 0 if sysfs does not show the device.
+
+  // The one that has that number now.
+  static BlockDevice with_number(uint64_t number);
+  bool is_still_there() const { return serial != 0 && *this == with_number(number); }
+
+  auto operator<=>(const BlockDevice&) const = default;
+};
+
+struct Mount {
+  std::string source;
+  std::string folder;
+  std::string kind;
+  std::string address;  // Of its server.
+  bool writable = false;
+  std::string options;
+};
+
+struct Location {
+  enum class Kind : uint8_t { kOther, kDevice, kFile, kAddress };
+
+  Kind kind = Kind::kOther;
+  std::string path;    // As it was given, but absolute.
+  BlockDevice device;  // Itself, or the one that has a file's cluster file system.
+  std::string file;    // With no links. It and the rest are not for a device or an address.
+  uint64_t inode = 0;  // 0 if it is missing.
+  Mount mount;
+};
+
+// Where /proc and /sys are looked for: "/", unless $TENURE_LIBVIRT_ROOT is set.
+std::filesystem::path system_root();
+
+// Whether that is a network disk's address, and not a path.
+bool is_address(std::string_view image);
+
+// It blocks if the path leads through a file server that is down.
+Location locate(const std::string& path, const std::filesystem::path& root);
+
+std::vector<Mount> all_mounts(const std::filesystem::path& root);
+// `file` must have no links.
+Mount mount_of(const std::string& file, const std::filesystem::path& root);
+bool is_cluster_file_system(const Mount& mount);
+
+}  // namespace tenure
