@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-395 fixed, 40 open, 7 no fix possible.
+395 fixed, 41 open, 7 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -212,6 +212,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W27](W27.md) | 2 | fixed | A drain check counts no queue of NBD, SMB or a container's NFS mount | `HostQueuesTest.AnNbdDeviceCountsWhileItIsConnectedAndWritable`, `HostQueuesTest.SmbCountsAsItsCreditsOnceAMountIsWritable`, `HostQueuesTest.AMountCountsInAnyNamespaceAndOnlyOnce`, `HostQueuesTest.AMountCountsThoughAnotherCoversIt`, `HostQueuesTest.ADiskOnNbdTellsOfThemToo` in `src/platform/disks/host_queues_test.cc`; `queues_beside_disks_on_nbd` in `tools/san/queues.py` |
 | [W30](W30.md) | 2 | fixed | A record whose filter is full does not say how long its host's queues are | `Drains.SoItDoesIfTheHolderHasInheritedAFullFilter`, `Drains.AMaintenancePassesOnTheDepthWithTheDutyToDrain` in `tools/sim/stories/backlogs_test.cc` |
 | [W31](W31.md) | 2 | fixed | A record that the disks have lost takes the length of its host's queues with it | `Drains.ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost`, `Drains.AMaintenancePassesOnTheDepthOfALostRecord` in `tools/sim/stories/backlogs_test.cc` |
+| [C1](C1.md) | 3 | open | While a disk is down, one bad record of an ID that has no verdict holds up every acquire | `BadRecords.OfAnIdThatNobodyWonHoldUpNoAcquire`, `BadRecords.OfAHostThatHasJustDiedHoldUpNoAcquire` in `tools/sim/open_bugs/bad_records_test.cc` |
 | [D11](D11.md) | 3 | fixed | Any local user can stall the daemon with Unix sockets, or forge a holder's | `test_a_strangers_socket_name_does_not_pass_for_a_holders_old_socket` in `tests/test_strangers.py` |
 | [D12](D12.md) | 3 | fixed | Requests that wait for the disks have no limit | `test_requests_that_wait_for_the_disks_count_against_their_user` in `tests/test_floods.py` |
 | [D13](D13.md) | 3 | fixed | A status that repeats a shared name stalls the loop | `test_a_status_may_not_repeat_a_name_and_the_clients_merge_repeats` in `tests/test_floods.py` |

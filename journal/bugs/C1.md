@@ -1,0 +1,24 @@
+# C1. While a disk is down, one bad record of an ID that has no verdict holds up every acquire
+
+- **Status:** open
+- **Rank:** 3
+- **Test:** `BadRecords.OfAnIdThatNobodyWonHoldUpNoAcquire`, `BadRecords.OfAHostThatHasJustDiedHoldUpNoAcquire` in `tools/sim/open_bugs/bad_records_test.cc`
+- **Found by:** CI
+- **Known issue:** While only a bare majority of the disks answers, a bad sector in the record of a host that has just died, or of an ID whose claim has just failed, holds up every acquire. The refusal names the ID. Bring a disk back.
+
+## How it showed
+
+`test_unreadable_sectors_are_mended_or_shown_and_stop_nothing` failed in 2 of about 50 runs. Two hosts both lost their first claim, one disk stopped, and the record of the
+ID that neither held was unreadable on another. The test was then changed to join one host at a time, and the failure put down to [H39](H39.md). It is another bug: no pulse is bad.
+
+The first story waited for 10 minutes in vain with each of 12 seeds, with `default` and `fast` timers, and with the door closed on two disks or three. With the door open it is granted.
+
+## Cause
+
+`is_harmless` passes over a record that too few disks prove only if its ID's newest epoch has a verdict. `heard_of` counts a disk towards a verdict only if the record
+is intact there, since the verdict says how high a generation the record may hide. Each waits for the other, and nobody is left to write the record again.
+
+## Options
+
+- An ID whose holder never pulsed has granted nothing in that epoch, so its verdict may need no record. That would close only the first story.
+- For a dead host, the generation could be bounded by the clock, as for any hidden record. That needs a model first.
