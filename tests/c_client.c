@@ -192,7 +192,7 @@ static void mistakes(void) {
   GIVES(TENURE_REFUSED, tenure_acquire(mine, NULL, 0, NULL, &generation, &error));
   GIVES(TENURE_REFUSED, tenure_acquire(mine, &good, 0, NULL, NULL, &error));
   GIVES(TENURE_REFUSED, tenure_acquire_all(mine, &good, SIZE_MAX, 0, NULL, &generation, &error));
-  GIVES(TENURE_REFUSED, tenure_release(mine, &held, 1, 8, NULL, &error));
+  GIVES(TENURE_REFUSED, tenure_release(mine, &held, 1, UINT32_C(1) << 31, NULL, &error));
   GIVES(TENURE_REFUSED, tenure_release(mine, NULL, 1, 0, NULL, &error));
   GIVES(TENURE_DISCONNECTED, tenure_connect("/no/such/socket", &none, &error));
   CHECK(none == NULL && strcmp(tenure_code_name(-1), "unknown") == 0);

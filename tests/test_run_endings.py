@@ -139,3 +139,19 @@ def test_a_command_that_only_asks_a_service_is_refused(cluster, command, asker):
         assert done.returncode == (2 if asker else 69)
         assert (f"`{asker}` only asks another process" in done.stderr) == bool(asker)
         assert attempt(verb, "--allow-service").returncode == 69
+
+
+def test_a_stopped_sibling_is_not_hung_up_on(cluster, hosts):
+    """A script that leads a session, as under cron, has a process group that is an orphan."""
+    script = """sleep 600 & kill -STOP $!
+                until grep -q stopped /proc/$!/status; do sleep 0.01; done
+                "$@" && grep State /proc/$!/status; kill -KILL $!"""
+    # The command ends once the keeper, its parent, has left the group.
+    command = 'while [ "$(cut -d" " -f5 /proc/$PPID/stat)" = "$(cut -d" " -f5 /proc/$$/stat)" ]' \
+              "; do sleep 0.01; done"
+    done = subprocess.run(
+        ["sh", "-c", script, "-", cluster.bin_dir / "tenure", "run", "vm", "--",
+         "sh", "-c", command],
+        env=hosts[0].environment, start_new_session=True, capture_output=True, text=True,
+        timeout=PATIENCE)
+    assert "stopped" in done.stdout, done

@@ -82,3 +82,17 @@ def test_of_formats_at_once_at_most_one_succeeds(cluster):
             cluster.tenure("status", "--json", *(f"--disk={file}" for file in files)).stdout)
         assert status["health"] == "healthy"
         assert [disk["bad_sector_count"] for disk in status["disks"]] == [0] * 3
+
+
+@pytest.mark.parametrize("least", [512, 4096])
+def test_a_server_that_takes_only_small_requests_will_do(cluster, least):
+    files = make_files(cluster, size_needed(cluster, "--sector-size", str(least)))
+    cluster.disks = [
+        cluster.export(file, "--filter=blocksize-policy", "file", file, "blocksize-maximum=64K",
+                       f"blocksize-minimum={least}", "blocksize-preferred=4K",
+                       "blocksize-error-policy=error") for file in files]
+    cluster.format()
+    alpha, beta = cluster.join("alpha", "beta")
+    alpha.hold("vm")
+    assert not beta.gets("vm") and beta.gets("other")
+    assert "vm" in cluster.tenure("status", *(f"--disk={disk}" for disk in cluster.disks)).stdout

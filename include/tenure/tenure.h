@@ -55,6 +55,9 @@ enum {
 #define TENURE_WRITES_ABORTED UINT32_C(1) /* Some may still land, so the image's disks drain. */
 #define TENURE_OFFERS_ONLY UINT32_C(2)    /* Passes over each lease that is not on offer. */
 #define TENURE_GRANTS_FIRST UINT32_C(4)   /* Ends a share, and not the offer of another. */
+/* The calling thread leaves the scope of these leases. They stay held until each process that it
+ * started under them has ended, but the call does not wait for that. */
+#define TENURE_END_OF_SCOPE UINT32_C(8)
 
 typedef struct tenure_client tenure_client;
 typedef struct tenure_canceller tenure_canceller;

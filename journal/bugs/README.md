@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-395 fixed, 41 open, 7 no fix possible.
+397 fixed, 41 open, 7 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -27,6 +27,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H3](H3.md) | 1 | fixed | A disk counts as caught up while a running host's area is on one disk only | `StaleDisk.ARunningHostWhoseAreaIsLostEverywhereKeepsItsLeases` in `tools/sim/stories/audits_test.cc` |
 | [H6](H6.md) | 1 | fixed | Blind trust skips a drain unless another host posts in time | `BlindTrust.WaitsUntilAHostThatReachesEveryDiskHasAudited`, `MuteWitness.CostsNoDrain`, `BlindFleet.PassesItsBlindnessOnWithItsVouchers` in `tools/sim/stories/blind_witnesses_test.cc` |
 | [H33](H33.md) | 1 | fixed | Judges leave a verdict to each other, and a dead host's leases never move | `SlowSecondDisk.KeepsNoDeadHostsLease`, `LoneWitnessesOfAFleet.TakeADeadHostsLease`, `LoneWitnessesOfAFleet.GiveNoVerdictWhileAPeerHearsMore` in `tools/sim/stories/lone_witnesses_test.cc` |
+| [K1](K1.md) | 1 | fixed | A child that outlives Python's `with` block writes beside the next holder | `test_a_process_that_outlives_its_block_keeps_the_lease`, `test_so_does_one_whose_lease_is_released_while_an_exception_unwinds`, `test_so_does_one_whose_thread_has_ended`, `test_a_restarted_daemon_goes_on_waiting`, `test_a_scope_in_cpp_ends_likewise` in `tests/test_scopes.py` |
 | [L1](L1.md) | 1 | fixed | `tenure maintain` runs over a live host whose pulse it cannot read | `BlindMaintenance.OfOneDiskIsRefusedWhileAHostsPulseCannotBeRead`, `BlindMaintenance.OfThreeDisksIsRefusedWhileAHostsPulseCannotBeRead`, `BlindMaintenance.IsRefusedIfThePulseBecomesUnreadableDuringItsWatch`, `BlindMaintenance.MendsAnUnreadablePulseOnTheOnlyDisk` in `tools/sim/stories/blind_maintenance_test.cc` |
 | [L2](L2.md) | 1 | fixed | `tenure maintain` lets a generation fall | `BlindMaintenance.ExceedsAGenerationThatOnlyABadRecordAndItsPulseHad`, `BlindMaintenance.ExceedsAGenerationThatOnlyADiskThatIsLeftOutHas` in `tools/sim/stories/blind_maintenance_test.cc` |
 | [L5](L5.md) | 1 | fixed | The daemon aborts if its host expires between two looks at the clock | `ExpiryBetweenLooks.DoesNotCrashTheDaemon` in `tools/sim/stories/expiry_between_looks_test.cc` |
@@ -248,6 +249,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H52](H52.md) | 3 | fixed | A blind claimant's late record opens a dispute if its judge stops before the drain | `LateRecords.OpenNoDisputeIfTheJudgeStopsBeforeTheDrain` in `tools/sim/stories/late_records_test.cc` |
 | [H54](H54.md) | 3 | open | A dispute opens if no disk that answers shows that a blind claimant has ended | `RollingArrays.OpenNoDisputeIfTheNextHolderRanTheLastRelease`, `RollingArrays.OpenNoDisputeAfterManyBlindClaims`, `LateRecords.OpenNoDisputeIfEveryHostStopsAsTheyLand` in `tools/sim/open_bugs/needless_disputes_test.cc` |
 | [K16](K16.md) | 3 | fixed | The manual gives results of old commits as if they still held | `test_the_manual_gives_no_result_of_an_old_commit` in `tests/test_docs.py` |
+| [K23](K23.md) | 3 | fixed | An NBD server's largest request is ignored, and `tenure run` gets stopped siblings killed | `test_a_server_that_takes_only_small_requests_will_do` in `tests/test_shared_arrays.py`; `test_a_stopped_sibling_is_not_hung_up_on` in `tests/test_run_endings.py` |
 | [L3](L3.md) | 3 | fixed | A presenter that dies makes a held lease show as free, and kills a later offer | `DeadPresenter.NeverMakesStatusShowAHeldLeaseAsFree`, `DeadPresenter.NeverMakesAWatchSayThatNobodyLeads`, `DeadPresenter.DoesNotUseUpAnOfferThatIsMadeAfterItsVerdict` in `tools/sim/stories/dead_presenters_test.cc` |
 | [L8](L8.md) | 3 | fixed | A watcher does not hear of a leader whose ring was lost | `LostRings.ALeaderWhoseWritesFailForAMomentIsHeardOfOnceItHasRecovered`, `LostRings.ALeaderWhoseDaemonRestartsIsHeardOfOnceItHasResumed` in `tools/sim/stories/lost_rings_test.cc` |
 | [L9](L9.md) | 3 | fixed | A writer that waits for a live host's drain keeps readers out for the whole outage | `DrainWaiters.AWriterThatWaitsForALiveHostsDrainLetsAReaderPass` in `tools/sim/stories/drain_waiters_test.cc` |

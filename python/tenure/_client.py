@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import sys
 from array import array
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
@@ -15,7 +16,7 @@ from ._values import Disconnected, Error, Holder, LeaseState, Loss, Refused, Req
 FOREVER = math.inf
 
 # The flags of a release, as in tenure.h.
-WRITES_ABORTED, OFFERS_ONLY = 1, 2
+WRITES_ABORTED, OFFERS_ONLY, END_OF_SCOPE = 1, 2, 8
 
 # Leases, and the generation of each.
 Grants = tuple[tuple[str | Request, ...], Sequence[int]]
@@ -38,6 +39,11 @@ def several(leases: Iterable[T]) -> tuple[T, ...]:
 
 def name_of(lease: str | Request) -> str:
     return lease if isinstance(lease, str) else lease[0]
+
+
+def writes_flag(aborted: bool) -> int:
+    # In a `finally` or an `except`, nobody knows what the exception has cut short.
+    return WRITES_ABORTED if aborted or sys.exc_info()[0] is not None else 0
 
 
 def packed(generations: Iterable[int] | None) -> bytes | None:
@@ -149,7 +155,7 @@ class Client:
         With `generations`, one for each name, a call that comes late ends no newer grant or offer.
         """
         leases = several(names)
-        self._release(leases, generations, WRITES_ABORTED if aborted else 0, canceller)
+        self._release(leases, generations, writes_flag(aborted), canceller)
         for lease in leases if self._offers and generations is None else ():
             self._offers.pop(name_of(lease), None)
 
@@ -219,7 +225,11 @@ class Client:
 
 
 class Holding:
-    """Releases at the end of a `with` block. After an exception, pending writes end first."""
+    """Gives up its leases at the end of a `with` block.
+
+    They stay held until each process that was started in the block has ended, but the block does
+    not wait for that. After an exception, pending writes end first.
+    """
 
     def __init__(self, client: Client) -> None:
         self._client = client
@@ -232,10 +242,13 @@ class Holding:
 
     def release(self, *, aborted: bool = False, canceller: Canceller | None = None) -> None:
         """Frees the leases, or closes their offers. A second call does nothing."""
+        self._end(writes_flag(aborted), canceller)
+
+    def _end(self, flags: int, canceller: Canceller | None) -> None:
         released, self._released = self._released, True
         names, generations = self._end_offers() if self._offered else self._grants()
         if names and not released:
-            flags = (OFFERS_ONLY if self._offered else 0) | (WRITES_ABORTED if aborted else 0)
+            flags |= OFFERS_ONLY if self._offered else 0
             self._client._release(names, generations, flags, canceller)
 
     def _end_offers(self) -> Grants:
@@ -271,7 +284,7 @@ class Holding:
         return self
 
     def __exit__(self, kind: object, *exception: object) -> None:
-        self.release(aborted=kind is not None)
+        self._end(END_OF_SCOPE | (0 if kind is None else WRITES_ABORTED), None)
 
 
 class Lease(Holding):

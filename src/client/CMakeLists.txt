@@ -7,3 +7,7 @@ target_link_libraries(libtenure PUBLIC tl::expected PRIVATE wire)
 
 tenure_test(client_test SOURCES async_client_test.cc client_test.cc holdings_test.cc
   LIBRARIES libtenure wire)
+
+add_executable(scope_client scope_client_test.cc)
+target_link_libraries(scope_client PRIVATE libtenure)
+set_target_properties(scope_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

@@ -1,6 +1,7 @@
 #include "client/holdings.h"
 
 #include <algorithm>
+#include <exception>
 #include <functional>
 
 #include "client/errors.h"
@@ -98,14 +99,27 @@ Expected<Holdings::Place> Holdings::pick_to_release(std::string_view name, Wante
   return not_held(name, generation);
 }
 
-std::optional<wire::Written> Holdings::written_under(const std::vector<Place>& places,
-                                                     Writes writes) {
+const WriteTally* Holdings::oldest_tally(const std::vector<Place>& places) {
   const WriteTally* oldest = nullptr;
   for (const Place place : places) {
     const Entry& entry = place->second;
     if (!entry.offered && (oldest == nullptr || entry.arrival->tally.boot < oldest->boot))
       oldest = &entry.arrival->tally;
   }
+  return oldest;
+}
+
+std::optional<wire::Children> Holdings::children_under(const std::vector<Place>& places,
+                                                       const Picks& picks, Writes writes) {
+  if (writes == Writes::kEnded && picks.scope_thread == 0) return std::nullopt;
+  const WriteTally* const oldest = oldest_tally(places);
+  if (oldest == nullptr || !oldest->may_have_had_children()) return std::nullopt;
+  return wire::Children{picks.scope_thread};
+}
+
+std::optional<wire::Written> Holdings::written_under(const std::vector<Place>& places,
+                                                     Writes writes) {
+  const WriteTally* const oldest = oldest_tally(places);
   if (oldest == nullptr || (writes == Writes::kEnded && !oldest->may_have_written()))
     return std::nullopt;
   wire::Written written = oldest->written();
@@ -129,6 +143,8 @@ void Holdings::forget_writes() {
 }
 
 Expected<wire::Release> Holdings::release(const Picks& picks, Writes writes, Ends ends) {
+  // A program's own guard is being destroyed, and cannot know what the exception has cut short.
+  if (std::uncaught_exceptions() > 0) writes = Writes::kAborted;
   const auto pick = [&](std::string_view name, Wanted generation) {
     return pick_to_release(name, generation, picks.caller, ends);
   };
@@ -137,7 +153,8 @@ Expected<wire::Release> Holdings::release(const Picks& picks, Writes writes, End
     wire::Release request{.writes_ended = writes == Writes::kEnded,
                           .packed = held,
                           .written = written_under(places, writes),
-                          .origins = origins_of(places)};
+                          .origins = origins_of(places),
+                          .children = children_under(places, picks, writes)};
     for (const Place place : places) {
       if (place->second.offered) {
         request.offers.emplace_back(place->first);

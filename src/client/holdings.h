@@ -78,6 +78,9 @@ class Holdings {
   Expected<Place> pick_to_offer(std::string_view name, Wanted generation);
   template <typename Pick>
   Expected<std::vector<Place>> pick_all(const Picks& picks, Pick pick);
+  static const WriteTally* oldest_tally(const std::vector<Place>& places);
+  static std::optional<wire::Children> children_under(const std::vector<Place>& places,
+                                                      const Picks& picks, Writes writes);
   static std::optional<wire::Written> written_under(const std::vector<Place>& places,
                                                     Writes writes);
   static std::vector<wire::Origin> origins_of(const std::vector<Place>& places);

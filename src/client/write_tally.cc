@@ -99,9 +99,12 @@ WriteTally WriteTally::now() {
 }
 
 bool WriteTally::may_have_written() const {
-  const WriteTally later = now();
-  return !kernel_counts() || later.own_blocks != own_blocks ||
-         later.childrens_faults != childrens_faults || may_have_uncounted_children();
+  return !kernel_counts() || now().own_blocks != own_blocks || may_have_had_children();
+}
+
+// A child that is waited for between the two looks is seen by the second.
+bool WriteTally::may_have_had_children() const {
+  return may_have_uncounted_children() || now().childrens_faults != childrens_faults;
 }
 
 bool WriteTally::counts_childrens_writes() const {

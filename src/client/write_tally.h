@@ -18,6 +18,8 @@ struct WriteTally {
   bool may_have_written() const;
   // The same for only the children that it has waited for.
   bool counts_childrens_writes() const;
+  // Whether a descendant may have run since.
+  bool may_have_had_children() const;
   // What the daemon needs to find those writes.
   wire::Written written() const;
 

@@ -5,7 +5,7 @@ add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holder
   holders/lost_writes.cc holders/old_sockets.cc holders/peer.cc holders/process.cc holders/procfs.cc
   holders/mount_watch.cc holders/socket_diag.cc holders/unsent_bytes.cc holders/users.cc
   holders/device_arrays.cc holders/device_calls.cc holders/ledger.cc holders/own_mounts.cc
-  holders/bookmarks.cc holders/mount_ids.cc
+  holders/offspring.cc holders/bookmarks.cc holders/mount_ids.cc
   holders/mount_waits.cc holders/stale_pages.cc restart/notebook_file.cc sessions/client_socket.cc
   sessions/connection.cc sessions/door.cc turns.cc)
 target_link_libraries(clients PUBLIC config images platform protocol wire PRIVATE PkgConfig::mnl PkgConfig::xxhash)
@@ -13,7 +13,8 @@ target_link_libraries(clients PUBLIC config images platform protocol wire PRIVAT
 add_executable(tenured daemon.cc event_file.cc host.cc main.cc restart/kept_routes.cc
   restart/kept_settings.cc restart/moves.cc restart/successor.cc restart/vetting.cc sessions/places.cc
   sessions/server.cc sessions/session.cc sessions/session_acquire.cc sessions/session_elections.cc
-  sessions/session_notes.cc sessions/session_release.cc sessions/session_reports.cc
+  sessions/session_notes.cc sessions/session_offspring.cc
+  sessions/session_release.cc sessions/session_reports.cc
   sessions/watched_names.cc sessions/watching.cc set_up.cc wards/ward.cc wards/ward_drains.cc
   wards/ward_hold.cc wards/ward_notes.cc wards/wards.cc)
 target_link_libraries(tenured PRIVATE clients config disk_list libtenure monitor watchdog)

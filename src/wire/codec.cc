@@ -52,8 +52,9 @@ auto fields(OneOf<Written> auto& v) {
                   v.same_mounts);
 }
 auto fields(OneOf<Origin> auto& v) { return std::tie(v.request, v.index); }
+auto fields(OneOf<Children> auto& v) { return std::tie(v.scope_thread); }
 auto fields(OneOf<Release> auto& v) {
-  return std::tie(v.id, v.leases, v.writes_ended, v.offers, v.written, v.origins);
+  return std::tie(v.id, v.leases, v.writes_ended, v.offers, v.written, v.origins, v.children);
 }
 auto fields(OneOf<Offer> auto& v) { return std::tie(v.id, v.leases, v.written, v.origins); }
 auto fields(OneOf<Flush> auto& v) { return std::tie(v.id, v.written, v.succeeded, v.devices); }
@@ -82,7 +83,7 @@ concept Record = requires(T& value) { fields(value); };
 
 // How many of a type's last fields a sender may leave out.
 template <typename T>
-constexpr size_t kOptionalFields = OneOf<T, Release> ? 3 : 0;
+constexpr size_t kOptionalFields = OneOf<T, Release> ? 4 : 0;
 template <>
 constexpr size_t kOptionalFields<Flush> = 3;
 template <>

@@ -70,6 +70,10 @@ struct Origin {
 
   bool operator==(const Origin&) const = default;
 };
+// The client has had children under these grants, and does not say that they have stopped writing.
+struct Children {
+  int32_t scope_thread = 0;  // The thread that leaves the leases' scope, or 0 after a failure.
+};
 struct Release {
   Id id = 0;
   std::vector<std::string> leases;
@@ -79,6 +83,7 @@ struct Release {
   std::shared_ptr<const Packed> packed;  // As in Acquire.
   std::optional<Written> written;        // Unset if it has written nothing under these grants.
   std::vector<Origin> origins;           // Of each of `leases`, or empty if none is shared.
+  std::optional<Children> children;
 };
 struct Offer {
   Id id = 0;

@@ -66,7 +66,10 @@ Result<Ending> Keeper::run(const std::function<void(Keeper&)>& work, const sigse
 }
 
 void Keeper::detach(int kept) {
-  setpgid(0, 0);
+  // With a group of its own in this session, the keeper would keep the command's group from being
+  // an orphan. When the command ended, Linux would then hang up on any stopped member of that
+  // group.
+  setsid();
   std::signal(SIGPIPE, SIG_IGN);
   dup2(messages_.release(), STDERR_FILENO);
   for (const std::filesystem::path& link : entries_of("/proc/self/fd")) {

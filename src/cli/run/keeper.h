@@ -20,7 +20,7 @@ class Keeper {
   static Result<Ending> run(const std::function<void(Keeper&)>& work, const sigset_t& signals,
                             const std::function<void()>& started);
 
-  // Leaves the process group, and closes the other descriptors, whose readers must not wait for the
+  // Leaves the session, and closes the other descriptors, whose readers must not wait for the
   // keeper. From then on its signals and messages go by way of `tenure run`.
   void detach(int kept);
   // Lets `tenure run` go on. Only the first call counts.

@@ -1,5 +1,7 @@
 #include "client/c_api/arguments.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -45,9 +47,15 @@ std::string to_value(const void* value, size_t size) {
 }
 
 Writes to_writes(uint32_t flags) {
-  if ((flags & ~(TENURE_WRITES_ABORTED | TENURE_OFFERS_ONLY | TENURE_GRANTS_FIRST)) != 0)
+  if ((flags & ~(TENURE_WRITES_ABORTED | TENURE_OFFERS_ONLY | TENURE_GRANTS_FIRST |
+                 TENURE_END_OF_SCOPE)) != 0)
     throw BadArgument("a release has a flag that this libtenure does not know");
   return (flags & TENURE_WRITES_ABORTED) != 0 ? Writes::kAborted : Writes::kEnded;
+}
+
+Picks to_release(Picks picks, uint32_t flags) {
+  if ((flags & TENURE_END_OF_SCOPE) != 0) picks.scope_thread = gettid();
+  return picks;
 }
 
 Ends to_ends(uint32_t flags) {

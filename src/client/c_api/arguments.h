@@ -25,6 +25,7 @@ std::chrono::microseconds to_wait(uint64_t wait_us);
 std::string to_name(const char* name);
 std::string to_value(const void* value, size_t size);
 Writes to_writes(uint32_t flags);
+Picks to_release(Picks picks, uint32_t flags);
 Ends to_ends(uint32_t flags);
 std::vector<std::string> to_names(const char* const* names, size_t count);
 std::vector<std::string_view> to_views(const char* const* names, size_t count);

@@ -182,8 +182,8 @@ int tenure_acquire_each(tenure_client* client, const tenure_request* leases, siz
 int tenure_release(tenure_client* client, const char* const* leases, size_t count, uint32_t flags,
                    const tenure_canceller* canceller, tenure_error** error) {
   return run(error, [&] {
-    return batches::release(use(client), {to_views(leases, count)}, to_writes(flags),
-                            to_ends(flags), canceller);
+    return batches::release(use(client), to_release({to_views(leases, count)}, flags),
+                            to_writes(flags), to_ends(flags), canceller);
   });
 }
 
@@ -191,8 +191,8 @@ int tenure_release_grants(tenure_client* client, const char* const* leases,
                           const uint64_t* generations, size_t count, uint32_t flags,
                           const tenure_canceller* canceller, tenure_error** error) {
   return run(error, [&] {
-    return batches::release(use(client), to_picks(leases, generations, count), to_writes(flags),
-                            to_ends(flags | TENURE_GRANTS_FIRST), canceller);
+    return batches::release(use(client), to_release(to_picks(leases, generations, count), flags),
+                            to_writes(flags), to_ends(flags | TENURE_GRANTS_FIRST), canceller);
   });
 }
 

@@ -131,6 +131,11 @@ bool Cgroups::Enclosure::has_opened_devices() const try {
   return true;
 }
 
+bool Cgroups::Enclosure::is_shared() const {
+  return std::ranges::any_of(paths_,
+                             [this](const Path& path) { return owner_.taken_.count(path) > 1; });
+}
+
 bool Cgroups::Enclosure::empty() const {
   return !unknown_ && std::ranges::none_of(paths_, cgroupfs::populated);
 }

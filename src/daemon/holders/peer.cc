@@ -173,17 +173,53 @@ void Peer::look_for_survivors() {
   peers_.census_.search({*mark_, lifetime_.guard(found), lifetime_.guard(done)});
 }
 
-// The cgroup comes first here too.
+// Hears of one that passes the test, which runs off the loop, or 0 if none does, or -1 if that is
+// not known. The cgroup comes first here too.
+void Peer::find_descendant(const Test& test, std::function<void(pid_t)> answer) {
+  const auto member = std::make_shared<pid_t>(-1);
+  const auto note = [test, member](pid_t pid) { return test(pid) && (*member = pid) != 0; };
+  enclosure_.any_member(note, [this, test, member, answer = std::move(answer)](bool in_cgroup) {
+    if (in_cgroup || !mark_) return answer(in_cgroup ? *member : 0);
+    const auto marked = std::make_shared<std::vector<pid_t>>();
+    const auto judge = [this, test, marked, answer] {
+      peers_.threads_.run(
+          IoThreads::Turn::kLater, [test, marked, answer = lifetime_.guard(answer)] {
+            const auto found = std::ranges::find_if(*marked, test);
+            return [answer = answer, pid = found == marked->end() ? 0 : *found]() mutable {
+              answer(pid);
+            };
+          });
+    };
+    peers_.census_.search(
+        {*mark_, [marked](std::unique_ptr<Process> found) { marked->push_back(found->pid()); },
+         lifetime_.guard(judge)});
+  });
+}
+
 void Peer::find_strays(std::function<void(bool)> answer) {
   const auto strays = [holder = pid(), home = procfs::pid_namespace(pid())](pid_t pid) {
     return pid != holder && (!home || procfs::pid_namespace(pid) != home);
   };
-  enclosure_.any_member(strays, [this, strays, answer = std::move(answer)](bool in_cgroup) {
-    if (in_cgroup || !mark_) return answer(in_cgroup);
-    const auto any = std::make_shared<bool>(false);
-    peers_.census_.search(
-        {*mark_, [any, strays](std::unique_ptr<Process> found) { *any |= strays(found->pid()); },
-         lifetime_.guard([any, answer] { answer(*any); })});
+  find_descendant(strays, [answer = std::move(answer)](pid_t stray) { answer(stray != 0); });
+}
+
+// As with survivors, watching one at a time is enough.
+void Peer::on_offspring_ended(const Offspring& offspring, std::function<void()> ended,
+                              std::function<void(pid_t)> found) {
+  const auto again = lifetime_.guard([=, this] { on_offspring_ended(offspring, ended, found); });
+  const auto test = [offspring, holder = pid()](pid_t pid) {
+    return offspring.include(holder, pid);
+  };
+  find_descendant(test, [=, this](pid_t pid) {
+    if (pid == 0) return ended();
+    auto process = Process::open(peers_.loop_.io(), pid).value_or(nullptr);
+    if (!process || process->exited()) return peers_.turns_.add(again);
+    const auto place = awaited_.insert(awaited_.end(), std::move(process));
+    (*place)->on_exit([this, place, again] {
+      peers_.turns_.add(again);
+      awaited_.erase(place);
+    });
+    found(pid);
   });
 }
 

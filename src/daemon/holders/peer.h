@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -16,6 +17,7 @@
 #include "daemon/holders/mount_waits.h"
 #include "daemon/holders/mount_watch.h"
 #include "daemon/holders/networks.h"
+#include "daemon/holders/offspring.h"
 #include "daemon/holders/old_sockets.h"
 #include "daemon/holders/process.h"
 #include "daemon/holders/stale_pages.h"
@@ -62,6 +64,11 @@ class Peer {
   // Hears whether a descendant may run in another PID namespace. An orphan there goes to that
   // namespace's init, so the process cannot wait for it, even as a subreaper.
   void find_strays(std::function<void(bool any)> answer);
+  // Runs when none of those is left, but never from inside this call. `found` hears of each one
+  // that it has to wait for.
+  void on_offspring_ended(const Offspring& offspring, std::function<void()> ended,
+                          std::function<void(pid_t)> found);
+  bool has_other_connections() const { return enclosure_.is_shared(); }
   // What is known of the writes of a holder that has said nothing.
   wire::Written written_unseen() const { return {.since_us = since_us_}; }
   // The same for one that mounts nothing. It needs no sync of the host, even after a restart.
@@ -81,6 +88,9 @@ class Peer {
   // `process` is null if it has exited.
   Peer(Peers& peers, const HolderId& id, std::unique_ptr<Process> process);
 
+  using Test = std::function<bool(pid_t)>;
+
+  void find_descendant(const Test& test, std::function<void(pid_t)> answer);
   void check_start_time();
   void note_exit();
   void await_empty_cgroup();
@@ -107,6 +117,7 @@ class Peer {
   std::optional<KernelWrites> own_writes_;
   std::vector<std::function<void()>> exited_;
   std::unique_ptr<Process> survivor_;
+  std::list<std::unique_ptr<Process>> awaited_;
   std::function<void()> gone_;
   Alarm look_again_;
   Lifetime lifetime_;

@@ -12,9 +12,11 @@
 #include <filesystem>
 #include <fstream>
 #include <future>
+#include <iterator>
 #include <sstream>
 
 #include "platform/file_descriptor.h"
+#include "platform/small_files.h"
 
 namespace tenure::procfs {
 namespace {
@@ -66,6 +68,36 @@ Duration duration_of(uint64_t ticks) { return Duration(1s) * ticks / sysconf(_SC
 std::optional<uint64_t> started(pid_t pid) {
   uint64_t ticks = 0;
   return stat_from(fmt::format("/proc/{}", pid), 22) >> ticks ? std::optional(ticks) : std::nullopt;
+}
+
+std::optional<pid_t> parent(pid_t pid) {
+  pid_t number = 0;
+  return stat_from(fmt::format("/proc/{}", pid), 4) >> number ? std::optional(number)
+                                                              : std::nullopt;
+}
+
+// A list can miss a child, so only another thread's counts. The children of a thread that ends pass
+// to the others, so that is looked at last.
+bool is_another_threads(pid_t child, pid_t process, pid_t thread) {
+  const std::filesystem::path threads = fmt::format("/proc/{}/task", process);
+  const std::filesystem::path own = threads / std::to_string(thread);
+  const auto has_child = [&](const std::filesystem::path& task) {
+    std::ifstream list(task / "children");
+    return task != own && std::find(std::istream_iterator<pid_t>(list), {}, child) !=
+                              std::istream_iterator<pid_t>();
+  };
+  constexpr unsigned kExiting = 4;
+  unsigned flags = 0;
+  return std::ranges::any_of(entries_of(threads), has_child) && stat_from(own, 9) >> flags &&
+         (flags & kExiting) == 0;
+}
+
+pid_t last_pid() {
+  std::string text;
+  std::getline(std::ifstream("/proc/loadavg"), text);
+  pid_t pid = 0;
+  std::istringstream(text.substr(text.rfind(' ') + 1)) >> pid;
+  return pid;
 }
 
 bool is_blocked(pid_t pid) {

@@ -22,6 +22,13 @@ Duration duration_of(uint64_t ticks);
 // In the same ticks. Keep this off the event loop: a process that is stuck in exec blocks it.
 std::optional<uint64_t> started(pid_t pid);
 
+// It is 0 for the first process. This can block likewise.
+std::optional<pid_t> parent(pid_t pid);
+// Whether that thread of the process runs, and another one is the parent of `child`.
+bool is_another_threads(pid_t child, pid_t process, pid_t thread);
+// The number that the newest process or thread was given.
+pid_t last_pid();
+
 // Whether it is in an uninterruptible sleep.
 bool is_blocked(pid_t pid);
 

@@ -57,6 +57,7 @@ class Session {
     std::vector<wire::Decision> unsent;
     Time asked = host_now();
     bool reads_any_device = false;
+    Birth granted;  // No later than any grant in `unsent`.
   };
   struct Grant {
     Generation generation = 0;
@@ -72,10 +73,14 @@ class Session {
     // The client has given it up, and the kernel may still have some of its writes.
     bool ending = false;
     bool offering = false;                        // It is then to be offered, and not released.
+    Offspring offspring;                          // Its `given_up` is set once they are waited for.
     std::vector<std::function<void()>> closings;  // Run when it has ended.
   };
   using Grants = std::multimap<std::string, Grant>;
   using Numbered = std::pair<std::string, uint64_t>;  // A grant's lease and number.
+  // `outlived`: a process that the client started under it ran on after the release.
+  using EndGrant = std::function<void(const std::string& lease, Grant& grant, bool outlived,
+                                      const std::function<void()>& done)>;
   struct OpenOffer {
     Generation generation = 0;
     bool shared = false;
@@ -159,6 +164,11 @@ class Session {
                         const std::function<void()>& done);
   void end_grant(const std::string& lease, const Grant& grant, ImageWrites writes, bool failed,
                  wire::Done& reply, const std::function<void()>& done);
+  void end_unvouched(const std::string& lease, Grant& grant, const std::function<void()>& done);
+  void end_with_children(const wire::Children& children, const std::vector<Numbered>& grants,
+                         const EndGrant& end, const std::function<void()>& step_done);
+  void end_after_offspring(const std::vector<Numbered>& grants, const Offspring& offspring,
+                           const EndGrant& end, const std::function<void()>& done);
   void resume_releases();
   static std::function<void()> with_closings(const Grant& grant, std::function<void()> done);
   Grants::iterator find_grant(const std::string& lease, uint64_t number);

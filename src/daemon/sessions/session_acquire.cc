@@ -134,6 +134,9 @@ void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
   made.has_image = has_image(asked.image_disks);
   made.image_disks = asked.image_disks.value_or(~DiskSet());
   claim_mounts(lease, made, read_clock(CLOCK_MONOTONIC), device);
+  // The client hears of it later, so one look serves all the grants of a reply.
+  if (acquires_[id].unsent.empty()) acquires_[id].granted = Birth::now();
+  made.offspring.granted = acquires_[id].granted;
   made.has_value = !asked.value.empty();
   note_grant(lease, held_.emplace(lease, made)->second);
   // The offer of a share stands beside new shares, and only a take-back ends it.

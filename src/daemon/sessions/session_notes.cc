@@ -49,7 +49,9 @@ void Session::note_grant(const std::string& lease, const Grant& grant) {
   host_.notebook().put(Kind::kGrant, numbered(key_, grant.number), lease, grant.generation,
                        grant.request, grant.index, grant.shared, grant.number, grant.has_image,
                        grant.ending, grant.offering, grant.has_value, grant.image_disks,
-                       claim.since, claim.device);
+                       claim.since, claim.device, grant.offspring.granted.ticks,
+                       grant.offspring.granted.pid, grant.offspring.given_up.ticks,
+                       grant.offspring.given_up.pid, grant.offspring.thread);
   if (!noted_) note_client();
 }
 
@@ -90,7 +92,8 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
     own_mounts::Claim claim;
     note.get(lease, grant.generation, grant.request, grant.index, grant.shared, grant.number,
              grant.has_image, grant.ending, grant.offering, grant.has_value, grant.image_disks,
-             claim.since, claim.device);
+             claim.since, claim.device, grant.offspring.granted.ticks, grant.offspring.granted.pid,
+             grant.offspring.given_up.ticks, grant.offspring.given_up.pid, grant.offspring.thread);
     claim_mounts(lease, grant, claim.since, claim.device);
     grants_made_ = grant.number;
     host_.claim({lease, grant.generation});

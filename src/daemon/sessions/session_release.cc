@@ -36,22 +36,31 @@ void Session::handle(wire::Release& request) {
       .holder = request.writes_ended ? LateWrites::Holder::kRunning : LateWrites::Holder::kFailed,
       .written = request.written.value_or(wire::Written()),
       .may_run = true};
+  const bool wrote = request.written.has_value();
+  const auto end = [this, scope, writes, wrote, reply](const std::string& lease, Grant& grant,
+                                                       bool outlived, const auto& done) {
+    if (outlived) return end_unvouched(lease, grant, done);
+    const bool waits =
+        grant.has_image && (writes == ImageWrites::kAborted || (wrote && !grant.shared));
+    end_after_kernel(lease, grant, waits ? std::optional(scope) : std::nullopt, writes, reply,
+                     done);
+  };
+  std::vector<Numbered> with_children;
   for (size_t place = 0; const std::string& lease : request.leases) {
     Grant* const grant = next_to_end(lease, request.origins, place++);
     if (grant == nullptr) {
       step_done();
-      continue;
-    }
-    const bool wrote =
-        grant->has_image && (!request.writes_ended || (request.written && !grant->shared));
-    if (grant->claim) {
-      end_after_kernel(lease, *grant, wrote ? std::optional(scope) : std::nullopt, writes, reply,
-                       step_done);
+    } else if (request.children) {
+      grant->ending = true;
+      with_children.emplace_back(lease, grant->number);
+    } else if (grant->claim) {
+      end(lease, *grant, false, step_done);
     } else {
       give_up(lease);
       release_now(lease, writes, *reply, step_done);
     }
   }
+  if (!with_children.empty()) end_with_children(*request.children, with_children, end, step_done);
   for (const std::string& lease : request.offers) close_offer(lease, step_done);
   note_client();
   step_done();
@@ -235,13 +244,26 @@ void Session::end_grant(const std::string& lease, const Grant& grant, ImageWrite
 
 // Those that an earlier daemon began. What their holders said of their writes is not kept.
 void Session::resume_releases() {
-  const Scope scope{.may_run = true};
+  const auto end = [this](const std::string& lease, Grant& grant, bool, const auto& done) {
+    end_unvouched(lease, grant, done);
+  };
   for (auto& [lease, grant] : held_) {
     if (!grant.ending) continue;
-    end_after_kernel(lease, grant,
-                     grant.has_image || !grant.claim ? std::optional(scope) : std::nullopt,
-                     ImageWrites::kAborted, std::make_shared<wire::Done>(), [] {});
+    if (grant.offspring.given_up.ticks == 0) {
+      end_unvouched(lease, grant, [] {});
+    } else {
+      end_after_offspring({{lease, grant.number}}, Offspring(grant.offspring), end, [] {});
+    }
   }
+}
+
+// Nobody has said anything of its writes, so it waits for them all, and for a drain.
+void Session::end_unvouched(const std::string& lease, Grant& grant,
+                            const std::function<void()>& done) {
+  const Scope scope{.may_run = true};
+  end_after_kernel(lease, grant,
+                   grant.has_image || !grant.claim ? std::optional(scope) : std::nullopt,
+                   ImageWrites::kAborted, std::make_shared<wire::Done>(), done);
 }
 
 // A caller does not say which share it means, so all count as having each one's image disks, and

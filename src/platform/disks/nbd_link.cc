@@ -7,6 +7,7 @@
 
 #include <cstring>
 
+#include "platform/disks/request_limits.h"
 #include "platform/disks/slot_format.h"
 
 namespace tenure {
@@ -47,27 +48,43 @@ size_t NbdLink::block_bytes() const {
   return std::max<int64_t>(nbd_get_block_size(nbd_, LIBNBD_SIZE_MINIMUM), kSectorBytes);
 }
 
+// In whole slots, as those are atomic too.
+size_t NbdLink::most_bytes() const {
+  const int64_t stated = nbd_get_block_size(nbd_, LIBNBD_SIZE_MAXIMUM);
+  return stated > 0 ? stated / kWideSlotBytes * kWideSlotBytes : kMostRequestBytes;
+}
+
+void NbdLink::end_part(Sent& sent) {
+  if (--sent.parts == 0) finished_.splice(finished_.end(), sent_, sent.place);
+}
+
 void NbdLink::send(NbdRequest request) {
   Sent& sent = sent_.emplace_back(Sent{.request = std::move(request), .link = this});
   sent.place = std::prev(sent_.end());
   if (broken_) return;
   if (cut_watch_) cut_watch_->on_request();
 
+  const bool writes = sent.request.data != nullptr;
+  const std::shared_ptr<Bytes> room =
+      writes ? nullptr : pool_.take(sent.request.read_sectors * kSectorBytes);
+  if (room) sent.request.data = room;
+
+  // Only a sector is atomic, so a request may go in parts.
+  const Bytes& data = *sent.request.data;
+  const size_t most = most_bytes();
   const nbd_completion_callback completion{.callback = on_completion, .user_data = &sent};
-  const uint64_t offset = sent.request.first * kSectorBytes;
-  int64_t cookie = 0;
-  if (const Buffer& data = sent.request.data) {
-    cookie =
-        nbd_aio_pwrite(nbd_, data->data(), data->size(), offset, completion, LIBNBD_CMD_FLAG_FUA);
-  } else {
-    const std::shared_ptr<Bytes> bytes = pool_.take(sent.request.read_sectors * kSectorBytes);
-    sent.request.data = bytes;
-    cookie = nbd_aio_pread(nbd_, bytes->data(), bytes->size(), offset, completion, 0);
-  }
-  note(0);
-  if (cookie < 0 && !broken_) {  // libnbd refused it.
-    sent.error = last_error();
-    finished_.splice(finished_.end(), sent_, sent.place);
+  sent.parts = (data.size() + most - 1) / most;
+  for (size_t start = 0; start < data.size() && !broken_; start += most) {
+    const size_t bytes = std::min(most, data.size() - start);
+    const uint64_t offset = sent.request.first * kSectorBytes + start;
+    const int64_t cookie =
+        writes ? nbd_aio_pwrite(nbd_, &data[start], bytes, offset, completion, LIBNBD_CMD_FLAG_FUA)
+               : nbd_aio_pread(nbd_, &(*room)[start], bytes, offset, completion, 0);
+    note(0);
+    if (cookie < 0 && !broken_) {  // libnbd refused it.
+      sent.error = last_error();
+      end_part(sent);
+    }
   }
   if (broken_ || !finished_.empty()) return report_later_.set(kLongAgo);
   watch();
@@ -95,7 +112,7 @@ int NbdLink::on_completion(void* user_data, int* error) {
   // A server that says this is waiting for us to hang up.
   if (*error == ESHUTDOWN) link.broken_ = "the server is shutting down";
   if (*error != 0) sent.error = std::strerror(*error);
-  link.finished_.splice(link.finished_.end(), link.sent_, sent.place);
+  link.end_part(sent);
   if (link.cut_watch_) link.cut_watch_->on_answer(!link.sent_.empty());
   return 1;  // Retires the command.
 }
@@ -132,6 +149,8 @@ Result<> NbdLink::check_server() const {
     return failure("the server's least block size is {} bytes, and at most {} will do",
                    block_bytes(), kWideSlotBytes);
   }
+  if (most_bytes() == 0)
+    return failure("the server's largest request must be at least {} bytes", kWideSlotBytes);
   if (size() * kSectorBytes < least_slot_bytes(block_bytes()))
     return failure("the export is smaller than a sector");
   if (read_only_) return {};

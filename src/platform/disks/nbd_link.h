@@ -58,11 +58,14 @@ class NbdLink {
     NbdRequest request;
     NbdLink* link = nullptr;
     std::list<Sent>::iterator place;
+    size_t parts = 0;  // Those that are unanswered.
     std::string error;
   };
 
   static int on_completion(void* sent, int* error);
 
+  size_t most_bytes() const;
+  void end_part(Sent& sent);
   Result<> connect(const std::string& uri);
   Result<> check_server() const;
   void watch();

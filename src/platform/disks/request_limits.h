@@ -5,7 +5,7 @@
 
 namespace tenure {
 
-inline constexpr size_t kMostRequestBytes = 32 << 20;  // What every NBD server takes.
+inline constexpr size_t kMostRequestBytes = 32 << 20;  // Unless an NBD server states less.
 
 // Whether a disk of `size` sectors can take this read or write.
 inline Result<> check_request(SectorNo first, size_t bytes, SectorNo size) {

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "tenure/client.h"
+
+namespace tenure {
+
+// Gives up a grant at the end of a scope. The lease then stays held until each process that was
+// started under it has ended, but the destructor does not wait for that. After an exception the
+// image's disks drain too. The client must outlive it.
+class Guard {
+ public:
+  Guard(Client& client, std::string lease, uint64_t generation)
+      : client_(client), lease_(std::move(lease)), generation_(generation) {}
+  Guard(const Guard&) = delete;
+  Guard& operator=(const Guard&) = delete;
+  // It does nothing if the grant has been released, and closes it if it is on offer.
+  ~Guard();
+
+ private:
+  Client& client_;
+  std::string lease_;
+  uint64_t generation_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,34 @@
+#pragma once
+
+// The processes that a holder has started under one grant.
+
+#include <sys/types.h>
+
+#include <cstdint>
+
+namespace tenure {
+
+// A place in the order in which this host's processes began. Linux dates them only to 10 ms, so the
+// last process ID that it had given out tells those of one tick apart.
+struct Birth {
+  static Birth now();
+
+  bool is_before(const Birth& other) const;
+
+  uint64_t ticks = 0;
+  pid_t pid = 0;
+};
+
+struct Offspring {
+  // Whether that descendant of the holder is one of them. True if it has just gone, as it may have
+  // left a child. Keep this off the event loop, like procfs::started.
+  bool include(pid_t holder, pid_t descendant) const;
+
+  Birth granted;
+  Birth given_up;
+  // If set, what the holder's other threads have started, and are still the ancestors of, is left
+  // out: those threads work under other leases.
+  pid_t thread = 0;
+};
+
+}  // namespace tenure

@@ -1,0 +1,150 @@
+"""The end of a scope, or a failure, frees a lease only once what was started under it has ended."""
+
+import inspect
+import subprocess
+
+import pytest
+from conftest import ROOT
+from small_cluster import PATIENCE, eventually
+
+# Each writer runs until its input closes. `kept` looks from the other host, and then ends it.
+PRELUDE = """
+import subprocess
+from contextlib import suppress
+from small_cluster import eventually
+other = tenure.Client(sys.argv[1])
+def writer():
+    return subprocess.Popen(["cat"], stdin=subprocess.PIPE)
+def orphan():
+    shell = subprocess.Popen(["sh", "-c", "exec 3<&0; cat <&3 & exit"],
+                             stdin=subprocess.PIPE)
+    shell.wait()
+    return shell
+def free(name): return other.who_holds([name])[0].free
+def kept(name, process):
+    [state] = client.who_holds([name])
+    assert "which its holder started" in state.waits_for and not free(name), state
+    process.stdin.close()
+    other.acquire(name, wait=60).release()
+    process.wait()
+"""
+
+
+def start(python, hosts, code):
+    prelude = f"sys.path.append({str(ROOT / 'tests')!r})" + PRELUDE
+    return python(hosts[0], prelude + inspect.cleandoc(code), hosts[1].socket)
+
+
+def check(python, hosts, code):
+    assert start(python, hosts, code).wait(3 * PATIENCE) == 0
+
+
+@pytest.mark.parametrize("ending", ["pass", "raise KeyError"])
+@pytest.mark.parametrize("starts", ["writer", "orphan"])
+def test_a_process_that_outlives_its_block_keeps_the_lease(python, hosts, starts, ending):
+    check(python, hosts, f"""
+        with client.acquire("leader"):
+            with suppress(KeyError), client.acquire("vm"):
+                process = {starts}()
+                {ending}
+            kept("vm", process)
+        """)
+
+
+def test_so_does_one_whose_lease_is_released_while_an_exception_unwinds(python, hosts):
+    check(python, hosts, """
+        with suppress(KeyError):
+            lease = client.acquire("vm", image_disks=[])
+            try:
+                process = orphan()
+                raise KeyError
+            finally:
+                lease.release()
+        kept("vm", process)
+        """)
+
+
+def test_so_does_one_whose_thread_has_ended(python, hosts):
+    check(python, hosts, """
+        def work():
+            with client.acquire("vm"):
+                processes.extend([writer(), writer()])
+        processes, thread = [], threading.Thread(target=work)
+        with client.acquire("leader"):
+            thread.start()
+            thread.join()
+            def waits_for(): return client.who_holds(["vm"])[0].waits_for
+            processes.sort(key=lambda process: f" {process.pid}," not in waits_for())
+            processes[0].communicate()
+            eventually(lambda: f" {processes[1].pid}," in waits_for())
+            kept("vm", processes[1])
+        """)
+
+
+def test_processes_of_other_times_and_threads_keep_nothing(python, hosts):
+    check(python, hosts, """
+        def work():
+            with client.acquire("b"):
+                process = writer()
+                started.set()
+                finished.wait()
+                process.communicate()
+        started, finished = threading.Event(), threading.Event()
+        thread = threading.Thread(target=work)
+        client.acquire("first").release()
+        older = writer()
+        with client.acquire("a"):
+            subprocess.run(["true"])
+            thread.start()
+            started.wait()
+        assert free("a")
+        finished.set()
+        thread.join()
+
+        with client.acquire("a"):
+            process = writer()
+        later = writer()
+        kept("a", process)
+        older.communicate(), later.communicate()
+        """)
+
+
+def test_a_call_of_release_is_the_callers_word_while_a_process_may_serve_another_lease(
+        python, hosts):
+    check(python, hosts, """
+        client.acquire_all(["a", "b"])
+        guest_of_b = writer()
+        client.release(["a"], aborted=True)
+        assert free("a")
+        client.release(["b"])
+        assert free("b")
+        guest_of_b.communicate()
+        """)
+
+
+def test_a_restarted_daemon_goes_on_waiting(python, hosts):
+    program = start(python, hosts, """
+        with client.acquire("vm"):
+            process = writer()
+        print("left")
+        input()
+        eventually(lambda: "started" in client.who_holds(["vm"])[0].waits_for)
+        kept("vm", process)
+        """)
+    assert program.stdout.readline() == "left\n"
+    assert hosts[0].tenure("restart").returncode == 0
+    program.communicate("\n", timeout=3 * PATIENCE)
+    assert program.returncode == 0
+
+
+@pytest.mark.parametrize("how", ["guard", "throw"])
+def test_a_scope_in_cpp_ends_likewise(cluster, hosts, bin_dir, how):
+    program = cluster.start(bin_dir.parent / "tests/scope_client", how, env=hosts[0].environment,
+                            stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert program.stdout.readline() == "left\n"
+    assert "which its holder started" in hosts[0].tenure("who", "vm").stdout
+    assert not hosts[1].gets("vm")
+    program.stdin.write("\n")
+    program.stdin.flush()
+    eventually(lambda: hosts[1].gets("vm"))
+    assert program.poll() is None
