@@ -2,10 +2,13 @@
 
 import inspect
 import subprocess
+import sys
 
 import pytest
 from conftest import ROOT
 from small_cluster import PATIENCE, eventually
+from test_escapes import needs_cgroups
+from test_holders import assert_held_until_killed
 
 # Each writer runs until its input closes. `kept` looks from the other host, and then ends it.
 PRELUDE = """
@@ -135,6 +138,22 @@ def test_a_restarted_daemon_goes_on_waiting(python, hosts):
     assert hosts[0].tenure("restart").returncode == 0
     program.communicate("\n", timeout=3 * PATIENCE)
     assert program.returncode == 0
+
+
+@needs_cgroups
+def test_a_worker_that_is_older_than_the_connection_keeps_a_dead_holders_lease(
+        cluster, hosts, python_path):
+    code = """if True:
+        import os, time, tenure
+        if (worker := os.fork()) != 0:
+            tenure.Client().acquire("vm", image_disks=[])
+            print(worker, flush=True)
+        time.sleep(600)"""
+    holder = cluster.start(sys.executable, "-c", code, stdout=subprocess.PIPE,
+                           env={**hosts[0].environment, "PYTHONPATH": str(python_path)})
+    worker = cluster.adopt(holder.stdout.readline())
+    holder.kill()
+    assert_held_until_killed(hosts[1], worker)
 
 
 @pytest.mark.parametrize("how", ["guard", "throw"])

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 1
-- **Test:** `test_a_process_that_outlives_its_block_keeps_the_lease`, `test_so_does_one_whose_lease_is_released_while_an_exception_unwinds`, `test_so_does_one_whose_thread_has_ended`, `test_a_restarted_daemon_goes_on_waiting`, `test_a_scope_in_cpp_ends_likewise` in `tests/test_scopes.py`
+- **Test:** `test_a_process_that_outlives_its_block_keeps_the_lease`, `test_so_does_one_whose_lease_is_released_while_an_exception_unwinds`, `test_so_does_one_whose_thread_has_ended`, `test_a_restarted_daemon_goes_on_waiting`, `test_a_worker_that_is_older_than_the_connection_keeps_a_dead_holders_lease`, `test_a_scope_in_cpp_ends_likewise` in `tests/test_scopes.py`
 - **Found by:** the review of release 0.3.0
 
 ## How it showed
@@ -26,6 +26,9 @@ Nothing tells which of a program's leases a process serves. These were weighed:
 | Kill what is left | It may be another lease's guest. |
 
 So a scope lays claim to all that its thread started and to every orphan, and a plain release stays the caller's word.
+
+A pool of workers that was forked before the connection had neither the mark nor the cgroup, so even a crash freed the lease under it. Older children that run the holder's own program now join its cgroup.
+Others do not: they may be the jobs of a shell that became the holder by `exec`.
 
 ## Cost
 

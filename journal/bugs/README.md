@@ -27,7 +27,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H3](H3.md) | 1 | fixed | A disk counts as caught up while a running host's area is on one disk only | `StaleDisk.ARunningHostWhoseAreaIsLostEverywhereKeepsItsLeases` in `tools/sim/stories/audits_test.cc` |
 | [H6](H6.md) | 1 | fixed | Blind trust skips a drain unless another host posts in time | `BlindTrust.WaitsUntilAHostThatReachesEveryDiskHasAudited`, `MuteWitness.CostsNoDrain`, `BlindFleet.PassesItsBlindnessOnWithItsVouchers` in `tools/sim/stories/blind_witnesses_test.cc` |
 | [H33](H33.md) | 1 | fixed | Judges leave a verdict to each other, and a dead host's leases never move | `SlowSecondDisk.KeepsNoDeadHostsLease`, `LoneWitnessesOfAFleet.TakeADeadHostsLease`, `LoneWitnessesOfAFleet.GiveNoVerdictWhileAPeerHearsMore` in `tools/sim/stories/lone_witnesses_test.cc` |
-| [K1](K1.md) | 1 | fixed | A child that outlives Python's `with` block writes beside the next holder | `test_a_process_that_outlives_its_block_keeps_the_lease`, `test_so_does_one_whose_lease_is_released_while_an_exception_unwinds`, `test_so_does_one_whose_thread_has_ended`, `test_a_restarted_daemon_goes_on_waiting`, `test_a_scope_in_cpp_ends_likewise` in `tests/test_scopes.py` |
+| [K1](K1.md) | 1 | fixed | A child that outlives Python's `with` block writes beside the next holder | `test_a_process_that_outlives_its_block_keeps_the_lease`, `test_so_does_one_whose_lease_is_released_while_an_exception_unwinds`, `test_so_does_one_whose_thread_has_ended`, `test_a_restarted_daemon_goes_on_waiting`, `test_a_worker_that_is_older_than_the_connection_keeps_a_dead_holders_lease`, `test_a_scope_in_cpp_ends_likewise` in `tests/test_scopes.py` |
 | [L1](L1.md) | 1 | fixed | `tenure maintain` runs over a live host whose pulse it cannot read | `BlindMaintenance.OfOneDiskIsRefusedWhileAHostsPulseCannotBeRead`, `BlindMaintenance.OfThreeDisksIsRefusedWhileAHostsPulseCannotBeRead`, `BlindMaintenance.IsRefusedIfThePulseBecomesUnreadableDuringItsWatch`, `BlindMaintenance.MendsAnUnreadablePulseOnTheOnlyDisk` in `tools/sim/stories/blind_maintenance_test.cc` |
 | [L2](L2.md) | 1 | fixed | `tenure maintain` lets a generation fall | `BlindMaintenance.ExceedsAGenerationThatOnlyABadRecordAndItsPulseHad`, `BlindMaintenance.ExceedsAGenerationThatOnlyADiskThatIsLeftOutHas` in `tools/sim/stories/blind_maintenance_test.cc` |
 | [L5](L5.md) | 1 | fixed | The daemon aborts if its host expires between two looks at the clock | `ExpiryBetweenLooks.DoesNotCrashTheDaemon` in `tools/sim/stories/expiry_between_looks_test.cc` |

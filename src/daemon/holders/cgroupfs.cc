@@ -105,7 +105,8 @@ bool round_up(const Path& hierarchy, const Path& cgroup, const std::set<pid_t>& 
   std::vector<pid_t> tree{holder_of(cgroup)};
   for (size_t next = 0; next < tree.size(); ++next) {
     for (const pid_t child : procfs::children(tree[next]).value_or(std::set<pid_t>())) {
-      if (older.contains(child) || tree.size() == kMostProcesses) continue;
+      const bool is_a_stranger = older.contains(child) && !procfs::same_program(child, tree[0]);
+      if (is_a_stranger || tree.size() == kMostProcesses) continue;
       tree.push_back(child);
       if (cgroup_of(hierarchy, child) != cgroup.parent_path()) continue;
       moved |= write_number(cgroup / "cgroup.procs", child) == 0;

@@ -24,8 +24,9 @@ using Path = std::filesystem::path;
 // Empty if none is mounted.
 Path find_hierarchy();
 
-// Moves a process into a cgroup of its own, and then what it has forked meanwhile. That leaves out
-// its `older` children, or all of them if that is unset. The result is empty if it has exited.
+// Moves a process into a cgroup of its own, and then what it has forked meanwhile. Of its `older`
+// children it takes only those that run the same program, as a pool of workers does. If that is
+// unset it takes no child. The result is empty if it has exited.
 Result<Path> enclose(const Path& hierarchy, pid_t pid, const std::optional<std::set<pid_t>>& older);
 
 // Whether the process that it is named for is in it.

@@ -92,6 +92,16 @@ bool is_another_threads(pid_t child, pid_t process, pid_t thread) {
          (flags & kExiting) == 0;
 }
 
+// By path, since a look at the file itself could wait for its server.
+bool same_program(pid_t one, pid_t other) {
+  const auto program = [](pid_t pid) {
+    std::error_code gone;
+    return std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), gone);
+  };
+  const std::filesystem::path first = program(one);
+  return !first.empty() && first == program(other);
+}
+
 pid_t last_pid() {
   std::string text;
   std::getline(std::ifstream("/proc/loadavg"), text);

@@ -26,6 +26,7 @@ std::optional<uint64_t> started(pid_t pid);
 std::optional<pid_t> parent(pid_t pid);
 // Whether that thread of the process runs, and another one is the parent of `child`.
 bool is_another_threads(pid_t child, pid_t process, pid_t thread);
+bool same_program(pid_t one, pid_t other);
 // The number that the newest process or thread was given.
 pid_t last_pid();
 
