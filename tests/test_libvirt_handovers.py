@@ -49,7 +49,7 @@ def test_an_offer_opens_only_once_the_source_has_drained(cluster, hosts, start, 
 
 def test_a_destination_drains_too_before_its_guest_runs(cluster, hosts, start,  # noqa: F811
                                                         launch):  # noqa: F811
-    """The offer may be an earlier release's, or QEMU may have resumed by itself since."""
+    """QEMU may have resumed by itself since the offer."""
     alpha, beta = hosts
     source = start(alpha, resource("vm"))
     source.pause()
@@ -86,22 +86,6 @@ def test_a_source_that_ends_and_cannot_drain_still_offers(cluster, hosts, start)
         taker.send("acquire", 1, [["guests/vm", [0], generation]], 2 * PATIENCE * 10**6)
         source.destroy()
         assert taker.receive()[3][0][1] > generation
-
-
-def test_a_source_that_cannot_drain_offers_nothing_beside_a_host_that_may_not_check(
-        cluster, start):  # noqa: F811
-    """Until its second renewal, a host's pulses are those of release 0.2.0."""
-    cluster.format("--renew", "120", "--fence", "600")
-    alpha, beta = cluster.join("alpha", "beta")
-    source = start(alpha, resource("vm"))
-    taker = RawClient(beta.socket)
-    taker.socket.settimeout(3 * PATIENCE)
-    with image_array_stalled(cluster):
-        source.pause()
-        generation = int(source.state.split(b"=")[1])
-        taker.send("acquire", 1, [["guests/vm", [0], generation]], PATIENCE * 10**6)
-        source.destroy()
-        assert taker.receive()[3][0][1] == 0
 
 
 def test_a_guest_resumes_with_no_drain_but_a_waiting_destination_never_runs(cluster, hosts):

@@ -100,7 +100,6 @@ def test_a_killed_daemon_resumes_and_its_client_releases(hosts):
 
 @pytest.mark.parametrize("fault, cause", [
     ("other program", "could not take over"),
-    ("older release", "of release 0.2"),
     ("no program", "cannot run"),
     ("bad settings", "tenure.toml"),
     ("other disks", "cluster"),
@@ -111,11 +110,6 @@ def test_a_restart_that_would_not_resume_is_refused(cluster, installed, fault, c
     holder = host.hold("vm")
     if fault == "other program":
         install(host, "/bin/true")
-    elif fault == "older release":
-        older = host.folder / "older"
-        older.write_text("#!/bin/sh\necho could succeed\n")
-        older.chmod(0o755)
-        install(host, older)
     elif fault == "no program":
         host.program.unlink()
     elif fault == "bad settings":

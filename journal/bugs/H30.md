@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 4
-- **Test:** `SlowReloads.GrantAgainAsSoonAsTheLastReleaseDid` in `tools/sim/stories/slow_reloads_test.cc`
+- **Test:** `SlowReloads.GrantAgainSoon` in `tools/sim/stories/slow_reloads_test.cc`
 - **Found by:** a tester of the core
 
 ## How it showed

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 4
-- **Test:** `SlowJoins.LeaveRoomForAHostOfTheLastRelease` in `tools/sim/stories/slow_joins_test.cc`
+- **Test:** `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py`
 - **Found by:** a review of T93's fix
 
 ## How it showed
@@ -20,3 +20,7 @@ It is taken to use those that acknowledged its last pulse, which 0.2.0 does say.
 ## Cost
 
 Beside such a host, joiners keep to the window, as they do beside one of this release.
+
+## Since
+
+It needed a peer of 0.2.0, and no such host can use [disk format 3](../disk-format-3.md). So the fix and its story are gone.

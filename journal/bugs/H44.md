@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 2
-- **Test:** `ClaimantsBesideTheLastRelease.AreDrainedByTheirJudge`, `ClaimantsBesideTheLastRelease.AreDrainedByANewHost` in `tools/sim/stories/outranked_claimants_test.cc`
+- **Test:** `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py`
 - **Found by:** the work on H32
 
 ## How it showed
@@ -20,3 +20,7 @@ They take only drains that come with the flag too. A reader that sees the tagged
 ## Cost
 
 If a daemon of 0.2.0 has judged a blind claimant, or rewritten its notice, the drain checks may be made again. Until then that host's leases wait for them. [H53](H53.md) is the same once the ID is used again.
+
+## Since
+
+It needed a peer of 0.2.0, and no such host can use [disk format 3](../disk-format-3.md). So the fix and its story are gone.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 2
-- **Test:** `SucceededClaimants.AreDrainedBesideTheLastRelease` in `tools/sim/stories/outranked_claimants_test.cc`
+- **Test:** `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py`
 - **Found by:** the work on H44
 
 ## How it showed
@@ -22,3 +22,7 @@ First, readers were made to set the flag for any copy of Y's record that they se
 ## Cost
 
 See H57.
+
+## Since
+
+It needed a peer of 0.2.0, and no such host can use [disk format 3](../disk-format-3.md). So the fix and its story are gone.

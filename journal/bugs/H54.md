@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 3
-- **Test:** `RollingArrays.OpenNoDisputeIfTheNextHolderRanTheLastRelease`, `RollingArrays.OpenNoDisputeAfterManyBlindClaims`, `LateRecords.OpenNoDisputeIfEveryHostStopsAsTheyLand` in `tools/sim/open_bugs/needless_disputes_test.cc`
+- **Test:** `RollingArrays.OpenNoDisputeAfterManyBlindClaims`, `LateRecords.OpenNoDisputeIfEveryHostStopsAsTheyLand` in `tools/sim/open_bugs/needless_disputes_test.cc`
 - **Found by:** the work on T96 and H34
-- **Known issue:** After a host that joined while an array was down has ended, a join or reload can grant nothing for a fence time, and status from the disks is `unavailable`. That takes a second array down, and a next holder of its ID that ran 0.2.0 or over 16 such joins; or its last write landing after its verdict, just as every host that knew of that goes down. Wait, or start a host with the ID that the message names.
+- **Known issue:** After a host that joined while an array was down has ended, a join or reload can grant nothing for a fence time, and status from the disks is `unavailable`. That takes a second array down, and over 16 such joins under its ID; or its last write landing after its verdict, just as every host that knew of that goes down. Wait, or start a host with the ID that the message names.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_a_wait_that_is_shorter_than_a_read_still_hears_of_a_change` in `tests/test_watches.py`; `Codec.TakesAWatchAsTheLastReleaseSendsIt` in `src/wire/codec_test.cc`
+- **Test:** `test_a_wait_that_is_shorter_than_a_read_still_hears_of_a_change` in `tests/test_watches.py`; `Codec.TakesAWatchThatLacksItsLastField` in `src/wire/codec_test.cc`
 - **Found by:** a tester of the clients
 
 ## How it showed

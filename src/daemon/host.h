@@ -73,7 +73,6 @@ class Host {
     return node_.close_offer(lease, generation, std::move(done));
   }
   DiskSet drain_since(Time time, DiskSet wanted) { return node_.drain_since(time, wanted); }
-  bool peers_check_handovers(Time since) { return node_.peers_check_handovers(since); }
   // The cluster's least time for a drain check. Unset until the host has joined.
   std::optional<Duration> drain();
 

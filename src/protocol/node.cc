@@ -10,7 +10,6 @@
 #include "protocol/requests/leases.h"
 #include "protocol/requests/status.h"
 #include "protocol/trust/admission.h"
-#include "protocol/trust/peer_releases.h"
 
 namespace tenure {
 namespace {
@@ -99,12 +98,6 @@ class Node::Impl {
 
   std::vector<HostStatus> hosts() const {
     return roster_ ? roster_->hosts() : std::vector<HostStatus>();
-  }
-
-  bool peers_check_handovers(Time since) {
-    if (!member_ || ended_) return false;
-    if (!releases_) releases_.emplace(disks_, *roster_, member_->id());
-    return releases_->all_newer_since(since);
   }
 
   Task<Buffer> read(size_t disk, Range range) { return disks_[disk].read(range, Lane::kHint); }
@@ -369,7 +362,6 @@ class Node::Impl {
   std::optional<Joiner> joiner_;
   std::unique_ptr<Membership> member_;
   std::optional<FailureDetector> detector_;
-  std::optional<PeerReleases> releases_;
 
   Leases leases_{disks_, [this] { return obstacle(); }, config_.check_sessions};
   Tasks life_;
@@ -457,8 +449,6 @@ std::vector<HostStatus> Node::hosts() const { return impl_->hosts(); }
 DiskSet Node::drain_since(Time time, DiskSet wanted) {
   return impl_->disks().drain_since(time, wanted);
 }
-
-bool Node::peers_check_handovers(Time since) { return impl_->peers_check_handovers(since); }
 
 Task<Buffer> Node::read(size_t disk, Range range) { return impl_->read(disk, range); }
 

@@ -93,9 +93,6 @@ class Node {
 
   // Starts drain checks on those of `wanted` that have not drained since `time`, and returns them.
   DiskSet drain_since(Time time, DiskSet wanted);
-  // Whether it has seen since then that no live host runs release 0.2.0, whose guests take an offer
-  // with no drain check. If not, it looks again.
-  bool peers_check_handovers(Time since);
 
   // Changes the value of a lease that this host holds alone. `done` runs once it is on a majority.
   Result<> publish(const std::string& lease, const std::string& value, std::function<void()> done);

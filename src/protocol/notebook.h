@@ -20,7 +20,7 @@ class Notebook {
  public:
   // An upgraded daemon reads its predecessor's notes. A new kind of note, or a field at the end of
   // one, needs no new format if older daemons may ignore it.
-  static constexpr uint32_t kFormat = 2;
+  static constexpr uint32_t kFormat = 3;
 
   enum class Kind : char {
     kMember = 'm',     // The cluster and the host ID. Without it, nothing is held.

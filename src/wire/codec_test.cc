@@ -28,7 +28,7 @@ TEST(Codec, HelloKeepsItsBytes) {
   EXPECT_EQ(std::get<Hello>(**decode(frame("\x00\x91\x01"s))).version, 1);
 }
 
-TEST(Codec, TakesAWatchAsTheLastReleaseSendsIt) {
+TEST(Codec, TakesAWatchThatLacksItsLastField) {
   std::string bytes;
   encode(Watch{7, "a", 9, "b"}, bytes);
   const std::string kind = bytes.substr(frame("").size(), 1);

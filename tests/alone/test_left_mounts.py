@@ -435,7 +435,7 @@ def test_a_mount_keeps_its_lease_though_another_holder_opens_its_device(hosts, v
 
 
 def test_a_holder_from_a_daemon_that_kept_no_ledger_gets_one(hosts, volume, python):
-    """Its cgroup is replaced by one such as release 0.2.0 makes."""
+    """Its cgroup is replaced by one such as a daemon leaves if it dies before the ledger."""
     alpha, beta = hosts
     program = python(alpha, f"""
         lease = client.acquire("vm")

@@ -53,7 +53,7 @@ Path cgroup_of(const Path& hierarchy, pid_t pid) {
 
 Path folder_of_twins() { return find_hierarchy() / "tenure-ledgers"; }
 
-// It lacks the prefix, or a daemon of release 0.2.0 would remove it for being empty.
+// It lacks the prefix, so that it is never taken for a holder's.
 Path twin_of(const Path& cgroup) {
   return folder_of_twins() / cgroup.filename().string().substr(kPrefix.size());
 }

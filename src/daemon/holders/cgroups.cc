@@ -86,7 +86,7 @@ void Cgroups::Enclosure::adopt(pid_t pid) {
   });
 }
 
-// Release 0.2.0 kept none.
+// The last daemon may have died after it made the cgroup, and before it began the ledger.
 IoThreads::Work Cgroups::Enclosure::start_ledger() {
   return [this, &owner = owner_, paths = paths_, alive = lifetime_.watch()]() -> Then {
     // Any other is that of an earlier process with the same number.

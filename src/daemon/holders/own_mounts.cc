@@ -15,9 +15,6 @@ Duration time_in(const std::map<dev_t, Duration>& times, dev_t device) {
   return times.contains(device) ? times.at(device) : Duration();
 }
 
-// Release 0.2.0 noted no time with a grant.
-Duration start_of(const Claim& claim) { return std::max(claim.since, Duration(1)); }
-
 bool names(const Claim& claim, dev_t device) {
   return block_devices::number_within_dev(claim.device) == device;
 }
@@ -38,16 +35,15 @@ bool is_within(const Claim& inner, const Claim& outer) {
 
 // A read-only mount opens its device only for reading, and is made writable with no other open.
 bool has_used(const ledger::Entries& own, const Claim& claim, dev_t device) {
-  return time_in(own.opened, device) >= start_of(claim) ||
-         time_in(own.read, device) >= start_of(claim);
+  return time_in(own.opened, device) >= claim.since || time_in(own.read, device) >= claim.since;
 }
 
 // One with no serial number may have been mounted afresh while the daemon was not looking.
 bool may_be_newer(const ledger::Entries& own, const Claim& claim, dev_t device,
                   const FileSystem& file_system) {
-  if (own.last_without(device, file_system) >= start_of(claim)) return true;
+  if (own.last_without(device, file_system) >= claim.since) return true;
   if (file_system.serial != 0) return false;
-  return time_in(own.opened, device) >= start_of(claim) || covers(claim, device) ||
+  return time_in(own.opened, device) >= claim.since || covers(claim, device) ||
          (!file_system.writable && has_used(own, claim, device) &&
           !block_devices::is_package(device));
 }
@@ -148,8 +144,8 @@ bool Judge::is_under_another(const Claim& claim, dev_t device, const FileSystem&
     if (!is_within(other, claim)) return false;
     const ledger::Entries& theirs = entries_of(other.ledger);
     const bool opened = file_system.writable
-                            ? !other.shared && time_in(theirs.opened, device) >= start_of(other)
-                            : time_in(theirs.read, device) >= start_of(other);
+                            ? !other.shared && time_in(theirs.opened, device) >= other.since
+                            : time_in(theirs.read, device) >= other.since;
     return opened && names(other, device) && may_be_under(other, device, file_system);
   };
   return std::ranges::any_of(claims_, is_named_for_it);

@@ -23,7 +23,7 @@ struct Place {
 
 std::string variable_for(size_t place) { return fmt::format("TENURE_PLACE_{}", place); }
 
-// A daemon that has renewed nothing there, or is of 0.2, gives pulse 0.
+// A daemon that has renewed nothing there gives pulse 0.
 Place described(size_t place) {
   const char* const text = std::getenv(variable_for(place).c_str());
   std::istringstream fields(text != nullptr ? text : "");

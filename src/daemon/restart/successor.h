@@ -35,7 +35,7 @@ class Successor {
   std::string program_;
   std::vector<std::string> arguments_;
   std::string words_;  // Of the last vetting.
-  // The requests that the last restarts answered. Unset after a crash, or after release 0.2.0.
+  // The requests that the last restarts answered. Unset after a crash.
   std::optional<std::string> answered_;
   IoThreads threads_;
 };

@@ -178,27 +178,20 @@ Result<std::string> ask_if_fit(const std::string& program, std::vector<std::stri
   kill(child, SIGKILL);
   // One that is stuck on a disk cannot be waited for.
   std::thread([child] { waitpid(child, nullptr, 0); }).detach();
-  // Only 0.2 says no more than this. It would turn away every client of the sockets that it
-  // inherits.
-  if (said == kFit)
-    return failure("{} is of release 0.2, which cannot take over from this one", program);
   if (said.ends_with(kFit)) return said;
   return failure("{} could not take over: {}", program,
                  said.empty() ? "it gave no answer" : said.substr(0, said.find('\n')));
 }
 
-// A daemon of 0.2 passes no words on.
 bool Candidate::was_vetted_as(const std::string& words) const {
-  return words.empty() || words.find(describe(*this)) != std::string::npos;
+  return words.find(describe(*this)) != std::string::npos;
 }
 
 bool answer_vetting(EventLoop& loop, const std::string& asked, const Candidate& own) {
   const Result<std::string> fit = check_host_name(own.host_name).and_then([&] {
     return check_fit(loop, asked, own.heritage, own.disks);
   });
-  // A daemon of 0.2 names no copies, and reads only a short answer.
-  if (fit && std::getenv(kCopiesVariable) != nullptr) fmt::print("{}{}", describe(own), *fit);
-  fmt::print("{}", fit ? std::string(kFit) : fit.error() + "\n");
+  fmt::print("{}", fit ? fmt::format("{}{}{}", describe(own), *fit, kFit) : fit.error() + "\n");
   std::fflush(stdout);
   return fit.has_value();
 }

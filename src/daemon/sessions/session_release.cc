@@ -218,7 +218,7 @@ Scope Session::scope_of_all(Scope scope) const {
   return scope;
 }
 
-// Linux's counts can miss a child's writes, and the libraries of release 0.2.0 say nothing.
+// Linux's counts can miss a child's writes, and a client need not say what it wrote.
 std::optional<wire::Written> Session::written_or_seen(std::optional<wire::Written> said) const {
   if (said || !peer_->has_opened_devices()) return said;
   return wire::Written{.since_us = static_cast<uint64_t>(read_clock(CLOCK_REALTIME).count()),

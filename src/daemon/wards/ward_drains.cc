@@ -38,8 +38,7 @@ bool Ward::has_drained(const Lease& lease, Time since) {
 // All or none: a taker that won only some could not hand them back.
 void Ward::open_drained_offers() {
   // Nothing says which host will take them, and only its check would then follow the last write.
-  const bool quiet = quiet_since_ != kNever && host_.peers_check_handovers(gone_at_) &&
-                     quiet_since_ <= loop_.now() - kQuietBeforeOffer - givers_extra();
+  const bool quiet = quiet_since_ <= loop_.now() - kQuietBeforeOffer - givers_extra();
   std::vector<std::string> offers;
   bool due = true;
   for (const auto& [name, lease] : leases_) {

@@ -20,8 +20,7 @@ Drains::Drains(Disks& disks, Board& board, std::function<void(HostId)> on_news,
 }
 
 DiskSet Drains::drained(HostId id) const {
-  // Of an array that is gone, the board may have only the waiver of a peer that runs 0.2.0.
-  return (posted(id) & ~disks_.gone()) | disks_.drained_since(board_.retired_at(id));
+  return posted(id) | disks_.drained_since(board_.retired_at(id));
 }
 
 DiskSet Drains::checked(HostId id) const {

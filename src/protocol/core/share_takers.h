@@ -5,7 +5,7 @@
 namespace tenure {
 
 // Who may present a host's offers of a share, which all rest on one entry. Users are as in
-// AcquireRequest. The code is stored as the entry's `offered_by`, where 0.2.0 writes 0.
+// AcquireRequest. The code is stored as the entry's `offered_by`.
 struct ShareTakers {
   static constexpr uint64_t kAnybody = 0;
   static constexpr uint64_t kPrivileged = 1;

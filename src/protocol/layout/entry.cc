@@ -10,8 +10,9 @@ constexpr uint8_t kHasValue = 0x80;
 // The generation clock takes 2,000 years to get there.
 constexpr int kTicketBits = 56;
 constexpr uint64_t kTicketMask = (uint64_t{1} << kTicketBits) - 1;
-// Beside the image disks, where Tenure 0.2.0 does not look.
-constexpr uint64_t kCoversAnOffer = uint64_t{1} << 63;
+// The image disks follow the ticket, and then what the entry covers.
+constexpr int kCoversShift = 62;
+static_assert(kTicketBits + kMaxDisks <= kCoversShift);
 
 // An offer and an abandoned entry stand in no queue, and have other uses for the ticket's place.
 uint64_t pack_ticket(const Entry& entry) {
@@ -56,7 +57,6 @@ void unpack_state(uint8_t packed, Entry& entry) {
     entry.state = state;
   if (state == EntryState::kHeld || state == EntryState::kSharing)
     entry.phase = static_cast<Phase>(packed >> kPhaseShift & 3);
-  if (state == EntryState::kClaiming) entry.covers = static_cast<Covers>(packed >> kPhaseShift & 3);
   entry.has_value = (packed & kHasValue) != 0;
 }
 
@@ -90,14 +90,12 @@ void begin_entry_sector(Stamp stamp, Generation floor, size_t count, ExtentBuild
 }
 
 void encode_entry(const Entry& entry, ExtentBuilder& out) {
-  const bool holding_covers = entry.state == EntryState::kHeld && entry.covers == Covers::kOffer;
   out.put<uint8_t>(static_cast<uint8_t>(entry.state) |
                    static_cast<uint8_t>(entry.phase) << kPhaseShift |
-                   (holding_covers ? 0 : static_cast<uint8_t>(entry.covers) << kPhaseShift) |
                    (entry.taken != 0 ? kHasTaken : 0) | (entry.has_value ? kHasValue : 0))
       .put(entry.generation)
       .put<uint64_t>(pack_ticket(entry) | entry.image_disks.to_ullong() << kTicketBits |
-                     (holding_covers ? kCoversAnOffer : 0))
+                     uint64_t{static_cast<uint8_t>(entry.covers)} << kCoversShift)
       .put<uint64_t>(entry.taken != 0 ? entry.taken : pack_pid(entry))
       .put_text(entry.lease);
   if (entry.state == EntryState::kValue) out.put_text(entry.value);
@@ -114,8 +112,7 @@ Generation decode_entries(SectorView sector, std::vector<Entry>& entries) {
     const auto ticket_and_disks = fields.get<uint64_t>();
     unpack_ticket(ticket_and_disks & kTicketMask, entry);
     entry.image_disks = ticket_and_disks >> kTicketBits;
-    if (entry.state == EntryState::kHeld && (ticket_and_disks & kCoversAnOffer) != 0)
-      entry.covers = Covers::kOffer;
+    entry.covers = static_cast<Covers>(ticket_and_disks >> kCoversShift);
     if (const auto either = fields.get<uint64_t>(); (flags & kHasTaken) != 0) {
       entry.taken = either;
     } else {

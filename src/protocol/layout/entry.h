@@ -52,7 +52,7 @@ struct Entry {
   // These two are stored in place of an abandoned entry's ticket, in the same way.
   DiskSet undrained;  // Those of `image_disks` on which its writes may still land.
   DiskSet connected;  // Those of `undrained` to which its host may still deliver some.
-  Covers covers = Covers::kNothing;  // A claim's is stored in place of its phase.
+  Covers covers = Covers::kNothing;
 
   bool is_abandoned() const { return phase == Phase::kAbandoned; }
   bool has_ended() const { return phase == Phase::kEnding || is_abandoned(); }
@@ -86,8 +86,8 @@ struct Entry {
     return is_claim() || is_holding() || is_share() ? image_disks : DiskSet();
   }
 
-  // See core/bequests.h. It is stored as a value of no generation, which hosts that know nothing
-  // of bequests ignore, and its `pid` says how many there are.
+  // See core/bequests.h. Like a value, it is a second entry for its lease, and is in no filter.
+  // It has no generation, and its `pid` says how many there are.
   bool is_bequest() const { return state == EntryState::kValue && pid != 0; }
 
   constexpr size_t bytes() const {

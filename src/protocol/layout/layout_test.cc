@@ -227,7 +227,6 @@ TEST_F(LayoutTest, AHeaderThatNoFormatCouldWriteIsOtherData) {
   }
 }
 
-// Tenure 0.2.0 goes by the states and the probes alone, and inherits the whole filter.
 TEST(Filter, KeepsAClaimantsMarkWhetherOrNotItIsFull) {
   Filter sparse;
   sparse.add(Filter::positions(LeaseKey::of("vm"), EntryState::kHeld));

@@ -12,9 +12,7 @@ static_assert(Layout::kNoticesPerPage * (4 + 1 + 4 + 8) <= kPayloadBytes);
 constexpr uint8_t kNamesAClaimant = 0x80;
 
 bool Notice::has_the_verdict_of(const Notice& earlier) const {
-  // A daemon of 0.2.0 unites any drains, and drops the flag.
-  const bool is_the_same = earlier.highest == highest && earlier.names_a_claimant;
-  return earlier.retired == retired && (is_the_same || !names_a_claimant);
+  return earlier.retired == retired && (earlier.highest == highest || !names_a_claimant);
 }
 
 void Notice::merge(const Notice& other) {

@@ -37,9 +37,7 @@ Task<std::optional<std::string>> Canvass::glance() {
 
 std::string Canvass::awaited() const {
   if (awaited_.empty()) return "the other disks";
-  const bool says = question_(roster_.pulse(awaited_[0])).has_value();
-  return name_of(awaited_[0]) +
-         (says ? "" : ", which does not say what it reaches: upgrade Tenure there, or stop it");
+  return name_of(awaited_[0]);
 }
 
 // A pulse tells of the one before it, which must also be later than the first that was seen.

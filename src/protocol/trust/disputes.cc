@@ -22,9 +22,7 @@ Ring ring_on(const Reading& reading, const Layout& layout, size_t place, HostId 
   Ring ring;
   for (size_t slot = 0; slot < ring.size(); ++slot) {
     const Pulse pulse = decode_pulse(reading.copy(place, layout.pulse(id, slot)));
-    // A daemon of 0.2.0 that resumes leaves the tag out.
-    if (pulse.stamp.epoch == writer.first && (pulse.tag == writer.second || pulse.tag == 0))
-      ring[slot] = pulse.stamp;
+    if (pulse.writer() == writer) ring[slot] = pulse.stamp;
   }
   return ring;
 }

@@ -38,22 +38,11 @@ std::optional<std::string> who_reaches(const Disks& disks, const Roster& roster,
   return std::nullopt;
 }
 
-// A daemon of 0.2.0 says only which disks acknowledged its last pulse.
-DiskSet lacked_by_some(const Disks& disks, const Roster& roster) {
-  DiskSet lacked = roster.use_of_disks().not_by_all;
-  for (const HostId id : roster.live_ids()) {
-    const Pulse& pulse = roster.pulse(id);
-    const bool runs = roster.silence(id, disks.scheduler().now()) <= disks.timers().fence / 2;
-    if (runs && !pulse.reach && pulse.acknowledged.any()) lacked |= ~pulse.acknowledged;
-  }
-  return lacked;
-}
-
 // A slow disk's window is small for the sake of renewals, and the survey would take a hundred round
 // trips. That is needless if every running host can renew without those disks.
 DiskSet needed_by_nobody(const Disks& disks, const Roster& roster, DiskSet wanted) {
   const DiskSet slow = wanted & ~disks.keeping_up();
-  const DiskSet others = disks.answering() & ~slow & ~lacked_by_some(disks, roster);
+  const DiskSet others = disks.answering() & ~slow & ~roster.use_of_disks().not_by_all;
   return disks.is_majority(others) ? slow : DiskSet();
 }
 

@@ -1,19 +1,11 @@
 // H54. Nothing on the disks that answer shows that a blind claimant has ended.
 
-#include "sim/stories/last_release.h"
+#include "protocol/layout/pulse.h"
 #include "sim/stories/late_records.h"
 #include "sim/stories/rolling_arrays.h"
 
 namespace tenure::sim {
 namespace {
-
-TEST_P(RollingArrays, OpenNoDisputeIfTheNextHolderRanTheLastRelease) {
-  leave();
-  pulse_as_the_last_release(cluster, kHolder, id);
-  join(kHolder, id);
-  leave();
-  expect_no_dispute();
-}
 
 TEST_P(RollingArrays, OpenNoDisputeAfterManyBlindClaims) {
   for (size_t claim = 0; claim <= Pulse::Forerunners().size(); ++claim) {

@@ -84,7 +84,7 @@ TEST_F(HiddenPulses, InTwoSlotsThatDropTheirWritesBringNoVerdict) {
   expect_no_verdict();
 }
 
-// To the judge, that is how a slot looks that only its own path garbles, or a holder of 0.2.0.
+// To the judge, that is how a slot looks that only its own path garbles.
 TEST_F(HiddenPulses, InASlotThatKeepsTheSameBadBytesBringNoVerdict) {
   is_fooled = true;
   jam(slot);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "sim/stories/last_release.h"
 #include "sim/stories/repeated_epochs.h"
 
 namespace tenure::sim {
@@ -68,16 +67,6 @@ class OutrankedClaimants : public RepeatedEpochs {
 
   AcquireResult present(HostNumber host, Generation generation) {
     return cluster.await(cluster.ask(host, {.lease = "vm", .wait = 2min, .presents = generation}));
-  }
-};
-
-// Another host's daemon, of 0.2.0, is the first to read A.
-class ClaimantsBesideTheLastRelease : public OutrankedClaimants {
- protected:
-  explicit ClaimantsBesideTheLastRelease(uint64_t seed = GetParam()) : OutrankedClaimants(seed) {
-    lose([&] { judge_the_holder(); });
-    cluster.wait(10min);
-    judge_before_the_stray_shows([&] { mend_as_the_last_release(cluster, id); });
   }
 };
 

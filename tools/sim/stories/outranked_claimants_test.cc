@@ -115,38 +115,6 @@ TEST_P(JudgedClaimants, AreDrainedOnceTheirIdIsUsedAgain) {
   expect_a_drain_on(kWitness);
 }
 
-// H44.
-TEST_P(ClaimantsBesideTheLastRelease, AreDrainedByTheirJudge) { expect_a_drain_on(kWitness); }
-
-TEST_P(ClaimantsBesideTheLastRelease, AreDrainedByANewHost) {
-  cluster.kill_host(kWitness);
-  mend_as_the_last_release(cluster, id);
-  cluster.world.start(kHolder, {.host_id = (id + 1) % cluster.layout().host_ids + 1});
-  ASSERT_TRUE(cluster.joins(kHolder));
-  expect_a_drain_on(kHolder);
-}
-
-// H53.
-class SucceededClaimant : public ClaimantsBesideTheLastRelease {
- public:
-  explicit SucceededClaimant(uint64_t seed) : ClaimantsBesideTheLastRelease(seed) {}
-
-  void TestBody() override {
-    cluster.world.start(kHolder, {.host_id = id});
-    ASSERT_TRUE(cluster.joins(kHolder));
-    mend_as_the_last_release(cluster, id);
-    cluster.kill_daemon(kWitness, 100ms);
-    cluster.wait(1s);
-    EXPECT_THAT(cluster.acquire(kWitness, image_on(kB), 2min), testing::Not(granted()));
-  }
-};
-
-// With most seeds a host happens to drain B for another reason.
-TEST(SucceededClaimants, AreDrainedBesideTheLastRelease) {
-  for (uint64_t seed = 1; seed <= 60 && !HasFailure(); ++seed) SucceededClaimant(seed).TestBody();
-}
-
-INSTANTIATE_TEST_SUITE_P(Seeds, ClaimantsBesideTheLastRelease, testing::Range<uint64_t>(1, 7));
 INSTANTIATE_TEST_SUITE_P(Seeds, JudgedClaimants, testing::Range<uint64_t>(1, 13));
 
 }  // namespace

@@ -124,7 +124,7 @@ TEST_F(ReusedId, HasAllItsRoomAndStillAnswersForThem) {
   EXPECT_THAT(get(kRival, unmapped(old)), has_outcome(Outcome::kUnavailable));
 }
 
-// Hosts of 0.2.0 ignore the names in the area, and go by the filter.
+// Hosts find the names in the area by the filter.
 TEST_F(ReusedId, ShowsThemInTheFilterTooForOlderHostsUntilEveryDiskHasDrained) {
   ASSERT_THAT(get(kHolder, unmapped("old")), granted());
   lose_c_and_reboot();

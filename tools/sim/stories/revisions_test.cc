@@ -107,7 +107,7 @@ TEST(RetiredDisk, IsStillKnownAfterTwoMaintenances) {
   EXPECT_FALSE(cluster.maintains());
 }
 
-// Release 0.2.0 forgot replacements, and a disk that was restored looks the same.
+// An upgraded cluster may have forgotten a replacement, and a restored disk looks the same.
 TEST(RetiredDisk, ThatIsNotKnownAsOneVouchesForNoDrain) {
   Revisions cluster;
   const Storage retired = cluster.contents(kC);

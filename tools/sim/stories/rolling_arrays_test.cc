@@ -30,7 +30,8 @@ TEST_P(RollingArrays, OpenNoDisputeAfterReloadsAndFurtherHoldersOfTheId) {
 // H54.
 TEST_P(RollingArrays, OpenNoDisputeOnceAHostHasJoinedWithEveryArrayUp) {
   leave();
-  pulse_as_the_last_release(cluster, kHolder, id);
+  // As after more blind claims than a pulse can name.
+  keep_editing_pulses(cluster, kHolder, id, [](Pulse& pulse) { pulse.forerunners = {}; });
   join(kHolder, id);
   leave();
   cluster.start_disk(kC);

@@ -2,7 +2,6 @@
 // long, miss anything, or crowd out a host that needs that disk.
 
 #include "protocol/layout/pulse.h"
-#include "sim/stories/last_release.h"
 #include "sim/stories/stage.h"
 
 namespace tenure::sim {
@@ -106,17 +105,10 @@ void expect_room_for_the_holder(Stage& cluster, double mib_s) {
 }
 
 TEST(SlowJoins, LeaveRoomForAHostThatNeedsTheSlowDisk) {
-  Stage cluster({.hosts = 200});
-  expect_room_for_the_holder(cluster, 0.9);
-}
-
-// H36.
-TEST(SlowJoins, LeaveRoomForAHostOfTheLastRelease) {
-  Stage cluster({.hosts = 200});
-  // As with 0.2.0, the holder's pulses do not say which disks it uses.
-  keep_editing_pulses(cluster, kHolder, *cluster.id_of(kHolder),
-                      [](Pulse& pulse) { pulse.reach.reset(); });
-  expect_room_for_the_holder(cluster, 0.7);
+  for (const double mib_s : {0.9, 0.7}) {
+    Stage cluster({.hosts = 200});
+    expect_room_for_the_holder(cluster, mib_s);
+  }
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 namespace tenure::sim {
 namespace {
 
-TEST(SlowReloads, GrantAgainAsSoonAsTheLastReleaseDid) {
+TEST(SlowReloads, GrantAgainSoon) {
   World world({.hosts = 800});
   Story story(world);
   for (const HostNumber host : {kHolder, kRival, kWitness}) world.start(host);
