@@ -61,3 +61,22 @@ def test_a_daemon_that_resumes_only_warns(host):
     assert host.tenure("restart").returncode == 0
     eventually(lambda: "could not join: watchdog.stop_on_reboot is not 0" in host.log())
     assert not host.gets("vm")
+
+
+def test_a_host_with_a_real_watchdog_refuses_disks_that_have_no_wwid(cluster, host):
+    """L25. The feeder's answer says that its device is real."""
+    Interpreter(host).answer = b"ok 1\n"
+    before = cluster.contents()
+    assert host.start_daemon().wait(PATIENCE) == 1
+    assert "has no WWID" in host.log() and "tenure maintain --allow-no-wwid" in host.log()
+    assert cluster.contents() == before and host.device_state.read_text() == "inactive\n"
+
+
+def test_unless_the_cluster_allows_them(cluster):
+    cluster.format("--allow-no-wwid")
+    host = Host(cluster, "alpha")
+    Interpreter(host).answer = b"ok 1\n"
+    host.start_daemon()
+    eventually(lambda: host.event("joined"))
+    host.hold("vm")
+    assert host.tenure("restart").returncode == 0

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 1
-- **Test:** `test_a_source_that_cannot_drain_offers_nothing_beside_a_host_that_may_not_check` in `tests/test_libvirt_handovers.py`
+- **Test:** `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py`
 - **Found by:** a developer, while fixing T10
 
 ## How it showed
@@ -23,3 +23,7 @@ offer that it has not drained only if all are of a later release. Otherwise it g
 
 Until the last host has been upgraded, T10 is back: a guest that migrates paused or is saved during a stall of over 25 s cannot resume.
 A daemon's first pulse passes for an old one, so that also holds until each daemon's second renewal.
+
+## Since
+
+It needed a peer of 0.2.0, and no such host can use [disk format 3](../disk-format-3.md). So the fix and its story are gone.

@@ -1,35 +1,40 @@
-# H19. A disk that is restored while another is down lets a generation fall
+# H19. Generations can fall if two disks fail and the wall clock is no guide
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 2
-- **Test:** `SilentDisks.LetNoGenerationFall`, `SilentDisks.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc`
+- **Test:** `SilentDisks.LetNoGenerationFallThoughAWallClockIsWrong`, `SilentDisks.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc`; `WallClocks.KeepGenerationsRisingThoughTwoDisksFail` in `tools/sim/stories/wall_clocks_test.cc`
 - **Found by:** the work on H15
-- **Known issue:** If one array is restored while a second answers nobody, and no host runs throughout, a lease can be granted with a lower generation than a dead holder's. There is still only one holder. Restore an array only while the others answer.
+- **Known issue:** If no host runs while a majority of the disks is restored, lost or down, a lease can later get a lower generation than a dead holder's. There is still only one holder. Keep the hosts' wall clocks within a fence time of each other, and run `tenure maintain` after you restore a majority. `tenure doctor` notices only a date that is unset, or earlier than the disks'.
 
 ## How it showed
 
 In the simulator, D joins on A and B while C is down, is granted generation 1,799,011,443, and dies. B is restored to before that, C returns, and Y joins without A.
 Y is granted the same lease with generation 46,132,282. It can also repeat D's epoch, which [H15](H15.md) made harmless.
 
-## Why it is hard
+## What is fixed
 
-Two of three disks have failed, and neither B nor C has a trace of D. Y reads exactly what it would if D had never started, A were dead and B had only restarted. Whatever generation it picks there, it picks here.
-D may have started from the same contents, and run for any time, so its generation can be higher.
+A host that joins while no other runs first moves its generation clock up to [a floor from the wall clock](../disk-format-3.md#the-wall-clock). D did the same, earlier, and that floor
+rises faster than any host's clock. So Y's generations are higher, unless its wall clock lags D's by more than the time between D's last grant and Y's join, which is over a fence time.
 
-So there is no fix for a host that must grant there unattended, and that acts only on the disks, its own monotonic clock and chance. It must, by [promise A2](../../docs/promises.md): a cluster that loses power with one array dead starts by itself.
-The argument says nothing of a fix that gives up either condition.
+## Why no fix exists for the rest
+
+Take two runs. In the first, all is as above, and Y's wall clock is two hours behind. In the second, D never started, A is dead, B has only restarted, and Y's clock is right, as it is two hours earlier.
+
+Y reads the same sectors, gets the same answers and sees the same date in both, and it has nothing else to act on but chance. In the second it must grant unattended, by [promise A2](../../docs/promises.md).
+So it grants in the first too, with the same generation `g`. D started from the same contents, and may have made any number of grants of that lease, each higher than the last. So there is a first run in which D passed `g`.
+
+The test is that first run, and its twin with right clocks passes. The argument says nothing of a fix that waits for an operator, which gives up A2, or that asks another machine, which gives up having only the disks.
+
+Two cases next to it have a remedy instead of a proof:
+
+- **Every disk answers, and a majority is restored to a moment when hosts ran.** A joiner takes their pulses for those of running hosts, and does not leap. To find out, every join would have to wait two renewals. `tenure maintain` leaps by a year.
+- **The floor is over 51 days ahead,** after that long with every host off, or nine years with some host always on. D and Y then leap by the same bound.
 
 ## Attempts
 
-- **A plain refusal to start** was built for H15, and dropped: no host can then declare the array gone.
-- **A floor from the wall clock** was built in the simulator, and dropped. Each pulse had its wall time, and a blind joiner with no running peer moved its generation clock on by the time since the last pulse.
-  With clocks within 40 s of each other no generation fell in the story. It passed 274 stories of blind hosts, and 5,000 seeds each with right clocks and with clocks an hour off.
-  But with D's clock two hours ahead of Y's, the generation still fell. It then also fell where it does not today: when Y has run for longer than D had. That breaks [promise S20](../../docs/promises.md).
-  The epoch was repeated in any case, and disks with no pulse yet, or only those of 0.2.0, gave no floor.
-
-Left to try: a refusal that an operator can override. Y would grant nothing until somebody says that no array was restored, or gives a floor. That closes the bug wherever the operator knows.
-But Y cannot tell a restore from a restart, so every power loss with an array down would keep all guests off until then, which breaks promise A2.
+- **A refusal to start** breaks A2, and no host could then declare the array gone.
+- **A wall time in each pulse,** with a leap by the time since the last one, gave no floor on disks with no pulse, and none across a new format.
 
 ## Cost
 
-None.
+A cold start can move generations on by 2<sup>42</sup>. Status from the disks then overstates how long the dead hosts have been silent.

@@ -1,32 +1,35 @@
-# L25. A current copy of a disk on another array passes for that disk
+# L25. In a cluster that allows disks with no WWID, a copy of one passes for it
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 2
-- **Test:** `MovedDisks.PassNoDrainCheckForTheOldArray` in `tools/sim/open_bugs/moved_disks_test.cc`
+- **Test:** `MovedDisks.PassNoDrainCheckForTheOldArray` in `tools/sim/open_bugs/moved_disks_test.cc`; `Identities.ACopyOnAnotherArrayPassesNoDrainCheckForTheOldOne`, `Identities.DisksWithNoWwidAreRefusedUntilTheClusterAllowsThem` in `tools/sim/stories/identities_test.cc`; `test_a_host_with_a_real_watchdog_refuses_disks_that_have_no_wwid` in `tests/test_set_up.py`
 - **Found by:** a tester of the operator's tools
-- **Known issue:** If you copy a disk whose header names no WWID to another array, and hosts come to use the copy while images are still on the old array, a dead holder's write there can land after a takeover. A reload refuses such a copy, but a boot does not, nor an upgrade from 0.2.0, nor an address that stays the same. Move the images first, then zero the copy and run `tenure disk repair`.
+- **Known issue:** With `--allow-no-wwid`, or an array that gives a copy its LUN's WWID, hosts can come to use a copy of a disk on another array, and a dead holder's write on the old array can then land after a takeover. Let no host reach a copy of a lock disk until it is zeroed for `tenure disk repair`. `tenure doctor` warns of each disk that has no WWID.
 
 ## How it showed
 
-A backup of an NBD disk from the current revision was restored on a spare array, and each host was reloaded with its address. The disk went from `stale` to `ok` with no repair.
+A backup of an NBD disk from the current revision was restored on a spare array, and each host was given its address. The disk went from `stale` to `ok` with no repair.
 A holder died with a write queued on the old array, and it landed after its successor's.
 
 ## Cause
 
 The drain check for that disk now goes to the new array. The guard of [L21](L21.md) is part of a repair, and this needs none.
 
-## Attempts
+## What is fixed
 
-A copy of a LUN whose header names its WWID is refused ([H20](H20.md)), and so is one from an earlier revision (L21). A reload is refused unless the disk at a new address
-proves to be the old one ([L34](L34.md), [L37](L37.md)). That leaves:
+`format`, `disk repair` and `maintain`, and so the upgrade, write each LUN's WWID into its header. A host with a real watchdog uses a disk only if it sees that same WWID.
+It used to accept a disk that has none, a header that names none, and a WWID of another kind. The same rule refuses the snapshots of [G6b](G6b.md) and [H59](H59.md).
+A cluster on files, NBD exports or logical volumes must say so with `--allow-no-wwid`. There a reload still refuses a copy at a new address ([L34](L34.md), [L37](L37.md)).
 
-- **An address that comes to lead to the copy,** or to a mirror that takes the old disk's writes. The story is of this kind. A host reads and is told exactly what it would be by the same array
-  after a restore, which must heal with no operator, so no host can tell.
-- **A host that boots with the new address,** or has never renewed at the old one. The header cannot name an address, as hosts may differ in theirs. A note of the addresses on each host's own
-  file system has not been tried. It would miss a host that is new or reinstalled, and one such host is enough.
-- **A reload from 0.2.0,** which does not say where its disks are.
-- **A copy with the last pulse, while the old address leads to another disk,** as a blank one does.
+## Why no fix exists for the rest
+
+Take two runs. In the first, the disk's array restarts. In the second, the same address comes to lead to a copy on another array, made at that moment, with the same identity or none.
+
+A host sees a broken connection and then the same bytes in both, and is told the same about the disk. In the first the disk must come back with no operator, or each restart of an array would
+leave the cluster a disk short, and its leases stuck. So it comes back in the second, where its drain checks pass on the new array while a write waits on the old one. Nothing that the host can read or write reaches that array.
+
+The test is the second run, and its twin with WWIDs passes.
 
 ## Cost
 
-None.
+A cluster on disks with no WWID needs an option at its format or upgrade. So does one whose hosts see a LUN under different kinds of name, as over SCSI and NVMe.

@@ -276,7 +276,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [P13](P13.md) | 3 | fixed | A refusal names a generation that had been released | `DrainWaiters.ARefusalNamesTheHolderThatEndedAndNoLaterOneThatReleased` in `tools/sim/stories/drain_waiters_test.cc`; `Ledger.KeepsAGenerationWhoseEntryGoesBackToAnEarlierHolders` in `src/protocol/core/ledger_test.cc` |
 | [T9](T9.md) | 3 | fixed | If one of two arrays cannot drain at a migration, the guest can resume nowhere | `test_offers_open_together` in `tests/test_libvirt_handovers.py`; `test_a_source_that_cannot_drain_one_of_two_arrays_keeps_its_guest` in `tests/libvirt/switch_stories.py` |
 | [T10](T10.md) | 3 | fixed | A paused migration or a save in a stall leaves a guest that cannot resume | `test_a_source_that_ends_and_cannot_drain_still_offers` in `tests/test_libvirt_handovers.py`; `test_a_paused_guest_leaves_a_source_that_has_lost_its_array`, `test_a_guest_that_migrates_paused_in_a_long_stall_can_resume`, `test_a_guest_that_is_saved_in_a_stall_can_be_restored` in `tests/libvirt/switch_stories.py` |
-| [T15](T15.md) | 3 | fixed | `tenure maintain` calls disks that were upgraded from format 1 other data | `Upgrade.LeavesTablesThatALaterMaintenanceTellsFromOtherData` in `tools/sim/stories/upgrade_test.cc` |
+| [T15](T15.md) | 3 | fixed | `tenure maintain` calls disks that were upgraded from format 1 other data | `FirstFormat.LeavesTablesThatALaterMaintenanceTellsFromOtherData` in `tools/sim/stories/upgrade_test.cc` |
 | [T18](T18.md) | 3 | fixed | A destination whose QEMU has died still takes the offer | `test_a_source_resumes_if_the_destination_dies_as_it_drains` in `tests/libvirt/switch_stories.py` |
 | [T21](T21.md) | 3 | fixed | The doctor passes read-only disks, and a socket that cannot be made | `test_a_disk_that_is_exported_read_only`, `test_a_socket_that_cannot_be_made` in `tests/test_doctor_settings.py` |
 | [T23](T23.md) | 3 | fixed | A host whose reads fail keeps its claim, and stops failovers | `HostThatCannotRead.WithdrawsItsClaimUntilItCan`, `HostThatCannotRead.LeavesItsPlaceInLine` in `tools/sim/stories/lame_ballots_test.cc` |

@@ -17,6 +17,7 @@ class Env {
   virtual ~Env() = default;
 
   virtual Time now() = 0;
+  virtual WallTime wall_time() = 0;
   virtual uint64_t random() = 0;
 
   // Asks for one call of Scheduler::run, at `when` or later, and never from inside this call.

@@ -59,6 +59,7 @@ class Scheduler {
   void run();
 
   Time now() { return env_.now(); }
+  WallTime wall_time() { return env_.wall_time(); }
   uint64_t random() { return env_.random(); }
   Duration random_up_to(Duration most) {
     return Duration(random() % (static_cast<uint64_t>(most.count()) + 1));

@@ -14,6 +14,7 @@ namespace tenure {
 class TestEnv final : public Env {
  public:
   Time now() override { return now_; }
+  WallTime wall_time() override { return {}; }
   uint64_t random() override { return random_(); }
   void wake_at(Time when) override { wake_ = when; }
   bool logs(LogLevel /*level*/) const override { return true; }

@@ -12,6 +12,9 @@ using Duration = std::chrono::microseconds;
 struct HostClock {};
 using Time = std::chrono::time_point<HostClock, Duration>;
 
+// The time of day. It may be wrong by any amount, and leap either way.
+using WallTime = std::chrono::sys_time<Duration>;
+
 inline constexpr Time kNever = Time::max();
 // Not the very least, so that subtracting a wait from it cannot wrap round to the far future.
 inline constexpr Time kLongAgo{Duration::min() / 4};

@@ -22,6 +22,14 @@ void add_hosts_option(CLI::App& command, Hosts& hosts, const std::string& shown)
       ->option_text(shown);
 }
 
+// Lets hosts use files, NBD exports and logical volumes. It is off because a host cannot tell
+// those from their snapshots, on which two hosts can hold one lease. Give it where no such copy is
+// ever shown to a host. See journal/bugs/L25.md.
+template <typename Flag>
+void add_wwid_flag(CLI::App& command, Flag& allowed, const std::string& names) {
+  command.add_flag(names, allowed, "Accept disks that cannot be told from their snapshots");
+}
+
 // --timers, or --renew and --fence; and --drain, which goes with either.
 class TimerOptions {
  public:

@@ -10,11 +10,16 @@
 namespace tenure::cli {
 namespace {
 
+// An entry keeps 56 bits of the generation clock.
+constexpr Generation kHighestFloor = Generation{1} << 55;
+
 struct Arguments {
   std::vector<std::string> disks;
   HostId hosts = 100;
   TimerOptions timers;
   size_t sector_bytes = kSectorBytes;
+  Generation floor = 0;
+  bool allows_no_wwid = false;
   bool size_only = false;
 };
 
@@ -35,13 +40,22 @@ int print_size_for(EventLoop& loop, const std::vector<Disk*>& disks, const Forma
   return print_size(options, slot_bytes);
 }
 
+void warn_of_missing_wwids(const std::vector<Disk*>& disks) {
+  const auto nameless = std::ranges::find(disks, "", &Disk::wwid);
+  if (nameless == disks.end()) return;
+  say(fmt::format("disk {} ({}) {}", nameless - disks.begin(), (*nameless)->address(), kHasNoWwid));
+}
+
 int format(const Arguments& arguments) {
   const Result<Timers> timers = arguments.timers.timers().and_then([&](Timers chosen) {
     chosen.drain = arguments.timers.drain().value_or(chosen.drain);
     return chosen.check().map([&] { return chosen; });
   });
   if (!timers) return report({ErrorCode::kRefused, timers.error()});
-  const FormatOptions options{*timers, arguments.hosts};
+  const FormatOptions options{.timers = *timers,
+                              .hosts = arguments.hosts,
+                              .floor = arguments.floor,
+                              .allows_no_wwid = arguments.allows_no_wwid};
   if (arguments.size_only && arguments.disks.empty())
     return print_size(options, arguments.sector_bytes);
 
@@ -55,6 +69,7 @@ int format(const Arguments& arguments) {
     say(done.error());
     return kFailed;
   }
+  if (!options.allows_no_wwid) warn_of_missing_wwids(disks->pointers());
   return conclude(fmt::format("Formatted for {} hosts: renewals every {} s, fence time {} s.",
                               options.hosts, to_seconds(timers->renew), to_seconds(timers->fence)));
 }
@@ -72,6 +87,11 @@ void add_format(CLI::App& app, Invocation& invocation) {
       ->transform(decimal())
       ->check(CLI::IsMember({512, 4096}))
       ->option_text("{512,4096}=512");
+  add_wwid_flag(command, arguments->allows_no_wwid, "--allow-no-wwid");
+  command.add_option("--floor", arguments->floor, "Start above this generation of a lost cluster")
+      ->transform(decimal())
+      ->check(CLI::Range(Generation{0}, kHighestFloor))
+      ->option_text("N");
   command.add_flag("--size", arguments->size_only, "Only print the bytes that each disk needs");
   add_json_flag(command);
   command.footer(

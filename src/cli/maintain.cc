@@ -17,6 +17,7 @@ struct Arguments {
   Config config;
   TimerOptions timers;
   std::optional<HostId> hosts;
+  std::optional<bool> allows_no_wwid;
   std::vector<size_t> without;
   bool take_over = false;
 };
@@ -54,6 +55,7 @@ int maintain_disks(const Arguments& arguments) {
   if (!machine) return report({ErrorCode::kRefused, machine.error()});
   MaintenanceOptions options{.drain = arguments.timers.drain(),
                              .hosts = arguments.hosts,
+                             .allows_no_wwid = arguments.allows_no_wwid,
                              .machine = *machine,
                              .take_over = arguments.take_over,
                              .on_step = say};
@@ -97,6 +99,7 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
                      "Every disk, in order (default: those in the configuration file)");
   add_hosts_option(command, arguments->hosts, "N");
   arguments->timers.add_to(command);
+  add_wwid_flag(command, arguments->allows_no_wwid, "--allow-no-wwid,!--require-wwid");
   command.add_option("--without", arguments->without, "A disk that is down, by number. Repeatable")
       ->transform(decimal())
       ->check(CLI::Range(size_t{0}, kMaxDisks - 1))

@@ -182,6 +182,7 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   (*watchdog)->set_notebook((*notes)->fd());
   Notebook notebook(**notes, std::string((*notes)->log()));
   node.notebook = &notebook;
+  node.demands_identities = !(*watchdog)->is_stand_in();
   if (Result<> fits = Node::check_succession(notebook, options.disks.size()); !fits) return fits;
 
   const auto routes =
@@ -208,7 +209,10 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   Successor successor(loop, argv);
   Daemon daemon(
       loop, *disks, **watchdog, node, events, std::move(*acceptor),
-      {successor, {options.socket, options.watchdog_socket, routes->targets}, **notes, **watchdog});
+      {successor,
+       {options.socket, options.watchdog_socket, routes->targets, node.demands_identities},
+       **notes,
+       **watchdog});
   daemon.set_image_map(options.image_disks);
   if (options.state_dir) daemon.explain_resets(*options.state_dir);
   return daemon.run();

@@ -19,8 +19,8 @@ Json header(SectorView sector, SectorNo address) {
   Bytes alone(Layout::kHeaders.count * kSectorBytes);
   std::ranges::copy(sector, &alone[(address - Layout::kHeaders.first) * kSectorBytes]);
   const auto [kind, cluster, place, copy, state, keeper, wwid, depth] = decode_headers(alone);
-  const auto& [id, disks, timers, layout, origin, revision, floor, allows_no_wwid, queue_bound,
-               level] = cluster;
+  const auto& [id, disks, timers, layout, origin, revision, floor, dated, allows_no_wwid,
+               queue_bound, level] = cluster;
   return {{"origin", cluster_name(origin)},
           {"revision", revision},
           {"state", name_of(state)},
@@ -33,6 +33,7 @@ Json header(SectorView sector, SectorNo address) {
           {"watchdog_most", timers.watchdog_most.count()},
           {"watchdog_least", timers.watchdog_least.count()},
           {"floor", floor},
+          {"dated", dated.time_since_epoch() / 1s},
           {"allows_no_wwid", allows_no_wwid},
           {"queue_bound", queue_bound},
           {"level", level},

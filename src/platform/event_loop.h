@@ -42,6 +42,9 @@ class EventLoop final : public Env {
   void run_until(const std::function<bool()>& condition);
 
   Time now() override { return host_now(); }
+  WallTime wall_time() override {
+    return std::chrono::floor<Duration>(std::chrono::system_clock::now());
+  }
   uint64_t random() override;
   void wake_at(Time when) override { alarm_.set(when); }
   bool logs(LogLevel level) const override { return level >= least_; }

@@ -119,6 +119,8 @@ class Node::Impl {
       return notebook_.clear();
     }
     if (!check_succession(notebook_, disks_.size())) return;
+    // As at the join: a successor that refused its disks would get the host reset.
+    if (identity->demands_identities) disks_.demand_identities();
     disks_.expect(identity->cluster);
     make_parts();
     member_ = std::make_unique<Membership>(disks_, *roster_, watchdog_, *recovery_, identity->id,
@@ -169,6 +171,8 @@ class Node::Impl {
     co_await disarm_if_idle();
     if (auto named = check_host_name(config_.host_name); !named) co_return named;
     if (auto counted = check_disk_count(disks_.size()); !counted) co_return counted;
+    if (config_.demands_identities && scheduler_.defends("disks-need-an-identity"))
+      disks_.demand_identities();
     if (auto identified = co_await identify(disks_); !identified) co_return identified;
     make_parts();
     joiner_.emplace(disks_, *roster_, watchdog_, *recovery_, config_.host_name, config_.host_id);

@@ -24,6 +24,9 @@ struct NodeConfig {
   Notebook* notebook = nullptr;
   // The watchdog is armed for an earlier daemon that has ended, and the notebook is that daemon's.
   bool succeeds = false;
+  // The host guards real images, so it uses no disk that could be a snapshot, unless the cluster
+  // allows those.
+  bool demands_identities = false;
   // Without it, a dead holder's lease always waits for this host's own drain check.
   SessionCheck check_sessions;
 };

@@ -221,7 +221,7 @@ class Cluster(Rig):
                                    [*watchdog, *options]))
         with ThreadPoolExecutor() as pool:
             list(pool.map(Host.install, self.hosts))
-        self.hosts[0].run(f"tenure format --hosts {most_hosts} " + " ".join(DISKS))
+        self.hosts[0].run(f"tenure format --allow-no-wwid --hosts {most_hosts} " + " ".join(DISKS))
         return self.hosts
 
     def contest(self, watchdog: Sequence[str] = tuple(I6300ESB), *leases: str) -> tuple[Host, Host]:

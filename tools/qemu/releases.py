@@ -47,7 +47,7 @@ def upgrade_from_the_first_release(cluster: Cluster) -> str:
     expect(cluster.writes[-1].before > time.time() - 10, "the writer has stopped")
 
     host.run("systemctl stop writer tenured; dpkg --force-confold -i /share/new.deb\n"
-             "tenure maintain")
+             "tenure maintain --allow-no-wwid")
     host.join()
     host.want_image()
     wait_for("a later generation", lambda: cluster.writes[-1].generation > first.generation)

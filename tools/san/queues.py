@@ -74,7 +74,7 @@ def queues_beside_disks_on_nbd(san: San) -> str:
     san.array.run(f"for n in 0 1 2 3; do systemd-run nbdkit -f -p 1081$n memory 32M; done\n"
                   f"{SERVE_SMB}")
     disks = [f"nbd://10.0.1.1:1081{n}" for n in range(3)]
-    host.run(f"umount /srv/images; tenure format --hosts 4 {' '.join(disks)}\n"
+    host.run(f"umount /srv/images; tenure format --allow-no-wwid --hosts 4 {' '.join(disks)}\n"
              f"sed -i 's|^disks = .*|disks = {json.dumps(disks)}|' {SETTINGS}")
     host.join()
     host.run("systemd-run tenure run vm --image-disk 0 -- sleep 1d")

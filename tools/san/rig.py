@@ -145,7 +145,8 @@ class San(Rig):
         """Tenure's own disks are files on NFS too."""
         files = " ".join(FILES_ON_NFS)
         self.boot(transport, nfs=True, hosts=hosts)
-        self.hosts[0].run(f"truncate --size 16M {files}; tenure format --hosts 4 {files}")
+        self.hosts[0].run(f"truncate --size 16M {files}\n"
+                          f"tenure format --allow-no-wwid --hosts 4 {files}")
         for host in self.hosts:
             host.run(f"sed -i 's|^disks = .*|disks = {json.dumps(FILES_ON_NFS)}|' {SETTINGS}")
         return self.hosts

@@ -29,7 +29,7 @@ tenure_test(open_bug_test SOURCES ${open_bugs} LIBRARIES sim WILL_FAIL)
 target_compile_options(story_test PRIVATE -O0)
 target_compile_options(open_bug_test PRIVATE -O0)
 set_source_files_properties(stories/upgrade_test.cc PROPERTIES
-  COMPILE_DEFINITIONS FORMAT1_FOLDER="${PROJECT_SOURCE_DIR}/tests/format1")
+  COMPILE_DEFINITIONS OLD_DISKS="${PROJECT_SOURCE_DIR}/tests/format")
 
 # The fixed sample, in slices that ctest runs side by side. Sanitizers are ten times slower.
 if(TENURE_SANITIZE)

@@ -5,6 +5,8 @@
 #include "cli/doctor/doctor.h"
 #include "inspect/stray_writes.h"
 #include "platform/disks/disk_list.h"
+#include "protocol/core/wall_floor.h"
+#include "protocol/io/identify.h"
 #include "protocol/io/raw_disk.h"
 #include "protocol/layout/notices.h"
 
@@ -123,6 +125,28 @@ void judge(Check& check, const Disk& disk, size_t place, const std::vector<Resul
                        label.cluster.origin, disk.slot_bytes()));
 }
 
+void check_wwid(Findings& findings, const Disk& disk, size_t place, const Label& label) {
+  Check check(findings, "disk-wwid");
+  const std::string name = fmt::format("disk {} ({})", place, disk.address());
+  const std::string lun = disk.wwid();
+  if (label.was_copied_to(lun)) return;
+  if (!lun.empty() && lun == label.wwid)
+    return check.ok(fmt::format("{} is the LUN {}", name, lun));
+  const std::string summary = name + " cannot be told from a snapshot of it";
+  if (label.cluster.allows_no_wwid)
+    return check.warn(summary, "Never let a host reach a copy of it, or use a LUN with a WWID");
+  check.fail(summary, "It " + lacks_identity(label, lun));
+}
+
+// A clock that is behind gives no floor under generations, which matters once two disks fail.
+void check_wall_clock(Findings& findings, const Cluster& cluster, WallTime now) {
+  constexpr Duration kLeeway = 1min;
+  if (now == plausible(now) && now + kLeeway >= cluster.dated) return;
+  Check(findings, "wall-clock")
+      .warn("this host's date is wrong, or that of the last format or maintenance was",
+            "Keep every host's clock right, as with chrony. If it is, run: tenure maintain");
+}
+
 Task<> look_for_stray_write(Check& check, RawDisk disk) {
   if (!co_await disk.connect()) co_return;
   const Result<Buffer> signpost = co_await disk.read(Layout::kSignpost);
@@ -163,6 +187,11 @@ HostId check_labels(const std::vector<std::string>& disks, Findings& findings) {
     if (labels[place] && labels[place]->kind == Label::Kind::kTenure)
       loop.complete(look_for_stray_write(check, {loop.scheduler(), *opened[place], place}));
   }
+  for (size_t place = 0; place < opened.size(); ++place) {
+    if (labels[place] && labels[place]->kind == Label::Kind::kTenure)
+      check_wwid(findings, *opened[place], place, *labels[place]);
+  }
+  check_wall_clock(findings, newest, loop.wall_time());
   return newest.layout.host_ids;
 }
 

@@ -27,6 +27,7 @@ namespace {
 constexpr std::string_view kFit = "could succeed\n";
 // Not in the option's value, which a program of another version must find equal to its own.
 constexpr const char* kCopiesVariable = "TENURE_WORKING_COPIES";
+constexpr const char* kIdentitiesVariable = "TENURE_DEMANDS_IDENTITIES";
 constexpr Duration kPatienceWithDisks = 5s;
 constexpr Duration kPatienceWithProgram = 15s;
 
@@ -97,6 +98,7 @@ std::string read_until_closed(int pipe) {
 Result<ClusterId> cluster_on(EventLoop& loop, const DiskList& list,
                              const std::vector<Route>& routes) {
   Disks disks(loop.scheduler(), list.pointers());
+  if (std::getenv(kIdentitiesVariable) != nullptr) disks.demand_identities();
   const auto identified = loop.complete(
       with_deadline(loop.scheduler(), loop.now() + kPatienceWithDisks, find_majority(disks)));
   if (!identified && disks.identified()) return failure("{}", check_majority(disks).error());
@@ -154,6 +156,7 @@ Result<std::string> ask_if_fit(const std::string& program, std::vector<std::stri
   arguments.insert(arguments.begin() + 1, fmt::format("{}={}", kVetOption, describe(heritage)));
   std::vector<std::string> environment = heritage.places;
   environment.push_back(variable_for(heritage));
+  if (heritage.demands_identities) environment.push_back(fmt::format("{}=1", kIdentitiesVariable));
   for (char** entry = environ; *entry != nullptr; ++entry) environment.emplace_back(*entry);
   std::array<int, 2> ends{-1, -1};
   int error = pipe2(ends.data(), O_CLOEXEC) == 0 ? 0 : errno;

@@ -22,7 +22,8 @@ struct Heritage {
   std::string socket;
   std::string watchdog_socket;
   std::vector<Route> routes;
-  ClusterId cluster = 0;  // 0 until the disks have shown it.
+  bool demands_identities = false;  // See NodeConfig.
+  ClusterId cluster = 0;            // 0 until the disks have shown it.
   // The copy of each disk that takes this host's renewals, by place. A successor needs a majority
   // of these, since it cannot tell by reading that a disk fails writes or has been replaced. Empty
   // if the daemon has no such majority itself.

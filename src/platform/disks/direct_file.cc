@@ -66,6 +66,10 @@ Result<> check_layers(const std::filesystem::path& device) {
 
 }  // namespace
 
+void DirectFile::learn_wwid() {
+  if (wwid_.empty() && !device_.empty()) wwid_ = unique_wwid_of(device_);
+}
+
 Result<DirectFile> DirectFile::open(const std::string& path, const DiskOptions& options) {
   // Opening some other kinds of file has effects: it would arm a watchdog.
   struct stat facts{};
@@ -108,7 +112,7 @@ Result<DirectFile> DirectFile::open(const std::string& path, const DiskOptions& 
   if (!device) return file;
   file.device_ = options.sysfs /
                  fmt::format("dev/block/{}:{}", major(identity->device), minor(identity->device));
-  file.wwid_ = unique_wwid_of(file.device_);
+  file.learn_wwid();
   file.paths_ = std::make_unique<PathWatch>(file.device_);
   if (options.read_only) return file;
   return check_layers(file.device_).map([&] { return std::move(file); });

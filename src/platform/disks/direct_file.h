@@ -39,6 +39,8 @@ class DirectFile {
 
   // Its folder in sysfs, if it is a block device.
   const std::filesystem::path& device() const { return device_; }
+  // A LUN whose paths are all down does not say, so call this again after the first read.
+  void learn_wwid();
   // See Disk::wwid.
   const std::string& wwid() const { return wwid_; }
 

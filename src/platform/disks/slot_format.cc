@@ -4,6 +4,7 @@
 #include <cstring>
 #include <string_view>
 
+#include "protocol/layout/protective_mbr.h"
 #include "protocol/layout/sector.h"
 
 namespace tenure {
@@ -15,9 +16,15 @@ bool all_zero(std::span<const uint8_t> bytes) {
   return bytes[0] == 0 && std::memcmp(bytes.data(), &bytes[1], bytes.size() - 1) == 0;
 }
 
+bool has_mbr(std::span<const uint8_t> bytes) {
+  return std::ranges::equal(bytes.subspan(kProtectiveMbrAt, kProtectiveMbr.size()), kProtectiveMbr);
+}
+
 void pack(std::span<const uint8_t> sector, std::span<uint8_t> slot) {
   std::ranges::fill(slot.first(slot.size() - kSectorBytes), 0);
   if (slot.size() > kSectorBytes && !all_zero(sector)) std::ranges::copy(kWideMark, slot.begin());
+  // Other programs look for it at the disk's start.
+  if (has_mbr(sector)) std::ranges::copy(kProtectiveMbr, &slot[kProtectiveMbrAt]);
   std::memcpy(slot.last(kSectorBytes).data(), sector.data(), kSectorBytes);
 }
 
@@ -27,8 +34,11 @@ void unpack(std::span<const uint8_t> slot, std::span<uint8_t> sector) {
   // Someone else's data must pass neither for ours nor for none, wherever in the slot it lies.
   const auto front = slot.first(slot.size() - kSectorBytes);
   const bool marked = std::ranges::equal(front.first(kWideMark.size()), kWideMark);
-  if (!all_zero(front.subspan(marked ? kWideMark.size() : 0)) || (marked && all_zero(sector)))
-    std::ranges::fill(sector, kForeignByte);
+  const auto table = front.subspan(kProtectiveMbrAt, kProtectiveMbr.size());
+  const bool is_ours =
+      all_zero(front.first(kProtectiveMbrAt).subspan(marked ? kWideMark.size() : 0)) &&
+      (has_mbr(sector) ? has_mbr(front) : all_zero(table)) && all_zero(front.subspan(kSectorBytes));
+  if (!is_ours || (marked && all_zero(sector))) std::ranges::fill(sector, kForeignByte);
 }
 
 }  // namespace

@@ -31,6 +31,7 @@ Result<Slots> Slots::open(DirectFile file, size_t least_bytes) {
   const auto found = slots.find_slot_bytes();
   if (!found) return failure("{}", found.error().message);
   slots.slot_bytes_ = *found;
+  slots.file_.learn_wwid();
   return check_slots(slots.slot_bytes_, slots.file_.sector_bytes()).map([&] {
     return std::move(slots);
   });

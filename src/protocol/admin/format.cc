@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/admin/old_formats.h"
+#include "protocol/core/wall_floor.h"
 #include "protocol/io/porch.h"
 #include "protocol/layout/filler.h"
 
@@ -14,10 +16,20 @@ Layout layout_for(const FormatOptions& options) {
   return {.host_ids = host_ids_for(options.hosts)};
 }
 
+// The disk that is left knows better than the wall clock how high generations have come.
+std::string advice_on_a_lost_cluster(const Bytes& start) {
+  const Cluster cluster = decode_any_start(start).cluster;
+  if (cluster.disks == 0) return "";
+  return fmt::format(
+      ". If its other disks are lost for good, stop every host, zero this one, and add --floor {}",
+      cluster.floor + kLeap);
+}
+
 Result<> check_unused(const RawDisk& disk, const Bytes& start) {
   const Label::Kind kind = decode_start(start).kind;
   if (kind != Label::Kind::kBlank && kind != Label::Kind::kOtherData)
-    return disk.fault("already belongs to a Tenure cluster, which may be in use");
+    return disk.fault("already belongs to a Tenure cluster, which may be in use{}",
+                      advice_on_a_lost_cluster(start));
   if (decode_signpost(start).kind == Signpost::Kind::kOurs)
     return disk.fault("{}", kBeingFormatted);
   for (SectorNo address = 0; address < start.size() / kSectorBytes; ++address) {
@@ -109,8 +121,15 @@ Task<Result<>> format_disks(Scheduler& scheduler, std::vector<Disk*> disks, Form
   Result<> result = check_options(disks.size(), options);
   if (!result) co_return result;
   const ClusterId id = scheduler.random();
-  const Cluster cluster{id, static_cast<uint8_t>(disks.size()), options.timers, layout_for(options),
-                        id};
+  const WallTime now = plausible(scheduler.wall_time());
+  const Cluster cluster{.id = id,
+                        .disks = static_cast<uint8_t>(disks.size()),
+                        .timers = options.timers,
+                        .layout = layout_for(options),
+                        .origin = id,
+                        .floor = std::max(options.floor, first_floor(now)),
+                        .dated = now,
+                        .allows_no_wwid = options.allows_no_wwid};
   std::vector<RawDisk> targets;
   for (Disk* disk : disks) {
     result = co_await check_blank(targets.emplace_back(scheduler, *disk, targets.size()),

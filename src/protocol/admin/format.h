@@ -12,7 +12,9 @@ namespace tenure {
 
 struct FormatOptions {
   Timers timers;
-  HostId hosts = 0;  // The most that run at once. Spare IDs are added.
+  HostId hosts = 0;      // The most that run at once. Spare IDs are added.
+  Generation floor = 0;  // Generations start above this, as well as above the wall clock's floor.
+  bool allows_no_wwid = false;
 };
 
 // How many host IDs a cluster of `hosts` gets. They run from 1.

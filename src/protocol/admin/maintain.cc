@@ -5,6 +5,7 @@
 #include "protocol/admin/format.h"
 #include "protocol/admin/old_formats.h"
 #include "protocol/admin/workbench.h"
+#include "protocol/core/wall_floor.h"
 #include "protocol/layout/filler.h"
 #include "protocol/layout/record.h"
 
@@ -77,6 +78,7 @@ class Maintenance {
   Task<Chore<Maintained>> run() {
     Chore<> done = co_await bench_.connect();
     if (done) done = co_await read_and_plan();
+    if (done) warn_of_missing_wwids();
     if (done) done = co_await look_for_hosts();
     if (done) done = co_await announce();
     // A run that was killed may have a label on its way.
@@ -102,6 +104,12 @@ class Maintenance {
     Chore<> done = co_await bench_.read_labels();
     if (done) done = as(Setback::kRefused, plan());
     co_return done ? check_no_run_elsewhere() : done;
+  }
+
+  // It is no reason to stop, as hosts with a stand-in watchdog take such disks.
+  void warn_of_missing_wwids() {
+    if (result_.cluster.allows_no_wwid) return;
+    if (const Result<> named = bench_.check_wwids(); !named) options_.on_step(named.error());
   }
 
   // Nothing here can stop or outwait its last write, if its machine is paused or has queued that.
@@ -134,6 +142,7 @@ class Maintenance {
     Cluster& next = result_.cluster = newest.cluster;
     next.id = scheduler_.random();
     ++next.revision;
+    next.allows_no_wwid = options_.allows_no_wwid.value_or(next.allows_no_wwid);
     Result<Timers> timers = next.timers;
     if (newest.is_old()) timers = carry_over(next.timers);
     if (options_.timers) timers = *options_.timers;
@@ -253,6 +262,7 @@ class Maintenance {
   // The floor is on every disk before any record is overwritten.
   Task<Chore<>> seal() {
     result_.cluster.floor = floor_of(remains_);
+    result_.cluster.dated = plausible(scheduler_.wall_time());
     for (const Remains& disk : remains_) result_.bad_sectors += disk.bad_sectors();
     options_.on_step("no host is running, so the disks are being rewritten");
     return relabel_each([this](Label& label) {
@@ -272,6 +282,7 @@ class Maintenance {
       label.kind = Label::Kind::kTenure;
       label.cluster.timers = result_.cluster.timers;
       label.cluster.layout = result_.cluster.layout;
+      label.cluster.allows_no_wwid = result_.cluster.allows_no_wwid;
       if (Chore<> converted = co_await bench_.convert(index, label); !converted)
         co_return converted;
     }

@@ -15,6 +15,7 @@ struct MaintenanceOptions {
   std::optional<Timers> timers;  // But for its drain, which suits the arrays and not the hosts.
   std::optional<Duration> drain;
   std::optional<HostId> hosts;
+  std::optional<bool> allows_no_wwid;
   // Disks to leave out, which must be a minority. They need a repair afterwards.
   DiskSet without;
   // Stands for this machine's boot. Runs that share it are paused together, and queue together.

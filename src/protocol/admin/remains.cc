@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/in_quotes.h"
+#include "protocol/core/wall_floor.h"
 #include "protocol/io/raw_disk.h"
 #include "protocol/layout/pulse.h"
 #include "protocol/layout/record.h"
@@ -11,11 +12,9 @@
 namespace tenure {
 namespace {
 
-// Nine years of the generation clock, which is as far as a lost record can have been ahead.
-constexpr Generation kLeap = Generation{1} << 48;
-// Half a year. Records that look whole may be those of a restored disk, and of one that missed the
-// last grants.
-constexpr Generation kStep = Generation{1} << 44;
+// Records that look whole may be those of a restored disk, and of one that missed the last grants.
+// This covers half a year of those, and four hosts that leapt to a wrong wall clock meanwhile.
+constexpr Generation kStep = (Generation{1} << 44) + 4 * kLongestWallLeap;
 
 uint32_t newest_revision(std::span<const Remains> disks) {
   uint32_t revision = 0;
@@ -114,6 +113,7 @@ Result<> check_enough(std::span<const Remains> disks) {
   for (const Remains& disk : disks) {
     const Label& label = disk.label;
     const Marks& own = marks[label.cluster.id];
+    if (own.level > kFeatureLevel) return failure("{}", kNeedsLaterRelease);
     const bool current = label.cluster.revision == revision && !disk.hides_every_record();
     if (current && label.copy < own.copies[label.place]) return replaced(label.place);
     if (current) newest.merge(own);

@@ -11,6 +11,9 @@
 
 namespace tenure {
 
+// Nine years of the generation clock, which is as far as a lost record can have been ahead.
+inline constexpr Generation kLeap = Generation{1} << 48;
+
 // What hosts have left on one disk, read by that disk's own label.
 struct Remains {
   struct Host {

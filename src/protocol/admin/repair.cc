@@ -108,6 +108,9 @@ Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t plac
   const auto prepare = [&]() -> Task<Chore<>> {
     Chore<> done = as(Setback::kRefused, co_await disk.connect());
     if (done) done = co_await examine(disk, label, newest);
+    if (done && disk.wwid().empty() && disks[place].demands_identity() &&
+        !label.cluster.allows_no_wwid)
+      done = as(Setback::kRefused, disk.fault("{}", kHasNoWwid));
     if (done && !vacated) done = co_await check_vacated(disks, roster, areas, place);
     // An earlier repair may have writes on their way, its headers among them.
     if (done) done = as(Setback::kUnavailable, co_await disk.drain(label.cluster.timers.drain));

@@ -142,6 +142,13 @@ SectorNo Workbench::least_size() const {
   return std::ranges::min_element(disks_, {}, &RawDisk::size)->size();
 }
 
+Result<> Workbench::check_wwids() const {
+  for (const RawDisk& disk : disks_) {
+    if (disk.wwid().empty()) return disk.fault("{}", kHasNoWwid);
+  }
+  return {};
+}
+
 Result<> Workbench::check_size(const Layout& layout) const {
   for (const RawDisk& disk : disks_) {
     if (Result<> fits = disk.check_size(layout); !fits) return fits;

@@ -34,6 +34,7 @@ class Workbench {
   const std::vector<uint64_t>& keepers() const { return keepers_; }
   bool has_old_format() const;
   SectorNo least_size() const;
+  Result<> check_wwids() const;
   Result<> check_size(const Layout& layout) const;
 
   Task<Chore<std::vector<Remains>>> read();

@@ -8,6 +8,7 @@
 #include "protocol/core/predecessor.h"
 #include "protocol/core/rings.h"
 #include "protocol/core/verdicts.h"
+#include "protocol/core/wall_floor.h"
 #include "protocol/io/identify.h"
 
 namespace tenure {
@@ -92,6 +93,8 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
     std::optional<HostId> id = back_off == 0us ? pick_damaged() : std::nullopt;
     if (!id) id = pick();
     if (!id) continue;
+    if (needs_a_later_release()) co_return failure("{}", kNeedsLaterRelease);
+    follow_wall_clock();
     const Time began = scheduler_.now();
     auto joined = co_await try_for(*id);
     if (!joined || *joined) co_return joined;
@@ -104,6 +107,21 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
     co_await roster_.read(layout.table(), From::kOne);
   }
 }
+
+// If no host runs, the disks that answer may have forgotten the last generations. A running host
+// remembers them, and its peers would seem silent if the clock that dates their pulses leapt.
+void Joiner::follow_wall_clock() {
+  const Time now = scheduler_.now();
+  const auto runs = [&](HostId id) { return roster_.silence(id, now) < disks_.timers().fence; };
+  if (followed_wall_clock_ || !scheduler_.defends("generations-follow-the-wall-clock")) return;
+  if (std::ranges::any_of(roster_.live_ids(), runs)) return;
+  followed_wall_clock_ = true;
+  const Generation most = roster_.clock().at(now) + kLongestWallLeap;
+  roster_.clock().observe(std::min(wall_floor(disks_.cluster(), scheduler_.wall_time()), most),
+                          now);
+}
+
+bool Joiner::needs_a_later_release() const { return roster_.board().marks().level > kFeatureLevel; }
 
 bool Joiner::claimable(HostId id, bool half_closed) const {
   const bool open =
@@ -247,6 +265,8 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   co_await roster_.read(news_of_replacements(), From::kMajority);
   if (roster_.board().marks().replacements() != replacements || roster_.missed_a_replacement())
     co_return nullptr;
+  // Whoever raises the level posts it first, and then looks for claims.
+  if (needs_a_later_release()) co_return nullptr;
 
   const std::optional<TakenOffers> taken = co_await read_predecessor(disks_, roster_, id);
   const Bequests bequests = (co_await read_bequests(disks_, roster_, id)).value_or(Bequests());

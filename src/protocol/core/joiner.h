@@ -25,6 +25,8 @@ class Joiner {
 
  private:
   Task<Result<std::unique_ptr<Membership>>> keep_trying();
+  void follow_wall_clock();
+  bool needs_a_later_release() const;
   bool claimable(HostId id, bool half_closed) const;
   std::optional<HostId> pick() const;
   std::optional<HostId> pick_damaged() const;
@@ -52,6 +54,7 @@ class Joiner {
   Time pass_on_at_ = kNever;
   std::shared_ptr<Answer<Result<>>> arming_;
   bool armed_ = false;
+  bool followed_wall_clock_ = false;
 };
 
 // Lets go of every write, and only then disarms. For `spared`, see Disks::let_go_of_writes.

@@ -61,6 +61,7 @@ class Membership {
     HostId id = 0;
     Epoch epoch = 0;
     std::string host_name;
+    bool demands_identities = false;  // Of its disks: see NodeConfig.
   };
   // Unset if the notebook's last daemon had not joined, or had left.
   static std::optional<Identity> identity_in(const Notebook& notebook);

@@ -25,7 +25,8 @@ std::optional<Membership::Identity> Membership::identity_in(const Notebook& note
   if (notes.empty()) return std::nullopt;
   Identity identity;
   std::string_view headers;
-  notes.begin()->second.get(headers, identity.id, identity.epoch, identity.host_name);
+  notes.begin()->second.get(headers, identity.id, identity.epoch, identity.host_name,
+                            identity.demands_identities);
   identity.cluster = decode_headers(bytes_of(headers, Layout::kHeaders.count)).cluster;
   return identity;
 }
@@ -33,7 +34,7 @@ std::optional<Membership::Identity> Membership::identity_in(const Notebook& note
 void Membership::keep_in(Notebook& notebook) {
   notebook_ = &notebook;
   notebook.put(Kind::kMember, "", text_of(encode_headers(disks_.cluster(), 0)), id_, epoch(),
-               record_.host_name);
+               record_.host_name, disks_[0].demands_identity());
   notebook.before_each_commit([this] { note_sectors(); });
   note_progress();
 }

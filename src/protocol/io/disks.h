@@ -13,6 +13,10 @@ class Disks {
  public:
   Disks(Scheduler& scheduler, const std::vector<Disk*>& disks);
 
+  // For a host with a real watchdog, before any disk is used: see Link::demand_identity.
+  void demand_identities() {
+    for (Link& link : links_) link.demand_identity();
+  }
   // Sets the cluster that the disks must belong to. A host that joins learns it by `identify`.
   void expect(const Cluster& cluster);
   bool identified() const { return cluster_.disks != 0; }

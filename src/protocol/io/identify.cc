@@ -108,6 +108,14 @@ std::string was_copied(const Label& label) {
       label.wwid, label.place);
 }
 
+std::string lacks_identity(const Label& label, std::string_view lun) {
+  if (lun.empty()) return std::string(kHasNoWwid);
+  return fmt::format(
+      "has the WWID {}, but its header names {}, so it may be a snapshot. If it is none, stop "
+      "every host and run `tenure maintain` here, with --allow-no-wwid if hosts see different ones",
+      lun, label.wwid.empty() ? "none" : label.wwid);
+}
+
 std::optional<std::string> misfit(const Disks& disks, size_t place, const Cluster& cluster) {
   const Label& label = disks[place].label();
   switch (label.kind) {
@@ -142,7 +150,9 @@ std::optional<std::string> misfit(const Disks& disks, size_t place, const Cluste
     return fmt::format("was formatted as disk {}: list each disk once, in that order", label.place);
   }
   if (disks[place].disk().size() < cluster.layout.sectors()) return "is smaller than its format";
-  if (disks[place].is_a_copy()) return was_copied(label);
+  const std::string lun = disks[place].disk().wwid();
+  if (label.was_copied_to(lun)) return was_copied(label);
+  if (disks[place].lacks_identity()) return lacks_identity(label, lun);
   return std::nullopt;
 }
 

@@ -21,9 +21,10 @@ bool awaits_maintenance(const Disks& disks);
 Result<> check_revision(const Disks& disks);
 // Why that disk is not the cluster's for its place, as in "is not formatted".
 std::optional<std::string> misfit(const Disks& disks, size_t place, const Cluster& cluster);
-// Two such reasons.
+// Some such reasons.
 std::string missed_upgrade(size_t place);
 std::string was_replaced(size_t place);
 std::string was_copied(const Label& label);
+std::string lacks_identity(const Label& label, std::string_view lun);
 
 }  // namespace tenure

@@ -82,7 +82,14 @@ class Link {
   void note_copies(uint32_t newest, uint32_t admitted);
   bool replaced() const { return label_.copy < newest_copy_; }
   // Nor is a snapshot or a clone, if the array says which LUN it is.
-  bool is_a_copy() const { return label_.was_copied_to(disk_.wwid()); }
+  bool is_a_copy() const { return label_.was_copied_to(disk_.wwid()) || lacks_identity(); }
+  // From now on, a disk counts as a copy unless it shows that it is none: see
+  // Label::lacks_identity.
+  void demand_identity() { demands_identity_ = true; }
+  bool demands_identity() const { return demands_identity_; }
+  bool lacks_identity() const {
+    return demands_identity_ && disk_.connection() != 0 && label_.lacks_identity(disk_.wwid());
+  }
   bool admitted() const { return label_.copy <= admitted_copy_; }
 
   // Requests are numbered, so that an answer can show the session alive after some moment.
@@ -215,6 +222,7 @@ class Link {
 
   std::optional<Cluster> cluster_;
   Label label_;
+  bool demands_identity_ = false;
   Time label_read_ = kLongAgo;
   bool later_ = false;
   std::string label_error_;

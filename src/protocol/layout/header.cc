@@ -1,5 +1,7 @@
 #include "protocol/layout/header.h"
 
+#include "protocol/layout/protective_mbr.h"
+
 namespace tenure {
 namespace {
 
@@ -48,6 +50,7 @@ Label decode_header(const Bytes& sectors, size_t copy) {
   label.state = static_cast<Label::State>(fields.get<uint8_t>());
   label.keeper = fields.get<uint64_t>();
   cluster.timers.drain = Duration(fields.get<uint32_t>());
+  cluster.dated = WallTime(Duration(fields.get<int64_t>()));
   cluster.allows_no_wwid = fields.get<uint8_t>() != 0;
   cluster.queue_bound = fields.get<uint32_t>();
   label.wwid = fields.get_text();
@@ -89,6 +92,7 @@ Extent encode_headers(const Label& label) {
     out.put(cluster.origin).put(cluster.revision).put(cluster.floor);
     out.put(label.copy).put(label.state).put(label.keeper);
     out.put<uint32_t>(cluster.timers.drain.count());
+    out.put(cluster.dated.time_since_epoch().count());
     out.put<uint8_t>(cluster.allows_no_wwid).put(cluster.queue_bound);
     out.put_text(label.wwid).put(label.depth);
   }
@@ -117,8 +121,11 @@ bool has_bad_header(const Bytes& sectors) {
 
 Extent encode_signpost(uint32_t mended_at, uint32_t version) {
   ExtentBuilder out(kAnyCluster, Layout::kSignpost.first);
-  for (uint32_t copy = 0; copy < Layout::kSignpost.count; ++copy)
+  for (uint32_t copy = 0; copy < Layout::kSignpost.count; ++copy) {
     out.begin_sector().put_text(kMagic).put(version).put(mended_at);
+    if (copy == 0 && version == kFormatVersion)
+      out.skip_to(kProtectiveMbrAt).put_bytes(kProtectiveMbr);
+  }
   return out.finish();
 }
 

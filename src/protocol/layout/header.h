@@ -22,6 +22,7 @@ struct Cluster {
   ClusterId origin = 0;   // The first ID, which names the cluster for good.
   uint32_t revision = 0;  // Counts the maintenances.
   Generation floor = 0;   // At least every generation of an earlier revision.
+  WallTime dated{};       // When the floor was set: see core/wall_floor.h.
   // The operator has accepted disks that have no WWID, and so cannot be told from their snapshots.
   bool allows_no_wwid = false;
   // The most writes that any host may have in flight to one array.
@@ -47,6 +48,11 @@ struct Label {
   bool predates(const Cluster& current) const;
   // Whether it was written to another LUN than this, which is then a snapshot or a clone.
   bool was_copied_to(std::string_view lun) const;
+  // Whether nothing shows that this is the LUN that it was written to, though the cluster wants
+  // that shown.
+  bool lacks_identity(std::string_view lun) const {
+    return kind == Kind::kTenure && !cluster.allows_no_wwid && (lun.empty() || lun != wwid);
+  }
 
   Kind kind = Kind::kUnread;
   // The rest is for kTenure.
@@ -65,6 +71,14 @@ struct Label {
 inline constexpr std::string_view kNeedsUpgrade =
     "has the disk format of an earlier release: stop every host, and run `tenure maintain` to "
     "upgrade it";
+
+// So does this. It is for a cluster that does not allow such disks.
+inline constexpr std::string_view kHasNoWwid =
+    "has no WWID to tell it from a snapshot, so hosts with a real watchdog refuse it. Use a LUN "
+    "that has one, or accept the risk with `tenure maintain --allow-no-wwid`";
+
+inline constexpr std::string_view kNeedsLaterRelease =
+    "the cluster uses features of a later release: upgrade Tenure on this machine";
 
 Extent encode_headers(const Label& label);
 // For an open disk that is the first in its place.

@@ -78,6 +78,11 @@ class ExtentBuilder {
   }
   ExtentBuilder& put_disks(DiskSet disks) { return put<uint8_t>(disks.to_ulong()); }
   ExtentBuilder& put_bytes(std::span<const uint8_t> bytes);
+  // To that offset in the sector, leaving zeros.
+  ExtentBuilder& skip_to(size_t offset) {
+    cursor_ = bytes_.size() - kSectorBytes + offset;
+    return *this;
+  }
   // A length byte, then the text.
   ExtentBuilder& put_text(std::string_view text);
 

@@ -1,4 +1,4 @@
-// L25: a copy of a disk that has no WWID passes for that disk, unless a reload leads there.
+// L25: where a cluster allows disks with no WWID, a copy of one passes for that disk.
 
 #include "sim/stories/stage.h"
 

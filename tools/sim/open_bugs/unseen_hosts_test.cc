@@ -1,5 +1,6 @@
 // What a host cannot tell from a disk that has forgotten.
 
+#include "sim/stories/forgotten_generations.h"
 #include "sim/stories/lost_claim.h"
 
 namespace tenure::sim {
@@ -11,21 +12,10 @@ TEST(SilentDisks, LetNoBlindHostClaimAnEpochAgain) {
   expect_a_new_epoch(cluster, [&] { cluster.slow({kA}, {.latency = 90s}, 5min); });
 }
 
-// H19. Only A has the holder's generation.
-TEST(SilentDisks, LetNoGenerationFall) {
+// H19. Only A has the holder's generation, and the rival's date is two hours behind.
+TEST(SilentDisks, LetNoGenerationFallThoughAWallClockIsWrong) {
   Stage cluster;
-  for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.kill_host(host);
-  const Storage old_b = cluster.contents(kB);
-  cluster.kill_disk(kC);
-  cluster.world.start(kHolder);
-  cluster.wait(30min);
-  const Generation first = cluster.acquire(kHolder, image_on(kB), 1min).generation;
-  cluster.kill_host(kHolder);
-  cluster.start_disk(kC);
-  cluster.swap_disk(kB, old_b);
-  cluster.hide(kRival, {kA});
-  cluster.world.start(kRival);
-  EXPECT_GT(cluster.acquire(kRival, image_on(kB), 5min).generation, first);
+  expect_generations_to_rise(cluster, 2h);
 }
 
 // G6h. To the stray it is a restore of two arrays, and it marks both stale for everybody.

@@ -46,6 +46,7 @@ void play(World& world, Story& story, const Plan& plan) {
 SeedResult run_seed(uint64_t seed, const SeedOptions& options) {
   Plan plan = make_plan(seed, options.tracing);
   if (options.luns) put_on_luns(plan.setup);
+  plan.setup.hostility.wrong_wall_clocks = seed % 4 != 0;
   World world(plan.setup);
   Story story(world);
   Context& context = world.context();

@@ -189,7 +189,7 @@ TEST(DisksThatForget, ADiskOfAnUnknownFormatVersionIsNamedAndLeftAlone) {
   Storage newer = cluster.contents(kB);
   ExtentBuilder header(/*cluster=*/0, Layout::kHeaders.first);
   newer.write(Layout::kHeaders.first,
-              *header.begin_sector().put_text("tenure").put<uint32_t>(3).finish().data);
+              *header.begin_sector().put_text("tenure").put(kFormatVersion + 1).finish().data);
   cluster.swap_disk(kB, newer);
   cluster.wait(1min);
 

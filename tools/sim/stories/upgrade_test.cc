@@ -1,4 +1,4 @@
-// `tenure maintain` on disks that Tenure 0.1.0 wrote. tests/format1/make.py says what they hold.
+// `tenure maintain` on disks that earlier releases wrote. tests/format*/make.py say what they hold.
 
 #include <zlib.h>
 
@@ -14,9 +14,9 @@ namespace {
 
 constexpr HostId kOldIds = 6;
 
-Storage load(Storage storage, DiskNumber disk) {
+Storage load(Storage storage, int version, DiskNumber disk) {
   const std::unique_ptr<gzFile_s, decltype(&gzclose)> file(
-      gzopen(fmt::format(FORMAT1_FOLDER "/narrow{}.gz", disk).c_str(), "rb"), gzclose);
+      gzopen(fmt::format(OLD_DISKS "{}/narrow{}.gz", version, disk).c_str(), "rb"), gzclose);
   Bytes bytes(kSectorBytes);
   for (SectorNo sector = 0; gzread(file.get(), bytes.data(), kSectorBytes) > 0; ++sector) {
     if (!is_blank(bytes)) storage.write(sector, bytes);
@@ -26,18 +26,24 @@ Storage load(Storage storage, DiskNumber disk) {
 
 class OldCluster : public Stage {
  public:
-  OldCluster() : Stage({.hostility = kHostile}) {
+  explicit OldCluster(int version, Hostility hostility = kHostile)
+      : Stage({.hostility = hostility}),
+        format(version == 1 ? kFormat1 : kFormat2),
+        before(nlohmann::json::parse(
+            std::ifstream(fmt::format(OLD_DISKS "{}/generations.json", version)))["narrow"]) {
     kill_all();
     wait(1min);
-    for (const DiskNumber disk : world.all_disks()) contents(disk) = load(world.blank_disk(), disk);
+    for (const DiskNumber disk : world.all_disks())
+      contents(disk) = load(world.blank_disk(), version, disk);
   }
 
   void kill_all() {
     for (const HostNumber host : world.all_hosts()) kill_host(host);
   }
   std::optional<Label> old_label(DiskNumber disk) {
-    return kFormat1.decode_headers(*contents(disk).read(0, 2));
+    return format.decode_headers(old_headers(disk));
   }
+  Bytes old_headers(DiskNumber disk) { return *contents(disk).read(format.headers.first, 2); }
   size_t open_to_old_hosts() {
     return std::ranges::count_if(world.all_disks(), [this](DiskNumber disk) {
       return old_label(disk) && old_label(disk)->state == Label::State::kOpen;
@@ -49,7 +55,7 @@ class OldCluster : public Stage {
 
   bool upon_write(Maintainer& run, uint32_t nth, const Step& action) {
     return run.upon_write(nth, action, [this](DiskNumber disk) {
-      return old_label(disk) ? kFormat1.probes(kOldIds) : Layout::scratch();
+      return old_label(disk) ? format.probes(kOldIds) : Layout::scratch();
     });
   }
 
@@ -59,12 +65,14 @@ class OldCluster : public Stage {
     EXPECT_GT(acquire(kRival, "vm", 5min).generation, before);
   }
 
-  Generation before =
-      nlohmann::json::parse(std::ifstream(FORMAT1_FOLDER "/generations.json"))["narrow"];
+  const OldFormat& format;
+  Generation before;
 };
 
-TEST(Upgrade, KeepsTheClusterAndItsTimersAndGenerationsStillRise) {
-  OldCluster cluster;
+using Upgrade = testing::TestWithParam<int>;
+
+TEST_P(Upgrade, KeepsTheClusterAndItsTimersAndGenerationsStillRise) {
+  OldCluster cluster(GetParam());
   const Cluster old = cluster.old_label(kA)->cluster;
   Maintainer run(cluster.world, kWitness, {});
   ASSERT_TRUE(run.await());
@@ -74,22 +82,22 @@ TEST(Upgrade, KeepsTheClusterAndItsTimersAndGenerationsStillRise) {
   EXPECT_EQ(done.cluster.layout.host_ids, kOldIds);
   EXPECT_EQ(done.bad_sectors, 0);
   // The records were read, so there is only the usual step, and no leap.
-  EXPECT_THAT(done.cluster.floor - cluster.before - (Generation{1} << 44), testing::Lt(10'000'000));
+  EXPECT_THAT(done.cluster.floor - cluster.before - (Generation{1} << 45), testing::Lt(10'000'000));
   EXPECT_EQ(cluster.first_blank_sector(kB, done.cluster.layout), std::nullopt);
   cluster.expect_upgraded();
 }
 
-TEST(Upgrade, GoesOnWithOneCopyOfTheOldHeader) {
+TEST_P(Upgrade, GoesOnWithOneCopyOfTheOldHeader) {
   for (const SectorNo sector : {0, 1}) {
-    OldCluster cluster;
-    cluster.contents(kB).spoil(sector);
+    OldCluster cluster(GetParam());
+    cluster.contents(kB).spoil(cluster.format.headers.first + sector);
     ASSERT_TRUE(cluster.maintains()) << sector;
     cluster.expect_upgraded();
   }
 }
 
-TEST(Upgrade, AHostSaysWhatToRun) {
-  OldCluster cluster;
+TEST_P(Upgrade, AHostSaysWhatToRun) {
+  OldCluster cluster(GetParam());
   const Storage copy = cluster.contents(kA);
   Boot& boot = cluster.world.start(kHolder);
   EXPECT_FALSE(cluster.joins(kHolder));
@@ -97,24 +105,24 @@ TEST(Upgrade, AHostSaysWhatToRun) {
   EXPECT_TRUE(cluster.contents(kA).same_contents(copy));
 }
 
-TEST(Upgrade, GivesWayToAnOldHostThatRenewsAndLeavesTheHeadersAsTheyWere) {
-  OldCluster cluster;
-  const Bytes headers = *cluster.contents(kA).read(0, 2);
+TEST_P(Upgrade, GivesWayToAnOldHostThatRenewsAndLeavesTheHeadersAsTheyWere) {
+  OldCluster cluster(GetParam());
+  const Bytes headers = cluster.old_headers(kA);
   Maintainer run(cluster.world, kWitness, {});
   ASSERT_TRUE(cluster.world.run_until([&] { return cluster.open_to_old_hosts() == 0; }, 5min));
   cluster.wait(15s);
-  cluster.corrupt(kB, kFormat1.survey(kOldIds).end() - 1);
+  cluster.corrupt(kB, cluster.format.survey(kOldIds).end() - 1);
 
   ASSERT_FALSE(run.await());
   EXPECT_EQ(run.result()->error().kind, Setback::kBusy);
-  EXPECT_TRUE(*cluster.contents(kA).read(0, 2) == headers);
+  EXPECT_TRUE(cluster.old_headers(kA) == headers);
 }
 
-TEST(Upgrade, CanBeKilledAfterAnyWriteAndRunAgain) {
+TEST_P(Upgrade, CanBeKilledAfterAnyWriteAndRunAgain) {
   uint32_t nth = 1;
   for (; !HasFailure(); ++nth) {
     SCOPED_TRACE(nth);
-    OldCluster cluster;
+    OldCluster cluster(GetParam());
     Maintainer first(cluster.world, kWitness, {});
     if (!cluster.upon_write(first, nth, [&] { first.kill(); })) break;
     // Three writes announce the run, and the next three close the disks.
@@ -133,10 +141,10 @@ TEST(Upgrade, CanBeKilledAfterAnyWriteAndRunAgain) {
   EXPECT_GT(nth, 40);
 }
 
-TEST(Upgrade, ARunThatWakesAfterAnotherResetsNobody) {
+TEST_P(Upgrade, ARunThatWakesAfterAnotherResetsNobody) {
   for (uint32_t nth = 1; !HasFailure(); ++nth) {
     SCOPED_TRACE(nth);
-    OldCluster cluster;
+    OldCluster cluster(GetParam());
     Maintainer first(cluster.world, kWitness, {});
     const auto freeze = [&](DiskNumber) { first.process().freeze(5min); };
     cluster.upon_write(first, nth, [&] { cluster.when(kWitness, Moment::kWriteSent, freeze); });
@@ -155,8 +163,8 @@ TEST(Upgrade, ARunThatWakesAfterAnotherResetsNobody) {
 }
 
 // Tenure 0.1's own maintenance has reopened the disks, and left a sealed header further in.
-TEST(Upgrade, BelievesTheOldHeaderWhileItStands) {
-  OldCluster cluster;
+TEST(FirstFormat, IsBelievedWhileItsHeaderStands) {
+  OldCluster cluster(1);
   for (const DiskNumber disk : cluster.world.all_disks()) {
     Label stale = *cluster.old_label(disk);
     stale.cluster.timers = *Timers::custom(1s, 16s);
@@ -170,8 +178,8 @@ TEST(Upgrade, BelievesTheOldHeaderWhileItStands) {
   cluster.expect_upgraded();
 }
 
-TEST(Upgrade, ADiskThatIsLeftOutIsRepairedAfterwards) {
-  OldCluster cluster;
+TEST_P(Upgrade, ADiskThatIsLeftOutIsRepairedAfterwards) {
+  OldCluster cluster(GetParam());
   ASSERT_TRUE(cluster.maintains({.without = DiskSet().set(kB)}));
   ASSERT_TRUE(cluster.start_all());
   EXPECT_THAT(cluster.view(kRival).disks[kB].detail, HasSubstr("tenure disk repair 1"));
@@ -183,8 +191,8 @@ TEST(Upgrade, ADiskThatIsLeftOutIsRepairedAfterwards) {
   EXPECT_GT(cluster.acquire(kRival, image_on(kB), 5min).generation, cluster.before);
 }
 
-TEST(Upgrade, LeavesTablesThatALaterMaintenanceTellsFromOtherData) {
-  OldCluster cluster;
+TEST(FirstFormat, LeavesTablesThatALaterMaintenanceTellsFromOtherData) {
+  OldCluster cluster(1);
   ASSERT_TRUE(cluster.maintains());
   const Bytes noise(kSectorBytes, 0x5a);
   ExtentBuilder earlier(12345, 32);
@@ -197,15 +205,80 @@ TEST(Upgrade, LeavesTablesThatALaterMaintenanceTellsFromOtherData) {
   EXPECT_FALSE(cluster.maintains());
 }
 
-TEST(Upgrade, RefusesADiskThatHadBeenReplaced) {
-  OldCluster cluster;
+TEST_P(Upgrade, RefusesADiskThatHadBeenReplaced) {
+  OldCluster cluster(GetParam());
   Label replaced = *cluster.old_label(kC);
-  ASSERT_EQ(std::exchange(replaced.copy, 0), 1);
-  cluster.contents(kC).write(0, *kFormat1.relabel(*cluster.contents(kC).read(0, 2), replaced).data);
+  ASSERT_EQ(std::exchange(replaced.copy, 0), GetParam());
+  cluster.contents(kC).write(cluster.format.headers.first,
+                             *cluster.format.relabel(cluster.old_headers(kC), replaced).data);
 
   Maintainer run(cluster.world, kWitness, {});
   ASSERT_FALSE(run.await());
   EXPECT_THAT(run.result()->error().reason, HasSubstr("disk 2 has been replaced"));
+}
+
+TEST_P(Upgrade, NamesEachLun) {
+  OldCluster cluster(GetParam(), {.names_luns = true});
+  ASSERT_TRUE(cluster.maintains());
+  cluster.world.start(kHolder, {.demands_identities = true});
+  EXPECT_THAT(cluster.acquire(kHolder, "vm", 1min), granted());
+  for (const DiskNumber disk : {kA, kB, kC})
+    EXPECT_EQ(cluster.state_of(disk, kHolder), DiskState::kOk);
+}
+
+// Each copy of a header is a sector of its own, so one write can change either alone.
+TEST_P(Upgrade, CanBeRunAgainAfterAWriteOfHeadersIsTorn) {
+  uint32_t torn = 0;
+  for (const SectorNo copy : {0, 1}) {
+    for (uint32_t nth = 1; !HasFailure(); ++nth) {
+      SCOPED_TRACE(nth);
+      OldCluster cluster(GetParam());
+      Maintainer first(cluster.world, kWitness, {});
+      std::vector<Storage> earlier;
+      const auto note = [&] {
+        for (const DiskNumber disk : {kA, kB, kC}) earlier.push_back(cluster.contents(disk));
+      };
+      if (!cluster.upon_write(first, nth, note)) break;
+      if (!cluster.upon_write(first, 1, [&] { first.kill(); })) break;
+      const uint32_t torn_before = torn;
+      for (const DiskNumber disk : {kA, kB, kC}) {
+        for (const SectorNo sector : {copy, Layout::kHeaders.first + copy}) {
+          const Buffer old = earlier[disk].read(sector, 1);
+          torn += *cluster.contents(disk).read(sector, 1) != *old;
+          cluster.contents(disk).write(sector, *old);
+        }
+      }
+      if (torn == torn_before) continue;
+      ASSERT_TRUE(cluster.maintains());
+      cluster.expect_upgraded();
+    }
+  }
+  EXPECT_GE(torn, 24);
+}
+
+INSTANTIATE_TEST_SUITE_P(Formats, Upgrade, testing::Values(1, 2));
+
+// An old daemon renews in whichever slot of its ring is free, and writes nothing else.
+TEST(SecondFormat, IsNotUpgradedWhileAHostRenewsInAnySlot) {
+  for (SectorNo slot = 0; slot < 4; ++slot) {
+    OldCluster cluster(2);
+    Maintainer run(cluster.world, kWitness, {});
+    ASSERT_TRUE(cluster.world.run_until([&] { return cluster.open_to_old_hosts() == 0; }, 5min));
+    cluster.wait(15s);
+    cluster.corrupt(kB, kFormat2.survey(kOldIds).end() - (slot + 1) * kOldIds);
+    ASSERT_FALSE(run.await()) << slot;
+    EXPECT_EQ(cluster.open_to_old_hosts(), 3);
+  }
+}
+
+// Format 2 left 4 s of a fence time under 30 s for the watchdog, and otherwise 6 s.
+TEST(OldTimers, BecomePulsesEverySecondThatRideOutNoLess) {
+  const std::pair<Duration, Duration> old_timers[] = {
+      {10s, 44s}, {2s, 24s}, {10s, 90s}, {500ms, 9s}, {2s, 16s}, {20s, 31s}, {120s, 1h}};
+  for (const auto [renew, fence] : old_timers) {
+    const Timers timers = carry_over({.renew = renew, .fence = fence}).value();
+    EXPECT_GE(timers.expiry - timers.renew, fence - (fence < 30s ? 4s : 6s) - renew);
+  }
 }
 
 }  // namespace

@@ -19,7 +19,9 @@ Boot::Boot(Context& context, BootName name, std::deque<Array>& arrays, BootOptio
 
 Daemon& Boot::add_daemon() {
   return daemons_.emplace_back(context_, name_, clock_, arrays_, fence_,
-                               NodeConfig{options_.name, options_.host_id},
+                               NodeConfig{.host_name = options_.name,
+                                          .host_id = options_.host_id,
+                                          .demands_identities = options_.demands_identities},
                                [this] { stop_holders(); });
 }
 

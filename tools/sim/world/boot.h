@@ -16,7 +16,8 @@ struct BootOptions {
   std::optional<HostId> host_id;
   double clock_rate = 1;
   DeviceTraits watchdog;
-  judge::Line line = 0;  // Of the workload event that asked for it.
+  judge::Line line = 0;             // Of the workload event that asked for it.
+  bool demands_identities = false;  // As with a real watchdog.
 };
 
 // A host, from power-on until it goes down. It stays in memory afterwards, and does nothing.

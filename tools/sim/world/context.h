@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <iosfwd>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -42,6 +43,8 @@ struct Hostility {
   bool numbers_luns = false;
   // Each LUN has a WWID, and a snapshot another. Files and NBD exports have none.
   bool names_luns = false;
+  // Wall clocks are off by anything up to centuries, and leap.
+  bool wrong_wall_clocks = false;
 };
 
 // What every part of the world shares.
@@ -71,7 +74,8 @@ struct Context {
   const Tracing tracing;
   judge::History history;
   Ledger ledger;
-  DiskSet destroyed;  // Arrays that will never write again.
+  std::map<HostNumber, Duration> wall_errors;  // How far ahead each host's wall clock is.
+  DiskSet destroyed;                           // Arrays that will never write again.
   std::vector<std::string> failures;
   std::set<std::string, std::less<>> reached;
 

@@ -1,5 +1,7 @@
 #include "sim/world/runtime.h"
 
+#include "protocol/layout/filter.h"
+
 #include <cstdlib>
 #include <iterator>
 #include <set>
@@ -28,6 +30,19 @@ void Runtime::take_turn() {
     counted_from_ = context_.now();
   }
   scheduler_.run();
+}
+
+// A wrong one is drawn anew every half minute. That takes no random number from the world, so a
+// run differs only by what hosts make of their wall clocks.
+WallTime Runtime::wall_time() {
+  using std::chrono::years;
+  const WallTime right = std::chrono::sys_days(std::chrono::year(2030) / 1 / 1) + context_.now();
+  if (!context_.hostility.wrong_wall_clocks) return right + context_.wall_errors[host_];
+  const std::array<WallTime, 8> readings{
+      right,      right + 40s,        right - 3h,         right + years(9),
+      WallTime(), right - years(100), right + years(230), WallTime::max()};
+  const uint64_t draw = clock_.read({}).time_since_epoch().count() + context_.now() / 30s;
+  return readings[scramble(draw) % readings.size()];
 }
 
 Time Runtime::now() {

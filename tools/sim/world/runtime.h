@@ -16,6 +16,7 @@ class Runtime final : public Env {
   Runtime(const Runtime&) = delete;
 
   Time now() override;
+  WallTime wall_time() override;
   uint64_t random() override { return context_.random.next(); }
   void wake_at(Time when) override;
   bool logs(LogLevel level) const override;

@@ -1,0 +1,76 @@
+// What this release does with the room that format 3 leaves for later ones.
+
+#include "protocol/layout/notices.h"
+#include "protocol/layout/reseal.h"
+#include "sim/stories/stage.h"
+#include "sim/world/maintainer.h"
+
+namespace tenure::sim {
+namespace {
+
+class LaterRelease : public Stage {
+ public:
+  Label label(DiskNumber disk) { return decode_headers(*headers(disk)); }
+  Buffer headers(DiskNumber disk) { return contents(disk).read(Layout::kHeaders.first, 2); }
+  Marks marks(DiskNumber disk) {
+    return decode_marks(sector_at(*contents(disk).read(layout().marks(), 1), 0));
+  }
+  void post(const Marks& news) {
+    for (const DiskNumber disk : {kA, kB, kC}) {
+      Marks merged = marks(disk);
+      merged.merge(news);
+      ExtentBuilder out(label(disk).cluster.id, layout().marks());
+      encode_marks(merged, out);
+      contents(disk).write(layout().marks(), *out.finish().data);
+    }
+  }
+};
+
+TEST(Levels, AHostDoesNotJoinAClusterThatHasRaisedItsLevel) {
+  LaterRelease cluster;
+  for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
+  cluster.wait(1min);
+  cluster.post({.level = kFeatureLevel + 1});
+  Boot& boot = cluster.world.start(kRival);
+  EXPECT_FALSE(cluster.joins(kRival));
+  EXPECT_THAT(boot.daemon().fatal_error(), HasSubstr("upgrade Tenure"));
+  Maintainer run(cluster.world, kWitness, {});
+  ASSERT_FALSE(run.await());
+  EXPECT_THAT(run.result()->error().reason, HasSubstr("upgrade Tenure"));
+}
+
+TEST(Levels, NorOneWhoseHeadersHaveAHigherOne) {
+  LaterRelease cluster;
+  Label label = cluster.label(kA);
+  ++label.cluster.level;
+  EXPECT_EQ(decode_headers(*encode_headers(label).data).kind, Label::Kind::kOtherVersion);
+}
+
+TEST(Levels, HostsKeepTheSpareMarksWhenTheyPost) {
+  LaterRelease cluster;
+  cluster.post({.spare = {0, 77}});
+  cluster.swap_disk(kC, cluster.world.blank_disk());
+  cluster.wait(5s);
+  ASSERT_TRUE(cluster.repair(kHolder, kC, true));
+  cluster.wait(3min);
+  for (const DiskNumber disk : {kA, kB, kC}) {
+    EXPECT_GT(cluster.marks(disk).copies[kC], 0);
+    EXPECT_EQ(cluster.marks(disk).spare[1], 77);
+  }
+}
+
+TEST(Levels, AndTheEndOfAHeaderThatTheyMend) {
+  LaterRelease cluster;
+  Bytes later = *cluster.headers(kA);
+  later[kSectorBytes - 1] = 77;
+  cluster.contents(kA).write(Layout::kHeaders.first,
+                             *reseal(sector_at(later, 0), 0, Layout::kHeaders.first));
+  cluster.corrupt(kA, Layout::kHeaders.first + 1);
+  cluster.reboot(kRival);
+  cluster.wait(3min);
+  EXPECT_FALSE(has_bad_header(*cluster.headers(kA)));
+  EXPECT_EQ(cluster.headers(kA)->back(), 77);
+}
+
+}  // namespace
+}  // namespace tenure::sim

@@ -1,0 +1,68 @@
+// The wall clock as a floor under generations, and what a wrong one may cost.
+
+#include "protocol/core/wall_floor.h"
+#include "sim/stories/forgotten_generations.h"
+#include "sim/world/maintainer.h"
+
+namespace tenure::sim {
+namespace {
+
+using std::chrono::years;
+
+void stop_all(Stage& cluster) {
+  for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
+}
+
+TEST(WallClocks, KeepGenerationsRisingThoughTwoDisksFail) {
+  for (const Duration behind : {0s, 40s, -3600s}) {
+    Stage cluster;
+    expect_generations_to_rise(cluster, behind);
+  }
+}
+
+// That takes generations far past what the date alone would give.
+TEST(WallClocks, DoSoAfterAMaintenanceToo) {
+  Stage cluster;
+  stop_all(cluster);
+  ASSERT_TRUE(Maintainer(cluster.world, kWitness, {}).await());
+  ASSERT_TRUE(cluster.start_all());
+  expect_generations_to_rise(cluster, 0s);
+}
+
+TEST(WallClocks, MoveNothingWhileAnotherHostRuns) {
+  Stage cluster;
+  const Generation before = cluster.acquire(kHolder, "vm").generation;
+  cluster.world.context().wall_errors[kRival] = years(5);
+  cluster.reboot(kRival);
+  ASSERT_TRUE(cluster.joins(kRival));
+  const Generation after = cluster.acquire(kRival, "db", 1min).generation;
+  EXPECT_THAT(after - before, testing::Lt(Duration(10min).count()));
+}
+
+// The holder's leap is on A and B alone. B forgets it, and maintenance leaves A out.
+TEST(WallClocks, AreOutdoneByAMaintenanceHoweverFarAhead) {
+  Stage cluster;
+  stop_all(cluster);
+  const Storage old_b = cluster.contents(kB);
+  cluster.kill_disk(kC);
+  cluster.world.context().wall_errors[kHolder] = years(100);
+  cluster.world.start(kHolder);
+  const Generation hidden = cluster.acquire(kHolder, image_on(kB), 10min).generation;
+  ASSERT_GT(hidden, 0);
+  cluster.kill_host(kHolder);
+  cluster.start_disk(kC);
+  cluster.swap_disk(kB, old_b);
+  cluster.wait(1min);
+  Maintainer run(cluster.world, kWitness, {.without = DiskSet().set(kA)});
+  ASSERT_TRUE(run.await());
+  EXPECT_GT((*run.result())->cluster.floor, hidden);
+}
+
+TEST(WallClocks, GiveNoFloorThatAnEntryCannotHold) {
+  const Cluster cluster{.floor = first_floor(WallTime::max()), .dated = WallTime::min()};
+  EXPECT_LT(wall_floor(cluster, WallTime::max()), Generation{1} << 55);
+  EXPECT_EQ(wall_floor({.floor = 7, .dated = WallTime::max()}, WallTime::min()), 7);
+}
+
+}  // namespace
+}  // namespace tenure::sim
