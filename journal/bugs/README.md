@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-397 fixed, 41 open, 7 no fix possible.
+400 fixed, 39 open, 9 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -19,7 +19,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D5](D5.md) | 1 | fixed | A lease that returns to a host reads that host's stale cache | `test_a_lease_that_returns_to_a_writer_shows_it_what_was_written_meanwhile`, `test_a_lease_that_returns_to_a_reader_shows_it_what_was_written_meanwhile` in `tests/alone/test_page_cache.py`; `test_a_command_reads_the_device_that_it_names_afresh` in `tests/test_stale_cache.py` |
 | [D6](D6.md) | 1 | fixed | A file system stays mounted after its lease has moved | `test_a_file_system_that_a_command_left_mounted_keeps_the_lease`, `test_a_file_system_that_a_program_left_mounted_keeps_the_lease`, `test_the_mount_keeps_the_lease_when_the_keeper_is_killed`, `test_the_mount_is_remembered_when_its_holders_unit_has_gone` in `tests/alone/test_left_mounts.py` |
 | [D26](D26.md) | 1 | fixed | `tenure run` keeps its lease for ever at the limit on connections | `test_a_run_ends_though_its_user_is_at_the_limit_on_connections`, `test_a_run_releases_though_the_sockets_file_is_gone` in `tests/test_run_endings.py` |
-| [D36](D36.md) | 1 | fixed | A destination of release 0.2.0 takes an offer that nobody has drained | `test_a_source_that_cannot_drain_offers_nothing_beside_a_host_that_may_not_check` in `tests/test_libvirt_handovers.py` |
+| [D36](D36.md) | 1 | fixed | A destination of release 0.2.0 takes an offer that nobody has drained | `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py` |
 | [G1](G1.md) | 1 | fixed | The drain check passes under a backlog that stock iSCSI allows | `Drains.ACheckOutlastsAHostsBacklogOnAnArrayThatServesHostsByTurns` in `tools/sim/stories/backlogs_test.cc`; `DrainCheck.OutlastsTwoSessionsOfWritesInAQueueThatServesHostsByTurns`, `DrainCheck.CountsOnlyTheTimeInWhichAnArrayThatKeepsStallingWorks` in `src/protocol/io/drain_check_test.cc` |
 | [G4](G4.md) | 1 | fixed | Two tests failed CI now and then | `test_a_successor_stays_armed_even_if_the_deputies_were_killed` in `tests/alone/test_stuck_requests.py` |
 | [H1](H1.md) | 1 | fixed | An audit passes although it could not read a record | `Audit.IsNotCompletedByASectorThatCouldNotBeRead`, `Audit.IsNotCompletedByABadSector` in `tools/sim/stories/audits_test.cc` |
@@ -31,7 +31,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L1](L1.md) | 1 | fixed | `tenure maintain` runs over a live host whose pulse it cannot read | `BlindMaintenance.OfOneDiskIsRefusedWhileAHostsPulseCannotBeRead`, `BlindMaintenance.OfThreeDisksIsRefusedWhileAHostsPulseCannotBeRead`, `BlindMaintenance.IsRefusedIfThePulseBecomesUnreadableDuringItsWatch`, `BlindMaintenance.MendsAnUnreadablePulseOnTheOnlyDisk` in `tools/sim/stories/blind_maintenance_test.cc` |
 | [L2](L2.md) | 1 | fixed | `tenure maintain` lets a generation fall | `BlindMaintenance.ExceedsAGenerationThatOnlyABadRecordAndItsPulseHad`, `BlindMaintenance.ExceedsAGenerationThatOnlyADiskThatIsLeftOutHas` in `tools/sim/stories/blind_maintenance_test.cc` |
 | [L5](L5.md) | 1 | fixed | The daemon aborts if its host expires between two looks at the clock | `ExpiryBetweenLooks.DoesNotCrashTheDaemon` in `tools/sim/stories/expiry_between_looks_test.cc` |
-| [L6](L6.md) | 1 | fixed | `tenure disk gone` succeeds while other hosts still use the array | `GoneGuard.IsRefusedWhileOtherHostsReachAnArrayThatMaintenanceLeftOut`, `GoneGuard.IsRefusedWhileAHostRenewsOnThatArrayInASpareSlot`, `GoneGuard.IsRefusedWhileAPeerReachesABlankLunOnThatArray`, `GoneGuard.IsRefusedWhileAHostDoesNotSayWhatItReaches` in `tools/sim/stories/gone_guard_test.cc`; `Repair.IsRefusedWhileTheOnlyHostOnTheOldArrayRenewsThereInASpareSlot` in `tools/sim/stories/repairs_test.cc` |
+| [L6](L6.md) | 1 | fixed | `tenure disk gone` succeeds while other hosts still use the array | `GoneGuard.IsRefusedWhileOtherHostsReachAnArrayThatMaintenanceLeftOut`, `GoneGuard.IsRefusedWhileAHostRenewsOnThatArrayInASpareSlot`, `GoneGuard.IsRefusedWhileAPeerReachesABlankLunOnThatArray` in `tools/sim/stories/gone_guard_test.cc`; `Repair.IsRefusedWhileTheOnlyHostOnTheOldArrayRenewsThereInASpareSlot` in `tools/sim/stories/repairs_test.cc` |
 | [L13](L13.md) | 1 | fixed | A drain check that gives way counts an array's stalls as work | `Drains.ACheckThatRestsBetweenItsRoundsCountsNoStall` in `tools/sim/stories/drains_test.cc` |
 | [M2](M2.md) | 1 | fixed | With one array down, a host that reuses an ID is refused every name | `ReusedId.DoesNotTakeItsOwnClaimForAPredecessors`, `ReusedId.DoesNotTakeItsOwnClaimForAPredecessorsWhoseAreaIsLost` in `tools/sim/stories/reused_ids_test.cc` |
 | [N1](N1.md) | 1 | fixed | A disk that is restored while another is very slow is trusted too soon | `LatePosts.LetNoBlindHostClaimAnEpochAgain`, `LatePosts.AreAwaitedFromAPeerThatNeverSeesTheRestoredDisk`, `LatePosts.AreAwaitedWhileTheirWritesFail`, `LatePosts.ComeFromADiskThatStaysVerySlow`, `LatePosts.AreNotNeededByAHostThatReachesTheSlowDisk` in `tools/sim/stories/late_posts_test.cc`; `BlindTrust.SkipsNoDrainWhenTheOnlyCopyIsOnAVerySlowDisk` in `tools/sim/stories/blind_witnesses_test.cc` |
@@ -67,7 +67,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T79](T79.md) | 1 | fixed | A restored array goes unnoticed if its NBD server fails the old connections and keeps them open | `NbdDiskTest.AsksAgainAfterProbesFail` in `src/platform/disks/nbd_disk_test.cc` |
 | [U1](U1.md) | 1 | fixed | `disk repair` and `maintain` overwrite a file system on a LUN that was once ours | `test_an_array_that_was_declared_gone_comes_back_reused`, `test_the_repair_is_run_on_a_host_that_still_has_the_old_address`, `test_maintenance_leaves_it_alone` in `tests/test_reused_luns.py` |
 | [U2](U2.md) | 1 | fixed | Status from the disks trusts outdated disks, and advises blanking the only current one | `test_no_lease_is_shown_as_free_and_no_disk_is_to_be_blanked` in `tests/test_restored_majority.py` |
-| [U3](U3.md) | 1 | fixed | An array's drain is waived while hosts reach it | `GoneGuard.TheWaiverOfAHostThatIsCutOffHoldsForNoOther`, `GoneGuard.AWaiverThatAnOlderHostPostsIsNotBelieved` in `tools/sim/stories/gone_guard_test.cc`; `test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers` in `tests/test_upgrade.py` |
+| [U3](U3.md) | 1 | fixed | An array's drain is waived while hosts reach it | `GoneGuard.TheWaiverOfAHostThatIsCutOffHoldsForNoOther` in `tools/sim/stories/gone_guard_test.cc`; `test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers` in `tests/test_upgrade.py` |
 | [U4](U4.md) | 1 | fixed | Ctrl-C does not stop `disk gone` or `disk repair` | `test_the_array_is_not_declared_gone`, `test_the_disk_is_not_adopted` in `tests/test_interrupted_commands.py`; `Interrupted.NoArrayIsDeclaredGone`, `Interrupted.ARepairStopsInItsDrainCheck`, `Interrupted.ARepairStopsAsItFillsTheDisk` in `tools/sim/stories/interrupted_commands_test.cc` |
 | [U6](U6.md) | 1 | fixed | Patterns in `[image_disks]` are silently misread | `Config.MatchesTheMapsPatternsByCharacter`, `Config.RefusesPatternsThatWouldSilentlyMatchNothing` in `src/config/config_test.cc` |
 | [U9](U9.md) | 1 | fixed | Words on the command line are silently taken for something else | `test_it_is_bad_usage`, `test_a_lease_can_be_called_plus_plus` in `tests/test_misread_words.py` |
@@ -106,7 +106,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H5](H5.md) | 2 | fixed | Blind trust believes the rings of a disk that has only just forgotten | `BlindTrust.GoesOnlyByRingsOnSettledDisks` in `tools/sim/stories/blind_witnesses_test.cc` |
 | [H8](H8.md) | 2 | fixed | A restart of the daemon forgets that it disowned its snapshots | `Disowning.OutlastsARestartOfTheDaemon`, `Disowning.CostsARestartedDaemonNoResetAndEndsWithTheSnapshots` in `tools/sim/stories/disowned_restart_test.cc` |
 | [H15](H15.md) | 2 | fixed | A disk that is restored while another is down lets an epoch be won twice | `RepeatedEpochs.BringBackNoRecordThatHidesALiveHostsLeases`, `RepeatedEpochs.BringBackNoVerdictThatFreesALiveHostsLeases`, `RepeatedEpochs.BringBackNoLaterEpochThatFreesThem`, `RepeatedEpochs.BringBackNoPulsesThatMakeALiveHostSeemSilent`, `RepeatedEpochs.LetNobodyTakeALiveHostsId` in `tools/sim/stories/repeated_epochs_test.cc` |
-| [H19](H19.md) | 2 | open | A disk that is restored while another is down lets a generation fall | `SilentDisks.LetNoGenerationFall`, `SilentDisks.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc` |
+| [H19](H19.md) | 2 | no fix possible | Generations can fall if two disks fail and the wall clock is no guide | `SilentDisks.LetNoGenerationFallThoughAWallClockIsWrong`, `SilentDisks.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc`; `WallClocks.KeepGenerationsRisingThoughTwoDisksFail` in `tools/sim/stories/wall_clocks_test.cc` |
 | [H20](H20.md) | 2 | fixed | A host with nothing but snapshots of LUNs grants leases that others hold | `NamedLuns.AHostWithNothingButSnapshotsGrantsNothing`, `NamedLuns.AHostThatBootsOnSnapshotsDoesNotJoin` in `tools/sim/stories/named_luns_test.cc`; `BlockPaths.OnlyALunWithAUniqueNameHasAWwid` in `src/platform/disks/block_paths_test.cc` |
 | [H21](H21.md) | 2 | fixed | A verdict rests on one disk, though a peer hears the host on another | `LoneWitness.GivesNoVerdictWhileAPeerHearsMore` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H32](H32.md) | 2 | fixed | A stray host's drains count for a blind claimant that already has its verdict | `JudgedClaimants.AreDrainedByTheirJudge`, `JudgedClaimants.AreDrainedByANewHost`, `JudgedClaimants.AreDrainedOnceTheirIdIsUsedAgain` in `tools/sim/stories/outranked_claimants_test.cc` |
@@ -114,23 +114,25 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H38](H38.md) | 2 | fixed | A restart of the witness's daemon lets a lone verdict through | `TroubledWitness.IsBelievedThroughARestart` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H40](H40.md) | 2 | fixed | A witness that dies in a renewal, or keeps restarting, lets a lone verdict through | `TroubledWitness.IsBelievedAfterItDiedInARenewal`, `TroubledWitness.IsBelievedWhileItKeepsRestarting` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H41](H41.md) | 2 | fixed | No witness counts for a host whose last pulse names no disks | `TroubledWitness.SpeaksForAHostOfTheLastRelease`, `TroubledWitness.SpeaksForAHostThatHasJustRestarted` in `tools/sim/stories/lone_witnesses_test.cc` |
-| [H42](H42.md) | 2 | open | A witness that runs 0.2.0 does not hold up a lone verdict | `TroubledWitness.IsBelievedIfItRunsTheLastRelease` in `tools/sim/open_bugs/mute_witnesses_test.cc` |
+| [H42](H42.md) | 2 | fixed | A witness that runs 0.2.0 does not hold up a lone verdict | `test_it_can_be_killed_and_run_again_and_generations_still_rise`, `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py`; `SecondFormat.IsNotUpgradedWhileAHostRenewsInAnySlot` in `tools/sim/stories/upgrade_test.cc` |
 | [H43](H43.md) | 2 | fixed | A better placed peer that does not watch a host does not protect it | `LoneWitnessesOfAFleet.HearFromAPeerThatWatchesOthers` in `tools/sim/stories/lone_witnesses_test.cc` |
-| [H44](H44.md) | 2 | fixed | A daemon of 0.2.0 passes a stray's drains off as a blind claimant's | `ClaimantsBesideTheLastRelease.AreDrainedByTheirJudge`, `ClaimantsBesideTheLastRelease.AreDrainedByANewHost` in `tools/sim/stories/outranked_claimants_test.cc` |
+| [H44](H44.md) | 2 | fixed | A daemon of 0.2.0 passes a stray's drains off as a blind claimant's | `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py` |
 | [H50](H50.md) | 2 | fixed | In a large fleet, a lone judge does not find the only witness | `LoneWitnessesOfAFleet.FindTheOnlyPeerThatHearsMore`, `LoneWitnessesOfAFleet.AreToldOfAHostThatHasJustJoined`, `LoneWitnessesOfAFleet.GoByNoOldWordOfThatPeer` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H51](H51.md) | 2 | fixed | While every disk is slow, a witness looks at the slowest too seldom | `TroubledWitness.KeepsLookingWhileEveryDiskIsSlow` in `tools/sim/stories/lone_witnesses_test.cc` |
-| [H53](H53.md) | 2 | fixed | Beside 0.2.0, a stray's drains can still count for a blind claimant | `SucceededClaimants.AreDrainedBesideTheLastRelease` in `tools/sim/stories/outranked_claimants_test.cc` |
+| [H53](H53.md) | 2 | fixed | Beside 0.2.0, a stray's drains can still count for a blind claimant | `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py` |
 | [H55](H55.md) | 2 | fixed | A peer that watches other hosts is too late if a host's watchers have only just lost a disk | `LoneWitnessesOfAFleet.HearFromAPeerThatWatchesOthersAtOnce`, `LoneWitnessesOfAFleet.HearFromThatPeerIfTheWatchersLoseTheDiskLater`, `LoneWitnessesOfAFleet.HearFromThatPeerIfTheOnlyGoodWatcherDies` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H57](H57.md) | 2 | fixed | A stray's drains count for a blind claimant once its ID is used again | `ClaimantsOnFiveDisks.AreDrainedOnceAnAuditHasClearedTheirFlag`, `ClaimantsOnFiveDisks.AreDrainedIfTheStrayRanLonger` in `tools/sim/stories/succeeded_claimants_test.cc` |
 | [H58](H58.md) | 2 | fixed | A lone judge passes over a peer that has seen the host renew | `TroubledWitness.IsBelievedThroughAShortLossOfTheDisk`, `TroubledWitness.IsBelievedThroughARestartOfTheDisk`, `TroubledWitness.IsBelievedIfItLacksTheLyingDisk` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H59](H59.md) | 2 | open | A judge that hears two of a host's disks asks no witness | `OutvotedWitness.IsBelievedIfTheHolderLosesTwoDisksAtOnce` in `tools/sim/open_bugs/mute_witnesses_test.cc` |
+| [K7](K7.md) | 2 | fixed | A lock LUN in use looks blank | `test_a_lock_disk_looks_taken` in `tests/test_new_disks.py` |
+| [K8](K8.md) | 2 | fixed | Generations fall when a cluster is formatted anew | `test_generations_rise_across_a_new_format`, `test_the_disk_that_is_left_gives_a_floor_that_needs_no_clock` in `tests/test_new_disks.py` |
 | [K9](K9.md) | 2 | fixed | A watchdog that never resets is accepted | `DeviceFactsTest.ADeviceThatNeverResetsIsRefused` in `src/watchdog/devices/device_test.cc`; `Doctor.RefusesWhatTheFeederWould` in `src/cli/doctor/doctor_test.cc` |
 | [K10](K10.md) | 2 | fixed | The checks for a wrong LUN are silently off for some WWIDs | `Designators.EveryKindTellsALunFromItsNeighbour` in `src/platform/disks/designators_test.cc`; `Doctor.SaysWhenAPathsIdentityCannotBeChecked` in `src/cli/doctor/doctor_test.cc` |
 | [L7](L7.md) | 2 | fixed | Two readers' writes interleave across a writer that skips their disk | `ReadersPastAWriter.WaitForAReaderThatEndedBeforeIt`, `ReadersPastAWriter.WaitForItOnItsOwnHostToo`, `ReadersPastAWriter.SeeThatItHasEndedIfTheWriterCould`, `ReadersPastAWriter.WaitForAReaderWhoseHostDiedBeforeIt`, `ReadersPastAWriter.WaitForAReaderWhoseIdHasANewHolder`, `ReadersPastAWriterInAFleet.WaitForAReaderWhoseVerdictHasNotReachedThem` in `tools/sim/stories/readers_past_a_writer_test.cc` |
 | [L17](L17.md) | 2 | fixed | A host that goes blind during its claim wins an epoch that has been won | `LatePosts.AreAwaitedByAHostThatGoesBlindDuringItsClaim` in `tools/sim/stories/late_posts_test.cc` |
 | [L20](L20.md) | 2 | fixed | `disk repair` forgets an undrained holder once its host ID is used again | `UnheardWriters.CountOnceTheirIdIsUsedAgain`, `UnheardWriters.CountOnceTheirSuccessorHasLeft`, `UnheardWriters.CountIfTheirHostHasLeft`, `Repair.IsRefusedAtTheOldAddressByAHostThatTrustsItsDisksBlind` in `tools/sim/stories/unheard_writers_test.cc`; `OutrankedClaimants.AreNotForgottenByARepair` in `tools/sim/stories/outranked_claimants_test.cc` |
 | [L21](L21.md) | 2 | fixed | A backup of a disk that is restored on another array needs no `--vacated` | `NewAddress.IsRefusedThoughItsLunHasOnlyMissedAMaintenance` in `tools/sim/stories/maintenance_test.cc` |
-| [L25](L25.md) | 2 | open | A current copy of a disk on another array passes for that disk | `MovedDisks.PassNoDrainCheckForTheOldArray` in `tools/sim/open_bugs/moved_disks_test.cc` |
+| [L25](L25.md) | 2 | no fix possible | In a cluster that allows disks with no WWID, a copy of one passes for it | `MovedDisks.PassNoDrainCheckForTheOldArray` in `tools/sim/open_bugs/moved_disks_test.cc`; `Identities.ACopyOnAnotherArrayPassesNoDrainCheckForTheOldOne`, `Identities.DisksWithNoWwidAreRefusedUntilTheClusterAllowsThem` in `tools/sim/stories/identities_test.cc`; `test_a_host_with_a_real_watchdog_refuses_disks_that_have_no_wwid` in `tests/test_set_up.py` |
 | [L26](L26.md) | 2 | fixed | A repair takes a host's word that is no longer true | `UrgentRepairs.TakeNoWordThatHasCeasedToBeTrue` in `tools/sim/stories/urgent_repairs_test.cc` |
 | [L32](L32.md) | 2 | fixed | A repair takes the last word of a host that has hung or died | `UrgentRepairs.TakeNoWordFromBeforeTheyBegan`, `UrgentRepairs.TakeNoWordThatWasMeantForAnother` in `tools/sim/stories/urgent_repairs_test.cc` |
 | [L34](L34.md) | 2 | fixed | A reload takes a copy of a disk at a new address for that disk | `test_a_reload_takes_a_renamed_disk_and_refuses_a_copy` in `tests/test_restart_hazards.py` |
@@ -247,7 +249,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H35](H35.md) | 3 | open | A dispute opens while the only array that shows a blind claimant's successor is down | `StrandedRecords.OpenNoDisputeWhileAnotherArrayIsDown` in `tools/sim/open_bugs/stranded_records_test.cc` |
 | [H39](H39.md) | 3 | open | A host that asks for one ID does not get it back while two of five disks are lost | `BadSlots.KeepNoHostFromItsIdWhileTwoOfFiveDisksAreLost` in `tools/sim/open_bugs/bad_slots_test.cc` |
 | [H52](H52.md) | 3 | fixed | A blind claimant's late record opens a dispute if its judge stops before the drain | `LateRecords.OpenNoDisputeIfTheJudgeStopsBeforeTheDrain` in `tools/sim/stories/late_records_test.cc` |
-| [H54](H54.md) | 3 | open | A dispute opens if no disk that answers shows that a blind claimant has ended | `RollingArrays.OpenNoDisputeIfTheNextHolderRanTheLastRelease`, `RollingArrays.OpenNoDisputeAfterManyBlindClaims`, `LateRecords.OpenNoDisputeIfEveryHostStopsAsTheyLand` in `tools/sim/open_bugs/needless_disputes_test.cc` |
+| [H54](H54.md) | 3 | open | A dispute opens if no disk that answers shows that a blind claimant has ended | `RollingArrays.OpenNoDisputeAfterManyBlindClaims`, `LateRecords.OpenNoDisputeIfEveryHostStopsAsTheyLand` in `tools/sim/open_bugs/needless_disputes_test.cc` |
 | [K16](K16.md) | 3 | fixed | The manual gives results of old commits as if they still held | `test_the_manual_gives_no_result_of_an_old_commit` in `tests/test_docs.py` |
 | [K23](K23.md) | 3 | fixed | An NBD server's largest request is ignored, and `tenure run` gets stopped siblings killed | `test_a_server_that_takes_only_small_requests_will_do` in `tests/test_shared_arrays.py`; `test_a_stopped_sibling_is_not_hung_up_on` in `tests/test_run_endings.py` |
 | [L3](L3.md) | 3 | fixed | A presenter that dies makes a held lease show as free, and kills a later offer | `DeadPresenter.NeverMakesStatusShowAHeldLeaseAsFree`, `DeadPresenter.NeverMakesAWatchSayThatNobodyLeads`, `DeadPresenter.DoesNotUseUpAnOfferThatIsMadeAfterItsVerdict` in `tools/sim/stories/dead_presenters_test.cc` |
@@ -313,7 +315,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T110](T110.md) | 3 | fixed | A compressed save on a server that squashes root cannot be restored | `test_a_header_that_root_may_not_read_is_read_as_its_owner` in `tests/test_libvirt_data_files.py` |
 | [T111](T111.md) | 3 | fixed | A snapshot is made of a guest that runs elsewhere on a volume with no known path | `test_a_snapshot_is_refused_if_nothing_shows_where_its_guest_runs` in `tests/test_libvirt_overwrites.py` |
 | [T123](T123.md) | 3 | fixed | Polled reports on slow arrays crowd out acquires and failovers | `Status.ThatIsPolledOnSlowDisksLeavesRoomForAcquires` in `tools/sim/stories/status_test.cc` |
-| [T124](T124.md) | 3 | fixed | A watch with a short wait never hears of a change | `test_a_wait_that_is_shorter_than_a_read_still_hears_of_a_change` in `tests/test_watches.py`; `Codec.TakesAWatchAsTheLastReleaseSendsIt` in `src/wire/codec_test.cc` |
+| [T124](T124.md) | 3 | fixed | A watch with a short wait never hears of a change | `test_a_wait_that_is_shorter_than_a_read_still_hears_of_a_change` in `tests/test_watches.py`; `Codec.TakesAWatchThatLacksItsLastField` in `src/wire/codec_test.cc` |
 | [T126](T126.md) | 3 | fixed | A short outage of the daemon gives a false notice of loss | `ClientTest.AWaitForALossKeepsAskingHoweverMuchTimeIsLeft` in `src/client/client_test.cc` |
 | [T127](T127.md) | 3 | fixed | A daemon with long queues wipes out the marks as it resumes | `Drains.DaemonsWithLongQueuesResumeWithoutWipingTheMarks` in `tools/sim/stories/backlogs_test.cc` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
@@ -337,6 +339,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V90](V90.md) | 3 | open | Just after a pivot, a `<shareable/>` disk can lack its handover lease | `test_a_save_just_after_a_shareable_disks_pivot_has_its_handover_lease` in `tests/test_libvirt_shareable_disks.py` |
 | [W4](W4.md) | 3 | fixed | Any local user can keep a host from joining, and can get a `nowayout` host reset | `WatchdogProgram.IsNotLockedOutByWhoeverCanReadTheDevicesState` in `src/watchdog/program_test.cc`; `DeviceFacts.ADescriptorThatOnlyNamesTheDeviceIsNoUser`, `ParkingTest.AParkedDeviceIsTakenOverOnceItIsNoLongerBusy` in `src/watchdog/devices/device_test.cc`; `outsiders_at_the_device` in `tools/qemu/nowayout.py` |
 | [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
+| [F1](F1.md) | 4 | open | A host that joins just after a restore can be reset when it loses a second disk | `RestoredJoins.RenewOnThatDiskWithAnySeed` in `tools/sim/open_bugs/restored_joins_test.cc` |
 | [G2](G2.md) | 4 | fixed | On arrays that take 0.2 s, one death holds up the whole fleet's starts and migrations | `test_one_death_on_slow_but_idle_arrays_holds_up_no_start_or_migration` in `tests/slow/test_crowded_arrays.py`; `IoQueueTest.NothingGivesWayOnceAPauseHasShownThatTheDiskHasNoQueue` in `src/protocol/io/io_queue_test.cc` |
 | [G6g](G6g.md) | 4 | fixed | A daemon that crashes while DNS is down cannot resume, and its host is reset | `test_a_crashed_daemon_needs_no_name_server` in `tests/test_restart_routes.py` |
 | [G6h](G6h.md) | 4 | open | One running host that is moved to old snapshots stops every host's acquires | `OldSnapshots.OfOneRunningHostStopNobodyElse` in `tools/sim/open_bugs/unseen_hosts_test.cc` |
@@ -350,8 +353,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H17](H17.md) | 4 | fixed | A wait runs late if the daemon freezes as the request arrives | `Answers.AWaitCountsFromWhenTheDaemonTakesTheRequest` in `tools/sim/stories/answers_test.cc` |
 | [H18](H18.md) | 4 | fixed | A write that a joiner sent before it armed gets it reset | `StuckClaims.AClaimThatFailsDoesNotWaitForAnEarlierWriteOfTheMarks` in `tools/sim/stories/stuck_claims_test.cc` |
 | [H22](H22.md) | 4 | fixed | One failed write loses a claim of an ID, and an array that hangs then resets the host | `StuckClaims.AHostWhoseWriteToASecondDiskFailsIsNotReset` in `tools/sim/stories/stuck_claims_test.cc` |
-| [H30](H30.md) | 4 | fixed | Beside a slow array, a reloaded fleet grants nothing for longer than it did | `SlowReloads.GrantAgainAsSoonAsTheLastReleaseDid` in `tools/sim/stories/slow_reloads_test.cc` |
-| [H36](H36.md) | 4 | fixed | Blind joiners crowd out a daemon of 0.2.0 that needs the slow array | `SlowJoins.LeaveRoomForAHostOfTheLastRelease` in `tools/sim/stories/slow_joins_test.cc` |
+| [H30](H30.md) | 4 | fixed | Beside a slow array, a reloaded fleet grants nothing for longer than it did | `SlowReloads.GrantAgainSoon` in `tools/sim/stories/slow_reloads_test.cc` |
+| [H36](H36.md) | 4 | fixed | Blind joiners crowd out a daemon of 0.2.0 that needs the slow array | `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py` |
 | [H60](H60.md) | 4 | open | A daemon that resumes on two narrow disks can be reset | `test_a_daemon_that_resumes_on_two_narrow_disks_is_not_reset` in `tests/test_open_seeds.py` |
 | [L4](L4.md) | 4 | fixed | With no fault at all, a handover from an idle host stalls until its next renewal | `DoubtedGivers.AnIdleHostThatOffersTwoLeasesHandsOverAtOnce`, `DoubtedGivers.AnIdleHostThatOffersOneLeaseAndReleasesAnotherHandsOverAtOnce`, `DoubtedGivers.AnOldOfferIsTakenAtOnceWhenTheFenceTimeIsUnderTwoRenewals` in `tools/sim/stories/doubted_givers_test.cc` |
 | [L11](L11.md) | 4 | open | While a host cannot drain for a holder that ended, its readers and handovers of that lease wait for disks that they do not need | `OwnStrays.HoldUpNoReaderThatNeedsOtherDisks`, `OwnStrays.HoldUpNoHandoverThatNeedsOtherDisks` in `tools/sim/open_bugs/own_strays_test.cc` |

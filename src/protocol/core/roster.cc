@@ -88,8 +88,9 @@ Task<Reading> Roster::read(Ranges ranges, ReadOptions options) {
     floor_ = std::max<Generation>(floor_, record(id).renewed + disks_.timers().fence.count());
   });
   clock_.observe(floor(), now);
+  const Duration age((clock_.at(now) - disks_.cluster().floor) % kLongestEpoch);
   for (size_t place = 0; place < disks_.size(); ++place)
-    disks_[place].queue().set_fleet_epoch(now - Duration(clock_.at(now) % kLongestEpoch));
+    disks_[place].queue().set_fleet_epoch(now - age);
   if (reading.contains(layout.marks())) hear_of_takeovers();
   co_return reading;
 }
@@ -236,7 +237,8 @@ Time Roster::verdict_due(HostId id) const {
 
 Duration Roster::silence(HostId id, Time time) const {
   const Generation renewed = std::max(pulse(id).clock, record(id).renewed);
-  const Duration by_clock(static_cast<int64_t>(clock_.at(time) - renewed));
+  const Generation since = std::max(renewed, disks_.cluster().floor);
+  const Duration by_clock(static_cast<int64_t>(clock_.at(time) - since));
   // That clock lags on a host that has only just started.
   const Time seen = renewed == pulse(id).clock ? std::min(time, renewals(id).newest()) : time;
   return std::max(by_clock, time - seen);
