@@ -4,6 +4,7 @@ import hashlib
 import os
 import subprocess
 import sys
+import uuid
 from xml.sax.saxutils import escape
 
 from sanlock_driver import resource
@@ -44,6 +45,19 @@ def as_domain(parts):
     """All but an <os> are devices."""
     firmware = "".join(part for part in parts if part.startswith("<os>"))
     return f"{firmware}<devices>{''.join(parts).replace(firmware, '')}</devices>"
+
+
+def uuid_of(guest):
+    return uuid.uuid5(uuid.NAMESPACE_DNS, guest)
+
+
+def guest_lease(guest):
+    return f"__LIBVIRT__GUESTS__/{uuid_of(guest)}"
+
+
+def disk_leases(host):
+    """All that its status lists, but for the guests' own."""
+    return [held for held in host.status()["leases"] if "__LIBVIRT__GUESTS__" not in held["name"]]
 
 
 def automatic_name(path):
@@ -89,7 +103,8 @@ class Qemu:
               <lockstate>{lock_state.decode()}</lockstate>
               <job type='none' async='{job}' flags='{flags:#x}'/>
               <domain>
-                <name>{escape(self.name)}</name>{as_domain(self.devices)}
+                <name>{escape(self.name)}</name><uuid>{uuid_of(self.name)}</uuid>
+                {as_domain(self.devices)}
               </domain>
             </domstatus>""")
         new.rename(self._file)
@@ -149,7 +164,7 @@ class Libvirtd:
     def define(self, name, *devices):
         (self.root / "etc/libvirt/qemu").mkdir(exist_ok=True)
         (self.root / f"etc/libvirt/qemu/{name}.xml").write_text(
-            f"<domain>{as_domain(devices)}</domain>")
+            f"<domain><uuid>{uuid_of(name)}</uuid>{as_domain(devices)}</domain>")
 
     def launch(self, name, *devices, job="start", lock_state=b"", flags=0, incoming=None):
         """Returns a paused QEMU, whose `outcome` is "started" or the library's complaint.

@@ -33,10 +33,10 @@ def test_its_lease_follows_a_pause_and_outlasts_an_unplug(hosts, filer, driver, 
     guest = driver(qemu, resource("vm", "/tenure/image-disk-1"))
     guest.detach()
     guest.pause()
-    assert guest.state.count(b"=") == 2
+    assert guest.state.count(b"=") == 3
     qemu.save("paused", lock_state=guest.state)
     guest.resume()
-    assert [held["state"] for held in hosts[0].status()["leases"]] == ["held"] * 2
+    assert [held["state"] for held in hosts[0].status()["leases"]] == ["held"] * 3
 
 
 def test_its_array_must_be_known_unless_it_is_local(filer, path):

@@ -5,7 +5,7 @@ import sys
 import threading
 
 import pytest
-from libvirtd_files import automatic, automatic_name, disk, lease, named
+from libvirtd_files import automatic, automatic_name, disk, disk_leases, lease, named
 from sanlock_driver import Guest, Refused, resource
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually
 from test_libvirt_guests import (AUTOMATIC, adopt, driver, findings, image,  # noqa: F401
@@ -26,7 +26,7 @@ def network_disk(protocol, name, server="10.0.0.1", extra=""):
 
 
 def image_disks(host):
-    return [held["image_disks"] for held in host.status()["leases"]]
+    return [held["image_disks"] for held in disk_leases(host)]
 
 
 @pytest.mark.parametrize("job", ["start", "migration in"])
@@ -126,7 +126,7 @@ def test_a_network_disk_that_is_unplugged_is_free(hosts, libvirtd, driver):
     libvirtd.install_hook()
     qemu = libvirtd.start("vm", lease("vm"), network_disk("rbd", "pool/data"))
     guest = driver(qemu, resource("vm"))
-    eventually(lambda: len(hosts[0].status()["leases"]) == 2)
+    eventually(lambda: len(disk_leases(hosts[0])) == 2)
     guest.detach()
     qemu.devices.pop()
     qemu.save()

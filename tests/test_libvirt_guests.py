@@ -6,7 +6,7 @@ import threading
 import time
 
 import pytest
-from libvirtd_files import Libvirtd, automatic, automatic_name, disk, lease, named
+from libvirtd_files import Libvirtd, automatic, automatic_name, disk, guest_lease, lease, named
 from sanlock_driver import Guest, Refused, resource
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually
 from test_lease_states import join
@@ -101,7 +101,7 @@ def test_a_network_disk_needs_a_lease_unless_the_operator_says_otherwise(libvirt
     assert 'disk "vdb", and has no <lease>' in libvirtd.launch("vm", NETWORK_DISK).outcome
     libvirtd.start("vm", NETWORK_DISK, lease("vm"))
     libvirtd.configure(driver="require_lease_for_disks = 0")
-    libvirtd.start("vm", NETWORK_DISK.replace("a/b", "a/c"))
+    libvirtd.start("other", NETWORK_DISK.replace("a/b", "a/c"))
 
 
 def test_so_does_a_qcow2_volume_that_qemu_would_open_before_its_automatic_lease(libvirtd):
@@ -248,12 +248,12 @@ def test_doctor_finds_guests_with_no_lease_and_adopt_takes_what_it_can(hosts, li
     libvirtd.start("ended", lease("ended")).process.communicate()
     beta.hold("guests/twin")
     assert [found.split('"')[1] for found in findings(alpha)] == [
-        "a,b", "bare", "leaving", "stale", "twin"]
+        "a,b", "bare", "leaving", "reader", "stale", "twin"]
     assert "lock manager is off" in findings(alpha, "warning")[0]
 
     outcomes = adopt(alpha)
     assert "held by host beta" in outcomes.pop("twin") and "moved on" in outcomes.pop("stale")
-    assert outcomes == {"a,b": "adopted", "arriving": "starting", "reader": "already protected",
+    assert outcomes == {"a,b": "adopted", "arriving": "starting", "reader": "adopted",
                         "bare": 'it writes to disk "vda", and has no <lease>',
                         "leaving": "it is migrating away"}
     assert len(findings(alpha)) == 4
@@ -280,9 +280,11 @@ def test_a_restart_of_libvirtd_adopts_guests_once_the_lock_manager_is_on(hosts, 
     libvirtd.start("vm", disk(image))
     libvirtd.start("volume", UNKNOWN_VOLUME)
     libvirtd.configure(driver=AUTOMATIC)
-    assert libvirtd.hook("vm", "reconnect").returncode == 0
+    for name in "vm", "volume":
+        assert libvirtd.hook(name, "reconnect").returncode == 0
 
     eventually(lambda: holder_of(beta, automatic_name(image)) == "alpha")
+    eventually(lambda: holder_of(beta, guest_lease("volume")) == "alpha")
     [problem] = findings(alpha)
     assert "only libvirtd knows" in problem
 

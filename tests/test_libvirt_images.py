@@ -5,7 +5,8 @@ import signal
 import threading
 
 import pytest
-from libvirtd_files import QEMUS_USER, SQUASHED, Guard, automatic, automatic_name, disk, lease
+from libvirtd_files import (QEMUS_USER, SQUASHED, Guard, automatic, automatic_name, disk,
+                            disk_leases, lease, uuid_of)
 from sanlock_driver import Refused
 from small_cluster import PATIENCE, eventually
 from test_libvirt_guests import AUTOMATIC, driver, findings, image, libvirtd  # noqa: F401
@@ -59,7 +60,7 @@ def test_a_writer_still_takes_the_lease_of_its_path(hosts, filer, path):
 @pytest.mark.parametrize("use", ["", READ_ONLY], ids=["writer", "reader"])
 def test_an_images_lease_waits_for_its_own_array_alone(hosts, filer, path, use):
     filer.start("vm", disk(path, use), key("vm"))
-    eventually(lambda: [held["image_disks"] for held in hosts[0].status()["leases"]] == [[1], [1]])
+    eventually(lambda: [held["image_disks"] for held in disk_leases(hosts[0])] == [[1], [1]])
 
 
 @pytest.mark.parametrize("use", [READ_ONLY, "<transient shareBacking='yes'/>", "backing"])
@@ -129,7 +130,7 @@ class Save:
         self.qemu.save("paused", "save")
 
     def write(self):
-        self.file.write_text("LibvirtQemudSave <uuid></uuid>")
+        self.file.write_text(f"LibvirtQemudSave <uuid>{uuid_of('vm')}</uuid>")
 
     def finish(self):
         self.write()

@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from libvirtd_files import Guard, Libvirtd, automatic, automatic_name, disk, lease, named
+from libvirtd_files import (Guard, Libvirtd, automatic, automatic_name, disk, disk_leases, lease,
+                            named)
 from sanlock_driver import Refused, resource
 from small_cluster import WRONG_RELEASE_SHOWS, eventually
 from test_libvirt_guards import network_disk
@@ -32,7 +33,7 @@ def mirror_to(target):
 
 
 def lease_count(host):
-    return len(host.status()["leases"])
+    return len(disk_leases(host))
 
 
 def pool(kind, device):

@@ -152,33 +152,12 @@ def test_a_guest_resumes_after_its_disk_became_shareable_in_a_pause(filer, drive
     guest.resume()
 
 
-@pytest.mark.parametrize("by", ["hook", "migration"])
-def test_a_shareable_disk_has_its_handover_lease_after_a_pivot(hosts, filer, driver, path, by):
-    if by == "hook":
-        filer.install_hook()
-    old = disk(path, SHAREABLE + DIRECT)
-    qemu = filer.start("vm", key("vm"), old)
-    copy = Guard(hosts[0], "copy", "vm", xml=REMOTE)
-    mirror = REMOTE.replace("<disk", "<mirror job=''").replace("</disk", "</mirror")
-    qemu.devices[1] = old.replace("</disk>", mirror + "</disk>")
-    qemu.save()
-    copy.end()
-    driver(qemu, resource("vm")).detach()
-    qemu.devices[1] = network_disk("rbd", "pool/data", extra=SHAREABLE)
-    qemu.save()
-    if by == "migration":
-        Guard(hosts[0], "leave", "vm").end()
-    eventually(lambda: findings(hosts[0]) == [])
-
-
 def with_mirror(old, new, job="copy"):
     mirror = new.replace("<disk", f"<mirror job='{job}'").replace("</disk", "</mirror")
     return old.replace("</disk>", mirror + "</disk>")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="V90")
-def test_a_save_just_after_a_shareable_disks_pivot_has_its_handover_lease(hosts, filer, driver,
-                                                                          path):
+def test_a_save_just_after_a_shareable_disks_pivot_lacks_no_lease(hosts, filer, driver, path):
     old, own = disk(path, SHAREABLE + DIRECT), path.with_name("own")
     own.touch()
     qemu = filer.start("vm", key("vm"), old, disk(own))
@@ -191,35 +170,9 @@ def test_a_save_just_after_a_shareable_disks_pivot_has_its_handover_lease(hosts,
     qemu.devices[1] = network_disk("rbd", "pool/data", extra=SHAREABLE)
     qemu.save()
     save = Guard(hosts[0], "save", "vm", xml=str(filer.root / "vm.save"))
-    assert "lacks lease" not in (save.refusal or "")
+    assert save.refusal is None
+    assert findings(hosts[0]) == []
     save.end()
-
-
-def test_no_migration_waits_behind_the_pivot_of_a_shareable_disk(hosts, filer, path):
-    """libvirt would begin it once the pivot had ended, and the handover lease with it."""
-    qemu = filer.start("vm", key("vm"), disk(path, SHAREABLE + DIRECT))
-    Guard(hosts[0], "leave", "vm").end()
-    qemu.devices[1] = with_mirror(qemu.devices[1], REMOTE)
-    qemu.save()
-    assert "block job" in (Guard(hosts[0], "leave", "vm").refusal or "")
-
-
-def test_a_network_disks_handover_lease_follows_it_to_another_array(hosts, filer, driver, path):
-    def image_disks():
-        return hosts[0].status(handover)["leases"][0]["image_disks"]
-
-    handover = "__LIBVIRT__IMAGES__/" + hashlib.md5(b" vda").hexdigest()
-    filer.install_hook()
-    filer.configure_tenure('[image_disks]\n"/*" = [1]\n"rbd://*" = [0]')
-    qemu = filer.start("vm", lease("vm"), WHOLE)
-    assert image_disks() == [0]
-    qemu.devices[1] = with_mirror(WHOLE, disk(path), job="")
-    qemu.save()
-    qemu.toggle(path)
-    driver(qemu, resource("vm")).detach()
-    qemu.devices[1] = disk(path, SHAREABLE + DIRECT)
-    qemu.save()
-    eventually(lambda: 1 in image_disks())
 
 
 @pytest.fixture

@@ -11,6 +11,7 @@
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/notes.h"
+#include "libvirt/own_lease.h"
 #include "libvirt/patience.h"
 #include "libvirt/plugs.h"
 #include "libvirt/qcow2.h"
@@ -104,7 +105,8 @@ Expected<> add_unasked(const GuestStatus& guest, const Settings& settings, const
                        const std::optional<State>& state, std::vector<LeaseRequest>& leases) {
   auto unasked = leases_of(guest, settings).value_or(std::vector<LeaseRequest>());
   std::erase_if(unasked, [&](const LeaseRequest& lease) {
-    const bool drivers_own = !is_identity(lease.name) && !only_reads(guest, lease);
+    const bool drivers_own =
+        !is_identity(lease.name) && !only_reads(guest, lease) && lease.name != guest_lease(guest);
     return drivers_own || std::ranges::count(leases, lease.name, &LeaseRequest::name) != 0;
   });
   if (unasked.empty()) return {};

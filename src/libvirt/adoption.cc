@@ -9,6 +9,7 @@
 #include "base/in_quotes.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/resource.h"
+#include "wire/guest_leases.h"
 #include "wire/mark.h"
 
 namespace tenure::libvirt {
@@ -54,7 +55,10 @@ Protection judge(const GuestStatus& guest, const Settings& settings,
             "Have libvirt take it, with virsh suspend and then virsh resume"};
   }
   const Result<> guarded = check_guarded(guest, settings);
-  const bool holds_another = std::ranges::count(holdings, false, &Holding::shared) != 0;
+  // Its own lease keeps no other guest off its disk.
+  const bool holds_another = std::ranges::any_of(holdings, [&](const Holding& held) {
+    return !held.shared && !wire::is_guest_lease(held.name);
+  });
   if (guarded || holds_another || is_under_tenure_run(guest, settings)) return {};
   return {Kind::kExposed, guarded.error(),
           "Give it one, with virsh attach-device --live --config: the guest runs on"};
@@ -109,6 +113,7 @@ Expected<Protection> adopt(const Libvirtd& libvirtd, const std::string& name,
   if (guest && images != nullptr) {
     std::erase_if(guest->disks, [&](const auto& disk) { return !images->contains(disk.image()); });
     guest->firmware.clear();
+    guest->uuid.clear();
     std::erase_if(guest->read_only, [&](const auto& image) { return !images->contains(image); });
   }
   const Settings settings = libvirtd.settings();

@@ -9,6 +9,7 @@
 #include "libvirt/gates.h"
 #include "libvirt/images.h"
 #include "libvirt/overlaps.h"
+#include "libvirt/own_lease.h"
 #include "libvirt/qcow2.h"
 #include "libvirt/resource.h"
 
@@ -47,16 +48,6 @@ void add_identities(const GuestStatus& guest, const Settings& settings,
     leases.push_back({.name = *name,
                       .image_disks = disks_to_write(guest, disk, settings),
                       .shared = disk.shared,
-                      .image = disk.image()});
-  }
-}
-
-void add_handovers(const GuestStatus& guest, const Settings& settings,
-                   std::vector<LeaseRequest>& leases) {
-  for (const GuestStatus::Disk& disk : guest.disks) {
-    if (!disk.shared || (!disk.path.empty() && settings.storage_of(disk.path).local)) continue;
-    leases.push_back({.name = handover_lease(guest, disk),
-                      .image_disks = disks_to_write(guest, disk, settings),
                       .image = disk.image()});
   }
 }
@@ -102,6 +93,7 @@ std::string path_of_automatic(const std::string& lease, const Settings& settings
 
 Result<std::vector<LeaseRequest>> leases_of(const GuestStatus& guest, const Settings& settings) {
   std::vector<LeaseRequest> leases;
+  if (!guest.uuid.empty()) leases.push_back(guest_lease_request(guest, settings));
   const auto add = [&](std::string_view lockspace, std::string_view key, std::string_view path,
                        const GuestStatus::Disk& disk = {}) {
     return to_request(lockspace, key, path).map([&](LeaseRequest request) {
@@ -130,7 +122,6 @@ Result<std::vector<LeaseRequest>> leases_of(const GuestStatus& guest, const Sett
   add_identities(guest, settings, leases);
   add_shares(guest, settings, leases);
   add_wholes(guest, settings, leases);
-  add_handovers(guest, settings, leases);
   return leases;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 // The leases that a guest should have, worked out from its definition: those that libvirt's
-// driver asks for, and those of images.h.
+// driver asks for, and those of images.h and own_lease.h.
 
 #include <chrono>
 #include <string>
@@ -26,6 +26,7 @@ inline constexpr std::string_view kDriversRefusal = "Failed to acquire lock: ";
 std::string path_of_automatic(const std::string& lease, const Settings& settings);
 
 // Each is listed once. It lacks the automatic leases of the volumes that have no known path.
+// With no UUID, `guest` stands only for some images, and has no lease of its own.
 Result<std::vector<LeaseRequest>> leases_of(const GuestStatus& guest, const Settings& settings);
 // For each identity lease among those, the shares of what its image is a part of, and their
 // marks: see overlaps.h.

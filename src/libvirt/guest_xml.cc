@@ -286,9 +286,10 @@ std::optional<GuestStatus> read_guest_status(const fs::path& file, const fs::pat
   guest.images = images_at(status, ".//disk//source | blockjobs//source", pools);
   guest.firmware = firmware_of(domain, pools);
   guest.is_in_limbo = !domain.select_nodes("devices/disk/mirror[@job = '']").empty();
-  guest.is_shared_disk_in_limbo =
-      !domain.select_nodes("devices/disk[shareable or readonly]/mirror[@job = '']").empty();
-  guest.copies_shared_disk = !domain.select_nodes("devices/disk[shareable]/mirror").empty();
+  guest.is_read_only_disk_in_limbo =
+      !domain.select_nodes("devices/disk[readonly]/mirror[@job = '']").empty();
+  guest.copies_of_shared =
+      disks_at(domain, "devices/disk[shareable and not(readonly)]/mirror/source", pools);
   for (const GuestStatus::Disk& file : guest.firmware) {
     guest.images.push_back(file.image());
     if (file.local) guest.cached.push_back(file.path);
@@ -305,7 +306,8 @@ GuestStatus read_definition(const std::string& xml, const fs::path& pools) {
   pugi::xml_document document;
   document.load_string(xml.c_str(), kKeepBlanks);
   const pugi::xml_node domain = document.select_node("domain | domstatus/domain").node();
-  return {.leases = leases_among(domain.child("devices")),
+  return {.uuid = domain.child_value("uuid"),
+          .leases = leases_among(domain.child("devices")),
           .disks = writable_among(domain.child("devices"), pools),
           .firmware = firmware_of(domain, pools)};
 }

@@ -73,8 +73,8 @@ struct GuestStatus {
   std::vector<std::pair<std::string, std::string>> bases_of_copies;
   // A block job is ending, and a libvirtd that started now could not read this status.
   bool is_in_limbo = false;
-  bool is_shared_disk_in_limbo = false;  // The job is on a <shareable/> or <readonly/> disk.
-  bool copies_shared_disk = false;       // A <shareable/> one, until its pivot has ended.
+  bool is_read_only_disk_in_limbo = false;  // The job is on a <readonly/> disk.
+  std::vector<Disk> copies_of_shared;       // The targets of <shareable/> disks' block copies.
 
   // Not just for the length of a job. A guest that has arrived paused is so.
   bool stays_paused() const {
@@ -93,8 +93,8 @@ struct GuestStatus {
 std::optional<GuestStatus> read_guest_status(const std::filesystem::path& file,
                                              const std::filesystem::path& pools);
 
-// Only its leases, disks and firmware, from a definition or a status. It has none if that cannot be
-// read.
+// Only its UUID, leases, disks and firmware, from a definition or a status. It has none if that
+// cannot be read.
 GuestStatus read_definition(const std::string& xml, const std::filesystem::path& pools);
 
 // The files that the consoles and the like of a definition, or a device, write or replace.

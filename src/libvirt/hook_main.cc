@@ -192,17 +192,7 @@ void release_network_disks(const Libvirtd& libvirtd, const GuestStatus& before) 
     if (is_address(image) && std::ranges::count(now->images, image) == 0)
       std::ranges::copy(every_lease_of(image, settings), std::inserter(gone, gone.end()));
   }
-  for (const GuestStatus::Disk& disk : before.disks) {
-    if (disk.shared && !disk.address.empty()) gone.insert(handover_lease(before, disk));
-  }
-  // After a pivot, a handover lease must be taken anew, with the image disks of the new image.
-  const bool may_retake = now->state == "running" && !now->is_leaving() && !now->is_being_saved();
-  for (const LeaseRequest& lease : kept) {
-    const bool is_outdated = std::ranges::any_of(before.disks, [&](const GuestStatus::Disk& disk) {
-      return lease.name == handover_lease(before, disk) && lease.image != disk.image();
-    });
-    if (!is_outdated || !may_retake) gone.erase(lease.name);
-  }
+  for (const LeaseRequest& lease : kept) gone.erase(lease.name);
   // A LUN that is the target of a copy shares the lease of its name as a network disk.
   for (const std::string& image : now->images) {
     for (const std::string& whole : leases_of_wholes(image, settings)) gone.erase(whole);
@@ -231,12 +221,6 @@ Result<> follow_plugs(const Libvirtd& libvirtd, GuestStatus seen) {
       return std::ranges::count(seen.images, image) == 0;
     };
     std::ranges::copy_if(guest->images, std::inserter(owed, owed.end()), is_new);
-    // A pivot ends the handover lease of a <shareable/> disk, whose array may be another now.
-    for (const GuestStatus::Disk& disk : guest->disks) {
-      if (disk.shared &&
-          std::ranges::count(seen.disks, disk.image(), &GuestStatus::Disk::image) == 0)
-        owed.insert(disk.image());
-    }
     if (std::ranges::any_of(guest->images, is_new) || (!owed.empty() && host_now() >= next_try)) {
       const Result<> taken = protect(libvirtd, seen.name, &owed);
       if (!taken && !std::exchange(reported, true)) report(seen.name, kLacksAPlugs, taken.error());

@@ -76,9 +76,6 @@ bool can_have_parts(const std::string& image) {
   return is_address(image) || fs::is_block_file(image, missing);
 }
 
-std::string handover_lease(const GuestStatus& guest, const GuestStatus::Disk& disk) {
-  return lease_of_identity(guest.uuid + " " + disk.target);
-}
 
 std::vector<std::string> leases_of_image(const std::string& path, const Settings& settings) {
   std::vector<std::string> names;

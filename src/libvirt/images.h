@@ -22,9 +22,6 @@ bool lacks_identity(const std::string& path, const Settings& settings);
 std::vector<std::string> leases_of_wholes(const std::string& path, const Settings& settings);
 // No file is such a whole.
 bool can_have_parts(const std::string& image);
-// A share is never handed over, so nothing would drain a <shareable/> disk at a migration. The
-// guest has this exclusive lease for that.
-std::string handover_lease(const GuestStatus& guest, const GuestStatus::Disk& disk);
 // Its identity lease, after its automatic one. A writer needs them all, so any one keeps it out.
 std::vector<std::string> leases_of_image(const std::string& path, const Settings& settings);
 // Those, the leases of its wholes, and the marks of overlaps.h.

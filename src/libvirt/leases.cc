@@ -157,7 +157,7 @@ int sanlock_release(int sock, int pid, uint32_t flags, int res_count, sanlk_reso
   const Libvirtd libvirtd;
   const std::optional<GuestStatus> guest = libvirtd.status_of(pid);
   if (!guest) return names.empty() ? 0 : finish(proxy.release(names));
-  if (guest->is_shared_disk_in_limbo || std::ranges::any_of(guest->images, is_address))
+  if (guest->is_read_only_disk_in_limbo || std::ranges::any_of(guest->images, is_address))
     follow_plug(libvirtd, *guest);
   return finish(release_unused(libvirtd, *guest, names, named, proxy));
 }

@@ -134,11 +134,7 @@ std::vector<std::string> leases_of_closed(const GuestStatus& guest, const Settin
   }
   // A path may no longer lead to what QEMU opened, as when udev moves a link to another of a LUN's
   // devices. So a writer's automatic lease goes only at the driver's word.
-  for (const GuestStatus::Disk& disk : guest.disks) {
-    kept.insert(automatic_lease(disk.path));
-    if (disk.shared && !disk.path.empty() && use_of(guest, disk.path) == Use::kNone)
-      closed.insert(handover_lease(guest, disk));
-  }
+  for (const GuestStatus::Disk& disk : guest.disks) kept.insert(automatic_lease(disk.path));
   std::vector<std::string> others = open_devices(guest);
   std::ranges::copy_if(guest.images, std::back_inserter(others), is_address);
   for (const auto& [target, base] : guest.bases_of_copies) {

@@ -58,6 +58,7 @@ Result<> check_definition(const GuestStatus& guest, const Settings& settings) {
 // A <lease> stays with the source until the switch, so it is left out if each image has a lease of
 // its own. A local file needs none.
 Result<std::vector<LeaseRequest>> leases_for_copy(GuestStatus guest, const Settings& settings) {
+  guest.uuid.clear();      // Its own lease is handed over at the switch.
   guest.firmware.clear();  // It comes with the guest's memory, and is written after the switch.
   std::erase_if(guest.disks, [&](const GuestStatus::Disk& disk) {
     return disk.shared || (!disk.path.empty() && settings.storage_of(disk.path).local);

@@ -6,6 +6,7 @@
 
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
+#include "libvirt/own_lease.h"
 #include "libvirt/resource.h"
 #include "platform/small_files.h"
 
@@ -77,6 +78,7 @@ bool is_still_used(const GuestStatus& guest, const std::string& lease) {
   const auto listed = std::ranges::count(guest.leases, lease, [](const GuestStatus::Lease& each) {
     return lease_name(each.lockspace, each.key);
   });
+  if (lease == guest_lease(guest)) return true;
   return listed > 1 || (is_automatic(lease) &&
                         use_by_descriptors(guest, lease, image_of(guest, lease)) != Use::kNone);
 }

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -75,6 +76,7 @@ class Ward {
     std::vector<AcquireRequest> fresh;
     std::vector<AcquireRequest> presented;
     std::vector<std::string> used_twice;
+    std::set<std::string> widened;  // Those among `presented` that were held: see plan.
     Answer answer;
     uint64_t token = 0;
     Time asked;

@@ -3,6 +3,7 @@
 
 #include "base/countdown.h"
 #include "daemon/wards/ward.h"
+#include "wire/guest_leases.h"
 #include "wire/translate.h"
 
 namespace tenure {
@@ -13,6 +14,11 @@ constexpr size_t kMostChanges = 64;
 // Unset stands for every disk.
 bool covers(const std::optional<DiskSet>& held, const std::optional<DiskSet>& asked) {
   return !held || (asked && (*asked & ~*held).none());
+}
+
+std::optional<DiskSet> united(const std::optional<DiskSet>& one,
+                              const std::optional<DiskSet>& other) {
+  return one && other ? std::optional(*one | *other) : std::nullopt;
 }
 
 }  // namespace
@@ -60,6 +66,7 @@ void Ward::hold(const std::vector<LeaseRequest>& leases, Use use, Duration wait,
 
   hold.answer = std::move(answer);
   hold_ = std::move(hold);
+  for (const std::string& name : hold_->widened) offer(name);
   hold_->fresh.empty() ? take_presented() : take_fresh(wait);
 }
 
@@ -84,11 +91,15 @@ Expected<> Ward::plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) 
     if (own.closing) return refuse(lease.name, "its release has not finished");
     if (own.shared != lease.shared)
       return refuse(lease.name, own.shared ? "it is held shared" : "it is held exclusively");
-    // The others were not drained for its grant, and would not be at its end.
     const bool held = !own.offered && !own.is_offering();
-    if (held && !covers(own.image_disks, request->image_disks))
+    if (held && covers(own.image_disks, request->image_disks)) return {};
+    // The others were not drained for its grant, and would not be at its end.
+    if (held && !wire::is_guest_lease(lease.name))
       return refuse(lease.name, "it is held for other image disks");
-    if (held) return {};
+    // A guest's lease gets a new grant with no gap, by an offer that is taken back.
+    if (held) hold.widened.insert(lease.name);
+    if (wire::is_guest_lease(lease.name))
+      request->image_disks = united(own.image_disks, request->image_disks);
     request->presents = own.generation;
   } else if (const auto last = released_.find(lease.name);
              last != released_.end() && last->second == lease.presents) {
@@ -120,6 +131,11 @@ void Ward::take_presented() {
   for (const AcquireRequest& request : hold_->presented) {
     if (const auto own = leases_.find(request.lease);
         own != leases_.end() && !own->second.offered) {
+      if (wire::is_guest_lease(request.lease) &&
+          !covers(own->second.image_disks, request.image_disks)) {
+        fail_hold(request.lease,
+                  {.reason = "it cannot gain an image disk until those that it has have drained"});
+      }
       decided();
       continue;
     }
@@ -156,8 +172,14 @@ void Ward::undo_hold() {
   }
   for (const AcquireRequest& request : hold_->presented) {
     const auto lease = leases_.find(request.lease);
-    if (lease != leases_.end() && !lease->second.offered && !lease->second.is_offering())
+    if (lease == leases_.end() || lease->second.offered || lease->second.is_offering()) continue;
+    // A lease that was held when the call came stays held.
+    if (hold_->widened.contains(request.lease)) {
+      lease->second.taken_by = 0;
+      note(request.lease);
+    } else {
       offer(request.lease);
+    }
   }
   undo_earlier_attempt(hold_->token);
 }

@@ -4,33 +4,10 @@
 
 #include "base/in_quotes.h"
 #include "libvirt/guest_leases.h"
-#include "libvirt/images.h"
-#include "libvirt/patience.h"
 #include "libvirt/resource.h"
 #include "libvirt/state.h"
 
 namespace tenure::libvirt {
-namespace {
-
-// Just after a pivot, the hook has yet to take that disk's.
-Result<> take_handovers(const GuestStatus& guest, const Settings& settings) {
-  if (std::ranges::none_of(guest.disks, &GuestStatus::Disk::shared)) return {};
-  const Proxy proxy(guest.pid);
-  await_daemon(proxy);
-  auto leases = proxy.list().and_then(
-      [&](const auto& held) { return lacking_leases(guest, settings, held); });
-  if (!leases) return failure("{}", sentence_for(leases.error()));
-  std::erase_if(*leases, [&](const LeaseRequest& lease) {
-    return std::ranges::none_of(guest.disks, [&](const GuestStatus::Disk& disk) {
-      return lease.name == handover_lease(guest, disk);
-    });
-  });
-  if (leases->empty()) return {};
-  await_releases(*leases, proxy);
-  return name_image(proxy.hold(*leases, kWaitForStart), *leases).map_error(sentence_for);
-}
-
-}  // namespace
 
 Result<> check_may_leave(const std::string& name) {
   const Libvirtd libvirtd;
@@ -38,9 +15,6 @@ Result<> check_may_leave(const std::string& name) {
   const FileDescriptor turn = libvirtd.take_turn(name);  // The hook may be changing leases.
   const std::optional<GuestStatus> guest = libvirtd.status(name);
   if (!settings.locking || !guest || guest->is_leaving()) return {};
-  // libvirt refuses that too, unless a pivot comes first, which ends the disk's handover lease.
-  if (guest->copies_shared_disk) return failure("a block job is copying a <shareable/> disk");
-  if (guest->state == "running") return take_handovers(*guest, settings);
   if (!guest->stays_paused()) return {};
   const auto needed = leases_of(*guest, settings).value_or(std::vector<LeaseRequest>());
   const auto holdings = Proxy(guest->pid).list();

@@ -14,6 +14,7 @@
 #include "libvirt/images.h"
 #include "libvirt/notes.h"
 #include "libvirt/outputs.h"
+#include "libvirt/own_lease.h"
 #include "libvirt/patience.h"
 #include "libvirt/qcow2.h"
 
@@ -43,7 +44,6 @@ GuestStatus what_is_new(const GuestStatus& guest, GuestStatus device) {
     return (!disk.path.empty() && !std::filesystem::exists(disk.path, missing)) ||
            std::ranges::count(guest.disks, disk.image(), &GuestStatus::Disk::image) != 0;
   });
-  device.uuid = guest.uuid;
   device.leases = guest.leases;
   return device;
 }
@@ -78,6 +78,14 @@ void release_unplugged(const Libvirtd& libvirtd, const GuestStatus& guest,
   const Proxy proxy(guest.pid);
   await_daemon(proxy);
   (void)proxy.release(names);
+}
+
+// The target of a copy is <shareable/> if its disk is, and nothing here says which disk that is.
+Result<> cover_shareable(const GuestStatus& guest, std::vector<GuestStatus::Disk> gained, Gain gain,
+                         const Settings& settings) {
+  if (gain == Gain::kDisk || std::ranges::none_of(guest.disks, &GuestStatus::Disk::shared))
+    std::erase_if(gained, std::not_fn(&GuestStatus::Disk::shared));
+  return widen_guest_lease(guest, gained, settings).map_error(sentence_for);
 }
 
 Result<std::vector<LeaseRequest>> take_for(const GuestStatus& guest, const GuestStatus& device,
@@ -122,19 +130,21 @@ Result<> guard_gain(const std::string& name, const std::string& xml, Gain gain) 
   }
   const GuestStatus device = what_is_new(*guest, *whole);
   note_coming(libvirtd, name, device.read_only);
-  Result<> done = check_caches(device, settings)
-                      .and_then([&] { return check_volumes(device, settings); })
-                      .and_then([&] { return check_devices(device, settings); })
-                      .and_then([&] { return check_outputs(xml); })
-                      .and_then([&] { return check_drained(device, settings); })
-                      .and_then([&] { return take_for(*guest, device, settings); })
-                      .and_then([&](const std::vector<LeaseRequest>& taken) {
-                        std::ranges::for_each(device.cached, drop_page_cache);
-                        Result<> sound = check_data_files(device, settings);
-                        if (sound) sound = check_not_mounted(device, settings);
-                        if (!sound || let_it_run()) release_unplugged(libvirtd, *guest, taken);
-                        return sound;
-                      });
+  Result<> done =
+      check_caches(device, settings)
+          .and_then([&] { return check_volumes(device, settings); })
+          .and_then([&] { return check_devices(device, settings); })
+          .and_then([&] { return check_outputs(xml); })
+          .and_then([&] { return check_drained(device, settings); })
+          .and_then([&] { return cover_shareable(*guest, whole->disks, gain, settings); })
+          .and_then([&] { return take_for(*guest, device, settings); })
+          .and_then([&](const std::vector<LeaseRequest>& taken) {
+            std::ranges::for_each(device.cached, drop_page_cache);
+            Result<> sound = check_data_files(device, settings);
+            if (sound) sound = check_not_mounted(device, settings);
+            if (!sound || let_it_run()) release_unplugged(libvirtd, *guest, taken);
+            return sound;
+          });
   note_coming(libvirtd, name, {});
   return done;
 }
