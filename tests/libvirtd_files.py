@@ -20,9 +20,8 @@ import ctypes, os, sys
 input()
 if sys.argv[1]:
     library = ctypes.CDLL(sys.argv[1])
-    library.sanlock_strerror.restype = ctypes.c_char_p
-    if (sock := library.sanlock_register()) < 0:
-        sys.exit(print(library.sanlock_strerror(sock).decode()))
+    if library.sanlock_register() < 0:
+        sys.exit("Failed to open socket to sanlock daemon")
 print("started", flush=True)
 images = {}
 for line in map(str.strip, sys.stdin):
@@ -174,7 +173,8 @@ class Libvirtd:
             self._library_path if self.locking else "",
             "-name", f"guest={name.replace(',', ',,')},debug-threads=on",
             *(["-incoming", "defer"] if incoming else []), pass_fds=[incoming] if incoming else [],
-            env=self.host.environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            env=self.host.environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT)
         qemu = Qemu(self._run, name, process, devices)
         qemu.tell("")
         qemu.save("paused", job, lock_state, "starting up", flags)

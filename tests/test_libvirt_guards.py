@@ -130,7 +130,7 @@ def test_a_network_disk_that_is_unplugged_is_free(hosts, libvirtd, driver):
     guest.detach()
     qemu.devices.pop()
     qemu.save()
-    eventually(lambda: [held["name"] for held in hosts[0].status()["leases"]] == ["guests/vm"])
+    eventually(lambda: [held["name"] for held in disk_leases(hosts[0])] == ["guests/vm"])
 
 
 @pytest.mark.parametrize("kind, mode", [("iscsi-direct", ""), ("iscsi", "mode='direct'")])

@@ -106,3 +106,23 @@ def test_a_pause_drains_the_array_of_a_disk_that_was_plugged_in(cluster, hosts, 
         assert hosts[0].gets("another lease")
         assert not seen(hosts[1])["offered"]
     eventually(lambda: seen(hosts[1])["offered"])
+
+
+def test_a_refused_start_begins_with_its_reason(here, there):
+    here.start("vm")
+    assert there.launch("vm").outcome.startswith(f'Failed to acquire lock: Tenure: lease "{OWN}"')
+
+
+@pytest.mark.parametrize("killed", [False, True], ids=["powered off", "killed"])
+def test_the_log_says_how_a_guest_ended(hosts, here, killed):
+    """Nobody reaps it yet, so any kernel still has its status."""
+    process = here.start("vm").process
+    process.kill() if killed else process.stdin.close()
+    eventually(lambda: f'{"abandoned" if killed else "released"} "{OWN}"' in hosts[0].log())
+    assert (f"process {process.pid} was killed by signal 9" in hosts[0].log()) == killed
+
+    log = here.root / "var/log/libvirt/qemu/vm.log"
+    log.parent.mkdir(parents=True)
+    log.write_text("".join(f"2027-01-08 12:00:00.000+0000: shutting down, reason={reason}\n"
+                           for reason in ("saved", "crashed" if killed else "shutdown")))
+    assert ("was killed" if killed else "powered off") in here.hook("vm", "stopped").stderr

@@ -38,7 +38,7 @@ libvirtd runs this as /etc/libvirt/hooks/qemu.d/tenure. It takes the leases of a
 paused when its migration ends, and refuses a migration that could not bring them. When libvirtd
 starts, it adopts the guests that lack their leases. It stops a restore that has not been checked.
 It refuses to start a guest whose console's log is an image in use, or, in a PID namespace, one
-that uses io_uring.
+that uses io_uring. It logs how each guest ends.
 )";
 
 constexpr Duration kPatienceWithDisks = 10s;
@@ -248,8 +248,25 @@ void on_plug(const std::string& name) {
     in_the_background(name, kLacksAPlugs, [&] { return follow_plugs(libvirtd, *before); });
 }
 
-// A later hook may deactivate the guest's volumes, and libvirtd removes its status.
-void on_stopped(const std::string& name) { Libvirtd().take_turn_to_save(name); }
+// Only libvirtd always knows how a guest ended: the daemon is not QEMU's parent.
+void log_end(const Libvirtd& libvirtd, const std::string& name) {
+  const std::string reason = libvirtd.reason_for_end(name);
+  if (reason.empty()) return;
+  const bool crashed = reason == "crashed";
+  const std::string line = fmt::format("guest {} has ended: {}", in_quotes(name),
+                                       crashed                ? "it crashed, or its QEMU was killed"
+                                       : reason == "shutdown" ? "it powered off"
+                                                              : "libvirt stopped it, as " + reason);
+  openlog(nullptr, LOG_PERROR, LOG_DAEMON);
+  syslog(crashed ? LOG_WARNING : LOG_INFO, "%s", line.c_str());
+}
+
+void on_stopped(const std::string& name) {
+  const Libvirtd libvirtd;
+  log_end(libvirtd, name);
+  // A later hook may deactivate the guest's volumes, and libvirtd removes its status.
+  libvirtd.take_turn_to_save(name);
+}
 
 // The daemon is in libvirtd's PID namespace, so it sees what we see.
 int on_prepare(const std::string& definition) {

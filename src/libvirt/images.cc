@@ -76,7 +76,6 @@ bool can_have_parts(const std::string& image) {
   return is_address(image) || fs::is_block_file(image, missing);
 }
 
-
 std::vector<std::string> leases_of_image(const std::string& path, const Settings& settings) {
   std::vector<std::string> names;
   if (settings.automatic && !is_address(path)) names.push_back(automatic_lease(path));

@@ -122,6 +122,18 @@ std::vector<Libvirtd::Qemu> Libvirtd::qemus() const {
   return qemus;
 }
 
+// libvirtd adds the line to QEMU's log, which is rotated at 2 MiB, before it calls any hook.
+std::string Libvirtd::reason_for_end(const std::string& guest) const {
+  constexpr std::string_view kEnded = ": shutting down, reason=";
+  std::string reason;
+  std::ifstream log(root_ / "var/log/libvirt/qemu" / (guest + ".log"));
+  for (std::string line; std::getline(log, line);) {
+    if (const size_t at = line.find(kEnded); at != std::string::npos)
+      reason = line.substr(at + kEnded.size());
+  }
+  return reason;
+}
+
 std::optional<std::string> Libvirtd::guest_of(pid_t pid) const {
   const std::vector<Qemu> qemus = pid_files();
   const auto found = std::ranges::find(qemus, pid, &Qemu::pid);

@@ -68,6 +68,8 @@ class Libvirtd {
   // Only root can read it.
   std::optional<GuestStatus> status(const std::string& guest) const;
   std::optional<GuestStatus> status_of(pid_t pid) const;
+  // libvirt's word for why the guest's last QEMU ended, such as "crashed". Empty if it has none.
+  std::string reason_for_end(const std::string& guest) const;
   // The leases and disks of those that run, or have been defined since the host booted.
   std::vector<GuestStatus> known_guests() const;
   GuestStatus definition(const std::string& guest) const;

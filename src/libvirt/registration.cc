@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstdio>
 #include <string_view>
 #include <thread>
 
@@ -112,6 +113,21 @@ int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
   return unless_mounted();
 }
 
+// A migration to a host with no daemon fails here, before the guest is stopped for it.
+int meet_daemon() {
+  if (const Result<> marked = wire::mark_this_process(); !marked) return refuse(marked.error());
+  const auto reached = Proxy(getpid()).list();
+  return reached ? 0 : fail(reached.error());
+}
+
+// The driver would begin any refusal with "Failed to open socket to sanlock daemon", and then end
+// this child in the same way. libvirtd reports whatever the child has printed.
+[[noreturn]] int end_launch(int refusal) {
+  constexpr int kCancelled = 125;
+  std::fprintf(stderr, "%s\n", sanlock_strerror(refusal));
+  _exit(kCancelled);
+}
+
 }  // namespace
 }  // namespace tenure::libvirt
 
@@ -121,13 +137,11 @@ using namespace tenure::libvirt;
 // The daemon follows the process itself, so the descriptor that QEMU inherits is only a token: a
 // guest that takes over its QEMU finds no way to the daemon.
 int sanlock_register() {
-  if (const Result<> marked = wire::mark_this_process(); !marked) return refuse(marked.error());
-  // A migration to a host with no daemon fails now, before the guest is stopped for it.
-  if (const auto reached = Proxy(getpid()).list(); !reached) return fail(reached.error());
   const Libvirtd libvirtd;
-  if (const std::optional<std::string> guest = libvirtd.guest_of(getpid())) {
-    if (const int result = take_leases_before_qemu(libvirtd, *guest); result < 0) return result;
-  }
+  const std::optional<std::string> guest = libvirtd.guest_of(getpid());
+  int result = meet_daemon();
+  if (result == 0 && guest) result = take_leases_before_qemu(libvirtd, *guest);
+  if (result < 0) return guest ? end_launch(result) : result;
   const int token = eventfd(0, 0);
   return token >= 0 ? token : -errno;
 }

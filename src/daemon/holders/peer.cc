@@ -69,7 +69,11 @@ Peer::Peer(Peers& peers, const HolderId& id, std::unique_ptr<Process> process)
         peers_.turns_.add(lifetime_.guard([this] { await_empty_cgroup(); }));
       }) {
   if (id.mark_high != 0) mark_ = {id.mark_low, id.mark_high};
-  if (process_) process_->on_exit([this] { note_exit(); });
+  if (!process_) return;
+  process_->on_exit([this] {
+    wait_status_ = process_->wait_status();
+    note_exit();
+  });
 }
 
 void Peer::act_as(uid_t uid) {

@@ -59,6 +59,8 @@ class Peer {
 
   // Runs when the process has exited, but never from inside this call.
   void on_exit(std::function<void()> exited);
+  // As in Process. It is unset until then.
+  std::optional<int> wait_status() const { return wait_status_; }
   // Runs when its descendants have exited too.
   void on_all_gone(std::function<void()> gone);
   // Hears whether a descendant may run in another PID namespace. An orphan there goes to that
@@ -106,6 +108,7 @@ class Peer {
   User user_;
   Charge connection_{user_, Users::kConnections};
   std::unique_ptr<Process> process_;
+  std::optional<int> wait_status_;
   std::optional<wire::Mark> mark_;
   networks::Pin network_ = networks::pin_that_of(id_.pid);
   Cgroups::Enclosure enclosure_;

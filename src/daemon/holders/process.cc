@@ -1,15 +1,30 @@
 #include "daemon/holders/process.h"
 
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <cstring>
 
+#include "daemon/holders/procfs.h"
 #include "platform/processes.h"
 
 namespace tenure {
+namespace {
+
+// Linux's struct pidfd_info, which the headers of 6.1 lack.
+struct PidfdInfo {
+  static constexpr uint64_t kExit = 8;
+
+  uint64_t mask = kExit;
+  uint64_t cgroup = 0;
+  uint32_t ids[11] = {};
+  int32_t wait_status = 0;
+};
+
+}  // namespace
 
 Result<std::unique_ptr<Process>> Process::open(asio::io_context& io, pid_t pid) {
   const int pidfd = open_pidfd(pid);
@@ -22,6 +37,17 @@ Result<std::unique_ptr<Process>> Process::open(asio::io_context& io, pid_t pid) 
 bool Process::exited() {
   pollfd event{pidfd_.native_handle(), POLLIN, 0};
   return poll(&event, 1, 0) == 1;
+}
+
+// /proc has it until the process is reaped, and the pidfd from then on.
+std::optional<int> Process::wait_status() {
+  const int pidfd = pidfd_.native_handle();
+  const std::optional<int> of_zombie = procfs::wait_status(pid_);
+  if (syscall(SYS_pidfd_send_signal, pidfd, 0, 0, 0) == 0 && of_zombie) return of_zombie;
+  PidfdInfo info;
+  if (ioctl(pidfd, _IOWR(0xff, 11, PidfdInfo), &info) != 0 || (info.mask & PidfdInfo::kExit) == 0)
+    return std::nullopt;
+  return info.wait_status;
 }
 
 void Process::on_exit(std::function<void()> exited) {

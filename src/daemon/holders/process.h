@@ -6,6 +6,7 @@
 #include <asio/posix/stream_descriptor.hpp>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/result.h"
 #include "platform/lifetime.h"
@@ -21,6 +22,8 @@ class Process {
   pid_t pid() const { return pid_; }
   // True once every thread has ended. The kernel finishes a thread's direct I/O first.
   bool exited();
+  // As waitpid would give it, once it has exited. Before Linux 6.15, that is lost with its reaping.
+  std::optional<int> wait_status();
   void on_exit(std::function<void()> exited);
   Result<> kill();
 

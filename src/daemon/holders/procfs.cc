@@ -110,6 +110,12 @@ pid_t last_pid() {
   return pid;
 }
 
+std::optional<int> wait_status(pid_t pid) {
+  int status = 0;
+  return stat_from(fmt::format("/proc/{}", pid), 52) >> status ? std::optional(status)
+                                                               : std::nullopt;
+}
+
 bool is_blocked(pid_t pid) {
   return stat_from(fmt::format("/proc/{}", pid), 3).ignore().get() == 'D';
 }

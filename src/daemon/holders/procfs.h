@@ -29,6 +29,8 @@ bool is_another_threads(pid_t child, pid_t process, pid_t thread);
 bool same_program(pid_t one, pid_t other);
 // The number that the newest process or thread was given.
 pid_t last_pid();
+// As waitpid would give it, for a process that has ended and has not been reaped.
+std::optional<int> wait_status(pid_t pid);
 
 // Whether it is in an uninterruptible sleep.
 bool is_blocked(pid_t pid);

@@ -2,9 +2,12 @@
 
 #include "daemon/wards/ward.h"
 
+#include <sys/wait.h>
+
 #include <algorithm>
 
 #include "base/countdown.h"
+#include "base/words.h"
 #include "platform/clock.h"
 
 namespace tenure {
@@ -21,6 +24,7 @@ constexpr Duration kUnopenedOffersOutliveWard = 25s;
 
 Ward::Ward(EventLoop& loop, Host& host, std::unique_ptr<Peer> peer, std::function<void()> idle)
     : loop_(loop), host_(host), peer_(std::move(peer)), idle_(std::move(idle)) {
+  peer_->on_exit([this] { log_crash(); });
   peer_->on_all_gone([this] { on_gone(); });
 }
 
@@ -143,7 +147,8 @@ void Ward::close(const std::string& name, const std::function<void()>& done) {
 void Ward::release_held(const std::string& name, ImageWrites writes,
                         const std::function<void()>& done) {
   if (!leases_.at(name).offered)
-    host_.monitor().leases().ended(name, peer_->pid(), Ending::kReleased);
+    host_.monitor().leases().ended(name, peer_->pid(),
+                                   has_crashed() ? Ending::kAbandoned : Ending::kReleased);
   const Result<> released = host_.release(name, writes, done);
   forget(name);
   if (released) return;
@@ -155,6 +160,16 @@ void Ward::forget(const std::string& name) {
   const Lease lease = std::move(leases_.extract(name).mapped());
   note(name);
   for (const auto& done : lease.repeats) host_.await_written(name, done);
+}
+
+// QEMU exits with 0 when its guest powers off, and when libvirt stops it.
+void Ward::log_crash() {
+  if (!has_crashed() || leases_.empty()) return;
+  const int status = *peer_->wait_status();
+  loop_.scheduler().log(LogLevel::kWarning, "process {} {} {}, with {}", peer_->pid(),
+                        WIFSIGNALED(status) ? "was killed by signal" : "failed with status",
+                        WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status),
+                        counted(leases_.size(), "lease"));
 }
 
 void Ward::on_gone() {

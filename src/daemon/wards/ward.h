@@ -122,6 +122,8 @@ class Ward {
   void release_held(const std::string& name, ImageWrites writes, const std::function<void()>& done);
   void forget(const std::string& name);
   void on_gone();
+  bool has_crashed() const { return peer_->wait_status().value_or(0) != 0; }
+  void log_crash();
   Time outlives_ward_until(const Lease& lease) const;
   void give_up_what_is_due();
 
