@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-400 fixed, 39 open, 9 no fix possible.
+402 fixed, 38 open, 9 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -250,6 +250,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H39](H39.md) | 3 | open | A host that asks for one ID does not get it back while two of five disks are lost | `BadSlots.KeepNoHostFromItsIdWhileTwoOfFiveDisksAreLost` in `tools/sim/open_bugs/bad_slots_test.cc` |
 | [H52](H52.md) | 3 | fixed | A blind claimant's late record opens a dispute if its judge stops before the drain | `LateRecords.OpenNoDisputeIfTheJudgeStopsBeforeTheDrain` in `tools/sim/stories/late_records_test.cc` |
 | [H54](H54.md) | 3 | open | A dispute opens if no disk that answers shows that a blind claimant has ended | `RollingArrays.OpenNoDisputeAfterManyBlindClaims`, `LateRecords.OpenNoDisputeIfEveryHostStopsAsTheyLand` in `tools/sim/open_bugs/needless_disputes_test.cc` |
+| [K14](K14.md) | 3 | fixed | A killed QEMU is logged like one that powered off, and a refusal begins with a false reason | `test_the_log_says_how_a_guest_ended`, `test_a_refused_start_begins_with_its_reason` in `tests/test_libvirt_own_lease.py` |
 | [K16](K16.md) | 3 | fixed | The manual gives results of old commits as if they still held | `test_the_manual_gives_no_result_of_an_old_commit` in `tests/test_docs.py` |
 | [K23](K23.md) | 3 | fixed | An NBD server's largest request is ignored, and `tenure run` gets stopped siblings killed | `test_a_server_that_takes_only_small_requests_will_do` in `tests/test_shared_arrays.py`; `test_a_stopped_sibling_is_not_hung_up_on` in `tests/test_run_endings.py` |
 | [L3](L3.md) | 3 | fixed | A presenter that dies makes a held lease show as free, and kills a later offer | `DeadPresenter.NeverMakesStatusShowAHeldLeaseAsFree`, `DeadPresenter.NeverMakesAWatchSayThatNobodyLeads`, `DeadPresenter.DoesNotUseUpAnOfferThatIsMadeAfterItsVerdict` in `tools/sim/stories/dead_presenters_test.cc` |
@@ -331,12 +332,12 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V76](V76.md) | 3 | fixed | An unplug while the daemon is away keeps the image's leases | `test_an_unplug_waits_for_a_daemon_that_is_away` in `tests/test_libvirt_overwrites.py` |
 | [V78](V78.md) | 3 | fixed | A raw copy's target is read as qcow2 | `test_a_raw_copy_ignores_what_its_target_was` in `tests/libvirt/image_stories.py` |
 | [V79](V79.md) | 3 | fixed | A guest cannot resume after a disk became `<shareable/>` in its pause | `test_a_guest_resumes_after_its_disk_became_shareable_in_a_pause` in `tests/test_libvirt_shareable_disks.py` |
-| [V80](V80.md) | 3 | fixed | A `<shareable/>` disk has no handover lease after a pivot | `test_a_shareable_disk_has_its_handover_lease_after_a_pivot` in `tests/test_libvirt_shareable_disks.py` |
+| [V80](V80.md) | 3 | fixed | A `<shareable/>` disk has no handover lease after a pivot | `test_a_save_just_after_a_shareable_disks_pivot_lacks_no_lease` in `tests/test_libvirt_shareable_disks.py` |
 | [V81](V81.md) | 3 | fixed | A read-only disk is held exclusively after a pivot | `test_a_read_only_disk_is_shared_after_its_pivot` in `tests/libvirt/image_stories.py` |
 | [V84](V84.md) | 3 | fixed | The next command races the sharing of a read-only disk after its pivot | `test_a_pause_just_after_a_read_only_disks_pivot_keeps_its_offers`, `test_a_save_just_after_it_waits_until_the_disk_is_shared`, `test_an_unplug_just_after_it_leaves_no_share` in `tests/test_libvirt_shareable_disks.py` |
-| [V85](V85.md) | 3 | fixed | A migration after a pivot does not drain a `<shareable/>` disk's array | `test_no_migration_waits_behind_the_pivot_of_a_shareable_disk`, `test_a_network_disks_handover_lease_follows_it_to_another_array` in `tests/test_libvirt_shareable_disks.py` |
+| [V85](V85.md) | 3 | fixed | A migration after a pivot does not drain a `<shareable/>` disk's array | `test_it_gains_the_array_of_a_plug_or_a_copy_before_qemu_does` in `tests/test_libvirt_own_lease.py` |
 | [V89](V89.md) | 3 | fixed | A link or a migration gets past the check of a host's own mounts | `test_a_guests_link_to_a_drive_may_lie_outside_dev`, `test_no_guest_arrives_with_a_device_that_this_host_has_mounted` in `tests/test_libvirt_mounted_devices.py` |
-| [V90](V90.md) | 3 | open | Just after a pivot, a `<shareable/>` disk can lack its handover lease | `test_a_save_just_after_a_shareable_disks_pivot_has_its_handover_lease` in `tests/test_libvirt_shareable_disks.py` |
+| [V90](V90.md) | 3 | fixed | Just after a pivot, a `<shareable/>` disk can lack its handover lease | `test_a_save_just_after_a_shareable_disks_pivot_lacks_no_lease` in `tests/test_libvirt_shareable_disks.py`; `test_a_guest_runs_on_one_host_at_a_time` in `tests/test_libvirt_own_lease.py` |
 | [W4](W4.md) | 3 | fixed | Any local user can keep a host from joining, and can get a `nowayout` host reset | `WatchdogProgram.IsNotLockedOutByWhoeverCanReadTheDevicesState` in `src/watchdog/program_test.cc`; `DeviceFacts.ADescriptorThatOnlyNamesTheDeviceIsNoUser`, `ParkingTest.AParkedDeviceIsTakenOverOnceItIsNoLongerBusy` in `src/watchdog/devices/device_test.cc`; `outsiders_at_the_device` in `tools/qemu/nowayout.py` |
 | [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
 | [F1](F1.md) | 4 | open | A host that joins just after a restore can be reset when it loses a second disk | `RestoredJoins.RenewOnThatDiskWithAnySeed` in `tools/sim/open_bugs/restored_joins_test.cc` |

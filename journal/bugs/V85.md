@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_no_migration_waits_behind_the_pivot_of_a_shareable_disk`, `test_a_network_disks_handover_lease_follows_it_to_another_array` in `tests/test_libvirt_shareable_disks.py`
+- **Test:** `test_it_gains_the_array_of_a_plug_or_a_copy_before_qemu_does` in `tests/test_libvirt_own_lease.py`
 - **Found by:** a second reader of the fixes
 
 ## How it showed
@@ -15,7 +15,7 @@ It is the rest of [V80](V80.md). libvirt queues a migration behind a pivot, whic
 
 ## Fix
 
-The guard refuses a migration during such a copy, as libvirt does if no pivot comes first. The hook releases a handover lease whose image has changed, and takes it anew.
+The guard refused a migration during such a copy, and the hook took the handover lease anew. [The guest's own lease](../guest-lease.md) has replaced both: it gains the array before the copy begins.
 
 ## Cost
 

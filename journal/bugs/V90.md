@@ -1,10 +1,9 @@
 # V90. Just after a pivot, a `<shareable/>` disk can lack its handover lease
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_a_save_just_after_a_shareable_disks_pivot_has_its_handover_lease` in `tests/test_libvirt_shareable_disks.py`
+- **Test:** `test_a_save_just_after_a_shareable_disks_pivot_lacks_no_lease` in `tests/test_libvirt_shareable_disks.py`; `test_a_guest_runs_on_one_host_at_a_time` in `tests/test_libvirt_own_lease.py`
 - **Found by:** a tester of [V85](V85.md)'s fix
-- **Known issue:** For some seconds after the pivot of a `<shareable/>` disk, a save or a paused migration is refused. If another disk was plugged in during the last minute, a live migration can then drain that disk's array before the guest has stopped, so a failed write of the source's might land after the switch. Wait a minute after such a pivot, and resume a guest that was paused meanwhile.
 
 ## How it showed
 
@@ -18,8 +17,8 @@ and releases the lease after the migration's guard has taken it.
 
 ## Fix
 
-None has been tried.
+Each guest has [one lease of its own](../guest-lease.md), which nothing releases before its exit. The handover leases of each disk are gone.
 
 ## Cost
 
-None.
+One more lease for each guest. A plug or a copy that adds an array to a guest with a `<shareable/>` disk takes one drain more.
