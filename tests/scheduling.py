@@ -1,12 +1,18 @@
-"""Deals tests to xdist's workers one at a time.
+"""Deals tests to xdist's workers one at a time, and the longest first.
 
 By default each gets a run of neighbours. Long tests are neighbours, so most workers then sit idle.
 """
+
+import itertools
+import re
 
 from xdist.scheduler import LoadScheduling
 
 # A worker starts a test only once it knows the next.
 QUEUE = 2
+# These take over a minute.
+LONG = re.compile(r"test_overload\.py|test_blackbox\.py|test_crossed_faults_cost|test_chaos_with|"
+                  r"pauses_for_90_s|while_both_daemons_crash")
 
 
 class OneAtATime(LoadScheduling):
@@ -16,3 +22,10 @@ class OneAtATime(LoadScheduling):
 
 def pytest_xdist_make_scheduler(config, log):
     return OneAtATime(config, log)
+
+
+def pytest_collection_modifyitems(items):
+    """A short test follows each long one, since the same worker gets both."""
+    long = [item for item in items if LONG.search(item.nodeid)]
+    short = [item for item in items if not LONG.search(item.nodeid)]
+    items[:] = [item for pair in itertools.zip_longest(long, short) for item in pair if item]

@@ -270,6 +270,9 @@ def cluster(bin_dir):
         cluster = Cluster(bin_dir, Path(folder))
         yield cluster
         cluster.stop()
+        # pytest shows this only if the test has failed.
+        for log in cluster.folder.glob("*/log"):
+            print(f"--- {log}", *log.read_text(errors="replace").splitlines()[-25:], sep="\n")
 
 
 @pytest.fixture

@@ -108,7 +108,7 @@ def test_a_host_that_expires_for_failed_writes_blames_the_disks(cluster, state):
 def test_unreadable_sectors_are_mended_or_shown_and_stop_nothing(cluster):
     cluster.format(*FAST)
     spoil = with_spoiling(cluster, 0)
-    # One at a time: if both lost a claim of one ID, it would not be free, and H39 would follow.
+    # One at a time: if both lost a claim of one ID, it would not be free, and C1 would follow.
     [alpha], [beta] = cluster.join("alpha"), cluster.join("beta")
     ids = [host.status()["host_id"] for host in (alpha, beta)]
     own, free = record_sector(ids[0]), record_sector(min({1, 2, 3, 4} - set(ids)))

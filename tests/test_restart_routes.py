@@ -16,10 +16,13 @@ WITH_HOSTS = 'mount --bind "$0" /etc/nsswitch.conf && mount --bind "$1" /etc/hos
 
 
 def serve_on_tcp(cluster, name):
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
-    cluster.start_nbdkit(cluster.folder / f"{name}.tcp", "-i", "127.0.0.1", "-p", port, "file",
-                         cluster.folder / name)
+    # nbdkit can bind this port too, and the kernel gives it to nobody else.
+    with socket.socket() as keeper:
+        keeper.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        keeper.bind(("127.0.0.1", 0))
+        port = keeper.getsockname()[1]
+        cluster.start_nbdkit(cluster.folder / f"{name}.tcp", "-i", "127.0.0.1", "-p", port, "file",
+                             cluster.folder / name)
     return port
 
 

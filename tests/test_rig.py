@@ -1,15 +1,21 @@
 """The rig's servers outlive what daemons do to them, and it knows when a process has ended."""
 
+import asyncio
 import re
 import socket
 import struct
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
+import pytest
 from conftest import ROOT
 from lab import is_running
 from small_cluster import eventually
+
+sys.path.insert(0, str(ROOT / "tools"))
+from blackbox.cluster.disk import Disk  # noqa: E402
 
 READ = struct.pack(">IHHQQI", 0x25609513, 0, 0, 0, 0, 1 << 16)
 
@@ -44,3 +50,19 @@ def test_a_process_runs_until_its_last_thread_ends(cluster):
     assert is_running(process.pid)
     process.stdin.close()
     eventually(lambda: not is_running(process.pid))
+
+
+def test_a_black_box_disk_keeps_its_port_while_it_is_down(cluster):
+    async def start(command):
+        server = cluster.start(*command, stdout=subprocess.PIPE)
+        return server, server.stdout.readline().strip()
+
+    disk = Disk(0, cluster.bin_dir / "tenure-disk", cluster.folder / "own", 1 << 20,
+                Mock(start=start), Mock())
+    for _ in range(2):
+        asyncio.run(disk.start())
+        server = cluster.processes[-1]
+        server.kill()
+        server.wait()
+        with socket.socket() as stranger, pytest.raises(OSError, match="in use"):
+            stranger.bind(("127.0.0.1", int(disk.address.rpartition(":")[2])))

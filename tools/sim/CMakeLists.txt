@@ -47,3 +47,8 @@ foreach(from 0 1500 12000)
   add_test(NAME Seeds.OnLunsFrom${from}
     COMMAND tenure-sim seeds --luns --from ${from} --count ${slice} --jobs 1)
 endforeach()
+
+# These keep no real time, so scripts/test runs them when the CPU is idle, and the longest first.
+set_directory_properties(PROPERTIES LABELS simulated)
+get_directory_property(slices TESTS)
+set_tests_properties(${slices} PROPERTIES COST 100)

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import json
 import signal
+import socket
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 from typing import Any
@@ -21,11 +22,17 @@ class Disk:
         self.number = number
         self.file = stem.with_suffix(".img")
         self.snapshot = stem.with_suffix(".old")
-        self.address = "nbd://127.0.0.1:0"
+        # The disk can bind this port too. While it is down, the kernel gives it to nobody else.
+        self._port_keeper = socket.socket()
+        self._port_keeper.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self._port_keeper.bind(("127.0.0.1", 0))
+        port = self._port_keeper.getsockname()[1]
+        self.address = f"nbd://127.0.0.1:{port}"
         self._control = stem.with_suffix(".sock")
         self._command = [program, self.file, "--size", size, "--control", self._control,
                          "--records", stem.with_suffix(".jsonl"), "--disk", number,
-                         "--no-sync", "--threads", 2, "--latency-ms", 0.5, "--jitter-ms", 1]
+                         "--port", port, "--no-sync", "--threads", 2,
+                         "--latency-ms", 0.5, "--jitter-ms", 1]
         self._group = group
         self._record = record
         self._faults: dict[str, Event] = {}
@@ -34,17 +41,10 @@ class Disk:
 
     async def start(self, *options: object) -> None:
         async with self._turn:
-            port = self.address.rpartition(":")[2]
             faults = [word for f in self._faults.values() for word in ("--fault", json.dumps(f))]
-            # While the disk was down, any outgoing connection on this machine could take its port.
-            for _ in range(300):
-                self._process, address = await self._group.start(
-                    [*self._command, "--port", port, *faults, *options])
-                if address:
-                    self.address = address
-                    return
-                await asyncio.sleep(0.25)
-            raise RuntimeError(f"disk {self.number} does not start: see disks.log")
+            self._process, address = await self._group.start([*self._command, *faults, *options])
+            if not address:
+                raise RuntimeError(f"disk {self.number} does not start: see disks.log")
 
     async def kill(self) -> None:
         async with self._turn:
