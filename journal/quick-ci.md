@@ -36,7 +36,7 @@ hash their sources. A second checkout hit for 675 files of 697, and built in 4.4
 | Change | Gains by itself |
 | --- | --- |
 | `tests/alone` goes to `scripts/test-all`, but for seven cases | 19 minutes |
-| So do the fuzzers, and under ASan the seeds and 19 stories in 20 | One build, and most of ASan's run. Not measured. |
+| So do the fuzzers, and ASan but for a host's three programs | The fuzzers' build, 40 of the 79 CPU minutes of ASan's, and their runs |
 | The linters, models, stories and seeds run beside pytest | Their 140 CPU minutes fit in the time for which pytest waits. |
 | The longest pytest cases start first | `test_overload.py` started late, and ran on for about 2 minutes after all else. |
 | 27 pytest workers, and not 19 | The cases add up to 178 minutes under load: 6.6 minutes, and not 9.4. |
