@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/core/rings.h"
+#include "protocol/trust/check_ins.h"
 #include "protocol/trust/vouching.h"
 #include "protocol/trust/witnesses.h"
 
@@ -97,7 +98,7 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
   co_await hear_other_witnesses(disks, roster, reading.answered(), ids);
   if (!may_judge(disks, roster, reading)) co_return;
   for (const HostId id : ids) {
-    look_for_expiry(disks, roster, reading, id);
+    if (!may_lack_last_pulses(disks, reading)) look_for_expiry(disks, roster, reading, id);
     if (proves_reset(disks, roster, reading, id))
       roster.retire(id, highest_saved(disks, roster, reading, id));
   }

@@ -22,6 +22,11 @@ void HiddenRecords::note_bad_record() {
   blind_since_ = std::min(blind_since_, disks_.scheduler().now());
 }
 
+void HiddenRecords::note_lost_claims() {
+  lost_claims_ = disks_.scheduler().now();
+  disks_.drain_since(lost_claims_, disks_.answering());
+}
+
 bool HiddenRecords::is_behind_the_board(HostId id) const {
   return roster_.record(id).highest < roster_.board()[id].highest;
 }
@@ -50,7 +55,7 @@ Generation HiddenRecords::highest() const {
 // A host that is hidden but has no verdict was reset before we went blind, or it would have
 // rewritten its record where we can read it.
 DiskSet HiddenRecords::drain(DiskSet wanted) {
-  DiskSet undrained = disks_.drain_since(disks_.blind_since(), wanted);
+  DiskSet undrained = disks_.drain_since(std::max(disks_.blind_since(), lost_claims_), wanted);
   for (const HostId id : ids()) {
     if (roster_.retired(id, roster_.newest_epoch(id))) {
       roster_.drain_for(id, wanted);

@@ -21,6 +21,9 @@ class HiddenRecords {
   // `complete` says whether the audit compared every disk.
   void note_audit(bool complete);
   void note_bad_record();
+  // Every disk may have lost claims of hosts that have been reset by now, so each grant waits for a
+  // later drain check.
+  void note_lost_claims();
 
   bool contains(HostId id) const;
   std::vector<HostId> ids() const;
@@ -37,6 +40,7 @@ class HiddenRecords {
   Roster& roster_;
   Time blind_since_ = kNever;
   Time audited_ = kNever;
+  Time lost_claims_ = kLongAgo;
   std::set<HostId> lost_;  // The last audit found their records on no disk.
 };
 

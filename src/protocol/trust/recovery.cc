@@ -8,6 +8,7 @@
 #include "protocol/core/rings.h"
 #include "protocol/core/verdicts.h"
 #include "protocol/trust/admission.h"
+#include "protocol/trust/check_ins.h"
 #include "protocol/trust/damage.h"
 #include "protocol/trust/hearing.h"
 
@@ -20,6 +21,7 @@ constexpr Duration kShortestRest = 100ms;
 constexpr Duration kLongestRest = 4s;
 constexpr uint64_t kListenWhileLoadingOneIn = 3;
 constexpr size_t kFirstAuditors = 3;
+constexpr int kRenewalsForAVoucher = 8;
 // An urgent read gets 256 sectors at a time from a disk that takes 2 s. This leaves some room.
 constexpr Duration kSlowestPerSector = 10ms;
 
@@ -125,7 +127,7 @@ Task<> Recovery::audit_until_all_pass() {
 }
 
 // The roster keeps the newest record that any disk shows, so once every disk has been read, nothing
-// that one of them forgot can be missed.
+// that one of them forgot can be missed. What they all forgot, only the hosts can tell.
 Task<> Recovery::audit() {
   std::optional<Disks::Hurry> hurry;
   if (audits_first()) hurry.emplace(disks_);
@@ -144,6 +146,11 @@ Task<> Recovery::audit() {
   if (disks_.is_everything(reading.answered())) {
     // A bad sector on another disk may be the only copy of what this one forgot.
     const DiskSet damaged = co_await damaged_disks(disks_, roster_, reading);
+    if (scheduler_.defends("hosts-check-in") &&
+        may_have_forgotten_together(disks_, roster_, passing(disks_.all()), own_id_)) {
+      hurry.reset();
+      co_await hear_from_every_host(passing(disks_.all()), on_a_minority);
+    }
     const DiskSet passed = unproved() & unchanged() &
                            disks_.where([&](size_t d) { return DiskSet(damaged).reset(d).none(); });
     for (const size_t place : places_in(passed)) trust(place, true);
@@ -168,6 +175,15 @@ Task<> Recovery::audit() {
   for (const size_t place : places_in(passed)) trust(place, false);
   if (passed.any()) drain_for_unseen_holders();
   tasks_.spawn(vouch_once_sound(passed, std::move(saved), false));
+}
+
+// In a large fleet the first auditors go first, and the rest have their word by then.
+Task<> Recovery::hear_from_every_host(DiskSet untrusted, Traces& saved) {
+  scheduler_.reached("recovery: waited for every host to check in");
+  if (roster_.are_many() && own_id_ != 0 && !audits_first())
+    co_await scheduler_.sleep(kRenewalsForAVoucher * disks_.timers().renew);
+  co_await await_check_ins(disks_, roster_, untrusted);
+  if (!roster_.live_ids().empty()) co_await await_saved_records(saved);
 }
 
 // A host that vouches fully for every disk knows that none has lost anything since it answered.
@@ -463,6 +479,8 @@ Task<bool> Recovery::has_caught_up(size_t place) {
   if (!is_enough(reading.answered())) co_return false;
   // Until then, a second loss could take the only copy of a running host's record.
   co_await await_on_majority(disks_, roster_, std::move(on_a_minority), kLongAgo);
+  if (!disks_.is_majority(sound()) && scheduler_.defends("healing-outlasts-unseen-holders"))
+    co_await outlast_unseen_holders(place);
   if (!disks_[place].admitted() && !co_await all_heard_of_replacement(place)) co_return false;
   // A host that cannot join without this disk posts its notices once it has.
   if (!roster_.board().has_joined() && !disks_.is_majority(sound()))
@@ -471,6 +489,16 @@ Task<bool> Recovery::has_caught_up(size_t place) {
   const Reading board = co_await roster_.read(disks_.layout().board(), From::kAll);
   co_return board.answered()[place] && !roster_.board().lacking(place) &&
       disks_[place].session() == session;
+}
+
+// No disk may show a holder that joined after the copies were taken. By now it has been reset, or
+// its pulse names its record.
+Task<> Recovery::outlast_unseen_holders(size_t place) {
+  const Time now = scheduler_.now();
+  disks_[place].drain_since(now);
+  Traces saved;
+  co_await await_saved_records(saved);
+  co_await disks_.changed().until([&] { return disks_[place].drained_since(now); });
 }
 
 // A claim that began before the replacement has by now left a record, or failed.

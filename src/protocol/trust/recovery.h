@@ -61,6 +61,7 @@ class Recovery {
   Task<> audit();
   bool could_end_blindness() const;
   Task<> look_at_pulses();
+  Task<> hear_from_every_host(DiskSet untrusted, Traces& saved);
   Task<> await_saved_records(Traces& saved);
   Task<> await_another_chance(Duration rest);
   void trust(size_t place, bool complete);
@@ -78,6 +79,7 @@ class Recovery {
   Task<> keep_listening();
   Task<> keep_healing(size_t place);
   Task<bool> has_caught_up(size_t place);
+  Task<> outlast_unseen_holders(size_t place);
   Task<bool> all_heard_of_replacement(size_t place);
   Duration spread() const;
 

@@ -1,0 +1,110 @@
+// K6. The stage fails any grant that overlaps another, or comes while an old write can land.
+
+#include "sim/stories/restored_together.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::Not;
+
+INSTANTIATE_TEST_SUITE_P(Disks, RestoredTogether, testing::Values(1, 3, 5));
+
+// The rival has lost no write of its own, so nothing shows it that the disks are old.
+TEST_P(RestoredTogether, AHolderKeepsALeaseThatTheCopiesLack) {
+  cluster.wait_for_renewal(kRival);
+  cluster.wait(50ms);
+  take_copies();
+  ASSERT_THAT(ask(kHolder, {}), granted());
+  restore();
+  EXPECT_THAT(ask(kRival, {.wait = 3min}), Not(granted()));
+  EXPECT_FALSE(cluster.reset_at(kHolder));
+  cluster.release(kHolder, "vm");
+  EXPECT_THAT(ask(kRival, {.wait = 10s}), granted());
+}
+
+TEST_P(RestoredTogether, SoDoesAReader) {
+  cluster.wait_for_renewal(kRival);
+  cluster.wait(50ms);
+  take_copies();
+  ASSERT_THAT(ask(kHolder, {.shared = true}), granted());
+  restore();
+  EXPECT_THAT(ask(kRival, {.wait = 3min}), Not(granted()));
+}
+
+TEST_P(RestoredTogether, AnOfferThatWasTakenBackIsNotTakenAgain) {
+  const Generation offered = ask(kHolder, {}).generation;
+  cluster.clients(kHolder).offer("vm", [](const std::optional<Ask>&) {});
+  cluster.wait_for_renewal(kRival);
+  cluster.wait(50ms);
+  take_copies();
+  ASSERT_THAT(ask(kHolder, {.presents = offered}), granted());
+  restore();
+  EXPECT_THAT(ask(kRival, {.wait = 3min, .presents = offered}), Not(granted()));
+}
+
+TEST_P(RestoredTogether, ADeadHoldersLeaseMovesOnceItsWritesHaveEnded) {
+  cluster.wait_for_renewal(kRival);
+  cluster.wait(50ms);
+  take_copies();
+  const AcquireResult first = ask(kHolder, {.write_every = 100ms});
+  ASSERT_THAT(first, granted());
+  restore(kForGood);
+  const Instant restored = cluster.now();
+  EXPECT_GT(ask(kRival, {.wait = 3min, .write_every = 100ms}).generation, first.generation);
+  EXPECT_LT(cluster.now() - restored, 1min);
+}
+
+// The rival finds its own pulses lost.
+TEST_P(RestoredTogether, SoDoesThatOfAHolderThatNoCopyShows) {
+  cluster.kill_host(kHolder);
+  cluster.wait(2min);
+  take_copies();
+  cluster.world.start(kHolder);
+  ASSERT_TRUE(cluster.joins(kHolder));
+  cluster.wait(5s);
+  for (const DiskNumber disk : cluster.world.all_disks()) cluster.hide(kRival, {disk}, 1s);
+  ASSERT_THAT(ask(kHolder, {.write_every = 100ms}), granted());
+  restore(kForGood);
+  EXPECT_THAT(ask(kRival, {.wait = 5min, .write_every = 100ms}), granted());
+}
+
+// With several disks, such a rival is S1.
+class OnlyDiskRestored : public RestoredTogether {};
+INSTANTIATE_TEST_SUITE_P(Disks, OnlyDiskRestored, testing::Values(1));
+
+TEST_P(OnlyDiskRestored, ARivalThatHasJustStartedWaitsToo) {
+  cluster.kill_host(kRival);
+  cluster.wait(1min);
+  take_copies();
+  cluster.wait(1min);
+  ASSERT_THAT(ask(kHolder, {}), granted());
+  restore();
+  cluster.world.start(kRival);
+  EXPECT_THAT(ask(kRival, {.wait = 3min}), Not(granted()));
+  EXPECT_FALSE(cluster.reset_at(kHolder));
+  EXPECT_TRUE(cluster.id_of(kRival));
+}
+
+// The copies show only the holder's last life, and its new ID as free.
+TEST_P(OnlyDiskRestored, AnIdThatTheCopiesShowAsFreeIsNotTakenTwice) {
+  cluster.kill_host(kRival);
+  cluster.wait(1min);
+  take_copies();
+  const HostId id = cluster.unused_id();
+  cluster.reboot(kHolder, {.host_id = id});
+  ASSERT_TRUE(cluster.joins(kHolder));
+  cluster.wait(1min);
+  restore();
+  cluster.world.start(kRival, {.host_id = id});
+  EXPECT_FALSE(cluster.joins(kRival, 3min));
+  EXPECT_FALSE(cluster.reset_at(kHolder));
+}
+
+TEST_P(RestoredTogether, ARestartThatLosesNothingCostsAFewRenewals) {
+  take_copies();
+  restore(1ms);
+  EXPECT_THAT(ask(kRival, {.wait = 4s}), granted());
+}
+
+}  // namespace
+}  // namespace tenure::sim
