@@ -128,6 +128,7 @@ class Libvirtd:
         (self.root / "etc/libvirt").mkdir(parents=True)
         host.environment["TENURE_LIBVIRT_ROOT"] = str(self.root)
         self.configure()
+        self.configure_tenure("")
 
     def configure(self, locking=True, driver=""):
         self.locking = locking
@@ -141,9 +142,9 @@ class Libvirtd:
         mounts.parent.mkdir(parents=True, exist_ok=True)
         mounts.write_text(f"{source} {folder} {kind} {options} 0 0\n")
 
-    def configure_tenure(self, text):
+    def configure_tenure(self, text, queue="uncounted_queue = 128\n"):
         (self.root / "etc/tenure").mkdir(exist_ok=True)
-        (self.root / "etc/tenure/tenure.toml").write_text(text)
+        (self.root / "etc/tenure/tenure.toml").write_text(queue + text)
 
     def install_hook(self):
         hook = self.root / "etc/libvirt/hooks/qemu.d/tenure"

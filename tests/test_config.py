@@ -5,7 +5,8 @@ import os
 import subprocess
 
 import pytest
-from small_cluster import Host, eventually
+from small_cluster import PATIENCE, Host, eventually
+from test_maintenance import QUICK
 
 PROGRAMS = [["tenured"], ["tenure-watchdog"], ["tenure", "leave"]]
 
@@ -32,6 +33,21 @@ def test_the_file_alone_runs_a_host(cluster):
     environment = {**os.environ, "TENURE_CONFIG": str(path)}
     status = json.loads(cluster.tenure("status", "--json", env=environment).stdout)
     assert (status["host_name"], status["host_id"]) == ("from-file", 3)
+
+
+def test_a_host_whose_queues_exceed_the_bound_joins_only_once_that_is_raised(cluster):
+    cluster.format(*QUICK, "--queue", "300")
+    host = Host(cluster, "unused")
+    path = settings(host, uncounted_queue=400)
+    refused = subprocess.run([cluster.bin_dir / "tenured", "--config", path], text=True,
+                             capture_output=True, timeout=PATIENCE)
+    assert refused.returncode != 0 and "tenure maintain --queue 512" in refused.stderr
+    assert "but a takeover outlasts only 300" in cluster.tenure("doctor", "--config", path).stdout
+
+    assert cluster.tenure("maintain", "--config", path, "--queue", "255").returncode == 2
+    raised = cluster.tenure("maintain", "--config", path, "--queue", "512")
+    assert "512 requests in flight" in raised.stdout
+    start(host, "--config", path)
 
 
 def test_options_win_wherever_they_stand(cluster):

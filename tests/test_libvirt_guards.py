@@ -122,6 +122,13 @@ def test_a_network_disk_has_one_writer_whatever_its_key_and_server(libvirtd, pro
         assert HELD in libvirtd.launch("second", twin, lease("second")).outcome
 
 
+def test_a_writable_network_disk_needs_the_operators_word_on_its_queue(libvirtd):
+    libvirtd.configure_tenure("", queue="")
+    outcome = libvirtd.launch("vm", network_disk("rbd", "pool/data"), lease("vm")).outcome
+    assert "cannot be counted" in outcome and "set uncounted_queue" in outcome
+    libvirtd.start("reader", network_disk("rbd", "pool/data", extra="<readonly/>"), lease("reader"))
+
+
 def test_a_network_disk_that_is_unplugged_is_free(hosts, libvirtd, driver):
     libvirtd.install_hook()
     qemu = libvirtd.start("vm", lease("vm"), network_disk("rbd", "pool/data"))

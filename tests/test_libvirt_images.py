@@ -112,7 +112,7 @@ def test_a_guest_writes_only_to_an_array_that_its_leases_drain(hosts, filer, pat
 
     filer.configure_tenure("")
     assert "has none of the disks" in findings(hosts[0], check="guest-arrays")[0]
-    filer.configure_tenure("disks = [")
+    filer.configure_tenure("disks = [", queue="")
     assert "tenure.toml:1" in filer.launch("next", disk(path), UNMAPPED).outcome
 
 

@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Test:** `MovedLuns.AWriteThatIsOnItsWayMissesTheOtherLun`, `MovedLuns.ARenewalMissesALunThatTookTheNumberDuringAStall` in `tools/sim/open_bugs/moved_luns_test.cc`; `MovedLuns.AClaimThatIsBegunASecondLaterMissesTheOtherLun`, `MovedLuns.SoDoesAReleaseAfter50Milliseconds`, `MovedLuns.SoDoesADrainCheck`, `MovedLuns.AHostThatHearsNoAnswerStillRenewsAndReleases` in `tools/sim/stories/moved_luns_test.cc`
 - **Found by:** the check of the manual's limits
-- **Known issue:** If an array gives a lock LUN's number to another LUN and no path fails in between, a write that is on its way, or is sent in the next few milliseconds or while the array is silent, damages that LUN. After you unmap a lock LUN, wait until every host shows the disk as unreachable before you use its number again.
+- **Known issue:** If an array gives a lock LUN's number to another LUN and no path fails in between, a write that is on its way, or is sent in the next few milliseconds or while the array is silent, damages that LUN. Give each lock LUN a target of its own, which `tenure doctor` checks.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 2
-- **Test:** `Drains.ACheckOutlastsTheBacklogOfAHostWithLongerQueues`, `Drains.ACheckOutlastsAsManyWritesAsItsOwnHostCouldLeave`, `Drains.SoItDoesIfTheyGrewAfterTheLastGrant`, `Drains.SoItDoesIfTheHoldersDaemonHasRestarted`, `Drains.SoDoesTheCheckOfAMaintenance` in `tools/sim/stories/backlogs_test.cc`
+- **Test:** `Drains.ACheckOutlastsTheBacklogOfAHostWithLongerQueues`, `Drains.SoItDoesIfTheyGrewAfterTheLastRenewal`, `Drains.SoItDoesIfTheRivalsDaemonHasRestarted`, `Drains.SoDoesTheCheckOfAMaintenance` in `tools/sim/stories/backlogs_test.cc`
 - **Found by:** the check of the manual's limits
 
 ## How it showed
@@ -15,6 +15,8 @@ Such an array serves one abandoned write for each probe. NVMe lets a host have 1
 The host that checks did not know how many the dead one could have had.
 
 ## Fix
+
+The bound in the header has since replaced this fix and its mutations: see [W20](W20.md).
 
 A record that shows any lease also says how many requests its host's paths take. It is thus on a majority before each grant.
 A daemon's checks outlast the most that it has seen in a record that may still matter, and its shorter checks then count no more.

@@ -1,39 +1,44 @@
-# W20. A drain check does not count the queues of connections that only images use
+# W20. A host has more writes in flight than the cluster's queue bound, unseen or under a held lease
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 2
-- **Test:** `HeldWrites.ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse` in `tools/sim/open_bugs/held_writes_test.cc`; `HostQueuesTest.ASessionCountsForEveryArrayUnlessItsPortalIsAnothers`, `HostQueuesTest.ADiskTellsOfSessionsThatOnlyImagesUse` in `src/platform/disks/host_queues_test.cc`; `queues_of_images` in `tools/san/queues.py`
+- **Test:** `HeldWrites.ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse` in `tools/sim/open_bugs/held_writes_test.cc`; `QueueBound.AHostThatExceedsItDoesNotJoin`, `QueueBound.AHostThatComesToExceedItKeepsItsLeasesAndGetsNoMore` in `tools/sim/stories/queue_bound_test.cc`; `HostQueuesTest.AWritableMountWithDataServersNeedsTheOperatorsWord` in `src/platform/disks/host_queues_test.cc`; `test_a_writable_network_disk_needs_the_operators_word_on_its_queue` in `tests/test_libvirt_guards.py`; `queues_of_images` in `tools/san/queues.py`
 - **Found by:** the fix of W17
-- **Known issue:** On a slow array that serves hosts by turns, a dead host's writes can land after a takeover if it had over 256 queued on connections that Tenure cannot count: a program's own NBD or iSCSI client, pNFS's data servers, or one made since the host's last renewal. There, format with a `--drain` that covers such a backlog.
+- **Known issue:** On a slow array that serves hosts by turns, a dead host's writes can land after a takeover if it had more in flight than `--queue`: on a program's own client that `uncounted_queue` leaves out, or on connections that were added under its leases.
 
 ## How it showed
 
-In the simulator, a host that knows no depth for its paths dies with 1,024 writes queued, and the rival is granted leases whose writes can still land.
+In the simulator, a host dies with 1,024 writes queued on connections that nobody had counted, and the rival is granted leases whose writes can still land.
 
 ## Cause
 
-[W17](W17.md) counted only the iSCSI sessions, adapters and NVMe controllers under Tenure's own disks.
+[W17](W17.md) had each host tell of its queues in its record. That missed connections that Linux does not show, any that were newer than the record, and records that were lost ([W30](W30.md), [W31](W31.md)).
 
 ## What was fixed
 
-Twice a second the daemon adds up all of its host's iSCSI sessions, Fibre Channel adapters, NVMe controllers and NFS mounts, and its record gives the most for one array.
-[The manual](../../docs/safety.md#the-drain-check) has the rule. That covers one target for each volume, and images on NFS. [W27](W27.md) added the kernel's NBD and SMB clients, containers' mounts, and hosts whose lock disks are on NBD. The unit tests fail under the mutations `images-queues-count` and `unknown-portals-count`.
-[W30](W30.md) and [W31](W31.md) added records that are full or lost. Fibre Channel and SAS were tried only on made-up files, and a backlog only in the simulator.
+The header has [one bound](../../docs/safety.md#the-queue-bound), which every check outlasts, so nothing has to reach the checking host. The depths in records, filters, marks and sealed headers are gone.
+A host that exceeds it is refused at the join and at each grant. Guests' network disks and pNFS are refused unless the operator gives their depth.
 
-## What is left
+| Default for the bound | Rounds of a check, on two iSCSI sessions | Stock Fibre Channel and NVMe hosts |
+| --- | --- | --- |
+| 256 | 8 | Refused |
+| 16,384 | 497 | Join, up to 64 processors on two paths |
+| The formatting host's, rounded up to a multiple of 256 (chosen) | 8 | Join, if they are no larger than that host |
 
-A probe says nothing of another host's queue on such an array. So a check can only outlast a number that the dead host gave beforehand, and there is none for:
+The upgrade takes the most that format 2 recorded, and its own host's. Format 2 recorded nothing of a host that never held a lease, so a larger one of those is refused until `--queue` is raised.
 
-- **A connection with no limit that the daemon can read.** A program with its own NBD or iSCSI client may send any number of requests. Counting those in flight comes too late, as the host can die before its record says so.
-- **A host whose record and post have both been lost,** on every disk that the checking host reaches.
-- **A connection that is newer than the host's record,** which follows at the next grant or renewal. pNFS connects to a data server at its first write there, so those are always of this kind at first, and they are not counted later either.
-  An SMB connection's credits grow with its first few hundred requests.
-- **A mount that no process's table has,** as after `umount --lazy`, unless the daemon saw it before. Linux shows neither its version nor whether it is writable, and every mount looks like that while it is being made.
-- **An NFS transport that does not show its slots:** an idle one, one of another network namespace, or any before Linux 5.15. It counts as the present setting, which may be lower than its own ([W24](W24.md)).
+A count that can refuse must not rise by itself. So it now falls again when connections go, a portal stays its array's when a path is removed, and a missing lock LUN takes the unknown portals with it.
+Otherwise the loss of one LUN would have taken every iSCSI host from 226 to 452.
 
-Only an operator's bound would close the first, and `--drain` is one.
+## Why the rest cannot be
+
+On such an array each probe overtakes all but one of the dead host's writes, so a check of `n` probes passes while the write after the `n`th is queued. Take two runs, in which the holder dies with `n` writes queued and with more.
+Until the check ends, the other hosts read the same in both. They must take over in the first, so they do in the second. Only the holder's host could refuse the second run beforehand, and:
+
+- **It cannot see a program's own client.** That is a socket, on which any number of requests may be sent. Counting those in flight comes too late.
+- **It cannot refuse a connection that is added under a held lease.** It learns of that up to 0.5 s later, and may die first. Stopping its holders then would be a failover with that very backlog, so it keeps them and says so.
+- **A mount that no process's table has,** as after `umount --lazy`, shows neither its version nor whether it is writable. An idle NFS transport counts as the present setting ([W24](W24.md)).
 
 ## Cost
 
-A check takes one more round for every 33 requests, as in W17. [W23](W23.md) has what that means on NFS.
-A session that is logged in before its lock disk has appeared counts for every array, and the number never falls while the host runs.
+Raising the bound needs every host to leave. A host that gains connections beyond it starts no guests until then. [W23](W23.md) has what a high bound costs.

@@ -1,10 +1,10 @@
-# W23. One host's NFS mount lengthens every host's drain checks
+# W23. A high queue bound makes failovers late on slow arrays
 
 - **Status:** open
 - **Rank:** 4
 - **Test:** `LongChecks.AFailoverTakesAboutAMinuteThoughAHostHasTwoNfsSessions` in `tools/sim/open_bugs/long_checks_test.cc`; `Drains.AFailoverTakesAboutAMinuteThoughAHostHasAnNfsSession` in `tools/sim/stories/backlogs_test.cc`; `direct_write_to_nfs`, `direct_write_to_smb` in `tools/san/outliving_writes.py`; `HostQueuesTest.AWritableMountWithLinuxsDefaultSlotsIsRefused` in `src/platform/disks/host_queues_test.cc`; `nfs_with_default_slots` in `tools/san/queues.py`
 - **Found by:** the SAN suite, after the fix of W20
-- **Known issue:** One writable mount of NFS 4.1 or later on any host makes every drain check take 32 to 47 rounds, and not 8. Two servers make 78, and a writable SMB mount up to 311. That adds to failovers once those rounds take over 2 s: with two servers and 0.6 s for a write, one took 84 s. On such arrays mount with `vers=4.0` or `vers=3`, or read-only.
+- **Known issue:** A drain check takes one round for every 33 of `--queue`. That adds to failovers once those rounds take over 2 s: with a bound for two NFS 4.1 servers and 0.6 s for a write, one took over 65 s. On such arrays keep the bound low, and mount with `vers=4.0` or `vers=3`, or read-only.
 
 ## How it showed
 
@@ -23,8 +23,7 @@ For NFS 3 and 4.0 the number is bounded, and still counted in full. The package 
 A daemon with a real watchdog refuses to join while such a mount is writable and has the default, and names the remedy. The doctor calls it a problem.
 The unit test fails under the mutation `default-nfs-slots-are-refused`.
 
-A record gave its number as a power of two, so 1,250 became 2,048. It now has steps between those, and that host's checks take 39 rounds. In the simulator, at 0.6 s for a write, its failover took 75 s and now takes 61 s.
-Two records that were merged also had their numbers' bits added together, so that 1,024 and 4,096 made 16,384. The greater now counts: `Filter.TwoTogetherHaveTheGreaterDepth`.
+No host can lengthen the others' checks any more. They follow [the bound in the header](W20.md), which the operator chooses, and a host that exceeds it is refused.
 
 ## What is left
 
@@ -35,9 +34,6 @@ From NFS 4.1 on, the server says how many slots a session has, and may raise the
 - **Only the mounts that hold images.** A holder opens its image after the grant, and need not name it.
 
 Wider rounds were not tried. They would help only on a disk that is slow but has no queue. On any other, a renewal can wait behind a round, and a wider one risks a reset.
-
-A host whose older mounts have the default also lengthens the checks if it is upgraded in place, when it only logs a warning, or if its operator sets the default again and mounts after it has joined.
-A daemon keeps the longest check that it has needed until it restarts.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 2
-- **Test:** `Drains.SoItDoesIfTheHolderHasInheritedAFullFilter`, `Drains.AMaintenancePassesOnTheDepthWithTheDutyToDrain` in `tools/sim/stories/backlogs_test.cc`
+- **Test:** `Drains.SoItDoesIfTheHolderHasInheritedAFullFilter`, `Drains.AMaintenanceKeepsTheBoundWithTheDutyToDrain` in `tools/sim/stories/backlogs_test.cc`
 - **Found by:** a reading of W17's fix
 
 ## How it showed
@@ -15,6 +15,8 @@ In the simulator, after `maintain --without`, the holder of ID 1 died with 1,024
 For the same reason the record that a maintenance leaves for a disk that it left out did not have the old hosts' number.
 
 ## Fix
+
+The bound in the header has since replaced this fix and its mutations: see [W20](W20.md).
 
 In a full filter those bits are inverted, so all set still means none, as 0.2.0 writes it. No state uses them, so the filter matches every lease as before.
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 2
-- **Test:** `Drains.ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost`, `Drains.AMaintenancePassesOnTheDepthOfALostRecord` in `tools/sim/stories/backlogs_test.cc`
+- **Test:** `Drains.ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost`, `Drains.AMaintenanceKeepsTheBoundWithTheDutyToDrain` in `tools/sim/stories/backlogs_test.cc`
 - **Found by:** the work on W30
 
 ## How it showed
@@ -15,6 +15,8 @@ It drained B for whomever it might have missed, with a check of the usual length
 Only the record gave [W17](W17.md)'s number.
 
 ## Fix
+
+The bound in the header has since replaced this fix and its mutations: see [W20](W20.md).
 
 A host also posts the number on the board, which goes to every disk and which every host mends. A daemon that is blind, or knows of a hidden record, outlasts the greatest that has been posted. So does a maintenance.
 

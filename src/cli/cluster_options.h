@@ -8,6 +8,7 @@
 
 #include "cli/command.h"
 #include "config/option.h"
+#include "protocol/layout/header.h"
 #include "protocol/timers.h"
 #include "protocol/types.h"
 
@@ -28,6 +29,17 @@ void add_hosts_option(CLI::App& command, Hosts& hosts, const std::string& shown)
 template <typename Flag>
 void add_wwid_flag(CLI::App& command, Flag& allowed, const std::string& names) {
   command.add_flag(names, allowed, "Accept disks that cannot be told from their snapshots");
+}
+
+// `otherwise` ends its help.
+inline void add_queue_option(CLI::App& command, std::optional<uint32_t>& bound,
+                             const std::string& otherwise) {
+  command
+      .add_option("--queue", bound,
+                  "The most requests that a host may have in flight to one array" + otherwise)
+      ->transform(decimal())
+      ->check(CLI::Range(kLeastQueueBound, kMostQueueBound))
+      ->option_text("N");
 }
 
 // --timers, or --renew and --fence; and --drain, which goes with either.

@@ -5,6 +5,7 @@
 #include "cli/cluster_options.h"
 #include "config/option.h"
 #include "platform/disks/disk_list.h"
+#include "protocol/io/queue_bound.h"
 #include "protocol/io/raw_disk.h"
 
 namespace tenure::cli {
@@ -17,6 +18,7 @@ struct Arguments {
   std::vector<std::string> disks;
   HostId hosts = 100;
   TimerOptions timers;
+  std::optional<uint32_t> queue_bound;
   size_t sector_bytes = kSectorBytes;
   Generation floor = 0;
   bool allows_no_wwid = false;
@@ -52,26 +54,32 @@ int format(const Arguments& arguments) {
     return chosen.check().map([&] { return chosen; });
   });
   if (!timers) return report({ErrorCode::kRefused, timers.error()});
-  const FormatOptions options{.timers = *timers,
-                              .hosts = arguments.hosts,
-                              .floor = arguments.floor,
-                              .allows_no_wwid = arguments.allows_no_wwid};
+  FormatOptions options{.timers = *timers,
+                        .hosts = arguments.hosts,
+                        .floor = arguments.floor,
+                        .allows_no_wwid = arguments.allows_no_wwid};
   if (arguments.size_only && arguments.disks.empty())
     return print_size(options, arguments.sector_bytes);
 
   EventLoop loop("tenure", LogLevel::kWarning);
-  const Result<DiskList> disks = DiskList::open(
-      loop, arguments.disks, {.claim = true, .least_sector_bytes = arguments.sector_bytes});
+  const Result<DiskList> disks =
+      DiskList::open(loop, arguments.disks,
+                     {.claim = true,
+                      .least_sector_bytes = arguments.sector_bytes,
+                      .queues = std::make_shared<QueueWatch>(arguments.disks)});
   if (!disks) return report({ErrorCode::kRefused, disks.error()});
   if (arguments.size_only) return print_size_for(loop, disks->pointers(), options);
+  options.queue_bound = arguments.queue_bound.value_or(queue_bound_for(disks->pointers()));
   const Result<> done = loop.complete(format_disks(loop.scheduler(), disks->pointers(), options));
   if (!done) {
     say(done.error());
     return kFailed;
   }
   if (!options.allows_no_wwid) warn_of_missing_wwids(disks->pointers());
-  return conclude(fmt::format("Formatted for {} hosts: renewals every {} s, fence time {} s.",
-                              options.hosts, to_seconds(timers->renew), to_seconds(timers->fence)));
+  return conclude(fmt::format(
+      "Formatted for {} hosts: renewals every {} s, fence time {} s.\nA host may have {} requests "
+      "in flight to one array.",
+      options.hosts, to_seconds(timers->renew), to_seconds(timers->fence), options.queue_bound));
 }
 
 }  // namespace
@@ -83,6 +91,7 @@ void add_format(CLI::App& app, Invocation& invocation) {
                      "1, 3 or 5 paths or NBD URIs. Their order numbers them");
   add_hosts_option(command, arguments->hosts, fmt::format("N={}", arguments->hosts));
   arguments->timers.add_to(command);
+  add_queue_option(command, arguments->queue_bound, " (default: as many as this host)");
   command.add_option("--sector-size", arguments->sector_bytes, "The largest that any host sees")
       ->transform(decimal())
       ->check(CLI::IsMember({512, 4096}))

@@ -18,6 +18,7 @@ struct Arguments {
   TimerOptions timers;
   std::optional<HostId> hosts;
   std::optional<bool> allows_no_wwid;
+  std::optional<uint32_t> queue_bound;
   std::vector<size_t> without;
   bool take_over = false;
 };
@@ -28,6 +29,7 @@ std::string describe(const Maintained& done, const std::vector<size_t>& without)
       fmt::format("Revision {}: {} host IDs, renewals every {} s, fence time {} s. Hosts may join.",
                   cluster.revision, cluster.layout.host_ids, to_seconds(cluster.timers.renew),
                   to_seconds(cluster.timers.fence));
+  text += fmt::format("\nA host may have {} requests in flight to one array.", cluster.queue_bound);
   if (done.upgraded) text += "\nThe disks now have format 3, which earlier releases cannot use.";
   if (done.ids_given_up > 0) {
     text +=
@@ -56,6 +58,7 @@ int maintain_disks(const Arguments& arguments) {
   MaintenanceOptions options{.drain = arguments.timers.drain(),
                              .hosts = arguments.hosts,
                              .allows_no_wwid = arguments.allows_no_wwid,
+                             .queue_bound = arguments.queue_bound,
                              .machine = *machine,
                              .take_over = arguments.take_over,
                              .on_step = say};
@@ -80,7 +83,10 @@ int maintain_disks(const Arguments& arguments) {
   std::signal(SIGPIPE, SIG_IGN);
 
   EventLoop loop("tenure", LogLevel::kWarning);
-  const Result<DiskList> disks = DiskList::open(loop, arguments.config.disks);
+  const Result<DiskList> disks =
+      DiskList::open(loop, arguments.config.disks,
+                     {.queues = std::make_shared<QueueWatch>(arguments.config.disks,
+                                                             arguments.config.uncounted_queue)});
   if (!disks) return report({ErrorCode::kRefused, disks.error()});
   const Chore<Maintained> done =
       loop.complete(maintain(loop.scheduler(), disks->pointers(), std::move(options)));
@@ -100,6 +106,7 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
   add_hosts_option(command, arguments->hosts, "N");
   arguments->timers.add_to(command);
   add_wwid_flag(command, arguments->allows_no_wwid, "--allow-no-wwid,!--require-wwid");
+  add_queue_option(command, arguments->queue_bound, "");
   command.add_option("--without", arguments->without, "A disk that is down, by number. Repeatable")
       ->transform(decimal())
       ->check(CLI::Range(size_t{0}, kMaxDisks - 1))

@@ -123,6 +123,7 @@ constexpr std::array kKeys = {
     Key{"socket", path_into<&Config::socket>},
     Key{"socket_group", into<&Config::socket_group>},
     Key{"log_level", read_log_level},
+    Key{"uncounted_queue", into<&Config::uncounted_queue>},
     Key{"image_disks", read_image_map},
     Key{"image_names", read_image_names},
     Key{"watchdog.device", path_into<&Config::watchdog_device>},

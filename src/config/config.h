@@ -22,6 +22,8 @@ struct Config {
   std::string socket = "/run/tenure/tenured.sock";
   std::optional<std::string> socket_group;
   std::string log_level = "info";
+  // The most requests in flight to one array, on connections that Linux does not show.
+  std::optional<uint32_t> uncounted_queue;
   ImageMap image_disks;
 
   std::optional<std::string> watchdog_device;

@@ -147,10 +147,12 @@ Result<std::unique_ptr<NotebookFile>> open_notes(FeederClient& feeder, NodeConfi
 
 Result<DiskList> open_disks(EventLoop& loop, const std::vector<std::string>& addresses,
                             const std::vector<Route>& routes, const NotebookFile& notes,
-                            const FeederClient& feeder) {
+                            const FeederClient& feeder, std::optional<uint32_t> uncounted_queue) {
   // Hundreds of a lab's hosts share one machine, and none of its connections is theirs.
   const bool in_a_lab = feeder.is_stand_in() && std::ranges::all_of(routes, is_nbd);
-  const auto queues = in_a_lab ? nullptr : std::make_shared<QueueWatch>(addresses);
+  const auto queues = in_a_lab && !uncounted_queue
+                          ? nullptr
+                          : std::make_shared<QueueWatch>(addresses, uncounted_queue);
   return DiskList::open(addresses, [&](size_t place) {
     return WriteToken::make(notes.fd(), place).and_then([&](const auto& token) {
       if (token->has_orphans()) {
@@ -188,7 +190,8 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   const auto routes =
       find_and_keep_routes(loop, options.disks, notebook, Successor::vetted_words());
   if (!routes) return failure("{}", routes.error());
-  const auto disks = open_disks(loop, routes->addresses, routes->targets, **notes, **watchdog);
+  const auto disks = open_disks(loop, routes->addresses, routes->targets, **notes, **watchdog,
+                                options.uncounted_queue);
   if (!disks) return failure("{}", disks.error());
   ArraySessions sessions(loop, routes->addresses, routes->targets);
   node.check_sessions = std::bind_front(&ArraySessions::check, &sessions);

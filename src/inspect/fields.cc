@@ -18,7 +18,7 @@ using Json = nlohmann::ordered_json;
 Json header(SectorView sector, SectorNo address) {
   Bytes alone(Layout::kHeaders.count * kSectorBytes);
   std::ranges::copy(sector, &alone[(address - Layout::kHeaders.first) * kSectorBytes]);
-  const auto [kind, cluster, place, copy, state, keeper, wwid, depth] = decode_headers(alone);
+  const auto [kind, cluster, place, copy, state, keeper, wwid] = decode_headers(alone);
   const auto& [id, disks, timers, layout, origin, revision, floor, dated, allows_no_wwid,
                queue_bound, level] = cluster;
   return {{"origin", cluster_name(origin)},
@@ -37,7 +37,6 @@ Json header(SectorView sector, SectorNo address) {
           {"allows_no_wwid", allows_no_wwid},
           {"queue_bound", queue_bound},
           {"level", level},
-          {"queue_depth", depth},
           {"keeper", fmt::format("{:x}", keeper)}};
 }
 
@@ -51,8 +50,8 @@ Json notice(const Notice& notice) {
 }
 
 Json marks(const Marks& marks) {
-  const auto& [lost, healed, copies, admitted, compared, takeover_until, summons, depth, level,
-               spare] = marks;
+  const auto& [lost, healed, copies, admitted, compared, takeover_until, summons, level, spare] =
+      marks;
   DiskSet stale;
   for (size_t place = 0; place < kMaxDisks; ++place) stale[place] = marks.stale(place);
   Json comparisons = Json::array();
@@ -68,8 +67,7 @@ Json marks(const Marks& marks) {
           {"compared", comparisons},
           {"takeover_until", takeover_until},
           {"summons", summons},
-          {"level", level},
-          {"queue_depth", depth}};
+          {"level", level}};
 }
 
 Json record(const Record& record) {
@@ -84,8 +82,7 @@ Json record(const Record& record) {
           {"replacements", replacements}, {"area_sectors", area_sectors},
           {"changes", changes},           {"floor", floor},
           {"highest", highest},           {"renewed", renewed},
-          {"vouched", vouched},           {"filter_bits", filter_bits},
-          {"queue_depth", filter.depth()}};
+          {"vouched", vouched},           {"filter_bits", filter_bits}};
 }
 
 Json pulse(const Pulse& pulse) {

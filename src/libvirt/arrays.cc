@@ -161,7 +161,11 @@ Result<> check_drained(const GuestStatus& guest, const GuestStatus::Disk& disk,
           what, std::countr_zero(there.to_ulong()));
     }
   }
-  return {};
+  if (disk.local || settings.tenure->uncounted_queue) return {};
+  return failure(
+      "disk {} is on QEMU's own connection, whose requests cannot be counted, so a takeover might "
+      "not outlast them. Attach it to the host, or set uncounted_queue in tenure.toml",
+      what);
 }
 
 Result<> check_drained_by_leases(const GuestStatus& guest, const GuestStatus::Disk& disk,

@@ -68,8 +68,9 @@ class Disk {
   // When a connection that images on this array may use last broke. Linux then sends its writes
   // again, and acknowledges them while their first copies may still land.
   virtual Time last_path_break() { return kLongAgo; }
-  // How many requests this host can have in flight to the array, or 0 if that is not known.
-  virtual size_t queue_depth() const { return 0; }
+  // How many requests this host's connections can now have in flight to the array. It fails, with
+  // the remedy, if one of them cannot be counted.
+  virtual Result<size_t> queue_depth() const { return 0; }
   // For messages: the address, and why there is no connection.
   virtual std::string address() const = 0;
   virtual std::string connection_error() const = 0;

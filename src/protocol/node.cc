@@ -6,6 +6,7 @@
 #include "protocol/core/joiner.h"
 #include "protocol/io/disk_status.h"
 #include "protocol/io/identify.h"
+#include "protocol/io/queue_bound.h"
 #include "protocol/policy/failure_detector.h"
 #include "protocol/requests/leases.h"
 #include "protocol/requests/status.h"
@@ -22,6 +23,7 @@ constexpr Duration kRepairPatience = 10s;
 constexpr Duration kAdmissionPatience = 2s;
 constexpr Duration kPausePatience = 3s;
 constexpr Duration kOverdueRenewal = 2s;
+constexpr Duration kRepeatWarningsEvery = 1min;
 // Requests that outlive a daemon must not be refused because its successor is still connecting.
 constexpr Duration kTimeToReconnect = 3s;
 constexpr Duration kRestWhileReconnecting = 20ms;
@@ -153,6 +155,7 @@ class Node::Impl {
     co_await member_->keep_renewing([&](const Renewal& renewal) {
       if (std::exchange(resuming, false)) events_.resumed(member_->id());
       events_.renewed(renewal);
+      warn_of_long_queues();
     });
     // It holds nothing, and may yet disarm in time.
     if (leaving_) co_return;
@@ -174,12 +177,23 @@ class Node::Impl {
     if (config_.demands_identities && scheduler_.defends("disks-need-an-identity"))
       disks_.demand_identities();
     if (auto identified = co_await identify(disks_); !identified) co_return identified;
+    if (auto within = check_queue_bound(disks_); !within) co_return within;
     make_parts();
     joiner_.emplace(disks_, *roster_, watchdog_, *recovery_, config_.host_name, config_.host_id);
     auto member = co_await joiner_->join();
     if (!member) co_return tl::make_unexpected(member.error());
     member_ = std::move(*member);
     co_return {};
+  }
+
+  // A reset would leave behind the very writes that no takeover outlasts.
+  void warn_of_long_queues() {
+    const Result<> within = check_queue_bound(disks_);
+    if (within || scheduler_.now() < warned_of_queues_ + kRepeatWarningsEvery) return;
+    warned_of_queues_ = scheduler_.now();
+    scheduler_.log(LogLevel::kError,
+                   "granting no more leases, and a failover of those that are held is unsafe: {}",
+                   within.error());
   }
 
   void make_parts() {
@@ -243,6 +257,8 @@ class Node::Impl {
   // The usual drain is over before anybody could act on the news.
   DiskStatus disk_status(size_t place) const {
     DiskStatus status = status_of(disks_, place);
+    if (const Result<> within = check_queue_bound(disks_); !within && status.is_usable())
+      return {status.address, DiskStatus::State::kDegraded, within.error()};
     if (!status.is_usable() || !member_ || disks_.timers().drain <= kDrain ||
         !member_->draining()[place])
       return status;
@@ -356,6 +372,7 @@ class Node::Impl {
   std::vector<Kept> kept_;
   bool armed_for_nothing_ = false;
   Time reconnects_until_ = kLongAgo;
+  Time warned_of_queues_ = kLongAgo;
   bool ended_ = false;
   bool leaving_ = false;
 

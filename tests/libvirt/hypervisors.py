@@ -11,7 +11,7 @@ from pathlib import Path
 from lab import wait_until
 
 LOCK_MANAGER = 'lock_manager = "sanlock"\n'
-MAP = '[image_disks]\n"/run/images/*" = [0]\n"/dev/*" = [0]\n'
+MAP = 'uncounted_queue = 128\n[image_disks]\n"/run/images/*" = [0]\n"/dev/*" = [0]\n'
 QEMU_CONF = """
 security_driver = "none"
 dynamic_ownership = 0

@@ -140,7 +140,8 @@ def test_no_command_overwrites_a_lun_that_another_guest_writes(either_site, comm
     beta.virsh("create", xml=guest("customer", lun.disk(), lease("customer")))
     start(site, alpha)
     alpha.shell(f"ln -s {lun.path} {ALIAS}")
-    alpha.file("/etc/tenure/tenure.toml").write_text('[image_disks]\n"/*" = [0]\n')
+    alpha.file("/etc/tenure/tenure.toml").write_text(
+        'uncounted_queue = 128\n[image_disks]\n"/*" = [0]\n')
     assert "held by host" in alpha.refusal(*command.format(ALIAS).split())
     assert lun.read(alpha, 0) == lun.boot_sector
     site.boot.await_writes(alpha)

@@ -189,7 +189,7 @@ def direct_write_to_nfs_4_0(san: San) -> str:
 
 def direct_write_to_smb(san: San) -> str:
     """W23: the connection's credits make the drain check too long."""
-    san.boot(ISCSI, nfs=True)
+    san.boot(ISCSI, nfs=True, formatting="--queue 10240")
     san.array.run(SERVE_SMB)
     for host in san.hosts:
         host.run(MOUNT_SMB)

@@ -1,7 +1,6 @@
 """The connections that a drain check must outlast. Each story returns what it showed."""
 
 import json
-import re
 
 from qemu.cluster import Host, expect_text
 from qemu.guest import wait_for
@@ -18,26 +17,27 @@ echo 1 | tee $group/attrib/generate_node_acls $group/enable
 """
 
 
-def expect_depths(host: Host, *depths: int, published: int) -> None:
+def expect_depths(host: Host, *depths: int) -> None:
     findings = host.findings("queue-depth")
     for disk, depth in enumerate(depths):
         expect_text(f"{depth} requests in flight to the array of disk {disk}", findings)
-    wait_for(f"a record that says {published}", lambda: re.search(
-        rf'"queue_depth": ?{published}\b', host.run("tenure dump --json")))
 
 
 def queues_of_images(san: San) -> str:
     """The image is on NFS at array 0's address. Later the host makes more connections."""
     [host] = san.boot(ISCSI, nfs=True, hosts=1)
     start_holder(san)
-    expect_depths(host, 226 + 1024, 226, 226, published=1280)
+    expect_depths(host, 226 + 1024, 226, 226)
     san.array.run(EMPTY_TARGET)
     host.run("node='iscsiadm -m node -T iqn.2027-01.test:volume -p 10.0.1.11'\n"
              "$node --op new; $node --login\n"
              f"{SLOTS}=2000\n"
              "mount --mkdir -t nfs4 -o vers=4.0 10.0.2.1:/ /srv/old")
-    expect_depths(host, 226 + 1024 + 2000, 339, 226, published=4096)
-    return "each session and mount counted for its own array, and the record followed"
+    expect_depths(host, 226 + 1024 + 2000, 339, 226)
+    expect_text("but a takeover outlasts only 1280", host.findings("queue-depth"))
+    wait_for("the warning", lambda: "granting no more leases" in host.log())
+    expect_text("--queue 3328", host.attempt("tenure run other -- true 2>&1").output)
+    return "each session and mount counted for its own array, and the host was granted no more"
 
 
 def nfs_with_default_slots(san: San) -> str:
@@ -74,24 +74,25 @@ def queues_beside_disks_on_nbd(san: San) -> str:
     san.array.run(f"for n in 0 1 2 3; do systemd-run nbdkit -f -p 1081$n memory 32M; done\n"
                   f"{SERVE_SMB}")
     disks = [f"nbd://10.0.1.1:1081{n}" for n in range(3)]
-    host.run(f"umount /srv/images; tenure format --allow-no-wwid --hosts 4 {' '.join(disks)}\n"
+    host.run("umount /srv/images\n"
+             f"tenure format --allow-no-wwid --hosts 4 --queue 16384 {' '.join(disks)}\n"
              f"sed -i 's|^disks = .*|disks = {json.dumps(disks)}|' {SETTINGS}")
     host.join()
     host.run("systemd-run tenure run vm --image-disk 0 -- sleep 1d")
     sessions = 6 * 113
-    expect_depths(host, sessions, published=1024)
+    expect_depths(host, sessions)
 
     host.run("modprobe nbd; for n in 0 1; do nbd-client -N '' -C 2 10.0.1.1 10813 /dev/nbd$n; done")
-    expect_depths(host, sessions + 512, published=1280)
+    expect_depths(host, sessions + 512)
 
     host.run("systemd-run -p PrivateMounts=yes "
              "sh -c 'mount -t nfs4 10.0.1.1:/ /srv/images; touch /run/mounted; exec sleep 1d'\n"
              "until [ -e /run/mounted ]; do sleep 1; done; [ -z \"$(findmnt /srv/images)\" ]")
-    expect_depths(host, sessions + 512 + 1024, published=2560)
+    expect_depths(host, sessions + 512 + 1024)
 
     host.run("mount --mkdir -t cifs //10.0.1.1/images /srv/smb -o username=root,password=test\n"
              "for n in $(seq 400); do echo $n > /srv/smb/file; done")
-    expect_depths(host, sessions + 512 + 1024 + 8190, published=16384)
+    expect_depths(host, sessions + 512 + 1024 + 8190)
     return "iSCSI, the kernel's NBD client, a container's NFS mount and SMB were all counted"
 
 

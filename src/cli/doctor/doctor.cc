@@ -28,8 +28,11 @@ Findings examine(const Machine& machine, const Config& config, const std::string
   check_system(machine, findings);
   check_programs(machine, config, findings);
   check_guests(config, findings);
-  check_settings(config, check_labels(config.disks, findings), findings);
-  check_paths(machine, config.disks, devices_of(machine, config.disks), findings);
+  const Cluster cluster = check_labels(config.disks, findings);
+  check_settings(config, cluster.layout.host_ids, findings);
+  const Devices devices = devices_of(machine, config.disks);
+  check_paths(machine, config.disks, devices, findings);
+  check_queues(machine, config, devices, cluster, findings);
   return findings;
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "protocol/layout/header.h"
 
 namespace tenure::doctor {
 
@@ -68,13 +69,16 @@ void check_programs(const Machine& machine, const Config& config, Findings& find
 void check_guests(const Config& config, Findings& findings);
 // What tenured would refuse. `host_ids` is the cluster's number, or 0 if that is unknown.
 void check_settings(const Config& config, HostId host_ids, Findings& findings);
-// What the disks say that they are. Returns how many host IDs the newest has, or 0.
-HostId check_labels(const std::vector<std::string>& disks, Findings& findings);
+// What the disks say that they are. Returns the newest cluster, which has no disks if none does.
+Cluster check_labels(const std::vector<std::string>& disks, Findings& findings);
 // What lies between this host and each disk. `devices` has each one's folder in sysfs, if any.
 using Devices = std::vector<std::optional<std::filesystem::path>>;
 Devices devices_of(const Machine& machine, const std::vector<std::string>& disks);
 void check_paths(const Machine& machine, const std::vector<std::string>& disks,
                  const Devices& devices, Findings& findings);
+// Whether a takeover would outlast all that this host can have in flight.
+void check_queues(const Machine& machine, const Config& config, const Devices& devices,
+                  const Cluster& cluster, Findings& findings);
 
 Findings examine(const Machine& machine, const Config& config, const std::string& state_dir);
 

@@ -61,6 +61,7 @@ class Doctor : public LoopTest {
     Devices devices;
     for (const std::string& device : devices_) devices.emplace_back(path("sys/block/" + device));
     check_paths(machine, config_.disks, devices, findings);
+    check_queues(machine, config_, devices, cluster_, findings);
     std::string text;
     for (const auto& [check, level, summary, remedy] : findings) {
       EXPECT_EQ(remedy.empty(), level == Level::kOk) << summary;
@@ -71,6 +72,7 @@ class Doctor : public LoopTest {
     return text;
   }
 
+  Cluster cluster_{.disks = 3};
   Config config_{.disks = {"/dev/mapper/a", "/dev/mapper/b", "/dev/mapper/c"},
                  .watchdog_device = "/dev/null"};
   std::vector<std::string> devices_{"dm-0", "sdb", "sdc"};
@@ -214,6 +216,42 @@ TEST_F(Doctor, FindsLayersThatOtherHostsCannotSee) {
   EXPECT_THAT(complaints(), HasSubstr("disk 0 rests on software RAID"));
   EXPECT_THAT(complaints(), HasSubstr("disk 1 rests on dm-writecache"));
   EXPECT_THAT(complaints(), HasSubstr("disk 2 has a name that can change"));
+}
+
+TEST_F(Doctor, ObjectsToMoreRequestsInFlightThanTheClustersBound) {
+  put("sys/class/nvme/nvme1/address", "traddr=10.0.0.1,trsvcid=4420");
+  put("sys/class/nvme/nvme1/sqsize", "127");
+  put("sys/class/nvme/nvme1/queue_count", "3");
+  EXPECT_EQ(complaints(), "");
+
+  config_.uncounted_queue = 3;
+  EXPECT_THAT(complaints(),
+              HasSubstr("problem queue-depth: this host can have 257 requests in "
+                        "flight to the array of disk 0, but a takeover outlasts only 256"));
+  cluster_.queue_bound = 257;
+  EXPECT_EQ(complaints(), "");
+}
+
+TEST_F(Doctor, WantsATargetOfItsOwnForEachLockLun) {
+  const std::string target = "sys/devices/host3/session1/target3:0:0/";
+  put(target + "3:0:0:0/state", "running");  // The array's controller.
+  put(target + "3:0:0:1/state", "running");
+  put(target + "3:0:0:1/block/sdb/dev", "8:16");
+  link("sys/block/sdb/device", target + "3:0:0:1");
+  EXPECT_THAT(complaints(), testing::Not(HasSubstr("own-target")));
+  put(target + "3:0:0:2/block/sdd/dev", "8:48");
+  EXPECT_THAT(complaints(), HasSubstr("problem own-target: disk 1 shares its target"));
+}
+
+TEST_F(Doctor, WantsASubsystemOfItsOwnForEachLockNamespace) {
+  const std::string controller = "sys/devices/nvme1/";
+  put(controller + "state", "live");
+  put(controller + "queue_count", "3");
+  put(controller + "nvme1n1/nsid", "1");
+  link("sys/block/sdc/device", controller);
+  EXPECT_THAT(complaints(), testing::Not(HasSubstr("own-target")));
+  put(controller + "nvme1n2/nsid", "2");
+  EXPECT_THAT(complaints(), HasSubstr("problem own-target: disk 2 shares its target"));
 }
 
 }  // namespace

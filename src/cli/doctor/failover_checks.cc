@@ -6,7 +6,6 @@
 #include "base/words.h"
 #include "platform/disks/block_paths.h"
 #include "platform/small_files.h"
-#include "protocol/io/drain_check.h"
 
 namespace tenure::doctor {
 namespace {
@@ -104,18 +103,6 @@ Verdict judge_polling(const Machine& machine) {
 }
 
 }  // namespace
-
-void check_depth(const std::string& name, size_t total, Check check) {
-  if (total == 0) return;
-  const std::string summary =
-      fmt::format("this host can have {} requests in flight to the array of {}", total, name);
-  if (total <= DrainCheck::kMostWrites) return check.ok(summary);
-  check.warn(
-      summary + ", so every host's drain checks are longer, which delays failovers on a slow array",
-      "To shorten the queues, lower iSCSI's cmds_max, or NVMe's --nr-io-queues and --queue-size. "
-      "For NFS 3 and 4.0, lower sunrpc.tcp_max_slot_table_entries and mount again. "
-      "For SMB, have the server give fewer credits, or mount read-only");
-}
 
 void check_failover(const Machine& machine, const std::string& name, const fs::path& device,
                     Check check) {

@@ -9,7 +9,4 @@ namespace tenure::doctor {
 void check_failover(const Machine& machine, const std::string& name,
                     const std::filesystem::path& device, Check check);
 
-// Whether a dead host can leave more writes in the disk's array than a short drain check outlasts.
-void check_depth(const std::string& name, size_t total, Check check);
-
 }  // namespace tenure::doctor

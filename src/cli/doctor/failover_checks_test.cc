@@ -89,25 +89,5 @@ TEST_F(Failover, ChecksNvmesTimeouts) {
   EXPECT_THAT(finding("nvme0n1"), HasSubstr("keep-alive of 120 s"));
 }
 
-TEST_F(Failover, ObjectsToMoreRequestsInFlightThanADrainCheckOutlasts) {
-  const auto depth = [this](const std::string& device) {
-    Findings findings;
-    check_depth("disk 0", depth_of(sys_ / ("block/" + device)), {findings, "queue-depth"});
-    return (findings.at(0).level == Level::kOk ? "ok: " : "") + findings.at(0).summary;
-  };
-  for (const int session : {1, 2, 3}) {
-    add_path(fmt::format("sdc{}", session), fmt::format("host{0}/session{0}", session));
-    sys_.put(fmt::format("host{0}/scsi_host/host{0}/can_queue", session), "113");
-    EXPECT_EQ(depth("dm-0").starts_with("ok"), session < 3) << depth("dm-0");
-  }
-  EXPECT_THAT(depth("dm-0"), HasSubstr("339 requests"));
-
-  sys_.put("nvme/nvme1/sqsize", "127");
-  sys_.put("nvme/nvme1/queue_count", "3");
-  EXPECT_THAT(depth("nvme0n1"), HasSubstr("ok: this host can have 254"));
-  sys_.put("nvme/nvme1/queue_count", "33");
-  EXPECT_THAT(depth("nvme0n1"), HasSubstr("drain checks are longer"));
-}
-
 }  // namespace
 }  // namespace tenure::doctor

@@ -158,14 +158,14 @@ Task<> look_for_stray_write(Check& check, RawDisk disk) {
 
 }  // namespace
 
-HostId check_labels(const std::vector<std::string>& disks, Findings& findings) {
+Cluster check_labels(const std::vector<std::string>& disks, Findings& findings) {
   Check check(findings, "disk-identity");
   EventLoop loop("tenure", LogLevel::kError);
   const Result<DiskList> list =
       DiskList::open(loop, disks, {.read_only = true, .check_writable = true});
   if (!list) {
     check.fail(list.error(), "Set disks in tenure.toml");
-    return 0;
+    return {};
   }
   const std::vector<Disk*> opened = list->pointers();
   std::vector<Result<Label>> labels;
@@ -192,7 +192,7 @@ HostId check_labels(const std::vector<std::string>& disks, Findings& findings) {
       check_wwid(findings, *opened[place], place, *labels[place]);
   }
   check_wall_clock(findings, newest, loop.wall_time());
-  return newest.layout.host_ids;
+  return newest;
 }
 
 }  // namespace tenure::doctor

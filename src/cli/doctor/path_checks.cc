@@ -9,9 +9,7 @@
 #include "cli/doctor/failover_checks.h"
 #include "platform/disks/block_paths.h"
 #include "platform/disks/designators.h"
-#include "platform/disks/host_queues.h"
 #include "platform/disks/local_layers.h"
-#include "platform/disks/nfs_slots.h"
 #include "platform/disks/open_disk.h"
 #include "platform/small_files.h"
 
@@ -168,6 +166,28 @@ void check_identity(const Machine& machine, const Path& path, Check check) {
   }
 }
 
+// The devices beside a SCSI LUN are its target's, and those in an NVMe controller its namespaces.
+size_t count_luns_beside(const fs::path& path) {
+  std::error_code gone;
+  const fs::path device = canonical(path / "device", gone);
+  const bool is_nvme = has(device / "queue_count");
+  return std::ranges::count_if(
+      entries_of(is_nvme ? device : device.parent_path()),
+      [&](const fs::path& one) { return has(one / (is_nvme ? "nsid" : "block")); });
+}
+
+// A write names its LUN by a number, which the array can give to another LUN of the same target.
+void check_own_target(const Path& path, Check check) {
+  const std::vector<fs::path> paths = paths_of(path.stack.front());
+  if (paths.empty()) return;
+  if (std::ranges::all_of(paths, [](const fs::path& one) { return count_luns_beside(one) <= 1; }))
+    return check.ok(path.name + " is the only LUN of its target");
+  check.fail(path.name +
+                 " shares its target with other LUNs, and a write could damage one that is given "
+                 "its number",
+             "Give it a target, or an NVMe subsystem, of its own");
+}
+
 // Only a shared device can be seen from here. Two LUNs of one array cannot.
 void check_independence(const std::vector<Path>& paths, Check check) {
   std::map<fs::path, const Path*> users;
@@ -181,19 +201,6 @@ void check_independence(const std::vector<Path>& paths, Check check) {
     }
   }
   if (paths.size() > 1) check.ok("no two disks share a device");
-}
-
-void check_depths(const Machine& machine, const std::vector<std::string>& disks,
-                  const Devices& devices, Findings& findings) {
-  std::vector<HostQueues::LockDisk> locks;
-  locks.reserve(disks.size());
-  for (size_t place = 0; place < disks.size(); ++place)
-    locks.push_back({disks[place], devices[place].value_or("")});
-  if (const Result<> bounded = check_nfs_slots(machine.root); !bounded)
-    Check{findings, "queue-depth"}.fail(bounded.error(), kNfsSlotsRemedy);
-  const HostQueues queues(machine.root, locks);
-  for (size_t place = 0; place < disks.size(); ++place)
-    check_depth(fmt::format("disk {}", place), queues.depth(place), {findings, "queue-depth"});
 }
 
 }  // namespace
@@ -219,12 +226,12 @@ void check_paths(const Machine& machine, const std::vector<std::string>& disks,
     const Path& path = paths.emplace_back(
         Path{fmt::format("disk {}", place), disks[place], stack_of(*devices[place])});
     check_layers(machine, path, {findings, "disk-path"});
+    check_own_target(path, {findings, "own-target"});
     check_cache(path, {findings, "write-cache"});
     check_queueing(machine, path, {findings, "multipath"});
     check_identity(machine, path, {findings, "multipath"});
     check_failover(machine, path.name, *devices[place], {findings, "failover"});
   }
-  check_depths(machine, disks, devices, findings);
   check_independence(paths, {findings, "disk-path"});
 }
 

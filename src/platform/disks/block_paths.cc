@@ -137,14 +137,6 @@ size_t limit_of(const fs::path& adapter) {
   return count_in(adapter / "scsi_host" / adapter.filename() / "can_queue");
 }
 
-size_t depth_of(const fs::path& device) {
-  std::set<fs::path> adapters;
-  for (const fs::path& path : paths_of(device)) adapters.insert(adapter_of(path));
-  size_t total = 0;
-  for (const fs::path& adapter : adapters) total += limit_of(adapter);
-  return total;
-}
-
 PathStates::PathStates(const fs::path& device) {
   // A multipath device comes before its paths.
   for (const fs::path& layer : stack_of(device)) {

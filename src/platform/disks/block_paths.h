@@ -32,9 +32,8 @@ bool is_iscsi(const std::filesystem::path& path);
 bool is_up(const std::filesystem::path& path);
 // The folder of a path's SCSI host or NVMe controller. Software iSCSI has a host for each session.
 std::filesystem::path adapter_of(const std::filesystem::path& path);
-// How many requests one of those takes at once, and all those under a device.
+// How many requests one of those takes at once.
 size_t limit_of(const std::filesystem::path& adapter);
-size_t depth_of(const std::filesystem::path& device);
 
 // How a device's paths stood at one moment.
 //

@@ -146,9 +146,8 @@ Time DirectDisk::last_path_break() {
   return last_break_.value_or(kLongAgo);
 }
 
-size_t DirectDisk::queue_depth() const {
-  return std::max(slots_ ? slots_->file().queue_depth() : 0,
-                  options_.queues ? options_.queues->depth() : 0);
+Result<size_t> DirectDisk::queue_depth() const {
+  return options_.queues ? options_.queues->depth() : 0;
 }
 
 bool DirectDisk::is_stuck() {

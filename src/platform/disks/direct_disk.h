@@ -53,7 +53,7 @@ class DirectDisk final : public Disk {
   size_t slot_bytes() const override { return slots_ ? slots_->slot_bytes() : kSectorBytes; }
   Duration reconnection_lag() const override { return keeper_ ? keeper_->lag() : Duration(); }
   Time last_path_break() override;
-  size_t queue_depth() const override;
+  Result<size_t> queue_depth() const override;
   std::string address() const override { return path_; }
   std::string connection_error() const override { return error_; }
 

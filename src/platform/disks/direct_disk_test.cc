@@ -271,23 +271,6 @@ TEST_F(BlockDeviceTest, IsNamedByANumber) {
   EXPECT_TRUE(disk_->is_numbered());
 }
 
-TEST_F(BlockDeviceTest, TellsHowManyRequestsItsPathsTakeEvenIfOneComesLate) {
-  const LoopDevice device(make_file(), 512);
-  const TestSysfs sys(path("sys"));
-  const auto add_path = [&](int number) {
-    sys.put(fmt::format("nvme/nvme{}/sqsize", number), "127");
-    sys.put(fmt::format("nvme/nvme{}/queue_count", number), "9");
-    sys.add_nvme_path(number);
-  };
-  add_path(0);
-  sys.link("dev/block/" + first_line("/sys/block" + device.path().substr(4) + "/dev"),
-           "block/nvme0n1");
-  connect(device.path(), {.sysfs = path("sys")});
-  EXPECT_EQ(disk_->queue_depth(), 8 * 127);
-  add_path(1);
-  EXPECT_TRUE(eventually([&] { return disk_->queue_depth() == 16 * 127; }));
-}
-
 TEST_F(BlockDeviceTest, AClaimFailsOnAClaimedDevice) {
   const LoopDevice device(make_file(), 512);
   const FileDescriptor holder(open(device.path().c_str(), O_RDONLY | O_EXCL));

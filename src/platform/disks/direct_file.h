@@ -46,8 +46,6 @@ class DirectFile {
 
   // Tells apart block devices, or the file systems that files are in.
   uint64_t medium() const { return device_.empty() ? identity_.device : ~identity_.instance; }
-  // See Disk::queue_depth. Unlike the rest, it never blocks.
-  size_t queue_depth() const { return paths_ ? paths_->queue_depth() : 0; }
 
   // Both fail if the path no longer leads to what was opened, as it was then, or if the array has
   // been out of reach since. A write also fails if Linux may have sent it twice, because the first

@@ -28,7 +28,7 @@ struct DiskOptions {
   // For a daemon, which must be able to die or exec at any time. A file's or a device's requests
   // are then made by a deputy, and each write carries this.
   std::shared_ptr<const WriteToken> token;
-  // For a daemon, whose holders may have more connections to the array than the disk has.
+  // Counts this host's connections, for Disk::queue_depth. Without it, that is 0.
   std::shared_ptr<const QueueWatch> queues;
   std::filesystem::path sysfs = "/sys";
 };

@@ -87,8 +87,12 @@ size_t smb_credits(const fs::path& root) {
 
 }  // namespace
 
-HostQueues::HostQueues(const fs::path& root, const std::vector<LockDisk>& disks)
-    : portals_(disks.size()) {
+HostQueues::HostQueues(const fs::path& root, const std::vector<LockDisk>& disks) {
+  for (const LockDisk& disk : disks) {
+    if (disk.address.starts_with("/dev/") && disk.device.empty() && disk.known.empty())
+      absent_.insert(portals_.size());
+    portals_.push_back(disk.known);
+  }
   add_adapters(root, disks);
   add_nbd_devices(root, disks);
   const ServerMounts mounts(root);
@@ -147,6 +151,7 @@ void HostQueues::add_nfs_mounts(const fs::path& root, const std::vector<LockDisk
         servers[disk] = mount.server;
     }
     if (mount.read_only) continue;
+    if (mount.is_parallel) parallel_mount_ = one.point;
     if (has_a_session(mount)) {
       queues[one.network + mount.server + ' ' + mount.version] = {{mount.server},
                                                                   kMostSessionSlots};
@@ -161,10 +166,15 @@ void HostQueues::add_nfs_mounts(const fs::path& root, const std::vector<LockDisk
   for (auto& [name, queue] : queues) queues_.push_back(std::move(queue));
 }
 
+// While a lock LUN is missing, a portal that is nobody's is taken for its array's. Otherwise the
+// loss of one LUN would put every host over the bound.
 bool HostQueues::may_lead_to(size_t disk, const Queue& queue) const {
+  const bool another_is_absent = !absent_.empty() && !absent_.contains(disk);
   const auto is_anothers = [&](const std::string& portal) {
     return !portal.empty() && !portals_[disk].contains(portal) &&
-           std::ranges::any_of(portals_, [&](const Portals& own) { return own.contains(portal); });
+           (another_is_absent || std::ranges::any_of(portals_, [&](const Portals& own) {
+              return own.contains(portal);
+            }));
   };
   return queue.portals.empty() || !std::ranges::all_of(queue.portals, is_anothers);
 }
@@ -175,20 +185,38 @@ size_t HostQueues::depth(size_t disk) const {
   return total;
 }
 
-QueueWatch::QueueWatch(std::vector<std::string> addresses, fs::path root, Duration period)
-    : addresses_(std::move(addresses)), root_(std::move(root)) {
+Result<size_t> HostQueues::deepest(std::optional<uint32_t> uncounted) const {
+  if (!parallel_mount_.empty() && !uncounted) {
+    return failure(
+        "the mount {} uses pNFS, whose requests cannot be counted, so a takeover might not outlast "
+        "them. Mount it with vers=4.0 or read-only, or set uncounted_queue in tenure.toml",
+        parallel_mount_);
+  }
+  size_t most = 0;
+  for (size_t disk = 0; disk < portals_.size(); ++disk) most = std::max(most, depth(disk));
+  return most + uncounted.value_or(0);
+}
+
+QueueWatch::QueueWatch(const std::vector<std::string>& addresses, std::optional<uint32_t> uncounted,
+                       fs::path root, Duration period)
+    : uncounted_(uncounted), root_(std::move(root)) {
+  for (const std::string& address : addresses) disks_.push_back({address});
   look();
   looker_ = repeat_every(period, [this] { look(); });
 }
 
+Result<size_t> QueueWatch::depth() const {
+  const std::scoped_lock lock(mutex_);
+  return depth_;
+}
+
+// A session outlasts a path that is removed, and still leads to the same array.
 void QueueWatch::look() {
-  std::vector<HostQueues::LockDisk> disks;
-  disks.reserve(addresses_.size());
-  for (const std::string& address : addresses_)
-    disks.push_back({address, device_at(address, root_)});
-  const HostQueues queues(root_, disks);
-  for (size_t disk = 0; disk < disks.size(); ++disk)
-    depth_ = std::max(depth_.load(), queues.depth(disk));
+  for (HostQueues::LockDisk& disk : disks_) disk.device = device_at(disk.address, root_);
+  const HostQueues queues(root_, disks_);
+  for (size_t disk = 0; disk < disks_.size(); ++disk) disks_[disk].known = queues.portals(disk);
+  const std::scoped_lock lock(mutex_);
+  depth_ = queues.deepest(uncounted_);
 }
 
 }  // namespace tenure

@@ -1,12 +1,14 @@
 #pragma once
 
-#include <atomic>
 #include <filesystem>
+#include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 #include <thread>
 #include <vector>
 
+#include "base/result.h"
 #include "base/time.h"
 
 namespace tenure {
@@ -19,9 +21,11 @@ struct ServerMounts;
 // its portal is known to be another's.
 class HostQueues {
  public:
+  using Portals = std::set<std::string>;
   struct LockDisk {
     std::string address;
     std::filesystem::path device;  // Its folder in sysfs, if it has one.
+    Portals known{};               // Those through which it has been reached before.
   };
 
   // `root` is where /sys and /proc are. It never waits for an array.
@@ -29,9 +33,12 @@ class HostQueues {
 
   // To the array of that lock disk.
   size_t depth(size_t disk) const;
+  const Portals& portals(size_t disk) const { return portals_[disk]; }
+  // The most to any array. `uncounted` is the operator's word on the connections that Linux does
+  // not show, which a host with a writable pNFS mount must have.
+  Result<size_t> deepest(std::optional<uint32_t> uncounted) const;
 
  private:
-  using Portals = std::set<std::string>;
   struct Queue {
     Portals portals;  // Empty if it can lead anywhere.
     size_t limit = 0;
@@ -45,22 +52,27 @@ class HostQueues {
 
   std::vector<Portals> portals_;  // Of each lock disk.
   std::vector<Queue> queues_;
+  std::set<size_t> absent_;  // Lock disks whose devices have never appeared.
+  std::string parallel_mount_;
 };
 
-// Keeps the most that they have ever taken for one array.
+// Keeps HostQueues::deepest up to date.
 class QueueWatch {
  public:
-  explicit QueueWatch(std::vector<std::string> addresses, std::filesystem::path root = "/",
+  explicit QueueWatch(const std::vector<std::string>& addresses,
+                      std::optional<uint32_t> uncounted = {}, std::filesystem::path root = "/",
                       Duration period = 500ms);
 
-  size_t depth() const { return depth_; }
+  Result<size_t> depth() const;
 
  private:
   void look();
 
-  const std::vector<std::string> addresses_;
+  std::vector<HostQueues::LockDisk> disks_;
+  const std::optional<uint32_t> uncounted_;
   const std::filesystem::path root_;
-  std::atomic<size_t> depth_ = 0;
+  mutable std::mutex mutex_;
+  Result<size_t> depth_;
   std::jthread looker_;
 };
 

@@ -45,14 +45,15 @@ class HostQueuesTest : public LoopTest {
     disks_.push_back({"/dev/lock", root_ / device});
   }
   void mount(const std::string& server, const std::string& where, const std::string& options,
-             int most_slots = 2) {
+             int most_slots = 2, const std::string& layout = "not configured") {
     root_.put(fmt::format("sys/class/bdi/0:{}/uevent", ++file_systems_), "");
     list_mount(server + ":/", where, "nfs", options);
     std::string& mounts = texts_[process_ + "/mountstats"];
     mounts += fmt::format(
         "device {}:/ mounted on {} with fstype nfs statvers=1.1\n\topts:\t{},hard\n"
+        "\tnfsv4:\tbm0=0xfdffbfff,acl=0x3,sessions,pnfs={},lease_time=90\n"
         "\txprt:\ttcp 740 1 1 0 0 9 9 0 9 0 {} 0 0\n",
-        server, where, options, most_slots);
+        server, where, options, layout, most_slots);
     root_.put(process_ + "/mountstats", mounts);
   }
   void mount_smb(const std::string& options) {
@@ -246,21 +247,48 @@ TEST_F(HostQueuesTest, SmbCountsAsItsCreditsOnceAMountIsWritable) {
   EXPECT_EQ(depth(0), 1000);
 }
 
+TEST_F(HostQueuesTest, AWritableMountWithDataServersNeedsTheOperatorsWord) {
+  disks_ = {{"/dev/lock"}};
+  mount("a", "/srv/installers", "ro,vers=4.2", 2, "LAYOUT_FLEX_FILES");
+  mount("b", "/srv/plain", "rw,vers=4.2");
+  EXPECT_EQ(HostQueues(root_ / "", disks_).deepest({}), 1024);
+
+  mount("b", "/srv/images", "rw,vers=4.2", 2, "LAYOUT_NFSV4_1_FILES");
+  const HostQueues queues(root_ / "", disks_);
+  EXPECT_THAT(queues.deepest({}).error(), testing::HasSubstr("/srv/images uses pNFS"));
+  EXPECT_EQ(queues.deepest(2000), 3024);
+}
+
+TEST_F(HostQueuesTest, TheSessionsOfALostLockLunDoNotCountForTheOtherArrays) {
+  add_lock_disk(add_session("10.0.0.1") + "/target/lun");
+  add_session("10.0.0.2");
+  disks_.push_back({"/dev/lost"});
+  EXPECT_EQ(HostQueues(root_ / "", disks_).deepest({}), 113);
+
+  disks_[1].known = {"10.0.0.2"};
+  EXPECT_EQ(HostQueues(root_ / "", disks_).deepest({}), 113);
+  add_session("10.0.0.3");
+  EXPECT_EQ(depth(0), 2 * 113);
+}
+
 TEST_F(HostQueuesTest, ADiskOnNbdTellsOfThemToo) {
   add_session("10.0.0.1");
   const std::string lock = "nbd+unix:///?socket=" + path("socket");
-  const auto queues = std::make_shared<QueueWatch>(std::vector{lock}, root_ / "");
+  const auto queues = std::make_shared<QueueWatch>(std::vector{lock}, std::nullopt, root_ / "");
   EXPECT_EQ(open_disk(loop_, lock, {lock}, {.queues = queues}).value()->queue_depth(), 113);
 }
 
 TEST_F(HostQueuesTest, ADiskTellsOfSessionsThatOnlyImagesUse) {
   add_session("10.0.0.1");
   const std::string lock = path("lock");
-  const auto queues = std::make_shared<QueueWatch>(std::vector{lock}, root_ / "", 1ms);
+  const auto queues =
+      std::make_shared<QueueWatch>(std::vector{lock}, std::nullopt, root_ / "", 1ms);
   const auto disk = open_disk(loop_, lock, {lock}, {.queues = queues}).value();
   EXPECT_EQ(disk->queue_depth(), 113);
   add_session("10.0.0.1");
   EXPECT_TRUE(eventually([&] { return disk->queue_depth() == 2 * 113; }));
+  root_.put("sys/devices/host2/scsi_host/host2/can_queue", "7");
+  EXPECT_TRUE(eventually([&] { return disk->queue_depth() == 120; }));
 }
 
 }  // namespace

@@ -31,7 +31,7 @@ class NbdDisk final : public Disk {
     if (token_) token_->aim(copy, device());
   }
 
-  size_t queue_depth() const override { return queues_ ? queues_->depth() : 0; }
+  Result<size_t> queue_depth() const override { return queues_ ? queues_->depth() : 0; }
 
   uint64_t connection() const override { return connection_; }
   void on_connection_change(std::function<void()> listener) override {

@@ -70,12 +70,16 @@ std::multimap<std::string, NfsMount> nfs_mounts(const fs::path& statistics) {
   std::ifstream lines(statistics);
   std::string device;
   std::string options;
+  std::string layout;
   for (std::string line; std::getline(lines, line);) {
     if (line.starts_with("device ")) {
       device = line;
+      layout.clear();
       last = mounts.end();
     }
     if (line.starts_with("\topts:")) options = word_of(line, 1);
+    // It ends with "pnfs=not configured", or as in "pnfs=LAYOUT_FLEX_FILES".
+    if (line.starts_with("\tnfsv4:")) layout = option_of(word_of(line, 1), "pnfs");
     if (!line.starts_with("\txprt:")) continue;
     if (last == mounts.end()) last = mounts.emplace(word_of(device, 4), NfsMount());
     NfsMount& mount = last->second;
@@ -83,6 +87,7 @@ std::multimap<std::string, NfsMount> nfs_mounts(const fs::path& statistics) {
     mount.server = source.substr(0, source.find(":/"));
     mount.version = option_of(options, "vers");
     mount.read_only = options.starts_with("ro,");
+    mount.is_parallel = !layout.empty() && layout != "not";
     NfsMount::Transport& transport =
         mount.transports.emplace_back(word_of(line, 1), word_of(line, 2), word_of(line, 4));
     if (transport.protocol == "tcp") std::istringstream(word_of(line, 12)) >> transport.most_slots;

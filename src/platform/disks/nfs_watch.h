@@ -21,6 +21,7 @@ struct NfsMount {
   std::string server;
   std::string version;
   bool read_only = false;
+  bool is_parallel = false;  // With pNFS it writes to data servers, on connections of their own.
   std::vector<Transport> transports;
 };
 // Those in /proc/self/mountstats, by their mount points, which are escaped. A mount comes after

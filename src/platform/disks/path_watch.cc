@@ -68,8 +68,6 @@ PathWatch::Look PathWatch::look() {
     run.up_since = last_->runs.at(path).up_since;
     if (old.errors == state.errors) run.sound_since = last_->runs.at(path).sound_since;
   }
-  const auto is_new = [&](const auto& run) { return run.second.up_since == view.number; };
-  if (std::ranges::any_of(view.runs, is_new)) depth_ = std::max(depth_.load(), depth_of(device_));
   return last_ = std::make_shared<const View>(std::move(view));
 }
 

@@ -41,9 +41,6 @@ class PathWatch {
   explicit PathWatch(std::filesystem::path device,
                      Clock::duration period = std::chrono::milliseconds(250));
 
-  // The most that its paths have ever taken at once.
-  size_t queue_depth() const { return depth_; }
-
   // For before a request. An older look is as safe, but blames the request for earlier trouble.
   Look recent();
   // For after one: a look that began after this call.
@@ -59,7 +56,6 @@ class PathWatch {
 
   const std::filesystem::path device_;
   std::atomic<uint64_t> begun_ = 0;
-  std::atomic<size_t> depth_ = 0;
   std::mutex mutex_;  // Held throughout a look.
   Look last_;
   bool has_paths_ = false;

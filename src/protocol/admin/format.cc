@@ -5,6 +5,7 @@
 #include "protocol/admin/old_formats.h"
 #include "protocol/core/wall_floor.h"
 #include "protocol/io/porch.h"
+#include "protocol/io/queue_bound.h"
 #include "protocol/layout/filler.h"
 
 namespace tenure {
@@ -107,7 +108,7 @@ Task<Result<>> write_all(Scheduler& scheduler, std::vector<RawDisk>& targets, Cl
 Result<> check_options(size_t disks, const FormatOptions& options) {
   if (auto counted = check_disk_count(disks); !counted) return counted;
   if (auto counted = check_host_count(options.hosts); !counted) return counted;
-
+  if (auto ranged = check_queue_bound_range(options.queue_bound); !ranged) return ranged;
   return options.timers.check();
 }
 
@@ -129,7 +130,8 @@ Task<Result<>> format_disks(Scheduler& scheduler, std::vector<Disk*> disks, Form
                         .origin = id,
                         .floor = std::max(options.floor, first_floor(now)),
                         .dated = now,
-                        .allows_no_wwid = options.allows_no_wwid};
+                        .allows_no_wwid = options.allows_no_wwid,
+                        .queue_bound = options.queue_bound};
   std::vector<RawDisk> targets;
   for (Disk* disk : disks) {
     result = co_await check_blank(targets.emplace_back(scheduler, *disk, targets.size()),

@@ -5,6 +5,7 @@
 #include "base/result.h"
 #include "base/scheduler.h"
 #include "protocol/disk.h"
+#include "protocol/layout/header.h"
 #include "protocol/timers.h"
 #include "protocol/types.h"
 
@@ -15,6 +16,7 @@ struct FormatOptions {
   HostId hosts = 0;      // The most that run at once. Spare IDs are added.
   Generation floor = 0;  // Generations start above this, as well as above the wall clock's floor.
   bool allows_no_wwid = false;
+  uint32_t queue_bound = kLeastQueueBound;
 };
 
 // How many host IDs a cluster of `hosts` gets. They run from 1.

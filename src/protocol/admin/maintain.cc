@@ -6,6 +6,7 @@
 #include "protocol/admin/old_formats.h"
 #include "protocol/admin/workbench.h"
 #include "protocol/core/wall_floor.h"
+#include "protocol/io/queue_bound.h"
 #include "protocol/layout/filler.h"
 #include "protocol/layout/record.h"
 
@@ -21,21 +22,19 @@ constexpr uint8_t kDamage = 0xdb;
 
 // A disk that is left out may still hold an old holder's image writes. So ID 1 starts life as a
 // dead host that held every lease, and that only the other disks have drained.
-std::vector<Extent> encode_duty_to_drain(const Cluster& cluster, DiskSet drained, size_t depth) {
+std::vector<Extent> encode_duty_to_drain(const Cluster& cluster, DiskSet drained) {
   const Layout& layout = cluster.layout;
   const Stamp stamp{1, 1};
   ExtentBuilder door(cluster.id, layout.door(1, stamp.epoch));
   door.begin_sector({stamp.epoch, 0});
   ExtentBuilder notices(cluster.id, layout.notice_page(1));
   encode_notices({Notice{.retired = stamp.epoch, .drained = drained}}, notices);
-  Filter filter = Filter::full();
-  filter.raise_depth(depth);
   ExtentBuilder record(cluster.id, layout.record(1));
   encode_record({.stamp = stamp,
                  .left = true,
                  .highest = cluster.floor,
                  .renewed = cluster.floor,
-                 .filter = filter,
+                 .filter = Filter::full(),
                  .host_name = "(before maintenance)"},
                 record);
   return {door.finish(), notices.finish(), record.finish()};
@@ -73,6 +72,7 @@ class Maintenance {
       : scheduler_(scheduler),
         options_(std::move(options)),
         bench_(scheduler, disks, options_.without, options_.kill_after),
+        own_bound_(queue_bound_for(disks)),
         keeper_(uint64_t{options_.machine} << 32 | static_cast<uint32_t>(scheduler.random())) {}
 
   Task<Chore<Maintained>> run() {
@@ -151,6 +151,7 @@ class Maintenance {
     if (Result<> checked = timers->check(); !checked) return checked;
     next.timers = *timers;
     result_.upgraded = bench_.has_old_format();
+    if (Result<> bounded = plan_queue_bound(); !bounded) return bounded;
     if (options_.hosts) {
       next.layout = {host_ids_for(*options_.hosts)};
     } else if (result_.upgraded) {
@@ -162,10 +163,25 @@ class Maintenance {
     });
   }
 
-  // If the drain is being lengthened, the arrays need that already.
+  // An upgrade makes room for the hosts that have told of their queues, and for this one.
+  Result<> plan_queue_bound() {
+    uint32_t& bound = result_.cluster.queue_bound;
+    const uint32_t old = std::max<size_t>(bound, depth_of(remains_));
+    bound = options_.queue_bound.value_or(result_.upgraded ? std::max(old, own_bound_) : old);
+    // Hosts would drain the other arrays later, and go by the new bound.
+    const auto is_behind = [&](const Remains& disk) {
+      return disk.label.cluster.revision + 1 != result_.cluster.revision;
+    };
+    if (bound >= old || (options_.without.none() && std::ranges::none_of(remains_, is_behind)))
+      return {};
+    return failure("--queue can go below {} only while no disk is left out, or was the last time",
+                   old);
+  }
+
+  // If the drain is being lengthened or the bound raised, the arrays need that already.
   Task<Chore<>> drain() {
     return bench_.drain(std::max(longest(&Timers::drain), result_.cluster.timers.drain),
-                        depth_of(remains_));
+                        std::max<size_t>(depth_of(remains_), result_.cluster.queue_bound));
   }
 
   Duration longest(Duration Timers::* timer) const {
@@ -271,7 +287,7 @@ class Maintenance {
         label.cluster.revision = result_.cluster.revision - 1;
       label.state = State::kSealed;
       label.cluster.floor = result_.cluster.floor;
-      if (label.kind != Label::Kind::kVersion1) label.depth = depth_of(remains_);
+      if (label.kind != Label::Kind::kVersion1) label.cluster.queue_bound = depth_of(remains_);
     });
   }
 
@@ -299,8 +315,7 @@ class Maintenance {
     for (const Remains& disk : remains_)
       drained[disk.label.place] = disk.label.cluster.revision + 1 == cluster.revision;
     if (drained.count() < cluster.disks) {
-      std::ranges::copy(encode_duty_to_drain(cluster, drained, depth_of(remains_)),
-                        std::back_inserter(extents));
+      std::ranges::copy(encode_duty_to_drain(cluster, drained), std::back_inserter(extents));
     }
     ExtentBuilder marks(cluster.id, cluster.layout.marks());
     encode_marks(carry_copies(cluster, remains_), marks);
@@ -332,6 +347,7 @@ class Maintenance {
   Scheduler& scheduler_;
   const MaintenanceOptions options_;
   Workbench bench_;
+  const uint32_t own_bound_;
   const uint64_t keeper_;
   std::vector<Remains> remains_;
   Maintained result_;
@@ -342,6 +358,9 @@ Result<> check_options(size_t disks, const MaintenanceOptions& options) {
   if ((options.without >> disks).any() || options.without.count() > disks / 2)
     return failure("only a minority of the {} disks that are listed can be left out", disks);
   if (auto counted = check_host_count(options.hosts.value_or(1)); !counted) return counted;
+  if (auto ranged = check_queue_bound_range(options.queue_bound.value_or(kLeastQueueBound));
+      !ranged)
+    return ranged;
   return options.timers ? options.timers->check() : Result<>();
 }
 

@@ -16,6 +16,7 @@ struct MaintenanceOptions {
   std::optional<Duration> drain;
   std::optional<HostId> hosts;
   std::optional<bool> allows_no_wwid;
+  std::optional<uint32_t> queue_bound;
   // Disks to leave out, which must be a minority. They need a repair afterwards.
   DiskSet without;
   // Stands for this machine's boot. Runs that share it are paused together, and queue together.

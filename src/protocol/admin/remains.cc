@@ -58,7 +58,6 @@ Remains decode_remains(const Label& label, const Bytes& front) {
     host.may_live = !record.left && record.stamp.epoch > notice.retired;
     host.highest = std::max({host.highest, record.highest, notice.highest});
     host.name = record.host_name;
-    remains.depth = std::max(remains.depth, record.filter.depth());
   }
   return remains;
 }
@@ -165,7 +164,7 @@ Generation floor_of(std::span<const Remains> disks) {
 size_t depth_of(std::span<const Remains> disks) {
   size_t depth = 0;
   for (const Remains& disk : disks)
-    depth = std::max<size_t>({depth, disk.depth, disk.marks.depth, disk.label.depth});
+    depth = std::max<size_t>({depth, disk.depth, disk.label.cluster.queue_bound});
   return depth;
 }
 

@@ -113,7 +113,10 @@ Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t plac
       done = as(Setback::kRefused, disk.fault("{}", kHasNoWwid));
     if (done && !vacated) done = co_await check_vacated(disks, roster, areas, place);
     // An earlier repair may have writes on their way, its headers among them.
-    if (done) done = as(Setback::kUnavailable, co_await disk.drain(label.cluster.timers.drain));
+    if (done)
+      done = as(Setback::kUnavailable,
+                co_await disk.drain(label.cluster.timers.drain, Layout::scratch(),
+                                    label.cluster.queue_bound));
     if (done) done = co_await examine(disk, label, newest);
     co_return done;
   };

@@ -106,7 +106,8 @@ std::optional<Label> decode_old_headers(const Bytes& sectors) {
   label.keeper = fields.get<uint64_t>();
   cluster.timers.drain = Duration(fields.get<uint32_t>());
   label.wwid = fields.get_text();
-  label.depth = fields.get<uint32_t>();
+  // A sealed disk has the longest queues of its revision.
+  cluster.queue_bound = std::clamp(fields.get<uint32_t>(), kLeastQueueBound, kMostQueueBound);
   const bool sound = check_disk_count(cluster.disks) && label.place < cluster.disks && ids >= 1 &&
                      ids <= 4000 && label.state <= Label::State::kSealed &&
                      cluster.timers.fence <= 1h && cluster.timers.drain <= 1min;
@@ -120,7 +121,9 @@ Extent relabel(const Bytes& sectors, const Label& label) {
     out.begin_sector().put_bytes(old.subspan(kFrameBytes, header::kRevision - kFrameBytes));
     out.put(label.cluster.revision).put(label.cluster.floor);
     out.put(label.copy).put(label.state).put(label.keeper);
-    out.put(field<uint32_t>(old, header::kDrain)).put_text(label.wwid).put(label.depth);
+    out.put(field<uint32_t>(old, header::kDrain))
+        .put_text(label.wwid)
+        .put(label.cluster.queue_bound);
   }
   return out.finish();
 }

@@ -224,20 +224,11 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
     renewing_ = false;
     watchdog_.extend(date_ + timers.fence);
     note_peers();
-    if (note_depth()) mirror_.touch();
     commit_progress();
     scheduler_.log(LogLevel::kDebug, "renewal {} acknowledged", record_.renewal);
     on_renewal({record_.renewal, due, sent, scheduler_.now(), pulses_.holders()});
     due = date_ + renewal_interval(disks_);
   }
-}
-
-// Returns whether it has risen.
-bool Membership::note_depth() {
-  const uint64_t before = depth_;
-  for (size_t place = 0; place < disks_.size(); ++place)
-    depth_ = std::max<uint64_t>(depth_, disks_[place].disk().queue_depth());
-  return depth_ > before;
 }
 
 Task<> Membership::sign_off() {
@@ -268,10 +259,6 @@ std::vector<Extent> Membership::compose(Mirror::Version version) {
   ExtentBuilder record(disks_.cluster().id, disks_.layout().record(id_));
   ExtentBuilder area(disks_.cluster().id, disks_.layout().area(id_));
   ledger_.compose(record_, area);
-  note_depth();
-  record_.filter.raise_depth(depth_);
-  if (const uint32_t depth = record_.filter.depth(); depth > roster_.board().marks().depth)
-    roster_.board().post(Marks{.depth = depth});
   encode_record(record_, record);
   if (record_.area_sectors == 0) return {record.finish()};
   return {record.finish(), area.finish()};

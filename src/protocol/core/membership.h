@@ -94,7 +94,6 @@ class Membership {
   Task<bool> live_until(Time time);
   void limit_drains(DiskSet checked);
   void send_pulse();
-  bool note_depth();
   Task<> vouch_for_renewal();
   Generation saved() const;
   uint32_t tag() const { return Stamp{epoch(), mirror_.progress().composed}.tag(); }
@@ -107,7 +106,6 @@ class Membership {
   Scheduler& scheduler_;
   const HostId id_;
   Record record_;
-  uint64_t depth_ = 0;  // The most requests that this host could have in flight to one array.
   Filter inherited_;
   Pulse::Forerunners forerunners_;
   Testimony testimony_{disks_, roster_};

@@ -82,7 +82,7 @@ void Membership::note_progress() {
                  std::max(record_.highest, roster_.clock().at(now)), now, record_.renewed,
                  record_.vouched, progress.composed, progress.acknowledged, progress.unended,
                  roster_.checked(id_), inherited, roster_.board().marks().copies,
-                 roster_.board().marks().admitted, progress.acknowledged_by, depth_);
+                 roster_.board().marks().admitted, progress.acknowledged_by);
   notebook_->put(Kind::kPulses, "", pulses_.progress(), saved(), disks_.disowned(), disowned_,
                  disks_.deserted() & ~disks_.disowned(), roster_.divergence().split_by(),
                  forerunners_, testimony_.note());
@@ -98,7 +98,7 @@ void Membership::resume(Notebook& notebook) {
   notebook.inherited(Kind::kProgress)[""].get(
       date_, renewed_, record_.renewal, renewing_, record_.changes, record_.highest, noted,
       record_.renewed, record_.vouched, progress.composed, progress.acknowledged, progress.unended,
-      drained, inherited, marks.copies, marks.admitted, progress.acknowledged_by, depth_);
+      drained, inherited, marks.copies, marks.admitted, progress.acknowledged_by);
   // A disk that this host has said it knows to be replaced must not count for one more renewal.
   roster_.board().learn(marks);
   inherited.copy(reinterpret_cast<char*>(&inherited_), sizeof inherited_);

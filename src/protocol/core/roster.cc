@@ -76,10 +76,6 @@ Task<Reading> Roster::read(Ranges ranges, ReadOptions options) {
   for_each_id(reading, layout.pulse(1, 0), size(),
               [&](HostId id) { divergence_.look_at(reading, id); });
   disputes_.review();
-  const size_t depth = board_.marks().depth;
-  if (depth != 0 && (disks_.blind_since() != kLongAgo || !hidden_.ids().empty())) {
-    for (size_t place = 0; place < disks_.size(); ++place) disks_[place].outlast(depth);
-  }
 
   // A grant that follows a death has a generation a fence time past the last renewal. It nearly
   // always would anyway, and those who present a dead host's offer rely on it.
@@ -151,10 +147,6 @@ void Roster::absorb_record(const Reading& reading, HostId id, Time now) {
   note_epoch(id, epoch);
   if (host.record.inherited && host.record.filter.stems_from_a_claimant())
     drains_.limit(id, epoch - 1, {});
-  if (in_use(id) || board_[id].drained != disks_.all()) {
-    for (size_t place = 0; place < disks_.size(); ++place)
-      disks_[place].outlast(host.record.filter.depth());
-  }
   note_news(id);
 }
 

@@ -24,23 +24,21 @@ constexpr Duration kAtOnce = 10ms;
 
 // For each Backlog. Full rounds reach the score and the probes together. More probes come in wider
 // rounds, so that a slow disk needs no more of them, but a pulse may have to wait behind a round.
-constexpr std::array<size_t, kBacklogs.size()> kLeastProbes{DrainCheck::kMostWrites + 1, 150,
-                                                            DrainCheck::kFewWrites};
 constexpr std::array<size_t, kBacklogs.size()> kFullRound{33, 15, 15};
+
+size_t least_probes(Backlog backlog, size_t queue_bound) {
+  constexpr size_t kPastOneSession = 150;
+  if (backlog == Backlog::kAHosts) return queue_bound + 1;
+  return backlog == Backlog::kOneSession ? kPastOneSession : DrainCheck::kFewWrites;
+}
 
 }  // namespace
 
-DrainCheck::DrainCheck(Duration drain, Backlog backlog)
+DrainCheck::DrainCheck(Duration drain, Backlog backlog, size_t queue_bound)
     : drain_(drain),
-      least_probes_(kLeastProbes[static_cast<size_t>(backlog)]),
+      least_probes_(least_probes(backlog, queue_bound)),
       full_round_(kFullRound[static_cast<size_t>(backlog)]),
       round_size_(full_round_) {}
-
-void DrainCheck::outlast(size_t writes) {
-  if (outlasts(writes)) return;
-  least_probes_ = writes + 1;
-  drained_ = kLongAgo;
-}
 
 // A frozen host learns of an answer late, so a probe was served at some time between its sending
 // and our seeing it. The span therefore leaves out the first round and the last.

@@ -12,7 +12,7 @@ namespace tenure {
 
 // How many writes may be queued with an abandoned one, the most first.
 enum class Backlog : uint8_t {
-  kAHosts,      // All that a dead host or holder had in flight: 256 on two iSCSI sessions.
+  kAHosts,      // All that a dead host or holder had in flight: Cluster::queue_bound.
   kOneSession,  // Those ahead of one of this daemon's, on a session that guests share: 128.
   kFew,         // Under DrainCheck::kFewWrites.
 };
@@ -36,14 +36,9 @@ class DrainCheck {
   static constexpr double kScore = 40;
   // Its score alone takes this many probes.
   static constexpr size_t kFewWrites = 40;
-  static constexpr size_t kMostWrites = 256;
 
-  explicit DrainCheck(Duration drain = kDrain, Backlog backlog = Backlog::kAHosts);
-
-  // Outlasts that many writes from now on, if they are more than before. Earlier passes then count
-  // no more.
-  void outlast(size_t writes);
-  bool outlasts(size_t writes) const { return writes < least_probes_; }
+  explicit DrainCheck(Duration drain = kDrain, Backlog backlog = Backlog::kAHosts,
+                      size_t queue_bound = kLeastQueueBound);
 
   // How many probes the next round should have at most: fewer while some fail.
   size_t round_size() const { return round_size_; }

@@ -183,21 +183,9 @@ TEST(DrainCheck, OutlastsTwoSessionsOfWritesInAQueueThatServesHostsByTurns) {
 }
 
 // As for two NVMe controllers on a host with 64 processors, with rounds that a slow disk has cut.
-TEST(DrainCheck, ForgetsAPassThatWasTooShortForLongerQueues) {
-  DrainCheck check;
-  const Time began{};
-  for (Time now = began; !check.drained_since(began); now += 200ms)
-    check.passed(check.round_size(), now, now + 1ms);
-  check.outlast(DrainCheck::kMostWrites);
-  EXPECT_TRUE(check.drained_since(began));
-  check.outlast(1024);
-  EXPECT_FALSE(check.drained_since(began));
-}
-
 TEST(DrainCheck, CountsEveryProbeOfAVeryLongCheck) {
   constexpr size_t kWrites = 2 * 64 * 127;
-  DrainCheck check;
-  check.outlast(kWrites);
+  DrainCheck check(kDrain, Backlog::kAHosts, kWrites);
   size_t probes = 0;
   for (Time now = kStart; !check.drained_since(kStart); now += 10ms, probes += 8) {
     ASSERT_LE(probes, kWrites);

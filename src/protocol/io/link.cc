@@ -83,8 +83,10 @@ Link::~Link() {
 
 void Link::expect(const Cluster& cluster) {
   cluster_ = cluster;
+  const size_t bound =
+      scheduler_.defends("drain-outlasts-the-queue-bound") ? cluster.queue_bound : kLeastQueueBound;
   for (const Backlog backlog : kBacklogs)
-    drain(backlog).check = DrainCheck(cluster.timers.drain, backlog);
+    drain(backlog).check = DrainCheck(cluster.timers.drain, backlog, bound);
   channel_.set_longest_stall(cluster.timers.fence);
   queue().set_time_to_renew(cluster.timers.expiry - cluster.timers.renew);
   update_session();
@@ -443,15 +445,6 @@ void Link::drain_for_the_fleet(const Wanted& wanted) {
   if (std::exchange(for_the_fleet_, wanted) != wanted) drain_asked_.notify();
 }
 
-void Link::outlast(size_t writes) {
-  auto& [check, wanted] = drain(Backlog::kAHosts);
-  if (check.outlasts(writes)) return;
-  // Otherwise the whole fleet would repeat its last check at once.
-  for (Time& since : wanted.since) since = check.drained_since(since) ? kLongAgo : since;
-  check.outlast(writes);
-  changed_.notify();
-}
-
 // The most urgent that has a check to finish.
 std::optional<Link::DueDrain> Link::due_drain() const {
   for (const Lane lane : {Lane::kUrgent, Lane::kBallot, Lane::kHint}) {
@@ -524,8 +517,6 @@ Task<bool> Link::probe(size_t count, Lane lane) {
     for (Drain& drain : drains_) drain.check.failed();
     co_return false;
   }
-  // A host of 0.2.0 does not say how long its queues are, so they are taken to be like our own.
-  outlast(disk_.queue_depth());
   for (Drain& drain : drains_) drain.check.passed(count, sent, scheduler_.now());
   std::erase_if(strays_, [this](const Stray& stray) {
     return drain(stray.backlog).check.drained_since(stray.failed);

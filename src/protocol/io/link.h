@@ -141,8 +141,6 @@ class Link {
     bool operator==(const Wanted&) const = default;
   };
   void drain_for_the_fleet(const Wanted& wanted);
-  // Some host may have left that many writes. Shorter checks count no more, and must be asked anew.
-  void outlast(size_t writes);
   bool drained_since(Time time) const { return drain(Backlog::kAHosts).check.drained_since(time); }
 
   // How long a small request may be expected to take: as it has of late, and now.

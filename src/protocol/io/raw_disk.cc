@@ -132,13 +132,12 @@ Task<Result<>> RawDisk::write_together(std::vector<Extent> extents) {
 
 Task<Result<>> RawDisk::drain(Duration least, Range scratch, size_t writes) {
   const Time began = scheduler_.now();
-  for (DrainCheck check(least); !check.drained_since(began);) {
+  for (DrainCheck check(least, Backlog::kAHosts, writes); !check.drained_since(began);) {
     co_await scheduler_.sleep_until(check.next_round(began));
     const Time sent = scheduler_.now();
     const size_t count = std::min<size_t>(check.round_size(), scratch.count / 4);
     const auto probes = make_probes(scheduler_, scratch, count);
     if (Result<> round = co_await write_together(probes); !round) co_return round;
-    check.outlast(std::max(writes, disk_.queue_depth()));
     check.passed(probes.size(), sent, scheduler_.now());
   }
   co_return {};

@@ -38,7 +38,8 @@ class RawDisk {
   // At once. It fails unless every one succeeds.
   Task<Result<>> write_together(std::vector<Extent> extents);
   // Runs a drain check, which overwrites sectors of `scratch`, and outlasts that many `writes`.
-  Task<Result<>> drain(Duration least, Range scratch = Layout::scratch(), size_t writes = 0);
+  Task<Result<>> drain(Duration least, Range scratch = Layout::scratch(),
+                       size_t writes = kLeastQueueBound);
 
   template <typename... Args>
   tl::unexpected<std::string> fault(fmt::format_string<Args...> format, Args&&... args) const {

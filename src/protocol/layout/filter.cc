@@ -9,31 +9,7 @@
 namespace tenure {
 namespace {
 
-// No filter has these states. They are a place in kDepths, the lowest bit first.
-constexpr std::array kDepthBits{0, 5, 11, 14};
 constexpr uint64_t kOnlyInAFullFilter = 1 << 15;
-// The steps between powers of two are for a host's sessions beside one or two NFS servers, or SMB.
-constexpr std::array<size_t, 1 << kDepthBits.size()> kDepths{
-    256,  512,   1024,  1280,  1536,  2048,   2560,   4096,
-    8192, 10240, 16384, 32768, 65536, 131072, 262144, 1048576};
-
-// In a full filter they are inverted, so that one with every bit set gives no depth.
-uint64_t inversion(uint64_t word) { return (word & kOnlyInAFullFilter) != 0 ? ~uint64_t{0} : 0; }
-
-size_t step_in(uint64_t word) {
-  word ^= inversion(word);
-  size_t step = 0;
-  for (size_t i = 0; i < kDepthBits.size(); ++i) step |= (word >> kDepthBits[i] & 1) << i;
-  return step;
-}
-
-void set_step(uint64_t& word, size_t step) {
-  step ^= inversion(word);
-  for (size_t i = 0; i < kDepthBits.size(); ++i) {
-    word &= ~(uint64_t{1} << kDepthBits[i]);
-    word |= (step >> i & 1) << kDepthBits[i];
-  }
-}
 
 // No lease has an empty name. A full filter that is inherited lacks only the offers.
 Filter::Positions claimants_mark(uint64_t word) {
@@ -70,22 +46,8 @@ Filter Filter::full() {
   return filter;
 }
 
-// The bits of two depths together would say far more than either.
 void Filter::operator|=(const Filter& other) {
-  const size_t step = std::max(step_in(words[0]), step_in(other.words[0]));
   for (size_t i = 0; i < kWords; ++i) words[i] |= other.words[i];
-  set_step(words[0], step);
-}
-
-size_t Filter::depth() const {
-  const size_t step = step_in(words[0]);
-  return step == 0 ? 0 : kDepths[step];
-}
-
-void Filter::raise_depth(size_t writes) {
-  if (writes <= std::max(depth(), kDepths[0]) || empty()) return;
-  set_step(words[0],
-           std::lower_bound(kDepths.begin(), kDepths.end() - 1, writes) - kDepths.begin());
 }
 
 bool Filter::stems_from_a_claimant() const { return matches(claimants_mark(words[0])); }

@@ -26,7 +26,7 @@ enum class EntryState : uint8_t {
 
   // It won, and withdrew because an earlier holder's writes are slow to end. It keeps nobody out.
   kAwaitingDrain = 13,
-  // 14 and 15 are taken: see Filter::depth.
+  // 15 is taken: only a full filter has its bit.
 };
 
 // A host that holds a lease alone, or offers it, shows it in one of these.
@@ -69,10 +69,6 @@ struct Filter {
   // Whether any entry may be in that state.
   bool may_have(EntryState state) const { return (words[0] >> static_cast<size_t>(state)) & 1; }
   void rule_out(EntryState state) { words[0] &= ~(uint64_t{1} << static_cast<size_t>(state)); }
-  // At least as many writes as the holders of its entries can have in flight to one array, or 0 if
-  // that is not known to be over 256. It is kept here so that it is inherited with them.
-  size_t depth() const;
-  void raise_depth(size_t writes);
   // Whether it may be inherited from a blind claimant, for whom the board's drains may be a
   // stray's.
   bool stems_from_a_claimant() const;

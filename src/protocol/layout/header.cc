@@ -52,9 +52,8 @@ Label decode_header(const Bytes& sectors, size_t copy) {
   cluster.timers.drain = Duration(fields.get<uint32_t>());
   cluster.dated = WallTime(Duration(fields.get<int64_t>()));
   cluster.allows_no_wwid = fields.get<uint8_t>() != 0;
-  cluster.queue_bound = fields.get<uint32_t>();
+  cluster.queue_bound = std::clamp(fields.get<uint32_t>(), kLeastQueueBound, kMostQueueBound);
   label.wwid = fields.get_text();
-  label.depth = fields.get<uint32_t>();
   return is_sound(label) ? label : Label{Label::Kind::kOtherData};
 }
 
@@ -94,7 +93,7 @@ Extent encode_headers(const Label& label) {
     out.put<uint32_t>(cluster.timers.drain.count());
     out.put(cluster.dated.time_since_epoch().count());
     out.put<uint8_t>(cluster.allows_no_wwid).put(cluster.queue_bound);
-    out.put_text(label.wwid).put(label.depth);
+    out.put_text(label.wwid);
   }
   return out.finish();
 }

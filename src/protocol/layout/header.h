@@ -12,6 +12,10 @@ namespace tenure {
 
 inline constexpr uint32_t kFormatVersion = 3;
 
+// The least is what two iSCSI sessions take.
+inline constexpr uint32_t kLeastQueueBound = 256;
+inline constexpr uint32_t kMostQueueBound = 1 << 20;
+
 // What is fixed at format time, and changes only in maintenance, while no host runs.
 struct Cluster {
   // Every checksum depends on it. Maintenance picks a new one, so no older sector is believed.
@@ -26,7 +30,7 @@ struct Cluster {
   // The operator has accepted disks that have no WWID, and so cannot be told from their snapshots.
   bool allows_no_wwid = false;
   // The most writes that any host may have in flight to one array.
-  uint32_t queue_bound = 0;
+  uint32_t queue_bound = kLeastQueueBound;
   // The least kFeatureLevel that a host must have. Marks::level can raise it while hosts run.
   uint8_t level = kFeatureLevel;
 
@@ -62,7 +66,6 @@ struct Label {
   State state = State::kOpen;
   uint64_t keeper = 0;  // Tells apart the runs of maintenance that work on it, or is 0.
   std::string wwid;     // Of the LUN that it was written to, or empty: see Disk::wwid.
-  uint32_t depth = 0;   // If it is sealed, the greatest Filter::depth of its revision.
 
   bool operator==(const Label&) const = default;
 };

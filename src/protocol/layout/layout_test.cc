@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include <random>
-#include <set>
 
 #include "protocol/layout/entry.h"
 #include "protocol/layout/header.h"
@@ -236,47 +235,6 @@ TEST(Filter, KeepsAClaimantsMarkWhetherOrNotItIsFull) {
     filter.note_claimant();
     EXPECT_TRUE(filter.stems_from_a_claimant());
   }
-}
-
-TEST(Filter, KeepsADepthInBitsThatNoEntryUses) {
-  const std::set<size_t> steps{512,   1024,  1280,  1536,  2048,   2560,   4096,   8192,
-                               10240, 16384, 32768, 65536, 131072, 262144, 1048576};
-  Filter entry;
-  entry.add(Filter::positions(LeaseKey::of("vm"), EntryState::kHeld));
-  for (size_t writes = 257; writes < 1'000'000; writes += writes / 3) {
-    Filter filter = entry;
-    filter.raise_depth(writes);
-    filter.raise_depth(300);
-    EXPECT_EQ(filter.depth(), *steps.lower_bound(writes));
-    for (const int state : {1, 2, 3, 4, 6, 7, 8, 9, 10, 12, 13})
-      EXPECT_EQ(filter.may_have(EntryState(state)), entry.may_have(EntryState(state)));
-  }
-  entry.raise_depth(256);
-  EXPECT_EQ(entry.depth(), 0);
-  EXPECT_EQ(Filter::full().depth(), 0);
-}
-
-TEST(Filter, TwoTogetherHaveTheGreaterDepth) {
-  const auto with_depth = [](size_t writes) {
-    Filter filter;
-    filter.add(Filter::positions(LeaseKey::of("vm"), EntryState::kHeld));
-    filter.raise_depth(writes);
-    return filter;
-  };
-  for (size_t one = 256; one <= 20'000; one += 256) {
-    for (size_t other = 256; other <= 20'000; other += 256) {
-      Filter both = with_depth(one);
-      both |= with_depth(other);
-      ASSERT_EQ(both.depth(), with_depth(std::max(one, other)).depth());
-    }
-  }
-  Filter full = with_depth(512);
-  full |= Filter::full();
-  EXPECT_EQ(full.depth(), 512);
-  full.raise_depth(1'000'000);
-  EXPECT_EQ(full.depth(), 1'048'576);
-  full.words[0] |= 1 << 0 | 1 << 5 | 1 << 11 | 1 << 14;
-  EXPECT_EQ(full.words, Filter::full().words) << "only the depth's bits may be clear";
 }
 
 }  // namespace

@@ -35,7 +35,6 @@ bool Marks::is_behind(uint8_t heard) const {
 void Marks::merge(const Marks& other) {
   takeover_until = std::max(takeover_until, other.takeover_until);
   summons = std::max(summons, other.summons);
-  depth = std::max(depth, other.depth);
   level = std::max(level, other.level);
   for (size_t i = 0; i < spare.size(); ++i) spare[i] = std::max(spare[i], other.spare[i]);
   for (size_t place = 0; place < kMaxDisks; ++place) {
@@ -55,7 +54,7 @@ void encode_marks(const Marks& marks, ExtentBuilder& out) {
   for (const uint32_t count : marks.compared) out.put(count);
   for (size_t place = 0; place < kMaxDisks; ++place)
     out.put(marks.copies[place]).put(marks.admitted[place]);
-  out.put(marks.takeover_until).put(marks.summons).put(marks.depth);
+  out.put(marks.takeover_until).put(marks.summons);
   out.put(marks.level);
   for (const uint64_t word : marks.spare) out.put(word);
 }
@@ -74,7 +73,6 @@ Marks decode_marks(SectorView sector) {
   }
   marks.takeover_until = fields.get<Generation>();
   marks.summons = fields.get<Generation>();
-  marks.depth = fields.get<uint32_t>();
   marks.level = fields.get<uint8_t>();
   for (uint64_t& word : marks.spare) word = fields.get<uint64_t>();
   return marks;

@@ -44,8 +44,6 @@ struct Marks {
   Generation takeover_until = 0;
   // Names the last repair that asked the hosts which disks they cannot use: see Pulse::Word.
   Generation summons = 0;
-  // The greatest Filter::depth of this revision, for records that the disks have lost.
-  uint32_t depth = 0;
   // The least kFeatureLevel that a host must have to join.
   uint8_t level = 0;
   // For later feature levels. Hosts that do not know their meaning still merge and keep them.

@@ -174,6 +174,8 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
     co_return withdraw(id)(unavailable(shut_.value_or("this host's ID has expired")));
   if (!ballots_->may_grant(bid))
     co_return withdraw(id)(unavailable("tenured has a bug, which its log describes"));
+  if (const Result<> within = check_queues_for(asked); !within)
+    co_return withdraw(id)(refused(within.error()));
   handovers_->grant(bid);
   asked.shared ? grant_share(lease, id, bid) : hold(lease, id, bid);
 }

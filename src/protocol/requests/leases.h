@@ -137,6 +137,7 @@ class Leases {
   Task<> stand_by(const std::string& name, Lease& lease);
   Task<> pursue(const std::string& name, Lease& lease, RequestId id);
   Task<> contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outcome>& end);
+  Result<> check_queues_for(const AcquireRequest& request) const;
   Generation offered(const std::string& name) const {
     return handovers_ ? handovers_->offer(name).generation : 0;
   }

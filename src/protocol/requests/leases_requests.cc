@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/io/disk_status.h"
+#include "protocol/io/queue_bound.h"
 #include "protocol/requests/leases.h"
 #include "protocol/requests/refusal.h"
 
@@ -50,6 +51,15 @@ Result<> Leases::admit(const AcquireRequest& request) const {
   return {};
 }
 
+// A guest that is only paused here has its lease already, and must be able to run again.
+Result<> Leases::check_queues_for(const AcquireRequest& request) const {
+  const bool takes_back = request.presents != 0 && member_ != nullptr &&
+                          (request.presents == offered(request.lease) ||
+                           request.presents == shares_->generation(request.lease));
+  if (takes_back || request.image_disks == DiskSet()) return {};
+  return check_queue_bound(disks_);
+}
+
 // What stood in the way of a request that presents nothing may be out of date.
 void Leases::Lease::add_presenter(RequestId id) {
   if (presenters.empty() && !is_held() && state != LeaseState::kDraining) refusal.reset();
@@ -82,6 +92,8 @@ Task<> Leases::attend(RequestId id, Result<> admitted) {
 std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   const Request& request = requests_.at(id);
   if (shut_) return unavailable(*shut_);
+  if (const Result<> within = check_queues_for(request.asked); !within)
+    return refused(within.error());
   const Lease& lease = leases_.at(request.asked.lease);
   const Generation presents = request.asked.presents;
   if (presents != 0 && lease.is_held() && lease.holder.generation > presents)

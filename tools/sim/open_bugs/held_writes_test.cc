@@ -18,7 +18,7 @@ TEST(HeldWrites, ATakeoverWaitsForAWriteThatTheArrayHoldsBack) {
   cluster.wait(2min);
 }
 
-// W20.
+// W20. The holder's connections take more than anybody can see, or has declared.
 TEST(HeldWrites, ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse) {
   Backlogs cluster;
   cluster.hold_images_for(1024);

@@ -7,7 +7,7 @@ namespace {
 
 // W23. The host has two iSCSI sessions, and one of NFS 4.1 to each of two servers.
 TEST(LongChecks, AFailoverTakesAboutAMinuteThoughAHostHasTwoNfsSessions) {
-  Backlogs cluster;
+  Backlogs cluster(2304);
   cluster.set_depth(kHolder, 2 * 113 + 2 * 1024);
   const std::string image = image_on(kB);
   ASSERT_THAT(cluster.acquire(kHolder, image), granted());

@@ -3,7 +3,6 @@
 #include "sim/stories/backlogs.h"
 
 #include "protocol/layout/notices.h"
-#include "protocol/layout/record.h"
 #include "sim/world/maintainer.h"
 
 namespace tenure::sim {
@@ -11,7 +10,7 @@ namespace {
 
 // The host has two iSCSI sessions, and one of NFS 4.1.
 TEST(Drains, AFailoverTakesAboutAMinuteThoughAHostHasAnNfsSession) {
-  Backlogs cluster;
+  Backlogs cluster(1280);
   cluster.set_depth(kHolder, 2 * 113 + 1024);
   const std::string image = image_on(kB);
   ASSERT_THAT(cluster.acquire(kHolder, image), granted());
@@ -31,17 +30,8 @@ TEST(Drains, ACheckOutlastsAHostsBacklogOnAnArrayThatServesHostsByTurns) {
   cluster.take_over();
 }
 
-// The holder says nothing of its queues, as one of 0.2.0 does.
-TEST(Drains, ACheckOutlastsAsManyWritesAsItsOwnHostCouldLeave) {
-  Backlogs cluster;
-  cluster.set_depth(kRival, 1024);
-  cluster.hold_images_for(1024);
-  cluster.die_with_a_backlog();
-  cluster.take_over();
-}
-
 TEST(Drains, ACheckOutlastsTheBacklogOfAHostWithLongerQueues) {
-  Backlogs cluster;
+  Backlogs cluster(1024);
   cluster.set_depth(kHolder, 1024);
   cluster.set_depth(kRival, 256);
   cluster.hold_images_for(1024);
@@ -49,47 +39,43 @@ TEST(Drains, ACheckOutlastsTheBacklogOfAHostWithLongerQueues) {
   cluster.take_over();
 }
 
-TEST(Drains, SoItDoesIfTheyGrewAfterTheLastGrant) {
-  Backlogs cluster;
+TEST(Drains, SoItDoesIfTheyGrewAfterTheLastRenewal) {
+  Backlogs cluster(1024);
   cluster.hold_images_for(1024);
-  cluster.wait(1s);
+  cluster.wait_for_renewal(kHolder);
   cluster.set_depth(kHolder, 1024);
-  cluster.wait(11s);
   cluster.die_with_a_backlog();
   cluster.take_over();
 }
 
-// The new daemon finds no depth, as if it could not open that disk.
-TEST(Drains, SoItDoesIfTheHoldersDaemonHasRestarted) {
-  Backlogs cluster;
-  cluster.set_depth(kHolder, 1024);
+TEST(Drains, SoItDoesIfTheRivalsDaemonHasRestarted) {
+  Backlogs cluster(1024);
   cluster.hold_images_for(1024);
-  cluster.kill_daemon(kHolder, 100ms);
+  cluster.kill_daemon(kRival, 100ms);
   cluster.wait(15s);
   cluster.die_with_a_backlog();
   cluster.take_over();
 }
 
 TEST(Drains, SoDoesTheCheckOfAMaintenance) {
-  Backlogs cluster;
-  cluster.set_depth(kHolder, 1024);
+  Backlogs cluster(1024);
   cluster.hold_images_for(1024);
   cluster.kill_host(kHolder);
   cluster.kill_host(kRival);
   const auto maintain = [&] {
     const Instant began = cluster.now();
-    EXPECT_TRUE(Maintainer(cluster.world, kRival, {}).await());
+    EXPECT_TRUE(Maintainer(cluster.world, kRival, {.queue_bound = 256}).await());
     return cluster.now() - began;
   };
   constexpr int kRate = 50;
   cluster.slow({kB}, {.iops = kRate}, kForGood);
-  const auto with_the_record = maintain();
-  EXPECT_GT(to_seconds(with_the_record - maintain()), 2 * (1024 - 300) / kRate) << "two checks";
+  const auto with_the_old_bound = maintain();
+  EXPECT_GT(to_seconds(with_the_old_bound - maintain()), 2 * (1024 - 300) / kRate) << "two checks";
 }
 
 // W30. No host can drain disk C, so the ID's holder keeps a filter that covers every lease.
 TEST(Drains, SoItDoesIfTheHolderHasInheritedAFullFilter) {
-  Backlogs cluster(2, 5);
+  Backlogs cluster(1024, 5);
   cluster.kill_host(kHolder);
   cluster.kill_host(kRival);
   ASSERT_TRUE(Maintainer(cluster.world, kRival, {.without = DiskSet().set(kC)}).await());
@@ -102,52 +88,27 @@ TEST(Drains, SoItDoesIfTheHolderHasInheritedAFullFilter) {
   cluster.take_over();
 }
 
-// W30. The holder's record is gone, and its writes may be queued in the array that was left out.
-TEST(Drains, AMaintenancePassesOnTheDepthWithTheDutyToDrain) {
-  for (const bool interrupted : {false, true}) {
-    Backlogs cluster;
-    cluster.set_depth(kHolder, 1024);
-    cluster.hold_images_for(4);
-    cluster.kill_host(kHolder);
-    cluster.kill_host(kRival);
-    const MaintenanceOptions options{.without = DiskSet().set(kB)};
-    if (interrupted) {
-      const Maintainer run(cluster.world, kRival, options);
-      ASSERT_TRUE(cluster.world.run_until(
-          [&] {
-            const Buffer headers = cluster.contents(kC).read(Layout::kHeaders.first, 2);
-            return decode_headers(*headers).state == Label::State::kSealed;
-          },
-          5min));
-    }
-    for (int run = 0; run < 2; ++run) {
-      ASSERT_TRUE(Maintainer(cluster.world, kRival, options).await());
-      const Buffer duty = cluster.contents(kA).read(cluster.layout().record(1), 1);
-      EXPECT_EQ(decode_record(sector_at(*duty, 0)).filter.depth(), 1024) << interrupted << run;
-    }
-  }
-}
-
-// W31. Only the board still has the holder's depth.
-TEST(Drains, AMaintenancePassesOnTheDepthOfALostRecord) {
-  Backlogs cluster;
-  cluster.set_depth(kHolder, 1024);
+// W30, W31. The holder's writes may be queued in the array that was left out.
+TEST(Drains, AMaintenanceKeepsTheBoundWithTheDutyToDrain) {
+  Backlogs cluster(1024);
   cluster.hold_images_for(4);
-  cluster.wait(15s);
-  const SectorNo record = cluster.layout().record(*cluster.id_of(kHolder));
   cluster.kill_host(kHolder);
   cluster.kill_host(kRival);
-  cluster.wait(1s);
-  for (const DiskNumber disk : {kA, kC}) cluster.corrupt(disk, record);
-
-  ASSERT_TRUE(Maintainer(cluster.world, kRival, {.without = DiskSet().set(kB)}).await());
-  const Buffer duty = cluster.contents(kA).read(cluster.layout().record(1), 1);
-  EXPECT_EQ(decode_record(sector_at(*duty, 0)).filter.depth(), 1024);
+  const auto maintain = [&](MaintenanceOptions options) {
+    Maintainer run(cluster.world, kRival, std::move(options));
+    run.await();
+    return run.result().value();
+  };
+  const DiskSet without = DiskSet().set(kB);
+  EXPECT_FALSE(maintain({.queue_bound = 256, .without = without}));
+  EXPECT_EQ(maintain({.without = without}).value().cluster.queue_bound, 1024);
+  EXPECT_FALSE(maintain({.queue_bound = 256}));
+  EXPECT_EQ(maintain({}).value().cluster.queue_bound, 1024);
 }
 
 // W31. The record was on A, which forgets it, and on C, which the rival cannot reach.
 TEST(Drains, ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost) {
-  Backlogs cluster;
+  Backlogs cluster(1024);
   cluster.wait(2min);
   const Storage old_a = cluster.contents(kA);
   const Range record{cluster.layout().record(*cluster.id_of(kHolder))};
@@ -167,10 +128,10 @@ TEST(Drains, ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost) {
   cluster.take_over();
 }
 
-// T127. Each posts its depth as it resumes, and none is left that knows the marks.
+// T127. No daemon is left that knows the marks.
 TEST(Drains, DaemonsWithLongQueuesResumeWithoutWipingTheMarks) {
   for (const bool reads_fail : {false, true}) {
-    Backlogs cluster;
+    Backlogs cluster(1024);
     const Storage old_c = cluster.contents(kC);
     for (const HostNumber host : {kHolder, kRival}) {
       cluster.set_depth(host, 1024);

@@ -35,7 +35,7 @@ class Connection final : public Disk {
   }
   Duration reconnection_lag() const override { return lag_; }
   Time last_path_break() override { return path_break_; }
-  size_t queue_depth() const override { return depth_; }
+  Result<size_t> queue_depth() const override { return depth_; }
   std::string address() const override { return fmt::format("disk-{}", array_.number()); }
   std::string connection_error() const override { return connected_ ? "" : "connection refused"; }
 

@@ -26,7 +26,7 @@ World::World(const Setup& setup)
 }
 
 FormatOptions World::format_options() const {
-  return {.timers = setup_.timers, .hosts = setup_.hosts};
+  return {.timers = setup_.timers, .hosts = setup_.hosts, .queue_bound = setup_.queue_bound};
 }
 
 Runtime& World::start_tool(HostNumber host) {

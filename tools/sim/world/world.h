@@ -22,6 +22,7 @@ struct Setup {
   disk::QueuePolicy queue = disk::QueuePolicy::kFifo;
   Hostility hostility;
   Tracing tracing;
+  uint32_t queue_bound = kLeastQueueBound;
 
   // The most disks that the cluster can do without.
   uint32_t minority() const { return disks / 2; }
