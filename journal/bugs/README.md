@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-403 fixed, 38 open, 9 no fix possible.
+404 fixed, 37 open, 11 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -124,6 +124,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H57](H57.md) | 2 | fixed | A stray's drains count for a blind claimant once its ID is used again | `ClaimantsOnFiveDisks.AreDrainedOnceAnAuditHasClearedTheirFlag`, `ClaimantsOnFiveDisks.AreDrainedIfTheStrayRanLonger` in `tools/sim/stories/succeeded_claimants_test.cc` |
 | [H58](H58.md) | 2 | fixed | A lone judge passes over a peer that has seen the host renew | `TroubledWitness.IsBelievedThroughAShortLossOfTheDisk`, `TroubledWitness.IsBelievedThroughARestartOfTheDisk`, `TroubledWitness.IsBelievedIfItLacksTheLyingDisk` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H59](H59.md) | 2 | open | A judge that hears two of a host's disks asks no witness | `OutvotedWitness.IsBelievedIfTheHolderLosesTwoDisksAtOnce` in `tools/sim/open_bugs/mute_witnesses_test.cc` |
+| [K6](K6.md) | 2 | fixed | The only disk is restored while a holder runs, and a rival reconnects first | `RestoredTogether.AHolderKeepsALeaseThatTheCopiesLack`, `RestoredTogether.SoDoesAReader`, `RestoredTogether.AnOfferThatWasTakenBackIsNotTakenAgain`, `RestoredTogether.ADeadHoldersLeaseMovesOnceItsWritesHaveEnded`, `OnlyDiskRestored.ARivalThatHasJustStartedWaitsToo`, `OnlyDiskRestored.AnIdThatTheCopiesShowAsFreeIsNotTakenTwice` in `tools/sim/stories/restored_together_test.cc` |
 | [K7](K7.md) | 2 | fixed | A lock LUN in use looks blank | `test_a_lock_disk_looks_taken` in `tests/test_new_disks.py` |
 | [K8](K8.md) | 2 | fixed | Generations fall when a cluster is formatted anew | `test_generations_rise_across_a_new_format`, `test_the_disk_that_is_left_gives_a_floor_that_needs_no_clock` in `tests/test_new_disks.py` |
 | [K9](K9.md) | 2 | fixed | A watchdog that never resets is accepted | `DeviceFactsTest.ADeviceThatNeverResetsIsRefused` in `src/watchdog/devices/device_test.cc`; `Doctor.RefusesWhatTheFeederWould` in `src/cli/doctor/doctor_test.cc` |
@@ -138,6 +139,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L34](L34.md) | 2 | fixed | A reload takes a copy of a disk at a new address for that disk | `test_a_reload_takes_a_renamed_disk_and_refuses_a_copy` in `tests/test_restart_hazards.py` |
 | [L37](L37.md) | 2 | fixed | A reload takes a copy that has the last renewal, or does not answer yet, for its disk | `test_a_copy_that_has_the_last_renewal_is_refused`, `test_so_is_one_that_has_just_been_made_of_a_disk_that_works`, `test_so_is_an_address_that_does_not_answer_yet`, `test_a_host_is_led_back_from_a_blank_disk_and_leaves_it_blank` in `tests/test_reload_moves.py` |
 | [N4](N4.md) | 2 | fixed | `tenure run` is given a command that only asks a service | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
+| [S1](S1.md) | 2 | no fix possible | A host starts on disks that were all restored under a running holder | `RestoredTogether.AHolderThatNoCopyShowsKeepsItsLease` in `tools/sim/open_bugs/restored_together_test.cc` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_libvirts_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_guards.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
 | [T20](T20.md) | 2 | fixed | A daemon that restarts waives a gone array's drain before it has connected | `GoneGuard.IsNotWaivedWhileAHostConnectsToAnArrayThatAnswers` in `tools/sim/stories/gone_guard_test.cc`; `test_status_from_the_disks_waives_no_drain_if_a_new_lun_answers` in `tests/test_maintenance.py` |
@@ -208,13 +210,13 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W10](W10.md) | 2 | fixed | On NFS, a renamed disk is not noticed at the next request | `rename_on_nfs` in `tools/san/hidden_outages.py` |
 | [W15](W15.md) | 2 | fixed | A host writes for ever to another LUN that has been given its disk's number | `MovedLuns.NoRenewalLandsOnTheOtherLun` in `tools/sim/stories/moved_luns_test.cc` |
 | [W16](W16.md) | 2 | no fix possible | A write lands on another LUN that has just been given its disk's number | `MovedLuns.AWriteThatIsOnItsWayMissesTheOtherLun`, `MovedLuns.ARenewalMissesALunThatTookTheNumberDuringAStall` in `tools/sim/open_bugs/moved_luns_test.cc`; `MovedLuns.AClaimThatIsBegunASecondLaterMissesTheOtherLun`, `MovedLuns.SoDoesAReleaseAfter50Milliseconds`, `MovedLuns.SoDoesADrainCheck`, `MovedLuns.AHostThatHearsNoAnswerStillRenewsAndReleases` in `tools/sim/stories/moved_luns_test.cc` |
-| [W17](W17.md) | 2 | fixed | The drain check passes under the backlog of a host with long queues | `Drains.ACheckOutlastsTheBacklogOfAHostWithLongerQueues`, `Drains.ACheckOutlastsAsManyWritesAsItsOwnHostCouldLeave`, `Drains.SoItDoesIfTheyGrewAfterTheLastGrant`, `Drains.SoItDoesIfTheHoldersDaemonHasRestarted`, `Drains.SoDoesTheCheckOfAMaintenance` in `tools/sim/stories/backlogs_test.cc` |
-| [W20](W20.md) | 2 | open | A drain check does not count the queues of connections that only images use | `HeldWrites.ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse` in `tools/sim/open_bugs/held_writes_test.cc`; `HostQueuesTest.ASessionCountsForEveryArrayUnlessItsPortalIsAnothers`, `HostQueuesTest.ADiskTellsOfSessionsThatOnlyImagesUse` in `src/platform/disks/host_queues_test.cc`; `queues_of_images` in `tools/san/queues.py` |
+| [W17](W17.md) | 2 | fixed | The drain check passes under the backlog of a host with long queues | `Drains.ACheckOutlastsTheBacklogOfAHostWithLongerQueues`, `Drains.SoItDoesIfTheyGrewAfterTheLastRenewal`, `Drains.SoItDoesIfTheRivalsDaemonHasRestarted`, `Drains.SoDoesTheCheckOfAMaintenance` in `tools/sim/stories/backlogs_test.cc` |
+| [W20](W20.md) | 2 | no fix possible | A host has more writes in flight than the cluster's queue bound, unseen or under a held lease | `HeldWrites.ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse` in `tools/sim/open_bugs/held_writes_test.cc`; `QueueBound.AHostThatExceedsItDoesNotJoin`, `QueueBound.AHostThatComesToExceedItKeepsItsLeasesAndGetsNoMore` in `tools/sim/stories/queue_bound_test.cc`; `HostQueuesTest.AWritableMountWithDataServersNeedsTheOperatorsWord` in `src/platform/disks/host_queues_test.cc`; `test_a_writable_network_disk_needs_the_operators_word_on_its_queue` in `tests/test_libvirt_guards.py`; `queues_of_images` in `tools/san/queues.py` |
 | [W24](W24.md) | 2 | fixed | Lowering the NFS slots after mounting shortens the drain check, and not the queue | `HostQueuesTest.ATransportKeepsTheSlotsThatItWasMadeWith` in `src/platform/disks/host_queues_test.cc`; `nfs_with_default_slots` in `tools/san/queues.py` |
 | [W25](W25.md) | 2 | fixed | An NFS 4.1 session is counted by a setting that Linux ignores for it | `HostQueuesTest.AnNfsServerCountsOnceForAllItsMounts` in `src/platform/disks/host_queues_test.cc`; `queues_of_images` in `tools/san/queues.py` |
 | [W27](W27.md) | 2 | fixed | A drain check counts no queue of NBD, SMB or a container's NFS mount | `HostQueuesTest.AnNbdDeviceCountsWhileItIsConnectedAndWritable`, `HostQueuesTest.SmbCountsAsItsCreditsOnceAMountIsWritable`, `HostQueuesTest.AMountCountsInAnyNamespaceAndOnlyOnce`, `HostQueuesTest.AMountCountsThoughAnotherCoversIt`, `HostQueuesTest.ADiskOnNbdTellsOfThemToo` in `src/platform/disks/host_queues_test.cc`; `queues_beside_disks_on_nbd` in `tools/san/queues.py` |
-| [W30](W30.md) | 2 | fixed | A record whose filter is full does not say how long its host's queues are | `Drains.SoItDoesIfTheHolderHasInheritedAFullFilter`, `Drains.AMaintenancePassesOnTheDepthWithTheDutyToDrain` in `tools/sim/stories/backlogs_test.cc` |
-| [W31](W31.md) | 2 | fixed | A record that the disks have lost takes the length of its host's queues with it | `Drains.ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost`, `Drains.AMaintenancePassesOnTheDepthOfALostRecord` in `tools/sim/stories/backlogs_test.cc` |
+| [W30](W30.md) | 2 | fixed | A record whose filter is full does not say how long its host's queues are | `Drains.SoItDoesIfTheHolderHasInheritedAFullFilter`, `Drains.AMaintenanceKeepsTheBoundWithTheDutyToDrain` in `tools/sim/stories/backlogs_test.cc` |
+| [W31](W31.md) | 2 | fixed | A record that the disks have lost takes the length of its host's queues with it | `Drains.ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost`, `Drains.AMaintenanceKeepsTheBoundWithTheDutyToDrain` in `tools/sim/stories/backlogs_test.cc` |
 | [C1](C1.md) | 3 | open | While a disk is down, one bad record of an ID that has no verdict holds up every acquire | `BadRecords.OfAnIdThatNobodyWonHoldUpNoAcquire`, `BadRecords.OfAHostThatHasJustDiedHoldUpNoAcquire` in `tools/sim/open_bugs/bad_records_test.cc` |
 | [D11](D11.md) | 3 | fixed | Any local user can stall the daemon with Unix sockets, or forge a holder's | `test_a_strangers_socket_name_does_not_pass_for_a_holders_old_socket` in `tests/test_strangers.py` |
 | [D12](D12.md) | 3 | fixed | Requests that wait for the disks have no limit | `test_requests_that_wait_for_the_disks_count_against_their_user` in `tests/test_floods.py` |
@@ -443,7 +445,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W18](W18.md) | 4 | fixed | A host whose claim of an ID fails while a write is stuck is reset | `StuckClaims.AHostThatHasNotJoinedIsNotReset`, `StuckClaims.AClaimThatFailsHasSentNothingToADiskThatWasSilent` in `tools/sim/stories/stuck_claims_test.cc` |
 | [W19](W19.md) | 4 | fixed | A daemon that restarts while one link is silent can get its host reset | `FaultyDeviceTest.ADaemonOpensADiskAgainWhileItsFirstReadHangs` in `src/platform/disks/direct_disk_test.cc`; `crash_while_a_path_hangs` in `tools/san/crashes.py` |
 | [W22](W22.md) | 4 | open | On idle arrays that are slow and uneven, a takeover stops starts and reports, even if nobody has died | `JitteryArrays.ServeStartsAndStatusDuringATakeover`, `JitteryArrays.HoldNothingUpForAHostThatHasComeBack` in `tools/sim/open_bugs/idle_arrays_test.cc` |
-| [W23](W23.md) | 4 | open | One host's NFS mount lengthens every host's drain checks | `LongChecks.AFailoverTakesAboutAMinuteThoughAHostHasTwoNfsSessions` in `tools/sim/open_bugs/long_checks_test.cc`; `Drains.AFailoverTakesAboutAMinuteThoughAHostHasAnNfsSession` in `tools/sim/stories/backlogs_test.cc`; `direct_write_to_nfs`, `direct_write_to_smb` in `tools/san/outliving_writes.py`; `HostQueuesTest.AWritableMountWithLinuxsDefaultSlotsIsRefused` in `src/platform/disks/host_queues_test.cc`; `nfs_with_default_slots` in `tools/san/queues.py` |
+| [W23](W23.md) | 4 | open | A high queue bound makes failovers late on slow arrays | `LongChecks.AFailoverTakesAboutAMinuteThoughAHostHasTwoNfsSessions` in `tools/sim/open_bugs/long_checks_test.cc`; `Drains.AFailoverTakesAboutAMinuteThoughAHostHasAnNfsSession` in `tools/sim/stories/backlogs_test.cc`; `direct_write_to_nfs`, `direct_write_to_smb` in `tools/san/outliving_writes.py`; `HostQueuesTest.AWritableMountWithLinuxsDefaultSlotsIsRefused` in `src/platform/disks/host_queues_test.cc`; `nfs_with_default_slots` in `tools/san/queues.py` |
 | [W28](W28.md) | 4 | fixed | An idle NFS 3 mount with Linux's default slots is not refused | `HostQueuesTest.AnIdleTransportIsWokenToShowItsSlots` in `src/platform/disks/host_queues_test.cc`; `idle_nfs_with_default_slots` in `tools/san/queues.py` |
 | [C2](C2.md) | 5 | fixed | A test's disk could lose its port to another test | `test_a_black_box_disk_keeps_its_port_while_it_is_down` in `tests/test_rig.py` |
 | [G5](G5.md) | 5 | fixed | Fault tests were weakened, and not restored | `Generators.ChaosAsksForEveryLeaseBeforeItsLastPowerCut` in `tools/judge/generators/generators_test.cc`; `test_starved_arrays_reset_nobody`, `test_starved_arrays_meet_their_targets` in `tests/slow/test_sick_rows.py` |

@@ -94,6 +94,7 @@ std::optional<Stamp> Divergence::claim(HostId id, size_t place) const {
 }
 
 void Divergence::look_at(const Reading& reading, HostId id) {
+  if (!scheduler_.defends("snapshots-are-noticed")) return;
   const SectorNo sector = disks_.layout().pulse(id, 0);
   for (size_t place = 0; place < disks_.size(); ++place) {
     if (!reading.intact(sector)[place]) continue;

@@ -156,7 +156,8 @@ bool could_hear_more(const Disks& disks, const Roster& roster, DiskSet answered,
 }
 
 bool is_overruled_by_a_peer(const Disks& disks, const Roster& roster, DiskSet answered, HostId id) {
-  return !objectors(disks, roster, answered, id).empty();
+  return !objectors(disks, roster, answered, id).empty() &&
+         disks.scheduler().defends("witnesses-overrule-a-judge");
 }
 
 Task<> hear_other_witnesses(Disks& disks, Roster& roster, DiskSet answered,

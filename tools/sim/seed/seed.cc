@@ -3,12 +3,15 @@
 #include <algorithm>
 
 #include "sim/seed/drills.h"
+#include "sim/seed/hazards.h"
 #include "sim/seed/nemesis.h"
 #include "sim/seed/overhaul.h"
 #include "sim/seed/recovery.h"
 
 namespace tenure::sim {
 namespace {
+
+constexpr double kChanceOfAHazard = 0.1;
 
 void play(World& world, Story& story, const Plan& plan) {
   ContentFaults contents(world, story);
@@ -41,25 +44,47 @@ void play(World& world, Story& story, const Plan& plan) {
   Overhaul(world, story, plan).run();
 }
 
+void add_up(World& world, Story& story, SeedResult& result) {
+  const Context& context = world.context();
+  result.failures = story.failures();
+  result.reached.insert(context.reached.begin(), context.reached.end());
+  result.simulated += world.now();
+  result.grants += std::ranges::count(context.history.results, judge::Outcome::kGranted,
+                                      &judge::ResultRecord::outcome);
+  result.joins += context.history.joins.size();
+  result.resets += story.resets();
+  result.image_writes += context.history.writes.size();
+}
+
+void run_plan(uint64_t seed, const Plan& plan, SeedResult& result) {
+  World world(plan.setup);
+  Story story(world);
+  world.context().trace("seed {}: {}", seed, describe(plan));
+  play(world, story, plan);
+  add_up(world, story, result);
+}
+
+// In a second cluster, with the plan's timers and hostility.
+void run_a_hazard(Random& random, Setup setup, SeedResult& result) {
+  const Hazards::Kind kind = Hazards::draw(random, setup);
+  World world(setup);
+  Story story(world);
+  world.context().trace("a hazard follows, with {} hosts and {} disks", setup.hosts, setup.disks);
+  Hazards(world, story).run(kind);
+  add_up(world, story, result);
+}
+
 }  // namespace
 
 SeedResult run_seed(uint64_t seed, const SeedOptions& options) {
   Plan plan = make_plan(seed, options.tracing);
   if (options.luns) put_on_luns(plan.setup);
   plan.setup.hostility.wrong_wall_clocks = seed % 4 != 0;
-  World world(plan.setup);
-  Story story(world);
-  Context& context = world.context();
-  context.trace("seed {}: {}", seed, describe(plan));
-  play(world, story, plan);
-
-  SeedResult result{.failures = story.failures(), .reached = context.reached};
-  result.simulated = world.now();
-  result.grants = std::ranges::count(context.history.results, judge::Outcome::kGranted,
-                                     &judge::ResultRecord::outcome);
-  result.joins = context.history.joins.size();
-  result.resets = story.resets();
-  result.image_writes = context.history.writes.size();
+  SeedResult result;
+  run_plan(seed, plan, result);
+  Random random(~seed);
+  if (result.failures.empty() && random.chance(kChanceOfAHazard))
+    run_a_hazard(random, plan.setup, result);
   return result;
 }
 
