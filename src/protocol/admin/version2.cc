@@ -121,9 +121,8 @@ Extent relabel(const Bytes& sectors, const Label& label) {
     out.begin_sector().put_bytes(old.subspan(kFrameBytes, header::kRevision - kFrameBytes));
     out.put(label.cluster.revision).put(label.cluster.floor);
     out.put(label.copy).put(label.state).put(label.keeper);
-    out.put(field<uint32_t>(old, header::kDrain))
-        .put_text(label.wwid)
-        .put(label.cluster.queue_bound);
+    out.put(field<uint32_t>(old, header::kDrain)).put_text(label.wwid);
+    out.put<uint32_t>(label.state == Label::State::kSealed ? label.cluster.queue_bound : 0);
   }
   return out.finish();
 }

@@ -2,6 +2,7 @@
 
 #include "sim/stories/backlogs.h"
 
+#include "protocol/core/board.h"
 #include "protocol/layout/notices.h"
 #include "sim/world/maintainer.h"
 
@@ -126,6 +127,28 @@ TEST(Drains, ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost) {
   cluster.world.start(kRival);
   ASSERT_TRUE(cluster.joins(kRival));
   cluster.take_over();
+}
+
+// T127.
+TEST(Marks, AreReadBeforeTheyAreFirstWritten) {
+  Stage cluster;
+  const Cluster formatted = *cluster.world.boot(kHolder)->daemon().node().vitals().cluster;
+  const Storage old_c = cluster.contents(kC);
+  cluster.wait(2min);
+  cluster.swap_disk(kC, old_c);
+  cluster.wait(3s);
+  for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
+
+  Runtime& runtime = cluster.world.start_tool(kHolder);
+  tenure::Disks disks(runtime.scheduler(), runtime.disks());
+  disks.expect(formatted);
+  Board board(disks, [](HostId) {});
+  runtime.process().run([&] { board.post(Marks{.summons = 7}); });
+  cluster.wait(5s);
+  runtime.kill();
+  const Buffer sector = cluster.contents(kA).read(cluster.layout().marks(), 1);
+  EXPECT_EQ(decode_marks(sector_at(*sector, 0)).summons, 7);
+  EXPECT_TRUE(decode_marks(sector_at(*sector, 0)).stale(kC));
 }
 
 // T127. No daemon is left that knows the marks.

@@ -54,16 +54,30 @@ TEST_P(RestoredTogether, ADeadHoldersLeaseMovesOnceItsWritesHaveEnded) {
   EXPECT_LT(cluster.now() - restored, 1min);
 }
 
+// The rival has not seen those pulses either.
+TEST_P(RestoredTogether, AHolderWhoseLastPulsesAreLostIsResetFirst) {
+  ASSERT_THAT(ask(kHolder, {.write_every = 100ms}), granted());
+  const Story::Call& call = cluster.ask(kRival, "vm", 3min);
+  cluster.wait(5s);
+  cluster.hide(kRival, cluster.world.all_disks(), 10s);
+  cluster.wait(50ms);
+  take_copies();
+  cluster.wait(9s);
+  restore(kForGood);
+  EXPECT_THAT(cluster.await(call), granted());
+}
+
 // The rival finds its own pulses lost.
 TEST_P(RestoredTogether, SoDoesThatOfAHolderThatNoCopyShows) {
   cluster.kill_host(kHolder);
   cluster.wait(2min);
   take_copies();
-  cluster.world.start(kHolder);
-  ASSERT_TRUE(cluster.joins(kHolder));
   cluster.wait(5s);
-  for (const DiskNumber disk : cluster.world.all_disks()) cluster.hide(kRival, {disk}, 1s);
-  ASSERT_THAT(ask(kHolder, {.write_every = 100ms}), granted());
+  cluster.world.start(kHolder);
+  if (GetParam() == 1) ASSERT_TRUE(cluster.joins(kHolder));
+  cluster.hide(kRival, cluster.world.all_disks(), 5s);
+  ASSERT_THAT(ask(kHolder, {.wait = 4s, .write_every = 100ms}), granted());
+  cluster.wait(1s);
   restore(kForGood);
   EXPECT_THAT(ask(kRival, {.wait = 5min, .write_every = 100ms}), granted());
 }

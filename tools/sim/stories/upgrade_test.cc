@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "protocol/admin/old_formats.h"
+#include "protocol/layout/reseal.h"
 #include "sim/stories/stage.h"
 #include "sim/world/maintainer.h"
 
@@ -85,6 +86,27 @@ TEST_P(Upgrade, KeepsTheClusterAndItsTimersAndGenerationsStillRise) {
   EXPECT_THAT(done.cluster.floor - cluster.before - (Generation{1} << 45), testing::Lt(10'000'000));
   EXPECT_EQ(cluster.first_blank_sector(kB, done.cluster.layout), std::nullopt);
   cluster.expect_upgraded();
+}
+
+// W20. Format 2 kept the longest queues of its hosts in the marks.
+TEST(UpgradeOfQueues, MakesRoomForTheHostsThatRanEvenIfItIsInterrupted) {
+  constexpr size_t kDepthInTheMarks = 244;
+  constexpr SectorNo kFromMarksToEnd = 1 + 5 * kOldIds;
+  for (const bool interrupted : {false, true}) {
+    OldCluster cluster(2);
+    const SectorNo marks = cluster.format.survey(kOldIds).end() - kFromMarksToEnd;
+    Bytes sector = *cluster.contents(kA).read(marks, 1);
+    sector[kDepthInTheMarks + 1] = 4096 >> 8;
+    cluster.contents(kA).write(
+        marks, *reseal(sector_at(sector, 0), cluster.old_label(kA)->cluster.id, marks));
+    if (interrupted) {
+      const Maintainer first(cluster.world, kWitness, {});
+      ASSERT_TRUE(cluster.world.run_until([&] { return !cluster.old_label(kC); }, 5min, 100us));
+    }
+    Maintainer run(cluster.world, kWitness, {});
+    ASSERT_TRUE(run.await());
+    EXPECT_EQ((*run.result())->cluster.queue_bound, 4096) << interrupted;
+  }
 }
 
 TEST_P(Upgrade, GoesOnWithOneCopyOfTheOldHeader) {
