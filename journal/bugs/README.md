@@ -124,7 +124,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H57](H57.md) | 2 | fixed | A stray's drains count for a blind claimant once its ID is used again | `ClaimantsOnFiveDisks.AreDrainedOnceAnAuditHasClearedTheirFlag`, `ClaimantsOnFiveDisks.AreDrainedIfTheStrayRanLonger` in `tools/sim/stories/succeeded_claimants_test.cc` |
 | [H58](H58.md) | 2 | fixed | A lone judge passes over a peer that has seen the host renew | `TroubledWitness.IsBelievedThroughAShortLossOfTheDisk`, `TroubledWitness.IsBelievedThroughARestartOfTheDisk`, `TroubledWitness.IsBelievedIfItLacksTheLyingDisk` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H59](H59.md) | 2 | open | A judge that hears two of a host's disks asks no witness | `OutvotedWitness.IsBelievedIfTheHolderLosesTwoDisksAtOnce` in `tools/sim/open_bugs/mute_witnesses_test.cc` |
-| [K6](K6.md) | 2 | fixed | The only disk is restored while a holder runs, and a rival reconnects first | `RestoredTogether.AHolderKeepsALeaseThatTheCopiesLack`, `RestoredTogether.SoDoesAReader`, `RestoredTogether.AnOfferThatWasTakenBackIsNotTakenAgain`, `RestoredTogether.ADeadHoldersLeaseMovesOnceItsWritesHaveEnded`, `OnlyDiskRestored.ARivalThatHasJustStartedWaitsToo`, `OnlyDiskRestored.AnIdThatTheCopiesShowAsFreeIsNotTakenTwice` in `tools/sim/stories/restored_together_test.cc` |
+| [K6](K6.md) | 2 | fixed | The only disk is restored while a holder runs, and a rival reconnects first | `RestoredTogether.AHolderKeepsALeaseThatTheCopiesLack`, `RestoredTogether.SoDoesAReader`, `RestoredTogether.AHolderWhoseLastPulsesAreLostIsResetFirst`, `RestoredTogether.AnOfferThatWasTakenBackIsNotTakenAgain`, `RestoredTogether.ADeadHoldersLeaseMovesOnceItsWritesHaveEnded`, `OnlyDiskRestored.ARivalThatHasJustStartedWaitsToo`, `OnlyDiskRestored.AnIdThatTheCopiesShowAsFreeIsNotTakenTwice` in `tools/sim/stories/restored_together_test.cc` |
 | [K7](K7.md) | 2 | fixed | A lock LUN in use looks blank | `test_a_lock_disk_looks_taken` in `tests/test_new_disks.py` |
 | [K8](K8.md) | 2 | fixed | Generations fall when a cluster is formatted anew | `test_generations_rise_across_a_new_format`, `test_the_disk_that_is_left_gives_a_floor_that_needs_no_clock` in `tests/test_new_disks.py` |
 | [K9](K9.md) | 2 | fixed | A watchdog that never resets is accepted | `DeviceFactsTest.ADeviceThatNeverResetsIsRefused` in `src/watchdog/devices/device_test.cc`; `Doctor.RefusesWhatTheFeederWould` in `src/cli/doctor/doctor_test.cc` |
@@ -320,7 +320,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T123](T123.md) | 3 | fixed | Polled reports on slow arrays crowd out acquires and failovers | `Status.ThatIsPolledOnSlowDisksLeavesRoomForAcquires` in `tools/sim/stories/status_test.cc` |
 | [T124](T124.md) | 3 | fixed | A watch with a short wait never hears of a change | `test_a_wait_that_is_shorter_than_a_read_still_hears_of_a_change` in `tests/test_watches.py`; `Codec.TakesAWatchThatLacksItsLastField` in `src/wire/codec_test.cc` |
 | [T126](T126.md) | 3 | fixed | A short outage of the daemon gives a false notice of loss | `ClientTest.AWaitForALossKeepsAskingHoweverMuchTimeIsLeft` in `src/client/client_test.cc` |
-| [T127](T127.md) | 3 | fixed | A daemon with long queues wipes out the marks as it resumes | `Drains.DaemonsWithLongQueuesResumeWithoutWipingTheMarks` in `tools/sim/stories/backlogs_test.cc` |
+| [T127](T127.md) | 3 | fixed | A daemon with long queues wipes out the marks as it resumes | `Marks.AreReadBeforeTheyAreFirstWritten`, `Drains.DaemonsWithLongQueuesResumeWithoutWipingTheMarks` in `tools/sim/stories/backlogs_test.cc` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |

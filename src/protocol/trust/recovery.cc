@@ -480,7 +480,7 @@ Task<bool> Recovery::has_caught_up(size_t place) {
   // Until then, a second loss could take the only copy of a running host's record.
   co_await await_on_majority(disks_, roster_, std::move(on_a_minority), kLongAgo);
   if (!disks_.is_majority(sound()) && scheduler_.defends("healing-outlasts-unseen-holders"))
-    co_await outlast_unseen_holders(place);
+    co_await outlast_unseen_holders();
   if (!disks_[place].admitted() && !co_await all_heard_of_replacement(place)) co_return false;
   // A host that cannot join without this disk posts its notices once it has.
   if (!roster_.board().has_joined() && !disks_.is_majority(sound()))
@@ -492,13 +492,14 @@ Task<bool> Recovery::has_caught_up(size_t place) {
 }
 
 // No disk may show a holder that joined after the copies were taken. By now it has been reset, or
-// its pulse names its record.
-Task<> Recovery::outlast_unseen_holders(size_t place) {
+// its pulse names its record. Its image may be on any array, and a majority is enough to grant.
+Task<> Recovery::outlast_unseen_holders() {
   const Time now = scheduler_.now();
-  disks_[place].drain_since(now);
+  roster_.hidden().note_lost_claims();
   Traces saved;
   co_await await_saved_records(saved);
-  co_await disks_.changed().until([&] { return disks_[place].drained_since(now); });
+  co_await disks_.changed().until(
+      [&] { return disks_.drain_since(now, disks_.answering()).none(); });
 }
 
 // A claim that began before the replacement has by now left a record, or failed.

@@ -79,7 +79,7 @@ class Recovery {
   Task<> keep_listening();
   Task<> keep_healing(size_t place);
   Task<bool> has_caught_up(size_t place);
-  Task<> outlast_unseen_holders(size_t place);
+  Task<> outlast_unseen_holders();
   Task<bool> all_heard_of_replacement(size_t place);
   Duration spread() const;
 

@@ -78,7 +78,12 @@ TEST_P(RestoredTogether, SoDoesThatOfAHolderThatNoCopyShows) {
   cluster.hide(kRival, cluster.world.all_disks(), 5s);
   ASSERT_THAT(ask(kHolder, {.wait = 4s, .write_every = 100ms}), granted());
   cluster.wait(1s);
-  restore(kForGood);
+  // The holder goes on writing to its image, where its last writes are held.
+  const Range own = Range::between(Layout::kHeaders.first, cluster.layout().sectors());
+  cluster.fail_sectors({kHolder}, cluster.world.all_disks(), own, kForGood, Traffic::kAll);
+  restore(0s);
+  cluster.wait(20s);
+  cluster.cut({kHolder}, cluster.world.all_disks(), Cut::kHoldRequests, kForGood);
   EXPECT_THAT(ask(kRival, {.wait = 5min, .write_every = 100ms}), granted());
 }
 
