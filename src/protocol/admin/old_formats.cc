@@ -9,7 +9,7 @@ const OldFormat& format_of(const Label& label) {
 }
 
 Label decode_any_start(const Bytes& start) {
-  const Label label = decode_start(start);
+  Label label = decode_start(start);
   if (!label.is_old()) return label;
   const OldFormat& format = format_of(label);
   const Bytes headers(start.data() + format.headers.first * kSectorBytes,

@@ -9,14 +9,8 @@
 namespace tenure {
 namespace {
 
-constexpr uint64_t kOnlyInAFullFilter = 1 << 15;
-
-// No lease has an empty name. A full filter that is inherited lacks only the offers.
-Filter::Positions claimants_mark(uint64_t word) {
-  const bool is_full = (word & kOnlyInAFullFilter) != 0;
-  return Filter::positions(LeaseKey::of(""),
-                           is_full ? EntryState::kOffered : EntryState::kWatching);
-}
+// Among the bits of the states, where no entry has one.
+constexpr uint64_t kStemsFromAClaimant = 1 << 15;
 
 }  // namespace
 
@@ -43,6 +37,7 @@ Filter::Positions Filter::positions(const LeaseKey& key, EntryState state) {
 Filter Filter::full() {
   Filter filter;
   filter.words.fill(~uint64_t{0});
+  filter.words[0] &= ~kStemsFromAClaimant;
   return filter;
 }
 
@@ -50,10 +45,10 @@ void Filter::operator|=(const Filter& other) {
   for (size_t i = 0; i < kWords; ++i) words[i] |= other.words[i];
 }
 
-bool Filter::stems_from_a_claimant() const { return matches(claimants_mark(words[0])); }
+bool Filter::stems_from_a_claimant() const { return (words[0] & kStemsFromAClaimant) != 0; }
 
 void Filter::note_claimant() {
-  if (!empty()) add(claimants_mark(words[0]));
+  if (!empty()) words[0] |= kStemsFromAClaimant;
 }
 
 double Filter::false_match_rate() const {
