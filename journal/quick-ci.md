@@ -51,10 +51,16 @@ clang-tidy is now the largest cost, at 7.5 s for each of 710 files.
 
 | What failed | Cause |
 | --- | --- |
-| Ten or so tests in each run, which stop a process with SIGSTOP | [K23](bugs/K23.md): the end of any `tenure run` made the kernel hang up on stopped processes of pytest's group, if that had no parent in its session. A stopped probe got SIGHUP and SIGCONT from the kernel. It looked like load. |
+| Ten or so tests in each run, which stop a process with SIGSTOP | [K23](bugs/K23.md): the end of any `tenure run` made the kernel hang up on stopped processes of pytest's group, if that had no parent in its session. A stopped probe got SIGHUP and SIGCONT from the kernel. It looked like load. With its fix, they all passed. |
 | A client wrote to a stranger's disk | [C2](bugs/C2.md) |
 | An acquire that waited for a bad record | [C1](bugs/C1.md), which is open |
-| A grant that took 2 s to reach its client | Probably another suite's stalled loop device: a grant drops the pages of every device. No test in CI's second stage may stall one. |
+| A grant that took 2 s to reach its client, in `test_the_watchdog_resets_a_host_that_stops_renewing` | Not shown, and not fixed. It is the survey below, or another suite's stalled loop device. |
+| Every first grant on the machine timed out, for ten minutes | Not fixed: see below. |
+
+A daemon surveys all holders' cgroups as it starts, and its first grant waits for that. Daemons that share a kernel take turns, but for 2 s at most, and then all
+remove the same leftovers at once. Killed daemons leave cgroups behind. With 27 workers, other suites that mounted loop devices, and a load of 200, the tree grew past 500 and the daemons
+sat in `rmdir` and `readdir`. Once that run had ended, it fell to 113 and the same tests passed. At a load of 100 it did not happen. A cgroup namespace for each
+worker would keep the surveys apart, and has not been tried.
 
 `tests/pauses.py` was tried on real daemons, with the test's processes stopped for 50 s and a made-up leap of its clock. The first run failed, the second passed,
 and no process was left. No real pause of a machine has been tried.
