@@ -13,6 +13,7 @@
 #include "base/env.h"
 #include "base/names.h"
 #include "base/printable.h"
+#include "config/typing.h"
 #include "config/value.h"
 #include "protocol/types.h"
 
@@ -30,18 +31,30 @@ Result<> into(const toml::node& node, Config& config) {
 template <auto field>
 Result<> path_into(const toml::node& node, Config& config) {
   if (Result<> read = into<field>(node, config); !read) return read;
-  if (!node.as_string()->get().starts_with('/'))
-    return failure("must be a path that starts with /");
+  const std::string& path = node.as_string()->get();
+  if (!path.starts_with('/')) return failure("must be a path that starts with /");
+  if (has_outer_blank(path)) return failure("ends with a blank, inside the quotes");
+  if (path.ends_with('/')) return failure("must name a file, and not a folder");
+  return {};
+}
+
+// An error can follow "which".
+Result<> check_address(const std::string& disk, const std::vector<std::string>& all) {
+  if (!disk.starts_with('/') && disk.find("://") == std::string::npos)
+    return failure("is neither an NBD URI nor a path that starts with /");
+  if (has_outer_blank(disk)) return failure("begins or ends with a blank");
+  if (has_several_paths(disk) || has_choices(disk) || disk.find('*') != std::string::npos)
+    return failure(R"(is several disks: give each its own quotes, as in ["/a", "/b", "/c"])");
+  if (disk.starts_with('/') && disk.ends_with('/')) return failure("is a folder");
+  if (std::ranges::count(all, disk) > 1) return failure("is listed twice");
   return {};
 }
 
 Result<> read_disks(const toml::node& node, Config& config) {
   if (Result<> read = read_value(node, config.disks); !read) return read;
   for (const std::string& disk : config.disks) {
-    if (!disk.starts_with('/') && disk.find("://") == std::string::npos) {
-      return failure(R"(has "{}", which is neither an NBD URI nor a path that starts with /)",
-                     disk);
-    }
+    if (const Result<> sound = check_address(disk, config.disks); !sound)
+      return failure(R"(has "{}", which {})", disk, sound.error());
   }
   return {};
 }
@@ -82,6 +95,10 @@ Result<> read_image_map(const toml::node& node, Config& config) {
     const std::string pattern(key.str());
     const Result<DiskSet> disks = ImageMap::check_pattern(pattern).and_then(
         [&node = value] { return read_disk_numbers(node); });
+    if (!disks && std::ranges::count(config_keys(), pattern) > 0) {
+      return failure(R"(has the key "{}" on line {}. Move it above the first [section])", pattern,
+                     key.source().begin.line);
+    }
     if (!disks) {
       return failure(R"(has "{}" on line {}, which {})", pattern, key.source().begin.line,
                      disks.error());
@@ -131,6 +148,8 @@ constexpr std::array kKeys = {
     Key{"watchdog.socket", path_into<&Config::watchdog_socket>},
 };
 
+constexpr std::array kFormatsOptions = {"timers", "hosts", "renew", "fence", "drain"};
+
 // What the writer of an unknown key may have meant.
 std::string hint_for(const std::string& name) {
   const auto last_word = [](std::string_view key) { return key.substr(key.rfind('.') + 1); };
@@ -140,6 +159,8 @@ std::string hint_for(const std::string& name) {
     if (dot == std::string_view::npos) return "Move it above the first [section]";
     return fmt::format("Move it under [{}]", key.name.substr(0, dot));
   }
+  if (std::ranges::count(kFormatsOptions, last_word(name)) > 0)
+    return "That is kept on the disks: see `tenure format` and `tenure maintain`";
   return fmt::format("The keys are {}", fmt::join(config_keys(), ", "));
 }
 
@@ -170,6 +191,25 @@ Result<> read_table(const toml::table& table, const std::string& prefix, BadKeys
   return {};
 }
 
+// A line that is added at the end of the file lands in its last section, and only `socket` is a key
+// both inside [watchdog] and outside. A file that sets both leaves no doubt.
+Result<> check_sockets(const toml::table& table, std::string_view text, const Config& config) {
+  const toml::table* const section = table["watchdog"].as_table();
+  if (section == nullptr || !section->contains("socket")) return {};
+  const toml::source_position key = section->find("socket")->first.source().begin;
+  for (size_t line = 1; line < key.line; ++line) text.remove_prefix(text.find('\n') + 1);
+  const bool starts_its_line = text.find_first_not_of(" \t") + 1 == key.column;
+  if (starts_its_line && !table.contains("socket")) {
+    return failure(
+        "{}: socket is under [watchdog]. If it is where clients connect, move it above the first "
+        "[section]. If it is tenure-watchdog's, set the clients' socket up there too",
+        key.line);
+  }
+  if (config.socket == config.watchdog_socket)
+    return failure("{}: watchdog.socket must differ from socket", key.line);
+  return {};
+}
+
 }  // namespace
 
 // A build folder has an empty file beside its programs, which hides the machine's from tests.
@@ -183,7 +223,9 @@ std::string machine_config_file() {
 Result<Config> parse_config(std::string_view text, std::string_view path, BadKeys bad_keys) {
   Config config;
   try {
-    const Result<> read = read_table(toml::parse(text), "", bad_keys, config);
+    const toml::table table = toml::parse(text);
+    Result<> read = read_table(table, "", bad_keys, config);
+    if (read && bad_keys == BadKeys::kRefuse) read = check_sockets(table, text, config);
     if (!read) return failure("{}:{}", path, printable(read.error()));
   } catch (const toml::parse_error& error) {
     return failure(R"({}:{}: {}. A setting looks like key = "text", in straight quotes)", path,

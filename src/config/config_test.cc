@@ -125,6 +125,50 @@ TEST(Config, RefusesAMapThatCouldBeMisread) {
   EXPECT_THAT(error_in("image_disks = [0]"), HasSubstr("is a section"));
 }
 
+TEST(Config, AFolderInTheMapCoversAllThatIsInIt) {
+  for (const char* folder : {"/dev/c/", "/dev/c", "/dev/[bc]/"}) {
+    const ImageMap map{{{folder, DiskSet(0b100)}}};
+    EXPECT_EQ(map.find("/dev/c/vm", ""), DiskSet(0b100)) << folder;
+    EXPECT_EQ(map.find("key", "/dev/c/pool/vm"), DiskSet(0b100)) << folder;
+    EXPECT_EQ(map.find("/dev/c", ""), DiskSet(0b100)) << folder;
+    EXPECT_EQ(map.find("/dev/c2/vm", ""), std::nullopt) << folder;
+  }
+  EXPECT_EQ((ImageMap{{{"pool/", DiskSet(1)}}}.find("pool/vm", "")), DiskSet(1));
+}
+
+TEST(Config, ASocketThatIsAddedAtTheEndIsNotTakenForTheWatchdogs) {
+  const std::string line = std::to_string(std::ranges::count(sample(), '\n') + 1);
+  for (const char* added : {"socket = '/s'", "  \"socket\"='/s'\r\n"}) {
+    EXPECT_THAT(error_in(sample() + added),
+                StartsWith("f:" + line + ": socket is under [watchdog]"));
+  }
+  for (const char* meant : {"watchdog.socket = '/w'", "watchdog = {socket = '/w'}",
+                            "socket = '/s'\n[watchdog]\nsocket = '/w'"}) {
+    EXPECT_EQ(parse_config(meant, "f").value_or(Config()).watchdog_socket, "/w") << meant;
+  }
+  EXPECT_THAT(error_in("socket = '/s'\n[watchdog]\nsocket = '/s'"), StartsWith("f:3: "));
+  EXPECT_THAT(error_in("[image_disks]\nsocket = '/s'"), HasSubstr("on line 2. Move it above"));
+}
+
+TEST(Config, AMistypedListOrPathIsRefusedWithItsLine) {
+  for (const char* setting :
+       {"disks = ['/a, /b, /c']", "disks = ['/a /b /c']", "disks = ['nbd://a,nbd://b,nbd://c']",
+        "disks = '/dev/array-*'", "disks = ['/dev/array-{a,b,c}']", "disks = ['/a ', '/b', '/c']",
+        "disks = [' nbd://a']", "disks = ['/a', '/b', '/a']", "disks = ['/a/']",
+        "socket = '/run/tenure/'", "watchdog.device = '/dev/watchdog0 '"}) {
+    EXPECT_THAT(error_in(fmt::format("\n{}", setting)), StartsWith("f:2: ")) << setting;
+  }
+  for (const char* pattern :
+       {"/a/*, /b/*", "/a/* /b/*", "vm-*, db-*", "vm-*|db-*", "^vm-", "vm-[0-9]+$", "/dev/a/.*"}) {
+    EXPECT_THAT(error_in(fmt::format("[image_disks]\n'{}' = [1]", pattern)), HasSubstr("on line 2"))
+        << pattern;
+  }
+  EXPECT_THAT(error_in("timers = 'fast'"), HasSubstr("`tenure format`"));
+  EXPECT_EQ(error_in("disks = ['/dev/disk/by-path/ip-[::1]:3260-iscsi-iqn.a,b:c', '/my disk', "
+                     "'nbd+unix:///?socket=/s']"),
+            "no error");
+}
+
 TEST(Config, TheSampleNamesNoDisks) {
   const Result<Config> config = load_config(SAMPLE);
   ASSERT_TRUE(config) << config.error();

@@ -4,9 +4,10 @@
 
 #include <algorithm>
 #include <clocale>
-#include <locale>
 #include <set>
 #include <vector>
+
+#include "config/typing.h"
 
 namespace tenure {
 namespace {
@@ -61,16 +62,20 @@ bool matches(const std::string& pattern, const std::string& text) {
   return result == 0;
 }
 
-// Whether a shell would expand braces in it, as it does {a,b} and {1..3}, but not {uuid}.
-bool has_choices(std::string_view pattern) {
-  bool open = false;
-  bool choices = false;
-  for (size_t at = 0; at < pattern.size(); at += pattern[at] == '\\' ? 2 : 1) {
-    if (pattern[at] == '}' && choices) return true;
-    if (pattern[at] == '{' || pattern[at] == '}') open = pattern[at] == '{';
-    choices = choices || (open && (pattern[at] == ',' || pattern.substr(at, 2) == ".."));
-  }
-  return false;
+// A folder stands for all that is in it, whether or not it is written with its last slash.
+bool covers(const std::string& pattern, const std::string& text) {
+  if (pattern.ends_with('/')) return matches(pattern + '*', text) || matches(pattern, text + '/');
+  return matches(pattern, text) || (pattern.starts_with('/') && matches(pattern + "/*", text));
+}
+
+bool looks_like_a_regex(std::string_view pattern) {
+  return pattern.starts_with('^') || (pattern.ends_with('$') && !pattern.ends_with("\\$")) ||
+         pattern.ends_with("/.*") || pattern.ends_with("-.*");
+}
+
+bool has_several_patterns(std::string_view pattern) {
+  const auto has = [&](std::string_view part) { return pattern.find(part) != std::string::npos; };
+  return has_several_paths(pattern) || has("*, ") || has("*|") || has("*;");
 }
 
 }  // namespace
@@ -78,11 +83,13 @@ bool has_choices(std::string_view pattern) {
 Result<> ImageMap::check_pattern(const std::string& pattern) {
   if (pattern.empty() || pattern.find('\0') != std::string::npos)
     return failure("is empty, or has a NUL");
-  if (std::isspace(pattern.front(), std::locale::classic()) ||
-      std::isspace(pattern.back(), std::locale::classic()))
-    return failure("begins or ends with a blank, as no name does");
+  if (has_outer_blank(pattern)) return failure("begins or ends with a blank, as no name does");
   if (has_choices(pattern))
     return failure(R"(has braces: give each choice a line of its own, or write \{{ for a brace)");
+  if (has_several_patterns(pattern))
+    return failure("is several patterns: give each a line of its own");
+  if (looks_like_a_regex(pattern))
+    return failure(R"(is a regular expression: write it as for a shell, such as "vm-*")");
   if (wide_characters_of(pattern).size() > kMostWideCharacters)
     return failure("has over {} different characters that are not ASCII", kMostWideCharacters);
   return {};
@@ -91,7 +98,7 @@ Result<> ImageMap::check_pattern(const std::string& pattern) {
 std::optional<DiskSet> ImageMap::find(const std::string& lease, const std::string& path) const {
   DiskSet found;
   for (const auto& [pattern, disks] : patterns) {
-    if (matches(pattern, lease) || (!path.empty() && matches(pattern, path))) found |= disks;
+    if (covers(pattern, lease) || (!path.empty() && covers(pattern, path))) found |= disks;
   }
   return found.any() ? std::optional(found) : std::nullopt;
 }
