@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <csignal>
 
 #include "base/in_quotes.h"
 #include "cli/command.h"
@@ -28,10 +29,17 @@ std::optional<std::string> wrong_command(const CLI::App& app,
   return std::nullopt;
 }
 
+// A reader that has gone must not end a format or a run halfway. Unlike SIG_IGN, a handler is not
+// passed on to the command of a run.
+void outlive_readers() {
+  if (std::signal(SIGPIPE, [](int) {}) == SIG_IGN) std::signal(SIGPIPE, SIG_IGN);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
   using namespace tenure::cli;
+  outlive_readers();
   char** const end = argv + argc;
   char** const dashes = std::find(argv + 1, end, std::string_view("--"));
   Invocation invocation{.before_dashes = {argv + 1, dashes},

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cerrno>
 #include <cstdio>
 #include <cstring>
 
@@ -87,7 +88,8 @@ int report(const Error& error) {
 bool print(std::string_view text) {
   if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0)
     return true;
-  say(fmt::format("cannot write the output: {}", std::strerror(errno)));
+  // A reader such as `head` has had all that it wants.
+  if (errno != EPIPE) say(fmt::format("cannot write the output: {}", std::strerror(errno)));
   return false;
 }
 
