@@ -68,7 +68,8 @@ def faultless_record():
            [{"name": "vm", "state": "held", "holder": holder | {"pid": 77}}])
     status("who", 9, 1, {}, [{"name": "vm", "holder": holder, "readers": []}], ev="who")
     nobody = {"name": "vm", "holder": None, "readers": []}
-    status("draining", 6, 1, {}, [nobody | {"waits_for": "disk 0"}], ev="who")
+    status("draining", 6, 1, {}, [nobody | {"waits_for": "disk 0", "state": "draining"}], ev="who")
+    events["draining"]["status"] = 3
     status("no leader", 6, 1, {}, [nobody | {"name": "leader"}], ["leader"], ev="who")
     events["no leader"]["status"] = 1
     at(7, "job_process", "process", job="vm 3", pid=77)
@@ -307,6 +308,7 @@ BREACHES = [
     ("who", "who", {"status": 1}),
     ("who", "no leader", {"status": 0}),
     ("who", "draining", {"status": 1}),
+    ("who", "draining", {"status": 0}),
     ("frozen-winners", "status", {"leases": []}),
     ("status-leases", "not yet dead", {"leases": []}),
     ("status-leases", "on offer", {"leases": []}),

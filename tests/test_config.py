@@ -80,3 +80,32 @@ def test_programs_in_a_build_folder_read_the_file_beside_them(bin_dir, tmp_path)
     (tmp_path / "tenure.toml").write_text("beside = 1\n")
     refused = subprocess.run([tmp_path / "tenured"], capture_output=True, text=True, timeout=30)
     assert 'unknown key "beside"' in refused.stderr
+
+
+def test_a_reload_applies_each_setting_or_says_that_it_has_not(cluster):
+    cluster.format()
+    host = Host(cluster, "unused")
+    first = {"name": "first", "host_id": 3, "watchdog.device": "/dev/null"}
+    start(host, "--config", settings(host, **first))
+
+    def reload(**changes):
+        settings(host, **{**first, **changes})
+        done = host.tenure("restart")
+        assert done.returncode == 0, done.stderr
+        return done.stdout
+
+    assert "Not applied" not in reload(log_level="debug", **{'image_disks."/dev/c/"': [2]})
+    host.hold("/dev/c/vm")
+    eventually(lambda: host.status("/dev/c/vm")["leases"][0]["image_disks"] == [2])
+
+    for change, words in [({"name": "second"}, 'name is "second", but stays "first"'),
+                          ({"host_id": 2}, "host_id is 2, but stays 3"),
+                          ({"socket_group": "no such group"}, "there is no such group"),
+                          ({"watchdog.device": "/dev/zero"}, 'device = "/dev/zero"'),
+                          ({"watchdog.allow_softdog": True}, "allow_softdog = true")]:
+        assert words in reload(**change)
+        status = host.status()
+        assert (status["host_name"], status["host_id"]) == ("first", 3)
+        assert [words in setting for setting in status["unapplied_settings"]] == [True]
+    assert words in host.tenure("status").stdout and words in host.tenure("doctor").stdout
+    assert "Not applied" not in reload()

@@ -4,6 +4,7 @@ import fcntl
 import json
 import os
 import pty
+import re
 import signal
 import struct
 import subprocess
@@ -16,6 +17,10 @@ from small_cluster import eventually
 
 def identities(status):
     return [(host["id"], host["epoch"], host["name"], host["state"]) for host in status["hosts"]]
+
+
+def least_silence(text):
+    return int(re.search(r"no host has renewed for at least (\d+) s", text)[1])
 
 
 def stop(hosts):
@@ -144,7 +149,7 @@ def test_a_dead_hosts_leases_stand_until_its_verdict(cluster):
     def settled(status):
         [state] = [host["state"] for host in status["hosts"] if host["name"] == "alpha"]
         shown = [(lease["state"], holders(status)[lease["name"]]) for lease in status["leases"]]
-        assert shown in ([[("held", "alpha")]] if state == "live" else [[("draining", None)], []])
+        assert shown in ([[("held", "alpha")]] if state != "dead" else [[("draining", None)], []])
         return state == "dead" and shown == []
 
     eventually(lambda: settled(outside(cluster)))
@@ -156,11 +161,10 @@ def test_a_dead_hosts_leases_stand_until_its_verdict(cluster):
 def test_a_single_look_shows_that_every_host_has_stopped(cluster, hosts):
     stop(hosts)
     status = outside(cluster)
-    assert [host["renewed_ago"] > status["timers"]["renew"] + 3
-            for host in status["hosts"]] == [True, True]
-    assert all(host["late"] for host in status["hosts"])
+    assert [(host["late"], host["renewed_ago"]) for host in status["hosts"]] == [(True, None)] * 2
     done = cluster.tenure("status", *disk_options(cluster.disks))
-    assert "(2 late)" in done.stdout and "no host has renewed" in done.stderr
+    assert "2 unknown" in done.stdout
+    assert least_silence(done.stdout) >= status["timers"]["renew"] + 3
 
 
 def test_watching_shows_that_every_host_has_stopped_and_follows_a_disk(cluster, hosts):
@@ -175,10 +179,9 @@ def test_watching_shows_that_every_host_has_stopped_and_follows_a_disk(cluster, 
     first = eventually(lambda: (status := look())["hosts"] and status)
     assert first["disks"][1]["state"] == "unreachable"
     cluster.serve(cluster.folder / "disk1")
-    eventually(lambda: look()["health"] == "healthy")
-    longest = max(host["renewed_ago"] for host in first["hosts"])
-    eventually(lambda: min((host["renewed_ago"] for host in look()["hosts"]), default=0)
-               > longest + 1)
+    eventually(lambda: [disk["state"] for disk in look()["disks"]] == ["ok"] * 3)
+    eventually(lambda: (status := look())["hosts"] and status["health"] == "unavailable" and
+               least_silence(status["health_detail"]) > least_silence(first["health_detail"]) + 1)
 
 
 def test_watching_fits_the_terminal_and_outlives_the_daemon(cluster, hosts):

@@ -86,6 +86,9 @@ typedef struct tenure_holder {
   size_t value_size;
   int shared;   /* It is one of the lease's readers. */
   uint32_t pid; /* Of the process that asked for it, on that host. 0 if unknown. */
+  /* Estimates, for people. Both are 0 unless its host is known to be late with a renewal. */
+  uint64_t silent_us;   /* For at least how long that host has not renewed. */
+  uint64_t moves_in_us; /* Until the lease can move if that lasts, or 0 if that is not known. */
 } tenure_holder;
 
 typedef struct tenure_lease {

@@ -37,6 +37,9 @@ struct LeaseHolder {
   bool shared = false;  // It is one of the lease's readers.
   std::string value;    // What it published with the grant, such as a leader's address.
   uint32_t pid = 0;     // Of the process that asked for it, on that host. 0 if unknown.
+  // Estimates, for people. Both are 0 unless its host is known to be late with a renewal.
+  double silent_s = 0;    // For at least how long that host has not renewed.
+  double moves_in_s = 0;  // Until the lease can move if that lasts, or 0 if that is not known.
 };
 
 struct Error {
@@ -134,9 +137,11 @@ struct Status {
     uint32_t id = 0;
     uint32_t epoch = 0;
     std::string name;
-    std::string state;  // live, left or dead
+    // live, left or dead; or unknown, to a look at the disks in which no host has renewed
+    std::string state;
     // An estimate, from a clock that the hosts share through the disks. It is exact for this host.
     double renewed_ago_s = 0;
+    std::vector<uint32_t> lacks;  // The disks that it could not write to at that renewal.
   };
   struct Lease {
     std::string name;
@@ -176,6 +181,9 @@ struct Status {
   // Since this host sent the last renewal that a majority acknowledged. Unset until joined.
   std::optional<double> renewed_ago_s;
   std::string last_reset;  // Why Tenure had this host reset before this boot, if it did.
+  std::vector<std::string> unapplied;  // A sentence on each setting that a reload could not apply.
+  // False for a look at the disks in which no host has renewed. Each age is then only a least one.
+  bool ages_are_known = true;
 };
 
 }  // namespace tenure

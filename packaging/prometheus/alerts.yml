@@ -93,6 +93,17 @@ groups:
           summary: "Disk {{ $labels.disk }} is not ok for {{ $value }} of the hosts."
           action: "Take no other disk down. `tenure status` says what is wrong with it."
 
+      # Most hosts have the disk, so the trouble is with these hosts' paths to it.
+      - alert: TenureHostLacksDisk
+        expr: >
+          tenure_disk_state{state=~"unreachable|failing|foreign|empty"} == 1
+          and on (job, disk) avg by (job, disk) (tenure_disk_state{state="ok"}) >= 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks disk {{ $labels.disk }}, which other hosts have."
+          action: "Mend its path. To take another disk down now would reset it."
+
       - alert: TenureDiskFailing
         expr: count by (job, disk) (tenure_disk_state{state="failing"} == 1)
         for: 1m

@@ -171,6 +171,22 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tenure_disk_state{instance="a",disk="0",state="ok"}', values: '0x9'}
+      - {series: 'tenure_disk_state{instance="a",disk="0",state="unreachable"}', values: '1x9'}
+      - {series: 'tenure_disk_state{instance="b",disk="0",state="ok"}', values: '1x4 0x4'}
+      - {series: 'tenure_disk_state{instance="b",disk="0",state="unreachable"}', values: '0x4 1x4'}
+    alert_rule_test:
+      - {alertname: TenureHostLacksDisk, eval_time: 8m}
+      - alertname: TenureHostLacksDisk
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, disk: "0", state: unreachable}
+            exp_annotations:
+              summary: "a lacks disk 0, which other hosts have."
+              action: "Mend its path. To take another disk down now would reset it."
+
+  - interval: 1m
+    input_series:
       - {series: 'tenure_disk_latency_seconds{instance="a",disk="1"}', values: '0.3x9'}
       - {series: 'tenure_disk_latency_seconds{instance="b",disk="1"}', values: '0.3x9'}
       - {series: 'tenure_disk_latency_seconds{instance="c",disk="1"}', values: '0.01x9'}

@@ -15,10 +15,11 @@ static PyObject* from_text(const char* text) {
 
 static PyObject* view_holder(const tenure_holder* holder) {
   if (holder == NULL) Py_RETURN_NONE;
-  return PyObject_CallMethod(values, "Holder", "NIIKNy#I", from_text(holder->host_name),
+  return PyObject_CallMethod(values, "Holder", "NIIKNy#Idd", from_text(holder->host_name),
                              holder->host_id, holder->epoch, (unsigned long long)holder->generation,
                              PyBool_FromLong(holder->shared), holder->value,
-                             (Py_ssize_t)holder->value_size, holder->pid);
+                             (Py_ssize_t)holder->value_size, holder->pid, holder->silent_us / 1e6,
+                             holder->moves_in_us / 1e6);
 }
 
 // Takes over `item`, and drops the tuple if there is none.

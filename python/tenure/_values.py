@@ -1,7 +1,7 @@
 """What calls take, return and raise."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 
@@ -26,6 +26,9 @@ class Holder:
     shared: bool
     value: bytes
     pid: int = 0  # Of the process that asked for it, on that host. 0 if unknown.
+    # Estimates in seconds, for people. Both are 0 unless its host is known to be late.
+    silent_for: float = field(default=0.0, compare=False)
+    moves_in: float = field(default=0.0, compare=False)  # If that lasts. Also 0 if not known.
 
 
 @dataclass(frozen=True)

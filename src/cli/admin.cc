@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "base/printable.h"
 #include "cli/ask_daemon.h"
 #include "cli/command.h"
 #include "config/option.h"
@@ -92,6 +93,16 @@ void add_leave(CLI::App& app, Invocation& invocation) {
   });
 }
 
+// To name a lease keeps the daemon from reading them all.
+std::string unapplied(const std::string& socket) {
+  const Expected<Status> status = ask_status(socket, {"tenure: restart"});
+  if (!status) return " See `tenure status` for any setting that it could not apply.";
+  std::string text;
+  for (const std::string& setting : status->unapplied)
+    text += fmt::format(" Not applied: {}.", printable(setting));
+  return text;
+}
+
 void add_restart(CLI::App& app, Invocation& invocation) {
   CLI::App& command = *app.add_subcommand(
       "restart", "Have the daemon load its program and settings anew, and keep its leases");
@@ -101,7 +112,8 @@ void add_restart(CLI::App& app, Invocation& invocation) {
       "Example:\n  editor /etc/tenure/tenure.toml && tenure restart\n\n"
       "Exit status: 0 done, 2 not permitted, 69 it did not restart.");
   with_chore(command, invocation, [](const std::string& socket) {
-    return ask_to_restart(socket).map([] { return std::string("The daemon has restarted."); });
+    return ask_to_restart(socket).map(
+        [&] { return "The daemon has restarted." + unapplied(socket); });
   });
 }
 

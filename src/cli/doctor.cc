@@ -24,15 +24,20 @@ struct Arguments : Config {
 void check_cluster(const Config& config, doctor::Findings& findings) {
   if (const Expected<Status> status = ask_status(config.socket, {})) {
     doctor::check_disk_health(*status, findings);
+    doctor::check_peers(*status, findings);
+    for (const std::string& setting : status->unapplied)
+      doctor::Check(findings, "settings")
+          .warn("not applied: " + setting, "Do that, or undo the edit");
     doctor::check_membership(*status, status->host_name, config.host_id, findings);
     return doctor::check_image_disks(*status, config.image_disks, findings);
   }
   ReadOnlyDisks disks;
   if (!disks.open(config.disks)) return;
   inspect::Observer observer(disks.loop().scheduler(), disks.pointers());
-  const Status status = disks.loop().complete(observer.look({}));
+  const Status status = disks.loop().complete(observer.look_until_sure({}));
   if (status.cluster.empty()) return;
   doctor::check_disk_health(status, findings);
+  doctor::check_peers(status, findings);
   doctor::check_membership(status, config.name.value_or(asio::ip::host_name()), config.host_id,
                            findings);
 }

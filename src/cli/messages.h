@@ -14,6 +14,7 @@ enum ExitCode {
   kOk = 0,
   kFailed = 1,
   kRefused = 2,
+  kDraining = 3,
   kUnavailable = 69,
   kBusy = 75,
   kOutdated = 76,

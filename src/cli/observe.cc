@@ -3,6 +3,7 @@
 #include "cli/observe.h"
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 
 #include "base/in_quotes.h"
 #include "base/printable.h"
@@ -27,21 +28,26 @@ Json leader_as_json(const std::string& election, const Leader& leader) {
 
 bool print_leader(const std::string& election, const Leader& leader) {
   if (speaks_json()) return print(as_line(leader_as_json(election, leader)));
-  return print((leader ? describe(*leader, "term") + describe_value(*leader) : "no leader") + "\n");
+  return print(
+      (leader ? describe(*leader, "term") + describe_value(*leader) + describe_silence(*leader)
+              : "no leader") +
+      "\n");
 }
 
 std::string lease_as_text(const Status::Lease& lease) {
   const std::string name = printable(lease.name);
   std::string text;
   if (lease.holder) {
-    text = fmt::format("{}: {} by {}{}{}\n", name, lease.offered ? "offered" : "held",
+    text = fmt::format("{}: {} by {}{}{}{}\n", name, lease.offered ? "offered" : "held",
                        describe(*lease.holder), describe_process(*lease.holder),
-                       describe_value(*lease.holder));
+                       describe_value(*lease.holder), describe_silence(*lease.holder));
   }
   for (const LeaseHolder& reader : lease.readers)
-    text += fmt::format("{}: shared by {}{}\n", name, describe(reader), describe_process(reader));
+    text += fmt::format("{}: shared by {}{}{}\n", name, describe(reader), describe_process(reader),
+                        describe_silence(reader));
   for (const LeaseHolder& claimant : lease.claimants)
-    text += fmt::format("{}: claimed by {}\n", name, describe(claimant));
+    text +=
+        fmt::format("{}: claimed by {}{}\n", name, describe(claimant), describe_silence(claimant));
   if (!lease.waits_for.empty()) text += fmt::format("{}: {}\n", name, describe_wait(lease));
   return lease.is_free() ? name + ": free\n" : text;
 }
@@ -52,12 +58,10 @@ int who(const std::string& socket, const std::vector<std::string>& names) {
       Client::connect(socket).and_then([&](Client&& client) { return client.who_holds(names); });
   if (!leases) return report(leases.error());
   std::string text;
-  bool all_held = true;
-  for (const Status::Lease& lease : *leases) {
+  for (const Status::Lease& lease : *leases)
     text += speaks_json() ? as_line(lease_as_json(lease)) : lease_as_text(lease);
-    all_held = all_held && !lease.is_free();
-  }
-  return print(text) && all_held ? kOk : kFailed;
+  if (!print(text) || std::ranges::any_of(*leases, &Status::Lease::is_free)) return kFailed;
+  return std::ranges::count(*leases, "draining", &Status::Lease::state) > 0 ? kDraining : kOk;
 }
 
 }  // namespace
@@ -99,7 +103,8 @@ void add_who(CLI::App& app, Invocation& invocation) {
       "Examples:\n"
       "  tenure who vm-1 base-image\n"
       "  tenure who vm-1 --json | jq .holder.generation\n\n"
-      "Exit status: 0 if no lease is free, 1 if one is, 69 if unavailable.");
+      "Exit status: 0 if a host has each lease, 1 if one is free, or else 3 if one is draining:\n"
+      "nobody has it, but old writes may still land. 69 if the disks cannot say.");
   with_socket(command, invocation, [&](const std::string& socket) {
     return who(socket, lease_names(command, invocation.after_dashes));
   });

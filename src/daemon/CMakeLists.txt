@@ -11,7 +11,8 @@ add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holder
 target_link_libraries(clients PUBLIC config images platform protocol wire PRIVATE PkgConfig::mnl PkgConfig::xxhash)
 
 add_executable(tenured daemon.cc event_file.cc host.cc main.cc restart/kept_routes.cc
-  restart/kept_settings.cc restart/moves.cc restart/successor.cc restart/vetting.cc sessions/places.cc
+  restart/kept_settings.cc restart/moves.cc restart/successor.cc restart/unapplied_settings.cc
+  restart/vetting.cc sessions/places.cc
   sessions/server.cc sessions/session.cc sessions/session_acquire.cc sessions/session_elections.cc
   sessions/session_notes.cc sessions/session_offspring.cc
   sessions/session_release.cc sessions/session_reports.cc

@@ -27,6 +27,9 @@ class Daemon {
   Daemon(EventLoop& loop, const DiskList& disks, Watchdog& watchdog, const NodeConfig& config,
          const EventFile& events, UnixAcceptor acceptor, Restarting restarting);
 
+  void set_unapplied(std::vector<std::string> settings) {
+    host_.set_unapplied(std::move(settings));
+  }
   void set_image_map(const ImageMap& map) {
     host_.set_image_map(map);
     server_.set_image_map(map);

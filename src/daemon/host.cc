@@ -108,6 +108,7 @@ Result<> Host::status(std::vector<std::string> leases, std::function<void(Status
       status.host_name = name_;
       status.state = state();
       status.last_reset = last_reset_;
+      status.unapplied = unapplied_;
       monitor_.complete(std::move(status), [this, done](Status complete) {
         --open_reports_;
         done(std::move(complete));

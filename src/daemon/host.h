@@ -106,6 +106,8 @@ class Host {
 
   Vitals vitals() const { return node_.vitals(); }
   void set_last_reset(std::string sentence) { last_reset_ = std::move(sentence); }
+  // As in Status.
+  void set_unapplied(std::vector<std::string> settings) { unapplied_ = std::move(settings); }
 
   // Whether it has the last daemon's notebook.
   bool succeeds() const { return succeeds_; }
@@ -131,6 +133,7 @@ class Host {
   std::string name_;
   bool succeeds_;
   std::string last_reset_;
+  std::vector<std::string> unapplied_;
   ImageMap image_map_;
   std::optional<Duration> drain_;
   bool expired_ = false;

@@ -13,6 +13,7 @@
 #include "daemon/holders/array_sessions.h"
 #include "daemon/restart/kept_routes.h"
 #include "daemon/restart/kept_settings.h"
+#include "daemon/restart/unapplied_settings.h"
 #include "daemon/sessions/client_socket.h"
 #include "daemon/set_up.h"
 #include "platform/deputy.h"
@@ -200,13 +201,17 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   if (!acceptor) return failure("{}", acceptor.error());
   prepare_listener(acceptor->native_handle());
   EventFile events;
+  std::vector<std::string> unapplied;
   for (const Result<>& setting :
        {options.events.empty() ? Result<>() : events.open(options.events),
         give_to_group(options.socket, options.socket_group), check_host_name(node.host_name)}) {
     // A daemon that takes over has leases to keep, so it carries on.
     if (!setting && !node.succeeds) return setting;
-    if (!setting) loop.log(LogLevel::kError, setting.error());
+    if (!setting) unapplied.push_back(setting.error());
   }
+  std::ranges::copy(unapplied_settings(options, node), std::back_inserter(unapplied));
+  for (const std::string& setting : unapplied)
+    loop.log(LogLevel::kError, "not applied: " + setting);
   if (const Result<> kept = keep_settings(options.source); !kept)
     loop.log(LogLevel::kWarning, kept.error());
   Successor successor(loop, argv);
@@ -217,6 +222,7 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
        **notes,
        **watchdog});
   daemon.set_image_map(options.image_disks);
+  daemon.set_unapplied(std::move(unapplied));
   if (options.state_dir) daemon.explain_resets(*options.state_dir);
   return daemon.run();
 }
@@ -243,6 +249,7 @@ int main(int argc, char** argv) {
   const auto inherited = inherited_options(argc, argv, parsed ? &options : nullptr);
   if (!parsed && !inherited) return 2;
   if (inherited) options = *inherited;
+  remember_feeders_settings(options);
 
   EventLoop loop("tenured", log_levels().at(options.log_level));
   if (inherited) {

@@ -87,7 +87,8 @@ Json record(const Record& record) {
 
 Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, saved, acknowledged, vouches, fully, disowned, reach, heard,
-               comparison, tag, sees, forerunners, word, seen_on, watches, lately_used] = pulse;
+               comparison, tag, sees, forerunners, word, seen_on, watches, lately_used, lacks] =
+      pulse;
   Json claimants = Json::array();
   for (const Pulse::Forerunner one : forerunners) {
     if (one.tag != 0) claimants.push_back({{"epoch", one.epoch}, {"tag", one.tag}});
@@ -113,7 +114,8 @@ Json pulse(const Pulse& pulse) {
           {"unusable", places_in(word.unusable)},
           {"seen_on", places_in(seen_on)},
           {"parts_watched", watches.count()},
-          {"lately_used", places_in(lately_used)}};
+          {"lately_used", places_in(lately_used)},
+          {"lacks", places_in(lacks)}};
 }
 
 Json entry(const Entry& entry) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/lateness.h"
 #include "inspect/disk_table.h"
 #include "inspect/parts.h"
 #include "protocol/io/identify.h"
@@ -10,6 +11,8 @@
 
 namespace tenure::inspect {
 namespace {
+
+constexpr Duration kBetweenLooks = 250ms;
 
 // An epoch is claimed only once the one before it is retired.
 bool is_retired(const Group& group, HostId id, Epoch epoch) {
@@ -158,9 +161,21 @@ Task<Status> Observer::look(std::vector<std::string> leases) {
   }
   Status status = to_client(std::move(found));
   status.state = "outside";
+  status.ages_are_known = seen_a_renewal_;
   status.disks = disks;
   if (group != nullptr) status.cluster = cluster_name(group->cluster.origin);
   co_return status;
+}
+
+Task<Status> Observer::look_until_sure(std::vector<std::string> leases) {
+  for (;; co_await scheduler_.sleep(kBetweenLooks)) {
+    Status status = co_await look(leases);
+    const auto may_yet_renew = [&](const Status::Host& host) {
+      return host.state == name_of(HostStatus::State::kUnknown) &&
+             !is_late(host.renewed_ago_s, status.timers->renew_s);
+    };
+    if (std::ranges::none_of(status.hosts, may_yet_renew)) co_return status;
+  }
 }
 
 Result<std::vector<HostStatus>> Observer::list_hosts(const Group& group) {
@@ -185,8 +200,12 @@ Result<std::vector<HostStatus>> Observer::list_hosts(const Group& group) {
   for (const auto& [id, record] : records) {
     const Epoch epoch = record.stamp.epoch;
     const State unless_left = is_retired(group, id, epoch) ? State::kDead : State::kLive;
+    const Pulse pulse = group.pulse(id);
     hosts.push_back({id, epoch, record.host_name, record.left ? State::kLeft : unless_left,
-                     silence_of(id, record, group.pulse(id))});
+                     silence_of(id, record, pulse), pulse.lacks});
+  }
+  for (HostStatus& host : hosts) {
+    if (!seen_a_renewal_ && host.state == State::kLive) host.state = State::kUnknown;
   }
   return hosts;
 }

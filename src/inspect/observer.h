@@ -21,8 +21,9 @@ class Observer {
   // Reports on the named leases, or on all. Ages get better with each look, since the first cannot
   // tell how long ago the newest write was.
   Task<Status> look(std::vector<std::string> leases);
-  // Until a host has renewed between two looks, all may have stopped long ago.
-  bool has_seen_a_renewal() const { return seen_a_renewal_; }
+  // Until a host has renewed between two looks, all may have stopped long ago, and are unknown. So
+  // this looks again until one renews, or all are late.
+  Task<Status> look_until_sure(std::vector<std::string> leases);
 
  private:
   struct Sighting {

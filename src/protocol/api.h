@@ -48,6 +48,12 @@ struct Holder {
   bool operator==(const Holder&) const = default;
 };
 
+// Of a host that is late with a renewal. Both are estimates, on which no verdict rests.
+struct Silence {
+  Duration length{};
+  Duration moves_in{};  // Until its leases can move if it stays silent, or 0 if that is not known.
+};
+
 struct AcquireResult {
   enum class Outcome {
     kGranted,
@@ -61,8 +67,9 @@ struct AcquireResult {
   Outcome outcome = Outcome::kUnavailable;
   Generation generation = 0;
   std::optional<Holder> holder;
-  std::string reason;  // A sentence for the user, unless granted.
-  DiskSet disks;       // For kUnavailable: those that have not drained, or do not vote.
+  std::string reason;              // A sentence for the user, unless granted.
+  DiskSet disks;                   // For kUnavailable: those that have not drained, or do not vote.
+  std::optional<Silence> silence;  // Of the host that is in the way.
 };
 
 // What is known of a holder's image writes when its lease is released.
@@ -111,6 +118,7 @@ struct HostStatus {
     kLive,  // Not known to be dead: its leases stand.
     kLeft,
     kDead,
+    kUnknown,  // As kLive, but no host has been seen to renew, so all may have stopped long ago.
   };
 
   HostId id = 0;
@@ -118,6 +126,7 @@ struct HostStatus {
   std::string name;
   State state = State::kLive;
   Duration silence{};  // An estimate of how long ago it last renewed. No verdict rests on it.
+  DiskSet lacks;       // As in its last pulse.
 };
 
 // What a new watch is told first. That it has no holder waits until no claim is undecided.

@@ -17,7 +17,8 @@ auto fields(OneOf<LeaseRequest> auto& v) {
   return std::tie(v.name, v.image_disks, v.presents, v.shared, v.value, v.image);
 }
 auto fields(OneOf<LeaseHolder> auto& v) {
-  return std::tie(v.host_name, v.host_id, v.epoch, v.generation, v.shared, v.value, v.pid);
+  return std::tie(v.host_name, v.host_id, v.epoch, v.generation, v.shared, v.value, v.pid,
+                  v.silent_s, v.moves_in_s);
 }
 auto fields(OneOf<Error> auto& v) {
   return std::tie(v.code, v.message, v.holder, v.lease, v.disks);
@@ -27,7 +28,7 @@ auto fields(OneOf<Status::Disk> auto& v) {
   return std::tie(v.address, v.state, v.detail, v.latency_s, v.bad_sector_count, v.bad_sectors);
 }
 auto fields(OneOf<Status::Host> auto& v) {
-  return std::tie(v.id, v.epoch, v.name, v.state, v.renewed_ago_s);
+  return std::tie(v.id, v.epoch, v.name, v.state, v.renewed_ago_s, v.lacks);
 }
 auto fields(OneOf<Status::Lease> auto& v) {
   return std::tie(v.name, v.holder, v.offered, v.readers, v.claimants, v.state, v.waits_for,
@@ -38,7 +39,7 @@ auto fields(OneOf<Status::Timing> auto& v) {
 }
 auto fields(OneOf<Status> auto& v) {
   return std::tie(v.host_name, v.state, v.host_id, v.host_ids, v.timers, v.disks, v.hosts, v.leases,
-                  v.problem, v.cluster, v.renewed_ago_s, v.last_reset);
+                  v.problem, v.cluster, v.renewed_ago_s, v.last_reset, v.unapplied);
 }
 auto fields(OneOf<Hello> auto& v) {
   return std::tie(v.version, v.token, v.socket, v.resent, v.holds, v.door);
@@ -97,7 +98,7 @@ constexpr size_t kOptionalFields<RepairDisk> = 1;
 template <>
 constexpr size_t kOptionalFields<Abandon> = 2;
 template <>
-constexpr size_t kOptionalFields<LeaseHolder> = 1;
+constexpr size_t kOptionalFields<LeaseHolder> = 3;
 template <>
 constexpr size_t kOptionalFields<Status::Lease> = 5;
 template <>

@@ -1,6 +1,10 @@
 #include "wire/translate.h"
 
+#include <algorithm>
 #include <array>
+#include <map>
+
+#include "protocol/requests/silences.h"
 
 namespace tenure {
 namespace {
@@ -14,6 +18,38 @@ std::optional<LeaseHolder> to_client(std::optional<Holder> holder) {
                      holder->shared,
                      "",
                      holder->pid};
+}
+
+void note_silence(LeaseHolder& holder, const Silence& silence) {
+  holder.silent_s = to_seconds(silence.length);
+  holder.moves_in_s = to_seconds(silence.moves_in);
+}
+
+using SilentHosts = std::map<std::pair<HostId, Epoch>, Silence>;
+
+SilentHosts silent_hosts(const ClusterStatus& cluster) {
+  using enum HostStatus::State;
+  SilentHosts silent;
+  if (!cluster.timers) return silent;
+  for (const HostStatus& host : cluster.hosts) {
+    std::optional<Silence> silence = silence_after(host.silence, *cluster.timers);
+    if (!silence || host.state == kLeft || host.state == kDead) continue;
+    // No host runs that could give the verdict.
+    if (host.state == kUnknown) silence->moves_in = {};
+    silent[{host.id, host.epoch}] = *silence;
+  }
+  return silent;
+}
+
+void note_silences(Status::Lease& lease, const SilentHosts& silent) {
+  const auto note = [&](LeaseHolder& holder) {
+    if (const auto found = silent.find({holder.host_id, holder.epoch}); found != silent.end())
+      note_silence(holder, found->second);
+  };
+  if (lease.holder) note(*lease.holder);
+  if (lease.last_holder) note(*lease.last_holder);
+  std::ranges::for_each(lease.readers, note);
+  std::ranges::for_each(lease.claimants, note);
 }
 
 ErrorCode code_of(AcquireResult::Outcome outcome) {
@@ -64,6 +100,8 @@ const char* name_of(HostStatus::State state) {
       return "left";
     case HostStatus::State::kDead:
       return "dead";
+    case HostStatus::State::kUnknown:
+      return "unknown";
   }
 }
 
@@ -96,6 +134,7 @@ Error to_error(AcquireResult result) {
   Error error{code_of(result.outcome), std::move(result.reason),
               to_client(std::move(result.holder))};
   error.disks = places_in(result.disks);
+  if (error.holder && result.silence) note_silence(*error.holder, *result.silence);
   return error;
 }
 
@@ -121,11 +160,13 @@ Status to_client(ClusterStatus cluster) {
   for (DiskStatus& disk : cluster.disks) {
     status.disks.push_back({std::move(disk.address), name_of(disk.state), std::move(disk.detail)});
   }
+  const SilentHosts silent = silent_hosts(cluster);
   for (HostStatus& host : cluster.hosts) {
-    status.hosts.push_back(
-        {host.id, host.epoch, std::move(host.name), name_of(host.state), to_seconds(host.silence)});
+    status.hosts.push_back({host.id, host.epoch, std::move(host.name), name_of(host.state),
+                            to_seconds(host.silence), places_in(host.lacks)});
   }
-  for (LeaseStatus& lease : cluster.leases) status.leases.push_back(to_client(std::move(lease)));
+  for (LeaseStatus& lease : cluster.leases)
+    note_silences(status.leases.emplace_back(to_client(std::move(lease))), silent);
   status.problem = std::move(cluster.problem);
   return status;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/doctor/doctor.h"
+#include "cli/status/status_facts.h"
 #include "tenure/types.h"
 
 namespace tenure::doctor {
@@ -26,6 +27,16 @@ inline void check_disk_health(const Status& status, Findings& findings) {
     }
   }
   if (well) check.ok("every disk is ok");
+}
+
+// An operator who takes a disk down resets each host that already lacks another.
+inline void check_peers(const Status& status, Findings& findings) {
+  if (!status.problem.empty()) return;
+  Check check(findings, "peers");
+  const std::vector<std::string> troubles = cli::troubles_of_peers(status);
+  for (const std::string& trouble : troubles)
+    check.warn(trouble, "Take no disk down until that is mended, and see: tenure status");
+  if (troubles.empty()) check.ok("no other host lacks a disk or is silent");
 }
 
 }  // namespace tenure::doctor

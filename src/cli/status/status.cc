@@ -20,7 +20,6 @@ namespace tenure::cli {
 namespace {
 
 constexpr Duration kShortestInterval = 100ms;
-constexpr Duration kBetweenLooks = 250ms;
 
 struct Arguments {
   Config config;
@@ -53,25 +52,9 @@ class Source {
     }
     if (const Result<> opened = open(); !opened)
       return {.error = look.error.value_or(Error{ErrorCode::kRefused, opened.error()})};
-    look.status = disks_->loop().complete(observer_->look(arguments_.leases));
+    look.status = disks_->loop().complete(observer_->look_until_sure(arguments_.leases));
     if (look.error && is_shut_out(*look.status)) look.status.reset();
     return look;
-  }
-
-  // One look at the disks cannot tell hosts that run from hosts that have all stopped. So this
-  // looks again until one renews, or all are late.
-  void make_sure(Status& status) {
-    if (!observer_) return;
-    const auto seems_prompt = [&](const Status::Host& host) {
-      return host.state == "live" && !is_late(status, host);
-    };
-    while (!observer_->has_seen_a_renewal() && std::ranges::any_of(status.hosts, seems_prompt)) {
-      rest(kBetweenLooks);
-      status = disks_->loop().complete(observer_->look(arguments_.leases));
-    }
-    const auto late = [&](const Status::Host& host) { return is_late(status, host); };
-    if (!observer_->has_seen_a_renewal() && std::ranges::any_of(status.hosts, late))
-      say("no host has renewed since the first look, so all may have stopped long ago");
   }
 
   // The disks reconnect only while their loop runs.
@@ -101,20 +84,20 @@ class Source {
 };
 
 std::string render(Status status, const Arguments& arguments, size_t most_rows) {
+  const Health health = health_of(status);
   if (!arguments.hosts.empty()) narrow_to_hosts(status, arguments.hosts);
   if (speaks_json()) {
-    const Json json = status_as_json(status);
+    const Json json = status_as_json(status, health);
     return arguments.watch ? as_line(json) : as_page(json);
   }
   const bool all = arguments.all || !arguments.hosts.empty();
   return status_as_text(
-      status, {all ? SIZE_MAX : most_rows, !arguments.leases.empty(), !arguments.hosts.empty()});
+      status, health,
+      {all ? SIZE_MAX : most_rows, !arguments.leases.empty(), !arguments.hosts.empty()});
 }
 
 int show_once(const Arguments& arguments) {
-  Source source(arguments);
-  Look look = source.look();
-  if (look.status) source.make_sure(*look.status);
+  Look look = Source(arguments).look();
   if (look.status && !print(render(std::move(*look.status), arguments, StatusStyle().most_rows)))
     return kFailed;
   return look.error ? report(*look.error) : kOk;

@@ -1,9 +1,11 @@
 #include "cli/status/status_facts.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <set>
+
+#include "base/lateness.h"
 
 namespace tenure::cli {
 namespace {
@@ -16,6 +18,36 @@ std::vector<uint32_t> holders_of(const Status::Lease& lease) {
   return ids;
 }
 
+// "host-1 lacks" or "host-1, host-2 and 7 more lack". Empty if no other host passes the test.
+std::string peers_that(const Status& status, auto test, const char* one, const char* several) {
+  constexpr size_t kMostNamed = 4;
+  std::vector<std::string> names;
+  for (const Status::Host& host : status.hosts) {
+    if (host.id != status.host_id && test(host)) names.push_back(host.name);
+  }
+  const size_t all = names.size();
+  if (all == 0) return "";
+  std::ranges::sort(names);
+  names.resize(std::min(all, kMostNamed));
+  return fmt::format("{} {}", some_of(names, all), all == 1 ? one : several);
+}
+
+// Unset if some host renews, or if none has ever joined.
+std::optional<std::string> standstill(const Status& status) {
+  std::optional<double> least;
+  for (const Status::Host& host : status.hosts) {
+    if (!has_id(host)) continue;
+    if (!is_late(status, host)) return std::nullopt;
+    least = std::min(host.renewed_ago_s, least.value_or(host.renewed_ago_s));
+  }
+  if (least) {
+    return fmt::format("no host has renewed for at least {:.0f} s{}", *least,
+                       status.ages_are_known ? "" : ", and all may have stopped long ago");
+  }
+  if (status.state == "outside" && !status.hosts.empty()) return "no host is running";
+  return std::nullopt;
+}
+
 }  // namespace
 
 Health health_of(const Status& status) {
@@ -26,15 +58,37 @@ Health health_of(const Status& status) {
   if (status.state == "expired") return {"unavailable", "this host has expired, and will be reset"};
   if (2 * (ok + degraded) <= all) return {"unavailable", disks + ", and acquires need a majority"};
   if (!status.problem.empty()) return {"unavailable", status.problem};
-  if (ok < all) return {"degraded", disks};
-  return {"healthy", disks};
+  if (const auto why = standstill(status)) return {"unavailable", *why + "; " + disks};
+  if (const auto troubles = troubles_of_peers(status); !troubles.empty())
+    return {"degraded", fmt::format("{} here; {}", disks, fmt::join(troubles, "; "))};
+  return {ok < all ? "degraded" : "healthy", disks};
 }
 
+std::vector<std::string> troubles_of_peers(const Status& status) {
+  std::vector<std::string> troubles;
+  for (uint32_t disk = 0; disk < status.disks.size(); ++disk) {
+    const auto lacks_it = [&](const Status::Host& host) {
+      return has_id(host) && std::ranges::count(host.lacks, disk) > 0;
+    };
+    if (const std::string hosts = peers_that(status, lacks_it, "lacks", "lack"); !hosts.empty())
+      troubles.push_back(fmt::format("{} disk {}", hosts, disk));
+  }
+  const auto is_silent = [&](const Status::Host& host) { return is_late(status, host); };
+  if (const std::string hosts = peers_that(status, is_silent, "is", "are"); !hosts.empty())
+    troubles.push_back(hosts + " silent");
+  return troubles;
+}
+
+bool has_id(const Status::Host& host) { return host.state == "live" || host.state == "unknown"; }
+
 bool is_late(const Status& status, const Status::Host& host) {
-  // Another host's age is an estimate, so it gets some slack.
-  constexpr double kLateAfterSeconds = 3;
-  return host.state == "live" && status.timers &&
-         host.renewed_ago_s > status.timers->renew_s + kLateAfterSeconds;
+  return has_id(host) && status.timers &&
+         tenure::is_late(host.renewed_ago_s, status.timers->renew_s);
+}
+
+std::string some_of(const std::vector<std::string>& names, size_t all) {
+  const std::string more = fmt::format(" and {} more", all - names.size());
+  return fmt::format("{}{}", fmt::join(names, ", "), all > names.size() ? more : "");
 }
 
 double expires_in(const Status& status, double renewed_ago_s) {

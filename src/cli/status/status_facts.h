@@ -4,6 +4,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "tenure/types.h"
 
@@ -13,10 +14,21 @@ struct Health {
   std::string word;  // healthy, degraded or unavailable
   std::string why;
 };
+// Of the whole cluster, so ask before narrowing the status to some hosts.
 Health health_of(const Status& status);
 
-// Whether it is live, but seems to have missed a renewal.
+// What is wrong with the other hosts: a phrase for those that lack each disk, and one for those
+// that are silent.
+std::vector<std::string> troubles_of_peers(const Status& status);
+
+// Whether it has an ID and no verdict, so that its leases stand.
+bool has_id(const Status::Host& host);
+
+// Whether it has an ID, but seems to have missed a renewal.
 bool is_late(const Status& status, const Status::Host& host);
+
+// "a, b and 3 more"
+std::string some_of(const std::vector<std::string>& names, size_t all);
 
 // The time left after a renewal that long ago. It is 0 once there is none.
 double expires_in(const Status& status, double renewed_ago_s);

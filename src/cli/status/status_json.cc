@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "cli/status/status_facts.h"
-
 namespace tenure::cli {
 namespace {
 
@@ -38,9 +36,10 @@ Json host_as_json(const Status& status, const Status::Host& host) {
           {"name", host.name},
           {"state", host.state},
           {"late", is_late(status, host)},
-          {"renewed_ago", seconds(host.renewed_ago_s)},
+          {"renewed_ago", status.ages_are_known ? seconds(host.renewed_ago_s) : Json()},
           {"expires_in", live ? seconds(expires_in(status, host.renewed_ago_s)) : Json()},
-          {"estimated", host.id != status.host_id}};
+          {"estimated", host.id != status.host_id},
+          {"lacks_disks", has_id(host) ? Json(host.lacks) : Json::array()}};
 }
 
 }  // namespace
@@ -54,6 +53,9 @@ Json holder_as_json(const LeaseHolder& holder) {
   json["generation"] = holder.generation;
   if (holder.pid != 0) json["pid"] = holder.pid;
   if (!holder.value.empty()) json["value"] = holder.value;
+  if (holder.silent_s == 0) return json;
+  json["silent_for"] = seconds(holder.silent_s);
+  json["moves_in"] = holder.moves_in_s > 0 ? seconds(holder.moves_in_s) : Json();
   return json;
 }
 
@@ -77,9 +79,10 @@ Json lease_as_json(const Status::Lease& lease) {
   return json;
 }
 
-Json status_as_json(const Status& status) {
+Json status_as_json(const Status& status, const Health& health) {
   const std::optional<double>& age = status.renewed_ago_s;
-  Json json{{"health", health_of(status).word},
+  Json json{{"health", health.word},
+            {"health_detail", health.why},
             {"problem", or_null(status.problem)},
             {"cluster", or_null(status.cluster)},
             {"host_name", or_null(status.host_name)},
@@ -88,6 +91,7 @@ Json status_as_json(const Status& status) {
             {"renewed_ago", seconds(age)},
             {"expires_in", age ? seconds(expires_in(status, *age)) : Json()},
             {"last_reset", or_null(status.last_reset)},
+            {"unapplied_settings", status.unapplied},
             {"host_ids", status.host_ids},
             {"timers", nullptr}};
   if (const auto& timers = status.timers) {

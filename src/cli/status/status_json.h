@@ -3,6 +3,7 @@
 #include <string>
 
 #include "cli/json.h"
+#include "cli/status/status_facts.h"
 #include "tenure/types.h"
 
 namespace tenure::cli {
@@ -10,6 +11,6 @@ namespace tenure::cli {
 Json holder_as_json(const LeaseHolder& holder);
 Json lease_as_json(const Status::Lease& lease);
 
-Json status_as_json(const Status& status);
+Json status_as_json(const Status& status, const Health& health);
 
 }  // namespace tenure::cli

@@ -6,8 +6,8 @@
 #include <tuple>
 
 #include "base/in_quotes.h"
+#include "base/lateness.h"
 #include "base/words.h"
-#include "cli/status/status_facts.h"
 
 namespace tenure::cli {
 namespace {
@@ -19,12 +19,6 @@ std::string roughly(double seconds) {
   if (seconds < 2 * 3600) return fmt::format("~{:.0f} min", seconds / 60);
   if (seconds < 48 * 3600) return fmt::format("~{:.0f} h", seconds / 3600);
   return fmt::format("~{:.0f} d", seconds / (24 * 3600));
-}
-
-// "a, b and 3 more"
-std::string some_of(const std::vector<std::string>& names, size_t all) {
-  const std::string more = fmt::format(" and {} more", all - names.size());
-  return fmt::format("{}{}", fmt::join(names, ", "), all > names.size() ? more : "");
 }
 
 std::string this_host(const Status& status) {
@@ -40,6 +34,8 @@ std::string host_counts(const Status& status) {
   const auto in = [&](const char* state) {
     return std::ranges::count(status.hosts, state, &Status::Host::state);
   };
+  if (const auto unknown = in("unknown"); unknown > 0)
+    return fmt::format("{} unknown, {} dead, {} left", unknown, in("dead"), in("left"));
   const auto late = std::ranges::count_if(
       status.hosts, [&](const Status::Host& host) { return is_late(status, host); });
   return fmt::format("{} live{}, {} dead, {} left", in("live"),
@@ -62,8 +58,7 @@ std::string lease_counts(const Status& status) {
                      in("draining", ""), in("claimed", "and "));
 }
 
-std::string summary(const Status& status, const StatusStyle& style) {
-  const Health health = health_of(status);
+std::string summary(const Status& status, const Health& health, const StatusStyle& style) {
   std::string text = fmt::format("Cluster:   {}: {}", health.word, printable(health.why));
   size_t bad = 0;
   for (const Status::Disk& disk : status.disks) bad += disk.bad_sector_count;
@@ -74,6 +69,8 @@ std::string summary(const Status& status, const StatusStyle& style) {
   text += fmt::format("This host: {}\n", this_host(status));
   if (!status.last_reset.empty())
     text += fmt::format("Last reset: {}\n", printable(status.last_reset));
+  for (const std::string& setting : status.unapplied)
+    text += fmt::format("Not applied: {}\n", printable(setting));
   if (const auto& timers = status.timers) {
     text += fmt::format("Timers:    renew {} s, expiry {} s, fence {} s, drain {} s\n",
                         timers->renew_s, timers->expiry_s, timers->fence_s, timers->drain_s);
@@ -139,11 +136,13 @@ std::vector<const Status::Host*> hosts_to_show(const Status& status, const Statu
     std::ranges::sort(hosts, {}, [](const auto* host) { return std::tie(host->name, host->id); });
     return hosts;
   }
-  enum Rank { kThis, kHolder, kLate, kDead, kOrdinary };
+  enum Rank { kThis, kHolder, kLate, kLacking, kDead, kOrdinary };
   const auto rank = [&](const Status::Host* host) {
     if (host->id == status.host_id) return kThis;
     if (style.named_leases && leases.contains(host->id)) return kHolder;
-    return is_late(status, *host) ? kLate : host->state == "dead" ? kDead : kOrdinary;
+    if (is_late(status, *host)) return kLate;
+    if (has_id(*host) && !host->lacks.empty()) return kLacking;
+    return host->state == "dead" ? kDead : kOrdinary;
   };
   std::erase_if(hosts, [&](const Status::Host* host) { return rank(host) == kOrdinary; });
   // The latest of the late, and those that died last.
@@ -160,10 +159,16 @@ std::string host_row(const Status& status, const Status::Host& host, const std::
     return exact ? fmt::format("{:.1f} s", seconds) : roughly(seconds);
   };
   const double left = expires_in(status, host.renewed_ago_s);
-  const std::string expires = host.state != "live" ? "-" : left > 0 ? span(left) : "passed";
-  return fmt::format("{:<4}  {:<5}  {:>12}  {:>10}  {:>6}  {}\n", host.id,
-                     is_late(status, host) ? "late" : host.state, span(host.renewed_ago_s) + " ago",
-                     expires, leases, printable(host.name));
+  const bool live = host.state == "live";
+  const std::string renewed = status.ages_are_known ? span(host.renewed_ago_s) + " ago" : "?";
+  const std::string expires = !has_id(host) ? "-" : !live ? "?" : left > 0 ? span(left) : "passed";
+  const std::string lacks =
+      has_id(host) && !host.lacks.empty()
+          ? fmt::format("  lacks disk {}", fmt::join(host.lacks, " and disk "))
+          : "";
+  return fmt::format("{:<4}  {:<7}{:>12}  {:>10}  {:>6}  {}{}\n", host.id,
+                     live && is_late(status, host) ? "late" : host.state, renewed, expires, leases,
+                     printable(host.name), lacks);
 }
 
 std::string host_table(const Status& status, const StatusStyle& style) {
@@ -178,11 +183,8 @@ std::string host_table(const Status& status, const StatusStyle& style) {
   }
   if (const size_t hidden = status.hosts.size() - hosts.size(); hidden > 0)
     text += fmt::format("Not shown: {}. See --all and --host.\n", counted(hidden, "host"));
-  if (status.state == "outside") {
-    return text +
-           "~ is an estimate, counted back from the newest write. If every host has died, only\n"
-           "--watch shows it.\n";
-  }
+  if (!status.ages_are_known)
+    return text + "? is not known: the disks show no time until some host renews.\n";
   const auto is_other = [&](const Status::Host* host) { return host->id != status.host_id; };
   if (std::ranges::none_of(hosts, is_other)) return text;
   return text + "~ is an estimate from the disks. A host keeps its leases until it is dead.\n";
@@ -193,7 +195,8 @@ std::string names_of(const std::vector<LeaseHolder>& hosts, const StatusStyle& s
   std::vector<std::string> names;
   for (const LeaseHolder& host : hosts) {
     if (names.size() < most)
-      names.push_back(fmt::format("{} (ID {})", printable(host.host_name), host.host_id));
+      names.push_back(fmt::format("{} (ID {}{})", printable(host.host_name), host.host_id,
+                                  host.silent_s > 0 ? ", silent" : ""));
   }
   return some_of(names, hosts.size());
 }
@@ -201,9 +204,10 @@ std::string names_of(const std::vector<LeaseHolder>& hosts, const StatusStyle& s
 std::string holding(const Status::Lease& lease, const StatusStyle& style) {
   std::vector<std::string> parts;
   if (const auto& holder = lease.holder) {
-    parts.push_back(fmt::format(
-        "{}{}{}{}", describe(*holder), describe_process(*holder), lease.offered ? ", on offer" : "",
-        holder->value.empty() ? "" : ", value " + in_quotes(holder->value)));
+    parts.push_back(fmt::format("{}{}{}{}{}", describe(*holder), describe_process(*holder),
+                                lease.offered ? ", on offer" : "",
+                                holder->value.empty() ? "" : ", value " + in_quotes(holder->value),
+                                describe_silence(*holder)));
   }
   if (!lease.readers.empty()) parts.push_back("shared by " + names_of(lease.readers, style));
   if (!lease.claimants.empty()) parts.push_back("claimed by " + names_of(lease.claimants, style));
@@ -234,15 +238,22 @@ std::string describe_process(const LeaseHolder& holder) {
   return holder.pid != 0 ? fmt::format(", process {}", holder.pid) : "";
 }
 
-std::string describe_wait(const Status::Lease& lease) {
-  const auto& last = lease.last_holder;
-  return fmt::format("{}: waits for {}{}", lease.undrained.empty() ? "ending" : "draining",
-                     printable(lease.waits_for),
-                     last ? "; last held by " + describe(*last) + describe_process(*last) : "");
+std::string describe_silence(const LeaseHolder& holder) {
+  if (holder.silent_s == 0) return "";
+  return tenure::describe_silence(holder.silent_s, holder.moves_in_s);
 }
 
-std::string status_as_text(const Status& status, const StatusStyle& style) {
-  return summary(status, style) + disk_table(status) + host_table(status, style) +
+std::string describe_wait(const Status::Lease& lease) {
+  const auto& last = lease.last_holder;
+  return fmt::format(
+      "{}: waits for {}{}", lease.undrained.empty() ? "ending" : "draining",
+      printable(lease.waits_for),
+      last ? "; last held by " + describe(*last) + describe_process(*last) + describe_silence(*last)
+           : "");
+}
+
+std::string status_as_text(const Status& status, const Health& health, const StatusStyle& style) {
+  return summary(status, health, style) + disk_table(status) + host_table(status, style) +
          lease_table(status, style);
 }
 

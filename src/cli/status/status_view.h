@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "cli/status/status_facts.h"
 #include "tenure/types.h"
 
 namespace tenure::cli {
@@ -11,6 +12,8 @@ namespace tenure::cli {
 std::string describe(const LeaseHolder& holder, std::string_view generation = "generation");
 // ", process 2320", or nothing if that is unknown.
 std::string describe_process(const LeaseHolder& holder);
+// "; that host has been silent for ...", or nothing if it is not known to be.
+std::string describe_silence(const LeaseHolder& holder);
 // For a lease that waits for something: "draining: waits for disk 2 to drain; last held by ...".
 std::string describe_wait(const Status::Lease& lease);
 
@@ -23,5 +26,7 @@ struct StatusStyle {
   bool named_hosts = false;
 };
 
-std::string status_as_text(const Status& status, const StatusStyle& style = {});
+std::string status_as_text(const Status& status, const Health& health,
+                           const StatusStyle& style = {});
+
 }  // namespace tenure::cli

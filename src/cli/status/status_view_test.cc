@@ -12,6 +12,10 @@ namespace {
 
 using testing::HasSubstr;
 
+std::string text_of(const Status& status, const StatusStyle& style = {}) {
+  return status_as_text(status, health_of(status), style);
+}
+
 Status with_disks(const std::vector<std::string>& states) {
   Status status{.host_name = "a", .state = "joined"};
   for (const std::string& state : states) status.disks.push_back({"nbd://x", state});
@@ -19,9 +23,9 @@ Status with_disks(const std::vector<std::string>& states) {
 }
 
 TEST(StatusView, TheFirstLineSaysHowTheClusterIs) {
-  EXPECT_THAT(status_as_text(with_disks({"ok", "ok", "ok"})), HasSubstr("healthy"));
-  EXPECT_THAT(status_as_text(with_disks({"ok", "stale", "ok"})), HasSubstr("degraded: 2 of 3"));
-  EXPECT_THAT(status_as_text(with_disks({"ok", "empty", "unreachable"})),
+  EXPECT_THAT(text_of(with_disks({"ok", "ok", "ok"})), HasSubstr("healthy"));
+  EXPECT_THAT(text_of(with_disks({"ok", "stale", "ok"})), HasSubstr("degraded: 2 of 3"));
+  EXPECT_THAT(text_of(with_disks({"ok", "empty", "unreachable"})),
               HasSubstr("unavailable: 1 of 3"));
 }
 
@@ -29,9 +33,11 @@ TEST(StatusView, NamesStayText) {
   const std::string name = "a\n\x1b[2J\u009b{}\"é";
   Status status = with_disks({"ok"});
   status.leases = {{name, {{name}}}};
-  EXPECT_THAT(status_as_text(status), HasSubstr(R"(a\x0a\x1b[2J\u009b{}"é)"));
-  EXPECT_THAT(status_as_text(status), testing::Not(HasSubstr("\x1b")));
-  EXPECT_EQ(nlohmann::json::parse(as_page(status_as_json(status)))["leases"][0]["name"], name);
+  EXPECT_THAT(text_of(status), HasSubstr(R"(a\x0a\x1b[2J\u009b{}"é)"));
+  EXPECT_THAT(text_of(status), testing::Not(HasSubstr("\x1b")));
+  EXPECT_EQ(nlohmann::json::parse(
+                as_page(status_as_json(status, health_of(status))))["leases"][0]["name"],
+            name);
 }
 
 // Every host renewed 4 s ago, and holds `each` leases.
@@ -55,7 +61,7 @@ TEST(StatusView, ALargeClusterShowsOnlyTheHostsThatMatter) {
   status.hosts[500].renewed_ago_s = 20;
   status.hosts[600].renewed_ago_s = 40;
   status.hosts[700] = {701, 1, "gone", "dead", 600};
-  const std::string text = status_as_text(status);
+  const std::string text = text_of(status);
   EXPECT_LT(lines_of(text), 24);
   EXPECT_THAT(text, HasSubstr("799 live (2 late), 1 dead"));
   EXPECT_THAT(text, HasSubstr(R"(
@@ -65,10 +71,35 @@ TEST(StatusView, ALargeClusterShowsOnlyTheHostsThatMatter) {
 701   dead    ~10 min ago           -      75  gone
 Not shown: 796 hosts.)"));
   EXPECT_THAT(text, HasSubstr("Not shown: 60000 leases."));
-  EXPECT_GT(lines_of(status_as_text(status, {SIZE_MAX})), 60'800);
+  EXPECT_GT(lines_of(text_of(status, {SIZE_MAX})), 60'800);
 
   for (Status::Host& host : status.hosts) host.renewed_ago_s = 30;
-  EXPECT_LT(lines_of(status_as_text(status)), 50);
+  EXPECT_LT(lines_of(text_of(status)), 50);
+}
+
+TEST(StatusView, HealthNamesTheHostsThatLackADiskOrAreSilent) {
+  Status status = crowd(800, 0);
+  EXPECT_EQ(health_of(status).word, "healthy");
+  status.hosts[600] = {601, 1, "gone", "dead", 600, {0}};
+  EXPECT_EQ(health_of(status).word, "healthy");
+
+  status.hosts[500].lacks = {1};
+  EXPECT_THAT(text_of(status),
+              HasSubstr("degraded: 3 of 3 disks are ok here; hv-501 lacks disk 1"));
+  EXPECT_THAT(text_of(status), HasSubstr("hv-501  lacks disk 1\n"));
+  for (size_t host = 100; host < 200; ++host) status.hosts[host].lacks = {2};
+  status.hosts[700].renewed_ago_s = 20;
+  EXPECT_THAT(health_of(status).why, HasSubstr("hv-104 and 96 more lack disk 2; hv-701 is silent"));
+}
+
+TEST(StatusView, AClusterInWhichNoHostRenewsIsUnavailable) {
+  Status status = crowd(3, 0);
+  status.state = "outside";
+  status.host_id.reset();
+  for (Status::Host& host : status.hosts) host.renewed_ago_s = 30;
+  EXPECT_THAT(text_of(status), HasSubstr("unavailable: no host has renewed for at least 30 s"));
+  for (Status::Host& host : status.hosts) host.state = "left";
+  EXPECT_THAT(text_of(status), HasSubstr("unavailable: no host is running"));
 }
 
 TEST(StatusView, ANamedLeaseShowsItsHolderAmongMany) {
@@ -76,9 +107,9 @@ TEST(StatusView, ANamedLeaseShowsItsHolderAmongMany) {
   status.leases = {status.leases[412], {"base"}};
   for (const Status::Host& host : status.hosts)
     status.leases[1].readers.push_back({host.name, host.id});
-  EXPECT_THAT(status_as_text(status, {.named_leases = true}), HasSubstr("(ID 4) and 796 more\n"));
+  EXPECT_THAT(text_of(status, {.named_leases = true}), HasSubstr("(ID 4) and 796 more\n"));
   status.leases.pop_back();
-  EXPECT_THAT(status_as_text(status, {.named_leases = true}), HasSubstr("~34 s       -  hv-413\n"));
+  EXPECT_THAT(text_of(status, {.named_leases = true}), HasSubstr("~34 s       -  hv-413\n"));
 }
 
 }  // namespace

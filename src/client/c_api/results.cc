@@ -12,9 +12,19 @@ struct Pinned {
   Pinned(const Pinned&) = delete;
 };
 
+uint64_t in_microseconds(double seconds) { return static_cast<uint64_t>(seconds * 1e6); }
+
 tenure_holder view_of(const LeaseHolder& holder) {
-  return {holder.host_name.c_str(), holder.host_id,      holder.epoch,  holder.generation,
-          holder.value.c_str(),     holder.value.size(), holder.shared, holder.pid};
+  return {holder.host_name.c_str(),
+          holder.host_id,
+          holder.epoch,
+          holder.generation,
+          holder.value.c_str(),
+          holder.value.size(),
+          holder.shared,
+          holder.pid,
+          in_microseconds(holder.silent_s),
+          in_microseconds(holder.moves_in_s)};
 }
 
 uint32_t mask_of(const std::vector<uint32_t>& disks) {

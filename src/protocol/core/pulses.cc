@@ -40,6 +40,7 @@ void Pulses::send(Pulse pulse) {
     pulse.acknowledged =
         holders() & disks_.where([this](size_t d) { return progress_.disks[d].slot == 0; });
     pulse.reach = {disks_.reached() | holders(), disks_.answering() | holders()};
+    pulse.lacks = disks_.all() & (~disks_.taking_writes() | disks_.disowned());
   }
   newest_ = pulse;
   disks_.changed().notify();

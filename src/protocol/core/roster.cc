@@ -321,7 +321,8 @@ std::vector<HostStatus> Roster::hosts() const {
     const Record& host = record(id);
     if (host.stamp.epoch == 0) continue;
     const State state = host.left ? State::kLeft : in_use(id) ? State::kLive : State::kDead;
-    hosts.push_back({id, host.stamp.epoch, host.host_name, state, silence(id, now)});
+    hosts.push_back(
+        {id, host.stamp.epoch, host.host_name, state, silence(id, now), pulse(id).lacks});
   }
   return hosts;
 }

@@ -54,7 +54,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   for (const auto [epoch, tag] : pulse.forerunners) out.put(epoch).put(tag);
   out.put(pulse.word.summons).put_disks(pulse.word.unusable);
   out.put_disks(pulse.seen_on).put<uint64_t>(pulse.watches.to_ullong());
-  out.put_disks(pulse.lately_used);
+  out.put_disks(pulse.lately_used).put_disks(pulse.lacks);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -76,7 +76,8 @@ Pulse decode_pulse(SectorView sector) {
           .word = {fields.get<Generation>(), fields.get_disks()},
           .seen_on = fields.get_disks(),
           .watches = fields.get<uint64_t>(),
-          .lately_used = fields.get_disks()};
+          .lately_used = fields.get_disks(),
+          .lacks = fields.get_disks()};
 }
 
 }  // namespace tenure

@@ -57,6 +57,7 @@ struct Pulse {
   Parts watches;
   // The disks that have answered it within a fence time, even if the connection has broken since.
   DiskSet lately_used;
+  DiskSet lacks;  // The disks that do not take its host's writes. Only status uses it.
 
   Stamp::Writer writer() const { return {stamp.epoch, tag}; }
   bool follows(Stamp::Writer claimant) const;

@@ -9,6 +9,7 @@
 #include "protocol/policy/contention_policy.h"
 #include "protocol/requests/lease_state.h"
 #include "protocol/requests/newest_terms.h"
+#include "protocol/requests/silences.h"
 #include "protocol/requests/watches.h"
 
 namespace tenure {
@@ -175,6 +176,7 @@ class Leases {
   std::optional<BallotPacer> pacer_;
   std::optional<Ballots> ballots_;
   std::optional<ContentionPolicy> contention_;
+  std::optional<Silences> silences_;
   Watches watches_{disks_};
   NewestTerms newest_terms_{Notebook::Kind::kReported};
   GenerationClock* clock_ = nullptr;

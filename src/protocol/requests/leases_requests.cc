@@ -20,6 +20,11 @@ constexpr Duration kPatienceWithRivals = 3s;
 constexpr Duration kPatienceWithAudits = 12s;
 constexpr Duration kCheckObstaclesEvery = 250ms;
 
+// Whether the refusal lasts until that host acts, or is found dead.
+bool awaits_its_host(const Outcome& refusal) {
+  return refusal.host.id != 0 && refusal.kind != Kind::kUndrained;
+}
+
 }  // namespace
 
 Leases::RequestId Leases::acquire(AcquireRequest request, std::function<void(AcquireResult)> done) {
@@ -79,8 +84,12 @@ Task<> Leases::attend(RequestId id, Result<> admitted) {
     if (std::optional<Refusal> refusal = result ? std::nullopt : final_refusal(id)) {
       if (refusal->may_be_old || refusal->outcome.unconfirmed)
         refusal->outcome = co_await refuse_afresh(request.asked, *refusal);
+      std::optional<Silence> silence;
+      if (const Outcome& outcome = refusal->outcome;
+          awaits_its_host(outcome) && outcome.host.id != member_->id())
+        silence = co_await silences_->of(outcome.host);
       if (!requests_.contains(id)) co_return;
-      result = explain(refusal->outcome, request.asked);
+      result = explain(refusal->outcome, request.asked, silence);
     }
     if (result) co_return withdraw(id)(*result);
     const Time now = scheduler_.now();

@@ -1,8 +1,9 @@
 #include "protocol/requests/refusal.h"
 
-#include "protocol/core/drain_wording.h"
-
 #include <fmt/format.h>
+
+#include "base/lateness.h"
+#include "protocol/core/drain_wording.h"
 
 namespace tenure {
 namespace {
@@ -20,7 +21,9 @@ AcquireResult unavailable(std::string reason, DiskSet disks) {
   return {.outcome = Answer::kUnavailable, .reason = std::move(reason), .disks = disks};
 }
 
-AcquireResult explain(const Outcome& refusal, const AcquireRequest& request) {
+namespace {
+
+AcquireResult put_into_words(const Outcome& refusal, const AcquireRequest& request) {
   const Answer taken = request.wait > 0s ? Answer::kTimeout : Answer::kBusy;
   const Holder& host = refusal.host;
   switch (refusal.kind) {
@@ -78,6 +81,17 @@ AcquireResult explain(const Outcome& refusal, const AcquireRequest& request) {
   if (host.id == 0) return {taken, 0, std::nullopt, "it was changing hands as the wait ended"};
   return {taken, 0, std::nullopt,
           fmt::format("host {} (ID {}) is taking it", host.host_name, host.id)};
+}
+
+}  // namespace
+
+AcquireResult explain(const Outcome& refusal, const AcquireRequest& request,
+                      std::optional<Silence> silence) {
+  AcquireResult result = put_into_words(refusal, request);
+  if (!silence) return result;
+  result.silence = silence;
+  result.reason += describe_silence(to_seconds(silence->length), to_seconds(silence->moves_in));
+  return result;
 }
 
 }  // namespace tenure

@@ -11,6 +11,8 @@ namespace tenure {
 
 AcquireResult refused(std::string reason);
 AcquireResult unavailable(std::string reason, DiskSet disks = {});
-AcquireResult explain(const Outcome& refusal, const AcquireRequest& request);
+// `silence` is that of the host in the way, if it is known to be late.
+AcquireResult explain(const Outcome& refusal, const AcquireRequest& request,
+                      std::optional<Silence> silence = {});
 
 }  // namespace tenure

@@ -1,8 +1,23 @@
 #include "protocol/requests/status.h"
 
+#include "protocol/core/drain_wording.h"
 #include "protocol/requests/directory.h"
 
 namespace tenure {
+namespace {
+
+// No record shows a holder, but a grant here would still wait: see DrainDuties::undrained.
+void note_unseen_holders(Disks& disks, Roster& roster, LeaseStatus& lease) {
+  if (lease.state != LeaseStatus::State::kFree) return;
+  lease.undrained = roster.drain_for_the_unknown(LeaseKey::of(lease.lease), disks.all());
+  if (lease.undrained.none()) return;
+  lease.state = LeaseStatus::State::kDraining;
+  lease.waits_for = fmt::format(
+      "this host's drain check of {}, as it cannot rule out a holder that it has not seen",
+      list_disks(lease.undrained));
+}
+
+}  // namespace
 
 Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
                                  const std::vector<std::string>& leases, ClusterStatus& status) {
@@ -27,6 +42,7 @@ Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
   Result<std::vector<LeaseStatus>> found = co_await look_up_holders(disks, roster, areas, leases);
   if (found) {
     status.leases = std::move(*found);
+    for (LeaseStatus& lease : status.leases) note_unseen_holders(disks, roster, lease);
   } else {
     status.problem = found.error();
   }

@@ -121,7 +121,8 @@ def who(history: History, verdict: Verdict) -> None:
     for call in history["who"]:
         free = any(not any(map(lease.get, ("holder", "readers", "claimants", "waits_for")))
                    for lease in call["leases"])
-        verdict.forbid(call["status"] != int(free), call)
+        draining = any(lease.get("state") == "draining" for lease in call["leases"])
+        verdict.forbid(call["status"] != (1 if free else 3 if draining else 0), call)
 
 
 def frozen_winners(history: History, verdict: Verdict) -> None:

@@ -30,7 +30,7 @@ async def ask_status(cluster: Cluster, boot: Boot, names: Sequence[str] = ()) ->
 async def ask_who(cluster: Cluster, boot: Boot, names: Sequence[str]) -> None:
     asked = now()
     status, text = await boot.tenure("who", "--json", *(f"--lease={name}" for name in names))
-    if status in (0, 1):
+    if status in (0, 1, 3):
         cluster.record.note("who", boot=boot.number, named=names, asked=asked, status=status,
                             leases=[json.loads(line) for line in text.split("\n") if line])
 

@@ -1,0 +1,51 @@
+#include "protocol/requests/silences.h"
+
+#include "base/lateness.h"
+#include "protocol/core/rings.h"
+
+namespace tenure {
+namespace {
+
+// A refusal is worth more on time than with this detail.
+constexpr Duration kPatience = 250ms;
+// The refusals of a dead host's many leases share one read.
+constexpr Duration kReadLasts = 1s;
+
+}  // namespace
+
+std::optional<Silence> silence_after(Duration since_renewal, const Timers& timers) {
+  if (!is_late(to_seconds(since_renewal), to_seconds(timers.renew))) return std::nullopt;
+  return Silence{since_renewal, std::max(timers.time_to_settle() - since_renewal, 0us)};
+}
+
+Silences::Silences(Disks& disks, Roster& roster) : disks_(disks), roster_(roster) {}
+
+Task<std::optional<Silence>> Silences::of(Holder host) {
+  if (!as_last_seen(host)) co_return std::nullopt;
+  const auto is_fresh = [&] {
+    return read_at_.contains(host.id) && scheduler_.now() < read_at_[host.id] + kReadLasts;
+  };
+  if (!is_fresh() && disks_.latency() < kPatience) {
+    wanted_.insert(host.id);
+    co_await with_deadline(scheduler_, scheduler_.now() + kPatience, reads_.next());
+  }
+  co_return is_fresh() ? as_last_seen(host) : std::nullopt;
+}
+
+std::optional<Silence> Silences::as_last_seen(const Holder& host) const {
+  if (roster_.retired(host.id, host.epoch)) return std::nullopt;
+  return silence_after(roster_.silence(host.id, scheduler_.now()), disks_.timers());
+}
+
+Task<bool> Silences::read_rings() {
+  const std::vector<HostId> ids(wanted_.begin(), wanted_.end());
+  wanted_.clear();
+  if (ids.empty()) co_return true;
+  Ranges rings;
+  const Reading reading =
+      co_await roster_.read(add_rings(rings, disks_.layout(), ids), {From::kMajority, Lane::kHint});
+  for (const HostId id : ids) read_at_[id] = reading.started();
+  co_return true;
+}
+
+}  // namespace tenure
