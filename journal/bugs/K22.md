@@ -1,0 +1,16 @@
+# K22. When many hosts die and all the others race for their leases, the failover is late
+
+- **Status:** open
+- **Rank:** 4
+- **Test:** `test_the_leases_of_many_dead_hosts_move_within_3_s_of_a_single_failover` in `tests/slow/test_busy_fleets.py`
+- **Known issue:** If dozens of hosts die together and every other host waits for all their leases, some move after over 70 s. Let only a few hosts wait for each lease.
+
+## How it showed
+
+40 of 800 real hosts died with 3,500 leases, and 758 of those were unheld after 70 s, on too few cores. `scripts/bench --sim storm-40` misses its target too, but takes 27 GiB.
+
+The test is a smaller model of that: 20 of 120 hosts die on narrow arrays, and 117 of their 1,750 leases are unheld after 70 s. With the usual arrays, 40 deaths among 140 hosts are on time.
+
+## Cause
+
+Not traced. Every survivor waits for every lease, and it shows only once their reads fill the arrays.
