@@ -200,5 +200,5 @@ def test_pulses_show_which_disk_lacks_renewals_and_how_long_a_host_is_silent(clu
     status = outside(cluster, disks=files)
     assert [disk["state"] for disk in status["disks"]] == ["ok", "degraded", "ok"]
     assert status["disks"][1]["detail"] == "it lacks the last renewals of 1 of the live hosts"
-    ages = {host["name"]: host["renewed_ago"] for host in status["hosts"]}
+    ages = {host["name"]: host["silent_for"] for host in status["hosts"]}
     assert ages["beta"] > ages["alpha"] + 3

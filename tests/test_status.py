@@ -4,7 +4,6 @@ import fcntl
 import json
 import os
 import pty
-import re
 import signal
 import struct
 import subprocess
@@ -17,10 +16,6 @@ from small_cluster import eventually
 
 def identities(status):
     return [(host["id"], host["epoch"], host["name"], host["state"]) for host in status["hosts"]]
-
-
-def least_silence(text):
-    return int(re.search(r"no host has renewed for at least (\d+) s", text)[1])
 
 
 def stop(hosts):
@@ -161,10 +156,11 @@ def test_a_dead_hosts_leases_stand_until_its_verdict(cluster):
 def test_a_single_look_shows_that_every_host_has_stopped(cluster, hosts):
     stop(hosts)
     status = outside(cluster)
-    assert [(host["late"], host["renewed_ago"]) for host in status["hosts"]] == [(True, None)] * 2
+    assert [host["silent_for"] > status["timers"]["renew"] + 3
+            for host in status["hosts"]] == [True, True]
+    assert all(host["late"] for host in status["hosts"])
     done = cluster.tenure("status", *disk_options(cluster.disks))
-    assert "2 unknown" in done.stdout
-    assert least_silence(done.stdout) >= status["timers"]["renew"] + 3
+    assert "2 unknown" in done.stdout and "no host has renewed" in done.stdout
 
 
 def test_watching_shows_that_every_host_has_stopped_and_follows_a_disk(cluster, hosts):
@@ -180,8 +176,10 @@ def test_watching_shows_that_every_host_has_stopped_and_follows_a_disk(cluster, 
     assert first["disks"][1]["state"] == "unreachable"
     cluster.serve(cluster.folder / "disk1")
     eventually(lambda: [disk["state"] for disk in look()["disks"]] == ["ok"] * 3)
-    eventually(lambda: (status := look())["hosts"] and status["health"] == "unavailable" and
-               least_silence(status["health_detail"]) > least_silence(first["health_detail"]) + 1)
+    longest = max(host["silent_for"] for host in first["hosts"])
+    eventually(lambda: min((host["silent_for"] for host in look()["hosts"]), default=0)
+               > longest + 1)
+    assert look()["health"] == "unavailable"
 
 
 def test_watching_fits_the_terminal_and_outlives_the_daemon(cluster, hosts):

@@ -14,7 +14,7 @@ Only status's table of hosts had ages. `who` had one exit status for every state
 
 ## Fix
 
-Each holder in an answer carries its host's silence and the time until the lease can move. A host has fresh pulses only of its own block of IDs, so a refusal reads the holder's ring first if it seems late.
+Each holder in an answer carries its host's silence and the time until the lease can move. A host has fresh pulses only of its own block of IDs, so a refusal reads the holder's pulses first if it seems late.
 
 For a draining lease `who` exits with 3. With 0 a script takes the guest for running, and with 1 it takes the image for free while writes may land.
 
@@ -22,4 +22,4 @@ A name that waits for an unseen holder's drain is `draining`. Status from the di
 
 ## Cost
 
-In a large fleet most refusals take one more round trip, to read one ring. They wait at most 0.25 s for it, and on slower disks say nothing of silence.
+In a large fleet most refusals take one more round trip, to read one sector. A first version read the whole ring from a majority each time, which broke a story's limit on a refusal's reads. They wait at most 0.25 s for it, and on slower disks say nothing of silence.

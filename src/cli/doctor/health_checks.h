@@ -36,7 +36,7 @@ inline void check_peers(const Status& status, Findings& findings) {
   const std::vector<std::string> troubles = cli::troubles_of_peers(status);
   for (const std::string& trouble : troubles)
     check.warn(trouble, "Take no disk down until that is mended, and see: tenure status");
-  if (troubles.empty()) check.ok("no other host lacks a disk or is silent");
+  if (troubles.empty()) check.ok("no other host is silent, or lacks a disk that is ok here");
 }
 
 }  // namespace tenure::doctor

@@ -70,6 +70,11 @@ std::vector<std::string> troubles_of_peers(const Status& status) {
     const auto lacks_it = [&](const Status::Host& host) {
       return has_id(host) && std::ranges::count(host.lacks, disk) > 0;
     };
+    const auto has_it = [&](const Status::Host& host) {
+      return has_id(host) && host.id != status.host_id && !lacks_it(host);
+    };
+    // A disk that nobody has is no trouble of any one host's.
+    if (status.disks[disk].state != "ok" && std::ranges::none_of(status.hosts, has_it)) continue;
     if (const std::string hosts = peers_that(status, lacks_it, "lacks", "lack"); !hosts.empty())
       troubles.push_back(fmt::format("{} disk {}", hosts, disk));
   }

@@ -38,6 +38,7 @@ Json host_as_json(const Status& status, const Status::Host& host) {
           {"late", is_late(status, host)},
           {"renewed_ago", status.ages_are_known ? seconds(host.renewed_ago_s) : Json()},
           {"expires_in", live ? seconds(expires_in(status, host.renewed_ago_s)) : Json()},
+          {"silent_for", is_late(status, host) ? seconds(host.renewed_ago_s) : Json()},
           {"estimated", host.id != status.host_id},
           {"lacks_disks", has_id(host) ? Json(host.lacks) : Json::array()}};
 }

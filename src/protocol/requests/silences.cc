@@ -21,7 +21,7 @@ std::optional<Silence> silence_after(Duration since_renewal, const Timers& timer
 Silences::Silences(Disks& disks, Roster& roster) : disks_(disks), roster_(roster) {}
 
 Task<std::optional<Silence>> Silences::of(Holder host) {
-  if (!as_last_seen(host)) co_return std::nullopt;
+  if (roster_.retired(host.id, host.epoch) || !as_last_seen(host.id)) co_return std::nullopt;
   const auto is_fresh = [&] {
     return read_at_.contains(host.id) && scheduler_.now() < read_at_[host.id] + kReadLasts;
   };
@@ -29,17 +29,21 @@ Task<std::optional<Silence>> Silences::of(Holder host) {
     wanted_.insert(host.id);
     co_await with_deadline(scheduler_, scheduler_.now() + kPatience, reads_.next());
   }
-  co_return is_fresh() ? as_last_seen(host) : std::nullopt;
+  co_return is_fresh() ? as_last_seen(host.id) : std::nullopt;
 }
 
-std::optional<Silence> Silences::as_last_seen(const Holder& host) const {
-  if (roster_.retired(host.id, host.epoch)) return std::nullopt;
-  return silence_after(roster_.silence(host.id, scheduler_.now()), disks_.timers());
+std::optional<Silence> Silences::as_last_seen(HostId id) const {
+  return silence_after(roster_.silence(id, scheduler_.now()), disks_.timers());
 }
 
+// The sample that a failure detector takes clears most hosts. The rest may lack that one disk.
 Task<bool> Silences::read_rings() {
-  const std::vector<HostId> ids(wanted_.begin(), wanted_.end());
+  std::vector<HostId> ids(wanted_.begin(), wanted_.end());
   wanted_.clear();
+  if (ids.empty()) co_return true;
+  Ranges sample;
+  co_await roster_.read(add_rings(sample, disks_.layout(), ids, 1), {From::kOne, Lane::kHint});
+  std::erase_if(ids, [this](HostId id) { return !as_last_seen(id); });
   if (ids.empty()) co_return true;
   Ranges rings;
   const Reading reading =

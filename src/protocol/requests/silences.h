@@ -22,7 +22,7 @@ class Silences {
   Task<std::optional<Silence>> of(Holder host);
 
  private:
-  std::optional<Silence> as_last_seen(const Holder& host) const;
+  std::optional<Silence> as_last_seen(HostId id) const;
   Task<bool> read_rings();
 
   Disks& disks_;
