@@ -22,4 +22,4 @@ A name that waits for an unseen holder's drain is `draining`. Status from the di
 
 ## Cost
 
-In a large fleet most refusals take one more round trip, to read one sector. A first version read the whole ring from a majority each time, which broke a story's limit on a refusal's reads. They wait at most 0.25 s for it, and on slower disks say nothing of silence.
+In a large fleet most refusals take one more round trip, to read one sector. A first version read the whole ring from a majority, and left the request in its queue meanwhile, whose bid then began to judge the holder. That took 26 reads. They wait at most 0.25 s for it, and on slower disks say nothing of silence.

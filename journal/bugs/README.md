@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-404 fixed, 37 open, 11 no fix possible.
+410 fixed, 43 open, 11 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -217,6 +217,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W27](W27.md) | 2 | fixed | A drain check counts no queue of NBD, SMB or a container's NFS mount | `HostQueuesTest.AnNbdDeviceCountsWhileItIsConnectedAndWritable`, `HostQueuesTest.SmbCountsAsItsCreditsOnceAMountIsWritable`, `HostQueuesTest.AMountCountsInAnyNamespaceAndOnlyOnce`, `HostQueuesTest.AMountCountsThoughAnotherCoversIt`, `HostQueuesTest.ADiskOnNbdTellsOfThemToo` in `src/platform/disks/host_queues_test.cc`; `queues_beside_disks_on_nbd` in `tools/san/queues.py` |
 | [W30](W30.md) | 2 | fixed | A record whose filter is full does not say how long its host's queues are | `Drains.SoItDoesIfTheHolderHasInheritedAFullFilter`, `Drains.AMaintenanceKeepsTheBoundWithTheDutyToDrain` in `tools/sim/stories/backlogs_test.cc` |
 | [W31](W31.md) | 2 | fixed | A record that the disks have lost takes the length of its host's queues with it | `Drains.ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost`, `Drains.AMaintenanceKeepsTheBoundWithTheDutyToDrain` in `tools/sim/stories/backlogs_test.cc` |
+| [A1](A1.md) | 3 | fixed | A reload reports success though it has not applied a setting | `test_a_reload_applies_each_setting_or_says_that_it_has_not` in `tests/test_config.py` |
+| [A2](A2.md) | 3 | fixed | `tenure` dies of SIGPIPE halfway through its work | `test_commands_finish_their_work_and_give_their_status` in `tests/test_gone_readers.py` |
 | [C1](C1.md) | 3 | open | While a disk is down, one bad record of an ID that has no verdict holds up every acquire | `BadRecords.OfAnIdThatNobodyWonHoldUpNoAcquire`, `BadRecords.OfAHostThatHasJustDiedHoldUpNoAcquire` in `tools/sim/open_bugs/bad_records_test.cc` |
 | [D11](D11.md) | 3 | fixed | Any local user can stall the daemon with Unix sockets, or forge a holder's | `test_a_strangers_socket_name_does_not_pass_for_a_holders_old_socket` in `tests/test_strangers.py` |
 | [D12](D12.md) | 3 | fixed | Requests that wait for the disks have no limit | `test_requests_that_wait_for_the_disks_count_against_their_user` in `tests/test_floods.py` |
@@ -252,7 +254,11 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H39](H39.md) | 3 | open | A host that asks for one ID does not get it back while two of five disks are lost | `BadSlots.KeepNoHostFromItsIdWhileTwoOfFiveDisksAreLost` in `tools/sim/open_bugs/bad_slots_test.cc` |
 | [H52](H52.md) | 3 | fixed | A blind claimant's late record opens a dispute if its judge stops before the drain | `LateRecords.OpenNoDisputeIfTheJudgeStopsBeforeTheDrain` in `tools/sim/stories/late_records_test.cc` |
 | [H54](H54.md) | 3 | open | A dispute opens if no disk that answers shows that a blind claimant has ended | `RollingArrays.OpenNoDisputeAfterManyBlindClaims`, `LateRecords.OpenNoDisputeIfEveryHostStopsAsTheyLand` in `tools/sim/open_bugs/needless_disputes_test.cc` |
+| [K11](K11.md) | 3 | fixed | Status and the doctor call the cluster healthy while a peer lacks an array | `test_health_names_a_host_that_has_lost_its_path_to_an_array`, `test_health_names_a_host_whose_writes_an_array_refuses` in `tests/test_cluster_health.py` |
+| [K12](K12.md) | 3 | fixed | With every host off, status from the disks calls them live and the cluster healthy | `test_with_every_host_off_the_disks_show_no_age` in `tests/test_cluster_health.py` |
+| [K13](K13.md) | 3 | fixed | A holder that has been dead for 25 s is described exactly as a live one | `test_every_answer_says_that_a_holder_is_silent`, `test_who_tells_a_dead_hosts_draining_lease_from_a_held_and_a_free_one` in `tests/test_cluster_health.py`; `SilentHolders.AreToldFromThoseWhosePulsesNobodyHereHasRead`, `SilentHolders.LoseTheirLeasesWhenTheRefusalSaid`, `UnseenHolders.KeepANameFromBeingShownAsFree` in `tools/sim/stories/silent_holders_test.cc` |
 | [K14](K14.md) | 3 | fixed | A killed QEMU is logged like one that powered off, and a refusal begins with a false reason | `test_the_log_says_how_a_guest_ended`, `test_a_refused_start_begins_with_its_reason` in `tests/test_libvirt_own_lease.py` |
+| [K15](K15.md) | 3 | fixed | Settings as people type them are taken to mean something else | `Config.ASocketThatIsAddedAtTheEndIsNotTakenForTheWatchdogs`, `Config.AFolderInTheMapCoversAllThatIsInIt`, `Config.AMistypedListOrPathIsRefusedWithItsLine` in `src/config/config_test.cc` |
 | [K16](K16.md) | 3 | fixed | The manual gives results of old commits as if they still held | `test_the_manual_gives_no_result_of_an_old_commit` in `tests/test_docs.py` |
 | [K23](K23.md) | 3 | fixed | An NBD server's largest request is ignored, and `tenure run` gets stopped siblings killed | `test_a_server_that_takes_only_small_requests_will_do` in `tests/test_shared_arrays.py`; `test_a_stopped_sibling_is_not_hung_up_on` in `tests/test_run_endings.py` |
 | [L3](L3.md) | 3 | fixed | A presenter that dies makes a held lease show as free, and kills a later offer | `DeadPresenter.NeverMakesStatusShowAHeldLeaseAsFree`, `DeadPresenter.NeverMakesAWatchSayThatNobodyLeads`, `DeadPresenter.DoesNotUseUpAnOfferThatIsMadeAfterItsVerdict` in `tools/sim/stories/dead_presenters_test.cc` |
@@ -359,6 +365,12 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H30](H30.md) | 4 | fixed | Beside a slow array, a reloaded fleet grants nothing for longer than it did | `SlowReloads.GrantAgainSoon` in `tools/sim/stories/slow_reloads_test.cc` |
 | [H36](H36.md) | 4 | fixed | Blind joiners crowd out a daemon of 0.2.0 that needs the slow array | `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py` |
 | [H60](H60.md) | 4 | open | A daemon that resumes on two narrow disks can be reset | `test_a_daemon_that_resumes_on_two_narrow_disks_is_not_reset` in `tests/test_open_seeds.py` |
+| [K17](K17.md) | 4 | open | With one array down, a restart of a second stops every lease with default image disks until the first returns | `BlindForGood.ANewNameIsGrantedWithTheDefaultImageDisks` in `tools/sim/open_bugs/blind_for_good_test.cc` |
+| [K18](K18.md) | 4 | open | A dead host that had lost one path fails over late if another array dies | `SecondPaths.DelayNoFailoverThoughAWitnessDies` in `tools/sim/open_bugs/second_paths_test.cc` |
+| [K19](K19.md) | 4 | open | On arrays that churn overloads, a failover takes over 90 s | `test_leases_move_in_about_a_minute_on_arrays_that_churn_overloads` in `tests/slow/test_busy_fleets.py` |
+| [K20](K20.md) | 4 | open | One paused or far array slows every acquire | `SlowMinorities.APausedArrayCostsNoWait`, `SlowMinorities.AFarArrayCostsNoRoundTrip` in `tools/sim/open_bugs/slow_minorities_test.cc` |
+| [K21](K21.md) | 4 | open | Acquires are many times slower when every host has hundreds of leases | `test_an_acquire_is_as_quick_among_dense_hosts` in `tests/slow/test_busy_fleets.py` |
+| [K22](K22.md) | 4 | open | When many hosts die and all the others race for their leases, the failover is late | `test_the_leases_of_many_dead_hosts_move_within_3_s_of_a_single_failover` in `tests/slow/test_busy_fleets.py` |
 | [L4](L4.md) | 4 | fixed | With no fault at all, a handover from an idle host stalls until its next renewal | `DoubtedGivers.AnIdleHostThatOffersTwoLeasesHandsOverAtOnce`, `DoubtedGivers.AnIdleHostThatOffersOneLeaseAndReleasesAnotherHandsOverAtOnce`, `DoubtedGivers.AnOldOfferIsTakenAtOnceWhenTheFenceTimeIsUnderTwoRenewals` in `tools/sim/stories/doubted_givers_test.cc` |
 | [L11](L11.md) | 4 | open | While a host cannot drain for a holder that ended, its readers and handovers of that lease wait for disks that they do not need | `OwnStrays.HoldUpNoReaderThatNeedsOtherDisks`, `OwnStrays.HoldUpNoHandoverThatNeedsOtherDisks` in `tools/sim/open_bugs/own_strays_test.cc` |
 | [L14](L14.md) | 4 | fixed | A handover waits for a claim that rests on one disk of three | `RestingClaims.DoNotRestOnOneDiskOfThree` in `tools/sim/stories/resting_claims_test.cc` |

@@ -119,6 +119,7 @@ class Leases {
   std::optional<Refusal> refusal_for(const Lease& lease, RequestId id) const;
   bool has_waiting_presenter(const Lease& lease) const;
   bool is_behind_a_waiter(const Lease& lease, RequestId id) const;
+  Task<> send_refusal(RequestId id, Outcome refusal);
   Task<Outcome> refuse_afresh(AcquireRequest asked, Refusal old);
   std::function<void(AcquireResult)> withdraw(RequestId id);
   void refuse(Lease& lease, const Outcome& refusal);
@@ -186,6 +187,7 @@ class Leases {
   Signal idle_{scheduler_};
   std::map<std::string, Lease> leases_;
   std::map<RequestId, Request> requests_;
+  std::map<RequestId, std::function<void(AcquireResult)>> refused_;  // But not yet told so.
   Tasks tasks_;
 };
 

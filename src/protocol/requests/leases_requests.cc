@@ -73,6 +73,7 @@ void Leases::Lease::add_presenter(RequestId id) {
 
 void Leases::cancel(RequestId id) {
   if (requests_.contains(id)) withdraw(id);
+  refused_.erase(id);
 }
 
 // Ends the request, unless a grant or a cancellation does so first.
@@ -80,22 +81,28 @@ Task<> Leases::attend(RequestId id, Result<> admitted) {
   co_await scheduler_.yield();
   while (requests_.contains(id)) {
     Request& request = requests_.at(id);
-    auto result = admitted ? reason_to_give_up(id) : refused(admitted.error());
+    const auto result = admitted ? reason_to_give_up(id) : refused(admitted.error());
     if (std::optional<Refusal> refusal = result ? std::nullopt : final_refusal(id)) {
       if (refusal->may_be_old || refusal->outcome.unconfirmed)
         refusal->outcome = co_await refuse_afresh(request.asked, *refusal);
-      std::optional<Silence> silence;
-      if (const Outcome& outcome = refusal->outcome;
-          awaits_its_host(outcome) && outcome.host.id != member_->id())
-        silence = co_await silences_->of(outcome.host);
-      if (!requests_.contains(id)) co_return;
-      result = explain(refusal->outcome, request.asked, silence);
+      if (requests_.contains(id)) co_await send_refusal(id, refusal->outcome);
+      co_return;
     }
     if (result) co_return withdraw(id)(*result);
     const Time now = scheduler_.now();
     co_await request.changed.wait(now < request.deadline ? request.deadline
                                                          : now + kCheckObstaclesEvery);
   }
+}
+
+// The request leaves its queue first, or its bid would start to poll and judge the holder.
+Task<> Leases::send_refusal(RequestId id, Outcome refusal) {
+  const AcquireRequest asked = requests_.at(id).asked;
+  refused_[id] = withdraw(id);
+  std::optional<Silence> silence;
+  if (awaits_its_host(refusal) && refusal.host.id != member_->id())
+    silence = co_await silences_->of(refusal.host);
+  if (const auto done = refused_.extract(id)) done.mapped()(explain(refusal, asked, silence));
 }
 
 std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
