@@ -94,8 +94,6 @@ install(FILES ${generated}/TenureConfig.cmake ${generated}/TenureConfigVersion.c
 install(TARGETS sanlock_client LIBRARY COMPONENT tenure-libvirt NAMELINK_SKIP EXCLUDE_FROM_ALL)
 install(TARGETS tenure-libvirt-guard tenure-libvirt-hook tenure-libvirt-preload
   DESTINATION ${CMAKE_INSTALL_LIBEXECDIR}/tenure COMPONENT tenure-libvirt EXCLUDE_FROM_ALL)
-install(TARGETS tenure-qemu-img DESTINATION ${CMAKE_INSTALL_LIBEXECDIR}/tenure/libvirt
-  COMPONENT tenure-libvirt EXCLUDE_FROM_ALL)
 string(CONFIGURE [[
   cmake_path(ABSOLUTE_PATH CMAKE_INSTALL_PREFIX NORMALIZE OUTPUT_VARIABLE prefix)
   cmake_path(APPEND prefix "@CMAKE_INSTALL_LIBEXECDIR@" OUTPUT_VARIABLE libexecdir)
@@ -107,7 +105,7 @@ string(CONFIGURE [[
   endforeach()
 ]] code @ONLY)
 install(CODE "${code}" COMPONENT tenure-libvirt EXCLUDE_FROM_ALL)
-add_dependencies(product sanlock_client tenure-libvirt-hook tenure-libvirt-preload tenure-qemu-img)
+add_dependencies(product sanlock_client tenure-libvirt-hook tenure-libvirt-preload)
 
 install_programs(tenure-lab tenure-disk tenure-lab tenure-lab-client tenure-sim)
 install(TARGETS tenure-lab-clock DESTINATION lib/tenure COMPONENT tenure-lab)

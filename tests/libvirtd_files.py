@@ -29,6 +29,22 @@ for line in map(str.strip, sys.stdin):
         images[line] = open(line.removesuffix(" rb"), "rb" if line.endswith(" rb") else "r+b")
     print("done", flush=True)
 """
+# It asks for a permit as the preloaded library does, and otherwise acts as the guard would.
+ASKER = """
+import os, socket, subprocess, sys
+guard, kind, subject = sys.argv[1:]
+listener, asker = (socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in range(2))
+listener.bind("")
+listener.listen()
+subprocess.Popen([guard, "permits", str(os.getpid())], stdin=listener, stdout=listener)
+asker.connect(listener.getsockname())
+text = b"".join(iter(lambda: os.read(0, 1), bytes(1)))
+asker.send(bytes(1).join([kind.encode(), subject.encode(), text, b"call", b"", b""]))
+refusal = asker.recv(8192)[:-1]
+os.write(1, refusal or bytes(1))
+if not refusal and os.read(0, 1):
+    asker.send(bytes(1))
+"""
 
 
 def lease(key):
@@ -74,10 +90,13 @@ def named(path, flags=0):
 
 
 class Guard:
-    def __init__(self, host, *words, xml=""):
+    def __init__(self, host, *words, xml="", launcher=(), **options):
         program = host.cluster.bin_dir.parent / "libexec/tenure/tenure-libvirt-guard"
-        self.process = host.cluster.start(program, *words, env=host.environment, process_group=0,
-                                          stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        if words[0] in ("volume", "delete", "open"):
+            launcher = sys.executable, "-c", ASKER
+        self.process = host.cluster.start(*launcher, program, *words, env=host.environment,
+                                          process_group=0, stdin=subprocess.PIPE,
+                                          stdout=subprocess.PIPE, **options)
         print(xml, end="\0", file=self.process.stdin, flush=True)
         first = self.process.stdout.read(1)
         self.refusal = None if first == "\0" else first + self.process.stdout.read()

@@ -57,31 +57,21 @@ def test_a_backup_does_not_overwrite_a_data_file_in_use(filer, driver, path):
         guest.attach(named(with_data_in(path, path.with_name("target"))))
 
 
-def resize(host, libvirtd, volume, *launcher, stdin=None):
-    libvirtd.install_qemu_img("echo resized")
-    wrapper = host.cluster.bin_dir.parent / "libexec/tenure/libvirt/qemu-img"
-    done = subprocess.run([*launcher, wrapper, "resize", "--shrink", volume, "1M"],
-                          env={**host.environment, "PATH": str(libvirtd.root / "usr/bin")},
-                          stdin=stdin, text=True, capture_output=True)
-    return done.stdout + done.stderr
-
-
-def test_a_resize_does_not_truncate_a_data_file(hosts, filer, path):
-    assert REMEDY in resize(hosts[0], filer, with_data_in(path, path.with_name("top")))
-    assert resize(hosts[0], filer, with_data_in("/local/data", path)) == "resized\n"
-
-
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as a file's owner")
 def test_a_header_that_root_may_not_read_is_read_as_its_owner(hosts, filer, path):
-    for data, outcome in (path, REMEDY), ("/local/data", "resized"):
+    filer.start("vm", key("vm"))
+    for data, is_refused in (path, True), ("/local/data", False):
         with open(with_data_in(data, path.with_name("top"))) as top:
             os.fchown(top.fileno(), QEMUS_USER, QEMUS_USER)
             os.fchmod(top.fileno(), 0o600)
-            # Its owner could not pass through the test's folders.
-            assert outcome in resize(hosts[0], filer, "/proc/self/fd/0", *SQUASHED, stdin=top)
-            # Nor may it look at another user's descriptors, as those of a restore's helper.
-            helpers = f"/proc/{os.getpid()}/fd/{top.fileno()}"
-            assert outcome in resize(hosts[0], filer, helpers, *SQUASHED)
+            # Its owner could not pass through the test's folders. Nor may it look at another
+            # user's descriptors, as those of a restore's helper.
+            for process in "self", os.getpid():
+                xml = disk(f"/proc/{process}/fd/{top.fileno()}", QCOW2)
+                plug = Guard(hosts[0], "plug", "vm", xml=xml, launcher=SQUASHED,
+                             pass_fds=[top.fileno()])
+                assert REMEDY in plug.refusal if is_refused else plug.refusal is None
+                plug.process.communicate()
 
 
 def test_a_header_that_cannot_be_read_is_refused(hosts, filer, path):

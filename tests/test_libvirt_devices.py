@@ -50,11 +50,10 @@ def test_an_nvram_in_use_is_neither_reset_nor_removed(hosts, filer, path):
     filer.define("vm", NVRAM.format(path))
     assert Guard(hosts[0], "undefine", "vm").refusal is None
     qemu = filer.start("vm", NVRAM.format(path), key("vm"))
-    assert HELD in Guard(hosts[0], "reset-nvram", path).refusal
-    assert HELD in Guard(hosts[0], "undefine-nvram", "vm").refusal
+    assert HELD in Guard(hosts[0], "open", path).refusal
     qemu.process.kill()
     qemu.process.wait()
-    Guard(hosts[0], "undefine-nvram", "vm").end()
+    Guard(hosts[0], "open", path).end()
 
 
 def test_nor_is_the_one_that_libvirt_picks(hosts, filer):
@@ -65,14 +64,14 @@ def test_nor_is_the_one_that_libvirt_picks(hosts, filer):
     filer.configure_tenure('[image_disks]\n"/*" = [0]')
     filer.define("vm", "<os firmware='efi'/>")
     filer.start("elsewhere", NVRAM.format(nvram), lease("vm"))
-    assert HELD in (Guard(hosts[0], "undefine-nvram", "vm").refusal or "")
+    assert HELD in (Guard(hosts[0], "open", nvram).refusal or "")
 
 
 def test_a_migration_is_refused_early_if_another_guest_has_the_nvram(hosts, filer, path):
     clone = filer.start("clone", NVRAM.format(path), key("clone"))
     hosts[1].hold("guests/vm")
     filer.launch("vm", NVRAM.format(path), key("vm"), job="migration in",
-                 lock_state=b"tenure1 guests/vm=1000000000")
+                 lock_state=b"tenure1 guests/vm=%d" % (1 << 60))
     assert "another guest on host alpha writes" in filer.hook("vm", "started").stderr
     clone.process.kill()
     eventually(lambda: filer.hook("vm", "started").returncode == 0)

@@ -73,34 +73,6 @@ def test_a_running_guest_keeps_its_last_lease(hosts, libvirtd, driver, path):
     assert not hosts[1].gets("guests/vm")
 
 
-@pytest.mark.parametrize("words", [["snapshot", "-a", "cold", "{}"], ["resize", "{}", "1G"],
-                                   ["resize", "--image-opts", "driver=luks,file.filename={},a=b",
-                                    "1G"], ["create", "-f", "qcow2", "{}", "1024K"],
-                                   ["convert", "-O", "raw", "/source", "{}"]],
-                         ids=["revert", "resize", "encrypted", "create", "convert"])
-def test_libvirts_qemu_img_rewrites_an_image_only_under_its_leases(hosts, libvirtd, path, words):
-    alpha, beta = hosts
-    path.write_text("data")
-    wrapper = alpha.cluster.bin_dir.parent / "libexec/tenure/libvirt/qemu-img"
-    real = path.with_name("qemu-img")
-    real.write_text("#!/bin/sh\necho ran; read line\n")
-    real.chmod(0o755)
-    libvirtd.define("vm", disk(path), lease("vm"))
-
-    def qemu_img(*arguments):
-        return alpha.cluster.start(
-            wrapper, *(word.format(path.resolve()) for word in arguments), stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
-            env={**alpha.environment, "PATH": f"{wrapper.parent}:{real.parent}"})
-
-    elsewhere = beta.hold("guests/vm")
-    assert "held by host beta" in qemu_img(*words).stdout.readline()
-    assert qemu_img("info", "-U", "{}").stdout.readline() == "ran\n"
-    elsewhere.communicate()
-    assert qemu_img(*words).stdout.readline() == "ran\n"
-    assert not beta.gets("guests/vm")
-
-
 @pytest.mark.parametrize("name", ["libvirtd", "virtqemud", "virtstoraged"])
 def test_doctor_objects_to_a_libvirtd_without_the_preload(cluster, hosts, libvirtd, name):
     libvirtd.install_hook()

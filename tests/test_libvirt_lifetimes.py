@@ -38,12 +38,10 @@ def test_an_eject_leaves_the_share_of_a_lun_that_a_copy_needs(hosts, libvirtd, d
     assert hosts[1].gets(whole, wait=WRONG_RELEASE_SHOWS if copies else PATIENCE) != copies
 
 
-@pytest.mark.parametrize("kind", ["volume", "dump", "save"])
-def test_an_image_stays_leased_for_a_helper_that_outlives_libvirtd(cluster, hosts, filer, path,
-                                                                   kind):
-    """As scrub does in a vol-wipe. The guard's process group stands for libvirtd's."""
+def test_an_image_stays_leased_for_a_helper_that_outlives_libvirtd(cluster, hosts, filer, path):
+    """As lvremove does in a vol-delete. The guard's process group stands for libvirtd's."""
     path.write_text("data")
-    guard = Guard(hosts[0], kind, path if kind == "volume" else "gone", xml=str(path))
+    guard = Guard(hosts[0], "volume", path)
     assert guard.refusal is None
     helper = cluster.start("cat", stdin=subprocess.PIPE, process_group=guard.process.pid)
     guard.process.stdin.close()

@@ -98,18 +98,18 @@ def test_an_overlay_or_a_copy_is_no_network_disk_that_is_in_use(hosts, libvirtd,
 
 
 @pytest.mark.parametrize("kind, subject, text", [
-    ("save", "vm", "{}"), ("dump", "vm", "{}"),
-    ("snapshot", "vm", "<domainsnapshot><memory file='{}'/></domainsnapshot>"),
+    ("open", "{}", ""),
     ("pool", "build", pool("logical", "{}")), ("pool", "format", pool("fs", "{}")),
     ("pool", "delete", pool("disk", "{}")), ("pool", "add", pool("disk", "{}"))],
-    ids=["save", "dump", "memory", "build", "format", "delete", "add"])
+    ids=["memory", "build", "format", "delete", "add"])
 def test_neither_memory_nor_a_pool_goes_over_an_image_in_use(hosts, filer, path, kind, subject,
                                                              text):
     path.write_text("data")
     filer.start("owner", disk(path), key("owner"))
-    assert HELD in Guard(hosts[0], kind, subject, xml=text.format(path)).refusal
-    path.with_name("unused").write_text("data")
-    assert Guard(hosts[0], kind, subject, xml=text.format(path.with_name("unused"))).refusal is None
+    assert HELD in Guard(hosts[0], kind, subject.format(path), xml=text.format(path)).refusal
+    unused = path.with_name("unused")
+    unused.write_text("data")
+    assert Guard(hosts[0], kind, subject.format(unused), xml=text.format(unused)).refusal is None
 
 
 def test_a_volume_group_is_not_deleted_whole(hosts, libvirtd):

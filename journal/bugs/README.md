@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-410 fixed, 43 open, 11 no fix possible.
+413 fixed, 43 open, 11 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -28,6 +28,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H6](H6.md) | 1 | fixed | Blind trust skips a drain unless another host posts in time | `BlindTrust.WaitsUntilAHostThatReachesEveryDiskHasAudited`, `MuteWitness.CostsNoDrain`, `BlindFleet.PassesItsBlindnessOnWithItsVouchers` in `tools/sim/stories/blind_witnesses_test.cc` |
 | [H33](H33.md) | 1 | fixed | Judges leave a verdict to each other, and a dead host's leases never move | `SlowSecondDisk.KeepsNoDeadHostsLease`, `LoneWitnessesOfAFleet.TakeADeadHostsLease`, `LoneWitnessesOfAFleet.GiveNoVerdictWhileAPeerHearsMore` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [K1](K1.md) | 1 | fixed | A child that outlives Python's `with` block writes beside the next holder | `test_a_process_that_outlives_its_block_keeps_the_lease`, `test_so_does_one_whose_lease_is_released_while_an_exception_unwinds`, `test_so_does_one_whose_thread_has_ended`, `test_a_restarted_daemon_goes_on_waiting`, `test_a_worker_that_is_older_than_the_connection_keeps_a_dead_holders_lease`, `test_a_scope_in_cpp_ends_likewise` in `tests/test_scopes.py` |
+| [K3](K3.md) | 1 | fixed | A revert deletes an overlay that another host is using | `test_every_call_that_harms_a_file_asks_first`, `test_the_snapshots_of_a_guest_that_runs_elsewhere_stay` in `tests/test_libvirt_writes.py`; `test_a_revert_deletes_no_overlay_that_another_host_uses` in `tests/libvirt/write_stories.py` |
+| [K4](K4.md) | 1 | fixed | An undefine or a refused create deletes a running guest's TPM state | `test_a_tpms_state_goes_only_with_its_guests_lease`, `test_so_does_any_shared_file_that_a_guests_job_removes` in `tests/test_libvirt_writes.py`; `test_so_does_its_tpms_state` in `tests/libvirt/write_stories.py` |
 | [L1](L1.md) | 1 | fixed | `tenure maintain` runs over a live host whose pulse it cannot read | `BlindMaintenance.OfOneDiskIsRefusedWhileAHostsPulseCannotBeRead`, `BlindMaintenance.OfThreeDisksIsRefusedWhileAHostsPulseCannotBeRead`, `BlindMaintenance.IsRefusedIfThePulseBecomesUnreadableDuringItsWatch`, `BlindMaintenance.MendsAnUnreadablePulseOnTheOnlyDisk` in `tools/sim/stories/blind_maintenance_test.cc` |
 | [L2](L2.md) | 1 | fixed | `tenure maintain` lets a generation fall | `BlindMaintenance.ExceedsAGenerationThatOnlyABadRecordAndItsPulseHad`, `BlindMaintenance.ExceedsAGenerationThatOnlyADiskThatIsLeftOutHas` in `tools/sim/stories/blind_maintenance_test.cc` |
 | [L5](L5.md) | 1 | fixed | The daemon aborts if its host expires between two looks at the clock | `ExpiryBetweenLooks.DoesNotCrashTheDaemon` in `tools/sim/stories/expiry_between_looks_test.cc` |
@@ -71,7 +73,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [U4](U4.md) | 1 | fixed | Ctrl-C does not stop `disk gone` or `disk repair` | `test_the_array_is_not_declared_gone`, `test_the_disk_is_not_adopted` in `tests/test_interrupted_commands.py`; `Interrupted.NoArrayIsDeclaredGone`, `Interrupted.ARepairStopsInItsDrainCheck`, `Interrupted.ARepairStopsAsItFillsTheDisk` in `tools/sim/stories/interrupted_commands_test.cc` |
 | [U6](U6.md) | 1 | fixed | Patterns in `[image_disks]` are silently misread | `Config.MatchesTheMapsPatternsByCharacter`, `Config.RefusesPatternsThatWouldSilentlyMatchNothing` in `src/config/config_test.cc` |
 | [U9](U9.md) | 1 | fixed | Words on the command line are silently taken for something else | `test_it_is_bad_usage`, `test_a_lease_can_be_called_plus_plus` in `tests/test_misread_words.py` |
-| [V1](V1.md) | 1 | fixed | Snapshot commands rewrite an image that is running elsewhere | `test_libvirts_qemu_img_rewrites_an_image_only_under_its_leases`, `test_doctor_objects_to_a_libvirtd_without_the_preload` in `tests/test_libvirt_guards.py`; `test_a_snapshot_command_leaves_alone_an_image_that_runs_elsewhere` in `tests/libvirt/offline_stories.py` |
+| [V1](V1.md) | 1 | fixed | Snapshot commands rewrite an image that is running elsewhere | `test_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_writes.py`; `test_doctor_objects_to_a_libvirtd_without_the_preload` in `tests/test_libvirt_guards.py`; `test_a_snapshot_command_leaves_alone_an_image_that_runs_elsewhere` in `tests/libvirt/offline_stories.py` |
 | [V2](V2.md) | 1 | fixed | A write that failed at the source lands after the migration | `test_an_offer_opens_only_once_the_source_has_drained`, `test_a_destination_drains_too_before_its_guest_runs`, `test_a_guest_resumes_with_no_drain_but_a_waiting_destination_never_runs` in `tests/test_libvirt_handovers.py`; `test_a_write_that_failed_at_the_source_does_not_land_after_the_migration` in `tests/libvirt/late_write_stories.py` |
 | [V3](V3.md) | 1 | fixed | The default cache mode loses writes | `test_a_cache_mode_that_loses_writes_is_refused` in `tests/test_libvirt_guards.py`; `test_a_guest_whose_writes_would_stay_in_the_cache_does_not_start`, `test_nor_does_one_that_would_read_pages_which_cannot_be_dropped` in `tests/libvirt/late_write_stories.py`; `test_a_guest_that_returns_reads_what_another_host_wrote` in `tests/libvirt/image_stories.py` |
 | [V4](V4.md) | 1 | fixed | A backing file can be written under a running guest | `test_the_old_image_stays_guarded_after_a_snapshot_and_a_migration`, `test_a_commit_does_not_rewrite_the_base_of_another_running_guest` in `tests/libvirt/snapshot_stories.py`; `test_readers_share_an_image_and_keep_a_writer_out` in `tests/test_libvirt_images.py` |
@@ -124,6 +126,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H57](H57.md) | 2 | fixed | A stray's drains count for a blind claimant once its ID is used again | `ClaimantsOnFiveDisks.AreDrainedOnceAnAuditHasClearedTheirFlag`, `ClaimantsOnFiveDisks.AreDrainedIfTheStrayRanLonger` in `tools/sim/stories/succeeded_claimants_test.cc` |
 | [H58](H58.md) | 2 | fixed | A lone judge passes over a peer that has seen the host renew | `TroubledWitness.IsBelievedThroughAShortLossOfTheDisk`, `TroubledWitness.IsBelievedThroughARestartOfTheDisk`, `TroubledWitness.IsBelievedIfItLacksTheLyingDisk` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H59](H59.md) | 2 | open | A judge that hears two of a host's disks asks no witness | `OutvotedWitness.IsBelievedIfTheHolderLosesTwoDisksAtOnce` in `tools/sim/open_bugs/mute_witnesses_test.cc` |
+| [K5](K5.md) | 2 | fixed | A rebase takes no lease, and a live revert is refused too late | `test_qemu_img_rewrites_an_image_only_under_its_leases`, `test_a_live_revert_is_refused_if_the_guest_could_not_start_again` in `tests/test_libvirt_writes.py`; `test_a_live_revert_is_refused_while_the_guest_still_runs` in `tests/libvirt/write_stories.py` |
 | [K6](K6.md) | 2 | fixed | The only disk is restored while a holder runs, and a rival reconnects first | `RestoredTogether.AHolderKeepsALeaseThatTheCopiesLack`, `RestoredTogether.SoDoesAReader`, `RestoredTogether.AHolderWhoseLastPulsesAreLostIsResetFirst`, `RestoredTogether.AnOfferThatWasTakenBackIsNotTakenAgain`, `RestoredTogether.ADeadHoldersLeaseMovesOnceItsWritesHaveEnded`, `OnlyDiskRestored.ARivalThatHasJustStartedWaitsToo`, `OnlyDiskRestored.AnIdThatTheCopiesShowAsFreeIsNotTakenTwice` in `tools/sim/stories/restored_together_test.cc` |
 | [K7](K7.md) | 2 | fixed | A lock LUN in use looks blank | `test_a_lock_disk_looks_taken` in `tests/test_new_disks.py` |
 | [K8](K8.md) | 2 | fixed | Generations fall when a cluster is formatted anew | `test_generations_rise_across_a_new_format`, `test_the_disk_that_is_left_gives_a_floor_that_needs_no_clock` in `tests/test_new_disks.py` |
@@ -141,7 +144,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [N4](N4.md) | 2 | fixed | `tenure run` is given a command that only asks a service | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
 | [S1](S1.md) | 2 | no fix possible | A host starts on disks that were all restored under a running holder | `RestoredTogether.AHolderThatNoCopyShowsKeepsItsLease` in `tools/sim/open_bugs/restored_together_test.cc` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
-| [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_libvirts_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_guards.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
+| [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_writes.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
 | [T20](T20.md) | 2 | fixed | A daemon that restarts waives a gone array's drain before it has connected | `GoneGuard.IsNotWaivedWhileAHostConnectsToAnArrayThatAnswers` in `tools/sim/stories/gone_guard_test.cc`; `test_status_from_the_disks_waives_no_drain_if_a_new_lun_answers` in `tests/test_maintenance.py` |
 | [T39](T39.md) | 2 | fixed | A read-only mount that is left behind gives later holders on its host old data | `test_a_read_only_mount_that_was_left_behind_gives_no_later_holder_old_data`, `test_a_mount_keeps_its_lease_whether_or_not_it_is_writable` in `tests/alone/test_left_mounts.py` |
 | [T44](T44.md) | 2 | fixed | `vol-resize` without `--shrink` truncates a raw volume in use that has grown elsewhere | `test_a_resize_from_an_old_size_does_not_truncate_a_volume_in_use` in `tests/libvirt/overwrite_stories.py` |
@@ -178,7 +181,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V25](V25.md) | 2 | fixed | A libvirtd without the preloaded library is unguarded, and nothing says so | `test_doctor_objects_to_a_libvirtd_without_the_preload` in `tests/test_libvirt_guards.py`; `test_no_guest_starts_or_arrives_under_a_libvirtd_that_lacks_the_preload` in `tests/libvirt/overwrite_stories.py` |
 | [V28](V28.md) | 2 | fixed | A LUN that a guest gets as a SCSI `<hostdev>` has no lease | `test_a_lun_is_not_passed_through_with_no_lease` in `tests/test_libvirt_overwrites.py`; `test_a_lun_is_no_hostdev` in `tests/libvirt/unnamed_plug_stories.py` |
 | [V29](V29.md) | 2 | fixed | A qcow2 image's external data file gets no lease | `test_no_guest_starts_with_a_data_file_that_other_hosts_reach` in `tests/test_libvirt_data_files.py`; `test_nor_does_it_gain_one` in `tests/test_libvirt_data_files.py`; `test_an_image_in_use_is_not_written_as_a_data_file` in `tests/libvirt/overwrite_stories.py` |
-| [V30](V30.md) | 2 | fixed | Some external data files are not noticed, and get no lease | `test_a_backup_does_not_overwrite_a_data_file_in_use` in `tests/test_libvirt_data_files.py`; `test_a_resize_does_not_truncate_a_data_file` in `tests/test_libvirt_data_files.py`; `test_a_header_that_root_may_not_read_is_read_as_its_owner` in `tests/test_libvirt_data_files.py`; `test_a_header_that_cannot_be_read_is_refused` in `tests/test_libvirt_data_files.py`; `test_a_network_disks_header_is_read_by_qemu_img` in `tests/test_libvirt_data_files.py`; `test_a_guest_that_runs_with_a_data_file_is_not_called_protected` in `tests/test_libvirt_data_files.py`; `test_nor_by_a_backup_a_resize_or_a_network_disk` in `tests/libvirt/overwrite_stories.py` |
+| [V30](V30.md) | 2 | fixed | Some external data files are not noticed, and get no lease | `test_a_backup_does_not_overwrite_a_data_file_in_use` in `tests/test_libvirt_data_files.py`; `test_nor_does_it_truncate_an_image_in_use_as_a_data_file` in `tests/test_libvirt_writes.py`; `test_a_header_that_root_may_not_read_is_read_as_its_owner` in `tests/test_libvirt_data_files.py`; `test_a_header_that_cannot_be_read_is_refused` in `tests/test_libvirt_data_files.py`; `test_a_network_disks_header_is_read_by_qemu_img` in `tests/test_libvirt_data_files.py`; `test_a_guest_that_runs_with_a_data_file_is_not_called_protected` in `tests/test_libvirt_data_files.py`; `test_nor_by_a_backup_a_resize_or_a_network_disk` in `tests/libvirt/overwrite_stories.py` |
 | [V31](V31.md) | 2 | fixed | An eject gives up the share of a LUN that a copy's target lies in | `test_an_eject_leaves_the_share_of_a_lun_that_a_copy_needs` in `tests/test_libvirt_lifetimes.py` |
 | [V32](V32.md) | 2 | fixed | A program that libvirtd started goes on writing after its lease has gone | `test_an_image_stays_leased_for_a_helper_that_outlives_libvirtd` in `tests/test_libvirt_lifetimes.py` |
 | [V35](V35.md) | 2 | fixed | A guest's NVRAM has no lease | `test_an_nvram_has_one_writer` in `tests/test_libvirt_devices.py`; `test_an_nvram_in_use_is_neither_reset_nor_removed` in `tests/test_libvirt_devices.py`; `test_an_nvram_stays_its_guests_through_a_pause_and_a_migration` in `tests/libvirt/device_stories.py` |

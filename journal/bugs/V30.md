@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 2
-- **Test:** `test_a_backup_does_not_overwrite_a_data_file_in_use` in `tests/test_libvirt_data_files.py`; `test_a_resize_does_not_truncate_a_data_file` in `tests/test_libvirt_data_files.py`; `test_a_header_that_root_may_not_read_is_read_as_its_owner` in `tests/test_libvirt_data_files.py`; `test_a_header_that_cannot_be_read_is_refused` in `tests/test_libvirt_data_files.py`; `test_a_network_disks_header_is_read_by_qemu_img` in `tests/test_libvirt_data_files.py`; `test_a_guest_that_runs_with_a_data_file_is_not_called_protected` in `tests/test_libvirt_data_files.py`; `test_nor_by_a_backup_a_resize_or_a_network_disk` in `tests/libvirt/overwrite_stories.py`
+- **Test:** `test_a_backup_does_not_overwrite_a_data_file_in_use` in `tests/test_libvirt_data_files.py`; `test_nor_does_it_truncate_an_image_in_use_as_a_data_file` in `tests/test_libvirt_writes.py`; `test_a_header_that_root_may_not_read_is_read_as_its_owner` in `tests/test_libvirt_data_files.py`; `test_a_header_that_cannot_be_read_is_refused` in `tests/test_libvirt_data_files.py`; `test_a_network_disks_header_is_read_by_qemu_img` in `tests/test_libvirt_data_files.py`; `test_a_guest_that_runs_with_a_data_file_is_not_called_protected` in `tests/test_libvirt_data_files.py`; `test_nor_by_a_backup_a_resize_or_a_network_disk` in `tests/libvirt/overwrite_stories.py`
 - **Found by:** a review of the limits in the manual
 
 ## How it showed

@@ -305,7 +305,8 @@ std::optional<GuestStatus> read_guest_status(const fs::path& file, const fs::pat
 GuestStatus read_definition(const std::string& xml, const fs::path& pools) {
   pugi::xml_document document;
   document.load_string(xml.c_str(), kKeepBlanks);
-  const pugi::xml_node domain = document.select_node("domain | domstatus/domain").node();
+  const pugi::xml_node domain =
+      document.select_node("domain | domstatus/domain | domainsnapshot/domain").node();
   return {.uuid = domain.child_value("uuid"),
           .leases = leases_among(domain.child("devices")),
           .disks = writable_among(domain.child("devices"), pools),
@@ -358,10 +359,12 @@ Result<Device> read_device(const std::string& xml, Gain gain, const fs::path& po
   return device;
 }
 
-std::string memory_file_in(const std::string& snapshot) {
+Snapshot read_snapshot(const std::string& snapshot) {
   pugi::xml_document document;
   document.load_string(snapshot.c_str());
-  return text_at(document, "domainsnapshot/memory/@file");
+  const std::string state = text_at(document, "domainsnapshot/state");
+  return {.runs = state == "running" || state == "paused",
+          .has_memory_file = !text_at(document, "domainsnapshot/memory/@file").empty()};
 }
 
 Pool read_pool(const std::string& xml) {

@@ -112,8 +112,11 @@ struct Device {
 };
 Result<Device> read_device(const std::string& xml, Gain gain, const std::filesystem::path& pools);
 
-// Empty if that snapshot has none.
-std::string memory_file_in(const std::string& snapshot);
+struct Snapshot {
+  bool runs = false;  // A revert to it starts a QEMU.
+  bool has_memory_file = false;
+};
+Snapshot read_snapshot(const std::string& snapshot);
 
 struct Pool {
   std::string kind;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cstdlib>
@@ -95,13 +96,19 @@ bool Libvirtd::has_hook() const {
   return fs::exists(hook(), unreadable);
 }
 
-bool Libvirtd::lacks_preload() const {
+std::vector<pid_t> Libvirtd::daemons() const {
+  std::vector<pid_t> pids;
   for (const char* const file : {"libvirtd.pid", "virtqemud.pid", "virtstoraged.pid"}) {
-    std::ifstream maps(fs::path("/proc") / first_line(root_ / "run" / file) / "maps");
-    const std::string mapped(std::istreambuf_iterator<char>(maps), {});
-    if (!mapped.empty() && mapped.find(kPreload) == std::string::npos) return true;
+    if (pid_t pid = 0; std::ifstream(root_ / "run" / file) >> pid) pids.push_back(pid);
   }
-  return false;
+  return pids;
+}
+
+bool Libvirtd::lacks_preload() const {
+  return std::ranges::any_of(daemons(), [](pid_t pid) {
+    const std::string mapped = text_of(fmt::format("/proc/{}/maps", pid));
+    return !mapped.empty() && mapped.find(kPreload) == std::string::npos;
+  });
 }
 
 std::vector<Libvirtd::Qemu> Libvirtd::pid_files() const {
@@ -207,10 +214,6 @@ fs::path Libvirtd::status_file(const std::string& guest) const {
 
 fs::path Libvirtd::managed_save(const std::string& guest) const {
   return root_ / "var/lib/libvirt/qemu/save" / (guest + ".save");
-}
-
-fs::path Libvirtd::default_nvram(const std::string& guest) const {
-  return root_ / "var/lib/libvirt/qemu/nvram" / (guest + "_VARS.fd");
 }
 
 fs::path Libvirtd::note_of_save(const std::string& guest) const {

@@ -56,6 +56,8 @@ class Libvirtd {
   Settings settings() const;
   bool is_installed() const;
   bool has_hook() const;
+  // Those that run, and may write to images.
+  std::vector<pid_t> daemons() const;
   // Whether one of its daemons runs without the preloaded library. Only root can tell.
   bool lacks_preload() const;
 
@@ -90,8 +92,6 @@ class Libvirtd {
   std::filesystem::path hook() const { return etc_ / "hooks/qemu.d/tenure"; }
   std::filesystem::path status_file(const std::string& guest) const;
   std::filesystem::path managed_save(const std::string& guest) const;
-  // A definition does not name it if libvirt picks the firmware.
-  std::filesystem::path default_nvram(const std::string& guest) const;
 
   // It makes the folder: see notes.h.
   std::filesystem::path notes(std::string_view kind) const;

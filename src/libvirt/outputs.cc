@@ -13,13 +13,6 @@
 namespace tenure::libvirt {
 namespace {
 
-// Every QEMU that has an image open locks some of these bytes.
-bool is_locked_by_qemu(const std::string& path) {
-  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = 100, .l_len = 200};
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  return file && fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
-}
-
 std::string percent_decoded(std::string text) {
   const auto is_digit = [&](size_t at) {
     return at < text.size() && std::isxdigit(static_cast<unsigned char>(text[at])) != 0;
@@ -32,6 +25,13 @@ std::string percent_decoded(std::string text) {
 }
 
 }  // namespace
+
+// Every QEMU that has an image open locks some of these bytes.
+bool is_locked_by_qemu(const std::string& path) {
+  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = 100, .l_len = 200};
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  return file && fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
 
 Result<> check_outputs(const std::string& xml) {
   const Settings settings = Libvirtd().settings();

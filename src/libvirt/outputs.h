@@ -1,13 +1,15 @@
 #pragma once
 
-// The paths besides images that libvirtd, QEMU or a helper empties, writes or replaces at a user's
-// word. None of them asks for a lease, or heeds QEMU's own locks.
+// The paths besides images that QEMU or virtlogd empties, writes or replaces at a user's word.
+// Neither asks for a permit, or heeds QEMU's own locks.
 
 #include <string>
 
 #include "base/result.h"
 
 namespace tenure::libvirt {
+
+bool is_locked_by_qemu(const std::string& path);
 
 // Fails if a log, a socket or the like in a definition or a device's XML may be an image in use.
 Result<> check_outputs(const std::string& xml);

@@ -21,6 +21,7 @@
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/patience.h"
+#include "libvirt/releases.h"
 #include "libvirt/sanlock_api.h"
 #include "libvirt/saved_guests.h"
 #include "wire/mark.h"
@@ -90,6 +91,7 @@ int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
     return refuse(fmt::format("guest {} cannot start: {}", in_quotes(name), why));
   };
   if (lacks_preload()) return cannot_start(fmt::format("{}. {}", kUnguarded, kHowToGuard));
+  if (const Result<> tested = check_release(getpid()); !tested) return cannot_start(tested.error());
   if (const Result<> sound = check_caches(*guest, settings); !sound)
     return cannot_start(sound.error());
   const auto unless_mounted = [&] {

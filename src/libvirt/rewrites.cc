@@ -13,7 +13,6 @@
 #include "libvirt/images.h"
 #include "libvirt/overlaps.h"
 #include "libvirt/patience.h"
-#include "libvirt/qcow2.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -62,11 +61,6 @@ Result<GuestStatus> writer_of(const std::vector<std::string>& images, const Libv
   return writer;
 }
 
-Result<> hold(const std::vector<LeaseRequest>& leases) {
-  const auto take = [&] { return hold_through_gates(leases, Proxy(getpid()), kWaitForStart); };
-  return leases.empty() ? Result<>() : patiently(take).map_error(sentence_for);
-}
-
 // It takes them for a moment. With image disks, they would wait for a drain.
 Result<> check_unused(std::vector<LeaseRequest> leases) {
   std::vector<std::string> names;
@@ -74,12 +68,14 @@ Result<> check_unused(std::vector<LeaseRequest> leases) {
     lease.image_disks = ImageDisks::none();
     names.push_back(lease.name);
   }
-  return hold(leases).map([&] {
+  return hold_here(leases).map([&] {
     if (!names.empty()) (void)Proxy(getpid()).release(names);
   });
 }
 
-// The same, but an image may have readers. Its other sharers have one of its marks.
+}  // namespace
+
+// An image's other sharers have one of its marks.
 Result<> check_unwritten(std::vector<LeaseRequest> leases) {
   std::vector<LeaseRequest> marks;
   for (LeaseRequest& lease : leases) {
@@ -96,7 +92,10 @@ Result<> check_unwritten(std::vector<LeaseRequest> leases) {
   return unwritten;
 }
 
-}  // namespace
+Result<> hold_here(const std::vector<LeaseRequest>& leases) {
+  const auto take = [&] { return hold_through_gates(leases, Proxy(getpid()), kWaitForStart); };
+  return leases.empty() ? Result<>() : patiently(take).map_error(sentence_for);
+}
 
 Result<> check_has_identity(const std::string& image, const Settings& settings) {
   if (!settings.requires_leases || !lacks_identity(image, settings)) return {};
@@ -106,13 +105,17 @@ Result<> check_has_identity(const std::string& image, const Settings& settings) 
       in_quotes(image));
 }
 
-Result<> hold_for_rewrite(const std::vector<std::string>& images) {
+Result<> hold_for_rewrite(const std::vector<std::string>& images,
+                          const std::function<void(std::vector<LeaseRequest>&)>& amend) {
   const Libvirtd libvirtd;
   const Settings settings = libvirtd.settings();
   if (!settings.locking) return {};
   return writer_of(images, libvirtd, settings)
       .and_then([&](const GuestStatus& writer) { return leases_of(writer, settings); })
-      .and_then(hold)
+      .and_then([&](std::vector<LeaseRequest> leases) {
+        if (amend) amend(leases);
+        return hold_here(leases);
+      })
       .and_then([&] {
         Result<> unused;
         for (const std::string& image : images) {
@@ -121,17 +124,6 @@ Result<> hold_for_rewrite(const std::vector<std::string>& images) {
         return unused;
       })
       .map([&] { std::ranges::for_each(images, drop_page_cache); });
-}
-
-Result<> hold_for_overwrite(const std::string& path) {
-  return has_data(path) ? hold_for_rewrite({path}) : Result<>();
-}
-
-Result<> hold_for_resize(const std::string& path) {
-  const Settings settings = Libvirtd().settings();
-  return hold_for_rewrite({path}).and_then([&] {
-    return settings.locking ? check_data_file({.local = true, .path = path}, settings) : Result<>();
-  });
 }
 
 Result<> check_not_in_use(const std::vector<std::string>& paths) {
@@ -164,7 +156,7 @@ Result<> hold_for_new_part(const std::vector<std::string>& devices) {
       whole.name = mark_of_parts(whole.name);
       if (is_mark(whole.name)) leases.push_back(std::move(whole));
     }
-    return hold(leases);
+    return hold_here(leases);
   });
 }
 

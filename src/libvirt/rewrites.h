@@ -2,11 +2,13 @@
 
 // For work on images that no QEMU does. Each is a path, or a network disk's address.
 
+#include <functional>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
 #include "libvirt/libvirtd.h"
+#include "tenure/types.h"
 
 namespace tenure::libvirt {
 
@@ -14,15 +16,16 @@ namespace tenure::libvirt {
 // lets disks go with no lease.
 Result<> check_has_identity(const std::string& image, const Settings& settings);
 
-// This process takes the images' leases, and the <lease>s of each guest that this host knows to
-// write one. It makes that check first.
-Result<> hold_for_rewrite(const std::vector<std::string>& images);
+// This process takes them, with the patience of a start.
+Result<> hold_here(const std::vector<LeaseRequest>& leases);
 
-// The same, unless nothing is there to lose.
-Result<> hold_for_overwrite(const std::string& path);
+// It takes the images' leases, and the <lease>s of each guest that this host knows to write one. It
+// makes that check first. `amend` may change the list.
+Result<> hold_for_rewrite(const std::vector<std::string>& images,
+                          const std::function<void(std::vector<LeaseRequest>&)>& amend = {});
 
-// The same for qemu-img, which would also resize an image's data file.
-Result<> hold_for_resize(const std::string& path);
+// Fails if one of those leases is held, but for the shares of an image's readers.
+Result<> check_unwritten(std::vector<LeaseRequest> leases);
 
 // Takes the leases of those that have an identity lease, for a moment.
 Result<> check_not_in_use(const std::vector<std::string>& paths);

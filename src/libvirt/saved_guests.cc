@@ -87,15 +87,6 @@ Result<> write_file(const fs::path& file, const std::string& text) {
   return failure("cannot write {}", in_quotes(file.native()));
 }
 
-Result<> refuse_restore(const Libvirtd& libvirtd, const std::string& guest, std::string_view why) {
-  std::error_code ignored;
-  fs::create_directories(libvirtd.leave_to_restore(guest).parent_path(), ignored);
-  return failure(
-      "{}, so its saved memory could corrupt its disks. Boot it afresh, as with virsh start "
-      "--force-boot. To restore it all the same, create the file {}",
-      why, in_quotes(libvirtd.leave_to_restore(guest).native()));
-}
-
 Result<> compare_images(const Libvirtd& libvirtd, const GuestStatus& guest, const Note& note) {
   const Settings settings = libvirtd.settings();
   for (const GuestStatus::Disk& disk : unshared(guest.disks)) {
@@ -129,6 +120,15 @@ bool loads_memory(pid_t qemu) {
 }
 
 }  // namespace
+
+Result<> refuse_restore(const Libvirtd& libvirtd, const std::string& guest, std::string_view why) {
+  std::error_code ignored;
+  fs::create_directories(libvirtd.leave_to_restore(guest).parent_path(), ignored);
+  return failure(
+      "{}, so its saved memory could corrupt its disks. Boot it afresh, as with virsh start "
+      "--force-boot. To restore it all the same, create the file {}",
+      why, in_quotes(libvirtd.leave_to_restore(guest).native()));
+}
 
 bool needs_note(const Libvirtd& libvirtd, const GuestStatus& guest) {
   std::error_code unseen;

@@ -14,6 +14,9 @@
 
 namespace tenure::libvirt {
 
+// Always fails, with `why` and the remedies.
+Result<> refuse_restore(const Libvirtd& libvirtd, const std::string& guest, std::string_view why);
+
 // False if a restore would compare nothing.
 bool needs_note(const Libvirtd& libvirtd, const GuestStatus& guest);
 

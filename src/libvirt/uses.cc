@@ -19,15 +19,6 @@ std::vector<fs::path> descriptors_of(const GuestStatus& guest) {
   return entries_of(fs::path("/proc") / std::to_string(guest.pid) / "fd");
 }
 
-// QEMU has a /dev of its own, with other nodes for the same devices.
-bool same_image(const fs::path& one, const fs::path& other) {
-  struct stat first{};
-  struct stat second{};
-  if (stat(one.c_str(), &first) != 0 || stat(other.c_str(), &second) != 0) return false;
-  if (S_ISBLK(first.st_mode)) return S_ISBLK(second.st_mode) && first.st_rdev == second.st_rdev;
-  return first.st_dev == second.st_dev && first.st_ino == second.st_ino;
-}
-
 // The status lacks an overlay that has just been made, and a descriptor lacks the links in a path.
 Use use_by_descriptors(const GuestStatus& guest, const std::string& lease,
                        const std::string& image) {
@@ -48,6 +39,15 @@ Use use_by_descriptors(const GuestStatus& guest, const std::string& lease,
 }
 
 }  // namespace
+
+// QEMU has a /dev of its own, with other nodes for the same devices.
+bool same_image(const fs::path& one, const fs::path& other) {
+  struct stat first{};
+  struct stat second{};
+  if (stat(one.c_str(), &first) != 0 || stat(other.c_str(), &second) != 0) return false;
+  if (S_ISBLK(first.st_mode)) return S_ISBLK(second.st_mode) && first.st_rdev == second.st_rdev;
+  return first.st_dev == second.st_dev && first.st_ino == second.st_ino;
+}
 
 Use use_of(const GuestStatus& guest, const std::string& image) {
   return use_by_descriptors(guest, automatic_lease(image), image);

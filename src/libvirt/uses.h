@@ -13,6 +13,8 @@ namespace tenure::libvirt {
 
 enum class Use { kNone, kReads, kWrites };
 
+bool same_image(const std::filesystem::path& one, const std::filesystem::path& other);
+
 // What QEMU has that image open for, by any path.
 Use use_of(const GuestStatus& guest, const std::string& image);
 

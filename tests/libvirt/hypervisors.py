@@ -17,6 +17,8 @@ security_driver = "none"
 dynamic_ownership = 0
 cgroup_controllers = []
 stdio_handler = "file"
+swtpm_user = "libvirt-qemu"
+swtpm_group = "libvirt-qemu"
 """
 
 
@@ -152,7 +154,8 @@ class Hypervisor:
         return int((self._folder / f"run/libvirt/qemu/{name}.pid").read_text())
 
     def log(self):
-        return f"{self.name}:\n" + (self._folder / "var/log/libvirtd.log").read_text()
+        logs = [self.file("/var/log/libvirtd.log"), *self.file("/var/log").glob("swtpm/**/*.log")]
+        return f"{self.name}:\n" + "".join(log.read_text() for log in logs)
 
     def _inside(self):
         return "nsenter", "--mount", "--target", self.file("/run/libvirtd.pid").read_text()

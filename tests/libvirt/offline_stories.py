@@ -3,7 +3,7 @@
 import subprocess
 
 import pytest
-from hypervisors import guest, lease
+from hypervisors import file_disk, guest, lease
 from steps import (REFUSED, await_free, await_holder, start, turns, with_automatic_leases,
                    with_leases)
 
@@ -111,7 +111,7 @@ def test_an_old_definition_lets_no_command_overwrite_an_image_with_no_identity(d
     site.boot.make_qcow2()
     old = site.vm.replace("type='raw'", "type='qcow2'")
     alpha.virsh("define", xml=old)
-    start(site, beta, old.replace(lease("vm"), lease("new")))
+    start(site, beta, guest("new", file_disk(site.boot.path, kind="qcow2"), lease("new")))
     sector = alpha.file("/var/lib/sector")
     sector.write_bytes(site.data.file.read_bytes()[:512])
     for command in ("vol-upload {} " + str(sector), "vol-wipe {}", "vol-wipe {} --algorithm trim",

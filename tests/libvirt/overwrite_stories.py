@@ -140,6 +140,8 @@ def test_no_command_overwrites_a_lun_that_another_guest_writes(either_site, comm
     beta.virsh("create", xml=guest("customer", lun.disk(), lease("customer")))
     start(site, alpha)
     alpha.shell(f"ln -s {lun.path} {ALIAS}")
+    # Without this, no save goes to a device at all.
+    alpha.shell("install -D /dev/null /var/lib/tenure/saved-guests/vm.trusted")
     alpha.file("/etc/tenure/tenure.toml").write_text(
         'uncounted_queue = 128\n[image_disks]\n"/*" = [0]\n')
     assert "held by host" in alpha.refusal(*command.format(ALIAS).split())
@@ -281,7 +283,8 @@ def test_nor_by_a_backup_a_resize_or_a_network_disk(defined_site):
                    "<target file='/var/lib/pool/top'/></disk></disks></domainbackup>")
     assert "keeps its data in" in alpha.refusal("backup-begin", "vm", job, "--reuse-external")
     alpha.virsh("pool-create-as", "pool", "dir", "--target", "/var/lib/pool")
-    assert "keeps its data in" in alpha.refusal("vol-resize", "/var/lib/pool/top", "1M", "--shrink")
+    shrink = alpha.refusal("vol-resize", "/var/lib/pool/top", "1M", "--shrink")
+    assert REFUSED in shrink and site.data.path in shrink
 
     with open(site.other.file, "r+b") as served:
         served.write(top.read_bytes())

@@ -6,6 +6,7 @@
 #include "libvirt/caches.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/mounts.h"
+#include "libvirt/releases.h"
 
 namespace tenure::doctor {
 namespace {
@@ -21,6 +22,10 @@ void check_set_up(Check& check, const libvirt::Libvirtd& libvirtd) {
   }
   if (libvirtd.settings().locking && libvirtd.lacks_preload())
     check.fail(std::string(libvirt::kUnguarded), std::string(libvirt::kHowToGuard));
+  for (const pid_t daemon : libvirtd.daemons()) {
+    if (const auto release = libvirt::untested_release(daemon))
+      return check.fail(libvirt::refusal_of(*release), std::string(libvirt::kHowToGetTested));
+  }
 }
 
 // No such guest starts, but it may have been adopted, or had the disk plugged in.

@@ -3,14 +3,32 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <charconv>
+#include <functional>
 
 #include "platform/file_descriptor.h"
 #include "platform/processes.h"
 #include "platform/small_files.h"
 
 namespace tenure::libvirt {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The mode of a descriptor's link shows how the file was opened.
+bool writes_any(const std::set<std::string>& files, pid_t pid) {
+  const auto descriptors = entries_of(fs::path("/proc") / std::to_string(pid) / "fd");
+  return std::ranges::any_of(descriptors, [&](const fs::path& link) {
+    std::error_code closed;
+    return files.contains(fs::read_symlink(link, closed)) &&
+           (fs::symlink_status(link, closed).permissions() & fs::perms::owner_write) !=
+               fs::perms::none;
+  });
+}
+
+}  // namespace
 
 // Two guards would wait for each other.
 std::set<pid_t> process_group() {
@@ -25,6 +43,18 @@ std::set<pid_t> process_group() {
       members.insert(pid);
   }
   return members;
+}
+
+// libvirtd comes first, since it forks before it closes. Its child then moves the descriptor to
+// another number, which one look could miss.
+bool is_any_written(const std::set<std::string>& files, pid_t libvirtd) {
+  const auto look = [&] {
+    return writes_any(files, libvirtd) ||
+           std::ranges::any_of(process_group(), std::bind_front(writes_any, files));
+  };
+  if (files.empty()) return false;
+  const bool at_first = look();
+  return at_first || look();
 }
 
 void outlast_helpers(const std::set<pid_t>& before) {

@@ -6,6 +6,7 @@
 #include <sys/types.h>
 
 #include <set>
+#include <string>
 
 namespace tenure::libvirt {
 
@@ -14,5 +15,9 @@ std::set<pid_t> process_group();
 
 // Returns once those that are in the group now, and were not `before`, have ended.
 void outlast_helpers(const std::set<pid_t>& before);
+
+// Whether libvirtd, or another process of the group, has one of those files open for writing. Their
+// paths have no links. It asks nothing of a file server.
+bool is_any_written(const std::set<std::string>& files, pid_t libvirtd);
 
 }  // namespace tenure::libvirt

@@ -2,40 +2,34 @@
 //
 // Its input is the call's XML or file name, and a zero byte. It answers with a zero byte if the
 // call may go ahead, and otherwise with the reason. Another zero byte then says that the call has
-// returned.
+// returned. With "permits", its input is the socket on which it serves those: see permits.h.
 
 #include <regex>
 
-#include "libvirt/arrays.h"
+#include "base/in_quotes.h"
 #include "libvirt/guard/caller.h"
 #include "libvirt/guard/departures.h"
 #include "libvirt/guard/gains.h"
 #include "libvirt/guard/helpers.h"
+#include "libvirt/guard/permits.h"
 #include "libvirt/guard/pools.h"
+#include "libvirt/guard/reverts.h"
 #include "libvirt/guard/saves.h"
-#include "libvirt/images.h"
+#include "libvirt/guard/writes.h"
 #include "libvirt/libvirtd.h"
 #include "libvirt/outputs.h"
+#include "libvirt/releases.h"
 #include "libvirt/rewrites.h"
 
 namespace tenure::libvirt {
 namespace {
 
 constexpr std::string_view kUsage =
-    R"(Usage: tenure-libvirt-guard volume|delete PATH | pool CHANGE | arrive DISKS | leave GUEST
-       tenure-libvirt-guard plug|copy|reuse|overlay|snapshot|save|managedsave|dump|undefine GUEST
-       tenure-libvirt-guard undefine-nvram|backup|pull GUEST | reset-nvram PATH | listen URI
+    R"(Usage: tenure-libvirt-guard permits PID | pool start|adopt | arrive DISKS | listen URI
+       tenure-libvirt-guard plug|copy|reuse|overlay|snapshot|backup|pull|leave GUEST
+       tenure-libvirt-guard save|managedsave|revert|revert-and-start|forget|undefine GUEST
 Only libvirtd runs this.
 )";
-
-// A local file is no other host's.
-Result<> hold_for_firmware(const std::vector<GuestStatus::Disk>& files) {
-  std::vector<std::string> paths;
-  for (const GuestStatus::Disk& file : all_written({.firmware = files}, Libvirtd().settings())) {
-    if (has_data(file.path)) paths.push_back(file.path);
-  }
-  return paths.empty() ? Result<>() : hold_for_rewrite(paths);
-}
 
 // In the pools that QEMU reaches by itself, a volume's path is not a file's.
 std::string image_of_volume(const std::string& path) {
@@ -48,39 +42,40 @@ std::string image_of_volume(const std::string& path) {
   return "rbd://" + path;
 }
 
+Result<> hold_for_permit(pid_t libvirtd, const PermitRequest& request) {
+  const auto& [kind, subject, text, call, guest] = request;
+  if (kind == kOpen || kind == kChange) return hold_for_write(request, libvirtd);
+  if (Result<> tested = check_release(libvirtd); !tested) return tested;
+  if (kind == "volume") return hold_for_rewrite({image_of_volume(subject)});
+  if (kind == "delete") return hold_for_deletion(image_of_volume(subject), text);
+  if (kind == "pool") return hold_for_pool(subject, text);
+  return failure("there is no permit of kind {}", in_quotes(kind));
+}
+
 // Unset for a kind of call that it does not know.
 std::optional<Result<>> guard(std::string_view kind, const std::string& subject,
                               const std::string& text) {
   const auto run = [] { let_it_run(); };
-  if (kind == "volume") return hold_for_rewrite({image_of_volume(subject)}).map(run);
-  if (kind == "delete") return hold_for_deletion(image_of_volume(subject), text).map(run);
+  // Under any release of libvirt, guests keep their pools, and can be saved or moved away.
   if (kind == "pool" && subject == "adopt") return Result<>().map(run).map(adopt_pools);
   if (kind == "pool") return hold_for_pool(subject, text).map(run);
+  if (kind == "save") return guard_save(subject, text);
+  if (kind == "managedsave") return guard_save(subject, Libvirtd().managed_save(subject));
+  if (kind == "undefine") return Libvirtd().remember_definition(subject).map(run);
+  if (kind == "leave") return check_may_leave(subject).map(run);
+  if (Result<> tested = check_release(getppid()); !tested) return tested;
   if (kind == "plug") return guard_gain(subject, text, Gain::kDisk);
   if (kind == "copy") return guard_gain(subject, text, Gain::kNewCopy);
   if (kind == "reuse") return guard_gain(subject, text, Gain::kReusedCopy);
   if (kind == "overlay" || kind == "snapshot") {
     const Gain gain = kind == "overlay" ? Gain::kNewOverlays : Gain::kReusedOverlays;
-    return check_runs_nowhere(subject)
-        .and_then([&] { return hold_for_overwrite(memory_file_in(text)); })
-        .and_then([&] { return guard_gain(subject, text, gain); });
+    return check_runs_nowhere(subject).and_then([&] { return guard_gain(subject, text, gain); });
   }
-  if (kind == "save")
-    return hold_for_overwrite(text).and_then([&] { return guard_save(subject, text); });
-  if (kind == "managedsave") return guard_save(subject, Libvirtd().managed_save(subject));
-  if (kind == "dump") return hold_for_overwrite(text).map(run);
-  if (kind == "undefine") return Libvirtd().remember_definition(subject).map(run);
-  if (kind == "undefine-nvram") {
-    std::vector<GuestStatus::Disk> files = Libvirtd().definition(subject).firmware;
-    if (files.empty()) files.push_back({.local = true, .path = Libvirtd().default_nvram(subject)});
-    return hold_for_firmware(files)
-        .and_then([&] { return Libvirtd().remember_definition(subject); })
-        .map(run);
-  }
-  if (kind == "reset-nvram") return hold_for_firmware({{.local = true, .path = subject}}).map(run);
+  if (kind == "revert" || kind == "revert-and-start")
+    return check_may_revert(subject, text, kind != "revert").map(run);
+  if (kind == "forget") return check_runs_nowhere(subject).map(run);
   if (kind == "pull") return check_may_pull(subject, text).map(run);
   if (kind == "arrive") return check_copied(subject, text).map(run);
-  if (kind == "leave") return check_may_leave(subject).map(run);
   if (kind == "listen") return check_socket_of(subject).map(run);
   if (kind == "backup") return check_new_socket(socket_of_backup(text)).map(run);
   return std::nullopt;
@@ -91,6 +86,12 @@ std::optional<Result<>> guard(std::string_view kind, const std::string& subject,
 
 int main(int argc, char** argv) {
   using namespace tenure::libvirt;
+  if (argc == 3 && std::string_view(argv[1]) == "permits") {
+    const auto libvirtd = static_cast<pid_t>(std::strtol(argv[2], nullptr, 10));
+    dup2(STDERR_FILENO, STDOUT_FILENO);  // It is that socket too, which no holder may keep.
+    serve_permits(STDIN_FILENO, libvirtd, std::bind_front(hold_for_permit, libvirtd));
+    return 0;
+  }
   const std::set<pid_t> before = process_group();
   std::string text;
   if (argc == 3) std::getline(std::cin, text, '\0');

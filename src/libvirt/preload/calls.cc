@@ -14,15 +14,6 @@ constexpr int kInternalError = 1;
 std::mutex mutex;
 std::set<void*> read_only_connections;
 
-[[gnu::constructor]] void prepare_for_children() {
-  // They would inherit this library, and virsh in a hook would take leases twice.
-  unsetenv("LD_PRELOAD");
-  // Tenure's qemu-img is there.
-  const char* const path = std::getenv("PATH");
-  const std::string folders = beside_this_library("libvirt") + ":" + (path ? path : "/usr/bin");
-  setenv("PATH", folders.c_str(), 1);
-}
-
 }  // namespace
 
 bool is_read_only(void* connection) {
@@ -31,12 +22,12 @@ bool is_read_only(void* connection) {
 }
 
 // The public API cannot set an error. Without this private function, the refusal has no reason.
-bool is_refused(const Guard& guard) {
-  if (guard.refusal().empty()) return false;
+bool is_refused(const std::string& refusal) {
+  if (refusal.empty()) return false;
   using Report = void (*)(int, int, const char*, const char*, size_t, const char*, ...);
   if (const auto report = reinterpret_cast<Report>(dlsym(RTLD_NEXT, "virReportErrorHelper"))) {
-    report(kFromLocking, kInternalError, __FILE_NAME__, __func__, __LINE__,
-           "Failed to acquire lock: Tenure: %s", guard.refusal().c_str());
+    report(kFromLocking, kInternalError, __FILE_NAME__, __func__, __LINE__, "%s%s", kRefusal,
+           refusal.c_str());
   }
   return true;
 }

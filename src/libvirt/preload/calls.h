@@ -2,9 +2,9 @@
 
 // libvirtd loads this library ahead of libvirt, through LD_PRELOAD in its unit.
 //
-// libvirt tells no lock driver and no hook when it overwrites a volume, and says too little of an
-// image that a guest gains. But libvirtd serves each request by a call of libvirt's API. So the
-// functions of this library stand in front of those, and have the leases taken first.
+// libvirt tells no lock driver and no hook when it overwrites an image, and says too little of one
+// that a guest gains. So the functions of this library stand in front of the C library's, in
+// writes.cc, and of some of libvirt's, and have the leases taken first.
 
 #include <dlfcn.h>
 
@@ -13,12 +13,15 @@
 #include <type_traits>
 
 #include "libvirt/preload/guard.h"
+#include "libvirt/preload/permit.h"
 
 namespace tenure::libvirt {
 
 using Text = std::unique_ptr<char, decltype(&std::free)>;
 
-// libvirt's own function of that name.
+inline constexpr const char* kRefusal = "Failed to acquire lock: Tenure: ";
+
+// The function of that name that this library stands in front of, or another of libvirt's.
 template <typename Returned = int, typename... Arguments>
 Returned call(const char* function, Arguments... arguments) {
   return reinterpret_cast<Returned (*)(Arguments...)>(dlsym(RTLD_NEXT, function))(arguments...);
@@ -27,12 +30,12 @@ Returned call(const char* function, Arguments... arguments) {
 // libvirt refuses such a client's call, and any user can be one.
 bool is_read_only(void* connection);
 
-// Gives the client the reason, if the guard has refused.
-bool is_refused(const Guard& guard);
+// Gives the client the reason, unless it is empty.
+bool is_refused(const std::string& refusal);
 
 template <typename Returned = int, typename... Arguments>
-Returned call_behind(const Guard& guard, const char* function, Arguments... arguments) {
-  if (!is_refused(guard)) return call<Returned>(function, arguments...);
+Returned call_behind(const auto& guard, const char* function, Arguments... arguments) {
+  if (!is_refused(guard.refusal())) return call<Returned>(function, arguments...);
   if constexpr (std::is_pointer_v<Returned>) {
     return nullptr;
   } else {

@@ -14,17 +14,8 @@
 namespace tenure::libvirt {
 namespace {
 
-// Returns 0 or an error number.
-int spawn(pid_t& pid, const std::array<const char*, 4>& words, int channel) {
-  posix_spawn_file_actions_t files;
-  posix_spawn_file_actions_init(&files);
-  posix_spawn_file_actions_adddup2(&files, channel, STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&files, channel, STDOUT_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
-  const int error =
-      posix_spawn(&pid, words[0], &files, nullptr, const_cast<char**>(words.data()), environ);
-  posix_spawn_file_actions_destroy(&files);
-  return error;
+std::string path_of_guard() {
+  return std::filesystem::path(this_library()).replace_filename("tenure-libvirt-guard");
 }
 
 // With its zero byte.
@@ -39,19 +30,33 @@ void send_text(int channel, const std::string& text) {
 
 }  // namespace
 
-std::string beside_this_library(const char* name) {
+std::string this_library() {
   Dl_info library{};
-  dladdr(reinterpret_cast<void*>(&spawn), &library);
-  return std::filesystem::path(library.dli_fname).replace_filename(name);
+  dladdr(reinterpret_cast<void*>(&send_text), &library);
+  return library.dli_fname;
+}
+
+int spawn_guard(pid_t& pid, const char* kind, const char* subject, int channel) {
+  const std::string path = path_of_guard();
+  std::array<const char*, 4> words{path.c_str(), kind, subject};
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_adddup2(&files, channel, STDIN_FILENO);
+  posix_spawn_file_actions_adddup2(&files, channel, STDOUT_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  const int error =
+      posix_spawn(&pid, words[0], &files, nullptr, const_cast<char**>(words.data()), environ);
+  posix_spawn_file_actions_destroy(&files);
+  return error;
 }
 
 Guard::Guard(const char* kind, const char* subject, const std::string& text) {
-  const std::string path = beside_this_library("tenure-libvirt-guard");
+  const std::string path = path_of_guard();
   std::array<int, 2> ends{-1, -1};
   int error = socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) == 0 ? 0 : errno;
   if (error == 0) {
     channel_ = ends[0];
-    error = spawn(pid_, {path.c_str(), kind, subject}, ends[1]);
+    error = spawn_guard(pid_, kind, subject, ends[1]);
     close(ends[1]);
   }
   if (error != 0) {

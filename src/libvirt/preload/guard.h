@@ -6,7 +6,11 @@
 
 namespace tenure::libvirt {
 
-std::string beside_this_library(const char* name);
+std::string this_library();
+
+// Starts tenure-libvirt-guard, with `channel` as its input and output. Returns 0 or an error
+// number.
+int spawn_guard(pid_t& pid, const char* kind, const char* subject, int channel);
 
 // Runs tenure-libvirt-guard for the length of one call.
 class Guard {

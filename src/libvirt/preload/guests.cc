@@ -1,5 +1,5 @@
-// The calls by which a guest gains images or pulls into one, its memory is written to a file, its
-// NVRAM is removed, its QEMU makes a socket, or it migrates.
+// The calls by which a guest gains images or pulls into one, is saved or reverted, has its QEMU
+// make a socket, or migrates.
 
 #include <array>
 #include <span>
@@ -18,7 +18,8 @@ constexpr unsigned kRebaseIsRaw = 4;
 constexpr unsigned kRebaseCopies = 8;
 constexpr unsigned kSnapshotRedefines = 1;
 constexpr unsigned kSnapshotReuses = 32;
-constexpr unsigned kUndefineNvram = 4;
+constexpr unsigned kRevertStarts = 1 | 2;
+constexpr unsigned kDeleteOnlyMetadata = 2;
 constexpr unsigned kMigratePeerToPeer = 2;
 constexpr unsigned kMigrateOffline = 1024;
 constexpr int kString = 7;
@@ -38,6 +39,16 @@ Returned guarded(const char* kind, const char* text, const char* function, void*
   return call_behind<Returned>(guard, function, domain, arguments...);
 }
 
+int with_snapshot(const char* kind, const char* function, void* snapshot, unsigned flags) {
+  void* const domain = call<void*>("virDomainSnapshotGetDomain", snapshot);
+  if (domain == nullptr || is_read_only(call<void*>("virDomainGetConnect", domain)))
+    return call(function, snapshot, flags);
+  const Text xml(call<char*>("virDomainSnapshotGetXMLDesc", snapshot, 0U), std::free);
+  if (!xml) return -1;
+  const Guard guard(kind, call<const char*>("virDomainGetName", domain), xml.get());
+  return call_behind(guard, function, snapshot, flags);
+}
+
 const char* if_live(const char* xml, unsigned flags) {
   return (flags & (kAffectLive | kAffectConfig)) == kAffectConfig ? nullptr : xml;
 }
@@ -48,13 +59,13 @@ const char* kind_of_copy(unsigned flags) { return (flags & kCopyReuses) != 0 ? "
 bool may_leave(void* domain, unsigned flags) {
   return (flags & kMigrateOffline) != 0 ||
          is_read_only(call<void*>("virDomainGetConnect", domain)) ||
-         !is_refused(Guard("leave", call<const char*>("virDomainGetName", domain), ""));
+         !is_refused(Guard("leave", call<const char*>("virDomainGetName", domain), "").refusal());
 }
 
 // At its destination.
 bool may_listen(void* connection, const char* uri) {
   return uri == nullptr || !std::string_view(uri).starts_with("unix:") ||
-         is_read_only(connection) || !is_refused(Guard("listen", uri, ""));
+         is_read_only(connection) || !is_refused(Guard("listen", uri, "").refusal());
 }
 
 // Unless it is raw, libvirt tells its format by its header.
@@ -111,6 +122,17 @@ void* virDomainSnapshotCreateXML(void* domain, const char* xml, unsigned flags) 
   return guarded<void*>(kind, if_made, __func__, domain, xml, flags);
 }
 
+int virDomainRevertToSnapshot(void* snapshot, unsigned flags) {
+  const char* const kind = (flags & kRevertStarts) != 0 ? "revert-and-start" : "revert";
+  return with_snapshot(kind, __func__, snapshot, flags);
+}
+
+// libvirt would forget the snapshot even if it could not change the images.
+int virDomainSnapshotDelete(void* snapshot, unsigned flags) {
+  if ((flags & kDeleteOnlyMetadata) != 0) return call(__func__, snapshot, flags);
+  return with_snapshot("forget", __func__, snapshot, flags);
+}
+
 int virDomainBackupBegin(void* domain, const char* xml, const char* checkpoint, unsigned flags) {
   return guarded("backup", xml, __func__, domain, xml, checkpoint, flags);
 }
@@ -135,31 +157,13 @@ int virDomainManagedSave(void* domain, unsigned flags) {
   return guarded("managedsave", "", __func__, domain, flags);
 }
 
-int virDomainCoreDump(void* domain, const char* file, unsigned flags) {
-  return guarded("dump", file, __func__, domain, file, flags);
-}
-
-int virDomainCoreDumpWithFormat(void* domain, const char* file, unsigned format, unsigned flags) {
-  return guarded("dump", file, __func__, domain, file, format, flags);
-}
-
 int virDomainUndefine(void* domain) { return guarded("undefine", "", __func__, domain); }
 
 int virDomainUndefineFlags(void* domain, unsigned flags) {
-  const char* const kind = (flags & kUndefineNvram) != 0 ? "undefine-nvram" : "undefine";
-  return guarded(kind, "", __func__, domain, flags);
+  return guarded("undefine", "", __func__, domain, flags);
 }
 
-// This is private to libvirt. The only file that it makes for another user is an NVRAM, which
-// --reset-nvram replaces before any lease is asked for.
-int virFileRewrite(const char* path, mode_t mode, uid_t user, gid_t group, void* write,
-                   const void* data) {
-  if (user == static_cast<uid_t>(-1)) return call(__func__, path, mode, user, group, write, data);
-  return call_behind(Guard("reset-nvram", path, ""), __func__, path, mode, user, group, write,
-                     data);
-}
-
-// So are these, the first calls at a migration's source without and with --p2p.
+// These are private to libvirt: the first calls at a migration's source without and with --p2p.
 char* virDomainMigrateBegin3Params(void* domain, void* parameters, int count, char** reply,
                                    int* reply_size, unsigned flags) {
   if (!may_leave(domain, flags)) return nullptr;
@@ -187,7 +191,7 @@ int virDomainMigratePrepare3Params(void* connection, TypedParameter* parameters,
       return -1;
   }
   if (!disks.empty() && !is_read_only(connection) &&
-      is_refused(Guard("arrive", disks.c_str(), xml)))
+      is_refused(Guard("arrive", disks.c_str(), xml).refusal()))
     return -1;
   return call(__func__, connection, parameters, count, cookie, size, reply, reply_size, uri, flags);
 }

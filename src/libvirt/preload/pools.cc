@@ -22,7 +22,7 @@ struct Backend {
 };
 
 int (*libvirts_mount)(void*) = nullptr;
-thread_local std::optional<Guard> of_this_call;
+thread_local std::optional<Permit> of_this_call;
 
 // An autostart comes here too, and makes no call of the API.
 int mount_pool(void* pool) {
@@ -30,7 +30,7 @@ int mount_pool(void* pool) {
   void* const definition = call<void*>("virStoragePoolObjGetDef", pool);
   const Text xml(call<char*>("virStoragePoolDefFormat", definition), std::free);
   const Guard guard("pool", "start", xml ? xml.get() : "");
-  return is_refused(guard) ? -1 : libvirts_mount(pool);
+  return is_refused(guard.refusal()) ? -1 : libvirts_mount(pool);
 }
 
 // Null for a start with no build, which writes only if it mounts.

@@ -1,0 +1,94 @@
+// Follows what each thread of libvirtd is doing, and passes that on to the programs that it runs.
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <vector>
+
+#include "libvirt/preload/calls.h"
+
+namespace tenure::libvirt {
+namespace {
+
+using namespace std::string_view_literals;
+
+// From libvirt's domain_conf.h and virdomainjob.h.
+struct Definition {
+  int hypervisor;
+  int id;
+  std::array<unsigned char, 16> uuid;
+};
+constexpr int kMigrationIn = 2;
+
+// These open a whole device for writing to list or add a part, while guests use the other parts. So
+// their commands are guarded, in pools.cc and volumes.cc.
+constexpr std::array kManagersOfParts{"dmsetup"sv, "lvm"sv, "mount"sv,
+                                      "parted"sv,  "zfs"sv, "zpool"sv};
+
+std::string uuid_of(void* guest) {
+  std::array<char, 37> text{};
+  const auto* const definition = call<Definition*>("virDomainObjGetOneDef", guest, 0U);
+  if (definition != nullptr) call<char*>("virUUIDFormat", definition->uuid.data(), text.data());
+  return text.data();
+}
+
+// A hook is the operator's program. libvirt's own helpers write only to descriptors that it gave.
+bool gets_this_library(const std::string& program) {
+  std::error_code missing;
+  const std::string name = std::filesystem::canonical(program, missing).filename();
+  return !missing && program.find("/libvirt/hooks/") == std::string::npos &&
+         !name.starts_with("libvirt_") && std::ranges::count(kManagersOfParts, name) == 0;
+}
+
+// AppArmor and SELinux drop LD_PRELOAD as a program leaves libvirtd's confinement. So env leaves
+// it, and then sets the variable.
+int run(const char* program, char* const* words, char* const* environment) {
+  if (!is_libvirtd() || !needs_permits() || !gets_this_library(program))
+    return call("execve", program, words, environment);
+  const std::string preload = "LD_PRELOAD=" + this_library();
+  const std::string permits = permits_variable();
+  std::vector<const char*> all{"/usr/bin/env", preload.c_str(), permits.c_str(), program};
+  for (char* const* word = words + 1; *word != nullptr; ++word) all.push_back(*word);
+  all.push_back(nullptr);
+  return call("execve", all[0], all.data(), environment);
+}
+
+}  // namespace
+}  // namespace tenure::libvirt
+
+using namespace tenure::libvirt;
+
+// NOLINTBEGIN(readability-*,google-runtime-int): they are the C library's, and private to libvirt.
+extern "C" {
+
+int execve(const char* program, char* const* words, char* const* environment) noexcept {
+  return run(program, words, environment);
+}
+
+int execv(const char* program, char* const* words) noexcept { return run(program, words, environ); }
+
+int virStateInitialize(bool privileged, bool mandatory, const char* root, bool monolithic,
+                       void* inhibit, void* data) {
+  start_permits();
+  return call(__func__, privileged, mandatory, root, monolithic, inhibit, data);
+}
+
+// Each request of a client begins so.
+void virThreadJobSet(const char* request) {
+  begin_work();
+  call<void>(__func__, request);
+}
+
+int virDomainObjBeginJob(void* guest, int job) {
+  begin_work(uuid_of(guest));
+  return call(__func__, guest, job);
+}
+
+int virDomainObjBeginAsyncJob(void* guest, int job, int operation, unsigned long flags) {
+  begin_work(uuid_of(guest), job == kMigrationIn);
+  return call(__func__, guest, job, operation, flags);
+}
+}
+// NOLINTEND(readability-*,google-runtime-int)
