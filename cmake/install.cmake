@@ -51,6 +51,7 @@ install_programs(tenure tenure tenured tenure-watchdog
 install_unit(tenured.service)
 install_unit(tenure-watchdog.service)
 install_unit(tenure-metrics.service)
+install_unit(tenure-mounts.service)
 install(PROGRAMS packaging/systemd/feeder-is-armed packaging/systemd/revive-daemon
   packaging/systemd/stop-daemon
   DESTINATION lib/tenure)

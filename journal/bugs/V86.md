@@ -1,14 +1,14 @@
-# V86. A mount that libvirt did not make has no lease until it is adopted
+# V86. A shared device that is mounted without asking is written before it has a lease
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 2
-- **Test:** `test_a_pools_device_is_guarded_before_it_is_adopted` in `tests/alone/test_mounted_pools.py`
+- **Test:** `test_a_mount_is_guarded_before_its_host_has_joined` in `tests/alone/test_shared_mounts.py`
 - **Found by:** a second reader of the fixes
-- **Known issue:** A pool's device that `/etc/fstab` or an administrator mounts, or that `btrfs device add` adds, keeps no other host's guest out until libvirtd starts or `tenure adopt` is run. Its external journal or log never does. Let libvirt mount shared devices, and keep each pool on one.
+- **Known issue:** A shared device that `/etc/fstab` or an administrator mounts keeps no other host out until its lease has followed: for a moment, or until its host has joined. Mount a shared device only as a pool or under `tenure run`, and give it `noauto` in `/etc/fstab`, which `tenure doctor` checks.
 
 ## How it showed
 
-In the test, a pool's device is mounted as `/etc/fstab` would. A guest on another host starts on it before the pool is adopted.
+A device was mounted as `/etc/fstab` would, and a guest on another host started on it. Only a pool's device ever got its lease, when libvirtd started, and an external journal never did.
 
 ## Cause
 
@@ -16,10 +16,18 @@ It is the rest of [V72](V72.md) and [V74](V74.md). `mount` and `btrfs device add
 
 ## Attempts
 
-None can work before the adoption, since the device is written before any of Tenure's programs hears of it. Nor can the other host tell from the superblock: a mounted file system looks like one that a crashed guest has left.
+`tenure-mounts.service` now takes the lease of every mounted shared device, at the join and as each appears. The other tests in that file show it for fstab's case, a later mount, `btrfs device add`,
+ext4's journal and XFS's log. If the lease is held elsewhere it says so, and stops nothing: a reset would cost the host's other guests, and an unmount writes too.
 
-Adoption ends it for the pool's own device, and for all of a Btrfs ([V83](V83.md)). An external journal or log that is mounted already gets no lease even then, since the daemon cannot see when it is let go. `tenure doctor` objects to it. Teaching the daemon that has not been tried.
+What is left cannot be closed with reads and writes. Take two runs. In one, host A has not joined, mounts the LUN and is idle. In the other, A did the same and then lost its power.
+A has written no lock disk in either, and the LUN has the same bytes, so host B reads the same in both. It must start the guest in the second, or no crashed guest could ever start again. So it starts it in the first.
+The failing test is that first run. Marks that a mount keeps rewriting, as ext4's `mmp`, are the file system's own choice, and look like a guest's.
+
+| Also considered | Why not |
+| --- | --- |
+| Keep each unleased device open exclusively, so that `mount` finds it busy | It begins only once a program of Tenure's runs and the device has appeared, so the two runs above remain. It would also make `lvchange -an`, `multipath -f` and `kpartx` fail. |
+| Refuse to join while such a device is mounted | The mount writes on all the same, and its host can then take no lease for it. |
 
 ## Cost
 
-None.
+Such a mount keeps its host from leaving until it is unmounted, so a shutdown waits 90 s for it. A device that is neither in the map nor on a lock disk's array is not covered, nor are the other devices of F2FS.

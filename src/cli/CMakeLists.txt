@@ -1,10 +1,11 @@
 add_library(status_view STATIC status/status_facts.cc status/status_json.cc status/status_view.cc)
 target_link_libraries(status_view PUBLIC base nlohmann_json::nlohmann_json)
 
-add_executable(tenure admin.cc adopt.cc ask_daemon.cc command.cc connect.cc doctor.cc dump.cc format.cc
+add_executable(tenure admin.cc adopt.cc follow_mounts.cc
+  ask_daemon.cc command.cc connect.cc doctor.cc dump.cc format.cc
   main.cc maintain.cc messages.cc metrics.cc observe.cc run/job.cc run/keeper.cc
   run/left_mounts.cc run/lent_socket.cc run/named_devices.cc run/run.cc
   run/service_commands.cc run/started_guests.cc run/supervise.cc status/status.cc)
-target_link_libraries(tenure PRIVATE config disk_list doctor exporter guests inspection libtenure status_view wire)
+target_link_libraries(tenure PRIVATE PkgConfig::mount config disk_list doctor exporter guests inspection libtenure status_view wire)
 
 tenure_test(cli_test SOURCES status/status_view_test.cc LIBRARIES status_view)

@@ -1,10 +1,11 @@
-// `tenure adopt`: takes the leases of libvirt's guests that run without them.
+// `tenure adopt`: takes the leases of libvirt's guests, and of mounts, that lack them.
 
 #include <CLI/CLI.hpp>
 #include <future>
 
 #include "base/printable.h"
 #include "cli/command.h"
+#include "cli/follow_mounts.h"
 #include "cli/json.h"
 #include "libvirt/adoption.h"
 #include "libvirt/mounts.h"
@@ -29,16 +30,18 @@ std::string_view outcome_of(Protection::Kind kind) {
   }
 }
 
-std::string line_for(const std::string& name, const Protection& now, bool is_pool = false) {
+std::string line_for(const std::string& name, const Protection& now, std::string_view kind) {
   if (speaks_json()) {
-    return as_line({{"guest", is_pool ? Json() : Json(name)},
-                    {"pool", is_pool ? Json(name) : Json()},
+    const auto if_a = [&](std::string_view wanted) { return kind == wanted ? Json(name) : Json(); };
+    return as_line({{"guest", if_a("guest")},
+                    {"pool", if_a("pool")},
+                    {"mount", if_a("mount")},
                     {"outcome", outcome_of(now.kind)},
                     {"reason", now.is_sound() ? Json() : Json(now.detail)},
                     {"remedy", now.is_sound() ? Json() : Json(now.remedy)}});
   }
-  const std::string line =
-      fmt::format("{}{}: {}", is_pool ? "pool " : "", printable(name), outcome_of(now.kind));
+  const std::string line = fmt::format("{}{}: {}", kind == "guest" ? "" : fmt::format("{} ", kind),
+                                       printable(name), outcome_of(now.kind));
   if (now.is_sound()) return line + "\n";
   return fmt::format("{}: {}\n  {}.\n", line, printable(now.detail), printable(now.remedy));
 }
@@ -58,11 +61,15 @@ int adopt_all(const std::string& socket) {
   for (size_t i = 0; i < qemus.size(); ++i) {
     const Expected<Protection> now = outcomes[i].get();
     if (!now) return report(now.error());
-    if (!print(line_for(qemus[i].guest, *now)) || !now->is_sound()) exit_code = kFailed;
+    if (!print(line_for(qemus[i].guest, *now, "guest")) || !now->is_sound()) exit_code = kFailed;
   }
   for (const libvirt::Pool& pool : libvirt::mounted_pools(libvirtd)) {
     const Protection now = libvirt::adopt_pool(pool, libvirtd.settings(), socket);
-    if (!print(line_for(pool.name, now, true)) || !now.is_sound()) exit_code = kFailed;
+    if (!print(line_for(pool.name, now, "pool")) || !now.is_sound()) exit_code = kFailed;
+  }
+  for (const libvirt::SharedMount& mount : libvirt::shared_mounts(libvirtd.settings())) {
+    const Protection now = libvirt::adopt_mount(mount, libvirtd, socket);
+    if (!print(line_for(mount.device, now, "mount")) || !now.is_sound()) exit_code = kFailed;
   }
   if (!qemus.empty() && !libvirtd.settings().locking)
     say("libvirt's lock manager is off, so leases follow no migration or restart: see tenure "
@@ -74,16 +81,20 @@ int adopt_all(const std::string& socket) {
 
 void add_adopt(CLI::App& app, Invocation& invocation) {
   CLI::App& command =
-      *app.add_subcommand("adopt", "Take the leases of libvirt's guests that run without them");
+      *app.add_subcommand("adopt", "Take the leases of guests and mounts that lack them");
+  const CLI::Option* const follow =
+      command.add_flag("--follow")
+          ->description(
+              "Keep running, and take only the leases of shared devices as they are mounted");
   add_json_flag(command);
   command.footer(
       "No guest is stopped. It prints a line for each, with the reason if it cannot be adopted.\n\n"
       "Example:\n  sudo tenure adopt\n\n"
       "Exit status: 0 every guest is protected, 1 some guest is not, 2 not permitted,\n"
       "69 unavailable.");
-  with_socket(command, invocation, [&invocation](const std::string& socket) {
+  with_socket(command, invocation, [&invocation, follow](const std::string& socket) {
     refuse_dashes(invocation);
-    return adopt_all(socket);
+    return follow->count() != 0 ? follow_mounts(socket) : adopt_all(socket);
   });
 }
 

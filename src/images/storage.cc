@@ -297,6 +297,15 @@ std::vector<fs::path> rest_of_btrfs(const std::string& device, const fs::path& r
   return {};
 }
 
+FileSystems second_devices_of_host() {
+  FileSystems found;
+  for (const fs::path& device : second_devices("/")) {
+    if (const auto number = device_number_in(first_line(device / "dev")))
+      found[*number].writable = true;
+  }
+  return found;
+}
+
 bool overlaps_a_second_device(const std::string& device, const fs::path& root) {
   const fs::path own = folder_of_device(device, root);
   return !own.empty() && std::ranges::any_of(second_devices(root), [&](const fs::path& other) {

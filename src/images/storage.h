@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "images/location.h"
+#include "platform/disks/mounted_devices.h"
 
 namespace tenure {
 
@@ -53,6 +54,8 @@ std::vector<std::filesystem::path> rest_of_btrfs(const std::string& device,
 // Whether it overlaps a device that a mount writes, and that need not be its source: one of a Btrfs
 // on several, ext4's external journal, or XFS's log or real-time device.
 bool overlaps_a_second_device(const std::string& device, const std::filesystem::path& root);
+// All such devices, by their numbers.
+FileSystems second_devices_of_host();
 // Whether both are block devices, and one is the other or a part of it.
 bool overlap(const std::string& one, const std::string& other, const std::filesystem::path& root);
 // Its folder in sysfs. Empty if it is no block device.

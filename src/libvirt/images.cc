@@ -19,17 +19,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::vector<fs::path> names_in_dev() {
-  std::vector<fs::path> names;
-  std::error_code error;
-  for (fs::recursive_directory_iterator next("/dev", error), end; !error && next != end;
-       next.increment(error)) {
-    names.push_back(next->path());
-    if (names.back() == "/dev/shm") next.disable_recursion_pending();  // Any user can fill it.
-  }
-  return names;
-}
-
 bool has_cached_pages(int device) {
   constexpr off_t kStep = off_t{1} << 30;
   const off_t page = getpagesize();
@@ -96,6 +85,17 @@ std::string image_of(const GuestStatus& guest, const std::string& lease) {
   if (!is_automatic(lease)) return "";
   const auto found = std::ranges::find(guest.images, lease, automatic_lease);
   return found != guest.images.end() ? *found : "";
+}
+
+std::vector<fs::path> names_in_dev() {
+  std::vector<fs::path> names;
+  std::error_code error;
+  for (fs::recursive_directory_iterator next("/dev", error), end; !error && next != end;
+       next.increment(error)) {
+    names.push_back(next->path());
+    if (names.back() == "/dev/shm") next.disable_recursion_pending();  // Any user can fill it.
+  }
+  return names;
 }
 
 std::string search_for_image(const GuestStatus& guest, const std::string& lease) {

@@ -32,6 +32,8 @@ std::string image_of(const GuestStatus& guest, const std::string& lease);
 // The same, but it also tries each name in /dev and beside the guest's images.
 std::string search_for_image(const GuestStatus& guest, const std::string& lease);
 
+std::vector<std::filesystem::path> names_in_dev();
+
 // False for a file that is missing or empty.
 bool has_data(const std::string& path);
 

@@ -54,12 +54,14 @@ bool may_be_shared(const std::string& device, const Settings& settings) {
 }
 
 // Each host that mounts a cluster file system is like a guest that has a file in it.
-Result<std::vector<LeaseRequest>> leases_to_mount(const std::string& device, bool is_clustered,
+Result<std::vector<LeaseRequest>> leases_to_mount(const SharedMount& mount,
                                                   const Settings& settings) {
+  const std::string& device = mount.device;
+  if (!mount.writable && !mount.is_clustered) return leases_of({.read_only = {device}}, settings);
   return leases_of({.disks = {{.local = true, .path = device}}}, settings).map([&](auto leases) {
     const auto own = std::ranges::find(leases, identity_lease(device, settings).value_or(""),
                                        &LeaseRequest::name);
-    if (!is_clustered || own == leases.end()) return leases;
+    if (!mount.is_clustered || own == leases.end()) return leases;
     own->shared = true;
     LeaseRequest mark = *own;
     mark.name = mark_of_parts(mark.name);
@@ -84,10 +86,11 @@ Expected<> take_as_a_client(std::vector<LeaseRequest> leases, const fs::path& no
 }
 
 // For a device that other hosts may reach.
-Result<> hold_until_unmounted(const Pool& pool, const std::string& device, const Settings& settings,
+Result<> hold_until_unmounted(const SharedMount& mount, const Settings& settings,
                               const Proxy& proxy) {
+  const std::string& device = mount.device;
   if (Result<> known = check_has_identity(device, settings); !known) return known;
-  auto leases = leases_to_mount(device, has_cluster_file_system(pool), settings);
+  auto leases = leases_to_mount(mount, settings);
   if (!leases) return failure("{}", leases.error());
   std::erase_if(*leases, [](const LeaseRequest& lease) { return !is_identity(lease.name); });
   if (leases->empty()) return {};
@@ -153,7 +156,8 @@ std::vector<std::string> paths_not_held(const Pool& pool, const Settings& settin
 
 Result<> hold_the_rest(const Pool& pool, const Settings& settings, const Proxy& proxy) {
   for (const std::string& path : paths_not_held(pool, settings, proxy.socket_path())) {
-    if (Result<> held = hold_until_unmounted(pool, path, settings, proxy); !held) return held;
+    const SharedMount mount{path, true, has_cluster_file_system(pool)};
+    if (Result<> held = hold_until_unmounted(mount, settings, proxy); !held) return held;
   }
   return {};
 }
@@ -212,6 +216,38 @@ Protection adopt_pool(const Pool& pool, const Settings& settings, const std::str
     return judge_rest(pool, Protection::Kind::kProtected);
   return {Protection::Kind::kExposed, held.error(),
           "If another host uses the device, stop one of them at once. Then run tenure adopt again"};
+}
+
+Protection examine(const SharedMount& mount, const Libvirtd& libvirtd, const std::string& socket) {
+  using Kind = Protection::Kind;
+  if (mount.writable && !mount.is_clustered) {
+    if (const Result<> alone = check_not_used_here(mount.device, libvirtd); !alone)
+      return {Kind::kExposed, alone.error(), "Unmount it at once, and check its file systems"};
+  }
+  const std::optional<std::string> name = identity_lease(mount.device, libvirtd.settings());
+  const std::optional<Status> seen = name ? look_up(*name, socket) : std::nullopt;
+  if (seen && seen->leases.size() == 1) {
+    const auto is_here = [&](const LeaseHolder& holder) { return holder.host_id == seen->host_id; };
+    const Status::Lease& lease = seen->leases[0];
+    if (lease.holder && is_here(*lease.holder)) return {};
+    if (std::ranges::any_of(lease.readers, is_here)) {
+      if (!mount.writable || mount.is_clustered) return {};
+      return {Kind::kExposed, "it is writable, and this host has only a reader's share",
+              "Unmount it, and mount it again"};
+    }
+  }
+  return {Kind::kLacking, "nothing on this host has that",
+          "If another host uses the device, unmount it at once. Otherwise run: tenure adopt"};
+}
+
+Protection adopt_mount(const SharedMount& mount, const Libvirtd& libvirtd,
+                       const std::string& socket) {
+  Protection before = examine(mount, libvirtd, socket);
+  if (before.kind != Protection::Kind::kLacking) return before;
+  const Result<> held = hold_until_unmounted(mount, libvirtd.settings(), Proxy(getpid(), socket));
+  if (held) return {Protection::Kind::kAdopted};
+  return {Protection::Kind::kExposed, held.error(),
+          "If another host uses the device, unmount it at once, and check its file systems"};
 }
 
 }  // namespace tenure::libvirt

@@ -1,7 +1,7 @@
 #pragma once
 
-// The leases of file system pools. This process takes them. If other hosts may reach the device,
-// the daemon keeps them until it is unmounted: see docs/holders.md.
+// The leases of file system pools and other mounts. This process takes them. If other hosts may
+// reach the device, the daemon keeps them until it is unmounted: see docs/holders.md.
 
 #include <string>
 #include <vector>
@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "libvirt/adoption.h"
 #include "libvirt/libvirtd.h"
+#include "libvirt/shared_mounts.h"
 
 namespace tenure::libvirt {
 
@@ -20,5 +21,10 @@ Result<> hold_for_mount(const Pool& pool);
 std::vector<Pool> mounted_pools(const Libvirtd& libvirtd);
 Protection examine(const Pool& pool, const Settings& settings, const std::string& socket);
 Protection adopt_pool(const Pool& pool, const Settings& settings, const std::string& socket);
+
+// It is sound while any holder on this host has the lease, unless that is a guest.
+Protection examine(const SharedMount& mount, const Libvirtd& libvirtd, const std::string& socket);
+Protection adopt_mount(const SharedMount& mount, const Libvirtd& libvirtd,
+                       const std::string& socket);
 
 }  // namespace tenure::libvirt

@@ -90,15 +90,6 @@ def test_a_pool_that_runs_without_its_lease_is_adopted(hosts, lun, volume, libra
     assert hosts[1].gets(IDENTITY, wait=PATIENCE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="V86: such a mount asks nobody")
-def test_a_pools_device_is_guarded_before_it_is_adopted(hosts, lun, volume, library_path):
-    libvirtd, other = (libvirtd_of(host, library_path, path)
-                       for host, path in zip(hosts, lun.paths))
-    subprocess.run(volume.mount.split(), check=True)
-    add_mounted_pool(libvirtd, volume, "ext4")
-    assert other.launch("vm", disk(lun.paths[1]), lease("vm")).outcome != "started"
-
-
 @pytest.mark.parametrize("grows", ["before", "after"])
 def test_each_device_of_a_mounted_btrfs_is_adopted(
         hosts, lun, second_volume, volume, library_path, grows):

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <system_error>
 
+#include "daemon/holders/block_devices.h"
 #include "daemon/holders/device_arrays.h"
 #include "daemon/holders/device_calls.h"
+#include "images/storage.h"
 #include "wire/image_leases.h"
 
 namespace tenure {
@@ -16,6 +18,12 @@ void note_changes(own_mounts::History& history) try {
   history.look();
 } catch (const std::system_error&) {
   return;  // Each wait looks again, and reports it.
+}
+
+// An external journal or log is in no list of file systems, but is claimed like their devices.
+void add_if_a_journal(const std::string& device, FileSystems& keepers) {
+  const std::optional<dev_t> number = block_devices::number_within_dev(device);
+  if (number && second_devices_of_host().contains(*number)) keepers.try_emplace(*number);
 }
 
 // One that is stalled counts as claimed, and holds up no other.
@@ -61,6 +69,7 @@ void MountWaits::look(std::vector<Wait>& waits, own_mounts::History& history,
       FileSystems suspects = listed;
       suspects.merge(history.since(wait.claim.since));
       wait.keepers = judge.keepers(wait.claim, std::move(suspects));
+      if (wait.claim.of_pool) add_if_a_journal(wait.claim.device, *wait.keepers);
     }
     std::erase_if(*wait.keepers, has_ended);
     if (wait.keepers->empty()) continue;
