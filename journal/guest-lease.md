@@ -25,9 +25,11 @@ What was left to choose is its image disks, since a held lease cannot gain any.
 The daemon does that inside one hold, only for such a name. The offer opens after a drain like any other, so whoever presented it would still be safe. If it cannot open, the hold fails and the old grant stays.
 The daemon never narrows the lease: a pause and a resume can come between the guard of a plug and the status that lists its disk.
 
+A start asks for it after its other leases. Taken with them, it came first by name, so each refusal gave a UUID in the place of the operator's lease.
+
 ## Costs
 
-- One more lease for each guest: 75 more on a host that had about 150.
+- One more lease for each guest: 75 more on a host that had about 150. A start takes one ballot more.
 - A copy by a guest with a `<shareable/>` disk adds its target's array even if another disk is copied, as the guard is not told which.
 - A host with any running guest holds a lease, so it cannot leave.
 - A guest with no other lease now cannot resume if it arrived paused and its offer closed.

@@ -5,6 +5,7 @@
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/overlaps.h"
+#include "wire/guest_leases.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -20,6 +21,19 @@ Expected<> keep_unless_overlapped(const std::vector<LeaseRequest>& leases, const
   }
   if (!alone) (void)proxy.release(names);
   return alone;
+}
+
+// A refusal then names a lease that the operator knows, if one is in the way too. An offer that has
+// been won cannot be handed back, so a handover is never split.
+Expected<> take_guests_last(const std::vector<LeaseRequest>& leases, const Proxy& proxy,
+                            std::chrono::seconds wait, Take take) {
+  std::vector<LeaseRequest> first;
+  std::vector<LeaseRequest> last;
+  for (const LeaseRequest& lease : leases)
+    (wire::is_guest_lease(lease.name) ? last : first).push_back(lease);
+  if (first.empty() || last.empty() || std::ranges::any_of(leases, &LeaseRequest::presents))
+    return (proxy.*take)(leases, wait);
+  return (proxy.*take)(first, wait).and_then([&] { return (proxy.*take)(last, wait); });
 }
 
 }  // namespace
@@ -63,7 +77,8 @@ Expected<> hold_through_gates(std::vector<LeaseRequest> leases, const Proxy& pro
   std::vector<LeaseRequest> gates = gates_of(fresh);
   std::erase_if(gates, is_held);
   std::ranges::copy(gates, std::back_inserter(leases));
-  if (Expected<> held = (proxy.*take)(leases, wait); !held) return name_image(held, leases);
+  if (Expected<> held = take_guests_last(leases, proxy, wait, take); !held)
+    return name_image(held, leases);
   open_gates(gates, proxy);
   std::erase_if(leases, is_held);
   return keep_unless_overlapped(leases, proxy, wait);

@@ -41,6 +41,10 @@ def network_disk(image):
             f"<host transport='unix' socket='{image.socket}'/></source><target dev='vda'/></disk>")
 
 
+def own_lease(name):
+    return f"__LIBVIRT__GUESTS__/{uuid.uuid5(uuid.NAMESPACE_DNS, name)}"
+
+
 def guest(name, *devices, extra=""):
     return f"""
         <domain type='qemu'>
@@ -137,6 +141,8 @@ class Hypervisor:
     def refusal(self, *words, xml=None):
         done = self.attempt(*words, xml=xml)
         assert done.returncode != 0, f"virsh {words} succeeded on {self.name}"
+        # A start asks for that one last. It must not hide that the story's own lease was free.
+        assert words[0] not in ("create", "start") or "__LIBVIRT__GUESTS__" not in done.stderr
         return done.stderr
 
     def state(self, name):

@@ -4,7 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from hypervisors import disk, guest, lease
+from hypervisors import disk, guest, lease, own_lease
 from lab import wait_until
 from small_cluster import WRONG_RELEASE_SHOWS, RawClient
 from steps import (FAULTS, HELD_BY, KEPT_BY, MOVED_ON, REFUSED, add_load, always_starting,
@@ -72,14 +72,16 @@ def test_a_paused_guest_whose_lease_has_moved_on_cannot_resume(site):
     alpha, beta, _ = site.hosts
     start(site, alpha)
     alpha.virsh("suspend", "vm")
-    offer = beta.lease("guests/vm")["holder"]["generation"]
+    offers = {name: beta.lease(name)["holder"]["generation"]
+              for name in ("guests/vm", own_lease("vm"))}
     taker = RawClient(site.lab.host(1)["socket"])
-    taker.send("acquire", 1, [["guests/vm", [0], offer]], 30_000_000)
-    assert taker.receive()[3][0][1] > offer
+    for name, offer in offers.items():
+        taker.send("acquire", 1, [[name, [0], offer]], 30_000_000)
+        assert taker.receive()[3][0][1] > offer
     assert MOVED_ON in alpha.refusal("resume", "vm")
 
     # Nor when the lease is free again, and the image has changed.
-    taker.send("release", 2, ["guests/vm"], True)
+    taker.send("release", 2, list(offers), True)
     assert taker.receive() == ["done", 2, None]
     wait_until(lambda: beta.attempt("create", xml=site.vm).returncode == 0, "the offer to close")
     site.boot.await_writes(beta)

@@ -99,7 +99,7 @@ def test_a_guests_only_disk_can_be_unplugged_after_a_reboot(automatic_site):
     reboot(site, alpha)
     assert REFUSED in beta.refusal("create", xml=site.vm)
     alpha.virsh("detach-device", "vm", xml=boot)
-    start(site, beta)
+    start(site, beta, guest("heir", disk(site.boot)))
 
 
 def test_a_lease_that_is_plugged_twice_goes_with_its_last_unplug(site):

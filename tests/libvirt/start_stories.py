@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from xml.sax.saxutils import escape
 
 import pytest
-from hypervisors import disk, guest, lease, network_disk
+from hypervisors import disk, guest, lease, network_disk, own_lease
 from lab import is_running, wait_until
 from steps import FAULTS, REFUSED, add_load, await_free, migration, start, with_leases
 
@@ -15,7 +15,9 @@ def test_without_a_common_lease_nothing_stops_two_writers(site):
     """So in the other stories it is Tenure that refuses, and the image would show a failure."""
     alpha, beta, _ = site.hosts
     start(site, alpha)
-    start(site, beta, guest("vm", disk(site.boot), lease("unrelated")))
+    twin = beta.attempt("create", xml=guest("vm", disk(site.boot), lease("unrelated"))).stderr
+    assert f'exec: {REFUSED}lease "{own_lease("vm")}": held by host' in twin
+    start(site, beta, guest("clone", disk(site.boot), lease("unrelated")))
     site.boot.await_writes(alpha)
     assert site.boot.writers()[:3] == ["alpha", "beta", "alpha"]
 
