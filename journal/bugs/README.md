@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-413 fixed, 43 open, 11 no fix possible.
+413 fixed, 42 open, 12 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -207,7 +207,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V77](V77.md) | 2 | fixed | A copy just after a paused arrival leaves a writer with only a share | `test_a_guest_that_has_just_arrived_gets_no_share_of_what_it_writes`, `test_no_guest_resumes_with_only_a_share_of_what_it_writes` in `tests/test_libvirt_changes.py` |
 | [V82](V82.md) | 2 | fixed | A pool writes a drive with no identity that is in use by another path | `test_no_pool_writes_a_drive_that_a_guest_here_has_by_another_path`, `test_two_pools_on_one_file_system_keep_each_other_out_by_any_path` in `tests/test_libvirt_mounted_devices.py` |
 | [V83](V83.md) | 2 | fixed | A guest gets the second device of a file system that is mounted | `test_no_guest_gets_the_second_device_of_a_file_system_here` in `tests/test_libvirt_mounted_devices.py`; `test_each_device_of_a_mounted_btrfs_is_adopted` in `tests/alone/test_mounted_pools.py` |
-| [V86](V86.md) | 2 | open | A mount that libvirt did not make has no lease until it is adopted | `test_a_pools_device_is_guarded_before_it_is_adopted` in `tests/alone/test_mounted_pools.py` |
+| [V86](V86.md) | 2 | no fix possible | A shared device that is mounted without asking is written before it has a lease | `test_a_mount_is_guarded_before_its_host_has_joined` in `tests/alone/test_shared_mounts.py` |
 | [V87](V87.md) | 2 | no fix possible | A drive with no identity gets two leases by two paths on two hosts | `test_a_guest_elsewhere_is_kept_off_a_pools_drive_by_any_path` in `tests/test_libvirt_mounted_devices.py` |
 | [V88](V88.md) | 2 | fixed | A pull writes a read-only disk under a share | `test_a_pull_is_only_for_a_disk_that_the_guest_writes` in `tests/test_libvirt_preload.py`; `test_nothing_is_pulled_into_a_read_only_disk` in `tests/libvirt/image_stories.py` |
 | [W10](W10.md) | 2 | fixed | On NFS, a renamed disk is not noticed at the next request | `rename_on_nfs` in `tools/san/hidden_outages.py` |

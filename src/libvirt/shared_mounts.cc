@@ -49,7 +49,7 @@ std::optional<std::string> path_if_shared(const std::string& device, const Setti
   if (!settings.tenure || folder_of_device(device, settings.root).empty() ||
       settings.storage_of(device).identity.empty() || lies_with_the_system(device, settings))
     return std::nullopt;
-  const std::string path = path_in_map(device, settings.tenure->image_disks);
+  std::string path = path_in_map(device, settings.tenure->image_disks);
   if (!disks_to_write({}, {.local = true, .path = path}, settings)) return std::nullopt;
   return path;
 }

@@ -1,6 +1,8 @@
 """Starts, refused starts and failovers."""
 
 import itertools
+import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from xml.sax.saxutils import escape
@@ -239,3 +241,20 @@ def test_an_autostart_waits_for_the_leases_of_its_hosts_last_boot(defined_site, 
     time.sleep(24)  # The fence time.
     alpha.await_libvirtd()
     site.boot.await_writes(alpha)
+
+
+@with_leases
+def test_the_log_tells_a_killed_guest_from_one_that_was_stopped(defined_site):
+    """These hosts have no syslog, so a second call of the hook prints its line."""
+    site = defined_site
+    alpha = site.hosts[0]
+    ends = alpha.file("/run/ends")
+    ends.touch()
+    alpha.add_hook("ends", '[ "$2" != stopped ] || "${0%/*}/tenure" "$@" 2>>/run/ends')
+    start(site, alpha)
+    os.kill(alpha.qemu_pid("vm"), signal.SIGKILL)
+    wait_until(lambda: "its QEMU was killed" in ends.read_text(), "the hook's line")
+    wait_until(lambda: alpha.state("vm") == "shut off", "the guest's end")
+    start(site, alpha)
+    alpha.virsh("destroy", "vm")
+    assert ends.read_text().endswith('"vm" has ended: libvirt stopped it, as destroyed\n')
