@@ -27,6 +27,8 @@ Generations go on rising, as a host's clock has ticked for as long as it waited.
 | A host that joins on several disks waits for some peer's next pulse, or else has all check in | It closes that case, but every join after a power loss takes a fence time. 16 stories failed, such as `Verdicts.ANewcomerNeitherShowsNorWaitsForALongDeadHolder`. |
 | A drain check before the trust | One array that holds writes kept a host from joining. Now only grants wait, each for its own image disks. |
 
+The seeds found two more gaps. A peer that reconnected first made the disks look current, so each host also times the outage itself. And a voucher let its hearer skip the drain, so it now comes after that.
+
 The stories fail without the switch `hosts-check-in`, and so do the seeds. [S1](S1.md) is what remains.
 
 ## Cost

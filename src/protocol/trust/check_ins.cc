@@ -22,7 +22,7 @@ class CheckIns {
  public:
   CheckIns(Disks& disks, Roster& roster) : disks_(disks), roster_(roster) {}
 
-  // Returns whether none had a verdict instead.
+  // Returns whether none had a verdict instead, nor has one whose drain is still to come.
   Task<bool> await_all() {
     const Layout& layout = disks_.layout();
     while (!awaited().empty()) {
@@ -35,6 +35,11 @@ class CheckIns {
       }
       // A host that joined after the copy was taken shows once it has written its record again.
       co_await roster_.read(Ranges(layout.board()).add(layout.table()), From::kAll);
+    }
+    for (HostId id = 1; id <= roster_.size(); ++id) {
+      const bool has_ended = roster_.record(id).stamp.epoch != 0 && !roster_.in_use(id);
+      if (has_ended && !roster_.record(id).left && roster_.drained(id) != disks_.all())
+        co_return false;
     }
     co_return std::ranges::all_of(seen_, [this](const auto& s) { return has_checked_in(s.first); });
   }
@@ -77,6 +82,8 @@ class CheckIns {
 
 }  // namespace
 
+Duration time_for_a_restore(const Disks& disks) { return 2 * disks.timers().renew + kLateRenewal; }
+
 // Several disks that break at once have nearly always kept everything, so it takes a sign. Copies
 // that are restored show every peer as silent since they were taken. A daemon's first connections
 // are no sign, as it may have outlived its peers.
@@ -88,7 +95,7 @@ bool may_have_forgotten_together(const Disks& disks, const Roster& roster, DiskS
   std::vector<HostId> peers = roster.live_ids();
   std::erase(peers, own_id);
   const auto is_silent = [&](HostId id) {
-    return roster.silence(id, disks.scheduler().now()) > 2 * disks.timers().renew + kLateRenewal;
+    return roster.silence(id, disks.scheduler().now()) > time_for_a_restore(disks);
   };
   return disks.is_majority(reconnected) && !peers.empty() && std::ranges::all_of(peers, is_silent);
 }
@@ -100,7 +107,7 @@ bool may_lack_last_pulses(const Disks& disks, const Reading& reading) {
          disks.scheduler().defends("no-expiry-before-check-ins");
 }
 
-Task<> await_check_ins(Disks& disks, Roster& roster, DiskSet untrusted) {
+Task<bool> await_check_ins(Disks& disks, Roster& roster, DiskSet untrusted) {
   Scheduler& scheduler = disks.scheduler();
   Time connected = kLongAgo;
   for (const size_t place : places_in(untrusted))
@@ -108,9 +115,10 @@ Task<> await_check_ins(Disks& disks, Roster& roster, DiskSet untrusted) {
   // By then a host that has not renewed on these connections has been reset, seen or not.
   const Time reset_by = connected + disks.timers().fence_with_drift();
   CheckIns check_ins(disks, roster);
-  if (co_await with_deadline(scheduler, reset_by, check_ins.await_all()) == true) co_return;
+  if (co_await with_deadline(scheduler, reset_by, check_ins.await_all()) == true) co_return true;
   scheduler.reached("recovery: outlasted a host that did not check in");
   if (scheduler.defends("lost-claims-are-drained")) roster.hidden().note_lost_claims();
+  co_return false;
 }
 
 }  // namespace tenure

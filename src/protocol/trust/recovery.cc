@@ -46,6 +46,7 @@ Recovery::Recovery(Disks& disks, Roster& roster)
     : disks_(disks), roster_(roster), scheduler_(disks.scheduler()) {
   tasks_.spawn(keep_auditing());
   tasks_.spawn(keep_listening());
+  tasks_.spawn(keep_timing_outages());
   for (size_t place = 0; place < disks.size(); ++place) {
     tasks_.spawn(keep_hearing_vouchers(place));
     tasks_.spawn(keep_healing(place));
@@ -102,6 +103,19 @@ bool Recovery::could_end_blindness() const {
   return !disks_.is_everything(last_reads_.surveyed & disks_.where(is_older));
 }
 
+// A peer that connects again first makes the disks look current, so this host keeps its own count.
+Task<> Recovery::keep_timing_outages() {
+  const auto is_up = [this] { return disks_.is_majority(disks_.usable()); };
+  const auto is_trusted = [this] { return disks_.is_majority(disks_.trusted()); };
+  for (;;) {
+    co_await disks_.changed().until(is_trusted);
+    had_a_long_outage_ = false;
+    co_await disks_.changed().until([&] { return !is_up(); });
+    had_a_long_outage_ =
+        !co_await disks_.changed().until(is_up, scheduler_.now() + time_for_a_restore(disks_));
+  }
+}
+
 // An audit is dropped once vouchers have made it needless, but for the first, which fills the
 // roster.
 Task<> Recovery::keep_auditing() {
@@ -147,7 +161,8 @@ Task<> Recovery::audit() {
     // A bad sector on another disk may be the only copy of what this one forgot.
     const DiskSet damaged = co_await damaged_disks(disks_, roster_, reading);
     if (scheduler_.defends("hosts-check-in") &&
-        may_have_forgotten_together(disks_, roster_, passing(disks_.all()), own_id_)) {
+        ((had_a_long_outage_ && disks_.is_majority(passing(disks_.all()))) ||
+         may_have_forgotten_together(disks_, roster_, passing(disks_.all()), own_id_))) {
       hurry.reset();
       co_await hear_from_every_host(passing(disks_.all()), on_a_minority);
     }
@@ -182,7 +197,7 @@ Task<> Recovery::hear_from_every_host(DiskSet untrusted, Traces& saved) {
   scheduler_.reached("recovery: waited for every host to check in");
   if (roster_.are_many() && own_id_ != 0 && !audits_first())
     co_await scheduler_.sleep(kRenewalsForAVoucher * disks_.timers().renew);
-  co_await await_check_ins(disks_, roster_, untrusted);
+  if (!co_await await_check_ins(disks_, roster_, untrusted)) outlasted_a_host_ = scheduler_.now();
   if (!roster_.live_ids().empty()) co_await await_saved_records(saved);
 }
 
@@ -285,6 +300,9 @@ Task<> Recovery::await_another_chance(Duration rest) {
 Task<> Recovery::vouch_once_sound(DiskSet passed, Traces traces, bool fully) {
   if (passed.none()) co_return;
   const Sessions before = sessions();
+  // A voucher cannot pass on the duty to drain for a host that did not check in.
+  co_await disks_.changed().until(
+      [this] { return disks_.drain_since(outlasted_a_host_, disks_.answering()).none(); });
   const auto unchanged = [&] {
     return passed & disks_.where([&](size_t d) { return sessions()[d] == before[d]; });
   };

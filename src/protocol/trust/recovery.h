@@ -56,6 +56,7 @@ class Recovery {
   bool audits_first() const;
   Lane audit_lane() const;
 
+  Task<> keep_timing_outages();
   Task<> keep_auditing();
   Task<> audit_until_all_pass();
   Task<> audit();
@@ -88,6 +89,8 @@ class Recovery {
   Scheduler& scheduler_;
   HostId own_id_ = 0;
   Time first_audit_ = kNever;
+  bool had_a_long_outage_ = false;  // Of a majority, which has not been trusted since.
+  Time outlasted_a_host_ = kLongAgo;
   LastReads last_reads_;
   Time may_claim_as_of_ = kLongAgo;  // The Disks::blind_since that has been waited for.
   std::vector<bool> damaged_ = std::vector<bool>(roster_.size() + 1);
