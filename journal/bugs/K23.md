@@ -17,6 +17,8 @@ Every server was taken to accept 32 MiB. The keeper had a process group of its o
 
 A request goes in as many parts as the server needs. The keeper has a session of its own.
 
+Its other two parts are [A1](A1.md) and [A2](A2.md).
+
 ## Cost
 
 None.
