@@ -173,7 +173,7 @@ static void mistakes(void) {
       {.name = NULL},
       {.name = "\xff"},
       {.name = "x", .flags = 4},
-      {.name = "x", .reserved = {0, 0, 1}},
+      {.name = "x", .reserved = {0, 1}},
       {.name = "x", .flags = TENURE_NO_IMAGE, .image_disks = 1},
       {.name = "x", .image_disks = TENURE_DISK(31)},
       {.name = "x", .value_size = 1},

@@ -97,6 +97,8 @@ class AsyncClient {
 
   // Reports on the named leases, or on all that can be listed if there are none.
   Expected<> status(std::vector<std::string> leases, OnStatus done);
+  // The same for the images at those paths, whoever has them and by whatever path.
+  Expected<> status_of_images(std::vector<std::string> paths, OnStatus done);
 
   // These are for root and the daemon's own user.
   // Gives up the host ID and stops the daemon. Refused while the host holds leases.

@@ -66,6 +66,9 @@ class Client {
   // Who holds each lease, from a fresh read of a majority of disks, in the order of `leases`.
   Expected<std::vector<Status::Lease>> who_holds(std::vector<std::string> leases,
                                                  const Canceller* canceller = nullptr);
+  // The same for the images at those paths, whoever has them and by whatever path.
+  Expected<std::vector<Status::Lease>> who_holds_images(std::vector<std::string> paths,
+                                                        const Canceller* canceller = nullptr);
 
   // How long this client's leases are sure to stand. Each renewal extends it.
   Expected<Wait> time_left(const Canceller* canceller = nullptr);

@@ -63,7 +63,8 @@ typedef struct tenure_client tenure_client;
 typedef struct tenure_canceller tenure_canceller;
 
 typedef struct tenure_request {
-  /* UTF-8, 1 to 255 bytes, with no control character, byte order mark or outer blank. */
+  /* UTF-8, 1 to 255 bytes, with no control character, byte order mark or outer blank. If it is
+   * the absolute path of an image, the lease keeps out that image's other users too. */
   const char* name;
   uint32_t flags;
   /* The disks that the holder writes to, or 0 for every disk. A takeover waits until they have
@@ -74,7 +75,12 @@ typedef struct tenure_request {
   /* Up to 200 bytes that anybody can read with the generation while the lease is held. */
   const void* value;
   size_t value_size;
-  uint64_t reserved[3]; /* Must be zero. */
+  /* NULL, or the path of the one image that the lease guards. It keeps out the image's other users,
+   * guests included, by whatever path they name it. The daemon finds its image disks, and a release
+   * waits only for its writes. Leave `name` NULL to take just the image, and release it by this
+   * path. */
+  const char* image;
+  uintptr_t reserved[(24 / sizeof(void*)) - 1]; /* Must be zero. */
 } tenure_request;
 
 typedef struct tenure_holder {
@@ -106,6 +112,9 @@ typedef struct tenure_lease {
   const tenure_holder* last_holder; /* The one that has ended, or NULL. */
   uint32_t undrained;               /* The disks on which its writes may still land. */
   uint32_t image_disks;             /* Those that its holder or its readers write to. */
+  /* For an image's lease: the path by which its holder has it, and the guest. Each may be NULL. */
+  const char* image;
+  const char* guest;
 } tenure_lease;
 
 typedef struct tenure_loss {
@@ -183,6 +192,10 @@ int tenure_offer(tenure_client* client, const char* const* leases, size_t count,
 int tenure_who_holds(tenure_client* client, const char* const* leases, size_t count,
                      const tenure_canceller* canceller, tenure_lease** states,
                      tenure_error** error);
+/* The same for the images at those paths, whoever has them and by whatever path. */
+int tenure_who_holds_images(tenure_client* client, const char* const* paths, size_t count,
+                            const tenure_canceller* canceller, tenure_lease** states,
+                            tenure_error** error);
 
 /* How long this client's leases are sure to stand. Each renewal extends it. */
 int tenure_time_left(tenure_client* client, const tenure_canceller* canceller,

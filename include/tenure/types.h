@@ -54,7 +54,8 @@ template <typename T = void>
 using Expected = tl::expected<T, Error>;
 
 struct LeaseRequest {
-  // UTF-8, 1 to 255 bytes, with no control character, byte order mark or outer blank.
+  // UTF-8, 1 to 255 bytes, with no control character, byte order mark or outer blank. If it is
+  // the absolute path of an image, the lease keeps out that image's other users too.
   std::string name;
   // A takeover waits until these have drained the old holder's writes. Unset means every disk.
   ImageDisks image_disks;
@@ -66,10 +67,19 @@ struct LeaseRequest {
   bool shared = false;
   // Up to 200 bytes that anybody can read with the generation while the lease is held alone.
   std::string value;
-  // The path of the one image that the lease guards. If `image_disks` is unset, the daemon looks it
-  // up in its settings.
+  // The path of the one image that the lease guards. It keeps out the image's other users, guests
+  // included, by whatever path they name it. The daemon finds its image disks, and a release waits
+  // only for its writes. Leave `name` empty to take just the image, and release it by this path.
   std::string image;
+  // Only for a Proxy's lease with no `image`: the process writes to no shared storage but the
+  // images of its other leases.
+  bool guards_only_named_images = false;
 };
+
+// The name by which its client releases it.
+inline const std::string& known_as(const LeaseRequest& lease) {
+  return lease.name.empty() ? lease.image : lease.name;
+}
 
 struct LeaseResult {
   uint32_t index = 0;  // The lease's place in the call.
@@ -156,6 +166,9 @@ struct Status {
     std::optional<LeaseHolder> last_holder;  // The one that has ended, if that is known.
     std::vector<uint32_t> undrained;         // The disks on which its writes may still land.
     std::vector<uint32_t> image_disks;       // Those that its holder or its readers write to.
+    // For an image's lease: the path by which its holder has it, and the guest, if that is one.
+    std::string image;
+    std::string guest;
 
     bool is_free() const {
       return !holder && readers.empty() && claimants.empty() && waits_for.empty();

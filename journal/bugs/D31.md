@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Test:** `test_a_stalled_device_holds_up_no_killed_holder_that_wrote_nothing` in `tests/alone/test_unrelated_stalls.py`
 - **Found by:** a developer, while fixing G6f
-- **Known issue:** While a block device with dirty pages is stalled, a failed holder's lease on that host stays `ending` unless the device is known to be on another array. It does so anyway if its wait needs a `sync`, as after a reload for a holder that is no guest. Put the device in the map, use direct I/O, or fail its queued writes.
+- **Known issue:** While a block device with dirty pages is stalled, a failed holder's lease on that host stays `ending` unless the device is known to be on another array. It does so anyway if its wait needs a `sync`, as after a reload for a holder that is no guest. Put the device in the map, use direct I/O, or fail its queued writes. A lease that names a block device with `--image` does not wait for it.
 
 ## How it showed
 
@@ -24,6 +24,8 @@ moved while the holder's page was still to be written. That loses data, so it wa
 
 In both tests another process opens the device, and Linux does not record who dirtied a page. Left to try are two narrower rules: a
 device that has taken no write since before the grant, and one on a bus that no second host can share.
+
+A lease that [names its image](../one-lease-for-an-image.md) waits only for that block device's pages, and so does a guest's: `test_another_devices_stall_does_not_hold_it_up` in `tests/alone/test_named_images.py`. Another device's closed ring holds it up unless the device mapper shows the image closed: `test_nor_does_another_processes_closed_ring`.
 
 ## Cost
 

@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Test:** `test_a_strangers_closed_socket_holds_up_no_lease` in `tests/alone/test_busy_stranger.py`
 - **Found by:** a developer, while fixing D14
-- **Known issue:** A local user can delay the leases of ended holders, with closed sockets to storage ports until TCP gives up, or with a process that is stuck reading another's memory. `tenure status` names the port or the process: end that user's processes.
+- **Known issue:** A local user can delay the leases of ended holders, with closed sockets to storage ports until TCP gives up, or with a process that is stuck reading another's memory. `tenure status` names the port or the process: end that user's processes. A lease that names a logical volume or a multipath map with `--image` waits for neither, but on older kernels for sockets to block storage.
 
 ## How it showed
 
@@ -27,6 +27,8 @@ be right in both, and a limit on the wait would free a lease while its bytes are
 safe for the lease, but would lose the data of a program that has nothing to do with Tenure.
 
 Left to try is to pass over sockets that were closed before the grant. That would not stop a user who closes one later.
+
+A lease that [names its image](../one-lease-for-an-image.md), if that is a block device, waits only for root's closed sockets to block storage: `test_nor_does_a_strangers_closed_socket` in `tests/alone/test_named_images.py`. Linux 6.1 shows every closed socket as root's. Readers of memory are not searched for if the device mapper shows the image closed.
 
 ## Cost
 

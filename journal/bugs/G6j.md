@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Test:** `test_a_copied_mark_keeps_no_dead_holders_lease` in `tests/test_false_marks.py`
 - **Found by:** the review of release 0.2.0
-- **Known issue:** A local user can copy a holder's limit on file locks, and so keep its lease after it has died. The daemon's log names the process: kill it.
+- **Known issue:** A local user can copy a holder's limit on file locks, and so keep its lease after it has died. The daemon's log names the process: kill it. A lease that names a logical volume or a multipath map with `--image` does not wait for it.
 
 ## How it showed
 
@@ -26,6 +26,8 @@ gives a descendant any user and cgroup. Only a record of forks can tell them apa
 - The kernel's process connector loses forks while the daemon restarts, and whenever a user forks faster than it reads.
 - A BPF program on every fork, pinned across restarts, is left to try. It must also account for the children that a client forks
   between taking its mark and being accepted, and a miss gives two writers.
+
+A lease that [names its image](../one-lease-for-an-image.md), if that is a device-mapper device which nobody has open, passes over another user's process that may not open it: `test_nor_does_a_stranger_that_copies_its_mark` in `tests/alone/test_named_images.py`. `test_an_escaped_descendant_that_can_write_keeps_it` shows the other side.
 
 ## Cost
 

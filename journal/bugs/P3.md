@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `UnmappedLeases.MoveWhileAnotherArrayIsDown` in `tools/sim/open_bugs/unmapped_leases_test.cc`; `test_one_map_lets_a_lease_move_while_another_array_is_lost` in `tests/test_lease_states.py`
 - **Found by:** the review of release 0.2.0
-- **Known issue:** While an array is down, an election or a lease of `tenure run` or the library fails over only if the map or its request names its image disks. Name them for each, as `tenure doctor` demands. If the array is lost for good, run `tenure disk gone`.
+- **Known issue:** While an array is down, an election or a lease of `tenure run` or the library fails over only if the map or its request names its image disks. Name them for each, as `tenure doctor` demands. If the array is lost for good, run `tenure disk gone`. `--image` finds them.
 
 ## How it showed
 
@@ -29,6 +29,8 @@ A second reader, a language model that wrote none of this, checked the argument 
 returns loses the race with the new holder's first write. Waiting any fixed time fails, as a disk may stall for longer. Fencing at the array needs more than reads and
 writes. Barring a holder's cgroup from that array until its claim names it misses sockets, open file systems and the services that write for it. The argument holds
 for as long as holders' writes do not pass through Tenure.
+
+A lease that [names its image](../one-lease-for-an-image.md) has its array found, an election too: `test_a_killed_holders_image_moves_while_another_array_is_down` in `tests/test_images.py`.
 
 ## Cost
 

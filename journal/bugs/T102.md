@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Test:** `test_nor_after_a_lazy_unmount`, `test_an_older_read_only_one_that_lives_on_in_a_container_keeps_none`, `test_quotactl_shows_the_state_of_one_that_nothing_else_does` in `tests/alone/test_mount_evidence.py`
 - **Found by:** a tester of D34's fix
-- **Known issue:** After `umount -l` of a filesystem other than ext4, EROFS, or XFS or F2FS on a kernel with their quotas, the host's leases that name no device wait until its last user has closed it. Before Linux 6.12, so they do while a kind that Linux does not date, such as FAT, is mounted only in a container. End that user.
+- **Known issue:** After `umount -l` of a filesystem other than ext4, EROFS, or XFS or F2FS on a kernel with their quotas, the host's leases that name no device wait until its last user has closed it. Before Linux 6.12, so they do while a kind that Linux does not date, such as FAT, is mounted only in a container. End that user. A lease that names a block device with `--image` waits only for that device's mounts.
 
 ## How it showed
 
@@ -22,6 +22,8 @@ quotas answer. The test has ext4 answer, since its kernel's XFS has none.
 
 Nothing shows the state of the rest. Taking it for unchanged misses a remount, which gives two writers ([D41](D41.md)). So it keeps newer
 leases too, and so does one that was writable.
+
+A lease that [names its image](../one-lease-for-an-image.md), if that is a block device, waits only for the mounts on it: `test_nor_does_another_devices_mount` in `tests/alone/test_named_images.py`.
 
 ## Cost
 

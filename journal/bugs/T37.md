@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Test:** `test_a_workers_mount_under_its_own_lease_keeps_no_later_lock_of_its_manager`, `test_a_later_holders_mount_keeps_no_lease_of_one_that_has_unmounted` in `tests/alone/test_left_mounts.py`; `test_a_later_readers_mount_keeps_no_lease_of_one_that_never_opened_it` in `tests/alone/test_others_mounts.py`
 - **Found by:** a tester of holders
-- **Known issue:** A file system that one holder mounts also keeps other holders' older leases on that host that name no device, and its own unless one of them is named for the device. Name leases for their devices, or give them no image disks.
+- **Known issue:** A file system that one holder mounts also keeps other holders' older leases on that host that name no device, and its own unless one of them is named for the device. Name leases for their devices, or give them no image disks. A lease that names a block device with `--image` waits only for that device's mounts.
 
 ## How it showed
 
@@ -36,6 +36,8 @@ The second and third are fixed, and so is the fourth if the worker's lease names
 If neither lease names the device, take a manager that holds `vm` and has a worker mount the volume, while the worker holds `lock`.
 Swap the two names, and that is the fourth case. Names are only text, so the daemon must treat both alike. Freeing the manager's lease
 loses data in the one, and keeping it loses only time in the other.
+
+A lease that [names its image](../one-lease-for-an-image.md), if that is a block device, waits only for the mounts on it: `test_nor_does_another_devices_mount` in `tests/alone/test_named_images.py`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 #include "native.h"
 
-enum { kName, kImageDisks, kShared, kPresents, kValue, kRequestFields };
+enum { kName, kImageDisks, kShared, kPresents, kValue, kImage, kRequestFields };
 
 int to_name(PyObject* text, const char** name) {
   Py_ssize_t size = 0;
@@ -21,6 +21,13 @@ static bool is_request(PyObject* item) {
   return PyTuple_Check(item) && PyTuple_Size(item) == kRequestFields;
 }
 
+// A request that has only an image goes by its path.
+static PyObject* name_in(PyObject* request) {
+  PyObject* name = PyTuple_GetItem(request, kName);
+  PyObject* image = PyTuple_GetItem(request, kImage);
+  return image != Py_None && PyUnicode_Check(name) && PyUnicode_GetLength(name) == 0 ? image : name;
+}
+
 static void* new_list(PyObject* tuple, size_t item_size) {
   void* list = PyMem_Malloc((size_t)PyTuple_Size(tuple) * item_size);
   return list != NULL ? list : PyErr_NoMemory();
@@ -30,7 +37,7 @@ const char** to_names(PyObject* tuple) {
   const char** names = new_list(tuple, sizeof *names);
   for (Py_ssize_t i = 0, count = PyTuple_Size(tuple); names != NULL && i < count; ++i) {
     PyObject* item = PyTuple_GetItem(tuple, i);
-    if (!PyUnicode_CheckExact(item) && is_request(item)) item = PyTuple_GetItem(item, kName);
+    if (!PyUnicode_CheckExact(item) && is_request(item)) item = name_in(item);
     if (to_name(item, &names[i])) continue;
     PyMem_Free(names);
     return NULL;
@@ -75,6 +82,8 @@ static bool to_request(PyObject* fields, tenure_request* request) {
   if (PyBytes_AsStringAndSize(PyTuple_GetItem(fields, kValue), &value, &size) < 0) return false;
   request->value = value;
   request->value_size = (size_t)size;
+  PyObject* image = PyTuple_GetItem(fields, kImage);
+  if (image != Py_None && !to_name(image, &request->image)) return false;
   return to_name(PyTuple_GetItem(fields, kName), &request->name) &&
          set_image_disks(PyTuple_GetItem(fields, kImageDisks), request);
 }

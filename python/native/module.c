@@ -186,11 +186,11 @@ static PyObject* offer(PyObject* module, PyObject* args) {
   return failed ? raise_error(error) : Py_NewRef(Py_None);
 }
 
-static PyObject* who_holds(PyObject* module, PyObject* args) {
+static PyObject* read_states(__typeof__(tenure_who_holds)* ask, PyObject* args) {
   NamesCall c = {0};
   if (!parse_names_call(args, &c)) return NULL;
   tenure_lease** states = PyMem_Calloc(c.count, sizeof *states);
-  CALL(tenure_who_holds, c.client, c.names, c.count, c.canceller, states);
+  CALL(ask, c.client, c.names, c.count, c.canceller, states);
   PyObject* list = failed ? raise_error(error) : PyList_New((Py_ssize_t)c.count);
   for (size_t i = 0; code == TENURE_OK && i < c.count; ++i) {
     if (list == NULL) {
@@ -203,6 +203,14 @@ static PyObject* who_holds(PyObject* module, PyObject* args) {
   PyMem_Free(states);
   PyMem_Free(c.names);
   return list;
+}
+
+static PyObject* who_holds(PyObject* module, PyObject* args) {
+  return read_states(tenure_who_holds, args);
+}
+
+static PyObject* who_holds_images(PyObject* module, PyObject* args) {
+  return read_states(tenure_who_holds_images, args);
 }
 
 static PyObject* time_left(PyObject* module, PyObject* args) {
@@ -279,6 +287,7 @@ static PyMethodDef methods[] = {
     {"release", release, METH_VARARGS, NULL},
     {"offer", offer, METH_VARARGS, NULL},
     {"who_holds", who_holds, METH_VARARGS, NULL},
+    {"who_holds_images", who_holds_images, METH_VARARGS, NULL},
     {"time_left", time_left, METH_VARARGS, NULL},
     {"await_loss", await_loss, METH_VARARGS, NULL},
     {"publish", publish, METH_VARARGS, NULL},

@@ -41,11 +41,11 @@ static PyObject* view_holders(const tenure_holder* const* holders, size_t count)
 
 PyObject* from_lease(tenure_lease* lease) {
   PyObject* result = PyObject_CallMethod(
-      values, "make_lease_state", "NNNNNNNNII", from_text(lease->name), view_holder(lease->holder),
-      view_holders(lease->readers, lease->reader_count), PyBool_FromLong(lease->offered),
-      view_holders(lease->claimants, lease->claimant_count), from_text(lease->state),
-      from_text(lease->waits_for), view_holder(lease->last_holder), lease->undrained,
-      lease->image_disks);
+      values, "make_lease_state", "NNNNNNNNIINN", from_text(lease->name),
+      view_holder(lease->holder), view_holders(lease->readers, lease->reader_count),
+      PyBool_FromLong(lease->offered), view_holders(lease->claimants, lease->claimant_count),
+      from_text(lease->state), from_text(lease->waits_for), view_holder(lease->last_holder),
+      lease->undrained, lease->image_disks, from_text(lease->image), from_text(lease->guest));
   tenure_lease_free(lease);
   return result;
 }

@@ -7,7 +7,7 @@ import sys
 from array import array
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
-from os import PathLike
+from os import PathLike, fspath
 from typing import TypeVar
 
 from . import _native
@@ -38,7 +38,11 @@ def several(leases: Iterable[T]) -> tuple[T, ...]:
 
 
 def name_of(lease: str | Request) -> str:
-    return lease if isinstance(lease, str) else lease[0]
+    return lease if isinstance(lease, str) else lease.name or lease.image or ""
+
+
+def path_of(image: str | PathLike[str] | None) -> str | None:
+    return None if image is None else fspath(image)
 
 
 def writes_flag(aborted: bool) -> int:
@@ -116,17 +120,22 @@ class Client:
             raise errors.pop(0)
         return generation
 
-    def acquire(self, name: str, *, wait: float = 0, image_disks: Sequence[int] | None = None,
+    def acquire(self, name: str = "", *, image: str | PathLike[str] | None = None,
+                wait: float = 0, image_disks: Sequence[int] | None = None,
                 shared: bool = False, presents: int = 0, value: bytes = b"",
                 canceller: Canceller | None = None) -> Lease:
         """Takes one lease, and keeps trying for `wait`.
+
+        With `image`, it keeps out that image's other users, guests included, by whatever path they
+        name it. Its image disks are found, and its release waits only for that image. It then
+        needs no `name`, and goes by that path.
 
         A takeover waits until the `image_disks` (default: all) have drained the old holder's
         writes. With `shared`, any number of readers can hold the lease while no writer does. With
         `presents`, it takes the lease only if that generation is on offer. Anybody can read
         `value`, of up to 200 bytes, while the lease is held.
         """
-        request = Request(name, image_disks, shared, presents, value)
+        request = Request(name, image_disks, shared, presents, value, path_of(image))
         return Lease(self, request, self._take(request, wait, canceller))
 
     def acquire_all(self, leases: Iterable[str | Request], *, wait: float = 0,
@@ -179,6 +188,12 @@ class Client:
         """Reads a majority of disks. The result is in the order of `names`."""
         return _native.who_holds(self._connection, several(names), signal_of(canceller))
 
+    def who_holds_images(self, paths: Iterable[str | PathLike[str]], *,
+                         canceller: Canceller | None = None) -> list[LeaseState]:
+        """The same for the images at those paths, whoever has them and by whatever path."""
+        images = tuple(fspath(path) for path in several(paths))
+        return _native.who_holds_images(self._connection, images, signal_of(canceller))
+
     def time_left(self, *, canceller: Canceller | None = None) -> float:
         """How long this client's leases are sure to stand. Each renewal extends it."""
         return _native.time_left(self._connection, signal_of(canceller))
@@ -194,14 +209,16 @@ class Client:
                                   signal_of(canceller))
 
     def campaign(self, election: str, value: bytes = b"", *, wait: float = FOREVER,
+                 image: str | PathLike[str] | None = None,
                  image_disks: Sequence[int] | None = None,
                  canceller: Canceller | None = None) -> Leadership:
         """Waits to be leader, and publishes `value`, such as this host's address.
 
         After a leader has failed, the next term begins only once the `image_disks` (default: all)
-        have drained its writes. Pass `[]` if leaders write to none of the disks.
+        have drained its writes. Pass `[]` if leaders write to none of the disks, or
+        the one `image` that they write to.
         """
-        request = Request(election, image_disks, value=value)
+        request = Request(election, image_disks, value=value, image=path_of(image))
         return Leadership(self, request, self._take(request, wait, canceller))
 
     def leader(self, election: str, *, canceller: Canceller | None = None) -> Holder | None:
@@ -293,7 +310,7 @@ class Lease(Holding):
     def __init__(self, client: Client, request: Request, generation: int) -> None:
         super().__init__(client)
         self._request = request
-        self.name = request.name
+        self.name = name_of(request)
         self.generation = generation
 
     def _grants(self) -> Grants:
@@ -342,7 +359,7 @@ class Leases(Holding):
 
     @cached_property
     def _all_names(self) -> tuple[str, ...]:
-        return tuple([lease if isinstance(lease, str) else lease[0] for lease in self._asked])
+        return tuple([lease if isinstance(lease, str) else name_of(lease) for lease in self._asked])
 
     @cached_property
     def generations(self) -> dict[str, int]:

@@ -8,11 +8,12 @@ from typing import NamedTuple
 class Request(NamedTuple):
     """One lease of a call for several, with options of its own. They are as for `acquire`."""
 
-    name: str
+    name: str = ""
     image_disks: Sequence[int] | None = None
     shared: bool = False
     presents: int = 0
     value: bytes = b""
+    image: str | None = None
 
 
 @dataclass(frozen=True)
@@ -50,6 +51,8 @@ class LeaseState:
     last_holder: Holder | None = None
     undrained: tuple[int, ...] = ()
     image_disks: tuple[int, ...] = ()
+    image: str | None = None  # For an image's lease: the path by which its holder has it.
+    guest: str | None = None
 
     @property
     def free(self) -> bool:
@@ -110,9 +113,10 @@ def disks_in(mask: int) -> tuple[int, ...]:
 
 def make_lease_state(name: str, holder: Holder | None, readers: tuple[Holder, ...], offered: bool,
                      claimants: tuple[Holder, ...], state: str, waits_for: str | None,
-                     last_holder: Holder | None, undrained: int, image_disks: int) -> LeaseState:
+                     last_holder: Holder | None, undrained: int, image_disks: int,
+                     image: str | None, guest: str | None) -> LeaseState:
     return LeaseState(name, holder, readers, offered, claimants, state, waits_for, last_holder,
-                      disks_in(undrained), disks_in(image_disks))
+                      disks_in(undrained), disks_in(image_disks), image, guest)
 
 
 def make_error(code: int, message: str, lease: str | None, holder: Holder | None,

@@ -1,5 +1,5 @@
 add_library(status_view STATIC status/status_facts.cc status/status_json.cc status/status_view.cc)
-target_link_libraries(status_view PUBLIC base nlohmann_json::nlohmann_json)
+target_link_libraries(status_view PUBLIC base images nlohmann_json::nlohmann_json)
 
 add_executable(tenure admin.cc adopt.cc follow_mounts.cc
   ask_daemon.cc command.cc connect.cc doctor.cc dump.cc format.cc

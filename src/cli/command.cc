@@ -65,6 +65,11 @@ std::vector<std::string> lease_names(const CLI::App& command, std::vector<std::s
   return checked(std::move(names), check_lease_name);
 }
 
+// A path stands in for a lease's name, so the same rules hold.
+std::vector<std::string> image_paths(const CLI::App& command, const std::string& option) {
+  return checked(command.get_option(option)->results(), check_lease_name);
+}
+
 std::vector<std::string> checked(std::vector<std::string> names,
                                  Result<> (*check)(std::string_view)) {
   for (const std::string& name : names) {

@@ -50,6 +50,8 @@ const CLI::Option* add_repeatable(CLI::App& command, const std::string& name,
 void allow_lease_names(CLI::App& command, std::string operands);
 // These throw CLI11's errors for a bad name or number.
 std::vector<std::string> lease_names(const CLI::App& command, std::vector<std::string> more = {});
+// The values of an option that takes the paths of images.
+std::vector<std::string> image_paths(const CLI::App& command, const std::string& option);
 std::vector<std::string> checked(std::vector<std::string> names,
                                  Result<> (*check)(std::string_view));
 std::chrono::microseconds parse_seconds(const std::string& option, const std::string& text);

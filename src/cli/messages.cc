@@ -32,8 +32,9 @@ Json details_of(const Error& error) {
 Json details_of(std::span<const LeaseRequest> leases, std::span<const uint64_t> generations) {
   Json list = Json::array();
   for (size_t i = 0; i < leases.size(); ++i) {
-    list.push_back(
-        {{"name", leases[i].name}, {"generation", generations[i]}, {"shared", leases[i].shared}});
+    list.push_back({{"name", known_as(leases[i])},
+                    {"generation", generations[i]},
+                    {"shared", leases[i].shared}});
   }
   return {{"leases", std::move(list)}};
 }

@@ -40,7 +40,8 @@ std::string lease_as_text(const Status::Lease& lease) {
   if (lease.holder) {
     text = fmt::format("{}: {} by {}{}{}{}\n", name, lease.offered ? "offered" : "held",
                        describe(*lease.holder), describe_process(*lease.holder),
-                       describe_value(*lease.holder), describe_silence(*lease.holder));
+                       describe_value(*lease.holder) + describe_image(lease),
+                       describe_silence(*lease.holder));
   }
   for (const LeaseHolder& reader : lease.readers)
     text += fmt::format("{}: shared by {}{}{}\n", name, describe(reader), describe_process(reader),
@@ -52,10 +53,24 @@ std::string lease_as_text(const Status::Lease& lease) {
   return lease.is_free() ? name + ": free\n" : text;
 }
 
-int who(const std::string& socket, const std::vector<std::string>& names) {
-  if (names.empty()) throw CLI::ValidationError("who takes LEASE...");
+using Leases = std::vector<Status::Lease>;
+
+Expected<Leases> ask(Client& client, const std::vector<std::string>& names,
+                     const std::vector<std::string>& images) {
+  Expected<Leases> leases = names.empty() ? Leases() : client.who_holds(names);
+  if (!leases || images.empty()) return leases;
+  return client.who_holds_images(images).map([&](const Leases& more) {
+    leases->insert(leases->end(), more.begin(), more.end());
+    return std::move(*leases);
+  });
+}
+
+int who(const std::string& socket, const std::vector<std::string>& names,
+        const std::vector<std::string>& images) {
+  if (names.empty() && images.empty())
+    throw CLI::ValidationError("who takes LEASE..., or --image PATH");
   const auto leases =
-      Client::connect(socket).and_then([&](Client&& client) { return client.who_holds(names); });
+      Client::connect(socket).and_then([&](Client&& client) { return ask(client, names, images); });
   if (!leases) return report(leases.error());
   std::string text;
   for (const Status::Lease& lease : *leases)
@@ -98,15 +113,18 @@ int watch_leader(const std::string& socket, const std::string& election) {
 void add_who(CLI::App& app, Invocation& invocation) {
   CLI::App& command = *app.add_subcommand("who", "Show who holds leases");
   allow_lease_names(command, "LEASE...");
+  add_repeatable(command, "--image", "PATH", "An image, whoever holds it and by whatever path");
   add_json_flag(command, "Print a JSON line for each lease");
   command.footer(
       "Examples:\n"
+      "  tenure who --image /dev/images/vm-1\n"
       "  tenure who vm-1 base-image\n"
       "  tenure who vm-1 --json | jq .holder.generation\n\n"
       "Exit status: 0 if a host has each lease, 1 if one is free, or else 3 if one is draining:\n"
       "nobody has it, but old writes may still land. 69 if the disks cannot say.");
   with_socket(command, invocation, [&](const std::string& socket) {
-    return who(socket, lease_names(command, invocation.after_dashes));
+    return who(socket, lease_names(command, invocation.after_dashes),
+               image_paths(command, "--image"));
   });
 }
 

@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
-# It is installed alone, so it holds the wire too.
-add_library(libtenure STATIC ${sources} $<TARGET_OBJECTS:wire>)
+# It is installed alone, so it holds the wire and the looking up of paths too.
+add_library(libtenure STATIC ${sources} $<TARGET_OBJECTS:location> $<TARGET_OBJECTS:wire>)
 set_target_properties(libtenure PROPERTIES OUTPUT_NAME tenure)
 target_link_libraries(libtenure PUBLIC tl::expected PRIVATE wire)
 

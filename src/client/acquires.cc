@@ -4,6 +4,7 @@
 
 #include "client/errors.h"
 #include "client/lease_time.h"
+#include "client/locations.h"
 #include "client/stale_cache.h"
 
 namespace tenure {
@@ -35,10 +36,12 @@ Expected<wire::Id> Acquires::start(std::shared_ptr<const wire::Packed> leases, m
   const size_t count = leases->size();
   const auto open = std::make_shared<Open>(
       Open{leases, std::vector<bool>(count), count, lease_time(), caller, std::move(on_decisions)});
+  std::vector<wire::Located> images = locate_images(*leases);
   const wire::Acquire request{.id = id,
                               .wait_us = static_cast<uint64_t>(std::max(wait, kNoWait).count()),
                               .together = together,
-                              .packed = std::move(leases)};
+                              .packed = std::move(leases),
+                              .images = std::move(images)};
   const auto handler = [this, id](wire::Reply& reply) { return on_reply(id, reply); };
   return check_count(count)
       .and_then([&] { return conversation_.start(id, request, handler); })

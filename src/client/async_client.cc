@@ -6,6 +6,7 @@
 #include "client/distinct_names.h"
 #include "client/errors.h"
 #include "client/lease_time.h"
+#include "client/locations.h"
 
 namespace tenure {
 namespace {
@@ -28,6 +29,20 @@ Expected<wire::Id> start(Acquires& acquires, const std::vector<LeaseRequest>& le
     on_results(results);
   };
   return acquires.start(list, wait, together, kAnyCaller, std::move(on_decisions));
+}
+
+Expected<> ask_status(Conversation& conversation, std::vector<std::string> asked, bool only_images,
+                      AsyncClient::OnStatus done) {
+  if (auto counted = check_count(asked.size(), 0); !counted) return counted;
+  const DistinctNames distinct(std::move(asked));
+  const std::vector<std::string>& names = distinct.names();
+  const auto on_answer = [distinct, done = std::move(done)](Expected<wire::StatusReply> answer) {
+    done(std::move(answer).map(
+        [&](wire::StatusReply&& reply) { return distinct.spread(std::move(reply.status)); }));
+  };
+  wire::AskStatus request{0, names, only_images ? locate_paths(names) : locate_names(names),
+                          only_images};
+  return conversation.ask<wire::StatusReply>(std::move(request), on_answer).map([](auto) {});
 }
 
 }  // namespace
@@ -137,14 +152,13 @@ Expected<> AsyncClient::refresh(OnDone done) {
 }
 
 Expected<> AsyncClient::status(std::vector<std::string> leases, OnStatus done) {
-  if (auto counted = check_count(leases.size(), 0); !counted) return counted;
-  const DistinctNames distinct(std::move(leases));
-  const auto on_answer = [distinct, done = std::move(done)](Expected<wire::StatusReply> answer) {
-    done(std::move(answer).map(
-        [&](wire::StatusReply&& reply) { return distinct.spread(std::move(reply.status)); }));
-  };
-  return impl_->conversation.ask<wire::StatusReply>(wire::AskStatus{0, distinct.names()}, on_answer)
-      .map([](auto) {});
+  return ask_status(impl_->conversation, std::move(leases), false, std::move(done));
+}
+
+Expected<> AsyncClient::status_of_images(std::vector<std::string> paths, OnStatus done) {
+  return check_count(paths.size()).and_then([&] {
+    return ask_status(impl_->conversation, std::move(paths), true, std::move(done));
+  });
 }
 
 Expected<> AsyncClient::leave(OnDone done) { return impl_->call(wire::Leave{}, std::move(done)); }

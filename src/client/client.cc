@@ -5,8 +5,20 @@
 #include "client/shared_connection.h"
 
 namespace tenure {
+namespace {
 
 using Turn = SharedConnection::Turn;
+
+Expected<std::vector<Status::Lease>> leases_in(Status status) {
+  if (status.problem.empty()) return std::move(status.leases);
+  Error error{ErrorCode::kUnavailable, std::move(status.problem)};
+  for (uint32_t disk = 0; disk < status.disks.size(); ++disk) {
+    if (status.disks[disk].state != "ok") error.disks.push_back(disk);
+  }
+  return tl::make_unexpected(std::move(error));
+}
+
+}  // namespace
 
 Expected<Client> Client::connect(const std::string& socket_path) {
   return AsyncClient::connect(socket_path).map([](AsyncClient&& connection) {
@@ -78,14 +90,16 @@ Expected<std::vector<Status::Lease>> Client::who_holds(std::vector<std::string> 
                                                        const Canceller* canceller) {
   return check_count(leases.size())
       .and_then([&] { return status(std::move(leases), canceller); })
-      .and_then([](Status&& status) -> Expected<std::vector<Status::Lease>> {
-        if (status.problem.empty()) return std::move(status.leases);
-        Error error{ErrorCode::kUnavailable, std::move(status.problem)};
-        for (uint32_t disk = 0; disk < status.disks.size(); ++disk) {
-          if (status.disks[disk].state != "ok") error.disks.push_back(disk);
-        }
-        return tl::make_unexpected(std::move(error));
-      });
+      .and_then(leases_in);
+}
+
+Expected<std::vector<Status::Lease>> Client::who_holds_images(std::vector<std::string> paths,
+                                                              const Canceller* canceller) {
+  const auto ask = [&](Turn& turn) {
+    return turn.await<Status>(
+        [&](auto done) { return turn->status_of_images(std::move(paths), done); });
+  };
+  return connection_->use(canceller, ask).and_then(leases_in);
 }
 
 Expected<> Client::leave() {

@@ -7,6 +7,7 @@
 
 #include "client/conversation.h"
 #include "client/errors.h"
+#include "client/locations.h"
 
 namespace tenure {
 namespace {
@@ -45,6 +46,7 @@ Expected<Answer> call(const std::string& socket_path, wire::ForProcess request) 
   };
   std::optional<Expected<Answer>> answer;
   request.asker = getpid();
+  request.images = locate_devices(request.leases);
   const auto asked =
       conversation.ask<Answer>(std::move(request), [&](auto given) { answer = std::move(given); });
   if (!asked) return tl::make_unexpected(asked.error());

@@ -1,6 +1,7 @@
 add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holders/census.cc
   holders/cgroupfs.cc
-  holders/cgroups.cc holders/file_servers.cc holders/holder_id.cc holders/kernel_writes.cc
+  holders/cgroups.cc holders/file_servers.cc holders/holder_id.cc
+  holders/image_devices.cc holders/kernel_writes.cc
   holders/block_devices.cc holders/late_writes.cc holders/mounts.cc holders/networks.cc
   holders/lost_writes.cc holders/old_sockets.cc holders/peer.cc holders/process.cc holders/procfs.cc
   holders/mount_watch.cc holders/socket_diag.cc holders/unsent_bytes.cc holders/users.cc
@@ -8,16 +9,19 @@ add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holder
   holders/offspring.cc holders/bookmarks.cc holders/mount_ids.cc
   holders/mount_waits.cc holders/stale_pages.cc restart/notebook_file.cc sessions/client_socket.cc
   sessions/connection.cc sessions/door.cc turns.cc)
-target_link_libraries(clients PUBLIC config images platform protocol wire PRIVATE PkgConfig::mnl PkgConfig::xxhash)
+target_link_libraries(clients PUBLIC config images platform protocol wire
+  PRIVATE PkgConfig::devmapper PkgConfig::mnl PkgConfig::xxhash)
 
-add_executable(tenured daemon.cc event_file.cc host.cc main.cc restart/kept_routes.cc
+add_executable(tenured daemon.cc event_file.cc host.cc images/bundle_plan.cc
+  images/bundle_taker.cc images/bundles.cc images/image_finder.cc images/image_question.cc
+  main.cc restart/kept_routes.cc
   restart/kept_settings.cc restart/moves.cc restart/successor.cc restart/unapplied_settings.cc
   restart/vetting.cc sessions/places.cc
   sessions/server.cc sessions/session.cc sessions/session_acquire.cc sessions/session_elections.cc
-  sessions/session_notes.cc sessions/session_offspring.cc
+  sessions/session_images.cc sessions/session_notes.cc sessions/session_offspring.cc
   sessions/session_release.cc sessions/session_reports.cc
   sessions/watched_names.cc sessions/watching.cc set_up.cc wards/ward.cc wards/ward_drains.cc
-  wards/ward_hold.cc wards/ward_notes.cc wards/wards.cc)
+  wards/ward_hold.cc wards/ward_images.cc wards/ward_notes.cc wards/wards.cc)
 target_link_libraries(tenured PRIVATE clients config disk_list libtenure monitor watchdog)
 
 tenure_test(clients_test SOURCES clients_test.cc holders/array_sessions_test.cc

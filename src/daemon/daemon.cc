@@ -6,15 +6,6 @@
 #include "platform/ready.h"
 
 namespace tenure {
-namespace {
-
-std::vector<std::string> addresses_of(const DiskList& disks) {
-  std::vector<std::string> addresses;
-  for (const Disk* disk : disks.pointers()) addresses.push_back(disk->address());
-  return addresses;
-}
-
-}  // namespace
 
 Daemon::Daemon(EventLoop& loop, const DiskList& disks, Watchdog& watchdog, const NodeConfig& config,
                const EventFile& events, UnixAcceptor acceptor, Restarting restarting)
@@ -28,7 +19,7 @@ Daemon::Daemon(EventLoop& loop, const DiskList& disks, Watchdog& watchdog, const
            .ended = [this](Result<> outcome) { end(std::move(outcome)); },
            .restart = std::bind_front(&Daemon::restart, this),
            .has_restarted_for = std::bind_front(&Successor::was_run_for, &restarting_.successor)}),
-      server_(loop, host_, std::move(acceptor), addresses_of(disks)) {}
+      server_(loop, host_, std::move(acceptor), addresses_of(disks.pointers())) {}
 
 void Daemon::explain_resets(const std::string& state_dir) {
   witness_.emplace(loop_, Notes(state_dir), Author::kDaemon, [this] {

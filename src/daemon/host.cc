@@ -3,9 +3,17 @@
 #include <unordered_set>
 
 #include "base/in_quotes.h"
+#include "images/leases.h"
 #include "wire/translate.h"
 
 namespace tenure {
+
+std::vector<std::string> addresses_of(const std::vector<Disk*>& disks) {
+  std::vector<std::string> addresses;
+  addresses.reserve(disks.size());
+  for (const Disk* disk : disks) addresses.push_back(disk->address());
+  return addresses;
+}
 
 Host::Host(EventLoop& loop, const std::vector<Disk*>& disks, Watchdog& watchdog, NodeConfig config,
            const EventFile& events, Handlers handlers)
@@ -16,7 +24,8 @@ Host::Host(EventLoop& loop, const std::vector<Disk*>& disks, Watchdog& watchdog,
       succeeds_(config.succeeds),
       notebook_(*config.notebook),
       node_(loop.scheduler(), disks, watchdog, std::move(config), node_events()),
-      monitor_(loop.scheduler(), node_, disks) {}
+      monitor_(loop.scheduler(), node_, disks),
+      image_finder_(loop.io(), addresses_of(disks)) {}
 
 NodeEvents Host::node_events() {
   const auto expire = [this] {
@@ -47,7 +56,9 @@ Result<AcquireRequest> Host::request_for(const LeaseRequest& lease, Duration wai
   Result<AcquireRequest> request = to_protocol(lease, wait);
   if (!request) return request;
   request->pid = pid;
-  if (!request->image_disks) request->image_disks = image_map_.find(lease.name, lease.image);
+  // The label of a share is only for the log.
+  if (lease.shared && ImageLabel::in(lease.name, lease.value)) request->value.clear();
+  if (!request->image_disks) request->image_disks = image_map_.find(known_as(lease), lease.image);
   return request;
 }
 

@@ -7,6 +7,7 @@
 
 #include "config/image_map.h"
 #include "daemon/event_file.h"
+#include "daemon/images/bundle_taker.h"
 #include "daemon/sessions/watched_names.h"
 #include "monitor/monitor.h"
 #include "platform/event_loop.h"
@@ -20,6 +21,8 @@ namespace tenure {
 inline bool has_image(const std::optional<DiskSet>& image_disks) {
   return image_disks != DiskSet();
 }
+
+std::vector<std::string> addresses_of(const std::vector<Disk*>& disks);
 
 // This host's life in the cluster, from joining to leaving or expiry.
 class Host {
@@ -44,16 +47,24 @@ class Host {
   Host(EventLoop& loop, const std::vector<Disk*>& disks, Watchdog& watchdog, NodeConfig config,
        const EventFile& events, Handlers handlers);
 
-  void set_image_map(ImageMap map) { image_map_ = std::move(map); }
+  void set_image_map(ImageMap map) {
+    image_finder_.set_names(map.names);
+    image_map_ = std::move(map);
+  }
   // What the node is to be asked for process `pid`. The map fills in image disks that are not
   // named.
   Result<AcquireRequest> request_for(const LeaseRequest& lease, Duration wait, int pid) const;
+  std::optional<DiskSet> mapped_disks(const std::string& path) const {
+    return image_map_.find(path, "");
+  }
   // Fails if the host cannot wait for this many more leases.
   Result<> check_room(size_t leases) const;
   // As in Node. Cancel a request only while it is undecided.
   Node::RequestId acquire(AcquireRequest request, std::function<void(AcquireResult)> done);
   void cancel(Node::RequestId request);
   Together& together() { return together_; }
+  ImageFinder& image_finder() { return image_finder_; }
+  BundleTaker& bundle_taker() { return bundle_taker_; }
   Result<> release(const std::string& lease, ImageWrites writes, std::function<void()> done) {
     return node_.release(lease, writes,
                          monitor_.leases().log_release_before(lease, std::move(done)));
@@ -146,6 +157,8 @@ class Host {
   monitor::Monitor monitor_;
   WatchedNames watched_names_;
   Together together_{loop_.scheduler(), node_};
+  ImageFinder image_finder_;
+  BundleTaker bundle_taker_{loop_.scheduler(), node_, together_, image_finder_};
 };
 
 }  // namespace tenure

@@ -90,4 +90,11 @@ std::string ImageLabel::describe() const {
   return "image " + in_quotes(image) + (guest.empty() ? "" : " of guest " + in_quotes(guest));
 }
 
+std::string ImageLabel::describe_lease(const std::string& lease) const {
+  if (image.empty()) return describe();
+  if (!is_identity(lease)) return "the path of " + describe();
+  if (is_mark(lease)) return "a mark for " + describe();
+  return lease.ends_with(gate_of("")) ? "the gate of " + describe() : describe();
+}
+
 }  // namespace tenure

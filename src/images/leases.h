@@ -25,6 +25,11 @@ namespace tenure {
 // It starts the names of identity leases, and of libvirt's automatic ones.
 inline constexpr std::string_view kLibvirtLeases = "__LIBVIRT__";
 
+// It follows the path of an image that other hosts may reach.
+inline constexpr std::string_view kHasNoIdentity =
+    "it has no identity, such as a WWID, so nothing shows whether another host uses it. Name it "
+    "under [image_names] in every host's tenure.toml, or call it \"local\" there";
+
 // In hex, as libvirt names its automatic leases.
 std::string md5_of(std::string_view text);
 
@@ -57,6 +62,9 @@ struct ImageLabel {
   std::string as_value() const;
   // As in: image "/dev/sdb" of guest "vm-1"
   std::string describe() const;
+  // The same, with the job of that lease unless it is an identity lease, as in: the gate of
+  // image...
+  std::string describe_lease(const std::string& lease) const;
 };
 
 }  // namespace tenure

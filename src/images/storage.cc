@@ -200,7 +200,7 @@ Storage storage_on_server(const Mount& mount, const std::string& file, ino_t ino
   Storage storage{.dated = mount.kind.starts_with("nfs"),
                   .arrays = {{server.empty() ? mount.folder : server, mount.address}}};
   storage.arrays.front().erase("");
-  if (server.empty() || inode == 0) return storage;
+  if (server.empty() || inode == 0 || !file.starts_with(mount.folder)) return storage;
   const fs::path on_server = folder + "/" + file.substr(mount.folder.size());
   storage.identity = fmt::format("{} inode {}", on_server.lexically_normal().native(), inode);
   return storage;

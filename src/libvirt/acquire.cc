@@ -305,6 +305,7 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
   if (done && !running && !may_need_pin) spare_held(*guest, settings, proxy, leases);
   // The end of a block job may still be releasing some.
   if (done && !guest->is_starting() && !guest->is_arriving()) await_releases(leases, proxy);
+  describe(*guest, settings, leases);
   if (done) done = hold(proxy, leases, state, may_need_pin);
   if (!done) return done;
   if (named) note_identity(libvirtd, *guest, named->path);

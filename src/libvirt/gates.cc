@@ -45,7 +45,10 @@ std::vector<LeaseRequest> gates_of(const std::vector<LeaseRequest>& leases) {
   for (const LeaseRequest& lease : leases) {
     const std::string name = gate_of(lease.name);
     if (is_identity(lease.name) && std::ranges::count(gates, name, &LeaseRequest::name) == 0)
-      gates.push_back({.name = name, .image_disks = ImageDisks::none(), .image = lease.image});
+      gates.push_back({.name = name,
+                       .image_disks = ImageDisks::none(),
+                       .value = lease.value,
+                       .image = lease.image});
   }
   return gates;
 }

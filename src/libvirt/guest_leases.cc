@@ -10,11 +10,22 @@
 #include "libvirt/images.h"
 #include "libvirt/overlaps.h"
 #include "libvirt/own_lease.h"
+#include "libvirt/patience.h"
 #include "libvirt/qcow2.h"
 #include "libvirt/resource.h"
 
 namespace tenure::libvirt {
 namespace {
+
+constexpr std::string_view kGuards = ". It guards ";
+
+// Empty unless the lease's holder has published one.
+std::string holders_label(const Error& error) {
+  const std::optional<Status> seen =
+      error.holder ? look_up(error.lease, default_socket_path()) : std::nullopt;
+  if (!seen || seen->leases.size() != 1 || seen->leases[0].image.empty()) return "";
+  return ", for " + ImageLabel{seen->leases[0].image, seen->leases[0].guest}.describe();
+}
 
 template <typename Leases>
 bool lists(const Leases& leases, const std::string& name) {
@@ -122,6 +133,7 @@ Result<std::vector<LeaseRequest>> leases_of(const GuestStatus& guest, const Sett
   add_identities(guest, settings, leases);
   add_shares(guest, settings, leases);
   add_wholes(guest, settings, leases);
+  describe(guest, settings, leases);
   return leases;
 }
 
@@ -138,6 +150,21 @@ void add_wholes(const GuestStatus& guest, const Settings& settings,
     for (const std::string& name :
          shares_beside(settings.storage_of(part.image), use_of(guest, part)))
       share(name);
+  }
+}
+
+void describe(const GuestStatus& guest, const Settings& settings,
+              std::vector<LeaseRequest>& leases) {
+  const auto is_named = [&](const GuestStatus::Disk& disk) {
+    return !disk.image().empty() && !lacks_identity(disk.image(), settings);
+  };
+  // Otherwise it could be given an image with no lease later.
+  const bool names_all =
+      settings.requires_leases && std::ranges::all_of(all_written(guest, settings), is_named);
+  for (LeaseRequest& lease : leases) {
+    lease.guards_only_named_images = names_all;
+    if (lease.name.starts_with(kLibvirtLeases) && !(lease.image + guest.name).empty())
+      lease.value = ImageLabel{lease.image, guest.name}.as_value();
   }
 }
 
@@ -237,14 +264,16 @@ Expected<> name_image(Expected<> outcome, const std::vector<LeaseRequest>& lease
   if (outcome) return outcome;
   const auto lease = std::ranges::find(leases, outcome.error().lease, &LeaseRequest::name);
   if (lease != leases.end() && !lease->image.empty())
-    outcome.error().message += ". It guards " + in_quotes(lease->image);
+    outcome.error().message +=
+        holders_label(outcome.error()) + std::string(kGuards) + in_quotes(lease->image);
   return outcome;
 }
 
 Error as_refusal(std::string why) { return {ErrorCode::kRefused, std::move(why)}; }
 
 std::string sentence_for(const Error& error) {
-  if (error.lease.empty()) return error.message;
+  // The image's path says more than a hash of it.
+  if (error.lease.empty() || error.message.find(kGuards) != std::string::npos) return error.message;
   return fmt::format("lease {}: {}", in_quotes(error.lease), error.message);
 }
 

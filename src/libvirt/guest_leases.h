@@ -32,6 +32,10 @@ Result<std::vector<LeaseRequest>> leases_of(const GuestStatus& guest, const Sett
 // marks: see overlaps.h.
 void add_wholes(const GuestStatus& guest, const Settings& settings,
                 std::vector<LeaseRequest>& leases);
+// Gives them the labels that status shows. If it can, it also says that a lease with no image
+// guards only those that the guest's other leases name.
+void describe(const GuestStatus& guest, const Settings& settings,
+              std::vector<LeaseRequest>& leases);
 // A share for an image that the guest only reads. It waits for a failed writer only on an array
 // that is known to have the image, or an ISO could hold up a failover while any array is down.
 LeaseRequest to_read(std::string name, std::string image, const Settings& settings);

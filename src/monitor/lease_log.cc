@@ -6,6 +6,13 @@
 #include "base/in_quotes.h"
 
 namespace tenure::monitor {
+namespace {
+
+std::string describe(const LeaseLog::Grant& grant) {
+  return grant.shown_as.empty() ? in_quotes(grant.lease) : grant.shown_as;
+}
+
+}  // namespace
 
 LeaseLog::LeaseLog(Scheduler& scheduler) : scheduler_(scheduler) { tasks_.spawn(catch_up()); }
 
@@ -29,7 +36,7 @@ void LeaseLog::ended(const std::string& lease, int pid, Ending ending) {
     constexpr std::array kVerbs{"released", "offered", "abandoned"};
     std::string line =
         fmt::format("{} {}, generation {}, by process {}, after {:.3f} s",
-                    kVerbs.at(static_cast<size_t>(ending)), in_quotes(lease),
+                    kVerbs.at(static_cast<size_t>(ending)), describe(holding.grant),
                     holding.grant.generation, pid, to_seconds(scheduler_.now() - holding.since));
     if (ending == Ending::kReleased) {
       releases_[lease] = std::move(line);
@@ -54,7 +61,7 @@ void LeaseLog::log_grant(const Holding& holding) {
   const Grant& grant = holding.grant;
   const double ago = to_seconds(scheduler_.now() - holding.since);
   scheduler_.log(LogLevel::kInfo, "{} {}, generation {}, {} process {} of user {}{}{}",
-                 grant.resumed ? "kept" : "granted", in_quotes(grant.lease), grant.generation,
+                 grant.resumed ? "kept" : "granted", describe(grant), grant.generation,
                  grant.resumed ? "for" : "to", grant.pid, grant.uid, grant.shared ? ", shared" : "",
                  holding.unlogged ? fmt::format(", {:.3f} s ago", ago) : "");
 }

@@ -24,6 +24,7 @@ class LeaseLog {
     int pid = 0;
     uint32_t uid = 0;
     bool resumed = false;  // An earlier daemon granted it.
+    std::string shown_as;  // In the place of a name that is only a hash.
   };
   enum class Ending { kReleased, kOffered, kAbandoned };
 

@@ -36,6 +36,7 @@ class Notebook {
     kClient = 'c',     // By client: its processes.
     kGrant = 'g',      // By client and number: a lease that it holds.
     kOffer = 'f',      // By client and lease: one that it has offered.
+    kBundle = 'i',     // By client and lease: the leases that stand for its image.
     kWard = 'w',       // By ward and lease: either, for a process that has a proxy.
     kReleased = 'x',   // By ward and lease: the last grant that it has released.
     kRoute = 'r',      // By disk: its address, and where that led.

@@ -5,4 +5,4 @@ tenure_test(wire_test SOURCES codec_test.cc mark_test.cc LIBRARIES wire)
 tenure_fuzzer(wire_fuzz SOURCES codec_fuzz.cc LIBRARIES wire)
 
 add_library(translate STATIC translate.cc)
-target_link_libraries(translate PUBLIC protocol)
+target_link_libraries(translate PUBLIC protocol PRIVATE images)

@@ -14,7 +14,8 @@ concept OneOf = (std::same_as<std::remove_const_t<T>, Types> || ...);
 
 // The order of each type's fields on the wire.
 auto fields(OneOf<LeaseRequest> auto& v) {
-  return std::tie(v.name, v.image_disks, v.presents, v.shared, v.value, v.image);
+  return std::tie(v.name, v.image_disks, v.presents, v.shared, v.value, v.image,
+                  v.guards_only_named_images);
 }
 auto fields(OneOf<LeaseHolder> auto& v) {
   return std::tie(v.host_name, v.host_id, v.epoch, v.generation, v.shared, v.value, v.pid,
@@ -32,7 +33,7 @@ auto fields(OneOf<Status::Host> auto& v) {
 }
 auto fields(OneOf<Status::Lease> auto& v) {
   return std::tie(v.name, v.holder, v.offered, v.readers, v.claimants, v.state, v.waits_for,
-                  v.last_holder, v.undrained, v.image_disks);
+                  v.last_holder, v.undrained, v.image_disks, v.image, v.guest);
 }
 auto fields(OneOf<Status::Timing> auto& v) {
   return std::tie(v.renew_s, v.expiry_s, v.fence_s, v.drain_s);
@@ -44,8 +45,13 @@ auto fields(OneOf<Status> auto& v) {
 auto fields(OneOf<Hello> auto& v) {
   return std::tie(v.version, v.token, v.socket, v.resent, v.holds, v.door);
 }
+auto fields(OneOf<Located> auto& v) {
+  auto& at = v.location;
+  return std::tie(v.index, at.kind, at.path, at.device.number, at.device.serial, at.file, at.inode,
+                  at.mount.source, at.mount.folder, at.mount.kind, at.mount.address);
+}
 auto fields(OneOf<Acquire> auto& v) {
-  return std::tie(v.id, v.leases, v.wait_us, v.together, v.decided);
+  return std::tie(v.id, v.leases, v.wait_us, v.together, v.decided, v.images);
 }
 auto fields(OneOf<Cancel, Confirm, Leave, Restart, AskMetrics> auto& v) { return std::tie(v.id); }
 auto fields(OneOf<Written> auto& v) {
@@ -59,7 +65,7 @@ auto fields(OneOf<Release> auto& v) {
 }
 auto fields(OneOf<Offer> auto& v) { return std::tie(v.id, v.leases, v.written, v.origins); }
 auto fields(OneOf<Flush> auto& v) { return std::tie(v.id, v.written, v.succeeded, v.devices); }
-auto fields(OneOf<AskStatus> auto& v) { return std::tie(v.id, v.leases); }
+auto fields(OneOf<AskStatus> auto& v) { return std::tie(v.id, v.leases, v.images, v.only_images); }
 auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk, v.vacated); }
 auto fields(OneOf<DeclareDiskGone> auto& v) { return std::tie(v.id, v.disk); }
 auto fields(OneOf<Abandon> auto& v) { return std::tie(v.kept, v.id, v.decided); }
@@ -67,7 +73,7 @@ auto fields(OneOf<Publish> auto& v) { return std::tie(v.id, v.lease, v.value); }
 auto fields(OneOf<Watch> auto& v) { return std::tie(v.id, v.lease, v.generation, v.value, v.once); }
 auto fields(OneOf<LeaderReply> auto& v) { return std::tie(v.id, v.leader); }
 auto fields(OneOf<ForProcess> auto& v) {
-  return std::tie(v.id, v.asker, v.pid, v.action, v.leases, v.wait_us);
+  return std::tie(v.id, v.asker, v.pid, v.action, v.leases, v.wait_us, v.images);
 }
 auto fields(OneOf<Holding> auto& v) { return std::tie(v.name, v.generation, v.shared, v.offered); }
 auto fields(OneOf<ProcessHoldings> auto& v) { return std::tie(v.id, v.holdings); }
@@ -100,18 +106,23 @@ constexpr size_t kOptionalFields<Abandon> = 2;
 template <>
 constexpr size_t kOptionalFields<LeaseHolder> = 3;
 template <>
-constexpr size_t kOptionalFields<Status::Lease> = 5;
+constexpr size_t kOptionalFields<Status::Lease> = 7;
 template <>
 constexpr size_t kOptionalFields<Hello> = 5;
 template <>
-constexpr size_t kOptionalFields<Acquire> = 2;
+constexpr size_t kOptionalFields<Acquire> = 3;
 template <>
-constexpr size_t kOptionalFields<LeaseRequest> = 4;
+constexpr size_t kOptionalFields<LeaseRequest> = 5;
+template <>
+constexpr size_t kOptionalFields<AskStatus> = 2;
+template <>
+constexpr size_t kOptionalFields<ForProcess> = 1;
 
 }  // namespace
 }  // namespace tenure::wire
 
 MSGPACK_ADD_ENUM(tenure::ErrorCode);
+MSGPACK_ADD_ENUM(tenure::Location::Kind);
 MSGPACK_ADD_ENUM(tenure::wire::ForProcess::Action);
 
 template <>

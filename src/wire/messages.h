@@ -10,6 +10,7 @@
 #include <variant>
 #include <vector>
 
+#include "images/location.h"
 #include "tenure/types.h"
 #include "wire/boxed.h"
 #include "wire/packed.h"
@@ -35,6 +36,11 @@ struct Hello {
   bool holds = false;   // It believes that it holds leases.
   uint64_t door = 0;    // See door.h. 0 for none.
 };
+// Where a lease's image is, or the path that is its name, as the client sees it.
+struct Located {
+  uint32_t index = 0;  // The lease's place in the call.
+  Location location;
+};
 struct Acquire {
   Id id = 0;
   std::vector<LeaseRequest> leases;
@@ -42,6 +48,7 @@ struct Acquire {
   bool together = false;          // All or none: one Decisions grants every lease, or Done refuses.
   std::vector<uint32_t> decided;  // If it is sent again: the leases that have had their result.
   std::shared_ptr<const Packed> packed;  // If set, it is sent in the place of `leases`.
+  std::vector<Located> images;
 
   size_t size() const { return packed ? packed->size() : leases.size(); }
 };
@@ -94,6 +101,8 @@ struct Offer {
 struct AskStatus {
   Id id = 0;
   std::vector<std::string> leases;
+  std::vector<Located> images;
+  bool only_images = false;  // `leases` are their paths, and no leases' names.
 };
 struct AskMetrics {
   Id id = 0;
@@ -155,6 +164,7 @@ struct ForProcess {
   Action action = Action::kList;
   std::vector<LeaseRequest> leases;  // For kRelease, `presents` is the generation, or 0 for any.
   uint64_t wait_us = 0;
+  std::vector<Located> images;  // Only those that are block devices.
 };
 
 struct Decision {

@@ -26,8 +26,8 @@ Packed::Packed(size_t expected) : bytes_(expected * kUsualItemBytes, '\0') {
 }
 
 Packed::Packed(const std::vector<LeaseRequest>& leases) : Packed(leases.size()) {
-  for (const auto& [name, image_disks, presents, shared, value, image] : leases)
-    add({name, image_disks, presents, shared, value, image});
+  for (const LeaseRequest& lease : leases)
+    add({lease.name, lease.image_disks, lease.presents, lease.shared, lease.value, lease.image});
 }
 
 Packed::Writer Packed::make_room(size_t bytes) {
@@ -43,7 +43,7 @@ void Packed::add_name(std::string_view name) {
       {static_cast<uint32_t>(used_ - name.size()), static_cast<uint32_t>(name.size())});
 }
 
-// The fields are a LeaseRequest's, as in codec.cc. The last four may be left out.
+// The fields are a LeaseRequest's, as in codec.cc. All but two may be left out.
 void Packed::add(const LeaseView& lease) {
   const size_t disks = lease.image_disks ? lease.image_disks->size() : 0;
   Writer out = make_room(lease.name.size() + lease.value.size() + lease.image.size() +
@@ -61,6 +61,9 @@ void Packed::add(const LeaseView& lease) {
   used_ = out.next - bytes_.data();
   items_.back().image_at = used_ - lease.image.size();
   items_.back().image_size = lease.image.size();
+  if (!lease.name.empty() || lease.image.empty()) return;
+  items_.back().name_at = items_.back().image_at;
+  items_.back().name_size = items_.back().image_size;
 }
 
 }  // namespace tenure::wire

@@ -42,6 +42,7 @@ class Packed {
 
   size_t size() const { return items_.size(); }
   const Item& item(size_t index) const { return items_[index]; }
+  // A lease that has only an image goes by its path.
   std::string_view name(size_t index) const {
     return {bytes_.data() + items_[index].name_at, items_[index].name_size};
   }

@@ -6,6 +6,8 @@
 
 #include "protocol/requests/silences.h"
 
+#include "images/leases.h"
+
 namespace tenure {
 namespace {
 
@@ -140,7 +142,12 @@ Error to_error(AcquireResult result) {
 
 Status::Lease to_client(LeaseStatus lease) {
   Status::Lease shown{std::move(lease.lease), to_client(std::move(lease.holder)), lease.offered};
-  if (shown.holder) shown.holder->value = std::move(lease.value);
+  if (const auto label = ImageLabel::in(shown.name, lease.value)) {
+    shown.image = label->image;
+    shown.guest = label->guest;
+  } else if (shown.holder) {
+    shown.holder->value = std::move(lease.value);
+  }
   for (Holder& reader : lease.readers) shown.readers.push_back(*to_client(std::move(reader)));
   for (Holder& host : lease.claimants) shown.claimants.push_back(*to_client(std::move(host)));
   shown.state = name_of(lease.state);

@@ -35,7 +35,7 @@ constexpr std::string_view kEveryDisk =
 std::vector<std::string> names_of(std::span<const LeaseRequest> leases) {
   std::vector<std::string> names;
   names.reserve(leases.size());
-  for (const LeaseRequest& lease : leases) names.push_back(lease.name);
+  for (const LeaseRequest& lease : leases) names.push_back(known_as(lease));
   return names;
 }
 
@@ -57,7 +57,7 @@ void release(Client& client, const std::vector<std::string>& names,
 Expected<> check_notice(Client& client, const Job& job, const Deadline& deadline) {
   if (!job.notice) return {};
   Expected<Status> status;
-  while ((status = client.status({job.leases.front().name})) && !status->timers &&
+  while ((status = client.status({known_as(job.leases.front())})) && !status->timers &&
          deadline.left() != kNoWait)
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
   if (!status || !status->timers) return {};  // The acquire says what is wrong.
@@ -80,7 +80,8 @@ Expected<Generations> acquire_all(Client& client, const std::vector<LeaseRequest
       deadline.left() == kNoWait)
     return generations;
   say_waiting(error);
-  if (error.code == ErrorCode::kBusy && !leases.front().image_disks) say(kEveryDisk);
+  if (error.code == ErrorCode::kBusy && !leases.front().image_disks && leases.front().image.empty())
+    say(kEveryDisk);
   return client.acquire_all(leases, std::max(deadline.left(), microseconds(1)));
 }
 
@@ -96,7 +97,7 @@ Expected<Generations> take_over(Client& client, const Job& job, const Deadline& 
       client.acquire_each({offered.begin(), offered.end()}, deadline.left());
   if (!errors.empty()) {
     for (size_t i = 0; i < offered.size(); ++i) {
-      if (generations[i] != 0) held.push_back(offered[i].name);
+      if (generations[i] != 0) held.push_back(known_as(offered[i]));
     }
     release(client, held);
     Error& error = errors.begin()->second;
@@ -119,11 +120,16 @@ bool writes_to_images(const Job& job) {
   return !image_disks || !image_disks->empty();
 }
 
+LeftMounts mounts_of(const Job& job) {
+  const std::set<std::string> images = only_images(job);
+  return images.empty() ? LeftMounts(named_devices(job)) : LeftMounts::on_images(images);
+}
+
 Ending run_command(Client& client, const Job& job) {
   const Expected<int> socket = SharedConnection::of(client).use(
       nullptr, [](Turn& turn) { return Expected<int>(turn.core().conversation.socket()); });
   const Command command{job.command, *socket, writes_to_images(job), job.is_election,
-                        LeftMounts(named_devices(job))};
+                        mounts_of(job)};
   if (!job.notice) return supervise(command);
   Canceller canceller;
   std::jthread lookout;
@@ -199,7 +205,7 @@ Expected<> hand_over(Client& client, const Job& job, const Generations& generati
   if (auto offered = client.offer(names_of(leases), on_signal); !offered) return offered;
   say_offered(leases, generations);
   Offers offers;
-  for (size_t i = 0; i < leases.size(); ++i) offers[leases[i].name] = generations[i];
+  for (size_t i = 0; i < leases.size(); ++i) offers[known_as(leases[i])] = generations[i];
   for (; !offers.empty(); forget_those_taken(client, offers, on_signal)) {
     const auto [name, generation] = *offers.begin();
     // An offer has no value.

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/time.h"
+#include "images/stacks.h"
 
 namespace tenure::cli {
 namespace {
@@ -29,12 +30,23 @@ bool is_on(dev_t device, const std::string& named) {
   return base && is_built_on(device, *base, device_at);
 }
 
+bool is_on_image(dev_t device, const std::string& image) {
+  const std::optional<dev_t> base = device_at(image);
+  return base && devices_over(*base).contains(device);
+}
+
 }  // namespace
 
 LeftMounts::LeftMounts(std::set<std::string> named_devices)
     : named_devices_(std::move(named_devices)), before_(mounted()) {
   // Most users can see into no container. The daemon judges those that stay out of sight.
   for (auto& [device, file_system] : before_) file_system.unseen = false;
+}
+
+LeftMounts LeftMounts::on_images(std::set<std::string> images) {
+  LeftMounts mounts(std::move(images));
+  mounts.only_images_ = true;
+  return mounts;
 }
 
 FileSystems LeftMounts::newcomers() const {
@@ -54,7 +66,9 @@ FileSystems LeftMounts::find(bool may_have_mounted) const {
   std::erase_if(found, [&](const auto& entry) {
     return named_devices_.empty()
                ? !may_have_mounted || !entry.second.writable
-               : std::ranges::none_of(named_devices_, std::bind_front(is_on, entry.first));
+               : std::ranges::none_of(
+                     named_devices_,
+                     std::bind_front(only_images_ ? is_on_image : is_on, entry.first));
   });
   return found;
 }

@@ -17,6 +17,8 @@ class LeftMounts {
  public:
   // Make it just before the command starts.
   explicit LeftMounts(std::set<std::string> named_devices);
+  // For a job that writes only to those images. Other parts of their disks do not count.
+  static LeftMounts on_images(std::set<std::string> images);
 
   // Whether any has become writable, whoever mounted it.
   bool any_writable() const;
@@ -29,6 +31,7 @@ class LeftMounts {
   FileSystems newcomers() const;
 
   std::set<std::string> named_devices_;
+  bool only_images_ = false;
   FileSystems before_;
 };
 

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <filesystem>
+
 namespace tenure::cli {
 namespace {
 
@@ -26,11 +28,28 @@ void add_each_part(const std::string& word, Devices& devices) {
   }
 }
 
+std::string absolute_path_of(const LeaseRequest& lease) {
+  std::error_code empty;
+  return std::filesystem::absolute(lease.image, empty);
+}
+
 }  // namespace
+
+Devices only_images(const Job& job) {
+  Devices devices;
+  for (const LeaseRequest& lease : job.leases) {
+    add_if_device(absolute_path_of(lease), devices);
+    if (!devices.contains(absolute_path_of(lease))) return {};
+  }
+  return devices;
+}
 
 Devices named_devices(const Job& job) {
   Devices devices;
-  for (const LeaseRequest& lease : job.leases) add_if_device(lease.name, devices);
+  for (const LeaseRequest& lease : job.leases) {
+    add_if_device(lease.name, devices);
+    add_if_device(absolute_path_of(lease), devices);
+  }
   for (const std::string& word : job.command) add_each_part(word, devices);
   return devices;
 }

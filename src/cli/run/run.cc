@@ -29,7 +29,8 @@ void add_job_options(CLI::App& command, const std::string& wait) {
   command.add_option("--notice", "Send the command SIGTERM this long before the host expires")
       ->type_name("SECONDS");
   command
-      .add_option("--image-disk", "A disk that the command writes to (default: all). Repeatable")
+      .add_option("--image-disk",
+                  "A disk that the command writes to (default: an image's, or all). Repeatable")
       ->check(CLI::IsMember({"0", "1", "2", "3", "4", "none"}))
       ->option_text("{0,1,2,3,4,none}")
       ->delimiter(',')
@@ -121,12 +122,16 @@ int run(const std::string& socket, const CLI::App& command, const Invocation& in
   const auto image_disks = image_disks_of(command);
   std::vector<LeaseRequest> leases;
   for (std::string& name : lease_names(command)) leases.push_back({std::move(name), image_disks});
+  for (std::string& path : image_paths(command, "--image"))
+    leases.push_back({.image_disks = image_disks, .image = std::move(path)});
   Job job = job_for(command, invocation, std::move(leases));
   for (const std::string& name :
        checked(command.get_option("--shared")->results(), check_lease_name))
     job.leases.push_back({.name = name, .image_disks = image_disks, .shared = true});
+  for (std::string& path : image_paths(command, "--shared-image"))
+    job.leases.push_back({.image_disks = image_disks, .shared = true, .image = std::move(path)});
   if (job.leases.empty() || job.command.empty())
-    throw CLI::ValidationError("run takes LEASE... -- COMMAND");
+    throw CLI::ValidationError("run takes LEASE... -- COMMAND, or --image PATH -- COMMAND");
   return carry_out(socket, job);
 }
 
@@ -142,9 +147,10 @@ int elect(const std::string& socket, const CLI::App& command, const Invocation& 
   const std::vector<std::string> names = lease_names(command);
   if (names.size() != 1) throw CLI::ValidationError("elect takes one NAME, then -- COMMAND");
   if (invocation.after_dashes.empty()) {
-    refuse_any(command,
-               {"--value", "--offer", "--take", "--notice", "--image-disk", "--allow-service"},
-               "needs -- COMMAND");
+    refuse_any(
+        command,
+        {"--value", "--offer", "--take", "--notice", "--image", "--image-disk", "--allow-service"},
+        "needs -- COMMAND");
     if (command.count("--watch") > 0) {
       refuse_any(command, {"--wait"}, "does not go with --watch");
       return watch_leader(socket, names[0]);
@@ -154,10 +160,13 @@ int elect(const std::string& socket, const CLI::App& command, const Invocation& 
   }
   refuse_any(command, {"--watch"}, "takes no command");
   const auto& value = command.get_option("--value")->results();
+  const std::vector<std::string> images = image_paths(command, "--image");
+  if (images.size() > 1) throw CLI::ValidationError("elect takes one --image");
   Job job = job_for(command, invocation,
                     {{.name = names[0],
                       .image_disks = image_disks_of(command),
-                      .value = value.empty() ? "" : value.back()}});
+                      .value = value.empty() ? "" : value.back(),
+                      .image = images.empty() ? "" : images[0]}});
   job.is_election = true;
   return carry_out(socket, job);
 }
@@ -165,6 +174,9 @@ int elect(const std::string& socket, const CLI::App& command, const Invocation& 
 void add_run(CLI::App& app, Invocation& invocation) {
   CLI::App& command = *app.add_subcommand("run", "Hold leases while a command runs");
   allow_lease_names(command, "LEASE... -- COMMAND [ARG...]");
+  add_repeatable(command, "--image", "PATH",
+                 "An image to hold, against guests and every path to it");
+  add_repeatable(command, "--shared-image", "PATH", "An image to hold beside other readers");
   add_job_options(command, "0");
   add_repeatable(command, "--shared", "NAME", "A lease to hold beside other readers");
   add_json_flag(command, "Write Tenure's own messages on stderr as JSON lines");
@@ -173,6 +185,7 @@ void add_run(CLI::App& app, Invocation& invocation) {
       "have ended. The command gets TENURE_GENERATION and TENURE_GENERATIONS, and our signals.\n"
       "It must do the work itself, and not ask a service to, as systemctl or docker would.\n\n"
       "Examples:\n"
+      "  tenure run --image /dev/images/vm-1 -- fsck -p /dev/images/vm-1\n"
       "  tenure run vm-1 --shared base -- qemu-system-x86_64 /dev/images/vm-1\n"
       "  tenure run backup db --wait 60 -- sh -c 'echo $TENURE_GENERATIONS'\n"
       "  tenure run vol-1 --offer 30 -- fsck -p /dev/images/vol-1        # gets generation 7\n"
@@ -189,6 +202,9 @@ void add_elect(CLI::App& app, Invocation& invocation) {
   add_job_options(command, "forever");
   command.add_option("--value", "Up to 200 bytes for observers to read, such as an address")
       ->type_name("TEXT");
+  command.add_option("--image", "The one image that the leader writes to, which it holds too")
+      ->type_name("PATH")
+      ->take_all();
   command.add_flag("--watch")->description("Print the leader now and at each change");
   add_json_flag(command);
   command.footer(

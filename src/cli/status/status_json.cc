@@ -73,6 +73,8 @@ Json lease_as_json(const Status::Lease& lease) {
   });
   json["holder"] = lease.holder ? holder_as_json(*lease.holder) : Json();
   json["image_disks"] = lease.image_disks;
+  if (!lease.image.empty()) json["image"] = lease.image;
+  if (!lease.guest.empty()) json["guest"] = lease.guest;
   if (lease.waits_for.empty()) return json;
   json["waits_for"] = lease.waits_for;
   json["undrained"] = lease.undrained;

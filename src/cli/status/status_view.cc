@@ -3,11 +3,13 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 #include "base/in_quotes.h"
 #include "base/lateness.h"
 #include "base/words.h"
+#include "images/leases.h"
 
 namespace tenure::cli {
 namespace {
@@ -204,15 +206,33 @@ std::string names_of(const std::vector<LeaseHolder>& hosts, const StatusStyle& s
 std::string holding(const Status::Lease& lease, const StatusStyle& style) {
   std::vector<std::string> parts;
   if (const auto& holder = lease.holder) {
-    parts.push_back(fmt::format("{}{}{}{}{}", describe(*holder), describe_process(*holder),
-                                lease.offered ? ", on offer" : "",
-                                holder->value.empty() ? "" : ", value " + in_quotes(holder->value),
-                                describe_silence(*holder)));
+    parts.push_back(fmt::format(
+        "{}{}{}{}{}", describe(*holder), describe_process(*holder),
+        lease.offered ? ", on offer" : "",
+        holder->value.empty() ? describe_image(lease) : ", value " + in_quotes(holder->value),
+        describe_silence(*holder)));
   }
   if (!lease.readers.empty()) parts.push_back("shared by " + names_of(lease.readers, style));
   if (!lease.claimants.empty()) parts.push_back("claimed by " + names_of(lease.claimants, style));
   if (!lease.waits_for.empty()) parts.push_back(describe_wait(lease));
   return lease.is_free() ? "free" : fmt::to_string(fmt::join(parts, "; "));
+}
+
+// An image goes by its path, on one row. Its marks, and libvirt's lease of the path, say no more.
+std::vector<Status::Lease> by_images(std::vector<Status::Lease> leases) {
+  std::set<std::pair<std::string, uint32_t>> shown;  // Paths, and their holders' hosts.
+  for (const Status::Lease& lease : leases) {
+    if (lease.holder && is_identity(lease.name)) shown.emplace(lease.image, lease.holder->host_id);
+  }
+  std::erase_if(leases, [&](const Status::Lease& lease) {
+    if (is_mark(lease.name)) return lease.state == "shared";
+    return !is_identity(lease.name) && !lease.image.empty() && lease.state == "held" &&
+           shown.contains({lease.image, lease.holder->host_id});
+  });
+  for (Status::Lease& lease : leases) {
+    if (!lease.image.empty()) lease.name = lease.image;
+  }
+  return leases;
 }
 
 std::string lease_table(const Status& status, const StatusStyle& style) {
@@ -222,7 +242,7 @@ std::string lease_table(const Status& status, const StatusStyle& style) {
                        counted(status.leases.size(), "lease"));
   }
   std::string text = fmt::format("\n{:<24}  HOLDER\n", "LEASE");
-  for (const Status::Lease& lease : status.leases)
+  for (const Status::Lease& lease : style.named_leases ? status.leases : by_images(status.leases))
     text += fmt::format("{:<24}  {}\n", printable(lease.name), holding(lease, style));
   return text;
 }
@@ -236,6 +256,11 @@ std::string describe(const LeaseHolder& holder, std::string_view generation) {
 
 std::string describe_process(const LeaseHolder& holder) {
   return holder.pid != 0 ? fmt::format(", process {}", holder.pid) : "";
+}
+
+std::string describe_image(const Status::Lease& lease) {
+  const ImageLabel label{lease.image != lease.name ? lease.image : "", lease.guest};
+  return label.image.empty() && label.guest.empty() ? "" : ", for " + label.describe();
 }
 
 std::string describe_silence(const LeaseHolder& holder) {

@@ -14,6 +14,8 @@ std::string describe(const LeaseHolder& holder, std::string_view generation = "g
 std::string describe_process(const LeaseHolder& holder);
 // "; that host has been silent for ...", or nothing if it is not known to be.
 std::string describe_silence(const LeaseHolder& holder);
+// As in: , for image "/dev/sdb" of guest "vm-1". It leaves out an image that is the name.
+std::string describe_image(const Status::Lease& lease);
 // For a lease that waits for something: "draining: waits for disk 2 to drain; last held by ...".
 std::string describe_wait(const Status::Lease& lease);
 

@@ -86,9 +86,14 @@ wire::Packed to_requests(const tenure_request* requests, size_t count) {
   std::array<uint32_t, 32> disks{};
   for (const tenure_request& request : list) {
     check_options(request);
-    wire::LeaseView lease{&given(request.name, "a name"), std::nullopt, request.presents,
+    const char* const image = request.image != nullptr ? request.image : "";
+    const bool has_only_an_image = request.name == nullptr && request.image != nullptr;
+    wire::LeaseView lease{has_only_an_image ? "" : &given(request.name, "a name"),
+                          std::nullopt,
+                          request.presents,
                           (request.flags & TENURE_SHARED) != 0,
-                          view_value(request.value, request.value_size)};
+                          view_value(request.value, request.value_size),
+                          image};
     size_t named = 0;
     for (uint32_t rest = request.image_disks; rest != 0; rest &= rest - 1)
       disks[named++] = std::countr_zero(rest);

@@ -94,6 +94,17 @@ int run_into(Output* output, tenure_error** error, Call call) noexcept {
   });
 }
 
+template <typename Call>
+int run_into_states(tenure_lease** states, size_t count, tenure_error** error, Call call) noexcept {
+  return run_into(states, count, error, call, [&](std::vector<Status::Lease>&& found) {
+    std::vector<std::unique_ptr<tenure_lease, void (*)(tenure_lease*)>> all;
+    all.reserve(count);
+    for (size_t i = 0; i < count; ++i)
+      all.emplace_back(hand_out(std::move(found.at(i))), tenure_lease_free);
+    for (size_t i = 0; i < count; ++i) states[i] = all[i].release();
+  });
+}
+
 }  // namespace
 
 const char* tenure_version(void) { return TENURE_VERSION; }
@@ -213,16 +224,16 @@ int tenure_offer(tenure_client* client, const char* const* leases, size_t count,
 int tenure_who_holds(tenure_client* client, const char* const* leases, size_t count,
                      const tenure_canceller* canceller, tenure_lease** states,
                      tenure_error** error) {
-  const auto store = [&](std::vector<Status::Lease>&& found) {
-    std::vector<std::unique_ptr<tenure_lease, void (*)(tenure_lease*)>> all;
-    all.reserve(count);
-    for (size_t i = 0; i < count; ++i)
-      all.emplace_back(hand_out(std::move(found.at(i))), tenure_lease_free);
-    for (size_t i = 0; i < count; ++i) states[i] = all[i].release();
-  };
-  return run_into(
-      states, count, error,
-      [&] { return use(client).who_holds(to_names(leases, count), canceller); }, store);
+  return run_into_states(states, count, error,
+                         [&] { return use(client).who_holds(to_names(leases, count), canceller); });
+}
+
+int tenure_who_holds_images(tenure_client* client, const char* const* paths, size_t count,
+                            const tenure_canceller* canceller, tenure_lease** states,
+                            tenure_error** error) {
+  return run_into_states(states, count, error, [&] {
+    return use(client).who_holds_images(to_names(paths, count), canceller);
+  });
 }
 
 int tenure_time_left(tenure_client* client, const tenure_canceller* canceller,

@@ -58,6 +58,8 @@ struct LeaseBox : tenure_lease, Pinned {
     if (source.last_holder) last_holder = &views.emplace_back(view_of(*source.last_holder));
     undrained = mask_of(source.undrained);
     image_disks = mask_of(source.image_disks);
+    if (!source.image.empty()) image = source.image.c_str();
+    if (!source.guest.empty()) guest = source.guest.c_str();
   }
   Status::Lease source;
   std::vector<tenure_holder> views;

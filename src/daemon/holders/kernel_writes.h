@@ -28,6 +28,7 @@ class KernelWrites {
   // Runs `ended` once all that are pending now have ended, unless `owner` has expired by then.
   // Meanwhile `delay` hears each new cause, if the wait is long enough to notice.
   void await(const LateWrites::Scope& scope, std::weak_ptr<void> owner, Ended ended, Delay delay);
+  bool is_idle() const { return next_.waiters.empty() && running_.waiters.empty(); }
 
  private:
   struct Waiter {

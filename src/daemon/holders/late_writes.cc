@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <csignal>
 #include <set>
+#include <thread>
 
 #include "daemon/holders/borrowers.h"
 #include "daemon/holders/device_arrays.h"
 #include "daemon/holders/file_servers.h"
 #include "daemon/holders/unsent_bytes.h"
+#include "platform/clock.h"
 #include "platform/io_rings.h"
 
 namespace tenure {
@@ -54,6 +56,13 @@ Result<> LateWrites::check_visible() {
 }
 
 Result<bool> LateWrites::await(const Scope& scope, const Delay& delay) try {
+  if (!scope.images.empty()) {
+    std::set<dev_t> opened = ImageDevices::opened_in(ledger::read(scope.ledger));
+    opened.insert(scope.written.devices.begin(), scope.written.devices.end());
+    const std::optional<ImageDevices> devices = ImageDevices::of(scope.images, opened);
+    if (const std::optional<Reach> reach = devices ? reach_of(*devices) : std::nullopt)
+      return await_images(*devices, *reach, scope, delay).map([] { return true; });
+  }
   const Reach reach = reach_of(scope);
   Result<> ended = scope.runs() ? await_running(reach, scope, delay) : Result<>();
   if (ended && scope.holder != Holder::kRunning) {
@@ -63,6 +72,40 @@ Result<bool> LateWrites::await(const Scope& scope, const Delay& delay) try {
   return ended.map([&] { return reach.any(); });
 } catch (const std::system_error& error) {
   return failure("{}", error.what());
+}
+
+// Unset if one has no node, through which its cache could be written back.
+std::optional<LateWrites::Reach> LateWrites::reach_of(const ImageDevices& devices) {
+  Reach reach;
+  std::set<dev_t> unseen = devices.all();
+  for (Node& node : block_devices::nodes()) {
+    unseen.erase(node.number);
+    if (devices.all().contains(node.number)) reach.devices.push_back(std::move(node));
+  }
+  return unseen.empty() ? std::optional(reach) : std::nullopt;
+}
+
+// A file system on them has been awaited already. Unless they are closed, nothing shows whose rings
+// and AIO are for them, so all count.
+Result<> LateWrites::await_images(const ImageDevices& devices, const Reach& reach, Scope scope,
+                                  const Delay& delay) const {
+  // The kernel closes an ended process's ring a moment later, and udev then reads the device.
+  constexpr Duration kTimeToClose = 500ms;
+  const Time deadline = host_now() + (devices.are_counted() && !scope.runs() ? kTimeToClose : 0s);
+  bool closed = devices.are_closed();
+  for (; !closed && host_now() < deadline; closed = devices.are_closed())
+    std::this_thread::sleep_for(5ms);
+
+  scope.image_disks = ~DiskSet();  // None of them is excused.
+  Result<> ended = !closed && scope.runs() ? await_running(reach, scope, delay) : Result<>();
+  if (!ended || scope.holder == Holder::kRunning) return ended;
+  if (!closed) {
+    const auto await_cache = [&] { return write_back(reach, scope.image_disks, delay); };
+    borrowers::await_returns(delay);
+    ended = await_cache().and_then([&] { return await_rings(delay); }).and_then(await_cache);
+  }
+  // A write that the kernel has given up on can still be in its socket to the array.
+  return ended.and_then([&] { return unsent_bytes::await_kernels_delivery(delay); });
 }
 
 void LateWrites::date_mounts() try { mounts_.read_table(); } catch (const std::system_error&) {

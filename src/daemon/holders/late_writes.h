@@ -12,6 +12,7 @@
 #include "config/image_map.h"
 #include "daemon/holders/block_devices.h"
 #include "daemon/holders/delay.h"
+#include "daemon/holders/image_devices.h"
 #include "daemon/holders/ledger.h"
 #include "daemon/holders/mounts.h"
 #include "wire/messages.h"
@@ -31,6 +32,7 @@ class LateWrites {
     bool may_run = false;  // It has failed, but its rings and AIO contexts may still be open.
     DiskSet image_disks = ~DiskSet();  // A stalled device on any other array is not waited for.
     ledger::Id ledger = 0;
+    std::vector<BlockDevice> images;  // If there are any, only the writes to them count.
 
     bool runs() const { return may_run || holder == Holder::kRunning; }
   };
@@ -58,6 +60,9 @@ class LateWrites {
     bool any() const { return whole_host || servers || !devices.empty(); }
   };
 
+  static std::optional<Reach> reach_of(const ImageDevices& devices);
+  Result<> await_images(const ImageDevices& devices, const Reach& reach, Scope scope,
+                        const Delay& delay) const;
   Reach reach_of(const Scope& scope);
   Result<> write_back(const Reach& reach, DiskSet image_disks, const Delay& delay) const;
   Result<> await_running(const Reach& reach, const Scope& scope, const Delay& delay) const;

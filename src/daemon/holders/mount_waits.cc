@@ -33,6 +33,14 @@ bool answers_unclaimed(const char* path) {
   return device_calls::make_all({{is_unclaimed, path}}, gives_up).value_or(false) && !stalled;
 }
 
+// The table of mounts names only a file system's first device, and not that of its journal.
+std::optional<std::string> second_device_in(const own_mounts::Claim& claim) {
+  if (claim.shared || !claim.image.is_still_there()) return std::nullopt;
+  const std::string path = device_path_of(claim.image.number);
+  if (!overlaps_a_second_device(path, "/")) return std::nullopt;
+  return path + std::string(wire::kKeptByMount);
+}
+
 }  // namespace
 
 MountWaits::MountWaits(EventLoop& loop, std::vector<std::string> lock_disks)
@@ -66,6 +74,10 @@ void MountWaits::look(std::vector<Wait>& waits, own_mounts::History& history,
   };
   for (Wait& wait : waits) {
     if (!wait.keepers) {
+      if (const auto cause = second_device_in(wait.claim)) {
+        wait.cause = *cause;
+        continue;
+      }
       FileSystems suspects = listed;
       suspects.merge(history.since(wait.claim.since));
       wait.keepers = judge.keepers(wait.claim, std::move(suspects));

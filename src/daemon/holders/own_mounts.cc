@@ -4,6 +4,7 @@
 
 #include "daemon/holders/block_devices.h"
 #include "daemon/holders/cgroupfs.h"
+#include "daemon/holders/image_devices.h"
 #include "daemon/holders/mount_ids.h"
 #include "daemon/holders/procfs.h"
 #include "platform/clock.h"
@@ -24,7 +25,9 @@ bool covers(const Claim& claim, dev_t device) {
     return is_built_on(device, base, block_devices::number_within_dev);
   };
   const std::optional<dev_t> base = block_devices::number_within_dev(claim.device);
-  return (base && is_under_it(*base)) || std::ranges::any_of(claim.of_command, is_under_it);
+  return (base && is_under_it(*base)) ||
+         (claim.image.serial != 0 && is_under_it(claim.image.number)) ||
+         std::ranges::any_of(claim.of_command, is_under_it);
 }
 
 bool is_within(const Claim& inner, const Claim& outer) {
@@ -108,6 +111,17 @@ FileSystems History::since(Duration time) {
 }
 
 FileSystems Judge::keepers(const Claim& claim, FileSystems mounted) {
+  if (claim.image.serial != 0) {
+    const ledger::Entries& own = entries_of(claim.ledger);
+    if (const auto devices = ImageDevices::of({claim.image}, ImageDevices::opened_in(own))) {
+      // A writer can write through an older one too. Readers have each other's.
+      std::erase_if(mounted, [&](const auto& entry) {
+        return !devices->all().contains(entry.first) ||
+               (claim.shared && !may_be_newer(own, claim, entry.first, entry.second));
+      });
+      return mounted;
+    }
+  }
   std::erase_if(mounted, [&](const auto& entry) {
     const auto& [device, file_system] = entry;
     if (!may_be_under(claim, device, file_system)) return true;

@@ -6,6 +6,8 @@
 // lease's: the lease names another device, or is on another array, or its holder has another lease
 // that names this device.
 //
+// A lease that says which image it guards needs none of that.
+//
 // These calls block, and throw as procfs::text_of does.
 
 #include <sys/types.h>
@@ -19,6 +21,7 @@
 #include <vector>
 
 #include "daemon/holders/ledger.h"
+#include "images/location.h"
 #include "protocol/types.h"
 
 namespace tenure::own_mounts {
@@ -33,6 +36,7 @@ struct Claim {
   DiskSet image_disks;
   std::vector<dev_t> of_command;  // The devices that the command of `tenure run` named.
   bool of_pool = false;           // Even an older mount of its device keeps it.
+  BlockDevice image;              // If the lease names one, only the file systems on that keep it.
 };
 
 // Whether a device is known to be local, or on an array that has none of those disks.

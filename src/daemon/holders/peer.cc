@@ -9,6 +9,15 @@ namespace {
 // The watchdog deals with whatever outlasts these.
 constexpr int kKillRounds = 20;
 
+// Whether that process can open none of the images. For process 0, whether none has one open.
+bool is_harmless(pid_t pid, const std::vector<BlockDevice>& images) try {
+  const std::optional<ImageDevices> devices = ImageDevices::of(images);
+  if (!devices || !devices->are_counted()) return false;
+  return pid == 0 ? devices->are_closed() : devices->may_be_opened_by(pid) == false;
+} catch (const std::system_error&) {
+  return false;
+}
+
 }  // namespace
 
 Peers::Peers(EventLoop& loop, Turns& turns, Users& users,
@@ -150,7 +159,8 @@ void Peer::note_exit() {
 }
 
 // Two searches at once would drop each other's survivor, so one that is under way serves.
-void Peer::on_all_gone(std::function<void()> gone) {
+void Peer::on_all_gone(std::function<void()> gone, Images images) {
+  images_ = std::move(images);
   if (std::exchange(gone_, std::move(gone))) return;
   on_exit([this] { await_empty_cgroup(); });
 }
@@ -164,31 +174,65 @@ void Peer::await_empty_cgroup() {
 // Watching one survivor is enough: nothing can be released before it exits.
 void Peer::look_for_survivors() {
   survivor_.reset();
+  std::vector<BlockDevice> images = images_();
+  if (images.empty()) bystanders_.clear();
   const auto found = [this](std::unique_ptr<Process> process) {
-    if (!survivor_) survivor_ = std::move(process);
+    if (!survivor_ && !bystanders_.contains(procfs::effective_user(process->pid()).value_or(0)))
+      survivor_ = std::move(process);
   };
-  const auto done = [this] {
-    if (!survivor_) return std::exchange(gone_, {})();
-    peers_.loop_.scheduler().log(LogLevel::kInfo,
-                                 "client {} is gone, and process {} keeps its leases held", pid(),
-                                 survivor_->pid());
-    survivor_->on_exit([this] { look_for_survivors(); });
+  const auto done = [this, images = std::move(images)] {
+    if (!survivor_ && bystanders_.empty()) return std::exchange(gone_, {})();
+    images.empty() ? await_survivor() : judge_survivors(images);
   };
   peers_.census_.search({*mark_, lifetime_.guard(found), lifetime_.guard(done)});
 }
 
+// A bystander may still have been handed a descriptor, so the images must be closed too.
+void Peer::judge_survivors(std::vector<BlockDevice> images) {
+  const pid_t survivor = survivor_ ? survivor_->pid() : 0;
+  const uid_t user = survivor_ ? procfs::effective_user(survivor).value_or(0) : 0;
+  const auto conclude = lifetime_.guard([this, survivor, user](bool harmless) {
+    if (survivor == 0) return harmless ? std::exchange(gone_, {})() : forget_bystanders();
+    if (!harmless || user == 0 || user == uid()) return await_survivor();
+    bystanders_.insert(user);
+    look_for_survivors();
+  });
+  peers_.threads_.run(IoThreads::Turn::kLater, [conclude, survivor, images = std::move(images)] {
+    return [conclude = conclude, harmless = is_harmless(survivor, images)]() mutable {
+      conclude(harmless);
+    };
+  });
+}
+
+void Peer::forget_bystanders() {
+  bystanders_.clear();
+  look_again_.set(host_now() + 1s);
+}
+
+void Peer::await_survivor() {
+  peers_.loop_.scheduler().log(LogLevel::kInfo,
+                               "client {} is gone, and process {} keeps its leases held", pid(),
+                               survivor_->pid());
+  survivor_->on_exit([this] { look_for_survivors(); });
+}
+
 // Hears of one that passes the test, which runs off the loop, or 0 if none does, or -1 if that is
 // not known. The cgroup comes first here too.
-void Peer::find_descendant(const Test& test, std::function<void(pid_t)> answer) {
+void Peer::find_descendant(const Test& test, const std::vector<BlockDevice>& images,
+                           std::function<void(pid_t)> answer) {
+  const auto counts = [test, images, holder = uid()](pid_t pid) {
+    return test(pid) && (procfs::effective_user(pid) == holder || !is_harmless(pid, images) ||
+                         !is_harmless(0, images));
+  };
   const auto member = std::make_shared<pid_t>(-1);
   const auto note = [test, member](pid_t pid) { return test(pid) && (*member = pid) != 0; };
-  enclosure_.any_member(note, [this, test, member, answer = std::move(answer)](bool in_cgroup) {
+  enclosure_.any_member(note, [this, counts, member, answer = std::move(answer)](bool in_cgroup) {
     if (in_cgroup || !mark_) return answer(in_cgroup ? *member : 0);
     const auto marked = std::make_shared<std::vector<pid_t>>();
-    const auto judge = [this, test, marked, answer] {
+    const auto judge = [this, counts, marked, answer] {
       peers_.threads_.run(
-          IoThreads::Turn::kLater, [test, marked, answer = lifetime_.guard(answer)] {
-            const auto found = std::ranges::find_if(*marked, test);
+          IoThreads::Turn::kLater, [counts, marked, answer = lifetime_.guard(answer)] {
+            const auto found = std::ranges::find_if(*marked, counts);
             return [answer = answer, pid = found == marked->end() ? 0 : *found]() mutable {
               answer(pid);
             };
@@ -200,21 +244,23 @@ void Peer::find_descendant(const Test& test, std::function<void(pid_t)> answer) 
   });
 }
 
-void Peer::find_strays(std::function<void(bool)> answer) {
+void Peer::find_strays(const std::vector<BlockDevice>& images, std::function<void(bool)> answer) {
   const auto strays = [holder = pid(), home = procfs::pid_namespace(pid())](pid_t pid) {
     return pid != holder && (!home || procfs::pid_namespace(pid) != home);
   };
-  find_descendant(strays, [answer = std::move(answer)](pid_t stray) { answer(stray != 0); });
+  find_descendant(strays, images,
+                  [answer = std::move(answer)](pid_t stray) { answer(stray != 0); });
 }
 
 // As with survivors, watching one at a time is enough.
-void Peer::on_offspring_ended(const Offspring& offspring, std::function<void()> ended,
-                              std::function<void(pid_t)> found) {
-  const auto again = lifetime_.guard([=, this] { on_offspring_ended(offspring, ended, found); });
+void Peer::on_offspring_ended(const Offspring& offspring, const std::vector<BlockDevice>& images,
+                              std::function<void()> ended, std::function<void(pid_t)> found) {
+  const auto again =
+      lifetime_.guard([=, this] { on_offspring_ended(offspring, images, ended, found); });
   const auto test = [offspring, holder = pid()](pid_t pid) {
     return offspring.include(holder, pid);
   };
-  find_descendant(test, [=, this](pid_t pid) {
+  find_descendant(test, images, [=, this](pid_t pid) {
     if (pid == 0) return ended();
     auto process = Process::open(peers_.loop_.io(), pid).value_or(nullptr);
     if (!process || process->exited()) return peers_.turns_.add(again);
@@ -247,14 +293,18 @@ void Peer::on_writes_ended(LateWrites::Scope scope, std::function<void(bool)> en
 // Those that may have written anywhere on the same arrays wait for the same things, so they share
 // the work.
 KernelWrites& Peer::queue_for(const LateWrites::Scope& scope) {
-  if (!scope.runs() && scope.written.device_folder == 0 && scope.ledger == 0) {
+  if (!scope.runs() && scope.written.device_folder == 0 && scope.ledger == 0 &&
+      scope.images.empty()) {
     return peers_.shared_writes_
         .try_emplace(scope.image_disks.to_ulong(), peers_.loop_, peers_.writers_threads_,
                      peers_.late_writes_)
         .first->second;
   }
-  if (!own_writes_) own_writes_.emplace(peers_.loop_, peers_.writers_threads_, peers_.late_writes_);
-  return *own_writes_;
+  std::erase_if(own_writes_,
+                [](const auto& queue) { return !queue.first.empty() && queue.second.is_idle(); });
+  return own_writes_
+      .try_emplace(scope.images, peers_.loop_, peers_.writers_threads_, peers_.late_writes_)
+      .first->second;
 }
 
 void Peer::on_sockets_closed(std::vector<uint64_t> inodes, std::function<void()> closed) {

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "daemon/holders/census.h"
@@ -61,15 +62,18 @@ class Peer {
   void on_exit(std::function<void()> exited);
   // As in Process. It is unset until then.
   std::optional<int> wait_status() const { return wait_status_; }
-  // Runs when its descendants have exited too.
-  void on_all_gone(std::function<void()> gone);
+  // Runs when its descendants have exited too. If `images` gives any, it writes only to those. A
+  // process that merely bears its mark then counts only if it can write to them.
+  using Images = std::function<std::vector<BlockDevice>()>;
+  void on_all_gone(
+      std::function<void()> gone, Images images = [] { return std::vector<BlockDevice>(); });
   // Hears whether a descendant may run in another PID namespace. An orphan there goes to that
   // namespace's init, so the process cannot wait for it, even as a subreaper.
-  void find_strays(std::function<void(bool any)> answer);
+  void find_strays(const std::vector<BlockDevice>& images, std::function<void(bool any)> answer);
   // Runs when none of those is left, but never from inside this call. `found` hears of each one
   // that it has to wait for.
-  void on_offspring_ended(const Offspring& offspring, std::function<void()> ended,
-                          std::function<void(pid_t)> found);
+  void on_offspring_ended(const Offspring& offspring, const std::vector<BlockDevice>& images,
+                          std::function<void()> ended, std::function<void(pid_t)> found);
   bool has_other_connections() const { return enclosure_.is_shared(); }
   // What is known of the writes of a holder that has said nothing.
   wire::Written written_unseen() const { return {.since_us = since_us_}; }
@@ -92,11 +96,15 @@ class Peer {
 
   using Test = std::function<bool(pid_t)>;
 
-  void find_descendant(const Test& test, std::function<void(pid_t)> answer);
+  void find_descendant(const Test& test, const std::vector<BlockDevice>& images,
+                       std::function<void(pid_t)> answer);
   void check_start_time();
   void note_exit();
   void await_empty_cgroup();
   void look_for_survivors();
+  void judge_survivors(std::vector<BlockDevice> images);
+  void forget_bystanders();
+  void await_survivor();
   KernelWrites& queue_for(const LateWrites::Scope& scope);
   void with_ledger(const MountWaits::Claim& claim,
                    std::function<void(const MountWaits::Claim&)> use);
@@ -117,11 +125,13 @@ class Peer {
   std::vector<std::function<void()>> moved_;
   uint64_t since_us_ =
       0;  // When it came, by the wall clock, or 0 if that was to an earlier daemon.
-  std::optional<KernelWrites> own_writes_;
+  std::map<std::vector<BlockDevice>, KernelWrites> own_writes_;  // By images.
   std::vector<std::function<void()>> exited_;
   std::unique_ptr<Process> survivor_;
   std::list<std::unique_ptr<Process>> awaited_;
   std::function<void()> gone_;
+  Images images_;
+  std::set<uid_t> bystanders_;  // Users who bear the mark, and may open none of the images.
   Alarm look_again_;
   Lifetime lifetime_;
 };

@@ -28,10 +28,14 @@ constexpr uint32_t kClosed = 1 << 4 | 1 << 9 | 1 << 11;  // FIN_WAIT1, LAST_ACK,
 
 bool is_ceph(uint16_t port) { return port >= 6800 && port <= 7568; }
 
+// iSCSI, NVMe, NBD and Ceph.
+bool is_block_storage(uint16_t port) {
+  return port == 3260 || port == 4420 || port == 10809 || is_ceph(port);
+}
+
+// Those, NFS, and SMB twice.
 bool is_storage(uint16_t port) {
-  // SMB twice, NFS, iSCSI, NVMe and NBD.
-  constexpr auto kPorts = std::to_array<uint16_t>({139, 445, kNfs, 3260, 4420, 10809});
-  return is_ceph(port) || std::ranges::count(kPorts, port) != 0;
+  return is_block_storage(port) || port == kNfs || port == 139 || port == 445;
 }
 
 struct Socket {
@@ -45,6 +49,7 @@ struct Scope {
   AlsoOpen also;
   std::vector<Server> servers;
   std::set<std::string> own_sockets;  // As /proc/self/fd names them.
+  bool only_the_kernels = false;
 };
 
 using Sockets = std::map<uint64_t, Socket>;  // Those with bytes to deliver, by cookie.
@@ -64,6 +69,7 @@ std::string address_of(const inet_diag_msg& socket) {
 
 bool counts(const inet_diag_msg& socket, bool closed, const Scope& scope) {
   const uint16_t port = ntohs(socket.id.idiag_dport);
+  if (scope.only_the_kernels) return closed && socket.idiag_uid == 0 && is_block_storage(port);
   // One that a process still has, and has only shut down, is no ended holder's. TCP would never
   // give up on it. The kernel's own are root's.
   const bool left_behind = socket.idiag_inode == 0 || socket.idiag_uid == 0;
@@ -145,6 +151,10 @@ Result<> check_visible() {
 
 Result<> await_delivery(AlsoOpen also, const Delay& delay) {
   return await({also}, kNever, delay).map([](bool) {});
+}
+
+Result<> await_kernels_delivery(const Delay& delay) {
+  return await({.only_the_kernels = true}, kNever, delay).map([](bool) {});
 }
 
 bool delivered_within(Duration patience, const std::vector<Server>& servers) {

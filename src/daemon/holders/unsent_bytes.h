@@ -26,6 +26,9 @@ struct AlsoOpen {
 // Blocks until the closed sockets to such servers' usual ports, and those open ones, have delivered
 // what they have now, or given up.
 Result<> await_delivery(AlsoOpen also, const Delay& delay);
+// The same for only those that the kernel's block devices can have left: root's, to the ports of
+// iSCSI, NVMe, NBD and Ceph.
+Result<> await_kernels_delivery(const Delay& delay);
 
 struct Server {
   std::string address;  // As inet_ntop writes it.

@@ -77,13 +77,14 @@ Result<> Server::restore() {
   const Notebook& notebook = host_.notebook();
   const Notebook::Notes grants = notebook.inherited(Notebook::Kind::kGrant);
   const Notebook::Notes offers = notebook.inherited(Notebook::Kind::kOffer);
+  const Notebook::Notes bundles = notebook.inherited(Notebook::Kind::kBundle);
   for (const auto& [key, client] : notebook.inherited(Notebook::Kind::kClient)) {
     const std::optional<HolderId> id = Session::holder_in(client);
     auto peer = id ? peers_.adopt(*id) : failure("the notebook names no process for a client");
     if (!peer) return failure("{}", peer.error());
     may_return_.insert(id->pid);
     Session& session = add(UnixSocket(loop_.io()), std::move(*peer));
-    session.restore(key, client, grants, offers);
+    session.restore(key, client, grants, offers, bundles);
     session.open_door(std::bind_front(&Server::on_accept, this));
   }
   return wards_.restore().map([this] { host_.release_unclaimed(); });

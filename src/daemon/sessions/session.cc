@@ -43,7 +43,11 @@ void Session::on_hung_up() {
   const auto gone = [this] {
     peer_->on_sockets_closed(old_sockets_, lifetime_.guard([this] { on_holder_gone(); }));
   };
-  peer_->on_all_gone(lifetime_.guard(gone));
+  // The peer outlives an absent session that is taken over.
+  const auto images = [this, alive = lifetime_.watch()] {
+    return alive.expired() ? std::vector<BlockDevice>() : only_images();
+  };
+  peer_->on_all_gone(lifetime_.guard(gone), images);
 }
 
 void Session::stop_holder() {
@@ -83,7 +87,7 @@ void Session::on_ended(const std::string& fault) {
   end_all_undecided(cancelled_error());
   watches_.end_all(cancelled_error());
   for (const auto& [lease, offer] : std::exchange(offered_, {})) {
-    host_.close_offer(lease, offer.generation, with_places(lease, [] {}));
+    bundles_.close_offer(lease, offer.generation, with_places(lease, [] {}));
     note_offer(lease);
   }
   if (noted_) note_client();
@@ -115,29 +119,39 @@ void Session::on_holder_gone() {
 }
 
 void Session::abandon_when_unmounted(const std::string& lease, const Grant& grant) {
-  const auto ended = [this, which = Numbered(lease, grant.number), has_image = grant.has_image] {
+  const auto ended = [this, which = Numbered(lease, grant.number), has_image = grant.has_image,
+                      image = grant.image] {
     if (!has_image) return release_abandoned({which});
-    if (unmounted_.empty()) turns_.add(lifetime_.guard([this] { abandon_after_writes(); }));
+    if (image.serial != 0) {
+      LateWrites::Scope scope = scope_of_all({.written = peer_->written_unseen()});
+      scope.images = {image};
+      return abandon_after_writes({which}, scope);
+    }
+    if (unmounted_.empty()) {
+      turns_.add(lifetime_.guard([this] {
+        abandon_after_writes(std::exchange(unmounted_, {}),
+                             scope_of_all({.written = peer_->written_unseen()}));
+      }));
+    }
     unmounted_.push_back(which);
   };
   const auto explain = [this, lease, generation = grant.generation](const std::string& cause) {
-    host_.keep_until(lease, generation, cause);
+    bundles_.keep_until(lease, generation, cause);
   };
   peer_->on_unmounted(grant.claim, lifetime_.guard(ended), lifetime_.guard(explain));
 }
 
-void Session::abandon_after_writes() {
-  if (unmounted_.empty()) return;
-  const auto grants = std::exchange(unmounted_, {});
+void Session::abandon_after_writes(const std::vector<Numbered>& grants,
+                                   const LateWrites::Scope& scope) {
+  if (grants.empty()) return;
   const auto explain = [this, grants](const std::string& cause) {
     for (const auto& [lease, number] : grants) {
       const auto held = find_grant(lease, number);
-      if (held != held_.end()) host_.keep_until(lease, held->second.generation, cause);
+      if (held != held_.end()) bundles_.keep_until(lease, held->second.generation, cause);
     }
   };
   const auto ended = [this, grants](bool) { release_abandoned(grants); };
-  peer_->on_writes_ended(scope_of_all({.written = peer_->written_unseen()}), lifetime_.guard(ended),
-                         lifetime_.guard(explain));
+  peer_->on_writes_ended(scope, lifetime_.guard(ended), lifetime_.guard(explain));
 }
 
 void Session::release_abandoned(const std::vector<Numbered>& grants) {
@@ -155,7 +169,7 @@ void Session::log_end(const std::string& lease, Ending ending) {
 
 void Session::release_unasked(const std::string& lease, ImageWrites writes) {
   log_end(lease, Ending::kAbandoned);
-  const Result<> released = host_.release(lease, writes, with_places(lease, [] {}));
+  const Result<> released = bundles_.release(lease, writes, with_places(lease, [] {}));
   if (!released) loop_.log(LogLevel::kError, released.error());
 }
 

@@ -8,6 +8,7 @@
 
 #include "daemon/holders/peer.h"
 #include "daemon/host.h"
+#include "daemon/images/bundles.h"
 #include "daemon/sessions/connection.h"
 #include "daemon/sessions/door.h"
 #include "daemon/sessions/places.h"
@@ -35,7 +36,7 @@ class Session {
   // Makes this an earlier daemon's session. Its socket must be closed, and its peer that holder.
   static std::optional<HolderId> holder_in(Notebook::Note client);
   void restore(const std::string& key, Notebook::Note client, const Notebook::Notes& grants,
-               const Notebook::Notes& offers);
+               const Notebook::Notes& offers, const Notebook::Notes& bundles);
   // For as long as a restored session is absent.
   void open_door(Door::Admit admit);
 
@@ -46,13 +47,16 @@ class Session {
  private:
   using Ending = monitor::LeaseLog::Ending;
 
+  using Cancel = std::function<void()>;
+  using Locations = std::map<uint32_t, Location>;  // By place in the call.
+
   struct OpenTogether {
-    Together::RequestId request = 0;
+    Cancel cancel;
     size_t leases = 0;
     std::vector<Places::Taken> places;
   };
   struct OpenAcquire {
-    std::map<uint32_t, Node::RequestId> undecided;  // By place in the call.
+    std::map<uint32_t, Cancel> undecided;  // By place in the call.
     std::optional<OpenTogether> together;
     std::vector<wire::Decision> unsent;
     Time asked = host_now();
@@ -69,6 +73,7 @@ class Session {
     bool has_image = true;
     bool has_value = false;  // Now or earlier.
     DiskSet image_disks = ~DiskSet();
+    BlockDevice image;  // The only one that its holder writes under it, if the request said so.
     MountWaits::Claim claim;  // Null if no mount keeps it.
     // The client has given it up, and the kernel may still have some of its writes.
     bool ending = false;
@@ -81,6 +86,11 @@ class Session {
   // `outlived`: a process that the client started under it ran on after the release.
   using EndGrant = std::function<void(const std::string& lease, Grant& grant, bool outlived,
                                       const std::function<void()>& done)>;
+  struct Won {
+    WantedLease lease;  // With the image disks that it was granted.
+    Generation generation = 0;
+  };
+  using Taken = tl::expected<std::vector<Won>, Together::Refusal>;
   struct OpenOffer {
     Generation generation = 0;
     bool shared = false;
@@ -94,7 +104,7 @@ class Session {
   void on_hung_up();
   void on_holder_gone();
   void abandon_when_unmounted(const std::string& lease, const Grant& grant);
-  void abandon_after_writes();
+  void abandon_after_writes(const std::vector<Numbered>& grants, const LateWrites::Scope& scope);
   void release_abandoned(const std::vector<Numbered>& grants);
 
   void handle(wire::Hello& hello);
@@ -132,19 +142,28 @@ class Session {
   bool is_new(wire::Id id, const std::vector<std::string>& leases,
               const std::vector<std::string>& offers, const Check& check = {});
 
-  Result<> check_room(const std::vector<LeaseRequest>& leases,
-                      const std::vector<bool>& settled) const;
-  void acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait,
-                    const std::vector<bool>& settled);
-  void acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait);
+  Result<> check_room(const wire::Acquire& request, const std::vector<bool>& settled) const;
+  void acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases, const Locations& images,
+                    Duration wait, const std::vector<bool>& settled);
+  void acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases, const Locations& images,
+                   Duration wait);
+  Cancel take(std::vector<WantedLease> leases, Duration wait, std::function<void(Taken)> done);
+  Cancel take_plain(AcquireRequest request, std::function<void(Taken)> done);
+  Cancel take_all_plain(std::vector<WantedLease> leases, Duration wait,
+                        std::function<void(Taken)> done);
+  Taken keep_plain(std::vector<Won> won);
+  Taken keep(std::vector<WantedLease> leases, const BundlePlan& plan);
+  Result<> check_one_meaning(const std::string& name, const std::string& first) const;
+  static Locations locations_in(std::vector<wire::Located> images);
+  void report_on_images(wire::AskStatus request, std::function<void(Status)> done);
   void refuse_all(wire::Id id, const std::string& lease, Error error);
-  Result<AcquireRequest> admit(const LeaseRequest& lease, Duration wait) const;
+  Result<WantedLease> admit(const LeaseRequest& lease, const Location* image, Duration wait) const;
   std::function<void()> with_places(const std::string& lease, std::function<void()> done);
-  void grant(wire::Id id, uint32_t index, const AcquireRequest& asked, const std::string& device,
-             Generation generation);
+  void grant(wire::Id id, uint32_t index, const Won& won, const std::string& device);
   void claim_mounts(const std::string& lease, Grant& grant, Duration since,
                     const std::string& device);
   LateWrites::Scope scope_of_all(LateWrites::Scope scope) const;
+  std::vector<BlockDevice> only_images() const;
   std::optional<wire::Written> written_or_seen(std::optional<wire::Written> said) const;
   Grant* next_to_end(const std::string& lease, const std::vector<wire::Origin>& origins,
                      size_t place);
@@ -210,6 +229,9 @@ class Session {
   Places places_;
 
   std::string key_ = new_key(loop_);  // Of its notes.
+  Bundles bundles_{host_, key_, [this](const std::string& name) {
+                     return held_.contains(name) || offered_.contains(name);
+                   }};
   bool noted_ = false;
   bool absent_ = false;
   uint64_t token_ = 0;

@@ -7,6 +7,7 @@
 #include "images/leases.h"
 #include "platform/clock.h"
 #include "protocol/admin/repair.h"
+#include "protocol/requests/refusal.h"
 #include "wire/translate.h"
 
 namespace tenure {
@@ -18,6 +19,11 @@ std::string device_named_by(const LeaseRequest& lease) {
   return path.starts_with("/dev/") && path.size() <= kMaxLeaseNameBytes ? path : "";
 }
 
+const Location* image_at(const std::map<uint32_t, Location>& images, uint32_t index) {
+  const auto found = images.find(index);
+  return found != images.end() ? &found->second : nullptr;
+}
+
 }  // namespace
 
 void Session::handle(wire::Acquire& request) {
@@ -26,7 +32,7 @@ void Session::handle(wire::Acquire& request) {
   if (refuse_if_expired(id)) return;
   if (request.leases.empty()) return refuse_if_failed(id, failure("no lease was named"));
   const std::vector<bool> settled = answer_again(request);
-  if (const Result<> room = check_room(request.leases, settled); !room) {
+  if (const Result<> room = check_room(request, settled); !room) {
     if (!acquires_.contains(id)) return refuse_if_failed(id, room);
     for (uint32_t index = 0; index < settled.size(); ++index) {
       if (!settled[index]) queue(id, {index, 0, Error{ErrorCode::kRefused, room.error()}});
@@ -36,12 +42,13 @@ void Session::handle(wire::Acquire& request) {
 
   peer_->enclose();
   const Duration wait(std::min<uint64_t>(request.wait_us, kWaitForever.count()));
-  if (!request.together) return acquire_each(id, request.leases, wait, settled);
-  if (!settled.front()) acquire_all(id, request.leases, wait);
+  const Locations images = locations_in(std::move(request.images));
+  if (!request.together) return acquire_each(id, request.leases, images, wait, settled);
+  if (!settled.front()) acquire_all(id, request.leases, images, wait);
 }
 
-Result<> Session::check_room(const std::vector<LeaseRequest>& leases,
-                             const std::vector<bool>& settled) const {
+Result<> Session::check_room(const wire::Acquire& request, const std::vector<bool>& settled) const {
+  const std::vector<LeaseRequest>& leases = request.leases;
   const size_t count = std::ranges::count(settled, false);
   if (open_leases_ + count > kMaxOpenLeases)
     return failure("a client may wait for at most {} leases", kMaxOpenLeases);
@@ -50,64 +57,112 @@ Result<> Session::check_room(const std::vector<LeaseRequest>& leases,
   size_t places = 0;
   for (size_t index = 0; index < leases.size(); ++index)
     places += settled[index] ? 0 : Places::needed_for(leases[index]);
+  for (const wire::Located& image : request.images)
+    places += image.index < settled.size() && settled[image.index] ? 0 : Bundles::kPlaces;
   return host_.check_room(count).and_then(
       [&] { return peer_->user().check_room(Users::kLeases, places); });
 }
 
-void Session::acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait,
+void Session::acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases,
+                           const Locations& images, Duration wait,
                            const std::vector<bool>& settled) {
   for (uint32_t index = 0; index < leases.size(); ++index) {
     if (settled[index]) continue;
-    auto asked = admit(leases[index], wait);
-    if (!asked) {
-      queue(id, {index, 0, Error{ErrorCode::kRefused, asked.error()}});
+    auto wanted = admit(leases[index], image_at(images, index), wait);
+    if (!wanted) {
+      queue(id, {index, 0, Error{ErrorCode::kRefused, wanted.error()}});
       continue;
     }
     // No guard is needed: a session cancels these before it finishes.
-    auto done = [this, id, index, asked = *asked, device = device_named_by(leases[index]),
-                 places = Places::take(peer_->user(), leases[index])](AcquireResult result) {
+    auto done = [this, id, index, device = device_named_by(leases[index]),
+                 places = Places::take(peer_->user(), leases[index])](Taken taken) {
       acquires_[id].undecided.erase(index);
       --open_leases_;
-      if (result.outcome != AcquireResult::Outcome::kGranted) {
-        return queue(id, {index, 0, to_error(std::move(result))});
-      }
-      places_[asked.lease] = places;
-      grant(id, index, asked, device, result.generation);
+      if (!taken) return queue(id, {index, 0, to_error(std::move(taken.error().result))});
+      places_[taken->front().lease.request.lease] = places;
+      grant(id, index, taken->front(), device);
     };
-    acquires_[id].undecided[index] = host_.acquire(std::move(*asked), std::move(done));
+    acquires_[id].undecided[index] = wanted->has_image()
+                                         ? take({std::move(*wanted)}, wait, std::move(done))
+                                         : take_plain(std::move(wanted->request), std::move(done));
     ++open_leases_;
   }
 }
 
-void Session::acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases, Duration wait) {
-  std::vector<AcquireRequest> all;
+void Session::acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases,
+                          const Locations& images, Duration wait) {
+  std::vector<WantedLease> all;
+  std::vector<std::string> names;
   std::vector<std::string> devices;
   std::vector<Places::Taken> places;
   for (const LeaseRequest& lease : leases) {
-    auto asked = admit(lease, wait);
-    if (!asked) return refuse_all(id, lease.name, {ErrorCode::kRefused, asked.error()});
-    all.push_back(std::move(*asked));
+    auto wanted = admit(lease, image_at(images, all.size()), wait);
+    if (wanted && lease.presents != 0) wanted = failure("a handover cannot be all or none");
+    if (!wanted) return refuse_all(id, known_as(lease), {ErrorCode::kRefused, wanted.error()});
+    all.push_back(std::move(*wanted));
+    names.push_back(known_as(lease));
     devices.push_back(device_named_by(lease));
     places.push_back(Places::take(peer_->user(), lease));
   }
-  auto done = [this, id, all, devices](Together::Outcome outcome) {
-    open_leases_ -= all.size();
+  auto done = [this, id, names, devices](Taken taken) {
+    open_leases_ -= names.size();
     const auto places = std::exchange(acquires_[id].together, {})->places;
-    if (!outcome) {
-      auto& [index, result] = outcome.error();
+    if (!taken) {
+      auto& [index, result] = taken.error();
       Error error = to_error(std::move(result));
-      host_.monitor().decided(error.code, loop_.now() - acquires_[id].asked, all.size());
+      host_.monitor().decided(error.code, loop_.now() - acquires_[id].asked, names.size());
       acquires_.erase(id);
-      return refuse_all(id, all[index].lease, std::move(error));
+      return refuse_all(id, names[index], std::move(error));
     }
-    for (uint32_t index = 0; index < all.size(); ++index) {
-      places_[all[index].lease] = places[index];
-      grant(id, index, all[index], devices[index], (*outcome)[index]);
+    for (uint32_t index = 0; index < names.size(); ++index) {
+      places_[names[index]] = places[index];
+      grant(id, index, (*taken)[index], devices[index]);
     }
   };
-  acquires_[id].together = {host_.together().acquire(std::move(all), wait, std::move(done)),
+  const bool has_images = std::ranges::any_of(all, &WantedLease::has_image);
+  acquires_[id].together = {has_images ? take(std::move(all), wait, std::move(done))
+                                       : take_all_plain(std::move(all), wait, std::move(done)),
                             leases.size(), std::move(places)};
   open_leases_ += leases.size();
+}
+
+Session::Cancel Session::take_plain(AcquireRequest request, std::function<void(Taken)> done) {
+  auto decided = [this, request, done = std::move(done)](AcquireResult result) mutable {
+    if (result.outcome != AcquireResult::Outcome::kGranted)
+      return done(tl::make_unexpected(Together::Refusal{0, std::move(result)}));
+    done(keep_plain({{{std::move(request)}, result.generation}}));
+  };
+  return
+      [this, open = host_.acquire(std::move(request), std::move(decided))] { host_.cancel(open); };
+}
+
+Session::Cancel Session::take_all_plain(std::vector<WantedLease> leases, Duration wait,
+                                        std::function<void(Taken)> done) {
+  std::vector<AcquireRequest> requests;
+  std::ranges::transform(leases, std::back_inserter(requests), &WantedLease::request);
+  auto decided = [this, requests, done = std::move(done)](Together::Outcome outcome) mutable {
+    if (!outcome) return done(tl::make_unexpected(std::move(outcome.error())));
+    std::vector<Won> won;
+    won.reserve(requests.size());
+    for (AcquireRequest& request : requests)
+      won.push_back({{std::move(request)}, (*outcome)[won.size()]});
+    done(keep_plain(std::move(won)));
+  };
+  const auto open = host_.together().acquire(std::move(requests), wait, std::move(decided));
+  return [this, open] { host_.together().cancel(open); };
+}
+
+Session::Taken Session::keep_plain(std::vector<Won> won) {
+  for (size_t index = 0; index < won.size(); ++index) {
+    const std::string& name = won[index].lease.request.lease;
+    const Result<> clear = check_one_meaning(name, name);
+    if (clear) continue;
+    for (const Won& each : won)
+      (void)host_.release(each.lease.request.lease, ImageWrites::kEnded, [] {});
+    return tl::make_unexpected(Together::Refusal{index, refused(clear.error())});
+  }
+  for (const Won& each : won) bundles_.add_plain(each.lease.request.lease);
+  return won;
 }
 
 void Session::refuse_all(wire::Id id, const std::string& lease, Error error) {
@@ -115,24 +170,39 @@ void Session::refuse_all(wire::Id id, const std::string& lease, Error error) {
   connection_.send(wire::Done{id, std::move(error)});
 }
 
-Result<AcquireRequest> Session::admit(const LeaseRequest& lease, Duration wait) const {
+Result<WantedLease> Session::admit(const LeaseRequest& lease, const Location* image,
+                                   Duration wait) const {
   if (lease.name.starts_with(kOwnLeasePrefix) && !peer_->privileged()) {
     return failure("names that start with \"{}\" are Tenure's own", kOwnLeasePrefix);
   }
   Result<AcquireRequest> request = host_.request_for(lease, wait, peer_->pid());
+  if (!request) return failure("{}", request.error());
+  request->lease = known_as(lease);
   // It may have made the offer before it dropped root.
-  const auto offer = offered_.find(lease.name);
+  const auto offer = offered_.find(request->lease);
   const bool takes_back = offer != offered_.end() && offer->second.generation == lease.presents;
-  if (request) request->user = takes_back ? 0 : peer_->user().for_offers();
-  return request;
+  request->user = takes_back ? 0 : peer_->user().for_offers();
+
+  using enum WantedLease::Naming;
+  const auto naming = lease.image.empty() ? kLease : lease.name.empty() ? kImage : kBoth;
+  WantedLease wanted{std::move(*request), naming, image != nullptr ? *image : Location()};
+  if (naming != kImage) return wanted;
+  // The map has absolute paths.
+  if (!wanted.request.image_disks)
+    wanted.request.image_disks = host_.mapped_disks(wanted.location.path);
+  return check_lease_name(lease.image).map([&] { return std::move(wanted); });
 }
 
-void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
-                    const std::string& device, Generation generation) {
+void Session::grant(wire::Id id, uint32_t index, const Won& won, const std::string& device) {
+  const AcquireRequest& asked = won.lease.request;
+  const Generation generation = won.generation;
   const std::string& lease = asked.lease;
   Grant made{generation, id, index, asked.shared, ++grants_made_, places_[lease]};
   made.has_image = has_image(asked.image_disks);
   made.image_disks = asked.image_disks.value_or(~DiskSet());
+  if (const Location& image = won.lease.location;
+      won.lease.naming != WantedLease::Naming::kLease && image.kind == Location::Kind::kDevice)
+    made.image = image.device;
   claim_mounts(lease, made, read_clock(CLOCK_MONOTONIC), device);
   // The client hears of it later, so one look serves all the grants of a reply.
   if (acquires_[id].unsent.empty()) acquires_[id].granted = Birth::now();
@@ -143,7 +213,7 @@ void Session::grant(wire::Id id, uint32_t index, const AcquireRequest& asked,
   if (const auto open = offered_.find(lease);
       open != offered_.end() && (!open->second.shared || asked.presents != 0)) {
     const OpenOffer offer = offered_.extract(open).mapped();
-    if (offer.shared) host_.close_offer(lease, offer.generation, [] {});
+    if (offer.shared) host_.close_offer(bundles_.first_of(lease), offer.generation, [] {});
     note_offer(lease);
   }
   host_.monitor().leases().began({lease, generation, asked.shared, peer_->pid(), peer_->uid()});
@@ -159,19 +229,20 @@ void Session::claim_mounts(const std::string& lease, Grant& grant, Duration sinc
                              .device = device,
                              .shared = grant.shared,
                              .image_disks = grant.has_image ? grant.image_disks : DiskSet(),
-                             .of_pool = peer_->privileged() && is_identity(lease)});
+                             .of_pool = peer_->privileged() && is_identity(lease),
+                             .image = grant.image});
 }
 
 void Session::end_undecided(wire::Id id, const Error& error) {
   const auto open = acquires_.find(id);
   if (open == acquires_.end()) return;
-  for (const auto& [index, request] : std::exchange(open->second.undecided, {})) {
-    host_.cancel(request);
+  for (const auto& [index, cancel] : std::exchange(open->second.undecided, {})) {
+    cancel();
     --open_leases_;
     queue(id, {index, 0, error});
   }
   if (const auto together = std::exchange(open->second.together, {})) {
-    host_.together().cancel(together->request);
+    together->cancel();
     open_leases_ -= together->leases;
     for (uint32_t index = 0; index < together->leases; ++index) queue(id, {index, 0, error});
   }
@@ -244,19 +315,18 @@ void Session::handle(wire::Abandon& request) {
   if (host_.expired()) return;
   std::unordered_multiset<std::string> kept(request.kept.begin(), request.kept.end());
   const std::unordered_set<uint32_t> decided(request.decided.begin(), request.decided.end());
-  std::vector<std::string> unseen;
-  std::erase_if(held_, [&](const auto& holding) {
-    const auto& [lease, grant] = holding;
-    if (grant.ending) return false;
+  std::vector<Numbered> unseen;
+  for (const auto& [lease, grant] : held_) {
+    if (grant.ending) continue;
     const bool seen = request.id == 0
                           ? !kept.extract(lease).empty()
                           : grant.request != request.id || decided.contains(grant.index);
-    if (seen) return false;
-    unseen.push_back(lease);
-    forget_grant(grant);
-    return true;
-  });
-  for (const std::string& lease : unseen) release_unasked(lease, ImageWrites::kEnded);
+    if (!seen) unseen.emplace_back(lease, grant.number);
+  }
+  for (const auto& [lease, number] : unseen) {
+    take_out(lease, number);
+    release_unasked(lease, ImageWrites::kEnded);
+  }
   note_client();
 }
 

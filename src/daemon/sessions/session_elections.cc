@@ -16,7 +16,9 @@ void Session::handle(wire::Publish& request) {
   };
   refuse_if_failed(id, check_held({lease.name})
                            .and_then([&] { return places_.widen(peer_->user(), lease); })
-                           .and_then([&] { return host_.publish(lease.name, lease.value, done); })
+                           .and_then([&] {
+                             return host_.publish(bundles_.first_of(lease.name), lease.value, done);
+                           })
                            .map(note_value));
 }
 
@@ -24,6 +26,7 @@ void Session::handle(wire::Watch& request) {
   const wire::Id id = request.id;
   if (watches_.is_open(id)) return connection_.dismiss("a request reused an open request's ID");
   if (refuse_if_expired(id)) return;
+  request.lease = bundles_.first_of(request.lease);
   refuse_if_failed(id, watches_.add(request, peer_->user()));
 }
 

@@ -51,7 +51,7 @@ void Session::note_grant(const std::string& lease, const Grant& grant) {
                        grant.ending, grant.offering, grant.has_value, grant.image_disks,
                        claim.since, claim.device, grant.offspring.granted.ticks,
                        grant.offspring.granted.pid, grant.offspring.given_up.ticks,
-                       grant.offspring.given_up.pid, grant.offspring.thread);
+                       grant.offspring.given_up.pid, grant.offspring.thread, grant.image);
   if (!noted_) note_client();
 }
 
@@ -73,7 +73,7 @@ std::optional<HolderId> Session::holder_in(Notebook::Note client) {
 }
 
 void Session::restore(const std::string& key, Notebook::Note client, const Notebook::Notes& grants,
-                      const Notebook::Notes& offers) {
+                      const Notebook::Notes& offers, const Notebook::Notes& bundles) {
   std::string_view holder;
   std::string_view sockets;
   uid_t user = peer_->uid();
@@ -86,6 +86,8 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
   noted_ = absent_ = true;
   if (token_ != 0) absentees_[token_] = this;
 
+  for_each_under(bundles, key,
+                 [this](Notebook::Note note) { bundles_.restore(note, peer_->user()); });
   for_each_under(grants, key, [this](Notebook::Note note) {
     std::string lease;
     Grant grant;
@@ -93,10 +95,11 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
     note.get(lease, grant.generation, grant.request, grant.index, grant.shared, grant.number,
              grant.has_image, grant.ending, grant.offering, grant.has_value, grant.image_disks,
              claim.since, claim.device, grant.offspring.granted.ticks, grant.offspring.granted.pid,
-             grant.offspring.given_up.ticks, grant.offspring.given_up.pid, grant.offspring.thread);
+             grant.offspring.given_up.ticks, grant.offspring.given_up.pid, grant.offspring.thread,
+             grant.image);
     claim_mounts(lease, grant, claim.since, claim.device);
     grants_made_ = grant.number;
-    host_.claim({lease, grant.generation});
+    host_.claim({bundles_.first_of(lease), grant.generation});
     host_.monitor().leases().began(
         {lease, grant.generation, grant.shared, peer_->pid(), peer_->uid(), true});
     grant.places = places_[lease] = Places::take_again(peer_->user(), lease, grant.has_value);
@@ -107,7 +110,7 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
     Generation generation = 0;
     bool shared = false;
     note.get(lease, generation, shared);
-    host_.claim({lease, generation, true});
+    host_.claim({bundles_.first_of(lease), generation, true});
     places_[lease] = Places::take(peer_->user(), {lease});
     offered_[lease] = {generation, shared};
   });
@@ -159,6 +162,7 @@ void Session::take_over(Session& absent) {
   held_.swap(absent.held_);
   offered_.swap(absent.offered_);
   std::swap(places_, absent.places_);
+  bundles_.swap(absent.bundles_);
   key_.swap(absent.key_);
   old_sockets_ = sockets_ = absent.sockets_;
   grants_made_ = absent.grants_made_;
@@ -177,7 +181,7 @@ std::vector<bool> Session::answer_again(const wire::Acquire& request) {
   }
   for (const auto& [lease, grant] : held_) {
     if (grant.request != request.id || grant.index >= settled.size() || settled[grant.index] ||
-        request.leases[grant.index].name != lease)
+        known_as(request.leases[grant.index]) != lease)
       continue;
     settled[grant.index] = true;
     acquires_[request.id].reads_any_device |= reads_any_device(grant);
@@ -218,7 +222,7 @@ bool Session::is_new(wire::Id id, const std::vector<std::string>& leases,
   for (const std::string& lease : leases) {
     const auto await = [this, lease, reply, check, step_done] {
       if (check) check(lease, *reply);
-      host_.await_written(lease, step_done);
+      host_.await_written(bundles_.first_of(lease), step_done);
     };
     Grant* newest = nullptr;
     for (auto [held, end] = held_.equal_range(lease); held != end; ++held) {

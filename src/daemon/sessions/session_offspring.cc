@@ -49,8 +49,8 @@ void Session::end_after_offspring(const std::vector<Numbered>& grants, const Off
   const auto outlived = std::make_shared<bool>(false);
   const auto found = [this, each, outlived, done](pid_t pid) {
     each([&](const std::string& lease, const Grant& grant) {
-      host_.keep_until(lease, grant.generation,
-                       fmt::format("process {}, which its holder started, to end", pid));
+      bundles_.keep_until(lease, grant.generation,
+                          fmt::format("process {}, which its holder started, to end", pid));
     });
     if (std::exchange(*outlived, true)) return;
     loop_.scheduler().log(LogLevel::kInfo,
@@ -68,7 +68,8 @@ void Session::end_after_offspring(const std::vector<Numbered>& grants, const Off
     });
     while (left-- > 0) step();
   };
-  peer_->on_offspring_ended(offspring, lifetime_.guard(ended), lifetime_.guard(found));
+  peer_->on_offspring_ended(offspring, only_images(), lifetime_.guard(ended),
+                            lifetime_.guard(found));
 }
 
 }  // namespace tenure

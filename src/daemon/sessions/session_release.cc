@@ -75,7 +75,7 @@ void Session::close_offer(const std::string& lease, const std::function<void()>&
   const auto offer = offered_.extract(lease);
   if (offer) note_offer(lease);
   // The host closes a taken offer by itself, and may be halfway through that.
-  if (!offer || !host_.close_offer(lease, offer.mapped().generation, with_places(lease, done)))
+  if (!offer || !bundles_.close_offer(lease, offer.mapped().generation, with_places(lease, done)))
     host_.await_written(lease, done);
 }
 
@@ -120,7 +120,7 @@ void Session::handle(wire::Offer& request) {
 void Session::offer_now(const std::string& lease, bool shared, wire::Done& reply,
                         const std::function<void()>& done) {
   log_end(lease, Ending::kOffered);
-  const Result<Generation> offered = host_.offer(lease, done, peer_->user().for_offers());
+  const Result<Generation> offered = bundles_.offer(lease, done, peer_->user().for_offers());
   if (!offered) {
     reply.error = Error{ErrorCode::kUnavailable, offered.error()};
     return done();
@@ -136,7 +136,8 @@ void Session::check_offer(const std::string& lease, wire::Done& reply) const {
     reply.error = Error{ErrorCode::kUnavailable,
                         "the offer is not open, and the daemon that knew why has restarted: a "
                         "write from this host's page cache may have failed"};
-  } else if (offer->second.shared && !host_.may_present_share(lease, peer_->user().for_offers())) {
+  } else if (offer->second.shared &&
+             !host_.may_present_share(bundles_.first_of(lease), peer_->user().for_offers())) {
     reply.error = Error{ErrorCode::kUnavailable,
                         "two other users on this host offer that share, so only root and they can "
                         "take this offer: take it back, and offer it when theirs have closed"};
@@ -163,7 +164,7 @@ void Session::handle(wire::Flush& request) {
   const Scope scope = scope_of_all(
       {request.succeeded ? LateWrites::Holder::kSucceeded : LateWrites::Holder::kFailed,
        std::move(request.written)});
-  peer_->find_strays(lifetime_.guard([this, scope, answer, ended](bool any) {
+  peer_->find_strays(only_images(), lifetime_.guard([this, scope, answer, ended](bool any) {
     if (any) return answer(Error{ErrorCode::kBusy, "a process runs on in another PID namespace"});
     // A connection that holds nothing asks for another one.
     const auto has_image = [](const auto& held) { return held.second.has_image; };
@@ -175,7 +176,7 @@ void Session::handle(wire::Flush& request) {
 void Session::release_now(const std::string& lease, ImageWrites writes, wire::Done& reply,
                           const std::function<void()>& done) {
   log_end(lease, Ending::kReleased);
-  const Result<> started = host_.release(lease, writes, with_places(lease, done));
+  const Result<> started = bundles_.release(lease, writes, with_places(lease, done));
   if (started) return;
   reply.error = Error{ErrorCode::kUnavailable, started.error()};
   done();
@@ -189,6 +190,7 @@ void Session::end_after_kernel(const std::string& lease, Grant& grant, std::opti
   grant.ending = true;
   note_grant(lease, grant);
   if (scope) scope->image_disks = grant.image_disks;
+  if (scope && grant.image.serial != 0) scope->images = {grant.image};
   const auto ended = [this, lease, number = grant.number, writes, reply, done](bool failed) {
     if (host_.expired()) {
       reply->error = expired_error();
@@ -203,7 +205,7 @@ void Session::end_after_kernel(const std::string& lease, Grant& grant, std::opti
   };
   const auto explain =
       lifetime_.guard([this, lease, generation = grant.generation](const std::string& cause) {
-        host_.keep_until(lease, generation, cause);
+        bundles_.keep_until(lease, generation, cause);
       });
   const auto unmounted = [this, scope, ended, explain] {
     scope ? peer_->on_writes_ended(*scope, lifetime_.guard(ended), explain) : ended(false);
@@ -215,6 +217,7 @@ Scope Session::scope_of_all(Scope scope) const {
   if (held_.empty()) return scope;
   scope.image_disks.reset();
   for (const auto& [lease, grant] : held_) scope.image_disks |= grant.image_disks;
+  scope.images = only_images();
   return scope;
 }
 
@@ -275,6 +278,14 @@ Session::Grant* Session::next_to_end(const std::string& lease,
   DiskSet all;
   for (auto held = first; held != end; ++held) {
     if (held->second.has_image) all |= held->second.image_disks;
+  }
+  // So do they count as writing anywhere, if they do not all name the same image.
+  const bool one_image = std::all_of(
+      first, end, [&](const auto& held) { return held.second.image == first->second.image; });
+  for (auto held = first; held != end && !one_image; ++held) {
+    held->second.image = {};
+    if (held->second.claim) held->second.claim->image = {};
+    note_grant(lease, held->second);
   }
   for (auto held = first; held != end && all.any(); ++held) {
     held->second.has_image = true;

@@ -1,5 +1,7 @@
 // What a session asks about the cluster, and its operator's requests.
 
+#include <algorithm>
+
 #include "daemon/sessions/session.h"
 #include "wire/setback_error.h"
 
@@ -17,6 +19,12 @@ void Session::handle(wire::AskStatus& request) {
     report->set(0);
     answer(std::move(status));
   };
+  const auto is_an_images = [this](const std::string& name) {
+    return bundles_.first_of(name) != name;
+  };
+  if (!request.leases.empty() && (request.only_images || !request.images.empty() ||
+                                  std::ranges::any_of(request.leases, is_an_images)))
+    return report_on_images(std::move(request), done);
   refuse_if_failed(request.id, host_.status(std::move(request.leases), done));
 }
 

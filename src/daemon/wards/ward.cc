@@ -8,6 +8,7 @@
 
 #include "base/countdown.h"
 #include "base/words.h"
+#include "images/leases.h"
 #include "platform/clock.h"
 
 namespace tenure {
@@ -25,7 +26,7 @@ constexpr Duration kUnopenedOffersOutliveWard = 25s;
 Ward::Ward(EventLoop& loop, Host& host, std::unique_ptr<Peer> peer, std::function<void()> idle)
     : loop_(loop), host_(host), peer_(std::move(peer)), idle_(std::move(idle)) {
   peer_->on_exit([this] { log_crash(); });
-  peer_->on_all_gone([this] { on_gone(); });
+  peer_->on_all_gone([this] { on_gone(); }, [this] { return only_images(); });
 }
 
 tl::unexpected<Error> Ward::refuse(const std::string& lease, std::string why) {
@@ -56,9 +57,19 @@ void Ward::note_grant(const AcquireRequest& request, Generation generation) {
   lease.outdated = false;
   lease.taken_by = hold_->token;
   lease.was_offer = request.presents != 0;
+  // One that is taken back guards what it did.
+  if (const Guarded& guarded = hold_->guarded[request.lease];
+      guarded.kind != Guarded::Kind::kAnything)
+    lease.guarded = guarded;
   note(request.lease);
-  host_.monitor().leases().began(
-      {request.lease, generation, request.shared, peer_->pid(), peer_->uid()});
+  log_grant(request.lease, false);
+}
+
+void Ward::log_grant(const std::string& name, bool resumed) {
+  const Lease& lease = leases_.at(name);
+  const std::optional<ImageLabel> label = ImageLabel::in(name, lease.guarded.value);
+  host_.monitor().leases().began({name, lease.generation, lease.shared, peer_->pid(), peer_->uid(),
+                                  resumed, label ? label->describe_lease(name) : ""});
 }
 
 void Ward::offer_all(Answer answer) {
@@ -106,7 +117,8 @@ void Ward::give_up(const std::string& name, const std::function<void()>& done) {
   note(name);
   if (!has_image(found->second.image_disks)) return close(name, done);
   const LateWrites::Scope scope{.written = peer_->written_as_a_guest(),
-                                .image_disks = found->second.image_disks.value_or(~DiskSet())};
+                                .image_disks = found->second.image_disks.value_or(~DiskSet()),
+                                .images = images_under(found->second)};
   const auto ended = [this, name, done](bool) {
     if (host_.expired()) return;
     close(name, done);

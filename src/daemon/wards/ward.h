@@ -24,6 +24,7 @@ class Ward {
   using Answer = std::function<void(Expected<>)>;
   struct Use {
     bool is_new = false;
+    std::map<std::string, BlockDevice> devices;  // Of the images that are block devices, by lease.
     uint64_t token =
         0;  // Names the call, which is sent again if the daemon restarts. 0 if unknown.
   };
@@ -38,7 +39,7 @@ class Ward {
   // Runs `change` once no hold is open, in order. Returns false if too many are waiting.
   bool in_turn(std::function<void()> change);
   // Call these only from a change.
-  void hold(const std::vector<LeaseRequest>& leases, Use use, Duration wait, Answer answer);
+  void hold(const std::vector<LeaseRequest>& leases, const Use& use, Duration wait, Answer answer);
   void offer_all(Answer answer);
   void take_back(uint64_t token, Duration wait, Answer answer);
   void release(const std::vector<LeaseRequest>& leases, Answer answer);
@@ -46,10 +47,18 @@ class Ward {
   // Takes up one of an earlier daemon's leases, from the rest of its note.
   void restore(const std::string& name, Notebook::Note rest);
   void restore_release(const std::string& name, Notebook::Note rest);
+  void resume_releases();
   // The host has expired.
   void stop();
 
  private:
+  // What a lease guards, as its request said.
+  struct Guarded {
+    enum class Kind : uint8_t { kAnything, kDevice, kOtherImage, kNamedImages };
+    Kind kind = Kind::kAnything;
+    BlockDevice device;
+    std::string value;  // An offer has none, so it is kept for taking that back.
+  };
   struct Lease {
     Generation generation = 0;
     std::optional<DiskSet> image_disks;
@@ -69,6 +78,7 @@ class Ward {
     // Whoever waited for an offer that never opened may present this generation until then.
     Time awaited_until = kLongAgo;
     Time offered_at = kLongAgo;
+    Guarded guarded;
 
     bool is_offering() const { return offer_after != kNever; }
   };
@@ -86,11 +96,12 @@ class Ward {
     std::vector<std::string> names;
     void (Ward::*next)() = nullptr;  // The step that waits for a drain, if one does.
     std::optional<Error> error;
+    std::map<std::string, Guarded> guarded;
   };
 
   static tl::unexpected<Error> refuse(const std::string& lease, std::string why);
 
-  bool has_other_use(const std::string& name, Use use) const;
+  bool has_other_use(const std::string& name, const Use& use) const;
   Expected<> plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) const;
   void take_fresh(Duration wait);
   void take_presented();
@@ -117,6 +128,10 @@ class Ward {
   void note_handover(Lease& lease);
   void follow_drains();
   bool await_own_offers();
+  static Guarded guarded_by(const LeaseRequest& lease, const Use& use);
+  std::vector<BlockDevice> images_under(const Lease& lease) const;
+  std::vector<BlockDevice> only_images() const;
+  void log_grant(const std::string& name, bool resumed);
   void give_up(const std::string& name, const std::function<void()>& done);
   void close(const std::string& name, const std::function<void()>& done);
   void release_held(const std::string& name, ImageWrites writes, const std::function<void()>& done);
@@ -135,6 +150,7 @@ class Ward {
   // The last grant of each lease that it released, and nobody took over. A manager still presents
   // one for a device that was unplugged and plugged in again during a pause.
   std::map<std::string, Generation> released_;
+  std::vector<std::string> closing_;  // Those whose releases an earlier daemon began.
   std::optional<OpenHold> hold_;
   std::deque<std::function<void()>> changes_;
   bool gone_ = false;

@@ -38,12 +38,13 @@ void Ward::run_changes() {
   }
 }
 
-bool Ward::has_other_use(const std::string& name, Use use) const {
+bool Ward::has_other_use(const std::string& name, const Use& use) const {
   const auto found = leases_.find(name);
   return found != leases_.end() && (use.token == 0 || found->second.first_use != use.token);
 }
 
-void Ward::hold(const std::vector<LeaseRequest>& leases, Use use, Duration wait, Answer answer) {
+void Ward::hold(const std::vector<LeaseRequest>& leases, const Use& use, Duration wait,
+                Answer answer) {
   // Half of the wait for an offer must outlast its drain: see await_own_offers.
   OpenHold hold{.token = use.token, .asked = loop_.now(), .wait = wait + 2 * takers_extra()};
   const auto fail = [&](const Expected<>& refusal) {
@@ -58,6 +59,7 @@ void Ward::hold(const std::vector<LeaseRequest>& leases, Use use, Duration wait,
     if (!is_new || (use.is_new && has_other_use(lease.name, use)))
       hold.used_twice.push_back(lease.name);
     hold.names.push_back(lease.name);
+    hold.guarded.emplace(lease.name, guarded_by(lease, use));
     const Expected<> planned = is_new ? plan(lease, wait, hold) : Expected<>();
     if (!planned) return fail(planned);
   }
@@ -74,7 +76,8 @@ void Ward::take_back(uint64_t token, Duration wait, Answer answer) {
   std::vector<LeaseRequest> offers;
   for (const Holding& holding : holdings()) {
     if (!holding.offered) continue;
-    LeaseRequest& offer = offers.emplace_back(LeaseRequest{.name = holding.name});
+    LeaseRequest& offer = offers.emplace_back(
+        LeaseRequest{.name = holding.name, .value = leases_.at(holding.name).guarded.value});
     if (const auto& disks = leases_.at(holding.name).image_disks)
       offer.image_disks = places_in(*disks);
   }

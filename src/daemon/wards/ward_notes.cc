@@ -18,7 +18,8 @@ void Ward::note(const std::string& name) {
                        lease.image_disks.has_value(), lease.image_disks.value_or(DiskSet()),
                        lease.shared, lease.offered, lease.pinned, lease.closing, lease.first_use,
                        lease.offer_after, lease.use_after, lease.awaited_until, lease.outdated,
-                       lease.taken_by, lease.was_offer);
+                       lease.taken_by, lease.was_offer, lease.guarded.kind, lease.guarded.device,
+                       lease.guarded.value);
 }
 
 void Ward::note_release(const std::string& name, Generation generation) {
@@ -39,15 +40,18 @@ void Ward::restore(const std::string& name, Notebook::Note rest) {
   bool closing = false;
   rest.get(lease.generation, names_disks, image_disks, lease.shared, lease.offered, lease.pinned,
            closing, lease.first_use, lease.offer_after, lease.use_after, lease.awaited_until,
-           lease.outdated, lease.taken_by, lease.was_offer);
+           lease.outdated, lease.taken_by, lease.was_offer, lease.guarded.kind,
+           lease.guarded.device, lease.guarded.value);
   if (names_disks) lease.image_disks = image_disks;
   host_.claim({name, lease.generation, lease.offered});
-  if (!lease.offered) {
-    host_.monitor().leases().began(
-        {name, lease.generation, lease.shared, peer_->pid(), peer_->uid(), true});
-  }
-  if (closing) give_up(name, [] {});
+  if (!lease.offered) log_grant(name, true);
+  if (closing) closing_.push_back(name);
   look_at_drains_.set(loop_.now());
+}
+
+// Not before all its leases are back, as they show which images it has.
+void Ward::resume_releases() {
+  for (const std::string& name : std::exchange(closing_, {})) give_up(name, [] {});
 }
 
 Result<> Wards::restore() {
@@ -67,6 +71,7 @@ Result<> Wards::restore() {
       kind == Notebook::Kind::kWard ? ward->restore(name, note) : ward->restore_release(name, note);
     }
   }
+  for (const auto& [holder, ward] : restored) ward->resume_releases();
   return {};
 }
 

@@ -12,13 +12,22 @@ tl::unexpected<Error> refusal(std::string why) {
   return tl::make_unexpected(Error{ErrorCode::kRefused, std::move(why)});
 }
 
+std::map<std::string, BlockDevice> devices_in(const wire::ForProcess& request) {
+  std::map<std::string, BlockDevice> devices;
+  for (const auto& [index, location] : request.images) {
+    if (index < request.leases.size()) devices[request.leases[index].name] = location.device;
+  }
+  return devices;
+}
+
 void change(Ward& ward, const wire::ForProcess& request, uint64_t token,
             const Ward::Answer& answer) {
   const Duration wait(std::min<uint64_t>(request.wait_us, Duration(Proxy::kLongestWait).count()));
   switch (request.action) {
     case Action::kHold:
     case Action::kAdd:
-      return ward.hold(request.leases, {request.action == Action::kAdd, token}, wait, answer);
+      return ward.hold(request.leases, {request.action == Action::kAdd, devices_in(request), token},
+                       wait, answer);
     case Action::kOfferAll:
       return ward.offer_all(answer);
     case Action::kTakeBack:

@@ -1,0 +1,58 @@
+#include "client/locations.h"
+
+#include "images/leases.h"
+
+namespace tenure {
+namespace {
+
+using Found = std::vector<wire::Located>;
+
+void add(Found& found, uint32_t index, std::string_view path) {
+  found.push_back({index, locate(std::string(path), system_root())});
+}
+
+// Many names only look like paths, and those cost just one system call.
+void add_if_image(Found& found, uint32_t index, std::string_view name) {
+  if (!name.starts_with('/')) return;
+  std::error_code missing;
+  const std::filesystem::file_status status = std::filesystem::status(name, missing);
+  if (is_block_file(status) || is_regular_file(status)) add(found, index, name);
+}
+
+}  // namespace
+
+// libvirt's library works out for itself which leases an image needs.
+Found locate_images(const wire::Packed& leases) {
+  Found found;
+  for (uint32_t index = 0; index < leases.size(); ++index) {
+    if (leases.image(index).empty()) {
+      add_if_image(found, index, leases.name(index));
+    } else if (!leases.name(index).starts_with(kLibvirtLeases)) {
+      add(found, index, leases.image(index));
+    }
+  }
+  return found;
+}
+
+Found locate_names(const std::vector<std::string>& names) {
+  Found found;
+  for (uint32_t index = 0; index < names.size(); ++index) add_if_image(found, index, names[index]);
+  return found;
+}
+
+Found locate_paths(const std::vector<std::string>& paths) {
+  Found found;
+  for (uint32_t index = 0; index < paths.size(); ++index) add(found, index, paths[index]);
+  return found;
+}
+
+Found locate_devices(const std::vector<LeaseRequest>& leases) {
+  Found found;
+  for (uint32_t index = 0; index < leases.size(); ++index) {
+    if (std::error_code missing; std::filesystem::is_block_file(leases[index].image, missing))
+      add(found, index, leases[index].image);
+  }
+  return found;
+}
+
+}  // namespace tenure

@@ -1,0 +1,45 @@
+#pragma once
+
+// The block devices through which a holder can write to the images that it has named.
+//
+// The device mapper counts who has each of its devices open: descriptors, mappings, mounts, devices
+// on top, and requests that outlive their process. The last to close one writes its cache back. So
+// a count of 0 proves that no write is left. No other kind of device has such a count.
+//
+// These calls block, and throw as procfs::text_of does.
+
+#include <sys/types.h>
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "daemon/holders/ledger.h"
+#include "images/location.h"
+
+namespace tenure {
+
+class ImageDevices {
+ public:
+  // Unset if there are no images, or one has been removed: it may be back under another number.
+  // `opened` are the devices that the holder is known to have opened for writing.
+  static std::optional<ImageDevices> of(const std::vector<BlockDevice>& images,
+                                        const std::set<dev_t>& opened = {});
+  static std::set<dev_t> opened_in(const ledger::Entries& ledger);
+
+  const std::set<dev_t>& all() const { return all_; }
+  // Whether all of the holder's writes pass through the images' own devices, which have counts.
+  bool are_counted() const { return counted_; }
+  // False unless they are counted.
+  bool are_closed() const;
+  // Whether that process has the right to open any of them for writing, or can gain it. Unset if it
+  // has gone.
+  std::optional<bool> may_be_opened_by(pid_t pid) const;
+
+ private:
+  std::vector<BlockDevice> images_;
+  std::set<dev_t> all_;
+  bool counted_ = true;
+};
+
+}  // namespace tenure

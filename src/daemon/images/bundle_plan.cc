@@ -1,0 +1,110 @@
+#include "daemon/images/bundle_plan.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "images/leases.h"
+#include "protocol/requests/refusal.h"
+
+namespace tenure {
+namespace {
+
+using Naming = WantedLease::Naming;
+
+// The lease that the client hears of.
+Result<AcquireRequest> first_of(const WantedLease& lease, const ImageFinder::Found& image) {
+  AcquireRequest request = lease.request;
+  if (lease.naming == Naming::kLease) return request;
+  // An array that is seen to have the image counts, whatever else the request or the map names.
+  if (image.disks && request.image_disks != DiskSet())
+    request.image_disks = request.image_disks.value_or(DiskSet()) | *image.disks;
+  if (lease.naming == Naming::kBoth) return request;
+
+  const Storage& storage = image.storage;
+  if (storage.identity.empty()) return failure("{}", explain_no_identity(lease.location, storage));
+  if (!request.image_disks && !request.shared && !storage.arrays.empty()) {
+    return failure(
+        "none of Tenure's disks is seen on its array, {}, so no takeover would wait for its "
+        "writes. If one is there after all, say which, under [image_disks] in tenure.toml",
+        fmt::join(storage.arrays.front(), " or "));
+  }
+  request.lease = lease_of_identity(storage.identity);
+  if (!request.shared && request.value.empty())
+    request.value = ImageLabel{lease.location.path}.as_value();
+  return request;
+}
+
+std::vector<AcquireRequest> companions_of(const WantedLease& lease, const AcquireRequest& first,
+                                          const Storage& storage) {
+  std::vector<AcquireRequest> companions;
+  if (storage.identity.empty()) return companions;
+  const auto add = [&](std::string name, bool shared) {
+    companions.push_back({.lease = std::move(name),
+                          .image_disks = first.image_disks,
+                          .shared = shared,
+                          .value = shared ? "" : ImageLabel{lease.location.path}.as_value(),
+                          .user = first.user,
+                          .pid = first.pid});
+  };
+  if (lease.naming != Naming::kImage) add(lease_of_identity(storage.identity), first.shared);
+  // Nothing stops a client that has a share from writing.
+  for (std::string& name :
+       shares_beside(storage, first.shared ? ImageUse::kShares : ImageUse::kWritesAlone))
+    add(std::move(name), true);
+  return companions;
+}
+
+// Two leases of one call may lie on one LUN, or be named for a LUN and for a part of it.
+void merge(AcquireRequest& listed, const AcquireRequest& other) {
+  listed.image_disks = listed.image_disks && other.image_disks
+                           ? std::optional(*listed.image_disks | *other.image_disks)
+                           : std::nullopt;
+  if (!listed.shared || other.shared) return;
+  listed.shared = false;
+  listed.value = other.value;
+}
+
+void add_gates(BundlePlan& plan) {
+  for (size_t place = 0, end = plan.parts.size(); place < end; ++place) {
+    const BundlePlan::Part part = plan.parts[place];
+    if (part.request.shared || !is_identity(part.request.lease)) continue;
+    plan.gates.push_back(plan.parts.size());
+    plan.parts.push_back(
+        {{.lease = gate_of(part.request.lease), .image_disks = DiskSet(), .pid = part.request.pid},
+         part.wanted_by});
+  }
+}
+
+}  // namespace
+
+tl::expected<BundlePlan, Together::Refusal> plan_bundles(
+    const std::vector<WantedLease>& leases, const std::vector<ImageFinder::Found>& images) {
+  const auto refuse = [](size_t index, std::string why) {
+    return tl::make_unexpected(Together::Refusal{index, refused(std::move(why))});
+  };
+  constexpr const char* kTwice = "the call names it twice, or names an image that overlaps it";
+  BundlePlan plan;
+  std::map<std::string, size_t> places;
+  for (size_t index = 0; index < leases.size(); ++index) {
+    Result<AcquireRequest> first = first_of(leases[index], images[index]);
+    if (!first) return refuse(index, first.error());
+    if (!places.emplace(first->lease, index).second) return refuse(index, kTwice);
+    plan.parts.push_back({std::move(*first), index});
+    plan.bundles.push_back({index});
+  }
+  for (size_t index = 0; index < leases.size(); ++index) {
+    for (AcquireRequest& companion :
+         companions_of(leases[index], plan.parts[index].request, images[index].storage)) {
+      const auto [place, is_new] = places.emplace(companion.lease, plan.parts.size());
+      if (place->second < leases.size()) return refuse(index, kTwice);
+      is_new ? plan.parts.push_back({std::move(companion), index})
+             : merge(plan.parts[place->second].request, companion);
+      plan.bundles[index].push_back(place->second);
+    }
+  }
+  add_gates(plan);
+  return plan;
+}
+
+}  // namespace tenure

@@ -1,0 +1,266 @@
+#include "daemon/images/bundle_taker.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "images/leases.h"
+
+namespace tenure {
+namespace {
+
+using Ending = AcquireResult::Outcome;
+using Part = BundlePlan::Part;
+
+// How long a refusal waits for other hosts to see that nothing was kept.
+constexpr Duration kReleasePatience = 3s;
+constexpr Duration kLongestPause = 250ms;
+
+}  // namespace
+
+// Until the end, a refusal's index is a place in `plan.parts`.
+struct BundleTaker::Call {
+  Call(Scheduler& scheduler, Order asked)
+      : order(std::move(asked)), deadline(scheduler.now() + order.wait), changed(scheduler) {}
+
+  // A call that has waited ends as a timeout, even if no time is left for its last attempt.
+  Duration wait_left(Time now) const {
+    return order.wait > 0s ? std::max(deadline - now, 1us) : 0us;
+  }
+
+  // Each step has one request open. The result is false if the call has been cancelled.
+  Task<bool> await_step(std::function<void()> withdrawal) {
+    withdraw = std::move(withdrawal);
+    co_await changed.until([this] { return !withdraw; });
+    co_return !cancelled;
+  }
+  void end_step() {
+    withdraw = {};
+    changed.notify();
+  }
+
+  Order order;
+  Time deadline;
+  BundlePlan plan;
+  std::function<void()> withdraw;
+  size_t releasing = 0;
+  bool cancelled = false;
+  Signal changed;
+};
+
+std::function<void()> BundleTaker::take(Order order, std::function<void(Outcome)> done) {
+  const auto call = std::make_shared<Call>(scheduler_, std::move(order));
+  tasks_.spawn(serve(call, std::move(done)));
+  return [this, call] {
+    call->cancelled = true;
+    if (call->withdraw) call->withdraw();
+    call->end_step();
+    give_back_all(call);
+  };
+}
+
+Task<> BundleTaker::serve(Shared call, std::function<void(Outcome)> done) {
+  std::vector<Location> locations;
+  for (const WantedLease& lease : call->order.leases) locations.push_back(lease.location);
+  const auto images = std::make_shared<std::vector<ImageFinder::Found>>();
+  const auto found = [call, images](std::vector<ImageFinder::Found> all) {
+    *images = std::move(all);
+    call->end_step();
+  };
+  if (!co_await call->await_step(finder_.find(std::move(locations), call->order.privileged, found)))
+    co_return;
+  Outcome plan = plan_bundles(call->order.leases, *images);
+  if (!plan) co_return done(std::move(plan));
+  call->plan = std::move(*plan);
+
+  Refused refusal = co_await take_all(call);
+  if (call->cancelled) co_return;
+  if (!refusal) co_return done(std::exchange(call->plan, {}));
+  give_back_all(call);
+  co_await name_the_image(call, *refusal);
+  co_await call->changed.until([&] { return call->releasing == 0; },
+                               scheduler_.now() + kReleasePatience);
+  refusal->index = call->plan.parts[refusal->index].wanted_by;
+  if (!call->cancelled) done(tl::make_unexpected(std::move(*refusal)));
+}
+
+// Winning an offer cannot be undone, so offers come last. Of those the identity lease comes first,
+// since it decides between presenters that name the image in different ways.
+Task<BundleTaker::Refused> BundleTaker::take_all(Shared call) {
+  const std::vector<Part>& parts = call->plan.parts;
+  Refused refusal = co_await find_companions_offer(call);
+  if (!refusal && !call->cancelled) refusal = co_await take_afresh(call);
+  for (size_t place = parts.size(); place-- > 0 && !refusal && !call->cancelled;) {
+    if (parts[place].request.presents != 0) refusal = co_await present(call, place);
+  }
+  co_return refusal;
+}
+
+// Takes the parts that present nothing, passes the gates, and checks the marks. It holds nothing
+// while it waits for a rival's mark to go, since that rival may be waiting for its own.
+Task<BundleTaker::Refused> BundleTaker::take_afresh(Shared call) {
+  std::vector<Part>& parts = call->plan.parts;
+  // An offer is not released before it is taken, so its taker needs no gate.
+  const auto presents_alone = [](const Part& part) {
+    return part.request.presents != 0 && !part.request.shared && is_identity(part.request.lease);
+  };
+  const size_t gates = std::ranges::any_of(parts, presents_alone) ? call->plan.gates.size() : 0;
+  std::vector<size_t> places;
+  std::vector<AcquireRequest> requests;
+  std::vector<size_t> marks;
+  std::vector<std::string> rivals;  // Of each of `marks`.
+  for (size_t place = 0; place < parts.size() - gates; ++place) {
+    const AcquireRequest& request = parts[place].request;
+    if (request.presents != 0) continue;
+    places.push_back(place);
+    requests.push_back(request);
+    if (!is_mark(request.lease)) continue;
+    std::ranges::copy(rivals_of_mark(request.lease), std::back_inserter(rivals));
+    marks.resize(rivals.size(), place);
+  }
+
+  while (!places.empty()) {
+    Refused refusal;
+    const auto decided = [&](Together::Outcome outcome) {
+      if (!outcome) refusal = {places[outcome.error().index], std::move(outcome.error().result)};
+      for (size_t i = 0; outcome && i < places.size(); ++i)
+        parts[places[i]].generation = (*outcome)[i];
+      call->end_step();
+    };
+    const auto id = together_.acquire(requests, call->wait_left(scheduler_.now()), decided);
+    if (!co_await call->await_step([this, id] { together_.cancel(id); }) || refusal)
+      co_return refusal;
+    for (const size_t gate : call->plan.gates) give_back(call, gate);
+
+    // Status never shows a held lease as free. To take each rival would make all the users of a
+    // LUN start one by one.
+    const std::vector<LeaseStatus> seen = co_await look_at(call, rivals);
+    size_t next = 0;
+    for (; next < rivals.size() && !call->cancelled; ++next) {
+      if (!seen.empty() && seen[next].state == LeaseStatus::State::kFree) continue;
+      refusal = co_await pass_through(call, {marks[next]}, rivals[next], 0s);
+      if (refusal) break;
+    }
+    if (!refusal || call->cancelled || call->order.wait == 0s) co_return refusal;
+    give_back_all(call);
+    refusal =
+        co_await pass_through(call, {marks[next]}, rivals[next], call->wait_left(scheduler_.now()));
+    if (refusal || call->cancelled) co_return refusal;
+    co_await scheduler_.sleep(scheduler_.random_up_to(kLongestPause));
+    if (call->cancelled) break;
+  }
+  co_return std::nullopt;
+}
+
+// Takes a rival mark alone for a moment, which shows that nobody shares it.
+Task<BundleTaker::Refused> BundleTaker::pass_through(Shared call, Together::Refusal mark,
+                                                     std::string rival, Duration wait) {
+  const auto decided = [&](AcquireResult result) {
+    if (result.outcome == Ending::kGranted) (void)node_.release(rival, ImageWrites::kEnded, [] {});
+    mark.result = std::move(result);
+    call->end_step();
+  };
+  const auto id = node_.acquire({.lease = rival, .wait = wait, .image_disks = DiskSet()}, decided);
+  if (!co_await call->await_step([this, id] { node_.cancel(id); }) ||
+      mark.result.outcome == Ending::kGranted)
+    co_return std::nullopt;
+  co_return mark;
+}
+
+// The giver of a named lease offers its identity lease with it, under a generation that only the
+// disks tell. If it has none, as when it could not see the image, that lease is taken afresh.
+Task<BundleTaker::Refused> BundleTaker::find_companions_offer(Shared call) {
+  std::vector<Part>& parts = call->plan.parts;
+  const AcquireRequest& first = parts.front().request;
+  if (first.presents == 0 || parts.size() == 1 || first.shared || is_identity(first.lease))
+    co_return std::nullopt;
+  AcquireRequest& companion = parts[1].request;
+  if (const auto own = call->order.own_offers.find(companion.lease);
+      own != call->order.own_offers.end()) {
+    companion.presents = own->second;
+    co_return std::nullopt;
+  }
+  const auto is_presented = [&](const Holder& host) { return host.generation == first.presents; };
+  for (Duration pause = 10ms;; pause = std::min(2 * pause, kLongestPause)) {
+    const std::vector<std::string> both{first.lease, companion.lease};
+    const std::vector<LeaseStatus> seen = co_await look_at(call, both);
+    if (!seen.empty()) {
+      const LeaseStatus& named = seen[0];
+      const LeaseStatus& image = seen[1];
+      const bool is_held = named.holder && is_presented(*named.holder);
+      if (!is_held && std::ranges::none_of(named.claimants, is_presented)) {
+        co_return Together::Refusal{
+            0,
+            {Ending::kOutdated, 0, named.holder,
+             fmt::format("generation {} is not on offer: the lease has moved on", first.presents)}};
+      }
+      const bool has_both = is_held && image.holder && image.holder->id == named.holder->id;
+      if (has_both && named.offered && image.offered) companion.presents = image.holder->generation;
+      if (is_held && named.offered && (image.offered || !has_both)) break;
+    }
+    if (scheduler_.now() >= call->deadline) break;
+    co_await scheduler_.sleep_until(std::min(scheduler_.now() + pause, call->deadline));
+    if (call->cancelled) break;
+  }
+  co_return std::nullopt;
+}
+
+Task<BundleTaker::Refused> BundleTaker::present(Shared call, size_t place) {
+  Part& part = call->plan.parts[place];
+  Refused refusal;
+  const auto decided = [&](AcquireResult result) {
+    if (result.outcome == Ending::kGranted) {
+      part.generation = result.generation;
+    } else {
+      refusal = {place, std::move(result)};
+    }
+    call->end_step();
+  };
+  part.request.wait = call->wait_left(scheduler_.now());
+  const auto id = node_.acquire(part.request, decided);
+  co_await call->await_step([this, id] { node_.cancel(id); });
+  co_return refusal;
+}
+
+// In the order of `leases`. Empty if the disks cannot be read.
+Task<std::vector<LeaseStatus>> BundleTaker::look_at(Shared call, std::vector<std::string> leases) {
+  const auto seen = std::make_shared<std::vector<LeaseStatus>>();
+  if (leases.empty() || call->cancelled) co_return *seen;
+  node_.status(std::move(leases), [call, seen](ClusterStatus status) {
+    if (status.problem.empty()) *seen = std::move(status.leases);
+    call->end_step();
+  });
+  co_await call->await_step([] {});
+  co_return *seen;
+}
+
+// The lease in the way has only a hash for a name, so the refusal says what its holder has.
+Task<> BundleTaker::name_the_image(Shared call, Together::Refusal& refusal) {
+  const std::vector<std::string> lease{call->plan.parts[refusal.index].request.lease};
+  AcquireResult& result = refusal.result;
+  if (!is_identity(lease[0]) || !result.holder) co_return;
+  if (result.holder->shared) {
+    result.reason += ", for this image or one that overlaps it";
+    co_return;
+  }
+  const std::vector<LeaseStatus> seen = co_await look_at(call, lease);
+  if (seen.empty() || !seen[0].holder || seen[0].holder->generation != result.holder->generation)
+    co_return;
+  if (const auto label = ImageLabel::in(lease[0], seen[0].value))
+    result.reason += ", for " + label->describe();
+}
+
+void BundleTaker::give_back(const Shared& call, size_t place) {
+  Part& part = call->plan.parts[place];
+  if (std::exchange(part.generation, 0) == 0) return;
+  const auto released = [call] {
+    if (--call->releasing == 0) call->changed.notify();
+  };
+  if (node_.release(part.request.lease, ImageWrites::kEnded, released)) ++call->releasing;
+}
+
+void BundleTaker::give_back_all(const Shared& call) {
+  for (size_t place = 0; place < call->plan.parts.size(); ++place) give_back(call, place);
+}
+
+}  // namespace tenure

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "daemon/images/bundle_plan.h"
+
+namespace tenure {
+
+// Takes the bundles of one call from a Node, all or none, by the rules of images/leases.h.
+// Nobody hears of a grant until all are held, so giving one back needs no drain.
+class BundleTaker {
+ public:
+  struct Order {
+    std::vector<WantedLease> leases;  // Only one, if it presents a generation.
+    Duration wait{};
+    bool privileged = false;
+    // For a client that takes its own offer back: the generations of its offered companions.
+    std::map<std::string, Generation> own_offers;
+  };
+  using Outcome = tl::expected<BundlePlan, Together::Refusal>;
+
+  BundleTaker(Scheduler& scheduler, Node& node, Together& together, ImageFinder& finder)
+      : scheduler_(scheduler), node_(node), together_(together), finder_(finder) {}
+
+  // `done` runs from Scheduler::run. Returns a call that cancels it, and leaves nothing held.
+  std::function<void()> take(Order order, std::function<void(Outcome)> done);
+
+ private:
+  struct Call;
+  using Shared = std::shared_ptr<Call>;
+  using Refused = std::optional<Together::Refusal>;
+
+  Task<> serve(Shared call, std::function<void(Outcome)> done);
+  Task<Refused> take_all(Shared call);
+  Task<Refused> take_afresh(Shared call);
+  Task<Refused> find_companions_offer(Shared call);
+  Task<Refused> present(Shared call, size_t place);
+  Task<Refused> pass_through(Shared call, Together::Refusal mark, std::string rival, Duration wait);
+  Task<std::vector<LeaseStatus>> look_at(Shared call, std::vector<std::string> leases);
+  Task<> name_the_image(Shared call, Together::Refusal& refusal);
+  void give_back(const Shared& call, size_t place);
+  void give_back_all(const Shared& call);
+
+  Scheduler& scheduler_;
+  Node& node_;
+  Together& together_;
+  ImageFinder& finder_;
+  Tasks tasks_;
+};
+
+}  // namespace tenure

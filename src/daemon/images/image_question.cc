@@ -1,0 +1,51 @@
+#include "daemon/images/image_question.h"
+
+#include <algorithm>
+
+#include "images/leases.h"
+
+namespace tenure {
+
+void ImageQuestion::add(std::string name, const std::string& lease, const Storage& storage) {
+  Subject subject{std::move(name)};
+  if (!lease.empty()) subject.rivals.push_back(place_of(lease));
+  if (!storage.identity.empty()) {
+    subject.rivals.push_back(place_of(lease_of_identity(storage.identity)));
+    for (const std::string& share : shares_beside(storage, ImageUse::kWritesAlone)) {
+      if (!is_mark(share)) {
+        subject.wholes.push_back(place_of(share));
+        continue;
+      }
+      for (const std::string& rival : rivals_of_mark(share))
+        subject.rivals.push_back(place_of(rival));
+    }
+  }
+  subjects_.push_back(std::move(subject));
+}
+
+size_t ImageQuestion::place_of(const std::string& lease) {
+  const auto [found, is_new] = places_.emplace(lease, leases_.size());
+  if (is_new) leases_.push_back(lease);
+  return found->second;
+}
+
+Status ImageQuestion::answer(Status status) const {
+  const std::vector<Status::Lease> seen = std::exchange(status.leases, {});
+  if (seen.size() != leases_.size()) return status;
+  const auto is_in_use = [&](size_t place) { return !seen[place].is_free(); };
+  const auto is_held_alone = [&](size_t place) {
+    return seen[place].holder ||
+           std::ranges::count(seen[place].claimants, false, &LeaseHolder::shared) != 0;
+  };
+  for (const auto& [name, rivals, wholes] : subjects_) {
+    const auto rival = std::ranges::find_if(rivals, is_in_use);
+    const auto whole = std::ranges::find_if(wholes, is_held_alone);
+    const size_t shown = rival != rivals.end()   ? *rival
+                         : whole != wholes.end() ? *whole
+                                                 : rivals[0];
+    status.leases.emplace_back(seen[shown]).name = name;
+  }
+  return status;
+}
+
+}  // namespace tenure

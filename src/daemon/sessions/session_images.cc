@@ -1,0 +1,100 @@
+// A session's leases that stand for images: how it takes them, and reports on them.
+
+#include <algorithm>
+#include <set>
+
+#include "base/in_quotes.h"
+#include "daemon/images/image_question.h"
+#include "daemon/sessions/session.h"
+#include "protocol/requests/refusal.h"
+
+namespace tenure {
+
+Session::Locations Session::locations_in(std::vector<wire::Located> images) {
+  Locations locations;
+  for (auto& [index, location] : images) locations[index] = std::move(location);
+  return locations;
+}
+
+Session::Cancel Session::take(std::vector<WantedLease> leases, Duration wait,
+                              std::function<void(Taken)> done) {
+  const auto places = std::make_shared<Charge>(peer_->user(), Users::kLeases, 0);
+  places->set(Bundles::kPlaces * std::ranges::count_if(leases, &WantedLease::has_image));
+  const AcquireRequest& first = leases.front().request;
+  BundleTaker::Order order{leases, wait, peer_->privileged()};
+  if (const auto own = offered_.find(first.lease);
+      own != offered_.end() && own->second.generation == first.presents)
+    order.own_offers = bundles_.offers_beside(first.lease);
+  return host_.bundle_taker().take(
+      std::move(order), [this, leases = std::move(leases), places,
+                         done = std::move(done)](BundleTaker::Outcome plan) mutable {
+        places->set(0);
+        done(std::move(plan).and_then(
+            [&](const BundlePlan& held) { return keep(std::move(leases), held); }));
+      });
+}
+
+Session::Taken Session::keep(std::vector<WantedLease> leases, const BundlePlan& plan) {
+  std::vector<std::string> names;
+  std::vector<Won> won;
+  for (size_t index = 0; index < leases.size(); ++index) {
+    const BundlePlan::Part& first = plan.parts[index];
+    const std::string& name = names.emplace_back(leases[index].request.lease);
+    if (const Result<> clear = check_one_meaning(name, first.request.lease); !clear) {
+      for (const BundlePlan::Part& part : plan.parts) {
+        if (part.generation != 0)
+          (void)host_.release(part.request.lease, ImageWrites::kEnded, [] {});
+      }
+      return tl::make_unexpected(Together::Refusal{index, refused(clear.error())});
+    }
+    leases[index].request.image_disks = first.request.image_disks;
+    won.push_back({std::move(leases[index]), first.generation});
+  }
+  bundles_.add(names, plan, peer_->user());
+  return won;
+}
+
+// A release goes by name, so it could end the wrong one.
+Result<> Session::check_one_meaning(const std::string& name, const std::string& first) const {
+  if (bundles_.first_of(name) == first || !(held_.contains(name) || offered_.contains(name)))
+    return {};
+  return failure("this client has another image or lease by that name");
+}
+
+// Empty unless each lease that it may write under names a block device.
+std::vector<BlockDevice> Session::only_images() const {
+  std::set<BlockDevice> images;
+  for (const auto& [lease, grant] : held_) {
+    if (grant.image.serial == 0) return {};
+    images.insert(grant.image);
+  }
+  return {images.begin(), images.end()};
+}
+
+void Session::report_on_images(wire::AskStatus request, std::function<void(Status)> done) {
+  std::vector<Location> locations(request.leases.size());
+  for (auto& [index, location] : request.images) {
+    if (index < locations.size()) locations[index] = std::move(location);
+  }
+  const auto ask = [this, request, locations,
+                    done = std::move(done)](const std::vector<ImageFinder::Found>& found) {
+    ImageQuestion question;
+    for (size_t index = 0; index < found.size(); ++index) {
+      const std::string& name = request.leases[index];
+      const Storage& storage = found[index].storage;
+      if (request.only_images && storage.identity.empty()) {
+        return refuse_if_failed(
+            request.id,
+            failure("{}: {}", in_quotes(name), explain_no_identity(locations[index], storage)));
+      }
+      question.add(name, request.only_images ? "" : bundles_.first_of(name), storage);
+    }
+    const auto answer = [question, done](Status status) {
+      done(question.answer(std::move(status)));
+    };
+    refuse_if_failed(request.id, host_.status(question.leases(), answer));
+  };
+  host_.image_finder().find(std::move(locations), peer_->privileged(), lifetime_.guard(ask));
+}
+
+}  // namespace tenure
