@@ -138,7 +138,7 @@ def test_leases_of_one_call_keep_their_lun_until_the_last_ends(lun_hosts, python
     alpha, beta = lun_hosts
     program = python(alpha, """
         paths = sys.argv[1:]
-        client.acquire_all([tenure.Request(image=path) for path in paths])
+        client.acquire_all([tenure.Request(image=path, image_disks=[]) for path in paths])
         for path in paths:
             print(); input()
             client.release([path])
@@ -175,7 +175,7 @@ def test_an_offer_keeps_the_image_for_its_taker(lun_hosts, way, restart):
         (beta.libvirtd.root / f"sys/dev/block/{os.major(number)}:{os.minor(number)}").symlink_to(
             beta.libvirtd.root / "sys/block/dm-0")
     giver = alpha.start_tenure("run", *way, alpha.volume, "--offer", "forever", "--", "true")
-    generation = giver.stderr.readline().split()[-1]
+    generation = next(line for line in giver.stderr if "offering" in line).split()[-1]
     if restart:
         crash_and_resume(alpha)
     assert "kept for a handover" in beta.launch("vm", beta.volume).outcome
@@ -300,6 +300,19 @@ def test_what_has_no_identity_is_refused_as_an_image_but_is_still_a_name(lun_hos
             done = alpha.tenure(*command)
             assert done.returncode == REFUSED and why in done.stderr
         assert alpha.attempt(path) == 0
+
+
+@pytest.mark.parametrize("driver", ["", "auto_disk_leases = 1"], ids=["explicit", "automatic"])
+def test_no_guest_writes_a_drive_that_has_no_identity(lun_hosts, driver):
+    """Unless the map says that only its host reaches it."""
+    alpha, _ = lun_hosts
+    alpha.libvirtd.configure(driver=driver)
+    mapped = f'[image_disks]\n"/dev/*" = [{ARRAY}]\n'
+    alpha.configure(mapped)
+    assert "it has no identity" in alpha.launch("vm", alpha.nameless_part).outcome
+    assert alpha.launch("reader", alpha.nameless, "<readonly/>").outcome == "started"
+    alpha.configure(f'{mapped}[image_names]\n"{alpha.nameless}" = "local"')
+    assert alpha.launch("vm", alpha.nameless_part).outcome == "started"
 
 
 def test_the_map_names_a_drive_for_every_path_and_part(join_lun_hosts):

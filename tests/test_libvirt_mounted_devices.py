@@ -3,6 +3,7 @@
 import os
 import stat
 import tempfile
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -19,6 +20,7 @@ pytestmark = needs_root
 
 NO_DRIVER = 240  # Linux keeps this major number for local use.
 SATA = "ata1"
+MAPPED = '[image_disks]\n"/dev/*" = [0]\n'
 
 
 @pytest.fixture
@@ -44,12 +46,22 @@ def drive(libvirtd, dev, bus):
     return nodes
 
 
+def named(node, name="data"):
+    return f'[image_names]\n"{node}" = "{name}"\n'
+
+
+def local_drive(libvirtd, dev, bus=SATA, settings=""):
+    nodes = drive(libvirtd, dev, bus)
+    libvirtd.configure_tenure(settings + named(nodes[0], "local"))
+    return nodes
+
+
 def direct(node, extra=""):
     return disk(node, "<driver type='raw' cache='none'/>" + extra)
 
 
 def test_no_guest_gets_a_local_drive_that_a_pool_has_mounted(hosts, libvirtd, dev):
-    whole, first, second = drive(libvirtd, dev, SATA)
+    whole, first, second = local_drive(libvirtd, dev)
     Guard(hosts[0], "pool", "start", xml=pool("fs", first)).end()
     libvirtd.mount("/pool", "ext4", first)
     for device in direct(first), direct(whole), direct(first, READ_ONLY):
@@ -59,30 +71,29 @@ def test_no_guest_gets_a_local_drive_that_a_pool_has_mounted(hosts, libvirtd, de
 
 
 def test_a_guest_reads_what_this_host_only_reads(libvirtd, dev):
-    whole, *_ = drive(libvirtd, dev, SATA)
+    whole, *_ = local_drive(libvirtd, dev)
     libvirtd.mount("/cdrom", "iso9660", whole, "ro")
     libvirtd.start("reader", direct(whole, READ_ONLY))
     assert "mounted on" in libvirtd.launch("vm", direct(whole), lease("vm")).outcome
 
 
 def test_no_pool_mounts_a_part_of_a_local_drive_that_a_guest_has(hosts, libvirtd, dev):
-    whole, first, _ = drive(libvirtd, dev, SATA)
+    whole, first, _ = local_drive(libvirtd, dev)
     libvirtd.start("vm", direct(whole), lease("vm"))
     refusal = Guard(hosts[0], "pool", "start", xml=pool("fs", first)).refusal
     assert 'guest "vm" is using' in (refusal or "")
 
 
-@pytest.mark.parametrize("settings, why", [("", "has no identity"), (AUTOMATIC, "held by host")],
-                         ids=["explicit", "automatic"])
+@pytest.mark.parametrize("settings", ["", AUTOMATIC], ids=["explicit", "automatic"])
 @pytest.mark.parametrize("bus, config", [("virtio1", ""), (SATA, 'disks = ["/a", "/b", "/c"]')],
                          ids=["virtual", "like the lock disks"])
 def test_a_drive_that_may_be_shared_does_not_pass_for_local(
-        hosts, libvirtd, dev, bus, config, settings, why):
+        hosts, libvirtd, dev, bus, config, settings):
     libvirtd.configure(driver=settings)
     libvirtd.configure_tenure(config)
     whole, *_ = drive(libvirtd, dev, bus)
-    _, second = (Guard(hosts[0], "pool", "start", xml=pool("fs", whole)) for _ in range(2))
-    assert why in (second.refusal or "")
+    refusal = Guard(hosts[0], "pool", "start", xml=pool("fs", whole)).refusal
+    assert "has no identity" in (refusal or "")
 
 
 def link(path, target):
@@ -96,8 +107,7 @@ def link(path, target):
 def test_no_pool_writes_a_drive_that_a_guest_here_has_by_another_path(
         hosts, libvirtd, dev, used, change):
     libvirtd.configure(driver=AUTOMATIC)
-    libvirtd.configure_tenure('[image_disks]\n"/dev/*" = [0]')
-    whole, first, second = drive(libvirtd, dev, "virtio1")
+    whole, first, second = local_drive(libvirtd, dev, "virtio1", MAPPED)
     qemu = libvirtd.start("vm", direct(whole if used == "whole" else link(dev / "data", first)))
     refusal = Guard(hosts[0], "pool", change, xml=pool("fs", first)).refusal
     assert 'guest "vm" is using' in (refusal or "")
@@ -109,7 +119,8 @@ def test_no_pool_writes_a_drive_that_a_guest_here_has_by_another_path(
 
 def test_two_pools_on_one_file_system_keep_each_other_out_by_any_path(hosts, libvirtd, dev):
     libvirtd.configure(driver=AUTOMATIC)
-    _, first, second = drive(libvirtd, dev, "virtio1")
+    whole, first, second = drive(libvirtd, dev, "virtio1")
+    libvirtd.configure_tenure(named(whole))
     by_uuid = link(libvirtd.root / "dev/disk/by-uuid/1111", first)
     link(by_uuid.with_name("2222"), second)
     assert Guard(hosts[0], "pool", "start", xml=pool("fs", first)).refusal is None
@@ -119,7 +130,6 @@ def test_two_pools_on_one_file_system_keep_each_other_out_by_any_path(hosts, lib
     Guard(hosts[0], "pool", "start", xml=pool("fs", second)).end()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="V87: nothing names the drive")
 def test_a_guest_elsewhere_is_kept_off_a_pools_drive_by_any_path(
         hosts, libvirtd, library_path, dev):
     other = Libvirtd(hosts[1], library_path)
@@ -128,15 +138,19 @@ def test_a_guest_elsewhere_is_kept_off_a_pools_drive_by_any_path(
     theirs, *_ = drive(other, dev / "other", "virtio1")
     for each in libvirtd, other:
         each.configure(driver=AUTOMATIC)
-        each.configure_tenure('[image_disks]\n"/dev/*" = [0]')
-    if Guard(hosts[0], "pool", "start", xml=pool("fs", mine)).refusal is not None:
-        pytest.fail("the pool does not start")
-    assert other.launch("vm", direct(theirs)).outcome != "started"
+        each.configure_tenure(MAPPED)
+    start_pool = partial(Guard, hosts[0], "pool", "start", xml=pool("fs", mine))
+    assert "has no identity" in (start_pool().refusal or "")
+    assert "has no identity" in other.launch("vm", direct(theirs)).outcome
+    libvirtd.configure_tenure(MAPPED + named(mine))
+    other.configure_tenure(MAPPED + named(theirs))
+    assert start_pool().refusal is None
+    assert "held by host alpha" in other.launch("vm", direct(theirs)).outcome
 
 
 @pytest.mark.parametrize("kind", ["btrfs", "ext4", "xfs"])
 def test_no_guest_gets_the_second_device_of_a_file_system_here(libvirtd, dev, kind):
-    _, first, second = drive(libvirtd, dev, SATA)
+    _, first, second = local_drive(libvirtd, dev)
     folder = libvirtd.root / "sys/block/sda"
     libvirtd.mount("/pool", kind, first, f"rw,logdev={second}" if kind == "xfs" else "rw")
     if kind == "btrfs":
@@ -149,7 +163,7 @@ def test_no_guest_gets_the_second_device_of_a_file_system_here(libvirtd, dev, ki
 
 
 def test_a_guests_link_to_a_drive_may_lie_outside_dev(hosts, libvirtd, dev):
-    _, first, _ = drive(libvirtd, dev, SATA)
+    _, first, _ = local_drive(libvirtd, dev)
     libvirtd.start("vm", direct(link(libvirtd.root / "disk.0", first)), lease("vm"))
     refusal = Guard(hosts[0], "pool", "start", xml=pool("fs", first)).refusal
     assert 'guest "vm" is using' in (refusal or "")

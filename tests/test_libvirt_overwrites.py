@@ -118,7 +118,7 @@ def test_a_volume_group_is_not_deleted_whole(hosts, libvirtd):
 
 def test_a_volume_that_no_lease_stands_for_is_not_rewritten(hosts, libvirtd, path):
     libvirtd.mount(path.parent, "fuse", "no-identity")
-    assert "Turn on automatic disk leases" in Guard(hosts[0], "volume", path).refusal
+    assert "it has no identity" in Guard(hosts[0], "volume", path).refusal
 
 
 @pytest.mark.parametrize("make", [Path.touch, os.mkfifo], ids=["file", "node"])

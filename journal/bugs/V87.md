@@ -1,10 +1,9 @@
 # V87. A drive with no identity gets two leases by two paths on two hosts
 
-- **Status:** no fix possible
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `test_a_guest_elsewhere_is_kept_off_a_pools_drive_by_any_path` in `tests/test_libvirt_mounted_devices.py`
+- **Test:** `test_a_guest_elsewhere_is_kept_off_a_pools_drive_by_any_path` in `tests/test_libvirt_mounted_devices.py`; `test_no_guest_writes_a_drive_that_has_no_identity`, `test_the_map_names_a_drive_for_every_path_and_part` in `tests/test_images.py`
 - **Found by:** a second reader of the fixes
-- **Known issue:** A drive that shows no WWID, such as a virtio one, is known only by its path, so a guest does not keep out another host's guest or pool that names it by another. Give it one path on every host, or attach it by SCSI with a WWID.
 
 ## How it showed
 
@@ -12,12 +11,15 @@ In the test, a pool has a virtio drive by one path, and a guest on another host 
 
 ## Cause
 
-Such a drive shows nothing that is the same on both hosts, so its path stands in. For the same reason, two hosts' own drives at one path contend for one lease, which is safe.
+Such a drive shows nothing that is the same on both hosts, so its path stood in.
 
-## Attempts
+## Fix
 
-[V82](V82.md) covers two pools by their file system's UUID, and a pool and a guest on one host. A guest's drive need have no UUID, and the guest can change it, so no lease can be named for that. A virtio serial number is free text, and often missing or the same for many drives.
+Such a drive is refused to a writer, unless `[image_names]` names it or calls it local. Nothing falls back to a path, or to a file system's UUID as [V82](V82.md) did: a guest can change that.
+A virtio serial number is free text, and often missing or the same for many drives.
+
+A file with no identity, as on FUSE, is refused too with automatic leases. Without them it still goes by its guest's `<lease>`, so two keys for one such file give two writers, as the manual says.
 
 ## Cost
 
-None.
+A host with such drives needs a line for each in `tenure.toml`. Its guests that already run are not stopped, and `tenure doctor` names them.

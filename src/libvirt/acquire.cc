@@ -175,8 +175,8 @@ Result<> check_unidentified(const GuestStatus& guest, const GuestStatus::Disk& d
                             const Settings& settings) {
   if (settings.requires_leases && has_data(disk.path) && !is_plugging_a_device()) {
     return failure(
-        "nothing shows whether another guest uses {}, as it has no identity. Turn on automatic "
-        "disk leases, or let libvirt make a new file",
+        "nothing shows whether another guest uses {}, as it has no identity. Name it under "
+        "[image_names] in tenure.toml, or let libvirt make a new file",
         in_quotes(disk.path));
   }
   return guest.leases.empty() ? Result<>() : check_drained_by_leases(guest, disk, settings);

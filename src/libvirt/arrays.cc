@@ -8,6 +8,7 @@
 #include "base/in_quotes.h"
 #include "images/lock_arrays.h"
 #include "images/storage.h"
+#include "libvirt/images.h"
 #include "libvirt/resource.h"
 
 namespace tenure::libvirt {
@@ -101,6 +102,16 @@ ImageDisks disks_for_element(const GuestStatus& guest, const LeaseRequest& lease
   return named;
 }
 
+// A path says nothing to a host that has the image by another. Only a file may go by its guest's
+// <lease>, if that is how the operator guards images.
+Result<> check_identified(const std::string& path, const Settings& settings) {
+  std::error_code missing;
+  const bool needs_one = std::filesystem::is_block_file(path, missing) ||
+                         (settings.automatic && std::filesystem::exists(path, missing));
+  if (!needs_one || !settings.requires_leases || !lacks_identity(path, settings)) return {};
+  return failure("disk {}: {}", in_quotes(path), kHasNoIdentity);
+}
+
 }  // namespace
 
 std::vector<GuestStatus::Disk> all_written(const GuestStatus& guest, const Settings& settings) {
@@ -136,6 +147,7 @@ Result<> check_drained(const GuestStatus& guest, const GuestStatus::Disk& disk,
   const std::optional<Arrays> arrays = arrays_with(disk, settings);
   if (!arrays) return {};
   if (!settings.tenure) return failure("{}", settings.tenure.error());
+  if (Result<> known = check_identified(disk.path, settings); !known) return known;
   const std::string what = in_quotes(disk.image().empty() ? disk.target : disk.image());
   const std::optional<DiskSet> declared = declared_disks(guest, disk, settings);
   for (const Storage::Array& array : *arrays) {
@@ -176,7 +188,7 @@ Result<> check_drained_by_leases(const GuestStatus& guest, const GuestStatus::Di
   return failure(
       "disk {} has no identity, and the guest's <lease>s do not name its array, so a takeover "
       "might "
-      "not wait for its writes. Turn on automatic disk leases",
+      "not wait for its writes. Name it under [image_names] in tenure.toml",
       in_quotes(disk.image()));
 }
 

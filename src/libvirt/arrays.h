@@ -23,7 +23,7 @@ ImageDisks disks_to_read(const std::string& image, const Settings& settings);
 ImageDisks disks_for(const GuestStatus& guest, const LeaseRequest& lease, const Settings& settings);
 
 // Fails if the image's array is not known, or is seen to have a disk that the operator left out.
-// A local file passes.
+// So it does for a drive with no identity. A local file passes.
 Result<> check_drained(const GuestStatus& guest, const GuestStatus::Disk& disk,
                        const Settings& settings);
 

@@ -39,14 +39,8 @@ bool has_cached_pages(int device) {
 }  // namespace
 
 std::optional<std::string> identity_lease(const std::string& path, const Settings& settings) {
-  const Storage storage = settings.storage_of(path);
-  std::string identity = storage.identity;
-  if (storage.local || (identity.empty() && !settings.automatic)) return std::nullopt;
-  // A device's link leads to a name like /dev/sdb, which is another disk on the next host.
-  std::error_code missing;
-  if (identity.empty() && fs::is_regular_file(path, missing))
-    identity = fs::canonical(path, missing);
-  return lease_of_identity(identity.empty() ? path : identity);
+  const std::string identity = settings.storage_of(path).identity;
+  return identity.empty() ? std::nullopt : std::optional(lease_of_identity(identity));
 }
 
 bool lacks_identity(const std::string& path, const Settings& settings) {

@@ -12,8 +12,7 @@
 
 namespace tenure::libvirt {
 
-// The lease that every path to this image leads to. Unset for a local file. Storage that shows no
-// identity is known by its path, which only automatic leases take to be the same on every host.
+// The lease that every path to this image leads to. Unset if it is local, or has no identity.
 std::optional<std::string> identity_lease(const std::string& path, const Settings& settings);
 // Whether other hosts may reach it, and it has no such lease.
 bool lacks_identity(const std::string& path, const Settings& settings);

@@ -117,20 +117,11 @@ bool is_mounted(const Pool& pool, const Settings& settings) {
   });
 }
 
-// A device with no identity is known by its path. Of all its paths, only the link that has its
-// file system's UUID is sure to be the same on the next host.
 std::vector<std::string> paths_to_hold(const Pool& pool, const Settings& settings) {
   const std::string& device = pool.devices[0];
   std::vector<std::string> paths{device};
   for (const fs::path& other : rest_of_btrfs(device, settings.root))
     paths.push_back("/dev" / other.filename());
-  if (settings.storage_of(device).identity.empty()) {
-    for (const fs::path& link : entries_of(settings.root / "dev/disk/by-uuid")) {
-      if (std::error_code gone;
-          link != device && fs::canonical(link, gone) == fs::canonical(device, gone))
-        paths.push_back(link);
-    }
-  }
   std::erase_if(paths, [&](const std::string& path) {
     return !may_be_shared(path, settings) ||
            (!settings.requires_leases && lacks_identity(path, settings));

@@ -99,10 +99,7 @@ Result<> hold_here(const std::vector<LeaseRequest>& leases) {
 
 Result<> check_has_identity(const std::string& image, const Settings& settings) {
   if (!settings.requires_leases || !lacks_identity(image, settings)) return {};
-  return failure(
-      "nothing shows whether a guest on another host uses {}, as it has no identity. Turn on "
-      "automatic disk leases on every host",
-      in_quotes(image));
+  return failure("{}: {}", in_quotes(image), kHasNoIdentity);
 }
 
 Result<> hold_for_rewrite(const std::vector<std::string>& images,

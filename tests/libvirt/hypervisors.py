@@ -82,7 +82,10 @@ class Hypervisor:
         self.hook.symlink_to(self._bin_dir / "tenure-libvirt-hook")
         # Only the library reads this one. It cannot see which array is behind a FUSE mount.
         (etc / "tenure").mkdir()
-        (etc / "tenure/tenure.toml").write_text(MAP)
+        # Its files have no identity either, which only a <lease> can do without.
+        named = "".join(f'"{image.path}" = "{image.name}"\n' for image in self._images)
+        self.image_names = "[image_names]\n" + named if automatic else ""
+        (etc / "tenure/tenure.toml").write_text(MAP + self.image_names)
         (etc / "hosts").write_text("127.0.0.1 localhost\n127.0.0.2 alpha\n127.0.0.3 beta\n"
                                    "127.0.0.4 gamma\n")
         (etc / "libvirt/qemu.conf").write_text(QEMU_CONF + (LOCK_MANAGER if locking else ""))

@@ -117,7 +117,7 @@ def test_an_old_definition_lets_no_command_overwrite_an_image_with_no_identity(d
     for command in ("vol-upload {} " + str(sector), "vol-wipe {}", "vol-wipe {} --algorithm trim",
                     "vol-delete {}", "vol-resize {} 1M --shrink", "snapshot-create-as vm cold"):
         refusal = alpha.refusal(*command.format(site.boot.path).split())
-        assert "Turn on automatic disk leases" in refusal
+        assert "it has no identity" in refusal
     assert turns(site.boot) == ["beta"]
 
 

@@ -149,4 +149,5 @@ def set_map(site, **disks):
     for host in site.hosts:
         host.file("/etc/tenure/tenure.toml").write_text(
             "uncounted_queue = 128\n[image_disks]\n" + "".join(
-                f'"/run/images/{image}" = [{disk}]\n' for image, disk in disks.items()))
+                f'"/run/images/{image}" = [{disk}]\n' for image, disk in disks.items())
+            + host.image_names)
