@@ -6,6 +6,7 @@
 #include "daemon/holders/block_devices.h"
 #include "daemon/holders/device_arrays.h"
 #include "daemon/holders/device_calls.h"
+#include "images/stacks.h"
 #include "images/storage.h"
 #include "wire/image_leases.h"
 
@@ -33,12 +34,10 @@ bool answers_unclaimed(const char* path) {
   return device_calls::make_all({{is_unclaimed, path}}, gives_up).value_or(false) && !stalled;
 }
 
-// The table of mounts names only a file system's first device, and not that of its journal.
-std::optional<std::string> second_device_in(const own_mounts::Claim& claim) {
-  if (claim.shared || !claim.image.is_still_there()) return std::nullopt;
-  const std::string path = device_path_of(claim.image.number);
-  if (!overlaps_a_second_device(path, "/")) return std::nullopt;
-  return path + std::string(wire::kKeptByMount);
+void add_journals_on(const BlockDevice& image, FileSystems& keepers) {
+  if (!image.is_still_there()) return;
+  for (const dev_t device : devices_over(image.number))
+    add_if_a_journal(device_path_of(device), keepers);
 }
 
 }  // namespace
@@ -74,14 +73,11 @@ void MountWaits::look(std::vector<Wait>& waits, own_mounts::History& history,
   };
   for (Wait& wait : waits) {
     if (!wait.keepers) {
-      if (const auto cause = second_device_in(wait.claim)) {
-        wait.cause = *cause;
-        continue;
-      }
       FileSystems suspects = listed;
       suspects.merge(history.since(wait.claim.since));
       wait.keepers = judge.keepers(wait.claim, std::move(suspects));
       if (wait.claim.of_pool) add_if_a_journal(wait.claim.device, *wait.keepers);
+      if (!wait.claim.shared) add_journals_on(wait.claim.image, *wait.keepers);
     }
     std::erase_if(*wait.keepers, has_ended);
     if (wait.keepers->empty()) continue;
