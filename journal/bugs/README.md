@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-413 fixed, 42 open, 12 no fix possible.
+415 fixed, 42 open, 11 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -28,6 +28,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H6](H6.md) | 1 | fixed | Blind trust skips a drain unless another host posts in time | `BlindTrust.WaitsUntilAHostThatReachesEveryDiskHasAudited`, `MuteWitness.CostsNoDrain`, `BlindFleet.PassesItsBlindnessOnWithItsVouchers` in `tools/sim/stories/blind_witnesses_test.cc` |
 | [H33](H33.md) | 1 | fixed | Judges leave a verdict to each other, and a dead host's leases never move | `SlowSecondDisk.KeepsNoDeadHostsLease`, `LoneWitnessesOfAFleet.TakeADeadHostsLease`, `LoneWitnessesOfAFleet.GiveNoVerdictWhileAPeerHearsMore` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [K1](K1.md) | 1 | fixed | A child that outlives Python's `with` block writes beside the next holder | `test_a_process_that_outlives_its_block_keeps_the_lease`, `test_so_does_one_whose_lease_is_released_while_an_exception_unwinds`, `test_so_does_one_whose_thread_has_ended`, `test_a_restarted_daemon_goes_on_waiting`, `test_a_worker_that_is_older_than_the_connection_keeps_a_dead_holders_lease`, `test_a_scope_in_cpp_ends_likewise` in `tests/test_scopes.py` |
+| [K2](K2.md) | 1 | fixed | A command is granted a running guest's LUN | `test_a_running_guest_keeps_a_command_out`, `test_a_command_keeps_a_guest_out_until_it_ends`, `test_a_file_on_a_server_has_one_lease_too`, `test_an_offer_keeps_the_image_for_its_taker` in `tests/test_images.py` |
 | [K3](K3.md) | 1 | fixed | A revert deletes an overlay that another host is using | `test_every_call_that_harms_a_file_asks_first`, `test_the_snapshots_of_a_guest_that_runs_elsewhere_stay` in `tests/test_libvirt_writes.py`; `test_a_revert_deletes_no_overlay_that_another_host_uses` in `tests/libvirt/write_stories.py` |
 | [K4](K4.md) | 1 | fixed | An undefine or a refused create deletes a running guest's TPM state | `test_a_tpms_state_goes_only_with_its_guests_lease`, `test_so_does_any_shared_file_that_a_guests_job_removes` in `tests/test_libvirt_writes.py`; `test_so_does_its_tpms_state` in `tests/libvirt/write_stories.py` |
 | [L1](L1.md) | 1 | fixed | `tenure maintain` runs over a live host whose pulse it cannot read | `BlindMaintenance.OfOneDiskIsRefusedWhileAHostsPulseCannotBeRead`, `BlindMaintenance.OfThreeDisksIsRefusedWhileAHostsPulseCannotBeRead`, `BlindMaintenance.IsRefusedIfThePulseBecomesUnreadableDuringItsWatch`, `BlindMaintenance.MendsAnUnreadablePulseOnTheOnlyDisk` in `tools/sim/stories/blind_maintenance_test.cc` |
@@ -208,7 +209,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V82](V82.md) | 2 | fixed | A pool writes a drive with no identity that is in use by another path | `test_no_pool_writes_a_drive_that_a_guest_here_has_by_another_path`, `test_two_pools_on_one_file_system_keep_each_other_out_by_any_path` in `tests/test_libvirt_mounted_devices.py` |
 | [V83](V83.md) | 2 | fixed | A guest gets the second device of a file system that is mounted | `test_no_guest_gets_the_second_device_of_a_file_system_here` in `tests/test_libvirt_mounted_devices.py`; `test_each_device_of_a_mounted_btrfs_is_adopted` in `tests/alone/test_mounted_pools.py` |
 | [V86](V86.md) | 2 | no fix possible | A shared device that is mounted without asking is written before it has a lease | `test_a_mount_is_guarded_before_its_host_has_joined` in `tests/alone/test_shared_mounts.py` |
-| [V87](V87.md) | 2 | no fix possible | A drive with no identity gets two leases by two paths on two hosts | `test_a_guest_elsewhere_is_kept_off_a_pools_drive_by_any_path` in `tests/test_libvirt_mounted_devices.py` |
+| [V87](V87.md) | 2 | fixed | A drive with no identity gets two leases by two paths on two hosts | `test_a_guest_elsewhere_is_kept_off_a_pools_drive_by_any_path` in `tests/test_libvirt_mounted_devices.py`; `test_no_guest_writes_a_drive_that_has_no_identity`, `test_the_map_names_a_drive_for_every_path_and_part` in `tests/test_images.py` |
 | [V88](V88.md) | 2 | fixed | A pull writes a read-only disk under a share | `test_a_pull_is_only_for_a_disk_that_the_guest_writes` in `tests/test_libvirt_preload.py`; `test_nothing_is_pulled_into_a_read_only_disk` in `tests/libvirt/image_stories.py` |
 | [W10](W10.md) | 2 | fixed | On NFS, a renamed disk is not noticed at the next request | `rename_on_nfs` in `tools/san/hidden_outages.py` |
 | [W15](W15.md) | 2 | fixed | A host writes for ever to another LUN that has been given its disk's number | `MovedLuns.NoRenewalLandsOnTheOtherLun` in `tools/sim/stories/moved_luns_test.cc` |
