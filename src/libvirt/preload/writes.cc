@@ -241,6 +241,16 @@ int virFileOpenAs(const char* path, int flags, mode_t mode, uid_t user, gid_t gr
   return result;
 }
 
+// After a refused start, libvirtd tries to remove the TPM's state. That refusal must not take the
+// place of the start's.
+int virFileDeleteTree(const char* folder) {
+  void* earlier = nullptr;
+  call<void>("virErrorPreserveLast", &earlier);
+  const int result = call(__func__, folder);
+  call<void>("virErrorRestore", &earlier);
+  return result;
+}
+
 // It opens each of a guest's images for writing, but only to lock it while it changes its owner.
 int virSecurityManagerTransactionCommit(void* manager, pid_t qemu, bool locks, bool locks_shared) {
   return harmlessly(__func__, manager, qemu, locks, locks_shared);
