@@ -154,5 +154,8 @@ def test_libvirtd_starts_and_stops_a_guest_while_the_daemon_is_away(site):
     start(site, alpha, site.vm.replace("<devices>", "<devices>" + TPM))
     alpha.file("/run/tenure/tenured.sock").unlink()
     alpha.crash_libvirtd()
+    # This waits until libvirtd has found the guest again, which a destroy would not.
+    alpha.virsh("domblkstat", "vm")
+    site.boot.await_writes(alpha)
     alpha.virsh("destroy", "vm")
     assert "tpm2-00.permall" in names_in(folder)
