@@ -1,4 +1,4 @@
-/* Dating a pulse by the ones before it: core/renewals.h, and the interval in membership.cc.
+/* Dating a pulse by the ones before it: core/renewals.h, and the age in membership.cc.
  *
  * renewal.pml dates a pulse by one earlier sighting. Here the watcher keeps KEPT of them, and
  * sees each pulse at any time after its date, or never. Time is the watcher's clock. The holder's
@@ -8,7 +8,7 @@
  * small: PULSES=3 KEPT=2 TICKS=6 EPOCHS=2
  * large: PULSES=6 KEPT=4 TICKS=7 EPOCHS=1
  *
- * without only_the_next_number breaks never_too_early
+ * without skipped_intervals_count breaks never_too_early
  * without one_epoch breaks never_too_early PULSES=3 KEPT=2 EPOCHS=2
  * without every_bound_moves breaks never_too_early
  * without drift_in_each_interval breaks never_too_early
@@ -18,7 +18,7 @@
  */
 #include "common.inc"
 
-mtype = { only_the_next_number, one_epoch, every_bound_moves, drift_in_each_interval,
+mtype = { skipped_intervals_count, one_epoch, every_bound_moves, drift_in_each_interval,
           interval_from_the_date };
 mtype = { never_too_early, dated_by_the_oldest_sighting };
 
@@ -41,10 +41,9 @@ byte seen_epoch;
 byte seen;
 byte bound[KEPT];
 
-hidden byte i, earliest;
+hidden byte i, earliest, later;
 
-#define follows(n) ((n == seen + 1 || !with(only_the_next_number)) && seen > 0 && \
-                    (seen_epoch == epoch || !with(one_epoch)))
+#define follows(n) (seen > 0 && (seen_epoch == epoch || !with(one_epoch)))
 
 proctype holder() {
   do
@@ -66,13 +65,18 @@ proctype holder() {
 proctype watcher(byte n) {
   do
   :: d_step { n <= sent && (seen_epoch < epoch || n > seen) ->
+       /* The difference of two ages is the sum of the intervals between them. */
+       later = 0;
+       for (i : 1 .. n) {
+         when(i == n || i > seen && with(skipped_intervals_count),
+              later = later + interval[i] + with(drift_in_each_interval))
+       }
        for (i : 1 .. KEPT - 1) {
          if
          :: !follows(n) -> bound[KEPT - i] = now
          :: follows(n) && KEPT - i > 1 && !with(every_bound_moves) ->
               bound[KEPT - i] = bound[KEPT - i - 1]
-         :: else ->
-              bound[KEPT - i] = bound[KEPT - i - 1] + interval[n] + with(drift_in_each_interval)
+         :: else -> bound[KEPT - i] = bound[KEPT - i - 1] + later
          fi
        }
        bound[0] = now; seen = n; seen_epoch = epoch;

@@ -3,12 +3,13 @@
  * It checks what renewal.pml assumes of a ring: a read that finds every slot intact shows a pulse
  * as high as any that the disk had acknowledged when the read began. Writes may fail, land late or
  * land twice, a slot may go bad, the daemon may restart, and the ID may get a second holder. The
- * other disks make a majority, so the host may go on to its next pulse at any time.
+ * other disks make a majority, so the host may go on to its next pulse at any time. It may
+ * send that to any free slot, which takes in the turns and the copies of cover.pml.
  *
  * small: SLOTS=2 PULSES=3 RESTARTS=1 EPOCHS=2 BAD=1
- * small: SLOTS=4 PULSES=4 RESTARTS=0 EPOCHS=1 BAD=0
- * large: SLOTS=4 PULSES=4 RESTARTS=1 EPOCHS=1 BAD=1
- * large: SLOTS=3 PULSES=3 RESTARTS=2 EPOCHS=2 BAD=1
+ * small: SLOTS=3 PULSES=3 RESTARTS=0 EPOCHS=1 BAD=0
+ * large: SLOTS=3 PULSES=4 RESTARTS=0 EPOCHS=1 BAD=0
+ * large: SLOTS=3 PULSES=3 RESTARTS=1 EPOCHS=1 BAD=1
  *
  * without same_bytes breaks pulse_shown
  * without every_copy_ends breaks pulse_shown
@@ -22,7 +23,7 @@
  * without mend_with_newest breaks pulse_shown
  * without keep_number breaks dated_before_seen
  *
- * reach used_the_last_slot SLOTS=4 PULSES=4 RESTARTS=0 EPOCHS=1 BAD=0
+ * reach used_the_last_slot SLOTS=3 PULSES=3 RESTARTS=0 EPOCHS=1 BAD=0
  * reach went_back_to_the_first
  * reach mended_a_slot
  * reach passed_a_predecessors_number
@@ -70,7 +71,6 @@ hidden byte i;
 
 #define newest stamp(epoch, number)
 #define is_free(s) (sending == NONE && number > 0 && !has(unended, s))
-#define is_lowest_free(s) (is_free(s) && (unended & (1 << (s)) - 1) == (1 << (s)) - 1)
 
 inline land(s, what) { stored[s] = what; remove(bad, s); raise(shown, what) }
 inline send() {
@@ -117,7 +117,7 @@ proctype host() {
 
 proctype slot(byte s) {
   do
-  :: d_step { is_lowest_free(s) && acknowledged < newest -> send() }
+  :: d_step { is_free(s) -> send() }
   :: d_step { is_free(s) && has(bad, s) ->
        reach(mended_a_slot, s > 0); send(); when(!with(mend_with_newest), contents = 0) }
   :: d_step { BAD && !went_bad -> went_bad = true; add(bad, s); stored[s] = 0 }

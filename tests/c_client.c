@@ -67,9 +67,9 @@ static void leases(void) {
   tenure_loss* loss = NULL;
   uint64_t left = 0;
   GIVES(TENURE_OK, tenure_time_left(mine, NULL, &left, &error));
-  CHECK(left > 0 && left <= TENURE_SECONDS(38));
+  CHECK(left > 0 && left <= TENURE_SECONDS(34));
   GIVES(TENURE_TIMEOUT, tenure_await_loss(mine, 0, TENURE_NO_WAIT, NULL, &loss, &error));
-  GIVES(TENURE_OK, tenure_await_loss(mine, TENURE_SECONDS(38), 0, NULL, &loss, &error));
+  GIVES(TENURE_OK, tenure_await_loss(mine, TENURE_SECONDS(34), 0, NULL, &loss, &error));
   CHECK(loss->lease_count == 3 && strlen(loss->leases[2]) == 1 && loss->time_left_us > 0);
   tenure_loss_free(loss);
 }

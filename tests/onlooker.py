@@ -22,7 +22,7 @@ def pulse_sector(host_id, slot):
 
 
 def area_sector(host_id):
-    return pulse_sector(1, 4) + 1024 * (host_id - 1)
+    return pulse_sector(1, 6) + 1024 * (host_id - 1)
 
 
 def overwrite(path, sector, data=b"\xa5" * SECTOR):

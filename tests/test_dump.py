@@ -68,7 +68,7 @@ def test_it_decodes_a_cluster_and_narrows_to_a_host_or_a_lease(cluster, still):
     assert [(disk["kind"], disk["place"]) for disk in found["disks"]] == [
         ("tenure", number) for number in range(3)]
     assert sectors(found, "header")[0]["copies"][0]["fields"].items() >= {
-        "disks": 3, "host_ids": IDS, "renew": 10, "fence": 44}.items()
+        "disks": 3, "host_ids": IDS, "renew": 1, "fence": 36}.items()
     assert {record["copies"][0]["fields"]["host_name"]: record["host_id"]
             for record in sectors(found, "record")} == cluster.ids
     assert sectors(dump(cluster, *still, "--disagree")) == []

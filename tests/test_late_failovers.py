@@ -5,7 +5,7 @@ from lab import at
 from simulated import (assert_fails_over, fleet, images_on, least_capacity, new_names, one_death,
                        open_bug, simulate)
 
-FENCE = 44
+FENCE = 36
 
 
 @pytest.mark.parametrize("latency", [0.9, 1.9])
@@ -38,8 +38,8 @@ def restart_of_a_second_array(bin_dir, folder):
     """Array 0 is down for good. Array 1 restarts, intact, just before a death's verdict."""
     return simulate(bin_dir, folder, fleet(8, 200), [
         at(5, "kill_disk", disks=[0]), *one_death(images_on(2, 3), 20, 170),
-        at(55, "kill_disk", disks=[1]), at(55.5, "start_disk", disks=[1]),
-        at(56, "acquire", hosts=[2], leases=images_on(2, 4)[3:], wait=120, tag="free")])
+        at(47, "kill_disk", disks=[1]), at(47.5, "start_disk", disks=[1]),
+        at(48, "acquire", hosts=[2], leases=images_on(2, 4)[3:], wait=120, tag="free")])
 
 
 @open_bug("P5: a new connection votes only after a fence time while another array is down")
@@ -50,7 +50,7 @@ def test_grants_go_on_when_a_second_array_restarts(bin_dir, tmp_path):
 
 @open_bug("P5: a new connection counts for a verdict only once it is a fence time old")
 def test_a_failover_is_on_time_when_a_second_array_restarts(bin_dir, tmp_path):
-    assert_fails_over(restart_of_a_second_array(bin_dir, tmp_path), 3, 75)
+    assert_fails_over(restart_of_a_second_array(bin_dir, tmp_path), 3, 60)
 
 
 @open_bug("O5: each restart begins the wait for blind trust again")

@@ -85,7 +85,7 @@ def test_metrics_follow_leases_and_disks(cluster, hosts):
     assert (now["leases_held"], now["leases_waiting"]) == (1, 0)
     assert now['acquire_duration_seconds_count{outcome="busy"}'] == 1
     assert now['acquire_duration_seconds_bucket{outcome="granted",le="+Inf"}'] == 1
-    assert now["renewal_age_seconds"] + now["time_to_expiry_seconds"] == pytest.approx(38)
+    assert now["renewal_age_seconds"] + now["time_to_expiry_seconds"] == pytest.approx(34)
     eventually(lambda: metrics(beta).get('disk_bytes_total{disk="0",op="write"}'))
 
     cluster.stop_disk(1)

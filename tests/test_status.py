@@ -49,7 +49,7 @@ def test_a_machine_that_has_not_joined_sees_what_the_daemons_see(cluster, hosts)
 
 def test_only_this_hosts_time_to_expiry_is_exact(hosts):
     status = hosts[0].status()
-    assert abs(status["renewed_ago"] + status["expires_in"] - 38) < 1e-3
+    assert abs(status["renewed_ago"] + status["expires_in"] - 34) < 1e-3
     assert {host["name"]: host["estimated"] for host in status["hosts"]} == {
         "alpha": False, "beta": True}
     rows = {row.split()[-1]: row for row in hosts[0].tenure("status").stdout.splitlines() if row}

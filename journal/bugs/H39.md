@@ -1,17 +1,13 @@
 # H39. A host that asks for one ID does not get it back while two of five disks are lost
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `BadSlots.KeepNoHostFromItsIdWhileTwoOfFiveDisksAreLost` in `tools/sim/open_bugs/bad_slots_test.cc`
+- **Test:** `BadSlots.KeepNoHostFromItsIdWhileTwoOfFiveDisksAreLost`, `BadSlots.LetLeasesMoveWithinAMinuteWhileADiskIsLost` in `tools/sim/stories/bad_slots_test.cc`
 - **Found by:** the seeds
-- **Known issue:** While only a bare majority of the disks answers, a dead host gets no verdict if one of them has a bad sector among its pulses. Its leases do not move, and no host can join with its ID. A bad record of an ID whose claim has just failed can hold up every acquire. Bring a disk back.
 
 ## How it showed
 
 Seed 13022127, until [H41](H41.md)'s fix changed its course. After bad sectors and a replacement, a host failed twice to claim ID 1. One disk then hung for good and another crashed, and the host had not joined 400 s later. Its peers ran on.
-
-On real processes, two hosts both lost their first claim, one disk then stopped, and the record of an ID that neither held was unreadable on another. An acquire waited 30 s in vain for that record, in 2 of about 50 runs of
-`test_unreadable_sectors_are_mended_or_shown_and_stop_nothing`. That it is of this kind is inferred from one run's log, and no test now shows it.
 
 ## Cause
 
@@ -30,6 +26,11 @@ Counting a slot that cannot be read gave a live host a verdict in the simulator 
 Two more were weighed and not built. A judge's write that mends the slot could land late, on a live host's only pulse. A host could count a renewal only once two slots have it,
 but each write error would then use up its ring twice as fast, and reset hosts that now ride it out.
 
+## Fix
+
+A pulse counts on a disk only once a second slot there has one that is at most 12.3 s older. So a judge can go by five slots, if it waits that much longer: see [the decision](../pulses.md), and `model/cover.pml`.
+It rests on what the host wrote, and not on what a bad slot shows, so the two ways above no longer hide a host.
+
 ## Cost
 
-None.
+Such a failover takes 51 s. Two bad slots in one ring of a bare majority still give no verdict, and nor does a bad record ([C1](C1.md)).

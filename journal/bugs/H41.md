@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 2
-- **Test:** `TroubledWitness.SpeaksForAHostOfTheLastRelease`, `TroubledWitness.SpeaksForAHostThatHasJustRestarted` in `tools/sim/stories/lone_witnesses_test.cc`
+- **Test:** `TroubledWitness.SpeaksForAHostWhosePulsesNameNoDisks`, `TroubledWitness.SpeaksForAHostThatHasJustRestarted` in `tools/sim/stories/lone_witnesses_test.cc`
 - **Found by:** a review of H33's fix
 
 ## How it showed

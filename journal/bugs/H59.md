@@ -1,10 +1,9 @@
 # H59. A judge that hears two of a host's disks asks no witness
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `OutvotedWitness.IsBelievedIfTheHolderLosesTwoDisksAtOnce` in `tools/sim/open_bugs/mute_witnesses_test.cc`
+- **Test:** `OutvotedWitness.IsBelievedIfTheHolderLosesTwoDisksAtOnce`, `OutvotedWitness.IsBelievedIfTheHolderFindsADiskOnlyAfterItLostTheOthers` in `tools/sim/stories/lone_witnesses_test.cc`
 - **Found by:** a tester of the core
-- **Known issue:** A lease can be granted twice if its holder loses one path within a renewal of when a second disk begins to hide its renewals, and the host that judges it lacks the third. Mend lost paths promptly, and map no snapshot of Tenure's LUNs.
 
 ## How it showed
 
@@ -14,13 +13,14 @@ In [H21](H21.md)'s story on real processes, the holder lost C just as it was sho
 
 The last pulse that the rival can read names all three disks. It has heard two of them, so it is no lone witness.
 
-## Attempts
+## Fix
 
-Every judge was made to wait for the word of any peer that has a disk of the host's which the judge has not heard. That closed the story, and was dropped, as 8 others failed.
-A dead host is still named for up to a renewal interval after its verdict is due, so one slow or paused array then made failovers miss [promise F1](../../docs/promises.md).
+A judge waits for the word of any running peer that has a disk which the judge has not heard, whatever the host's last pulse names. That pulse is no guide, as the host may have found another disk since.
+With renewals 10 s apart this had been tried and dropped: a dead host is named for up to a renewal interval after its verdict is due, and 8 stories missed [promise F1](../../docs/promises.md).
 
-Left to try: a second, shorter-lived word for each host would need no such wait. A pulse has no room for it, and lookouts would have to read every disk of a host sooner than after half a fence time.
+If no running peer hears the honest disk, the judge reads what it would if the host had died. That is [G6b](G6b.md).
 
 ## Cost
 
-None.
+If a judge misses a disk that a peer uses, its verdict can be 4 s later on slow disks, and 9 s later with `--renew 10`.
+So that it is not late with the profiles, a peer's word now lasts 1 s less than a fence time.

@@ -1,10 +1,9 @@
 # L31. A disk that is wiped while a replaced one waits to vote resets hosts
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `UnjudgedHosts.KeepNoNewDiskFromVoting` in `tools/sim/open_bugs/lost_rings_test.cc`
+- **Test:** `BadSlots.KeepNoNewDiskFromVoting` in `tools/sim/stories/bad_slots_test.cc`
 - **Found by:** the seeds
-- **Known issue:** A replaced disk goes on waiting for a dead host whose last renewal is a bad sector on another disk, and a second disk that fails meanwhile resets hosts. Wait until `tenure status` shows the first as `ok`.
 
 ## How it showed
 
@@ -14,9 +13,9 @@ Seed 13035469, until [L32](L32.md)'s fix changed its course. The simulator count
 
 That host had died. One disk was blank, and on another the first slot of its ring was corrupt. A verdict needs the whole ring on a majority, and the new disk is admitted only after that verdict.
 
-## Attempts
+## Fix
 
-Those of [H39](H39.md), whose fix gave two writers and was undone.
+That of [H39](H39.md).
 
 ## Cost
 

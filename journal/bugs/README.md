@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-415 fixed, 42 open, 11 no fix possible.
+419 fixed, 37 open, 12 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -101,7 +101,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D42](D42.md) | 2 | fixed | A bystander's lease on a device takes over a service's mount | `test_nor_does_that_of_one_whose_lease_names_the_device` in `tests/alone/test_mount_evidence.py` |
 | [D43](D43.md) | 2 | fixed | Before Linux 6.8, a service's second mount of FAT can pass for the first | `test_even_while_no_daemon_runs[old kernel]`, `test_a_second_mount_shows_whatever_becomes_of_bookmarks`, `test_bookmarks_do_not_pile_up` in `tests/alone/test_others_mounts.py` |
 | [G6a](G6a.md) | 2 | no fix possible | An array holds one write back past the drain check | `HeldWrites.ATakeoverWaitsForAWriteThatTheArrayHoldsBack` in `tools/sim/open_bugs/held_writes_test.cc`; `held_write` in `tools/san/accidents.py` |
-| [G6b](G6b.md) | 2 | open | Two hosts share only a disk that loses writes, or one has nothing but snapshots | `LyingDisks.AGrantOutlivesARollbackOfTheOnlySharedDisk`, `LyingDisks.AHolderOutlivesASplitOfTheOnlySharedDisk`, `LyingDisks.AHostWithNothingButSnapshotsGrantsNothing` in `tools/sim/open_bugs/lying_disks_test.cc` |
+| [G6b](G6b.md) | 2 | no fix possible | Two hosts share only a disk that loses writes, or one has nothing but snapshots | `LyingDisks.AGrantOutlivesARollbackOfTheOnlySharedDisk`, `LyingDisks.AHolderOutlivesASplitOfTheOnlySharedDisk`, `LyingDisks.AHostWithNothingButSnapshotsGrantsNothing` in `tools/sim/open_bugs/lying_disks_test.cc` |
 | [G6c](G6c.md) | 2 | fixed | Nothing checks that the images have left an array that is replaced | `Repair.IsRefusedWhileAHolderMayWriteToTheOldArray`, `Repair.IsRefusedWhileAnImageIsOnAnOldArrayThatNoHostLists` in `tools/sim/stories/repairs_test.cc`; `ALinkThatNowLeadsToAnotherDeviceIsAReconnection` in `src/platform/disks/direct_disk_test.cc` |
 | [G6d](G6d.md) | 2 | fixed | A suspended `tenure maintain` that wakes can damage a disk | `test_a_run_that_is_suspended_as_it_writes_dies_before_another_could_finish` in `tests/test_maintenance.py`; `PausedMaintenance.LeavesTheOnlyDiskWhole`, `PausedMaintenance.IsTakenOverOnTheOperatorsWord`, `PausedMaintenance.HostsMendItsLateAnnouncement` in `tools/sim/stories/paused_maintenance_test.cc` |
 | [G6e](G6e.md) | 2 | fixed | Multipath resends an image's write, and the first copy lands after the lease has moved | `ResentWrites.AReleaseWaitsForADrainSinceThePathBroke`, `ResentWrites.SoDoesAHandover` in `tools/sim/stories/resent_writes_test.cc`; `BreakWatchTest.SeesEachKindOfConnectionBreak` in `src/platform/disks/break_watch_test.cc`; `release_after_a_break_on_iscsi`, `release_after_a_break_on_nvme` in `tools/san/resent_writes.py` |
@@ -116,7 +116,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H37](H37.md) | 2 | fixed | A witness stops naming a live host whose honest disk is slow | `TroubledWitness.KeepsLookingAtASlowDisk` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H38](H38.md) | 2 | fixed | A restart of the witness's daemon lets a lone verdict through | `TroubledWitness.IsBelievedThroughARestart` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H40](H40.md) | 2 | fixed | A witness that dies in a renewal, or keeps restarting, lets a lone verdict through | `TroubledWitness.IsBelievedAfterItDiedInARenewal`, `TroubledWitness.IsBelievedWhileItKeepsRestarting` in `tools/sim/stories/lone_witnesses_test.cc` |
-| [H41](H41.md) | 2 | fixed | No witness counts for a host whose last pulse names no disks | `TroubledWitness.SpeaksForAHostOfTheLastRelease`, `TroubledWitness.SpeaksForAHostThatHasJustRestarted` in `tools/sim/stories/lone_witnesses_test.cc` |
+| [H41](H41.md) | 2 | fixed | No witness counts for a host whose last pulse names no disks | `TroubledWitness.SpeaksForAHostWhosePulsesNameNoDisks`, `TroubledWitness.SpeaksForAHostThatHasJustRestarted` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H42](H42.md) | 2 | fixed | A witness that runs 0.2.0 does not hold up a lone verdict | `test_it_can_be_killed_and_run_again_and_generations_still_rise`, `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py`; `SecondFormat.IsNotUpgradedWhileAHostRenewsInAnySlot` in `tools/sim/stories/upgrade_test.cc` |
 | [H43](H43.md) | 2 | fixed | A better placed peer that does not watch a host does not protect it | `LoneWitnessesOfAFleet.HearFromAPeerThatWatchesOthers` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H44](H44.md) | 2 | fixed | A daemon of 0.2.0 passes a stray's drains off as a blind claimant's | `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py` |
@@ -126,7 +126,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H55](H55.md) | 2 | fixed | A peer that watches other hosts is too late if a host's watchers have only just lost a disk | `LoneWitnessesOfAFleet.HearFromAPeerThatWatchesOthersAtOnce`, `LoneWitnessesOfAFleet.HearFromThatPeerIfTheWatchersLoseTheDiskLater`, `LoneWitnessesOfAFleet.HearFromThatPeerIfTheOnlyGoodWatcherDies` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H57](H57.md) | 2 | fixed | A stray's drains count for a blind claimant once its ID is used again | `ClaimantsOnFiveDisks.AreDrainedOnceAnAuditHasClearedTheirFlag`, `ClaimantsOnFiveDisks.AreDrainedIfTheStrayRanLonger` in `tools/sim/stories/succeeded_claimants_test.cc` |
 | [H58](H58.md) | 2 | fixed | A lone judge passes over a peer that has seen the host renew | `TroubledWitness.IsBelievedThroughAShortLossOfTheDisk`, `TroubledWitness.IsBelievedThroughARestartOfTheDisk`, `TroubledWitness.IsBelievedIfItLacksTheLyingDisk` in `tools/sim/stories/lone_witnesses_test.cc` |
-| [H59](H59.md) | 2 | open | A judge that hears two of a host's disks asks no witness | `OutvotedWitness.IsBelievedIfTheHolderLosesTwoDisksAtOnce` in `tools/sim/open_bugs/mute_witnesses_test.cc` |
+| [H59](H59.md) | 2 | fixed | A judge that hears two of a host's disks asks no witness | `OutvotedWitness.IsBelievedIfTheHolderLosesTwoDisksAtOnce`, `OutvotedWitness.IsBelievedIfTheHolderFindsADiskOnlyAfterItLostTheOthers` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [K5](K5.md) | 2 | fixed | A rebase takes no lease, and a live revert is refused too late | `test_qemu_img_rewrites_an_image_only_under_its_leases`, `test_a_live_revert_is_refused_if_the_guest_could_not_start_again` in `tests/test_libvirt_writes.py`; `test_a_live_revert_is_refused_while_the_guest_still_runs` in `tests/libvirt/write_stories.py` |
 | [K6](K6.md) | 2 | fixed | The only disk is restored while a holder runs, and a rival reconnects first | `RestoredTogether.AHolderKeepsALeaseThatTheCopiesLack`, `RestoredTogether.SoDoesAReader`, `RestoredTogether.AHolderWhoseLastPulsesAreLostIsResetFirst`, `RestoredTogether.AnOfferThatWasTakenBackIsNotTakenAgain`, `RestoredTogether.ADeadHoldersLeaseMovesOnceItsWritesHaveEnded`, `OnlyDiskRestored.ARivalThatHasJustStartedWaitsToo`, `OnlyDiskRestored.AnIdThatTheCopiesShowAsFreeIsNotTakenTwice` in `tools/sim/stories/restored_together_test.cc` |
 | [K7](K7.md) | 2 | fixed | A lock LUN in use looks blank | `test_a_lock_disk_looks_taken` in `tests/test_new_disks.py` |
@@ -255,7 +255,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H31](H31.md) | 3 | fixed | After a dispute, a claim that awaits a drain spins for ever | `RepeatedEpochs.LeaveADrainThatIsAwaitedWithoutSpinning` in `tools/sim/stories/repeated_epochs_test.cc` |
 | [H34](H34.md) | 3 | fixed | A blind claimant's last record lands after its verdict, and opens a dispute | `LateRecords.OpenNoDisputeForALaterDaemon` in `tools/sim/stories/late_records_test.cc` |
 | [H35](H35.md) | 3 | open | A dispute opens while the only array that shows a blind claimant's successor is down | `StrandedRecords.OpenNoDisputeWhileAnotherArrayIsDown` in `tools/sim/open_bugs/stranded_records_test.cc` |
-| [H39](H39.md) | 3 | open | A host that asks for one ID does not get it back while two of five disks are lost | `BadSlots.KeepNoHostFromItsIdWhileTwoOfFiveDisksAreLost` in `tools/sim/open_bugs/bad_slots_test.cc` |
+| [H39](H39.md) | 3 | fixed | A host that asks for one ID does not get it back while two of five disks are lost | `BadSlots.KeepNoHostFromItsIdWhileTwoOfFiveDisksAreLost`, `BadSlots.LetLeasesMoveWithinAMinuteWhileADiskIsLost` in `tools/sim/stories/bad_slots_test.cc` |
 | [H52](H52.md) | 3 | fixed | A blind claimant's late record opens a dispute if its judge stops before the drain | `LateRecords.OpenNoDisputeIfTheJudgeStopsBeforeTheDrain` in `tools/sim/stories/late_records_test.cc` |
 | [H54](H54.md) | 3 | open | A dispute opens if no disk that answers shows that a blind claimant has ended | `RollingArrays.OpenNoDisputeAfterManyBlindClaims`, `LateRecords.OpenNoDisputeIfEveryHostStopsAsTheyLand` in `tools/sim/open_bugs/needless_disputes_test.cc` |
 | [K11](K11.md) | 3 | fixed | Status and the doctor call the cluster healthy while a peer lacks an array | `test_health_names_a_host_that_has_lost_its_path_to_an_array`, `test_health_names_a_host_whose_writes_an_array_refuses` in `tests/test_cluster_health.py` |
@@ -381,7 +381,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L15](L15.md) | 4 | fixed | A reader waits for the verdict on a host that has no share | `ReadersPastAWriter.AwaitNoVerdictOnASilentHostThatHasNoShare` in `tools/sim/stories/readers_past_a_writer_test.cc` |
 | [L18](L18.md) | 4 | fixed | A call for all or none runs twice as far past its wait | `Together.BeginsNoSecondAttemptAfterItsWait` in `tools/sim/stories/together_test.cc` |
 | [L28](L28.md) | 4 | fixed | A handover can take over half a second on healthy disks | `RestingClaims.DoNotRestOnOneOfTwoDisksThatWereSlow` in `tools/sim/stories/resting_claims_test.cc` |
-| [L31](L31.md) | 4 | open | A disk that is wiped while a replaced one waits to vote resets hosts | `UnjudgedHosts.KeepNoNewDiskFromVoting` in `tools/sim/open_bugs/lost_rings_test.cc` |
+| [L31](L31.md) | 4 | fixed | A disk that is wiped while a replaced one waits to vote resets hosts | `BadSlots.KeepNoNewDiskFromVoting` in `tools/sim/stories/bad_slots_test.cc` |
 | [L33](L33.md) | 4 | fixed | A host with no ID is reset for a notice that it sends to an array whose writes hang | `StuckPosts.AHostWithNoIdWritesNoNoticeToAnArrayWhoseWritesHang` in `tools/sim/stories/stuck_claims_test.cc` |
 | [L38](L38.md) | 4 | open | A host is not led back to its disk once the blank LUN that it was given has gone | `test_a_host_is_led_back_from_a_blank_disk_that_has_gone` in `tests/test_reload_moves.py` |
 | [M1](M1.md) | 4 | fixed | A failover crawls if the verdict's giver cannot reach the image's slow array | `test_a_bystander_that_lacks_the_slow_image_disk_does_not_delay_the_failover` in `tests/test_late_failovers.py` |
@@ -430,11 +430,11 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T74](T74.md) | 4 | fixed | An overlay stays leased after its snapshot is deleted, or fails | `test_an_overlay_is_free_once_a_snapshots_job_has_closed_it` in `tests/test_libvirt_overwrites.py` |
 | [T77](T77.md) | 4 | fixed | A save to a block device succeeds, and cannot be restored | `test_a_guest_is_saved_to_a_device_only_on_the_operators_word` in `tests/libvirt/save_stories.py` |
 | [T82](T82.md) | 4 | fixed | After a power loss, a guest's autostart is refused for its own host's last boot | `test_an_autostart_waits_for_the_leases_of_its_hosts_last_boot` in `tests/libvirt/start_stories.py` |
-| [T87](T87.md) | 4 | fixed | With a long `drain`, a bout of write errors resets hosts | `LongDrains.ArraysThatFlapForAsLongAsAStallIsRiddenOutResetNobody`, `LongDrains.NorDoErrorsThatBreakTheConnections`, `LongDrains.AHostRenewsAsUsualAgainOnceItsLastSlotHasTakenAPulse` in `tools/sim/stories/long_drains_test.cc` |
+| [T87](T87.md) | 4 | fixed | With a long `drain`, a bout of write errors resets hosts | `LongDrains.ArraysThatFlapForAsLongAsAStallIsRiddenOutResetNobody`, `LongDrains.NorDoErrorsThatBreakTheConnections`, `LongDrains.AHostRenewsAsUsualAgainOnceTheErrorsAreOver` in `tools/sim/stories/long_drains_test.cc` |
 | [T88](T88.md) | 4 | fixed | On idle arrays of over 10 ms, one hiccup near a death stops the fleet's starts and reports | `Hiccups.NearADeathStopNoWorkOnIdleArrays` in `tools/sim/stories/idle_arrays_test.cc` |
 | [T89](T89.md) | 4 | open | On slow arrays, `status`, `who` and `leader` give no answer | `SlowReports.AreGivenOfALargeTable` in `tools/sim/open_bugs/slow_reports_test.cc`; `Status.IsGivenOnTheSlowestDisksThatAHostOutlasts` in `tools/sim/stories/status_test.cc` |
 | [T93](T93.md) | 4 | fixed | One slow array keeps every host from joining for minutes after a power loss | `SlowJoins.TakeFewRoundTripsAfterAPowerLoss`, `SlowJoins.TakeFewRoundTripsBesideBlindPeers`, `SlowJoins.MissNoEpochOrGenerationThatOnlyTheSlowDiskShows`, `SlowJoins.LeaveRoomForAHostThatNeedsTheSlowDisk` in `tools/sim/stories/slow_joins_test.cc` |
-| [T98](T98.md) | 4 | open | With a long `drain`, three write errors leave a host no margin | `SparedSlots.LeaveAHostItsMarginForAStall` in `tools/sim/open_bugs/long_drains_test.cc` |
+| [T98](T98.md) | 4 | fixed | With a long `drain`, three write errors leave a host no margin | `LongDrains.LostSlotsLeaveAHostItsMarginForAStall` in `tools/sim/stories/long_drains_test.cc` |
 | [T107](T107.md) | 4 | fixed | The read of a header stops a guest whose qcow2 image is on NBD | `test_a_network_disks_header_is_read_by_qemu_img` in `tests/test_libvirt_data_files.py`; `test_an_nbd_server_that_takes_one_connection_is_named_as_the_cause` in `tests/test_libvirt_data_files.py` |
 | [T112](T112.md) | 4 | fixed | A template gets no external snapshot while other guests read it | `test_a_template_gets_a_snapshot_beside_readers_but_no_writer` in `tests/test_libvirt_overwrites.py`; `test_a_whole_gets_no_snapshot_while_a_part_of_it_is_written` in `tests/test_libvirt_shareable_disks.py` |
 | [T122](T122.md) | 4 | fixed | A repair waits for the word of a host that only the repair could save | `UrgentRepairs.SaveAHostThatHasLostASecondDisk`, `UrgentRepairs.SaveItThoughTheArrayWasDownAtItsLastRenewal` in `tools/sim/stories/urgent_repairs_test.cc` |

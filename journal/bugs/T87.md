@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 4
-- **Test:** `LongDrains.ArraysThatFlapForAsLongAsAStallIsRiddenOutResetNobody`, `LongDrains.NorDoErrorsThatBreakTheConnections`, `LongDrains.AHostRenewsAsUsualAgainOnceItsLastSlotHasTakenAPulse` in `tools/sim/stories/long_drains_test.cc`
+- **Test:** `LongDrains.ArraysThatFlapForAsLongAsAStallIsRiddenOutResetNobody`, `LongDrains.NorDoErrorsThatBreakTheConnections`, `LongDrains.AHostRenewsAsUsualAgainOnceTheErrorsAreOver` in `tools/sim/stories/long_drains_test.cc`
 - **Found by:** a tester of the core
 
 ## How it showed
@@ -19,6 +19,8 @@ If `drain` is over 2 s and two renewal intervals, a disk's last slot is kept bac
 A pulse that meets no error leaves its slot free, so the host then renews as usual. Refusing such a `drain` would have left clusters that have it as they were.
 
 A first fix put off the renewal instead. It passed the first test, but real hosts were still reset: an error can end the connection, and each new one is sent the pulse again.
+
+[T98](T98.md) has since replaced this rule.
 
 ## Cost
 

@@ -1,10 +1,9 @@
 # T98. With a long `drain`, three write errors leave a host no margin
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `SparedSlots.LeaveAHostItsMarginForAStall` in `tools/sim/open_bugs/long_drains_test.cc`
+- **Test:** `LongDrains.LostSlotsLeaveAHostItsMarginForAStall` in `tools/sim/stories/long_drains_test.cc`
 - **Found by:** a tester of T87's fix
-- **Known issue:** If `--drain` is over two renewal intervals, a host whose renewals meet errors three times in a row holds the next one back until shortly before its expiry. That stops jobs with `--notice`, and a short stall then resets the host. Keep `--drain` within two renewal intervals, or use `patient` timers.
 
 ## How it showed
 
@@ -12,12 +11,13 @@ With `fast` timers and `--drain 40`, three renewals each met 0.5 s of write erro
 
 ## Cause
 
-[T87](T87.md)'s fix keeps the last slot back even while the disk takes writes. Without it, errors alone reset half of a fleet, so it stays.
+[T87](T87.md)'s fix kept the last slot back until 3 s before the expiry, even while the disk took writes.
 
 ## Fix
 
-None yet. Left to try: use the last slot once the drain check's probes have succeeded for a while, or refuse such a `drain`.
+The ring has six slots, and none is kept back. Once a disk has lost two, a pulse waits there until a third of the stall that is ridden out has passed since the last loss.
+So errors of that length take at most four, and a host that meets no further error has its whole margin again after that third.
 
 ## Cost
 
-None.
+With a `drain` over 2 s, a stall that begins within 10 s (`fast` 5.3 s) of the second error is ridden out for up to that much less. Errors that go on for longer than the timers ride out can still use up the ring.

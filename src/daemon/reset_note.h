@@ -16,7 +16,7 @@ inline std::optional<Note> reset_note(const Vitals& vitals, bool feeder_lost, Ti
   if (!vitals.renewed || !vitals.cluster) return std::nullopt;
   if (now >= *vitals.renewed + vitals.cluster->timers.expiry) return std::nullopt;
   if (vitals.found_dead) return Note{Cause::kVerdict};
-  if (now < *vitals.renewed + vitals.cluster->timers.renew + kLate) return Note();
+  if (now < *vitals.renewed + vitals.cluster->timers.slow_renew() + kLate) return Note();
   Note note{Cause::kDisks};
   for (size_t place = 0; place < vitals.disks.size(); ++place) {
     const Vitals::Disk& disk = vitals.disks[place];

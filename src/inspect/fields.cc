@@ -86,9 +86,9 @@ Json record(const Record& record) {
 }
 
 Json pulse(const Pulse& pulse) {
-  const auto& [stamp, clock, interval, saved, acknowledged, vouches, fully, disowned, reach, heard,
-               comparison, tag, sees, forerunners, word, seen_on, watches, lately_used, lacks] =
-      pulse;
+  const auto& [stamp, clock, interval, age, saved, lags, vouches, fully, disowned, reach, heard,
+               comparison, tag, sees, forerunners, word, seen_on, watches, lately_used, lacks,
+               level] = pulse;
   Json claimants = Json::array();
   for (const Pulse::Forerunner one : forerunners) {
     if (one.tag != 0) claimants.push_back({{"epoch", one.epoch}, {"tag", one.tag}});
@@ -98,8 +98,10 @@ Json pulse(const Pulse& pulse) {
           {"renewal", stamp.version},
           {"clock", clock},
           {"interval", to_seconds(interval)},
+          {"age", to_seconds(age)},
+          {"level", level},
           {"saved", saved},
-          {"acknowledged", places_in(acknowledged)},
+          {"lags", lags},
           {"vouches", vouches},
           {"vouches_fully", fully},
           {"disowned", places_in(disowned)},

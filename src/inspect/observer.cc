@@ -172,7 +172,8 @@ Task<Status> Observer::look_until_sure(std::vector<std::string> leases) {
     Status status = co_await look(leases);
     const auto may_yet_renew = [&](const Status::Host& host) {
       return host.state == name_of(HostStatus::State::kUnknown) &&
-             !is_late(host.renewed_ago_s, status.timers->renew_s);
+             !is_late(host.renewed_ago_s,
+                      slow_renew_s(status.timers->renew_s, status.timers->expiry_s));
     };
     if (std::ranges::none_of(status.hosts, may_yet_renew)) co_return status;
   }

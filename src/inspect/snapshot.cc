@@ -106,15 +106,17 @@ Pulse Group::pulse(HostId id) const {
   return newest;
 }
 
-// The last one may still be on its way. A bad slot is reported as that.
+// The last one may still be on its way, and a slow disk gets few. A bad slot is reported as that.
 bool Group::lacks_renewals(const DiskCopy& copy, HostId id) const {
   const SectorNo first = cluster.layout.pulse(id, 0);
   if (const auto bytes = copy.sector(first); !bytes || !is_intact(*bytes, cluster.id, first))
     return false;
-  const Stamp here = newest_pulse(copy, cluster, id).stamp;
-  const Stamp newest = pulse(id).stamp;
-  return newest.version > (here.epoch == newest.epoch ? here.version + 1 : 1) &&
-         newest.epoch > notice(id).retired;
+  const Pulse here = newest_pulse(copy, cluster, id);
+  const Pulse newest = pulse(id);
+  const Pulse since = here.stamp.epoch == newest.stamp.epoch ? here : Pulse();
+  return newest.stamp.version > since.stamp.version + 1 &&
+         newest.age - since.age > cluster.timers.refresh() - cluster.timers.renew / 2 &&
+         newest.stamp.epoch > notice(id).retired;
 }
 
 Range Group::area(HostId id) const {

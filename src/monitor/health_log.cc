@@ -58,7 +58,8 @@ void HealthLog::log_overdue(const Vitals& vitals) {
   const Timers& timers = vitals.cluster->timers;
   const Time now = scheduler_.now();
   const Duration age = now - *vitals.renewed;
-  if (age < timers.renew + kLate || age >= timers.expiry || now < warned_ + kWarnEvery) return;
+  if (age < timers.slow_renew() + kLate || age >= timers.expiry || now < warned_ + kWarnEvery)
+    return;
   warned_ = now;
   scheduler_.log(LogLevel::kWarning, "renewal overdue by {:.1f} s, with {:.1f} s left to expiry{}",
                  to_seconds(age - timers.renew), to_seconds(timers.expiry - age),

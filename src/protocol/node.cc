@@ -86,7 +86,7 @@ class Node::Impl {
     for (size_t place = 0; place < disks_.size(); ++place) {
       const Pulses::Progress::Disk& noted = member_->pulses().progress().disks[place];
       const bool is_retired = noted.copy < roster_->board().marks().copies[place];
-      vitals.disks[place].pulse = is_retired || disks_[place].unshared() ? 0 : noted.acknowledged;
+      vitals.disks[place].pulse = is_retired || disks_[place].unshared() ? 0 : noted.acknowledged();
       vitals.disks[place].pulse_copy = noted.copy;
     }
     vitals.found_dead = member_->has_verdict();
@@ -214,7 +214,7 @@ class Node::Impl {
     if (!member_) co_return done({});
     co_await member_->await_first_write();
     const Timers& timers = disks_.timers();
-    const Time overdue = member_->expiry() - timers.expiry + timers.renew + kOverdueRenewal;
+    const Time overdue = member_->expiry() - timers.expiry + timers.slow_renew() + kOverdueRenewal;
     const Time limit = scheduler_.now() + std::min(kPausePatience, timers.expiry / 8);
     if (scheduler_.now() < overdue && co_await member_->pause(limit) && !ended_) co_return done({});
     member_->unpause();

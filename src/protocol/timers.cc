@@ -16,15 +16,15 @@ constexpr Duration expiry_for(Duration fence, std::chrono::seconds least) {
 }  // namespace
 
 Result<Timers> Timers::profile(std::string_view name) {
-  if (name == "default") return Timers{10s, 38s, 44s, 11s, 3s};
-  if (name == "fast") return Timers{2s, 20s, 24s, 7s, 2s};
-  if (name == "patient") return Timers{10s, 84s, 90s, 21s, 3s};
+  if (name == "default") return Timers{1s, 34s, 36s, 11s, 1s};
+  if (name == "fast") return Timers{1s, 20s, 24s, 7s, 2s};
+  if (name == "patient") return Timers{1s, 79s, 81s, 21s, 1s};
   return failure("unknown timer profile \"{}\": use default, fast or patient", name);
 }
 
 Result<Timers> Timers::custom(Duration renew, Duration fence) {
   Timers timers{.renew = renew, .fence = fence};
-  timers.watchdog_least = fence < 30s ? 2s : 3s;
+  timers.watchdog_least = fence < 30s ? 2s : timers.alternates() ? 1s : 3s;
   timers.expiry = expiry_for(fence, timers.watchdog_least);
   timers.watchdog_most = std::clamp(std::chrono::floor<std::chrono::seconds>((fence - renew) / 3),
                                     timers.watchdog_least, std::chrono::seconds(21));
@@ -44,7 +44,7 @@ Result<> Timers::check() const {
     return failure("a renewal interval of {} s needs a fence time of at least {} s",
                    to_seconds(renew), to_seconds(least_fence));
   }
-  if (watchdog_least < 2s || watchdog_most < watchdog_least ||
+  if (watchdog_least < 1s || watchdog_most < watchdog_least ||
       expiry != expiry_for(fence, watchdog_least)) {
     return failure("the expiry and watchdog timeouts do not fit the fence time");
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string_view>
 
 #include "base/result.h"
@@ -37,7 +38,25 @@ struct Timers {
   // In that time each host renews, or is reset and its writes have had time to end.
   Duration time_to_settle() const { return fence_with_drift() + drain; }
 
+  // Whether a host's pulses take turns in two slots. Rarer ones all go to the first, and each is
+  // then copied to another.
+  bool alternates() const { return renew <= 1s; }
+  // The time between the renewals of a host that needs a slow disk for its majority.
+  Duration slow_renew() const {
+    return alternates() ? std::max<Duration>(renew, expiry < 30s ? expiry / 10 : 5s) : renew;
+  }
+  // A host that renews on time writes its first slot at least this often, on any disk that keeps
+  // up. Chores that need not follow every pulse go at this pace too.
+  Duration refresh() const { return alternates() ? 2 * slow_renew() : renew; }
+  // The longest interval that one slot of a ring can hide: see Pulses.
+  Duration cover() const { return std::max(expiry / 3, renew) + 1s; }
+
   bool operator==(const Timers&) const = default;
 };
+
+// Timers::slow_renew, for the seconds that a status gives.
+inline double slow_renew_s(double renew_s, double expiry_s) {
+  return to_seconds(Timers{from_seconds(renew_s), from_seconds(expiry_s)}.slow_renew());
+}
 
 }  // namespace tenure

@@ -18,19 +18,11 @@ class Timers:
     stall: float  # of every array, ridden out
     hang: float  # of the whole host, ridden out
     away: float  # between a daemon's death and its successor's start
+    slow: float  # A latency of every array that is ridden out.
+    pace: float  # How many times the default timers' least capacity a host needs.
 
     def failover(self, unanswered: bool) -> float:
         return self.fence + DRAIN + 1 + (self.renew if unanswered else 0)
-
-    @property
-    def slow(self) -> float:
-        """A latency of every array that is ridden out: 2 s by default, and in step with that."""
-        return 2 * self.expiry / 38
-
-    @property
-    def pace(self) -> float:
-        """How many times as often as by default a host renews, and so how much more it needs."""
-        return 10 / self.renew
 
     @property
     def slow_failover(self) -> float:
@@ -38,12 +30,13 @@ class Timers:
 
 
 PROFILES = {
-    "default": Timers(renew=10, expiry=38, fence=44, stall=25, hang=10, away=25),
-    "fast": Timers(renew=2, expiry=20, fence=24, stall=16, hang=6, away=15),
-    "patient": Timers(renew=10, expiry=84, fence=90, stall=70, hang=20, away=70),
+    "default": Timers(renew=1, expiry=34, fence=36, stall=30, hang=10, away=30, slow=2, pace=1),
+    "fast": Timers(renew=1, expiry=20, fence=24, stall=16, hang=6, away=15, slow=20 / 19, pace=5),
+    "patient": Timers(renew=1, expiry=79, fence=81, stall=70, hang=20, away=70, slow=84 / 19,
+                      pace=1),
 }
 # No document has a row for these, so the ride-outs keep the margins of `fast`.
-SHORT = Timers(renew=1, expiry=6, fence=10, stall=3, hang=2, away=1)
+SHORT = Timers(renew=1, expiry=6, fence=10, stall=3, hang=2, away=1, slow=6 / 19, pace=10)
 
 
 def timers_named(name: str) -> Timers:

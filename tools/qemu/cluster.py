@@ -15,8 +15,8 @@ from typing import Any
 from qemu.guest import Failure, Guest, wait_for
 from qemu.image import Image, build_image
 
-FENCE = 44.0
-RENEW = 10.0
+FENCE = 36.0
+REFRESH = 10.0  # Even on slow disks, a host renews twice in this time, and does its chores once.
 I6300ESB = ["-device", "i6300esb"]
 ITCO = ["-machine", "q35", "-global", "ICH9-LPC.noreboot=false"]
 

@@ -5,7 +5,7 @@ import shlex
 import time
 from collections.abc import Callable
 
-from qemu.cluster import DISKS, FENCE, I6300ESB, RENEW, Cluster, Host, expect, expect_text
+from qemu.cluster import DISKS, FENCE, I6300ESB, REFRESH, Cluster, Host, expect, expect_text
 from qemu.fencing import signal
 from qemu.guest import wait_for
 
@@ -98,7 +98,7 @@ def pressure(cluster: Cluster) -> str:
 
     silence = longest_silence(holder, PRESSURE_SECONDS, is_loaded)
     expect_still_held(cluster)
-    expect(silence < RENEW + 5, f"{silence:.1f} s passed between renewals")
+    expect(silence < REFRESH + 5, f"{silence:.1f} s passed between renewals")
     counts = dict(line.split() for line in holder.run("cat /proc/vmstat").splitlines())
     expect(int(counts["oom_kill"]) > 0 and int(counts["pswpout"]) > 0, "memory never ran out")
     expect(pids == [pid_of(holder, "tenured"), pid_of(holder, "tenure-watchdog")], "one has died")
@@ -114,12 +114,12 @@ def stall_local_disk(cluster: Cluster) -> str:
     holder.run(f"{ADD_SWAP}; {ALLOW_SWAP}; sync\n{PAGE_ALL_OUT}")
     holder.stall(["root"])
     holder.stall(["a", "c"])
-    time.sleep(RENEW + 5)
+    time.sleep(REFRESH + 5)
     holder.stall(["a", "c"], False)
-    silence = longest_silence(holder, FENCE + RENEW)
+    silence = longest_silence(holder, FENCE + REFRESH)
     holder.stall(["root"], False)
     expect_still_held(cluster)
-    expect(silence < RENEW + 5, f"{silence:.1f} s passed between renewals")
+    expect(silence < REFRESH + 5, f"{silence:.1f} s passed between renewals")
     return f"at most {silence:.1f} s between renewals"
 
 
@@ -143,9 +143,9 @@ def upgrade(cluster: Cluster) -> str:
     holder.run("dpkg -i /share/tenure.deb")
     program = holder.run(f"readlink /proc/{pid_of(holder, 'tenured')}/exe")
     expect("deleted" not in program, "the old program still runs")
-    time.sleep(RENEW)
+    time.sleep(REFRESH)
     signal(holder, "KILL", "tenured")
-    silence = longest_silence(holder, FENCE + RENEW)
+    silence = longest_silence(holder, FENCE + REFRESH)
     expect_still_held(cluster)
     after = holder.status()
     expect(len(after["leases"]) == len(LEASES) + 1, "leases were lost")
@@ -160,8 +160,8 @@ def shut_down(cluster: Cluster) -> str:
     holder.start("systemctl reboot")
     taken = cluster.first_write(rival)
     gap = taken.before - cluster.writes_of(holder)[-1].after
-    expect(gap < RENEW, f"the lease moved {gap:.1f} s after its last write")
-    wait_for("the reboot", lambda: holder.monitor.times_of("RESET", taken.after - RENEW))
+    expect(gap < REFRESH, f"the lease moved {gap:.1f} s after its last write")
+    wait_for("the reboot", lambda: holder.monitor.times_of("RESET", taken.after - REFRESH))
     holder.wait_until_up()
     holder.wait_until_joined()
     holder.expect_no_reset()

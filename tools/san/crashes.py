@@ -2,7 +2,7 @@
 
 import time
 
-from qemu.cluster import FENCE, RENEW, Host, expect, expect_text
+from qemu.cluster import FENCE, REFRESH, Host, expect, expect_text
 from qemu.guest import wait_for
 from san.outliving_writes import drop, stop_dropping
 from san.paths import NO_PINGS, expect_undisturbed, is_healthy, start_holder
@@ -77,7 +77,7 @@ def crash_while_nfs_has_a_write(san: San) -> str:
     [host] = san.boot_all_on_nfs(NVME, hosts=1)
     start_holder(san)
     drop(host, 2049)
-    time.sleep(RENEW + 1)
+    time.sleep(REFRESH + 1)
     host.run("kill -KILL $(systemctl show --value -p MainPID tenured)")
     wait_for("the next daemon", lambda: "resuming as host ID" in host.log())
     stop_dropping(host)

@@ -3,7 +3,7 @@
 import time
 from collections.abc import Sequence
 
-from qemu.cluster import FENCE, RENEW, Host, expect
+from qemu.cluster import FENCE, REFRESH, Host, expect
 from qemu.guest import wait_for
 from qemu.open_bugs import open_bug
 from san.paths import expect_undisturbed, is_healthy, start_holder
@@ -15,7 +15,7 @@ END_SESSIONS = f"echo 0 > {ISCSI_GROUP}/enable; sleep 3; echo 1 > {ISCSI_GROUP}/
 # The sessions stand, and multipath takes each path back as soon as its checker passes.
 FAIL_THE_LUN = f"""
 table=$(dmsetup table lock1)
-dmsetup wipe_table --nolockfs lock1; sleep {RENEW + 2}
+dmsetup wipe_table --nolockfs lock1; sleep {REFRESH + 2}
 dmsetup load lock1 --table "$table"; dmsetup resume --nolockfs lock1
 """
 # A link lets us watch the old file. It prints when that took its last write.
@@ -43,9 +43,9 @@ def restore_while_offline(san: San) -> str:
     """The example of docs/safety.md, over NVMe. Alpha reaches disks 0 and 1, and beta 0 and 2."""
     alpha, beta = san.boot(NVME)
     san.join_all()
-    time.sleep(RENEW)
+    time.sleep(REFRESH)
     san.array.run(set_online(2, [alpha], False) + set_online(1, [beta], False))
-    time.sleep(2 * RENEW)
+    time.sleep(2 * REFRESH)
 
     san.array.run(set_online(0, [beta], False) +
                   "dd if=/dev/mapper/lock0 of=/run/copy bs=1M count=10 iflag=direct")
@@ -59,7 +59,7 @@ def restore_while_offline(san: San) -> str:
     while time.time() < back and not san.writes_of(beta):
         time.sleep(0.1)
     san.array.run(set_online(0, [alpha], True))
-    time.sleep(FENCE + RENEW)
+    time.sleep(FENCE + REFRESH)
     san.expect_no_interleaving()
     for host in san.hosts:
         host.expect_no_reset()
@@ -79,10 +79,10 @@ def outages_on_iscsi(san: San) -> str:
     [host] = san.boot(ISCSI, hosts=1)
     start_holder(san)
     san.cut(host, [0])
-    time.sleep(2 * RENEW)
+    time.sleep(2 * REFRESH)
     san.restore(host)
     san.wait_for_paths(host)
-    time.sleep(RENEW)
+    time.sleep(REFRESH)
     expect(NOTICED not in host.log(), f"one path's break was a reconnection:\n{host.log()}")
     expect_a_reconnection(san, host, END_SESSIONS)
     expect_a_reconnection(san, host, FAIL_THE_LUN)
@@ -94,11 +94,11 @@ def refused_query(san: San) -> str:
     """T33. A monitor asks each path of disk 1 for a log page that the array does not have."""
     [host] = san.boot(ISCSI, hosts=1)
     host.join()
-    time.sleep(RENEW)
+    time.sleep(REFRESH)
     expect(NOTICED not in host.log(), f"it reconnected for nothing:\n{host.log()}")
     host.run(f"for path in $(ls /sys/block/$(basename $(realpath {san.disks[1]}))/slaves); do\n"
              "  sg_logs --temperature /dev/$path || true\ndone")
-    time.sleep(2 * RENEW)
+    time.sleep(2 * REFRESH)
     expect(NOTICED not in host.log(), "a refused query was a reconnection")
     return "no reconnection"
 
@@ -106,7 +106,7 @@ def refused_query(san: San) -> str:
 def outage_on_nfs(san: San) -> str:
     [host] = san.boot_all_on_nfs(NVME, hosts=1)
     start_holder(san)
-    time.sleep(RENEW)
+    time.sleep(REFRESH)
     expect(NOTICED not in host.log(), f"it reconnected for nothing:\n{host.log()}")
     expect_a_reconnection(san, host, "ss --kill sport = :2049")
     return "a new connection to the server was a reconnection"
@@ -118,7 +118,7 @@ def rename_on_nfs(san: San) -> str:
     san.join_all()
     time.sleep(2 * FENCE)
     old = int(san.array.run(RENAME_A_COPY))
-    expect(old <= RENEW + 2, f"the old file took writes until {old} s after the rename")
+    expect(old <= REFRESH + 2, f"the old file took writes until {old} s after the rename")
     return f"the old file took its last write after {old} s"
 
 
@@ -127,7 +127,7 @@ def leave_while_one_array_is_down(san: San) -> str:
     [host] = san.boot(NVME, hosts=1)
     host.join()
     san.array.run(set_online(2, [host], False))
-    time.sleep(2 * RENEW)
+    time.sleep(2 * REFRESH)
     host.run("systemctl stop --no-block tenured")
     time.sleep(2 * FENCE)
     host.expect_no_reset()

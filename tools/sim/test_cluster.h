@@ -11,6 +11,13 @@ namespace tenure::sim {
 
 using Outcome = AcquireResult::Outcome;
 
+inline const Timers kDefaultTimers = *Timers::profile("default");
+// The longest that a failover may take with those.
+inline const Duration kFailover = kDefaultTimers.fence + 3s;
+// For stories that act between two renewals: one every 10 s, an expiry of 38 s, and a fence of 44
+// s.
+inline const Timers kRareRenewals = *Timers::custom(10s, 44s);
+
 // Lets a TestCluster make its world before its story.
 struct OwnsWorld {
   World world;

@@ -21,6 +21,7 @@
 #include "client/shared_connection.h"
 #include "client/stale_cache.h"
 #include "client/write_tally.h"
+#include "protocol/timers.h"
 
 namespace tenure::cli {
 namespace {
@@ -61,7 +62,8 @@ Expected<> check_notice(Client& client, const Job& job, const Deadline& deadline
          deadline.left() != kNoWait)
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
   if (!status || !status->timers) return {};  // The acquire says what is wrong.
-  const double longest = status->timers->expiry_s - status->timers->renew_s;
+  const double expiry = status->timers->expiry_s;
+  const double longest = expiry - slow_renew_s(status->timers->renew_s, expiry);
   if (std::chrono::duration<double>(*job.notice).count() < longest) return {};
   return tl::make_unexpected(Error{
       ErrorCode::kRefused,

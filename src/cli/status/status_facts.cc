@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/lateness.h"
+#include "protocol/timers.h"
 
 namespace tenure::cli {
 namespace {
@@ -88,7 +89,8 @@ bool has_id(const Status::Host& host) { return host.state == "live" || host.stat
 
 bool is_late(const Status& status, const Status::Host& host) {
   return has_id(host) && status.timers &&
-         tenure::is_late(host.renewed_ago_s, status.timers->renew_s);
+         tenure::is_late(host.renewed_ago_s,
+                         slow_renew_s(status.timers->renew_s, status.timers->expiry_s));
 }
 
 std::string some_of(const std::vector<std::string>& names, size_t all) {

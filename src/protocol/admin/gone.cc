@@ -25,10 +25,9 @@ Task<Chore<>> ask_every_host(Disks& disks, Roster& roster, size_t place, Canvass
 Task<Chore<>> check_unreached(Disks& disks, Roster& roster, size_t place) {
   if (disks.reached()[place]) co_return still_reached(place, "this host");
   Canvass canvass(disks, roster, [place](const Pulse& pulse) -> std::optional<bool> {
-    if (pulse.acknowledged[place]) return true;
     return pulse.reach ? std::optional(pulse.reach->answering[place]) : std::nullopt;
   });
-  const Duration patience = disks.timers().fence + 3 * disks.timers().renew + kPatience;
+  const Duration patience = disks.timers().fence + 3 * disks.timers().refresh() + kPatience;
   const auto heard = co_await with_deadline(disks.scheduler(), disks.scheduler().now() + patience,
                                             ask_every_host(disks, roster, place, canvass));
   if (!heard) co_return setback(Setback::kUnavailable, "no word from " + canvass.awaited());

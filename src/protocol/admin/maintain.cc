@@ -184,10 +184,10 @@ class Maintenance {
                         std::max<size_t>(depth_of(remains_), result_.cluster.queue_bound));
   }
 
-  Duration longest(Duration Timers::* timer) const {
+  Duration longest(auto timer) const {
     Duration longest{};
     for (size_t index = 0; index < bench_.size(); ++index)
-      longest = std::max(longest, bench_.label(index).cluster.timers.*timer);
+      longest = std::max(longest, std::invoke(timer, bench_.label(index).cluster.timers));
     return longest;
   }
 
@@ -196,7 +196,7 @@ class Maintenance {
     if (Chore<> read = co_await read_disks(); !read) co_return read;
     if (std::ranges::none_of(remains_, &Remains::may_have_hosts)) co_return {};
     options_.on_step("checking that the hosts that did not leave are dead");
-    co_return co_await watch(remains_, longest(&Timers::renew) + kLateRenewal);
+    co_return co_await watch(remains_, longest(&Timers::slow_renew) + kLateRenewal);
   }
 
   Task<Chore<>> read_disks() {

@@ -93,7 +93,7 @@ Task<Chore<>> look_for_images(Disks& disks, Roster& roster, Areas& areas, size_t
     Canvass canvass(
         disks, roster, [place](const Pulse& pulse) { return may_have_the_old_disk(pulse, place); },
         Summons(disks, roster, place));
-    const Time deadline = disks.scheduler().now() + 2 * disks.timers().renew + kTimeForAPulse;
+    const Time deadline = disks.scheduler().now() + 2 * disks.timers().refresh() + kTimeForAPulse;
     const auto heard =
         co_await with_deadline(disks.scheduler(), deadline, canvass.ask(roster.live_ids()));
     // A host that has ended meanwhile was not waited for.

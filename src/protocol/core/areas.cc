@@ -123,7 +123,7 @@ void Areas::shrink_cache_to(size_t sectors) {
 // Each renewal outdates its host's copy anyway.
 Task<> Areas::keep_forgetting() {
   for (;;) {
-    co_await disks_.scheduler().sleep(disks_.timers().renew);
+    co_await disks_.scheduler().sleep(disks_.timers().refresh());
     shrink_cache_to(0);
     std::erase_if(hosts_, [](const auto& host) {
       return !host.second.reads.busy() && !host.second.refreshes.busy();

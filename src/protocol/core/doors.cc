@@ -13,7 +13,7 @@ Task<> keep_mending_doors(Disks& disks, size_t place, HostId id, Epoch epoch,
   Link& link = disks[place];
   const Range doors = disks.layout().doors(id);
   for (int renewals = kRenewalsBetweenLooks;;) {
-    co_await disks.scheduler().sleep(renewals * disks.timers().renew);
+    co_await disks.scheduler().sleep(renewals * disks.timers().refresh());
     const Buffer found =
         may_write() && !link.trouble() ? co_await link.read(doors, Lane::kHint) : nullptr;
     // After a failed read, the link soon knows which sectors are unreadable.

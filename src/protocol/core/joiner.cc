@@ -179,7 +179,7 @@ Task<> Joiner::wait_for_an_id() {
                    wanted_id_ ? fmt::format("host ID {}", *wanted_id_) : "every host ID");
   }
   for (co_await pass_on_losses(); !pick(); co_await pass_on_losses()) {
-    Time next_survey = surveyed_ + disks_.timers().renew;
+    Time next_survey = surveyed_ + disks_.timers().refresh();
     for (const HostId id : watched_) {
       if (roster_.verdict_due(id) > surveyed_)
         next_survey = std::min(next_survey, roster_.verdict_due(id));

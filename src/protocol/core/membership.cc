@@ -11,8 +11,7 @@ constexpr Duration kSignOffPatience = 2s;
 constexpr Duration kVouchedLag = 1s;
 constexpr int kEarlyLooks = 8;
 constexpr uint64_t kHighestTag = (1U << Stamp::kTagBits) - 1;
-// A pulse covers up the loss of the one before, so that is looked for just ahead of it. A loss in
-// between goes unseen by this host, so the gap is only as long as the disks need.
+// A read-back comes just ahead of a pulse, so that it also opens the WriteGate for it.
 constexpr Duration kLeastReadBackLead = 5ms;
 constexpr Duration kMostReadBackLead = 100ms;
 
@@ -33,14 +32,6 @@ Filter filter_to_inherit(const Roster& roster, HostId id) {
   return filter;
 }
 
-// A host whose disks are slow to come back renews that much sooner, to ride out as long a cut.
-Duration renewal_interval(const Disks& disks) {
-  Duration lag{};
-  for (size_t place = 0; place < disks.size(); ++place)
-    lag = std::max(lag, disks[place].disk().reconnection_lag());
-  return std::max(disks.timers().renew - lag, disks.timers().renew / 2);
-}
-
 Duration read_back_lead(const Disks& disks) {
   return std::clamp(2 * disks.latency(), kLeastReadBackLead, kMostReadBackLead);
 }
@@ -59,6 +50,7 @@ Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recover
       inherited_(filter_to_inherit(roster, id)),
       forerunners_(roster.disputes().forerunners(id)),
       ledger_(std::max(roster.floor(), roster.record(id).highest)),
+      armed_(armed),
       date_(armed),
       renewed_(scheduler_.now()),
       mirror_(disks, {[this](Mirror::Version version) { return compose(version); },
@@ -86,7 +78,7 @@ Task<> Membership::acknowledge_replacements() {
 // A daemon that keeps crashing may never send a second pulse.
 Task<> Membership::note_early_testimony() {
   while (testimony_.is_early()) {
-    co_await scheduler_.sleep(disks_.timers().renew / kEarlyLooks);
+    co_await scheduler_.sleep(disks_.timers().refresh() / kEarlyLooks);
     testimony_.look();
     commit_progress();
   }
@@ -147,6 +139,7 @@ void Membership::send_pulse() {
   pulses_.send({.stamp = {epoch(), record_.renewal},
                 .clock = roster_.clock().at(renewed_),
                 .interval = renewed_ - date_,
+                .age = renewed_ - armed_,
                 .saved = saved(),
                 .disowned = disowned_,
                 .heard = heard_disks(disks_),
@@ -156,7 +149,8 @@ void Membership::send_pulse() {
                 .forerunners = forerunners_,
                 .seen_on = word.disks,
                 .watches = parts_watched(disks_, roster_),
-                .lately_used = disks_lately_used(disks_)});
+                .lately_used = disks_lately_used(disks_),
+                .level = kFeatureLevel});
 }
 
 void Membership::limit_drains(DiskSet checked) {
@@ -185,6 +179,29 @@ Task<bool> Membership::live_until(Time time) {
   co_return !has_verdict();
 }
 
+// A host whose disks are slow to come back renews that much sooner, to ride out as long a cut.
+Duration Membership::renewal_interval() const {
+  const Timers& timers = disks_.timers();
+  const Duration interval = pulses_.needs_a_slow_disk() ? timers.slow_renew() : timers.renew;
+  Duration lag{};
+  for (size_t place = 0; place < disks_.size(); ++place)
+    lag = std::max(lag, disks_[place].disk().reconnection_lag());
+  return std::max({interval - lag, interval / 2, std::min<Duration>(interval, 1s)});
+}
+
+// A loss that takes an older record takes a pulse too. So a record is read back soon after it has
+// changed, and otherwise only to find bad sectors.
+void Membership::read_back() {
+  pulses_.read_back();
+  const Timers& timers = disks_.timers();
+  const auto& versions = mirror_.progress().acknowledged;
+  const bool is_new = versions != versions_read_back_ && pulses_.slow().none();
+  if (!is_new && scheduler_.now() + timers.renew < record_read_back_ + timers.refresh()) return;
+  record_read_back_ = scheduler_.now();
+  versions_read_back_ = versions;
+  mirror_.read_back();
+}
+
 Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal) {
   const Timers& timers = disks_.timers();
   Tasks chores;
@@ -196,10 +213,9 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
     chores.spawn(
         keep_mending_doors(disks_, place, id_, epoch(), [=, this] { return may_write(place); }));
   // The first interval is cut short at random, to spread out hosts that booted together.
-  Time due = resumed() ? resumed_ : date_ + scheduler_.random_up_to(renewal_interval(disks_));
+  Time due = resumed() ? resumed_ : date_ + scheduler_.random_up_to(renewal_interval());
   while (co_await live_until(due - read_back_lead(disks_))) {
-    pulses_.read_back();
-    mirror_.read_back();
+    read_back();
     if (!co_await live_until(due)) break;
     // The next pulse must be able to name every disk.
     const auto has_spread = [this] { return (disks_.answering() & ~pulses_.holders()).none(); };
@@ -217,17 +233,20 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
     roster_.drain_for(id_, disks_.all() & ~roster_.drained(id_));
     send_pulse();
     // Presenters go by the record, which must not look like a dead host's.
-    if (ledger_.has_offers()) chores.spawn(vouch_for_renewal());
+    if (ledger_.has_offers() && sent + timers.renew / 2 >= offers_renewed_ + timers.slow_renew()) {
+      offers_renewed_ = sent;
+      chores.spawn(vouch_for_renewal());
+    }
     // An answer that comes after the expiry revives nothing.
     if (!co_await pulses_.await_majority() || !live()) break;
     date_ = sent;
     renewing_ = false;
     watchdog_.extend(date_ + timers.fence);
-    note_peers();
+    if (sent + timers.renew > peers_noted_ + timers.refresh()) note_peers();
     commit_progress();
     scheduler_.log(LogLevel::kDebug, "renewal {} acknowledged", record_.renewal);
     on_renewal({record_.renewal, due, sent, scheduler_.now(), pulses_.holders()});
-    due = date_ + renewal_interval(disks_);
+    due = date_ + renewal_interval();
   }
 }
 

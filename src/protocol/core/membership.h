@@ -94,6 +94,8 @@ class Membership {
   Task<bool> live_until(Time time);
   void limit_drains(DiskSet checked);
   void send_pulse();
+  Duration renewal_interval() const;
+  void read_back();
   Task<> vouch_for_renewal();
   Generation saved() const;
   uint32_t tag() const { return Stamp{epoch(), mirror_.progress().composed}.tag(); }
@@ -110,11 +112,17 @@ class Membership {
   Pulse::Forerunners forerunners_;
   Testimony testimony_{disks_, roster_};
   Ledger ledger_;
+  Time armed_;             // The date of renewal 0.
   Time date_;              // When the last renewal that a majority acknowledged was first sent.
   Time renewed_;           // When the newest renewal was, acknowledged or not.
   bool renewing_ = false;  // The newest is not acknowledged yet.
   DiskSet disowned_;       // As the pulses tell it.
   uint64_t renewals_while_deserted_ = 0;
+  // When the chores that need not follow every pulse were last done.
+  Time record_read_back_ = kLongAgo;
+  std::array<Mirror::Version, kMaxDisks> versions_read_back_{};
+  Time offers_renewed_ = kLongAgo;
+  Time peers_noted_ = kLongAgo;
   DiskSet withheld_;
   bool paused_ = false;
   Notebook* notebook_ = nullptr;

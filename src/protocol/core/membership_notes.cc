@@ -56,8 +56,9 @@ void Membership::commit_progress() {
   notebook_->commit();
 }
 
-// Between renewals, a note that is one pulse behind still dates the next by its interval.
+// A note that is some pulses behind still dates the later ones, by their ages.
 void Membership::note_peers() {
+  peers_noted_ = scheduler_.now();
   if (notebook_ != nullptr) note_sightings(roster_, *notebook_);
 }
 
@@ -78,10 +79,10 @@ void Membership::note_progress() {
   const Mirror::Progress& progress = mirror_.progress();
   const std::string_view inherited(reinterpret_cast<const char*>(&inherited_),
                                    inherited_.empty() ? 0 : sizeof inherited_);
-  notebook_->put(Kind::kProgress, "", date_, renewed_, record_.renewal, renewing_, record_.changes,
-                 std::max(record_.highest, roster_.clock().at(now)), now, record_.renewed,
-                 record_.vouched, progress.composed, progress.acknowledged, progress.unended,
-                 roster_.checked(id_), inherited, roster_.board().marks().copies,
+  notebook_->put(Kind::kProgress, "", armed_, date_, renewed_, record_.renewal, renewing_,
+                 record_.changes, std::max(record_.highest, roster_.clock().at(now)), now,
+                 record_.renewed, record_.vouched, progress.composed, progress.acknowledged,
+                 progress.unended, roster_.checked(id_), inherited, roster_.board().marks().copies,
                  roster_.board().marks().admitted, progress.acknowledged_by);
   notebook_->put(Kind::kPulses, "", pulses_.progress(), saved(), disks_.disowned(), disowned_,
                  disks_.deserted() & ~disks_.disowned(), roster_.divergence().split_by(),
@@ -96,7 +97,7 @@ void Membership::resume(Notebook& notebook) {
   Marks marks;
   std::string_view inherited;
   notebook.inherited(Kind::kProgress)[""].get(
-      date_, renewed_, record_.renewal, renewing_, record_.changes, record_.highest, noted,
+      armed_, date_, renewed_, record_.renewal, renewing_, record_.changes, record_.highest, noted,
       record_.renewed, record_.vouched, progress.composed, progress.acknowledged, progress.unended,
       drained, inherited, marks.copies, marks.admitted, progress.acknowledged_by);
   // A disk that this host has said it knows to be replaced must not count for one more renewal.

@@ -1,5 +1,7 @@
 #include "protocol/core/pulses.h"
 
+#include <algorithm>
+
 #include "base/backoff.h"
 
 namespace tenure {
@@ -10,11 +12,42 @@ constexpr Duration kLongestRetry = 800ms;
 constexpr Duration kLeastSilence = 500ms;
 // A host rides out errors for the expiry, less a renewal interval and this.
 constexpr Duration kTimeToRecover = 3s;
-// The other slots are seldom written, so a bad one would stay. It would hold up this host's
-// verdict.
-constexpr size_t kCheckWholeRingOneIn = 8;
+// Pulses need two slots to take turns in. Of the other four, two may go at any pace.
+constexpr size_t kLostBeforeRationing = 2;
+constexpr int kRationedPauses = Layout::kPulseSlots - 2 - kLostBeforeRationing + 1;
+// A stall delays only a pulse or two, so it takes several such answers to make a disk slow.
+constexpr Duration kSlowAnswer = 250ms;
+constexpr int kSlowAnswersInARow = 3;
+// Fewer pulses make a narrow array look quick, so hosts are in no hurry to believe that it is.
+constexpr Duration kStaysSlowFor = 50s;
+// The other slots are seldom written, so a bad one would stay, and put off this host's verdict.
+constexpr int kRefreshesPerWholeCheck = 8;
+
+template <typename Test>
+Pulses::Slots slots_where(Test test) {
+  Pulses::Slots slots;
+  for (size_t slot = 0; slot < slots.size(); ++slot) slots[slot] = test(slot);
+  return slots;
+}
+
+bool is_enough(Pulses::Slots covering, const Scheduler& scheduler) {
+  return covering.count() >= 2 || !scheduler.defends("late-pulse-goes-to-two-slots");
+}
+
+std::optional<size_t> lowest(Pulses::Slots slots) {
+  if (slots.none()) return std::nullopt;
+  return std::countr_zero(slots.to_ulong());
+}
 
 }  // namespace
+
+size_t Pulses::Progress::Disk::newest_slot() const {
+  return std::ranges::max_element(slots, {}, &Slot::age) - slots.begin();
+}
+
+Pulses::Slots Pulses::Progress::Disk::since(Duration age) const {
+  return slots_where([&](size_t slot) { return slots[slot].is_known() && slots[slot].age >= age; });
+}
 
 Pulses::Pulses(Disks& disks, HostId id, Source source)
     : disks_(disks), scheduler_(disks.scheduler()), id_(id), source_(std::move(source)) {
@@ -37,13 +70,27 @@ void Pulses::resume(const Progress& progress) {
 
 void Pulses::send(Pulse pulse) {
   if (newest_) {
-    pulse.acknowledged =
-        holders() & disks_.where([this](size_t d) { return progress_.disks[d].slot == 0; });
+    for (size_t place = 0; place < disks_.size(); ++place)
+      pulse.lags[place] = lag_of_first_slot(place, pulse.stamp.version);
     pulse.reach = {disks_.reached() | holders(), disks_.answering() | holders()};
     pulse.lacks = disks_.all() & (~disks_.taking_writes() | disks_.disowned());
   }
   newest_ = pulse;
+  newest_sent_ = scheduler_.now();
+  for (Ring& ring : rings_) ring.sending_newest.reset();
   disks_.changed().notify();
+}
+
+// See Pulse::lags. `number` is that of the pulse which follows the newest.
+uint8_t Pulses::lag_of_first_slot(size_t place, uint64_t number) const {
+  const Progress::Slot& first = progress_.disks[place].slots[0];
+  const Timers& timers = disks_.timers();
+  const bool is_recent = first.age >= newest_->age - (timers.refresh() - timers.renew);
+  if (!is_recent || rings_[place].sessions[0] != disks_[place].session() ||
+      disks_[place].session() == 0 || !disks_[place].admitted()) {
+    return 0;
+  }
+  return number - first.number <= UINT8_MAX ? number - first.number : 0;
 }
 
 // A host that needs the new disk sends no next pulse until the repair has had this.
@@ -51,14 +98,36 @@ void Pulses::tell(Pulse::Word word) {
   if (std::exchange(word_, word) != word) disks_.changed().notify();
 }
 
-bool Pulses::has_newest(size_t place) const {
-  const Copy& copy = copies_[place];
-  return newest_ && copy.number == newest_->stamp.version &&
-         copy.session == disks_[place].session();
+// The slots that have acknowledged the newest pulse in this session.
+Pulses::Slots Pulses::with_newest(size_t place) const {
+  const uint64_t session = disks_[place].session();
+  if (!newest_ || session == 0) return {};
+  return slots_where([&](size_t slot) {
+    return rings_[place].sessions[slot] == session &&
+           progress_.disks[place].slots[slot].number == newest_->stamp.version;
+  });
+}
+
+// An earlier session's pulse will do, as a judge allows for its loss: see verdicts.cc.
+Pulses::Slots Pulses::covering(size_t place) const {
+  return progress_.disks[place].since(newest_->age - disks_.timers().cover());
+}
+
+// The slots that wait for a drain check.
+Pulses::Slots Pulses::lost(size_t place) const {
+  return slots_where([&](size_t slot) { return disks_[place].has_stray_writes({sector(slot)}); });
+}
+
+// Those that may take new contents.
+Pulses::Slots Pulses::ended(size_t place) const {
+  return ~rings_[place].sending &
+         slots_where([&](size_t slot) { return disks_[place].has_ended({sector(slot)}); });
 }
 
 DiskSet Pulses::holders() const {
-  return disks_.where([this](size_t d) { return has_newest(d) && disks_[d].admitted(); });
+  return disks_.where([this](size_t d) {
+    return with_newest(d).any() && is_enough(covering(d), scheduler_) && disks_[d].admitted();
+  });
 }
 
 Task<bool> Pulses::await_majority() {
@@ -68,91 +137,152 @@ Task<bool> Pulses::await_majority() {
 // Peers must find the pulse. If too few of this host's disks are theirs, they read all of those.
 bool Pulses::is_saved() const {
   const DiskSet shared = disks_.all() & ~disks_.deserted();
-  return disks_.is_majority(holders() & shared) ||
-         (disks_.is_majority(holders()) && (shared & ~holders()).none());
+  const DiskSet holders = this->holders();
+  return disks_.is_majority(holders & shared) ||
+         (disks_.is_majority(holders) && (shared & ~holders).none());
+}
+
+// Pulses give way to a takeover too, on a disk where other work does.
+DiskSet Pulses::slow() const {
+  return disks_.where([this](size_t d) {
+    const IoQueue& queue = disks_[d].queue();
+    return scheduler_.now() < rings_[d].slow_until ||
+           (queue.is_takeover_on() && queue.was_slow_lately());
+  });
+}
+
+bool Pulses::needs_a_slow_disk() const {
+  return slow().any() && !disks_.is_majority(disks_.taking_writes() & ~slow());
 }
 
 // Pulses on a disk that peers do not share would make them doubt their own. They go on only if
 // this host may already be relying on it.
 bool Pulses::may_write(size_t place) const {
   const Link& link = disks_[place];
-  const bool avoided = link.is_avoided() && !copies_[place].number;
+  const bool avoided = link.is_avoided() && !rings_[place].is_used;
   return link.session() != 0 && !link.is_in_doubt() && !avoided && source_.may_write(place);
 }
 
-std::optional<size_t> Pulses::slot_to_write(size_t place) const {
-  if (!newest_ || !may_write(place) || spares_last_slot_until(place)) return std::nullopt;
-  for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
-    const bool wanted =
-        !has_newest(place) || copies_[place].bad[slot] || copies_[place].word != word_;
-    if (wanted && disks_[place].has_ended({sector(slot)})) return slot;
-  }
+// The lowest that may take new contents, and does not have the only copy of the last pulse.
+std::optional<size_t> Pulses::next_slot(size_t place, Slots excluded) const {
+  const Progress::Disk& noted = progress_.disks[place];
+  const Slots last = noted.since(noted.slots[noted.newest_slot()].age);
+  if (last.count() == 1 && scheduler_.defends("pulses-take-turns")) excluded |= last;
+  return lowest(ended(place) & ~excluded);
+}
+
+std::optional<Pulses::Write> Pulses::next_write(size_t place) const {
+  const Ring& ring = rings_[place];
+  const Slots awaited = ring.sending & ~ring.sending_a_copy;
+  if (!newest_ || (awaited & ~ring.sending_newest).any()) return std::nullopt;
+  const auto to = [&](std::optional<size_t> slot, bool is_a_copy = false) -> std::optional<Write> {
+    if (!slot || !may_write(place)) return std::nullopt;
+    return Write{*slot, is_a_copy};
+  };
+  const Slots sent = with_newest(place) | awaited;
+  if (sent.none()) return to(next_slot(place, {}));
+  if (!is_enough(covering(place) | sent, scheduler_))
+    return awaited.any() && rations_slots(place) ? std::nullopt : to(next_slot(place, sent));
+
+  if (ring.sending.any()) return std::nullopt;
+  if (ring.word != word_) return to(next_slot(place, {}));
+  if (ring.bad.any() && (ring.bad & ended(place)).any()) return to(lowest(ring.bad & ended(place)));
+  // With a copy elsewhere, the next pulse can go to the first slot too.
+  if (!disks_.timers().alternates() && sent.count() == 1 && lost(place).none())
+    return to(next_slot(place, sent), true);
   return std::nullopt;
 }
 
-// A slot whose pulse failed is lost until a drain check has passed. If that may outlast the ring,
-// the last slot waits until any errors that the host must ride out are over.
-std::optional<Time> Pulses::spares_last_slot_until(size_t place) const {
-  const Timers& timers = disks_.timers();
-  if (timers.drain <= std::max(kDrain, 2 * timers.renew)) return std::nullopt;
-  size_t ended = 0;
-  for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot)
-    ended += disks_[place].has_ended({sector(slot)}) ? 1 : 0;
-  if (ended != 1) return std::nullopt;
-  const Time bout_ends = copies_[place].lost_a_slot + timers.expiry - timers.renew;
-  const Time until = std::min(source_.expiry(), bout_ends) - kTimeToRecover;
-  return scheduler_.now() < until ? std::optional(until) : std::nullopt;
+// With a long drain, errors that come and go could use up the ring before any slot comes back.
+bool Pulses::rations_slots(size_t place) const {
+  return disks_.timers().drain > kDrain && lost(place).count() >= kLostBeforeRationing &&
+         scheduler_.defends("slots-are-rationed");
 }
 
-Task<> Pulses::await_a_slot(size_t place) {
+// Rationed slots go so far apart that two outlast the longest errors that a host must ride out.
+// And a slow disk gets few pulses, for as long as the others do without it.
+Time Pulses::held_back_until(size_t place) const {
+  const Timers& timers = disks_.timers();
+  const Ring& ring = rings_[place];
+  if (rations_slots(place)) {
+    const Duration pause = (timers.expiry - timers.renew - kTimeToRecover) / kRationedPauses;
+    return std::min(ring.lost_a_slot + pause, source_.expiry() - kTimeToRecover);
+  }
+  if (!slow()[place] || !timers.alternates() || needs_a_slow_disk()) return kLongAgo;
+  const Time rested = ring.last_sent + timers.slow_renew();
+  return is_saved() ? rested : std::min(rested, newest_sent_ + kSlowAnswer);
+}
+
+// It goes by the clock, so a second look could find that the host has expired.
+Task<Pulses::Write> Pulses::await_a_write(size_t place) {
+  WriteGate& gate = disks_[place].gate();
   for (;;) {
-    const std::optional<Time> spared = spares_last_slot_until(place);
-    if (!spared && slot_to_write(place)) co_return;
-    if (spared) scheduler_.reached("pulses: spared the last slot");
-    co_await disks_.changed().wait(spared.value_or(kNever));
+    const std::optional<Write> next = next_write(place);
+    if (!next) {
+      co_await disks_.changed().wait(kNever);
+    } else if (const Time until = held_back_until(place); until > scheduler_.now()) {
+      scheduler_.reached(rations_slots(place) ? "pulses: rationed the slots"
+                                              : "pulses: spared a slow disk");
+      co_await disks_.changed().wait(until);
+    } else if (!gate.is_open()) {
+      co_await gate.knock();
+    } else {
+      co_return *next;
+    }
   }
 }
 
 Task<> Pulses::keep_up(size_t place) {
+  for (Tasks writes;;) writes.spawn(write(place, co_await await_a_write(place)));
+}
+
+Task<> Pulses::write(size_t place, Write write) {
   Link& link = disks_[place];
+  Ring& ring = rings_[place];
   Progress::Disk& noted = progress_.disks[place];
-  for (;;) {
-    // It goes by the clock, so a second look could find that the host has expired.
-    std::optional<size_t> due;
-    while (!(due = slot_to_write(place)) || !link.gate().is_open()) {
-      if (due) co_await link.gate().knock();
-      co_await await_a_slot(place);
-    }
-    const size_t slot = *due;
-    if (slot > 0) scheduler_.reached("pulses: used a spare slot");
-    // It may vouch only for the connection that it is first sent on.
-    Pulse pulse = *newest_;
-    pulse.vouches = link.vouched_for();
-    pulse.vouches_fully = link.vouched_for_fully();
-    pulse.word = word_;
-    ExtentBuilder out(disks_.cluster().id, sector(slot));
-    encode_pulse(pulse, out);
+  const size_t slot = write.slot;
+  if (slot > 1) scheduler_.reached("pulses: used a spare slot");
+  // It may vouch only for the connection that it is first sent on.
+  Pulse pulse = *newest_;
+  pulse.vouches = link.vouched_for();
+  pulse.vouches_fully = link.vouched_for_fully();
+  pulse.word = word_;
+  ExtentBuilder out(disks_.cluster().id, sector(slot));
+  encode_pulse(pulse, out);
 
-    noted.unended.set(slot);
-    source_.on_progress();
-    const std::optional<uint64_t> session = co_await deliver(place, out.finish());
-    copies_[place].bad.reset(slot);
-    if (!link.has_ended({sector(slot)})) copies_[place].lost_a_slot = scheduler_.now();
-    if (session != link.session()) continue;
-
-    copies_[place].number = pulse.stamp.version;
-    copies_[place].session = *session;
-    copies_[place].word = pulse.word;
-    noted = {{}, pulse.stamp.version, static_cast<uint32_t>(slot), link.label().copy};
-    for (size_t other = 0; other < Layout::kPulseSlots; ++other)
-      noted.unended[other] = !link.has_ended({sector(other)});
-    source_.on_progress();
-    disks_.changed().notify();
+  const Time sent = ring.last_sent = scheduler_.now();
+  ring.sending[slot] = ring.sending_newest[slot] = noted.unended[slot] = true;
+  ring.sending_a_copy[slot] = write.is_a_copy;
+  source_.on_progress();
+  const uint64_t session = co_await deliver(place, out.finish());
+  ring.sending[slot] = ring.bad[slot] = false;
+  if (link.has_ended({sector(slot)})) {
+    note_answer(place, scheduler_.now() - sent);
+  } else {
+    ring.lost_a_slot = std::max(ring.lost_a_slot, sent);
   }
+  if (session == link.session()) {
+    ring.is_used = true;
+    ring.sessions[slot] = session;
+    ring.word = pulse.word;
+    if (noted.copy != link.label().copy) noted = {.copy = link.label().copy};
+    noted.slots[slot] = {pulse.stamp.version, pulse.age};
+    noted.unended = ~ended(place);
+    source_.on_progress();
+  }
+  disks_.changed().notify();
+}
+
+void Pulses::note_answer(size_t place, Duration took) {
+  Ring& ring = rings_[place];
+  ring.slow_answers = took > kSlowAnswer ? ring.slow_answers + 1 : 0;
+  if (!scheduler_.defends("slow-disks-get-fewer-pulses")) return;
+  if (ring.slow_answers >= (slow()[place] ? 1 : kSlowAnswersInARow))
+    ring.slow_until = scheduler_.now() + kStaysSlowFor + scheduler_.random_up_to(kStaysSlowFor / 5);
 }
 
 // Returns the session in which a copy was acknowledged.
-Task<std::optional<uint64_t>> Pulses::deliver(size_t place, Extent pulse) {
+Task<uint64_t> Pulses::deliver(size_t place, Extent pulse) {
   struct Replies {
     Signal arrived;
     size_t pending = 0;
@@ -179,7 +309,7 @@ Task<std::optional<uint64_t>> Pulses::deliver(size_t place, Extent pulse) {
       co_await disks_.changed().until([&] { return may_write(place); });
     } while (!acknowledged() && !link.gate().is_open());
   }
-  co_return replies->session;
+  co_return *replies->session;
 }
 
 // Silence is most likely a stall, after which the disk must serve every copy. But the pulse may
@@ -190,45 +320,56 @@ Time Pulses::resend_at(size_t place) const {
 }
 
 void Pulses::read_back() {
-  for (Copy& copy : copies_) copy.unchecked = true;
+  const Time refreshed = scheduler_.now() - disks_.timers().refresh() + disks_.timers().renew;
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    Ring& ring = rings_[place];
+    ring.unchecked |= ring.checked <= refreshed || (!slow()[place] && ring.slow_answers == 0);
+  }
   disks_.changed().notify();
 }
 
-// A new connection is checked at once, before a pulse can cover up what the disk lost.
+// Every pulse is read back before it is overwritten, so none covers up the loss of another.
+// A new connection is checked at once.
 Task<> Pulses::keep_checking(size_t place) {
   const Link& link = disks_[place];
+  Ring& ring = rings_[place];
   for (uint64_t checked = 0;;) {
-    co_await disks_.changed().until([&] {
-      return link.session() != 0 && (copies_[place].unchecked || link.session() != checked);
-    });
+    co_await disks_.changed().until(
+        [&] { return link.session() != 0 && (ring.unchecked || link.session() != checked); });
+    const Progress::Disk& noted = progress_.disks[place];
+    const size_t next = next_slot(place, {}).value_or(0);
+    const bool is_routine = link.session() == checked && noted.slots[next].is_known();
     checked = link.session();
-    copies_[place].unchecked = false;
-    co_await check(place);
+    ring.unchecked = false;
+    ring.checked = scheduler_.now();
+    co_await check(place, is_routine ? next : noted.newest_slot());
   }
 }
 
-Task<> Pulses::check(size_t place) {
+// Now and then it goes on to the rest of the ring.
+Task<> Pulses::check(size_t place, size_t first_slot) {
   Link& link = disks_[place];
-  const Progress::Disk noted = progress_.disks[place];
+  Ring& ring = rings_[place];
+  Progress::Disk& noted = progress_.disks[place];
   // A new disk has not lost what the one that it replaced acknowledged.
-  if (!newest_ || noted.acknowledged == 0 || link.label().copy > noted.copy) co_return;
-  const bool whole_ring = ++copies_[place].checks % kCheckWholeRingOneIn == 1;
-  for (size_t turn = 0; turn < (whole_ring ? Layout::kPulseSlots : 1); ++turn) {
-    const size_t slot = (noted.slot + turn) % Layout::kPulseSlots;
+  if (!newest_ || link.label().copy > noted.copy || !noted.slots[first_slot].is_known()) co_return;
+  const Time now = scheduler_.now();
+  const bool whole = ring.checked_whole < now - kRefreshesPerWholeCheck * disks_.timers().refresh();
+  if (whole) ring.checked_whole = now;
+  for (size_t turn = 0; turn < (whole ? Layout::kPulseSlots : 1); ++turn) {
+    const size_t slot = (first_slot + turn) % Layout::kPulseSlots;
+    const Stamp acknowledged{newest_->stamp.epoch, noted.slots[slot].number};
     const Buffer found = co_await link.read(Range{sector(slot)}, Lane::kHint);
     if (!found) {
-      copies_[place].checks = 0;  // By the next, the link knows which slots are unreadable.
+      ring.checked_whole = kLongAgo;  // By the next, the link knows which slots are unreadable.
       co_return;
     }
     if (!is_intact(sector_at(*found, 0), disks_.cluster().id, sector(slot))) {
       scheduler_.reached("pulses: mended a slot");
-      copies_[place].bad.set(slot);
-      // It may stay bad, and be all that this disk has of this epoch.
-      if (turn == 0) copies_[place].bad.set((slot + 1) % Layout::kPulseSlots);
+      ring.bad.set(slot);
       disks_.changed().notify();
-    } else if (turn == 0 &&
-               stamp_of(sector_at(*found, 0)) < Stamp{newest_->stamp.epoch, noted.acknowledged}) {
-      progress_.disks[place].acknowledged = 0;
+    } else if (turn == 0 && stamp_of(sector_at(*found, 0)) < acknowledged) {
+      noted.slots = {};
       co_return source_.on_loss(place);
     }
   }

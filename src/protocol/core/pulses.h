@@ -11,8 +11,12 @@ namespace tenure {
 //
 // A write that failed may still land, so its sector can take no new contents until the disk has
 // drained. But the same bytes can do no harm. So a pulse is resent to its slot until it is
-// acknowledged, and the next goes to the first slot whose writes have all ended. A renewal thus
-// waits for no drain check, and for no other request but briefly at the WriteGate.
+// acknowledged, and the next goes to a slot whose writes have all ended. A renewal thus waits for
+// no drain check, and for no other request but briefly at the WriteGate.
+//
+// A pulse never overwrites the only copy of the last one. It counts on a disk once it is *covered*:
+// a second slot there has a pulse that is at most Timers::cover older. So a late one goes to two
+// slots, and no single bad slot can hide a running host from its judges.
 class Pulses {
  public:
   using Slots = std::bitset<Layout::kPulseSlots>;
@@ -29,11 +33,22 @@ class Pulses {
 
   // What a successor must know to carry on, for each disk.
   struct Progress {
+    // The pulse that a slot last acknowledged.
+    struct Slot {
+      uint64_t number = 0;
+      Duration age = Duration::min();
+
+      bool is_known() const { return age != Duration::min(); }
+    };
     struct Disk {
       Slots unended;
-      uint64_t acknowledged = 0;  // The newest pulse's number.
-      uint32_t slot = 0;          // Where that is.
-      uint32_t copy = 0;          // The disk's Label::copy then.
+      std::array<Slot, Layout::kPulseSlots> slots{};
+      uint64_t copy = 0;  // The Label::copy of the disk that acknowledged them.
+
+      size_t newest_slot() const;
+      uint64_t acknowledged() const { return slots[newest_slot()].number; }
+      // The slots whose pulse has at least that Pulse::age.
+      Slots since(Duration age) const;
     };
     std::array<Disk, kMaxDisks> disks{};
   };
@@ -47,45 +62,71 @@ class Pulses {
   void send(Pulse pulse);
   // Writes the newest pulse again with that word, which later ones repeat.
   void tell(Pulse::Word word);
-  // The disks that have acknowledged the newest pulse, and whose writes count.
+  // The disks on which the newest pulse counts.
   DiskSet holders() const;
-  // Returns whether a majority did so before the expiry.
+  // Returns whether those became a majority before the expiry.
   Task<bool> await_majority();
 
-  // Checks that each disk still has its pulse, to catch a loss that broke no connection.
+  // Checks that each disk still has the pulse that the next will overwrite, to catch a loss that
+  // broke no connection.
   void read_back();
 
+  // The disks that keep taking long over a pulse. They get fewer pulses and read-backs.
+  DiskSet slow() const;
+  bool needs_a_slow_disk() const;
+
  private:
-  struct Copy {
-    std::optional<uint64_t> number;
-    uint64_t session = 0;
-    bool unchecked = false;
-    size_t checks = 0;
+  // One disk's ring, as far as only this daemon knows it.
+  struct Ring {
+    std::array<uint64_t, Layout::kPulseSlots> sessions{};  // Of each slot's acknowledgement.
+    Slots sending;
+    Slots sending_newest;
+    Slots sending_a_copy;  // No pulse waits for this write.
     Slots bad;
     Pulse::Word word;
-    Time lost_a_slot = kLongAgo;
+    bool is_used = false;
+    Time last_sent = kLongAgo;
+    Time lost_a_slot = kLongAgo;  // When that write was first sent.
+    int slow_answers = 0;         // In a row.
+    Time slow_until = kLongAgo;
+    bool unchecked = false;
+    Time checked = kLongAgo;
+    Time checked_whole = kLongAgo;
+  };
+  struct Write {
+    size_t slot;
+    bool is_a_copy = false;
   };
 
   SectorNo sector(size_t slot) const { return disks_.layout().pulse(id_, slot); }
-  bool has_newest(size_t place) const;
+  uint8_t lag_of_first_slot(size_t place, uint64_t number) const;
+  Slots with_newest(size_t place) const;
+  Slots covering(size_t place) const;
+  Slots lost(size_t place) const;
+  Slots ended(size_t place) const;
   bool is_saved() const;
   bool may_write(size_t place) const;
-  std::optional<size_t> slot_to_write(size_t place) const;
-  std::optional<Time> spares_last_slot_until(size_t place) const;
-  Task<> await_a_slot(size_t place);
+  std::optional<size_t> next_slot(size_t place, Slots excluded) const;
+  std::optional<Write> next_write(size_t place) const;
+  bool rations_slots(size_t place) const;
+  Time held_back_until(size_t place) const;
+  Task<Write> await_a_write(size_t place);
   Task<> keep_up(size_t place);
-  Task<std::optional<uint64_t>> deliver(size_t place, Extent pulse);
+  Task<> write(size_t place, Write write);
+  void note_answer(size_t place, Duration took);
+  Task<uint64_t> deliver(size_t place, Extent pulse);
   Time resend_at(size_t place) const;
   Task<> keep_checking(size_t place);
-  Task<> check(size_t place);
+  Task<> check(size_t place, size_t first_slot);
 
   Disks& disks_;
   Scheduler& scheduler_;
   const HostId id_;
   Source source_;
   std::optional<Pulse> newest_;
+  Time newest_sent_ = kLongAgo;
   Pulse::Word word_;
-  std::array<Copy, kMaxDisks> copies_;  // As last acknowledged.
+  std::array<Ring, kMaxDisks> rings_;
   Progress progress_;
   Tasks tasks_;
 };

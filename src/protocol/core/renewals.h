@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "protocol/layout/pulse.h"
 #include "protocol/timers.h"
@@ -21,16 +22,20 @@ class Renewals {
     std::array<Time, 4> bounds;
     Time previous;
     uint64_t expired;
+    Duration age;
+    uint64_t tag;
   };
 
   Renewals() = default;
   explicit Renewals(const Note& note)
       : stamp_{static_cast<Epoch>(note.epoch), note.renewal},
+        age_(note.age),
+        tag_(note.tag),
         bounds_(note.bounds),
         previous_(note.previous),
         expired_(note.expired != 0) {}
   Note note() const {
-    return {stamp_.epoch, stamp_.version, bounds_, previous_, expired_ ? 1U : 0U};
+    return {stamp_.epoch, stamp_.version, bounds_, previous_, expired_ ? 1U : 0U, age_, tag_};
   }
 
   // The epoch that the rest is about.
@@ -50,19 +55,26 @@ class Renewals {
 
   // Renewal 0 is dated before the claim, so a record or a closed door will do to start the clock.
   void note_claim(Epoch epoch, Time now) {
-    if (epoch > stamp_.epoch) start({epoch, 0}, now);
+    if (epoch > stamp_.epoch) start({.stamp = {epoch, 0}}, now);
   }
 
   void note_pulse(const Pulse& pulse, Time now) {
     if (pulse.stamp <= stamp_) return;
-    if (pulse.stamp != Stamp{stamp_.epoch, stamp_.version + 1}) return start(pulse.stamp, now);
+    const Duration unseen = pulse.age - pulse.interval - std::exchange(age_, pulse.age);
+    const bool same_tag = std::exchange(tag_, pulse.tag) == pulse.tag;
+    if (pulse.stamp != Stamp{stamp_.epoch, stamp_.version + 1}) {
+      if (pulse.stamp.epoch != stamp_.epoch || !same_tag || unseen <= 0us) return start(pulse, now);
+      // Most pulses go unseen, but their ages tell how long those in between took.
+      move_bounds(unseen);
+      expired_ = false;
+    }
     // A host that had expired cannot have sent two more.
     expired_ = expired_ && previous_ == kNever;
     previous_ = newest();
     // A pulse that a disk served late, or that this host saw late, is dated by the last few. No
     // more are taken on the other host's word, so that an error in its clock is soon forgotten.
     std::shift_right(bounds_.begin(), bounds_.end(), 1);
-    for (Time& bound : bounds_) bound += pulse.interval + drift_allowance(pulse.interval);
+    move_bounds(pulse.interval);
     bounds_.front() = now;
     stamp_ = pulse.stamp;
     unwatched_since_ = kLongAgo;
@@ -77,13 +89,21 @@ class Renewals {
   }
 
  private:
-  void start(Stamp stamp, Time now) {
+  void start(const Pulse& pulse, Time now) {
     *this = {};
-    stamp_ = stamp;
+    stamp_ = pulse.stamp;
+    age_ = pulse.age;
+    tag_ = pulse.tag;
     bounds_.fill(now);
   }
 
+  void move_bounds(Duration later) {
+    for (Time& bound : bounds_) bound += later + drift_allowance(later);
+  }
+
   Stamp stamp_;
+  Duration age_{};
+  uint32_t tag_ = 0;
   // The newest pulse's date is no later than any of these, one from each sighting.
   std::array<Time, 4> bounds_{kNever, kNever, kNever, kNever};
   Time previous_ = kNever;

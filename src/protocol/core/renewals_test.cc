@@ -9,8 +9,10 @@ constexpr Time kStart{1h};
 
 struct RenewalsTest : testing::Test {
   RenewalsTest() { see(5, 0s); }
-  void see(uint64_t number, Duration at) {
-    renewals.note_pulse({.stamp = {1, number}, .interval = 10s}, kStart + at);
+  void see(uint64_t number, Duration at, uint32_t tag = 0) {
+    const Duration age = static_cast<int64_t>(number) * 10s;
+    renewals.note_pulse({.stamp = {1, number}, .interval = 10s, .age = age, .tag = tag},
+                        kStart + at);
   }
 
   Renewals renewals;
@@ -32,9 +34,18 @@ TEST_F(RenewalsTest, ASecondPulseUndoesTheExpiry) {
   EXPECT_GE(renewals.last_counted(), kStart + 10s);
 }
 
-TEST_F(RenewalsTest, APulseAfterAGapCountsFromWhenItWasSeen) {
+TEST_F(RenewalsTest, APulseAfterAGapIsDatedByItsAge) {
   renewals.note_expiry();
-  see(7, 40s);
+  see(8, 40s);
+  EXPECT_FALSE(renewals.has_expired());
+  EXPECT_GE(renewals.last_counted(), kStart + 20020ms);
+  EXPECT_GE(renewals.newest(), kStart + 30030ms);
+  EXPECT_LT(renewals.newest(), kStart + 30100ms);
+}
+
+TEST_F(RenewalsTest, AnotherClaimantsPulseCountsFromWhenItWasSeen) {
+  renewals.note_expiry();
+  see(7, 40s, /*tag=*/9);
   EXPECT_FALSE(renewals.has_expired());
   EXPECT_EQ(renewals.last_counted(), kStart + 40s);
 }

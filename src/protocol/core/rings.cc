@@ -26,6 +26,17 @@ DiskSet whole_rings(const Reading& reading, const Layout& layout, HostId id) {
   return disks;
 }
 
+DiskSet rings_short_of_a_slot(const Reading& reading, const Layout& layout, HostId id) {
+  DiskSet one_bad;
+  DiskSet two_bad;
+  for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
+    const DiskSet bad = reading.answered() & ~reading.intact(layout.pulse(id, slot));
+    two_bad |= one_bad & bad;
+    one_bad |= bad;
+  }
+  return one_bad & ~two_bad;
+}
+
 DiskSet rings_behind(const Reading& reading, const Layout& layout, HostId id, Stamp stamp) {
   DiskSet disks = whole_rings(reading, layout, id);
   for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot)

@@ -18,7 +18,9 @@ Ranges& add_rings(Ranges& ranges, const Layout& layout, std::span<const HostId> 
 // The disks on which every slot of the ID's ring was read, and is intact. On any other, the newest
 // pulse is unknown.
 DiskSet whole_rings(const Reading& reading, const Layout& layout, HostId id);
-// Of those, the disks on which every pulse is older than `stamp`.
+// The others on which that holds for all slots but one.
+DiskSet rings_short_of_a_slot(const Reading& reading, const Layout& layout, HostId id);
+// Of the whole rings, those in which every pulse is older than `stamp`.
 DiskSet rings_behind(const Reading& reading, const Layout& layout, HostId id, Stamp stamp);
 
 }  // namespace tenure

@@ -21,7 +21,7 @@ Task<std::optional<Outcome>> find_silent_reader(Disks& disks, Roster& roster, Ar
     return !ids.empty();
   };
   // A verdict may ignore the last pulse, and count from the one before.
-  if (!keep_silent(timers.expiry - timers.renew)) co_return std::nullopt;
+  if (!keep_silent(timers.expiry - timers.refresh())) co_return std::nullopt;
   Ranges ranges;
   ranges.add(Range::between(layout.notice_page(ids.front()), layout.notice_page(ids.back()) + 1))
       .add(Range::between(layout.pulse(ids.front(), 0), layout.pulse(ids.back(), 0) + 1));

@@ -21,16 +21,30 @@ DiskSet only_disks_of(const Disks& disks, const Roster& roster, HostId id) {
   return disks.is_majority(disowned) ? disks.all() & ~disowned : DiskSet();
 }
 
+// A bad slot may hide pulses, but none that counted is dated over Timers::cover after one in
+// another slot. So such a ring shows a silence that much later, on a connection that much older.
+DiskSet silent_but_for_a_slot(const Disks& disks, const Roster& roster, const Reading& reading,
+                              HostId id) {
+  const Timers& timers = disks.timers();
+  const Time earlier = reading.started() - timers.cover() - drift_allowance(timers.cover());
+  const Time since =
+      disks.scheduler().defends("bad-slot-delays-a-verdict") ? earlier : reading.started();
+  if (since - timers.fence_with_drift() < roster.renewals(id).newest()) return {};
+  return rings_short_of_a_slot(reading, disks.layout(), id) & disks.settled(earlier);
+}
+
 // The verdict tells what the record holds, in case that is lost later, so it must be read too.
-DiskSet heard_of(const Disks& disks, const Reading& reading, HostId id) {
-  return whole_rings(reading, disks.layout(), id) & reading.intact(disks.layout().record(id));
+DiskSet heard_of(const Disks& disks, const Roster& roster, const Reading& reading, HostId id) {
+  const DiskSet rings =
+      whole_rings(reading, disks.layout(), id) | silent_but_for_a_slot(disks, roster, reading, id);
+  return rings & reading.intact(disks.layout().record(id));
 }
 
 // Silence counts only if a majority shows it, in a read that started after the deadline.
 void look_for_expiry(const Disks& disks, Roster& roster, const Reading& reading, HostId id) {
   if (reading.started() < roster.expiry_due(id)) return;
   Renewals& renewals = roster.renewals(id);
-  const DiskSet heard = heard_of(disks, reading, id);
+  const DiskSet heard = heard_of(disks, roster, reading, id);
   if (const DiskSet only = only_disks_of(disks, roster, id); only.any()) {
     renewals.accept_newest();
     if ((heard & only).none()) return;
@@ -52,7 +66,7 @@ void look_for_expiry(const Disks& disks, Roster& roster, const Reading& reading,
 }
 
 bool proves_reset(const Disks& disks, const Roster& roster, const Reading& reading, HostId id) {
-  const DiskSet heard = heard_of(disks, reading, id);
+  const DiskSet heard = heard_of(disks, roster, reading, id);
   return roster.renewals(id).has_expired() && reading.started() >= roster.verdict_due(id) &&
          is_conclusive(disks, reading, heard) &&
          !is_overruled_by_a_peer(disks, roster, reading.answered(), id);

@@ -39,7 +39,7 @@ DiskSet Disks::keeping_up() const {
   const DiskSet quick = where([this](size_t d) { return !links_[d].queue().was_slow_lately(); });
   const auto trails = [&](const Link& link) {
     return is_majority(usable() & quick) && link.latency() > kKeepsUpIfSlowerBy * latency() &&
-           link.queue().last_prompt() + timers().renew < scheduler_.now();
+           link.queue().last_prompt() + timers().refresh() < scheduler_.now();
   };
   return where([&](size_t d) { return links_[d].keeps_up() && !trails(links_[d]); });
 }

@@ -88,7 +88,7 @@ void Link::expect(const Cluster& cluster) {
   for (const Backlog backlog : kBacklogs)
     drain(backlog).check = DrainCheck(cluster.timers.drain, backlog, bound);
   channel_.set_longest_stall(cluster.timers.fence);
-  queue().set_time_to_renew(cluster.timers.expiry - cluster.timers.renew);
+  queue().set_time_to_renew(cluster.timers.expiry - cluster.timers.slow_renew());
   update_session();
 }
 
@@ -171,7 +171,7 @@ bool Link::keeps_up() const {
 
 void Link::note_lag() {
   scheduler_.reached("link: passed over a disk that lags");
-  lags_until_ = scheduler_.now() + cluster_->timers.renew;
+  lags_until_ = scheduler_.now() + cluster_->timers.refresh();
 }
 
 // On a slow disk a large read outlasts the calm between two bouts of errors. So one that has come
@@ -293,10 +293,10 @@ size_t Link::free_slots() const {
          });
 }
 
-// Nothing waits for a slot of the ring while there are others, but a host with none is reset.
+// Nothing waits for a slot of the ring while there are others, but a host needs two to renew.
 Lane Link::lane_for_slots() const {
-  if (free_slots() <= 1) return Lane::kUrgent;
-  return free_slots() == 2 ? Lane::kBallot : Lane::kHint;
+  if (free_slots() <= 2) return Lane::kUrgent;
+  return free_slots() <= 4 ? Lane::kBallot : Lane::kHint;
 }
 
 bool Link::is_slot(Range range) const {
@@ -487,7 +487,7 @@ Task<> Link::keep_draining() {
 
 // Many hosts may be short of slots at once, and small rounds score more for each probe.
 size_t Link::widest_round(DueDrain due) const {
-  if (free_slots() == 0 || due.backlog == Backlog::kAHosts) return SIZE_MAX;
+  if (free_slots() <= 1 || due.backlog == Backlog::kAHosts) return SIZE_MAX;
   if (due.backlog == Backlog::kFew) return kRoundForASlot;
   return due.lane == Lane::kUrgent ? 2 * kRoundForASlot : SIZE_MAX;
 }

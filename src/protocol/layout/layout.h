@@ -46,7 +46,7 @@ struct Layout {
   static constexpr uint32_t kScratchSectors = 4096;
   static constexpr Range kHeaders{kPorch.first + kPorch.count + kScratchSectors, 2};
   static_assert(kHeaders.first >= kMargin);
-  static constexpr size_t kPulseSlots = 4;
+  static constexpr size_t kPulseSlots = 6;
   static constexpr HostId kNoticesPerPage = 28;
   static constexpr uint16_t kAreaSectors = 1024;
   static constexpr uint32_t kBells = 64;

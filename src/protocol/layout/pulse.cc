@@ -5,6 +5,15 @@
 namespace tenure {
 namespace {
 
+// Two thousand years. A forged age must not overflow a time.
+constexpr uint64_t kLongestAge = uint64_t{1} << 56;
+
+std::array<uint8_t, kMaxDisks> decode_lags(FieldReader& fields) {
+  std::array<uint8_t, kMaxDisks> lags{};
+  for (uint8_t& lag : lags) lag = fields.get<uint8_t>();
+  return lags;
+}
+
 std::optional<Pulse::Reach> decode_reach(FieldReader& fields) {
   const bool counts = fields.get<uint8_t>() != 0;
   const Pulse::Reach reach{fields.get_disks(), fields.get_disks()};
@@ -42,9 +51,10 @@ bool Pulse::follows(Stamp::Writer claimant) const {
 void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   // An interval that came out too short would bring a verdict forward.
   const int64_t interval = std::min<int64_t>(pulse.interval.count(), UINT32_MAX);
-  out.begin_sector(pulse.stamp).put(pulse.clock).put<uint32_t>(interval).put(pulse.saved);
-  out.put_disks(pulse.acknowledged)
-      .put<uint8_t>((pulse.vouches ? 1 : 0) | (pulse.vouches_fully ? 2 : 0))
+  out.begin_sector(pulse.stamp).put(pulse.clock).put<uint32_t>(interval);
+  out.put<uint64_t>(pulse.age.count()).put(pulse.saved);
+  for (const uint8_t lag : pulse.lags) out.put(lag);
+  out.put<uint8_t>((pulse.vouches ? 1 : 0) | (pulse.vouches_fully ? 2 : 0))
       .put_disks(pulse.disowned);
   const Pulse::Reach reach = pulse.reach.value_or(Pulse::Reach());
   out.put<uint8_t>(pulse.reach ? 1 : 0).put_disks(reach.answering).put_disks(reach.in_use);
@@ -54,7 +64,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   for (const auto [epoch, tag] : pulse.forerunners) out.put(epoch).put(tag);
   out.put(pulse.word.summons).put_disks(pulse.word.unusable);
   out.put_disks(pulse.seen_on).put<uint64_t>(pulse.watches.to_ullong());
-  out.put_disks(pulse.lately_used).put_disks(pulse.lacks);
+  out.put_disks(pulse.lately_used).put_disks(pulse.lacks).put(pulse.level);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -62,8 +72,9 @@ Pulse decode_pulse(SectorView sector) {
   return {.stamp = stamp_of(sector),
           .clock = fields.get<Generation>(),
           .interval = Duration(fields.get<uint32_t>()),
+          .age = Duration(fields.get<uint64_t>() % kLongestAge),
           .saved = fields.get<Generation>(),
-          .acknowledged = fields.get_disks(),
+          .lags = decode_lags(fields),
           .vouches = (FieldReader(fields).get<uint8_t>() & 1) != 0,
           .vouches_fully = (fields.get<uint8_t>() & 2) != 0,
           .disowned = fields.get_disks(),
@@ -77,7 +88,8 @@ Pulse decode_pulse(SectorView sector) {
           .seen_on = fields.get_disks(),
           .watches = fields.get<uint64_t>(),
           .lately_used = fields.get_disks(),
-          .lacks = fields.get_disks()};
+          .lacks = fields.get_disks(),
+          .level = fields.get<uint8_t>()};
 }
 
 }  // namespace tenure

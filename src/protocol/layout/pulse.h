@@ -12,30 +12,33 @@ struct Pulse {
   Stamp stamp;           // The epoch, and the number of the renewal.
   Generation clock = 0;  // The generation clock at its date.
   Duration interval{};   // From the date of the pulse before to its own, by its host's clock.
+  Duration age{};        // The same, from the date of its epoch's claim.
   // The `highest` of the newest record that a majority had acknowledged by then, or 0.
   Generation saved = 0;
-  DiskSet acknowledged;        // The disks that acknowledged the pulse before, in the first slot.
+  // For each disk that has lately acknowledged a pulse in the first slot, how many pulses back that
+  // was. Otherwise 0.
+  std::array<uint8_t, kMaxDisks> lags{};
   bool vouches = false;        // For the disk that it is on: see Vouching.
   bool vouches_fully = false;  // That word stems from a comparison of every disk.
   DiskSet disowned;  // Its host's disks in these places are not its peers': see Divergence.
-  // Unset in a daemon's first pulse, and by Tenure 0.2.0.
+  // Unset in a daemon's first pulse.
   struct Reach {
     DiskSet answering;  // Whatever is on them.
     DiskSet in_use;
   };
   std::optional<Reach> reach;
-  // For blind joiners: see unread_disks.h. Tenure 0.2.0 names no disks in these.
+  // For blind joiners: see unread_disks.h.
   DiskSet heard;
   struct Comparison {
     DiskSet disks;         // What too few of them held is on the board of a majority.
     Generation began = 0;  // By the generation clock.
   } comparison;
   uint32_t tag = 0;  // The Stamp::tag of its host's record.
-  // The hosts that it has seen renew within a fence time: see witnesses.h. 0.2.0 names none.
+  // The hosts that it has seen renew within a fence time: see witnesses.h.
   using Hosts = std::bitset<2048>;
   Hosts sees;
   // Blind claimants of the ID that had ended before its host joined, the latest first. A disk that
-  // was away may still have one's record. 0.2.0 names none.
+  // was away may still have one's record.
   struct Forerunner {
     Epoch epoch = 0;
     uint32_t tag = 0;
@@ -43,7 +46,7 @@ struct Pulse {
   using Forerunners = std::array<Forerunner, 16>;
   Forerunners forerunners{};
   // Since its host heard of that Marks::summons, these disks have answered with a label that it
-  // cannot use. 0.2.0 names none.
+  // cannot use.
   struct Word {
     Generation summons = 0;
     DiskSet unusable;
@@ -57,7 +60,8 @@ struct Pulse {
   Parts watches;
   // The disks that have answered it within a fence time, even if the connection has broken since.
   DiskSet lately_used;
-  DiskSet lacks;  // The disks that do not take its host's writes. Only status uses it.
+  DiskSet lacks;      // The disks that do not take its host's writes. Only status uses it.
+  uint8_t level = 0;  // The kFeatureLevel of its daemon.
 
   Stamp::Writer writer() const { return {stamp.epoch, tag}; }
   bool follows(Stamp::Writer claimant) const;

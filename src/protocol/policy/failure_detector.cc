@@ -186,7 +186,7 @@ Task<> FailureDetector::look_into_next_sample() {
 Task<> FailureDetector::keep_hearing_slow_disks() {
   for (Time began = kLongAgo;;) {
     co_await has_sampled_.wait(kNever);
-    if (sampled_ < began + disks_.timers().renew) continue;
+    if (sampled_ < began + disks_.timers().refresh()) continue;
     std::vector<HostId> ids = ids_to_watch();
     std::erase_if(ids, [&](HostId id) {
       return !seems_dead(id, sampled_) || !could_hear_more(disks_, roster_, rings_answered_, id);
@@ -222,7 +222,7 @@ Task<> FailureDetector::keep_hearing_for_others() {
   for (;;) {
     co_await has_sampled_.until([this] { return blocks_ > 1; });
     const std::vector<size_t> before = blocks_with_worse_watchers();
-    co_await scheduler_.sleep(2 * disks_.timers().renew);
+    co_await scheduler_.sleep(2 * disks_.timers().refresh());
     std::vector<Block> blocks;
     for (const size_t number : blocks_with_worse_watchers()) {
       if (std::ranges::binary_search(before, number)) blocks.push_back(block(number));
@@ -238,7 +238,7 @@ bool FailureDetector::seems_dead(HostId id, Time time) const {
 
 bool FailureDetector::is_late(HostId id, Time time) const {
   return time != kLongAgo &&
-         roster_.silence(id, time) >= disks_.timers().renew + kLate + 3 * disks_.latency();
+         roster_.silence(id, time) >= disks_.timers().refresh() + kLate + 3 * disks_.latency();
 }
 
 // A host that looks late may be using another slot, or be cut off from the disk that was sampled.

@@ -131,7 +131,7 @@ Task<> Poller::poll_hurried() {
 }
 
 bool Poller::is_late(HostId id, Time time) const {
-  return roster_.silence(id, time) > disks_.timers().renew + kLate;
+  return roster_.silence(id, time) > disks_.timers().refresh() + kLate;
 }
 
 // The hosts that some request here was first in line for, those that the last survey found late,

@@ -14,7 +14,7 @@ constexpr Duration kReadLasts = 1s;
 }  // namespace
 
 std::optional<Silence> silence_after(Duration since_renewal, const Timers& timers) {
-  if (!is_late(to_seconds(since_renewal), to_seconds(timers.renew))) return std::nullopt;
+  if (!is_late(to_seconds(since_renewal), to_seconds(timers.slow_renew()))) return std::nullopt;
   return Silence{since_renewal, std::max(timers.time_to_settle() - since_renewal, 0us)};
 }
 

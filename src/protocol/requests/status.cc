@@ -1,6 +1,7 @@
 #include "protocol/requests/status.h"
 
 #include "protocol/core/drain_wording.h"
+#include "protocol/core/rings.h"
 #include "protocol/requests/directory.h"
 
 namespace tenure {
@@ -17,6 +18,19 @@ void note_unseen_holders(Disks& disks, Roster& roster, LeaseStatus& lease) {
       list_disks(lease.undrained));
 }
 
+// The first slot has only every other pulse, and none while it waits for a drain check.
+Task<> follow_late_hosts(Disks& disks, Roster& roster, From from) {
+  constexpr size_t kMostWholeRings = 8;
+  const Time now = disks.scheduler().now();
+  std::vector<HostId> ids = roster.live_ids();
+  std::erase_if(ids,
+                [&](HostId id) { return roster.silence(id, now) < disks.timers().renew + 2s; });
+  if (ids.empty()) co_return;
+  const size_t slots = ids.size() <= kMostWholeRings ? Layout::kPulseSlots : 2;
+  Ranges rings;
+  co_await roster.read(add_rings(rings, disks.layout(), ids, slots), from);
+}
+
 }  // namespace
 
 Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
@@ -24,6 +38,7 @@ Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
   const From from = disks.is_majority(disks.trusted()) ? From::kMajority : From::kAll;
   const Reading reading = co_await roster.read(disks.layout().table(), from);
   co_await roster.read(Range{disks.layout().pulse(1, 0), roster.size()}, from);
+  co_await follow_late_hosts(disks, roster, from);
   // A disk that may have forgotten proves nothing, unless every other has answered too.
   if (from == From::kAll && !disks.is_everything(reading.answered())) co_return false;
   // A record that cannot be read may be that of a host that has joined again.

@@ -14,7 +14,8 @@ Task<std::optional<std::string>> Canvass::ask(std::vector<HostId> ids) {
   awaited_ = std::move(ids);
   std::optional<std::string> host = co_await glance();
   while (!host && !awaited_.empty()) {
-    co_await disks_.scheduler().sleep(summons_ ? kLookForAnswersEvery : disks_.timers().renew / 4);
+    co_await disks_.scheduler().sleep(summons_ ? kLookForAnswersEvery
+                                               : disks_.timers().refresh() / 4);
     host = co_await glance();
   }
   co_return host;

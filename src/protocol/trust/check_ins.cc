@@ -30,7 +30,7 @@ class CheckIns {
       std::vector<HostId> polled = awaited();
       polled.resize(std::min(polled.size(), kMostPolled));
       while (!std::ranges::all_of(polled, [this](HostId id) { return is_done(id); })) {
-        co_await disks_.scheduler().sleep(disks_.timers().renew / kLooksPerRenewal);
+        co_await disks_.scheduler().sleep(disks_.timers().slow_renew() / kLooksPerRenewal);
         co_await look_at(polled);
       }
       // A host that joined after the copy was taken shows once it has written its record again.
@@ -82,7 +82,10 @@ class CheckIns {
 
 }  // namespace
 
-Duration time_for_a_restore(const Disks& disks) { return 2 * disks.timers().renew + kLateRenewal; }
+Duration time_for_a_restore(const Disks& disks) {
+  const Timers& timers = disks.timers();
+  return 2 * (disks.slow().any() ? timers.slow_renew() : timers.renew) + kLateRenewal;
+}
 
 // Several disks that break at once have nearly always kept everything, so it takes a sign. Copies
 // that are restored show every peer as silent since they were taken. A daemon's first connections

@@ -276,7 +276,7 @@ Task<bool> Disputes::await_stillness(Key key) {
   const Timers& timers = disks_.timers();
   std::array<std::optional<Ring>, kMaxDisks> rings;
   std::array<Time, kMaxDisks> since{};
-  for (bool warned = false;; co_await scheduler_.sleep(timers.renew / kLooksPerRenewal)) {
+  for (bool warned = false;; co_await scheduler_.sleep(timers.refresh() / kLooksPerRenewal)) {
     const std::array ids{id};
     Ranges ranges;
     add_rings(add_records(add_notices(ranges, layout, ids), layout, ids), layout, ids);

@@ -38,7 +38,7 @@ void Divergence::resume_desertion(DiskSet deserted, Generation split_by) {
 // A look at every disk finds the split again, if it lasts. Short of one, only company will do.
 Task<> Divergence::review_desertion() {
   const Range pulses{disks_.layout().pulse(1, 0), roster_.size()};
-  for (; disks_.deserted_before().any(); co_await scheduler_.sleep(disks_.timers().renew / 4)) {
+  for (; disks_.deserted_before().any(); co_await scheduler_.sleep(disks_.timers().refresh() / 4)) {
     const Reading reading = co_await roster_.read(pulses, From::kAll);
     co_await settle();
     const bool seen = disks_.is_everything(reading.answered()) && unexamined().none();
@@ -52,7 +52,7 @@ Task<> Divergence::review_desertion() {
 Task<> Divergence::await_company(size_t place, HostId own_id) {
   Hearing hearing(disks_, roster_, place);
   for (std::map<HostId, Stamp> first_seen; inherited_[place];) {
-    co_await scheduler_.sleep(disks_.timers().renew / 2);
+    co_await scheduler_.sleep(disks_.timers().refresh() / 2);
     for (const auto& [id, pulse] : co_await hearing.listen(Lane::kHint)) {
       if (id == own_id) continue;
       const Stamp first = first_seen.try_emplace(id, pulse.stamp).first->second;
@@ -75,7 +75,7 @@ Task<> Divergence::look_for_a_running_witness(size_t place) {
   const auto none_runs = [&] {
     return std::ranges::all_of(witnesses_[place], [&](const auto& witness) {
       return roster_.silence(witness.first, scheduler_.now()) >
-             (2 * timers.renew + timers.expiry) / 3;
+             (2 * timers.refresh() + timers.expiry) / 3;
     });
   };
   if (!disks_[place].is_avoided() || !none_runs()) co_return;
@@ -86,11 +86,12 @@ Task<> Divergence::look_for_a_running_witness(size_t place) {
 
 std::optional<Stamp> Divergence::claim(HostId id, size_t place) const {
   const Pulse& pulse = roster_.pulse(id);
-  if (!pulse.acknowledged[place] || pulse.disowned[place] || pulse.stamp.version == 0 ||
+  const uint8_t lag = pulse.lags[place];
+  if (lag == 0 || lag > pulse.stamp.version || pulse.disowned[place] ||
       roster_.retired(id, pulse.stamp.epoch)) {
     return std::nullopt;
   }
-  return Stamp{pulse.stamp.epoch, pulse.stamp.version - 1};
+  return Stamp{pulse.stamp.epoch, pulse.stamp.version - lag};
 }
 
 void Divergence::look_at(const Reading& reading, HostId id) {
@@ -141,7 +142,7 @@ Task<> Divergence::keep_taking_sides() {
   };
   for (;;) {
     co_await changed_.until([&] { return undecided().any(); });
-    co_await scheduler_.sleep(disks_.timers().renew / 2);
+    co_await scheduler_.sleep(disks_.timers().refresh() / 2);
     if (undecided().any()) co_await take_sides();
   }
 }

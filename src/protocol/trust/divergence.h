@@ -12,7 +12,7 @@ class Roster;
 // Notices that a disk is not the one that peers use in its place, as when one of us has been shown
 // a snapshot. Two majorities then need not meet.
 //
-// Each pulse says which disks acknowledged the one before. A disk that lacks that one is *unshared*
+// Each pulse says what each disk has in its first slot. A disk that lacks that is *unshared*
 // for as long as the peer says so and has no verdict. It then gives this host no votes and no drain
 // checks. A disk that was restored is unshared too, until each host has renewed there.
 //

@@ -20,7 +20,7 @@ Hearing::Hearing(Disks& disks, const Roster& roster, size_t place)
     : disks_(disks),
       roster_(roster),
       place_(place),
-      turn_ends_(disks.scheduler().now() + kRenewalsInATurn * disks.timers().renew) {}
+      turn_ends_(disks.scheduler().now() + kRenewalsInATurn * disks.timers().refresh()) {}
 
 std::vector<HostId> Hearing::ids() {
   const std::vector<HostId>& live = roster_.live_ids();
@@ -33,7 +33,7 @@ std::vector<HostId> Hearing::ids() {
   if (live.size() <= kAtOnce) return live;
   const size_t others = live.size() - kAtOnce;
   if (const Time now = disks_.scheduler().now(); now >= turn_ends_) {
-    turn_ends_ = now + kRenewalsInATurn * disks_.timers().renew;
+    turn_ends_ = now + kRenewalsInATurn * disks_.timers().refresh();
     // Each host begins elsewhere, so some host soon hears any one peer.
     const size_t step = others_from_ == 0 ? disks_.scheduler().random() % roster_.size() : 0;
     others_from_ += kAtOnce + step;

@@ -527,7 +527,7 @@ Task<bool> Recovery::all_heard_of_replacement(size_t place) {
   scheduler_.reached("recovery: a host has not heard of a replacement");
   scheduler_.log(LogLevel::kWarning, "disk {} cannot vote until host {} has its new address", place,
                  in_quotes(roster_.record(*behind).host_name));
-  co_await scheduler_.sleep(disks_.timers().renew + 10 * spread());
+  co_await scheduler_.sleep(disks_.timers().refresh() + 10 * spread());
   co_return false;
 }
 

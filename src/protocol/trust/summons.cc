@@ -48,7 +48,7 @@ Task<> answer_summonses(Disks& disks, Roster& roster, Pulses& pulses) {
     };
     for (const size_t place : places_in(untold)) disks[place].ping();
     co_await disks.changed().until([&] { return (untold & unusable() & ~reread()).none(); },
-                                   heard + disks.timers().renew);
+                                   heard + disks.timers().refresh());
     word.unusable |= unusable() & reread();
     pulses.tell(word);
   }

@@ -6,7 +6,7 @@ namespace tenure {
 
 void Testimony::resume(const Note& note) {
   note_ = inherited_ = note;
-  early_until_ = disks_.scheduler().now() + disks_.timers().renew;
+  early_until_ = disks_.scheduler().now() + disks_.timers().refresh();
 }
 
 void Testimony::look() {

@@ -77,7 +77,7 @@ DiskSet heard_disks(const Disks& disks) {
 Task<> await_unread_disks(Disks& disks, Roster& roster, LastReads last) {
   Scheduler& scheduler = disks.scheduler();
   const Layout& layout = disks.layout();
-  Backoff backoff(scheduler, disks.timers().renew / kLooksPerRenewal, disks.timers().renew);
+  Backoff backoff(scheduler, disks.timers().refresh() / kLooksPerRenewal, disks.timers().refresh());
   Pass pass;
   for (bool warned = false; disks.blind_since() != kLongAgo;) {
     if (last.rings < latest_loss(disks) + disks.timers().expiry || warned) {

@@ -102,7 +102,7 @@ Task<bool> await_voucher(Disks& disks, Roster& roster, size_t place) {
   std::map<HostId, Rises> slots;
   // A disk may be trusted blind for as long as another is away.
   const bool audited = disks[place].audited();
-  const Duration rest = disks.timers().renew / (audited ? 1 : kLooksPerRenewal);
+  const Duration rest = disks.timers().refresh() / (audited ? 1 : kLooksPerRenewal);
   for (;; co_await disks.scheduler().sleep(rest)) {
     bool vouched = false;
     for (const auto& [id, pulse] : co_await hearing.listen(Lane::kBallot)) {

@@ -35,15 +35,12 @@ std::vector<HostId> running_ids(const Roster& roster) {
 
 // None if the pulse does not say, as a daemon's first does not.
 DiskSet disks_of(const Roster& roster, HostId id) {
-  const Pulse& pulse = roster.pulse(id);
-  return pulse.reach ? pulse.reach->in_use : pulse.acknowledged;
+  return roster.pulse(id).reach.value_or(Pulse::Reach()).in_use;
 }
 
-// Whether a host that uses `theirs` may hear a second disk of one that uses `used`.
-bool may_hear_more(DiskSet theirs, DiskSet heard, DiskSet used) {
-  if (used.count() <= 1) return (theirs & ~heard).any();
-  return (used & heard).count() <= 1 && (used & theirs & ~heard).any();
-}
+// Whether a host that uses `theirs` may hear what a judge has not. The judged host's last pulse
+// that the judge can read is no guide, as it may have found another disk since.
+bool may_hear_more(DiskSet theirs, DiskSet heard) { return (theirs & ~heard).any(); }
 
 // A disk with a bad sector counts as heard, since no peer could read more there.
 DiskSet heard_of(const Disks& disks, const Roster& roster, DiskSet answered, HostId id) {
@@ -55,13 +52,13 @@ std::vector<HostId> better_witnesses(const Disks& disks, const Roster& roster, D
                                      HostId id) {
   const DiskSet used = disks_of(roster, id);
   const DiskSet heard = heard_of(disks, roster, answered, id);
-  if (!may_hear_more(disks.all(), heard, used)) return {};
+  if (!may_hear_more(disks.all(), heard)) return {};
   std::vector<HostId> peers = running_ids(roster);
   std::erase_if(peers, [&](HostId peer) {
     // Its word outlasts a short loss of one of the host's disks.
     const Pulse& pulse = roster.pulse(peer);
     const DiskSet theirs = disks_of(roster, peer) | pulse.seen_on | (pulse.lately_used & used);
-    return peer == id || !may_hear_more(theirs, heard, used) ||
+    return peer == id || !may_hear_more(theirs, heard) ||
            roster.silence(peer, disks.scheduler().now()) >= disks.timers().expiry;
   });
   return peers;
@@ -71,9 +68,7 @@ std::vector<HostId> better_witnesses(const Disks& disks, const Roster& roster, D
 bool is_unwatched(const Disks& disks, const Roster& roster, DiskSet answered, HostId id) {
   const DiskSet heard = heard_of(disks, roster, answered, id);
   std::vector<HostId> peers = better_witnesses(disks, roster, answered, id);
-  std::erase_if(peers, [&](HostId peer) {
-    return !may_hear_more(disks_of(roster, peer), heard, disks_of(roster, id));
-  });
+  std::erase_if(peers, [&](HostId peer) { return !may_hear_more(disks_of(roster, peer), heard); });
   const auto watches = [&](HostId peer) { return roster.pulse(peer).watches[part_of(roster, id)]; };
   return roster.are_many() && !peers.empty() && std::ranges::none_of(peers, watches);
 }
@@ -99,7 +94,7 @@ std::vector<HostId> objectors(const Disks& disks, const Roster& roster, DiskSet 
   return peers;
 }
 
-// While an array is down, that would be every judge of a host whose pulse names no disks.
+// An array that has been down for long gives no judge a reason to read every pulse.
 bool must_look_for_objectors(const Disks& disks, const Roster& roster, DiskSet answered,
                              HostId id) {
   if (is_overruled_by_a_peer(disks, roster, answered, id)) return false;
@@ -109,8 +104,7 @@ bool must_look_for_objectors(const Disks& disks, const Roster& roster, DiskSet a
     return roster.expiry_due(peer) != kNever &&
            roster.silence(peer, disks.scheduler().now()) >= disks.timers().expiry;
   };
-  return used.count() > 1 &&
-         may_hear_more(disks.all(), heard_of(disks, roster, answered, id), used) &&
+  return may_hear_more(used, heard_of(disks, roster, answered, id)) &&
          std::ranges::any_of(running_ids(roster),
                              [&](HostId peer) { return peer != id && is_unheard(peer); });
 }
@@ -129,8 +123,10 @@ Task<> read_every_pulse(const Disks& disks, Roster& roster, ReadOptions options)
 Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster) {
   Pulse::Hosts seen;
   Pulse::Hosts silent;
+  // With a pulse every second, the word on a dead host is gone by the time of its verdict.
+  const Duration longest = disks.timers().fence - std::min<Duration>(disks.timers().renew, 1s);
   for (const HostId id : running_ids(roster)) {
-    const bool is_silent = roster.silence(id, disks.scheduler().now()) >= disks.timers().fence;
+    const bool is_silent = roster.silence(id, disks.scheduler().now()) >= longest;
     (is_silent ? silent : seen).set(bit_of(id));
   }
   return seen & ~silent;
@@ -138,7 +134,7 @@ Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster) {
 
 // A pulse that was fresh at that read is not yet a fence time old.
 Pulse::Parts parts_watched(const Disks& disks, const Roster& roster) {
-  const Time since = disks.scheduler().now() - disks.timers().expiry + disks.timers().renew;
+  const Time since = disks.scheduler().now() - disks.timers().expiry + disks.timers().refresh();
   Pulse::Parts unwatched;
   for (HostId id = 1; id <= roster.size(); ++id) {
     if (roster.watched(id) < since) unwatched.set(part_of(roster, id));
@@ -152,7 +148,7 @@ DiskSet disks_lately_used(const Disks& disks) {
 }
 
 bool could_hear_more(const Disks& disks, const Roster& roster, DiskSet answered, HostId id) {
-  return may_run(roster, id) && may_hear_more(disks.answering(), answered, disks_of(roster, id));
+  return may_run(roster, id) && may_hear_more(disks.answering(), answered);
 }
 
 bool is_overruled_by_a_peer(const Disks& disks, const Roster& roster, DiskSet answered, HostId id) {
@@ -178,7 +174,7 @@ Task<> hear_other_witnesses(Disks& disks, Roster& roster, DiskSet answered,
   if (!outdated.empty()) {
     const std::vector peers(outdated.begin(), outdated.end());
     Ranges pulses;
-    co_await roster.read(add_rings(pulses, disks.layout(), peers, 1), options);
+    co_await roster.read(add_rings(pulses, disks.layout(), peers, 2), options);
   }
 
   const auto must_look = [&](HostId id) {

@@ -1,12 +1,12 @@
 #pragma once
 
-// One disk may be dropping a host's writes, or be shown to it as a snapshot. A judge that has heard
-// no other of that host's disks is a *lone witness*, and gives no verdict while a running peer that
-// has lately used another of them says that it has seen the host renew within a fence time. A host
-// whose pulse does not say which disks it uses may be using any.
+// One disk may be dropping a host's writes, or be shown to it as a snapshot, while the host has
+// lost its path to another. So a judge that has not heard every disk gives no verdict
+// while a running peer that has lately used one of the rest says that it has seen the host renew
+// within a fence time.
 //
 // A peer says so only of pulses that it has read itself. So no judge waits for another's verdict,
-// and a dead host is named no more a fence time and a renewal interval after its last pulse.
+// and a dead host is named no more a fence time after its last pulse, or later if pulses are rare.
 //
 // In a large fleet it may be that no such peer watches the host yet. The judge then waits until one
 // does, for up to two fence times.

@@ -93,7 +93,7 @@ class FeederProfile : public testing::TestWithParam<Profile> {
 };
 
 INSTANTIATE_TEST_SUITE_P(, FeederProfile,
-                         testing::Values(Profile{"default", 25s, 10s}, Profile{"fast", 16s, 6s},
+                         testing::Values(Profile{"default", 30s, 10s}, Profile{"fast", 16s, 6s},
                                          Profile{"patient", 70s, 20s}),
                          [](const auto& info) { return info.param.name; });
 
@@ -262,9 +262,9 @@ TEST(Feeder, RefusesASlowDeviceAndLeavesItStopped) {
 TEST(Feeder, RefusesADeviceThatItCouldNotFeedBetweenRenewals) {
   const DeviceTraits traits{.timeout = 12s, .fixed = true};
   Host host(profile("default"), traits);
-  EXPECT_THAT(host.arm().error(), HasSubstr("a fence time of at least 46 s"));
+  EXPECT_THAT(host.arm().error(), HasSubstr("a fence time of at least 37 s"));
   EXPECT_EQ(host.device.fires_at(), kNever);
-  EXPECT_TRUE(Host(Timers::custom(10s, 46s).value(), traits).arm());
+  EXPECT_TRUE(Host(Timers::custom(1s, 37s).value(), traits).arm());
 }
 
 TEST(Feeder, KeepsAHostAliveOnAChipThatCountsTwiceOrRoundsToMinutes) {
@@ -280,6 +280,26 @@ TEST(Feeder, KeepsAHostAliveOnAChipThatCountsTwiceOrRoundsToMinutes) {
     EXPECT_FALSE(host.device.fired());
     const Time deadline = host.now - 100ms + timers.fence;
     EXPECT_LE(host.run_to_reset(), deadline);
+  }
+}
+
+// Chips whose least timeout is longer, or that count it twice, reset their hosts before the expiry.
+TEST(Feeder, RidesOutAsLongAStallOnAnyChipAsWithRareRenewalsAndALongerFenceTime) {
+  const auto ridden_out = [](const Timers& timers, const DeviceTraits& traits) {
+    Host host(timers, traits);
+    return host.arm() ? host.run_to_reset() - kStart - timers.renew : Duration();
+  };
+  for (const auto& [name, rare] : {std::pair("default", Timers::custom(10s, 44s)),
+                                   {"fast", Timers::custom(2s, 24s)},
+                                   {"patient", Timers::custom(10s, 90s)}}) {
+    for (Seconds least = 1s; least <= 30s; ++least) {
+      for (const DeviceTraits& traits : {DeviceTraits{.step = least},
+                                         {.step = least, .counts = 2},
+                                         {.timeout = least, .fixed = true}}) {
+        EXPECT_GE(ridden_out(profile(name), traits), ridden_out(*rare, traits))
+            << name << ", " << least.count() << " s";
+      }
+    }
   }
 }
 

@@ -124,7 +124,7 @@ ROWS = {
     "readers": Row(["base-image --length 15"], waits("reader")),
     "restart": Row(["restart"], restart),
     "idle": Row(["idle --length 48"], idle),
-    "stall": Row(["stall --stall 25"], stall),
+    "stall": Row(["stall --stall 30"], stall),
     "tenth": Row(["storm --length 72", "churn --leases 0 --length 68"],
                  lambda run: f"{failover(run)}; churn: {waits('churn')(run)}", slow_to_a_tenth),
     # With pauses long enough for the baseline to finish each part.

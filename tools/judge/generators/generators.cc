@@ -49,7 +49,7 @@ double stall(Script& script) {
   const GeneratorOptions& options = script.options();
   const double start = script.hold_usual_background();
   const double stall = options.stall.value_or(options.pause_disk ? 120 : 15);
-  const double length = options.length.value_or(stall + 2 * script.renew());
+  const double length = options.length.value_or(stall + 2 * script.refresh());
   const double stall_at = start + std::max(0.0, length - stall) / 2;
   if (!options.pause_disk) {
     script.disk_event(stall_at, Action::kStall, script.all_disks()).length = from_seconds(stall);
@@ -70,7 +70,7 @@ double stall(Script& script) {
     script.acquire(at, {script.other_host(giver)}, name, options.wait.value_or(stall + 30), tag);
   }
   // Long enough to see any reset that the stall causes.
-  return std::max({start + length, stall_at + stall, stall_at + script.fence()}) + script.renew();
+  return std::max({start + length, stall_at + stall, stall_at + script.fence()}) + script.refresh();
 }
 
 double storm(Script& script) {
@@ -220,7 +220,7 @@ double election(Script& script) {
   const GeneratorOptions& options = script.options();
   const auto [leaders, peers] = split_hosts(script, options.victims.value_or(1));
   const double rivals_at = script.hold_background(peers, options.leases.value_or(0));
-  const double death = rivals_at + script.renew();
+  const double death = rivals_at + script.refresh();
   for (uint32_t i = 0; i < options.names.value_or(leaders.size()); ++i) {
     Event& first = script.add(0, Action::kCampaign, {leaders[i % leaders.size()]});
     first.tag = "first";

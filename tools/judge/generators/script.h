@@ -31,7 +31,7 @@ class Script {
   const GeneratorOptions& options() const { return options_; }
   uint32_t hosts() const { return cluster_.hosts; }
   uint32_t disks() const { return cluster_.disks; }
-  double renew() const { return to_seconds(cluster_.timers.renew); }
+  double refresh() const { return to_seconds(cluster_.timers.refresh()); }
   double fence() const { return to_seconds(cluster_.timers.fence); }
 
   double uniform(double least, double most);

@@ -87,12 +87,12 @@ TEST(Report, TimesAFailoverFromItsCauseToTheLastLease) {
       {"at": 10, "do": "cut", "hosts": [0], "disks": "all", "for": 99}
       {"at": 20, "do": "cut", "hosts": [2], "disks": "all", "for": 1})",
       {grant(0, 1, 0, 1), grant(0, 1, 0, 1, 2, "b"), grant(0, 1, 0, 1, 2, "c"), fault_on(10, 3),
-       fault_on(20, 4), down(50, 0, Why::kReset), grant(9, 55, 1, 2), grant(9, 56, 1, 2, 2, "b")});
+       fault_on(20, 4), down(45, 0, Why::kReset), grant(9, 55, 1, 2), grant(9, 56, 1, 2, 2, "b")});
   EXPECT_EQ(report["failovers"]["worst"], 46);
   EXPECT_EQ(report["failovers"]["leases_not_held_again"], 1);
   EXPECT_EQ(report["failovers"]["each"][0]["cause_line"], 3);
-  EXPECT_EQ(report["resets"], Json::parse(R"([{"host": 0, "boot": 1, "t": 50}])"));
-  EXPECT_THAT(summarize(report), testing::HasSubstr("resets: 1, host 0 at 50.00 s\n"));
+  EXPECT_EQ(report["resets"], Json::parse(R"([{"host": 0, "boot": 1, "t": 45}])"));
+  EXPECT_THAT(summarize(report), testing::HasSubstr("resets: 1, host 0 at 45.00 s\n"));
 }
 
 TEST(Report, TimesJoinsAndCountsSkips) {

@@ -10,10 +10,10 @@ INSTANTIATE_TEST_SUITE_P(Disks, RestoredTogether, testing::Values(1, 3));
 TEST_P(RestoredTogether, AHolderThatNoCopyShowsKeepsItsLease) {
   cluster.kill_host(kRival);
   cluster.wait(2min);
-  cluster.clients(kHolder).shut_down([] {});
+  cluster.world.boot(kHolder)->stop();
   cluster.wait(10s);
   take_copies();
-  cluster.reboot(kHolder);
+  cluster.world.start(kHolder);
   ASSERT_THAT(ask(kHolder, {.wait = 2min}), granted());
   restore();
   cluster.world.start(kRival);

@@ -1,13 +1,13 @@
 // H16. An array goes away with a write of a host that is claiming its ID, and a rival wins.
 
-#include "sim/stories/stage.h"
+#include "sim/stories/lost_claim.h"
 
 namespace tenure::sim {
 namespace {
 
 TEST(StuckClaims, AHostThatLosesItsClaimIsNotReset) {
   Stage cluster({.hostility = {.keeps_writes = true}});
-  const HostId id = cluster.unused_id();
+  const HostId id = unclaimed_id(cluster);
   cluster.kill_host(kHolder);
   cluster.wait(2min);
   cluster.when(kHolder, Moment::kWriteSent, [&](DiskNumber) {

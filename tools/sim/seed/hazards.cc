@@ -74,7 +74,7 @@ void Hazards::hide(HostNumber host, const Disks& disks, Duration length) {
 }
 
 void Hazards::wait_some_renewals(uint32_t least) {
-  story_.wait(least * timers().renew + random_.any_scale(1ms, 4 * timers().renew));
+  story_.wait(least * timers().refresh() + random_.any_scale(1ms, 4 * timers().renew));
 }
 
 // S15. A disk loses a grant and breaks no connection, and the rival can reach one that has it.
@@ -130,7 +130,7 @@ void Hazards::show_snapshots() {
     story_.divert({rival_}, disk, world_.array(disk).storage(), kForGood);
   wait_some_renewals(2);
   if (boots_there) world_.start(rival_);
-  story_.wait(timers().renew + 5s);
+  story_.wait(timers().refresh() + 5s);
   if (random_.chance(0.5)) hide(rival_, real, kForGood);
 
   ask(witness_, "kept", 3 * timers().fence);

@@ -19,7 +19,8 @@ uint32_t pick_hosts(Random& random) {
 Timers pick_timers(Random& random, bool drills) {
   const uint32_t percentile = random.below(drills ? 40 : 100);
   if (percentile < 1) return *Timers::profile("patient");
-  if (percentile < 6) return *Timers::profile("default");
+  if (percentile < 5) return *Timers::profile("default");
+  if (percentile < 7) return *Timers::custom(10s, 44s);
   if (percentile < 16) return *Timers::profile("fast");
   const auto renew = random.pick<Duration>({500ms, 1s, 1s, 2s, 2s, 3s, 5s});
   Duration least_fence = renew;

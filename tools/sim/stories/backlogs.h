@@ -9,10 +9,13 @@ namespace tenure::sim {
 
 class Backlogs : public Stage {
  public:
-  explicit Backlogs(uint32_t bound = kLeastQueueBound, uint32_t disks = 3)
-      : Stage(
-            {.hosts = 2, .disks = disks, .queue = disk::QueuePolicy::kFair, .queue_bound = bound}) {
-  }
+  explicit Backlogs(uint32_t bound = kLeastQueueBound, uint32_t disks = 3,
+                    Timers timers = kDefaultTimers)
+      : Stage({.hosts = 2,
+               .disks = disks,
+               .timers = timers,
+               .queue = disk::QueuePolicy::kFair,
+               .queue_bound = bound}) {}
 
   // What the host's paths take, by its own account.
   void set_depth(HostNumber host, size_t depth) {

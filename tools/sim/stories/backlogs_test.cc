@@ -109,7 +109,7 @@ TEST(Drains, AMaintenanceKeepsTheBoundWithTheDutyToDrain) {
 
 // W31. The record was on A, which forgets it, and on C, which the rival cannot reach.
 TEST(Drains, ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost) {
-  Backlogs cluster(1024);
+  Backlogs cluster(1024, 3, kRareRenewals);
   cluster.wait(2min);
   const Storage old_a = cluster.contents(kA);
   const Range record{cluster.layout().record(*cluster.id_of(kHolder))};

@@ -111,7 +111,7 @@ TEST(Defences, AClaimThatOutlivesADeadWinnerExceedsItsGeneration) {
 
 // The witness audits, and dies before a record of its own can pass on the generations that it saw.
 TEST(Defences, AGenerationThatOnlyALostDiskHadIsStillExceeded) {
-  Stage cluster;
+  Stage cluster({.timers = kRareRenewals});
   cluster.wait(2min);
   cluster.kill_host(kRival);
   cluster.hide(kHolder, {kC});
@@ -184,7 +184,7 @@ TEST(Defences, ADeathIsNoticedOnTimeThoughNobodyIsWaiting) {
   cluster.wait(45s);
   cluster.wait_for_renewal(kHolder);
   cluster.kill_host(kHolder);
-  cluster.wait(47s);
+  cluster.wait(kFailover);
 
   EXPECT_THAT(cluster.acquire(kRival, "vm"), granted());
 }

@@ -74,7 +74,7 @@ TEST_F(GrantOnAAndB, SurvivesARollbackThatBreaksNoConnection) {
 TEST(UnseenRollback, ThatOnlyADeadPeersPulseShowedStillHidesItsRecord) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     SCOPED_TRACE(seed);
-    Stage cluster({.seed = seed, .hostility = kHostile});
+    Stage cluster({.seed = seed, .timers = kRareRenewals, .hostility = kHostile});
     const Storage old_b = cluster.contents(kB);
     cluster.wait(35s);
     cluster.wait_for_renewal(kRival);

@@ -1,4 +1,4 @@
-// A bad slot of a host's ring may hide its pulses, so that disk counts for no verdict.
+// A bad slot of a running host's ring may hide its pulses, and must bring it no verdict.
 
 #include "sim/stories/rings.h"
 
@@ -13,7 +13,7 @@ Bytes flip(Bytes sector) {
 }
 
 // The holder lives, and B is the only disk that it shares with the rival.
-class HiddenPulses : public testing::Test {
+class HiddenPulses : public testing::TestWithParam<Timers> {
  protected:
   HiddenPulses() {
     EXPECT_THAT(cluster.acquire(kHolder, lease), granted());
@@ -45,7 +45,7 @@ class HiddenPulses : public testing::Test {
     at_each(kHolder, Moment::kWriteLanded, cover);
     at_each(kRival, Moment::kReadSent, cover);
     at_each(kHolder, Moment::kReadSent, [=, this] {
-      if (is_fooled && cluster.now() > written->first + 9900ms)
+      if (is_fooled && cluster.now() > written->first + turn - 100ms)
         cluster.contents(kB).write(sector, written->second);
     });
   }
@@ -61,35 +61,38 @@ class HiddenPulses : public testing::Test {
     EXPECT_EQ(cluster.resets(), 0);
   }
 
-  Stage cluster{{.hosts = 2, .hostility = kHostile}};
+  Stage cluster{{.hosts = 2, .timers = GetParam(), .hostility = kHostile}};
   const std::string lease = image_on(kB);
   const SectorNo slot = slot_of(cluster, kHolder);
+  const Duration turn = GetParam().renew * (GetParam().alternates() ? 2 : 1);
   bool is_fooled = false;
 };
 
-TEST_F(HiddenPulses, InASlotThatOnlyTheJudgeCannotReadBringNoVerdict) {
+TEST_P(HiddenPulses, InASlotThatOnlyTheJudgeCannotReadBringNoVerdict) {
   cluster.fail_sectors({kRival}, {kB}, {slot}, kForGood, Traffic::kAll);
   expect_no_verdict();
 }
 
-TEST_F(HiddenPulses, ThatAreAllGarbledBringNoVerdict) {
+TEST_P(HiddenPulses, ThatAreAllGarbledBringNoVerdict) {
   is_fooled = true;
   spoil(slot, flip);
   expect_no_verdict();
 }
 
-TEST_F(HiddenPulses, InTwoSlotsThatDropTheirWritesBringNoVerdict) {
+TEST_P(HiddenPulses, InTwoSlotsThatDropTheirWritesBringNoVerdict) {
   jam(slot);
   jam(slot_of(cluster, kHolder, 1));
   expect_no_verdict();
 }
 
 // To the judge, that is how a slot looks that only its own path garbles.
-TEST_F(HiddenPulses, InASlotThatKeepsTheSameBadBytesBringNoVerdict) {
+TEST_P(HiddenPulses, InASlotThatKeepsTheSameBadBytesBringNoVerdict) {
   is_fooled = true;
   jam(slot);
   expect_no_verdict();
 }
+
+INSTANTIATE_TEST_SUITE_P(Timers, HiddenPulses, testing::Values(kDefaultTimers, kRareRenewals));
 
 }  // namespace
 }  // namespace tenure::sim

@@ -25,7 +25,7 @@ TEST(HungDisk, IsUsedOnceItAnswersThoughItHadHungSinceTheBoot) {
 
 // It must serve all that piled up before the renewals that are sent next.
 TEST(HungDisk, IsAskedLessAndLessOften) {
-  Stage cluster({.hosts = 1});
+  Stage cluster({.hosts = 1, .timers = kRareRenewals});
   cluster.wait(1min);
   cluster.wait_for_renewal(kHolder);
   cluster.world.array(kC).take_io();

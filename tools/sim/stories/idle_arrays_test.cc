@@ -5,7 +5,7 @@ namespace {
 
 TEST(Hiccups, NearADeathStopNoWorkOnIdleArrays) {
   for (const Duration latency : {12ms, 30ms, 60ms}) {
-    for (const Duration after : {25s, 33s, 38s}) {
+    for (const Duration after : {17s, 25s, 30s}) {
       SCOPED_TRACE(fmt::format("{} s, {} s", to_seconds(latency), to_seconds(after)));
       IdleArrays cluster(latency, latency / 2);
       cluster.kill_host(kHolder);

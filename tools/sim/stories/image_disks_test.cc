@@ -9,8 +9,6 @@ namespace {
 using State = LeaseStatus::State;
 using testing::Not;
 
-constexpr Duration kFailover = 47s;
-
 DiskSet only(DiskNumber disk) { return DiskSet().set(disk); }
 Ask named(const std::string& lease, Duration wait = {}) {
   return {.lease = lease, .wait = wait, .write_every = 500ms};

@@ -27,7 +27,7 @@ struct Interrupted : testing::Test {
     stage.clients(kHolder).repair_disk(kC, done());
   }
 
-  Stage stage;
+  Stage stage{{.timers = kRareRenewals}};
   std::optional<Result<>> result;
 };
 

@@ -37,7 +37,7 @@ struct HostThatCannotVote : testing::Test {
     return stage.ask(host, {.lease = "vm", .wait = 1h, .shared = true});
   }
 
-  Stage stage;
+  Stage stage{{.timers = kRareRenewals}};
 };
 
 TEST_F(HostThatCannotVote, MakesNoClaim) {

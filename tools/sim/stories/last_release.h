@@ -34,7 +34,7 @@ inline void pulse_as_the_last_release(Stage& cluster, HostNumber host, HostId id
              .clock = pulse.clock,
              .interval = pulse.interval,
              .saved = pulse.saved,
-             .acknowledged = pulse.acknowledged,
+             .lags = pulse.lags,
              .vouches = pulse.vouches,
              .disowned = pulse.disowned};
   });

@@ -7,7 +7,7 @@ namespace tenure::sim {
 namespace {
 
 TEST(LatePosts, LetNoBlindHostClaimAnEpochAgain) {
-  for (const Duration latency : {35s, 30s, 20s, 10s, 5s}) {
+  for (const Duration latency : {31s, 30s, 20s, 10s, 5s}) {
     // With seed 4 the holder is too slow to join for the story to begin.
     for (const uint64_t seed : {1, 2, 3, 5}) {
       SCOPED_TRACE(fmt::format("{} s, seed {}", to_seconds(latency), seed));
@@ -34,7 +34,7 @@ TEST(LatePosts, AreAwaitedByAHostThatGoesBlindDuringItsClaim) {
 }
 
 TEST(LatePosts, AreAwaitedFromAPeerThatNeverSeesTheRestoredDisk) {
-  Stage cluster;
+  Stage cluster({.timers = kRareRenewals});
   expect_a_new_epoch(cluster, [&] {
     cluster.hide(kWitness, {kB}, 5min);
     cluster.slow({kA}, {.latency = 10s}, 5min);

@@ -56,7 +56,7 @@ class LateRecords : public testing::TestWithParam<uint64_t> {
     EXPECT_THAT(cluster.acquire(host, "new", 5s), granted());
   }
 
-  Stage cluster{{.seed = GetParam(), .hostility = kHostile}};
+  Stage cluster{{.seed = GetParam(), .timers = kRareRenewals, .hostility = kHostile}};
   const std::string lease = image_on(kA);
   bool sent = false;
 };

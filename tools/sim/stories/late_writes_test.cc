@@ -16,7 +16,7 @@ void expect_the_grant_to_last(Stage& cluster) {
 }
 
 TEST(LateWrites, ARenewalThatTimedOutDoesNotLandOnALaterGrant) {
-  Stage cluster({.hostility = kHostile});
+  Stage cluster({.timers = kRareRenewals, .hostility = kHostile});
   cluster.wait_for_renewal(kHolder);
   cluster.wait(9900ms);
   cluster.delay_write(kHolder, {kA, kB, kC}, 15s);
@@ -105,7 +105,7 @@ struct PausedArray : testing::Test {
 };
 
 TEST_F(PausedArray, DoesNotHoldUpImagesOnTheOthers) {
-  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 47s), granted());
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), kFailover), granted());
   EXPECT_THAT(cluster.acquire(kRival, image_on(kB)).reason, HasSubstr("may still land on disk 1"));
 }
 

@@ -44,7 +44,9 @@ TEST(Leaving, RenewsOnTheOtherDisksUntilAStuckWriteHasEnded) {
 }
 
 TEST(Leaving, EndsOnDisksThatAlwaysHaveAWriteUnderWay) {
-  Stage cluster(kOnBlockDevices);
+  sim::Setup setup = kOnBlockDevices;
+  setup.timers = kRareRenewals;
+  Stage cluster(setup);
   cluster.slow({kA, kB, kC}, {.latency = 6s, .jitter = 6s}, kForGood);
   cluster.wait(1min);
 

@@ -6,7 +6,8 @@ namespace tenure::sim {
 
 class HiddenRenewals : public testing::TestWithParam<uint64_t> {
  protected:
-  explicit HiddenRenewals(HostNumber hosts) : cluster({.seed = GetParam(), .hosts = hosts}) {}
+  explicit HiddenRenewals(HostNumber hosts, Timers timers = kDefaultTimers)
+      : cluster({.seed = GetParam(), .hosts = hosts, .timers = timers}) {}
 
   const Story::Call& show_a_snapshot(Duration wait = 5min) {
     cluster.begin_doubt(kA);
@@ -37,7 +38,8 @@ class LoneWitnessesOfAFleet : public HiddenRenewals {
  protected:
   static constexpr HostNumber kHosts = 140;
 
-  LoneWitnessesOfAFleet() : HiddenRenewals(kHosts) {}
+  LoneWitnessesOfAFleet()
+      : HiddenRenewals(kHosts, GetParam() == 1 ? kDefaultTimers : kRareRenewals) {}
 
   // Lookouts watch the quarter of the IDs that their own ID, modulo 4, picks.
   bool watches(HostNumber host, HostNumber other) {

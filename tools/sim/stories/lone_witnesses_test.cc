@@ -2,10 +2,25 @@
 
 #include "sim/stories/lone_witnesses.h"
 
-#include "sim/stories/last_release.h"
+#include "sim/stories/rings.h"
 
 namespace tenure::sim {
 namespace {
+
+// From now on, `edit` changes each of the host's pulses as it lands.
+void keep_editing_pulses(Stage& cluster, HostNumber host, void (*edit)(Pulse&)) {
+  cluster.when(host, Moment::kWriteLanded, [&cluster, host, edit](DiskNumber disk) {
+    for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
+      const SectorNo sector = slot_of(cluster, host, slot);
+      Pulse pulse = pulse_at(cluster, disk, sector);
+      edit(pulse);
+      ExtentBuilder out(cluster_id(cluster), sector);
+      encode_pulse(pulse, out);
+      cluster.contents(disk).write(sector, *out.finish().data);
+    }
+    keep_editing_pulses(cluster, host, edit);
+  });
+}
 
 class LoneWitness : public testing::Test {
  protected:
@@ -30,14 +45,14 @@ TEST_F(LoneWitness, GivesNoVerdictWhileAPeerHearsMore) {
 
 TEST_F(LoneWitness, TakesADeadHostsLeaseOnTime) {
   cluster.kill_host(kHolder);
-  EXPECT_THAT(cluster.acquire(kRival, lease, 47s), granted());
+  EXPECT_THAT(cluster.acquire(kRival, lease, kFailover), granted());
 }
 
 TEST_F(LoneWitness, JudgesOnceThatPeerHasStoppedToo) {
   cluster.kill_host(kHolder);
   cluster.wait(30s);
   cluster.kill_host(kWitness);
-  EXPECT_THAT(cluster.acquire(kRival, lease, 47s), granted());
+  EXPECT_THAT(cluster.acquire(kRival, lease, kFailover), granted());
 }
 
 // H37.
@@ -73,7 +88,7 @@ TEST_P(TroubledWitness, IsBelievedAfterItDiedInARenewal) {
   const Story::Call& call = show_a_snapshot();
   cluster.wait(2min);
   cluster.wait_for_renewal(kWitness);
-  cluster.wait(9900ms);
+  cluster.wait(900ms);
   cluster.upon(kWitness, {Moment::kWriteLanded, 1}, [&] { cluster.kill_daemon(kWitness, 12s); });
   EXPECT_TRUE(is_safe(call));
 }
@@ -100,8 +115,8 @@ TEST_P(TroubledWitness, KeepsNoDeadHostsLeaseWhileItKeepsRestarting) {
 }
 
 // H41.
-TEST_P(TroubledWitness, SpeaksForAHostOfTheLastRelease) {
-  pulse_as_the_last_release(cluster, kHolder, *cluster.id_of(kHolder));
+TEST_P(TroubledWitness, SpeaksForAHostWhosePulsesNameNoDisks) {
+  keep_editing_pulses(cluster, kHolder, [](Pulse& pulse) { pulse.reach.reset(); });
   cluster.wait(1min);
   EXPECT_TRUE(is_safe(show_a_snapshot()));
 }
@@ -140,7 +155,7 @@ TEST_P(TroubledWitness, IsBelievedThroughARestartOfTheDisk) {
   const Story::Call& call = show_a_snapshot();
   cluster.wait(2min);
   cluster.wait_for_renewal(kWitness);
-  cluster.wait(9500ms);
+  cluster.wait(500ms);
   cluster.kill_disk(kB);
   cluster.wait(1s);
   cluster.start_disk(kB);
@@ -162,6 +177,32 @@ TEST_P(TroubledWitness, IsBelievedIfItLacksTheLyingDisk) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TroubledWitness, testing::Range<uint64_t>(1, 13));
 
+class OutvotedWitness : public HiddenRenewals {
+ protected:
+  OutvotedWitness() : HiddenRenewals(3) {}
+};
+
+// H59. The holder's last pulse on A and C names all three disks.
+TEST_P(OutvotedWitness, IsBelievedIfTheHolderLosesTwoDisksAtOnce) {
+  cluster.hide(kRival, {kB});
+  cluster.wait(2min);
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 1min), granted());
+  cluster.hide(kHolder, {kC});
+  EXPECT_TRUE(is_safe(show_a_snapshot()));
+}
+
+// No pulse on A or C names B.
+TEST_P(OutvotedWitness, IsBelievedIfTheHolderFindsADiskOnlyAfterItLostTheOthers) {
+  cluster.hide(kRival, {kB});
+  cluster.cut({kHolder}, {kB}, Cut::kErrors, 130s);
+  cluster.wait(2min);
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 1min), granted());
+  cluster.hide(kHolder, {kC});
+  EXPECT_TRUE(is_safe(show_a_snapshot()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OutvotedWitness, testing::Range<uint64_t>(1, 9));
+
 // H33. Each judge stops waiting for B, and each says that it uses B.
 class SlowSecondDisk : public testing::TestWithParam<Duration> {};
 
@@ -173,7 +214,7 @@ TEST_P(SlowSecondDisk, KeepsNoDeadHostsLease) {
   cluster.slow({kB}, {.latency = GetParam()}, kForGood);
   cluster.wait(1min);
   cluster.kill_host(kHolder);
-  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), GetParam() <= 3s ? 49s : 60s), granted());
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), GetParam() <= 3s ? 44s : 52s), granted());
 }
 
 INSTANTIATE_TEST_SUITE_P(Latencies, SlowSecondDisk, testing::Values(2s, 2500ms, 3s, 8s));
@@ -223,7 +264,7 @@ TEST_P(LoneWitnessesOfAFleet, HearFromAPeerThatWatchesOthersAtOnce) {
   cluster.wait(2min);
   ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 1min), granted());
   cluster.wait_for_renewal(kHolder);
-  cluster.wait(9500ms);
+  cluster.wait(cluster.world.setup().timers.renew - 500ms);
   cut_all_the_watchers();
   EXPECT_TRUE(is_safe(show_a_snapshot(4min)));
 }
@@ -259,9 +300,10 @@ TEST_P(LoneWitnessesOfAFleet, TakeADeadHostsLeaseOnceThatPeerWatches) {
 TEST_P(LoneWitnessesOfAFleet, DoNotWaitForGoodForAPeerThatNeverWatches) {
   cut_paths([](HostNumber) { return false; });
   const HostNumber witness = cut_all_the_watchers();
-  pulse_as_the_last_release(cluster, witness, *cluster.id_of(witness));
+  keep_editing_pulses(cluster, witness, [](Pulse& pulse) { pulse.watches.reset(); });
   cluster.kill_host(kHolder);
-  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 57s + 88s), granted());
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 13s + 3 * cluster.world.setup().timers.fence),
+              granted());
 }
 
 TEST_P(LoneWitnessesOfAFleet, WaitForNobodyIfTheDiskIsDownForAll) {

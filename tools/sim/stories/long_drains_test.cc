@@ -1,6 +1,7 @@
 // The cluster's `drain` is so long that a slot whose pulse failed is lost for many renewals.
 
 #include "sim/stories/stage.h"
+#include "sim/world/audit.h"
 
 namespace tenure::sim {
 namespace {
@@ -13,7 +14,8 @@ Timers with_drain(std::string_view profile, Duration drain) {
 
 TEST(LongDrains, ArraysThatFlapForAsLongAsAStallIsRiddenOutResetNobody) {
   for (const Timers& timers :
-       {with_drain("fast", 20s), with_drain("fast", 1min), with_drain("patient", 1min)}) {
+       {with_drain("fast", 3s), with_drain("fast", 20s), with_drain("fast", 1min),
+        with_drain("default", 1min), with_drain("patient", 1min)}) {
     SCOPED_TRACE(fmt::format("{} s, {} s", to_seconds(timers.fence), to_seconds(timers.drain)));
     Stage cluster({.hosts = 8, .timers = timers});
     cluster.wait(2min);
@@ -47,12 +49,12 @@ TEST(LongDrains, NorDoErrorsThatBreakTheConnections) {
 void spoil_renewals(Stage& cluster, int count) {
   for (int spoilt = 0; spoilt < count; ++spoilt) {
     cluster.wait_for_renewal(kHolder);
-    cluster.wait(1900ms);
+    cluster.wait(cluster.world.setup().timers.renew - 100ms);
     cluster.cut({kHolder}, {kA, kB, kC}, Cut::kErrors, 200ms, Traffic::kWrites);
   }
 }
 
-TEST(LongDrains, AHostRenewsAsUsualAgainOnceItsLastSlotHasTakenAPulse) {
+TEST(LongDrains, AHostRenewsAsUsualAgainOnceTheErrorsAreOver) {
   Stage cluster({.timers = with_drain("fast", 1min)});
   cluster.wait(2min);
   spoil_renewals(cluster, 3);
@@ -63,6 +65,23 @@ TEST(LongDrains, AHostRenewsAsUsualAgainOnceItsLastSlotHasTakenAPulse) {
   EXPECT_LT(cluster.now() - renewed, 3s);
   cluster.wait(2min);
   EXPECT_EQ(cluster.resets(), 0);
+}
+
+// T98.
+TEST(LongDrains, LostSlotsLeaveAHostItsMarginForAStall) {
+  for (const char* profile : {"default", "fast"}) {
+    for (int errors = 1; errors <= 4; ++errors) {
+      SCOPED_TRACE(fmt::format("{}, {} errors", profile, errors));
+      const Timers timers = with_drain(profile, 1min);
+      Stage cluster({.timers = timers});
+      cluster.wait(2min);
+      spoil_renewals(cluster, errors);
+      cluster.wait(timers.expiry / 3);
+      cluster.stall({kA, kB, kC}, stall_ridden_out(timers));
+      cluster.wait(2min);
+      EXPECT_EQ(cluster.resets(), 0);
+    }
+  }
 }
 
 }  // namespace

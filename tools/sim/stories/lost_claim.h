@@ -6,6 +6,18 @@
 
 namespace tenure::sim {
 
+// A lost claim would have to be drained for before the next.
+inline HostId unclaimed_id(Stage& cluster) {
+  HostId id = cluster.unused_id();
+  const auto was_claimed = [&](DiskNumber disk) {
+    const Buffer door = cluster.contents(disk).read(cluster.layout().door(id, 1), 1);
+    return stamp_of(sector_at(*door, 0)).epoch != 0;
+  };
+  while (id < cluster.layout().host_ids && std::ranges::any_of(Disks{kA, kB, kC}, was_claimed))
+    ++id;
+  return id;
+}
+
 // The holder joins on A and B alone, and dies. B forgets it, and `hinder` keeps the witness from
 // posting that in time. The rival then claims the same ID.
 inline void expect_a_new_epoch_of(HostId id, Stage& cluster, const std::function<void()>& hinder) {
@@ -30,7 +42,7 @@ inline void expect_a_new_epoch_of(HostId id, Stage& cluster, const std::function
 // The same for an unused ID, and a rival that starts afterwards and cannot reach `hidden`.
 inline void expect_a_new_epoch(Stage& cluster, const std::function<void()>& hinder,
                                const Disks& hidden = {kA}) {
-  const HostId id = cluster.unused_id();
+  const HostId id = unclaimed_id(cluster);
   cluster.kill_host(kHolder);
   cluster.kill_host(kRival);
   if (!hidden.empty()) cluster.hide(kRival, hidden);

@@ -25,11 +25,11 @@ TEST(MainJob, ARefusalNamesTheHolderAndAReleaseFreesTheLease) {
 }
 
 TEST(MainJob, AStallOfEveryArrayResetsNobody) {
-  for (const Duration stall : {15s, 25s}) {
+  for (const Duration stall : {15s, 25s, 30s}) {
     TestCluster cluster({.hosts = 8});
     for (uint32_t lease = 0; lease < 32; ++lease) cluster.acquire(lease % 8, vm(lease));
     cluster.wait_for_renewal(0);
-    cluster.wait(9990ms);
+    cluster.wait(990ms);
 
     cluster.stall({0, 1, 2}, stall);
     const Story::Call& mover = cluster.ask(1, vm(0), 60s);
@@ -73,8 +73,8 @@ TEST(MainJob, ALoneStandbyTakesOverADenseHostOnTime) {
     ASSERT_TRUE(call->granted());
     last = std::max(last, call->returned);
   }
-  EXPECT_GT(last - died, 44s);
-  EXPECT_LT(last - died, 47s);
+  EXPECT_GT(last - died, kDefaultTimers.fence);
+  EXPECT_LT(last - died, kFailover);
 }
 
 TEST(MainJob, AStormGivesEachLeaseOneNewHolderAfterTheFenceTime) {
@@ -94,7 +94,8 @@ TEST(MainJob, AStormGivesEachLeaseOneNewHolderAfterTheFenceTime) {
 
   for (const auto& rivals : calls) {
     ASSERT_EQ(std::ranges::count_if(rivals, &Story::Call::granted), 1);
-    EXPECT_GT((*std::ranges::find_if(rivals, &Story::Call::granted))->returned, died + 44s);
+    EXPECT_GT((*std::ranges::find_if(rivals, &Story::Call::granted))->returned,
+              died + kDefaultTimers.fence);
   }
 }
 
@@ -133,10 +134,10 @@ TEST(MainJob, AHostCutOffFromTwoArraysIsResetBeforeItsLeaseMoves) {
   EXPECT_GT(taken.generation, old);
   ASSERT_TRUE(cluster.reset_at(1));
   // Its next renewal lands on the third array alone, which does not extend its deadline.
-  EXPECT_LE(cluster.now(), cut + 47s);
+  EXPECT_LE(cluster.now(), cut + kFailover);
 }
 
-TEST(MainJob, AHostCutOffFromEveryArrayFailsOverIn47Seconds) {
+TEST(MainJob, AHostCutOffFromEveryArrayFailsOverIn39Seconds) {
   TestCluster cluster({.hostility = {.lingering = 1, .stubborn_holders = true}});
   cluster.acquire(1, "vm");
   cluster.wait_for_renewal(1);
@@ -145,7 +146,7 @@ TEST(MainJob, AHostCutOffFromEveryArrayFailsOverIn47Seconds) {
   const Instant cut = cluster.now();
 
   EXPECT_EQ(cluster.acquire(2, "vm", 2min).outcome, Outcome::kGranted);
-  EXPECT_LE(cluster.now(), cut + 47s);
+  EXPECT_LE(cluster.now(), cut + kFailover);
 }
 
 TEST(MainJob, WithTwoArraysDownAnAcquireFailsAndSaysWhy) {

@@ -54,8 +54,8 @@ TEST(MovedLuns, AHostThatHearsNoAnswerStillRenewsAndReleases) {
   Stage cluster(kOnLuns);
   cluster.await(cluster.ask(kHolder, {.lease = "vm"}));
   cluster.wait_for_renewal(kHolder);
-  cluster.wait(9s);
-  cluster.cut({kHolder}, {kA, kB, kC}, Cut::kLoseReplies, 25s);
+  cluster.wait(900ms);
+  cluster.cut({kHolder}, {kA, kB, kC}, Cut::kLoseReplies, 30s);
   cluster.release(kHolder, "vm", 1s);
   EXPECT_THAT(cluster.acquire(kRival, "vm"), granted());
   cluster.wait(2min);

@@ -17,7 +17,7 @@ TEST(OneSlowDisk, HardlyDelaysAFailover) {
     const Instant died = cluster.now();
     const Story::Call& call = cluster.ask(kRival, image_on(kB), 5min);
     EXPECT_THAT(cluster.await(call), granted());
-    EXPECT_LT(to_seconds(call.returned - died), 49);
+    EXPECT_LT(call.returned - died, kFailover + 5s);
   }
 }
 

@@ -26,7 +26,7 @@ State state_of_holder(Stage& cluster, HostId id) {
 
 // A and B take two newer pulses while C still fails the first.
 TEST(Pulses, AreResentUnchangedWhileAnEarlierCopyMayLand) {
-  Stage cluster({.hostility = kHostile});
+  Stage cluster({.timers = kRareRenewals, .hostility = kHostile});
   cluster.wait_for_renewal(kHolder);
   cluster.cut({kHolder}, {kC}, Cut::kErrorsThatLand, 35s, Traffic::kWrites);
   cluster.wait(2min);
@@ -38,7 +38,7 @@ TEST(Pulses, AreResentUnchangedWhileAnEarlierCopyMayLand) {
 }
 
 TEST(Pulses, TakeASpareSlotThoughOneCopyOfTheLastWasAcknowledged) {
-  Stage cluster({.hostility = kHostile});
+  Stage cluster({.timers = kRareRenewals, .hostility = kHostile});
   use_up_a_slot(cluster, kHolder, {kC});
 
   const Stamp newest = pulse_at(cluster, kA, slot_of(cluster, kHolder)).stamp;
@@ -47,7 +47,7 @@ TEST(Pulses, TakeASpareSlotThoughOneCopyOfTheLastWasAcknowledged) {
 }
 
 TEST(Pulses, KeepOutOfASlotThatTheLastDaemonWasWriting) {
-  Stage cluster({.hostility = kHostile});
+  Stage cluster({.timers = kRareRenewals, .hostility = kHostile});
   cluster.wait_for_renewal(kHolder);
   cluster.wait(9s);
   cluster.cut({kHolder}, {kC}, Cut::kHoldRequests, 2s, Traffic::kWrites);
@@ -60,7 +60,7 @@ TEST(Pulses, KeepOutOfASlotThatTheLastDaemonWasWriting) {
 }
 
 TEST(Pulses, KeepOutOfASlotThatTheLastDaemonHadYetToDrain) {
-  Stage cluster({.hostility = kHostile});
+  Stage cluster({.timers = kRareRenewals, .hostility = kHostile});
   use_up_a_slot(cluster, kHolder, {kC});
   const Stamp stray = pulse_at(cluster, kC, slot_of(cluster, kHolder)).stamp;
   for (int restarts = 0; restarts < 2; ++restarts) {
@@ -72,7 +72,7 @@ TEST(Pulses, KeepOutOfASlotThatTheLastDaemonHadYetToDrain) {
 }
 
 TEST(Pulses, WaitForNoDrainCheck) {
-  Timers timers = *Timers::profile("default");
+  Timers timers = kRareRenewals;
   timers.drain = 1min;
   Stage cluster({.timers = timers});
   cluster.wait(2min);
@@ -84,7 +84,7 @@ TEST(Pulses, WaitForNoDrainCheck) {
 
 // The observer wants the holder's ID. Between verdicts it looks only at the first slot.
 TEST(Pulses, InASpareSlotKeepAHostAlive) {
-  Stage cluster({.hostility = kHostile});
+  Stage cluster({.timers = kRareRenewals, .hostility = kHostile});
   cluster.acquire(kHolder, "vm");
   cluster.kill_host(kWitness);
   use_up_a_slot(cluster, kHolder, kEvery);
@@ -110,7 +110,7 @@ TEST(Pulses, MayBeInASlotThatIsBad) {
 
 // Each slot is good on two disks, but the pulses are in the first on A, and in the second on B.
 TEST(Pulses, AreAbsentOnlyFromADiskOnWhichEverySlotIsGood) {
-  Stage cluster({.hosts = 2});
+  Stage cluster({.hosts = 2, .timers = kRareRenewals});
   const HostId id = cluster.id_of(kHolder).value();
   cluster.wait(2min);
   use_up_a_slot(cluster, kHolder, {kB});
@@ -124,7 +124,7 @@ TEST(Pulses, AreAbsentOnlyFromADiskOnWhichEverySlotIsGood) {
 }
 
 TEST(Pulses, MendASpareSlotThatWouldHoldUpTheVerdict) {
-  for (size_t slot = 1; slot < Layout::kPulseSlots; ++slot) {
+  for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
     SCOPED_TRACE(slot);
     Stage cluster;
     cluster.acquire(kHolder, image_on(kC));
@@ -134,7 +134,7 @@ TEST(Pulses, MendASpareSlotThatWouldHoldUpTheVerdict) {
     cluster.kill_disk(kA);
     cluster.kill_host(kHolder);
 
-    EXPECT_THAT(cluster.acquire(kRival, image_on(kC), 48s), granted());
+    EXPECT_THAT(cluster.acquire(kRival, image_on(kC), kFailover + 1s), granted());
   }
 }
 
@@ -151,8 +151,47 @@ TEST(Pulses, AreReadBackBeforeTheNextCoversUpALoss) {
   EXPECT_EQ(cluster.state_of(kB, kRival), DiskState::kStale);
 }
 
+// The disk is put back between a read-back and the pulse that follows it.
+TEST(Pulses, CoverUpNoLossSinceTheyTakeTurns) {
+  for (int earlier = 0; earlier < 2; ++earlier) {
+    Stage cluster({.hosts = 1});
+    cluster.wait(1min + earlier * 1s);
+    cluster.wait_for_renewal(kHolder);
+    cluster.wait(500ms);
+    const Storage old_b = cluster.contents(kB);
+    cluster.wait(1s);
+    cluster.upon(kHolder, {Moment::kWriteSent, 1}, [&] {
+      cluster.begin_doubt(kB);
+      cluster.contents(kB) = old_b;
+    });
+    cluster.wait(1100ms);
+
+    EXPECT_EQ(cluster.state_of(kB, kHolder), DiskState::kStale);
+  }
+}
+
+// G6b's rollback. The holder reaches A and B, and the rival A and C.
+TEST(Pulses, ShowWithinASecondThatTheOnlySharedDiskHasLostAGrant) {
+  for (const Duration lost : {10ms, 500ms, 1500ms, 5000ms}) {
+    SCOPED_TRACE(to_seconds(lost));
+    Stage cluster;
+    cluster.hide(kHolder, {kC});
+    cluster.hide(kRival, {kB});
+    cluster.wait(2min);
+    cluster.wait_for_renewal(kHolder);
+    const Storage old = cluster.contents(kA);
+    ASSERT_THAT(cluster.acquire(kHolder, "vm", 10s), granted());
+    cluster.wait(lost);
+    cluster.begin_doubt(kA);
+    cluster.contents(kA) = old;
+    cluster.wait(1100ms);
+
+    EXPECT_THAT(cluster.acquire(kRival, "vm", 2min), testing::Not(granted()));
+  }
+}
+
 TEST(PulseDates, OneThatTheDisksServedLateCountsFromItsSending) {
-  Stage cluster({.hostility = kHostile});
+  Stage cluster({.timers = kRareRenewals, .hostility = kHostile});
   cluster.acquire(kHolder, "vm");
   cluster.wait(1min);
   cluster.wait_for_renewal(kHolder);
@@ -166,7 +205,7 @@ TEST(PulseDates, OneThatTheDisksServedLateCountsFromItsSending) {
 }
 
 TEST(PulseDates, OneThatItsHostSentLateCountsFromThen) {
-  Stage cluster({.hostility = kHostile});
+  Stage cluster({.timers = kRareRenewals, .hostility = kHostile});
   cluster.acquire(kHolder, "vm");
   cluster.wait(1min);
   cluster.wait_for_renewal(kHolder);
@@ -180,7 +219,7 @@ TEST(PulseDates, OneThatItsHostSentLateCountsFromThen) {
 }
 
 TEST(PulseDates, OneThatLandsAfterTheExpiryDoesNotPutTheVerdictOff) {
-  Stage cluster;
+  Stage cluster({.timers = kRareRenewals});
   cluster.acquire(kHolder, "vm");
   cluster.wait(1min);
   cluster.wait_for_renewal(kHolder);
@@ -202,7 +241,7 @@ TEST(PulseDates, OneThatLandsAfterTheExpiryDoesNotPutTheVerdictOff) {
 TEST(PulseDates, AReadThatStartedBeforeTheDeadlineProvesNothing) {
   for (uint32_t nth = 1; nth <= 16; ++nth) {
     SCOPED_TRACE(nth);
-    Stage cluster({.hosts = 2});
+    Stage cluster({.hosts = 2, .timers = kRareRenewals});
     const HostId id = cluster.id_of(kHolder).value();
     cluster.wait(1min);
     cluster.wait_for_renewal(kHolder);
@@ -222,7 +261,7 @@ TEST(PulseDates, AnAnswerThatIsSeenAfterTheExpiryRevivesNothing) {
   size_t resets = 0;
   for (uint32_t nth = 1; nth <= 60; ++nth) {
     SCOPED_TRACE(nth);
-    Stage cluster({.hosts = 1});
+    Stage cluster({.hosts = 1, .timers = kRareRenewals});
     cluster.wait_for_renewal(kHolder);
     const Instant expiry = cluster.now() + 38s;
     cluster.wait(9s);

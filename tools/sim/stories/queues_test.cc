@@ -214,7 +214,7 @@ TEST(QueueCosts, ALongWaitCostsLittleMoreThanAShortOne) {
 TEST(QueueCosts, AWaiterSeldomReadsTheAreaOfABusyHostAhead) {
   constexpr HostNumber kBusy = 1;
   constexpr HostNumber kBehind = 2;
-  Stage cluster;
+  Stage cluster({.timers = kRareRenewals});
   ASSERT_THAT(cluster.acquire(0, "vm"), granted());
   cluster.ask(kBusy, "vm", 1min);
   cluster.wait(20ms);

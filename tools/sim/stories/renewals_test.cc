@@ -39,11 +39,11 @@ TEST(Renewals, KeepTimeInAFloodOfLocalAndRemoteAcquires) {
 TEST(Renewals, DoNotWaitForASlowThirdDisk) {
   Stage cluster;
   cluster.slow({kC}, {.latency = 3s, .jitter = 20s}, kForGood);
-  EXPECT_LT(longest_interval(cluster, 0), 10100ms);
+  EXPECT_LT(longest_interval(cluster, 0), 1100ms);
 }
 
 TEST(Renewals, ComeSoonerOnDisksThatAreSlowToReconnect) {
-  Stage cluster;
+  Stage cluster({.timers = kRareRenewals});
   Connection& disk = cluster.world.boot(0)->daemon().connection(kB);
   disk.set_reconnection_lag(4s);
   EXPECT_LT(longest_interval(cluster, 0), 6100ms);
@@ -57,7 +57,7 @@ TEST(Renewals, AndStatusAreNotDelayedByHundredsOfWaiters) {
   cluster.wait(1s);
   for (int lease = 0; lease < 800; ++lease) cluster.ask(kRival, std::to_string(lease), 10min);
 
-  EXPECT_LT(longest_interval(cluster, kRival), 10100ms);
+  EXPECT_LT(longest_interval(cluster, kRival), 1100ms);
   const Instant asked = cluster.now();
   EXPECT_EQ(cluster.view(kRival).leases.size(), 800);
   EXPECT_LT(cluster.now(), asked + 100ms);
@@ -78,14 +78,14 @@ TEST(Renewals, CountHoweverLateEveryAnswerIs) {
 TEST(Renewals, DoNotQueueBehindTheProbesOfALongStall) {
   Stage cluster({.hosts = 80, .speed = {.iops = 500}});
   cluster.wait(1min);
-  cluster.stall({kA, kB, kC}, 25s);
+  cluster.stall({kA, kB, kC}, 30s);
   cluster.wait(1min);
   EXPECT_EQ(cluster.resets(), 0);
 }
 
 // There is time for that write's answer and for the renewal, but not for a read between them.
 TEST(Renewals, FollowAWriteThatWasCaughtInAStallAtOnce) {
-  Stage cluster;
+  Stage cluster({.timers = kRareRenewals});
   cluster.wait_for_renewal(kHolder);
   cluster.wait(9900ms);
   cluster.stall({kA, kB, kC}, 25s);
@@ -98,7 +98,7 @@ TEST(Renewals, FollowAWriteThatWasCaughtInAStallAtOnce) {
 
 // Only a new probe shows that such a disk is back. A drain check must still fit after it.
 TEST(Renewals, AreInTimeAfterAnswersWereLostForLong) {
-  for (const auto& [profile, length] : {std::pair("default", 23500ms), {"fast", 14000ms}}) {
+  for (const auto& [profile, length] : {std::pair("default", 28500ms), {"fast", 14000ms}}) {
     const Timers timers = *Timers::profile(profile);
     for (Duration early = 10ms; early < timers.renew; early += timers.renew / 40) {
       SCOPED_TRACE(fmt::format("{}, {} s early", profile, to_seconds(early)));
@@ -128,14 +128,14 @@ TEST(Renewals, RideOutAStallOfEveryArrayOrElseTheHostsRejoinUnaided) {
     Stage cluster({.hostility = kHostile});
     cluster.acquire(kHolder, "vm");
     cluster.wait_for_renewal(kHolder);
-    cluster.wait(9990ms);
+    cluster.wait(990ms);
     cluster.stall({kA, kB, kC}, stall);
     cluster.wait(stall + 15s);
 
-    ASSERT_EQ(cluster.up(kHolder), stall <= 25s);
+    ASSERT_EQ(cluster.up(kHolder), stall <= 30s);
     ASSERT_TRUE(cluster.start_all());
     EXPECT_EQ(cluster.acquire(kRival, "vm", 1min).outcome,
-              stall <= 25s ? Outcome::kTimeout : Outcome::kGranted);
+              stall <= 30s ? Outcome::kTimeout : Outcome::kGranted);
   }
 }
 

@@ -116,7 +116,7 @@ TEST(BlindClaimants, LeaveTheirLeasesOnTime) {
     ASSERT_THAT(cluster.acquire(kHolder, image_on(disk), 5min), granted());
   cluster.wait(2min);
   cluster.kill_host(kHolder);
-  EXPECT_THAT(cluster.acquire(kRival, image_on(kB), 47s), granted());
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kB), kFailover), granted());
   cluster.reboot(kWitness);
   EXPECT_THAT(cluster.acquire(kWitness, image_on(kC), 30s), granted());
 }
@@ -130,7 +130,7 @@ TEST(BlindClaimants, LeaveNoDisputeIfTheirLastRecordIsOnOneDisk) {
   cluster.wait(3min);
   cluster.hide(kHolder, {kB, kC});
   cluster.ask(kHolder, "other");
-  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 47s), granted());
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), kFailover), granted());
 
   cluster.reboot(kWitness);
   EXPECT_THAT(cluster.acquire(kWitness, "new", 5s), granted());

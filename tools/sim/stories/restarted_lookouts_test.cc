@@ -6,7 +6,7 @@ namespace tenure::sim {
 namespace {
 
 TEST(RestartedLookouts, KeepTheirClocksOnADeadHost) {
-  for (Duration after = 13s; after < 44s; after += 5s) {
+  for (Duration after = 13s; after < kDefaultTimers.fence; after += 5s) {
     SCOPED_TRACE(to_seconds(after));
     Stage cluster;
     cluster.wait(1min);
@@ -19,7 +19,7 @@ TEST(RestartedLookouts, KeepTheirClocksOnADeadHost) {
     cluster.wait(200ms);
 
     EXPECT_THAT(cluster.acquire(kRival, "vm", 2min), granted());
-    EXPECT_LT(to_seconds(cluster.now() - died), 48);
+    EXPECT_LT(cluster.now() - died, kFailover + 1s);
   }
 }
 

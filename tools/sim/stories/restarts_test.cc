@@ -99,7 +99,7 @@ TEST(Restart, ALateWriteOfTheDeadDaemonUndoesNothingHoweverOftenItsSuccessorsDie
 }
 
 TEST(Restart, RidesOutTheLongestAbsenceAtTheWorstPhase) {
-  for (const auto& [profile, away] : {std::pair("default", 25s), {"fast", 15s}, {"patient", 70s}}) {
+  for (const auto& [profile, away] : {std::pair("default", 30s), {"fast", 15s}, {"patient", 70s}}) {
     Restarts cluster({.timers = *Timers::profile(profile), .hostility = kHostile});
     cluster.acquire(kHolder, "vm");
     cluster.wait_for_renewal(kHolder);
@@ -213,7 +213,7 @@ TEST(Restart, GainsNoTimeAndStopsItsHoldersThoughNoDiskAnswers) {
   Restarts cluster;
   cluster.acquire(kHolder, "vm");
   cluster.wait_for_renewal(kHolder);
-  const Instant expiry = cluster.now() + 38s;
+  const Instant expiry = cluster.now() + kDefaultTimers.expiry;
   cluster.hide(kHolder, {kA, kB, kC});
   for (int times = 0; times < 3; ++times) {
     cluster.wait(11s);
@@ -354,7 +354,7 @@ TEST(Restart, ADaemonThatDiesAsItJoinsOrLeavesCostsNoReset) {
 }
 
 TEST(Restart, ComingTooLateFreesNothingBeforeTheReset) {
-  for (const Duration away : {Duration(38100ms), Duration(1min)}) {
+  for (const Duration away : {kDefaultTimers.expiry + 100ms, Duration(1min)}) {
     Restarts cluster({.hostility = kHostile});
     cluster.acquire(kHolder, "vm");
     cluster.wait_for_renewal(kHolder);

@@ -15,7 +15,7 @@ TEST(RestingClaims, HoldUpNoHandover) {
 TEST(RestingClaims, DoNotRestOnOneDiskOfThree) {
   constexpr HostNumber kDead = 3;
   for (Duration later = 0s; later < 5s; later += 500ms) {
-    Stage stage({.hosts = 4, .speed = {.latency = 15ms}});
+    Stage stage({.hosts = 4, .timers = kRareRenewals, .speed = {.latency = 15ms}});
     ASSERT_THAT(stage.acquire(kDead, "other"), granted());
     stage.wait(1min);
     stage.wait_for_renewal(kDead);
@@ -37,7 +37,7 @@ TEST(RestingClaims, DoNotRestOnOneOfTwoDisksThatWereSlow) {
   constexpr HostNumber kDead = 3;
   for (const bool before_the_claim : {true, false}) {
     for (Duration later = 0s; later < 5s; later += 500ms) {
-      Stage stage({.hosts = 4});
+      Stage stage({.hosts = 4, .timers = kRareRenewals});
       ASSERT_THAT(stage.acquire(kDead, "other"), granted());
       stage.wait(1min);
       stage.wait_for_renewal(kDead);

@@ -26,7 +26,7 @@ struct LargeTable {
   }
 
   static constexpr std::array kNamed{kHolder, kRival, kWitness};
-  World world{{.hosts = 800}};
+  World world{{.hosts = 800, .timers = kRareRenewals}};
   Story story{world};
 };
 

@@ -57,7 +57,7 @@ TEST_F(SparseIds, SnapshotsAreNoticedThoughTheLowestLackTheThirdDisk) {
 TEST_F(SparseIds, ADeathIsNoticedThoughEveryIdIsAMultipleOf16) {
   start(66, 16);
   story.kill_host(65);
-  story.wait(47s);
+  story.wait(kFailover);
   EXPECT_EQ(live_hosts_seen_by(0), 65);
 }
 

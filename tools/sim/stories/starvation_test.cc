@@ -40,7 +40,7 @@ TEST(Starvation, ComparingSlowDisksCostsNoMoreReadsThanOneHostsWould) {
 // Several hosts begin together. Idle hosts write only pulses, and a comparer its count.
 TEST(Starvation, OneHostComparesSlowDisksWhileAThirdIsAway) {
   constexpr uint32_t kHosts = 200;
-  Stage cluster({.hosts = kHosts});
+  Stage cluster({.hosts = kHosts, .timers = kRareRenewals});
   cluster.slow({kA, kB}, {.latency = 3s, .jitter = 0us}, kForGood);
   cluster.wait(1min);
   cluster.kill_disk(kC);
@@ -48,7 +48,7 @@ TEST(Starvation, OneHostComparesSlowDisksWhileAThirdIsAway) {
   cluster.world.array(kA).take_io();
   cluster.wait(2min);
 
-  const uint64_t counts = cluster.world.array(kA).take_io().writes - 12 * kHosts;
+  const uint64_t counts = cluster.world.array(kA).take_io().writes - 2 * 12 * kHosts;
   EXPECT_THAT(counts, testing::AllOf(testing::Gt(10), testing::Lt(27)));
 }
 

@@ -80,7 +80,7 @@ TEST(Status, CallsNoHostGoneThatHasJoinedAgainWithARecordThatCannotBeRead) {
 }
 
 TEST(Status, SaysThatItCannotTellWhenAHoldersAreaIsDamaged) {
-  Stage stage;
+  Stage stage({.timers = kRareRenewals});
   ASSERT_THAT(stage.acquire(kHolder, "vm"), granted());
   stage.wait_for_renewal(kHolder);
   stage.wait(100ms);
@@ -104,7 +104,7 @@ struct DamagedRecord : testing::Test {
     stage.corrupt(kA, stage.layout().record(*stage.id_of(kHolder)));
   }
 
-  Stage stage;
+  Stage stage{{.timers = kRareRenewals}};
 };
 
 TEST_F(DamagedRecord, MakesStatusSayThatItCannotTell) {

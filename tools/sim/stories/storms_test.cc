@@ -35,7 +35,7 @@ TEST(FairArrays, LetNoOverloadDelayAFailover) {
 
 // Hosts that load a slow disk need several seconds to hear of it.
 TEST(Storm, IsAnnouncedLongBeforeTheExpiry) {
-  Storm storm({}, 1);
+  Storm storm({.timers = kRareRenewals}, 1);
   storm.acquire(kRival, "other");
   storm.slow({kA, kB, kC}, {.latency = 200ms}, kForGood);
   const auto announced = [&] {
@@ -52,7 +52,7 @@ TEST(Storm, IsAnnouncedLongBeforeTheExpiry) {
 
 // The other is asked for while the takeover's claim is on its way to the disks.
 TEST(Storm, AHostsOtherBidsWaitForItsTakeover) {
-  Storm storm({}, 1);
+  Storm storm({.timers = kRareRenewals}, 1);
   const auto has_claimed = [&](std::string_view lease) {
     const Buffer area = storm.contents(kA).read(storm.layout().area(*storm.id_of(kRival)), 1);
     std::vector<Entry> entries;
@@ -99,7 +99,7 @@ TEST(Storm, ALeaseThatOnlyOneHostWantsIsNotLostInIt) {
     calls.push_back(&storm.ask(host, fmt::format("own-{}", host), kLongWait));
   }
 
-  EXPECT_LT(storm.fail_over(kHolder, calls, 50 + 19), 47s);
+  EXPECT_LT(storm.fail_over(kHolder, calls, 50 + 19), kFailover);
   EXPECT_TRUE(storm.reached("front: let a storm pass"));
 }
 
@@ -110,7 +110,7 @@ class AfterAStorm : public testing::Test {
   static constexpr size_t kLeases = 150;
 
   void SetUp() override {
-    ASSERT_LT(storm.fail_over(kHolder, calls, kLeases), 47s);
+    ASSERT_LT(storm.fail_over(kHolder, calls, kLeases), kFailover);
     storm.wait(10s);
   }
 
@@ -134,7 +134,7 @@ TEST_F(AfterAStorm, TheLastLoserFollowsADeadWinnerOnTime) {
   }
 
   for (const HostNumber winner : std::span(winners).first(3))
-    EXPECT_LT(storm.fail_over(winner, calls, storm.clients(winner).holdings().size()), 47s);
+    EXPECT_LT(storm.fail_over(winner, calls, storm.clients(winner).holdings().size()), kFailover);
 }
 
 }  // namespace

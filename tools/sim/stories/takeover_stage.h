@@ -8,7 +8,8 @@ namespace tenure::sim {
 // quick again, and kHolder has a lease to hand over.
 class DuringATakeover : public Stage {
  public:
-  explicit DuringATakeover(Duration later = {}) : Stage({.hosts = 4, .disks = 1}) {
+  explicit DuringATakeover(Duration later = {})
+      : Stage({.hosts = 4, .disks = 1, .timers = kRareRenewals}) {
     EXPECT_THAT(acquire(kDead, "other"), granted());
     wait(1min);
     wait_for_renewal(kDead);

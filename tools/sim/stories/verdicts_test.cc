@@ -14,14 +14,14 @@ TEST(Verdicts, RenewalsThatReachOneDiskKeepNoHostAlive) {
     cluster.cut({kHolder}, {kA, kB}, cut, kForGood);
 
     EXPECT_THAT(cluster.acquire(kRival, "vm", 2min), granted());
-    EXPECT_LE(cluster.reset_at(kHolder).value_or(kForever), renewed + 44s);
+    EXPECT_LE(cluster.reset_at(kHolder).value_or(kForever), renewed + kDefaultTimers.fence);
   }
 }
 
 // The observer waits for the holder's ID, and naps past the fence time of the renewal before the
 // last that it saw. Then A loses that last one unseen, and C never had it.
 TEST(Verdicts, ARenewalIsIgnoredOnlyIfADiskThatHasItIsHeard) {
-  Stage cluster({.hostility = kHostile});
+  Stage cluster({.timers = kRareRenewals, .hostility = kHostile});
   cluster.acquire(kHolder, "vm");
   cluster.reboot(kRival, {.host_id = cluster.id_of(kHolder)});
   cluster.wait(2min);
@@ -40,7 +40,7 @@ TEST(Verdicts, ARenewalIsIgnoredOnlyIfADiskThatHasItIsHeard) {
 }
 
 TEST(Verdicts, ARenewalIsDatedFromItsSendingAndNotItsAnswer) {
-  Stage cluster({.hostility = kHostile});
+  Stage cluster({.timers = kRareRenewals, .hostility = kHostile});
   cluster.acquire(kHolder, "vm");
   cluster.wait_for_renewal(kHolder);
   cluster.upon(kHolder, {Moment::kWriteLanded, 1},
@@ -88,7 +88,7 @@ TEST(Verdicts, EveryHostAppliesTheTimersThatAreOnTheDisks) {
 TEST(Verdicts, AnObserverThatSleepsPastTheFenceTimeActsOnlyOnFreshReads) {
   for (uint32_t nth = 1; nth <= 80; ++nth) {
     SCOPED_TRACE(nth);
-    Stage cluster;
+    Stage cluster({.timers = kRareRenewals});
     cluster.acquire(kHolder, "vm");
     cluster.wait_for_renewal(kHolder);
     cluster.cut({kHolder}, {kA, kB, kC}, Cut::kHoldRequests, 30s);
@@ -169,7 +169,7 @@ TEST(HostIds, AHostThatRestartsWithItsNameAndIdIsNotItsPreviousLife) {
   cluster.reboot(kHolder, {.name = before.host_name, .host_id = before.id});
   ASSERT_TRUE(cluster.joins(kHolder));
 
-  EXPECT_GE(cluster.now(), renewed + 44s);
+  EXPECT_GE(cluster.now(), renewed + kDefaultTimers.fence);
   EXPECT_FALSE(cluster.holder_of("vm", kRival));
   EXPECT_GT(cluster.acquire(kRival, "vm").generation, old);
 }
@@ -285,7 +285,7 @@ TEST(HostIds, ADaemonThatRestartsUnderAWriterFreesNothingBeforeTheReset) {
 TEST(HostIds, AWaiterWhoseHostHasExpiredIsNotGranted) {
   for (const Point step : every_step(4)) {
     SCOPED_TRACE(step);
-    Stage cluster;
+    Stage cluster({.timers = kRareRenewals});
     cluster.wait_for_renewal(kHolder);
     const Instant expiry = cluster.now() + 38s;
     cluster.wait(9s);

@@ -15,7 +15,7 @@ TEST_P(BystanderThatLacksADisk, DelaysNoFailover) {
   ASSERT_THAT(cluster.acquire(kHolder, image_on(kB), 1min), granted());
   cluster.wait_for_renewal(kHolder);
   cluster.kill_host(kHolder);
-  EXPECT_THAT(cluster.acquire(kRival, image_on(kB), 47s), granted());
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kB), kFailover), granted());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BystanderThatLacksADisk, testing::Range<uint64_t>(1, 25));

@@ -104,6 +104,8 @@ bool shows(const ClusterStatus& status, const Held& held) {
 
 Duration stall_ridden_out(const Timers& timers) {
   if (timers == *Timers::profile("patient")) return 70s;
+  if (timers == *Timers::profile("fast")) return 16s;
+  if (timers.watchdog_least == 1s) return timers.expiry - timers.renew - 3s;
   return timers.fence - timers.renew - 3 * timers.watchdog_least;
 }
 

@@ -6,9 +6,10 @@ namespace tenure::sim {
 
 Endurance::Endurance(const Setup& setup) {
   const Timers& timers = setup.timers;
-  // The time that a renewal has to get through, and the time between two, against the defaults'.
+  // The time that a renewal has to get through, and the pace of a host's chores, against the
+  // defaults'.
   const double patience = std::min(1.0, to_seconds(timers.expiry - timers.renew) / 28);
-  const double pace = std::min(patience, to_seconds(timers.renew) / 10);
+  const double pace = std::min(patience, to_seconds(timers.refresh()) / 10);
   latency = fault = from_seconds(2 * patience);
   iops = 2 * setup.hosts / pace;
   mib_s = setup.hosts / 64.0 / pace;
