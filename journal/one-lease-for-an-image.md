@@ -44,4 +44,6 @@ A device's number passes to another when a volume is deactivated. So a grant kee
 **The mark.** Dropping it would miss a descendant that root has moved to another cgroup, and that opens the device later. So it is kept, and a process is passed over only if it is another user's, has no right to open
 the device, and nobody has that open.
 
-**What failed.** The first version asked a session for its images through a pointer that outlived the session after a restart, and crashed the daemon in one run of three. The test of an offer across a restart found it.
+**What failed.** At first any older mount of an image kept its writer's lease. Any user could then have left a lease on the system's own disk that nothing ends. A mounted image is refused instead.
+
+The first version also asked a session for its images through a pointer that outlived the session after a restart, and crashed the daemon in one run of three. The test of an offer across a restart found it.

@@ -186,7 +186,10 @@ static PyObject* offer(PyObject* module, PyObject* args) {
   return failed ? raise_error(error) : Py_NewRef(Py_None);
 }
 
-static PyObject* read_states(__typeof__(tenure_who_holds)* ask, PyObject* args) {
+typedef int AskStates(tenure_client*, const char* const*, size_t, const tenure_canceller*,
+                      tenure_lease**, tenure_error**);
+
+static PyObject* read_states(AskStates* ask, PyObject* args) {
   NamesCall c = {0};
   if (!parse_names_call(args, &c)) return NULL;
   tenure_lease** states = PyMem_Calloc(c.count, sizeof *states);

@@ -72,9 +72,10 @@ class Named:
     def hold(self):
         return self.alpha.hold("--image", self.path)
 
-    def moves(self, wait=PATIENCE):
-        done = self.beta.tenure("run", "--image", self.path, "--image-disk", "none", "--wait",
-                                str(wait), "--", "true")
+    def moves(self, wait=PATIENCE, lease=None):
+        """With image disks, the taker's own release could wait for a stalled device."""
+        done = self.beta.tenure("run", lease or f"--image={self.path}", "--image-disk", "none",
+                                "--wait", str(wait), "--", "true")
         assert done.returncode in (0, 75), done.stderr
         return done.returncode == 0
 
@@ -154,7 +155,7 @@ def test_so_does_a_guests_end(kept_open, image, library_path):
     with open(kept_open.path, "r+b") as file:
         file.write(b"x")
     qemu.process.kill()
-    assert not kept_open.beta.gets("guests/vm", WRONG_RELEASE_SHOWS)
+    assert not kept_open.moves(WRONG_RELEASE_SHOWS, "guests/vm")
     kept_open.assert_held_until_written(image)
 
 
@@ -182,9 +183,12 @@ def test_a_mount_of_the_image_keeps_it_until_its_last_user_ends(cluster, healthy
     try:
         holder = healthy.hold() if mounted == "during" else None
         subprocess.run(volume.mount, shell=True, check=True)
-        kill(holder or healthy.hold())
+        if not holder:
+            refused = healthy.alpha.tenure("run", "--image", healthy.path, "--", "true")
+            assert refused.returncode == 2 and "has it mounted" in refused.stderr
         with open(volume.folder / "file", "w"):
             volume.unmount("--lazy")
+            kill(holder or healthy.hold())
             assert not healthy.moves(WRONG_RELEASE_SHOWS)
         assert healthy.moves()
     finally:
@@ -199,7 +203,7 @@ def test_another_devices_stall_does_not_hold_it_up(healthy, image, library_path,
     with open(image.path, "r+b") as file:
         file.write(b"x")
     ended.process.kill() if holder == "guest" else kill(ended)
-    assert healthy.moves() and healthy.beta.gets("guests/vm", PATIENCE) and not image.written()
+    assert healthy.moves() and healthy.moves(lease="guests/vm") and not image.written()
 
 
 @only_volumes

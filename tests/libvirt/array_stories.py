@@ -66,7 +66,7 @@ def test_a_new_map_spares_a_reboot_and_counts_from_the_next_resume(settings, def
     alpha, beta, _ = site.hosts
     start(site, alpha, site.vm.replace("/image-disk-0", ""))
     settings.write_text(settings.read_text().replace("[0]", "[0, 1]"))
-    alpha.file("/etc/tenure/tenure.toml").write_text(settings.read_text())
+    alpha.configure_tenure(settings.read_text())
     wait_until(lambda: alpha.tenure("restart").returncode == 0, "the new settings")
     reboot(site, alpha)
     assert beta.lease(site.vm_lease)["image_disks"] == [0]
@@ -105,7 +105,7 @@ def test_a_guest_starts_only_on_an_array_that_a_takeover_would_drain(either_site
 
     def outcome(lun, the_map=""):
         settings = f"disks = {locks}\n[image_disks]\n{the_map}"
-        alpha.file("/etc/tenure/tenure.toml").write_text(settings)
+        alpha.configure_tenure(settings)
         started = alpha.attempt("create", xml=guest("vm", lun.disk(), unmapped))
         alpha.attempt("destroy", "vm")
         return started.stderr.strip() or "started"
@@ -125,7 +125,7 @@ def test_with_no_map_a_guest_fails_over_while_another_array_is_lost(defined_site
     xml = guest("vm", site.lun("a", target="iqn.array1").disk(),
                 lease("vm").replace("/image-disk-0", ""))
     for host in alpha, beta:
-        host.file("/etc/tenure/tenure.toml").write_text(f"disks = {locks}")
+        host.configure_tenure(f"disks = {locks}")
     alpha.virsh("create", xml=xml)
     site.lab.do("stall", disks=[2], for_=600)
     site.lab.do("freeze_host", hosts=[0], only="daemon", for_=600)
@@ -137,7 +137,7 @@ def test_a_disk_on_an_array_that_nothing_drains_cannot_be_plugged_in(automatic_s
     site = automatic_site
     alpha, _, _ = site.hosts
     far = site.lun("far", target="iqn.array3")
-    alpha.file("/etc/tenure/tenure.toml").write_text('[image_disks]\n"/run/images/*" = [0]\n')
+    alpha.configure_tenure('[image_disks]\n"/run/images/*" = [0]\n')
     start(site, alpha)
     assert "has none of the disks" in alpha.refusal("attach-device", "vm", xml=far.disk("vdb"))
 

@@ -83,9 +83,9 @@ class Hypervisor:
         # Only the library reads this one. It cannot see which array is behind a FUSE mount.
         (etc / "tenure").mkdir()
         # Its files have no identity either, which only a <lease> can do without.
-        named = "".join(f'"{image.path}" = "{image.name}"\n' for image in self._images)
-        self.image_names = "[image_names]\n" + named if automatic else ""
-        (etc / "tenure/tenure.toml").write_text(MAP + self.image_names)
+        named = ", ".join(f'"{image.path}" = "{image.name}"' for image in self._images)
+        self._image_names = f"image_names = {{{named}}}\n" if automatic else ""
+        self.configure_tenure(MAP)
         (etc / "hosts").write_text("127.0.0.1 localhost\n127.0.0.2 alpha\n127.0.0.3 beta\n"
                                    "127.0.0.4 gamma\n")
         (etc / "libvirt/qemu.conf").write_text(QEMU_CONF + (LOCK_MANAGER if locking else ""))
@@ -97,6 +97,9 @@ class Hypervisor:
         (etc / "passwd").write_text("root:x:0:0::/root:/bin/sh\n"
                                     "libvirt-qemu:x:64055:64055::/:/bin/false\n")
         (etc / "group").write_text("root:x:0:\nlibvirt-qemu:x:64055:\n")
+
+    def configure_tenure(self, settings):
+        self.file("/etc/tenure/tenure.toml").write_text(self._image_names + settings)
 
     def file(self, path):
         """Where a file of this host's is on the machine."""

@@ -142,7 +142,7 @@ def test_no_command_overwrites_a_lun_that_another_guest_writes(either_site, comm
     alpha.shell(f"ln -s {lun.path} {ALIAS}")
     # Without this, no save goes to a device at all.
     alpha.shell("install -D /dev/null /var/lib/tenure/saved-guests/vm.trusted")
-    alpha.file("/etc/tenure/tenure.toml").write_text(
+    alpha.configure_tenure(
         'uncounted_queue = 128\n[image_disks]\n"/*" = [0]\n')
     assert "held by host" in alpha.refusal(*command.format(ALIAS).split())
     assert lun.read(alpha, 0) == lun.boot_sector

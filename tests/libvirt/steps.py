@@ -147,7 +147,6 @@ def migrating(source, destination, *options, xml=None):
 def set_map(site, **disks):
     """Each key is the end of a shared image's name."""
     for host in site.hosts:
-        host.file("/etc/tenure/tenure.toml").write_text(
+        host.configure_tenure(
             "uncounted_queue = 128\n[image_disks]\n" + "".join(
-                f'"/run/images/{image}" = [{disk}]\n' for image, disk in disks.items())
-            + host.image_names)
+                f'"/run/images/{image}" = [{disk}]\n' for image, disk in disks.items()))

@@ -114,10 +114,9 @@ FileSystems Judge::keepers(const Claim& claim, FileSystems mounted) {
   if (claim.image.serial != 0) {
     const ledger::Entries& own = entries_of(claim.ledger);
     if (const auto devices = ImageDevices::of({claim.image}, ImageDevices::opened_in(own))) {
-      // A writer can write through an older one too. Readers have each other's.
       std::erase_if(mounted, [&](const auto& entry) {
         return !devices->all().contains(entry.first) ||
-               (claim.shared && !may_be_newer(own, claim, entry.first, entry.second));
+               (!claim.of_pool && !may_be_newer(own, claim, entry.first, entry.second));
       });
       return mounted;
     }

@@ -23,6 +23,7 @@ Result<AcquireRequest> first_of(const WantedLease& lease, const ImageFinder::Fou
 
   const Storage& storage = image.storage;
   if (storage.identity.empty()) return failure("{}", explain_no_identity(lease.location, storage));
+  if (image.is_mounted && !request.shared) return failure("this host has it mounted");
   if (!request.image_disks && !request.shared && !storage.arrays.empty()) {
     return failure(
         "none of Tenure's disks is seen on its array, {}, so no takeover would wait for its "
@@ -92,6 +93,7 @@ tl::expected<BundlePlan, Together::Refusal> plan_bundles(
     if (!places.emplace(first->lease, index).second) return refuse(index, kTwice);
     plan.parts.push_back({std::move(*first), index});
     plan.bundles.push_back({index});
+    plan.mounted.push_back(images[index].is_mounted);
   }
   for (size_t index = 0; index < leases.size(); ++index) {
     for (AcquireRequest& companion :

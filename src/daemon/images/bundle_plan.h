@@ -40,6 +40,7 @@ struct BundlePlan {
 
   std::vector<Part> parts;
   std::vector<std::vector<size_t>> bundles;  // Of each lease in the call, by place in `parts`.
+  std::vector<bool> mounted;                 // Whether each one's image was, before the grant.
   std::vector<size_t> gates;
 };
 

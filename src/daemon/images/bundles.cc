@@ -174,7 +174,7 @@ void Bundles::restore(Notebook::Note note, const User& user) {
   bundles_[name] = std::move(bundle);
 }
 
-void Bundles::swap(Bundles& other) {
+void Bundles::swap(Bundles& other) noexcept {
   bundles_.swap(other.bundles_);
   std::swap(last_number_, other.last_number_);
 }

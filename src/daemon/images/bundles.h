@@ -44,7 +44,7 @@ class Bundles {
 
   // Takes up an earlier daemon's bundle, from its note.
   void restore(Notebook::Note note, const User& user);
-  void swap(Bundles& other);
+  void swap(Bundles& other) noexcept;
 
  private:
   // Leases that were taken in one call share it.

@@ -2,6 +2,7 @@
 
 #include "images/leases.h"
 #include "images/lock_arrays.h"
+#include "platform/disks/mounted_devices.h"
 
 namespace tenure {
 namespace {
@@ -16,6 +17,8 @@ std::vector<ImageFinder::Found> find_each(const std::vector<Location>& locations
     ImageFinder::Found& found = all.emplace_back();
     if (location.kind == Location::Kind::kOther) continue;
     found.storage = storage_at(location, root, names);
+    found.is_mounted = location.kind == Location::Kind::kDevice &&
+                       !mounts_on(device_path_of(location.device.number), root).empty();
     if (found.storage.arrays.empty()) continue;
     if (!arrays) arrays.emplace(lock_disks, root);
     found.disks = arrays->disks_on_each(found.storage.arrays);

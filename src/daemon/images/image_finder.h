@@ -12,12 +12,13 @@
 namespace tenure {
 
 // Finds the identities and the arrays of clients' images, off the event loop. It reads only what
-// sysfs shows to everybody.
+// sysfs and the table of mounts show to everybody.
 class ImageFinder {
  public:
   struct Found {
     Storage storage;
     std::optional<DiskSet> disks;  // Unset unless each of its arrays is seen to have one.
+    bool is_mounted = false;  // On this host: the device, a part of it, or what it is a part of.
   };
 
   ImageFinder(asio::io_context& io, std::vector<std::string> lock_disks)

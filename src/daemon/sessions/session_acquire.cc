@@ -224,13 +224,14 @@ void Session::grant(wire::Id id, uint32_t index, const Won& won, const std::stri
 void Session::claim_mounts(const std::string& lease, Grant& grant, Duration since,
                            const std::string& device) {
   if (reads_any_device(grant))
-    grant.claim =
-        peer_->claim_mounts({.since = since,
-                             .device = device,
-                             .shared = grant.shared,
-                             .image_disks = grant.has_image ? grant.image_disks : DiskSet(),
-                             .of_pool = peer_->privileged() && is_identity(lease),
-                             .image = grant.image});
+    grant.claim = peer_->claim_mounts(
+        {.since = since,
+         .device = device,
+         .shared = grant.shared,
+         .image_disks = grant.has_image ? grant.image_disks : DiskSet(),
+         .of_pool = peer_->privileged() &&
+                    (is_identity(lease) || (grant.image.serial != 0 && !grant.shared)),
+         .image = grant.image});
 }
 
 void Session::end_undecided(wire::Id id, const Error& error) {

@@ -48,6 +48,9 @@ Session::Taken Session::keep(std::vector<WantedLease> leases, const BundlePlan& 
       return tl::make_unexpected(Together::Refusal{index, refused(clear.error())});
     }
     leases[index].request.image_disks = first.request.image_disks;
+    // Nothing shows which of that file system's writes are the holder's.
+    if (plan.mounted[index] && !first.request.shared)
+      leases[index].naming = WantedLease::Naming::kLease;
     won.push_back({std::move(leases[index]), first.generation});
   }
   bundles_.add(names, plan, peer_->user());
