@@ -48,7 +48,10 @@ class LunHost(Host):
 
     def attempt(self, *words):
         """The exit status of a `tenure run` that has those options."""
-        return self.tenure("run", *words, "--", "true").returncode
+        done = self.tenure("run", *words, "--", "true")
+        print(done.stderr, end="")  # pytest shows it if the test fails.
+        assert "has not answered" not in done.stderr
+        return done.returncode
 
     def _put(self, path, text):
         (self._sys / path).parent.mkdir(parents=True, exist_ok=True)
