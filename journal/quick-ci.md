@@ -55,12 +55,12 @@ clang-tidy is now the largest cost, at 7.5 s for each of 710 files.
 | A client wrote to a stranger's disk | [C2](bugs/C2.md) |
 | An acquire that waited for a bad record | [C1](bugs/C1.md), which is open |
 | A grant that took 2 s to reach its client, in `test_the_watchdog_resets_a_host_that_stops_renewing` | Not shown, and not fixed. It is the survey below, or another suite's stalled loop device. |
-| Every first grant on the machine timed out, for ten minutes | Not fixed: see below. |
+| Every first grant on the machine timed out, for ten minutes | See below. |
 
 A daemon surveys all holders' cgroups as it starts, and its first grant waits for that. Daemons that share a kernel take turns, but for 2 s at most, and then all
 remove the same leftovers at once. Killed daemons leave cgroups behind. With 27 workers, other suites that mounted loop devices, and a load of 200, the tree grew past 500 and the daemons
-sat in `rmdir` and `readdir`. Once that run had ended, it fell to 113 and the same tests passed. At a load of 100 it did not happen. A cgroup namespace for each
-worker would keep the surveys apart, and has not been tried.
+sat in `rmdir` and `readdir`. Once that run had ended, it fell to 113 and the same tests passed. At a load of 100 it did not happen. 
+It came back at a load of 170, with 844 cgroups. So a grant now waits for a survey only if its daemon has adopted holders, and leftovers are removed in the background, by one daemon at a time.
 
 `tests/pauses.py` was tried on real daemons, with the test's processes stopped for 50 s and a made-up leap of its clock. The first run failed, the second passed,
 and no process was left. No real pause of a machine has been tried.

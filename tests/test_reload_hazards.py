@@ -66,7 +66,7 @@ def test_a_reload_takes_the_socket_from_a_group_that_is_no_longer_named(cluster)
 @pytest.mark.parametrize("line, options", [('"db-{a,b}" = [1]', []), ("", ["--host-id", "+1"])])
 def test_a_crashed_daemon_is_succeeded_though_this_version_refuses_its_settings(
         cluster, monkeypatch, line, options):
-    """A later release may refuse what this one accepts. If the map is refused, none of it counts."""
+    """A later release may refuse what this one accepts. None of a refused map counts."""
     monkeypatch.setenv("RUNTIME_DIRECTORY", str(cluster.folder))
     cluster.format()
     host = Host(cluster, "alpha")

@@ -13,7 +13,6 @@
 #include <fstream>
 #include <random>
 #include <sstream>
-#include <thread>
 #include <vector>
 
 #include "base/on_exit.h"
@@ -115,16 +114,6 @@ bool round_up(const Path& hierarchy, const Path& cgroup, const std::set<pid_t>& 
   return moved;
 }
 
-// Daemons that share a kernel would otherwise all try to remove each leftover. The wait is
-// bounded, since anybody can take the lock.
-FileDescriptor await_turn_to_survey(const Path& hierarchy) {
-  constexpr int kTries = 100;
-  FileDescriptor lock(open(hierarchy.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  for (int tries = 0; lock && tries < kTries && flock(lock.get(), LOCK_EX | LOCK_NB) != 0; ++tries)
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
-  return lock;
-}
-
 }  // namespace
 
 Path find_hierarchy() {
@@ -145,7 +134,7 @@ Result<Path> enclose(const Path& hierarchy, pid_t pid,
   Path cgroup =
       parent / fmt::format("{}{}-{:0{}x}", kPrefix, pid, std::random_device()(), kRandomDigits);
   int error = create_around(cgroup, pid);
-  // Another daemon's survey may have found it empty.
+  // A daemon may have taken it for a leftover.
   if (error == ENOENT || error == ENODEV) error = create_around(cgroup, pid);
   if (error == ESRCH) return Path();
   if (error != 0) return failure("cannot use {}: {}", cgroup.string(), std::strerror(error));
@@ -212,31 +201,36 @@ bool remove(const Path& cgroup) {
   return true;
 }
 
-std::multimap<pid_t, Path> survey(const Path& hierarchy, const std::set<pid_t>& spared) {
-  const auto removes = [&](const Path& cgroup) {
-    return !spared.contains(holder_of(cgroup)) && !populated(cgroup) && !has_left_a_mount(cgroup) &&
-           cgroupfs::remove(cgroup);
-  };
-  const FileDescriptor turn = await_turn_to_survey(hierarchy);
-  // A child that is forked meanwhile would keep the lock.
-  const OnExit unlock([&] { flock(turn.get(), LOCK_UN); });
+std::multimap<pid_t, Path> survey(const Path& hierarchy) {
   std::multimap<pid_t, Path> found;
   // Listed first, so that one which is made meanwhile is not taken for an orphan.
-  const std::vector<Path> twins = cgroups_in(folder_of_twins());
+  const Path twins_folder = folder_of_twins();
+  const std::vector<Path> twins = cgroups_in(twins_folder);
   for (std::vector<Path> unvisited = cgroups_in(hierarchy); !unvisited.empty();) {
     const Path cgroup = std::move(unvisited.back());
     unvisited.pop_back();
-    if (const pid_t holder = holder_of(cgroup)) {
-      if (removes(cgroup)) continue;
-      found.emplace(holder, cgroup);
-    }
+    if (cgroup == twins_folder) continue;
+    if (const pid_t holder = holder_of(cgroup)) found.emplace(holder, cgroup);
     for (Path& inner : cgroups_in(cgroup)) unvisited.push_back(std::move(inner));
   }
   for (const Path& twin : twins) {
     const Path gone = hierarchy / (std::string(kPrefix) + twin.filename().string());
-    if (!found.contains(holder_of(gone)) && !removes(gone)) found.emplace(holder_of(gone), gone);
+    if (!found.contains(holder_of(gone))) found.emplace(holder_of(gone), gone);
   }
   return found;
+}
+
+std::vector<Path> leftovers(const Path& hierarchy) {
+  // Daemons that share a kernel would otherwise all do this at once. One is enough.
+  const FileDescriptor lock(open(hierarchy.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock || flock(lock.get(), LOCK_EX | LOCK_NB) != 0) return {};
+  // A child that is forked meanwhile would keep the lock.
+  const OnExit unlock([&] { flock(lock.get(), LOCK_UN); });
+  std::vector<Path> unused;
+  for (const auto& [holder, cgroup] : survey(hierarchy)) {
+    if (!populated(cgroup) && !has_left_a_mount(cgroup)) unused.push_back(cgroup);
+  }
+  return unused;
 }
 
 }  // namespace tenure::cgroupfs

@@ -51,8 +51,10 @@ void kill(const Path& cgroup);
 // False while it is in use.
 bool remove(const Path& cgroup);
 
-// The cgroups that earlier daemons made, by holder. It removes those that are empty, except the
-// `spared` holders' and those whose ledger is older than a file system: a lease may need that.
-std::multimap<pid_t, Path> survey(const Path& hierarchy, const std::set<pid_t>& spared);
+// The cgroups that any daemon has made, by holder.
+std::multimap<pid_t, Path> survey(const Path& hierarchy);
+// Those that are empty, except if their ledger is older than a file system: a lease may need that.
+// There are none while another daemon is looking.
+std::vector<Path> leftovers(const Path& hierarchy);
 
 }  // namespace tenure::cgroupfs

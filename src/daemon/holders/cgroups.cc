@@ -151,8 +151,10 @@ void Cgroups::Enclosure::kill() {
 Cgroups::Cgroups(EventLoop& loop, IoThreads& threads) : loop_(loop), threads_(threads) {
   start_.set(kLongAgo);
   add([this] {
-    return [this, hierarchy = hierarchy_, adopted = adopted_]() -> Then {
-      const std::multimap<pid_t, Path> found = cgroupfs::survey(hierarchy, adopted);
+    if (adopted_.empty()) return IoThreads::Work();
+    return IoThreads::Work([this, hierarchy = hierarchy_, adopted = adopted_]() -> Then {
+      std::multimap<pid_t, Path> found = cgroupfs::survey(hierarchy);
+      std::erase_if(found, [&](const auto& entry) { return !adopted.contains(entry.first); });
       std::map<pid_t, ledger::Id> ledgers;
       // Later ledgers have higher IDs.
       for (const auto& [holder, path] : found)
@@ -161,7 +163,28 @@ Cgroups::Cgroups(EventLoop& loop, IoThreads& threads) : loop_(loop), threads_(th
         inherited_ = found;
         inherited_ledgers_ = ledgers;
       };
-    };
+    });
+  });
+  add([this] {
+    remove_leftovers();
+    return IoThreads::Work();
+  });
+}
+
+// Outside the queue, since there may be thousands and no grant should wait for them.
+void Cgroups::remove_leftovers() {
+  const auto remove = [this](std::vector<Path> paths) {
+    std::erase_if(paths, [this](const Path& path) {
+      const auto is_it = [&](const auto& entry) { return entry.second == path; };
+      return taken_.contains(path) || std::ranges::any_of(inherited_, is_it);
+    });
+    threads_.run(IoThreads::Turn::kLater, [paths = std::move(paths)] {
+      std::ranges::for_each(paths, cgroupfs::remove);
+      return Then();
+    });
+  };
+  threads_.run(IoThreads::Turn::kLater, [remove, hierarchy = hierarchy_]() -> Then {
+    return std::bind_front(remove, cgroupfs::leftovers(hierarchy));
   });
 }
 

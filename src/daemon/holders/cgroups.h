@@ -65,6 +65,7 @@ class Cgroups {
   void add(Job job);
   void run_next();
   void end_job();
+  void remove_leftovers();
   void discard(const std::vector<cgroupfs::Path>& paths);
   void sweep();
   void complain(const std::string& what);
