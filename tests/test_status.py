@@ -9,6 +9,8 @@ import struct
 import subprocess
 import termios
 
+import pytest
+
 from onlooker import (HEADER, area_sector, disk_options, door_sector, holders, outside, overwrite,
                       record_sector, take)
 from small_cluster import eventually
@@ -234,3 +236,13 @@ def test_bad_usage_is_refused(cluster):
                        (["metrics", "--listen", "127.0.0.1:65536"], "IP:PORT")]:
         done = cluster.tenure(*words)
         assert (done.returncode, done.stdout) == (2, "") and why in done.stderr, words
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P22")
+def test_a_machine_that_has_not_joined_reads_the_slowest_disk_that_hosts_use(cluster):
+    disk = cluster.add_disk("only")
+    cluster.format(disks=[disk])
+    slow = cluster.export(cluster.folder / "slow", "--filter=delay", "file",
+                          cluster.folder / "only", "rdelay=1900ms")
+    status = json.loads(cluster.tenure("status", "--json", f"--disk={slow}").stdout)
+    assert status["disks"][0]["state"] != "unreachable", status["disks"][0]["detail"]

@@ -3,9 +3,13 @@
 #include "protocol/core/drain_wording.h"
 #include "protocol/core/rings.h"
 #include "protocol/requests/directory.h"
+#include "protocol/requests/silences.h"
 
 namespace tenure {
 namespace {
+
+constexpr Duration kSlowRead = 250ms;
+constexpr size_t kFewRings = 8;
 
 // No record shows a holder, but a grant here would still wait: see DrainDuties::undrained.
 void note_unseen_holders(Disks& disks, Roster& roster, LeaseStatus& lease) {
@@ -18,17 +22,39 @@ void note_unseen_holders(Disks& disks, Roster& roster, LeaseStatus& lease) {
       list_disks(lease.undrained));
 }
 
-// The first slot has only every other pulse, and none while it waits for a drain check.
-Task<> follow_late_hosts(Disks& disks, Roster& roster, From from) {
-  constexpr size_t kMostWholeRings = 8;
-  const Time now = disks.scheduler().now();
+// Returns the time as of which the roster then knows which hosts are late. The first slot has only
+// every other pulse, and none while it waits for a drain check, so it can only clear a host.
+Task<Time> read_pulses(Disks& disks, Roster& roster, From from) {
+  const Timers& timers = disks.timers();
+  // On slow disks a report has no time to spare, so it allows for a pulse in the second slot.
+  const bool is_slow = disks.latency() > kSlowRead;
+  const Time as_of =
+      disks.scheduler().now() - (is_slow ? timers.refresh() - timers.slow_renew() : 0us);
+  co_await roster.read(Range{disks.layout().pulse(1, 0), roster.size()}, from);
+
+  const auto is_on_time = [&](HostId id) {
+    return !silence_after(roster.silence(id, as_of), timers);
+  };
+  const auto is_fresh = [&](HostId id) {
+    return is_slow ? is_on_time(id) : roster.silence(id, as_of) < timers.renew + 2s;
+  };
   std::vector<HostId> ids = roster.live_ids();
-  std::erase_if(ids,
-                [&](HostId id) { return roster.silence(id, now) < disks.timers().renew + 2s; });
-  if (ids.empty()) co_return;
-  const size_t slots = ids.size() <= kMostWholeRings ? Layout::kPulseSlots : 2;
+  std::erase_if(ids, is_fresh);
+  if (ids.size() > kFewRings) {
+    Ranges usual_slots;
+    co_await roster.read(add_rings(usual_slots, disks.layout(), ids, 2), from);
+    std::erase_if(ids, is_on_time);
+  }
   Ranges rings;
-  co_await roster.read(add_rings(rings, disks.layout(), ids, slots), from);
+  if (!ids.empty()) co_await roster.read(add_rings(rings, disks.layout(), ids), from);
+  co_return as_of;
+}
+
+// The time that the rest of a report takes is no silence of theirs.
+std::vector<HostStatus> hosts_as_of(const Roster& roster, Time time) {
+  std::vector<HostStatus> hosts = roster.hosts();
+  for (HostStatus& host : hosts) host.silence = roster.silence(host.id, time);
+  return hosts;
 }
 
 }  // namespace
@@ -37,12 +63,11 @@ Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
                                  const std::vector<std::string>& leases, ClusterStatus& status) {
   const From from = disks.is_majority(disks.trusted()) ? From::kMajority : From::kAll;
   const Reading reading = co_await roster.read(disks.layout().table(), from);
-  co_await roster.read(Range{disks.layout().pulse(1, 0), roster.size()}, from);
-  co_await follow_late_hosts(disks, roster, from);
+  const Time as_of = co_await read_pulses(disks, roster, from);
   // A disk that may have forgotten proves nothing, unless every other has answered too.
   if (from == From::kAll && !disks.is_everything(reading.answered())) co_return false;
   // A record that cannot be read may be that of a host that has joined again.
-  status.hosts = roster.hosts();
+  status.hosts = hosts_as_of(roster, as_of);
   std::erase_if(status.hosts, [&](const HostStatus& host) {
     const SectorNo record = disks.layout().record(host.id);
     return roster.disputes().is_open(host.id) ||
@@ -53,7 +78,7 @@ Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
     status.problem = describe_unknown_record(roster, *id);
     co_return true;
   }
-  status.hosts = roster.hosts();
+  status.hosts = hosts_as_of(roster, as_of);
   Result<std::vector<LeaseStatus>> found = co_await look_up_holders(disks, roster, areas, leases);
   if (found) {
     status.leases = std::move(*found);

@@ -1,5 +1,6 @@
 // What answers say of a holder that has stopped renewing, and of one that cannot be ruled out.
 
+#include "protocol/requests/silences.h"
 #include "sim/stories/stage.h"
 
 namespace tenure::sim {
@@ -47,6 +48,56 @@ TEST(SilentHolders, AreNotThoseThatOnlyLackADisk) {
   stage.hide(kRival, {kB});
   stage.wait(1min);
   EXPECT_THAT(stage.acquire(kRival, "vm").reason, Not(HasSubstr("silent")));
+}
+
+// Each host is asked once, as polling would keep its view fresh.
+void expect_nobody_shown_as_silent(Stage& stage) {
+  for (const HostNumber asker : stage.world.all_hosts()) {
+    const ClusterStatus status = stage.view(asker, {"vm"});
+    ASSERT_EQ(status.problem, "");
+    for (const HostStatus& host : status.hosts) {
+      ASSERT_FALSE(silence_after(host.silence, *status.timers))
+          << host.name << " is shown " << to_seconds(host.silence) << " s behind";
+    }
+    stage.wait(1s);
+  }
+}
+
+// P20.
+TEST(SilentHosts, AreNotThoseThatRenewInSpareSlots) {
+  Timers timers = kDefaultTimers;
+  timers.drain = 1min;
+  Stage stage({.hosts = 24, .timers = timers});
+  stage.wait(2min);
+  for (int bout = 0; bout < 2; ++bout) {
+    stage.cut(stage.world.all_hosts(), {kA, kB, kC}, Cut::kErrors, 1s, Traffic::kWrites);
+    stage.wait(2500ms);
+  }
+  stage.wait(15s);
+  expect_nobody_shown_as_silent(stage);
+}
+
+TEST(SilentHosts, AreNotThoseOnSlowDisks) {
+  for (const Duration latency : {450ms, 1000ms, 1900ms}) {
+    SCOPED_TRACE(to_seconds(latency));
+    Stage stage({.hosts = 24});
+    stage.slow({kA, kB, kC}, {.latency = latency}, kForGood);
+    stage.wait(2min);
+    expect_nobody_shown_as_silent(stage);
+  }
+}
+
+TEST(SilentHosts, AreShownOnSlowDisksToo) {
+  Stage stage;
+  stage.slow({kA, kB, kC}, {.latency = 1s}, kForGood);
+  stage.wait(2min);
+  const HostId dead = *stage.id_of(kHolder);
+  stage.kill_host(kHolder);
+  stage.wait(15s);
+  const ClusterStatus status = stage.view(kRival, {"vm"});
+  ASSERT_EQ(status.hosts.size(), 3);
+  for (const HostStatus& host : status.hosts)
+    EXPECT_EQ(silence_after(host.silence, *status.timers).has_value(), host.id == dead);
 }
 
 TEST(UnseenHolders, KeepANameFromBeingShownAsFree) {
