@@ -88,7 +88,7 @@ Json record(const Record& record) {
 Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, age, saved, lags, vouches, fully, disowned, reach, heard,
                comparison, tag, sees, forerunners, word, seen_on, watches, lately_used, lacks,
-               level] = pulse;
+               level, sees_until] = pulse;
   Json claimants = Json::array();
   for (const Pulse::Forerunner one : forerunners) {
     if (one.tag != 0) claimants.push_back({{"epoch", one.epoch}, {"tag", one.tag}});
@@ -100,6 +100,7 @@ Json pulse(const Pulse& pulse) {
           {"interval", to_seconds(interval)},
           {"age", to_seconds(age)},
           {"level", level},
+          {"sees_until", sees_until},
           {"saved", saved},
           {"lags", lags},
           {"vouches", vouches},

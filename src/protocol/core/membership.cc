@@ -150,7 +150,8 @@ void Membership::send_pulse() {
                 .seen_on = word.disks,
                 .watches = parts_watched(disks_, roster_),
                 .lately_used = disks_lately_used(disks_),
-                .level = kFeatureLevel});
+                .level = kFeatureLevel,
+                .sees_until = word.until});
 }
 
 void Membership::limit_drains(DiskSet checked) {

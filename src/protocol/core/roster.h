@@ -43,6 +43,7 @@ class Roster {
   // At least every generation of a lease that no record's filter covers.
   Generation floor() const { return std::max({floor_, board_.highest(), disputes_.floor()}); }
   GenerationClock& clock() { return clock_; }
+  const GenerationClock& clock() const { return clock_; }
   HiddenRecords& hidden() { return hidden_; }
   const HiddenRecords& hidden() const { return hidden_; }
   Disputes& disputes() { return disputes_; }

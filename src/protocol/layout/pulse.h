@@ -62,6 +62,8 @@ struct Pulse {
   DiskSet lately_used;
   DiskSet lacks;      // The disks that do not take its host's writes. Only status uses it.
   uint8_t level = 0;  // The kFeatureLevel of its daemon.
+  // Until then, by the generation clock, its word also holds for hosts that have just left `sees`.
+  Generation sees_until = 0;
 
   Stamp::Writer writer() const { return {stamp.epoch, tag}; }
   bool follows(Stamp::Writer claimant) const;

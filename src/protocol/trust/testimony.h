@@ -14,6 +14,7 @@ class Testimony {
     Pulse::Hosts sees;
     DiskSet disks;
     Time date = kLongAgo;
+    Generation until = 0;  // See Pulse::sees_until.
   };
   // For a notebook.
   struct Note {

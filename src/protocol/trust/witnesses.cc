@@ -18,6 +18,25 @@ size_t part_of(const Roster& roster, HostId id) {
 // Time for a peer to find that a block's watchers all lack a disk, read their block, and say so.
 Duration wait_for_a_watcher(const Disks& disks) { return 2 * disks.timers().fence; }
 
+// With a pulse every second, a dead host has left `sees` by the time of its verdict.
+Duration named_for(const Timers& timers) {
+  return timers.fence - std::min<Duration>(timers.renew, 1s);
+}
+
+// A pulse that was fresh at that read is not yet a fence time old.
+bool is_watched(const Disks& disks, const Roster& roster, HostId id) {
+  const Timers& timers = disks.timers();
+  return roster.watched(id) >= disks.scheduler().now() - timers.expiry + timers.refresh();
+}
+
+// How much longer the peer's word holds for the hosts that have just left its `sees`.
+Duration rest_of_word(const Disks& disks, const Roster& roster, HostId peer) {
+  const Generation until = roster.pulse(peer).sees_until;
+  const Generation now = roster.clock().at(disks.scheduler().now());
+  if (until <= now || !disks.scheduler().defends("a-word-lasts-a-whole-fence-time")) return {};
+  return Duration(until - now);
+}
+
 // A lookout sees a new host's pulses long before its record.
 bool may_run(const Roster& roster, HostId id) {
   const Record& record = roster.record(id);
@@ -90,7 +109,9 @@ std::vector<HostId> objectors(const Disks& disks, const Roster& roster, DiskSet 
   const Time waited_enough = roster.renewals(id).unwatched_since() + wait_for_a_watcher(disks);
   if (disks.scheduler().now() < waited_enough && is_unwatched(disks, roster, answered, id))
     return peers;
-  std::erase_if(peers, [&](HostId peer) { return !roster.pulse(peer).sees[bit_of(id)]; });
+  std::erase_if(peers, [&](HostId peer) {
+    return !roster.pulse(peer).sees[bit_of(id)] && rest_of_word(disks, roster, peer) == 0us;
+  });
   return peers;
 }
 
@@ -123,21 +144,29 @@ Task<> read_every_pulse(const Disks& disks, Roster& roster, ReadOptions options)
 Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster) {
   Pulse::Hosts seen;
   Pulse::Hosts silent;
-  // With a pulse every second, the word on a dead host is gone by the time of its verdict.
-  const Duration longest = disks.timers().fence - std::min<Duration>(disks.timers().renew, 1s);
   for (const HostId id : running_ids(roster)) {
-    const bool is_silent = roster.silence(id, disks.scheduler().now()) >= longest;
+    const bool is_silent = roster.silence(id, disks.scheduler().now()) >= named_for(disks.timers());
     (is_silent ? silent : seen).set(bit_of(id));
   }
   return seen & ~silent;
 }
 
-// A pulse that was fresh at that read is not yet a fence time old.
+// Hosts that this one does not watch leave `sees` all the time, and would keep every judge waiting.
+Generation end_of_word(const Disks& disks, const Roster& roster) {
+  const Time now = disks.scheduler().now();
+  Duration rest{};
+  for (const HostId id : running_ids(roster)) {
+    const Duration silence = roster.silence(id, now);
+    if (silence >= named_for(disks.timers()) && is_watched(disks, roster, id))
+      rest = std::max(rest, disks.timers().fence_with_drift() - silence);
+  }
+  return rest > 0us ? roster.clock().at(now) + rest.count() : 0;
+}
+
 Pulse::Parts parts_watched(const Disks& disks, const Roster& roster) {
-  const Time since = disks.scheduler().now() - disks.timers().expiry + disks.timers().refresh();
   Pulse::Parts unwatched;
   for (HostId id = 1; id <= roster.size(); ++id) {
-    if (roster.watched(id) < since) unwatched.set(part_of(roster, id));
+    if (!is_watched(disks, roster, id)) unwatched.set(part_of(roster, id));
   }
   return ~unwatched;
 }
@@ -181,6 +210,15 @@ Task<> hear_other_witnesses(Disks& disks, Roster& roster, DiskSet answered,
     return must_look_for_objectors(disks, roster, answered, id);
   };
   if (std::ranges::any_of(ids, must_look)) co_await read_every_pulse(disks, roster, options);
+
+  // That takes about a second at most, which is less than the judge's next turn may.
+  Duration rest{};
+  for (const HostId id : ids) {
+    for (const HostId peer : objectors(disks, roster, answered, id))
+      rest = std::max(rest, rest_of_word(disks, roster, peer));
+  }
+  const Duration longest = disks.timers().fence_with_drift() - named_for(disks.timers());
+  if (rest > 0us) co_await disks.scheduler().sleep(std::min(rest, longest));
   for (const HostId id : ids) note_whether_watched(disks, roster, answered, id);
 }
 

@@ -7,6 +7,7 @@
 //
 // A peer says so only of pulses that it has read itself. So no judge waits for another's verdict,
 // and a dead host is named no more a fence time after its last pulse, or later if pulses are rare.
+// The last pulse before that time leaves it out already, and says when the word on it ends.
 //
 // In a large fleet it may be that no such peer watches the host yet. The judge then waits until one
 // does, for up to two fence times.
@@ -19,6 +20,7 @@ namespace tenure {
 
 // For this host's next pulse.
 Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster);
+Generation end_of_word(const Disks& disks, const Roster& roster);
 Pulse::Parts parts_watched(const Disks& disks, const Roster& roster);
 DiskSet disks_lately_used(const Disks& disks);
 

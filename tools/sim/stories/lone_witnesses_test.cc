@@ -114,6 +114,18 @@ TEST_P(TroubledWitness, KeepsNoDeadHostsLeaseWhileItKeepsRestarting) {
   EXPECT_THAT(cluster.await(call), granted());
 }
 
+// Q4. The stage fails a drain check that begins before the holder's fence deadline.
+TEST_P(TroubledWitness, IsBelievedToTheEndOfTheFenceTime) {
+  const Story::Call& call = show_a_snapshot();
+  cluster.wait(1min);
+  cluster.wait_for_renewal(kHolder);
+  const Instant renewed = cluster.now();
+  cluster.hide(kHolder, {kB});
+
+  EXPECT_THAT(cluster.await(call), granted());
+  EXPECT_LT(call.returned - renewed, kFailover);
+}
+
 // H41.
 TEST_P(TroubledWitness, SpeaksForAHostWhosePulsesNameNoDisks) {
   keep_editing_pulses(cluster, kHolder, [](Pulse& pulse) { pulse.reach.reset(); });
