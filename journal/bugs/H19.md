@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Test:** `SilentDisks.LetNoGenerationFallThoughAWallClockIsWrong`, `SilentDisks.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc`; `WallClocks.KeepGenerationsRisingThoughTwoDisksFail` in `tools/sim/stories/wall_clocks_test.cc`
 - **Found by:** the work on H15
-- **Known issue:** If no host runs while a majority of the disks is restored, lost or down, a lease can later get a lower generation than a dead holder's. There is still only one holder. Keep the hosts' wall clocks within a fence time of each other, and run `tenure maintain` after you restore a majority. `tenure doctor` notices only a date that is unset, or earlier than the disks'.
+- **Known issue:** If no host runs while a majority of the disks is restored, lost or down, a lease can later get a lower generation than a dead holder's. There is still only one holder. Keep the hosts' wall clocks within a fence time of each other, and run `tenure maintain` after you restore a majority, or after 50 days with every host off. `tenure doctor` notices only a date that is unset, or earlier than the disks'.
 
 ## How it showed
 
@@ -25,15 +25,19 @@ So it grants in the first too, with the same generation `g`. D started from the 
 
 The test is that first run, and its twin with right clocks passes. The argument says nothing of a fix that waits for an operator, which gives up A2, or that asks another machine, which gives up having only the disks.
 
-Two cases next to it have a remedy instead of a proof:
-
-- **Every disk answers, and a majority is restored to a moment when hosts ran.** A joiner takes their pulses for those of running hosts, and does not leap. To find out, every join would have to wait two renewals. `tenure maintain` leaps by a year.
-- **The floor is over 51 days ahead,** after that long with every host off, or nine years with some host always on. D and Y then leap by the same bound.
+The clock is no guide either if the floor is over 51 days ahead, after that long with every host off, or nine years with some host always on. D and Y then leap by the same bound.
+Y cannot tell that from a clock that is wrong by as much. With no bound, one such clock would lift the generations above the floor for as long as it was wrong by, and above a new format's.
+So each bound leaves one of the two. `tenure maintain` dates the floor anew.
 
 ## Attempts
 
 - **A refusal to start** breaks A2, and no host could then declare the array gone.
 - **A wall time in each pulse,** with a leap by the time since the last one, gave no floor on disks with no pulse, and none across a new format.
+
+## Checked
+
+A second reader, a language model that wrote none of this, found that the two runs read the same, and that A2 forces the grant. It added the argument for the bound.
+One case needs no wrong clock, and had no argument: a majority that is restored to a moment when hosts ran. That is now part of [Q1](Q1.md).
 
 ## Cost
 

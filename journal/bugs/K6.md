@@ -29,10 +29,10 @@ Generations go on rising, as a host's clock has ticked for as long as it waited.
 
 The seeds found two more gaps. A peer that reconnected first made the disks look current, so each host also times the outage itself. And a voucher let its hearer skip the drain, so it now comes after that.
 
-The stories fail without the switch `hosts-check-in`, and so do the seeds. [S1](S1.md) is what remains.
+The stories fail without the switch `hosts-check-in`, and so do the seeds. [S1](S1.md) and [Q1](Q1.md) are what remains.
 
 ## Cost
 
 With one disk, a join, a reload or a reconnection grants nothing for two or three renewals, or until the verdict on a host that has just died.
-The first join after a power loss waits a fence time, and a restart of the disk before a dead host's expiry is proved starts that wait again.
+The first join after a power loss waits a fence time, and a restart of the disk before a dead host's expiry is proved starts that wait again ([Q3](Q3.md)).
 With more disks, an outage of a majority that outlasts two renewals and 3 s costs two or three renewals more.

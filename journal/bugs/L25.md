@@ -30,6 +30,11 @@ leave the cluster a disk short, and its leases stuck. So it comes back in the se
 
 The test is the second run, and its twin with WWIDs passes.
 
+## Checked
+
+A second reader, a language model that wrote none of this, checked the two runs, and the case of the first report, in which the copy has a new address. A host keeps nothing across a boot, and hosts may reach one disk by different addresses.
+So that run reads like a new host's first join, which must succeed. The argument holds. The stories of `identities_test.cc` cover the part that is fixed.
+
 ## Cost
 
 A cluster on disks with no WWID needs an option at its format or upgrade. So does one whose hosts see a LUN under different kinds of name, as over SCSI and NVMe.

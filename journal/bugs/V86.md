@@ -28,6 +28,11 @@ The failing test is that first run. Marks that a mount keeps rewriting, as ext4'
 | Keep each unleased device open exclusively, so that `mount` finds it busy | It begins only once a program of Tenure's runs and the device has appeared, so the two runs above remain. It would also make `lvchange -an`, `multipath -f` and `kpartx` fail. |
 | Refuse to join while such a device is mounted | The mount writes on all the same, and its host can then take no lease for it. |
 
+## Checked
+
+A second reader, a language model that wrote none of this, checked the two runs: a host that has not joined writes no lock disk, so no peer can tell a live mount from a dead one. The argument holds.
+On a joined host the same is true from the mount until its claim lands. The fixed part was checked by reading its tests, as they need the machine to themselves.
+
 ## Cost
 
 Such a mount keeps its host from leaving until it is unmounted, so a shutdown waits 90 s for it. A device that is neither in the map nor on a lock disk's array is not covered, nor are the other devices of F2FS.

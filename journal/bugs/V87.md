@@ -23,3 +23,5 @@ A file with no identity, as on FUSE, is refused too with automatic leases. Witho
 ## Cost
 
 A host with such drives needs a line for each in `tenure.toml`. Its guests that already run are not stopped, and `tenure doctor` names them.
+
+A second reader, a language model, read the fix's tests: the failing one of the report now demands both refusals, and then one lease for both paths.

@@ -40,6 +40,11 @@ Only the array could refuse such a write, and no means to that is general:
 
 Every program that has the LUN open, such as a file system, has the same gap.
 
+## Checked
+
+A second reader, a language model that wrote none of this, checked both cases against `WriteGate`. The argument holds. It also covers `format` and `disk repair`, which have no gate:
+they write without a pause, so a write is on its way at nearly every moment. A look between their batches would lessen the damage, and not prevent it.
+
 ## Cost
 
 On block devices, an acquire or a release on an idle host takes one more round trip, for 1 KiB. The first write to a disk that has fallen silent is 200 ms late.

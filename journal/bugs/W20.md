@@ -1,10 +1,10 @@
-# W20. A host has more writes in flight than the cluster's queue bound, unseen or under a held lease
+# W20. A host has more writes in flight than the cluster's queue bound, and cannot know it
 
 - **Status:** no fix possible
 - **Rank:** 2
 - **Test:** `HeldWrites.ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse` in `tools/sim/open_bugs/held_writes_test.cc`; `QueueBound.AHostThatExceedsItDoesNotJoin`, `QueueBound.AHostThatComesToExceedItKeepsItsLeasesAndGetsNoMore` in `tools/sim/stories/queue_bound_test.cc`; `HostQueuesTest.AWritableMountWithDataServersNeedsTheOperatorsWord` in `src/platform/disks/host_queues_test.cc`; `test_a_writable_network_disk_needs_the_operators_word_on_its_queue` in `tests/test_libvirt_guards.py`; `queues_of_images` in `tools/san/queues.py`
 - **Found by:** the fix of W17
-- **Known issue:** On a slow array that serves hosts by turns, a dead host's writes can land after a takeover if it had more in flight than `--queue`: on a program's own client that `uncounted_queue` leaves out, or on connections that were added under its leases.
+- **Known issue:** On a slow array that serves hosts by turns, a dead host's writes can land after a takeover if it had more in flight than `--queue`: on a program's own client that `uncounted_queue` leaves out, or on connections that were added just before it died.
 
 ## How it showed
 
@@ -36,8 +36,13 @@ On such an array each probe overtakes all but one of the dead host's writes, so 
 Until the check ends, the other hosts read the same in both. They must take over in the first, so they do in the second. Only the holder's host could refuse the second run beforehand, and:
 
 - **It cannot see a program's own client.** That is a socket, on which any number of requests may be sent. Counting those in flight comes too late.
-- **It cannot refuse a connection that is added under a held lease.** It learns of that up to 0.5 s later, and may die first. Stopping its holders then would be a failover with that very backlog, so it keeps them and says so.
+- **It cannot refuse a connection that is added under a held lease.** It learns of that up to 0.5 s later, and may die first.
 - **A mount that no process's table has,** as after `umount --lazy`, shows neither its version nor whether it is writable. An idle NFS transport counts as the present setting ([W24](W24.md)).
+
+## Checked
+
+A second reader, a language model that wrote none of this, found that the argument holds for writes that the host cannot count, and for the 0.5 s until it counts a new connection.
+It does not hold after that, since the host could then tell its peers, as it did in format 2. That part is [Q2](Q2.md).
 
 ## Cost
 

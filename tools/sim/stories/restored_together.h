@@ -13,9 +13,8 @@ class RestoredTogether : public testing::TestWithParam<uint32_t> {
       copies_.push_back(cluster.contents(disk));
   }
   // Several disks that are back at once are believed, unless a host finds its own writes lost.
-  void restore(Duration holder_is_away = 8s) {
+  void restore(Duration holder_is_away = 8s, Duration offline = GetParam() == 1 ? 10ms : 6s) {
     const Disks disks = cluster.world.all_disks();
-    const Duration offline = disks.size() == 1 ? 10ms : 6s;
     for (const DiskNumber disk : disks) {
       cluster.begin_doubt(disk);
       cluster.crash_disk(disk, 1ms, offline);

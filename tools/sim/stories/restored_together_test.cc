@@ -87,7 +87,7 @@ TEST_P(RestoredTogether, SoDoesThatOfAHolderThatNoCopyShows) {
   EXPECT_THAT(ask(kRival, {.wait = 5min, .write_every = 100ms}), granted());
 }
 
-// With several disks, such a rival is S1.
+// With several disks, such a rival is Q1.
 class OnlyDiskRestored : public RestoredTogether {};
 INSTANTIATE_TEST_SUITE_P(Disks, OnlyDiskRestored, testing::Values(1));
 
