@@ -304,3 +304,23 @@ It made the restorations itself.
 | `Drains.DaemonsWithLongQueuesResumeWithoutWipingTheMarks` looks every 50 µs, and not every 10 ms | Too weak: it passed without the fix of [T127](bugs/T127.md), as the marks were back between two looks. | Stricter, and its mutation is now caught. This row had no second reader. |
 | `Together.ARefusedCallKeepsNothingByTheTimeItReturns` reads the holder from the lease that stood in the way | Yes. It read another lease's, which is empty since [L36](bugs/L36.md), and aborted under the sanitizers. | Yes. It demands the same host, and that one is named. This row had no second reader. |
 | `test_unreadable_sectors_are_mended_or_shown_and_stop_nothing` joins its hosts one at a time | In part. It spoils an ID that it takes to be unused, and two hosts that start together can both lose a claim of it. The product then waits, which is open under [H39](bugs/H39.md). | Its faults, limits and checks are the same, but it no longer meets that case by chance. This row had no second reader. |
+
+## Changes since `8d02686`
+
+These verdicts are another language model's, which wrote none of the fixes. It read every changed or removed line of the tests, rigs and models, and compared the lists of mutations.
+It ran the stories that it names. It ran nothing in the SAN, QEMU or libvirt suites, nor `tests/alone`, nor the mutations. It made the restorations itself.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| The simulator compares overlapping writes sector by sector | Yes: [K24](bugs/K24.md). | Yes. Any shared sector with other bytes still fails, and so do the same bytes at another place. |
+| About 45 stories keep the old timers, as `kRareRenewals` | No. They act between two renewals. | For those timers, yes. **The default lost their cover.** On it, 17 of 66 cases miss their scene or a count, and the simulator's own checks find nothing. `turns_test.cc` now has six of them for pulses that take turns. |
+| Two of those fail on the default by a reset | No. | They show a cost: a host rides out a latency of 16 s on every disk, where it was 18 s. R5 promises 2 s. |
+| Limits of 47 s became 39 s, and stalls of 25 s became 30 s | No. | Stricter. **Six limits had kept 8 s of new slack, and five are now tightened.** A slow comparison still takes 41 s, which is now more than a blind host's wait. |
+| `OneSlowDisk` and `SlowSecondDisk` allow 44 s, not 49 s | No. | Stricter in seconds. They allow 3 s more after the fence time, which is the cost of [H59](bugs/H59.md). |
+| [T98](bugs/T98.md)'s story has other times | No. | **No, and now restored** beside the new one. Both pass. Neither stalls the disks while a pulse is held back. |
+| `Drains.SoItDoesIfTheyGrew…` has a bound that covers the growth | No. | **No.** Its old case fails, and is [Q2](bugs/Q2.md). The other stories of depths follow their mechanism. |
+| `ring.pml` searches three slots, not four | No. It now lets a pulse go to any free slot. | **Not quite, and now restored:** no search had two restarts with two epochs. |
+| Stories and mutations of 0.2.0's peers, handover leases and per-command guards are deleted | No. | Yes. Their code has gone, and the hazards that remain have new tests. |
+| Tests of status and `who` expect `unknown`, `unavailable` and exit status 3 | Yes: [K12](bugs/K12.md), [K13](bugs/K13.md). | Yes. The bounds are the same. |
+| libvirt's tests name their drives, count no guest's own lease, and give clones their own UUIDs | No. | Yes, by reading. A refused start must not rest on the guest's own lease. A resume after only the image's lease has moved is now tested only against the stand-in for libvirtd. |
+| CI leaves `tests/alone`, the fuzzers and most of ASan to `scripts/test-all` | No. | Yes. Each runs there, unchanged. |

@@ -10,6 +10,7 @@
  * small: SLOTS=3 PULSES=3 RESTARTS=0 EPOCHS=1 BAD=0
  * large: SLOTS=3 PULSES=4 RESTARTS=0 EPOCHS=1 BAD=0
  * large: SLOTS=3 PULSES=3 RESTARTS=1 EPOCHS=1 BAD=1
+ * large: SLOTS=2 PULSES=3 RESTARTS=2 EPOCHS=2 BAD=1
  *
  * without same_bytes breaks pulse_shown
  * without every_copy_ends breaks pulse_shown

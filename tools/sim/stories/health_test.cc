@@ -181,7 +181,7 @@ TEST_F(Health, AFreeIdsUnreadableRecordStopsNothingWhileAnotherArrayIsDown) {
   EXPECT_THAT(cluster.acquire(kHolder, "at-once"), granted());
 
   cluster.kill_host(kHolder);
-  EXPECT_THAT(cluster.acquire(kRival, lease, 50s), granted());
+  EXPECT_THAT(cluster.acquire(kRival, lease, kFailover + 3s), granted());
   cluster.world.start(kHolder, {.host_id = holder});
   EXPECT_TRUE(cluster.joins(kHolder, 1min));
   EXPECT_EQ(cluster.resets(), 0);

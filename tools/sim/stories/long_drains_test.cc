@@ -67,7 +67,22 @@ TEST(LongDrains, AHostRenewsAsUsualAgainOnceTheErrorsAreOver) {
   EXPECT_EQ(cluster.resets(), 0);
 }
 
-// T98.
+// T98. The stall comes as late as a slot could be kept back for.
+TEST(LongDrains, LostSlotsLeaveAHostItsMarginForALaterStall) {
+  Stage cluster({.timers = with_drain("fast", 40s)});
+  cluster.wait(2min);
+  cluster.wait_for_renewal(kHolder);
+  cluster.wait(1750ms);
+  for (int spoilt = 0; spoilt < 3; ++spoilt) {
+    cluster.cut({kHolder}, {kA, kB, kC}, Cut::kErrors, 500ms, Traffic::kWrites);
+    cluster.wait(2s);
+  }
+  cluster.wait(12s);
+  cluster.stall({kA, kB, kC}, 8s);
+  cluster.wait(1min);
+  EXPECT_EQ(cluster.resets(), 0);
+}
+
 TEST(LongDrains, LostSlotsLeaveAHostItsMarginForAStall) {
   for (const char* profile : {"default", "fast"}) {
     for (int errors = 1; errors <= 4; ++errors) {

@@ -104,7 +104,7 @@ TEST(SilentLosses, AHostThatReadsItsOwnVerdictStopsItsHolders) {
   EXPECT_FALSE(node.live());
   EXPECT_TRUE(node.vitals().found_dead);
   EXPECT_FALSE(cluster.clients(kHolder).process().alive());
-  cluster.wait(44s);
+  cluster.wait(kDefaultTimers.fence);
   EXPECT_TRUE(cluster.reset_at(kHolder));
 }
 

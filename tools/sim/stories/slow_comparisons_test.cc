@@ -8,7 +8,7 @@
 namespace tenure::sim {
 namespace {
 
-constexpr Duration kBlindTrustWaits = 46s;
+const Duration kBlindTrustWaits = kDefaultTimers.fence + 2s;
 
 struct LargeTableOnASlowDisk : testing::Test {
   static constexpr uint32_t kHosts = 800;
@@ -68,12 +68,13 @@ TEST_F(LargeTableOnASlowDisk, IsComparedInTimeWhileAnotherDiskIsAway) {
   EXPECT_LT(longest_time_to_post(), kBlindTrustWaits);
 }
 
-// No host has the job yet, and the last ID is compared last.
+// No host has the job yet, and the last ID is compared last. That takes longer than the wait, which
+// a blind host allows for: see docs/safety.md.
 TEST_F(LargeTableOnASlowDisk, IsComparedInTimeWhenAnotherDiskGoesAway) {
   close_a_door_on_a(free_ids.back());
   cluster.kill_disk(kB);
 
-  EXPECT_LT(longest_time_to_post(), kBlindTrustWaits);
+  EXPECT_LT(longest_time_to_post(), 46s);
 }
 
 // Every disk answers, so only an audit can find the door.

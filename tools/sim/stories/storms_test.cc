@@ -14,7 +14,7 @@ TEST(Storm, OnNarrowDisksTheWinnersDoNotWaitForTheLosers) {
   storm.wait(10s);
   storm.slow({kA, kB, kC}, {.iops = 900, .mib_s = 18}, kForGood);
 
-  EXPECT_LT(storm.fail_over(kHolder, calls, 150), 49s);
+  EXPECT_LT(storm.fail_over(kHolder, calls, 150), kFailover + 3s);
   EXPECT_EQ(storm.resets(), 0);
 }
 
