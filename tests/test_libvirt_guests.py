@@ -4,6 +4,7 @@ import json
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from libvirtd_files import Libvirtd, automatic, automatic_name, disk, guest_lease, lease, named
@@ -220,6 +221,24 @@ def test_a_host_that_cannot_read_the_leases_refuses_a_migration_early(cluster, l
     cluster.stop_disk(1)
     refused = libvirtd.hook("vm", "started")
     assert refused.returncode == 1 and "not been able to read the leases" in refused.stderr
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_a_destination_gives_an_image_disk_time_to_return(cluster, hosts, libvirtd, returns):
+    hosts[1].hold("guests/vm", "--image-disk", "0")
+    state = f"tenure1 guests/vm={hosts[1].status('guests/vm')['leases'][0]['holder']['generation']}"
+    libvirtd.launch("vm", lease("vm"), job="migration in", lock_state=state.encode())
+    server = cluster.servers[cluster.disks[0]]
+    server.send_signal(signal.SIGSTOP)
+    eventually(lambda: hosts[0].status()["disks"][0]["state"] == "unreachable")
+    with ThreadPoolExecutor() as pool:
+        hook = pool.submit(libvirtd.hook, "vm", "started")
+        if returns:
+            wait([hook], timeout=2)  # Time for it to refuse, if it would.
+            server.send_signal(signal.SIGCONT)
+    said = hook.result().stderr
+    assert said == "" if returns else "cannot reach disk 0" in said
+    assert hook.result().returncode == (not returns)
 
 
 def findings(host, level="problem", check="guests"):

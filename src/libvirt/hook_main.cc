@@ -81,15 +81,19 @@ std::optional<uint32_t> lost_image_disk(const Status& status) {
   return std::nullopt;
 }
 
+// It waits for disks that have stalled: the guest still runs at its source.
 Expected<Status> look_up(const std::vector<std::string>& names) {
   const Time deadline = host_now() + kPatienceWithDisks;
   const Canceller impatience([deadline] { return host_now() > deadline; });
+  std::optional<Status> last;
   for (;; std::this_thread::sleep_for(100ms)) {
     auto status = Client::connect().and_then(
         [&](Client client) { return client.status(names, &impatience); });
     if (status && !status->problem.empty())
       status = tl::make_unexpected(Error{ErrorCode::kUnavailable, status->problem});
-    if (status || host_now() > deadline) return status;
+    if (status && !lost_image_disk(*status)) return status;
+    if (status) last = *status;
+    if (host_now() > deadline) return last ? *last : status;
   }
 }
 
