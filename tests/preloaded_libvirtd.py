@@ -22,6 +22,7 @@ void virUUIDFormat(unsigned char* uuid, char* text) {
     text += sprintf(text, i % 2 && i > 2 && i < 10 ? "%02x-" : "%02x", uuid[i]);
 }
 int virSecurityManagerTransactionCommit(char* image) { return open(image, O_RDWR) < 0 ? -1 : 0; }
+int virSecurityManagerMoveImageMetadata(char* image) { return open(image, O_RDWR) < 0 ? -1 : 0; }
 const char* g_strerror(int error) { return strerror(error); }
 """
 

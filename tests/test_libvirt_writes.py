@@ -155,6 +155,7 @@ def test_a_guests_own_processes_and_a_change_of_owner_ask_for_nothing(hosts, pre
     kill_daemon(hosts[0])
     preloaded.do(f"run('/bin/sh', '-c', 'echo >>{volume}', leaves=True)")
     preloaded.do(f"checked(c.virSecurityManagerTransactionCommit(b'{volume}', 0, 1, 0))")
+    preloaded.do(f"checked(c.virSecurityManagerMoveImageMetadata(b'{volume}', 0, 0, 0, 0))")
 
 
 def test_only_libvirtds_processes_get_an_answer(filer, preloaded, volume):
@@ -196,6 +197,17 @@ def test_a_guests_job_may_use_its_lease_of_an_image_that_it_has_closed(filer, dr
     assert HELD in preloaded.refusal(remove)
     preloaded.begin_call("vm")
     preloaded.do(remove)
+
+
+def test_and_remove_a_closed_backing_file_unless_another_guest_reads_it(filer, preloaded, volume):
+    """As a commit from the middle of a chain does."""
+    base = disk(volume, "<readonly/>")
+    filer.start("vm", base, key("vm"))
+    other = filer.start("other", base, key("other"))
+    preloaded.begin_call("vm")
+    assert "shared by host alpha" in preloaded.refusal(f"os.unlink('{volume}')")
+    other.process.kill()
+    preloaded.do(f"os.unlink('{volume}')")
 
 
 def test_and_remove_a_backups_scratch_file_that_is_still_open(filer, driver, preloaded, volume):

@@ -5,7 +5,7 @@ import subprocess
 import pytest
 from hypervisors import file_disk, guest, lease
 from lab import wait_until
-from steps import REFUSED, migration, start, with_leases
+from steps import REFUSED, migration, start, with_automatic_leases, with_leases
 
 POOL = "/run/images/pool"
 TPM = "<tpm model='tpm-tis'><backend type='emulator' version='2.0'/></tpm>"
@@ -78,6 +78,26 @@ def test_a_live_revert_is_refused_while_the_guest_still_runs(defined_site, pool)
     assert alpha.state("vm") == "running" and "vm.warm" not in names_in(pool)
 
 
+@with_automatic_leases
+def test_a_commit_from_the_middle_of_a_chain_removes_its_file(defined_site, pool):
+    alpha = defined_site.hosts[0]
+    alpha.virsh("create", xml=ON_POOL)
+    for name in "middle", "top":
+        alpha.virsh("snapshot-create-as", "vm", name, "--disk-only", "--no-metadata")
+    alpha.virsh("blockcommit", "vm", "vda", "--top", f"{POOL}/vm.middle", "--delete", "--wait")
+    wait_until(lambda: names_in(pool) == ["vm.base", "vm.top"], "the file to go")
+    assert alpha.guest_problems() == []
+
+
+@with_leases
+def test_a_guest_that_leaves_asks_for_no_lease_of_its_images(defined_site, pool):
+    """libvirt opens each for writing, to drop its note of the image's first owner."""
+    alpha, beta, _ = defined_site.hosts
+    alpha.virsh("create", xml=guest("vm", defined_site.lun("a").disk(), lease("vm")))
+    alpha.virsh(*migration(beta))
+    assert REFUSED not in alpha.log()
+
+
 def test_a_guest_makes_and_removes_its_own_files_and_migrates(defined_site, pool):
     alpha, beta, _ = defined_site.hosts
     log = f"<serial type='file'><source path='{POOL}/log' append='on'/></serial></devices>"
@@ -145,6 +165,18 @@ def test_so_does_its_tpms_state(site, source):
     if beta.defines:
         beta.virsh("undefine", "vm")
     assert names_in(folder) == []
+
+
+def test_a_start_that_would_set_up_that_tpm_again_is_refused(site):
+    alpha, beta, _ = site.hosts
+    mount_everywhere(site, "/var/lib/libvirt/swtpm")
+    banks = "'2.0'><active_pcr_banks><sha256/></active_pcr_banks></backend>"
+    xml = site.vm.replace("<devices>", "<devices>" + TPM.replace("'2.0'/>", banks))
+    start(site, beta, xml)
+    assert alpha.attempt("create", xml=xml).returncode != 0
+    assert "Could not run '/usr/bin/swtpm_setup" in alpha.log()
+    beta.virsh("destroy", "vm")
+    start(site, alpha, xml)
 
 
 @pytest.mark.parametrize("defines", [False], ids=["transient"])

@@ -67,9 +67,22 @@ void drop_those_of(const GuestStatus& guest, std::vector<LeaseRequest>& leases) 
   }
 }
 
+// libvirt does not say when a backing file has left a chain, so its shares would stay.
+void release_shares(const GuestStatus& guest, const std::string& path) {
+  const Proxy proxy(guest.pid);
+  const std::vector<std::string> names = leases_of_image(path, Libvirtd().settings());
+  std::vector<std::string> shares;
+  for (const Holding& held : proxy.list().value_or(std::vector<Holding>())) {
+    if (held.shared && std::ranges::count(names, held.name) != 0) shares.push_back(held.name);
+  }
+  if (!shares.empty()) (void)proxy.release(shares);
+}
+
 // For a job of a guest that runs here.
-Result<> hold_beside(const GuestStatus& guest, const std::string& path) {
+Result<> hold_beside(const GuestStatus& guest, const std::string& path, std::string_view kind) {
   const Use use = use_of(guest, path);
+  // A device's share may be that of a whole, in which the guest still has a part.
+  if (use == Use::kNone && kind == kChange && !can_have_parts(path)) release_shares(guest, path);
   if (use == Use::kNone) return hold_for_rewrite({path}, std::bind_front(drop_those_of, guest));
   // libvirt removes a backup's scratch file before QEMU has closed it.
   if (use == Use::kWrites && !is_a_disk_of(guest, path)) return {};
@@ -96,7 +109,7 @@ Result<> hold_for_file(const std::string& path, const PermitRequest& request, pi
   if (!unseen && !has_data(path) && lacks_identity(path, settings)) return {};
 
   const std::optional<GuestStatus> own = running_guest(request.guest, libvirtd);
-  if (own) return hold_beside(*own, path);
+  if (own) return hold_beside(*own, path, request.kind);
   // A guest that runs elsewhere may use files that have no lease, such as a TPM's in any folder.
   const bool needs_guest = !is_local && !request.guest.empty() && request.kind == kChange;
   return hold_for_rewrite({path}).and_then(

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <filesystem>
 #include <vector>
 
+#include "libvirt/permit_request.h"
 #include "libvirt/preload/calls.h"
 
 namespace tenure::libvirt {
@@ -42,11 +44,28 @@ bool gets_this_library(const std::string& program) {
          !name.starts_with("libvirt_") && std::ranges::count(kManagersOfParts, name) == 0;
 }
 
+// swtpm_setup waits for ever if the swtpm that it starts is refused a TPM's state. So ask first.
+std::string refusal_of_tpm_state(char* const* words) {
+  for (; words[0] != nullptr && words[1] != nullptr; ++words) {
+    if (words[0] != "--tpm-state"sv) continue;
+    const std::string state = words[1];
+    const size_t scheme = state.find("://");
+    return Permit(kChange, scheme == std::string::npos ? state : state.substr(scheme + 3))
+        .refusal();
+  }
+  return "";
+}
+
 // AppArmor and SELinux drop LD_PRELOAD as a program leaves libvirtd's confinement. So env leaves
 // it, and then sets the variable.
 int run(const char* program, char* const* words, char* const* environment) {
   if (!is_libvirtd() || !needs_permits() || !gets_this_library(program))
     return call("execve", program, words, environment);
+  if (const std::string refusal = refusal_of_tpm_state(words); !refusal.empty()) {
+    work().refusal = kRefusal + refusal;
+    errno = EBUSY;
+    return -1;
+  }
   const std::string preload = "LD_PRELOAD=" + this_library();
   const std::string permits = permits_variable();
   std::vector<const char*> all{"/usr/bin/env", preload.c_str(), permits.c_str(), program};

@@ -256,6 +256,13 @@ int virSecurityManagerTransactionCommit(void* manager, pid_t qemu, bool locks, b
   return harmlessly(__func__, manager, qemu, locks, locks_shared);
 }
 
+// So does this, as it moves or drops its note of an image's first owner, as at each guest's end.
+// libvirt 9 passes one argument less.
+int virSecurityManagerMoveImageMetadata(void* manager, void* second, void* third, void* fourth,
+                                        void* fifth) {
+  return harmlessly(__func__, manager, second, third, fourth, fifth);
+}
+
 // It adds and removes the nodes in a guest's own /dev.
 int virProcessRunInMountNamespace(pid_t qemu, void* function, void* data) {
   return harmlessly(__func__, qemu, function, data);
