@@ -81,6 +81,29 @@ def test_a_file_on_a_server_has_one_lease_too(lun_hosts, cluster):
     assert elsewhere.returncode == REFUSED and "10.0.0.1 or filer" in elsewhere.stderr
 
 
+@pytest.mark.parametrize("kind, source, root, at", [
+    ("nfs4", "filer:/vms/a b/a.img", "/", "a b/a.img"),
+    ("ceph", "filer:/vms", "/a b", "a b"),
+    ("ceph", "filer:/vms", "/a b/a.img", "a b/a.img"),
+    ("cifs", "//filer/vms", "/a b", "a b"),
+    ("cifs", "//filer/vms/a b", "/a b", "a b"),
+    ("cifs", "//filer/vms/a b", "/a b/a.img", "a b/a.img")])
+def test_so_it_has_through_a_bind_mount(lun_hosts, cluster, kind, source, root, at):
+    """As a container is given a folder or a file. Only NFS shows that part in the source."""
+    alpha, beta = lun_hosts
+    file = cluster.folder / "vms/a b/a.img"
+    file.parent.mkdir(parents=True)
+    file.write_text("data")
+    source, root, at = (text.replace(" ", r"\040")
+                        for text in (source, root, f"{cluster.folder}/vms/{at}"))
+    alpha.libvirtd.mount(cluster.folder / "vms", kind, source.partition("/a")[0])
+    beta.libvirtd.mount(at, kind, source)
+    (beta.libvirtd.root / "proc/self/mountinfo").write_text(
+        f"7 1 0:50 {root} {at} rw - {kind} {source} rw\n")
+    assert alpha.launch("vm", file).outcome == "started"
+    assert beta.attempt("--image", file, "--image-disk", "1") == BUSY
+
+
 def test_a_relative_path_is_an_image_only_with_the_option(lun_hosts):
     alpha, beta = lun_hosts
     alpha.hold("--image", alpha.lun)

@@ -7,11 +7,40 @@
 
 #include <array>
 #include <cstdlib>
+#include <fstream>
 #include <memory>
+#include <sstream>
+
+#include "base/unescaped.h"
 
 namespace tenure {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+// A bind mount of a server's folder or file has the whole file system's source, unless it is NFS.
+// Only mountinfo has the part that was bound.
+std::string source_of_bound_part(const Mount& mount, const fs::path& root) {
+  const bool is_smb = mount.source.starts_with("//");
+  if (!is_smb && mount.source.find(":/") == std::string::npos) return mount.source;
+  std::string part = "/";
+  std::ifstream table(root / "proc/self/mountinfo");
+  for (std::string line; std::getline(table, line);) {
+    std::array<std::string, 5> fields;
+    std::istringstream words(line);
+    for (std::string& field : fields) words >> field;
+    if (unescaped(fields[4]) == mount.folder) part = unescaped(fields[3]);
+  }
+  if (part == "/") return mount.source;
+  // In "//server/share/folder", the part begins with that folder too.
+  const size_t folder = mount.source.find('/', mount.source.find('/', 2) + 1);
+  if (is_smb && folder != std::string::npos && part.starts_with(mount.source.substr(folder)))
+    return mount.source.substr(0, folder) + part;
+  return mount.source + part;
+}
+
+}  // namespace
 
 // sysfs reuses no inode number.
 BlockDevice BlockDevice::with_number(uint64_t number) {
@@ -76,6 +105,7 @@ Location locate(const std::string& path, const fs::path& root) {
   found.file = fs::canonical(path, missing);
   if (missing) found.file = path;
   found.mount = mount_of(found.file, root);
+  found.mount.source = source_of_bound_part(found.mount, root);
   if (is_cluster_file_system(found.mount) && stat(found.mount.source.c_str(), &status) == 0)
     found.device = BlockDevice::with_number(status.st_rdev);
   return found;

@@ -201,7 +201,9 @@ Storage storage_on_server(const Mount& mount, const std::string& file, ino_t ino
                   .arrays = {{server.empty() ? mount.folder : server, mount.address}}};
   storage.arrays.front().erase("");
   if (server.empty() || inode == 0 || !file.starts_with(mount.folder)) return storage;
-  const fs::path on_server = folder + "/" + file.substr(mount.folder.size());
+  // The mount may be of the file itself.
+  const fs::path on_server =
+      file == mount.folder ? folder : folder + "/" + file.substr(mount.folder.size());
   storage.identity = fmt::format("{} inode {}", on_server.lexically_normal().native(), inode);
   return storage;
 }

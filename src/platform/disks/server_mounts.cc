@@ -2,9 +2,9 @@
 
 #include <sys/sysmacros.h>
 
-#include <charconv>
 #include <set>
 
+#include "base/unescaped.h"
 #include "platform/disks/mounted_devices.h"
 #include "platform/small_files.h"
 
@@ -21,16 +21,6 @@ bool is_smb(std::string_view type) { return type.starts_with("cifs") || type.sta
 std::string link_in(const fs::path& process, const char* name) {
   std::error_code gone;
   return read_symlink(process / name, gone);
-}
-
-// /proc writes a blank as \040, and a backslash as \134.
-std::string unescaped(std::string point) {
-  for (size_t at = 0; (at = point.find('\\', at)) != std::string::npos && at + 3 < point.size();) {
-    unsigned char byte = 0;
-    std::from_chars(&point[at + 1], &point[at + 4], byte, 8);
-    point.replace(at++, 4, 1, static_cast<char>(byte));
-  }
-  return point;
 }
 
 // Each has a folder in /sys/class/bdi, whoever can see it: "0:45" for NFS and FUSE, or "cifs-2".
