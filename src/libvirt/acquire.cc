@@ -199,6 +199,12 @@ Expected<> add_named(const GuestStatus& guest, const Settings& settings, const N
                       .image_disks = disks_to_write(guest, disk, settings),
                       .shared = disk.shared,
                       .image = disk.path});
+  } else if (lacks_identity(disk.path, settings)) {
+    // This shows the daemon that the guest's <lease>s now guard more than its block devices.
+    leases.push_back({.name = automatic_lease(disk.path),
+                      .image_disks = disks_to_write(guest, disk, settings),
+                      .shared = true,
+                      .image = disk.path});
   }
   fresh.push_back(disk.path);
   return sound.map_error(as_refusal);

@@ -10,12 +10,13 @@ import stat
 import subprocess
 
 import pytest
-from libvirtd_files import Libvirtd, disk, lease
+from libvirtd_files import Libvirtd, disk, lease, named
+from sanlock_driver import Guest
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, Host, eventually, running
 from test_escapes import needs_cgroups, scope  # noqa: F401
 from test_late_writes import WRITERS, image, turn  # noqa: F401
 from test_left_mounts import Volume
-from test_libvirt_library import library_path  # noqa: F401
+from test_libvirt_library import library, library_path  # noqa: F401
 from test_page_cache import Lun
 from test_strangers import AS_A_STRANGER, HALF_CLOSE, kill, stranger
 from test_users import needs_root
@@ -85,7 +86,7 @@ class Named:
         assert self.moves() and image.written()
 
     def start_guest(self, library_path):
-        libvirtd = Libvirtd(self.alpha, library_path)
+        libvirtd = self.libvirtd = Libvirtd(self.alpha, library_path)
         libvirtd.configure_tenure(self.settings)
         (libvirtd.root / "sys").symlink_to("/sys")
         return libvirtd.start("vm", disk(self.path, "<driver type='raw' cache='none'/>"),
@@ -99,10 +100,10 @@ class Named:
 @pytest.fixture
 def stalled(cluster, kind, image):
     """The image is the one that takes no write."""
-    named = Named(cluster, kind, image.path)
-    yield named
+    pair = Named(cluster, kind, image.path)
+    yield pair
     image.resume()
-    named.remove()
+    pair.remove()
 
 
 @pytest.fixture
@@ -115,9 +116,9 @@ def luns(cluster, turn):
 
 @pytest.fixture
 def healthy(cluster, kind, luns):
-    named = Named(cluster, kind, luns[0])
-    yield named
-    named.remove()
+    pair = Named(cluster, kind, luns[0])
+    yield pair
+    pair.remove()
 
 
 @pytest.fixture
@@ -159,6 +160,23 @@ def test_so_does_a_guests_end(kept_open, image, library_path):
     kept_open.assert_held_until_written(image)
 
 
+def test_a_guest_that_gains_a_file_with_no_identity_waits_for_everything(
+        cluster, healthy, image, library, library_path, monkeypatch):
+    """Only its <lease> guards that file. The stalled device stands in for the file's server."""
+    overlay = cluster.folder / "fuse/overlay"
+    healthy.settings = healthy.settings.replace("= [0]}", f'= [0], "{overlay}" = [0]}}')
+    qemu = healthy.start_guest(library_path)
+    healthy.libvirtd.mount(overlay.parent, "fuse", "no-identity")
+    monkeypatch.setenv("TENURE_LIBVIRT_ROOT", str(healthy.libvirtd.root))
+    Guest(library, healthy.alpha.socket, qemu.process, []).attach(named(overlay))
+    with open(image.path, "r+b") as file:
+        file.write(b"x")
+    qemu.process.kill()
+    assert not healthy.beta.gets("guests/vm", WRONG_RELEASE_SHOWS) and not image.written()
+    image.resume()
+    assert healthy.beta.gets("guests/vm", PATIENCE)
+
+
 def test_it_waits_for_a_write_through_a_device_on_top(kept_open, image):
     top = subprocess.check_output(["losetup", "--find", "--show", kept_open.path], text=True).strip()
     with open(top, "rb"):
@@ -193,6 +211,21 @@ def test_a_mount_of_the_image_keeps_it_until_its_last_user_ends(cluster, healthy
         assert healthy.moves()
     finally:
         volume.unmount()
+
+
+@pytest.mark.parametrize("ending", ["kill", "success"])
+def test_so_does_a_loop_mount_of_a_node_that_the_daemon_cannot_see(cluster, healthy, ending):
+    """As a container's is."""
+    volume, node = Volume(cluster.folder, healthy.path), cluster.folder / "node"
+    os.mknod(node, stat.S_IFBLK | 0o600, os.stat(healthy.path).st_rdev)
+    try:
+        mount = f"mount -o loop {node} {volume.folder}"
+        holder = healthy.run("sh", "-ec", f"{mount}; echo $$; exec cat")
+        holder.stdin.close() if ending == "success" else kill(holder)
+        assert not healthy.moves(WRONG_RELEASE_SHOWS)
+    finally:
+        volume.unmount()
+    assert healthy.moves()
 
 
 @pytest.mark.parametrize("holder", ["killed", "killed after a reload", "guest"])

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <libdevmapper.h>
+#include <linux/major.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <sys/xattr.h>
@@ -56,10 +57,13 @@ std::optional<ImageDevices> ImageDevices::of(const std::vector<BlockDevice>& ima
     const std::set<dev_t> over = devices_over(image.number);
     std::set<dev_t> around = devices_around(image.number);
     found.counted_ = found.counted_ && is_mapped(image.number);
+    const bool was_opened = std::ranges::find_first_of(opened, around) != opened.end();
     for (const dev_t device : opened) {
       if (over.contains(device)) continue;
       if (!around.contains(device)) {
-        if (!have_same_bytes(image.number, device)) continue;
+        // A loop device shows only the path of what is behind it, which may be a container's.
+        const bool may_be_on_it = was_opened && major(device) == LOOP_MAJOR;
+        if (!may_be_on_it && !have_same_bytes(image.number, device)) continue;
         found.all_.merge(devices_around(device));
       }
       found.counted_ = false;
