@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-421 fixed, 41 open, 13 no fix possible.
+429 fixed, 41 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -87,6 +87,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W1](W1.md) | 1 | fixed | A dead daemon's NFS writes stay in the kernel, and its successor disarms | `nfs_write_outlives_its_daemon`, `crash_while_nfs_has_a_write` in `tools/san/crashes.py`; `DirectDiskTest.ADaemonSendsAFileNoWriteWithoutItsToken` in `src/platform/disks/direct_disk_test.cc` |
 | [W2](W2.md) | 1 | fixed | A LUN that is taken offline, restored and brought back is taken for the same connection | `restore_while_offline`, `outages_on_iscsi`, `outage_on_nfs` in `tools/san/hidden_outages.py`; `BlockDeviceTest.AnOutageThatMultipathHidesIsAReconnection` in `src/platform/disks/direct_disk_test.cc`; `PathWatchTest.ALunThatIsOfflineOnStandingConnectionsEndsIt` in `src/platform/disks/path_watch_test.cc` |
 | [W3](W3.md) | 1 | fixed | systemd's `...WatchdogSec=default` is read as off | `Doctor.DoesNotTakeTheDevicesOwnTimeoutForOff` in `src/cli/doctor/doctor_test.cc`; `systemds_default_timeout` in `tools/qemu/devices.py` |
+| [Z5](Z5.md) | 1 | fixed | A file on a server gets another lease through a bind mount | `test_so_it_has_through_a_bind_mount` in `tests/test_images.py` |
+| [Z6](Z6.md) | 1 | fixed | A guest's `<lease>` does not wait for a file that it gained with no identity | `test_a_guest_that_gains_a_file_with_no_identity_waits_for_everything` in `tests/alone/test_named_images.py` |
+| [Z7](Z7.md) | 1 | fixed | An image's lease moves while a loop device on another node of it is mounted | `test_so_does_a_loop_mount_of_a_node_that_the_daemon_cannot_see` in `tests/alone/test_named_images.py` |
 | [D7](D7.md) | 2 | fixed | A signal to `tenure run` frees a lease that only it keeps | `test_a_signal_to_run_frees_no_lease_of_a_descendant_that_has_shed_every_link`, `test_the_keeper_keeps_no_pipe_of_a_run_that_has_gone` in `tests/test_run_endings.py` |
 | [D8](D8.md) | 2 | fixed | `tenure run` skips the wait for the kernel if SIGCHLD was ignored for a while | `test_a_commands_child_counts_though_sigchld_was_ignored_only_for_a_while` in `tests/alone/test_page_cache.py` |
 | [D9](D9.md) | 2 | fixed | An aborted release of a share can skip the wait for the kernel | `test_an_aborted_share_waits_for_the_kernel_whatever_other_shares_there_are` in `tests/alone/test_page_cache.py` |
@@ -224,6 +227,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W27](W27.md) | 2 | fixed | A drain check counts no queue of NBD, SMB or a container's NFS mount | `HostQueuesTest.AnNbdDeviceCountsWhileItIsConnectedAndWritable`, `HostQueuesTest.SmbCountsAsItsCreditsOnceAMountIsWritable`, `HostQueuesTest.AMountCountsInAnyNamespaceAndOnlyOnce`, `HostQueuesTest.AMountCountsThoughAnotherCoversIt`, `HostQueuesTest.ADiskOnNbdTellsOfThemToo` in `src/platform/disks/host_queues_test.cc`; `queues_beside_disks_on_nbd` in `tools/san/queues.py` |
 | [W30](W30.md) | 2 | fixed | A record whose filter is full does not say how long its host's queues are | `Drains.SoItDoesIfTheHolderHasInheritedAFullFilter`, `Drains.AMaintenanceKeepsTheBoundWithTheDutyToDrain` in `tools/sim/stories/backlogs_test.cc` |
 | [W31](W31.md) | 2 | fixed | A record that the disks have lost takes the length of its host's queues with it | `Drains.ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost`, `Drains.AMaintenanceKeepsTheBoundWithTheDutyToDrain` in `tools/sim/stories/backlogs_test.cc` |
+| [Z8](Z8.md) | 2 | fixed | A device that is quickly mounted again has no lease for 5 s | `test_a_quick_remount_does_not_wait_for_the_next_round` in `tests/alone/test_shared_mounts.py` |
 | [A1](A1.md) | 3 | fixed | A reload reports success though it has not applied a setting | `test_a_reload_applies_each_setting_or_says_that_it_has_not` in `tests/test_config.py` |
 | [A2](A2.md) | 3 | fixed | `tenure` dies of SIGPIPE halfway through its work | `test_commands_finish_their_work_and_give_their_status` in `tests/test_gone_readers.py` |
 | [C1](C1.md) | 3 | open | While a disk is down, one bad record of an ID that has no verdict holds up every acquire | `BadRecords.OfAnIdThatNobodyWonHoldUpNoAcquire`, `BadRecords.OfAHostThatHasJustDiedHoldUpNoAcquire` in `tools/sim/open_bugs/bad_records_test.cc` |
@@ -355,6 +359,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V89](V89.md) | 3 | fixed | A link or a migration gets past the check of a host's own mounts | `test_a_guests_link_to_a_drive_may_lie_outside_dev`, `test_no_guest_arrives_with_a_device_that_this_host_has_mounted` in `tests/test_libvirt_mounted_devices.py` |
 | [V90](V90.md) | 3 | fixed | Just after a pivot, a `<shareable/>` disk can lack its handover lease | `test_a_save_just_after_a_shareable_disks_pivot_lacks_no_lease` in `tests/test_libvirt_shareable_disks.py`; `test_a_guest_runs_on_one_host_at_a_time` in `tests/test_libvirt_own_lease.py` |
 | [W4](W4.md) | 3 | fixed | Any local user can keep a host from joining, and can get a `nowayout` host reset | `WatchdogProgram.IsNotLockedOutByWhoeverCanReadTheDevicesState` in `src/watchdog/program_test.cc`; `DeviceFacts.ADescriptorThatOnlyNamesTheDeviceIsNoUser`, `ParkingTest.AParkedDeviceIsTakenOverOnceItIsNoLongerBusy` in `src/watchdog/devices/device_test.cc`; `outsiders_at_the_device` in `tools/qemu/nowayout.py` |
+| [Z1](Z1.md) | 3 | fixed | A destination refuses a migration for a stall of a few seconds | `test_a_destination_gives_an_image_disk_time_to_return` in `tests/test_libvirt_guests.py` |
+| [Z2](Z2.md) | 3 | fixed | Each guest's end asks for the leases of all its images | `test_a_guests_own_processes_and_a_change_of_owner_ask_for_nothing` in `tests/test_libvirt_writes.py`; `test_a_guest_that_leaves_asks_for_no_lease_of_its_images` in `tests/libvirt/write_stories.py` |
+| [Z3](Z3.md) | 3 | fixed | A commit from the middle of a chain leaves its file behind | `test_and_remove_a_closed_backing_file_unless_another_guest_reads_it` in `tests/test_libvirt_writes.py`; `test_a_commit_from_the_middle_of_a_chain_removes_its_file` in `tests/libvirt/write_stories.py` |
+| [Z4](Z4.md) | 3 | fixed | A start hangs when `swtpm_setup` is refused a TPM's state | `test_a_start_that_would_set_up_that_tpm_again_is_refused` in `tests/libvirt/write_stories.py` |
 | [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
 | [F1](F1.md) | 4 | open | A host that joins just after a restore can be reset when it loses a second disk | `RestoredJoins.RenewOnThatDiskWithAnySeed` in `tools/sim/open_bugs/restored_joins_test.cc` |
 | [G2](G2.md) | 4 | fixed | On arrays that take 0.2 s, one death holds up the whole fleet's starts and migrations | `test_one_death_on_slow_but_idle_arrays_holds_up_no_start_or_migration` in `tests/slow/test_crowded_arrays.py`; `IoQueueTest.NothingGivesWayOnceAPauseHasShownThatTheDiskHasNoQueue` in `src/protocol/io/io_queue_test.cc` |

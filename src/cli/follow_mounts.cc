@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <map>
 #include <memory>
 
@@ -19,6 +20,8 @@ namespace {
 constexpr Duration kLookEvery = 1s;
 // A lease may have been refused, or have ended with a holder that left its mount.
 constexpr Duration kCheckEvery = 5s;
+// Just after a remount, the old mount's lease may be about to end. So checks begin this close.
+constexpr Duration kFirstCheck = 100ms;
 
 struct Adopter {
   pid_t pid = 0;  // 0 once it has ended.
@@ -46,9 +49,14 @@ int follow_mounts(const std::string& socket) {
   const std::unique_ptr<libmnt_monitor, decltype(&mnt_unref_monitor)> monitor(mnt_new_monitor(),
                                                                               mnt_unref_monitor);
   std::map<libvirt::SharedMount, Adopter> adopters;
+  Time last_change = kLongAgo;
+  const auto pause = [&] {
+    return std::clamp<Duration>(host_now() - last_change, kFirstCheck, kCheckEvery);
+  };
   for (int changed = mnt_monitor_enable_kernel(monitor.get(), 1); changed >= 0;
-       changed = mnt_monitor_wait(monitor.get(), kLookEvery / 1ms)) {
+       changed = mnt_monitor_wait(monitor.get(), std::min(kLookEvery, pause()) / 1ms)) {
     mnt_monitor_event_cleanup(monitor.get());
+    if (changed > 0) last_change = host_now();
     for (auto& [mount, adopter] : adopters) {
       if (adopter.pid != 0 && waitpid(adopter.pid, nullptr, WNOHANG) != 0) adopter.pid = 0;
       if (changed > 0) adopter.next = kLongAgo;
@@ -58,7 +66,7 @@ int follow_mounts(const std::string& socket) {
     });
     for (const libvirt::SharedMount& mount : shared_mounts(libvirt::Libvirtd().settings())) {
       if (!adopters.contains(mount))
-        adopters[mount] = {start_adopting(mount, socket), host_now() + kCheckEvery};
+        adopters[mount] = {start_adopting(mount, socket), host_now() + pause()};
     }
   }
   say("cannot watch the table of mounts");

@@ -2,6 +2,7 @@
 
 import hashlib
 import subprocess
+import time
 
 import pytest
 from libvirtd_files import disk, lease
@@ -57,6 +58,28 @@ def test_a_mount_keeps_guests_out_until_it_ends(hosts, lun, sides, volume, order
     assert not hosts[1].gets(IDENTITY)
     volume.unmount()
     sides[1].start("vm", *guest)
+
+
+def test_a_quick_remount_does_not_wait_for_the_next_round(hosts, sides, volume):
+    """The follower may see the old mount's lease, which is about to end. A round takes 5 s."""
+    def generation():
+        held = hosts[0].status(IDENTITY)["leases"][0]["holder"]
+        return held and held["generation"]
+
+    def is_prompt():
+        await_kept(hosts[0])
+        old = generation()
+        volume.unmount()
+        run(*volume.mount.split())
+        for _ in range(30):
+            time.sleep(0.1)
+            if generation() not in (old, None):
+                return True
+        return False
+
+    run(*volume.mount.split())
+    follow(hosts[0])
+    eventually(is_prompt)
 
 
 def test_one_whose_lease_is_held_elsewhere_is_reported_and_gets_it_later(hosts, lun, sides, volume):
