@@ -118,7 +118,7 @@ def test_the_log_says_how_a_guest_ended(hosts, here, killed):
     """Nobody reaps it yet, so any kernel still has its status."""
     process = here.start("vm").process
     process.kill() if killed else process.stdin.close()
-    eventually(lambda: f'{"abandoned" if killed else "released"} "{OWN}"' in hosts[0].log())
+    eventually(lambda: f'{"abandoned" if killed else "released"} guest "vm"' in hosts[0].log())
     assert (f"process {process.pid} was killed by signal 9" in hosts[0].log()) == killed
 
     log = here.root / "var/log/libvirt/qemu/vm.log"

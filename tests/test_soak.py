@@ -52,35 +52,35 @@ def emptied_disk():
 
 
 @pytest.mark.parametrize("reset, called_for, faults", [
-    (130, False, []),
-    (128.2, True, [at(100, "stall", disks=ALL, for_=25.5)]),
-    (128.2, False, [at(100, "stall", disks=ALL, for_=24.9)]),
-    (128.2, False, [at(100, "slow", disks=ALL, for_=60)]),
-    (130, True, [cut(100, 60)]),
-    (130, False, [cut(100, 60, host=8)]),
-    (130, False, [cut(100, 60, disks=[1])]),
-    (130, True, [cut(100, 60, disks=[1]), at(90, "stall", disks=[2], for_=60)]),
-    (130, False, [cut(100, 60, disks=[1]), at(90, "stall", disks=[1], for_=60)]),
-    (120, False, [cut(100, 60)]),  # Too soon.
-    (138, False, [cut(100, 30)]),  # It had 8 s in which to renew.
-    (128.2, True, [cut(100, 25.5, mode="error")]),
-    (128.2, False, [cut(100, 24.9, mode="error")]),
-    (130, True, [cut(100, 14), cut(116, 14)]),
-    (130, False, [cut(100, 13), cut(117, 13)]),
-    (130, True, [*emptied_disk(), cut(100, 60, disks=[1])]),
+    (135, False, []),
+    (133.2, True, [at(100, "stall", disks=ALL, for_=30.5)]),
+    (133.2, False, [at(100, "stall", disks=ALL, for_=29.9)]),
+    (133.2, False, [at(100, "slow", disks=ALL, for_=60)]),
+    (135, True, [cut(100, 60)]),
+    (135, False, [cut(100, 60, host=8)]),
+    (135, False, [cut(100, 60, disks=[1])]),
+    (135, True, [cut(100, 60, disks=[1]), at(90, "stall", disks=[2], for_=60)]),
+    (135, False, [cut(100, 60, disks=[1]), at(90, "stall", disks=[1], for_=60)]),
+    (125, False, [cut(100, 60)]),  # Too soon.
+    (143, False, [cut(100, 35)]),  # It had 8 s in which to renew.
+    (133.2, True, [cut(100, 30.5, mode="error")]),
+    (133.2, False, [cut(100, 29.9, mode="error")]),
+    (135, True, [cut(100, 16.5), cut(118.5, 16.5)]),
+    (135, False, [cut(100, 15.5), cut(119.5, 15.5)]),
+    (135, True, [*emptied_disk(), cut(100, 60, disks=[1])]),
     (230, False, [*emptied_disk(), cut(200, 60, disks=[1])]),
     (110.8, True, [freeze(100, 20)]),
     (109.8, False, [freeze(100, 20)]),
     (110.8, False, [freeze(100, 9.9)]),
     (110.8, False, [freeze(100, 20, only="daemon")]),
-    (130, True, [freeze(100, 60, only="daemon")]),
-    (130, False, [freeze(100, 60, only="clients")]),
+    (135, True, [freeze(100, 60, only="daemon")]),
+    (135, False, [freeze(100, 60, only="clients")]),
     (125, True, [cut(100, 60), freeze(120, 6)]),  # The watchdog's timeout has shrunk.
     (107, False, [cut(100, 60), freeze(102, 6)]),
-    (130, True, [at(100, "kill_daemon", hosts=[7], for_=60)]),
-    (128.2, False, [at(100, "kill_daemon", hosts=[7], for_=24.9)]),
+    (135, True, [at(100, "kill_daemon", hosts=[7], for_=60)]),
+    (133.2, False, [at(100, "kill_daemon", hosts=[7], for_=29.9)]),
     (150, False, [at(100, "kill_daemon", hosts=[7], for_=60), at(110, "kill_host", hosts=[7])]),
-    (130, True, [at(100, "kill_daemon", hosts=[7], for_=60), at(110, "stop_host", hosts=[7])]),
+    (135, True, [at(100, "kill_daemon", hosts=[7], for_=60), at(110, "stop_host", hosts=[7])]),
 ])
 def test_which_resets_the_timers_call_for(reset, called_for, faults):
     log = [f"  {reset} s  host 7 is reset by its watchdog"]
@@ -154,8 +154,8 @@ def slow_down(rank, times):
     ("promises", lambda record, _: record.report["verdict"]["promises"][0].update(judged=False)),
     ("promises", lambda record, _: record.log.append("tenured on host 3 exited with status 139")),
     ("resets", lambda record, _: record.log.append("  50.0 s  host 7 is reset by its watchdog")),
-    (None, repair(ended=165.9)),
-    ("repairs", repair(ended=166.1)),
+    (None, repair(ended=153.9)),
+    ("repairs", repair(ended=154.1)),
     ("repairs", repair(ended=None)),
     ("recovery", lambda record, _: record.history["result"].pop()),
     ("recovery", lambda record, _: record.history["down"].append({"t": 99, "host": 7, "boot": 1})),
