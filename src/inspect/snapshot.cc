@@ -114,9 +114,11 @@ bool Group::lacks_renewals(const DiskCopy& copy, HostId id) const {
   const Pulse here = newest_pulse(copy, cluster, id);
   const Pulse newest = pulse(id);
   const Pulse since = here.stamp.epoch == newest.stamp.epoch ? here : Pulse();
-  return newest.stamp.version > since.stamp.version + 1 &&
-         newest.age - since.age > cluster.timers.refresh() - cluster.timers.renew / 2 &&
-         newest.stamp.epoch > notice(id).retired;
+  const uint64_t behind = newest.stamp.version - since.stamp.version;
+  const uint8_t lag = newest.lags[copy.label().place];
+  const bool lacks_what_it_took = lag != 0 && behind > lag + 1U;
+  const bool is_old = newest.age - since.age > cluster.timers.refresh() - cluster.timers.renew / 2;
+  return (lacks_what_it_took || (behind > 1 && is_old)) && newest.stamp.epoch > notice(id).retired;
 }
 
 Range Group::area(HostId id) const {

@@ -95,20 +95,23 @@ std::string read_until_closed(int pipe) {
   return said;
 }
 
-Result<ClusterId> cluster_on(EventLoop& loop, const DiskList& list,
-                             const std::vector<Route>& routes) {
+// Another cluster's disks are refused as that, and not for the pulses that they lack.
+Result<> check_disks(EventLoop& loop, const DiskList& list, const std::vector<Route>& routes,
+                     const std::string& asked, Heritage own) {
   Disks disks(loop.scheduler(), list.pointers());
   if (std::getenv(kIdentitiesVariable) != nullptr) disks.demand_identities();
   const auto identified = loop.complete(
       with_deadline(loop.scheduler(), loop.now() + kPatienceWithDisks, find_majority(disks)));
   if (!identified && disks.identified()) return failure("{}", check_majority(disks).error());
   if (!identified) return failure("{}", trouble_with(disks).value_or("the disks did not answer"));
-  return identified->and_then([&] { return loop.complete(check_moves(loop, disks, routes)); })
-      .map([&] { return disks.cluster().id; });
+  if (!*identified) return *identified;
+  own.cluster = disks.cluster().id;
+  if (asked != describe(own)) return failure("it has {}, and not {}", describe(own), asked);
+  return loop.complete(check_moves(loop, disks, routes));
 }
 
 // Returns the routes, as text.
-Result<std::string> check_fit(EventLoop& loop, const std::string& asked, Heritage own,
+Result<std::string> check_fit(EventLoop& loop, const std::string& asked, const Heritage& own,
                               const std::vector<std::string>& disks) {
   if (auto feeder = connect_unix(loop.io(), own.watchdog_socket); !feeder)
     return failure("{}", feeder.error());
@@ -124,12 +127,10 @@ Result<std::string> check_fit(EventLoop& loop, const std::string& asked, Heritag
       return open_disk(loop, disks[place], routes.targets.emplace_back(route), {});
     });
   });
-  const auto cluster =
-      list.and_then([&](const DiskList& open) { return cluster_on(loop, open, routes.targets); });
-  if (!cluster) return failure("{}", cluster.error());
-  own.cluster = *cluster;
-  if (asked != describe(own)) return failure("it has {}, and not {}", describe(own), asked);
-  return routes.as_text();
+  const auto check = [&](const DiskList& open) {
+    return check_disks(loop, open, routes.targets, asked, own);
+  };
+  return list.and_then(check).map([&] { return routes.as_text(); });
 }
 
 }  // namespace
