@@ -54,6 +54,15 @@ It takes three, or one stall would cost a host 4 s of its margin for the next. A
 Pulses also give way to a takeover. With 150 hosts racing for 150 leases on arrays of 900 IOPS, the failover took 42.3 to 55.8 s without that, and 40.8 to 41.6 s with it. Renewals 10 s apart gave 48.2 s.
 Calling a disk slow from 0.1 s gave 39.8 to 45.1 s, and was not kept.
 
+| 800 simulated hosts, fair queue, one run each | Renewals 10 s apart | Every second |
+| --- | --- | --- |
+| `narrow`: failover | 46.4 s | 38.4 s |
+| `two-slow`: failover | 56.5 s | 43.8 s |
+| `starved-quick`: idle hosts' share of the array | 37% | 55% |
+| `starved-quick`: resets | 0, and 3 at an earlier commit | **12**, and 0 at an earlier commit |
+
+The last row is probably [O3](bugs/O3.md), made worse: a pulse can wait out two windows of 18 s, and the expiry is now 34 s. That is inferred, and a smaller largest window is left to try.
+
 ## Watching for deaths
 
 Reading every ring often costs too much on a narrow array, and reading seldom makes a verdict late, since silence is timed from
