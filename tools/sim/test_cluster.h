@@ -25,15 +25,17 @@ struct OwnsWorld {
 
 // A story whose hosts have all joined, and which must end with every check intact.
 // With TENURE_TRACE set, it prints its trace, and each disk request too if that is "io".
+// TENURE_SEED_SHIFT is added to its seed, which shows whether a story passes by luck.
 class TestCluster : public OwnsWorld, public Story {
  public:
-  explicit TestCluster(Setup setup = {}) : OwnsWorld{World(traced(setup))}, Story(world) {
+  explicit TestCluster(Setup setup = {}) : OwnsWorld{World(with_environment(setup))}, Story(world) {
     EXPECT_TRUE(start_all());
   }
   ~TestCluster() { EXPECT_THAT(failures(), testing::IsEmpty()); }
 
  private:
-  static Setup traced(Setup setup) {
+  static Setup with_environment(Setup setup) {
+    if (const char* shift = std::getenv("TENURE_SEED_SHIFT")) setup.seed += std::stoull(shift);
     if (std::getenv("TENURE_TRACE") != nullptr)
       setup.tracing = {&std::cout, std::getenv("TENURE_TRACE") == std::string_view("io")};
     return setup;
