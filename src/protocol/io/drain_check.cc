@@ -9,14 +9,14 @@
 namespace tenure {
 namespace {
 
-// The disk may have stalled unseen in a longer pause.
 constexpr Duration kLongestPause = 250ms;
 constexpr Duration kLongestPeriod = 240ms;
 constexpr int kSpanPerSlowestRound = 4;
 // Each new event wants a round at once, but the rounds that are kept must still span a drain.
 constexpr int kMostRoundsInADrain = 100;
 constexpr size_t kMostRoundsKept = 1024;
-// A stalled round takes over kShortestStall, and kStallFactor times as long as one near it.
+// A stalled round ends a silence of over kShortestStall, and takes kStallFactor times as long as
+// one near it.
 constexpr Duration kShortestStall = 500ms;
 constexpr int kStallFactor = 32;
 constexpr size_t kNeighbours = 3;
@@ -30,6 +30,11 @@ size_t least_probes(Backlog backlog, size_t queue_bound) {
   constexpr size_t kPastOneSession = 150;
   if (backlog == Backlog::kAHosts) return queue_bound + 1;
   return backlog == Backlog::kOneSession ? kPastOneSession : DrainCheck::kFewWrites;
+}
+
+// The disk may have stalled unseen in a pause, and for the whole of it.
+Duration counted_part_of(Duration pause) {
+  return pause > kShortestStall ? 0us : std::min(pause, kLongestPause);
 }
 
 }  // namespace
@@ -56,8 +61,13 @@ Duration DrainCheck::Run::time_left(Duration drain) const {
   return std::max(drain + drift_allowance(drain) - served, kSpanPerSlowestRound * slowest - span);
 }
 
+// The stall may have begun in the pause, so that the round met only its end.
+bool DrainCheck::Round::may_have_stalled() const {
+  return silence > kShortestStall && length() > kAtOnce;
+}
+
 bool DrainCheck::Round::stalled_beside(const Round& other) const {
-  return length() > std::max(kShortestStall, kStallFactor * other.length());
+  return may_have_stalled() && length() > kStallFactor * other.length();
 }
 
 void DrainCheck::mark_stalls() {
@@ -72,14 +82,14 @@ void DrainCheck::mark_stalls() {
 // Only a round that follows at once can show that a slow one met a stall. And on a disk that keeps
 // stalling, only short pauses fit in between.
 Duration DrainCheck::longest_pause(Time since) const {
-  if (rounds_.back().length() > kShortestStall) return 0us;
+  if (rounds_.back().may_have_stalled()) return 0us;
   const auto stalls = std::ranges::count_if(
       rounds_, [since](const Round& round) { return round.stalled && round.sent >= since; });
   return stalls > 1 ? std::min(drain_ / kMostRoundsInADrain, kLongestPeriod) : kLongestPeriod;
 }
 
 bool DrainCheck::needs_a_sequel() const {
-  if (rounds_.empty() || interrupted_ || rounds_.back().length() <= kShortestStall) return false;
+  if (rounds_.empty() || interrupted_ || !rounds_.back().may_have_stalled()) return false;
   return rounds_.size() == 1 || rounds_.back().sent > rounds_.end()[-2].answered + kAtOnce;
 }
 
@@ -94,8 +104,9 @@ void DrainCheck::failed() {
 
 void DrainCheck::passed(size_t probes, Time sent, Time answered) {
   const bool follows = !std::exchange(interrupted_, false) && !rounds_.empty();
-  const Duration pause = follows ? std::min(sent - rounds_.back().answered, kLongestPause) : 0us;
-  rounds_.push_back({probes, sent, answered, pause});
+  const Time last_answer = rounds_.empty() ? sent : rounds_.back().answered;
+  const Duration pause = follows ? counted_part_of(sent - last_answer) : 0us;
+  rounds_.push_back({probes, sent, answered, pause, answered - last_answer});
   round_size_ = std::min(2 * round_size_ + 1, full_round_);
   if (rounds_.size() > std::max(kMostRoundsKept, least_probes_)) rounds_.pop_front();
   mark_stalls();

@@ -30,7 +30,8 @@ inline constexpr std::array kBacklogs{Backlog::kAHosts, Backlog::kOneSession, Ba
 // writes, since an array that serves hosts by turns takes one of those for each probe.
 //
 // A round that takes far longer than its neighbours has met a stall, in which an abandoned write
-// came no nearer its end. Neither it nor the pause before it counts towards `drain`.
+// came no nearer its end. Neither it nor the pause before it counts towards `drain`. Nor does a
+// pause that is long enough to hide a stall.
 class DrainCheck {
  public:
   static constexpr double kScore = 40;
@@ -66,10 +67,12 @@ class DrainCheck {
     size_t probes;
     Time sent;
     Time answered;
-    Duration pause;  // How much of the time since the round before counts.
+    Duration pause;    // How much of the time since the round before counts.
+    Duration silence;  // From the answer before to this one.
     bool stalled = false;
 
     Duration length() const { return answered - sent; }
+    bool may_have_stalled() const;
     bool stalled_beside(const Round& other) const;
   };
   // The rounds from one of them to the newest.

@@ -218,6 +218,29 @@ TEST(DrainCheck, CountsOnlyTheTimeInWhichAnArrayThatKeepsStallingWorks) {
   }
 }
 
+// The array works for 40 ms in every 1.75 s. A check that gives way sends a round every 3.5 s, so
+// each meets the same phase of a stall, and may see only its end.
+TEST(DrainCheck, ThatRestsCountsNoStallThatBeganInItsPause) {
+  constexpr Duration kPeriod = 1750ms;
+  constexpr Duration kWorks = 40ms;
+  const auto worked_by = [&](Time time) {
+    return (time - kStart) / kPeriod * kWorks + std::min((time - kStart) % kPeriod, kWorks);
+  };
+  for (Duration phase{}; phase < kPeriod; phase += 25ms) {
+    DrainCheck check;
+    Time now = kStart + phase;
+    for (Time turn = now; worked_by(turn) < kDrain - 2 * kWorks; turn += 2 * kPeriod) {
+      now = turn;
+      do {
+        const Time sent = now;
+        while (worked_by(now) - worked_by(sent) < 100us) now += 100us;
+        check.passed(sent == turn ? check.round_size() : 1, sent, now);
+      } while (check.needs_a_sequel());
+    }
+    EXPECT_FALSE(check.drained_since(kStart)) << to_seconds(phase);
+  }
+}
+
 TEST(Probes, AreNeverNeighboursOrAlike) {
   TestEnv env;
   Scheduler& scheduler = env.scheduler();
