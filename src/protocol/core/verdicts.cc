@@ -109,7 +109,10 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
         disks.scheduler(), disks.scheduler().now() + Link::kLongestLag,
         roster.read(add_notices(notices, disks.layout(), ids), {From::kOne, Lane::kUrgent}));
   }
-  co_await hear_other_witnesses(disks, roster, reading.answered(), ids);
+  // A reading that began too early for a verdict must not hold up the one that can give it.
+  std::vector<HostId> due;
+  std::ranges::copy_if(ids, std::back_inserter(due), is_due);
+  co_await hear_other_witnesses(disks, roster, reading.answered(), due);
   if (!may_judge(disks, roster, reading)) co_return;
   for (const HostId id : ids) {
     if (!may_lack_last_pulses(disks, reading)) look_for_expiry(disks, roster, reading, id);

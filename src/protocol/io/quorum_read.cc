@@ -57,7 +57,9 @@ class QuorumRead {
   size_t answers() const { return (reading_.answered() & counted()).count(); }
   bool has_enough() const { return answers() >= needed_; }
   // A disk that has long been silent is asked, but not waited for.
-  DiskSet awaited() const { return asks_all() ? pending_ : pending_ & disks_.answering(); }
+  DiskSet awaited() const {
+    return pending_ & (asks_all() ? ~options_.passed_over : disks_.answering());
+  }
   bool is_large() const { return reading_.sectors() > kMostSmallSectors; }
   Duration least_hedge() const { return kLeastHedge + reading_.sectors() * kLeastHedgePerSector; }
 

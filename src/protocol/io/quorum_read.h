@@ -29,6 +29,8 @@ struct ReadOptions {
   DiskSet preferred;
   // These disks are asked for all of it at once, however small their windows are.
   DiskSet unpaced;
+  // Once a majority has answered, kAll and kEvery do not wait for these.
+  DiskSet passed_over;
   // The read ends early, and proves nothing, once it has a copy of every sector that is this new.
   std::optional<Stamp> enough;
   // Once a majority has answered, kEvery waits this long, or else a third of the fence time.

@@ -116,8 +116,11 @@ Task<> FailureDetector::keep_judging() {
       if (seems_dead(id, began)) roster_.announce_takeover(id);
     }
     // The watchers' clocks agree closely, and on a slow disk they would all give the verdict.
-    co_await scheduler_.sleep(
-        stagger(scheduler_, watchers_, kTurnsInLatencies * disks_.latency_in_a_crowd()));
+    // One whose proof of the expiry ran past the verdict's time has had that much of its wait.
+    const Duration turn =
+        stagger(scheduler_, watchers_, kTurnsInLatencies * disks_.latency_in_a_crowd());
+    const Duration waited = next > judged ? began - next : 0us;
+    co_await scheduler_.sleep(turn - std::min(turn, waited));
     // Whoever gives a verdict drains for it, so those who can check more disks go first.
     if ((roster_.use_of_disks().by_some & ~disks_.answering()).any())
       co_await scheduler_.sleep(kLeadOfBetterPlaced);

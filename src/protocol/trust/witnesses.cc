@@ -188,7 +188,9 @@ bool is_overruled_by_a_peer(const Disks& disks, const Roster& roster, DiskSet an
 Task<> hear_other_witnesses(Disks& disks, Roster& roster, DiskSet answered,
                             std::vector<HostId> ids) {
   const Time now = disks.scheduler().now();
-  const ReadOptions options(From::kAll, Lane::kUrgent);
+  ReadOptions options(From::kAll, Lane::kUrgent);
+  // The judge has just waited for the others in vain, and a peer's pulse is on a majority.
+  options.passed_over = ~answered;
   std::erase_if(ids, [&](HostId id) { return roster.verdict_due(id) > now; });
 
   // A peer that this host does not watch may have taken its word back.
