@@ -218,7 +218,10 @@ TEST(HiddenRecord, IsStillDrainedForWhenItIsReplacedUnderAWinningClaim) {
   ASSERT_TRUE(cluster.joins(kRival));
 
   const Story::Call& call = cluster.ask(kRival, image_on(kA), 1h);
-  cluster.wait(100ms);
+  const auto has_won = [&] {
+    return cluster.world.context().reached.contains("ballots: waits for a hidden host's drain");
+  };
+  ASSERT_TRUE(cluster.world.run_until(has_won, 10s));
   cluster.world.start(kHolder, {.host_id = id});
   ASSERT_TRUE(cluster.joins(kHolder, 1s));
   EXPECT_THAT(cluster.await(call), granted());

@@ -8,7 +8,8 @@ namespace {
 
 using testing::Not;
 
-constexpr Point kLastReadOfAClaim{Moment::kReadServed, 2};
+// The record still says "claiming" then, and is rewritten a moment later.
+constexpr Point kTheGrant{Moment::kGrant, 1};
 
 // A settled cluster, and a lease whose image is on C.
 struct ImageOnC {
@@ -31,7 +32,7 @@ TEST(Defences, AnAreaThatASuccessorRewroteDoesNotExcuseTheDrain) {
     cluster.wait_for_renewal(kHolder);
     cluster.wait(Link::kLongestLag);
     const Story::Call& first = cluster.ask(kHolder, image);
-    cluster.upon(kHolder, kLastReadOfAClaim, [&] { cluster.hide(kHolder, {kA, kB}, 2s); });
+    cluster.upon(kHolder, kTheGrant, [&] { cluster.hide(kHolder, {kA, kB}, 2s); });
     cluster.wait(1s);
     ASSERT_TRUE(first.granted());
     cluster.reboot(kHolder, {.host_id = id});
@@ -101,7 +102,7 @@ TEST(Defences, AClaimThatOutlivesADeadWinnerExceedsItsGeneration) {
     // Each request moves the holder's generations on.
     for (int other = 0; other < 50; ++other) cluster.campaign(kHolder, std::to_string(other));
     const Story::Call& first = cluster.ask(kHolder, lease);
-    cluster.upon(kHolder, kLastReadOfAClaim, [&] { cluster.hide(kHolder, {kA, kB, kC}); });
+    cluster.upon(kHolder, kTheGrant, [&] { cluster.hide(kHolder, {kA, kB, kC}); });
 
     const AcquireResult second = cluster.acquire(kRival, lease, 2min);
     ASSERT_TRUE(first.granted());

@@ -21,13 +21,17 @@ TEST(RestingClaims, DoNotRestOnOneDiskOfThree) {
     stage.wait_for_renewal(kDead);
     stage.kill_host(kDead);
     stage.slow({kC}, {.latency = 200ms}, 43s);
-    stage.wait(44s + later);
+    stage.wait(43s);
+    stage.slow({kC}, {.latency = 40ms}, kForGood);
+    stage.wait(1s + later);
     const Generation generation = stage.acquire(kHolder, "vm").generation;
     stage.clients(kHolder).offer("vm", [](const auto&) {});
+    const auto& start = stage.ask(kWitness, "free");
     stage.ask(kWitness, "vm");
     const auto& call = stage.ask(kRival, {.lease = "vm", .wait = 1min, .presents = generation});
     stage.wait(500ms);
     EXPECT_TRUE(call.granted()) << to_seconds(later);
+    EXPECT_TRUE(start.granted()) << to_seconds(later);
   }
 }
 

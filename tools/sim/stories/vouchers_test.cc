@@ -195,6 +195,7 @@ struct ForgottenDeath : testing::Test {
   bool witness_vouches() { return pulse_at(cluster, kB, slot_of(cluster, kWitness)).vouches; }
 
   Stage cluster{{.hostility = kHostile}};
+  const HostId rivals_id = cluster.id_of(kRival).value();
   const std::string image = image_on(kA);
   Instant stall_ends{};
 };
@@ -209,7 +210,7 @@ TEST_F(ForgottenDeath, IsOnTheBoardBeforeAnybodyVouches) {
 
 TEST_F(ForgottenDeath, IsDrainedForByAHostThatTookAVouchersWord) {
   cluster.wait(2min);
-  cluster.world.start(kRival, {.host_id = cluster.layout().host_ids});
+  cluster.world.start(kRival, {.host_id = rivals_id});
   ASSERT_TRUE(cluster.joins(kRival, kHeardWithin));
 
   EXPECT_THAT(cluster.acquire(kRival, image, 1h), granted());

@@ -85,6 +85,8 @@ TEST(Writes, OfAClaimThatWasNeverOnTwoDisksAtOnceWinNothing) {
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     SCOPED_TRACE(seed);
     Stage cluster({.seed = seed, .hosts = 2});
+    // A claim would be withdrawn at once if a quick disk fell silent.
+    cluster.slow({kB}, {.latency = 20ms}, kForGood);
     cluster.wait(1min);
     cluster.wait_for_renewal(kHolder);
     cluster.wait(100ms);
@@ -92,9 +94,9 @@ TEST(Writes, OfAClaimThatWasNeverOnTwoDisksAtOnceWinNothing) {
     cluster.fail_sectors({kHolder}, {kC}, record_of(cluster, kHolder), 10s);
     cluster.delay_write(kHolder, {kA}, 400ms);
     const Story::Call& first = cluster.ask(kHolder, "vm", 15s);
-    cluster.wait(10ms);
+    cluster.wait(50ms);
     cluster.restore_disk(kB, old_b, [](HostNumber host) { return host == kRival ? 1ms : 4000ms; });
-    cluster.wait(340ms);
+    cluster.wait(300ms);
     cluster.hide(kRival, {kA}, 5s);
     cluster.wait(2s);
     cluster.fail_sectors({kHolder}, {kA, kB, kC}, record_of(cluster, kRival), 5s, Traffic::kAll);
