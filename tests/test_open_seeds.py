@@ -1,4 +1,5 @@
-"""Seeds that show open bugs, or did. A new schedule can hide one, so a pass proves no fix."""
+"""Seeds that once showed bugs. Any change can shift what a seed does, so an open bug needs a story
+in tools/sim/open_bugs."""
 
 import subprocess
 
@@ -19,14 +20,3 @@ def test_a_disk_that_is_damaged_during_its_repair_is_emptied(bin_dir):
 
 def test_a_watch_keeps_a_holder_that_an_older_record_lacks(bin_dir):
     test_the_seed_passes(bin_dir, 13034963)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H60")
-def test_a_daemon_that_resumes_on_two_narrow_disks_is_not_reset(bin_dir):
-    """Any other complaint fails the test outright."""
-    done = subprocess.run([bin_dir / "tenure-sim", "seed", "71016965"], capture_output=True,
-                          text=True)
-    output = done.stdout + done.stderr
-    assert "was reset by faults that it must ride out" not in output
-    if done.returncode != 0:
-        pytest.fail(output)

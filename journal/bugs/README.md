@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-429 fixed, 41 open, 13 no fix possible.
+431 fixed, 41 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -20,6 +20,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D6](D6.md) | 1 | fixed | A file system stays mounted after its lease has moved | `test_a_file_system_that_a_command_left_mounted_keeps_the_lease`, `test_a_file_system_that_a_program_left_mounted_keeps_the_lease`, `test_the_mount_keeps_the_lease_when_the_keeper_is_killed`, `test_the_mount_is_remembered_when_its_holders_unit_has_gone` in `tests/alone/test_left_mounts.py` |
 | [D26](D26.md) | 1 | fixed | `tenure run` keeps its lease for ever at the limit on connections | `test_a_run_ends_though_its_user_is_at_the_limit_on_connections`, `test_a_run_releases_though_the_sockets_file_is_gone` in `tests/test_run_endings.py` |
 | [D36](D36.md) | 1 | fixed | A destination of release 0.2.0 takes an offer that nobody has drained | `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py` |
+| [E1](E1.md) | 1 | fixed | A drain check that gives way counts the ends of an array's stalls as work | `DrainCheck.ThatRestsCountsNoStallThatBeganInItsPause` in `src/protocol/io/drain_check_test.cc` |
 | [G1](G1.md) | 1 | fixed | The drain check passes under a backlog that stock iSCSI allows | `Drains.ACheckOutlastsAHostsBacklogOnAnArrayThatServesHostsByTurns` in `tools/sim/stories/backlogs_test.cc`; `DrainCheck.OutlastsTwoSessionsOfWritesInAQueueThatServesHostsByTurns`, `DrainCheck.CountsOnlyTheTimeInWhichAnArrayThatKeepsStallingWorks` in `src/protocol/io/drain_check_test.cc` |
 | [G4](G4.md) | 1 | fixed | Two tests failed CI now and then | `test_a_successor_stays_armed_even_if_the_deputies_were_killed` in `tests/alone/test_stuck_requests.py` |
 | [H1](H1.md) | 1 | fixed | An audit passes although it could not read a record | `Audit.IsNotCompletedByASectorThatCouldNotBeRead`, `Audit.IsNotCompletedByABadSector` in `tools/sim/stories/audits_test.cc` |
@@ -364,6 +365,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z3](Z3.md) | 3 | fixed | A commit from the middle of a chain leaves its file behind | `test_and_remove_a_closed_backing_file_unless_another_guest_reads_it` in `tests/test_libvirt_writes.py`; `test_a_commit_from_the_middle_of_a_chain_removes_its_file` in `tests/libvirt/write_stories.py` |
 | [Z4](Z4.md) | 3 | fixed | A start hangs when `swtpm_setup` is refused a TPM's state | `test_a_start_that_would_set_up_that_tpm_again_is_refused` in `tests/libvirt/write_stories.py` |
 | [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
+| [E2](E2.md) | 4 | fixed | One slow disk of three puts a failover off by up to 4.5 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [F1](F1.md) | 4 | open | A host that joins just after a restore can be reset when it loses a second disk | `RestoredJoins.RenewOnThatDiskWithAnySeed` in `tools/sim/open_bugs/restored_joins_test.cc` |
 | [G2](G2.md) | 4 | fixed | On arrays that take 0.2 s, one death holds up the whole fleet's starts and migrations | `test_one_death_on_slow_but_idle_arrays_holds_up_no_start_or_migration` in `tests/slow/test_crowded_arrays.py`; `IoQueueTest.NothingGivesWayOnceAPauseHasShownThatTheDiskHasNoQueue` in `src/protocol/io/io_queue_test.cc` |
 | [G6g](G6g.md) | 4 | fixed | A daemon that crashes while DNS is down cannot resume, and its host is reset | `test_a_crashed_daemon_needs_no_name_server` in `tests/test_restart_routes.py` |
@@ -380,7 +382,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H22](H22.md) | 4 | fixed | One failed write loses a claim of an ID, and an array that hangs then resets the host | `StuckClaims.AHostWhoseWriteToASecondDiskFailsIsNotReset` in `tools/sim/stories/stuck_claims_test.cc` |
 | [H30](H30.md) | 4 | fixed | Beside a slow array, a reloaded fleet grants nothing for longer than it did | `SlowReloads.GrantAgainSoon` in `tools/sim/stories/slow_reloads_test.cc` |
 | [H36](H36.md) | 4 | fixed | Blind joiners crowd out a daemon of 0.2.0 that needs the slow array | `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py` |
-| [H60](H60.md) | 4 | open | A daemon that resumes on two narrow disks can be reset | `test_a_daemon_that_resumes_on_two_narrow_disks_is_not_reset` in `tests/test_open_seeds.py` |
+| [H60](H60.md) | 4 | open | A daemon that has crashed several times on slow disks can be reset at its next crash | `SpentRings.LeaveASlotForADaemonThatCrashesAgainMuchLater` in `tools/sim/open_bugs/spent_rings_test.cc` |
 | [K17](K17.md) | 4 | open | With one array down, a restart of a second stops every lease with default image disks until the first returns | `BlindForGood.ANewNameIsGrantedWithTheDefaultImageDisks` in `tools/sim/open_bugs/blind_for_good_test.cc` |
 | [K18](K18.md) | 4 | open | A dead host that had lost one path fails over late if another array dies | `SecondPaths.DelayNoFailoverThoughAWitnessDies` in `tools/sim/open_bugs/second_paths_test.cc` |
 | [K19](K19.md) | 4 | open | On arrays that churn overloads, a failover takes over 90 s | `test_leases_move_in_about_a_minute_on_arrays_that_churn_overloads` in `tests/slow/test_busy_fleets.py` |

@@ -1,0 +1,40 @@
+// H60. Each crash of a daemon can cost a slot of its ring, and a slow disk is slow to give it back.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+// It dies once its next pulse is on B, and so on its way to the slower C.
+void crash_during_a_pulse(Stage& cluster) {
+  const auto ring = [&, id = cluster.id_of(kHolder).value()] {
+    std::array<Bytes, Layout::kPulseSlots> slots;
+    for (size_t slot = 0; slot < slots.size(); ++slot)
+      slots[slot] = *cluster.contents(kB).read(cluster.layout().pulse(id, slot), 1);
+    return slots;
+  };
+  cluster.wait_for_renewal(kHolder);
+  cluster.world.run_until([&, before = ring()] { return ring() != before; }, 1min);
+  cluster.wait(10ms);
+  cluster.kill_daemon(kHolder, 10ms);
+  cluster.wait(20ms);
+}
+
+// The last crash comes so long after the others that the host must ride it out.
+TEST(SpentRings, LeaveASlotForADaemonThatCrashesAgainMuchLater) {
+  const Timers timers = *Timers::custom(1s, 15500ms);
+  Stage cluster({.timers = timers});
+  cluster.wait(1min);
+  cluster.kill_disk(kA);
+  cluster.slow({kC}, {.latency = 700ms, .iops = 60}, kForGood);
+  cluster.wait(1min);
+  for (int crash = 0; crash < 4; ++crash) crash_during_a_pulse(cluster);
+  cluster.wait(timers.fence + timers.renew + kDrain);
+  crash_during_a_pulse(cluster);
+  cluster.wait(1min);
+
+  EXPECT_EQ(cluster.resets(), 0);
+}
+
+}  // namespace
+}  // namespace tenure::sim
