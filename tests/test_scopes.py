@@ -6,7 +6,7 @@ import sys
 
 import pytest
 from conftest import ROOT
-from small_cluster import PATIENCE, eventually
+from small_cluster import PATIENCE, eventually, running
 from test_escapes import needs_cgroups
 from test_holders import assert_held_until_killed
 
@@ -82,6 +82,71 @@ def test_so_does_one_whose_thread_has_ended(python, hosts):
             eventually(lambda: f" {processes[1].pid}," in waits_for())
             kept("vm", processes[1])
         """)
+
+
+@pytest.mark.parametrize("starts", ["writer", "orphan"])
+def test_so_does_one_from_before_a_take_back(python, hosts, starts):
+    check(python, hosts, f"""
+        with client.acquire("vm") as lease:
+            process = {starts}()
+            lease.offer()
+            subprocess.run([{str(hosts[0].cluster.bin_dir / "tenure")!r}, "restart"], check=True)
+            lease.take_back(wait=60)
+        kept("vm", process)
+        """)
+
+
+@pytest.mark.parametrize("starts", ["writer", "orphan"])
+def test_so_does_one_from_before_a_second_share(python, hosts, starts):
+    check(python, hosts, f"""
+        first = client.acquire("vm", shared=True)
+        process = {starts}()
+        with client.acquire("vm", shared=True):
+            first.release()
+        kept("vm", process)
+        """)
+
+
+def test_so_does_one_that_a_helper_thread_started(python, hosts):
+    check(python, hosts, """
+        import asyncio
+        async def main():
+            with await asyncio.to_thread(client.acquire, "vm"):
+                process = await asyncio.to_thread(writer)
+            kept("vm", process)
+        with client.acquire("leader"):
+            asyncio.run(main())
+        """)
+
+
+def test_so_does_an_orphan_that_the_main_thread_has_adopted(python, hosts):
+    check(python, hosts, """
+        import ctypes
+        from concurrent.futures import ThreadPoolExecutor
+        PR_SET_CHILD_SUBREAPER = 36
+        assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1) == 0
+        def work():
+            with client.acquire("vm"):
+                return orphan()
+        with client.acquire("leader"), ThreadPoolExecutor() as pool:
+            kept("vm", pool.submit(work).result())
+        """)
+
+
+def test_the_expiry_kills_such_a_process(python, cluster):
+    cluster.format("--renew", "1", "--fence", "16")
+    hosts = cluster.join("alpha", "beta")
+    program = start(python, hosts, """
+        with client.acquire("vm"):
+            process = subprocess.Popen(["sleep", "600"])
+        print(process.pid)
+        input()
+        """)
+    writer = cluster.adopt(program.stdout.readline())
+    cluster.stop_disk(0)
+    cluster.stop_disk(1)
+    eventually(lambda: hosts[0].event("expired"))
+    eventually(lambda: not running(writer))
 
 
 def test_processes_of_other_times_and_threads_keep_nothing(python, hosts):

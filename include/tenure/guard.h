@@ -12,8 +12,7 @@ namespace tenure {
 // image's disks drain too. The client must outlive it.
 class Guard {
  public:
-  Guard(Client& client, std::string lease, uint64_t generation)
-      : client_(client), lease_(std::move(lease)), generation_(generation) {}
+  Guard(Client& client, std::string lease, uint64_t generation);
   Guard(const Guard&) = delete;
   Guard& operator=(const Guard&) = delete;
   // It does nothing if the grant has been released, and closes it if it is on offer.
@@ -23,6 +22,7 @@ class Guard {
   Client& client_;
   std::string lease_;
   uint64_t generation_;
+  int32_t thread_;
 };
 
 }  // namespace tenure

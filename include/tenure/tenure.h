@@ -55,7 +55,7 @@ enum {
 #define TENURE_WRITES_ABORTED UINT32_C(1) /* Some may still land, so the image's disks drain. */
 #define TENURE_OFFERS_ONLY UINT32_C(2)    /* Passes over each lease that is not on offer. */
 #define TENURE_GRANTS_FIRST UINT32_C(4)   /* Ends a share, and not the offer of another. */
-/* The calling thread leaves the scope of these leases. They stay held until each process that it
+/* The calling thread leaves the scope of these leases. They stay held until each process that was
  * started under them has ended, but the call does not wait for that. */
 #define TENURE_END_OF_SCOPE UINT32_C(8)
 
@@ -181,6 +181,10 @@ int tenure_release_grants(tenure_client* client, const char* const* leases,
                           const tenure_canceller* canceller, tenure_error** error);
 int tenure_release(tenure_client* client, const char* const* leases, size_t count, uint32_t flags,
                    const tenure_canceller* canceller, tenure_error** error);
+/* Says that the calling thread is in the scope of a lease, until the result is passed to
+ * tenure_leave_scope. What it starts then holds up no other thread's TENURE_END_OF_SCOPE. */
+int32_t tenure_enter_scope(void);
+void tenure_leave_scope(int32_t scope);
 /* Keeps leases for whoever presents their generations. Every write must have been acknowledged. */
 int tenure_offer_grants(tenure_client* client, const char* const* leases,
                         const uint64_t* generations, size_t count,

@@ -178,6 +178,17 @@ static PyObject* release(PyObject* module, PyObject* args) {
   return failed ? raise_error(error) : Py_NewRef(Py_None);
 }
 
+static PyObject* enter_scope(PyObject* module, PyObject* args) {
+  return PyLong_FromLong(tenure_enter_scope());
+}
+
+static PyObject* leave_scope(PyObject* module, PyObject* args) {
+  int scope = 0;
+  if (!PyArg_ParseTuple(args, "i", &scope)) return NULL;
+  tenure_leave_scope(scope);
+  Py_RETURN_NONE;
+}
+
 static PyObject* offer(PyObject* module, PyObject* args) {
   NamesCall c = {0};
   if (!parse_names_call(args, &c)) return NULL;
@@ -288,6 +299,8 @@ static PyMethodDef methods[] = {
     {"cancel", cancel, METH_O, NULL},
     {"acquire", acquire, METH_VARARGS, NULL},
     {"release", release, METH_VARARGS, NULL},
+    {"enter_scope", enter_scope, METH_NOARGS, NULL},
+    {"leave_scope", leave_scope, METH_VARARGS, NULL},
     {"offer", offer, METH_VARARGS, NULL},
     {"who_holds", who_holds, METH_VARARGS, NULL},
     {"who_holds_images", who_holds_images, METH_VARARGS, NULL},

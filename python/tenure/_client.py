@@ -253,6 +253,7 @@ class Holding:
         self._released = False
         self._offered = False
         self._mark = object()  # Stands for it in the client, which must not keep it alive.
+        self._scopes: list[int] = []
 
     def _grants(self) -> Grants:
         raise NotImplementedError
@@ -298,9 +299,12 @@ class Holding:
                 self._client._offers.update(dict.fromkeys(map(name_of, names), self._mark))
 
     def __enter__(self: SomeHolding) -> SomeHolding:
+        self._scopes.append(_native.enter_scope())
         return self
 
     def __exit__(self, kind: object, *exception: object) -> None:
+        if self._scopes:  # ExitStack.push() enters none.
+            _native.leave_scope(self._scopes.pop())
         self._end(END_OF_SCOPE | (0 if kind is None else WRITES_ABORTED), None)
 
 

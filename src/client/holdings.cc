@@ -6,6 +6,7 @@
 
 #include "client/errors.h"
 #include "client/lease_time.h"
+#include "client/scopes.h"
 
 namespace tenure {
 
@@ -18,6 +19,9 @@ void Holdings::expect(size_t grants, size_t name_bytes) {
 // The daemon ends an offer by the same rule.
 bool Holdings::add(std::string_view name, const Grant& grant) {
   lapsed_.forget(name, grant.caller);
+  const auto earlier = entries_.find(name);
+  const bool inherits_children =
+      earlier != entries_.end() && earlier->second.may_have_had_children();
   const auto offer = offers_ > 0 ? find(name, std::nullopt, true) : entries_.end();
   bool ends_a_share = false;
   if (offer != entries_.end() && (grant.presented != 0 || !offer->second.shared)) {
@@ -32,10 +36,12 @@ bool Holdings::add(std::string_view name, const Grant& grant) {
   if (!arrival_ || arrival_->names.capacity() - arrival_->names.size() < name.size())
     expect(1, name.size());
   const std::string_view names = arrival_->names.append(name);
-  entries_.emplace(names.substr(names.size() - name.size()), Entry{.generation = grant.generation,
-                                                                   .arrival = arrival_,
-                                                                   .origin = grant.origin,
-                                                                   .shared = grant.shared});
+  entries_.emplace(names.substr(names.size() - name.size()),
+                   Entry{.generation = grant.generation,
+                         .arrival = arrival_,
+                         .origin = grant.origin,
+                         .shared = grant.shared,
+                         .inherits_children = inherits_children});
   return ends_a_share;
 }
 
@@ -111,10 +117,14 @@ const WriteTally* Holdings::oldest_tally(const std::vector<Place>& places) {
 
 std::optional<wire::Children> Holdings::children_under(const std::vector<Place>& places,
                                                        const Picks& picks, Writes writes) {
-  if (writes == Writes::kEnded && picks.scope_thread == 0) return std::nullopt;
+  if (writes == Writes::kEnded && !picks.ends_a_scope) return std::nullopt;
   const WriteTally* const oldest = oldest_tally(places);
-  if (oldest == nullptr || !oldest->may_have_had_children()) return std::nullopt;
-  return wire::Children{picks.scope_thread};
+  const auto inherits = [](Place place) { return place->second.inherits_children; };
+  if (oldest == nullptr ||
+      !(oldest->may_have_had_children() || std::ranges::any_of(places, inherits)))
+    return std::nullopt;
+  if (!picks.ends_a_scope) return wire::Children{};
+  return wire::Children{true, scopes::of_other_threads()};
 }
 
 std::optional<wire::Written> Holdings::written_under(const std::vector<Place>& places,

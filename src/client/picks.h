@@ -27,7 +27,7 @@ struct Picks {
   // One for each name. Unset means whichever generation has that name now.
   std::optional<std::span<const uint64_t>> generations;
   Caller caller = kAnyCaller;
-  int32_t scope_thread = 0;  // As in wire::Children.
+  bool ends_a_scope = false;
 };
 
 inline std::vector<std::string_view> views_of(const std::vector<std::string>& names) {

@@ -79,7 +79,8 @@ struct Origin {
 };
 // The client has had children under these grants, and does not say that they have stopped writing.
 struct Children {
-  int32_t scope_thread = 0;  // The thread that leaves the leases' scope, or 0 after a failure.
+  bool of_a_scope = false;  // The leases' scope has ended. Otherwise something has failed.
+  std::vector<int32_t> other_scopes{};  // The client's other threads that are in a scope.
 };
 struct Release {
   Id id = 0;

@@ -1,7 +1,5 @@
 #include "client/c_api/arguments.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -54,7 +52,7 @@ Writes to_writes(uint32_t flags) {
 }
 
 Picks to_release(Picks picks, uint32_t flags) {
-  if ((flags & TENURE_END_OF_SCOPE) != 0) picks.scope_thread = gettid();
+  picks.ends_a_scope = (flags & TENURE_END_OF_SCOPE) != 0;
   return picks;
 }
 

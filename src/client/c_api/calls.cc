@@ -8,6 +8,7 @@
 #include "client/c_api/arguments.h"
 #include "client/c_api/results.h"
 #include "client/errors.h"
+#include "client/scopes.h"
 #include "tenure/client.h"
 
 using namespace tenure;
@@ -206,6 +207,10 @@ int tenure_release_grants(tenure_client* client, const char* const* leases,
                             to_writes(flags), to_ends(flags | TENURE_GRANTS_FIRST), canceller);
   });
 }
+
+int32_t tenure_enter_scope() { return tenure::scopes::enter(); }
+
+void tenure_leave_scope(int32_t scope) { tenure::scopes::leave(scope); }
 
 int tenure_offer_grants(tenure_client* client, const char* const* leases,
                         const uint64_t* generations, size_t count,

@@ -34,7 +34,7 @@ bool Offspring::include(pid_t holder, pid_t descendant) const {
     // Nothing says who started an orphan.
     if (*parent == 0 || !shows_ancestry) return true;
     if (*parent == holder)
-      return began_meanwhile && (thread == 0 || !procfs::is_another_threads(pid, holder, thread));
+      return began_meanwhile && !procfs::was_started_by(pid, holder, other_threads);
     pid = *parent;
   }
 }

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <set>
 
 namespace tenure {
 
@@ -23,12 +24,13 @@ struct Offspring {
   // Whether that descendant of the holder is one of them. True if it has just gone, as it may have
   // left a child. Keep this off the event loop, like procfs::started.
   bool include(pid_t holder, pid_t descendant) const;
+  bool is_awaited() const { return given_up.ticks != 0; }
 
   Birth granted;
   Birth given_up;
-  // If set, what the holder's other threads have started, and are still the ancestors of, is left
-  // out: those threads work under other leases.
-  pid_t thread = 0;
+  // What these threads of the holder have started, and are still the ancestors of, is left out:
+  // they work under other leases.
+  std::set<pid_t> other_threads{};
 };
 
 }  // namespace tenure

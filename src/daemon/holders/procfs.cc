@@ -76,20 +76,19 @@ std::optional<pid_t> parent(pid_t pid) {
                                                               : std::nullopt;
 }
 
-// A list can miss a child, so only another thread's counts. The children of a thread that ends pass
-// to the others, so that is looked at last.
-bool is_another_threads(pid_t child, pid_t process, pid_t thread) {
-  const std::filesystem::path threads = fmt::format("/proc/{}/task", process);
-  const std::filesystem::path own = threads / std::to_string(thread);
-  const auto has_child = [&](const std::filesystem::path& task) {
-    std::ifstream list(task / "children");
-    return task != own && std::find(std::istream_iterator<pid_t>(list), {}, child) !=
-                              std::istream_iterator<pid_t>();
+// The first thread that runs inherits the children of those that end, and any orphans that the
+// process adopts. So its list proves nothing, and once it has ended, no list does.
+bool was_started_by(pid_t child, pid_t process, const std::set<pid_t>& threads) {
+  const std::filesystem::path tasks = fmt::format("/proc/{}/task", process);
+  const auto has_child = [&](pid_t thread) {
+    std::ifstream list(tasks / std::to_string(thread) / "children");
+    return thread != process && std::find(std::istream_iterator<pid_t>(list), {}, child) !=
+                                    std::istream_iterator<pid_t>();
   };
   constexpr unsigned kExiting = 4;
   unsigned flags = 0;
-  return std::ranges::any_of(entries_of(threads), has_child) && stat_from(own, 9) >> flags &&
-         (flags & kExiting) == 0;
+  return std::ranges::any_of(threads, has_child) &&
+         stat_from(tasks / std::to_string(process), 9) >> flags && (flags & kExiting) == 0;
 }
 
 // By path, since a look at the file itself could wait for its server.

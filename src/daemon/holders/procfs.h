@@ -24,8 +24,8 @@ std::optional<uint64_t> started(pid_t pid);
 
 // It is 0 for the first process. This can block likewise.
 std::optional<pid_t> parent(pid_t pid);
-// Whether that thread of the process runs, and another one is the parent of `child`.
-bool is_another_threads(pid_t child, pid_t process, pid_t thread);
+// Whether one of those threads of the process is known to have started `child`.
+bool was_started_by(pid_t child, pid_t process, const std::set<pid_t>& threads);
 bool same_program(pid_t one, pid_t other);
 // The number that the newest process or thread was given.
 pid_t last_pid();

@@ -53,7 +53,10 @@ void Session::on_hung_up() {
 void Session::stop_holder() {
   end_all_undecided(expired_error());
   watches_.end_all(expired_error());
-  if (std::ranges::all_of(held_, [](const auto& held) { return held.second.ending; })) return;
+  const auto may_be_written = [](const auto& held) {
+    return !held.second.ending || held.second.offspring.is_awaited();
+  };
+  if (std::ranges::none_of(held_, may_be_written)) return;
   peer_->kill_all();
   loop_.scheduler().log(LogLevel::kError, "killing client {}, which holds {} leases", peer_->pid(),
                         held_.size());

@@ -94,6 +94,7 @@ class Session {
   struct OpenOffer {
     Generation generation = 0;
     bool shared = false;
+    Birth granted;  // As in the grant that was offered.
   };
 
   bool may_release() const;
@@ -172,7 +173,7 @@ class Session {
   std::optional<Grant> give_up(const std::string& lease);
   void release_now(const std::string& lease, ImageWrites writes, wire::Done& reply,
                    const std::function<void()>& done);
-  void offer_now(const std::string& lease, bool shared, wire::Done& reply,
+  void offer_now(const std::string& lease, const Grant& grant, wire::Done& reply,
                  const std::function<void()>& done);
   // Gives the reply an error unless that offer is open, in its user's name.
   void check_offer(const std::string& lease, wire::Done& reply) const;
@@ -184,6 +185,7 @@ class Session {
   void end_grant(const std::string& lease, const Grant& grant, ImageWrites writes, bool failed,
                  wire::Done& reply, const std::function<void()>& done);
   void end_unvouched(const std::string& lease, Grant& grant, const std::function<void()>& done);
+  std::optional<Birth> held_since(const AcquireRequest& asked);
   void end_with_children(const wire::Children& children, const std::vector<Numbered>& grants,
                          const EndGrant& end, const std::function<void()>& step_done);
   void end_after_offspring(const std::vector<Numbered>& grants, const Offspring& offspring,

@@ -206,7 +206,7 @@ void Session::grant(wire::Id id, uint32_t index, const Won& won, const std::stri
   claim_mounts(lease, made, read_clock(CLOCK_MONOTONIC), device);
   // The client hears of it later, so one look serves all the grants of a reply.
   if (acquires_[id].unsent.empty()) acquires_[id].granted = Birth::now();
-  made.offspring.granted = acquires_[id].granted;
+  made.offspring.granted = held_since(asked).value_or(acquires_[id].granted);
   made.has_value = !asked.value.empty();
   note_grant(lease, held_.emplace(lease, made)->second);
   // The offer of a share stands beside new shares, and only a take-back ends it.

@@ -51,7 +51,7 @@ void Session::note_grant(const std::string& lease, const Grant& grant) {
                        grant.ending, grant.offering, grant.has_value, grant.image_disks,
                        claim.since, claim.device, grant.offspring.granted.ticks,
                        grant.offspring.granted.pid, grant.offspring.given_up.ticks,
-                       grant.offspring.given_up.pid, grant.offspring.thread, grant.image);
+                       grant.offspring.given_up.pid, grant.image);
   if (!noted_) note_client();
 }
 
@@ -63,7 +63,8 @@ void Session::note_offer(const std::string& lease) {
   const auto offer = offered_.find(lease);
   if (offer == offered_.end()) return host_.notebook().erase(Kind::kOffer, key_ + lease);
   host_.notebook().put(Kind::kOffer, key_ + lease, lease, offer->second.generation,
-                       offer->second.shared);
+                       offer->second.shared, offer->second.granted.ticks,
+                       offer->second.granted.pid);
 }
 
 std::optional<HolderId> Session::holder_in(Notebook::Note client) {
@@ -95,8 +96,7 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
     note.get(lease, grant.generation, grant.request, grant.index, grant.shared, grant.number,
              grant.has_image, grant.ending, grant.offering, grant.has_value, grant.image_disks,
              claim.since, claim.device, grant.offspring.granted.ticks, grant.offspring.granted.pid,
-             grant.offspring.given_up.ticks, grant.offspring.given_up.pid, grant.offspring.thread,
-             grant.image);
+             grant.offspring.given_up.ticks, grant.offspring.given_up.pid, grant.image);
     claim_mounts(lease, grant, claim.since, claim.device);
     grants_made_ = grant.number;
     host_.claim({bundles_.first_of(lease), grant.generation});
@@ -107,12 +107,11 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
   });
   for_each_under(offers, key, [this](Notebook::Note note) {
     std::string lease;
-    Generation generation = 0;
-    bool shared = false;
-    note.get(lease, generation, shared);
-    host_.claim({bundles_.first_of(lease), generation, true});
+    OpenOffer offer;
+    note.get(lease, offer.generation, offer.shared, offer.granted.ticks, offer.granted.pid);
+    host_.claim({bundles_.first_of(lease), offer.generation, true});
     places_[lease] = Places::take(peer_->user(), {lease});
-    offered_[lease] = {generation, shared};
+    offered_[lease] = offer;
   });
   resume_releases();
 }

@@ -4,11 +4,22 @@
 // nor is a release after a failure.
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/countdown.h"
 #include "daemon/sessions/session.h"
 
 namespace tenure {
+
+// A grant that is taken back goes on from the one that was offered. A client's shares of one lease
+// stand for each other, so each goes on from the oldest.
+std::optional<Birth> Session::held_since(const AcquireRequest& asked) {
+  std::optional<Birth> since;
+  if (const Grant* const share = oldest_in_use(asked.lease)) since = share->offspring.granted;
+  const auto offer = offered_.find(asked.lease);
+  if (offer == offered_.end() || (asked.presents == 0 && !offer->second.shared)) return since;
+  return since && since->is_before(offer->second.granted) ? since : offer->second.granted;
+}
 
 // Call it once the request's own grants are ending. Nothing tells which of a program's leases a
 // process serves, so only a scope, or a program with no other lease, lays claim to any.
@@ -16,13 +27,16 @@ void Session::end_with_children(const wire::Children& children, const std::vecto
                                 const EndGrant& end, const std::function<void()>& step_done) {
   const auto in_use = [](const auto& held) { return !held.second.ending; };
   const bool holds_others = peer_->has_other_connections() || std::ranges::any_of(held_, in_use);
-  if (children.scope_thread == 0 && holds_others) {
+  if (!children.of_a_scope && holds_others) {
     for (const auto& [lease, number] : grants)
       end(lease, find_grant(lease, number)->second, false, step_done);
     return;
   }
   const Birth now = Birth::now();
-  Offspring offspring{now, now, holds_others ? children.scope_thread : 0};
+  // Each costs a look at /proc for each descendant. Those that are left out only add to the wait.
+  constexpr size_t kMostThreads = 1024;
+  const auto threads = children.other_scopes | std::views::take(kMostThreads);
+  Offspring offspring{now, now, {threads.begin(), threads.end()}};
   for (const auto& [lease, number] : grants) {
     const Birth granted = find_grant(lease, number)->second.offspring.granted;
     if (granted.is_before(offspring.granted)) offspring.granted = granted;
@@ -43,7 +57,7 @@ void Session::end_after_offspring(const std::vector<Numbered>& grants, const Off
     }
   };
   each([&](const std::string& lease, Grant& grant) {
-    grant.offspring = offspring;
+    grant.offspring = {offspring.granted, offspring.given_up};
     note_grant(lease, grant);
   });
   const auto outlived = std::make_shared<bool>(false);

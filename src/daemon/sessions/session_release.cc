@@ -110,14 +110,14 @@ void Session::handle(wire::Offer& request) {
       end_after_kernel(lease, grant, wrote ? std::optional(scope) : std::nullopt,
                        ImageWrites::kEnded, reply, step_done);
     } else {
-      offer_now(lease, give_up(lease)->shared, *reply, step_done);
+      offer_now(lease, *give_up(lease), *reply, step_done);
     }
   }
   note_client();
   step_done();
 }
 
-void Session::offer_now(const std::string& lease, bool shared, wire::Done& reply,
+void Session::offer_now(const std::string& lease, const Grant& grant, wire::Done& reply,
                         const std::function<void()>& done) {
   log_end(lease, Ending::kOffered);
   const Result<Generation> offered = bundles_.offer(lease, done, peer_->user().for_offers());
@@ -125,7 +125,7 @@ void Session::offer_now(const std::string& lease, bool shared, wire::Done& reply
     reply.error = Error{ErrorCode::kUnavailable, offered.error()};
     return done();
   }
-  offered_[lease] = {*offered, shared};
+  offered_[lease] = {*offered, grant.shared, grant.offspring.granted};
   note_offer(lease);
   check_offer(lease, reply);
 }
@@ -240,7 +240,7 @@ std::function<void()> Session::with_closings(const Grant& grant, std::function<v
 void Session::end_grant(const std::string& lease, const Grant& grant, ImageWrites writes,
                         bool failed, wire::Done& reply, const std::function<void()>& done) {
   const auto all_done = with_closings(grant, done);
-  if (grant.offering && !failed && !ended_) return offer_now(lease, grant.shared, reply, all_done);
+  if (grant.offering && !failed && !ended_) return offer_now(lease, grant, reply, all_done);
   if (grant.offering && failed) reply.error = lost_write_error();
   release_now(lease, failed ? ImageWrites::kAborted : writes, reply, all_done);
 }
@@ -252,7 +252,7 @@ void Session::resume_releases() {
   };
   for (auto& [lease, grant] : held_) {
     if (!grant.ending) continue;
-    if (grant.offspring.given_up.ticks == 0) {
+    if (!grant.offspring.is_awaited()) {
       end_unvouched(lease, grant, [] {});
     } else {
       end_after_offspring({{lease, grant.number}}, Offspring(grant.offspring), end, [] {});

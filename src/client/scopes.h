@@ -1,0 +1,16 @@
+#pragma once
+
+// Which of this process's threads are in the scope of a lease, whichever client has it. What they
+// start is taken to serve their own leases. Any other thread may work for anybody, as a pool's do.
+
+#include <cstdint>
+#include <vector>
+
+namespace tenure::scopes {
+
+// Returns the calling thread's ID. Any thread may pass that to leave().
+int32_t enter();
+void leave(int32_t thread);
+std::vector<int32_t> of_other_threads();
+
+}  // namespace tenure::scopes
