@@ -163,12 +163,30 @@ bool Pulses::may_write(size_t place) const {
   return link.session() != 0 && !link.is_in_doubt() && !avoided && source_.may_write(place);
 }
 
+// The slot whose pulse will show whether the disk lost writes while its connection was broken. It
+// is unset once that has been read.
+std::optional<size_t> Pulses::slot_to_verify(size_t place) const {
+  const Ring& ring = rings_[place];
+  const uint64_t session = disks_[place].session();
+  if (ring.checked_session == session || !scheduler_.defends("lost-pulses-are-not-covered-up"))
+    return std::nullopt;
+  const auto& slots = progress_.disks[place].slots;
+  std::optional<size_t> newest;
+  for (size_t slot = 0; slot < slots.size(); ++slot) {
+    if (!slots[slot].is_known() || ring.sessions[slot] == session) continue;
+    if (!newest || slots[slot].age >= slots[*newest].age) newest = slot;
+  }
+  return newest;
+}
+
 // The lowest that may take new contents, and does not have the only copy of the last pulse.
 std::optional<size_t> Pulses::next_slot(size_t place, Slots excluded) const {
   const Progress::Disk& noted = progress_.disks[place];
   const Slots last = noted.since(noted.slots[noted.newest_slot()].age);
   if (last.count() == 1 && scheduler_.defends("pulses-take-turns")) excluded |= last;
-  return lowest(ended(place) & ~excluded);
+  Slots free = ended(place) & ~excluded;
+  if (const auto kept = slot_to_verify(place); kept && free.count() > 1) free.reset(*kept);
+  return lowest(free);
 }
 
 std::optional<Pulses::Write> Pulses::next_write(size_t place) const {
@@ -188,7 +206,8 @@ std::optional<Pulses::Write> Pulses::next_write(size_t place) const {
   if (ring.word != word_) return to(next_slot(place, {}));
   if (ring.bad.any() && (ring.bad & ended(place)).any()) return to(lowest(ring.bad & ended(place)));
   // With a copy elsewhere, the next pulse can go to the first slot too.
-  if (!disks_.timers().alternates() && sent.count() == 1 && lost(place).none())
+  if (!disks_.timers().alternates() && sent.count() == 1 && lost(place).none() &&
+      !slot_to_verify(place))
     return to(next_slot(place, sent), true);
   return std::nullopt;
 }
@@ -220,6 +239,11 @@ Task<Pulses::Write> Pulses::await_a_write(size_t place) {
     const std::optional<Write> next = next_write(place);
     if (!next) {
       co_await disks_.changed().wait(kNever);
+    } else if (const Time verified = disks_[place].session_opened() + kSlowAnswer;
+               slot_to_verify(place).value_or(next->slot) < next->slot && next->slot > 1 &&
+               verified > scheduler_.now()) {
+      // One read's time is cheaper than a spare slot, which few hosts watch.
+      co_await disks_.changed().wait(verified);
     } else if (const Time until = held_back_until(place); until > scheduler_.now()) {
       scheduler_.reached(rations_slots(place) ? "pulses: rationed the slots"
                                               : "pulses: spared a slow disk");
@@ -342,7 +366,8 @@ Task<> Pulses::keep_checking(size_t place) {
     checked = link.session();
     ring.unchecked = false;
     ring.checked = scheduler_.now();
-    co_await check(place, is_routine ? next : noted.newest_slot());
+    co_await check(place, is_routine ? next : slot_to_verify(place).value_or(noted.newest_slot()));
+    if (std::exchange(ring.checked_session, checked) != checked) disks_.changed().notify();
   }
 }
 

@@ -90,6 +90,7 @@ class Pulses {
     int slow_answers = 0;         // In a row.
     Time slow_until = kLongAgo;
     bool unchecked = false;
+    uint64_t checked_session = 0;  // The last in which a check has ended.
     Time checked = kLongAgo;
     Time checked_whole = kLongAgo;
   };
@@ -106,6 +107,7 @@ class Pulses {
   Slots ended(size_t place) const;
   bool is_saved() const;
   bool may_write(size_t place) const;
+  std::optional<size_t> slot_to_verify(size_t place) const;
   std::optional<size_t> next_slot(size_t place, Slots excluded) const;
   std::optional<Write> next_write(size_t place) const;
   bool rations_slots(size_t place) const;

@@ -119,6 +119,27 @@ TEST_P(OnlyDiskRestored, AnIdThatTheCopiesShowAsFreeIsNotTakenTwice) {
   EXPECT_FALSE(cluster.reset_at(kHolder));
 }
 
+// The rival sends its last pulse again at once, and the disk may serve that before the read-back.
+TEST(RestoredOnlyDisk, ShowsInARivalsPulseThoughThatIsSentAgain) {
+  for (uint64_t seed = 1; seed <= 16; ++seed) {
+    SCOPED_TRACE(seed);
+    Stage cluster{{.seed = seed,
+                   .hosts = 2,
+                   .disks = 1,
+                   .timers = *Timers::custom(10s, 44s),
+                   .hostility = kHostile}};
+    cluster.kill_host(kHolder);
+    cluster.wait(2min);
+    const Storage copy = cluster.contents(kA);
+    cluster.world.start(kHolder);
+    ASSERT_TRUE(cluster.joins(kHolder));
+    ASSERT_THAT(cluster.acquire(kHolder, "vm", 1min), granted());
+    cluster.swap_disk(kA, copy);
+    cluster.hide(kHolder, {kA}, 25s);
+    EXPECT_THAT(cluster.acquire(kRival, "vm", 2min), Not(granted()));
+  }
+}
+
 TEST_P(RestoredTogether, ARestartThatLosesNothingCostsAFewRenewals) {
   take_copies();
   restore(1ms);
