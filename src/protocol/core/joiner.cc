@@ -94,7 +94,7 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
     if (!id) id = pick();
     if (!id) continue;
     if (needs_a_later_release()) co_return failure("{}", kNeedsLaterRelease);
-    follow_wall_clock();
+    co_await follow_wall_clock();
     const Time began = scheduler_.now();
     auto joined = co_await try_for(*id);
     if (!joined || *joined) co_return joined;
@@ -110,12 +110,22 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
 
 // If no host runs, the disks that answer may have forgotten the last generations. A running host
 // remembers them, and its peers would seem silent if the clock that dates their pulses leapt.
-void Joiner::follow_wall_clock() {
-  const Time now = scheduler_.now();
-  const auto runs = [&](HostId id) { return roster_.silence(id, now) < disks_.timers().fence; };
-  if (followed_wall_clock_ || !scheduler_.defends("generations-follow-the-wall-clock")) return;
-  if (std::ranges::any_of(roster_.live_ids(), runs)) return;
+Task<> Joiner::follow_wall_clock() {
+  const auto any_runs = [this] {
+    return std::ranges::any_of(roster_.live_ids(), [this](HostId id) {
+      return roster_.silence(id, scheduler_.now()) < disks_.timers().fence;
+    });
+  };
+  if (followed_wall_clock_ || !scheduler_.defends("generations-follow-the-wall-clock")) co_return;
+  // A host that has waited for its ID has watched no other.
+  if (!any_runs() && !roster_.live_ids().empty() &&
+      scheduler_.defends("joiners-look-before-they-leap")) {
+    Ranges ranges;
+    co_await roster_.read(add_rings(ranges, disks_.layout(), roster_.live_ids()), From::kMajority);
+  }
+  if (any_runs()) co_return;
   followed_wall_clock_ = true;
+  const Time now = scheduler_.now();
   const Generation most = roster_.clock().at(now) + kLongestWallLeap;
   roster_.clock().observe(std::min(wall_floor(disks_.cluster(), scheduler_.wall_time()), most),
                           now);

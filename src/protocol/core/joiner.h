@@ -25,7 +25,7 @@ class Joiner {
 
  private:
   Task<Result<std::unique_ptr<Membership>>> keep_trying();
-  void follow_wall_clock();
+  Task<> follow_wall_clock();
   bool needs_a_later_release() const;
   bool claimable(HostId id, bool half_closed) const;
   std::optional<HostId> pick() const;

@@ -39,6 +39,18 @@ TEST(WallClocks, MoveNothingWhileAnotherHostRuns) {
   EXPECT_THAT(after - before, testing::Lt(Duration(10min).count()));
 }
 
+TEST(WallClocks, MoveNothingAfterALongWaitForAnId) {
+  Stage cluster;
+  const Generation before = cluster.acquire(kHolder, "vm").generation;
+  cluster.world.context().wall_errors[kRival] = years(5);
+  cluster.kill_disk(kC);
+  cluster.reboot(kRival, {.host_id = cluster.id_of(kRival)});
+  ASSERT_TRUE(cluster.joins(kRival));
+  EXPECT_THAT(cluster.acquire(kRival, "vm").reason, testing::Not(HasSubstr("silent")));
+  const Generation after = cluster.acquire(kRival, image_on(kB), 1min).generation;
+  EXPECT_THAT(after - before, testing::Lt(Duration(10min).count()));
+}
+
 // The holder's leap is on A and B alone. B forgets it, and maintenance leaves A out.
 TEST(WallClocks, AreOutdoneByAMaintenanceHoweverFarAhead) {
   Stage cluster;
