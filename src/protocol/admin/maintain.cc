@@ -299,6 +299,7 @@ class Maintenance {
       label.cluster.timers = result_.cluster.timers;
       label.cluster.layout = result_.cluster.layout;
       label.cluster.allows_no_wwid = result_.cluster.allows_no_wwid;
+      label.cluster.queue_bound = std::max(label.cluster.queue_bound, result_.cluster.queue_bound);
       if (Chore<> converted = co_await bench_.convert(index, label); !converted)
         co_return converted;
     }

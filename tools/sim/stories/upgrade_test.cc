@@ -109,6 +109,18 @@ TEST(UpgradeOfQueues, MakesRoomForTheHostsThatRanEvenIfItIsInterrupted) {
   }
 }
 
+// Once every header has been converted, the next run does not know that it is an upgrade.
+TEST_P(Upgrade, KeepsTheQueueBoundThatAnInterruptedRunChose) {
+  OldCluster cluster(GetParam());
+  {
+    const Maintainer first(cluster.world, kWitness, {.queue_bound = 4096});
+    ASSERT_TRUE(cluster.world.run_until([&] { return !cluster.old_label(kC); }, 5min, 100us));
+  }
+  Maintainer run(cluster.world, kWitness, {});
+  ASSERT_TRUE(run.await());
+  EXPECT_EQ((*run.result())->cluster.queue_bound, 4096);
+}
+
 TEST_P(Upgrade, GoesOnWithOneCopyOfTheOldHeader) {
   for (const SectorNo sector : {0, 1}) {
     OldCluster cluster(GetParam());
