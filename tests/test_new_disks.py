@@ -5,6 +5,7 @@ import re
 import subprocess
 
 import pytest
+from small_cluster import eventually
 from test_doctor import findings
 from test_maintenance import generation, leave, start_maintenance
 from test_paths import size_needed
@@ -34,6 +35,15 @@ def test_a_lock_disk_looks_taken(cluster, sector):
     assert "partition table" in run("/usr/sbin/mkfs.xfs", file).stderr
     assert findings(cluster, "disk-identity", file)[0].startswith("ok: ")
     assert cluster.join("alpha")[0].gets("vm")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J8")
+def test_a_signature_that_is_wiped_comes_back(cluster):
+    cluster.disks = [file] = blank_files(cluster, "lun")
+    cluster.format()
+    run("/usr/sbin/wipefs", "--all", "--force", file)
+    [host] = cluster.join("alpha")
+    eventually(lambda: host.status() and "PMBR" in run("/usr/sbin/blkid", "-p", file).stdout)
 
 
 def last_generation(cluster):

@@ -1,0 +1,15 @@
+# J8. Hosts do not put back a protective MBR that `wipefs` has erased
+
+- **Status:** open
+- **Rank:** 4
+- **Test:** `test_a_signature_that_is_wiped_comes_back` in `tests/test_new_disks.py`
+- **Found by:** a tester of K7's fix
+- **Known issue:** After `wipefs` has erased a lock disk's signature, the disk looks blank to `blkid` and `mkfs` again. Zero its first MiB, and the hosts put the signature back.
+
+## How it showed
+
+After `wipefs --all --force` on a disk in use, the hosts ran on, and `blkid` went on showing nothing. With 4,096-byte sectors, `tenure maintain` then refused the disk as holding other data.
+
+## Cause
+
+`wipefs` changes two bytes. The signpost's second copy is intact, so hosts see nothing to mend.
