@@ -37,12 +37,15 @@ def test_the_lab_can_judge_a_replayed_history(bin_dir, tmp_path):
     assert "failover" in (out / "report.json").read_text()
 
 
-def test_a_claim_that_waited_in_a_stall_is_no_breach_when_writes_are_then_cut(bin_dir, tmp_path):
-    report = simulate(bin_dir, tmp_path, fleet(3, 130, disk={"latency_ms": 0.5}), [
+@pytest.mark.parametrize("seed", range(1, 6))
+def test_a_claim_that_waited_in_a_stall_is_no_breach_when_writes_are_then_cut(
+        bin_dir, tmp_path, seed):
+    """The claim comes at once, or a routine read could get stuck first and hold half of it back."""
+    report = simulate(bin_dir, tmp_path, fleet(3, 130, disk={"latency_ms": 0.5}, seed=seed), [
         at(100, "stall", disks="all", for_=1),
-        at(100.1, "acquire", hosts=[0], leases=["vm"], wait=5),
+        at(100.001, "acquire", hosts=[0], leases=["vm"], wait=5),
         at(100.5, "cut", hosts=[0], disks="all", only="writes", for_=5)])
-    assert report["verdict"]["held"] and report["tags"][""]["last_grant"] < 105.5
+    assert report["verdict"]["held"] and 101 <= report["tags"][""]["last_grant"] < 101.1
 
 
 def test_a_malformed_workload_is_refused_by_line(bin_dir, tmp_path):
