@@ -1,13 +1,29 @@
 """A fixed sample of the sweep of crossed faults: every call and join ends when it is due."""
 
 import pytest
+from simulated import open_bug
 
 from crossed_faults.sweep import failures_of
 
 RUNS = 100
+# The runs that show U20, and how each fails. Any other kind of failure in them still counts.
+U20 = {407: ["refused"], 674: ["refused", "late"], 677: ["late"]}
 
 
 @pytest.mark.parametrize("first", range(0, 8 * RUNS, RUNS))
 def test_crossed_faults_cost_no_more_than_the_manual_says(bin_dir, tmp_path, first):
     assert not [line for index in range(first, first + RUNS)
-                for line in failures_of(1, index, bin_dir / "tenure-sim", tmp_path)]
+                for line in failures_of(1, index, bin_dir / "tenure-sim", tmp_path)
+                if line.split()[1] not in U20.get(index, [])]
+
+
+@open_bug("U20: hosts wait for a dead host's check-in")
+@pytest.mark.parametrize("index", U20)
+def test_a_death_near_a_restart_of_every_array_delays_no_other_lease(bin_dir, tmp_path, index):
+    assert not failures_of(1, index, bin_dir / "tenure-sim", tmp_path)
+
+
+@pytest.mark.parametrize("index", U20)
+def test_nothing_but_check_ins_delays_them(bin_dir, tmp_path, monkeypatch, index):
+    monkeypatch.setenv("TENURE_SIM_WITHOUT", "hosts-check-in")
+    assert not failures_of(1, index, bin_dir / "tenure-sim", tmp_path)
