@@ -22,7 +22,7 @@ If no running peer hears the honest disk, the judge reads what it would if the h
 
 ## Cost
 
-If a judge misses a disk that a peer uses, its verdict can be 4 s later on slow disks, and 9 s later with `--renew 10`.
+If a judge misses a disk that a peer uses, its verdict can be 4 s later on slow disks. For `--renew 10`, see [P23](P23.md).
 With the profiles on quick disks it is on time: see [Q4](Q4.md).
 
 A second reader, a language model, checked the rule and ran its stories. It found Q4, and no other gap.

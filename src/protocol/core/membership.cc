@@ -247,7 +247,7 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
     commit_progress();
     scheduler_.log(LogLevel::kDebug, "renewal {} acknowledged", record_.renewal);
     on_renewal({record_.renewal, due, sent, scheduler_.now(), pulses_.holders()});
-    due = date_ + renewal_interval();
+    due = std::min(date_ + renewal_interval(), next_word_due(disks_, roster_));
   }
 }
 

@@ -163,6 +163,19 @@ Generation end_of_word(const Disks& disks, const Roster& roster) {
   return rest > 0us ? roster.clock().at(now) + rest.count() : 0;
 }
 
+Time next_word_due(const Disks& disks, const Roster& roster) {
+  if (disks.timers().alternates() || (roster.use_of_disks().not_by_all & disks.answering()).none())
+    return kNever;
+  const Time now = disks.scheduler().now();
+  Time due = kNever;
+  for (const HostId id : running_ids(roster)) {
+    const Duration left = named_for(disks.timers()) - roster.silence(id, now);
+    if (left > 0us && is_watched(disks, roster, id))
+      due = std::min(due, now + std::max<Duration>(left, 1s));
+  }
+  return due;
+}
+
 Pulse::Parts parts_watched(const Disks& disks, const Roster& roster) {
   Pulse::Parts unwatched;
   for (HostId id = 1; id <= roster.size(); ++id) {

@@ -6,8 +6,8 @@
 // within a fence time.
 //
 // A peer says so only of pulses that it has read itself. So no judge waits for another's verdict,
-// and a dead host is named no more a fence time after its last pulse, or later if pulses are rare.
-// The last pulse before that time leaves it out already, and says when the word on it ends.
+// and a dead host is named no more a fence time after its last pulse. The last pulse before
+// that time leaves it out already, and says when the word on it ends.
 //
 // In a large fleet it may be that no such peer watches the host yet. The judge then waits until one
 // does, for up to two fence times.
@@ -23,6 +23,8 @@ Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster);
 Generation end_of_word(const Disks& disks, const Roster& roster);
 Pulse::Parts parts_watched(const Disks& disks, const Roster& roster);
 DiskSet disks_lately_used(const Disks& disks);
+// When a host whose pulses are rare must send one, as judges may be waiting for its word to end.
+Time next_word_due(const Disks& disks, const Roster& roster);
 
 // Whether peers take this host for a better witness than a read of only those disks makes it.
 bool could_hear_more(const Disks& disks, const Roster& roster, DiskSet answered, HostId id);

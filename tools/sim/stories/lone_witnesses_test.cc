@@ -55,6 +55,21 @@ TEST_F(LoneWitness, JudgesOnceThatPeerHasStoppedToo) {
   EXPECT_THAT(cluster.acquire(kRival, lease, kFailover), granted());
 }
 
+// P23. Every judge lacks a disk that some peer uses.
+TEST(RareWitnesses, DelayNoFailover) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    Stage cluster({.seed = seed, .hosts = 7, .timers = kRareRenewals});
+    const std::string lease = image_on(kA);
+    ASSERT_THAT(cluster.acquire(kHolder, lease), granted());
+    for (HostNumber host = 1; host < 7; ++host)
+      cluster.hide(host, {static_cast<DiskNumber>(host % 3)}, kForGood);
+    cluster.wait(2min);
+    cluster.wait_for_renewal(kHolder);
+    cluster.kill_host(kHolder);
+    EXPECT_THAT(cluster.acquire(kRival, lease, kRareRenewals.fence + 3s), granted()) << seed;
+  }
+}
+
 // H37.
 TEST_P(TroubledWitness, KeepsLookingAtASlowDisk) {
   cluster.slow({kB}, {.latency = 2s}, kForGood);
