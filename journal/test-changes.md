@@ -324,3 +324,6 @@ It ran the stories that it names. It ran nothing in the SAN, QEMU or libvirt sui
 | Tests of status and `who` expect `unknown`, `unavailable` and exit status 3 | Yes: [K12](bugs/K12.md), [K13](bugs/K13.md). | Yes. The bounds are the same. |
 | libvirt's tests name their drives, count no guest's own lease, and give clones their own UUIDs | No. | Yes, by reading. A refused start must not rest on the guest's own lease. A resume after only the image's lease has moved is now tested only against the stand-in for libvirtd. |
 | CI leaves `tests/alone`, the fuzzers and most of ASan to `scripts/test-all` | No. | Yes. Each runs there, unchanged. |
+| Seven stories and a replay set their scenes by events or other delays, and [H60](bugs/H60.md)'s seed becomes a story | Yes. Each reached its case only with some seeds. | Yes, by reading. No limit is looser, and two have more checks. |
+| The soak's made-up records follow the new timers | No. | Yes. Each boundary is as close. |
+| The sweep of crossed faults passes over four failures of three runs | **No.** They are a regression, which is open as [U20](bugs/U20.md). | The runs and checks are the same, and each is expected to fail in another test. The product is not fixed. |

@@ -24,4 +24,4 @@ Waiting tells each run from an honest one, and no promise forbids it. A6 allows 
 | Fix | Cost |
 | --- | --- |
 | A joiner waits for some peer's next pulse, or else has every host check in | 1 s for each join, and a fence time for the first after a power loss. It was built once, and 16 stories that join sooner failed. |
-| Hosts check in whenever a majority reconnects | That was dropped at 20.3 s, with renewals 10 s apart. It should now take 2 to 3 s, or a fence time if a host has just died. |
+| Hosts check in whenever a majority reconnects | That was dropped at 20.3 s, with renewals 10 s apart. It should now take 2 to 3 s, or a fence time if a host has just died, so [U20](U20.md) would grow. |
