@@ -37,7 +37,7 @@ TEST(Defences, AnAreaThatASuccessorRewroteDoesNotExcuseTheDrain) {
     ASSERT_TRUE(first.granted());
     cluster.reboot(kHolder, {.host_id = id});
     cluster.campaign(kHolder, "another name");
-    cluster.wait(42s);
+    cluster.wait(kDefaultTimers.fence - 2s);
 
     // Requests that come in a crowd look for no queue first.
     for (int other = 0; other < 10; ++other) cluster.campaign(kRival, std::to_string(other));
