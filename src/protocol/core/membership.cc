@@ -90,8 +90,8 @@ bool Membership::may_write(size_t place) const {
 
 DiskSet Membership::draining() const {
   return disks_.where([this](size_t d) {
-    return disks_[d].has_stray_writes({disks_.layout().record(id_)}) ||
-           disks_[d].has_stray_writes(area());
+    return disks_[d].has_abandoned_writes({disks_.layout().record(id_)}) ||
+           disks_[d].has_abandoned_writes(area());
   });
 }
 

@@ -96,6 +96,13 @@ bool Channel::is_writing(Range range) const {
   });
 }
 
+bool Channel::is_stuck_writing(Range range) const {
+  return std::any_of(in_flight_.begin(), in_flight_.upper_bound(doomed_up_to_),
+                     [range](const auto& numbered) {
+                       return numbered.second.write && numbered.second.range.overlaps(range);
+                     });
+}
+
 Duration Channel::delay() const {
   if (in_flight_.empty()) return latency_;
   return std::max(latency_, scheduler_.now() - in_flight_.begin()->second.sent);

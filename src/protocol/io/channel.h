@@ -48,6 +48,8 @@ class Channel {
 
   // Whether a write to any of those sectors is in flight. Probes do not count.
   bool is_writing(Range range) const;
+  // Whether such a write has been aborted, and the kernel has yet to give it back.
+  bool is_stuck_writing(Range range) const;
   bool is_writing_outside(Range range) const {
     return is_writing(Range::between(0, range.first)) ||
            is_writing({range.end(), std::numeric_limits<uint32_t>::max()});

@@ -160,6 +160,10 @@ class Link {
   std::optional<Fault> fault() const { return channel_.fault(); }
   bool has_stray_writes() const { return !strays_.empty(); }
   bool has_stray_writes(Range range) const;
+  // The same, or the kernel still has one that was aborted, whose drain check cannot yet begin.
+  bool has_abandoned_writes(Range range) const {
+    return has_stray_writes(range) || channel_.is_stuck_writing(range);
+  }
   const Traffic& traffic() const { return channel_.traffic(); }
 
  private:

@@ -78,6 +78,17 @@ TEST(Writes, AreMadeAgainAfterAReconnection) {
   }
 }
 
+// The kernel keeps the claim on every disk after its abort, while pulses go round it.
+TEST(Writes, OfAClaimThatAreStuckInTheKernelHoldUpNoRefusal) {
+  Stage cluster({.hostility = {.keeps_writes = true}});
+  cluster.wait(1min);
+  cluster.wait_for_renewal(kHolder);
+  cluster.delay_write(kHolder, {kA, kB, kC}, 25s);
+  const Instant wait_ends = cluster.now() + 4s;
+  EXPECT_THAT(cluster.acquire(kHolder, "vm", 4s), has_outcome(Outcome::kUnavailable));
+  EXPECT_LT(cluster.now(), wait_ends + 15s);
+}
+
 // B takes the holder's claim and forgets it, and only then does A take it. The holder reads A and
 // C, and is slow to notice B's break. The rival then wins on B and C, where the holder does not see
 // it.
