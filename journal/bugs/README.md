@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-438 fixed, 45 open, 13 no fix possible.
+440 fixed, 45 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -259,6 +259,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D45](D45.md) | 3 | fixed | A proxy's hold that fails across a restart keeps what it took | `test_a_hold_that_fails_across_a_restart_takes_nothing` in `tests/test_libvirt_library.py` |
 | [D46](D46.md) | 3 | fixed | A process cannot present its only lease once it has released it | `test_a_process_may_present_its_only_lease_once_it_has_released_it` in `tests/test_libvirt_library.py` |
 | [D50](D50.md) | 3 | fixed | A restored guest's leases show as `ending` while it runs | `test_a_wait_for_an_earlier_guest_is_not_shown_as_its_successors` in `tests/alone/test_unsent_bytes.py` |
+| [E3](E3.md) | 3 | fixed | A request outlasts its wait while its claim is stuck in the kernel | `Writes.OfAClaimThatAreStuckInTheKernelHoldUpNoRefusal` in `tools/sim/stories/writes_test.cc` |
 | [G3](G3.md) | 3 | fixed | A status says `healthy` while its own check of the sectors is failing | `test_the_first_status_shows_an_unreadable_sector_on_a_slow_disk` in `tests/test_disk_health.py` |
 | [G6f](G6f.md) | 3 | fixed | One stalled device keeps every failed holder's lease on its host | `test_a_stalled_array_holds_up_only_the_leases_that_name_it`, `test_a_stalled_array_holds_up_no_guest_of_another_even_after_a_restart`, `test_a_stalled_device_holds_up_no_holder_that_wrote_elsewhere`, `test_a_stalled_file_system_of_the_hosts_holds_up_no_killed_holder` in `tests/alone/test_unrelated_stalls.py`; `DisksBeside.AreKnownOnlyIfEveryPathSharesASessionWithOne` in `src/daemon/holders/device_arrays_test.cc` |
 | [G6j](G6j.md) | 3 | open | Any local user can copy a holder's mark, and keep its lease | `test_a_copied_mark_keeps_no_dead_holders_lease` in `tests/test_false_marks.py` |
@@ -373,6 +374,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z4](Z4.md) | 3 | fixed | A start hangs when `swtpm_setup` is refused a TPM's state | `test_a_start_that_would_set_up_that_tpm_again_is_refused` in `tests/libvirt/write_stories.py` |
 | [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
 | [E2](E2.md) | 4 | fixed | One slow disk of three puts a failover off by up to 4.5 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
+| [E4](E4.md) | 4 | fixed | With rare renewals, a failover is up to 9 s late if an array was lost just before the death | `RareWitnesses.DelayNoFailoverIfAnArrayWasLostJustBeforeTheDeath` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [F1](F1.md) | 4 | open | A host that joins just after a restore can be reset when it loses a second disk | `RestoredJoins.RenewOnThatDiskWithAnySeed` in `tools/sim/open_bugs/restored_joins_test.cc` |
 | [G2](G2.md) | 4 | fixed | On arrays that take 0.2 s, one death holds up the whole fleet's starts and migrations | `test_one_death_on_slow_but_idle_arrays_holds_up_no_start_or_migration` in `tests/slow/test_crowded_arrays.py`; `IoQueueTest.NothingGivesWayOnceAPauseHasShownThatTheDiskHasNoQueue` in `src/protocol/io/io_queue_test.cc` |
 | [G6g](G6g.md) | 4 | fixed | A daemon that crashes while DNS is down cannot resume, and its host is reset | `test_a_crashed_daemon_needs_no_name_server` in `tests/test_restart_routes.py` |

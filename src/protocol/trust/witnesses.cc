@@ -164,8 +164,10 @@ Generation end_of_word(const Disks& disks, const Roster& roster) {
 }
 
 Time next_word_due(const Disks& disks, const Roster& roster) {
-  if (disks.timers().alternates() || (roster.use_of_disks().not_by_all & disks.answering()).none())
-    return kNever;
+  // A judge may lack a disk that this host uses, or one that it has lately lost too.
+  const DiskSet lacked = (roster.use_of_disks().not_by_all & disks.answering()) |
+                         (disks_lately_used(disks) & ~disks.answering());
+  if (disks.timers().alternates() || lacked.none()) return kNever;
   const Time now = disks.scheduler().now();
   Time due = kNever;
   for (const HostId id : running_ids(roster)) {

@@ -70,6 +70,21 @@ TEST(RareWitnesses, DelayNoFailover) {
   }
 }
 
+// E4. The peers' pulses still name that array as lately used, and the holder's last one as in use.
+TEST(RareWitnesses, DelayNoFailoverIfAnArrayWasLostJustBeforeTheDeath) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Stage cluster({.seed = seed, .timers = kRareRenewals});
+    const std::string lease = image_on(kA);
+    ASSERT_THAT(cluster.acquire(kHolder, lease), granted());
+    cluster.wait(1min);
+    cluster.wait_for_renewal(kHolder);
+    cluster.wait(100ms);
+    cluster.stall({kB}, 5min);
+    cluster.kill_host(kHolder);
+    EXPECT_THAT(cluster.acquire(kRival, lease, kRareRenewals.fence + 3s), granted()) << seed;
+  }
+}
+
 // H37.
 TEST_P(TroubledWitness, KeepsLookingAtASlowDisk) {
   cluster.slow({kB}, {.latency = 2s}, kForGood);
