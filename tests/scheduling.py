@@ -4,15 +4,15 @@ By default each gets a run of neighbours. Long tests are neighbours, so most wor
 """
 
 import itertools
-import re
 
 from xdist.scheduler import LoadScheduling
 
 # A worker starts a test only once it knows the next.
 QUEUE = 2
-# These take over a minute.
-LONG = re.compile(r"test_overload\.py|test_blackbox\.py|test_crossed_faults_cost|test_chaos_with|"
-                  r"pauses_for_90_s|while_both_daemons_crash")
+# These take over a minute, the longest first.
+LONG = ["its_targets[hot-fifo", "test_overload.py", "test_every_promise_holds_under_load",
+        "while_both_daemons_crash", "test_chaos_with", "pauses_for_90_s",
+        "test_crossed_faults_cost", "test_blackbox.py"]
 
 
 class OneAtATime(LoadScheduling):
@@ -26,6 +26,6 @@ def pytest_xdist_make_scheduler(config, log):
 
 def pytest_collection_modifyitems(items):
     """A short test follows each long one, since the same worker gets both."""
-    long = [item for item in items if LONG.search(item.nodeid)]
-    short = [item for item in items if not LONG.search(item.nodeid)]
+    long = dict.fromkeys(item for name in LONG for item in items if name in item.nodeid)
+    short = [item for item in items if item not in long]
     items[:] = [item for pair in itertools.zip_longest(long, short) for item in pair if item]

@@ -7,10 +7,11 @@ from simulated import bench_row, open_bug
 
 # One of each kind, under a mix of queue policies. `scripts/bench --sim sick` has the rest.
 # `starved` takes over 5 minutes at 800 hosts, so tests/slow has it at that size.
+# So it has `hot` under `two-lane`.
 ROWS = [("narrow", "fifo"), ("one-narrow", "fifo"), ("flapping", "fifo"),
         ("narrow-restart", "fair"), ("starved/100", "random"),
         pytest.param("hot-split", "fifo", marks=open_bug("O11")), ("standby", "fifo"),
-        ("hot", "two-lane"), ("one-away", "fair"), ("two-slow", "random")]
+        ("hot", "fifo"), ("one-away", "fair"), ("two-slow", "random")]
 
 
 @pytest.mark.parametrize("row, queue", ROWS)

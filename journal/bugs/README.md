@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-440 fixed, 45 open, 13 no fix possible.
+440 fixed, 46 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -470,6 +470,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T125](T125.md) | 4 | fixed | `nohup tenure run --offer` gives its offer up at a hang-up | `test_an_ignored_signal_ends_no_offer` in `tests/test_command_leases.py` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py` |
+| [U21](U21.md) | 4 | open | With 1 s pulses, waits for hot leases on full arrays take twice as long | `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py` |
 | [V16](V16.md) | 4 | fixed | A crash of tenured that lasts seconds kills guests | `test_a_call_that_would_cost_the_guest_waits_for_the_daemon` in `tests/test_libvirt_guards.py`; `test_a_reboot_does_not_kill_a_guest_while_the_daemon_restarts`, `test_a_guest_survives_post_copy_while_a_daemon_restarts`, `test_a_guest_that_arrives_paused_resumes_though_its_sources_daemon_restarted` in `tests/libvirt/restart_stories.py` |
 | [V17](V17.md) | 4 | fixed | A ninth lease can be plugged in, and the guest then never resumes | `test_a_ninth_lease_cannot_be_plugged_in` in `tests/test_libvirt_guards.py`; `test_a_guest_resumes_after_every_plug_that_was_accepted` in `tests/libvirt/plug_stories.py` |
 | [V19](V19.md) | 4 | fixed | With the default settings, no writable disk can be plugged in, snapshotted or copied | `test_a_guest_with_a_lease_can_gain_a_disk_with_libvirts_default_settings` in `tests/libvirt/plug_stories.py`; `test_with_those_settings_a_lun_is_guarded_from_its_plug_to_its_unplug`, `test_and_a_guest_on_a_lun_can_be_snapshotted_committed_and_copied` in `tests/libvirt/plug_stories.py`; `test_one_with_no_identity_needs_a_lease_that_names_its_array`, `test_and_is_not_overwritten` in `tests/test_libvirt_overwrites.py` |

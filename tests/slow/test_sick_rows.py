@@ -26,6 +26,6 @@ def test_every_failover_on_failing_arrays_meets_its_target(bin_dir):
 
 @pytest.mark.parametrize("row, queue", [
     ("narrow", "fifo"), ("flapping", "fifo"), ("narrow-restart", "fair"), ("starved/100", "random"),
-    ("standby", "fifo"), ("hot", "two-lane"), ("one-away", "fair"), ("two-slow", "random")])
+    ("standby", "fifo"), ("one-away", "fair"), ("two-slow", "random")])
 def test_a_row_meets_its_targets_on_luns(bin_dir, row, queue):
     assert figures(bin_dir, row, queue, "--luns").endswith("; 0 resets; met\n")
