@@ -39,16 +39,20 @@ TEST(WallClocks, MoveNothingWhileAnotherHostRuns) {
   EXPECT_THAT(after - before, testing::Lt(Duration(10min).count()));
 }
 
+// Only about half of the seeds leave the joiner with no fresh pulse of a peer.
 TEST(WallClocks, MoveNothingAfterALongWaitForAnId) {
-  Stage cluster;
-  const Generation before = cluster.acquire(kHolder, "vm").generation;
-  cluster.world.context().wall_errors[kRival] = years(5);
-  cluster.kill_disk(kC);
-  cluster.reboot(kRival, {.host_id = cluster.id_of(kRival)});
-  ASSERT_TRUE(cluster.joins(kRival));
-  EXPECT_THAT(cluster.acquire(kRival, "vm").reason, testing::Not(HasSubstr("silent")));
-  const Generation after = cluster.acquire(kRival, image_on(kB), 1min).generation;
-  EXPECT_THAT(after - before, testing::Lt(Duration(10min).count()));
+  for (uint64_t seed = 1; seed <= 16; ++seed) {
+    SCOPED_TRACE(seed);
+    Stage cluster({.seed = seed});
+    const Generation before = cluster.acquire(kHolder, "vm").generation;
+    cluster.world.context().wall_errors[kRival] = years(5);
+    cluster.kill_disk(kC);
+    cluster.reboot(kRival, {.host_id = cluster.id_of(kRival)});
+    ASSERT_TRUE(cluster.joins(kRival));
+    EXPECT_THAT(cluster.acquire(kRival, "vm").reason, testing::Not(HasSubstr("silent")));
+    const Generation after = cluster.acquire(kRival, image_on(kB), 1min).generation;
+    EXPECT_THAT(after - before, testing::Lt(Duration(10min).count()));
+  }
 }
 
 // The holder's leap is on A and B alone. B forgets it, and maintenance leaves A out.
