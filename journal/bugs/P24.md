@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `YoungSnapshots.AreNoticedAfterFourSecondsThoughTheDisksWereSlowLately` in `tools/sim/open_bugs/young_snapshots_test.cc`
+- **Test:** `YoungSnapshots.AreNoticedAfterFourSecondsThoughTheDisksWereSlowLately` in `tools/sim/open_bugs/slow_snapshots_test.cc`
 - **Found by:** a check of the promises
 - **Known issue:** With the `fast` timers, within a minute of a spell of slow disks, a host that boots on snapshots with no WWID can grant through them until they are 8 s old, and not 4 s. Its ballots still read the real disks that answer. Let no host reach a copy of a lock disk.
 
@@ -17,7 +17,7 @@ A host notices a snapshot when a peer's pulse in the first slot of a real disk n
 Hosts were still renewing every 2 s, as on slow disks.
 
 Release 0.3.0 promised two renewals: 4 s with `fast`, and 2 s with `--renew 1`, which is now 4 s. With the `default` timers it was 20 s, which is now the worst case.
-The black-box trap still waits for two renewals and a reboot, so it can break on quick disks too.
+The black-box trap still waits for two renewals and a reboot, so it can break on quick disks too, if every peer renews at the same phase.
 
 ## Options
 

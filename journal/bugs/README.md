@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-440 fixed, 46 open, 13 no fix possible.
+441 fixed, 46 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -306,6 +306,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [P12](P12.md) | 3 | fixed | A host never joins on slow arrays | `test_a_host_joins_on_slow_arrays` in `tests/test_late_joins.py` |
 | [P13](P13.md) | 3 | fixed | A refusal names a generation that had been released | `DrainWaiters.ARefusalNamesTheHolderThatEndedAndNoLaterOneThatReleased` in `tools/sim/stories/drain_waiters_test.cc`; `Ledger.KeepsAGenerationWhoseEntryGoesBackToAnEarlierHolders` in `src/protocol/core/ledger_test.cc` |
 | [P20](P20.md) | 3 | fixed | Status calls hosts silent that renew on time | `SilentHosts.AreNotThoseThatRenewInSpareSlots`, `SilentHosts.AreNotThoseOnSlowDisks` in `tools/sim/stories/silent_holders_test.cc` |
+| [P25](P25.md) | 3 | fixed | With the shortest timers, a host notices snapshots only by chance | `Snapshots.AreNoticedAfterFourRenewalsWithTheShortestTimers` in `tools/sim/stories/young_snapshots_test.cc` |
 | [T9](T9.md) | 3 | fixed | If one of two arrays cannot drain at a migration, the guest can resume nowhere | `test_offers_open_together` in `tests/test_libvirt_handovers.py`; `test_a_source_that_cannot_drain_one_of_two_arrays_keeps_its_guest` in `tests/libvirt/switch_stories.py` |
 | [T10](T10.md) | 3 | fixed | A paused migration or a save in a stall leaves a guest that cannot resume | `test_a_source_that_ends_and_cannot_drain_still_offers` in `tests/test_libvirt_handovers.py`; `test_a_paused_guest_leaves_a_source_that_has_lost_its_array`, `test_a_guest_that_migrates_paused_in_a_long_stall_can_resume`, `test_a_guest_that_is_saved_in_a_stall_can_be_restored` in `tests/libvirt/switch_stories.py` |
 | [T15](T15.md) | 3 | fixed | `tenure maintain` calls disks that were upgraded from format 1 other data | `FirstFormat.LeavesTablesThatALaterMaintenanceTellsFromOtherData` in `tools/sim/stories/upgrade_test.cc` |
@@ -441,7 +442,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [P21](P21.md) | 4 | open | With a long `drain`, a stall soon after two errors resets a host early | `RationedSlots.LeaveAHostItsMarginForAStall` in `tools/sim/open_bugs/rationed_slots_test.cc` |
 | [P22](P22.md) | 4 | open | Status from the disks calls a working cluster unavailable on arrays that take over 1.5 s | `test_a_machine_that_has_not_joined_reads_the_slowest_disk_that_hosts_use` in `tests/test_status.py` |
 | [P23](P23.md) | 4 | fixed | With rare renewals, a failover on split paths is up to 9 s late | `RareWitnesses.DelayNoFailover` in `tools/sim/stories/lone_witnesses_test.cc` |
-| [P24](P24.md) | 4 | open | With short timers, a host takes twice as long as in 0.3.0 to notice snapshots | `YoungSnapshots.AreNoticedAfterFourSecondsThoughTheDisksWereSlowLately` in `tools/sim/open_bugs/young_snapshots_test.cc` |
+| [P24](P24.md) | 4 | open | With short timers, a host takes twice as long as in 0.3.0 to notice snapshots | `YoungSnapshots.AreNoticedAfterFourSecondsThoughTheDisksWereSlowLately` in `tools/sim/open_bugs/slow_snapshots_test.cc` |
 | [Q3](Q3.md) | 4 | no fix possible | A restart of a cluster's only disk starts a failover's wait again | `OnlyDisk.DelaysNoFailoverPastAMinuteByARestart` in `tools/sim/open_bugs/only_disks_test.cc` |
 | [T4](T4.md) | 4 | fixed | One slow array that holds none of the images delays a failover by up to 20 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T5](T5.md) | 4 | fixed | One array at 1 s a request makes every acquire take 4 s | `OneSlowDisk.DoesNotSetThePaceOfAcquires` in `tools/sim/stories/one_slow_disk_test.cc`; `EveryDisk.ABallotDoesNotWaitUntilAnUnreadableSectorIsFound` in `tools/sim/stories/every_disk_test.cc` |

@@ -85,7 +85,8 @@ void Pulses::send(Pulse pulse) {
 uint8_t Pulses::lag_of_first_slot(size_t place, uint64_t number) const {
   const Progress::Slot& first = progress_.disks[place].slots[0];
   const Timers& timers = disks_.timers();
-  const bool is_recent = first.age >= newest_->age - (timers.refresh() - timers.renew);
+  // Each interval is a little longer than `renew`.
+  const bool is_recent = first.age >= newest_->age - (timers.refresh() - timers.renew / 2);
   if (!is_recent || rings_[place].sessions[0] != disks_[place].session() ||
       disks_[place].session() == 0 || !disks_[place].admitted()) {
     return 0;
