@@ -61,7 +61,7 @@ Calling a disk slow from 0.1 s gave 39.8 to 45.1 s, and was not kept.
 | `starved-quick`: idle hosts' share of the array | 37% | 55% |
 | `starved-quick`: resets | 0, and 3 at an earlier commit | **12**, and 0 at an earlier commit |
 
-The last row is probably [O3](bugs/O3.md), made worse: a pulse can wait out two windows of 18 s, and the expiry is now 34 s. That is inferred, and a smaller largest window is left to try.
+The last row is probably [O3](bugs/O3.md), made worse: a pulse can wait out two windows of 18 s, and the expiry is now 34 s. A smaller largest window ends the resets, and has costs of its own: see that file.
 
 ## Watching for deaths
 

@@ -21,6 +21,17 @@ No window is now over 576 sectors, however quick the disk has been, since an arr
 Its host was answered 576 sectors at once, and sent the other 531 just before its pulse. The pulse waited out both, 28 s. So two windows must fit in a renewal's spare time.
 What is left is to lower `kMostWindow` to 384, which makes 24 s.
 
+## A regression, since the default expiry became 34 s
+
+`starved-quick` under the fair queue, simulated, with one run each:
+
+| Largest window | Hosts reset, of 800 | What else |
+| --- | --- | --- |
+| 576, with renewals 10 s apart and an expiry of 38 s | 0, and 3 at an earlier commit | |
+| 576, as it is | **12** | |
+| 512 | 2 | |
+| 384 | 0 | Three stories on slow disks fail, so it was not kept: `HungDisk.IsNotSentWholeTablesAsSoonAsItIsBack`, `LargeTableOnASlowDisk.IsComparedInTimeWhileAnotherDiskIsAway` and `SlowJoins.LeaveRoomForAHostThatNeedsTheSlowDisk`. They were not traced. |
+
 ## Cost
 
 At 800 hosts a table takes two round trips and not one, so a lone acquire takes three and not two. Larger tables take one more for every 576 IDs.
