@@ -5,7 +5,8 @@ import shlex
 import time
 from collections.abc import Callable
 
-from qemu.cluster import DISKS, FENCE, I6300ESB, REFRESH, Cluster, Host, expect, expect_text
+from qemu.cluster import (DISKS, DRIVES, FENCE, I6300ESB, ITCO, REFRESH, Cluster, Host, expect,
+                          expect_text)
 from qemu.fencing import signal
 from qemu.guest import wait_for
 
@@ -123,6 +124,28 @@ def stall_local_disk(cluster: Cluster) -> str:
     return f"at most {silence:.1f} s between renewals"
 
 
+def expect_to_ride_out(cluster: Cluster, stall: float) -> str:
+    holder, _ = cluster.hosts
+    holder.stall(list(DRIVES))
+    silence = longest_silence(holder, stall)
+    holder.stall(list(DRIVES), False)
+    expect(silence > stall - 3, f"the disks stalled for only {silence:.1f} s")
+    time.sleep(FENCE)
+    expect_still_held(cluster)
+    return f"no write for {silence:.1f} s, and no reset"
+
+
+def ride_out_a_stall(cluster: Cluster) -> str:
+    """Every disk stalls for as long as the manual allows."""
+    cluster.contest()
+    return expect_to_ride_out(cluster, 30)
+
+
+def ride_out_a_stall_on_itco(cluster: Cluster) -> str:
+    cluster.contest(ITCO)
+    return expect_to_ride_out(cluster, 18)
+
+
 def page_out(cluster: Cluster) -> str:
     """The daemon unlocks its heap to give back the memory of a large read, such as a status."""
     [host] = cluster.boot(I6300ESB, most_hosts=40)
@@ -172,4 +195,5 @@ def shut_down(cluster: Cluster) -> str:
     return f"the rival wrote {gap:.1f} s after the holder's last write"
 
 
-STORIES = [pressure, stall_local_disk, page_out, upgrade, shut_down]
+STORIES = [pressure, stall_local_disk, ride_out_a_stall, ride_out_a_stall_on_itco, page_out,
+           upgrade, shut_down]
