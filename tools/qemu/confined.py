@@ -57,6 +57,8 @@ def libvirt_under_apparmor(cluster: Cluster) -> str:
     findings = host.findings("guests")
     expect(findings.startswith("ok") and "\n" not in findings, findings)
     host.run("virsh destroy vm; virsh vol-resize boot 32M --pool images")
+    denials = host.attempt("journalctl -b -o cat | grep 'apparmor=.DENIED. .*/tenur[e]'").output
+    expect(not denials, denials)
     host.expect_no_reset()
     return "a guest started, gained a disk, was saved and restored, and its volumes were guarded"
 

@@ -37,11 +37,13 @@ std::string uuid_of(void* guest) {
 }
 
 // A hook is the operator's program. libvirt's own helpers write only to descriptors that it gave.
+// virt-aa-helper writes no image, and its AppArmor profile would not let it read this library.
 bool gets_this_library(const std::string& program) {
   std::error_code missing;
   const std::string name = std::filesystem::canonical(program, missing).filename();
   return !missing && program.find("/libvirt/hooks/") == std::string::npos &&
-         !name.starts_with("libvirt_") && std::ranges::count(kManagersOfParts, name) == 0;
+         !name.starts_with("libvirt_") && name != "virt-aa-helper" &&
+         std::ranges::count(kManagersOfParts, name) == 0;
 }
 
 // swtpm_setup waits for ever if the swtpm that it starts is refused a TPM's state. So ask first.
