@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-441 fixed, 47 open, 13 no fix possible.
+442 fixed, 47 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -412,6 +412,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [M1](M1.md) | 4 | fixed | A failover crawls if the verdict's giver cannot reach the image's slow array | `test_a_bystander_that_lacks_the_slow_image_disk_does_not_delay_the_failover` in `tests/test_late_failovers.py` |
 | [M7](M7.md) | 4 | fixed | A read that has waited long waits as long again before it passes over a hung disk | `ShortOfADisk.AReadThatHasWaitedLongSoonPassesOverAHungDisk` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [M8](M8.md) | 4 | fixed | A host that joins just after a restore never renews on that disk | `ShortOfADisk.AHostThatJoinsJustAfterARestoreRenewsOnThatDisk` in `tools/sim/stories/short_of_a_disk_test.cc` |
+| [M20](M20.md) | 4 | fixed | AppArmor logs a denial each time that libvirtd changes a guest's profile | `libvirt_under_apparmor` in `tools/qemu/confined.py` |
 | [N3](N3.md) | 4 | fixed | A claim that gives way to a takeover holds up a handover | `RestingClaims.HoldUpNoHandover` in `tools/sim/stories/resting_claims_test.cc`; `LameBallots.DoNotGiveWayOnceTheyHaveSeenAnOffer` in `tools/sim/stories/lame_ballots_test.cc` |
 | [N6](N6.md) | 4 | open | The soak resets a few hosts needlessly | `test_a_soak_resets_no_host_needlessly` in `tests/slow/test_full_soaks.py` |
 | [N7](N7.md) | 4 | open | In the soak, some leases are not held again by the next calm | `test_a_soak_recovers_by_each_calm` in `tests/slow/test_full_soaks.py` |

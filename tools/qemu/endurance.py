@@ -191,7 +191,8 @@ def shut_down(cluster: Cluster) -> str:
     cluster.expect_no_interleaving()
     expect_text("ok: none is on record", holder.findings("last-reset"))
     report = holder.run("tenure doctor")
-    expect(re.findall(r"^warning +(\S+)", report, re.M) == ["clock"], report)
+    warnings = re.findall(r"^warning +(\S+)", report, re.M)
+    expect(warnings == ["clock", "disk-wwid", "disk-wwid"], report)  # The virtio disks have none.
     return f"the rival wrote {gap:.1f} s after the holder's last write"
 
 
