@@ -327,3 +327,5 @@ It ran the stories that it names. It ran nothing in the SAN, QEMU or libvirt sui
 | Seven stories and a replay set their scenes by events or other delays, and [H60](bugs/H60.md)'s seed becomes a story | Yes. Each reached its case only with some seeds. | Yes, by reading. No limit is looser, and two have more checks. |
 | The soak's made-up records follow the new timers | No. | Yes. Each boundary is as close. |
 | The sweep of crossed faults passes over four failures of three runs | **No.** They are a regression, which is open as [U20](bugs/U20.md). | The runs and checks are the same, and each is expected to fail in another test. The product is not fixed. |
+| CI runs the row `hot` under `fifo`, and `scripts/test-all hot` has it under `two-lane` | **No.** It fails by a regression, which is open as [U21](bugs/U21.md). | **Not in CI,** whose queue is easier. The old row keeps its seed and limits, and is expected to fail. |
+| `AnAreaThatASuccessorRewrote…` waits by the fence time, not 42 s | Yes, since the fence time became 36 s. | Yes. Other stories may have lost their scenes in the same way, which only a run of every mutation would show. |
