@@ -28,6 +28,25 @@ The chips' columns are worked out from the feeding rule. A test of the feeder co
 
 One thing got worse. Two renewals in a row must together take less than the expiry, which was 38 s and is 34 s. So disks that take 17 to 19 s for each request now reset their hosts.
 
+## With 800 real hosts
+
+`scripts/bench storm lone cold-start`, three runs each, on virtual machines with 32 cores (AMD EPYC) that ran nothing else. No host was reset, and every promise held.
+The columns are from different machines of that kind, and differ by more than the pulses, so small differences say little.
+
+| Work | 0.3.0 (`8d02686`) | Every second (`1dbfc8f`) |
+| --- | --- | --- |
+| `storm`, the last lease | 46.26, 46.22, 46.23 s | 38.19, 38.20, 38.08 s |
+| Read from an array, from the death on | 1,171, 1,144, 1,232 MiB | **1,295, 1,307, 1,199 MiB** |
+| Most leases won by one racer | 3, 3, 3 | 2, 3, 3 |
+| `lone`, p50 | 7.93, 7.34, 7.72 ms | 7.89, 8.00, 7.77 ms |
+| `lone`, p99 | 9.44, 9.61, 12.76 ms | 10.19, 10.74, 9.76 ms |
+| `cold-start` | 0.82, 0.79, 0.81 s | **0.87, 0.85, 0.94 s** |
+
+The storm's median reads are 11% more, though its run is 16 s shorter. It ends 2 s after the losers' waits do, and about 73,000 of its 119,850 requests had no answer by then. That was not counted for 0.3.0.
+
+Three earlier runs, at `e346958`, **failed**. The storm recorded no failover, and its resets and verdict were not kept. `lone` granted 4, 3 and 0 of 150.
+The likely cause is that grants still waited for [the survey of cgroups](quick-ci.md), which `fb5defe` ended. It was not bisected.
+
 ## The ring
 
 One bad slot could hide the only copy of a running host's pulse, so a verdict needed a whole ring, and a bad sector could hold it up for good ([H39](bugs/H39.md)).
