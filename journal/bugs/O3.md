@@ -30,7 +30,7 @@ What is left is to lower `kMostWindow` to 384, which makes 24 s.
 | 576, with renewals 10 s apart and an expiry of 38 s | 0, and 3 at an earlier commit | |
 | 576, as it is | **12** | |
 | 512 | 2 | |
-| 384 | 0 | Three stories on slow disks fail, so it was not kept: `HungDisk.IsNotSentWholeTablesAsSoonAsItIsBack`, `LargeTableOnASlowDisk.IsComparedInTimeWhileAnotherDiskIsAway` and `SlowJoins.LeaveRoomForAHostThatNeedsTheSlowDisk`. They were not traced. |
+| 384 | 0 | Three stories fail, so it was not kept: `HungDisk.IsNotSentWholeTablesAsSoonAsItIsBack`, `LargeTableOnASlowDisk.IsComparedInTimeWhileAnotherDiskIsAway` and `HiddenRecord.IsStillDrainedForWhenItIsReplacedUnderAWinningClaim`. They were not traced. |
 
 ## Cost
 

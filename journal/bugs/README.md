@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-442 fixed, 47 open, 13 no fix possible.
+442 fixed, 48 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -373,6 +373,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z2](Z2.md) | 3 | fixed | Each guest's end asks for the leases of all its images | `test_a_guests_own_processes_and_a_change_of_owner_ask_for_nothing` in `tests/test_libvirt_writes.py`; `test_a_guest_that_leaves_asks_for_no_lease_of_its_images` in `tests/libvirt/write_stories.py` |
 | [Z3](Z3.md) | 3 | fixed | A commit from the middle of a chain leaves its file behind | `test_and_remove_a_closed_backing_file_unless_another_guest_reads_it` in `tests/test_libvirt_writes.py`; `test_a_commit_from_the_middle_of_a_chain_removes_its_file` in `tests/libvirt/write_stories.py` |
 | [Z4](Z4.md) | 3 | fixed | A start hangs when `swtpm_setup` is refused a TPM's state | `test_a_start_that_would_set_up_that_tpm_again_is_refused` in `tests/libvirt/write_stories.py` |
+| [B1](B1.md) | 4 | open | Hosts that boot together can get a host reset that needs a very narrow array | `SlowJoins.LeaveRoomOnANarrowerDisk` in `tools/sim/open_bugs/slow_joins_test.cc` |
 | [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
 | [E2](E2.md) | 4 | fixed | One slow disk of three puts a failover off by up to 4.5 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [E4](E4.md) | 4 | fixed | With rare renewals, a failover is up to 9 s late if an array was lost just before the death | `RareWitnesses.DelayNoFailoverIfAnArrayWasLostJustBeforeTheDeath` in `tools/sim/stories/lone_witnesses_test.cc` |

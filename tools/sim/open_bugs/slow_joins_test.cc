@@ -1,0 +1,13 @@
+#include "sim/stories/slow_joins.h"
+
+namespace tenure::sim {
+namespace {
+
+// B1.
+TEST(SlowJoins, LeaveRoomOnANarrowerDisk) {
+  Stage cluster({.hosts = 200});
+  expect_room_for_the_holder(cluster, 0.7);
+}
+
+}  // namespace
+}  // namespace tenure::sim
