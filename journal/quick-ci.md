@@ -55,6 +55,7 @@ clang-tidy is now the largest cost, at 7.5 s for each of 710 files.
 | A client wrote to a stranger's disk | [C2](bugs/C2.md) |
 | An acquire that waited for a bad record | [C1](bugs/C1.md), which is open |
 | A grant that took 2 s to reach its client, in `test_the_watchdog_resets_a_host_that_stops_renewing` | Not shown, and not fixed. It is the survey below, or another suite's stalled loop device. |
+| `ctest` could not parse a list of tests | Two of them started at once, and each wrote the lists. One now does so first. |
 | Every first grant on the machine timed out, for ten minutes | See below. |
 
 A daemon surveys all holders' cgroups as it starts, and its first grant waits for that. Daemons that share a kernel take turns, but for 2 s at most, and then all
