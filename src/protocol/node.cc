@@ -319,7 +319,7 @@ class Node::Impl {
   Duration repair_patience() const {
     if (disks_.is_majority(disks_.trusted()) || !disks_.is_majority(disks_.answering()))
       return kRepairPatience;
-    return disks_.timers().time_to_settle() + kRepairPatience;
+    return disks_.time_to_settle() + kRepairPatience;
   }
 
   // Does that to a disk, while no other host can replace one.

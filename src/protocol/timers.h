@@ -16,6 +16,18 @@ inline constexpr Duration kMostDrain = 1min;
 // this allows 0.25%.
 constexpr Duration drift_allowance(Duration wait) { return wait / 400; }
 
+// How long a renewal lasts, from when it was first sent.
+struct Span {
+  Duration expiry{};  // Until its host stops its holders.
+  Duration fence{};   // Until its host has been reset.
+
+  // How long an observer waits to be sure that those have passed on another host.
+  Duration expiry_with_drift() const { return expiry + drift_allowance(expiry); }
+  Duration fence_with_drift() const { return fence + drift_allowance(fence); }
+
+  bool operator==(const Span&) const = default;
+};
+
 // Chosen once, at format time. `expiry` and `fence` count from when the last renewal that a
 // majority acknowledged was first sent.
 struct Timers {
@@ -33,10 +45,7 @@ struct Timers {
 
   Result<> check() const;
 
-  // How long an observer waits to be sure that `fence` has passed on another host.
-  Duration fence_with_drift() const { return fence + drift_allowance(fence); }
-  // In that time each host renews, or is reset and its writes have had time to end.
-  Duration time_to_settle() const { return fence_with_drift() + drain; }
+  Span span() const { return {expiry, fence}; }
 
   // Whether a host's pulses take turns in two slots. Rarer ones all go to the first, and each is
   // then copied to another.

@@ -37,7 +37,7 @@ TEST(Timers, AllThatAreAcceptedLeaveRoomAndSurviveTheHeader) {
     ASSERT_GT(timers->expiry, timers->renew + kDrain);
     ASSERT_LE(timers->expiry + 2 * timers->watchdog_least, timers->fence);
     ASSERT_LE(timers->renew + 3 * timers->watchdog_most, timers->fence);
-    ASSERT_GT(timers->fence_with_drift(), timers->fence * 1.001);
+    ASSERT_GT(timers->span().fence_with_drift(), timers->fence * 1.001);
     const Cluster cluster{1, 1, *timers, {1}};
     ASSERT_EQ(decode_headers(*encode_headers(cluster, 0).data).cluster, cluster);
   }

@@ -108,7 +108,7 @@ class Claim {
         ExtentBuilder(disks_.cluster().id, sector).begin_sector(stamp).finish()};
     if (co_await link.write(extents, Lane::kUrgent)) co_return true;
     const auto is_over = [&] { return link.session() != session || link.has_ended({sector}); };
-    co_await disks_.changed().until(is_over, armed_ + disks_.timers().expiry / 4);
+    co_await disks_.changed().until(is_over, armed_ + disks_.claim_span().expiry / 4);
     if (link.session() != session) co_return false;
     scheduler_.reached("claim: sent a write again");
     co_return co_await link.write(extents, Lane::kUrgent);

@@ -113,7 +113,7 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
 Task<> Joiner::follow_wall_clock() {
   const auto any_runs = [this] {
     return std::ranges::any_of(roster_.live_ids(), [this](HostId id) {
-      return roster_.silence(id, scheduler_.now()) < disks_.timers().fence;
+      return roster_.silence(id, scheduler_.now()) < roster_.span(id).fence;
     });
   };
   if (followed_wall_clock_ || !scheduler_.defends("generations-follow-the-wall-clock")) co_return;
@@ -232,14 +232,14 @@ Task<> Joiner::post_while_armed() {
     const DiskSet writing = disks_.where([this](size_t d) { return disks_[d].is_writing(); });
     return roster_.board().owes_a_loss() || (writing & disks_.answering()).any();
   };
-  while (posting() && scheduler_.now() < start + disks_.timers().expiry / 2)
+  while (posting() && scheduler_.now() < start + disks_.claim_span().expiry / 2)
     co_await scheduler_.sleep(kWritePoll);
   co_await stand_down();
 }
 
 Task<Result<>> Joiner::arm(Time start) {
   arming_ = std::make_shared<Answer<Result<>>>(scheduler_);
-  watchdog_.arm(start + disks_.timers().fence, disks_.timers(),
+  watchdog_.arm(start + disks_.claim_span().fence, disks_.timers(),
                 [answer = arming_](Result<> r) { answer->set(std::move(r)); });
   Result<> armed = co_await arming_->get();
   arming_.reset();
@@ -248,7 +248,6 @@ Task<Result<>> Joiner::arm(Time start) {
 }
 
 Task<Result<std::unique_ptr<Membership>>> Joiner::try_for(HostId id) {
-  const Timers& timers = disks_.timers();
   const Epoch epoch = roster_.board()[id].retired + 1;
   const Time start = scheduler_.now();
   if (const Result<> armed = co_await arm(start); !armed)
@@ -256,7 +255,7 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::try_for(HostId id) {
 
   // A claim waits out a stall, as one that is given up cannot disarm while a
   // write is stuck. Otherwise the rest of the expiry is time enough to disarm.
-  const Time give_up = start + timers.expiry * 3 / 4;
+  const Time give_up = start + disks_.claim_span().expiry * 3 / 4;
   auto member = co_await with_deadline(scheduler_, give_up, take(id, epoch, start));
   if (member && *member) co_return std::move(*member);
   co_await stand_down();
@@ -298,7 +297,7 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
 // record tells of it, so any one of those will do.
 Ranges Joiner::news_of_replacements() const {
   const Layout& layout = disks_.layout();
-  const int64_t round_trips = disks_.timers().expiry / 16 / std::max(disks_.latency(), 1us);
+  const int64_t round_trips = disks_.claim_span().expiry / 16 / std::max(disks_.latency(), 1us);
   const auto count = static_cast<HostId>(
       std::min<int64_t>(std::max<int64_t>(round_trips, 1) * kSectorsInARoundTrip, roster_.size()));
   const std::vector<HostId>& live = roster_.live_ids();

@@ -98,7 +98,7 @@ void Roster::announce_takeover(HostId id) {
   const Time now = scheduler_.now();
   Marks marks = board_.marks();
   // Its own clock dates the pulse alike for every lookout, however late each saw it.
-  const Generation fenced = pulse(id).clock + disks_.timers().fence_with_drift().count();
+  const Generation fenced = pulse(id).clock + span(id).fence_with_drift().count();
   const Generation until =
       std::max(in_use(id) ? fenced : 0, clock_.at(now)) + kTakeoverLasts.count();
   if (until < marks.takeover_until + kTakeoverLasts.count() / 4) return;
@@ -218,13 +218,12 @@ Epoch Roster::newest_epoch(HostId id) const {
 
 Time Roster::expiry_due(HostId id) const {
   if (retired(id, renewals(id).epoch()) || renewals(id).has_expired()) return kNever;
-  const Duration expiry = disks_.timers().expiry;
-  return renewals(id).last_counted() + expiry + drift_allowance(expiry);
+  return renewals(id).last_counted() + span(id).expiry_with_drift();
 }
 
 Time Roster::verdict_due(HostId id) const {
   if (retired(id, renewals(id).epoch())) return kNever;
-  return renewals(id).last_counted() + disks_.timers().fence_with_drift();
+  return renewals(id).last_counted() + span(id).fence_with_drift();
 }
 
 Duration Roster::silence(HostId id, Time time) const {

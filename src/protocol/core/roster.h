@@ -62,6 +62,8 @@ class Roster {
 
   const Renewals& renewals(HostId id) const { return hosts_[id].renewals; }
   Renewals& renewals(HostId id) { return hosts_[id].renewals; }
+  // How long the last renewals of the ID's holder or claimant last.
+  Span span(HostId /*id*/) const { return disks_.claim_span(); }
   // From then on, a read that proves the ID still silent shows that its host has expired, or has
   // been reset. kNever if nobody has the ID, or that is known already.
   Time expiry_due(HostId id) const;

@@ -29,7 +29,7 @@ DiskSet silent_but_for_a_slot(const Disks& disks, const Roster& roster, const Re
   const Time earlier = reading.started() - timers.cover() - drift_allowance(timers.cover());
   const Time since =
       disks.scheduler().defends("bad-slot-delays-a-verdict") ? earlier : reading.started();
-  if (since - timers.fence_with_drift() < roster.renewals(id).newest()) return {};
+  if (since - roster.span(id).fence_with_drift() < roster.renewals(id).newest()) return {};
   return rings_short_of_a_slot(reading, disks.layout(), id) & disks.settled(earlier);
 }
 

@@ -62,7 +62,7 @@ DiskSet Disks::closed() const {
 }
 
 DiskSet Disks::settled(Time time) const {
-  const Time long_ago = time - timers().fence_with_drift();
+  const Time long_ago = time - longest_span().fence_with_drift();
   return where(
       [&](size_t d) { return links_[d].session_began() <= long_ago && !links_[d].in_doubt(); });
 }

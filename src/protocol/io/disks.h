@@ -22,7 +22,16 @@ class Disks {
   bool identified() const { return cluster_.disks != 0; }
   const Cluster& cluster() const { return cluster_; }
   const Layout& layout() const { return cluster_.layout; }
+  // For pace and patience only, as hosts' spans differ and change. Safety goes by the two below,
+  // by Roster::span for another host, and by Membership for this one.
   const Timers& timers() const { return cluster_.timers; }
+  // The span of any host that arms its watchdog before it has an ID. It never changes.
+  Span claim_span() const { return cluster_.timers.span(); }
+  // No host's span is longer, so a wait for hosts that may be unseen goes by this. It can rise with
+  // any read of the roster: look again after the read that ends the wait.
+  Span longest_span() const { return cluster_.timers.span(); }
+  // In that time each host renews, or is reset and its writes have had time to end.
+  Duration time_to_settle() const { return longest_span().fence_with_drift() + timers().drain; }
 
   size_t size() const { return links_.size(); }
   size_t majority() const { return majority_of(size()); }

@@ -15,7 +15,8 @@ constexpr Duration kReadLasts = 1s;
 
 std::optional<Silence> silence_after(Duration since_renewal, const Timers& timers) {
   if (!is_late(to_seconds(since_renewal), to_seconds(timers.slow_renew()))) return std::nullopt;
-  return Silence{since_renewal, std::max(timers.time_to_settle() - since_renewal, 0us)};
+  return Silence{since_renewal,
+                 std::max(timers.span().fence_with_drift() + timers.drain - since_renewal, 0us)};
 }
 
 Silences::Silences(Disks& disks, Roster& roster) : disks_(disks), roster_(roster) {}

@@ -104,7 +104,7 @@ bool may_have_forgotten_together(const Disks& disks, const Roster& roster, DiskS
 }
 
 bool may_lack_last_pulses(const Disks& disks, const Reading& reading) {
-  const Time long_ago = reading.started() - disks.timers().fence_with_drift();
+  const Time long_ago = reading.started() - disks.longest_span().fence_with_drift();
   const DiskSet old = disks.where([&](size_t d) { return disks[d].session_opened() <= long_ago; });
   return !disks.is_majority(disks.trusted() | old) &&
          disks.scheduler().defends("no-expiry-before-check-ins");
@@ -116,7 +116,7 @@ Task<bool> await_check_ins(Disks& disks, Roster& roster, DiskSet untrusted) {
   for (const size_t place : places_in(untrusted))
     connected = std::max(connected, disks[place].session_opened());
   // By then a host that has not renewed on these connections has been reset, seen or not.
-  const Time reset_by = connected + disks.timers().fence_with_drift();
+  const Time reset_by = connected + disks.longest_span().fence_with_drift();
   CheckIns check_ins(disks, roster);
   if (co_await with_deadline(scheduler, reset_by, check_ins.await_all()) == true) co_return true;
   scheduler.reached("recovery: outlasted a host that did not check in");

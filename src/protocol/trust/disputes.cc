@@ -298,8 +298,9 @@ Task<bool> Disputes::await_stillness(Key key) {
       if (!last) since[place] = scheduler_.now();
       if (last && last != ring) since.fill(scheduler_.now());
     }
-    const DiskSet still = disks_.where(
-        [&](size_t d) { return reading.started() >= since[d] + timers.fence_with_drift(); });
+    const DiskSet still = disks_.where([&](size_t d) {
+      return reading.started() >= since[d] + disks_.longest_span().fence_with_drift();
+    });
     if (is_conclusive(disks_, reading, heard & still)) co_return true;
   }
 }

@@ -72,7 +72,7 @@ Recovery::Sessions Recovery::sessions() const {
 // end. Hosts that can reach the other disks have posted what this one lacks.
 Time Recovery::blind_trust_from(size_t place) const {
   if (disks_[place].session() == 0) return kNever;
-  return disks_[place].session_began() + disks_.timers().time_to_settle();
+  return disks_[place].session_began() + disks_.time_to_settle();
 }
 
 Time Recovery::next_blind_trust() const {
@@ -245,7 +245,7 @@ Task<> Recovery::await_saved_records(Traces& saved) {
   std::iota(ids.begin(), ids.end(), 1);
   // A bad slot may hide a holder whose door is only on the other disks. By then it has been reset,
   // or has renewed in a good one.
-  const Time holders_show = scheduler_.now() + disks_.timers().fence_with_drift();
+  const Time holders_show = scheduler_.now() + disks_.longest_span().fence_with_drift();
   int looks = 0;
   for (Backoff backoff(scheduler_, kShortestRest, kLongestRest);;) {
     Ranges ranges;
@@ -471,7 +471,7 @@ Task<> Recovery::keep_healing(size_t place) {
     co_await roster_.read({disks_.layout().marks()}, {From::kOne, Lane::kHint});
     roster_.board().mend();
     if (!link.stale() || link.session() == 0 ||
-        scheduler_.now() < link.session_opened() + disks_.timers().time_to_settle() + patience)
+        scheduler_.now() < link.session_opened() + disks_.time_to_settle() + patience)
       continue;
     if (!co_await has_caught_up(place)) continue;
     scheduler_.reached("recovery: a stale disk caught up");

@@ -12,9 +12,7 @@ constexpr int kLooksPerRenewal = 8;
 constexpr uint32_t kSectorsPerBlock = 512;
 
 // Whatever a disk had lost when it was trusted blind, it had lost by then.
-Time latest_loss(const Disks& disks) {
-  return disks.blind_since() - disks.timers().time_to_settle();
-}
+Time latest_loss(const Disks& disks) { return disks.blind_since() - disks.time_to_settle(); }
 
 // This host's clock lags a running peer's by less than the expiry.
 DiskSet compared_by_peers(const Disks& disks, Roster& roster) {
@@ -31,7 +29,7 @@ DiskSet compared_by_peers(const Disks& disks, Roster& roster) {
 std::optional<std::string> who_reaches(const Disks& disks, const Roster& roster, DiskSet wanted) {
   if ((heard_disks(disks) & wanted).any()) return "this host";
   for (const HostId id : roster.live_ids()) {
-    const bool runs = roster.silence(id, disks.scheduler().now()) < disks.timers().fence;
+    const bool runs = roster.silence(id, disks.scheduler().now()) < roster.span(id).fence;
     if (runs && (roster.pulse(id).heard & wanted).any())
       return "host " + in_quotes(roster.record(id).host_name);
   }

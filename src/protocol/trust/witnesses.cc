@@ -158,7 +158,7 @@ Generation end_of_word(const Disks& disks, const Roster& roster) {
   for (const HostId id : running_ids(roster)) {
     const Duration silence = roster.silence(id, now);
     if (silence >= named_for(disks.timers()) && is_watched(disks, roster, id))
-      rest = std::max(rest, disks.timers().fence_with_drift() - silence);
+      rest = std::max(rest, disks.timers().span().fence_with_drift() - silence);
   }
   return rest > 0us ? roster.clock().at(now) + rest.count() : 0;
 }
@@ -234,7 +234,7 @@ Task<> hear_other_witnesses(Disks& disks, Roster& roster, DiskSet answered,
     for (const HostId peer : objectors(disks, roster, answered, id))
       rest = std::max(rest, rest_of_word(disks, roster, peer));
   }
-  const Duration longest = disks.timers().fence_with_drift() - named_for(disks.timers());
+  const Duration longest = disks.timers().span().fence_with_drift() - named_for(disks.timers());
   if (rest > 0us) co_await disks.scheduler().sleep(std::min(rest, longest));
   for (const HostId id : ids) note_whether_watched(disks, roster, answered, id);
 }

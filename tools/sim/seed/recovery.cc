@@ -137,7 +137,8 @@ std::string Recovery::unsettled_host(Instant healed) {
     // One that is told to stop must drain, which a lost disk can prevent.
     if (boot->clients().shutting_down() && lost_.any()) story_.kill_host(host);
     if (boot->clients().shutting_down()) return fmt::format("host {} has not left", host);
-    const bool renewed = boot->fence().deadline() > healed + plan_.setup.timers.fence_with_drift();
+    const bool renewed =
+        boot->fence().deadline() > healed + plan_.setup.timers.span().fence_with_drift();
     if (!renewed || !boot->fence().feeder().alive()) {
       return fmt::format("host {} has neither renewed nor been reset", host);
     }
