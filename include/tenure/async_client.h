@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "tenure/lost.h"
 #include "tenure/types.h"
 
 namespace tenure {
@@ -100,7 +101,40 @@ class AsyncClient {
   // The same for the images at those paths, whoever has them and by whatever path.
   Expected<> status_of_images(std::vector<std::string> paths, OnStatus done);
 
-  // These are for root and the daemon's own user.
+  // What dead hosts held, from a fresh read of the disks.
+  Expected<> lost(LostQuery query, std::function<void(Expected<LostList>)> done);
+  // `changed` runs once, when the token is not the one `seen`. Pass 0 first. Every host can afford
+  // to keep one open. End it with cancel().
+  Expected<RequestId> watch_estates(uint64_t seen, std::function<void(Expected<Estates>)> changed);
+
+  // All the rest are for root and the daemon's own user.
+
+  // These act on a lease that any process on this host holds alone, and fail as kOutdated if none
+  // holds that generation. 0 stands for any. `done` runs once the change is durable.
+  // Replaces the definition, and settles a rescue. If it fails for lack of room, the lease is left
+  // as changing.
+  Expected<> define(std::string lease, uint64_t generation, Definition definition, OnDone done);
+  // Wait for this before a change takes effect. The mark stays until the next define().
+  Expected<> mark_changing(std::string lease, uint64_t generation, OnDone done);
+  Expected<> undefine(std::string lease, uint64_t generation, OnDone done);
+  // Of such a lease, or of one that is lost. It is refused unless the definition is ready.
+  Expected<> definition(std::string lease, uint64_t generation,
+                        std::function<void(Expected<Definition>)> done);
+
+  // Wins the lease for this host if it is still lost at that generation, and otherwise fails as
+  // kOutdated, or as an acquire does. `done` gets the new generation. The daemon keeps the grant
+  // for the next privileged request for that name on this host, which then needs no ballot. Until
+  // it is settled, a rescue ends as lost again however it ends: by give_back(), or by a release or
+  // the death of its holder or host. One that nobody has taken also ends with this connection.
+  Expected<> rescue(const LostLease& lease, std::chrono::microseconds wait, OnTerm done);
+  // The guest runs. From now on the grant is an ordinary one, and it keeps the definition.
+  Expected<> settle(std::string lease, uint64_t generation, OnDone done);
+  // Refused while a process holds the lease. It succeeds if that rescue has ended already.
+  Expected<> give_back(std::string lease, uint64_t generation, OnDone done);
+  Expected<> open_rescues(std::function<void(Expected<std::vector<OpenRescue>>)> done);
+  // Takes a lease off the list for good. It fails as kOutdated if the lease is not lost.
+  Expected<> forget(std::string lease, OnDone done);
+
   // Gives up the host ID and stops the daemon. Refused while the host holds leases.
   Expected<> leave(OnDone done);
   // Adopts an empty disk in the place of a lost one.

@@ -102,6 +102,23 @@ class Client {
   // As in AsyncClient.
   Expected<Status> status(std::vector<std::string> leases = {},
                           const Canceller* canceller = nullptr);
+  Expected<LostList> lost(LostQuery query = {}, const Canceller* canceller = nullptr);
+  Expected<Estates> watch_estates(uint64_t seen, Wait wait = kWaitForever,
+                                  const Canceller* canceller = nullptr);
+  Expected<> define(std::string lease, uint64_t generation, Definition definition,
+                    const Canceller* canceller = nullptr);
+  Expected<> mark_changing(std::string lease, uint64_t generation,
+                           const Canceller* canceller = nullptr);
+  Expected<> undefine(std::string lease, uint64_t generation, const Canceller* canceller = nullptr);
+  Expected<Definition> definition(std::string lease, uint64_t generation,
+                                  const Canceller* canceller = nullptr);
+  Expected<uint64_t> rescue(const LostLease& lease, Wait wait = kNoWait,
+                            const Canceller* canceller = nullptr);
+  Expected<> settle(std::string lease, uint64_t generation, const Canceller* canceller = nullptr);
+  Expected<> give_back(std::string lease, uint64_t generation,
+                       const Canceller* canceller = nullptr);
+  Expected<std::vector<OpenRescue>> open_rescues(const Canceller* canceller = nullptr);
+  Expected<> forget(std::string lease, const Canceller* canceller = nullptr);
   Expected<> leave();
   Expected<> repair_disk(uint32_t disk);
   Expected<> repair_vacated_disk(uint32_t disk);

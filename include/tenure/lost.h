@@ -1,0 +1,92 @@
+#pragma once
+
+// What dead hosts held, and how to start it again. See docs/lost.md.
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace tenure {
+
+// What a placer needs to know of a guest. Anybody may read it.
+struct GuestFacts {
+  std::string name;  // Up to 255 bytes of UTF-8.
+  std::string kind;  // What starts it, such as "libvirt" or "command". Up to 32 bytes of UTF-8.
+  int32_t priority = 0;
+  uint64_t memory_bytes = 0;
+  std::vector<uint32_t> image_disks;  // Those of all its images.
+
+  bool operator==(const GuestFacts&) const = default;
+};
+
+inline constexpr size_t kMaxDefinitionBytes = 256 << 10;
+
+struct Definition {
+  GuestFacts guest;
+  std::string body;  // Any bytes, up to kMaxDefinitionBytes. Only root may read them.
+
+  bool operator==(const Definition&) const = default;
+};
+
+// The numbers are stable.
+enum class Defined : uint8_t { kNone = 0, kChanging = 1, kReady = 2 };
+
+// "none", "changing" or "ready".
+const char* name_of(Defined defined);
+
+// A lease that was held alone when its host died, and has not been granted since.
+struct LostLease {
+  std::string name;
+  // These three are of the grant that was lost, or of the last rescue that failed.
+  uint64_t generation = 0;
+  uint32_t host_id = 0;
+  std::string host_name;
+  uint32_t estate = 0;  // The host ID under which it is kept.
+  std::vector<uint32_t> image_disks;
+  Defined defined = Defined::kNone;
+  GuestFacts guest;    // From its last definition.
+  uint32_t tries = 0;  // The rescues that have failed since it last ran.
+  // The hosts that have died with it, rescuers included, since it last ran for 10 minutes.
+  uint32_t hosts_lost = 0;
+
+  bool operator==(const LostLease&) const = default;
+};
+
+// A list reads a sector or two for each lease, so ask for no more than you need.
+struct LostQuery {
+  std::vector<uint32_t> estates;   // By host ID. Empty means all.
+  std::vector<std::string> names;  // The same.
+  bool only_defined = false;       // Those that are changing count.
+  // Reads none of those sectors, and lists the leases as their hosts left them. So it also has
+  // those that have been granted since, and knows of no failed rescue.
+  bool unchecked = false;
+};
+
+struct LostList {
+  std::vector<LostLease> leases;  // By name.
+  uint64_t unlisted = 0;          // How many more leases their hosts had no room to list.
+};
+
+// A host ID under which some leases may be lost.
+struct Estate {
+  uint32_t host_id = 0;
+  uint32_t leases = 0;   // At most so many.
+  uint32_t defined = 0;  // The same for those that have a definition.
+  uint64_t token = 0;    // It changes when their list may have.
+
+  bool operator==(const Estate&) const = default;
+};
+
+struct Estates {
+  uint64_t token = 0;  // Of them all. It is never 0.
+  std::vector<Estate> estates;
+};
+
+// A rescue on this host that has been neither settled nor given back.
+struct OpenRescue {
+  std::string name;
+  uint64_t generation = 0;
+  bool taken = false;  // Some process holds the lease.
+};
+
+}  // namespace tenure
