@@ -1,10 +1,9 @@
 # Q2. A host whose queues grow past the bound keeps its leases, and no takeover outlasts its backlog
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `HeldWrites.ACheckOutlastsQueuesThatGrewPastTheBoundLongAgo` in `tools/sim/open_bugs/held_writes_test.cc`
+- **Test:** `GrownQueues.AreOutlastedByATakeover`, `GrownQueues.AreOutlastedByAHostThatStartsAfterTheDeath`, `GrownQueues.AreOutlastedByAHostThatHasOnlyReadTheVerdict`, `GrownQueues.BecomeTheBoundAtTheNextMaintenance` in `tools/sim/stories/grown_queues_test.cc`
 - **Found by:** a second reader of [W20](W20.md)
-- **Known issue:** A host that gains connections beyond `--queue` keeps the leases that it has. If it then dies with that many writes queued in a slow array that serves hosts by turns, they can land after the takeover. It logs an error every minute and shows its disks as `degraded`: remove the connections, or move its guests.
 
 ## How it showed
 
@@ -14,7 +13,18 @@ In the simulator, a holder's queues grow from 256 to 1,024. A minute later it di
 
 Format 2 was safe here, as the host told of its queues in its record within a renewal. The bound replaced that, and the story of that case was given a bound of 1,024.
 
-## What could be tried
+## Fix
 
-- The host names its depth in its pulse while it is over the bound. The verdict carries that, and its drain checks are as much longer. It is a small part of the mechanism that W20 deleted.
-- The host stops its holders, and waits for their writes. That is safe, but adding a path would then stop every guest.
+Each host keeps one number, the deepest queue that it has heard of, and its checks outlast that. The number only rises. Every pulse and every sector of notices carries it.
+A judge reads the dead host's last pulse, and whoever reads its verdict reads the number in the same sector. `tenure maintain` reads it from the pulses.
+
+| Not chosen | Why |
+| --- | --- |
+| A depth for each host, as in format 2 | It must follow inherited and lost records, which gave [W30](W30.md) and [W31](W31.md). |
+| The number in the marks | A late write can hide it, and a host can read a verdict without them. |
+| The host stops its holders | Adding a path would stop every guest. |
+
+## Cost
+
+One host's deeper queues lengthen every check until the next maintenance, even if it shortens them again. Connections that are added just before a death remain [W20](W20.md).
+So do those that are added a few seconds before a holder ends on a host that is cut off from its array, as its taker may not yet have read a pulse with the number.

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-442 fixed, 48 open, 13 no fix possible.
+443 fixed, 47 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -152,7 +152,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L37](L37.md) | 2 | fixed | A reload takes a copy that has the last renewal, or does not answer yet, for its disk | `test_a_copy_that_has_the_last_renewal_is_refused`, `test_so_is_one_that_has_just_been_made_of_a_disk_that_works`, `test_so_is_an_address_that_does_not_answer_yet`, `test_a_host_is_led_back_from_a_blank_disk_and_leaves_it_blank` in `tests/test_reload_moves.py` |
 | [N4](N4.md) | 2 | fixed | `tenure run` is given a command that only asks a service | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
 | [Q1](Q1.md) | 2 | open | Three or five disks are restored together under running hosts, and a rival does not wait for them | `RestoredMajority.ARivalThatHasJustStartedWaitsForTheHostsThatTheCopiesShow`, `RestoredMajority.ARivalWaitsThoughTheDisksAreBackAtOnce`, `RestoredMajority.GenerationsRiseThoughTheCopiesShowHostsThatRan` in `tools/sim/open_bugs/restored_majorities_test.cc` |
-| [Q2](Q2.md) | 2 | open | A host whose queues grow past the bound keeps its leases, and no takeover outlasts its backlog | `HeldWrites.ACheckOutlastsQueuesThatGrewPastTheBoundLongAgo` in `tools/sim/open_bugs/held_writes_test.cc` |
+| [Q2](Q2.md) | 2 | fixed | A host whose queues grow past the bound keeps its leases, and no takeover outlasts its backlog | `GrownQueues.AreOutlastedByATakeover`, `GrownQueues.AreOutlastedByAHostThatStartsAfterTheDeath`, `GrownQueues.AreOutlastedByAHostThatHasOnlyReadTheVerdict`, `GrownQueues.BecomeTheBoundAtTheNextMaintenance` in `tools/sim/stories/grown_queues_test.cc` |
 | [Q4](Q4.md) | 2 | fixed | A witness's word ends a second before the holder's fence deadline | `TroubledWitness.IsBelievedToTheEndOfTheFenceTime` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [S1](S1.md) | 2 | no fix possible | A host starts on disks that were all restored, under a running holder, to when no host ran | `RestoredTogether.AHolderThatNoCopyShowsKeepsItsLease` in `tools/sim/open_bugs/restored_together_test.cc` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |

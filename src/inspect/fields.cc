@@ -88,7 +88,7 @@ Json record(const Record& record) {
 Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, age, saved, lags, vouches, fully, disowned, reach, heard,
                comparison, tag, sees, forerunners, word, seen_on, watches, lately_used, lacks,
-               level, sees_until] = pulse;
+               level, sees_until, deepest_queue] = pulse;
   Json claimants = Json::array();
   for (const Pulse::Forerunner one : forerunners) {
     if (one.tag != 0) claimants.push_back({{"epoch", one.epoch}, {"tag", one.tag}});
@@ -101,6 +101,7 @@ Json pulse(const Pulse& pulse) {
           {"age", to_seconds(age)},
           {"level", level},
           {"sees_until", sees_until},
+          {"deepest_queue", deepest_queue},
           {"saved", saved},
           {"lags", lags},
           {"vouches", vouches},

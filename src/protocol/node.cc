@@ -186,14 +186,11 @@ class Node::Impl {
     co_return {};
   }
 
-  // A reset would leave behind the very writes that no takeover outlasts.
   void warn_of_long_queues() {
     const Result<> within = check_queue_bound(disks_);
     if (within || scheduler_.now() < warned_of_queues_ + kRepeatWarningsEvery) return;
     warned_of_queues_ = scheduler_.now();
-    scheduler_.log(LogLevel::kError,
-                   "granting no more leases, and a failover of those that are held is unsafe: {}",
-                   within.error());
+    scheduler_.log(LogLevel::kError, "granting no more leases: {}", within.error());
   }
 
   void make_parts() {

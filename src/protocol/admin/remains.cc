@@ -49,6 +49,8 @@ Remains decode_remains(const Label& label, const Bytes& front) {
       host.add_renewal(address, disk.bytes(address));
       const Pulse pulse = disk.intact(address) ? decode_pulse(disk.bytes(address)) : Pulse();
       host.highest = std::max({host.highest, pulse.clock, pulse.saved});
+      remains.depth =
+          std::max<size_t>(remains.depth, std::min(pulse.deepest_queue, kMostQueueBound));
     }
     const auto page = disk.intact(layout.notice_page(id));
     const Notice notice = page ? decode_notices(*page)[Layout::place_in_notice_page(id)] : Notice();

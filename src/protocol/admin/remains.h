@@ -46,7 +46,7 @@ struct Remains {
   // A sealed disk has none of these.
   std::vector<Host> hosts;  // From ID 1.
   Marks marks;
-  size_t depth = 0;  // Format 2 had no bound, and its hosts told of their queues instead.
+  size_t depth = 0;  // The deepest queue that any host has told of.
 };
 
 // The sectors that a disk's remains are decoded from.

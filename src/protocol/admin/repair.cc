@@ -114,9 +114,9 @@ Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t plac
     if (done && !vacated) done = co_await check_vacated(disks, roster, areas, place);
     // An earlier repair may have writes on their way, its headers among them.
     if (done)
-      done = as(Setback::kUnavailable,
-                co_await disk.drain(label.cluster.timers.drain, Layout::scratch(),
-                                    label.cluster.queue_bound));
+      done =
+          as(Setback::kUnavailable, co_await disk.drain(label.cluster.timers.drain,
+                                                        Layout::scratch(), disks.deepest_queue()));
     if (done) done = co_await examine(disk, label, newest);
     co_return done;
   };

@@ -50,6 +50,8 @@ void Board::absorb_page(const Reading& reading, size_t index) {
     if (!reading.intact(sector)[place]) continue;
     const NoticePage& copy = copies[place].emplace(decode_notices(reading.copy(place, sector)));
     if (copy == page.notices) continue;
+    if (disks_.scheduler().defends("verdicts-carry-the-queue"))
+      disks_.note_queue(decode_deepest_queue(reading.copy(place, sector)));
     for (size_t i = 0; i < copy.size(); ++i) learn(index * copy.size() + i + 1, copy[i]);
   }
   for (size_t place = 0; place < disks_.size(); ++place) {
@@ -178,6 +180,7 @@ std::vector<Extent> Board::take_due(size_t place) {
       encode_marks(marks_, out);
     } else {
       encode_notices(page.notices, out);
+      encode_deepest_queue(disks_.deepest_queue(), out);
     }
     extents.push_back(out.finish());
   }

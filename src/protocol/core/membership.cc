@@ -1,6 +1,7 @@
 #include "protocol/core/membership.h"
 
 #include "protocol/core/doors.h"
+#include "protocol/io/queue_bound.h"
 #include "protocol/trust/summons.h"
 #include "protocol/trust/witnesses.h"
 
@@ -135,6 +136,7 @@ void Membership::send_pulse() {
   const DiskSet holders = mirror_.holders(mirror_.newest());
   if (disks_.is_majority(holders) || holders == shared) disowned_ = disks_.all();
   disowned_ &= disks_.disowned();
+  note_own_queues(disks_);
   const Testimony::Word word = testimony_.give();
   pulses_.send({.stamp = {epoch(), record_.renewal},
                 .clock = roster_.clock().at(renewed_),
@@ -151,7 +153,8 @@ void Membership::send_pulse() {
                 .watches = parts_watched(disks_, roster_),
                 .lately_used = disks_lately_used(disks_),
                 .level = kFeatureLevel,
-                .sees_until = word.until});
+                .sees_until = word.until,
+                .deepest_queue = disks_.deepest_queue()});
 }
 
 void Membership::limit_drains(DiskSet checked) {

@@ -160,6 +160,7 @@ void Roster::absorb_pulse(const Reading& reading, HostId id, size_t slot, Time n
       last.stamp.epoch == host.pulse.stamp.epoch) {
     host.renewals = {};
   }
+  disks_.note_queue(host.pulse.deepest_queue);
   host.renewals.note_pulse(host.pulse, now);
   clock_.observe(host.pulse.clock, now);
   note_epoch(id, host.pulse.stamp.epoch);

@@ -18,7 +18,19 @@ Disks::Disks(Scheduler& scheduler, const std::vector<Disk*>& disks) : scheduler_
 
 void Disks::expect(const Cluster& cluster) {
   cluster_ = cluster;
+  deepest_queue_ = cluster.queue_bound;
   for (Link& link : links_) link.expect(cluster_);
+}
+
+void Disks::note_queue(uint32_t depth) {
+  depth = std::min(depth, kMostQueueBound);
+  if (depth <= deepest_queue_ || !scheduler_.defends("grown-queues-are-outlasted")) return;
+  deepest_queue_ = depth;
+  for (Link& link : links_) link.outlast(depth);
+  scheduler_.log(LogLevel::kWarning,
+                 "a host's queues have outgrown the bound of {}, so drain checks now outlast {} "
+                 "writes",
+                 cluster_.queue_bound, depth);
 }
 
 DiskSet Disks::usable() const {

@@ -88,6 +88,12 @@ class Disks {
   DiskSet waived() const { return gone_.any() ? gone_ & ~reached() & ~lately_reached_ : DiskSet(); }
   void set_gone(DiskSet gone);
 
+  // The most writes that a host may leave behind: Cluster::queue_bound, unless one that had joined
+  // has outgrown that. Pulses and notices carry it, so a host knows it before it knows of a
+  // verdict.
+  uint32_t deepest_queue() const { return deepest_queue_; }
+  void note_queue(uint32_t depth);
+
   // Starts drain checks on those of `wanted` that have not drained since `time`, and returns them.
   DiskSet drain_since(Time time, DiskSet wanted, Lane lane = Lane::kBallot);
   DiskSet drained_since(Time time) const { return waived() | checked_since(time); }
@@ -137,6 +143,7 @@ class Disks {
   Signal changed_{scheduler_};
   std::deque<Link> links_;
   Cluster cluster_;
+  uint32_t deepest_queue_ = 0;
   DiskSet deserted_before_;
   DiskSet gone_;
   DiskSet followed_;

@@ -12,7 +12,7 @@ namespace tenure {
 
 // How many writes may be queued with an abandoned one, the most first.
 enum class Backlog : uint8_t {
-  kAHosts,      // All that a dead host or holder had in flight: Cluster::queue_bound.
+  kAHosts,      // All that a dead host or holder had in flight: Disks::deepest_queue.
   kOneSession,  // Those ahead of one of this daemon's, on a session that guests share: 128.
   kFew,         // Under DrainCheck::kFewWrites.
 };
@@ -40,6 +40,9 @@ class DrainCheck {
 
   explicit DrainCheck(Duration drain = kDrain, Backlog backlog = Backlog::kAHosts,
                       size_t queue_bound = kLeastQueueBound);
+
+  // From now on a check takes more probes than that too.
+  void outlast(size_t writes) { least_probes_ = std::max(least_probes_, writes + 1); }
 
   // How many probes the next round should have at most: fewer while some fail.
   size_t round_size() const { return round_size_; }

@@ -30,6 +30,13 @@ Result<> check_queue_bound(const Disks& disks) {
   return within;
 }
 
+void note_own_queues(Disks& disks) {
+  for (size_t place = 0; place < disks.size(); ++place) {
+    const size_t depth = disks[place].disk().queue_depth().value_or(0);
+    if (depth > disks.deepest_queue()) disks.note_queue(bound_that_covers(depth));
+  }
+}
+
 uint32_t queue_bound_for(const std::vector<Disk*>& disks) {
   size_t depth = 0;
   for (const Disk* disk : disks) depth = std::max(depth, disk->queue_depth().value_or(0));

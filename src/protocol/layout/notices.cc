@@ -6,7 +6,7 @@
 
 namespace tenure {
 
-static_assert(Layout::kNoticesPerPage * (4 + 1 + 4 + 8) <= kPayloadBytes);
+static_assert(Layout::kNoticesPerPage * (4 + 1 + 4 + 8) + 4 <= kPayloadBytes);
 
 // In the byte of the drains, above the disks.
 constexpr uint8_t kNamesAClaimant = 0x80;
@@ -87,8 +87,7 @@ void encode_notices(const NoticePage& page, ExtentBuilder& out) {
   }
 }
 
-NoticePage decode_notices(SectorView sector) {
-  FieldReader fields(sector);
+static NoticePage read_notices(FieldReader& fields) {
   NoticePage page;
   for (Notice& notice : page) {
     const auto retired = fields.get<Epoch>();
@@ -97,6 +96,19 @@ NoticePage decode_notices(SectorView sector) {
               (drained & kNamesAClaimant) != 0};
   }
   return page;
+}
+
+NoticePage decode_notices(SectorView sector) {
+  FieldReader fields(sector);
+  return read_notices(fields);
+}
+
+void encode_deepest_queue(uint32_t depth, ExtentBuilder& out) { out.put(depth); }
+
+uint32_t decode_deepest_queue(SectorView notices) {
+  FieldReader fields(notices);
+  read_notices(fields);
+  return fields.get<uint32_t>();
 }
 
 }  // namespace tenure

@@ -77,5 +77,8 @@ Marks decode_marks(SectorView sector);
 
 void encode_notices(const NoticePage& page, ExtentBuilder& out);
 NoticePage decode_notices(SectorView sector);
+// The notices are followed by their writer's Disks::deepest_queue.
+void encode_deepest_queue(uint32_t depth, ExtentBuilder& out);
+uint32_t decode_deepest_queue(SectorView notices);
 
 }  // namespace tenure

@@ -64,6 +64,7 @@ struct Pulse {
   uint8_t level = 0;  // The kFeatureLevel of its daemon.
   // Until then, by the generation clock, its word also holds for hosts that have just left `sees`.
   Generation sees_until = 0;
+  uint32_t deepest_queue = 0;  // Its host's Disks::deepest_queue.
 
   Stamp::Writer writer() const { return {stamp.epoch, tag}; }
   bool follows(Stamp::Writer claimant) const;

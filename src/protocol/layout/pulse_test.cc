@@ -15,6 +15,7 @@ TEST(Pulse, IsReadAsItWasWritten) {
   pulse.watches.set(1).set(63);
   pulse.lately_used = 0b011;
   pulse.sees_until = 600;
+  pulse.deepest_queue = 1024;
   ExtentBuilder out(1, 9);
   encode_pulse(pulse, out);
 
@@ -30,6 +31,7 @@ TEST(Pulse, IsReadAsItWasWritten) {
   EXPECT_EQ(read.seen_on, pulse.seen_on);
   EXPECT_EQ(read.watches, pulse.watches);
   EXPECT_EQ(read.lately_used, pulse.lately_used);
+  EXPECT_EQ(read.deepest_queue, pulse.deepest_queue);
   EXPECT_EQ(read.level, pulse.level);
   EXPECT_EQ(read.sees_until, pulse.sees_until);
   EXPECT_TRUE(read.follows({2, 77}));

@@ -26,15 +26,5 @@ TEST(HeldWrites, ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse) {
   cluster.take_over();
 }
 
-// Q2. The holder's host has known of its longer queues for a minute.
-TEST(HeldWrites, ACheckOutlastsQueuesThatGrewPastTheBoundLongAgo) {
-  Backlogs cluster;
-  cluster.hold_images_for(1024);
-  cluster.set_depth(kHolder, 1024);
-  cluster.wait(1min);
-  cluster.die_with_a_backlog();
-  cluster.take_over();
-}
-
 }  // namespace
 }  // namespace tenure::sim

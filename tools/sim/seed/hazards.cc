@@ -164,12 +164,18 @@ void Hazards::restore_every_disk() {
 }
 
 // S11. The holder dies with its queues full, in a slow array that serves hosts by turns. They may
-// be longer than the cluster allows, and then it must have been granted nothing.
+// be longer than the cluster allows, and then it must have been granted nothing, or have told its
+// peers if they grew after the grants.
 void Hazards::die_with_a_backlog() {
   world_.context().reach("sim: a host dies with its queues full");
   const Setup& setup = world_.setup();
   const size_t depth = random_.chance(0.7) ? setup.queue_bound : 2 * setup.queue_bound;
-  world_.boot(holder_)->daemon().connection(shared_).set_queue_depth(depth);
+  const auto grow = [&] {
+    if (story_.up(holder_))
+      world_.boot(holder_)->daemon().connection(shared_).set_queue_depth(depth);
+  };
+  const bool grows_later = random_.chance(0.5);
+  if (!grows_later) grow();
   std::vector<std::string> images;
   for (int number = 0; images.size() < depth / kWritesOfAHolder; ++number) {
     const std::string name = fmt::format("vm-{}", number);
@@ -177,6 +183,10 @@ void Hazards::die_with_a_backlog() {
     ask(holder_, images.emplace_back(name), 0s);
   }
   story_.wait(1s);
+  if (grows_later) {
+    grow();
+    story_.wait(2 * timers().slow_renew());
+  }
   // The stall outlasts the verdict, so that the check and the backlog are served side by side.
   story_.slow({shared_}, {.iops = 50, .charges_images = true}, 10min);
   story_.stall({shared_}, timers().fence + timers().renew + 5s, Traffic::kWrites);
