@@ -120,6 +120,7 @@ class Client {
   Expected<std::vector<OpenRescue>> open_rescues(const Canceller* canceller = nullptr);
   Expected<> forget(std::string lease, const Canceller* canceller = nullptr);
   Expected<> leave();
+  Expected<> set_cordon(const std::string& host, bool cordoned);
   Expected<> repair_disk(uint32_t disk);
   Expected<> repair_vacated_disk(uint32_t disk);
   Expected<> declare_disk_gone(uint32_t disk);

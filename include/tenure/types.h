@@ -152,6 +152,7 @@ struct Status {
     // An estimate, from a clock that the hosts share through the disks. It is exact for this host.
     double renewed_ago_s = 0;
     std::vector<uint32_t> lacks;  // The disks that it could not write to at that renewal.
+    bool cordoned = false;
   };
   struct Lease {
     std::string name;

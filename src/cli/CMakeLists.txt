@@ -2,7 +2,7 @@ add_library(status_view STATIC status/status_facts.cc status/status_json.cc stat
 target_link_libraries(status_view PUBLIC base images nlohmann_json::nlohmann_json)
 
 add_executable(tenure admin.cc adopt.cc follow_mounts.cc
-  ask_daemon.cc command.cc connect.cc doctor.cc dump.cc format.cc
+  ask_daemon.cc command.cc connect.cc cordon.cc doctor.cc dump.cc format.cc
   main.cc maintain.cc messages.cc metrics.cc observe.cc run/job.cc run/keeper.cc
   run/left_mounts.cc run/lent_socket.cc run/named_devices.cc run/run.cc
   run/service_commands.cc run/started_guests.cc run/supervise.cc status/status.cc)

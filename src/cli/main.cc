@@ -61,6 +61,7 @@ int main(int argc, char** argv) {
   add_metrics(app, invocation);
   add_doctor(app, invocation);
   add_adopt(app, invocation);
+  add_cordons(app, invocation);
   add_chores(app, invocation);
   add_maintain(app, invocation);
   app.footer(

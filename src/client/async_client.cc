@@ -163,6 +163,10 @@ Expected<> AsyncClient::status_of_images(std::vector<std::string> paths, OnStatu
 
 Expected<> AsyncClient::leave(OnDone done) { return impl_->call(wire::Leave{}, std::move(done)); }
 
+Expected<> AsyncClient::set_cordon(std::string host, bool cordoned, OnDone done) {
+  return impl_->call(wire::Cordon{0, std::move(host), cordoned}, std::move(done));
+}
+
 Expected<> AsyncClient::declare_disk_gone(uint32_t disk, OnDone done) {
   return impl_->call(wire::DeclareDiskGone{0, disk}, std::move(done));
 }

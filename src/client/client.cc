@@ -108,6 +108,13 @@ Expected<> Client::leave() {
   });
 }
 
+Expected<> Client::set_cordon(const std::string& host, bool cordoned) {
+  return connection_->use(nullptr, [&](Turn& turn) {
+    return turn.await<void>([&](auto done) { return turn->set_cordon(host, cordoned, done); },
+                            kWaitForever);
+  });
+}
+
 Expected<> Client::declare_disk_gone(uint32_t disk) {
   return connection_->use(nullptr, [&](Turn& turn) {
     return turn.await<void>([&](auto done) { return turn->declare_disk_gone(disk, done); },

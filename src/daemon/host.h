@@ -128,6 +128,7 @@ class Host {
 
   Result<> leave(std::function<void()> done);
   Result<> status(std::vector<std::string> leases, std::function<void(Status)> done);
+  Result<> set_cordon(std::string host, bool cordoned, std::function<void(Chore<>)> done);
   // Such as Node::repair_disk.
   using DiskChore = void (Node::*)(size_t, Wanted, std::function<void(Chore<>)>);
   Result<> tend_disk(DiskChore chore, size_t disk, Wanted wanted,

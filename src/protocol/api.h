@@ -127,6 +127,7 @@ struct HostStatus {
   State state = State::kLive;
   Duration silence{};  // An estimate of how long ago it last renewed. No verdict rests on it.
   DiskSet lacks;       // As in its last pulse.
+  bool cordoned = false;
 };
 
 // What a new watch is told first. That it has no holder waits until no claim is undecided.

@@ -1,5 +1,7 @@
 #include "protocol/node.h"
 
+#include "base/in_quotes.h"
+#include "protocol/admin/cordons.h"
 #include "protocol/admin/gone.h"
 #include "protocol/admin/repair.h"
 #include "protocol/core/departure.h"
@@ -110,6 +112,9 @@ class Node::Impl {
   void declare_disk_gone(size_t disk, Wanted wanted, std::function<void(Chore<>)> done) {
     errands_.spawn(give_up_disk(disk, std::move(wanted), std::move(done)));
   }
+  void set_cordon(std::string host, bool cordoned, std::function<void(Chore<>)> done) {
+    errands_.spawn(change_cordon(std::move(host), cordoned, std::move(done)));
+  }
 
  private:
   // It reads no disk, so holders are adopted, and stopped at the expiry, even if none answers.
@@ -197,6 +202,12 @@ class Node::Impl {
     roster_.emplace(disks_);
     areas_.emplace(disks_, *roster_);
     recovery_.emplace(disks_, *roster_);
+    if (!config_.follows_cordons) return;
+    leases_.set_cordoned(std::nullopt);
+    const std::optional<Membership::Identity> kept = Membership::identity_in(notebook_);
+    cordons_.emplace(
+        disks_, kept ? kept->host_name : config_.host_name, [this] { return expiry() != kLongAgo; },
+        [this](bool cordoned) { leases_.set_cordoned(cordoned); });
   }
 
   // A daemon that died as it joined or left had no holders, and its death aborted its writes.
@@ -283,6 +294,8 @@ class Node::Impl {
       read = co_await read_status(leases, status);
       co_return {};
     };
+    Tasks meanwhile;
+    if (cordons_) meanwhile.spawn(cordons_->read_all());
     if (roster_) std::ignore = co_await while_wanted(scheduler_, worth_waiting, reading());
     if (!read) {
       status.problem = trouble_with(disks_).value_or(
@@ -291,6 +304,7 @@ class Node::Impl {
     }
     if (expiry() != kLongAgo) status.own_id = member_->id();
     if (member_) status.own_entries = member_->ledger().size();
+    for (HostStatus& host : status.hosts) host.cordoned = cordons_ && cordons_->has(host.name);
     leases_.complete(status.leases);
     if (disks_.identified()) status.timers = disks_.timers();
     status.host_ids = disks_.layout().host_ids;
@@ -341,6 +355,22 @@ class Node::Impl {
     co_return result;
   }
 
+  Task<> change_cordon(std::string host, bool cordoned, std::function<void(Chore<>)> done) {
+    const std::string lease(kCordonLease);
+    const AcquireResult turn = co_await await_callback<AcquireResult>(
+        scheduler_, [&](auto done) { leases_.acquire({lease, kRepairPatience, DiskSet()}, done); });
+    if (turn.outcome != AcquireResult::Outcome::kGranted)
+      co_return done(setback(Setback::kUnavailable, "the command cannot start: " + turn.reason));
+    co_await roster_->read(disks_.layout().table(), From::kMajority);
+    co_await cordons_->read_all();
+    Chore<> result = setback(Setback::kRefused, "no host has the name " + in_quotes(host));
+    if (cordons_->has(host) || std::ranges::count(hosts(), host, &HostStatus::name) > 0)
+      result = co_await cordons_->set(host, cordoned, turn.generation);
+    leases_.release(lease, ImageWrites::kEnded, [] {});
+    if (result) co_await scheduler_.sleep(Cordons::kTimeToHear);
+    done(std::move(result));
+  }
+
   Task<> give_up_disk(size_t disk, Wanted wanted, std::function<void(Chore<>)> done) {
     const Change declare = [&] { return declare_gone(disks_, *roster_, disk, wanted); };
     done(co_await change_disk(disk, declare, "the command"));
@@ -382,6 +412,7 @@ class Node::Impl {
   std::optional<FailureDetector> detector_;
 
   Leases leases_{disks_, [this] { return obstacle(); }, config_.check_sessions};
+  std::optional<Cordons> cordons_;
   Tasks life_;
   Tasks errands_;
 };
@@ -472,6 +503,10 @@ Task<Buffer> Node::read(size_t disk, Range range) { return impl_->read(disk, ran
 
 void Node::declare_disk_gone(size_t disk, Wanted wanted, std::function<void(Chore<>)> done) {
   impl_->declare_disk_gone(disk, std::move(wanted), std::move(done));
+}
+
+void Node::set_cordon(std::string host, bool cordoned, std::function<void(Chore<>)> done) {
+  impl_->set_cordon(std::move(host), cordoned, std::move(done));
 }
 
 void Node::repair_disk(size_t disk, Wanted wanted, std::function<void(Chore<>)> done) {

@@ -29,6 +29,8 @@ struct NodeConfig {
   bool demands_identities = false;
   // Without it, a dead holder's lease always waits for this host's own drain check.
   SessionCheck check_sessions;
+  // Whether it reads the list of cordons. Every daemon does.
+  bool follows_cordons = false;
 };
 
 struct NodeEvents {
@@ -133,6 +135,10 @@ class Node {
   void repair_vacated_disk(size_t disk, Wanted wanted, std::function<void(Chore<>)> done);
   // Waives the drain of an array that no host reaches, until its disk is repaired.
   void declare_disk_gone(size_t disk, Wanted wanted, std::function<void(Chore<>)> done);
+
+  // A cordoned host refuses each lease that it does not have already. `done` runs once that host
+  // has had time to hear.
+  void set_cordon(std::string host, bool cordoned, std::function<void(Chore<>)> done);
 
  private:
   class Impl;

@@ -29,7 +29,7 @@ auto fields(OneOf<Status::Disk> auto& v) {
   return std::tie(v.address, v.state, v.detail, v.latency_s, v.bad_sector_count, v.bad_sectors);
 }
 auto fields(OneOf<Status::Host> auto& v) {
-  return std::tie(v.id, v.epoch, v.name, v.state, v.renewed_ago_s, v.lacks);
+  return std::tie(v.id, v.epoch, v.name, v.state, v.renewed_ago_s, v.lacks, v.cordoned);
 }
 auto fields(OneOf<Status::Lease> auto& v) {
   return std::tie(v.name, v.holder, v.offered, v.readers, v.claimants, v.state, v.waits_for,
@@ -66,6 +66,7 @@ auto fields(OneOf<Release> auto& v) {
 auto fields(OneOf<Offer> auto& v) { return std::tie(v.id, v.leases, v.written, v.origins); }
 auto fields(OneOf<Flush> auto& v) { return std::tie(v.id, v.written, v.succeeded, v.devices); }
 auto fields(OneOf<AskStatus> auto& v) { return std::tie(v.id, v.leases, v.images, v.only_images); }
+auto fields(OneOf<Cordon> auto& v) { return std::tie(v.id, v.host, v.cordoned); }
 auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk, v.vacated); }
 auto fields(OneOf<DeclareDiskGone> auto& v) { return std::tie(v.id, v.disk); }
 auto fields(OneOf<Abandon> auto& v) { return std::tie(v.kept, v.id, v.decided); }
@@ -105,6 +106,8 @@ template <>
 constexpr size_t kOptionalFields<Abandon> = 2;
 template <>
 constexpr size_t kOptionalFields<LeaseHolder> = 3;
+template <>
+constexpr size_t kOptionalFields<Status::Host> = 1;
 template <>
 constexpr size_t kOptionalFields<Status::Lease> = 7;
 template <>

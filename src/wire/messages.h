@@ -123,6 +123,11 @@ struct Flush {
   bool succeeded = false;
   std::vector<uint64_t> devices;  // The block devices that the command and its leases name.
 };
+struct Cordon {
+  Id id = 0;
+  std::string host;
+  bool cordoned = false;
+};
 struct RepairDisk {
   Id id = 0;
   uint32_t disk = 0;
@@ -212,9 +217,9 @@ struct Goodbye {
 };
 
 // A message's place in its list is its type on the wire, so add only at the end.
-using Request =
-    std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk, Abandon,
-                 Offer, ForProcess, AskMetrics, Restart, Publish, Watch, Flush, DeclareDiskGone>;
+using Request = std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk,
+                             Abandon, Offer, ForProcess, AskMetrics, Restart, Publish, Watch, Flush,
+                             DeclareDiskGone, Cordon>;
 using Reply = std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply, ProcessHoldings,
                            MetricsReply, LeaderReply>;
 

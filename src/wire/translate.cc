@@ -170,7 +170,7 @@ Status to_client(ClusterStatus cluster) {
   const SilentHosts silent = silent_hosts(cluster);
   for (HostStatus& host : cluster.hosts) {
     status.hosts.push_back({host.id, host.epoch, std::move(host.name), name_of(host.state),
-                            to_seconds(host.silence), places_in(host.lacks)});
+                            to_seconds(host.silence), places_in(host.lacks), host.cordoned});
   }
   for (LeaseStatus& lease : cluster.leases)
     note_silences(status.leases.emplace_back(to_client(std::move(lease))), silent);

@@ -35,6 +35,7 @@ Json host_as_json(const Status& status, const Status::Host& host) {
           {"epoch", host.epoch},
           {"name", host.name},
           {"state", host.state},
+          {"cordoned", host.cordoned},
           {"late", is_late(status, host)},
           {"renewed_ago", status.ages_are_known ? seconds(host.renewed_ago_s) : Json()},
           {"expires_in", live ? seconds(expires_in(status, host.renewed_ago_s)) : Json()},

@@ -138,13 +138,14 @@ std::vector<const Status::Host*> hosts_to_show(const Status& status, const Statu
     std::ranges::sort(hosts, {}, [](const auto* host) { return std::tie(host->name, host->id); });
     return hosts;
   }
-  enum Rank { kThis, kHolder, kLate, kLacking, kDead, kOrdinary };
+  enum Rank { kThis, kHolder, kLate, kLacking, kDead, kCordoned, kOrdinary };
   const auto rank = [&](const Status::Host* host) {
     if (host->id == status.host_id) return kThis;
     if (style.named_leases && leases.contains(host->id)) return kHolder;
     if (is_late(status, *host)) return kLate;
     if (has_id(*host) && !host->lacks.empty()) return kLacking;
-    return host->state == "dead" ? kDead : kOrdinary;
+    if (host->state == "dead") return kDead;
+    return host->cordoned ? kCordoned : kOrdinary;
   };
   std::erase_if(hosts, [&](const Status::Host* host) { return rank(host) == kOrdinary; });
   // The latest of the late, and those that died last.
@@ -168,9 +169,9 @@ std::string host_row(const Status& status, const Status::Host& host, const std::
       has_id(host) && !host.lacks.empty()
           ? fmt::format("  lacks disk {}", fmt::join(host.lacks, " and disk "))
           : "";
-  return fmt::format("{:<4}  {:<7}{:>12}  {:>10}  {:>6}  {}{}\n", host.id,
+  return fmt::format("{:<4}  {:<7}{:>12}  {:>10}  {:>6}  {}{}{}\n", host.id,
                      live && is_late(status, host) ? "late" : host.state, renewed, expires, leases,
-                     printable(host.name), lacks);
+                     printable(host.name), host.cordoned ? "  cordoned" : "", lacks);
 }
 
 std::string host_table(const Status& status, const StatusStyle& style) {

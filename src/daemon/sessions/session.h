@@ -118,6 +118,7 @@ class Session {
   void handle(wire::AskMetrics& request);
   void handle(wire::Leave& request);
   void handle(wire::RepairDisk& request);
+  void handle(wire::Cordon& request);
   void handle(wire::DeclareDiskGone& request);
   void tend_disk(wire::Id id, Host::DiskChore chore, size_t disk);
   void handle(wire::Abandon& request);

@@ -38,6 +38,16 @@ void Session::handle(wire::Leave& request) {
   refuse_if_failed(request.id, check_privileged().and_then([&] { return host_.leave(done); }));
 }
 
+void Session::handle(wire::Cordon& request) {
+  if (refuse_if_expired(request.id)) return;
+  const auto done = lifetime_.guard([this, id = request.id](const Chore<>& result) {
+    connection_.send(result ? wire::Done{id} : wire::Done{id, to_error(result.error())});
+  });
+  refuse_if_failed(request.id, check_privileged().and_then([&] {
+    return host_.set_cordon(std::move(request.host), request.cordoned, done);
+  }));
+}
+
 void Session::handle(wire::RepairDisk& request) {
   tend_disk(request.id, request.vacated ? &Node::repair_vacated_disk : &Node::repair_disk,
             request.disk);

@@ -93,6 +93,7 @@ Task<> write_body(RawDisk& disk, const std::vector<Extent>& body, Result<>& outc
 // The headers go last, so that no host uses a disk that is half formatted.
 Task<Result<>> write_all(Scheduler& scheduler, std::vector<RawDisk>& targets, Cluster cluster) {
   std::vector<Extent> body{encode_signpost()};
+  body.push_back(encode_no_cordons());
   std::ranges::copy(encode_filler(cluster.layout), std::back_inserter(body));
   body.push_back(encode_fresh_hosts(cluster));
   Result<> result;

@@ -17,9 +17,9 @@ constexpr Duration kQuickBatch = 1s;
 bool holds_other_data(const Bytes& start, ClusterId cluster) {
   for (SectorNo address = 0; address < start.size() / kSectorBytes; ++address) {
     const SectorView sector = sector_at(start, address);
-    if (!Layout::scratch().contains(address) && !is_signpost(start, address) &&
-        !is_unused(sector) && !is_intact(sector, cluster, address) &&
-        !Porch::is_trace(sector, address))
+    if (!Layout::scratch().contains(address) && !Layout::kCordons.contains(address) &&
+        !is_signpost(start, address) && !is_unused(sector) &&
+        !is_intact(sector, cluster, address) && !Porch::is_trace(sector, address))
       return true;
   }
   return false;
@@ -91,7 +91,7 @@ Task<Chore<>> write_fresh(RawDisk& disk, const Label& label, Marks marks) {
   ExtentBuilder marked(label.cluster.id, label.cluster.layout.marks());
   encode_marks(marks, marked);
   std::vector<Extent> extents{encode_fresh_hosts(label.cluster), marked.finish(),
-                              encode_headers(label)};
+                              encode_no_cordons(), encode_headers(label)};
   const bool version1 = decode_signpost(**old).kind == Signpost::Kind::kVersion1;
   extents.insert(version1 ? extents.end() : extents.begin(), encode_signpost());
   co_return as(Setback::kUnavailable, co_await disk.write_all(std::move(extents)));

@@ -6,6 +6,8 @@
 #include "protocol/admin/old_formats.h"
 #include "protocol/io/other_data.h"
 
+#include "protocol/layout/filler.h"
+
 namespace tenure {
 namespace {
 
@@ -224,6 +226,7 @@ Task<Chore<>> Workbench::relabel(size_t index, Label label) {
 
 // A header of format 1 goes last, as until then it is the only one that has the floor.
 Task<Chore<>> Workbench::convert(size_t index, Label label) {
+  if (Chore<> filled = co_await write(index, encode_no_cordons()); !filled) co_return filled;
   if (labels_[index].kind == Label::Kind::kVersion2) co_return co_await relabel(index, label);
   Chore<> written = co_await write(index, encode_headers(label));
   if (written) written = co_await write(index, encode_signpost());

@@ -70,8 +70,8 @@ class QuorumRead {
       const DiskSet awaited = disks_.answering() & ~reading_.answered();
       return disks_.is_everything(reading_.answered()) || (has_enough() && awaited.none());
     }
-    return has_enough() &&
-           (options_.from == From::kOne || reading_.is_intact_on_a_majority_of(counted()));
+    return has_enough() && (options_.from == From::kOne || options_.takes_any_copy ||
+                            reading_.is_intact_on_a_majority_of(counted()));
   }
 
   // A disk that fails gets one more try. Finding its unreadable sectors would take much longer.

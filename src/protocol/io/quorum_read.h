@@ -35,6 +35,8 @@ struct ReadOptions {
   std::optional<Stamp> enough;
   // Once a majority has answered, kEvery waits this long, or else a third of the fence time.
   std::optional<Duration> patience;
+  // A copy that is not intact is an answer too, so no further disk is asked for its sake.
+  bool takes_any_copy = false;
 };
 
 // Reads all the ranges from the same disks. It waits for as long as it takes: a slow answer is

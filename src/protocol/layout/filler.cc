@@ -24,6 +24,11 @@ std::vector<Extent> encode_filler(const Layout& layout) {
   return extents;
 }
 
+Extent encode_no_cordons() {
+  return {Layout::kCordons.first,
+          std::make_shared<const Bytes>(Layout::kCordons.count * kSectorBytes, kFiller)};
+}
+
 bool is_filler(std::span<const uint8_t> bytes) {
   return bytes[0] == kFiller && std::equal(bytes.begin() + 1, bytes.end(), bytes.begin());
 }

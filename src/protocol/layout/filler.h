@@ -15,6 +15,8 @@ inline constexpr uint8_t kFiller = 0x7e;
 
 // All that hosts write outside Layout::front(), a MiB at a time. They share one buffer.
 std::vector<Extent> encode_filler(const Layout& layout);
+// That leaves out the cordons, which a maintenance keeps.
+Extent encode_no_cordons();
 
 bool is_filler(std::span<const uint8_t> bytes);
 // Whether no host has written it.

@@ -42,13 +42,11 @@ Cluster sound_cluster() { return {kCluster, 3, *Timers::profile("fast"), {40}}; 
 TEST_F(LayoutTest, NoTwoThingsShareASectorAndNoneIsWasted) {
   for (const HostId ids : {1U, 27U, 28U, 29U, 57U, kMaxHostIds}) {
     const Layout layout{ids};
-    std::vector<Range> parts{Layout::kSignpost,
-                             Layout::kPorch,
-                             Layout::kHeaders,
-                             {layout.marks()},
-                             Layout::scratch(),
-                             layout.bells(),
-                             {layout.sectors() - Layout::kMargin, Layout::kMargin}};
+    std::vector<Range> parts{
+        Layout::kSignpost, Layout::kPorch,
+        Layout::kCordons,  Layout::kHeaders,
+        {layout.marks()},  Layout::scratch(),
+        layout.bells(),    {layout.sectors() - Layout::kMargin, Layout::kMargin}};
     for (HostId id = 1; id <= ids; ++id) {
       parts.insert(parts.end(), {{layout.nonce(id)},
                                  {layout.door(id, 1)},

@@ -182,6 +182,7 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
 }
 
 Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outcome>& end) {
+  while (!cordoned_.has_value()) co_await cordon_changed_.wait();
   bid.joins = shares_->generation(bid.lease);
   if (bid.joins != 0) bid.drained = shares_->image_disks(bid.lease);
   Manner manner;

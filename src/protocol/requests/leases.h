@@ -31,6 +31,9 @@ class Leases {
   std::vector<Kept> resume();
   // Ends every request as unavailable, now and from now on.
   void shut(std::string reason);
+  // While it is, requests are refused unless this host has the lease already. While that is not
+  // known, they wait.
+  void set_cordoned(std::optional<bool> cordoned);
 
   RequestId acquire(AcquireRequest request, std::function<void(AcquireResult)> done);
   void cancel(RequestId id);
@@ -183,6 +186,8 @@ class Leases {
   GenerationClock* clock_ = nullptr;
   Membership* member_ = nullptr;
   std::optional<std::string> shut_;
+  std::optional<bool> cordoned_ = false;
+  Signal cordon_changed_{scheduler_};
   RequestId requests_made_ = 0;
   Signal idle_{scheduler_};
   std::map<std::string, Lease> leases_;

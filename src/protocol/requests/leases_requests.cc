@@ -71,6 +71,16 @@ void Leases::Lease::add_presenter(RequestId id) {
   presenters.insert(id);
 }
 
+void Leases::set_cordoned(std::optional<bool> cordoned) {
+  if (cordoned == cordoned_) return;
+  if (cordoned == true || cordoned_ == true)
+    scheduler_.log(LogLevel::kInfo, "this host is {}cordoned",
+                   cordoned == true ? "" : "no longer ");
+  cordoned_ = cordoned;
+  cordon_changed_.notify();
+  for (auto& [id, request] : requests_) request.changed.notify();
+}
+
 void Leases::cancel(RequestId id) {
   if (requests_.contains(id)) withdraw(id);
   refused_.erase(id);
@@ -111,6 +121,11 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   if (const Result<> within = check_queues_for(request.asked); !within)
     return refused(within.error());
   const Lease& lease = leases_.at(request.asked.lease);
+  const bool is_new =
+      lease.state != LeaseState::kShared &&
+      (request.asked.presents == 0 || request.asked.presents != offered(request.asked.lease));
+  if (cordoned_ == true && is_new && !request.asked.lease.starts_with(kOwnLeasePrefix))
+    return unavailable("this host is cordoned, so it takes no new lease: see `tenure uncordon`");
   const Generation presents = request.asked.presents;
   if (presents != 0 && lease.is_held() && lease.holder.generation > presents)
     return explain({Kind::kOutdated, lease.holder}, request.asked);
