@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `LateRecords.OpenNoDisputeForALaterDaemon` in `tools/sim/stories/late_records_test.cc`
+- **Test:** `LateRecords.HoldUpNoGrantForALaterDaemon` in `tools/sim/stories/late_records_test.cc`
 - **Found by:** a tester of the core
 
 ## How it showed

@@ -1,10 +1,9 @@
 # H35. A dispute opens while the only array that shows a blind claimant's successor is down
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `StrandedRecords.OpenNoDisputeWhileAnotherArrayIsDown` in `tools/sim/open_bugs/stranded_records_test.cc`
+- **Test:** `StrandedRecords.HoldUpNoGrantWhileAnotherArrayIsDown` in `tools/sim/stories/rolling_arrays_test.cc`
 - **Found by:** the work on T96
-- **Known issue:** If a restore or a replacement leaves only one array with the last record of a free host ID, and another has that of an earlier holder which joined while an array was down, then while the first is down each join or reload grants nothing for a fence time, and status from the disks is `unavailable`. Start a host with the ID that the message names. A host that joins while every disk is ok takes one such ID by itself.
 
 ## How it showed
 
@@ -20,11 +19,14 @@ Only A has Z's record and the pulse that names Y ([T96](T96.md)), as nobody rewr
 T96's fix covers the story while A answers. Two more were weighed and not built. Another host's copy of Z's pulse could land late, on top of a later holder's.
 A flag on the notice, that every disk was once seen to agree, would be believed of a stray after two restores, and would then free a live host's leases.
 
-A joiner now prefers such an ID, as it does one with bad sectors, and so rewrites the record: `RestoredArray.HasItsStrandedRecordRewrittenByTheNextHostToJoin`.
-That mends one ID for each host that joins, with no fixed ID, while every disk is ok. The story has no such join, and still fails.
+For a while a joiner preferred such an ID, and so rewrote the record. That mended one ID for each host that joined while every disk was ok.
 
 The marks could name the tags of claimants that have ended, as a stray cannot forge that. It was not built: they have room for about 20, and one power loss with an array down makes every host a blind claimant.
 
+## Fix
+
+[Incarnations](../incarnations.md). Y's record holds up only Y's own leases. And a host that has seen Z's record on a majority posts that Y has had an heir, as soon as it finds Y's on B, so usually not even those wait.
+
 ## Cost
 
-Hosts that boot together all try for that ID first, so most of them lose one claim.
+A notice has 8 more bytes. [I2](I2.md) is what remains.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `LateRecords.OpenNoDisputeIfTheJudgeStopsBeforeTheDrain` in `tools/sim/stories/late_records_test.cc`
+- **Test:** `LateRecords.HoldUpNoGrantIfTheJudgeStopsBeforeTheDrain` in `tools/sim/stories/late_records_test.cc`
 - **Found by:** the work on H34
 
 ## How it showed

@@ -1,10 +1,9 @@
 # J7. After the only disk is restored, an unseen host's ID can be taken without a drain check
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `RestoredOnlyDisk.AnUnseenHostsIdIsTakenOnlyOnceItsWritesHaveEnded` in `tools/sim/open_bugs/restored_together_test.cc`
+- **Test:** `RestoredOnlyDisk.AnUnseenHostsIdIsTakenOnlyOnceItsWritesHaveEnded` in `tools/sim/stories/restored_together_test.cc`
 - **Found by:** a tester of K6's fix
-- **Known issue:** If the only disk is restored while hosts run, a host that starts just then can take the ID of one that the copy does not show, while a last write of that one can still land on its record. Stop every host first, and run `tenure maintain` before they start again.
 
 ## How it showed
 
@@ -14,3 +13,11 @@ That was in 3 of 1,200 random runs. No lease was granted too early in them.
 ## Cause
 
 When a host is outlasted, each grant waits for a drain check, but a claim of an ID does not. The copy shows that ID as free and drained.
+
+## Fix
+
+An ID is claimed only on disks that have drained for unseen holders, as a lease is. New seeds found the same gap on a blind host, in 3 of 154 runs, and the rule covers both.
+
+## Cost
+
+Such a join takes a drain check longer, 2 s on quick disks. Its first grant waited for the same check already.

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-443 fixed, 47 open, 13 no fix possible.
+446 fixed, 46 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -133,6 +133,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H57](H57.md) | 2 | fixed | A stray's drains count for a blind claimant once its ID is used again | `ClaimantsOnFiveDisks.AreDrainedOnceAnAuditHasClearedTheirFlag`, `ClaimantsOnFiveDisks.AreDrainedIfTheStrayRanLonger` in `tools/sim/stories/succeeded_claimants_test.cc` |
 | [H58](H58.md) | 2 | fixed | A lone judge passes over a peer that has seen the host renew | `TroubledWitness.IsBelievedThroughAShortLossOfTheDisk`, `TroubledWitness.IsBelievedThroughARestartOfTheDisk`, `TroubledWitness.IsBelievedIfItLacksTheLyingDisk` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H59](H59.md) | 2 | fixed | A judge that hears two of a host's disks asks no witness | `OutvotedWitness.IsBelievedIfTheHolderLosesTwoDisksAtOnce`, `OutvotedWitness.IsBelievedIfTheHolderFindsADiskOnlyAfterItLostTheOthers` in `tools/sim/stories/lone_witnesses_test.cc` |
+| [I1](I1.md) | 2 | open | A restore is undone, and brings back a verdict that every disk had lost | `UndoneRestores.BringBackNoVerdictOnAHostThatComparedEveryDisk` in `tools/sim/open_bugs/undone_restores_test.cc` |
 | [J1](J1.md) | 2 | fixed | The expiry spares a process that has outlived its scope | `test_the_expiry_kills_such_a_process` in `tests/test_scopes.py` |
 | [J4](J4.md) | 2 | fixed | A host covers up the loss of its last pulse, and grants a lease that the only disk has forgotten | `RestoredOnlyDisk.ShowsInARivalsPulseThoughThatIsSentAgain` in `tools/sim/stories/restored_together_test.cc` |
 | [K5](K5.md) | 2 | fixed | A rebase takes no lease, and a live revert is refused too late | `test_qemu_img_rewrites_an_image_only_under_its_leases`, `test_a_live_revert_is_refused_if_the_guest_could_not_start_again` in `tests/test_libvirt_writes.py`; `test_a_live_revert_is_refused_while_the_guest_still_runs` in `tests/libvirt/write_stories.py` |
@@ -266,14 +267,15 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [G8](G8.md) | 3 | fixed | Status calls a disk unreachable for a request that the host itself aborted | `Health.ADiskIsNotUnreachableForWhatThisHostAborted` in `tools/sim/stories/health_test.cc` |
 | [H7](H7.md) | 3 | fixed | A host with no watchdog can put back the header from before a maintenance | `LateHeader.DoesNotUndoAMaintenance`, `LateHeader.LeavesDisksThatMaintenanceCanMend` in `tools/sim/stories/late_header_test.cc` |
 | [H31](H31.md) | 3 | fixed | After a dispute, a claim that awaits a drain spins for ever | `RepeatedEpochs.LeaveADrainThatIsAwaitedWithoutSpinning` in `tools/sim/stories/repeated_epochs_test.cc` |
-| [H34](H34.md) | 3 | fixed | A blind claimant's last record lands after its verdict, and opens a dispute | `LateRecords.OpenNoDisputeForALaterDaemon` in `tools/sim/stories/late_records_test.cc` |
-| [H35](H35.md) | 3 | open | A dispute opens while the only array that shows a blind claimant's successor is down | `StrandedRecords.OpenNoDisputeWhileAnotherArrayIsDown` in `tools/sim/open_bugs/stranded_records_test.cc` |
+| [H34](H34.md) | 3 | fixed | A blind claimant's last record lands after its verdict, and opens a dispute | `LateRecords.HoldUpNoGrantForALaterDaemon` in `tools/sim/stories/late_records_test.cc` |
+| [H35](H35.md) | 3 | fixed | A dispute opens while the only array that shows a blind claimant's successor is down | `StrandedRecords.HoldUpNoGrantWhileAnotherArrayIsDown` in `tools/sim/stories/rolling_arrays_test.cc` |
 | [H39](H39.md) | 3 | fixed | A host that asks for one ID does not get it back while two of five disks are lost | `BadSlots.KeepNoHostFromItsIdWhileTwoOfFiveDisksAreLost`, `BadSlots.LetLeasesMoveWithinAMinuteWhileADiskIsLost` in `tools/sim/stories/bad_slots_test.cc` |
-| [H52](H52.md) | 3 | fixed | A blind claimant's late record opens a dispute if its judge stops before the drain | `LateRecords.OpenNoDisputeIfTheJudgeStopsBeforeTheDrain` in `tools/sim/stories/late_records_test.cc` |
-| [H54](H54.md) | 3 | open | A dispute opens if no disk that answers shows that a blind claimant has ended | `RollingArrays.OpenNoDisputeAfterManyBlindClaims`, `LateRecords.OpenNoDisputeIfEveryHostStopsAsTheyLand` in `tools/sim/open_bugs/needless_disputes_test.cc` |
+| [H52](H52.md) | 3 | fixed | A blind claimant's late record opens a dispute if its judge stops before the drain | `LateRecords.HoldUpNoGrantIfTheJudgeStopsBeforeTheDrain` in `tools/sim/stories/late_records_test.cc` |
+| [H54](H54.md) | 3 | fixed | A dispute opens if no disk that answers shows that a blind claimant has ended | `RollingArrays.HoldUpNoGrantAfterManyBlindClaims` in `tools/sim/stories/rolling_arrays_test.cc` |
+| [I2](I2.md) | 3 | open | Status cannot list the leases of a stray record | `RepeatedEpochs.LetStatusFromTheDisksShowTheLiveHostsLease` in `tools/sim/open_bugs/stray_records_test.cc` |
 | [J5](J5.md) | 3 | fixed | A host that has waited for its ID leaps to the wall clock in a running cluster | `WallClocks.MoveNothingAfterALongWaitForAnId` in `tools/sim/stories/wall_clocks_test.cc` |
 | [J6](J6.md) | 3 | fixed | An upgrade that is interrupted loses its queue bound | `Upgrade.KeepsTheQueueBoundThatAnInterruptedRunChose` in `tools/sim/stories/upgrade_test.cc` |
-| [J7](J7.md) | 3 | open | After the only disk is restored, an unseen host's ID can be taken without a drain check | `RestoredOnlyDisk.AnUnseenHostsIdIsTakenOnlyOnceItsWritesHaveEnded` in `tools/sim/open_bugs/restored_together_test.cc` |
+| [J7](J7.md) | 3 | fixed | After the only disk is restored, an unseen host's ID can be taken without a drain check | `RestoredOnlyDisk.AnUnseenHostsIdIsTakenOnlyOnceItsWritesHaveEnded` in `tools/sim/stories/restored_together_test.cc` |
 | [K11](K11.md) | 3 | fixed | Status and the doctor call the cluster healthy while a peer lacks an array | `test_health_names_a_host_that_has_lost_its_path_to_an_array`, `test_health_names_a_host_whose_writes_an_array_refuses` in `tests/test_cluster_health.py` |
 | [K12](K12.md) | 3 | fixed | With every host off, status from the disks calls them live and the cluster healthy | `test_with_every_host_off_the_disks_show_no_age` in `tests/test_cluster_health.py` |
 | [K13](K13.md) | 3 | fixed | A holder that has been dead for 25 s is described exactly as a live one | `test_every_answer_says_that_a_holder_is_silent`, `test_who_tells_a_dead_hosts_draining_lease_from_a_held_and_a_free_one` in `tests/test_cluster_health.py`; `SilentHolders.AreToldFromThoseWhosePulsesNobodyHereHasRead`, `SilentHolders.LoseTheirLeasesWhenTheRefusalSaid`, `UnseenHolders.KeepANameFromBeingShownAsFree` in `tools/sim/stories/silent_holders_test.cc` |
@@ -335,9 +337,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T81](T81.md) | 3 | fixed | A guest cannot resume after its `<shareable/>` disk was copied to a network disk | `test_a_guest_resumes_after_its_shareable_disk_was_copied` in `tests/test_libvirt_shareable_disks.py`; `test_a_guest_resumes_and_migrates_after_a_copy_of_its_shareable_disk` in `tests/libvirt/image_stories.py` |
 | [T85](T85.md) | 3 | fixed | A reload that overlaps another succeeds without taking the edit | `test_a_reload_that_is_asked_for_during_another_takes_the_edit`, `test_it_is_refused_if_the_edit_is_bad` in `tests/test_reload_hazards.py` |
 | [T86](T86.md) | 3 | fixed | Calls go unanswered during a long drain, while status says healthy | `Answers.ComeAndNameTheCauseDuringALongDrain` in `tools/sim/stories/answers_test.cc` |
-| [T90](T90.md) | 3 | fixed | A blind claimant whose last record is on one disk leaves a dispute for good | `BlindClaimants.LeaveNoDisputeIfTheirLastRecordIsOnOneDisk` in `tools/sim/stories/repeated_epochs_test.cc` |
+| [T90](T90.md) | 3 | fixed | A blind claimant whose last record is on one disk leaves a dispute for good | `BlindClaimants.HoldUpNoGrantIfTheirLastRecordIsOnOneDisk` in `tools/sim/stories/repeated_epochs_test.cc` |
 | [T92](T92.md) | 3 | fixed | A repair that succeeded before a restart says that nothing was written | `test_a_repair_that_is_sent_again_does_not_say_that_nothing_changed` in `tests/test_interrupted_commands.py` |
-| [T96](T96.md) | 3 | fixed | Taking arrays down one at a time opens a dispute about a host that left | `RollingArrays.OpenNoDisputeAboutAHostThatLeft`, `RollingArrays.OpenNoDisputeAfterReloadsAndFurtherHoldersOfTheId`, `RestoredArray.OpensNoDisputeAboutAHostThatLeft` in `tools/sim/stories/rolling_arrays_test.cc` |
+| [T96](T96.md) | 3 | fixed | Taking arrays down one at a time opens a dispute about a host that left | `RollingArrays.HoldUpNoGrantForAHostThatLeft`, `RollingArrays.HoldUpNoGrantAfterReloadsAndFurtherHoldersOfTheId`, `RestoredArray.HoldsUpNoGrantForAHostThatLeft` in `tools/sim/stories/rolling_arrays_test.cc` |
 | [T102](T102.md) | 3 | open | Unmounting an old read-only file system keeps leases | `test_nor_after_a_lazy_unmount`, `test_an_older_read_only_one_that_lives_on_in_a_container_keeps_none`, `test_quotactl_shows_the_state_of_one_that_nothing_else_does` in `tests/alone/test_mount_evidence.py` |
 | [T103](T103.md) | 3 | open | A local mount holds up a failover and a shutdown | `test_a_local_device_keeps_no_lease`, `test_nor_does_one_that_is_not_known_to_be_local`, `test_only_a_shutdown_unmounts_what_keeps_the_daemon_from_stopping` in `tests/alone/test_mount_evidence.py`; `LocalDevices.AreThoseWhoseEveryPartIsOnABusThatNoOtherHostHas` in `src/platform/disks/local_devices_test.cc` |
 | [T104](T104.md) | 3 | fixed | Ended holders' ledgers pile up while mounts overlap | `test_a_mount_keeps_no_ledger_that_no_lease_needs` in `tests/alone/test_mount_evidence.py` |

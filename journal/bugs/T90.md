@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `BlindClaimants.LeaveNoDisputeIfTheirLastRecordIsOnOneDisk` in `tools/sim/stories/repeated_epochs_test.cc`
+- **Test:** `BlindClaimants.HoldUpNoGrantIfTheirLastRecordIsOnOneDisk` in `tools/sim/stories/repeated_epochs_test.cc`
 - **Found by:** a tester of tools
 
 ## How it showed

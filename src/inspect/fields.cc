@@ -41,12 +41,11 @@ Json header(SectorView sector, SectorNo address) {
 }
 
 Json notice(const Notice& notice) {
-  const auto& [retired, drained, claimed, highest, names_a_claimant] = notice;
-  return {{"retired", retired},
-          {"drained", places_in(drained)},
-          {"claimed", claimed},
-          {"highest", highest},
-          {"names_a_claimant", names_a_claimant}};
+  const auto& [retired, drained, claimed, highest, named, round, stranded] = notice;
+  return {{"retired", retired},       {"drained", places_in(drained)},
+          {"claimed", claimed},       {"highest", highest},
+          {"named", named},           {"round", round},
+          {"stranded", stranded.salt}};
 }
 
 Json marks(const Marks& marks) {
@@ -75,27 +74,31 @@ Json record(const Record& record) {
                floor, highest, renewed, vouched, filter, host_name] = record;
   int filter_bits = 0;
   for (const uint64_t word : filter.words) filter_bits += std::popcount(word);
-  return {{"host_name", host_name},       {"epoch", stamp.epoch},
-          {"tag", stamp.tag()},           {"version", stamp.count()},
-          {"renewal", renewal},           {"left", left},
-          {"inherited", inherited},       {"misses_a_disk", misses_a_disk},
-          {"replacements", replacements}, {"area_sectors", area_sectors},
-          {"changes", changes},           {"floor", floor},
-          {"highest", highest},           {"renewed", renewed},
-          {"vouched", vouched},           {"filter_bits", filter_bits}};
+  return {{"host_name", host_name},
+          {"epoch", stamp.epoch},
+          {"salt", stamp.incarnation().salt},
+          {"version", stamp.count()},
+          {"renewal", renewal},
+          {"left", left},
+          {"inherited", inherited},
+          {"misses_a_disk", misses_a_disk},
+          {"replacements", replacements},
+          {"area_sectors", area_sectors},
+          {"changes", changes},
+          {"floor", floor},
+          {"highest", highest},
+          {"renewed", renewed},
+          {"vouched", vouched},
+          {"filter_bits", filter_bits}};
 }
 
 Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, age, saved, lags, vouches, fully, disowned, reach, heard,
-               comparison, tag, sees, forerunners, word, seen_on, watches, lately_used, lacks,
-               level, sees_until, deepest_queue] = pulse;
-  Json claimants = Json::array();
-  for (const Pulse::Forerunner one : forerunners) {
-    if (one.tag != 0) claimants.push_back({{"epoch", one.epoch}, {"tag", one.tag}});
-  }
+               comparison, sees, word, seen_on, watches, lately_used, lacks, level, sees_until,
+               deepest_queue] = pulse;
   return {{"epoch", stamp.epoch},
-          {"tag", tag},
-          {"renewal", stamp.version},
+          {"salt", stamp.incarnation().salt},
+          {"renewal", stamp.count()},
           {"clock", clock},
           {"interval", to_seconds(interval)},
           {"age", to_seconds(age)},
@@ -113,7 +116,6 @@ Json pulse(const Pulse& pulse) {
           {"compared", places_in(comparison.disks)},
           {"compared_from", comparison.began},
           {"hosts_seen", sees.count()},
-          {"forerunners", claimants},
           {"summons", word.summons},
           {"unusable", places_in(word.unusable)},
           {"seen_on", places_in(seen_on)},
@@ -149,7 +151,7 @@ Json area(SectorView sector) {
   std::vector<Entry> entries;
   const Stamp stamp = stamp_of(sector);
   Json json{{"epoch", stamp.epoch},
-            {"tag", stamp.tag()},
+            {"salt", stamp.incarnation().salt},
             {"version", stamp.count()},
             {"floor", decode_entries(sector, entries)},
             {"entries", Json::array()}};

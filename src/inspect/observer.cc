@@ -31,22 +31,25 @@ bool is_proved(const Group& group, HostId id) {
   return sound >= majority_of(group.cluster.disks);
 }
 
-// See Disputes. One look cannot settle one.
-bool is_disputed(const Group& group, HostId id) {
-  const std::vector<SectorView> copies = group.intact(group.cluster.layout.record(id));
-  return std::ranges::any_of(copies, [&](SectorView copy) {
-    const Stamp stamp = stamp_of(copy);
-    if (stamp.tag() == 0 || group.pulse(id).follows(stamp.writer())) return false;
-    size_t successors = 0;
-    for (const SectorView other : copies) {
-      const bool own = stamp_of(other).writer() == stamp.writer();
-      if (own && is_known_to_have_ended(decode_record(other), group.notice(id))) return false;
-      successors += !own && stamp_of(other).epoch >= stamp.epoch;
+// The ID's records whose hosts may be running, though it has a higher record or verdict. One look
+// cannot tell: see StrayRecords.
+std::vector<Record> strays_of(const Group& group, HostId id) {
+  std::vector<Record> records;
+  for (const SectorView copy : group.intact(group.cluster.layout.record(id)))
+    records.push_back(decode_record(copy));
+  std::vector<Record> strays;
+  std::ranges::copy_if(records, std::back_inserter(strays), [&](const Record& record) {
+    const Incarnation host = record.stamp.incarnation();
+    if (!host.is_blind() || group.notice(id).has_verdict_on(host)) return false;
+    size_t heirs = 0;
+    for (const Record& other : records) {
+      if (other.left && other.stamp.incarnation() == host) return false;
+      heirs += succeeds(other, record) ? 1 : 0;
     }
-    return successors < majority_of(group.cluster.disks) &&
-           (is_retired(group, id, stamp.epoch) ||
-            group.record(id)->stamp.writer() != stamp.writer());
+    return heirs < majority_of(group.cluster.disks) &&
+           (is_retired(group, id, host.epoch) || group.record(id)->stamp.incarnation() != host);
   });
+  return strays;
 }
 
 // Arrays that are declared gone, and do not answer here.
@@ -86,6 +89,11 @@ std::vector<HostId> ids_to_read(const Group& group, const std::vector<HostStatus
 
 Result<std::vector<LeaseStatus>> list_leases(const Group& group, const std::vector<HostId>& ids,
                                              const std::vector<std::string>& leases) {
+  for (HostId id = 1; id <= group.cluster.layout.host_ids; ++id) {
+    const auto may_hold = [&](const Record& stray) { return may_hold_any(stray, leases); };
+    if (std::ranges::any_of(strays_of(group, id), may_hold))
+      return failure("{}: ask a host that has joined", describe_stray(id));
+  }
   Directory directory;
   for (const HostId id : ids) {
     const std::optional<Record> record = group.record(id);
@@ -101,8 +109,8 @@ Result<std::vector<LeaseStatus>> list_leases(const Group& group, const std::vect
       if (!dead && stamp < record->stamp && group.is_damaged(sector))
         return failure("{}", describe_damage(sector, id));
       if (stamp < record->stamp) area.up_to_date = false;
-      if (stamp.writer() > record->stamp.writer()) area.complete = false;
-      if (stamp.writer() == record->stamp.writer()) decode_entries(*copy, area.entries);
+      if (stamp.incarnation() > record->stamp.incarnation()) area.complete = false;
+      if (stamp.incarnation() == record->stamp.incarnation()) decode_entries(*copy, area.entries);
     }
     directory.add(id, *record, area, dead, undrained(group, id, epoch), leases);
   }
@@ -191,8 +199,7 @@ Result<std::vector<HostStatus>> Observer::list_hosts(const Group& group) {
     if (!is_proved(group, id) && !is_retired(group, id, group.door(id)))
       return failure("{}", describe_unknown_record(id));
     if (!record || record->stamp.epoch == 0) continue;
-    if (is_disputed(group, id))
-      return failure("{}: ask a host that has joined", describe_dispute(id));
+    if (is_retired(group, id, record->stamp.epoch) && !strays_of(group, id).empty()) continue;
     clock_->observe(std::max(record->highest, group.pulse(id).clock), scheduler_.now());
     records.emplace(id, std::move(*record));
   }

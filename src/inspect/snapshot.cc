@@ -113,8 +113,8 @@ bool Group::lacks_renewals(const DiskCopy& copy, HostId id) const {
     return false;
   const Pulse here = newest_pulse(copy, cluster, id);
   const Pulse newest = pulse(id);
-  const Pulse since = here.stamp.epoch == newest.stamp.epoch ? here : Pulse();
-  const uint64_t behind = newest.stamp.version - since.stamp.version;
+  const Pulse since = here.stamp.incarnation() == newest.stamp.incarnation() ? here : Pulse();
+  const uint64_t behind = newest.stamp.count() - since.stamp.count();
   const uint8_t lag = newest.lags[copy.label().place];
   const bool lacks_what_it_took = lag != 0 && behind > lag + 1U;
   const bool is_old = newest.age - since.age > cluster.timers.refresh() - cluster.timers.renew / 2;

@@ -131,7 +131,7 @@ class Node::Impl {
     disks_.expect(identity->cluster);
     make_parts();
     member_ = std::make_unique<Membership>(disks_, *roster_, watchdog_, *recovery_, identity->id,
-                                           identity->epoch, identity->host_name, kLongAgo);
+                                           identity->incarnation, identity->host_name, kLongAgo);
     member_->resume(notebook_);
     leases_.open(*roster_, *areas_, *member_);
     kept_ = leases_.resume();
@@ -257,8 +257,7 @@ class Node::Impl {
     if (auto trouble = trouble_with(disks_)) return trouble;
     if (!member_)
       return "this host has no ID: " + (joiner_ ? joiner_->obstacle() : "it is still joining");
-    if (const auto id = roster_->awaited_record().lock())
-      return describe_unknown_record(*roster_, *id);
+    if (const auto id = roster_->awaited_record().lock()) return describe_unknown_record(*id);
     return std::nullopt;
   }
 

@@ -27,7 +27,6 @@ class Notebook {
     kProgress = 'p',   // Renewals, versions, and the writes in flight.
     kPulses = 'u',     // The slots of the ring that are in use.
     kSightings = 't',  // When this host saw its peers' pulses.
-    kVerdicts = 'b',   // Those on blind claimants, until their drains.
     kEntries = 'e',    // By sector of the area.
     kHandover = 'o',   // By lease: the open offer, and the offer taken.
     kHolding = 'h',    // By lease: a grant that has not ended.

@@ -6,7 +6,7 @@ add_library(sim STATIC
   seed/ambush.cc
   seed/caretaker.cc seed/contents.cc seed/drills.cc seed/hazards.cc seed/load.cc seed/minority.cc seed/nemesis.cc
   seed/plan.cc seed/rare_strikes.cc seed/recovery.cc seed/seed.cc seed/sickness.cc seed/strikes.cc seed/sweep.cc
-  seed/handover_recovery.cc seed/moves.cc seed/overhaul.cc
+  seed/handover_recovery.cc seed/lost_histories.cc seed/moves.cc seed/overhaul.cc
   world/client_checks.cc
   world/client_offers.cc world/client_restarts.cc world/client_together.cc world/handover.cc world/offer_conduct.cc
   seed/share_recovery.cc seed/watch_recovery.cc
@@ -24,7 +24,7 @@ tenure_test(sim_test
 file(GLOB stories CONFIGURE_DEPENDS stories/*_test.cc)
 tenure_test(story_test SOURCES ${stories} LIBRARIES inspection sim ZLIB::ZLIB)
 file(GLOB open_bugs CONFIGURE_DEPENDS open_bugs/*_test.cc)
-tenure_test(open_bug_test SOURCES ${open_bugs} LIBRARIES sim WILL_FAIL)
+tenure_test(open_bug_test SOURCES ${open_bugs} LIBRARIES inspection sim WILL_FAIL)
 # Stories spend their time in the libraries, and optimising them would double their build's.
 target_compile_options(story_test PRIVATE -O0)
 target_compile_options(open_bug_test PRIVATE -O0)

@@ -107,7 +107,7 @@ Task<Result<>> check_moves(EventLoop& loop, Disks& disks, std::vector<Route> rou
   for (size_t place = 0; place < disks.size(); ++place) {
     const Place old = described(place);
     const bool has_moved = std::ranges::find_first_of(old.route, routes[place]) == old.route.end();
-    if (!has_moved || old.pulse.version == 0) continue;
+    if (!has_moved || old.pulse.count() == 0) continue;
     const auto answer =
         co_await with_deadline(disks.scheduler(), deadline, is_a_copy(loop, disks, place, old));
     const Result<bool> copied = answer.value_or(failure("no answer came"));

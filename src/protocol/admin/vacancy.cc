@@ -25,8 +25,12 @@ bool has_unheard_holder(const Roster& roster, HostId id, size_t place) {
 
 // Whether some earlier holder may be in no record that this host goes by.
 bool may_miss_a_holder(const Disks& disks, const Roster& roster, size_t place) {
-  return !disks.drained_since(disks.blind_since())[place] || !roster.hidden().ids().empty() ||
-         roster.disputes().undrained()[place];
+  for (HostId id = 1; id <= roster.size(); ++id) {
+    if (has_held(roster.strays().filter(id)) && !roster.strays().drained(id)[place] &&
+        disks.scheduler().defends("repair-minds-a-stray"))
+      return true;
+  }
+  return !disks.drained_since(disks.blind_since())[place] || !roster.hidden().ids().empty();
 }
 
 std::optional<std::string> find_unheard_holder(const Disks& disks, const Roster& roster,

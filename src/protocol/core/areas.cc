@@ -11,14 +11,15 @@ static_assert(kMostCachedSectors > Layout::kAreaSectors);
 Area decode_area(Reading reading, Stamp record) {
   Area area{.as_of = record, .newest = record, .complete = true};
   for (SectorNo sector = reading.range().first; sector < reading.range().end(); ++sector) {
-    const std::optional<SectorView> copy = reading.newest(sector);
+    std::optional<SectorView> copy = reading.newest(sector, record.incarnation());
+    if (!copy || stamp_of(*copy) < record) copy = reading.newest(sector);
     const Stamp stamp = copy ? stamp_of(*copy) : Stamp{};
     area.newest = std::max(area.newest, stamp);
     // Every write covers the whole area, so one copy that is as new as the record is enough.
     if (stamp < record) area.up_to_date = false;
     if (stamp < record && !reading.is_exhaustive(sector)) area.complete = false;
-    if (stamp.writer() > record.writer()) area.complete = false;
-    if (copy && stamp.writer() == record.writer())
+    if (stamp.incarnation() > record.incarnation()) area.complete = false;
+    if (copy && stamp.incarnation() == record.incarnation())
       area.floor = std::max(area.floor, decode_entries(*copy, area.entries));
   }
   area.entries.shrink_to_fit();

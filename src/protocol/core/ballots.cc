@@ -99,8 +99,8 @@ Task<std::optional<Outcome>> Ballots::win_or_yield(Bid& bid) {
 
 // Puts the bid back to the stage that it must repeat, if any.
 bool Ballots::must_look_again(Bid& bid) {
-  if (roster_.disputes().any_since(bid.read_at)) {
-    scheduler_.reached("ballots: began again after a dispute");
+  if (roster_.strays().changed_since(bid.read_at)) {
+    scheduler_.reached("ballots: began again after a stray");
     withdraw(bid);
     return true;
   }
@@ -188,6 +188,9 @@ Task<std::optional<Outcome>> Ballots::find_obstacle(Bid& bid) {
     if (auto reader = co_await list_suspects(bid)) co_return reader;
     if (auto rival = co_await clear_suspects(bid)) co_return rival;
   }
+  if (const auto id = roster_.strays().holder_of({&bid.lease, 1});
+      id && scheduler_.defends("a-stray-keeps-its-leases"))
+    co_return Outcome{.kind = Kind::kUndrained, .undrained = disks_.all(), .stray = *id};
   if (bid.presents != 0) {
     if (auto refusal = co_await offer_check_.check(bid)) co_return refusal;
     // A presenter withdraws while it waits for a drain, so that the giver can take the lease back.

@@ -8,7 +8,7 @@ Task<std::optional<Bequests>> read_bequests(Disks& disks, const Roster& roster, 
   const Record& record = roster.record(id);
   if (roster.drained(id) == disks.all() || roster.hidden().contains(id) || record.area_sectors == 0)
     co_return std::nullopt;
-  if (roster.disputes().outranked_filter(id)) co_return std::nullopt;
+  if (!roster.strays().filter(id).empty()) co_return std::nullopt;
   const Range area{disks.layout().area(id), record.area_sectors};
   const Stamp stamp = record.stamp;
   const bool inherited = record.inherited;
@@ -17,9 +17,8 @@ Task<std::optional<Bequests>> read_bequests(Disks& disks, const Roster& roster, 
   const Reading reading = co_await read(disks, area, options);
   std::vector<Entry> entries;
   for (SectorNo sector = area.first; sector < area.end(); ++sector) {
-    const std::optional<SectorView> copy = reading.newest(sector);
-    if (!copy || stamp_of(*copy) < stamp || stamp_of(*copy).writer() != stamp.writer())
-      co_return std::nullopt;
+    const std::optional<SectorView> copy = reading.newest(sector, stamp.incarnation());
+    if (!copy || stamp_of(*copy) < stamp) co_return std::nullopt;
     decode_entries(*copy, entries);
   }
   if (inherited && !lists_bequests(entries)) co_return std::nullopt;

@@ -132,14 +132,6 @@ void Board::post(HostId id, const Notice& notice) {
   make_due(pages_[page_of(id)], disks_.all());
 }
 
-void Board::rename(HostId id, Generation highest) {
-  Notice notice = (*this)[id];
-  notice.highest = highest;
-  const Time retired_at = retired_at_[id];
-  post(id, notice);
-  retired_at_[id] = retired_at;
-}
-
 void Board::post(const Marks& marks) {
   learn(marks);
   make_due(pages_.back(), disks_.all());

@@ -18,7 +18,7 @@ class Board {
   const Notice& operator[](HostId id) const {
     return pages_[page_of(id)].notices[Layout::place_in_notice_page(id)];
   }
-  // When this host learned that the ID's retired epoch had ended.
+  // When this host learned of the verdict that the ID's notice has.
   Time retired_at(HostId id) const { return retired_at_[id]; }
 
   // Adds to what this host knows. Returns whether any of it was news.
@@ -34,8 +34,6 @@ class Board {
 
   // Learns it, and tells the disks.
   void post(HostId id, const Notice& notice);
-  // For a verdict on a blind claimant: names a later record of the same host, and keeps the drains.
-  void rename(HostId id, Generation highest);
   // A loss is a notice of what too few disks hold. Others must hear it before they trust one blind.
   const Notice& loss(HostId id) const {
     return pages_[page_of(id)].losses[Layout::place_in_notice_page(id)];

@@ -9,16 +9,16 @@ namespace {
 // written its nonce can read it back, and whoever writes a nonce after that finds the door closed.
 class Claim {
  public:
-  Claim(Disks& disks, Roster& roster, const Recovery& recovery, HostId id, Epoch epoch, Time armed)
+  Claim(Disks& disks, Roster& roster, const Recovery& recovery, HostId id, Stamp nonce, Time armed)
       : disks_(disks),
         roster_(roster),
         recovery_(recovery),
         scheduler_(disks.scheduler()),
         id_(id),
         armed_(armed),
-        half_closed_(roster.newest_epoch(id) >= epoch),
-        door_{epoch, 0},
-        nonce_{epoch, scheduler_.random()} {}
+        half_closed_(roster.newest_epoch(id) >= nonce.epoch),
+        door_{nonce.epoch, 0},
+        nonce_(nonce) {}
 
   Task<bool> run() {
     const Time began = scheduler_.now();
@@ -50,7 +50,7 @@ class Claim {
       progress_.notify();
       co_return;
     }
-    roster_.drain_for(id_, disks_.all());
+    roster_.vacate(id_);
     for (size_t place = 0; place < disks_.size(); ++place) tasks_.spawn(contend_on(place));
   }
 
@@ -68,15 +68,15 @@ class Claim {
   }
 
   Task<> contend_on(size_t place) {
+    const auto is_drained = [&] { return roster_.vacated(id_).test(place); };
     // A disk whose check is only a little behind may yet be needed.
-    co_await disks_.changed().until(
-        [&] { return roster_.drained(id_)[place] || !disks_.taking_writes()[place]; });
+    co_await disks_.changed().until([&] { return is_drained() || !disks_.taking_writes()[place]; });
     // A write that stuck in a silent disk would keep a claimant that lost from disarming.
     co_await disks_.changed().until([&] {
       const Link& link = disks_[place];
-      return !roster_.drained(id_)[place] || link.session() == 0 || link.label_read() >= armed_;
+      return !is_drained() || link.session() == 0 || link.label_read() >= armed_;
     });
-    const bool drained = roster_.drained(id_)[place] && disks_[place].session() == sessions_[place];
+    const bool drained = is_drained() && disks_[place].session() == sessions_[place];
     // Nobody may win a half-closed epoch. Closing it everywhere lets it be retired.
     if (drained && half_closed_) {
       scheduler_.reached("claim: closed a half-closed door");
@@ -139,9 +139,9 @@ class Claim {
 
 }  // namespace
 
-Task<bool> claim(Disks& disks, Roster& roster, const Recovery& recovery, HostId id, Epoch epoch,
+Task<bool> claim(Disks& disks, Roster& roster, const Recovery& recovery, HostId id, Stamp nonce,
                  Time armed) {
-  Claim claim(disks, roster, recovery, id, epoch, armed);
+  Claim claim(disks, roster, recovery, id, nonce, armed);
   co_return co_await claim.run();
 }
 

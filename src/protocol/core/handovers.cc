@@ -232,7 +232,7 @@ Task<bool> Handovers::is_taken(const std::string& lease, Generation generation) 
     if (entry == nullptr || entry->taken < generation) continue;
     if (dead || entry->state != EntryState::kClaiming) co_return true;
   }
-  co_return co_await roster_.disputes().has_taken(lease, generation);
+  co_return co_await roster_.strays().has_taken(lease, generation);
 }
 
 // The ballot that took an offer read the table, so the roster knows every giver that matters.

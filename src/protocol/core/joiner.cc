@@ -137,8 +137,8 @@ bool Joiner::claimable(HostId id, bool half_closed) const {
   const bool open =
       half_closed ? !roster_.newest_is_closed(id) : roster_.retired(id, roster_.newest_epoch(id));
   // A claim that is lost on a disk that takes no writes wastes the ID for a fence time.
-  return open && disks_.is_majority(roster_.drained(id) & disks_.taking_writes()) &&
-         !roster_.disputes().is_open(id);
+  return open && !roster_.in_use(id) &&
+         disks_.is_majority(roster_.vacated(id) & disks_.taking_writes());
 }
 
 // A door that is closed on only a minority may be a rival's claim under way, so it comes last.
@@ -195,7 +195,7 @@ Task<> Joiner::wait_for_an_id() {
         next_survey = std::min(next_survey, roster_.verdict_due(id));
     }
     for (const HostId id : candidates_) {
-      if (!roster_.in_use(id)) roster_.drain_for(id, disks_.all());
+      if (!roster_.in_use(id)) roster_.vacate(id);
     }
     const Time wake = std::min(next_survey, scheduler_.now() + kBoardPoll);
     if (co_await roster_.changed().until([this] { return pick().has_value(); }, wake)) break;
@@ -268,7 +268,8 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   const uint8_t replacements = roster_.board().marks().replacements();
   const Time blind_since = disks_.blind_since();
   co_await await_open_cluster();
-  if (!co_await claim(disks_, roster_, recovery_, id, epoch, armed)) co_return nullptr;
+  const Stamp nonce{epoch, scheduler_.defends("claim-nonce-is-random") ? scheduler_.random() : 1};
+  if (!co_await claim(disks_, roster_, recovery_, id, nonce, armed)) co_return nullptr;
 
   // A win on a disk that has been replaced counts for nothing.
   co_await roster_.read(news_of_replacements(), From::kMajority);
@@ -279,17 +280,17 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
 
   const std::optional<TakenOffers> taken = co_await read_predecessor(disks_, roster_, id);
   const Bequests bequests = (co_await read_bequests(disks_, roster_, id)).value_or(Bequests());
-  if (!taken || roster_.disputes().is_open(id)) co_return nullptr;
-  // The verdict on this unused epoch clears the notice's drains.
-  if (roster_.disputes().doubts_drains(id)) co_return nullptr;
-  auto member = std::make_unique<Membership>(disks_, roster_, watchdog_, recovery_, id, epoch,
+  if (!taken || roster_.in_use(id) || !roster_.inherit_strays(id)) co_return nullptr;
+  const bool blind = std::max(blind_since, disks_.blind_since()) != kLongAgo &&
+                     scheduler_.defends("a-blind-host-says-so");
+  auto member = std::make_unique<Membership>(disks_, roster_, watchdog_, recovery_, id,
+                                             Incarnation::draw(epoch, nonce.version, blind),
                                              host_name_, armed);
   for (const auto& [lease, offer] : *taken)
     member->write({.lease = lease, .state = EntryState::kSpent, .taken = offer.generation},
                   offer.sector);
   for (const Entry& bequest : entries_for(bequests)) member->write(bequest);
-  const bool blind = std::max(blind_since, disks_.blind_since()) != kLongAgo;
-  if (!co_await member->establish(blind)) co_return nullptr;
+  if (!co_await member->establish()) co_return nullptr;
   co_return member;
 }
 

@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kSignOffPatience = 2s;
 constexpr Duration kVouchedLag = 1s;
 constexpr int kEarlyLooks = 8;
-constexpr uint64_t kHighestTag = (1U << Stamp::kTagBits) - 1;
 // A read-back comes just ahead of a pulse, so that it also opens the WriteGate for it.
 constexpr Duration kLeastReadBackLead = 5ms;
 constexpr Duration kMostReadBackLead = 100ms;
@@ -26,10 +25,10 @@ bool confirms_claim(const Entry* old, const Entry& entry) {
 Filter filter_to_inherit(const Roster& roster, HostId id) {
   Filter filter = roster.record(id).filter;
   if (roster.hidden().contains(id)) filter |= Filter::full();
-  const std::optional<Filter> outranked = roster.disputes().outranked_filter(id);
-  filter |= outranked.value_or(Filter());
+  const Filter strays = roster.strays().filter(id);
+  filter |= strays;
   filter.rule_out(EntryState::kOffered);
-  if (outranked || roster.record(id).stamp.tag() != 0) filter.note_claimant();
+  if (!strays.empty() || roster.incarnation(id).is_blind()) filter.note_claimant();
   return filter;
 }
 
@@ -40,16 +39,15 @@ Duration read_back_lead(const Disks& disks) {
 }  // namespace
 
 Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery,
-                       HostId id, Epoch epoch, std::string host_name, Time armed)
+                       HostId id, Incarnation incarnation, std::string host_name, Time armed)
     : disks_(disks),
       roster_(roster),
       watchdog_(watchdog),
       recovery_(recovery),
       scheduler_(disks.scheduler()),
       id_(id),
-      record_{.stamp = {epoch, 0}, .host_name = std::move(host_name)},
+      record_{.stamp = Stamp::of(incarnation), .host_name = std::move(host_name)},
       inherited_(filter_to_inherit(roster, id)),
-      forerunners_(roster.disputes().forerunners(id)),
       ledger_(std::max(roster.floor(), roster.record(id).highest)),
       armed_(armed),
       date_(armed),
@@ -86,7 +84,7 @@ Task<> Membership::note_early_testimony() {
 }
 
 bool Membership::may_write(size_t place) const {
-  return !paused_ && !withheld_[place] && live() && roster_.drained(id_)[place];
+  return !paused_ && !withheld_[place] && live() && (drained_ | roster_.drained(id_))[place];
 }
 
 DiskSet Membership::draining() const {
@@ -138,7 +136,7 @@ void Membership::send_pulse() {
   disowned_ &= disks_.disowned();
   note_own_queues(disks_);
   const Testimony::Word word = testimony_.give();
-  pulses_.send({.stamp = {epoch(), record_.renewal},
+  pulses_.send({.stamp = Stamp::of(incarnation(), record_.renewal),
                 .clock = roster_.clock().at(renewed_),
                 .interval = renewed_ - date_,
                 .age = renewed_ - armed_,
@@ -146,9 +144,7 @@ void Membership::send_pulse() {
                 .disowned = disowned_,
                 .heard = heard_disks(disks_),
                 .comparison = recovery_.last_comparison(),
-                .tag = tag(),
                 .sees = word.sees,
-                .forerunners = forerunners_,
                 .seen_on = word.disks,
                 .watches = parts_watched(disks_, roster_),
                 .lately_used = disks_lately_used(disks_),
@@ -162,10 +158,15 @@ void Membership::limit_drains(DiskSet checked) {
                        inherited_.stems_from_a_claimant() ? checked : disks_.all());
 }
 
-Task<bool> Membership::establish(bool claimed_blind) {
-  limit_drains(roster_.checked(id_));
-  if (claimed_blind)
-    mirror_.start_after((1 + scheduler_.random() % kHighestTag) << Stamp::kCountBits);
+// Another incarnation's verdict can take drains off the board, or put its own there.
+DiskSet Membership::note_drains() {
+  if (!roster_.retired(id_, epoch())) drained_ |= roster_.checked(id_);
+  return drained_;
+}
+
+Task<bool> Membership::establish() {
+  limit_drains(note_drains());
+  mirror_.start_after(record_.stamp.version);
   roster_.drain_for(id_, disks_.all());
   send_pulse();
   co_return co_await mirror_.await_majority(mirror_.touch(), expiry()) &&
@@ -212,7 +213,6 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
   chores.spawn(acknowledge_replacements());
   chores.spawn(answer_summonses(disks_, roster_, pulses_));
   chores.spawn(note_early_testimony());
-  chores.spawn(keep_noting_verdicts());
   for (size_t place = 0; place < disks_.size(); ++place)
     chores.spawn(
         keep_mending_doors(disks_, place, id_, epoch(), [=, this] { return may_write(place); }));
@@ -233,8 +233,7 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
           disks_.is_majority(disks_.deserted()) ? renewals_while_deserted_ + 1 : 0;
     }
     const Time sent = renewed_;
-    // A verdict on a stray holder of the ID can take drains off the board.
-    roster_.drain_for(id_, disks_.all() & ~roster_.drained(id_));
+    roster_.drain_for(id_, disks_.all() & ~note_drains() & ~roster_.drained(id_));
     send_pulse();
     // Presenters go by the record, which must not look like a dead host's.
     if (ledger_.has_offers() && sent + timers.renew / 2 >= offers_renewed_ + timers.slow_renew()) {
@@ -265,7 +264,7 @@ void Membership::withhold_from(DiskSet disks) {
 
 std::vector<Extent> Membership::compose(Mirror::Version version) {
   // The duty to drain for a predecessor passes on with its filter, until every disk has done so.
-  if (roster_.checked(id_) == disks_.all()) {
+  if (note_drains() == disks_.all()) {
     inherited_ = {};
     ledger_.drop_bequests();
   }
@@ -276,7 +275,6 @@ std::vector<Extent> Membership::compose(Mirror::Version version) {
   record_.misses_a_disk = !disks_.is_everything(disks_.taking_writes());
   record_.filter = inherited_;
   record_.replacements = roster_.board().marks().replacements();
-  if (tag() != 0) roster_.clock().next();  // See Disputes::as_hearsay.
   record_.highest = roster_.clock().next();
   record_.renewed = std::max(record_.renewed, roster_.clock().at(renewed_));
   ExtentBuilder record(disks_.cluster().id, disks_.layout().record(id_));

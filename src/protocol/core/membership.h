@@ -14,19 +14,21 @@
 
 namespace tenure {
 
-// One epoch of one host ID, from a won claim to its end: the record, its renewals, and the expiry.
+// One incarnation of one host ID, from a won claim to its end: the record, its renewals, and the
+// expiry.
 class Membership {
  public:
   // `armed` is when the watchdog was armed for the claim. It is the date of renewal 0.
   // The roster must hold the ID's last record, read from a majority since its verdict.
   Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery, HostId id,
-             Epoch epoch, std::string host_name, Time armed);
+             Incarnation incarnation, std::string host_name, Time armed);
 
   HostId id() const { return id_; }
   Epoch epoch() const { return record_.stamp.epoch; }
+  Incarnation incarnation() const { return record_.stamp.incarnation(); }
   Time expiry() const { return date_ + disks_.timers().expiry; }
   // A verdict on a running host means that some disk has lied. Its leases may have moved already.
-  bool has_verdict() const { return roster_.retired(id_, epoch()); }
+  bool has_verdict() const { return roster_.board()[id_].has_verdict_on(incarnation()); }
   bool live() const { return scheduler_.now() < expiry() && !has_verdict(); }
   Holder as_holder(Generation generation, bool shared = false) const {
     return {id_, epoch(), record_.host_name, generation, shared};
@@ -47,7 +49,7 @@ class Membership {
   DiskSet draining() const;
 
   // Returns whether the record and the first pulse reached a majority before the expiry.
-  Task<bool> establish(bool claimed_blind);
+  Task<bool> establish();
   // Returns at the expiry, or on reading its own verdict.
   Task<> keep_renewing(std::function<void(const Renewal&)> on_renewal);
 
@@ -59,7 +61,7 @@ class Membership {
   struct Identity {
     Cluster cluster;
     HostId id = 0;
-    Epoch epoch = 0;
+    Incarnation incarnation;
     std::string host_name;
     bool demands_identities = false;  // Of its disks: see NodeConfig.
   };
@@ -87,18 +89,17 @@ class Membership {
   void restore_ledger(const Notebook& notebook);
   Task<> acknowledge_replacements();
   Task<> note_early_testimony();
-  Task<> keep_noting_verdicts();
   bool may_write(size_t place) const;
   Range area() const { return {disks_.layout().area(id_), Layout::kAreaSectors}; }
   bool must_renew_at_once() const;
   Task<bool> live_until(Time time);
   void limit_drains(DiskSet checked);
+  DiskSet note_drains();
   void send_pulse();
   Duration renewal_interval() const;
   void read_back();
   Task<> vouch_for_renewal();
   Generation saved() const;
-  uint32_t tag() const { return Stamp{epoch(), mirror_.progress().composed}.tag(); }
   std::vector<Extent> compose(Mirror::Version version);
 
   Disks& disks_;
@@ -109,7 +110,7 @@ class Membership {
   const HostId id_;
   Record record_;
   Filter inherited_;
-  Pulse::Forerunners forerunners_;
+  DiskSet drained_;  // For those holders.
   Testimony testimony_{disks_, roster_};
   Ledger ledger_;
   Time armed_;             // The date of renewal 0.

@@ -25,8 +25,8 @@ std::optional<Membership::Identity> Membership::identity_in(const Notebook& note
   if (notes.empty()) return std::nullopt;
   Identity identity;
   std::string_view headers;
-  notes.begin()->second.get(headers, identity.id, identity.epoch, identity.host_name,
-                            identity.demands_identities);
+  notes.begin()->second.get(headers, identity.id, identity.incarnation.epoch, identity.host_name,
+                            identity.demands_identities, identity.incarnation.salt);
   identity.cluster = decode_headers(bytes_of(headers, Layout::kHeaders.count)).cluster;
   return identity;
 }
@@ -34,7 +34,7 @@ std::optional<Membership::Identity> Membership::identity_in(const Notebook& note
 void Membership::keep_in(Notebook& notebook) {
   notebook_ = &notebook;
   notebook.put(Kind::kMember, "", text_of(encode_headers(disks_.cluster(), 0)), id_, epoch(),
-               record_.host_name, disks_[0].demands_identity());
+               record_.host_name, disks_[0].demands_identity(), incarnation().salt);
   notebook.before_each_commit([this] { note_sectors(); });
   note_progress();
 }
@@ -62,18 +62,6 @@ void Membership::note_peers() {
   if (notebook_ != nullptr) note_sightings(roster_, *notebook_);
 }
 
-Task<> Membership::keep_noting_verdicts() {
-  for (std::vector<Disputes::Verdict> noted;;) {
-    co_await roster_.changed().until(
-        [&] { return notebook_ != nullptr && roster_.disputes().undrained_verdicts() != noted; });
-    noted = roster_.disputes().undrained_verdicts();
-    notebook_->put(Kind::kVerdicts, "",
-                   std::string_view(reinterpret_cast<const char*>(noted.data()),
-                                    noted.size() * sizeof noted[0]));
-    commit_progress();
-  }
-}
-
 void Membership::note_progress() {
   const Time now = scheduler_.now();
   const Mirror::Progress& progress = mirror_.progress();
@@ -82,41 +70,34 @@ void Membership::note_progress() {
   notebook_->put(Kind::kProgress, "", armed_, date_, renewed_, record_.renewal, renewing_,
                  record_.changes, std::max(record_.highest, roster_.clock().at(now)), now,
                  record_.renewed, record_.vouched, progress.composed, progress.acknowledged,
-                 progress.unended, roster_.checked(id_), inherited, roster_.board().marks().copies,
+                 progress.unended, note_drains(), inherited, roster_.board().marks().copies,
                  roster_.board().marks().admitted, progress.acknowledged_by);
   notebook_->put(Kind::kPulses, "", pulses_.progress(), saved(), disks_.disowned(), disowned_,
                  disks_.deserted() & ~disks_.disowned(), roster_.divergence().split_by(),
-                 forerunners_, testimony_.note());
+                 testimony_.note());
 }
 
 void Membership::resume(Notebook& notebook) {
   const Time now = scheduler_.now();
   Mirror::Progress progress;
   Time noted = now;
-  DiskSet drained;
   Marks marks;
   std::string_view inherited;
   notebook.inherited(Kind::kProgress)[""].get(
       armed_, date_, renewed_, record_.renewal, renewing_, record_.changes, record_.highest, noted,
       record_.renewed, record_.vouched, progress.composed, progress.acknowledged, progress.unended,
-      drained, inherited, marks.copies, marks.admitted, progress.acknowledged_by);
+      drained_, inherited, marks.copies, marks.admitted, progress.acknowledged_by);
   // A disk that this host has said it knows to be replaced must not count for one more renewal.
   roster_.board().learn(marks);
   inherited.copy(reinterpret_cast<char*>(&inherited_), sizeof inherited_);
   // An empty roster would take this ID for one that never had another holder.
-  roster_.board().learn(id_, {.retired = epoch() - 1, .drained = drained});
-  limit_drains(drained);
+  roster_.board().learn(id_, {.retired = epoch() - 1, .drained = drained_});
+  limit_drains(drained_);
   roster_.drain_for(id_, disks_.all());
   roster_.clock().observe(record_.highest + (now - noted).count(), now);
 
   restore_ledger(notebook);
   resume_sightings(roster_, notebook);
-  std::string_view verdicts;
-  notebook.inherited(Kind::kVerdicts)[""].get(verdicts);
-  for (Disputes::Verdict one{}; verdicts.size() >= sizeof one; verdicts.remove_prefix(sizeof one)) {
-    verdicts.copy(reinterpret_cast<char*>(&one), sizeof one);
-    roster_.disputes().recall(one);
-  }
 
   // The last daemon's end aborted its writes, and they are over only after a drain check.
   resumed_ = now;
@@ -130,7 +111,7 @@ void Membership::resume(Notebook& notebook) {
   Generation split_by = 0;
   Testimony::Note testimony;
   notebook.inherited(Kind::kPulses)[""].get(pulses, saved_before_, disowned, disowned_, deserted,
-                                            split_by, forerunners_, testimony);
+                                            split_by, testimony);
   testimony_.resume(testimony);
   // Peers go by its last pulse, which may say that it renews only on the other disks.
   roster_.divergence().resume(disowned, id_);

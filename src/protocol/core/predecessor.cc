@@ -10,9 +10,6 @@ namespace {
 
 Task<> read_record(Disks& disks, Roster& roster, HostId id) {
   const Reading reading = co_await roster.read({disks.layout().record(id)}, From::kMajority);
-  // Its pulses name the forerunners that this host's must name in turn.
-  if (roster.pulse(id).stamp.epoch < roster.record(id).stamp.epoch)
-    co_await roster.read({disks.layout().pulse(id, 0)}, From::kMajority);
   if (reading.proves(reading.range())) co_return;
   // The verdict on the board says how much a bad sector may be hiding.
   disks.scheduler().reached("join: the predecessor's record is bad");
@@ -23,8 +20,7 @@ Task<> read_record(Disks& disks, Roster& roster, HostId id) {
 // Returns nothing if a disk that cannot be read may tell of more.
 Task<std::optional<TakenOffers>> read_taken_offers(Disks& disks, const Roster& roster, HostId id) {
   if (roster.hidden().contains(id)) co_return std::nullopt;
-  const std::optional<Filter> outranked = roster.disputes().outranked_filter(id);
-  if (outranked && outranked->may_have(EntryState::kSpent)) co_return std::nullopt;
+  if (roster.strays().filter(id).may_have(EntryState::kSpent)) co_return std::nullopt;
   const Record& record = roster.record(id);
   TakenOffers offers;
   if (!record.filter.may_have(EntryState::kSpent) || record.area_sectors == 0) co_return offers;

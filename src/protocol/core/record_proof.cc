@@ -24,19 +24,13 @@ Task<std::optional<HostId>> find_unknown_record(Disks& disks, Roster& roster,
                                                 const Reading& reading) {
   const SectorNo first = disks.layout().record(1);
   const Range range = reading.range();
-  const bool disputed = roster.disputes().any_since(kNever);
   for (SectorNo sector = std::max(first, range.first); sector < range.end(); ++sector) {
     const HostId id = sector - first + 1;
-    if (disputed && roster.disputes().is_open(id)) co_return id;
     if (reading.proves(sector) || reading.is_exhaustive(sector)) continue;
     const bool harmless = co_await is_harmless(disks, roster, id);
     if (!harmless) co_return id;
   }
   co_return std::nullopt;
-}
-
-std::string describe_unknown_record(const Roster& roster, HostId id) {
-  return roster.disputes().is_open(id) ? describe_dispute(id) : describe_unknown_record(id);
 }
 
 std::string describe_unknown_record(HostId id) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// A record with too few good copies, or in dispute, is unknown, and may show any lease.
+// A record with too few good copies is unknown, and may show any lease.
 
 #include "protocol/core/roster.h"
 
@@ -11,7 +11,6 @@ Task<std::optional<HostId>> find_unknown_record(Disks& disks, Roster& roster,
                                                 const Reading& reading);
 
 std::string describe_unknown_record(HostId id);
-std::string describe_unknown_record(const Roster& roster, HostId id);
 
 // Reads `range` of the table from a majority and every other disk that keeps up, until each record
 // in it is proved or known not to matter. Returns when the reading that did so started.

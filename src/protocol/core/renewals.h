@@ -23,19 +23,17 @@ class Renewals {
     Time previous;
     uint64_t expired;
     Duration age;
-    uint64_t tag;
   };
 
   Renewals() = default;
   explicit Renewals(const Note& note)
       : stamp_{static_cast<Epoch>(note.epoch), note.renewal},
         age_(note.age),
-        tag_(note.tag),
         bounds_(note.bounds),
         previous_(note.previous),
         expired_(note.expired != 0) {}
   Note note() const {
-    return {stamp_.epoch, stamp_.version, bounds_, previous_, expired_ ? 1U : 0U, age_, tag_};
+    return {stamp_.epoch, stamp_.version, bounds_, previous_, expired_ ? 1U : 0U, age_};
   }
 
   // The epoch that the rest is about.
@@ -54,16 +52,16 @@ class Renewals {
   void set_unwatched_since(Time time) { unwatched_since_ = time; }
 
   // Renewal 0 is dated before the claim, so a record or a closed door will do to start the clock.
-  void note_claim(Epoch epoch, Time now) {
-    if (epoch > stamp_.epoch) start({.stamp = {epoch, 0}}, now);
+  void note_claim(Incarnation host, Time now) {
+    if (host > stamp_.incarnation()) start({.stamp = Stamp::of(host)}, now);
   }
 
   void note_pulse(const Pulse& pulse, Time now) {
     if (pulse.stamp <= stamp_) return;
     const Duration unseen = pulse.age - pulse.interval - std::exchange(age_, pulse.age);
-    const bool same_tag = std::exchange(tag_, pulse.tag) == pulse.tag;
     if (pulse.stamp != Stamp{stamp_.epoch, stamp_.version + 1}) {
-      if (pulse.stamp.epoch != stamp_.epoch || !same_tag || unseen <= 0us) return start(pulse, now);
+      if (pulse.stamp.incarnation() != stamp_.incarnation() || unseen <= 0us)
+        return start(pulse, now);
       // Most pulses go unseen, but their ages tell how long those in between took.
       move_bounds(unseen);
       expired_ = false;
@@ -93,7 +91,6 @@ class Renewals {
     *this = {};
     stamp_ = pulse.stamp;
     age_ = pulse.age;
-    tag_ = pulse.tag;
     bounds_.fill(now);
   }
 
@@ -103,7 +100,6 @@ class Renewals {
 
   Stamp stamp_;
   Duration age_{};
-  uint32_t tag_ = 0;
   // The newest pulse's date is no later than any of these, one from each sighting.
   std::array<Time, 4> bounds_{kNever, kNever, kNever, kNever};
   Time previous_ = kNever;

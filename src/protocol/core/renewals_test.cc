@@ -9,9 +9,9 @@ constexpr Time kStart{1h};
 
 struct RenewalsTest : testing::Test {
   RenewalsTest() { see(5, 0s); }
-  void see(uint64_t number, Duration at, uint32_t tag = 0) {
+  void see(uint64_t number, Duration at, uint32_t salt = 0) {
     const Duration age = static_cast<int64_t>(number) * 10s;
-    renewals.note_pulse({.stamp = {1, number}, .interval = 10s, .age = age, .tag = tag},
+    renewals.note_pulse({.stamp = Stamp::of({1, salt}, number), .interval = 10s, .age = age},
                         kStart + at);
   }
 
@@ -45,7 +45,7 @@ TEST_F(RenewalsTest, APulseAfterAGapIsDatedByItsAge) {
 
 TEST_F(RenewalsTest, AnotherClaimantsPulseCountsFromWhenItWasSeen) {
   renewals.note_expiry();
-  see(7, 40s, /*tag=*/9);
+  see(7, 40s, /*salt=*/9);
   EXPECT_FALSE(renewals.has_expired());
   EXPECT_EQ(renewals.last_counted(), kStart + 40s);
 }

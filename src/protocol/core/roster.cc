@@ -55,7 +55,6 @@ Task<Reading> Roster::read_past_new_marks(const Ranges& ranges, ReadOptions opti
     Reading reading = co_await tenure::read(disks_, ranges, options);
     board_.absorb(reading);
     if (std::pair(board_.marks().lost, board_.marks().copies) == before) co_return reading;
-    disputes_.review();
     scheduler_.reached("roster: read again after a new mark");
   }
 }
@@ -75,7 +74,6 @@ Task<Reading> Roster::read(Ranges ranges, ReadOptions options) {
   }
   for_each_id(reading, layout.pulse(1, 0), size(),
               [&](HostId id) { divergence_.look_at(reading, id); });
-  disputes_.review();
 
   // A grant that follows a death has a generation a fence time past the last renewal. It nearly
   // always would anyway, and those who present a dead host's offer rely on it.
@@ -133,33 +131,52 @@ void Roster::hear_of_takeovers() {
   if (until > now) disks_.changed().notify();
 }
 
+// A disk may still have higher stamps of the hosts that a revived one has outlived.
+std::optional<SectorView> Roster::newest(const Reading& reading, HostId id, SectorNo sector) const {
+  const std::optional<SectorView> copy = reading.newest(sector);
+  if (!is_revived(id) || !copy || stamp_of(*copy).epoch > hosts_[id].outlived) return copy;
+  return reading.newest(sector, incarnation(id));
+}
+
 void Roster::absorb_record(const Reading& reading, HostId id, Time now) {
-  std::optional<Record> newer = disputes_.look_at(reading, id);
-  if (!newer) return;
+  const auto sector = newest(reading, id, disks_.layout().record(id));
+  if (sector && stamp_of(*sector) > record(id).stamp) take_record(id, decode_record(*sector), now);
+  strays_.look_at(reading, id);
+}
+
+void Roster::revive(HostId id, Record record) {
+  scheduler_.reached("roster: revived a stray");
+  scheduler_.log(LogLevel::kWarning,
+                 "host {} is running with ID {}: the verdict on that ID was on an earlier host, "
+                 "which a restored disk had forgotten",
+                 in_quotes(record.host_name), id);
   Host& host = hosts_[id];
-  Record& record = *newer;
+  host.outlived = board_[id].retired;
+  host.pulse = {};
+  host.renewals = {};
+  take_record(id, std::move(record), scheduler_.now());
+}
+
+void Roster::take_record(HostId id, Record record, Time now) {
+  Host& host = hosts_[id];
   const Epoch epoch = record.stamp.epoch;
-  host.renewals.note_claim(epoch, now);
+  if (record.stamp.incarnation() != incarnation(id)) strays_.note_replacement(id, record);
+  host.renewals.note_claim(record.stamp.incarnation(), now);
   if (record.filter.words != host.record.filter.words) filters_.track(id, host.record.filter);
   floor_ = std::max(floor_, record.floor);
   clock_.observe(record.highest, now);
   host.record = std::move(record);
   note_epoch(id, epoch);
   if (host.record.inherited && host.record.filter.stems_from_a_claimant())
-    drains_.limit(id, epoch - 1, {});
+    drains_.limit(id, std::max(epoch - 1, host.outlived), {});
   note_news(id);
 }
 
 void Roster::absorb_pulse(const Reading& reading, HostId id, size_t slot, Time now) {
   Host& host = hosts_[id];
-  const auto sector = reading.newest(disks_.layout().pulse(id, slot));
+  const auto sector = newest(reading, id, disks_.layout().pulse(id, slot));
   if (!sector || stamp_of(*sector) <= host.pulse.stamp) return;
-  const Pulse last = std::exchange(host.pulse, decode_pulse(*sector));
-  // One host's pulses must not date another's.
-  if (host.pulse.tag != last.tag && host.renewals.epoch() == host.pulse.stamp.epoch &&
-      last.stamp.epoch == host.pulse.stamp.epoch) {
-    host.renewals = {};
-  }
+  host.pulse = decode_pulse(*sector);
   disks_.note_queue(host.pulse.deepest_queue);
   host.renewals.note_pulse(host.pulse, now);
   clock_.observe(host.pulse.clock, now);
@@ -177,7 +194,8 @@ void Roster::absorb_doors(const Reading& reading, HostId id, Time now) {
   }
   note_epoch(id, host.door);
   const DiskSet closed = disks_.where([&](size_t d) { return door(d) == host.door; });
-  if (disks_.is_majority(closed)) host.renewals.note_claim(host.door, now);
+  if (disks_.is_majority(closed) && host.door > host.outlived)
+    host.renewals.note_claim({.epoch = host.door}, now);
 }
 
 // An epoch is claimed only once the one before it is retired.
@@ -186,6 +204,12 @@ void Roster::note_epoch(HostId id, Epoch epoch) {
 }
 
 void Roster::note_news(HostId id) {
+  if (id > size()) return;  // The last page has notices to spare.
+  Epoch& outlived = hosts_[id].outlived;
+  if (std::max(board_[id].retired, incarnation(id).epoch) > outlived ||
+      board_[id].has_verdict_on(incarnation(id)))
+    outlived = 0;
+  strays_.review(id);
   listener_(id);
   live_ids_outdated_ = true;
   changed_.notify();
@@ -246,13 +270,7 @@ void Roster::log_verdict(HostId id, Epoch epoch) {
   scheduler_.log(LogLevel::kWarning,
                  "verdict: host {} (ID {}, epoch {}) is dead, as it was silent for the fence time "
                  "after renewal {}",
-                 in_quotes(last.host_name), id, epoch, pulse(id).stamp.version);
-}
-
-bool Roster::has_watched_the_records_host(HostId id) const {
-  const Stamp last = record(id).stamp;
-  if (pulse(id).stamp.epoch < last.epoch) return renewals(id).stamp() == Stamp{last.epoch, 0};
-  return renewals(id).stamp() == pulse(id).stamp && pulse(id).writer() == last.writer();
+                 in_quotes(last.host_name), id, epoch, pulse(id).stamp.count());
 }
 
 void Roster::retire(HostId id, Generation highest) {
@@ -260,12 +278,13 @@ void Roster::retire(HostId id, Generation highest) {
   scheduler_.reached(epoch == record(id).stamp.epoch ? "roster: retired a silent host"
                                                      : "roster: retired a claim with no record");
   log_verdict(id, epoch);
+  Notice verdict = board_[id].next_verdict(epoch);
   // If the record that its last pulse names has been lost, the notice makes it count as hidden.
-  highest = std::max(highest, pulse(id).saved);
-  if (!has_watched_the_records_host(id)) highest = disputes_.as_hearsay(id, highest);
-  board_.post(id, {.retired = epoch, .highest = highest});
-  if (has_watched_the_records_host(id) && board_[id].highest == highest) disputes_.note_verdict(id);
-  disputes_.review();
+  verdict.highest = std::max(highest, pulse(id).saved);
+  const bool was_watched = renewals(id).stamp().incarnation() == incarnation(id) ||
+                           !scheduler_.defends("a-verdict-names-only-the-host-watched");
+  if (was_watched && incarnation(id).is_blind()) verdict.named = incarnation(id).salt;
+  board_.post(id, verdict);
   // After a power loss every joiner gives verdicts, so only a running host hurries, and only for
   // an ID that may have held leases.
   const bool hurries = board_.has_joined() && epoch == record(id).stamp.epoch && !record(id).left;
@@ -282,7 +301,30 @@ void Roster::drain_for(HostId id, DiskSet wanted, Lane lane) {
   const DiskSet undrained = wanted & disks_.all() & ~drains_.posted(id);
   if (undrained.none() || board_[id].retired == 0 || missed_a_replacement()) return;
   drains_.start(id, undrained, lane);
-  disputes_.note_drain(id);
+}
+
+DiskSet Roster::vacated(HostId id) const {
+  DiskSet disks = drained(id);
+  if (scheduler_.defends("a-stray-keeps-its-id")) disks &= strays_.drained(id);
+  if (scheduler_.defends("an-id-is-drained-of-unseen-holders"))
+    disks &= disks_.drained_since(hidden_.unseen_ended_by());
+  return disks;
+}
+
+void Roster::vacate(HostId id) {
+  drain_for(id, disks_.all());
+  strays_.drain(id);
+  disks_.drain_since(hidden_.unseen_ended_by(), disks_.all());
+}
+
+bool Roster::inherit_strays(HostId id) {
+  if (strays_.may_run(id) && scheduler_.defends("a-stray-keeps-its-id")) return false;
+  if (strays_.drained(id) != disks_.all() && scheduler_.defends("an-heir-drains-for-strays")) {
+    Notice verdict = board_[id].next_verdict(board_[id].retired);
+    verdict.drained = checked(id) & strays_.drained(id);
+    board_.post(id, verdict);
+  }
+  return true;
 }
 
 bool Roster::are_many() const { return live_ids().size() > kMostWhoHurry; }

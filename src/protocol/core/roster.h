@@ -10,9 +10,9 @@
 #include "protocol/core/renewals.h"
 #include "protocol/io/quorum_read.h"
 #include "protocol/layout/record.h"
-#include "protocol/trust/disputes.h"
 #include "protocol/trust/divergence.h"
 #include "protocol/trust/hidden_records.h"
+#include "protocol/trust/stray_records.h"
 
 namespace tenure {
 
@@ -26,12 +26,15 @@ class Roster {
 
   HostId size() const { return disks_.layout().host_ids; }
   const Record& record(HostId id) const { return hosts_[id].record; }
+  Incarnation incarnation(HostId id) const { return record(id).stamp.incarnation(); }
   const Pulse& pulse(HostId id) const { return hosts_[id].pulse; }
   // The highest epoch that anybody is known to have tried to claim.
   Epoch newest_epoch(HostId id) const;
   // Whether a majority has shown the door of that epoch closed, or its holder has written.
   bool newest_is_closed(HostId id) const { return renewals(id).epoch() == newest_epoch(id); }
-  bool retired(HostId id, Epoch epoch) const { return epoch <= board_[id].retired; }
+  bool retired(HostId id, Epoch epoch) const {
+    return is_revived(id) ? epoch < record(id).stamp.epoch : epoch <= board_[id].retired;
+  }
   bool in_use(HostId id) const { return !retired(id, record(id).stamp.epoch); }
 
   // The IDs in use whose holders have not left.
@@ -41,17 +44,22 @@ class Roster {
   size_t hosts_without_verdict() const;
   const FilterIndex& filters() const { return filters_; }
   // At least every generation of a lease that no record's filter covers.
-  Generation floor() const { return std::max({floor_, board_.highest(), disputes_.floor()}); }
+  Generation floor() const { return std::max({floor_, board_.highest(), strays_.floor()}); }
   GenerationClock& clock() { return clock_; }
   const GenerationClock& clock() const { return clock_; }
   HiddenRecords& hidden() { return hidden_; }
   const HiddenRecords& hidden() const { return hidden_; }
-  Disputes& disputes() { return disputes_; }
-  const Disputes& disputes() const { return disputes_; }
+  StrayRecords& strays() { return strays_; }
+  const StrayRecords& strays() const { return strays_; }
+  // For a stray that renews. It is the ID's holder again, until the next verdict.
+  void revive(HostId id, Record record);
+  // For the winner of an ID. Returns false if a stray may be running. Otherwise the ID's drains
+  // count for its strays too from now on.
+  bool inherit_strays(HostId id);
   // Starts drain checks on those of `wanted` where a host that no record shows may have written
   // under that lease, and returns them.
   DiskSet drain_for_the_unknown(const LeaseKey& lease, DiskSet wanted) {
-    return hidden_.drain(wanted) | disputes_.drain(lease, wanted);
+    return hidden_.drain(wanted) | strays_.drain(lease, wanted);
   }
   Divergence& divergence() { return divergence_; }
   const Divergence& divergence() const { return divergence_; }
@@ -82,6 +90,10 @@ class Roster {
   // The disks on which no write of the ID's retired epochs can land any more.
   DiskSet drained(HostId id) const { return drains_.drained(id); }
   DiskSet checked(HostId id) const { return drains_.checked(id); }
+  // The disks on which the ID may be claimed: they have drained for its strays too, and for holders
+  // that every disk may have forgotten. `vacate` starts those checks.
+  DiskSet vacated(HostId id) const;
+  void vacate(HostId id);
   void limit_drains(HostId id, Epoch retired, DiskSet known) { drains_.limit(id, retired, known); }
   // Only a joiner can be waiting for the drain of such an ID, and it makes its own check.
   bool is_only_a_lost_claim(HostId id) const;
@@ -120,17 +132,20 @@ class Roster {
     Record record;
     Pulse pulse;
     Epoch door = 0;
+    Epoch outlived = 0;  // If its host was revived, the verdicts up to this epoch were on others.
     Renewals renewals;
     Time watched = kLongAgo;
   };
 
   Task<Reading> read_past_new_marks(const Ranges& ranges, ReadOptions options);
+  bool is_revived(HostId id) const { return hosts_[id].outlived != 0; }
+  std::optional<SectorView> newest(const Reading& reading, HostId id, SectorNo sector) const;
+  void take_record(HostId id, Record record, Time now);
   void absorb_record(const Reading& reading, HostId id, Time now);
   void absorb_pulse(const Reading& reading, HostId id, size_t slot, Time now);
   void absorb_doors(const Reading& reading, HostId id, Time now);
   Task<> prolong_takeover(HostId id);
   void hear_of_takeovers();
-  bool has_watched_the_records_host(HostId id) const;
   void log_verdict(HostId id, Epoch epoch);
   void note_news(HostId id);
   void note_epoch(HostId id, Epoch epoch);
@@ -150,7 +165,7 @@ class Roster {
   mutable bool live_ids_outdated_ = true;
   std::function<void(HostId)> listener_ = [](HostId) {};
   Signal changed_{scheduler_};
-  Disputes disputes_{disks_, *this};
+  StrayRecords strays_{disks_, *this};
   Divergence divergence_{disks_, *this};
   Tasks tasks_;
 };

@@ -51,18 +51,21 @@ DiskSet Reading::at_least(SectorNo sector, Stamp stamp) const {
 bool Reading::is_as_new_as(Stamp stamp) const {
   for (const Range range : ranges_) {
     for (SectorNo sector = range.first; sector < range.end(); ++sector) {
-      if (at_least(sector, stamp).none()) return false;
+      const std::optional<SectorView> copy = newest(sector, stamp.incarnation());
+      if (!copy || stamp_of(*copy) < stamp) return false;
     }
   }
   return true;
 }
 
-std::optional<SectorView> Reading::newest(SectorNo sector) const {
+std::optional<SectorView> Reading::newest(SectorNo sector,
+                                          std::optional<Incarnation> writer) const {
   std::optional<SectorView> best;
   const DiskSet good = intact(sector);
   for (size_t place = 0; place < kMaxDisks; ++place) {
     if (!good[place]) continue;
     const SectorView candidate = copy(place, sector);
+    if (writer && stamp_of(candidate).incarnation() != writer) continue;
     if (!best || stamp_of(candidate) > stamp_of(*best)) best = candidate;
   }
   return best;

@@ -36,10 +36,10 @@ class Reading {
     return sector_at(*copies_[place], ranges_.before(sector));
   }
   DiskSet at_least(SectorNo sector, Stamp stamp) const;
-  // Whether every sector has such a copy.
+  // Whether every sector has such a copy from the same incarnation.
   bool is_as_new_as(Stamp stamp) const;
-  // The intact copy with the highest stamp.
-  std::optional<SectorView> newest(SectorNo sector) const;
+  // The intact copy with the highest stamp, of all or of those that one incarnation wrote.
+  std::optional<SectorView> newest(SectorNo sector, std::optional<Incarnation> writer = {}) const;
 
   // Whether the sector, taken with what the last audit saw, shows every write that was durable at
   // the start.

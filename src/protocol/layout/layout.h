@@ -48,7 +48,7 @@ struct Layout {
   static constexpr Range kHeaders{kCordons.first + kCordons.count, 2};
   static_assert(kHeaders.first >= kMargin);
   static constexpr size_t kPulseSlots = 6;
-  static constexpr HostId kNoticesPerPage = 28;
+  static constexpr HostId kNoticesPerPage = 19;
   static constexpr uint16_t kAreaSectors = 1024;
   static constexpr uint32_t kBells = 64;
 

@@ -25,7 +25,9 @@ class LayoutTest : public testing::Test {
     return text;
   }
   // From few values, so that ties are common.
-  Notice small_notice() { return {below(3), below(32), below(3), below(3)}; }
+  Notice small_notice() {
+    return {below(3), below(32), below(3), below(3), below(2), static_cast<uint8_t>(below(2))};
+  }
   SectorView finish() {
     extent = std::exchange(out, {kCluster, 9}).finish();
     EXPECT_EQ(extent.data->size(), kSectorBytes);
@@ -161,7 +163,8 @@ TEST_F(LayoutTest, EntriesThatFillASectorComeBackAsWritten) {
 
 TEST_F(LayoutTest, NoticesAndMarksComeBackAsWritten) {
   NoticePage page;
-  for (Notice& notice : page) notice = {word(), below(32), word(), random(), below(2) == 1};
+  for (Notice& notice : page)
+    notice = {word(), below(32), word(), random(), below(1 << 24), static_cast<uint8_t>(word())};
   encode_notices(page, out);
   EXPECT_EQ(decode_notices(finish()), page);
 
@@ -187,14 +190,18 @@ TEST_F(LayoutTest, NoticesMergeAlikeInAnyOrder) {
   EXPECT_EQ(merged({.retired = 1, .drained = 0b111}, {.retired = 2, .drained = 0b001}).drained, 1);
 }
 
-TEST_F(LayoutTest, AVerdictOnABlindClaimantTakesNoDrainOfAnotherVerdict) {
-  const Notice own{.retired = 1, .drained = 0b100, .highest = 9, .names_a_claimant = true};
+TEST_F(LayoutTest, AVerdictOnABlindHostTakesNoDrainOfAnotherVerdict) {
+  const Incarnation host = Incarnation::draw(1, random(), /*blind=*/true);
+  const Notice own{.retired = 1, .drained = 0b100, .highest = 9, .named = host.salt};
   for (const Epoch epoch : {1, 2}) {
     const Notice stray{.retired = epoch, .drained = 0b011, .highest = 5};
     for (auto [merged, other] : {std::pair(own, stray), std::pair(stray, own)}) {
       merged.merge(other);
-      EXPECT_EQ(merged.drained, epoch == 1 ? own.drained : DiskSet());
-      EXPECT_TRUE(merged.names_a_claimant);
+      EXPECT_EQ(merged.drained, epoch == 1 ? own.drained : stray.drained);
+      EXPECT_EQ(merged.has_verdict_on(host), epoch == 1);
+      merged.merge(merged.next_verdict(host.epoch));
+      EXPECT_EQ(merged.drained, DiskSet());
+      EXPECT_EQ(merged.retired, epoch);
     }
   }
 }

@@ -6,21 +6,24 @@
 
 namespace tenure {
 
-static_assert(Layout::kNoticesPerPage * (4 + 1 + 4 + 8) + 4 <= kPayloadBytes);
+static_assert(Layout::kNoticesPerPage * (4 + 1 + 4 + 8 + 4 + 4) + 4 <= kPayloadBytes);
 
-// In the byte of the drains, above the disks.
-constexpr uint8_t kNamesAClaimant = 0x80;
+Notice Notice::next_verdict(Epoch epoch) const {
+  if (epoch > retired) return {.retired = epoch, .named = named};
+  return {.retired = retired, .named = named, .round = static_cast<uint8_t>(round + 1)};
+}
 
 bool Notice::has_the_verdict_of(const Notice& earlier) const {
-  return earlier.retired == retired && (earlier.highest == highest || !names_a_claimant);
+  return earlier.retired == retired && earlier.round == round && earlier.named == named;
 }
 
 void Notice::merge(const Notice& other) {
   const Notice own = *this;
-  retired = std::max(retired, other.retired);
+  std::tie(retired, round, named) = std::max(std::tie(own.retired, own.round, own.named),
+                                             std::tie(other.retired, other.round, other.named));
   claimed = std::max(claimed, other.claimed);
-  std::tie(highest, names_a_claimant) = std::max(std::pair(own.highest, own.names_a_claimant),
-                                                 std::pair(other.highest, other.names_a_claimant));
+  highest = std::max(highest, other.highest);
+  stranded = std::max(stranded, other.stranded);
   if (!has_the_verdict_of(own)) drained.reset();
   if (has_the_verdict_of(other)) drained |= other.drained;
 }
@@ -81,19 +84,22 @@ Marks decode_marks(SectorView sector) {
 void encode_notices(const NoticePage& page, ExtentBuilder& out) {
   out.begin_sector();
   for (const Notice& notice : page) {
-    const uint8_t flag = notice.names_a_claimant ? kNamesAClaimant : 0;
-    out.put(notice.retired).put<uint8_t>(notice.drained.to_ulong() | flag);
-    out.put(notice.claimed).put(notice.highest);
+    out.put(notice.retired).put_disks(notice.drained).put(notice.claimed).put(notice.highest);
+    out.put(notice.named << 8 | notice.round)
+        .put(notice.stranded.salt << 8 | notice.stranded.count);
   }
 }
 
 static NoticePage read_notices(FieldReader& fields) {
   NoticePage page;
   for (Notice& notice : page) {
-    const auto retired = fields.get<Epoch>();
-    const auto drained = fields.get<uint8_t>();
-    notice = {retired, drained, fields.get<Epoch>(), fields.get<Generation>(),
-              (drained & kNamesAClaimant) != 0};
+    notice = {fields.get<Epoch>(), fields.get_disks(), fields.get<Epoch>(),
+              fields.get<Generation>()};
+    const auto verdict = fields.get<uint32_t>();
+    notice.named = verdict >> 8;
+    notice.round = static_cast<uint8_t>(verdict);
+    const auto stranded = fields.get<uint32_t>();
+    notice.stranded = {static_cast<uint8_t>(stranded), stranded >> 8};
   }
   return page;
 }

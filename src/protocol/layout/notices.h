@@ -17,10 +17,25 @@ struct Notice {
   // These two stand in for doors and records that too few disks hold.
   Epoch claimed = 0;       // Somebody has tried for this epoch.
   Generation highest = 0;  // A record with this `highest` was written.
-  // That `highest` came with the verdict on a blind claimant. Another host may have had its epoch,
-  // so only drains that come with the same `highest` are known to be later than its end.
-  bool names_a_claimant = false;
+  // The salt of the last blind holder that is known to have ended before those drain checks.
+  uint32_t named = 0;
+  // Counts the verdicts that have followed the first, with no new epoch to retire.
+  uint8_t round = 0;
+  // A blind holder that has had an heir, and whose record some disk still has.
+  struct Stranded {
+    uint8_t count = 0;  // Of such holders, so that a merge keeps the last.
+    uint32_t salt = 0;
 
+    auto operator<=>(const Stranded&) const = default;
+  } stranded;
+
+  // A host that compared every disk knew of each earlier verdict, so any later one is on it too.
+  bool has_verdict_on(Incarnation host) const {
+    return retired >= host.epoch &&
+           (!host.is_blind() || named == host.salt || stranded.salt == host.salt);
+  }
+  // A verdict on that epoch which takes the place of this one, and has no drains yet.
+  Notice next_verdict(Epoch epoch) const;
   // Whether `earlier`, which has been merged into this, had its drains after the same verdict.
   bool has_the_verdict_of(const Notice& earlier) const;
   void merge(const Notice& other);

@@ -35,18 +35,7 @@ Pulse::Hosts decode_hosts(FieldReader& fields) {
   return hosts;
 }
 
-Pulse::Forerunners decode_forerunners(FieldReader& fields) {
-  Pulse::Forerunners forerunners;
-  for (auto& forerunner : forerunners) forerunner = {fields.get<Epoch>(), fields.get<uint32_t>()};
-  return forerunners;
-}
-
 }  // namespace
-
-bool Pulse::follows(Stamp::Writer claimant) const {
-  return std::ranges::any_of(
-      forerunners, [&](Forerunner one) { return Stamp::Writer(one.epoch, one.tag) == claimant; });
-}
 
 void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   // An interval that came out too short would bring a verdict forward.
@@ -59,9 +48,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   const Pulse::Reach reach = pulse.reach.value_or(Pulse::Reach());
   out.put<uint8_t>(pulse.reach ? 1 : 0).put_disks(reach.answering).put_disks(reach.in_use);
   out.put_disks(pulse.heard).put_disks(pulse.comparison.disks).put(pulse.comparison.began);
-  out.put(pulse.tag);
   encode_hosts(pulse.sees, out);
-  for (const auto [epoch, tag] : pulse.forerunners) out.put(epoch).put(tag);
   out.put(pulse.word.summons).put_disks(pulse.word.unusable);
   out.put_disks(pulse.seen_on).put<uint64_t>(pulse.watches.to_ullong());
   out.put_disks(pulse.lately_used).put_disks(pulse.lacks).put(pulse.level);
@@ -82,9 +69,7 @@ Pulse decode_pulse(SectorView sector) {
           .reach = decode_reach(fields),
           .heard = fields.get_disks(),
           .comparison = {fields.get_disks(), fields.get<Generation>()},
-          .tag = fields.get<uint32_t>(),
           .sees = decode_hosts(fields),
-          .forerunners = decode_forerunners(fields),
           .word = {fields.get<Generation>(), fields.get_disks()},
           .seen_on = fields.get_disks(),
           .watches = fields.get<uint64_t>(),

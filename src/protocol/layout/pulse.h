@@ -9,7 +9,7 @@ namespace tenure {
 
 // One renewal of a host ID. Only the ID's holder writes it, in one of the slots of its ring.
 struct Pulse {
-  Stamp stamp;           // The epoch, and the number of the renewal.
+  Stamp stamp;           // The incarnation, and the number of the renewal.
   Generation clock = 0;  // The generation clock at its date.
   Duration interval{};   // From the date of the pulse before to its own, by its host's clock.
   Duration age{};        // The same, from the date of its epoch's claim.
@@ -33,18 +33,9 @@ struct Pulse {
     DiskSet disks;         // What too few of them held is on the board of a majority.
     Generation began = 0;  // By the generation clock.
   } comparison;
-  uint32_t tag = 0;  // The Stamp::tag of its host's record.
   // The hosts that it has seen renew within a fence time: see witnesses.h.
   using Hosts = std::bitset<2048>;
   Hosts sees;
-  // Blind claimants of the ID that had ended before its host joined, the latest first. A disk that
-  // was away may still have one's record.
-  struct Forerunner {
-    Epoch epoch = 0;
-    uint32_t tag = 0;
-  };
-  using Forerunners = std::array<Forerunner, 16>;
-  Forerunners forerunners{};
   // Since its host heard of that Marks::summons, these disks have answered with a label that it
   // cannot use.
   struct Word {
@@ -65,9 +56,6 @@ struct Pulse {
   // Until then, by the generation clock, its word also holds for hosts that have just left `sees`.
   Generation sees_until = 0;
   uint32_t deepest_queue = 0;  // Its host's Disks::deepest_queue.
-
-  Stamp::Writer writer() const { return {stamp.epoch, tag}; }
-  bool follows(Stamp::Writer claimant) const;
 };
 
 void encode_pulse(const Pulse& pulse, ExtentBuilder& out);

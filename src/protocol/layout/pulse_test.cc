@@ -10,7 +10,6 @@ TEST(Pulse, IsReadAsItWasWritten) {
   pulse.heard = 0b111;
   pulse.comparison = {0b101, 450};
   pulse.sees.set(0).set(64).set(2047);
-  pulse.forerunners.back() = {2, 77};
   pulse.seen_on = 0b110;
   pulse.watches.set(1).set(63);
   pulse.lately_used = 0b011;
@@ -34,8 +33,6 @@ TEST(Pulse, IsReadAsItWasWritten) {
   EXPECT_EQ(read.deepest_queue, pulse.deepest_queue);
   EXPECT_EQ(read.level, pulse.level);
   EXPECT_EQ(read.sees_until, pulse.sees_until);
-  EXPECT_TRUE(read.follows({2, 77}));
-  EXPECT_FALSE(read.follows({2, 78}));
 }
 
 }  // namespace

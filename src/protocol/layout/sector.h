@@ -21,19 +21,36 @@ namespace tenure {
 using ClusterId = uint64_t;
 using SectorView = std::span<const uint8_t, kSectorBytes>;
 
+// One holder of a host ID. Epochs can repeat once a disk has been restored, so each holder also
+// draws a random salt.
+struct Incarnation {
+  static constexpr int kSaltBits = 24;
+  static constexpr uint32_t kBlind = 1U << (kSaltBits - 1);
+
+  Epoch epoch = 0;
+  uint32_t salt = 0;
+
+  static Incarnation draw(Epoch epoch, uint64_t random, bool blind) {
+    return {epoch, static_cast<uint32_t>(random % kBlind) | (blind ? kBlind : 0)};
+  }
+  // Whether it claimed the ID without comparing every disk: see StrayRecords.
+  bool is_blind() const { return (salt & kBlind) != 0; }
+
+  auto operator<=>(const Incarnation&) const = default;
+};
+
 // Orders the copies of a sector that only the holder of one host ID writes.
 struct Stamp {
-  Epoch epoch = 0;
-  uint64_t version = 0;
+  static constexpr int kCountBits = 64 - Incarnation::kSaltBits;
 
-  // The top bits of a record's or an area's version are random if its host claimed the ID blind,
-  // and otherwise 0: see Disputes.
-  static constexpr int kTagBits = 20;
-  static constexpr int kCountBits = 64 - kTagBits;
-  uint32_t tag() const { return version >> kCountBits; }
-  uint64_t count() const { return version << kTagBits >> kTagBits; }
-  using Writer = std::pair<Epoch, uint32_t>;
-  Writer writer() const { return {epoch, tag()}; }
+  Epoch epoch = 0;
+  uint64_t version = 0;  // The holder's salt, above a count of its writes or renewals.
+
+  static Stamp of(Incarnation holder, uint64_t count = 0) {
+    return {holder.epoch, (uint64_t{holder.salt} << kCountBits) + count};
+  }
+  Incarnation incarnation() const { return {epoch, static_cast<uint32_t>(version >> kCountBits)}; }
+  uint64_t count() const { return version % (uint64_t{1} << kCountBits); }
 
   auto operator<=>(const Stamp&) const = default;
 };

@@ -50,6 +50,11 @@ AcquireResult put_into_words(const Outcome& refusal, const AcquireRequest& reque
           Answer::kOutdated, 0, host.id != 0 ? std::optional(host) : std::nullopt,
           fmt::format("generation {} is not on offer: the lease has moved on", request.presents)};
     case Kind::kUndrained:
+      if (refusal.stray != 0)
+        return unavailable(
+            fmt::format("an earlier host of ID {} had it, and no disk that answers shows that host "
+                        "to have ended. That takes up to a fence time to prove",
+                        refusal.stray));
       if (refusal.undrained.none())
         return unavailable("only a disk that cannot be read can say whether the offer was taken");
       // A live host goes on draining for its ended holder after the lease has moved on.

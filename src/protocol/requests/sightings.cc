@@ -42,7 +42,7 @@ bool Sightings::is_sure() const {
 }
 
 Task<bool> Sightings::update() {
-  if (roster_.disputes().any_since(kNever)) co_return false;
+  if (roster_.strays().holder_of({&status_.lease, 1})) co_return false;
   std::set<HostId> ids = roster_.filters().showing(key_, kStatesSeen);
   // A record from before the area that showed a holder cannot show that it has gone.
   for (const auto& [id, sighting] : hosts_) {

@@ -53,6 +53,9 @@ Task<Time> read_pulses(Disks& disks, Roster& roster, From from) {
 // The time that the rest of a report takes is no silence of theirs.
 std::vector<HostStatus> hosts_as_of(const Roster& roster, Time time) {
   std::vector<HostStatus> hosts = roster.hosts();
+  std::erase_if(hosts, [&](const HostStatus& host) {
+    return !roster.in_use(host.id) && roster.strays().may_run(host.id);
+  });
   for (HostStatus& host : hosts) host.silence = roster.silence(host.id, time);
   return hosts;
 }
@@ -70,17 +73,20 @@ Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
   status.hosts = hosts_as_of(roster, as_of);
   std::erase_if(status.hosts, [&](const HostStatus& host) {
     const SectorNo record = disks.layout().record(host.id);
-    return roster.disputes().is_open(host.id) ||
-           (host.state != HostStatus::State::kLive && !reading.proves(record) &&
-            !reading.is_exhaustive(record));
+    return host.state != HostStatus::State::kLive && !reading.proves(record) &&
+           !reading.is_exhaustive(record);
   });
   if (const std::optional<HostId> id = co_await find_unknown_record(disks, roster, reading)) {
-    status.problem = describe_unknown_record(roster, *id);
+    status.problem = describe_unknown_record(*id);
     co_return true;
   }
   status.hosts = hosts_as_of(roster, as_of);
+  std::optional<HostId> stray = roster.strays().holder_of(leases);
   Result<std::vector<LeaseStatus>> found = co_await look_up_holders(disks, roster, areas, leases);
-  if (found) {
+  if (!stray) stray = roster.strays().holder_of(leases);
+  if (stray) {
+    status.problem = describe_stray(*stray);
+  } else if (found) {
     status.leases = std::move(*found);
     for (LeaseStatus& lease : status.leases) note_unseen_holders(disks, roster, lease);
   } else {

@@ -46,7 +46,7 @@ bool Canvass::has_answered(HostId id) {
   const Pulse& pulse = roster_.pulse(id);
   const Stamp now = pulse.stamp;
   const Stamp first = first_seen_.try_emplace(id, now).first->second;
-  return now > Stamp{first.epoch, first.version + 1} && now.version > 0 &&
+  return now > Stamp{first.epoch, first.version + 1} && now.count() > 0 &&
          question_(pulse).has_value();
 }
 

@@ -87,7 +87,7 @@ Task<> Divergence::look_for_a_running_witness(size_t place) {
 std::optional<Stamp> Divergence::claim(HostId id, size_t place) const {
   const Pulse& pulse = roster_.pulse(id);
   const uint8_t lag = pulse.lags[place];
-  if (lag == 0 || lag > pulse.stamp.version || pulse.disowned[place] ||
+  if (lag == 0 || lag > pulse.stamp.count() || pulse.disowned[place] ||
       roster_.retired(id, pulse.stamp.epoch)) {
     return std::nullopt;
   }

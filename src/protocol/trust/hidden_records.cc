@@ -55,7 +55,7 @@ Generation HiddenRecords::highest() const {
 // A host that is hidden but has no verdict was reset before we went blind, or it would have
 // rewritten its record where we can read it.
 DiskSet HiddenRecords::drain(DiskSet wanted) {
-  DiskSet undrained = disks_.drain_since(std::max(disks_.blind_since(), lost_claims_), wanted);
+  DiskSet undrained = disks_.drain_since(unseen_ended_by(), wanted);
   for (const HostId id : ids()) {
     if (roster_.retired(id, roster_.newest_epoch(id))) {
       roster_.drain_for(id, wanted);

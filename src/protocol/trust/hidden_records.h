@@ -21,9 +21,11 @@ class HiddenRecords {
   // `complete` says whether the audit compared every disk.
   void note_audit(bool complete);
   void note_bad_record();
-  // Every disk may have lost claims of hosts that have been reset by now, so each grant waits for a
-  // later drain check.
+  // Every disk may have lost claims of hosts that have been reset by now, so each grant and each
+  // claim of an ID waits for a later drain check.
   void note_lost_claims();
+  // Every holder of which no disk that answers has a trace had been reset by then.
+  Time unseen_ended_by() const { return std::max(disks_.blind_since(), lost_claims_); }
 
   bool contains(HostId id) const;
   std::vector<HostId> ids() const;

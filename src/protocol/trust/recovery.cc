@@ -31,15 +31,6 @@ bool has_a_bad_sector(const Reading& reading, const Layout& layout, HostId id) {
          reading.answered();
 }
 
-// It opens a dispute for a reader that lacks the disks which tell of its host's end.
-bool has_a_stranded_record(const Reading& reading, SectorNo sector, const Notice& notice) {
-  return std::ranges::any_of(places_in(reading.intact(sector)), [&](size_t place) {
-    const SectorView copy = reading.copy(place, sector);
-    return stamp_of(copy).tag() != 0 && stamp_of(copy).epoch < notice.retired &&
-           !is_known_to_have_ended(decode_record(copy), notice);
-  });
-}
-
 }  // namespace
 
 Recovery::Recovery(Disks& disks, Roster& roster)
@@ -386,8 +377,7 @@ Traces Recovery::compare_ids(const Reading& reading, HostId first, HostId last) 
   for (HostId id = first; id <= last; ++id) {
     if (const auto trace = post_what_a_majority_lacks(reading, id))
       on_a_minority.emplace(id, *trace);
-    damaged_[id] = has_a_bad_sector(reading, disks_.layout(), id) ||
-                   has_a_stranded_record(reading, disks_.layout().record(id), roster_.board()[id]);
+    damaged_[id] = has_a_bad_sector(reading, disks_.layout(), id);
   }
   roster_.board().mend();
   return on_a_minority;
@@ -403,7 +393,7 @@ std::optional<Trace> Recovery::post_what_a_majority_lacks(const Reading& reading
   if (!disks_.is_majority(doors_showing(reading, layout, id, known))) notice.claimed = known.door;
   if (record.stamp.epoch != 0 &&
       !disks_.is_majority(reading.at_least(layout.record(id), record.stamp))) {
-    notice.highest = roster_.disputes().as_hearsay(id, highest_saved(disks_, roster_, reading, id));
+    notice.highest = highest_saved(disks_, roster_, reading, id);
   }
   roster_.board().note_loss(id, notice);
   if (roster_.board().learn(id, notice)) {

@@ -36,8 +36,7 @@ class Recovery {
 
   // When this host had first read the hosts' records and pulses.
   Time first_audit() const { return first_audit_; }
-  // Whether the last comparison of the disks found a bad door or record of that ID, or the record
-  // of a blind claimant whose successor has ended too.
+  // Whether the last comparison of the disks found a bad door or record of that ID.
   bool is_damaged(HostId id) const { return damaged_[id]; }
 
  private:

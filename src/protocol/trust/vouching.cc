@@ -14,14 +14,14 @@ constexpr Duration kFirstLook = 100ms;
 constexpr Duration kSlowestLook = 8s;
 constexpr int kLooksPerRenewal = 8;
 
-// How often one slot has been seen to rise, within one epoch.
+// How often one slot has been seen to rise, within one incarnation.
 struct Rises {
   Stamp seen;
   int count = 0;
 
   void note(Stamp stamp) {
     if (stamp <= seen) return;
-    count = stamp.epoch == seen.epoch ? count + 1 : 0;
+    count = stamp.incarnation() == seen.incarnation() ? count + 1 : 0;
     seen = stamp;
   }
 };

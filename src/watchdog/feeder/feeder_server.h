@@ -57,7 +57,7 @@ class FeederServer {
   Feeder feeder_;
   std::map<Client, std::unique_ptr<LineSocket>> clients_;
   Client next_client_ = 1;
-  Incarnation incarnation_;  // While armed.
+  ArmedIncarnation incarnation_;  // While armed.
   std::string logged_trouble_;
   bool stopping_ = false;
   Listener listener_;

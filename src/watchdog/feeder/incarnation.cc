@@ -13,7 +13,7 @@ pid_t pid_at(int socket) { return peer_of(socket).value_or(ucred{}).pid; }
 
 }  // namespace
 
-Incarnation::Incarnation(int socket, FileDescriptor notebook)
+ArmedIncarnation::ArmedIncarnation(int socket, FileDescriptor notebook)
     : notebook_(std::move(notebook)), pid_(pid_at(socket)), process_(open_pidfd(pid_)) {
   // A daemon that was killed as it asked may be gone already.
   if (!process_ && errno != ESRCH) pid_ = 0;
@@ -21,7 +21,7 @@ Incarnation::Incarnation(int socket, FileDescriptor notebook)
 
 // A process has ended, or has finished an exec, only once the kernel has reset its connections and
 // returned its threads' writes. Its successor sees to those that its deputies have: see WriteToken.
-Result<> Incarnation::pass_to(int socket) {
+Result<> ArmedIncarnation::pass_to(int socket) {
   if (!notebook_) return failure("the daemon that armed the watchdog left no notebook");
   if (pid_ == 0) return failure("tenure-watchdog cannot see the process that armed the watchdog");
   pollfd ended{process_.get(), POLLIN, 0};

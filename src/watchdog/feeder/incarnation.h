@@ -9,11 +9,11 @@ namespace tenure {
 
 // What the feeder holds for the daemon that armed: its notebook, and which process is using it.
 // Only one process at a time ever has the notebook, so no two daemons run as one incarnation.
-class Incarnation {
+class ArmedIncarnation {
  public:
-  Incarnation() = default;
+  ArmedIncarnation() = default;
   // `socket` is the connection that armed.
-  Incarnation(int socket, FileDescriptor notebook);
+  ArmedIncarnation(int socket, FileDescriptor notebook);
 
   // For the peer of `socket`, once the last daemon's connection has ended.
   Result<> pass_to(int socket);

@@ -4,6 +4,7 @@
 
 #include "sim/seed/drills.h"
 #include "sim/seed/hazards.h"
+#include "sim/seed/lost_histories.h"
 #include "sim/seed/nemesis.h"
 #include "sim/seed/overhaul.h"
 #include "sim/seed/recovery.h"
@@ -12,6 +13,7 @@ namespace tenure::sim {
 namespace {
 
 constexpr double kChanceOfAHazard = 0.1;
+constexpr double kChanceOfLostHistories = 0.05;
 
 void play(World& world, Story& story, const Plan& plan) {
   ContentFaults contents(world, story);
@@ -74,6 +76,15 @@ void run_a_hazard(Random& random, Setup setup, SeedResult& result) {
   add_up(world, story, result);
 }
 
+void lose_histories(Random& random, Setup setup, SeedResult& result) {
+  LostHistories::prepare(random, setup);
+  World world(setup);
+  Story story(world);
+  world.context().trace("lost histories follow, with {} disks", setup.disks);
+  LostHistories(world, story).run();
+  add_up(world, story, result);
+}
+
 }  // namespace
 
 SeedResult run_seed(uint64_t seed, const SeedOptions& options) {
@@ -85,6 +96,8 @@ SeedResult run_seed(uint64_t seed, const SeedOptions& options) {
   Random random(~seed);
   if (result.failures.empty() && random.chance(kChanceOfAHazard))
     run_a_hazard(random, plan.setup, result);
+  if (result.failures.empty() && random.chance(kChanceOfLostHistories))
+    lose_histories(random, plan.setup, result);
   return result;
 }
 

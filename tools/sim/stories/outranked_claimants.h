@@ -8,11 +8,6 @@ class OutrankedClaimants : public RepeatedEpochs {
  protected:
   using RepeatedEpochs::RepeatedEpochs;
 
-  void use_a_later_epoch() {
-    cluster.reboot(kHolder, {.host_id = id});
-    ASSERT_TRUE(cluster.joins(kHolder));
-  }
-
   // The rival dies with a write in B, which serves reads and holds writes.
   void die_with_a_held_write() {
     ASSERT_THAT(cluster.acquire(kRival, image_on(kB), 5min), granted());

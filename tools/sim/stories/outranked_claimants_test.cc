@@ -64,13 +64,15 @@ TEST_P(OutrankedClaimants, KeepTheOffersThatTheyTook) {
   EXPECT_THAT(present(kWitness, offered), has_outcome(Outcome::kOutdated));
 }
 
-// The rival has offered a share, and runs until the witness's dispute has it reset.
+// The rival has offered a share, and is cut off.
 TEST_P(OutrankedClaimants, LeaveNoShareToPresentOrToWriteBeside) {
   lose([&] { use_a_later_epoch(); });
   Ask share{.lease = image_on(kB), .wait = 5min, .shared = true};
   share.presents = cluster.await(cluster.ask(kRival, share)).generation;
   ASSERT_NE(share.presents, 0);
   cluster.clients(kRival).offer(share.lease, [](const auto& ask) { EXPECT_TRUE(ask); });
+  cluster.wait(1s);
+  cluster.hide(kRival, {kB, kC});
   cluster.world.start(kWitness, {.host_id = id + 1});
   cluster.world.start(kHolder, {.host_id = (id + 1) % cluster.layout().host_ids + 1});
   const Story::Call& writer = cluster.ask(kHolder, share.lease, 10min);

@@ -1,8 +1,24 @@
 #pragma once
 
+#include "inspect/observer.h"
 #include "sim/stories/stage.h"
 
 namespace tenure::sim {
+
+inline std::string problem_on_the_disks(Stage& cluster, const std::string& lease) {
+  Runtime& tool = cluster.world.start_tool(kWitness);
+  inspect::Observer observer(tool.scheduler(), tool.disks());
+  std::string problem;
+  const auto look = [&]() -> Task<> {
+    const std::vector leases{lease};
+    problem = (co_await observer.look(leases)).problem;
+  };
+  Task<> looking = look();
+  tool.process().run([&] { looking.start(); });
+  cluster.wait(10s);
+  tool.kill();
+  return problem;
+}
 
 class RepeatedEpochs : public testing::TestWithParam<uint64_t> {
  protected:
@@ -33,17 +49,29 @@ class RepeatedEpochs : public testing::TestWithParam<uint64_t> {
     }
   }
 
+  void use_a_later_epoch() {
+    cluster.reboot(kHolder, {.host_id = id});
+    ASSERT_TRUE(cluster.joins(kHolder));
+  }
+
   void judge_the_holder() {
     cluster.kill_host(kHolder);
     cluster.world.start(kWitness);
     cluster.wait(3min);
   }
 
+  // The rival runs on, until it is cut off.
   void expect_the_lease_only_after_a_reset() {
-    const Story::Call& call = cluster.ask(kWitness, lease, 10min);
+    const Story::Call& call = cluster.ask(kWitness, lease, 20min);
+    cluster.wait(10min);
+    ASSERT_FALSE(call.result);
+    ASSERT_EQ(cluster.resets(), 0);
+    const Instant cut = cluster.now();
+    cluster.hide(kRival, {kB, kC});
     ASSERT_THAT(cluster.await(call), granted());
     ASSERT_TRUE(cluster.reset_at(kRival));
     EXPECT_GT(call.returned, *cluster.reset_at(kRival) + kDrain);
+    EXPECT_LT(call.returned, cut + kFailover);
   }
 
   Stage cluster;

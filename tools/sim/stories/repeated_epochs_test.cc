@@ -2,27 +2,10 @@
 
 #include "sim/stories/repeated_epochs.h"
 
-#include "inspect/observer.h"
-
 namespace tenure::sim {
 namespace {
 
 using testing::Not;
-
-std::string problem_on_the_disks(Stage& cluster, const std::string& lease) {
-  Runtime& tool = cluster.world.start_tool(kWitness);
-  inspect::Observer observer(tool.scheduler(), tool.disks());
-  std::string problem;
-  const auto look = [&]() -> Task<> {
-    const std::vector leases{lease};
-    problem = (co_await observer.look(leases)).problem;
-  };
-  Task<> looking = look();
-  tool.process().run([&] { looking.start(); });
-  cluster.wait(10s);
-  tool.kill();
-  return problem;
-}
 
 TEST_P(RepeatedEpochs, BringBackNoRecordThatHidesALiveHostsLeases) {
   lose([&] { churn(); });
@@ -39,10 +22,7 @@ TEST_P(RepeatedEpochs, BringBackNoVerdictThatFreesALiveHostsLeases) {
 }
 
 TEST_P(RepeatedEpochs, BringBackNoLaterEpochThatFreesThem) {
-  lose([&] {
-    cluster.reboot(kHolder, {.host_id = id});
-    ASSERT_TRUE(cluster.joins(kHolder));
-  });
+  lose([&] { use_a_later_epoch(); });
   cluster.world.start(kWitness);
   expect_the_lease_only_after_a_reset();
 }
@@ -53,7 +33,35 @@ TEST_P(RepeatedEpochs, BringBackNoPulsesThatMakeALiveHostSeemSilent) {
   expect_the_lease_only_after_a_reset();
 }
 
-// The dispute ends without the image's disk, whose drain is then left to the claim.
+TEST_P(RepeatedEpochs, BringBackNoPulsesThatOutliveTheirRecord) {
+  lose([&] { use_a_later_epoch(); });
+  const SectorNo record = cluster.layout().record(id);
+  cluster.contents(kA).write(record, *cluster.contents(kB).read(record, 1));
+  cluster.world.start(kWitness);
+  expect_the_lease_only_after_a_reset();
+}
+
+TEST_P(RepeatedEpochs, BringBackNoHeirThoughTheirGenerationsAreHigher) {
+  cluster.world.context().wall_errors[kRival] = -2h;
+  lose([&] {
+    use_a_later_epoch();
+    cluster.wait(30min);
+    churn();
+  });
+  cluster.world.start(kWitness);
+  expect_the_lease_only_after_a_reset();
+}
+
+// This leader writes to no disk, so no drain check stands in the way.
+TEST_P(RepeatedEpochs, ElectNoSecondLeader) {
+  lose([&] { judge_the_holder(); });
+  const Ask leader{.lease = "leader-0", .wait = 3min, .election = true};
+  ASSERT_THAT(cluster.await(cluster.ask(kRival, leader)), granted());
+  cluster.world.start(kWitness);
+  EXPECT_THAT(cluster.await(cluster.ask(kWitness, leader)), Not(granted()));
+}
+
+// The stray is seen to end without the image's disk, whose drain is then left to the claim.
 TEST_P(RepeatedEpochs, LeaveADrainThatIsAwaitedWithoutSpinning) {
   lose([&] { judge_the_holder(); });
   cluster.kill_host(kRival);
@@ -67,6 +75,8 @@ TEST_P(RepeatedEpochs, LeaveADrainThatIsAwaitedWithoutSpinning) {
 TEST_P(RepeatedEpochs, LetNobodyTakeALiveHostsId) {
   lose([&] { judge_the_holder(); });
   cluster.world.start(kWitness, {.host_id = id});
+  ASSERT_FALSE(cluster.joins(kWitness, 10min));
+  cluster.hide(kRival, {kB, kC});
   ASSERT_TRUE(cluster.joins(kWitness, 10min));
   EXPECT_TRUE(cluster.reset_at(kRival));
 }
@@ -102,7 +112,40 @@ TEST_P(RepeatedEpochs, LetNoWatchTellOfAHeldLeaseAsFree) {
   };
   ASSERT_TRUE(cluster.world.boot(kWitness)->daemon().node().watch(lease, note));
   cluster.wait(5min);
+  cluster.hide(kRival, {kB, kC});
+  cluster.wait(kFailover);
   EXPECT_EQ(rival_was_up, false);
+}
+
+TEST_P(RepeatedEpochs, LetTheLiveHostTakeMoreLeasesAndHandOneOver) {
+  lose([&] { judge_the_holder(); });
+  const Generation offered = cluster.acquire(kRival, image_on(kB), 1min).generation;
+  cluster.world.start(kWitness);
+  ASSERT_TRUE(cluster.joins(kWitness));
+  cluster.wait(10s);
+  EXPECT_EQ(cluster.holder_of(lease, kWitness).value().id, id);
+  EXPECT_THAT(
+      cluster.await(cluster.ask(kRival, {.lease = "leader-0", .wait = 10s, .election = true})),
+      granted());
+  cluster.clients(kRival).offer(image_on(kB), [](const auto& ask) { EXPECT_TRUE(ask); });
+  cluster.wait(1s);
+  const Ask presented{.lease = image_on(kB), .wait = 5s, .presents = offered};
+  EXPECT_THAT(cluster.await(cluster.ask(kWitness, presented)), granted());
+}
+
+// A and B then both show the holder's later epoch, as if it were the rival's heir.
+TEST_P(RepeatedEpochs, BringBackNoHeirIfTheRestoreIsUndoneUnderTheLiveHost) {
+  std::optional<Storage> later_b;
+  lose([&] {
+    use_a_later_epoch();
+    judge_the_holder();
+    later_b = cluster.contents(kB);
+  });
+  cluster.hide(kRival, {kB}, 20s);
+  cluster.swap_disk(kB, later_b.value());
+  cluster.world.start(kWitness);
+  EXPECT_THAT(cluster.acquire(kWitness, lease, 3min), Not(granted()));
+  EXPECT_TRUE(cluster.up(kRival));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RepeatedEpochs, testing::Range<uint64_t>(1, 7));
@@ -121,7 +164,7 @@ TEST(BlindClaimants, LeaveTheirLeasesOnTime) {
   EXPECT_THAT(cluster.acquire(kWitness, image_on(kC), 30s), granted());
 }
 
-TEST(BlindClaimants, LeaveNoDisputeIfTheirLastRecordIsOnOneDisk) {
+TEST(BlindClaimants, HoldUpNoGrantIfTheirLastRecordIsOnOneDisk) {
   Stage cluster;
   cluster.kill_disk(kC);
   for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.reboot(host);

@@ -146,5 +146,21 @@ TEST_P(RestoredTogether, ARestartThatLosesNothingCostsAFewRenewals) {
   EXPECT_THAT(ask(kRival, {.wait = 4s}), granted());
 }
 
+// J7. The copy shows the rival's last life, so the rival waits a fence time.
+TEST(RestoredOnlyDisk, AnUnseenHostsIdIsTakenOnlyOnceItsWritesHaveEnded) {
+  Stage cluster{{.hosts = 2, .disks = 1, .hostility = kHostile}};
+  cluster.kill_host(kHolder);
+  cluster.wait(2min);
+  const Storage copy = cluster.contents(kA);
+  const HostId id = cluster.unused_id();
+  cluster.world.start(kHolder, {.host_id = id});
+  ASSERT_TRUE(cluster.joins(kHolder));
+  cluster.kill_host(kRival);
+  cluster.swap_disk(kA, copy);
+  cluster.hide(kHolder, {kA});
+  cluster.world.start(kRival, {.host_id = id});
+  EXPECT_TRUE(cluster.joins(kRival));
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -59,7 +59,7 @@ struct Listener : testing::Test {
 
   void land(Epoch epoch, uint64_t renewal, bool vouches = true) {
     ExtentBuilder out(cluster_id(cluster), slot);
-    encode_pulse({.stamp = {epoch, renewal}, .vouches = vouches}, out);
+    encode_pulse({.stamp = Stamp::of({epoch, salt}, renewal), .vouches = vouches}, out);
     show(*out.finish().data);
   }
   void show(const Bytes& sector) {
@@ -77,6 +77,7 @@ struct Listener : testing::Test {
 
   Stage cluster;
   const SectorNo slot = middle_slot();
+  const uint32_t salt = pulse_at(cluster, kB, slot).stamp.incarnation().salt;
 };
 
 // One rise may be a late write, from a connection that broke when the disk forgot.
@@ -102,7 +103,7 @@ TEST_F(Listener, TakesNeitherABadSectorNorAFallForARise) {
   land(1, 9);
   land(1, 10);
   ExtentBuilder misplaced(cluster_id(cluster), slot + 1);
-  encode_pulse({.stamp = {1, 11}, .vouches = true}, misplaced);
+  encode_pulse({.stamp = Stamp::of({1, salt}, 11), .vouches = true}, misplaced);
   show(*misplaced.finish().data);
   EXPECT_FALSE(trusts());
 }
