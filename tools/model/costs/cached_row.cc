@@ -1,11 +1,10 @@
 #include "model/costs/cached_row.h"
 
-#include <span>
-
 namespace tenure::model::costs {
 namespace {
 
 constexpr Duration kOrphanedAfter = 1s;
+constexpr int kGates = 8;
 
 Task<> refresh(Fleet& fleet, Cell& cell) {
   Scheduler& scheduler = fleet.time.scheduler();
@@ -60,11 +59,11 @@ Request CachedRow::read_notes() {
 }
 
 Request CachedRow::read_flags() {
-  return {width(), [this] { see_flags(); }};
+  return {kGates + width(), [this] { see_flags(); }};
 }
 
 Request CachedRow::read_flags_and_notes() {
-  return {2 * width(), [this] {
+  return {kGates + 2 * width(), [this] {
             see_flags();
             see_notes();
           }};
@@ -102,12 +101,6 @@ Groups CachedRow::matching() const {
     if ((notes_[group].hot & hot_) != 0) groups.set(group);
   }
   return groups & open_;
-}
-
-size_t CachedRow::orphans() const {
-  return std::ranges::count_if(std::span(&fleet_.cell(row_, 0), width()), [this](const Cell& cell) {
-    return cell.flag != cell.note.nonce && cell.flagged + kOrphanedAfter < fleet_.time.now();
-  });
 }
 
 void CachedRow::pass_by_notes() {

@@ -30,8 +30,6 @@ class CachedRow {
   // Those that have been neither passed nor read.
   Groups open() const { return open_; }
   void reopen();
-  // How many flags have been without a note for so long that none is coming.
-  size_t orphans() const;
 
  private:
   void see_notes();

@@ -17,6 +17,8 @@ struct Shape {
   double ids = 4. / 3;  // In open groups, for each host.
   double speed = 1;
   double latency_ms = 0.5;
+  double rate = 3000;  // Acquires a second, in the loads that have a fixed rate.
+  bool eager = false;  // A grant also writes the record, and a release the record and the entry.
   uint64_t seed = 1;
 };
 
@@ -43,7 +45,6 @@ struct Cell {
 struct Group {
   double false_match = 0;  // Of one name with one of its notes.
   uint64_t call = 0;
-  Time called = kLongAgo;
   uint64_t reply = 0;
 };
 

@@ -9,7 +9,6 @@ namespace {
 
 constexpr double kEndless = std::numeric_limits<double>::infinity();
 constexpr Duration kPatience = 300s;
-constexpr double kTargetRate = 3000;
 constexpr double kTolerableMs = 50;
 
 double seconds_to_finish(Trial& trial) {
@@ -69,14 +68,14 @@ double highest_rate(const Shape& shape, const Design& design) {
 
 double churn_wait(const Shape& shape, const Design& design) {
   Trial trial(shape, design);
-  trial.start(trial.churn(kTargetRate, 10s));
+  trial.start(trial.churn(shape.rate, 10s));
   return wait_ms(trial, 0.99);
 }
 
 double churn_kib(const Shape& shape, const Design& design) {
   Trial trial(shape, design);
-  trial.start(trial.churn(kTargetRate, 10s));
-  return trial.finish(kPatience) ? trial.fleet().array.kib() / (10 * kTargetRate) : kEndless;
+  trial.start(trial.churn(shape.rate, 10s));
+  return trial.finish(kPatience) ? trial.fleet().array.kib() / (10 * shape.rate) : kEndless;
 }
 
 // So many other hosts stand in line for it.
@@ -140,12 +139,12 @@ double cold_start(const Shape& shape, const Design& design) {
   return seconds_to_finish(trial);
 }
 
-// Goes on at the target rate, until the waits of a whole second are tolerable.
+// Goes on at the usual rate, until the waits of a whole second are tolerable.
 Task<> recover(Trial& trial, Duration trouble, double rate) {
   co_await trial.churn(rate, trouble);
   do {
     trial.forget_waits();
-    co_await trial.churn(kTargetRate, 1s);
+    co_await trial.churn(trial.fleet().shape.rate, 1s);
   } while (trial.wait_ms(0.99) > kTolerableMs);
 }
 
@@ -154,7 +153,7 @@ double recovery(const Shape& shape, const Design& design) {
   const Duration trouble = kStalls ? 30s : 10s;
   Trial trial(shape, design);
   if (kStalls) trial.fleet().array.stall(trouble);
-  trial.start(recover(trial, trouble, kStalls ? kTargetRate : 4 * kTargetRate));
+  trial.start(recover(trial, trouble, kStalls ? shape.rate : 3 * highest_rate(shape, design)));
   if (!trial.finish(trouble + 60s)) return kEndless;
   return to_seconds(trial.fleet().time.now().time_since_epoch() - trouble - 1s);
 }
@@ -164,8 +163,8 @@ constexpr std::array kLoads{
     Load{"lone-requests", "with the release", lone_cost<&Array::requests>},
     Load{"lone-kib", "read and written", lone_cost<&Array::kib>},
     Load{"rate", "a second, p99 < 50 ms", highest_rate},
-    Load{"churn", "ms, p99 at 3,000/s", churn_wait},
-    Load{"churn-kib", "each, at 3,000/s", churn_kib},
+    Load{"churn", "ms, p99 at the rate", churn_wait},
+    Load{"churn-kib", "each, at the rate", churn_kib},
     Load{"hot", "ms, p50", hot_wait<0>},
     Load{"hot-line", "ms, p50, 20 waiters", hot_wait<20>},
     Load{"batch", "ms for 150", batch_wait},

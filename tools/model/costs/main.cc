@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "model/costs/boot.h"
 #include "model/costs/loads.h"
 
 namespace tenure::model::costs {
@@ -21,6 +22,7 @@ const Named& named(std::span<const Named> all, std::string_view name) {
 
 int run(int argc, char** argv) {
   Shape shape;
+  bool boot = false;
   std::vector<std::string> columns = names_of(designs());
   std::vector<std::string> lines = names_of(loads());
   CLI::App app("Compares what designs for a ballot would cost, in a model of one array's queue.");
@@ -34,11 +36,19 @@ int run(int argc, char** argv) {
   app.add_option("--speed", shape.speed, "1 is 50,000 IOPS and 1,000 MiB/s")
       ->check(CLI::Range(0.01, 100.));
   app.add_option("--latency", shape.latency_ms, "In ms")->check(CLI::Range(0.01, 1000.));
+  app.add_option("--rate", shape.rate, "Acquires a second")->check(CLI::Range(10., 30'000.));
+  app.add_flag("--eager", shape.eager, "Grants and releases write the record too");
+  app.add_flag("--boot", boot, "Compare two ways to join instead");
   app.add_option("--seed", shape.seed);
   app.add_option("--designs", columns)->check(CLI::IsMember(names_of(designs())));
   app.add_option("--loads", lines)->check(CLI::IsMember(names_of(loads())));
   CLI11_PARSE(app, argc, argv);
 
+  if (boot) {
+    fmt::print("seconds until all have joined: {:.1f} if each reads every ID, {:.1f} if a group\n",
+               seconds_to_boot(shape, Survey::kEveryId), seconds_to_boot(shape, Survey::kOneGroup));
+    return 0;
+  }
   fmt::print("{:36}{:>10}\n", "", fmt::join(columns, ""));
   for (const std::string& line : lines) {
     const Load& load = named(loads(), line);

@@ -36,6 +36,7 @@ Task<> Trial::run_rounds(Host& host) {
       if (name.on_grant) name.on_grant();
     }
     fleet_.array.submit({area_sectors(names.size())});  // The entries are marked as held.
+    if (fleet_.shape.eager) fleet_.array.submit({});
   }
   host.busy = false;
 }
@@ -44,7 +45,7 @@ Task<> Trial::acquire_and_release(Host& host, Name name) {
   co_await acquire(host, std::vector(1, name));
   co_await fleet_.time.sleep(10ms);
   fleet_.cell(name.row, host.group).hot &= ~name.hot;
-  fleet_.array.submit({});
+  for (int writes = fleet_.shape.eager ? 3 : 1; writes > 0; --writes) fleet_.array.submit({});
 }
 
 Task<> Trial::churn(double rate, Duration length) {
